@@ -60,7 +60,7 @@ void DataReceiver::on_manifest(Neighbor sender, ByteSpan body, const Buffer& pac
     state->advance_edge(segment->get_manifest()->key.segment, *segment->published_at);
   }
   if (entry != nullptr) requester_.get_table().set_segment(*entry, *segment);
-  finish_reception(entry, sender, assembler_.verify_held_symbols(*segment), true);
+  finish_reception(entry, sender, assembler_.verify_held_symbols(*segment));
 }
 
 void DataReceiver::on_symbol(Neighbor sender, ByteSpan body, const Buffer& symbol) {
@@ -80,15 +80,7 @@ void DataReceiver::on_symbol(Neighbor sender, ByteSpan body, const Buffer& symbo
     return;
   CachedSegment* segment =
       entry != nullptr ? entry->segment : context_.store.find_segment(header->key);
-  const Outcome outcome = assembler_.add_symbol(segment, *header, symbol);
-  // A unicast sender finishes each layer before it starts the next.
-  if (entry != nullptr && outcome != Outcome::corrupt && entry->upstream.neighbor == sender &&
-      !entry->upstream.is_broadcast && header->layer > entry->get_complete_layer_count() &&
-      !context_.is_phone()) {
-    context_.store.evict_to_budget();
-    return requester_.on_gap_detected(*entry);
-  }
-  finish_reception(entry, sender, outcome);
+  finish_reception(entry, sender, assembler_.add_symbol(segment, *header, symbol), header->layer);
 }
 
 StreamState* DataReceiver::find_active_stream(StreamId id) {
@@ -113,12 +105,12 @@ CachedSegment* DataReceiver::verify_and_store(const StreamState& state, SegmentK
 }
 
 void DataReceiver::finish_reception(PendingEntry* entry, Neighbor sender, Outcome outcome,
-                                    bool is_manifest) {
+                                    std::optional<unsigned> symbol_layer) {
   if (outcome == Outcome::corrupt)
     context_.environment.counters.increment("drop.verification_failed");
   if (outcome >= Outcome::stored) context_.store.evict_to_budget();
   if (entry == nullptr) return;
-  requester_.on_data_received(*entry, sender, outcome, is_manifest);
+  requester_.on_data_received(*entry, sender, outcome, symbol_layer);
   if (outcome >= Outcome::stored) entry->notify_demands();
 }
 

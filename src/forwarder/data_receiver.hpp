@@ -23,7 +23,7 @@ class DataReceiver {
   bool is_acceptable(Neighbor sender, const PendingEntry* entry) const;
   CachedSegment* verify_and_store(const StreamState& state, SegmentKey key, const Buffer& packet);
   void finish_reception(PendingEntry* entry, Neighbor sender, BlockAssembler::Outcome outcome,
-                        bool is_manifest = false);
+                        std::optional<unsigned> symbol_layer = std::nullopt);
 
   ForwarderContext& context_;
   BlockAssembler& assembler_;

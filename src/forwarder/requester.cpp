@@ -1,5 +1,6 @@
 #include "forwarder/requester.hpp"
 
+#include "forwarder/broadcast_listener.hpp"
 #include "forwarder/local_content.hpp"
 
 namespace ridgecast {
@@ -15,8 +16,6 @@ constexpr unsigned kMaxRefusalCount = 6;
 constexpr unsigned kMaxCorruptCount = 4;
 constexpr Duration kPolluterPenalty = 20s;
 constexpr Duration kFailurePenalty = 500ms;
-/// One suppressed request in this many is sent all the same, so that the pole can count viewers.
-constexpr std::uint16_t kCensusInterval = 16;
 
 void increment_saturating(std::uint8_t& count) { count += count < 255 ? 1 : 0; }
 
@@ -57,8 +56,11 @@ Requester::Requester(ForwarderContext& context, BlockAssembler& assembler)
                     ? create_phone_selector(context, [this] { on_upstream_changed(); })
                     : create_backbone_selector(context)),
       table_(context, std::bind_front(&Requester::service_entry, this)) {
-  for (std::size_t face = 0; face < context.link.get_face_count(); ++face) {
-    timings_.emplace_back(context.link.get_face(face), context.environment);
+  for (std::size_t index = 0; index < context.link.get_face_count(); ++index) {
+    Face& face = context.link.get_face(index);
+    timings_.push_back(face.get_properties().is_access
+                           ? create_access_timing(face, context.environment)
+                           : create_backbone_timing(face, context.environment));
   }
 
   if (context.is_phone()) {
@@ -104,7 +106,7 @@ void Requester::advance_request(PendingEntry& entry, const DemandTerms& terms) {
   upstream.is_urgent = terms.is_urgent;
   upstream.next_poll_at = context_.now() + kSelectionInterval;
 
-  if (upstream.neighbor && timings_[upstream.neighbor->face].is_neighbor_silent(upstream)) {
+  if (upstream.neighbor && timings_[upstream.neighbor->face]->is_neighbor_silent(upstream)) {
     context_.environment.counters.increment("forwarder.upstream_silent");
     context_.router.report_silence(*upstream.neighbor);
     selector_->avoid_neighbor(*upstream.neighbor, kFailurePenalty);
@@ -127,23 +129,10 @@ void Requester::advance_request(PendingEntry& entry, const DemandTerms& terms) {
   }
   if (!upstream.neighbor) return;
   DemandTerms sent_terms = terms;
-  if (!is_new_neighbor || !suppress_request(entry, sent_terms)) send_request(entry, sent_terms);
-}
-
-bool Requester::suppress_request(PendingEntry& entry, DemandTerms& terms) {
-  const StreamState::Announcement* announcement =
-      entry.state.find_announcement(entry.segment_number);
-  if (announcement == nullptr || terms.is_urgent || terms.transfer_layer_count > 0) return false;
-  UpstreamRequest& upstream = entry.upstream;
-  if (context_.environment.random.draw_index(kCensusInterval) == 0) {
-    terms.viewer_count *= kCensusInterval;
-    return false;
-  }
-  upstream.is_broadcast = true;
-  upstream.ceiling = announcement->ceiling;
-  upstream.next_poll_at = timings_[upstream.neighbor->face].get_poll_time(entry);
+  if (!is_new_neighbor || !join_announced_broadcast(entry, sent_terms, context_.environment.random))
+    return send_request(entry, sent_terms);
+  upstream.next_poll_at = timings_[upstream.neighbor->face]->get_poll_time(entry);
   entry.notify_demands();
-  return true;
 }
 
 void Requester::send_request(PendingEntry& entry, const DemandTerms& terms) {
@@ -176,7 +165,7 @@ void Requester::send_request(PendingEntry& entry, const DemandTerms& terms) {
   increment_saturating(upstream.unanswered_count);
   upstream.sent_at = now;
   upstream.expiry = terms.expiry;
-  upstream.next_poll_at = timings_[upstream.neighbor->face].get_retry_time(upstream);
+  upstream.next_poll_at = timings_[upstream.neighbor->face]->get_retry_time(upstream);
 }
 
 void Requester::change_neighbor(PendingEntry& entry, std::optional<Neighbor> neighbor) {
@@ -198,23 +187,18 @@ void Requester::cancel_request(const PendingEntry& entry) {
 }
 
 void Requester::on_status(Neighbor sender, const BlockStatus& status) {
-  if (status.is_broadcast && !status.is_repeat) on_announcement(sender, status);
+  record_announcement(context_, sender, status);
   PendingEntry* entry = table_.find_entry(status.key);
-  if (entry == nullptr || entry->upstream.neighbor != sender) return;
+  if (entry == nullptr || entry->upstream.neighbor != sender ||
+      is_unrelated_announcement(*entry, status))
+    return;
 
   const TimePoint now = context_.now();
   UpstreamRequest& upstream = entry->upstream;
   const bool is_for_others = status.is_repeat && upstream.is_broadcast;
-  // A stream of announcements for others must not postpone this phone's own request.
-  const bool lacks_base = entry->segment != nullptr && entry->get_complete_layer_count() == 0;
-  if (status.is_broadcast &&
-      (upstream.corrupt_count > 0 || (upstream.unanswered_count == 0 &&
-                                      (status.is_repeat || (upstream.is_broadcast && lacks_base &&
-                                                            status.ceiling == upstream.ceiling)))))
-    return;
   if (upstream.unanswered_count > 0) {
     if (status.sequence == upstream.sequence)
-      timings_[sender.face].record_round_trip(now - upstream.sent_at);
+      timings_[sender.face]->record_round_trip(now - upstream.sent_at);
     increment_saturating(upstream.idle_poll_count);
   }
   upstream.is_broadcast = status.is_broadcast;
@@ -228,21 +212,6 @@ void Requester::on_status(Neighbor sender, const BlockStatus& status) {
     if (!is_catch_up) entry->state.record_ceiling(entry->segment_number, status.ceiling, now);
   }
   entry->notify_demands();
-}
-
-void Requester::on_announcement(Neighbor sender, const BlockStatus& status) {
-  StreamState* state = context_.streams.find_state(status.key.stream);
-  if (state == nullptr || status.refusal || !context_.is_phone() ||
-      !context_.options.use_suppression ||
-      context_.router.get_neighbor_role(sender) != KeyRole::pole) {
-    return;
-  }
-  state->record_ceiling(status.key.segment, status.ceiling, context_.now());
-  if (StreamState::Announcement* known = state->find_announcement(status.key.segment)) {
-    known->ceiling = status.ceiling;
-  } else {
-    state->announcements.push_back({status.key.segment, status.ceiling});
-  }
 }
 
 void Requester::on_refusal(PendingEntry& entry, ErrorCode reason) {
@@ -263,19 +232,25 @@ void Requester::on_refusal(PendingEntry& entry, ErrorCode reason) {
 }
 
 void Requester::on_data_received(PendingEntry& entry, Neighbor sender,
-                                 BlockAssembler::Outcome outcome, bool is_manifest) {
+                                 BlockAssembler::Outcome outcome,
+                                 std::optional<unsigned> symbol_layer) {
   UpstreamRequest& upstream = entry.upstream;
-  if (upstream.neighbor != sender || outcome == BlockAssembler::Outcome::duplicate) return;
+  if (upstream.neighbor != sender) return;
   if (outcome == BlockAssembler::Outcome::corrupt) {
     increment_saturating(upstream.corrupt_count);
     if (upstream.corrupt_count % kMaxCorruptCount == 0)
       selector_->avoid_neighbor(sender, kPolluterPenalty);
     return;
   }
+  // A unicast sender finishes each layer before it starts the next.
+  if (!context_.is_phone() && !upstream.is_broadcast &&
+      symbol_layer > entry.get_complete_layer_count())
+    return on_gap_detected(entry);
+  if (outcome == BlockAssembler::Outcome::duplicate) return;
   upstream.idle_poll_count = 0;
   // The manifest that the phone has just asked for lets it say which packets it lacks.
   const bool can_list_losses =
-      upstream.is_broadcast && upstream.unanswered_count > 0 && is_manifest;
+      upstream.is_broadcast && upstream.unanswered_count > 0 && !symbol_layer;
   record_reply(entry);
   if (can_list_losses) upstream.next_poll_at = context_.now();
   entry.timer.start_no_later_than(upstream.next_poll_at);
@@ -296,7 +271,7 @@ void Requester::record_reply(PendingEntry& entry) {
     context_.router.report_reply(*upstream.neighbor);
     context_.link.get_face(upstream.neighbor->face).record_reply(upstream.neighbor->address);
   }
-  upstream.next_poll_at = timings_[upstream.neighbor->face].get_poll_time(entry);
+  upstream.next_poll_at = timings_[upstream.neighbor->face]->get_poll_time(entry);
 }
 
 void Requester::on_upstream_changed() {

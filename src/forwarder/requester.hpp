@@ -14,22 +14,19 @@ class Requester {
 
   PendingTable& get_table() { return table_; }
   void on_status(Neighbor sender, const BlockStatus& status);
-  /// Records that `sender` sent a manifest or symbol for `entry`.
+  /// Records that `sender` sent a symbol of `symbol_layer` for `entry` or, with none, its manifest.
   void on_data_received(PendingEntry& entry, Neighbor sender, BlockAssembler::Outcome outcome,
-                        bool is_manifest);
-
-  /// Records a symbol of a layer above an incomplete one, which must therefore have lost packets.
-  void on_gap_detected(PendingEntry& entry);
+                        std::optional<unsigned> symbol_layer);
 
  private:
   void service_entry(PendingEntry& entry);
   void advance_request(PendingEntry& entry, const DemandTerms& terms);
-  bool suppress_request(PendingEntry& entry, DemandTerms& terms);
   void send_request(PendingEntry& entry, const DemandTerms& terms);
   void change_neighbor(PendingEntry& entry, std::optional<Neighbor> neighbor);
   void cancel_request(const PendingEntry& entry);
 
-  void on_announcement(Neighbor sender, const BlockStatus& status);
+  /// Records a symbol of a layer above an incomplete one, which must therefore have lost packets.
+  void on_gap_detected(PendingEntry& entry);
   void on_refusal(PendingEntry& entry, ErrorCode reason);
   void record_reply(PendingEntry& entry);
   void on_upstream_changed();
@@ -37,7 +34,7 @@ class Requester {
   ForwarderContext& context_;
   BlockAssembler& assembler_;
   std::unique_ptr<UpstreamSelector> selector_;
-  std::vector<PollTiming> timings_;  ///< By face.
+  std::vector<std::unique_ptr<PollTiming>> timings_;  ///< By face.
   PendingTable table_;
 };
 
