@@ -13,8 +13,8 @@ class AccessTiming final : public PollTiming {
   using PollTiming::PollTiming;
 
   TimePoint get_retry_time(const UpstreamRequest& upstream) const override {
-    return environment_.now() +
-           back_off(get_radio_timeout(400ms), 1.15, upstream.unanswered_count - 1);
+    return wait_for_share(environment_.now() +
+                          back_off(get_radio_timeout(250ms), 1.15, upstream.unanswered_count - 1));
   }
 
   TimePoint get_poll_time(const PendingEntry& entry) const override {
@@ -24,20 +24,27 @@ class AccessTiming final : public PollTiming {
                                        : get_radio_timeout(get_unicast_timeout(entry)),
                  face_.has_radio_statistics() ? 1.5 : 1.25, upstream.idle_poll_count);
     const TimePoint time = defer_until_overdue(entry, environment_.now() + timeout);
-    return upstream.is_broadcast
-               ? time + environment_.random.draw_duration(0ms, kBroadcastPollSpread)
-               : time;
+    const Duration spread =
+        upstream.is_broadcast ? environment_.random.draw_duration(0ms, kBroadcastPollSpread) : 0ms;
+    return wait_for_share(time + spread);
   }
 
   bool is_neighbor_silent(const UpstreamRequest& upstream) const override {
     // A pole that a phone can hear is merely busy, and looking for another would add to its load.
     return PollTiming::is_neighbor_silent(upstream) &&
            (upstream.unanswered_count >= 4 * kSilentRequestCount ||
-            !face_.was_heard_since(upstream.neighbor->address,
-                                   environment_.now() - kSilenceTimeout));
+            !face_.was_heard_since(
+                upstream.neighbor->address,
+                environment_.now() - std::max(kSilenceTimeout, get_radio_timeout(1s))));
   }
 
  private:
+  /// A request that waited at the gate would be stale by the time it left.
+  TimePoint wait_for_share(TimePoint time) const {
+    const FeedbackGate* gate = face_.get_gate();
+    return gate != nullptr ? std::max(time, gate->get_share_time()) : time;
+  }
+
   Duration get_broadcast_timeout(const PendingEntry& entry) const {
     const bool can_wait = entry.get_complete_layer_count() > 0 && !entry.demands.empty() &&
                           entry.demands.front().terms.expiry - environment_.now() > 1500ms;

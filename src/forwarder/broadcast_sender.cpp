@@ -8,8 +8,7 @@ namespace {
 
 constexpr std::uint8_t kAnnouncementCopyCount = 3;
 constexpr Duration kAnnouncementInterval = 15ms;
-/// hostapd holds at most 128 broadcasts for a DTIM period of 205 ms; control frames need a few.
-constexpr Duration kHeldFrameInterval = Duration{205ms} / 118;
+constexpr Duration kHeldFrameInterval = DtimBatch::kPeriod / DtimBatch::kMaxFrameCount;
 /// The redundancy settles where this many phones lack the average block after its broadcast.
 constexpr double kShortfallTarget = 0.5;
 /// Each unicast burst costs a probe, and now and then the wait for a fade to end.
@@ -20,10 +19,9 @@ constexpr Duration kKeepaliveInterval = 80ms;
 constexpr double kRedundancyStep = 0.02;
 constexpr double kMinRedundancy = 1.2;
 constexpr double kMaxRedundancy = 2.4;
-/// Held broadcasts leave in a few bursts, each of which one fade or collision can destroy. So they
-/// need more repair for the base layer, and admission leaves room for it in the buffer.
-constexpr double kHeldBaseRedundancyFactor = 1.5;
-constexpr double kHeldFrameCostFactor = 1.4;
+/// A held broadcast is slow, and a hidden pole's can destroy it in every period. So up to this much
+/// channel time is spent on unicasts for phones that are already waiting.
+constexpr double kHeldBroadcastPenaltySeconds = 0.15;
 /// A broadcast also serves phones that have not asked yet.
 constexpr double kOverhearingDiscount = 0.8;
 
@@ -99,7 +97,9 @@ BroadcastDelivery* BroadcastSender::merge_deliveries(std::span<UnicastDelivery* 
         plan.unicast_frame_count * admission_.get_unicast_frame_seconds() +
         (delivery_count - 1) * kBurstOverheadSeconds;
     const double broadcast_seconds =
-        plan.added_symbol_count * face_.get_frame_seconds(true) * kOverhearingDiscount;
+        plan.added_symbol_count * face_.get_frame_seconds(true) * kOverhearingDiscount +
+        (plan.added_symbol_count > 0 && face_.are_broadcasts_held() ? kHeldBroadcastPenaltySeconds
+                                                                    : 0);
     if (broadcast_seconds >= unicast_seconds * audience / delivery_count) return nullptr;
   } else if (broadcast == nullptr && delivery_count <= get_break_even_count()) {
     return nullptr;
@@ -165,6 +165,7 @@ void BroadcastSender::record_shortfall(BroadcastDelivery& delivery, std::size_t 
 std::optional<Priority> BroadcastSender::select_batch() {
   const TimePoint now = context_.now();
   std::erase_if(active_deliveries_, std::mem_fn(&BroadcastDelivery::is_finished));
+  if (face_.get_dtim_batch().is_full()) return std::nullopt;
   std::pair best_rank(kMaxLayerCount, now);
   TimePoint next_start = TimePoint::max();
   for (BroadcastDelivery* delivery : active_deliveries_) {
@@ -197,7 +198,7 @@ void BroadcastSender::send_batch(std::size_t /*max_frame_count*/) {
                        selected_delivery_->build_next_frame(selected_layer_, now));
   if (face_.are_broadcasts_held())
     next_held_frame_at_ =
-        std::max(next_held_frame_at_, now - 4 * kHeldFrameInterval) + kHeldFrameInterval;
+        std::max(next_held_frame_at_, now - DtimBatch::kPeriod) + kHeldFrameInterval;
 }
 
 void BroadcastSender::on_delivery_updated(BroadcastDelivery& delivery) {
@@ -241,10 +242,7 @@ void BroadcastSender::plan_full_copy(BroadcastDelivery& delivery) {
       entry.state.broadcast_redundancy - kRedundancyStep * kShortfallTarget, kMinRedundancy);
   const std::vector<Manifest::Block>& blocks = entry.segment->get_manifest()->blocks;
   for (unsigned block = 0; block < blocks.size(); ++block) {
-    delivery.plan_symbols(block, get_symbol_count(entry, blocks[block].packet_count) *
-                                     (blocks[block].layer == 0 && face_.are_broadcasts_held()
-                                          ? kHeldBaseRedundancyFactor
-                                          : 1));
+    delivery.plan_symbols(block, get_symbol_count(entry, blocks[block].packet_count));
   }
 }
 
@@ -262,9 +260,7 @@ void BroadcastSender::record_symbols(const BroadcastDelivery& delivery, FlowKey 
 
 double BroadcastSender::get_frame_seconds() const {
   const double seconds = face_.get_frame_seconds(true);
-  return face_.are_broadcasts_held()
-             ? std::max(seconds, to_seconds(kHeldFrameInterval) * kHeldFrameCostFactor)
-             : seconds;
+  return face_.are_broadcasts_held() ? std::max(seconds, to_seconds(kHeldFrameInterval)) : seconds;
 }
 
 }  // namespace ridgecast

@@ -108,8 +108,6 @@ ChannelBudget::Targets ChannelBudget::get_targets() const {
         static_cast<double>(std::min(reports_.size(), kMaxMarginNeighborCount));
     return Targets{raise_share, raise_share + kKeepMargin + margin_per_neighbor * neighbor_count};
   };
-  if (face_.are_broadcasts_held() && face_.get_properties().is_access)
-    return add_margin(0.52, 0.03);
   if (!has_hidden_terminals()) return add_margin(0.97, 0);
   return face_.get_properties().is_access ? add_margin(0.62, 0.03) : add_margin(0.72, 0.055);
 }

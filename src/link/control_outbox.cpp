@@ -7,10 +7,11 @@ namespace {
 
 constexpr std::size_t kQueueBytes = std::size_t{512} << 10;
 /// A backlog is mostly retries and replies to retries, of which the newest are enough.
-constexpr std::size_t kMaxPhoneBacklog = 3;
 constexpr std::size_t kMaxPoleBacklog = 64;
 /// Every sender has retransmitted by then, and an old backlog makes healthy neighbours seem silent.
 constexpr Duration kFrameLifetime = 200ms;
+/// A request that has waited longer at the gate probably asks for what has since arrived.
+constexpr Duration kGatedFrameLifetime = 600ms;
 constexpr std::size_t kAddresseeSize = 5 + sizeof(LinkAddress);
 constexpr Duration kUnicastReplyInterval = 14ms;
 constexpr unsigned kUnicastReplyBurst = 20;
@@ -27,19 +28,17 @@ ControlOutbox::ControlOutbox(Face& face, Environment& environment, NodeRole role
 }
 
 void ControlOutbox::push_frame(LinkAddress destination, Frame frame) {
+  drop_expired_frames();
   if (frame.fragment.empty() &&
       queue_.merge_messages(destination, frame, face_.get_properties().mtu))
     return;
-  if (!queue_.push_frame(destination, std::move(frame), environment_.now() + kFrameLifetime))
+  if (!queue_.push_frame(destination, std::move(frame),
+                         environment_.now() + (gate_ ? kGatedFrameLifetime : kFrameLifetime)))
     environment_.counters.increment("drop.control_queue_full");
 }
 
 void ControlOutbox::flush_frames() {
-  while (!face_.get_properties().is_access && !queue_.empty() &&
-         queue_.front().expiry < environment_.now()) {
-    queue_.pop_frame();
-    environment_.counters.increment("drop.control_expired");
-  }
+  drop_expired_frames();
   if (queue_.empty() || (gate_ && !try_pass_gate())) return;
   while (!queue_.empty() && face_.get_free_frame_count() > 0 &&
          (!budget_ || queue_.front().destination == kBroadcastAddress ||
@@ -49,7 +48,7 @@ void ControlOutbox::flush_frames() {
 
 void ControlOutbox::reset_gate() {
   if (!gate_) return;
-  gate_->record_reply();
+  gate_->reset_backoff();
   if (!queue_.empty()) face_.schedule_poll();
 }
 
@@ -60,6 +59,8 @@ std::optional<Priority> ControlOutbox::select_batch() {
 }
 
 void ControlOutbox::send_batch(std::size_t /*max_frame_count*/) {
+  // Another source may have queued the frame since flush_frames().
+  if (budget_->try_consume(environment_.now())) return transmit_front();
   drop_oldest_frames(kMaxPoleBacklog);
 
   Frame packed;
@@ -86,8 +87,13 @@ bool ControlOutbox::try_pass_gate() {
   if (face_.get_free_frame_count() < face_.get_properties().queue_frames) return false;
   gate_->record_transmission(environment_.now(), face_.get_monitor().get_busy_ratio(),
                              environment_.random);
-  if (gate_->is_backing_off()) drop_oldest_frames(kMaxPhoneBacklog);
   return true;
+}
+
+void ControlOutbox::drop_expired_frames() {
+  for (; !budget_ && !queue_.empty() && queue_.front().expiry < environment_.now();
+       queue_.pop_frame())
+    environment_.counters.increment("drop.control_expired");
 }
 
 void ControlOutbox::drop_oldest_frames(std::size_t kept_count) {

@@ -21,12 +21,15 @@ class ControlOutbox final : public TrafficSource {
   /// Transmits the frames that may go ahead of all traffic sources now.
   void flush_frames();
   void reset_gate();
+  /// Returns null on any node but a phone.
+  FeedbackGate* get_gate() { return gate_ ? &*gate_ : nullptr; }
 
   std::optional<Priority> select_batch() override;
   void send_batch(std::size_t max_frame_count) override;
 
  private:
   bool try_pass_gate();
+  void drop_expired_frames();
   void drop_oldest_frames(std::size_t kept_count);
   void transmit_front();
 

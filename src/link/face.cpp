@@ -57,8 +57,10 @@ void Face::send_message(LinkAddress destination, MessageType type, ByteSpan body
 
 void Face::send_control_frame(LinkAddress destination, Frame frame) {
   if (destination != kBroadcastAddress &&
-      std::exchange(last_addressee_, destination) != destination)
+      std::exchange(last_addressee_, destination) != destination) {
     last_addressee_heard_at_ = {};
+    control_outbox_.reset_gate();
+  }
   control_outbox_.push_frame(destination, std::move(frame));
   schedule_poll();
 }
@@ -79,6 +81,10 @@ void Face::transmit_frame(LinkAddress destination, Frame frame) {
     return;
   }
   const bool is_broadcast = destination == kBroadcastAddress;
+  if (is_broadcast && are_broadcasts_held_ && !frame.fragment.empty()) {
+    dtim_batch_.add_frame(std::move(frame), environment_.now());
+    return schedule_poll();
+  }
   const std::size_t previous_depth = device_.get_queue_depth();
   device_.send_frame(destination, std::move(frame));
   const bool is_queued = device_.get_queue_depth() > previous_depth;
@@ -89,19 +95,27 @@ void Face::transmit_frame(LinkAddress destination, Frame frame) {
 }
 
 void Face::record_reply(LinkAddress sender) {
-  // In a collapsed cell, reopening the gate of each phone that gets a reply would sustain the load.
-  if (sender == last_addressee_ && get_monitor().get_failure_ratio() < kContendedFailureRatio)
-    control_outbox_.reset_gate();
+  if (sender == last_addressee_) control_outbox_.reset_gate();
 }
 
 void Face::fill_driver_queue() {
+  const double queued_seconds = window_.get_queued_seconds();
   window_.record_depth(device_.get_queue_depth(), environment_.now());
+  if (window_.get_queued_seconds() < queued_seconds) dtim_batch_.record_drain(environment_.now());
+  if (pause_for_beacon()) return;
   control_outbox_.flush_frames();
   while (get_free_frame_count() > 0 && window_.get_queued_seconds() < kQueueTargetSeconds) {
     TrafficSource* source = select_source();
     if (source == nullptr) return;
     source->send_batch(std::min(get_properties().aggregation_frames, get_free_frame_count()));
   }
+}
+
+bool Face::pause_for_beacon() {
+  const TimePoint now = environment_.now();
+  dtim_batch_.submit_frames(device_, environment_.random, now);
+  if (const auto time = dtim_batch_.get_next_event_time(now)) schedule_poll(*time);
+  return dtim_batch_.are_unicasts_paused(now);
 }
 
 TrafficSource* Face::select_source() {

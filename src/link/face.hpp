@@ -2,6 +2,7 @@
 
 #include "link/channel_monitor.hpp"
 #include "link/control_outbox.hpp"
+#include "link/dtim_batch.hpp"
 #include "link/message_link.hpp"
 #include "link/transmit_window.hpp"
 
@@ -24,6 +25,7 @@ class Face {
   std::size_t get_free_frame_count() const;
   /// Returns true if the driver holds broadcasts for the DTIM beacon, outside its queue.
   bool are_broadcasts_held() const { return are_broadcasts_held_; }
+  DtimBatch& get_dtim_batch() { return dtim_batch_; }
 
   void send_message(LinkAddress destination, MessageType type, ByteSpan body);
   void send_control_frame(LinkAddress destination, Frame frame);
@@ -45,6 +47,7 @@ class Face {
   bool try_start_burst(LinkAddress destination, std::size_t frame_count);
   const TransmitWindow& get_window() const { return window_; }
 
+  FeedbackGate* get_gate() { return control_outbox_.get_gate(); }
   void on_retune() { control_outbox_.reset_gate(); }
   /// Reports that `sender` answered a message.
   void record_reply(LinkAddress sender);
@@ -68,6 +71,8 @@ class Face {
   };
 
   void fill_driver_queue();
+  /// Returns true while unicasts wait for a DTIM beacon.
+  bool pause_for_beacon();
   TrafficSource* select_source();
 
   LinkAddress last_addressee_ = kBroadcastAddress;
@@ -80,6 +85,7 @@ class Face {
   PacketSource packet_source_;
   std::vector<TrafficSource*> sources_;
   TransmitWindow window_;
+  DtimBatch dtim_batch_;
   std::uint64_t next_piece_sequence_;
   bool are_broadcasts_held_ = false;
 

@@ -5,17 +5,37 @@
 namespace ridgecast {
 namespace {
 
+/// With their retries, this many control frames a second take about a seventh of the channel.
+constexpr double kCellFrameRate = 600;
+/// Enough for a name lookup, the live edge, a first segment and their retries.
+constexpr double kBurstFrameCount = 6;
+/// An overloaded pole misses requests and counts too few viewers, so a lower count applies slowly.
+constexpr double kCrowdDecay = 0.97;
 /// Both apply to a saturated channel, and shrink with the square of the busy ratio.
-constexpr Duration kFirstSpacing = 80ms;
-constexpr Duration kMaxSpacing = 8s;
+constexpr Duration kMinGateBackoff = 80ms;
+constexpr Duration kMaxGateBackoff = 8s;
 
 }  // namespace
 
+void FeedbackGate::record_crowd_size(double viewer_count) {
+  crowd_size_ = std::max(viewer_count, kCrowdDecay * crowd_size_);
+}
+
 void FeedbackGate::record_transmission(TimePoint now, double busy_ratio, Random& random) {
-  const bool was_idle = now - open_at_ > 1s;
-  spacing_ = was_idle ? kFirstSpacing : std::clamp(2 * spacing_, kFirstSpacing, kMaxSpacing);
-  open_at_ = now + from_seconds(to_seconds(spacing_) * busy_ratio * busy_ratio *
-                                (0.5 + random.draw_fraction()));
+  const double jitter = 0.5 + random.draw_fraction();
+  const double interval_seconds = crowd_size_ / kCellFrameRate;
+  share_available_at_ =
+      std::max(share_available_at_, now - from_seconds((kBurstFrameCount - 1) * interval_seconds)) +
+      from_seconds(interval_seconds * jitter);
+
+  const bool was_idle = now - backoff_end_ > 1s;
+  backoff_ = std::clamp(was_idle ? Duration{} : 2 * backoff_, kMinGateBackoff, kMaxGateBackoff);
+  backoff_end_ = now + from_seconds(to_seconds(backoff_) * busy_ratio * busy_ratio * jitter);
+}
+
+void FeedbackGate::reset_backoff() {
+  backoff_ = {};
+  backoff_end_ = {};
 }
 
 }  // namespace ridgecast

@@ -17,6 +17,14 @@ bool LinkLayer::try_admit_refusal(Neighbor requester) {
   return refusal_budgets_[hash_value(requester) % kBudgetCount].try_consume(environment_.now());
 }
 
+bool LinkLayer::has_failed_since(Neighbor neighbor, TimePoint time) {
+  return get_face(neighbor.face).get_monitor().has_failed_since(neighbor.address, time);
+}
+
+void LinkLayer::record_crowd_size(FaceId face, double viewer_count) {
+  if (FeedbackGate* gate = get_face(face).get_gate()) gate->record_crowd_size(viewer_count);
+}
+
 void LinkLayer::set_handler(MessageType type, Handler handler) {
   set_data_handler(type, [handler = std::move(handler)](Neighbor sender, ByteSpan body,
                                                         const Buffer&) { handler(sender, body); });

@@ -34,6 +34,8 @@ class LinkLayer final : public MessageLink {
   }
 
   bool try_admit_refusal(Neighbor requester) override;
+  bool has_failed_since(Neighbor neighbor, TimePoint time) override;
+  void record_crowd_size(FaceId face, double viewer_count) override;
   void set_handler(MessageType type, Handler handler) override;
   void set_data_handler(MessageType type, DataHandler handler);
   /// `handler` gets each reassembled frame that has no message: an Interest, Data or a Nack.

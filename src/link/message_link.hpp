@@ -36,6 +36,10 @@ class MessageLink {
   /// Returns false if `requester` has been refused so often that another refusal is not worth its
   /// airtime. Its request then ends in a timeout.
   virtual bool try_admit_refusal(Neighbor /*requester*/) { return true; }
+  /// Returns true if the unicasts to `neighbor` have all failed for a while, the last after `time`.
+  virtual bool has_failed_since(Neighbor /*neighbor*/, TimePoint /*time*/) { return false; }
+  /// Tells a phone's `face` how many viewers share its channel.
+  virtual void record_crowd_size(FaceId /*face*/, double /*viewer_count*/) {}
 };
 
 inline constexpr std::size_t kMessageOverhead = 11;

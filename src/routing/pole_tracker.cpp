@@ -75,6 +75,11 @@ bool PoleTracker::is_heard_within(const BeaconSource* source, Duration duration)
          is_still_trusted(trust_, *source->get_certificate());
 }
 
+bool PoleTracker::is_reachable(const BeaconSource& source) const {
+  return is_heard_within(&source, kRefreshAge) &&
+         !link_.has_failed_since(source.get_neighbor(), source.get_heard_time());
+}
+
 BeaconSource* PoleTracker::find_source(std::optional<Neighbor> neighbor) {
   if (!neighbor) return nullptr;
   const auto found = std::ranges::find(sources_, *neighbor, &BeaconSource::get_neighbor);
@@ -118,6 +123,8 @@ void PoleTracker::verify_source(BeaconSource& source) {
     case BeaconSource::Verdict::fresh:
       break;
   }
+  link_.record_crowd_size(source.get_neighbor().face,
+                          static_cast<double>(source.get_viewer_count()));
   if (source.needs_challenge() && challenge_limit_.try_consume(now)) {
     const Nonce challenge = draw_nonce(environment_.random);
     source.set_challenge(challenge);
@@ -129,7 +136,7 @@ void PoleTracker::update_attachment() {
   if (!is_active()) return;
   BeaconSource* current = find_source(pole_);
   if (current) verify_source(*current);
-  if (!is_heard_within(current, kPoleTimeout) || environment_.now() >= reselect_at_) select_pole();
+  if (!current || !is_reachable(*current) || environment_.now() >= reselect_at_) select_pole();
   if (is_heard_within(find_source(pole_), kRefreshAge)) {
     solicitation_count_ = 0;
     solicitation_timer_.cancel();
@@ -147,7 +154,7 @@ void PoleTracker::select_pole() {
     const bool is_current = source.get_neighbor() == pole_;
     const std::uint64_t viewer_count = source.get_viewer_count();
     const std::uint64_t hysteresis = is_current ? 1 + viewer_count / 4 : 0;
-    return std::tuple(is_heard_within(&source, kRefreshAge),
+    return std::tuple(is_reachable(source),
                       is_current || source.get_silence_time() < now - kSilencePenalty,
                       viewer_count + hysteresis, source.get_certificate()->public_key.get_id());
   };

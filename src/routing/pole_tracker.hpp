@@ -23,6 +23,8 @@ class PoleTracker {
  private:
   bool is_active() const { return environment_.now() < active_until_; }
   bool is_heard_within(const BeaconSource* source, Duration duration) const;
+  /// Returns true if `source` was heard recently, and unicasts to it have not been failing since.
+  bool is_reachable(const BeaconSource& source) const;
   BeaconSource* find_source(std::optional<Neighbor> neighbor);
   BeaconSource& find_or_create_source(Neighbor neighbor);
 

@@ -1,0 +1,60 @@
+#include "link/dtim_batch.hpp"
+
+namespace ridgecast {
+namespace {
+
+/// The pause starts this long before the beacon, in which time most unicasts succeed or are
+/// dropped.
+constexpr Duration kPauseLead = 24ms;
+/// The estimate can be late by one aggregate and the driver's delay in reporting it.
+constexpr Duration kSubmissionLead = 6ms;
+constexpr Duration kPauseLag = 2ms;
+/// The preamble and the shortest wait for the channel.
+constexpr Duration kMinFrameOverhead = 54us;
+
+}  // namespace
+
+void DtimBatch::add_frame(Frame frame, TimePoint now) {
+  skip_missed_beacons(now);
+  frames_.push_back(std::move(frame));
+}
+
+void DtimBatch::record_drain(TimePoint now) {
+  if (now >= held_at_ + held_airtime_) return;
+  held_at_ = now;
+  beacon_at_ = now + kPeriod;
+}
+
+void DtimBatch::submit_frames(LinkDevice& device, Random& random, TimePoint now) {
+  skip_missed_beacons(now);
+  if (frames_.empty() || now < beacon_at_ - kPauseLead || device.get_queue_depth() > 0) return;
+  held_at_ = now;
+  held_airtime_ = {};
+  // In random order, a fade or a hidden pole's batch costs each block the same share.
+  for (; !frames_.empty(); frames_.pop_back()) {
+    std::swap(frames_[random.draw_index(frames_.size())], frames_.back());
+    const double megabits = static_cast<double>(frames_.back().get_wire_size()) * 8e-6;
+    held_airtime_ +=
+        kMinFrameOverhead + from_seconds(megabits / device.get_properties().broadcast_mbps);
+    device.send_frame(kBroadcastAddress, std::move(frames_.back()));
+  }
+  paused_until_ = beacon_at_ + kPauseLag;
+  beacon_at_ += kPeriod;
+}
+
+bool DtimBatch::are_unicasts_paused(TimePoint now) const {
+  return now < paused_until_ || (!frames_.empty() && now >= beacon_at_ - kPauseLead);
+}
+
+std::optional<TimePoint> DtimBatch::get_next_event_time(TimePoint now) const {
+  if (now < paused_until_) return paused_until_;
+  if (frames_.empty()) return std::nullopt;
+  return beacon_at_ - (are_unicasts_paused(now) ? kSubmissionLead : kPauseLead);
+}
+
+void DtimBatch::skip_missed_beacons(TimePoint now) {
+  const Duration overdue = now + kSubmissionLead - beacon_at_;
+  if (overdue >= 0s) beacon_at_ += (overdue / kPeriod + 1) * kPeriod;
+}
+
+}  // namespace ridgecast

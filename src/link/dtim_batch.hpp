@@ -1,0 +1,46 @@
+#pragma once
+
+#include "base/random.hpp"
+#include "link/link_device.hpp"
+
+namespace ridgecast {
+
+/// The data broadcasts that wait for an access point's next DTIM beacon.
+///
+/// The driver sends them ahead of its queue, with the contention window of any unicast that it is
+/// retrying, which can slow them eightfold. So a face pauses unicasts shortly before each beacon,
+/// and hands the batch over once the driver's queue is empty.
+///
+/// No driver reports the time of the beacon. But a unicast that completes before the batch could
+/// have been sent proves that the beacon is still to come, and each one moves the estimate later.
+class DtimBatch {
+ public:
+  /// hostapd's defaults. Its buffer holds 128 frames, of which control frames need a few.
+  static constexpr Duration kPeriod = 204800us;
+  static constexpr std::size_t kMaxFrameCount = 120;
+
+  bool is_full() const { return frames_.size() >= kMaxFrameCount; }
+  void add_frame(Frame frame, TimePoint now);
+  /// Records that a unicast has left the driver's queue.
+  void record_drain(TimePoint now);
+  /// Passes the batch to `device` if it is time to.
+  void submit_frames(LinkDevice& device, Random& random, TimePoint now);
+
+  bool are_unicasts_paused(TimePoint now) const;
+  /// Returns when the pause next starts or ends, if it will.
+  std::optional<TimePoint> get_next_event_time(TimePoint now) const;
+
+ private:
+  void skip_missed_beacons(TimePoint now);
+
+  std::vector<Frame> frames_;
+  /// The estimated time of the beacon for which `frames_` wait.
+  TimePoint beacon_at_;
+  TimePoint paused_until_;
+  /// The last time at which the driver is known to have held the previous batch, and the least
+  /// channel time that it needs.
+  TimePoint held_at_;
+  Duration held_airtime_{};
+};
+
+}  // namespace ridgecast
