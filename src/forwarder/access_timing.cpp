@@ -13,8 +13,9 @@ class AccessTiming final : public PollTiming {
   using PollTiming::PollTiming;
 
   TimePoint get_retry_time(const UpstreamRequest& upstream) const override {
-    return wait_for_share(environment_.now() +
-                          back_off(get_radio_timeout(250ms), 1.15, upstream.unanswered_count - 1));
+    return add_crowd_delay(environment_.now() + back_off(get_radio_timeout(250ms), 1.15,
+                                                         upstream.unanswered_count - 1),
+                           upstream, 0ms);
   }
 
   TimePoint get_poll_time(const PendingEntry& entry) const override {
@@ -24,9 +25,7 @@ class AccessTiming final : public PollTiming {
                                        : get_radio_timeout(get_unicast_timeout(entry)),
                  face_.has_radio_statistics() ? 1.5 : 1.25, upstream.idle_poll_count);
     const TimePoint time = defer_until_overdue(entry, environment_.now() + timeout);
-    const Duration spread =
-        upstream.is_broadcast ? environment_.random.draw_duration(0ms, kBroadcastPollSpread) : 0ms;
-    return wait_for_share(time + spread);
+    return add_crowd_delay(time, upstream, upstream.is_broadcast ? kBroadcastPollSpread : 0ms);
   }
 
   bool is_neighbor_silent(const UpstreamRequest& upstream) const override {
@@ -39,10 +38,15 @@ class AccessTiming final : public PollTiming {
   }
 
  private:
-  /// A request that waited at the gate would be stale by the time it left.
-  TimePoint wait_for_share(TimePoint time) const {
+  /// One lost broadcast makes a whole crowd poll, so the random delay grows with the crowd.
+  TimePoint add_crowd_delay(TimePoint time, const UpstreamRequest& upstream,
+                            Duration min_spread) const {
     const FeedbackGate* gate = face_.get_gate();
-    return gate != nullptr ? std::max(time, gate->get_share_time()) : time;
+    if (gate == nullptr) return time;
+    const Duration spread =
+        std::max(min_spread, upstream.is_urgent ? 0ms : gate->get_share_interval() / 3);
+    // A request that waited at the gate would be stale by the time it left.
+    return std::max(time + environment_.random.draw_duration(0ms, spread), gate->get_share_time());
   }
 
   Duration get_broadcast_timeout(const PendingEntry& entry) const {

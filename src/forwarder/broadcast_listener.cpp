@@ -1,5 +1,7 @@
 #include "forwarder/broadcast_listener.hpp"
 
+#include <bit>
+
 namespace ridgecast {
 namespace {
 
@@ -44,6 +46,30 @@ bool join_announced_broadcast(PendingEntry& entry, DemandTerms& terms, Random& r
   entry.upstream.is_broadcast = true;
   entry.upstream.ceiling = announcement->ceiling;
   return true;
+}
+
+unsigned count_repairable_layers(const PendingEntry& entry,
+                                 std::span<const BlockRequest::MissingPackets> missing) {
+  if (entry.segment == nullptr) return kMaxLayerCount;
+  const std::vector<Manifest::Block>& blocks = entry.segment->get_manifest()->blocks;
+  std::array<int, kMaxLayerCount> spare_counts{};
+  for (const Manifest::Block& block : blocks) spare_counts[block.layer] += block.packet_count;
+  for (const auto& [block, mask] : missing) {
+    if (block < blocks.size()) spare_counts[blocks[block].layer] -= 3 * std::popcount(mask);
+  }
+  return std::find_if(spare_counts.begin() + 1, spare_counts.end(),
+                      [](int count) { return count < 0; }) -
+         spare_counts.begin();
+}
+
+bool is_repair_futile(const PendingEntry& entry, const DemandTerms& terms,
+                      const BlockAssembler& assembler) {
+  const unsigned layer_count = entry.get_complete_layer_count();
+  if (!entry.upstream.is_broadcast || entry.upstream.corrupt_count > 0 || layer_count == 0 ||
+      terms.transfer_layer_count > 0)
+    return false;
+  return count_repairable_layers(
+             entry, assembler.list_missing_packets(*entry.segment, layer_count + 1)) <= layer_count;
 }
 
 }  // namespace ridgecast

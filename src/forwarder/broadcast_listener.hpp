@@ -1,5 +1,6 @@
 #pragma once
 
+#include "forwarder/block_assembler.hpp"
 #include "forwarder/pending_table.hpp"
 
 namespace ridgecast {
@@ -17,5 +18,15 @@ bool is_unrelated_announcement(const PendingEntry& entry, const BlockStatus& sta
 /// if no request is needed. A few requests are still sent, so that the pole can count its viewers;
 /// their `terms` stand for the suppressed ones too.
 bool join_announced_broadcast(PendingEntry& entry, DemandTerms& terms, Random& random);
+
+/// Returns how many layers lie below the first enhancement layer of which a third is `missing`. A
+/// phone that lacks so much did not hear the layer's broadcast, and would need a whole copy.
+unsigned count_repairable_layers(const PendingEntry& entry,
+                                 std::span<const BlockRequest::MissingPackets> missing);
+
+/// Returns true if the pole would not repair the next layer of `entry`, so that it can only wait
+/// for the broadcast. When a layer is held up, this keeps a whole crowd from asking for it.
+bool is_repair_futile(const PendingEntry& entry, const DemandTerms& terms,
+                      const BlockAssembler& assembler);
 
 }  // namespace ridgecast

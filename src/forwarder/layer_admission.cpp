@@ -28,6 +28,7 @@ constexpr Duration kMaxBaseDelay = 550ms;
 constexpr Duration kMaxEnhancementDelay = 1500ms;
 /// Feeds that publish at the same moment fill an access channel for most of a segment duration.
 constexpr Duration kMaxLastHopDelay = 2300ms;
+constexpr double kLateReceiverShare = 0.04;
 
 }  // namespace
 
@@ -90,8 +91,9 @@ void LayerAdmission::record_queue_delay(unsigned layer, Duration delay) {
 
 void LayerAdmission::record_late_receiver(LinkAddress phone) {
   if (std::ranges::count(late_receivers_, phone) > 0) return;
-  // One phone alone may be walking away, or lying.
-  if (late_receivers_.size() < late_receivers_.capacity()) {
+  // A few phones may be joining, walking away, or lying.
+  if (static_cast<double>(late_receivers_.size()) <
+      std::max(2.0, kLateReceiverShare * get_phone_viewer_count())) {
     late_receivers_.push_back(phone);
   } else {
     lateness_.is_base_late = true;

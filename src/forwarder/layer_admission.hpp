@@ -1,6 +1,5 @@
 #pragma once
 
-#include <boost/container/static_vector.hpp>
 #include <map>
 
 #include "forwarder/channel_budget.hpp"
@@ -103,7 +102,7 @@ class LayerAdmission {
   ChannelBudget budget_;
   std::map<FlowKey, Flow> flows_;
   Lateness lateness_;
-  boost::container::static_vector<LinkAddress, 2> late_receivers_;
+  std::vector<LinkAddress> late_receivers_;
   Thresholds thresholds_;
   double admitted_airtime_ = 0;
   bool are_enhancements_paused_ = false;

@@ -129,8 +129,10 @@ void Requester::advance_request(PendingEntry& entry, const DemandTerms& terms) {
   }
   if (!upstream.neighbor) return;
   DemandTerms sent_terms = terms;
-  if (!is_new_neighbor || !join_announced_broadcast(entry, sent_terms, context_.environment.random))
-    return send_request(entry, sent_terms);
+  const bool is_suppressed =
+      is_new_neighbor ? join_announced_broadcast(entry, sent_terms, context_.environment.random)
+                      : is_repair_futile(entry, terms, assembler_);
+  if (!is_suppressed) return send_request(entry, sent_terms);
   upstream.next_poll_at = timings_[upstream.neighbor->face]->get_poll_time(entry);
   entry.notify_demands();
 }

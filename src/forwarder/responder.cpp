@@ -3,6 +3,8 @@
 #include <bit>
 #include <cmath>
 
+#include "forwarder/broadcast_listener.hpp"
+
 namespace ridgecast {
 namespace {
 
@@ -34,20 +36,6 @@ bool is_answered_by_data(const UnicastDelivery& delivery, const BlockRequest& re
   return delivery.is_for_phone && request.transfer_layer_count == 0 && !request.is_initial() &&
          !request.missing.empty() && delivery.get_ceiling() >= request.playback_layer_count &&
          delivery.get_entry().is_satisfied(delivery.terms);
-}
-
-/// Returns how many layers lie below the first enhancement layer of which `request` lacks a third.
-unsigned count_repairable_layers(const PendingEntry& entry, const BlockRequest& request) {
-  if (entry.segment == nullptr) return kMaxLayerCount;
-  const std::vector<Manifest::Block>& blocks = entry.segment->get_manifest()->blocks;
-  std::array<int, kMaxLayerCount> spare_counts{};
-  for (const Manifest::Block& block : blocks) spare_counts[block.layer] += block.packet_count;
-  for (const auto& [block, mask] : request.missing) {
-    if (block < blocks.size()) spare_counts[blocks[block].layer] -= 3 * std::popcount(mask);
-  }
-  return std::find_if(spare_counts.begin() + 1, spare_counts.end(),
-                      [](int count) { return count < 0; }) -
-         spare_counts.begin();
 }
 
 /// Counts a request, and returns how many arrive in the time that a broadcast of the segment takes.
@@ -182,9 +170,8 @@ void Responder::admit_layers(UnicastDelivery& delivery, const BlockRequest& requ
   const PendingEntry& entry = delivery.get_entry();
   const BroadcastDelivery* broadcast = broadcast_sender_.find_delivery(request.key);
   if (request.is_after_broadcast && !request.is_unicast_only && broadcast != nullptr) {
-    // A phone that lacks most of a layer did not hear its broadcast, and would need a whole copy.
-    delivery.admitted_layer_count = std::min<unsigned>(broadcast->admitted_layer_count,
-                                                       count_repairable_layers(entry, request));
+    delivery.admitted_layer_count = std::min<unsigned>(
+        broadcast->admitted_layer_count, count_repairable_layers(entry, request.missing));
     delivery.not_before = context_.now() + kRepairGatherTime;
     return;
   }

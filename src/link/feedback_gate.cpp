@@ -17,13 +17,17 @@ constexpr Duration kMaxGateBackoff = 8s;
 
 }  // namespace
 
+Duration FeedbackGate::get_share_interval() const {
+  return from_seconds(crowd_size_ / kCellFrameRate);
+}
+
 void FeedbackGate::record_crowd_size(double viewer_count) {
   crowd_size_ = std::max(viewer_count, kCrowdDecay * crowd_size_);
 }
 
 void FeedbackGate::record_transmission(TimePoint now, double busy_ratio, Random& random) {
   const double jitter = 0.5 + random.draw_fraction();
-  const double interval_seconds = crowd_size_ / kCellFrameRate;
+  const double interval_seconds = to_seconds(get_share_interval());
   share_available_at_ =
       std::max(share_available_at_, now - from_seconds((kBurstFrameCount - 1) * interval_seconds)) +
       from_seconds(interval_seconds * jitter);

@@ -15,6 +15,8 @@ class FeedbackGate {
   TimePoint get_open_time() const { return std::max(share_available_at_, backoff_end_); }
   /// Returns when the phone's share of the cell's rate next allows a transmission.
   TimePoint get_share_time() const { return share_available_at_; }
+  /// Returns the time in which each phone of the cell may transmit once.
+  Duration get_share_interval() const;
   /// Takes the pole's count of its viewers from a beacon.
   void record_crowd_size(double viewer_count);
   void record_transmission(TimePoint now, double busy_ratio, Random& random);
