@@ -91,6 +91,10 @@ void read_fields(ByteReader& reader, SyncReply& reply) {
   if (reply.child_hashes.size() > FingerprintRange::kChildCount) reader.invalidate();
 }
 
+void write_fields(Writer& writer, const RecordPush& push) { write_fields(writer, push.records); }
+
+void read_fields(ByteReader& reader, RecordPush& push) { read_fields(reader, push.records); }
+
 void write_fields(Writer& writer, const ndn::Name& name) {
   writer.write_integer(QueryType::name);
   writer.write_bytes(name.get_value());
@@ -201,11 +205,13 @@ std::optional<Message> decode_message(ByteSpan body) {
 template Bytes encode_message(const Summary&);
 template Bytes encode_message(const SyncRequest&);
 template Bytes encode_message(const SyncReply&);
+template Bytes encode_message(const RecordPush&);
 template Bytes encode_message(const QueryRequest&);
 template Bytes encode_message(const QueryReply&);
 template std::optional<Summary> decode_message(ByteSpan);
 template std::optional<SyncRequest> decode_message(ByteSpan);
 template std::optional<SyncReply> decode_message(ByteSpan);
+template std::optional<RecordPush> decode_message(ByteSpan);
 template std::optional<QueryRequest> decode_message(ByteSpan);
 template std::optional<QueryReply> decode_message(ByteSpan);
 

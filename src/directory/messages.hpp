@@ -46,7 +46,6 @@ struct SyncRequest {
   std::vector<Fingerprint> fingerprints;
 };
 
-/// Answers a SyncRequest or, with nonce 0, pushes new records.
 struct SyncReply {
   static constexpr MessageType kType = MessageType::directory_records;
   std::uint32_t nonce = 0;
@@ -55,6 +54,12 @@ struct SyncReply {
   std::vector<std::uint64_t> child_hashes;
   /// The contents of a range, or the requested records that did not fit.
   std::vector<Fingerprint> fingerprints;
+  Bundle records;
+};
+
+/// A broadcast of new records.
+struct RecordPush {
+  static constexpr MessageType kType = MessageType::directory_push;
   Bundle records;
 };
 
@@ -78,7 +83,7 @@ struct QueryReply {
   Bundle records;
 };
 
-/// Both functions are defined for the five messages above.
+/// Both functions are defined for the six messages above.
 template <typename Message>
 Bytes encode_message(const Message& message);
 template <typename Message>

@@ -24,8 +24,8 @@ bool is_relevant(const RecordIndex& index, const DecodedRecord& record) {
 }  // namespace
 
 PhoneResolver::PhoneResolver(const Context& context) : Resolver(context) {
-  context.set_backbone_handler<SyncReply>(
-      [this](Neighbor, const SyncReply& push) { on_push(push); });
+  context.set_backbone_handler<RecordPush>(
+      [this](Neighbor, const RecordPush& push) { on_push(push); });
 }
 
 bool PhoneResolver::try_admit_broadcast() {
@@ -93,7 +93,7 @@ void PhoneResolver::handle_refusal(Lookup& lookup, ErrorCode reason) {
   lookup.fail_lookup(reason);
 }
 
-void PhoneResolver::on_push(const SyncReply& push) {
+void PhoneResolver::on_push(const RecordPush& push) {
   RecordStore& store = get_context().store;
   if (store.get_index().get_used_bytes() == 0) return;
   for (const SignedRecord& record : push.records) {

@@ -46,8 +46,8 @@ void RecordPusher::schedule_broadcast(Duration min_delay) {
 }
 
 void RecordPusher::broadcast_next_bundle() {
-  SyncReply backbone_push;
-  SyncReply access_push;
+  RecordPush backbone_push;
+  RecordPush access_push;
   for (QueuedRecord& queued : queue_) {
     if (!try_append_records(backbone_push.records, {queued.record}, kMaxBroadcastBundleSize)) break;
     if (queued.is_for_phones) access_push.records.push_back(queued.record);

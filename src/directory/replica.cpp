@@ -21,6 +21,7 @@ Replica::Replica(const Context& context)
   context.set_handler<Summary>(std::bind_front(&Replica::on_summary, this));
   context.set_backbone_handler<SyncRequest>(std::bind_front(&Replica::on_request, this));
   context.set_backbone_handler<SyncReply>(std::bind_front(&Replica::on_reply, this));
+  context.set_backbone_handler<RecordPush>(std::bind_front(&Replica::on_push, this));
   context.router.add_neighbor_listener([this](const NeighborInfo&) { reset_summary_interval(); });
   context.store.get_listeners().on_record_lost = [this] { known_hashes_.clear(); };
   reset_summary_interval();
@@ -58,14 +59,21 @@ void Replica::on_request(Neighbor sender, const SyncRequest& request) {
 }
 
 void Replica::on_reply(Neighbor sender, const SyncReply& reply) {
-  const bool is_pulled = reply.nonce != 0 && reconciliation_;
+  if (!reconciliation_) return on_push(sender, {reply.records});
   const Bundle new_records = context_.store.add_records(reply.records);
   if (!new_records.empty()) {
-    if (is_pulled) readiness_.on_records_pulled();
-    if (!is_pulled || !reconciliation_->is_bulk_transfer()) pusher_.push_records(new_records);
+    readiness_.on_records_pulled();
+    if (!reconciliation_->is_bulk_transfer()) pusher_.push_records(new_records);
     reset_summary_interval();
   }
-  if (is_pulled) reconciliation_->on_reply(sender, reply, new_records.size());
+  reconciliation_->on_reply(sender, reply, new_records.size());
+}
+
+void Replica::on_push(Neighbor /*sender*/, const RecordPush& push) {
+  const Bundle new_records = context_.store.add_records(push.records);
+  if (new_records.empty()) return;
+  pusher_.push_records(new_records);
+  reset_summary_interval();
 }
 
 void Replica::start_reconciliation(Neighbor neighbor) {

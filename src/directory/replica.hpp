@@ -22,6 +22,7 @@ class Replica {
   void on_summary(Neighbor sender, const Summary& summary);
   void on_request(Neighbor sender, const SyncRequest& request);
   void on_reply(Neighbor sender, const SyncReply& reply);
+  void on_push(Neighbor sender, const RecordPush& push);
   bool should_reconcile(Neighbor neighbor, const Summary& summary);
   void start_reconciliation(Neighbor neighbor);
   void on_reconciliation_done(const Reconciliation::Outcome& outcome);

@@ -13,6 +13,7 @@ constexpr Duration kOverhearingTime = kSegmentDuration + 500ms;
 DataReceiver::DataReceiver(ForwarderContext& context, BlockAssembler& assembler,
                            Requester& requester)
     : context_(context), assembler_(assembler), requester_(requester) {
+  context.link.set_verification_filter(std::bind_front(&DataReceiver::should_verify, this));
   context.link.set_handler(MessageType::block_status,
                            std::bind_front(&DataReceiver::on_status, this));
   context.link.set_data_handler(MessageType::manifest,
@@ -30,14 +31,20 @@ void DataReceiver::prepare_playback(const StreamPtr& stream) {
   overheard_.replay_messages(stream->id);
 }
 
+bool DataReceiver::should_verify(const UnverifiedMessage& message) {
+  if (message.type != MessageType::block_status && message.type != MessageType::manifest)
+    return true;
+  if (find_active_stream(ByteReader(message.body).read_integer<StreamId>()) != nullptr) return true;
+  if (overheard_.should_retain(0)) overheard_.retain_signed_message(message);
+  return false;
+}
+
 void DataReceiver::on_status(Neighbor sender, ByteSpan body) {
   const auto status = decode_block_status(body);
   if (!status || status->ceiling > kMaxLayerCount) {
     context_.environment.counters.increment("drop.malformed_status");
-  } else if (find_active_stream(status->key.stream) != nullptr) {
+  } else {
     requester_.on_status(sender, *status);
-  } else if (status->is_broadcast && !status->is_repeat && overheard_.should_retain(1)) {
-    overheard_.retain_message(status->key.stream, sender, MessageType::block_status, body, {});
   }
 }
 
@@ -45,11 +52,7 @@ void DataReceiver::on_manifest(Neighbor sender, ByteSpan body, const Buffer& pac
   const auto header = decode_manifest_header(body);
   if (!header) return context_.environment.counters.increment("drop.malformed_manifest");
   StreamState* state = find_active_stream(header->key.stream);
-  if (state == nullptr) {
-    if (overheard_.should_retain(0))
-      overheard_.retain_message(header->key.stream, sender, MessageType::manifest, body, packet);
-    return;
-  }
+  if (state == nullptr) return;
   PendingEntry* entry = requester_.get_table().find_entry(header->key);
   if (!is_acceptable(sender, entry) || (entry != nullptr && entry->segment != nullptr)) return;
 

@@ -16,6 +16,8 @@ class DataReceiver {
   void prepare_playback(const StreamPtr& stream);
 
  private:
+  /// Returns false, and may retain `message` unverified, if it is about an inactive stream.
+  bool should_verify(const UnverifiedMessage& message);
   void on_status(Neighbor sender, ByteSpan body);
   void on_manifest(Neighbor sender, ByteSpan body, const Buffer& packet);
   void on_symbol(Neighbor sender, ByteSpan body, const Buffer& symbol);

@@ -15,10 +15,12 @@ class OverheardFrames {
 
   bool should_retain(unsigned layer) const;
   void retain_message(StreamId stream, Neighbor sender, MessageType type, ByteSpan body,
-                      const Buffer& fragment);
+                      const Buffer& fragment, Buffer section = {});
+  /// Retains a manifest or an announcement with its credential, unless it repeats a recent one.
+  void retain_signed_message(const UnverifiedMessage& message);
   /// Records that a client on this phone is playing video.
   void extend_listening();
-  /// Passes the retained messages of `stream` through the link layer again.
+  /// Verifies and delivers the retained messages of `stream`.
   void replay_messages(StreamId stream);
 
  private:
@@ -27,15 +29,20 @@ class OverheardFrames {
     Neighbor sender;
     TimePoint received_at;
     Buffer fragment;
+    Buffer section;  ///< Empty for a symbol.
     std::array<std::uint8_t, 16> body;
     std::uint8_t body_size;
     MessageType type;
   };
 
+  void replay_message(const Message& message);
+
   ForwarderContext& context_;
   TimePoint listening_until_;
 
   boost::container::deque<Message> messages_;
+  /// The hashes of the latest signed messages.
+  boost::circular_buffer_space_optimized<std::size_t> recent_hashes_{16};
   std::size_t byte_count_ = 0;
 };
 

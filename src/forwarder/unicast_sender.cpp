@@ -81,7 +81,8 @@ std::optional<Priority> UnicastSender::select_batch() {
   std::vector<UnicastDelivery*> finished;
   std::erase_if(active_deliveries_, [&](UnicastDelivery* delivery) {
     const std::optional<unsigned> layer = delivery->find_unsent_layer();
-    if (!layer || monitor.has_failed_since(delivery->receiver, delivery->requested_at)) {
+    if (!layer || monitor.has_failed_since(face_.get_link_address(delivery->receiver),
+                                           delivery->requested_at)) {
       finished.push_back(delivery);
       return false;
     }

@@ -30,7 +30,7 @@ ControlOutbox::ControlOutbox(Face& face, Environment& environment, NodeRole role
 void ControlOutbox::push_frame(LinkAddress destination, Frame frame) {
   drop_expired_frames();
   if (frame.fragment.empty() &&
-      queue_.merge_messages(destination, frame, face_.get_properties().mtu))
+      queue_.merge_messages(destination, frame, face_.get_properties().mtu - kMaxCredentialSize))
     return;
   if (!queue_.push_frame(destination, std::move(frame),
                          environment_.now() + (gate_ ? kGatedFrameLifetime : kFrameLifetime)))
@@ -65,17 +65,20 @@ void ControlOutbox::send_batch(std::size_t /*max_frame_count*/) {
 
   Frame packed;
   while (!queue_.empty() && queue_.front().frame.fragment.empty() &&
-         packed.fields.size() + kAddresseeSize + queue_.front().frame.get_wire_size() + 2 <=
+         packed.fields.size() + kAddresseeSize + kMaxCredentialSize +
+                 queue_.front().frame.get_wire_size() + 2 <=
              face_.get_properties().mtu) {
-    const FrameQueue::Item item = queue_.pop_frame();
+    FrameQueue::Item item = queue_.pop_frame();
+    face_.seal_frame(item.destination, item.frame);
     Bytes address;
-    ByteWriter(address).write_integer(item.destination);
+    ByteWriter(address).write_integer(face_.get_link_address(item.destination));
     packed.add_message(MessageType::addressee, address);
     packed.fields.insert(packed.fields.end(), item.frame.fields.begin(), item.frame.fields.end());
   }
   if (!packed.fields.empty()) return face_.transmit_frame(kBroadcastAddress, std::move(packed));
   // A manifest is of use to every phone that waits for it.
-  if (queue_.front().frame.fragment.empty()) return transmit_front();
+  if (queue_.front().frame.fragment.empty() || !is_alias(queue_.front().destination))
+    return transmit_front();
   face_.transmit_frame(kBroadcastAddress, queue_.pop_frame().frame);
 }
 

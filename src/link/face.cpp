@@ -1,6 +1,7 @@
 #include "link/face.hpp"
 
 #include "link/fragmentation.hpp"
+#include "link/frame_section.hpp"
 
 namespace ridgecast {
 namespace {
@@ -72,7 +73,14 @@ bool Face::send_packet(LinkAddress destination, Frame frame) {
   return false;
 }
 
+void Face::seal_frame(LinkAddress destination, Frame& frame) {
+  if (authenticator_ != nullptr) seal_section(*authenticator_, {id_, destination}, frame);
+}
+
 void Face::transmit_frame(LinkAddress destination, Frame frame) {
+  const LinkAddress address = get_link_address(destination);
+  if (is_alias(address)) return environment_.counters.increment("drop.phone_session_evicted");
+  seal_frame(destination, frame);
   const std::size_t mtu = get_properties().mtu;
   if (frame.get_wire_size() > mtu) {
     for (Frame& piece : split_frame(frame, mtu, next_piece_sequence_)) {
@@ -86,7 +94,7 @@ void Face::transmit_frame(LinkAddress destination, Frame frame) {
     return schedule_poll();
   }
   const std::size_t previous_depth = device_.get_queue_depth();
-  device_.send_frame(destination, std::move(frame));
+  device_.send_frame(address, std::move(frame));
   const bool is_queued = device_.get_queue_depth() > previous_depth;
   if (is_broadcast) are_broadcasts_held_ = !is_queued;
   if (is_queued) {

@@ -3,7 +3,7 @@
 #include "link/channel_monitor.hpp"
 #include "link/control_outbox.hpp"
 #include "link/dtim_batch.hpp"
-#include "link/message_link.hpp"
+#include "link/message_authenticator.hpp"
 #include "link/transmit_window.hpp"
 
 namespace ridgecast {
@@ -26,6 +26,14 @@ class Face {
   /// Returns true if the driver holds broadcasts for the DTIM beacon, outside its queue.
   bool are_broadcasts_held() const { return are_broadcasts_held_; }
   DtimBatch& get_dtim_batch() { return dtim_batch_; }
+
+  void set_authenticator(MessageAuthenticator& authenticator) { authenticator_ = &authenticator; }
+  /// Adds the credential that `frame` needs, if any. transmit_frame() does so itself.
+  void seal_frame(LinkAddress destination, Frame& frame);
+  /// Returns the address by which the driver knows `neighbor`, which may be an alias.
+  LinkAddress get_link_address(LinkAddress neighbor) const {
+    return is_alias(neighbor) ? authenticator_->resolve_alias(neighbor) : neighbor;
+  }
 
   void send_message(LinkAddress destination, MessageType type, ByteSpan body);
   void send_control_frame(LinkAddress destination, Frame frame);
@@ -80,6 +88,7 @@ class Face {
   FaceId id_;
   LinkDevice& device_;
   Environment& environment_;
+  MessageAuthenticator* authenticator_ = nullptr;
   ChannelMonitor monitor_;
   ControlOutbox control_outbox_;
   PacketSource packet_source_;

@@ -21,7 +21,7 @@ struct PieceHeader {
 /// Reads the fragmentation fields of `frame`, and copies its other fields to `remainder`, if given.
 PieceHeader read_piece_header(const Frame& frame, Frame* remainder = nullptr) {
   PieceHeader header;
-  ByteReader reader({frame.fields.data(), frame.fields.size()});
+  ByteReader reader(frame.get_fields());
   while (reader.has_more()) {
     const auto [type, value] = reader.read_element();
     if (type == ndn::lp::kSequence) {

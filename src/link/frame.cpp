@@ -26,7 +26,7 @@ void Frame::add_message(MessageType type, ByteSpan body) {
 }
 
 bool is_plain_frame(const Frame& frame) {
-  ByteReader reader({frame.fields.data(), frame.fields.size()});
+  ByteReader reader(frame.get_fields());
   while (reader.has_more()) {
     if (is_message_field(reader.read_element().type)) return false;
   }
@@ -37,7 +37,7 @@ void encode_frame(const Frame& frame, Bytes& output) {
   ByteWriter writer(output);
   writer.write_var_number(ndn::lp::kLpPacket);
   writer.write_var_number(get_value_size(frame));
-  writer.write_bytes({frame.fields.data(), frame.fields.size()});
+  writer.write_bytes(frame.get_fields());
   if (!frame.fragment.empty()) writer.write_element(ndn::lp::kFragment, frame.fragment);
 }
 
@@ -67,7 +67,8 @@ std::optional<Frame> decode_frame(ByteSpan wire) {
 std::optional<MessageType> find_first_message_type(const Frame& frame) {
   std::optional<MessageType> first_type;
   visit_messages(frame, [&](MessageType type, ByteSpan) {
-    if (!first_type && type != MessageType::addressee) first_type = type;
+    if (!first_type && type != MessageType::addressee && type != MessageType::credential)
+      first_type = type;
   });
   return first_type;
 }

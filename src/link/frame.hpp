@@ -11,7 +11,7 @@ namespace ridgecast {
 inline constexpr std::size_t kMaxPacketSize = 8800;
 
 /// The first byte of every message. A node drops and counts messages of another version.
-inline constexpr std::uint8_t kProtocolVersion = 1;
+inline constexpr std::uint8_t kProtocolVersion = 2;
 
 /// Ridgecast's private NDNLPv2 header fields. Each field holds one message. The types lie in
 /// 800-959 with the low two bits zero, so other NDN implementations ignore them.
@@ -37,6 +37,8 @@ enum class MessageType : std::uint16_t {
   directory_summary = 928,
   directory_records = 932,
   directory_request = 936,
+  credential = 940,  ///< Authenticates the messages after it, up to the next addressee.
+  directory_push = 944,
 };
 
 /// One NDNLPv2 LpPacket. The fragment is a shared buffer, so forwarding never copies a chunk.
@@ -46,6 +48,7 @@ struct Frame {
   /// An Interest, a Data packet, a piece of a larger frame, a repair symbol, or empty.
   Buffer fragment;
 
+  ByteSpan get_fields() const { return {fields.data(), fields.size()}; }
   std::size_t get_wire_size() const;
   void add_message(MessageType type, ByteSpan body);
 };
@@ -54,6 +57,11 @@ struct Frame {
 constexpr bool is_message_field(std::uint64_t type) {
   return type >= static_cast<std::uint64_t>(MessageType::block_symbol) && type < 960 &&
          type % 4 == 0;
+}
+
+/// Returns true if `field` holds a message of the current protocol version.
+constexpr bool is_current_message(const ByteReader::Element& field) {
+  return is_message_field(field.type) && !field.value.empty() && field.value[0] == kProtocolVersion;
 }
 
 /// Maps the message types to consecutive indices.
@@ -65,15 +73,15 @@ inline constexpr std::size_t kMessageTypeCount = get_message_index(MessageType{9
 /// Calls `visit(type, body)` for each message of the current protocol version in `frame`.
 template <typename Visitor>
 void visit_messages(const Frame& frame, Visitor&& visit) {
-  ByteReader reader({frame.fields.data(), frame.fields.size()});
+  ByteReader reader(frame.get_fields());
   while (reader.has_more()) {
-    const auto [type, value] = reader.read_element();
-    if (is_message_field(type) && !value.empty() && value[0] == kProtocolVersion) {
-      visit(static_cast<MessageType>(type), value.subspan(1));
-    }
+    const ByteReader::Element field = reader.read_element();
+    if (is_current_message(field))
+      visit(static_cast<MessageType>(field.type), field.value.subspan(1));
   }
 }
 
+/// Skips addressees and credentials.
 std::optional<MessageType> find_first_message_type(const Frame& frame);
 
 /// Returns true if `frame` has no message field, so its fragment is for the Interest plane.

@@ -6,11 +6,23 @@
 
 namespace ridgecast {
 
-/// A node's faces, and the dispatch of what they receive.
+/// A received message whose credential has not been verified.
+struct UnverifiedMessage {
+  Neighbor sender;
+  MessageType type{};
+  ByteSpan body;
+  /// The part of the frame that holds the message and its credential.
+  ByteSpan section;
+  const Buffer& fragment;
+  TimePoint received_at;
+};
+
+/// A node's faces, and the authentication and dispatch of what they receive.
 class LinkLayer final : public MessageLink {
  public:
   /// Gets a message together with the fragment of its frame.
   using DataHandler = std::function<void(Neighbor sender, ByteSpan body, const Buffer& fragment)>;
+  using VerificationFilter = std::function<bool(const UnverifiedMessage&)>;
   using PacketHandler = std::function<void(Neighbor sender, const Frame& frame)>;
 
   LinkLayer(Environment& environment, const std::vector<LinkDevice*>& devices,
@@ -43,6 +55,16 @@ class LinkLayer final : public MessageLink {
 
   bool has_packet_handler() const { return packet_handler_ != nullptr; }
 
+  /// Until this call, the node creates no credentials and drops the messages that need one.
+  void set_authenticator(MessageAuthenticator& authenticator);
+  /// `filter` sees each message that needs a credential. If it returns false, the message is
+  /// neither verified nor delivered.
+  void set_verification_filter(VerificationFilter filter) { filter_ = std::move(filter); }
+  /// Returns the sender of `message`, or nothing if it is forged, altered or replayed.
+  std::optional<Neighbor> authenticate_sender(const UnverifiedMessage& message);
+  /// Passes a message to its handler with no authentication.
+  void deliver_message(Neighbor sender, MessageType type, ByteSpan body, const Buffer& fragment);
+
   void on_frame_received(Neighbor sender, const Frame& frame);
 
  private:
@@ -53,6 +75,8 @@ class LinkLayer final : public MessageLink {
   std::vector<std::unique_ptr<Face>> faces_;
   std::vector<Reassembler> reassemblers_;
   PacketHandler packet_handler_;
+  MessageAuthenticator* authenticator_ = nullptr;
+  VerificationFilter filter_;
   /// Indexed by a hash of the requester, so that the table does not grow with the neighbours.
   std::vector<TokenBucket> refusal_budgets_;
 };

@@ -20,8 +20,9 @@ struct Neighbor {
   }
 };
 
-/// Unreliable, unauthenticated one-hop messages, sent ahead of all video. Messages for one
-/// destination share frames; one that exceeds the MTU is fragmented. Bytes can arrive altered.
+/// Unreliable one-hop messages, sent ahead of all video. Messages for one destination share frames;
+/// one that exceeds the MTU is fragmented. A message can arrive altered or forged, unless its type
+/// needs_credential() and its sender is a known pole or publisher, or an alias.
 class MessageLink {
  public:
   using Handler = std::function<void(Neighbor sender, ByteSpan body)>;

@@ -26,6 +26,7 @@ struct Node::Parts {
         directory(create_directory(environment, link, *router, trust, config.role,
                                    config.sharing_kbps > 0)),
         segment_store(environment, config.custody_bytes) {
+    link.set_authenticator(router->get_message_authenticator());
     const TransportContext transport_context{config,  environment, link,
                                              *router, *directory,  segment_store};
     transport = strategy.create_transport ? strategy.create_transport(transport_context)

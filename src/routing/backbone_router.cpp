@@ -15,7 +15,8 @@ BackboneRouter::BackboneRouter(Environment& environment, MessageLink& link, Trus
       trees_(environment, link_, routes_),
       selector_(routes_, requester_, trees_),
       datagrams_(environment, link_, routes_, selector_),
-      search_(environment, link_, neighbors_, routes_) {
+      search_(environment, link_, neighbors_, routes_),
+      credentials_(environment, link, identity, neighbors_, beacon_senders_) {
   neighbors_.add_observer([this](AdjacencyEvent event, const Adjacency& adjacency) {
     if (event == AdjacencyEvent::reachable) get_listeners().notify_neighbor(adjacency.get_info());
   });

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "routing/beacon_sender.hpp"
+#include "routing/backbone_credentials.hpp"
 #include "routing/datagram_service.hpp"
 #include "routing/holder_search.hpp"
 #include "routing/neighbor_monitor.hpp"
@@ -17,6 +17,7 @@ class BackboneRouter final : public RouterBase {
   std::vector<NeighborInfo> list_neighbors() const override;
   std::optional<KeyRole> get_neighbor_role(Neighbor neighbor) const override;
   std::vector<RouteInfo> list_routes() const override;
+  MessageAuthenticator& get_message_authenticator() override { return credentials_; }
 
   std::optional<Neighbor> find_pole() override { return std::nullopt; }
   std::optional<Neighbor> select_next_hop(NodeId destination, std::optional<StreamId> stream,
@@ -70,6 +71,7 @@ class BackboneRouter final : public RouterBase {
   DatagramService datagrams_;
   HolderSearch search_;
   std::map<FaceId, BeaconSender> beacon_senders_;
+  BackboneCredentials credentials_;
   std::optional<Bytes> announcement_;
 };
 

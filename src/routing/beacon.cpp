@@ -43,4 +43,14 @@ std::optional<Beacon> verify_beacon(ByteSpan message, LinkAddress sender, TrustS
   return beacon;
 }
 
+Bytes encode_signed_broadcast(Nonce epoch, std::uint64_t timestamp, const Digest& digest) {
+  Bytes bytes;
+  ByteWriter writer(bytes);
+  writer.write_bytes(to_bytes("ridgecast broadcast"));
+  writer.write_integer(epoch);
+  writer.write_integer(timestamp);
+  writer.write_bytes(digest);
+  return bytes;
+}
+
 }  // namespace ridgecast::routing

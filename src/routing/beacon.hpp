@@ -12,7 +12,7 @@ inline constexpr Duration kBeaconInterval = 500ms;
 struct Beacon {
   /// Identifies one run of the pole's process.
   Nonce epoch{};
-  /// Increases with each beacon of one epoch.
+  /// The milliseconds since the epoch began. It increases with each beacon.
   std::uint64_t counter = 0;
   /// The nonce of the solicitation that the beacon answers, if it had one.
   Nonce challenge{};
@@ -23,5 +23,8 @@ struct Beacon {
 Bytes sign_beacon(const Beacon& beacon, LinkAddress sender, const PrivateKey& key);
 /// Returns nothing unless a pole signed `message` for `sender`.
 std::optional<Beacon> verify_beacon(ByteSpan message, LinkAddress sender, TrustStore& trust);
+
+/// Returns what a pole signs for a broadcast with `digest`. `timestamp` is as a beacon's counter.
+Bytes encode_signed_broadcast(Nonce epoch, std::uint64_t timestamp, const Digest& digest);
 
 }  // namespace ridgecast::routing

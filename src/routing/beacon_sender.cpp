@@ -35,7 +35,8 @@ void BeaconSender::on_solicitation(Neighbor sender, ByteSpan body) {
 }
 
 Bytes BeaconSender::create_beacon(Nonce challenge) {
-  return sign_beacon({epoch_, ++counter_, challenge, viewer_count_, identity_.certificate},
+  counter_ = std::max(counter_ + 1, get_timestamp());
+  return sign_beacon({epoch_, counter_, challenge, viewer_count_, identity_.certificate},
                      link_.get_properties(face_).local_address, identity_.key);
 }
 

@@ -13,6 +13,9 @@ class BeaconSender {
 
   void set_viewer_count(std::size_t viewer_count) { viewer_count_ = viewer_count; }
   void on_solicitation(Neighbor sender, ByteSpan body);
+  Nonce get_epoch() const { return epoch_; }
+  /// Returns the milliseconds since the epoch began.
+  std::uint64_t get_timestamp() const { return (environment_.now() - started_at_) / 1ms; }
 
  private:
   Bytes create_beacon(Nonce challenge);
@@ -26,6 +29,7 @@ class BeaconSender {
   FaceId face_;
   Identity identity_;
   Nonce epoch_;
+  TimePoint started_at_ = environment_.now();
   std::uint64_t counter_ = 0;
   std::size_t viewer_count_ = 0;
   Bytes beacon_;

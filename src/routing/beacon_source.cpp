@@ -34,6 +34,14 @@ BeaconSource::Verdict BeaconSource::verify_stored_beacon(TrustStore& trust) {
   return Verdict::fresh;
 }
 
+bool BeaconSource::verify_broadcast(ByteReader credential, const Digest& digest,
+                                    TimePoint received_at) const {
+  const std::uint64_t timestamp = credential.read_var_number();
+  return certificate_->public_key.verify_signature(
+             encode_signed_broadcast(epoch_, timestamp, digest), credential.get_remaining()) &&
+         received_at < counter_expires_at_ + static_cast<std::int64_t>(timestamp - counter_) * 1ms;
+}
+
 void BeaconSource::record_silence(TimePoint now) {
   silent_at_ = now;
   unverified_beacon_ = Bytes();

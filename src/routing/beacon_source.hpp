@@ -16,6 +16,7 @@ class BeaconSource {
   Neighbor get_neighbor() const { return neighbor_; }
   /// Returns null until a beacon has been verified.
   const CertificatePtr& get_certificate() const { return certificate_; }
+  Nonce get_epoch() const { return epoch_; }
   std::uint64_t get_viewer_count() const { return viewer_count_; }
   TimePoint get_silence_time() const { return silent_at_; }
   TimePoint get_received_time() const { return received_at_; }
@@ -25,6 +26,9 @@ class BeaconSource {
 
   void store_beacon(ByteSpan message, TimePoint now);
   Verdict verify_stored_beacon(TrustStore& trust);
+  /// Returns true if `credential` holds the pole's signature of `digest`, with a timestamp that was
+  /// recent at `received_at`. It needs a certificate.
+  bool verify_broadcast(ByteReader credential, const Digest& digest, TimePoint received_at) const;
   void record_reply(TimePoint now) { heard_at_ = now; }
   /// Discards all evidence that the device is in range.
   void record_silence(TimePoint now);

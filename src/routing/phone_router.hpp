@@ -1,6 +1,6 @@
 #pragma once
 
-#include "routing/pole_tracker.hpp"
+#include "routing/phone_credentials.hpp"
 
 namespace ridgecast::routing {
 
@@ -8,11 +8,14 @@ namespace ridgecast::routing {
 class PhoneRouter final : public RouterBase {
  public:
   PhoneRouter(Environment& environment, MessageLink& link, TrustStore& trust)
-      : scheduler_(environment.scheduler), tracker_(environment, link, trust, get_listeners()) {}
+      : scheduler_(environment.scheduler),
+        tracker_(environment, link, trust, get_listeners()),
+        credentials_(environment, link, tracker_) {}
 
   std::optional<KeyRole> get_neighbor_role(Neighbor neighbor) const override {
-    return tracker_.is_pole(neighbor) ? std::optional(KeyRole::pole) : std::nullopt;
+    return tracker_.find_verified_source(neighbor) ? std::optional(KeyRole::pole) : std::nullopt;
   }
+  MessageAuthenticator& get_message_authenticator() override { return credentials_; }
   std::optional<Neighbor> find_pole() override { return tracker_.find_pole(); }
   void report_silence(Neighbor neighbor) override { tracker_.report_silence(neighbor); }
   void report_reply(Neighbor neighbor) override { tracker_.report_reply(neighbor); }
@@ -52,6 +55,7 @@ class PhoneRouter final : public RouterBase {
 
   Scheduler& scheduler_;
   PoleTracker tracker_;
+  PhoneCredentials credentials_;
 };
 
 }  // namespace ridgecast::routing

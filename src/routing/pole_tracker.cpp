@@ -45,10 +45,9 @@ std::optional<Neighbor> PoleTracker::find_pole() {
   return pole_;
 }
 
-bool PoleTracker::is_pole(Neighbor neighbor) const {
-  return std::ranges::any_of(sources_, [&](const BeaconSource& source) {
-    return source.get_neighbor() == neighbor && source.get_certificate();
-  });
+const BeaconSource* PoleTracker::find_verified_source(Neighbor neighbor) const {
+  const auto found = std::ranges::find(sources_, neighbor, &BeaconSource::get_neighbor);
+  return found != sources_.end() && found->get_certificate() ? &*found : nullptr;
 }
 
 void PoleTracker::report_silence(Neighbor neighbor) {

@@ -14,8 +14,8 @@ class PoleTracker {
               const RouterListeners& listeners);
 
   std::optional<Neighbor> find_pole();
-  /// Returns true if `neighbor` is the current pole or a recent one.
-  bool is_pole(Neighbor neighbor) const;
+  /// Returns null unless `neighbor` is the current pole or a recent one.
+  const BeaconSource* find_verified_source(Neighbor neighbor) const;
   void report_silence(Neighbor neighbor);
   void report_reply(Neighbor neighbor);
   void on_retune(FaceId face);

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "base/environment.hpp"
-#include "link/message_link.hpp"
+#include "link/message_authenticator.hpp"
 #include "security/trust_store.hpp"
 
 namespace ridgecast {
@@ -44,6 +44,7 @@ class Router {
   /// `listener` runs when a backbone neighbour appears or restarts, or a phone's pole changes.
   virtual void add_neighbor_listener(std::function<void(const NeighborInfo&)> listener) = 0;
   virtual std::vector<RouteInfo> list_routes() const = 0;
+  virtual MessageAuthenticator& get_message_authenticator() = 0;
 
   /// On a phone, returns its authenticated pole. With none, it solicits one at a limited rate;
   /// a phone that never calls this function transmits and verifies nothing.

@@ -1,6 +1,17 @@
 #include "routing/session.hpp"
 
 namespace ridgecast::routing {
+namespace {
+
+/// The input has 40 bytes, unlike that of a routing message (32) or a handshake under the same key.
+Tag compute_message_tag(const Digest& key, std::uint64_t counter, const Digest& digest) {
+  std::array<std::uint8_t, sizeof(counter) + sizeof(digest)> input{};
+  boost::endian::store_big_u64(input.data(), counter);
+  std::ranges::copy(digest, input.begin() + sizeof(counter));
+  return compute_tag(key, input);
+}
+
+}  // namespace
 
 Tag compute_tag(const Digest& key, ByteSpan message) {
   return ByteReader(compute_hmac(key, message)).read_integer<Tag>();
@@ -28,6 +39,30 @@ bool ReplayWindow::accept_counter(std::uint64_t counter) {
   if (offset >= kSize || seen_[offset]) return false;
   seen_[offset] = true;
   return true;
+}
+
+MessageChannel::MessageChannel(const Digest& shared_key, const Endpoint& local,
+                               const Endpoint& peer, std::uint64_t sent_counter)
+    : send_key_(derive_session_key(shared_key, local, peer)),
+      receive_key_(derive_session_key(shared_key, peer, local)),
+      sent_counter_(sent_counter) {}
+
+Bytes MessageChannel::create_credential(const Digest& digest, ByteSpan phone_key) {
+  Bytes credential;
+  credential.reserve(kMaxCredentialSize);
+  ByteWriter writer(credential);
+  writer.write_integer(phone_key.empty() ? CredentialKind::tag : CredentialKind::key_and_tag);
+  writer.write_bytes(phone_key);
+  writer.write_var_number(++sent_counter_);
+  writer.write_integer(compute_message_tag(send_key_, sent_counter_, digest));
+  return credential;
+}
+
+bool MessageChannel::verify_tag(ByteReader reader, const Digest& digest) {
+  const std::uint64_t counter = reader.read_var_number();
+  const auto tag = reader.read_integer<Tag>();
+  return reader.is_complete() && tag == compute_message_tag(receive_key_, counter, digest) &&
+         received_counters_.accept_counter(counter);
 }
 
 }  // namespace ridgecast::routing

@@ -2,7 +2,7 @@
 
 #include <bitset>
 
-#include "link/link_device.hpp"
+#include "link/message_authenticator.hpp"
 #include "security/keys.hpp"
 
 namespace ridgecast::routing {
@@ -38,6 +38,33 @@ class ReplayWindow {
   std::bitset<kSize> seen_;
 };
 
+/// The first byte of a credential. docs/authentication.md gives the formats.
+enum class CredentialKind : std::uint8_t {
+  absent,
+  tag,          ///< A unicast from a pole or publisher.
+  key_and_tag,  ///< A unicast from a phone to a pole.
+  signature,    ///< A pole's broadcast to phones.
+};
+
+/// The keys and counters that authenticate the link layer's unicasts to and from one peer.
+class MessageChannel {
+ public:
+  /// If an earlier channel had the same keys, `sent_counter` is at least its last counter.
+  MessageChannel(const Digest& shared_key, const Endpoint& local, const Endpoint& peer,
+                 std::uint64_t sent_counter = 0);
+
+  /// Returns the kind, `phone_key`, the next counter, and the tag of that counter and `digest`.
+  Bytes create_credential(const Digest& digest, ByteSpan phone_key = {});
+  /// Returns true if `reader` holds a counter that is new and a valid tag for `digest`.
+  bool verify_tag(ByteReader reader, const Digest& digest);
+
+ private:
+  Digest send_key_;
+  Digest receive_key_;
+  std::uint64_t sent_counter_;
+  ReplayWindow received_counters_;
+};
+
 /// The keys and replay state that this node shares with one neighbour.
 struct Session {
   Digest shared_key{};
@@ -48,6 +75,7 @@ struct Session {
   std::uint64_t sent_unicast_counter = 0;
   std::uint64_t received_broadcast_counter = 0;
   ReplayWindow received_unicasts;
+  MessageChannel messages{shared_key, local, peer};
 };
 
 }  // namespace ridgecast::routing

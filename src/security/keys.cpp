@@ -92,6 +92,18 @@ std::optional<PublicKey> PublicKey::decode_der(ByteSpan subject_public_key_info)
 
 ByteSpan PublicKey::get_der() const { return state_->der; }
 
+std::optional<PublicKey> PublicKey::decode_x_coordinate(ByteSpan x_coordinate) {
+  Bytes point{POINT_CONVERSION_COMPRESSED};
+  ByteWriter(point).write_bytes(x_coordinate);
+  const openssl::Key key = create_empty_key();
+  if (!EC_KEY_oct2key(key.get(), point.data(), point.size(), nullptr)) return std::nullopt;
+  return extract_public_key(key.get());
+}
+
+ByteSpan PublicKey::get_x_coordinate() const {
+  return get_der().subspan(kDerPrefix.size() + 1, kCoordinateSize);
+}
+
 NodeId PublicKey::get_id() const { return state_->id; }
 
 bool PublicKey::verify_signature(ByteSpan message, ByteSpan signature) const {
@@ -153,7 +165,11 @@ std::string PrivateKey::encode_pem() const {
 const PublicKey& PrivateKey::get_public_key() const { return state_->public_key; }
 
 Bytes PrivateKey::sign_message(ByteSpan message) const {
-  return openssl::sign_digest(state_->key.get(), compute_sha256(message));
+  const Digest digest = compute_sha256(message);
+  Bytes signature = openssl::sign_digest(state_->key.get(), digest);
+  if (SignatureMemo* memo = signature_memo.load(std::memory_order_acquire))
+    memo->insert(compute_fingerprint(state_->public_key.get_der(), digest, signature));
+  return signature;
 }
 
 Digest PrivateKey::derive_shared_key(const PublicKey& peer) const {

@@ -12,8 +12,13 @@ namespace ridgecast {
 /// An ECDSA P-256 public key. Copies are cheap, and threads may share one.
 class PublicKey {
  public:
+  static constexpr std::size_t kCoordinateSize = 32;
+
   static std::optional<PublicKey> decode_der(ByteSpan subject_public_key_info);
   ByteSpan get_der() const;
+  /// Returns one of the two keys with `x_coordinate`. Both give the same shared keys.
+  static std::optional<PublicKey> decode_x_coordinate(ByteSpan x_coordinate);
+  ByteSpan get_x_coordinate() const;
   NodeId get_id() const;
   bool verify_signature(ByteSpan message, ByteSpan signature) const;
 

@@ -25,6 +25,7 @@ TEST(DirectoryMessagesTest, RoundTripAndDetectCorruption) {
   expect_round_trip_and_corruption_detected(Summary{42, true});
   expect_round_trip_and_corruption_detected(SyncRequest{1, 2, {3, 4}, {5, 6}});
   expect_round_trip_and_corruption_detected(SyncReply{1, {2, true}, {3}, {4, 5}, make_bundle(2)});
+  expect_round_trip_and_corruption_detected(RecordPush{make_bundle(2)});
   expect_round_trip_and_corruption_detected(QueryRequest{1, true, parse_name("/site/a")});
   expect_round_trip_and_corruption_detected(QueryRequest{1, false, StreamId{9}});
   expect_round_trip_and_corruption_detected(

@@ -43,6 +43,7 @@ std::vector<Buffer> create_seed_inputs() {
           sign_revocation(NodeId{1}, fixture.site).value(),
           encode_without_checksum(SyncRequest{.fingerprints = {1, 2}}),
           encode_without_checksum(SyncReply{.child_hashes = {1}, .records = bundle}),
+          encode_without_checksum(RecordPush{bundle}),
           encode_without_checksum(QueryRequest{.query = CatalogQuery{name}}),
           encode_without_checksum(QueryReply{.streams = {StreamId{1}}, .records = bundle}),
           Buffer(custody::encode_offer({.items = {{1, 4, {NodeId{1}}}}})),
@@ -55,6 +56,7 @@ void run_input(ByteSpan input) {
   check_message<Summary>(body);
   check_message<SyncRequest>(body);
   check_message<SyncReply>(body);
+  check_message<RecordPush>(body);
   check_message<QueryRequest>(body);
   check_message<QueryReply>(body);
   decode_record(Buffer(input));

@@ -1,6 +1,7 @@
 #include "content/naming.hpp"
 #include "fuzz/busy_mesh.hpp"
 #include "fuzz/fuzz_target.hpp"
+#include "link/link_layer.hpp"
 #include "ndn/interest.hpp"
 
 namespace ridgecast::fuzz {
@@ -13,6 +14,8 @@ struct Ingress {
 };
 /// An input's first byte selects one of these links or, one past them, an application's face.
 constexpr std::array<Ingress, 4> kIngresses{{{0, 1, 0}, {1, 0, 0}, {2, 1, 1}, {1, 2, 0}}};
+/// With this bit in that byte, the sender adds a valid credential, which no mutation would find.
+constexpr std::size_t kSealFlag = 128;
 /// Building a mesh costs as much as thousands of inputs, so successive inputs share one.
 constexpr std::size_t kInputsPerMesh = 4000;
 
@@ -27,6 +30,28 @@ Buffer build_input(std::size_t selector, ByteSpan wire) {
   return Buffer(input);
 }
 
+Bytes remove_credential(ByteSpan wire) {
+  Frame frame = decode_frame(wire).value();
+  ByteReader reader(frame.get_fields());
+  if (reader.read_element().type == static_cast<std::uint64_t>(MessageType::credential))
+    frame.fields.erase(frame.fields.begin(), frame.fields.end() - reader.get_remaining().size());
+  Bytes unsealed;
+  encode_frame(frame, unsealed);
+  return unsealed;
+}
+
+void receive_frame(Fixture& fixture, const Ingress& ingress, Frame frame, bool is_sealed) {
+  Node& receiver = fixture.get_node(ingress.receiver);
+  if (is_sealed) {
+    const bool is_for_phone = receiver.get_config().role == NodeRole::phone;
+    fixture.get_node(ingress.sender)
+        .get_link_layer()
+        .get_face(is_for_phone ? 1 : 0)
+        .seal_frame(is_for_phone ? kBroadcastAddress : LinkAddress{ingress.receiver}, frame);
+  }
+  receiver.on_frame_received({ingress.face, LinkAddress{ingress.sender}}, frame);
+}
+
 }  // namespace
 
 std::vector<Buffer> create_seed_inputs() {
@@ -36,7 +61,9 @@ std::vector<Buffer> create_seed_inputs() {
     const auto* ingress = std::ranges::find_if(kIngresses, [&](const Ingress& candidate) {
       return candidate.sender == frame.sender && candidate.receiver == frame.receiver;
     });
-    seeds.push_back(build_input(ingress - kIngresses.begin(), frame.wire));
+    const std::size_t selector = ingress - kIngresses.begin();
+    seeds.push_back(build_input(selector, frame.wire));
+    seeds.push_back(build_input(selector | kSealFlag, remove_credential(frame.wire)));
   }
   const Stream& stream = *mesh.stream;
   for (const ndn::Name& name :
@@ -56,13 +83,11 @@ void run_input(ByteSpan input) {
   if (input.empty()) return;
   if (input_count++ % kInputsPerMesh == 0) fixture.emplace();
 
-  const std::size_t selector = input.front() % (kIngresses.size() + 1);
+  const std::size_t selector = input.front() % kSealFlag % (kIngresses.size() + 1);
   if (selector == kIngresses.size()) {
     fixture->application->receive_packet(input.subspan(1));
-  } else {
-    const Ingress& ingress = kIngresses[selector];
-    fixture->get_node(ingress.receiver)
-        .on_bytes_received({ingress.face, LinkAddress{ingress.sender}}, input.subspan(1));
+  } else if (const std::optional<Frame> frame = decode_frame(input.subspan(1))) {
+    receive_frame(*fixture, kIngresses[selector], *frame, input.front() >= kSealFlag);
   }
   fixture->run_for(2ms);
 }

@@ -7,7 +7,8 @@ namespace ridgecast::testbed {
 ModelFrame create_model_frame(NodeIndex destination, Frame frame) {
   FrameKind kind{classify_frame(frame)};
   visit_messages(frame, [&](MessageType type, ByteSpan body) {
-    if (kind.first_message == MessageType{}) kind.first_message = type;
+    if (kind.first_message == MessageType{} && type != MessageType::credential)
+      kind.first_message = type;
     if (type != MessageType::block_symbol) return;
     const std::optional<SymbolHeader> header = decode_symbol_header(body);
     kind.is_enhancement = header && header->layer > 0;
