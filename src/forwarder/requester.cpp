@@ -203,7 +203,7 @@ void Requester::on_status(Neighbor sender, const BlockStatus& status) {
       timings_[sender.face]->record_round_trip(now - upstream.sent_at);
     increment_saturating(upstream.idle_poll_count);
   }
-  upstream.is_broadcast = status.is_broadcast;
+  upstream.is_broadcast |= status.is_broadcast;
   record_reply(*entry);
   table_.schedule_service(*entry);
   if (status.refusal) return on_refusal(*entry, *status.refusal);
@@ -244,10 +244,13 @@ void Requester::on_data_received(PendingEntry& entry, Neighbor sender,
       selector_->avoid_neighbor(sender, kPolluterPenalty);
     return;
   }
-  // A unicast sender finishes each layer before it starts the next.
-  if (!context_.is_phone() && !upstream.is_broadcast &&
-      symbol_layer > entry.get_complete_layer_count())
-    return on_gap_detected(entry);
+  if (symbol_layer > entry.get_complete_layer_count()) {
+    // The higher layers of a broadcast can take seconds, and must not postpone a lower one's
+    // repair.
+    if (upstream.is_broadcast) return;
+    // A unicast sender finishes each layer before it starts the next.
+    if (!context_.is_phone()) return on_gap_detected(entry);
+  }
   if (outcome == BlockAssembler::Outcome::duplicate) return;
   upstream.idle_poll_count = 0;
   // The manifest that the phone has just asked for lets it say which packets it lacks.

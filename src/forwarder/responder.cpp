@@ -22,6 +22,7 @@ constexpr std::uint16_t kMaxPhoneViewerCount = 16;
 constexpr Duration kGatherTime = 500ms;
 constexpr Duration kLateBaseLifetime = 1600ms;
 constexpr std::size_t kMaxJoinBacklog = 6;
+constexpr double kMaxLatecomerCount = 3;
 constexpr Duration kRepairGatherTime = 30ms;
 
 bool is_base_nearly_due(const BlockRequest& request) {
@@ -185,13 +186,18 @@ void Responder::admit_layers(UnicastDelivery& delivery, const BlockRequest& requ
   delivery.is_uncounted = request.is_initial() && (is_popular || !request.is_urgent);
   delivery.admitted_layer_count =
       admission_.admit_request(delivery.get_flow_key(), entry.state.stream, request);
-  // A burst of new viewers comes faster than the ceilings can react.
-  if (delivery.is_for_phone && entry.segment != nullptr && request.is_initial() &&
-      request.established_layer_count == 0 && context_.options.use_admission &&
-      unicast_sender_.get_active_count() >= kMaxJoinBacklog)
-    delivery.admitted_layer_count = 1;
+  if (delivery.is_for_phone && is_in_join_burst(entry, request)) delivery.admitted_layer_count = 1;
   if (is_popular && !request.is_urgent && !delivery.is_catch_up)
     delivery.not_before = context_.now() + std::min(kGatherTime, request.lifetime / 6);
+}
+
+bool Responder::is_in_join_burst(const PendingEntry& entry, const BlockRequest& request) const {
+  if (entry.segment == nullptr || !context_.options.use_admission) return false;
+  // Each latecomer to a live segment would restart its broadcast.
+  if (entry.segment->is_live() && entry.segment->recent_request_count > kMaxLatecomerCount)
+    return true;
+  return request.is_initial() && request.established_layer_count == 0 &&
+         unicast_sender_.get_active_count() >= kMaxJoinBacklog;
 }
 
 bool Responder::defer_to_broadcast(LinkAddress sender, BlockRequest& request) {

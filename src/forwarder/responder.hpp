@@ -25,6 +25,8 @@ class Responder {
   bool is_within_quota(LinkAddress sender, bool is_phone, SegmentKey key) const;
   tl::expected<StreamPtr, ErrorCode> find_requested_stream(SegmentKey key);
   void admit_layers(UnicastDelivery& delivery, const BlockRequest& request);
+  /// Returns true if new viewers come faster than the ceilings can react.
+  bool is_in_join_burst(const PendingEntry& entry, const BlockRequest& request) const;
   /// Removes from `request` what a broadcast is still sending. Returns true if nothing remains.
   bool defer_to_broadcast(LinkAddress sender, BlockRequest& request);
   bool merge_into_broadcast(UnicastDelivery& delivery);

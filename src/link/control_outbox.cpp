@@ -48,7 +48,7 @@ void ControlOutbox::flush_frames() {
 
 void ControlOutbox::reset_gate() {
   if (!gate_) return;
-  gate_->reset_backoff();
+  gate_->record_reply();
   if (!queue_.empty()) face_.schedule_poll();
 }
 

@@ -37,6 +37,11 @@ void FeedbackGate::record_transmission(TimePoint now, double busy_ratio, Random&
   backoff_end_ = now + from_seconds(to_seconds(backoff_) * busy_ratio * busy_ratio * jitter);
 }
 
+void FeedbackGate::record_reply() {
+  if (backoff_ > 0s) share_available_at_ -= get_share_interval();
+  reset_backoff();
+}
+
 void FeedbackGate::reset_backoff() {
   backoff_ = {};
   backoff_end_ = {};

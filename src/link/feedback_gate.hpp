@@ -20,6 +20,8 @@ class FeedbackGate {
   /// Takes the pole's count of its viewers from a beacon.
   void record_crowd_size(double viewer_count);
   void record_transmission(TimePoint now, double busy_ratio, Random& random);
+  /// Refunds the last transmission, since a cell that carries replies has not collapsed.
+  void record_reply();
   void reset_backoff();
 
  private:
