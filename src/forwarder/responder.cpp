@@ -34,8 +34,9 @@ bool is_base_nearly_due(const BlockRequest& request) {
 /// Returns true if the data can go out at once and a status would tell the phone nothing new. Each
 /// small unicast costs a pole about a millisecond, because one in a fade holds up the queue.
 bool is_answered_by_data(const UnicastDelivery& delivery, const BlockRequest& request) {
-  return delivery.is_for_phone && request.transfer_layer_count == 0 && !request.is_initial() &&
-         !request.missing.empty() && delivery.get_ceiling() >= request.playback_layer_count &&
+  return delivery.is_for_phone && !delivery.is_active && request.transfer_layer_count == 0 &&
+         !request.is_initial() && !request.missing.empty() &&
+         delivery.get_ceiling() >= request.playback_layer_count &&
          delivery.get_entry().is_satisfied(delivery.terms);
 }
 
