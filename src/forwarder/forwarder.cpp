@@ -135,11 +135,10 @@ class Forwarder final : public SegmentTransport {
   }
 
   void update_admission() {
-    context_.streams.clear_viewer_counts();
     bool has_playback = false;
     for (std::size_t face = 0; face < responders_.size(); ++face) {
       const AirtimeReport report = responders_[face]->update_admission();
-      has_playback |= !report.demand.empty();
+      has_playback |= report.load.airtime > 0;
       if (is_backbone_radio(face) && !context_.is_phone())
         context_.router.set_backbone_announcement(encode_airtime_report(report));
     }

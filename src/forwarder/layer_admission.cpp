@@ -11,19 +11,12 @@ constexpr double kKilobitsPerFrame = 1330 * 8e-3;
 constexpr unsigned kIntervalsPerSegment = kSegmentDuration / LayerAdmission::kUpdateInterval;
 /// A flow with no request for this long has probably ended, and no longer counts as demand.
 constexpr Duration kFlowIdleTime = kSegmentDuration + 1500ms;
-constexpr double kLevelsPerDoubling = 6;
-/// An admitted layer's value counts this many times, so that similar flows do not trade layers.
-constexpr double kIncumbentFactor = 3;
-/// Below 1, so that a feed with few viewers is not starved by a popular one.
-constexpr double kViewerExponent = 0.85;
-/// A new flow is admitted before the neighbours know its demand, but only within this share.
-constexpr double kNewFlowAirtimeLimit = 0.2;
-constexpr double kBackboneNewFlowDivisor = 4;
 /// A brief excess is absorbed by the viewers' buffers.
-constexpr unsigned kMaxExcessCount = 6;
+constexpr unsigned kMaxExcessCount = 4;
+
 constexpr Duration kMaxRaiseDelay = 20s;
 /// The time until viewers request a layer that has just been offered.
-constexpr Duration kRaiseTakeUpTime = 3s;
+constexpr Duration kRaiseTakeUpTime = 5s;
 constexpr Duration kMaxBaseDelay = 550ms;
 constexpr Duration kMaxEnhancementDelay = 1500ms;
 /// Feeds that publish at the same moment fill an access channel for most of a segment duration.
@@ -47,6 +40,12 @@ double LayerAdmission::SegmentRate::get_rate(unsigned max_segment_count) const {
   return std::accumulate(first, first + segment_count * kIntervalsPerSegment, 0.0) / segment_count;
 }
 
+void LayerAdmission::RecentMaximum::add_sample(unsigned layer_count, TimePoint now) {
+  std::fill_n(seen_at_.begin(), std::max(layer_count, 1U), now);
+  value_ = std::ranges::count_if(
+      seen_at_, [&](TimePoint time) { return now - time < kSegmentDuration + 700ms; });
+}
+
 unsigned LayerAdmission::admit_request(FlowKey key, const StreamPtr& stream,
                                        const BlockRequest& request) {
   if (flows_.size() >= kMaxFlowCount && !flows_.contains(key)) return 1;
@@ -56,15 +55,16 @@ unsigned LayerAdmission::admit_request(FlowKey key, const StreamPtr& stream,
   flow.last_request_at = now;
   if (request.is_initial() && !request.is_urgent) {
     flow.viewers.add_amount(request.viewer_count);
-    if (request.playback_layer_count >= flow.requested_layer_count || now > flow.requested_until) {
-      flow.requested_layer_count = request.playback_layer_count;
-      flow.requested_until = now + (key.receiver == kBroadcastAddress ? kFlowIdleTime : 1s);
-    }
+    flow.requested_layer_count.add_sample(request.playback_layer_count, now);
   }
-  if (is_new) {
-    flow.tie_breaker = 1 + 0.3 * context_.environment.random.draw_fraction();
-    if (!key.is_catch_up) set_first_ceiling(flow, request.established_layer_count);
-  }
+  flow.bids = request.bids;
+  if (key.receiver == kBroadcastAddress)
+    flow.bids.fill(static_cast<float>(std::max(flow.viewers.get_rate(), 1.0)));
+  if (is_new) flow.created_at = now;
+  // A flow that moves here from another link keeps its layers if they are worth keeping.
+  if (!key.is_catch_up && now - flow.created_at < kFlowIdleTime && now >= flow.next_raise_at)
+    raise_ceiling(flow, std::min(request.established_layer_count, request.playback_layer_count));
+  if (!key.is_catch_up) forward_bids(key, flow);
   return std::min(context_.options.use_admission ? flow.ceiling : kMaxLayerCount,
                   context_.max_layer_count);
 }
@@ -74,7 +74,10 @@ void LayerAdmission::record_copy(FlowKey key, double frame_seconds,
   const auto found = flows_.find(key);
   if (found == flows_.end()) return;
   found->second.frame_seconds.add_amount(frame_seconds);
-  found->second.available_layer_count = std::max(available_layer_count, 1U);
+  found->second.available_layer_count.add_sample(available_layer_count, context_.now());
+  // A pole raises its request without another admission.
+  if (key.receiver != kBroadcastAddress)
+    found->second.requested_layer_count.add_sample(available_layer_count, context_.now());
 }
 
 void LayerAdmission::record_queue_delay(unsigned layer, Duration delay) {
@@ -125,21 +128,18 @@ AirtimeReport LayerAdmission::update_ceilings(bool has_transfer_backlog) {
   std::erase_if(
       flows_, [&](const auto& item) { return now - item.second.last_request_at > kFlowLifetime; });
   AirtimeReport report{.has_transfer_backlog = has_transfer_backlog};
+  std::vector<Flow*> active_flows;
   for (auto& [key, flow] : flows_) {
     flow.viewers.advance_interval();
     flow.frame_seconds.advance_interval();
     if (now - flow.last_request_at > kFlowIdleTime) continue;
-    if (StreamState* state = context_.streams.find_state(key.stream))
-      state->viewer_count += flow.viewers.get_rate();
-    add_demand(flow, report);
+    report.load.airtime += get_airtime(flow, get_used_layer_count(flow));
+    report.load.viewer_count += flow.bids[0];
+    active_flows.push_back(&flow);
   }
-  admitted_airtime_ = report.admitted_airtime;
   budget_.update_budget(report, std::exchange(lateness_, {}));
   late_receivers_.clear();
-  thresholds_ = budget_.get_thresholds();
-  for (auto& [key, flow] : flows_) {
-    if (now - flow.last_request_at <= kFlowIdleTime) adjust_ceiling(flow);
-  }
+  adjust_ceilings(active_flows);
   if (std::exchange(are_enhancements_paused_,
                     context_.options.use_admission && budget_.is_base_in_distress()))
     face_.schedule_poll();
@@ -154,78 +154,88 @@ double LayerAdmission::get_airtime(const Flow& flow, unsigned layer_count) const
          std::max(flow.frame_seconds.get_rate(2), get_unicast_frame_seconds());
 }
 
-ValueLevel LayerAdmission::get_level(const Flow& flow, unsigned layer_count,
-                                     bool is_incumbent) const {
-  if (layer_count == 1) return kBaseLevel;
-
-  const double value = std::pow(std::max(flow.viewers.get_rate(), 1.0), kViewerExponent) *
-                       flow.tie_breaker * (is_incumbent ? kIncumbentFactor : 1) /
-                       get_airtime(flow, layer_count);
-  return static_cast<ValueLevel>(std::clamp(kLevelsPerDoubling * std::log2(value), 1.0, 127.0));
-}
-
 unsigned LayerAdmission::get_used_layer_count(const Flow& flow) const {
-  return std::min({flow.ceiling, flow.available_layer_count, flow.requested_layer_count,
-                   context_.max_layer_count});
+  return std::min({flow.ceiling, flow.available_layer_count.get_value(),
+                   flow.requested_layer_count.get_value(), context_.max_layer_count});
 }
 
-void LayerAdmission::add_demand(const Flow& flow, AirtimeReport& report) const {
-  const unsigned used_count = get_used_layer_count(flow);
-  const unsigned demanded_count = context_.now() < flow.raised_at + kRaiseTakeUpTime
-                                      ? std::min(flow.ceiling, flow.available_layer_count)
-                                      : used_count;
-  for (unsigned count = 1; count <= demanded_count; ++count) {
-    report.demand[get_level(flow, count, true)] +=
-        static_cast<float>(get_airtime(flow, count) - get_airtime(flow, count - 1));
+unsigned LayerAdmission::get_established_layer_count(const Flow& flow) const {
+  return context_.now() < flow.raised_at + kRaiseTakeUpTime
+             ? std::min(flow.ceiling, get_upstream_ceiling(flow))
+             : get_used_layer_count(flow);
+}
+
+unsigned LayerAdmission::get_upstream_ceiling(const Flow& flow) const {
+  const StreamState* state = context_.streams.find_state(flow.stream->id);
+  return state != nullptr ? state->get_ceiling(context_.now()) : kMaxLayerCount;
+}
+
+double LayerAdmission::get_surplus(const Flow& flow, unsigned layer_count,
+                                   unsigned established_layer_count) const {
+  // Charging for all the layers up to this one makes each doubling of the rate worth the same.
+  const double airtime = get_airtime(flow, layer_count);
+  const double price =
+      layer_count <= established_layer_count
+          ? budget_.get_keep_price()
+          : budget_.get_add_price(airtime - get_airtime(flow, established_layer_count));
+  return flow.bids[layer_count - 1] - price * airtime;
+}
+
+void LayerAdmission::forward_bids(FlowKey key, const Flow& flow) {
+  LayerBids bids = flow.bids;
+  for (unsigned layer = 1; layer < kMaxLayerCount; ++layer) {
+    bids[layer] = static_cast<float>(
+        std::max(get_surplus(flow, layer + 1, get_established_layer_count(flow)), 0.0));
   }
-  report.admitted_airtime += static_cast<float>(get_airtime(flow, used_count));
+  context_.streams.acquire_state(flow.stream, context_.now())
+      .bids.set_bids({face_.get_id(), key.receiver}, bids, context_.now());
 }
 
-void LayerAdmission::set_first_ceiling(Flow& flow, unsigned established_layer_count) {
-  const double airtime_limit =
-      std::max(kNewFlowAirtimeLimit - admitted_airtime_, kNewFlowAirtimeLimit / 4) /
-      (face_.get_properties().is_backbone ? kBackboneNewFlowDivisor : 1);
-  for (unsigned count = 2; count <= kMaxLayerCount && get_airtime(flow, count) <= airtime_limit;
-       ++count) {
-    // A flow that moves here from another link keeps its layers if they are worth keeping.
-    if (count <= established_layer_count ? !can_keep(flow, count) : !can_add(flow, count)) break;
-    flow.ceiling = count;
+void LayerAdmission::adjust_ceilings(std::vector<Flow*> flows) {
+  // Each change moves the price for the next, so the least valuable layer is the first to go.
+  std::ranges::stable_sort(flows, {}, [&](const Flow* flow) {
+    const unsigned layer_count = get_used_layer_count(*flow);
+    return flow->bids[layer_count - 1] / get_airtime(*flow, layer_count);
+  });
+  for (Flow* flow : flows) lower_ceiling(*flow);
+  std::ranges::reverse(flows);
+  for (Flow* flow : flows) {
+    if (flow->excess_count == 0 && context_.now() >= flow->next_raise_at) raise_ceiling(*flow, 0);
   }
-  admitted_airtime_ += get_airtime(flow, flow.ceiling);
 }
 
-void LayerAdmission::adjust_ceiling(Flow& flow) {
-  const TimePoint now = context_.now();
+void LayerAdmission::lower_ceiling(Flow& flow) {
   const unsigned used_count = get_used_layer_count(flow);
-  if (!can_keep(flow, used_count)) {
-    if (++flow.excess_count < kMaxExcessCount && admitted_airtime_ < 1.1) return;
-    for (flow.ceiling = used_count; !can_keep(flow, flow.ceiling);) --flow.ceiling;
-    flow.next_raise_at =
-        now + context_.environment.random.draw_duration(flow.raise_delay, 2 * flow.raise_delay);
-    flow.raise_delay = std::min(3 * flow.raise_delay, kMaxRaiseDelay);
+  const auto is_paid = [&](unsigned layer_count) {
+    return layer_count == 1 || get_surplus(flow, layer_count, layer_count) > 0;
+  };
+  if (is_paid(used_count)) {
+    flow.excess_count = 0;
+    flow.raise_delay = std::max(flow.raise_delay - kUpdateInterval / 8, kMinRaiseDelay);
     return;
   }
-  flow.excess_count = 0;
-  flow.raise_delay = std::max(flow.raise_delay - kUpdateInterval / 8, kMinRaiseDelay);
-  if (now < std::max(flow.next_raise_at, flow.raised_at + kRaiseTakeUpTime)) return;
+  if (++flow.excess_count < kMaxExcessCount) return;
+  for (flow.ceiling = used_count; !is_paid(flow.ceiling); --flow.ceiling)
+    budget_.record_change(get_airtime(flow, flow.ceiling - 1) - get_airtime(flow, flow.ceiling));
+  flow.next_raise_at = context_.now() + context_.environment.random.draw_duration(
+                                            flow.raise_delay, 2 * flow.raise_delay);
+  flow.raise_delay = std::min(3 * flow.raise_delay, kMaxRaiseDelay);
+}
+
+void LayerAdmission::raise_ceiling(Flow& flow, unsigned moved_layer_count) {
   // An offered layer that nobody has taken up is offered only for as long as it could be added.
-  unsigned ceiling = used_count;
-  while (ceiling < std::min(kMaxLayerCount, used_count + (thresholds_.raise_level == 0 ? 3 : 1)) &&
-         can_add(flow, ceiling + 1))
+  const unsigned established_count = get_established_layer_count(flow);
+  unsigned ceiling = established_count;
+  while (ceiling < kMaxLayerCount &&
+         get_surplus(flow, ceiling + 1, std::max(established_count, moved_layer_count)) > 0)
     ++ceiling;
-  if (ceiling > std::exchange(flow.ceiling, ceiling)) flow.raised_at = now;
-}
-
-bool LayerAdmission::can_keep(const Flow& flow, unsigned layer_count) const {
-  return get_level(flow, layer_count, true) >= thresholds_.keep_level;
-}
-
-bool LayerAdmission::can_add(const Flow& flow, unsigned layer_count) const {
-  const ValueLevel level = get_level(flow, layer_count, false);
-  return level >= thresholds_.raise_level &&
-         budget_.has_room(
-             level, get_airtime(flow, layer_count) -
-                        get_airtime(flow, std::min(get_used_layer_count(flow), layer_count - 1)));
+  const unsigned previous_ceiling = std::exchange(flow.ceiling, ceiling);
+  const unsigned supplied_count = std::min(ceiling, get_upstream_ceiling(flow));
+  const unsigned previous_count =
+      std::min(previous_ceiling, std::exchange(flow.supplied_layer_count, supplied_count));
+  if (supplied_count <= previous_count) return;
+  flow.raised_at = context_.now();
+  budget_.record_change(get_airtime(flow, supplied_count) - get_airtime(flow, previous_count));
 }
 
 }  // namespace ridgecast

@@ -17,8 +17,9 @@ struct FlowKey {
   auto operator<=>(const FlowKey&) const = default;
 };
 
-/// Sets a ceiling for each flow of one face. It values each layer by the flow's viewers for each
-/// unit of airtime, and admits the layers whose value reaches the channel's thresholds.
+/// Sets a ceiling for each flow of one face. A layer passes if its viewers' bid covers the price of
+/// its airtime, and what is left of the bid goes upstream. So a layer reaches a branch of the tree
+/// only if the viewers there outweigh all the hops that it would take.
 class LayerAdmission {
  public:
   static constexpr std::size_t kMaxFlowCount = 2048;
@@ -36,8 +37,8 @@ class LayerAdmission {
   /// Records that a phone lacks a base layer that is nearly due. Collisions at a phone cause no
   /// queueing delay, so this is the only sign of them.
   void record_late_receiver(LinkAddress phone);
-  void add_report(LinkAddress neighbor, AirtimeReport report) {
-    budget_.add_report(neighbor, std::move(report));
+  void add_report(LinkAddress neighbor, const AirtimeReport& report) {
+    budget_.add_report(neighbor, report);
   }
   /// Recomputes the ceilings, and returns the report for the neighbours. It runs once every
   /// kUpdateInterval.
@@ -67,35 +68,52 @@ class LayerAdmission {
     std::array<float, 17> amounts_{};
     unsigned interval_count_ = 0;
   };
+  /// The highest layer count of about the last segment duration.
+  class RecentMaximum {
+   public:
+    void add_sample(unsigned layer_count, TimePoint now);
+    unsigned get_value() const { return value_; }
+
+   private:
+    unsigned value_ = kMaxLayerCount;
+    /// By layer, when a sample last included it.
+    std::array<TimePoint, kMaxLayerCount> seen_at_{};
+  };
   struct Flow {
     StreamPtr stream;
-    /// A fixed random factor in the value, so that equal flows do not all change together.
-    double tie_breaker = 1;
+    LayerBids bids{};
+    TimePoint created_at;
     SegmentRate viewers;
     SegmentRate frame_seconds;
-    unsigned available_layer_count = kMaxLayerCount;
+    RecentMaximum available_layer_count;
     unsigned ceiling = 1;
+    /// How many layers both this hop and the path upstream last offered.
+    unsigned supplied_layer_count = 1;
     TimePoint last_request_at;
-    /// The most layers that a receiver has recently asked for.
-    unsigned requested_layer_count = kMaxLayerCount;
-    TimePoint requested_until;
+    RecentMaximum requested_layer_count;
     TimePoint raised_at;
     TimePoint next_raise_at;
     /// Grows with each drop, so that a layer that does not fit is tried ever more rarely.
     Duration raise_delay = kMinRaiseDelay;
-    /// The consecutive updates in which the top layer was below its threshold.
+    /// The consecutive updates in which the top layer was not paid for.
     unsigned excess_count = 0;
   };
 
   /// Returns the share of the channel that the lowest `layer_count` layers of `flow` take.
   double get_airtime(const Flow& flow, unsigned layer_count) const;
-  ValueLevel get_level(const Flow& flow, unsigned layer_count, bool is_incumbent) const;
   unsigned get_used_layer_count(const Flow& flow) const;
-  void add_demand(const Flow& flow, AirtimeReport& report) const;
-  void adjust_ceiling(Flow& flow);
-  void set_first_ceiling(Flow& flow, unsigned established_layer_count);
-  bool can_keep(const Flow& flow, unsigned layer_count) const;
-  bool can_add(const Flow& flow, unsigned layer_count) const;
+  /// Returns how many layers pay the keep price: those in use, and those just offered.
+  unsigned get_established_layer_count(const Flow& flow) const;
+  unsigned get_upstream_ceiling(const Flow& flow) const;
+  /// Returns what is left of the bid for the top one of `layer_count` layers, once this hop is
+  /// paid.
+  double get_surplus(const Flow& flow, unsigned layer_count,
+                     unsigned established_layer_count) const;
+  void forward_bids(FlowKey key, const Flow& flow);
+  void adjust_ceilings(std::vector<Flow*> flows);
+  void lower_ceiling(Flow& flow);
+  /// `moved_layer_count` is how many layers the flow had on another link.
+  void raise_ceiling(Flow& flow, unsigned moved_layer_count);
 
   ForwarderContext& context_;
   Face& face_;
@@ -103,8 +121,6 @@ class LayerAdmission {
   std::map<FlowKey, Flow> flows_;
   Lateness lateness_;
   std::vector<LinkAddress> late_receivers_;
-  Thresholds thresholds_;
-  double admitted_airtime_ = 0;
   bool are_enhancements_paused_ = false;
 };
 

@@ -11,7 +11,8 @@ LocalFetch::LocalFetch(ForwarderContext& context, PendingTable& table, FetchRequ
       callback_timer_(context.environment.scheduler, [this] { run_callbacks(); }) {
   terms = {.expiry = context.now() + std::min(request.timeout, kMaxRequestLifetime),
            .target = request.holder.value_or(NodeId{}),
-           .is_urgent = request.is_urgent};
+           .is_urgent = request.is_urgent,
+           .is_local = true};
   const unsigned layer_count = std::min(request.layer_count, kMaxLayerCount);
   if (request.purpose == Purpose::playback) {
     terms.playback_layer_count = layer_count;

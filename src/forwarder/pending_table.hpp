@@ -17,7 +17,11 @@ struct DemandTerms {
   std::uint16_t viewer_count = 0;
   std::uint8_t playback_layer_count = 0;
   std::uint8_t transfer_layer_count = 0;
+  /// See BlockRequest.
+  std::uint8_t established_layer_count = 0;
   bool is_urgent = false;
+  /// The requester is a client on this node.
+  bool is_local = false;
 };
 
 /// A local client or a downstream neighbour that waits for a segment.

@@ -33,12 +33,21 @@ DemandTerms merge_terms(const PendingEntry& entry) {
     merged.viewer_count = std::min(merged.viewer_count + terms.viewer_count, 0xffff);
     merged.playback_layer_count = std::max(merged.playback_layer_count, terms.playback_layer_count);
     merged.transfer_layer_count = std::max(merged.transfer_layer_count, terms.transfer_layer_count);
+    merged.established_layer_count =
+        std::max(merged.established_layer_count, terms.established_layer_count);
     merged.is_urgent |= terms.is_urgent;
   }
-  // The first demand for a segment triggers the request, so the audience comes from earlier ones.
-  if (merged.viewer_count > 0 && !merged.is_urgent)
-    merged.viewer_count = std::clamp<long>(std::lround(entry.state.viewer_count), 1, 0xffff);
   return merged;
+}
+
+/// The first demand for a segment triggers the request, so most bids come from earlier segments.
+LayerBids sum_bids(const PendingEntry& entry, TimePoint now) {
+  LayerBids bids = entry.state.bids.sum_bids(now);
+  for (const Demand& demand : entry.demands) {
+    if (demand.terms.is_local)
+      for (float& bid : bids) bid += demand.terms.viewer_count;
+  }
+  return bids;
 }
 
 bool exceeds_request(const DemandTerms& terms, const UpstreamRequest& upstream) {
@@ -148,13 +157,15 @@ void Requester::send_request(PendingEntry& entry, const DemandTerms& terms) {
                                   : terms.playback_layer_count,
       .transfer_layer_count = std::min(terms.transfer_layer_count, upstream.target_layer_count),
       .established_layer_count =
-          now < entry.state.ceiling_expiry ? entry.state.ceiling : std::uint8_t{0},
+          std::max(terms.established_layer_count,
+                   now < entry.state.ceiling_expiry ? entry.state.ceiling : std::uint8_t{0}),
       .is_urgent = terms.is_urgent,
       .is_unicast_only = upstream.corrupt_count > 0,
       .is_after_broadcast = upstream.is_broadcast,
       .has_manifest = entry.segment != nullptr,
       .lifetime = terms.expiry - now,
       .viewer_count = terms.viewer_count,
+      .bids = context_.is_phone() ? LayerBids{} : sum_bids(entry, now),
       .target = upstream.target};
   if (entry.segment != nullptr) {
     request.missing = assembler_.list_missing_packets(

@@ -12,8 +12,8 @@ class Responder {
   Responder(ForwarderContext& context, PendingTable& table, Face& face);
 
   void on_request(LinkAddress sender, BlockRequest request);
-  void on_airtime_report(LinkAddress sender, AirtimeReport report) {
-    admission_.add_report(sender, std::move(report));
+  void on_airtime_report(LinkAddress sender, const AirtimeReport& report) {
+    admission_.add_report(sender, report);
   }
   /// Updates the ceilings, and returns the report for the neighbours.
   AirtimeReport update_admission();

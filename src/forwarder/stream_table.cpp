@@ -42,10 +42,6 @@ void StreamTable::erase_idle_states() {
   next_sweep_size_ = states_.size() + kMaxIdleStreams;
 }
 
-void StreamTable::clear_viewer_counts() {
-  for (const auto& [id, state] : states_) state->viewer_count = 0;
-}
-
 void StreamTable::clear_announcements() {
   for (const auto& [id, state] : states_) state->announcements.clear();
 }

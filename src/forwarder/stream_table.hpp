@@ -4,6 +4,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 
 #include "content/stream.hpp"
+#include "forwarder/bid_table.hpp"
 
 namespace ridgecast {
 
@@ -39,8 +40,7 @@ struct StreamState {
   std::uint8_t ceiling = kMaxLayerCount;
   SegmentNumber ceiling_segment = 0;
   TimePoint ceiling_expiry;
-  /// The viewers downstream of this node, over all its faces.
-  double viewer_count = 0;
+  BidTable bids;
   /// The pole that a search last found, to be asked in place of the origin.
   NodeId holder{};
   TimePoint holder_expiry;
@@ -59,7 +59,6 @@ class StreamTable {
   /// Returns the state of `stream`, creating it if necessary, and marks it as used at `now`.
   StreamState& acquire_state(const StreamPtr& stream, TimePoint now);
   void clear_announcements();
-  void clear_viewer_counts();
 
  private:
   /// Erases the streams with no pending request.

@@ -26,12 +26,15 @@ std::size_t UnicastDelivery::get_byte_count(const BlockRequest& request) {
 }
 
 void UnicastDelivery::apply_request(const BlockRequest& request, TimePoint now) {
-  terms = {.expiry = now + request.lifetime,
-           .target = request.target,
-           .viewer_count = request.viewer_count,
-           .playback_layer_count = std::min(request.playback_layer_count, admitted_layer_count),
-           .transfer_layer_count = request.transfer_layer_count,
-           .is_urgent = request.is_urgent};
+  terms = {
+      .expiry = now + request.lifetime,
+      .target = request.target,
+      .viewer_count = request.viewer_count,
+      .playback_layer_count = std::min(request.playback_layer_count, admitted_layer_count),
+      .transfer_layer_count = request.transfer_layer_count,
+      .established_layer_count = std::min(request.established_layer_count, admitted_layer_count),
+      .is_urgent = request.is_urgent};
+  bid = is_for_phone ? request.viewer_count : request.bids[0];
   requested_at = now;
   requested_layer_count = request.playback_layer_count;
   sequence = request.sequence;

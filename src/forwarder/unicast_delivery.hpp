@@ -44,6 +44,8 @@ class UnicastDelivery final : public Demand {
   TimePoint requested_at;
   /// Nothing is sent earlier. Once the data is here, it is also the start of the queueing delay.
   TimePoint not_before;
+  /// The receiver's bid for the first enhancement layer.
+  float bid = 0;
   std::uint8_t sequence = 0;
   std::uint8_t requested_layer_count = 0;
   /// Zero until a request asks for playback.

@@ -8,6 +8,8 @@ namespace {
 constexpr double kCutThroughBusyRatio = 0.02;
 /// A base layer that expires after a shorter wait came too late, whatever the capacity.
 constexpr Duration kMinCapacityWait = 100ms;
+/// A base layer with this much time left still reaches its viewers, however long it has waited.
+constexpr Duration kMinBaseSlack = 1500ms;
 /// A paced sender may run this far ahead of its average rate.
 constexpr Duration kPacingBurst = 200ms;
 /// A phone that takes base layers faster than this many viewers would, for longer than
@@ -135,14 +137,17 @@ std::optional<UnicastSender::Batch> UnicastSender::plan_batch(UnicastDelivery& d
                  layer};
   }
 
-  if (!delivery.is_catch_up) admission_.record_queue_delay(layer, now - delivery.not_before);
+  const bool has_slack = layer == 0 && !delivery.is_for_phone && !terms.is_urgent &&
+                         terms.expiry - now > kMinBaseSlack;
+  if (!delivery.is_catch_up && !has_slack)
+    admission_.record_queue_delay(layer, now - delivery.not_before);
   if (layer == 0)
     return Batch{Priority::base_layer, {terms.is_urgent ? 0 : 1, terms.expiry}, &delivery, layer};
   // Part of a layer is worthless, so one that cannot finish in time is not sent at all.
   if (now + from_seconds(delivery.get_sendable_count(layer) * face_.get_frame_seconds(false)) >
       terms.expiry)
     return std::nullopt;
-  return Batch{get_playback_priority(layer), {-terms.viewer_count, terms.expiry}, &delivery, layer};
+  return Batch{get_playback_priority(layer), {-delivery.bid, terms.expiry}, &delivery, layer};
 }
 
 TimePoint& UnicastSender::get_playback_end(LinkAddress phone) {

@@ -35,7 +35,7 @@ class UnicastSender final : public TrafficSource {
   struct Batch {
     Priority priority{};
     /// Orders the batches of one priority, lowest first.
-    std::pair<int, TimePoint> rank;
+    std::pair<float, TimePoint> rank;
     UnicastDelivery* delivery = nullptr;
     unsigned layer = 0;
   };

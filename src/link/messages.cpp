@@ -2,6 +2,8 @@
 
 #include <boost/container/static_vector.hpp>
 
+#include "link/magnitude.hpp"
+
 namespace ridgecast {
 namespace {
 
@@ -97,6 +99,7 @@ Bytes encode_block_request(const BlockRequest& request) {
                                      (request.has_manifest ? kHasManifestFlag : 0));
   write_milliseconds(writer, request.lifetime);
   writer.write_integer(request.viewer_count);
+  for (const float bid : request.bids) writer.write_integer(encode_magnitude(bid));
   writer.write_integer(request.target);
   for (const auto& [block, mask] : request.missing) {
     writer.write_integer(std::uint64_t{block} << 56 | mask);
@@ -118,6 +121,7 @@ std::optional<BlockRequest> decode_block_request(ByteSpan body) {
   request.has_manifest = (flags & kHasManifestFlag) != 0;
   request.lifetime = read_milliseconds(reader);
   request.viewer_count = reader.read_integer<std::uint16_t>();
+  for (float& bid : request.bids) bid = decode_magnitude(reader.read_integer<std::uint8_t>());
   request.target = reader.read_integer<NodeId>();
   while (reader.has_more()) {
     const auto word = reader.read_integer<std::uint64_t>();

@@ -16,6 +16,10 @@ constexpr PacketMask get_full_mask(unsigned packet_count) {
   return (PacketMask{1} << packet_count) - 1;
 }
 
+/// By layer: the viewers behind a request, less what the hops on their way charge for that layer.
+/// The base layer is free.
+using LayerBids = std::array<float, 4>;
+
 /// Describes the fragment of its frame: packet `symbol` of a block or, from `packet_count` up, one
 /// of the block's repair symbols.
 struct SymbolHeader {
@@ -57,6 +61,8 @@ struct BlockRequest {
   Duration lifetime{};
   /// How many viewers the request stands for.
   std::uint16_t viewer_count = 0;
+  /// Phones leave them zero.
+  LayerBids bids{};
   /// The node to route towards. Phones leave it zero.
   NodeId target{};
   std::vector<MissingPackets> missing;

@@ -13,7 +13,7 @@ constexpr std::size_t kMaxOfferCount = 20;
 /// A link's cost includes this fraction of the detour that it causes, which limits path stretch.
 constexpr Cost kDetourDivisor = 6;
 /// A parent is replaced only to save more than this fraction of a link's cost.
-constexpr Cost kHysteresisDivisor = 4;
+constexpr double kMinSavingShare = 0.8;
 
 std::uint16_t to_short_id(NodeId id) { return static_cast<std::uint64_t>(id) % 0xffff + 1; }
 
@@ -47,7 +47,7 @@ Neighbor StreamTrees::select_parent(StreamId stream, const Route& route,
   if (parent && parent->adjacency->estimator.get_penalty_factor() <=
                     best.adjacency->estimator.get_penalty_factor()) {
     const Cost saving = parent->cost_without_branch - best.get_cost_without(own_branch);
-    const Cost hysteresis = best.adjacency->estimator.get_loaded_cost() / kHysteresisDivisor;
+    const double hysteresis = best.adjacency->estimator.get_loaded_cost() * kMinSavingShare;
     if (!confirm_change(*tree, saving > hysteresis)) return *tree->parent;
   }
   if (tree->parent) environment_.counters.increment("routing.parent_changes");

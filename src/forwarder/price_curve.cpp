@@ -1,0 +1,48 @@
+#include "forwarder/price_curve.hpp"
+
+#include <cmath>
+
+// journal/layer-admission.md has the measurements behind these constants.
+
+namespace ridgecast {
+namespace {
+
+constexpr double kExclusiveAddLoad = 0.95;
+constexpr double kExclusiveKeepLoad = 1.06;
+/// A few senders take turns well. Among many, each waits for several that do not hear one another,
+/// and its backoffs hardly advance once the channel is 85% busy.
+constexpr double kSparseAddLoad = 0.78;
+constexpr double kSparseKeepLoad = 0.88;
+constexpr double kDenseAddLoad = 0.47;
+constexpr double kDenseKeepLoad = 0.72;
+constexpr double kSparseNeighborCount = 3;
+constexpr double kDenseNeighborCount = 7;
+
+constexpr double kAddToKeepPriceRatio = 8;
+constexpr double kLastHopBudgetShare = 0.8;
+constexpr double kBackboneBudgetShare = 0.3;
+
+}  // namespace
+
+PriceCurve::PriceCurve(const LinkProperties& link, std::size_t neighbor_count)
+    : add_load_(kExclusiveAddLoad),
+      keep_load_(kExclusiveKeepLoad),
+      budget_share_(link.is_backbone ? kBackboneBudgetShare : kLastHopBudgetShare) {
+  if (!has_hidden_terminals(link)) return;
+  const double density = std::clamp((static_cast<double>(neighbor_count) - kSparseNeighborCount) /
+                                        (kDenseNeighborCount - kSparseNeighborCount),
+                                    0.0, 1.0);
+  add_load_ = std::lerp(kSparseAddLoad, kDenseAddLoad, density);
+  keep_load_ = std::lerp(kSparseKeepLoad, kDenseKeepLoad, density);
+}
+
+Prices PriceCurve::compute_prices(double load, double viewer_count) const {
+  const double budget = budget_share_ * viewer_count;
+  return {budget * compute_factor(load - add_load_), budget * compute_factor(load - keep_load_)};
+}
+
+double PriceCurve::compute_factor(double load_change) const {
+  return std::pow(kAddToKeepPriceRatio, std::min(load_change, 2.0) / (keep_load_ - add_load_));
+}
+
+}  // namespace ridgecast

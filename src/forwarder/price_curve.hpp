@@ -1,0 +1,34 @@
+#pragma once
+
+#include "forwarder/airtime_report.hpp"
+#include "link/link_device.hpp"
+
+namespace ridgecast {
+
+/// Returns true on a radio that poles share, where a sender cannot hear all that its receiver does.
+inline bool has_hidden_terminals(const LinkProperties& link) {
+  return link.is_backbone && !link.is_point_to_point;
+}
+
+/// The price of a channel as a function of its load. It is proportional to the viewers who use the
+/// channel, so the load settles at the same point for any audience, and it has no state that could
+/// wind up. A layer is added at a higher price than it is kept, which keeps the picture steady.
+class PriceCurve {
+ public:
+  PriceCurve(const LinkProperties& link, std::size_t neighbor_count);
+
+  Prices compute_prices(double load, double viewer_count) const;
+  /// Returns the factor by which both prices change if the load changes by `load_change`.
+  double compute_factor(double load_change) const;
+  /// Returns the load above which layers of average value are dropped.
+  double get_keep_load() const { return keep_load_; }
+
+ private:
+  /// The loads at which each price is `budget_share_` of the viewers.
+  double add_load_;
+  double keep_load_;
+  /// The share of its bid that a viewer spends on one hop.
+  double budget_share_;
+};
+
+}  // namespace ridgecast
