@@ -13,7 +13,7 @@ constexpr Duration kReportedDistressLifetime = 600ms;
 
 /// A backbone layer is relayed by about this many hops that share the channel.
 constexpr double kInterferingHopCount = 3;
-constexpr double kPlannedLoadDecay = 0.8;
+constexpr double kPlannedLoadDecay = 0.7;
 constexpr double kLoadGain = 0.3;
 
 /// An audience's first requests all miss the caches, before any price reflects them. So a channel
@@ -22,7 +22,7 @@ constexpr Duration kColdStartTime = 3s;
 /// While an audience grows, a new layer pays in advance for the viewers to come.
 constexpr double kViewerCountGain = 0.15;
 constexpr double kSteadyGrowthFactor = 1.1;
-constexpr double kGrowthPrice = 2.5;
+constexpr double kGrowthPrice = 5;
 
 /// Shares of a contended channel for the enhancement layers of all transfers nearby. A clip's
 /// backlog is worth clearing quickly; a standing backlog would take the airtime for ever.
@@ -106,7 +106,7 @@ Prices ChannelBudget::average_prices(Prices own_prices) const {
 double ChannelBudget::update_growth_surcharge(double viewer_count, double load) {
   earlier_viewer_count_ = std::lerp(earlier_viewer_count_, viewer_count, kViewerCountGain);
   const double growth = std::max(viewer_count - kSteadyGrowthFactor * earlier_viewer_count_, 0.0);
-  return kGrowthPrice * growth * std::sqrt(load);
+  return kGrowthPrice * growth * load;
 }
 
 std::uint8_t ChannelBudget::get_neighbor_distress() const {

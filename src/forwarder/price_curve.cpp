@@ -19,7 +19,7 @@ constexpr double kSparseNeighborCount = 3;
 constexpr double kDenseNeighborCount = 7;
 
 constexpr double kAddToKeepPriceRatio = 8;
-constexpr double kLastHopBudgetShare = 0.8;
+constexpr double kLastHopBudgetShare = 0.3;
 constexpr double kBackboneBudgetShare = 0.3;
 
 }  // namespace
