@@ -143,7 +143,8 @@ void RequestHandler::publish_record(Message& request) {
   request.attachments.resize(2);
   get_or_throw(node_.get_directory().publish_record(Buffer(request.attachments[0]),
                                                     Buffer(request.attachments[1])));
-  send_result();
+  operation_ = node_.get_directory().sync_records(
+      [this](const Result<>& result) { result ? send_result() : send_error(result.error()); });
 }
 
 void RequestHandler::get_highest_version(Message& request) {

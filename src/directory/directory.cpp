@@ -53,6 +53,10 @@ class DirectoryBase : public Directory {
     return entry && entry->is_custody_ended();
   }
 
+  OperationHandle sync_records(Callback<> on_synced) override {
+    return store_.get_archive().sync_records(std::move(on_synced));
+  }
+
   void add_removal_listener(std::function<void(StreamId)> listener) override {
     store_.get_listeners().on_removal.push_back(std::move(listener));
   }

@@ -46,6 +46,8 @@ class Directory {
   /// Verifies a signed record of any kind, stores it and spreads it. `certificate` is the signer's
   /// certificate packet, or empty for the site key.
   virtual Result<> publish_record(const Buffer& record, const Buffer& certificate) = 0;
+  /// Succeeds once all records that this node has accepted would survive a power loss.
+  [[nodiscard]] virtual OperationHandle sync_records(Callback<> on_synced) = 0;
   /// `listener` runs for each stream that a withdrawal, a revocation or its retention period ends.
   virtual void add_removal_listener(std::function<void(StreamId)> listener) = 0;
   /// `listener` runs for each new stream or revision that this node learns.

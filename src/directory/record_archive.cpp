@@ -66,13 +66,24 @@ void RecordArchive::erase_record(Fingerprint fingerprint) {
   mark_dirty(fingerprint);
 }
 
+OperationHandle RecordArchive::sync_records(Callback<> on_synced) {
+  struct SyncOperation : Operation {
+    std::shared_ptr<Callback<>> on_synced;
+  };
+  auto operation = std::make_unique<SyncOperation>();
+  operation->on_synced = std::make_shared<Callback<>>(std::move(on_synced));
+  flush_changes(operation->on_synced);
+  return operation;
+}
+
 void RecordArchive::mark_dirty(Fingerprint fingerprint) {
   if (!is_persistent_) return;
   dirty_fingerprints_.insert(fingerprint);
   if (!flush_timer_.is_running()) flush_timer_.start_after(0s);
 }
 
-void RecordArchive::flush_changes() {
+void RecordArchive::flush_changes(std::weak_ptr<Callback<>> on_synced) {
+  flush_timer_.cancel();
   for (const Fingerprint fingerprint : dirty_fingerprints_) {
     const std::string key = make_storage_key(kKeyPrefix, fingerprint);
     const auto record = unsynced_records_.find(fingerprint);
@@ -82,16 +93,27 @@ void RecordArchive::flush_changes() {
       environment_.storage.write_value(key, encode_value(record->second));
     }
   }
-  environment_.storage.sync_writes(
-      [this, flushed = std::exchange(dirty_fingerprints_, {})](const Result<>& result) {
-        if (!result) {
-          dirty_fingerprints_.insert(flushed.begin(), flushed.end());
-          return flush_timer_.start_after(kFlushRetryInterval);
-        }
-        for (const Fingerprint fingerprint : flushed) {
-          if (!dirty_fingerprints_.contains(fingerprint)) unsynced_records_.erase(fingerprint);
-        }
-      });
+  environment_.storage.sync_writes([this, flushed = std::exchange(dirty_fingerprints_, {}),
+                                    failed_count = failed_sync_count_,
+                                    on_synced = std::move(on_synced)](const Result<>& result) {
+    finish_flush(flushed, result);
+    // A sync that was still running when this one began may have failed too.
+    if (const auto callback = on_synced.lock())
+      (*callback)(failed_sync_count_ == failed_count ? Result<>()
+                                                     : tl::unexpected(last_sync_error_));
+  });
+}
+
+void RecordArchive::finish_flush(const std::set<Fingerprint>& flushed, const Result<>& result) {
+  if (!result) {
+    ++failed_sync_count_;
+    last_sync_error_ = result.error();
+    dirty_fingerprints_.insert(flushed.begin(), flushed.end());
+    return flush_timer_.start_after(kFlushRetryInterval);
+  }
+  for (const Fingerprint fingerprint : flushed) {
+    if (!dirty_fingerprints_.contains(fingerprint)) unsynced_records_.erase(fingerprint);
+  }
 }
 
 }  // namespace ridgecast::directory

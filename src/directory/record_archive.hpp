@@ -23,15 +23,20 @@ class RecordArchive {
   std::optional<ArchivedRecord> load_record(Fingerprint fingerprint) const;
   void save_record(const ArchivedRecord& record);
   void erase_record(Fingerprint fingerprint);
+  /// See Directory::sync_records().
+  [[nodiscard]] OperationHandle sync_records(Callback<> on_synced);
 
  private:
   void mark_dirty(Fingerprint fingerprint);
-  void flush_changes();
+  void flush_changes(std::weak_ptr<Callback<>> on_synced = {});
+  void finish_flush(const std::set<Fingerprint>& flushed, const Result<>& result);
 
   Environment& environment_;
   bool is_persistent_;
   std::map<Fingerprint, ArchivedRecord> unsynced_records_;
   std::set<Fingerprint> dirty_fingerprints_;
+  std::uint64_t failed_sync_count_ = 0;
+  Error last_sync_error_;
   Timer flush_timer_;
 };
 

@@ -34,6 +34,7 @@ class RecordStore {
   std::optional<SignedRecord> find_withdrawal(const Query& query);
 
   const RecordIndex& get_index() const { return index_; }
+  RecordArchive& get_archive() { return archive_; }
   Listeners& get_listeners() { return listeners_; }
 
  private:

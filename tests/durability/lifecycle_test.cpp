@@ -122,6 +122,26 @@ TEST_F(LifecycleTest, SlowHandshakeDoesNotLetARestartedPoleServeAWithdrawnClip) 
   expect_never_served(1, *clip);
 }
 
+TEST_F(LifecycleTest, SyncedWithdrawalSurvivesAnImmediatePowerLoss) {
+  const StreamPtr clip = hand_over_clip("/site/clip");
+  ASSERT_TRUE(
+      run_until([&] { return get_directory(pole_count).find_stream(clip->id).has_value(); }));
+  set_connected(pole_count, false);
+  const auto sync_records = [&] {
+    return await_result<void>(
+        [&](auto on_synced) { return get_directory(pole_count).sync_records(on_synced); });
+  };
+  get_storage(pole_count).set_failing(true);
+  withdraw_stream(*clip);
+  run_for(1ms);
+  get_storage(pole_count).set_failing(false);
+  EXPECT_EQ(get_error(sync_records()), ErrorCode::storage_failure);
+  EXPECT_TRUE(sync_records());
+  stop_node(pole_count);
+  restart_node(pole_count);
+  expect_never_served(pole_count, *clip);
+}
+
 TEST_F(LifecycleTest, PausedPoleLearnsAWithdrawalBeforeItServes) {
   const StreamPtr clip = hand_over_clip("/site/goal");
   set_connected(1, false);
