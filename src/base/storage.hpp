@@ -16,6 +16,12 @@ class Storage {
 
   virtual ~Storage() = default;
   virtual std::optional<Value> read_value(std::string_view key) = 0;
+  /// Reads `keys` in the background, so that read_value() need not wait for the disk, and then runs
+  /// `on_ready` as a Callback. Returns null, and does neither, if reads never wait.
+  [[nodiscard]] virtual OperationHandle prefetch_values(const std::vector<std::string>& /*keys*/,
+                                                        const std::function<void()>& /*on_ready*/) {
+    return nullptr;
+  }
   virtual void write_value(std::string_view key, Value value) = 0;
   virtual void erase_value(std::string_view key) = 0;
   /// Visits the entries whose key starts with `prefix`, in key order. `visit` must not write.

@@ -19,6 +19,12 @@ class TokenBucket {
     return true;
   }
 
+  /// Takes the next token, and returns the time from which it may be used.
+  TimePoint reserve_token(TimePoint now) {
+    full_at_ = std::max(full_at_, now) + interval_;
+    return std::max(now, full_at_ - capacity_);
+  }
+
  private:
   Duration interval_;
   Duration capacity_;

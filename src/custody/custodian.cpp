@@ -20,6 +20,7 @@ class PoleCustodian final : public Custodian {
     context.router.set_datagram_handler(DatagramPort::custodian,
                                         std::bind_front(&PoleCustodian::on_datagram, this));
     context.router.set_holder_predicate(std::bind_front(&PoleCustodian::is_held, this));
+    context.router.set_holder_prefetcher(std::bind_front(&PoleCustodian::prefetch_segment, this));
   }
 
   void set_battery_low(bool is_low) override {
@@ -28,11 +29,19 @@ class PoleCustodian final : public Custodian {
   }
 
  private:
+  SegmentKey resolve_key(SegmentKey key) const {
+    if (key.segment != kAnySegment) return key;
+    return {key.stream, context_.store.find_last_segment(key.stream).value_or(0)};
+  }
+
+  OperationHandle prefetch_segment(const HolderQuery& query,
+                                   const std::function<void()>& on_ready) const {
+    return context_.store.prefetch_segment(resolve_key(query.key), std::max(query.layer_count, 1U),
+                                           on_ready);
+  }
+
   bool is_held(const HolderQuery& query) const {
-    SegmentKey key = query.key;
-    if (key.segment == kAnySegment) {
-      key.segment = context_.store.find_last_segment(key.stream).value_or(0);
-    }
+    const SegmentKey key = resolve_key(query.key);
     const unsigned layer_count = std::max(query.layer_count, 1U);
     if (context_.store.get_layer_count(key) < layer_count) return false;
     // A corrupt copy must not answer a search, or it would hide the intact ones farther away.

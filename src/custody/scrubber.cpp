@@ -37,14 +37,22 @@ void Scrubber::on_tick() {
 
 void Scrubber::verify_next_segment() {
   const auto& obligations = ledger_.get_obligations();
-  if (obligations.empty()) return;
+  if (obligations.empty() || prefetch_) return;
   auto next = obligations.upper_bound(cursor_);
   if (next == obligations.end()) next = obligations.begin();
   cursor_ = next->first;
-  const Obligation& obligation = next->second;
-  const auto stream = context_.directory.find_stream(obligation.stored_key.stream);
-  if (stream && !context_.store.verify_segment(**stream, obligation.stored_key.segment,
-                                               obligation.layer_count)) {
+  prefetch_ = context_.store.prefetch_segment(next->second.stored_key, next->second.layer_count,
+                                              [this] { verify_current_segment(); });
+  if (!prefetch_) verify_current_segment();
+}
+
+void Scrubber::verify_current_segment() {
+  prefetch_.reset();
+  const Obligation* obligation = ledger_.find_obligation(cursor_);
+  if (!obligation) return;
+  const auto stream = context_.directory.find_stream(obligation->stored_key.stream);
+  if (stream && !context_.store.verify_segment(**stream, obligation->stored_key.segment,
+                                               obligation->layer_count)) {
     damaged_keys_.insert(cursor_);
   }
 }

@@ -14,6 +14,7 @@ class Scrubber {
   void on_corruption(SegmentKey stored_key);
   void on_tick();
   void verify_next_segment();
+  void verify_current_segment();
   /// Returns false if `key` needs no repair.
   bool request_repair(SegmentKey key);
 
@@ -22,6 +23,7 @@ class Scrubber {
   FetchQueue& fetch_queue_;
   SegmentKey cursor_;
   std::set<SegmentKey> damaged_keys_;
+  OperationHandle prefetch_;
   Timer timer_;
 };
 

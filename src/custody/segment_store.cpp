@@ -95,6 +95,15 @@ std::optional<SegmentNumber> SegmentStore::find_last_segment(StreamId stream) co
   return std::nullopt;
 }
 
+OperationHandle SegmentStore::prefetch_segment(SegmentKey key, unsigned layer_count,
+                                               const std::function<void()>& on_ready) {
+  if (get_layer_count(key) == 0) return nullptr;
+  std::vector<std::string> part_keys;
+  for (unsigned part = 0; part <= std::min(layer_count, kMaxLayerCount); ++part)
+    part_keys.push_back(make_part_key(key, part));
+  return environment_.storage.prefetch_values(part_keys, on_ready);
+}
+
 ManifestPtr SegmentStore::load_manifest(const Stream& stream, SegmentNumber number) {
   const SegmentKey key{stream.id, number};
   if (get_part_sizes(key)[0] == 0) return nullptr;

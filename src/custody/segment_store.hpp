@@ -15,6 +15,8 @@ class SegmentStore final : public SegmentArchive {
 
   unsigned get_layer_count(SegmentKey key) const override;
   std::optional<SegmentNumber> find_last_segment(StreamId stream) const override;
+  OperationHandle prefetch_segment(SegmentKey key, unsigned layer_count,
+                                   const std::function<void()>& on_ready) override;
   ManifestPtr load_manifest(const Stream& stream, SegmentNumber number) override;
   std::optional<LayerPackets> load_layer(const Manifest& manifest, unsigned layer) override;
 

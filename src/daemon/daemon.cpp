@@ -85,7 +85,7 @@ void run_until_signal(EventLoop& loop) {
   boost::asio::io_context& io_context = loop.get_io_context();
   boost::asio::signal_set signals(io_context, SIGINT, SIGTERM);
   signals.async_wait([&](const boost::system::error_code&, int) { io_context.stop(); });
-  io_context.run();
+  loop.run_until_stopped();
 }
 
 }  // namespace ridgecast

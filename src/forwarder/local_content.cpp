@@ -26,9 +26,25 @@ CachedSegment* load_manifest(ForwarderContext& context, const Stream& stream,
   return manifest ? &context.store.insert_manifest(stream, std::move(manifest)) : nullptr;
 }
 
+void start_prefetch(ForwarderContext& context, PendingEntry& entry, unsigned layer_count) {
+  const unsigned stored_count =
+      std::min(context.archive.get_layer_count(entry.get_key()), std::max(layer_count, 1U));
+  if (stored_count <=
+      std::max<unsigned>(entry.get_complete_layer_count(), entry.prefetched_layer_count))
+    return;
+  entry.prefetched_layer_count = stored_count;
+  entry.prefetch = context.archive.prefetch_segment(entry.get_key(), stored_count, [&entry] {
+    entry.table.schedule_service(entry);
+    entry.prefetch.reset();
+  });
+}
+
 }  // namespace
 
 void load_local_content(ForwarderContext& context, PendingEntry& entry, const DemandTerms& terms) {
+  const unsigned requested_count = std::max(terms.playback_layer_count, terms.transfer_layer_count);
+  if (!entry.prefetch) start_prefetch(context, entry, requested_count);
+  if (entry.prefetch) return;
   if (entry.segment == nullptr) {
     const auto number = entry.segment_number == kAnySegment ? find_live_edge(context, entry, terms)
                                                             : entry.segment_number;
@@ -40,8 +56,7 @@ void load_local_content(ForwarderContext& context, PendingEntry& entry, const De
 
   const Manifest& manifest = *entry.segment->get_manifest();
   const unsigned layer_count =
-      std::min<unsigned>(context.archive.get_layer_count(manifest.key),
-                         std::max(terms.playback_layer_count, terms.transfer_layer_count));
+      std::min(context.archive.get_layer_count(manifest.key), requested_count);
   for (unsigned layer = entry.segment->get_complete_layer_count(); layer < layer_count; ++layer) {
     const auto packets = context.archive.load_layer(manifest, layer);
     if (!packets) break;

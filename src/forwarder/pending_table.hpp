@@ -102,6 +102,9 @@ struct PendingEntry {
   PendingTable& table;
   StreamState& state;
   SegmentNumber segment_number;
+  std::uint8_t prefetched_layer_count = 0;
+  /// Set while this node reads the segment from its disk.
+  OperationHandle prefetch;
   /// Pinned in the content store; null until the manifest is known.
   CachedSegment* segment = nullptr;
   boost::intrusive::list<Demand, boost::intrusive::constant_time_size<false>> demands;

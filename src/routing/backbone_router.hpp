@@ -42,6 +42,9 @@ class BackboneRouter final : public RouterBase {
   void set_holder_predicate(std::function<bool(const HolderQuery&)> is_held) override {
     search_.set_predicate(std::move(is_held));
   }
+  void set_holder_prefetcher(const HolderPrefetcher& prefetch) override {
+    search_.set_prefetcher(prefetch);
+  }
 
   void set_backbone_announcement(Bytes announcement) override {
     announcement_ = std::move(announcement);

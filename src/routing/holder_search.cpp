@@ -118,20 +118,28 @@ void HolderSearch::on_query(const Adjacency& /*sender*/, ByteReader& value) {
   const NodeId local_id = table_.get_local_id();
   if (!value.is_valid() || !table_.is_pole() || flood.searcher == local_id) return;
   Entry* entry = find_or_create_entry(flood.query);
-  const TimePoint now = environment_.now();
-  if (!entry || now < entry->next_answer_at) return;
+  if (!entry || entry->prefetch || environment_.now() < entry->next_answer_at) return;
+  if (prefetch_)
+    entry->prefetch =
+        prefetch_(flood.query, [this, entry, flood] { answer_or_forward(*entry, flood); });
+  if (!entry->prefetch) answer_or_forward(*entry, flood);
+}
 
+void HolderSearch::answer_or_forward(Entry& entry, Flood flood) {
+  entry.prefetch.reset();
+  const TimePoint now = environment_.now();
   const bool is_held = is_held_(flood.query);
   if (is_held ||
-      (entry->answer.holder != flood.searcher && get_quality(entry->answer) == Quality::good)) {
-    entry->next_answer_at = now + kAnswerSuppressionTime * kRings[flood.ring_index].copy_count;
-    return send_answer(flood.query,
-                       is_held ? Answer{local_id, 0, now + kAnswerLifetime} : entry->answer,
-                       flood.ring_index);
+      (entry.answer.holder != flood.searcher && get_quality(entry.answer) == Quality::good)) {
+    entry.next_answer_at = now + kAnswerSuppressionTime * kRings[flood.ring_index].copy_count;
+    return send_answer(
+        flood.query,
+        is_held ? Answer{table_.get_local_id(), 0, now + kAnswerLifetime} : entry.answer,
+        flood.ring_index);
   }
   if (--flood.hop_limit == 0) return;
-  if (send_query(*entry, flood) || entry->forwarded_quality == Quality::good)
-    entry->forwarded_quality = Quality::unusable;
+  if (send_query(entry, flood) || entry.forwarded_quality == Quality::good)
+    entry.forwarded_quality = Quality::unusable;
 }
 
 void HolderSearch::on_answer(const Adjacency& sender, ByteReader& value) {

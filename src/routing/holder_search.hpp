@@ -19,6 +19,7 @@ class HolderSearch {
 
   OperationHandle find_holder(HolderQuery query, Callback<NodeId> on_done);
   void set_predicate(std::function<bool(const HolderQuery&)> is_held);
+  void set_prefetcher(const HolderPrefetcher& prefetch) { prefetch_ = prefetch; }
 
  private:
   /// A degraded holder lies behind lossy or jammed links. It does not stop the search, and is the
@@ -65,9 +66,11 @@ class HolderSearch {
     Quality forwarded_quality = Quality::good;
     Answer answer;
     TimePoint next_answer_at = TimePoint::min();
+    OperationHandle prefetch;
   };
 
   void on_query(const Adjacency& sender, ByteReader& value);
+  void answer_or_forward(Entry& entry, Flood flood);
   void on_answer(const Adjacency& sender, ByteReader& value);
   /// Returns false if the flood is merged into an earlier one, or exceeds the rate limit.
   bool send_query(Entry& entry, const Flood& flood);
@@ -80,6 +83,7 @@ class HolderSearch {
   const RouteTable& table_;
   RepeatingBroadcaster broadcaster_;
   std::function<bool(const HolderQuery&)> is_held_ = [](const HolderQuery&) { return false; };
+  HolderPrefetcher prefetch_;
   std::map<HolderQuery, Entry> entries_;
   boost::intrusive::list<Search, boost::intrusive::constant_time_size<false>> searches_;
   TokenBucket flood_limit_{25ms, 1024};

@@ -29,6 +29,10 @@ struct HolderQuery {
   auto operator<=>(const HolderQuery&) const = default;
 };
 
+/// Reads what the holder predicate needs from disk; see Storage::prefetch_values().
+using HolderPrefetcher =
+    std::function<OperationHandle(const HolderQuery&, const std::function<void()>& on_ready)>;
+
 enum class DatagramPort : std::uint8_t { custodian, publisher, telemetry };
 
 /// Who is nearby, and which neighbour leads to a node. Poles and publishers run a distance vector
@@ -75,6 +79,7 @@ class Router {
   [[nodiscard]] virtual OperationHandle find_holder(HolderQuery query,
                                                     Callback<NodeId> on_done) = 0;
   virtual void set_holder_predicate(std::function<bool(const HolderQuery&)> is_held) = 0;
+  virtual void set_holder_prefetcher(const HolderPrefetcher& /*prefetch*/) {}
 
   /// Sets the opaque bytes (at most 600) that this node's authenticated hellos carry to backbone
   /// neighbours.

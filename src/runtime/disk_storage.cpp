@@ -81,6 +81,12 @@ std::optional<Storage::Value> DiskStorage::read_value(std::string_view key) {
   }
 }
 
+OperationHandle DiskStorage::prefetch_values(const std::vector<std::string>& keys,
+                                             const std::function<void()>& on_ready) {
+  if (!prefetcher_) prefetcher_.emplace(loop_, directory_ / kDatabaseName);
+  return prefetcher_->prefetch_values(keys, on_ready);
+}
+
 void DiskStorage::write_value(std::string_view key, Value value) {
   batches_.back().changes[std::string(key)] = std::move(value);
 }

@@ -5,8 +5,7 @@
 #include <list>
 #include <map>
 
-#include "runtime/event_loop.hpp"
-#include "runtime/sqlite_database.hpp"
+#include "runtime/disk_prefetcher.hpp"
 
 namespace ridgecast {
 
@@ -22,6 +21,8 @@ class DiskStorage final : public Storage {
   ~DiskStorage() override;
 
   std::optional<Value> read_value(std::string_view key) override;
+  OperationHandle prefetch_values(const std::vector<std::string>& keys,
+                                  const std::function<void()>& on_ready) override;
   void write_value(std::string_view key, Value value) override;
   void erase_value(std::string_view key) override;
   void scan_prefix(std::string_view prefix,
@@ -49,6 +50,7 @@ class DiskStorage final : public Storage {
   boost::asio::posix::stream_descriptor directory_lock_;
   SqliteDatabase writer_;
   SqliteDatabase reader_;
+  std::optional<DiskPrefetcher> prefetcher_;  ///< Started on first use.
   /// Oldest first. The last one is open for writes.
   std::list<Batch> batches_{1};
   std::size_t committing_count_ = 0;

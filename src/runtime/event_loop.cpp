@@ -1,8 +1,40 @@
 #include "runtime/event_loop.hpp"
 
+#include <thread>
+
+#include "base/token_bucket.hpp"
+
 namespace ridgecast {
+namespace {
+
+/// Well under the 3.5 ms of frames that a face keeps in its driver's queue.
+constexpr Duration kWakeupInterval = 1ms;
+constexpr unsigned kWakeupBurstCount = 16;
+
+}  // namespace
 
 EventLoop::EventLoop() : scheduler_(read_clock()) {}
+
+void EventLoop::run_until_stopped() {
+  TokenBucket wakeups(kWakeupInterval, kWakeupBurstCount);
+  while (!io_context_.stopped()) {
+    const TimePoint now = read_clock();
+    const TimePoint next_turn = wakeups.reserve_token(now);
+    std::this_thread::sleep_for(next_turn - now);
+    if (next_turn > now && poll_events()) continue;
+    arm_wakeup();
+    io_context_.run_one();
+    poll_events();
+  }
+}
+
+bool EventLoop::poll_events() {
+  is_polling_ = true;
+  const bool has_work = io_context_.poll() > 0 || scheduler_.get_next_expiry() <= read_clock();
+  call_node([] {});
+  is_polling_ = false;
+  return has_work;
+}
 
 EventLoop::NodeScope::NodeScope(EventLoop& loop) : loop_(loop) {
   if (loop_.call_depth_++ == 0) loop_.scheduler_.advance_to(read_clock());
@@ -19,7 +51,7 @@ EventLoop::NodeScope::~NodeScope() {
 void EventLoop::arm_wakeup() {
   // An early wake-up is harmless and costs less than moving the kernel timer after each packet.
   const TimePoint expiry = scheduler_.get_next_expiry();
-  if (expiry >= wakeup_time_) return;
+  if (is_polling_ || expiry >= wakeup_time_) return;
   wakeup_time_ = expiry;
   wakeup_timer_.expires_at(expiry);
   wakeup_timer_.async_wait([this](const boost::system::error_code& error) {

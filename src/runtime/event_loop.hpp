@@ -9,7 +9,11 @@ namespace ridgecast {
 
 /// A member of an object that starts asynchronous operations; see EventLoop::bind_handler().
 class Lifetime {
-  friend class EventLoop;
+ public:
+  /// The token expires when this object is destroyed.
+  std::weak_ptr<void> get_token() const { return token_; }
+
+ private:
   std::shared_ptr<void> token_ = std::make_shared<bool>();
 };
 
@@ -20,6 +24,10 @@ class EventLoop {
 
   boost::asio::io_context& get_io_context() { return io_context_; }
   Scheduler& get_scheduler() { return scheduler_; }
+
+  /// Like io_context::run(), but a busy loop sleeps between turns and handles its events in
+  /// batches, as a network driver moderates its interrupts: a wake-up costs more than ten packets.
+  void run_until_stopped();
 
   /// Every call from an I/O handler into the node, and every start of a Timer, goes through this
   /// function: it advances the Scheduler, runs `function`, runs the timers that became due and
@@ -34,7 +42,7 @@ class EventLoop {
   /// unless `lifetime` has been destroyed by then: Asio cannot cancel a completion that it has
   /// queued.
   auto bind_handler(const Lifetime& lifetime, auto function) {
-    return [this, token = std::weak_ptr(lifetime.token_), function](auto... arguments) {
+    return [this, token = lifetime.get_token(), function](auto... arguments) {
       this->call_node([&] {
         if (!token.expired()) function(std::move(arguments)...);
       });
@@ -55,6 +63,8 @@ class EventLoop {
    private:
     EventLoop& loop_;
   };
+  /// Runs the ready handlers and the due timers. Returns false if there are none.
+  bool poll_events();
   void arm_wakeup();
 
   Scheduler scheduler_;
@@ -63,6 +73,8 @@ class EventLoop {
   boost::asio::steady_timer wakeup_timer_{io_context_};
   TimePoint wakeup_time_ = TimePoint::max();
   unsigned call_depth_ = 0;
+  /// While it is set, run_until_stopped() arms `wakeup_timer_` itself, and only if it has to wait.
+  bool is_polling_ = false;
 };
 
 }  // namespace ridgecast

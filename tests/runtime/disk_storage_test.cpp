@@ -58,6 +58,24 @@ class DiskStorageTest : public LoopFixture {
   std::optional<DiskStorage> storage{std::in_place, loop, directory};
 };
 
+TEST_F(DiskStorageTest, PrefetchCompletesLaterUnlessItIsCancelled) {
+  storage->write_value("a", make_value(100'000));
+  ASSERT_TRUE(sync_writes());
+  Strings completions;
+  OperationHandle cancelled =
+      storage->prefetch_values({"a"}, [&] { completions.emplace_back("cancelled"); });
+  OperationHandle kept = storage->prefetch_values({"a", "absent"}, [&] {
+    kept.reset();
+    completions.emplace_back("kept");
+  });
+  cancelled.reset();
+  storage->write_value("a", make_value(1));
+  EXPECT_EQ(completions, Strings());
+  run_until([&] { return !kept; });
+  EXPECT_EQ(completions, Strings{"kept"});
+  EXPECT_EQ(to_strings(storage->read_value("a")), to_strings(make_value(1)));
+}
+
 TEST_F(DiskStorageTest, MatchesMemoryStorageWhileCommitsAreInFlight) {
   Scheduler scheduler;
   MemoryStorage expected(scheduler);
