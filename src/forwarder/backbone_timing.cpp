@@ -3,27 +3,23 @@
 namespace ridgecast {
 namespace {
 
-class BackboneTiming : public PollTiming {
+class BackboneTiming final : public PollTiming {
  public:
   using PollTiming::PollTiming;
 
   TimePoint get_retry_time(const UpstreamRequest& upstream) const override {
-    return environment_.now() + back_off(get_timeout(upstream.is_urgent ? 50ms : 150ms), 1.15,
+    return environment_.now() + back_off(get_radio_timeout(upstream.is_urgent ? 50ms : 150ms), 1.15,
                                          upstream.unanswered_count - 1);
   }
 
   TimePoint get_poll_time(const PendingEntry& entry) const override {
     const bool is_slow_backoff = face_.has_radio_statistics() && !entry.upstream.is_urgent;
-    const Duration timeout = back_off(get_timeout(get_data_timeout(entry)),
+    const Duration timeout = back_off(get_radio_timeout(get_data_timeout(entry)),
                                       is_slow_backoff ? 1.5 : 1.25, entry.upstream.idle_poll_count);
     return defer_until_overdue(entry, environment_.now() + timeout);
   }
 
  private:
-  virtual Duration get_timeout(Duration busy_channel_timeout) const {
-    return get_radio_timeout(busy_channel_timeout);
-  }
-
   /// Returns the timeout on a saturated channel. A layer that has begun to arrive and then stops
   /// has lost frames; one that has not begun is probably still queued upstream.
   Duration get_data_timeout(const PendingEntry& entry) const {
@@ -37,27 +33,10 @@ class BackboneTiming : public PollTiming {
   }
 };
 
-class WireTiming final : public BackboneTiming {
- public:
-  using BackboneTiming::BackboneTiming;
-
-  TimePoint get_poll_time(const PendingEntry& entry) const override {
-    // A later demand can outlive the request that the neighbour holds.
-    return std::min(BackboneTiming::get_poll_time(entry), entry.upstream.expiry);
-  }
-
- private:
-  /// A wire seldom loses a frame, and a request that crosses data in flight has it sent again.
-  Duration get_timeout(Duration busy_channel_timeout) const override {
-    return std::min(5 * busy_channel_timeout, 12 * get_round_trip_timeout());
-  }
-};
-
 }  // namespace
 
 std::unique_ptr<PollTiming> create_backbone_timing(Face& face, Environment& environment) {
-  if (face.get_properties().is_point_to_point)
-    return std::make_unique<WireTiming>(face, environment);
+  if (face.get_properties().is_point_to_point) return create_wire_timing(face, environment);
   return std::make_unique<BackboneTiming>(face, environment);
 }
 

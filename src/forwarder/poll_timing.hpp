@@ -12,6 +12,8 @@ class PollTiming {
   virtual ~PollTiming() = default;
 
   void record_round_trip(Duration sample);
+  /// Reports a reply to the request that followed `lost_count` unanswered ones.
+  virtual void record_lost_requests(int /*lost_count*/) {}
   /// Returns when to repeat the request that has just been sent, should no reply come.
   virtual TimePoint get_retry_time(const UpstreamRequest& upstream) const = 0;
   /// Returns when to ask again for what an accepted request still lacks, should no data come.
@@ -41,6 +43,7 @@ class PollTiming {
 
 /// For a radio that phones use.
 std::unique_ptr<PollTiming> create_access_timing(Face& face, Environment& environment);
+std::unique_ptr<PollTiming> create_wire_timing(Face& face, Environment& environment);
 /// For a backbone radio or a wire.
 std::unique_ptr<PollTiming> create_backbone_timing(Face& face, Environment& environment);
 

@@ -100,7 +100,7 @@ void Requester::service_entry(PendingEntry& entry) {
     assembler_.verify_held_symbols(*entry.segment);
     entry.notify_demands();
   }
-  if (!entry.is_satisfied(terms)) {
+  if (!entry.is_satisfied(terms) && !entry.prefetch) {
     if (now >= upstream.next_poll_at || exceeds_request(terms, upstream))
       advance_request(entry, terms);
     entry.timer.start_no_later_than(upstream.next_poll_at);
@@ -212,6 +212,9 @@ void Requester::on_status(Neighbor sender, const BlockStatus& status) {
   if (upstream.unanswered_count > 0) {
     if (status.sequence == upstream.sequence)
       timings_[sender.face]->record_round_trip(now - upstream.sent_at);
+    const std::uint8_t later_request_count = upstream.sequence - status.sequence;
+    timings_[sender.face]->record_lost_requests(upstream.unanswered_count - 1 -
+                                                later_request_count);
     increment_saturating(upstream.idle_poll_count);
   }
   upstream.is_broadcast |= status.is_broadcast;
