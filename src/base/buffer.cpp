@@ -1,26 +1,19 @@
 #include "base/buffer.hpp"
 
-#include <openssl/evp.h>
+#include <openssl/sha.h>
 
 #include <cstring>
-#include <memory>
 #include <new>
 
 namespace ridgecast {
 
-Digest compute_sha256(ByteSpan bytes) {
-  // OpenSSL 3 looks the algorithm up under a global lock on each one-shot call, so each thread
-  // keeps an initialised context.
-  using Context = std::unique_ptr<EVP_MD_CTX, decltype(&EVP_MD_CTX_free)>;
-  thread_local const Context context = [] {
-    Context created(EVP_MD_CTX_new(), &EVP_MD_CTX_free);
-    EVP_DigestInit_ex2(created.get(), EVP_sha256(), nullptr);
-    return created;
-  }();
+Digest compute_sha256(ByteSpan bytes, ByteSpan suffix) {
+  SHA256_CTX context;
+  SHA256_Init(&context);
+  SHA256_Update(&context, bytes.data(), bytes.size());
+  SHA256_Update(&context, suffix.data(), suffix.size());
   Digest digest;
-  EVP_DigestInit_ex2(context.get(), nullptr, nullptr);
-  EVP_DigestUpdate(context.get(), bytes.data(), bytes.size());
-  EVP_DigestFinal_ex(context.get(), digest.data(), nullptr);
+  SHA256_Final(digest.data(), &context);
   return digest;
 }
 

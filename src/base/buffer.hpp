@@ -14,7 +14,8 @@ using Bytes = std::vector<std::uint8_t>;
 using ByteSpan = std::span<const std::uint8_t>;
 using Digest = std::array<std::uint8_t, 32>;
 
-Digest compute_sha256(ByteSpan bytes);
+/// Hashes `bytes` followed by `suffix`.
+Digest compute_sha256(ByteSpan bytes, ByteSpan suffix = {});
 
 inline ByteSpan to_bytes(std::string_view text) {
   return {reinterpret_cast<const std::uint8_t*>(text.data()), text.size()};
@@ -37,6 +38,14 @@ class Buffer {
   bool empty() const { return !header_; }
   const std::uint8_t* begin() const { return data(); }
   const std::uint8_t* end() const { return data() + size(); }
+
+  /// Starts to load a typical packet's bytes into the CPU's cache, without reading even its size.
+  void prefetch_bytes() const {
+    constexpr std::size_t kPrefetchSize = 1472;
+    constexpr std::size_t kCacheLineSize = 64;
+    for (std::size_t offset = 0; header_ && offset < kPrefetchSize; offset += kCacheLineSize)
+      __builtin_prefetch(reinterpret_cast<const char*>(header_.get()) + offset);
+  }
 
   /// Returns the SHA-256 of the bytes, computed once for each allocation.
   Digest get_digest() const;

@@ -23,7 +23,7 @@ class ByteReader {
     remaining_ = {};
   }
 
-  ByteSpan read_bytes(std::uint64_t count) {
+  [[gnu::always_inline]] ByteSpan read_bytes(std::uint64_t count) {
     if (count > remaining_.size()) {
       invalidate();
       return {};
@@ -35,7 +35,7 @@ class ByteReader {
 
   /// Reads a big-endian integer or enumeration.
   template <typename Integer>
-  Integer read_integer() {
+  [[gnu::always_inline]] Integer read_integer() {
     const ByteSpan bytes = read_bytes(sizeof(Integer));
     if (bytes.empty()) return Integer{};
     return boost::endian::endian_load<Integer, sizeof(Integer), boost::endian::order::big>(
@@ -43,9 +43,10 @@ class ByteReader {
   }
 
   /// Reads an NDN variable-length number: 1, 3, 5 or 9 bytes.
-  std::uint64_t read_var_number() {
+  [[gnu::always_inline]] std::uint64_t read_var_number() {
     const auto first = read_integer<std::uint8_t>();
-    if (first < 253) return first;
+    if (first < 253) [[likely]]
+      return first;
     if (first == 253) return read_integer<std::uint16_t>();
     return first == 254 ? read_integer<std::uint32_t>() : read_integer<std::uint64_t>();
   }
@@ -55,7 +56,7 @@ class ByteReader {
     ByteSpan value;
   };
   /// Reads one NDN type-length-value element.
-  Element read_element() {
+  [[gnu::always_inline]] Element read_element() {
     const std::uint64_t type = read_var_number();
     return {type, read_bytes(read_var_number())};
   }

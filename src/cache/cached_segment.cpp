@@ -24,16 +24,6 @@ CachedSegment::CachedSegment(ManifestPtr manifest, bool is_live)
   }
 }
 
-unsigned CachedSegment::get_complete_layer_count() const {
-  if (complete_block_count_ == blocks_.size()) return get_layer_count();
-  return manifest_->blocks[complete_block_count_].layer;
-}
-
-unsigned CachedSegment::get_block_count(unsigned layer_count) const {
-  if (layer_count >= get_layer_count()) return blocks_.size();
-  return manifest_->layers[layer_count].first_block;
-}
-
 ByteSpan CachedSegment::get_expected_digest(unsigned block, unsigned packet) const {
   if (packet == 0) return manifest_->blocks[block].index_digest;
   ByteReader digests(blocks_[block].chunk_digests);
@@ -59,9 +49,16 @@ void CachedSegment::insert_packet(unsigned block, unsigned packet, const Buffer&
   target.missing_mask &= ~target.held_mask;
   if (packet == 0) target.chunk_digests = get_chunk_digests(bytes);
   byte_count_ += get_memory_size(bytes);
+  if (target.missing_mask == 0) update_complete_counts();
+}
+
+void CachedSegment::update_complete_counts() {
   while (complete_block_count_ < blocks_.size() && get_missing_mask(complete_block_count_) == 0) {
     ++complete_block_count_;
   }
+  complete_layer_count_ = complete_block_count_ == blocks_.size()
+                              ? get_layer_count()
+                              : manifest_->blocks[complete_block_count_].layer;
 }
 
 unsigned CachedSegment::get_top_layer() const {
@@ -78,6 +75,7 @@ void CachedSegment::erase_top_layer() {
     block = {.missing_mask = block.missing_mask | block.held_mask};
   }
   complete_block_count_ = std::min(complete_block_count_, first_block);
+  update_complete_counts();
 }
 
 }  // namespace ridgecast

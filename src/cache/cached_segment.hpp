@@ -15,11 +15,14 @@ class CachedSegment {
   bool is_live() const { return is_live_; }
   unsigned get_layer_count() const { return manifest_->layers.size(); }
   /// Returns how many layers, from the base up, are complete.
-  unsigned get_complete_layer_count() const;
+  unsigned get_complete_layer_count() const { return complete_layer_count_; }
   /// Returns the highest layer of which any packet is held.
   unsigned get_top_layer() const;
   /// Returns how many blocks the lowest `layer_count` layers have.
-  unsigned get_block_count(unsigned layer_count) const;
+  unsigned get_block_count(unsigned layer_count) const {
+    return layer_count < get_layer_count() ? manifest_->layers[layer_count].first_block
+                                           : blocks_.size();
+  }
 
   PacketMask get_held_mask(unsigned block) const { return blocks_[block].held_mask; }
   PacketMask get_missing_mask(unsigned block) const { return blocks_[block].missing_mask; }
@@ -48,10 +51,12 @@ class CachedSegment {
   void insert_packet(unsigned block, unsigned packet, const Buffer& bytes);
   /// Removes the packets of the highest layer that has any.
   void erase_top_layer();
+  void update_complete_counts();
 
   ManifestPtr manifest_;
   std::vector<Block> blocks_;
   bool is_live_;
+  std::uint8_t complete_layer_count_ = 0;
   unsigned complete_block_count_ = 0;  ///< From block 0 up.
   std::size_t byte_count_;
 };

@@ -11,16 +11,15 @@ Application FaceTable::add_application(FaceScope scope, InterestPlane::PacketSen
 
 void FaceTable::send_packet(const Endpoint& destination, const Buffer& packet,
                             const LinkHeader& header) {
-  Frame frame = build_plain_frame(header, packet);
   if (const auto neighbor = destination.to_neighbor()) {
-    link_.send_packet(*neighbor, std::move(frame));
+    link_.send_packet(*neighbor, build_plain_frame(header, packet));
     return;
   }
   const auto sender = senders_.find(destination.to_application()->id);
   if (sender == senders_.end()) return;
-  if (frame.fields.empty()) return sender->second(packet);
+  if (header.pit_token.empty() && !header.nack) return sender->second(packet);
   encoding_buffer_.clear();
-  encode_frame(frame, encoding_buffer_);
+  encode_frame(build_plain_frame(header, packet), encoding_buffer_);
   sender->second(encoding_buffer_);
 }
 

@@ -71,10 +71,7 @@ void Pipeline::on_interest_pending(const PendingTable::Insertion& insertion,
                                    const ndn::Interest& interest) {
   PendingEntry& entry = insertion.entry;
   Downstream& requester = insertion.downstream;
-  if (insertion.is_new_entry) {
-    entry.lookup = content_.fetch_packet(
-        interest, [this, &entry](const Result<Buffer>& packet) { on_lookup_done(entry, packet); });
-  }
+  if (insertion.is_new_entry) entry.lookup = content_.start_lookup(interest);
   if (entry.lookup) return;
   const bool is_retry_due =
       insertion.is_retransmission &&
@@ -84,7 +81,12 @@ void Pipeline::on_interest_pending(const PendingTable::Insertion& insertion,
     forward_interest(entry, requester);
 }
 
-void Pipeline::on_lookup_done(PendingEntry& entry, const Result<Buffer>& packet) {
+void Pipeline::on_lookup_done(const LookupPtr& lookup) {
+  for (PendingEntry* entry : pending_.detach_entries(lookup))
+    on_lookup_result(*entry, lookup->get_packet(entry->name));
+}
+
+void Pipeline::on_lookup_result(PendingEntry& entry, const Result<Buffer>& packet) {
   if (packet) {
     // A manifest vouches for a packet's bytes, whatever name its publisher put in them.
     if (ndn::matches_packet(entry.name, entry.can_be_prefix, *packet))
@@ -94,7 +96,6 @@ void Pipeline::on_lookup_done(PendingEntry& entry, const Result<Buffer>& packet)
   const ErrorCode code = packet.error().code;
   if (code != ErrorCode::not_found)
     return reject_entry(entry, is_congestion(code) ? NackReason::congestion : NackReason::no_route);
-  entry.lookup.reset();
   forward_interest(entry, entry.downstreams.back());
 }
 

@@ -73,6 +73,17 @@ std::vector<PendingEntry*> PendingTable::find_matches(const ndn::Data& data) {
   return matches;
 }
 
+std::vector<PendingEntry*> PendingTable::detach_entries(const LookupPtr& lookup) {
+  std::vector<PendingEntry*> detached;
+  auto entry = entries_.lower_bound(ndn::Interest{lookup->get_prefix()}, KeyOrder());
+  for (; entry != entries_.end() && lookup->use_count() > 1; ++entry) {
+    if (entry->lookup != lookup) continue;
+    entry->lookup.reset();
+    detached.push_back(&*entry);
+  }
+  return detached;
+}
+
 PendingEntry* PendingTable::find_entry(const ndn::Interest& interest) {
   const auto found = entries_.find(interest, KeyOrder());
   return found == entries_.end() ? nullptr : &*found;

@@ -5,6 +5,7 @@
 #include <map>
 
 #include "interest/endpoint.hpp"
+#include "interest/lookup.hpp"
 #include "ndn/interest.hpp"
 
 namespace ridgecast::interest {
@@ -38,7 +39,7 @@ struct PendingEntry : boost::intrusive::set_base_hook<boost::intrusive::optimize
   boost::container::small_vector<Endpoint, 1> upstreams;
   TimePoint upstream_expiry;
   /// Set while this node looks the packet up itself.
-  OperationHandle lookup;
+  LookupPtr lookup;
 };
 
 /// The PIT. Each downstream of an entry costs one unit, and one more for every 256 bytes of its
@@ -59,6 +60,8 @@ class PendingTable {
   tl::expected<Insertion, ErrorCode> insert_interest(const ndn::Interest& interest,
                                                      Downstream downstream);
   std::vector<PendingEntry*> find_matches(const ndn::Data& data);
+  /// Releases the entries' references to `lookup`, and returns those entries.
+  std::vector<PendingEntry*> detach_entries(const LookupPtr& lookup);
   PendingEntry* find_entry(const ndn::Interest& interest);
   /// Removes the downstreams that `predicate` selects, and `entry` itself if none remains.
   void remove_downstreams(PendingEntry& entry,

@@ -34,7 +34,7 @@ Pipeline::Pipeline(const InterestContext& context)
       faces_(context.link),
       prefixes_(context.environment.scheduler),
       rib_manager_(context_, prefixes_),
-      content_(context_),
+      content_(context_, std::bind_front(&Pipeline::on_lookup_done, this)),
       cache_(context.trust, kCacheBytes),
       pending_(context.environment, context.pending_limit) {
   context.directory.add_removal_listener([this](StreamId) { cache_.erase_all(); });

@@ -40,7 +40,8 @@ class Pipeline final : public InterestPlane {
   std::optional<NackReason> on_cache_miss(const Endpoint& source, const ndn::Interest& interest,
                                           ByteSpan pit_token);
   void on_interest_pending(const PendingTable::Insertion& insertion, const ndn::Interest& interest);
-  void on_lookup_done(PendingEntry& entry, const Result<Buffer>& packet);
+  void on_lookup_done(const LookupPtr& lookup);
+  void on_lookup_result(PendingEntry& entry, const Result<Buffer>& packet);
   void forward_interest(PendingEntry& entry, Downstream& requester);
   std::optional<Neighbor> select_neighbor(const PendingEntry& entry, const Endpoint& requester);
   void on_incoming_nack(const Endpoint& source, const ndn::Interest& interest, NackReason reason);

@@ -1,21 +1,24 @@
 #include "interest/segment_reader.hpp"
 
-#include <boost/intrusive/list.hpp>
-
 #include "content/manifest.hpp"
 
 namespace ridgecast::interest {
 namespace {
 
-namespace intrusive = boost::intrusive;
-
 /// Held segments share their buffers with the content store until it evicts them.
 constexpr std::size_t kMaxHeldBytes = 16 << 20;
 constexpr Duration kHoldTime = 4s;
+constexpr std::size_t kPrefetchDistance = 2;
 
-unsigned get_required_layer_count(const PacketName& name) {
-  return name.kind == PacketKind::manifest ? 0 : name.layer + 1;
+std::size_t get_memory_size(const Segment& segment) {
+  std::size_t size = 2 * segment.manifest->packet.size();
+  for (const LayerPackets& layer : segment.layers) {
+    for (const Buffer& packet : layer) size += packet.size();
+  }
+  return size;
 }
+
+}  // namespace
 
 Result<Buffer> extract_packet(const Segment& segment, const PacketName& name) {
   const Manifest& manifest = *segment.manifest;
@@ -28,89 +31,72 @@ Result<Buffer> extract_packet(const Segment& segment, const PacketName& name) {
   for (unsigned block = manifest.layers[name.layer].first_block; block < position->block; ++block) {
     index += manifest.blocks[block].packet_count;
   }
-  return segment.layers[name.layer][index];
+  const LayerPackets& packets = segment.layers[name.layer];
+  if (index + kPrefetchDistance < packets.size())
+    packets[index + kPrefetchDistance].prefetch_bytes();
+  return packets[index];
 }
 
-std::size_t get_memory_size(const Segment& segment) {
-  std::size_t size = 2 * segment.manifest->packet.size();
-  for (const LayerPackets& layer : segment.layers) {
-    for (const Buffer& packet : layer) size += packet.size();
-  }
-  return size;
-}
-
-}  // namespace
-
-struct SegmentReader::Waiter final
-    : Operation,
-      intrusive::list_base_hook<intrusive::link_mode<intrusive::auto_unlink>> {
-  std::shared_ptr<Fetch> fetch;
-  PacketName name;
-  Callback<Buffer> on_done;
-};
-
-/// One request to the transport. Its waiters own it.
-class SegmentReader::Fetch : public std::enable_shared_from_this<Fetch> {
+/// One request to the transport, repeated after each timeout.
+class SegmentReader::Fetch final : public Operation {
  public:
-  Fetch(SegmentReader& reader, StreamPtr stream, FetchKey key)
-      : reader_(reader), stream_(std::move(stream)), key_(key) {
-    start_request();
+  Fetch(SegmentReader& reader, FetchRequest request, Callback<Segment> on_done)
+      : reader_(reader), request_(std::move(request)), on_done_(std::move(on_done)) {
+    start_attempt();
   }
-  ~Fetch() { reader_.fetches_.erase(key_); }
-
-  void add_waiter(Waiter& waiter) { waiters_.push_back(waiter); }
 
  private:
-  void start_request() {
-    request_ = reader_.context_.transport.fetch_segment(
-        {.stream = stream_,
-         .segment = key_.first.segment,
-         .layer_count = key_.second,
-         .purpose = Purpose::transfer},
-        [this](Result<Segment> result) { complete_waiters(std::move(result)); });
+  void start_attempt() {
+    attempt_ = reader_.context_.transport.fetch_segment(
+        request_, [this](Result<Segment> result) { finish_attempt(std::move(result)); });
   }
 
-  void complete_waiters(Result<Segment> result) {
+  void finish_attempt(Result<Segment> result) {
     if (!result && result.error().code == ErrorCode::not_found)
       result.error().code = ErrorCode::no_route;
-    if (!result && result.error().code == ErrorCode::timeout) return start_request();
+    if (!result && result.error().code == ErrorCode::timeout) return start_attempt();
+    // Both calls can destroy this object.
+    const Callback<Segment> on_done = std::move(on_done_);
     if (result) reader_.hold_segment(*result);
-    const auto self = shared_from_this();
-    while (!waiters_.empty()) {
-      Waiter& waiter = waiters_.front();
-      waiters_.pop_front();
-      std::exchange(waiter.on_done, {})(result.and_then(
-          [&](const Segment& segment) { return extract_packet(segment, waiter.name); }));
-    }
+    on_done(std::move(result));
   }
 
   SegmentReader& reader_;
-  StreamPtr stream_;
-  FetchKey key_;
-  intrusive::list<Waiter, intrusive::constant_time_size<false>> waiters_;
-  OperationHandle request_;
+  FetchRequest request_;
+  Callback<Segment> on_done_;
+  OperationHandle attempt_;
 };
 
 SegmentReader::SegmentReader(const InterestContext& context)
     : context_(context),
       release_timer_(context.environment.scheduler, [this] { release_segments(); }) {}
 
-Buffer SegmentReader::find_packet(const PacketName& name) const {
-  const auto held = held_segments_.find(name.key);
-  if (held == held_segments_.end() || !context_.directory.find_stream(name.key.stream)) return {};
-  return extract_packet(held->second.segment, name).value_or(Buffer());
+Buffer SegmentReader::find_packet(const PacketName& name) {
+  const auto found = held_segments_.find(name.key);
+  if (found == held_segments_.end()) return {};
+  const auto stream = context_.directory.find_stream(name.key.stream);
+  if (!stream) return {};
+  HeldSegment& held = found->second;
+  held.top_read_layer = std::max(held.top_read_layer, name.layer);
+  if (name.kind == PacketKind::chunk && !held.readahead)
+    held.readahead = start_readahead(*stream, name.key.segment);
+  return extract_packet(held.segment, name).value_or(Buffer());
 }
 
-OperationHandle SegmentReader::fetch_packet(const StreamPtr& stream, const PacketName& name,
-                                            Callback<Buffer> on_done) {
-  const FetchKey key(name.key, get_required_layer_count(name));
-  auto waiter = std::make_unique<Waiter>();
-  waiter->name = name;
-  waiter->on_done = std::move(on_done);
-  waiter->fetch = fetches_[key].lock();
-  if (!waiter->fetch) fetches_[key] = waiter->fetch = std::make_shared<Fetch>(*this, stream, key);
-  waiter->fetch->add_waiter(*waiter);
-  return waiter;
+OperationHandle SegmentReader::start_readahead(const StreamPtr& stream, SegmentNumber current) {
+  const auto previous = held_segments_.find({stream->id, current - 1});
+  if (previous == held_segments_.end() || !stream->can_have_segment(current + 1)) return nullptr;
+  return fetch_segment(stream, current + 1, previous->second.top_read_layer + 1,
+                       [](const Result<Segment>&) {});
+}
+
+OperationHandle SegmentReader::fetch_segment(const StreamPtr& stream, SegmentNumber number,
+                                             unsigned layer_count, Callback<Segment> on_done) {
+  FetchRequest request{.stream = stream,
+                       .segment = number,
+                       .layer_count = layer_count,
+                       .purpose = Purpose::transfer};
+  return std::make_unique<Fetch>(*this, std::move(request), std::move(on_done));
 }
 
 void SegmentReader::hold_segment(const Segment& segment) {
@@ -119,7 +105,8 @@ void SegmentReader::hold_segment(const Segment& segment) {
   if (!held.segment.manifest)
     release_queue_.emplace_back(context_.environment.now() + kHoldTime, segment.manifest->key);
   held_bytes_ -= held.byte_count;
-  held = {segment, get_memory_size(segment)};
+  held.segment = segment;
+  held.byte_count = get_memory_size(segment);
   held_bytes_ += held.byte_count;
   release_segments();
 }

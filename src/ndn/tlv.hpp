@@ -56,7 +56,7 @@ constexpr std::size_t get_number_size(std::uint64_t number) {
 
 /// Decodes a NonNegativeInteger. Fails if `value` is absent or does not fit `Integer`.
 template <typename Integer = std::uint64_t>
-std::optional<Integer> decode_number(const Field& value) {
+inline std::optional<Integer> decode_number(const Field& value) {
   if (!value || !std::has_single_bit(value->size()) || value->size() > 8) return std::nullopt;
   std::uint64_t number = 0;
   for (const std::uint8_t byte : *value) number = number << 8 | byte;

@@ -83,6 +83,38 @@ TEST_F(InterestMeshTest, InterestForAFutureLiveSegmentWaitsWithoutANack) {
   EXPECT_THAT(consumer.nacks, IsEmpty());
 }
 
+TEST_F(InterestMeshTest, EachInterestOfOneLayerGetsItsOwnAnswer) {
+  const StreamPtr stream = mesh.publish_clip(0, "/site/goal", {test::make_payloads(1)});
+  const ndn::Name name = make_manifest_name(stream->versioned_name, 0);
+  TestApplication departing(mesh.get_node(phone));
+  departing.send_interest({make_chunk_name(name, 0, 2)});
+  for (const std::uint32_t chunk : {1, 9999, 0})
+    consumer.send_interest({make_chunk_name(name, 0, chunk)});
+  departing.close_face();
+  mesh.run_for(1s);
+  ASSERT_THAT(consumer.data, SizeIs(2));
+  EXPECT_EQ(consumer.data[0].name, make_chunk_name(name, 0, 0));
+  EXPECT_EQ(consumer.data[1].name, make_chunk_name(name, 0, 1));
+  EXPECT_THAT(consumer.nacks, ElementsAre(NackReason::no_route));
+}
+
+TEST_F(InterestMeshTest, ConsecutiveReadsFetchTheSameLayersOfTheNextSegment) {
+  const StreamPtr stream =
+      mesh.publish_clip(0, "/site/goal", std::vector(4, test::make_payloads(1)));
+  const auto read_segment = [&](SegmentNumber number) {
+    const ndn::Name name = make_manifest_name(stream->versioned_name, number);
+    for (const std::uint32_t chunk : {0, 1})
+      EXPECT_TRUE(fetch_data({make_chunk_name(name, 1, chunk)}));
+    mesh.run_for(1s);
+  };
+  const SegmentTransport& transport = mesh.get_node(phone).get_transport();
+  read_segment(0);
+  EXPECT_EQ(transport.get_cached_layer_count({stream->id, 1}), 0);
+  read_segment(1);
+  EXPECT_EQ(transport.get_cached_layer_count({stream->id, 2}), 2);
+  EXPECT_EQ(transport.get_cached_layer_count({stream->id, 3}), 0);
+}
+
 TEST_F(InterestMeshTest, WithdrawnClipIsNoLongerServed) {
   const StreamPtr stream = mesh.publish_clip(0, "/site/goal", {test::make_payloads(1)});
   TestApplication client(mesh.get_node(1));
