@@ -7,10 +7,15 @@ namespace ridgecast::cli {
 namespace {
 
 std::string format_custody(const PublicationStatus& status) {
-  return fmt::format("In custody: {} of {} segments; fewest copies {} of {}; backlog {:.1f} MB{}{}",
-                     status.fully_acknowledged_count, status.segment_count, status.min_copy_count,
-                     kCustodyCopyCount, static_cast<double>(status.backlog_bytes) / 1e6,
-                     status.storage_warning.empty() ? "" : "; ", status.storage_warning);
+  std::string text =
+      fmt::format("In custody: {} of {} segments playable, {} in full; backlog {:.1f} MB",
+                  status.base_acknowledged_count, status.segment_count,
+                  status.fully_acknowledged_count, static_cast<double>(status.backlog_bytes) / 1e6);
+  // The newest segment of a healthy feed has no copy yet, so a count of 0 says nothing.
+  if (status.min_copy_count > 0 && status.min_copy_count < kCustodyCopyCount)
+    text += fmt::format(" with {} of {} copies", status.min_copy_count, kCustodyCopyCount);
+  if (!status.storage_warning.empty()) text += "; " + status.storage_warning;
+  return text;
 }
 
 }  // namespace
