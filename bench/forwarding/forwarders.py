@@ -1,25 +1,17 @@
 """Starts the source and the forwarders under test, and reads their resource use."""
 
 import re
-import subprocess
 import sys
 from dataclasses import dataclass
 from itertools import pairwise
 from pathlib import Path
 
-from mesh import SITE_PREFIX, Node, Site
-from programs import BIN, run_program, wait_until
+from mesh import Node, Site
+from programs import BIN
 
 BENCH_BIN = BIN.parent / "bench-bin"
 UNLIMITED_MBPS = 100_000
 TABLE_LIMITS = {"cache_mb": 512, "pending_limit": 1_000_000}
-NFD_CONFIG = """
-log {{\ndefault_level ERROR\n}}
-tables {{\ncs_max_packets 400000\n}}
-face_system {{\nunix {{\npath {socket}\n}}\nudp {{\nport {port}\nmcast no\n}}\n}}
-authorizations {{\nauthorize {{\ncertfile any\nprivileges {{\nfaces\nfib\n}}\n}}\n}}
-rib {{\nlocalhost_security {{\ntrust-anchor {{\ntype any\n}}\n}}\n}}
-"""
 
 
 @dataclass
@@ -68,51 +60,3 @@ def add_poles(source: Node, hop_count: int, loss: float = 0) -> list[Node]:
             site, loss, first["listen"], second["listen"]
         )
     return poles
-
-
-class Nfd(Forwarder):
-    def __init__(self, site: Site, program_directory: Path, index: int) -> None:
-        self.address, self.program_directory = f"127.0.0.1:{7000 + index}", program_directory
-        socket, config_path = site.directory / f"nfd{index}", site.directory / f"nfd{index}.conf"
-        config_path.write_text(NFD_CONFIG.format(socket=socket, port=7000 + index))
-        self.environment = [
-            "env",
-            "NDN_CLIENT_PIB=pib-memory:",
-            "NDN_CLIENT_TPM=tpm-memory:",
-            f"NDN_CLIENT_TRANSPORT=unix://{socket}",
-        ]
-        process = site.start_process(
-            *self.environment,
-            program_directory / "nfd",
-            "-c",
-            config_path,
-            stderr=subprocess.DEVNULL,
-        )
-        super().__init__(process.pid, socket)
-        wait_until(lambda: self.run_nfdc("route list", expected_status=None) == 0, "NFD")
-
-    def run_nfdc(self, command: str, expected_status: int | None = 0) -> int:
-        arguments = [*self.environment, self.program_directory / "nfdc", *command.split()]
-        return run_program(*arguments, expected_status=expected_status).returncode
-
-    def add_face(self, address: str, is_upstream: bool, is_reliable: bool) -> None:
-        reliability = "on" if is_reliable else "off"
-        self.run_nfdc(f"face create udp4://{address} permanent reliability {reliability}")
-        if is_upstream:
-            self.run_nfdc(f"route add {SITE_PREFIX} udp4://{address}")
-
-
-def start_nfd_chain(
-    source: Node, program_directory: Path, lossy_hop_count: int = 0, loss: float = 0
-) -> Nfd:
-    """Starts one NFD beside `source` and one after each lossy hop, and returns the last."""
-    site = source.site
-    chain = [Nfd(site, program_directory, index) for index in range(lossy_hop_count + 1)]
-    tunnel = {"listen": site.allocate_address(), "remote": chain[0].address}
-    source.config["tunnels"].append({"protocol": "udp", "mbps": UNLIMITED_MBPS, **tunnel})
-    chain[0].add_face(tunnel["listen"], is_upstream=True, is_reliable=False)
-    for upstream, downstream in pairwise(chain):
-        addresses = insert_lossy_link(site, loss, upstream.address, downstream.address)
-        upstream.add_face(addresses[0], is_upstream=False, is_reliable=True)
-        downstream.add_face(addresses[1], is_upstream=True, is_reliable=True)
-    return chain[-1]

@@ -1,7 +1,8 @@
 // A load generator for any NDN forwarder's Unix socket.
 //   forwarding_load fetch SOCKET PACKETS_FILE PART_COUNT
 //     Fetches each packet of the file with one Interest and compares the reply with it. Prints the
-//     packet count, then the seconds that each of PART_COUNT equal parts took.
+//     packet count, then the seconds that each of PART_COUNT equal parts took. The last part goes
+//     first, so that no forwarder can fetch a part ahead of its timing.
 //   forwarding_load pend SOCKET PREFIX COUNT
 //     Sends COUNT Interests under PREFIX, prints how many bytes came back, and waits to be killed.
 
@@ -80,7 +81,7 @@ class Fetcher {
 void fetch_parts(Fetcher&& fetcher, std::span<const ndn::Data> packets, std::size_t part_count) {
   std::cout << packets.size() << '\n';
   const std::size_t part_size = packets.size() / part_count;
-  for (std::size_t part = 0; part < part_count; ++part) {
+  for (std::size_t part = part_count; part-- > 0;) {
     const TimePoint start_time = EventLoop::read_clock();
     fetcher.fetch_packets(packets.subspan(part * part_size, part_size));
     std::cout << to_seconds(EventLoop::read_clock() - start_time) << '\n';

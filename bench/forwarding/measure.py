@@ -1,4 +1,4 @@
-"""Measures the daemon's forwarding cost and memory, alternately with NFD if --nfd names it."""
+"""Measures the daemon's forwarding cost and memory, alternately with other NDN forwarders."""
 
 import argparse
 import json
@@ -17,11 +17,11 @@ from forwarders import (
     TABLE_LIMITS,
     Forwarder,
     add_poles,
-    start_nfd_chain,
     start_source,
     to_forwarder,
 )
 from mesh import SITE_PREFIX, Node, Site
+from peers import start_peer_chain
 from programs import run_program
 
 PACKET_SIZE = 1200
@@ -49,9 +49,9 @@ def measure_packet_rate(site: Site, forwarder: Forwarder) -> float:
     return packet_count / (forwarder.read_cpu_seconds() - start_seconds)
 
 
-def start_forwarder(source: Node, nfd: Path | None, segment_count: int) -> Forwarder:
-    if nfd:
-        forwarder = start_nfd_chain(source, nfd)
+def start_forwarder(source: Node, peer: Path | None, segment_count: int) -> Forwarder:
+    if peer:
+        forwarder = start_peer_chain(source, peer)
         start_source(source, segment_count, LAYER_SIZES)
         return forwarder
     [pole] = add_poles(source, 1)
@@ -61,8 +61,8 @@ def start_forwarder(source: Node, nfd: Path | None, segment_count: int) -> Forwa
     return to_forwarder(pole, pole)
 
 
-def measure_interests(source: Node, nfd: Path | None = None) -> Figures:
-    forwarder = start_forwarder(source, nfd, SEGMENT_COUNT)
+def measure_interests(source: Node, peer: Path | None = None) -> Figures:
+    forwarder = start_forwarder(source, peer, SEGMENT_COUNT)
     start_bytes = forwarder.read_rss_bytes()
     yield "Data per CPU-second, Interest, miss", measure_packet_rate(source.site, forwarder)
     yield "Data per CPU-second, Interest, hit", measure_packet_rate(source.site, forwarder)
@@ -80,8 +80,8 @@ def measure_block_requests(source: Node) -> Figures:
         client_pole.stop()
 
 
-def measure_memory(source: Node, nfd: Path | None = None) -> Figures:
-    forwarder = start_forwarder(source, nfd, segment_count=1)
+def measure_memory(source: Node, peer: Path | None = None) -> Figures:
+    forwarder = start_forwarder(source, peer, segment_count=1)
     time.sleep(IDLE_SECONDS)
     yield "idle RSS, MB", forwarder.read_rss_bytes() / 1e6
     fetch_feed(source.site, forwarder.client_socket)
@@ -96,9 +96,9 @@ def measure_memory(source: Node, nfd: Path | None = None) -> Figures:
     ) / PENDING_COUNT
 
 
-def measure_lossy_chain(source: Node, nfd: Path | None = None) -> Figures:
-    if nfd:
-        socket = start_nfd_chain(source, nfd, HOP_COUNT, LOSS).client_socket
+def measure_lossy_chain(source: Node, peer: Path | None = None) -> Figures:
+    if peer:
+        socket = start_peer_chain(source, peer, HOP_COUNT, LOSS).client_socket
     else:
         socket = add_poles(source, HOP_COUNT, LOSS)[-1].ndn_socket
     start_source(source, LOSSY_SEGMENT_COUNT, [LOSSY_SEGMENT_SIZE])
@@ -124,6 +124,7 @@ CASES: dict[str, Callable[[Node], Figures]] = {
     "blocks": measure_block_requests,
 }
 CASES.update(SHARED_CASES)
+PEER_PROGRAMS = {"NFD": "nfd", "ndnd": "yanfd"}
 
 
 def run_case(measure: Callable[[Node], Figures]) -> Figures:
@@ -138,24 +139,40 @@ def format_values(values: list[float]) -> str:
     return f"{statistics.median(values):{style}} ({min(values):{style}} to {max(values):{style}})"
 
 
+def list_subjects(case: str, peers: dict[str, Path]) -> dict[str, Callable[[Node], Figures]]:
+    subjects = {"Ridgecast": CASES[case]}
+    for name, program in peers.items():
+        # ndnd has no link reliability, so it cannot cross the lossy chain.
+        if case in SHARED_CASES and (case, name) != ("chain", "ndnd"):
+            subjects[name] = partial(SHARED_CASES[case], peer=program)
+    return subjects
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(prog="bench/forwarding/run", description=__doc__)
-    parser.add_argument("--nfd", type=Path, help="absolute directory of nfd and nfdc")
+    parser.add_argument(
+        "--nfd", type=Path, help="absolute directory of nfd, nfdc and, optionally, ndnd's yanfd"
+    )
     parser.add_argument("--runs", type=int, default=3)
     parser.add_argument("--cases", nargs="+", choices=CASES, default=CASES)
     options = parser.parse_args()
+    peers = {
+        name: options.nfd / program
+        for name, program in PEER_PROGRAMS.items()
+        if options.nfd and (name == "NFD" or (options.nfd / program).exists())
+    }
     results: dict[str, dict[str, list[float]]] = defaultdict(lambda: defaultdict(list))
     for case in list(options.cases) * options.runs:
-        subjects = {"Ridgecast": CASES[case]}
-        if options.nfd and case in SHARED_CASES:
-            subjects["NFD"] = partial(SHARED_CASES[case], nfd=options.nfd)
-        for subject, measure in subjects.items():
+        for subject, measure in list_subjects(case, peers).items():
             for figure, value in run_case(measure):
                 print(f"{subject}: {figure}: {value:,.2f}", file=sys.stderr)
                 results[figure][subject].append(value)
-    print("| median (range) | Ridgecast | NFD |\n| --- | --- | --- |")
-    for figure, row in results.items():
-        print(f"| {figure} | {format_values(row['Ridgecast'])} | {format_values(row['NFD'])} |")
+    subjects = ["Ridgecast", *peers]
+    rows = [["median (range)", *subjects], ["---"] * (1 + len(subjects))]
+    for figure, values in results.items():
+        rows.append([figure, *(format_values(values[subject]) for subject in subjects)])
+    for row in rows:
+        print(f"| {' | '.join(row)} |")
 
 
 if __name__ == "__main__":
