@@ -3,6 +3,7 @@ project(ridgecast VERSION 0.1.0 LANGUAGES C CXX)
 
 option(RIDGECAST_BUILD_TESTS "Build the tests and benchmarks" ON)
 option(RIDGECAST_SANITIZE "Build with AddressSanitizer and UndefinedBehaviorSanitizer" OFF)
+option(RIDGECAST_STATIC_DAEMON "Link OpenSSL, SQLite and libstdc++ into ridgecastd" ON)
 
 if(NOT CMAKE_BUILD_TYPE)
   set(CMAKE_BUILD_TYPE Release CACHE STRING "Build type" FORCE)
@@ -14,7 +15,8 @@ set(CMAKE_POSITION_INDEPENDENT_CODE ON)
 set(CMAKE_CXX_VISIBILITY_PRESET hidden)
 set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
 set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
-add_compile_options(-Wall -Wextra -Wno-missing-field-initializers)
+add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -ffunction-sections
+                    -fdata-sections)
 if(RIDGECAST_SANITIZE)
   add_compile_options(-fsanitize=address,undefined -fno-sanitize-recover=all -O1
                       -D_GLIBCXX_ASSERTIONS)

@@ -25,3 +25,11 @@ function(ridgecast_add_module name)
   file(RELATIVE_PATH module_path ${PROJECT_SOURCE_DIR}/src ${CMAKE_CURRENT_SOURCE_DIR})
   ridgecast_add_tests(${name} ${PROJECT_SOURCE_DIR}/tests/${module_path} ridgecast_${name})
 endfunction()
+
+# ridgecast_select_linkage(<variable> <shared library> <archives>...) sets <variable> to link items:
+# <archives> for a program with the property RIDGECAST_STATIC, and <shared library> for any other.
+function(ridgecast_select_linkage variable shared_library)
+  set(is_static $<BOOL:$<TARGET_PROPERTY:RIDGECAST_STATIC>>)
+  list(TRANSFORM ARGN REPLACE .+ $<${is_static}:-l:\\0> OUTPUT_VARIABLE archives)
+  set(${variable} ${archives} $<$<NOT:${is_static}>:${shared_library}> PARENT_SCOPE)
+endfunction()

@@ -1,3 +1,4 @@
+#include <openssl/crypto.h>
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 
@@ -27,6 +28,8 @@ void run_daemon(const std::filesystem::path& config_path) {
 
 int main(int argc, char** argv) {
   using namespace ridgecast;
+  // The daemon uses neither OpenSSL's error texts nor its providers, and loading them takes memory.
+  OPENSSL_init_crypto(OPENSSL_INIT_NO_LOAD_CRYPTO_STRINGS | OPENSSL_INIT_NO_LOAD_CONFIG, nullptr);
   std::string config_path = "/etc/ridgecast/ridgecastd.toml";
   std::string log_level = "info";
   std::string emulation_path;

@@ -1,32 +1,37 @@
 #include "gateway/metrics.hpp"
 
-#include <prometheus/metric_family.h>
-#include <prometheus/text_serializer.h>
+#include <fmt/format.h>
 
 namespace ridgecast::gateway {
 namespace {
 
+/// Builds Prometheus' text format. Names, help texts and labels are literals that need no escaping.
 class MetricList {
  public:
-  using Labels = std::vector<prometheus::ClientMetric::Label>;
-
   /// A `name` that ends in "_total" is a counter; any other is a gauge.
-  void add_sample(const std::string& name, const char* help, double value, Labels labels = {}) {
-    const std::string full_name = "ridgecast_" + name;
-    auto family = std::ranges::find(families_, full_name, &prometheus::MetricFamily::name);
-    if (family == families_.end()) {
-      using enum prometheus::MetricType;
-      family =
-          families_.insert(family, {full_name, help, name.ends_with("_total") ? Counter : Gauge});
+  void add_sample(std::string_view name, std::string_view help, double value,
+                  std::string_view labels = {}) {
+    std::string& family = families_[name];
+    if (family.empty()) {
+      family = fmt::format("# HELP ridgecast_{0} {1}\n# TYPE ridgecast_{0} {2}\n", name, help,
+                           name.ends_with("_total") ? "counter" : "gauge");
     }
-    family->metric.push_back({.label = std::move(labels), .counter = {value}, .gauge = {value}});
+    family += fmt::format("ridgecast_{}{} {}\n", name, labels, value);
   }
 
-  std::string to_text() const { return prometheus::TextSerializer().Serialize(families_); }
+  std::string to_text() const {
+    std::string text;
+    for (const auto& [name, family] : families_) text += family;
+    return text;
+  }
 
  private:
-  std::vector<prometheus::MetricFamily> families_;
+  std::map<std::string_view, std::string> families_;
 };
+
+std::string format_label(std::string_view name, const auto& value) {
+  return fmt::format(R"({{{}="{}"}})", name, value);
+}
 
 void add_table_metrics(MetricList& metrics, const NodeStatus& status) {
   const TransportUsage& usage = status.usage;
@@ -48,7 +53,7 @@ void add_traffic_metrics(MetricList& metrics, const NodeStatus& status) {
   metrics.add_sample("cache_hit_bytes_total", "Requested bytes already held", usage.hit_bytes);
   for (std::size_t index = 0; index < status.faces.size(); ++index) {
     const NodeStatus::Face& face = status.faces[index];
-    const MetricList::Labels labels{{"face", std::to_string(index)}};
+    const std::string labels = format_label("face", index);
     metrics.add_sample("face_busy_seconds_total", "Channel busy time", to_seconds(face.busy_time),
                        labels);
     metrics.add_sample("face_attempts_total", "Unicast attempts", face.attempt_count, labels);
@@ -56,10 +61,10 @@ void add_traffic_metrics(MetricList& metrics, const NodeStatus& status) {
                        labels);
   }
   for (const auto& [reason, count] : status.drops) {
-    metrics.add_sample("drops_total", "Drops by reason", count, {{"reason", std::string(reason)}});
+    metrics.add_sample("drops_total", "Drops by reason", count, format_label("reason", reason));
   }
   for (const auto& [event, count] : status.counters) {
-    metrics.add_sample("events_total", "Other events", count, {{"event", std::string(event)}});
+    metrics.add_sample("events_total", "Other events", count, format_label("event", event));
   }
 }
 

@@ -1,4 +1,6 @@
 find_package(SQLite3 REQUIRED)
 find_package(spdlog REQUIRED)
 pkg_check_modules(libnl REQUIRED IMPORTED_TARGET libnl-genl-3.0)
-ridgecast_add_module(runtime ridgecast_link SQLite::SQLite3 spdlog::spdlog PkgConfig::libnl)
+ridgecast_select_linkage(sqlite SQLite::SQLite3 libsqlite3.a)
+ridgecast_select_linkage(netlink PkgConfig::libnl libnl-genl-3.a libnl-3.a)
+ridgecast_add_module(runtime ridgecast_link ${sqlite} spdlog::spdlog_header_only ${netlink})

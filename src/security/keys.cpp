@@ -14,6 +14,7 @@ namespace {
 
 using Bio = openssl::Owned<BIO, BIO_free>;
 using GenericKey = openssl::Owned<EVP_PKEY, EVP_PKEY_free>;
+using Pkcs8Key = openssl::Owned<PKCS8_PRIV_KEY_INFO, PKCS8_PRIV_KEY_INFO_free>;
 
 /// What precedes the uncompressed point in the SubjectPublicKeyInfo of every P-256 key.
 constexpr std::array<std::uint8_t, 26> kDerPrefix{
@@ -52,6 +53,42 @@ openssl::Number draw_scalar(const EC_GROUP* group, Random& random) {
     openssl::Number scalar = openssl::to_number(compute_sha256(seed));
     if (openssl::is_valid_scalar(scalar.get(), group)) return scalar;
   }
+}
+
+/// RFC 2104, section 2.
+std::array<std::uint8_t, 64> pad_hmac_key(const Digest& key, std::uint8_t pad) {
+  std::array<std::uint8_t, 64> block{};
+  std::ranges::copy(key, block.begin());
+  for (std::uint8_t& byte : block) byte ^= pad;
+  return block;
+}
+
+/// Decodes a SEC 1 key. One that names no curve is read as P-256.
+openssl::Key decode_sec1_key(const unsigned char* der, long size) {
+  openssl::Key key = create_empty_key();
+  EC_KEY* target = key.get();
+  return d2i_ECPrivateKey(&target, &der, size) ? std::move(key) : nullptr;
+}
+
+/// Reads a PKCS #8 or SEC 1 key. PEM_read_bio_ECPrivateKey() would load OpenSSL's provider and all
+/// its decoders, which take 2 MB of memory.
+openssl::Key read_pem_key(std::string_view pem) {
+  const Bio input(BIO_new(BIO_s_mem()));
+  BIO_write(input.get(), pem.data(), pem.size());
+  pem_password_cb* refuse_password = [](char*, int, int, void*) { return -1; };
+  unsigned char* der = nullptr;
+  long size = 0;
+  if (!PEM_bytes_read_bio(&der, &size, nullptr, PEM_STRING_EVP_PKEY, input.get(), refuse_password,
+                          nullptr))
+    return nullptr;
+  const unsigned char* cursor = der;
+  const Pkcs8Key wrapper(d2i_PKCS8_PRIV_KEY_INFO(nullptr, &cursor, size));
+  const unsigned char* key_der = der;
+  int key_size = size;
+  if (wrapper) PKCS8_pkey_get0(nullptr, &key_der, &key_size, nullptr, wrapper.get());
+  openssl::Key key = decode_sec1_key(key_der, key_size);
+  OPENSSL_clear_free(der, size);
+  return key;
 }
 
 }  // namespace
@@ -138,10 +175,7 @@ PrivateKey PrivateKey::generate_key(Random& random) {
 }
 
 Result<PrivateKey> PrivateKey::decode_pem(std::string_view pem) {
-  const Bio input(BIO_new(BIO_s_mem()));
-  BIO_write(input.get(), pem.data(), pem.size());
-  pem_password_cb* refuse_password = [](char*, int, int, void*) { return -1; };
-  openssl::Key key(PEM_read_bio_ECPrivateKey(input.get(), nullptr, refuse_password, nullptr));
+  openssl::Key key = read_pem_key(pem);
   if (!key || EC_GROUP_get_curve_name(EC_KEY_get0_group(key.get())) != NID_X9_62_prime256v1 ||
       !EC_KEY_check_key(key.get())) {
     return make_error(ErrorCode::invalid_input,
@@ -182,22 +216,7 @@ Digest PrivateKey::derive_shared_key(const PublicKey& peer) const {
 }
 
 Digest compute_hmac(const Digest& key, ByteSpan message) {
-  // One context for each thread avoids OpenSSL's locked algorithm lookup on each call.
-  using Context = openssl::Owned<EVP_MAC_CTX, EVP_MAC_CTX_free>;
-  thread_local const Context context = [] {
-    const openssl::Owned<EVP_MAC, EVP_MAC_free> hmac(EVP_MAC_fetch(nullptr, "HMAC", nullptr));
-    Context created(EVP_MAC_CTX_new(hmac.get()));
-    std::string digest_name = "SHA256";
-    const std::array parameters{OSSL_PARAM_construct_utf8_string("digest", digest_name.data(), 0),
-                                OSSL_PARAM_construct_end()};
-    EVP_MAC_CTX_set_params(created.get(), parameters.data());
-    return created;
-  }();
-  Digest mac;
-  EVP_MAC_init(context.get(), key.data(), key.size(), nullptr);
-  EVP_MAC_update(context.get(), message.data(), message.size());
-  EVP_MAC_final(context.get(), mac.data(), nullptr, mac.size());
-  return mac;
+  return compute_sha256(pad_hmac_key(key, 0x5c), compute_sha256(pad_hmac_key(key, 0x36), message));
 }
 
 void enable_signature_memoisation() {

@@ -1,2 +1,2 @@
 find_package(tomlplusplus REQUIRED GLOBAL)
-ridgecast_add_module(toml ridgecast_survey tomlplusplus::tomlplusplus)
+ridgecast_add_module(toml ridgecast_survey)

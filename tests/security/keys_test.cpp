@@ -45,6 +45,13 @@ TEST_F(KeysTest, SeedAndPemEachReproduceTheKey) {
   EXPECT_FALSE(PrivateKey::decode_pem(key.encode_pem().substr(0, 100)));
 }
 
+TEST_F(KeysTest, HmacMatchesTestCase2OfRfc4231) {
+  EXPECT_EQ(fmt::format("{:02x}", fmt::join(compute_hmac({'J', 'e', 'f', 'e'},
+                                                         to_bytes("what do ya want for nothing?")),
+                                            "")),
+            "5bdcc146bf60754e6a042426089575c75a003f089d2739839dec58b964ec3843");
+}
+
 TEST_F(KeysTest, OnlyBothOwnersDeriveTheSharedKey) {
   const Digest shared_key = key.derive_shared_key(other_key.get_public_key());
   EXPECT_EQ(other_key.derive_shared_key(key.get_public_key()), shared_key);

@@ -1,2 +1,3 @@
+set(Boost_USE_STATIC_LIBS ON)
 find_package(Boost 1.81 REQUIRED COMPONENTS url)
 ridgecast_add_module(http ridgecast_runtime Boost::url)
