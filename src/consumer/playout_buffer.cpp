@@ -6,6 +6,11 @@ namespace {
 /// A segment is released this long before it is due, so that it reaches the player in time.
 constexpr Duration kDeliveryMargin = 60ms;
 constexpr Duration kUrgentTimeout = 3s;
+constexpr Duration kStartupFetchInterval = 900ms;
+/// After a first segment that took longer, the player waits for the second: at most this many times
+/// the excess, and no longer than kMaxStartupWait in all.
+constexpr unsigned kStartupWaitFactor = 3;
+constexpr Duration kMaxStartupWait = 3500ms;
 constexpr Duration kRetryInterval = 100ms;
 constexpr Duration kMaxRetryInterval = 1s;
 
@@ -43,6 +48,7 @@ TimePoint PlayoutBuffer::get_last_arrival_time() const {
 
 std::optional<Segment> PlayoutBuffer::take_segment() {
   if (slots_.empty() || !slots_.front().segment || slots_.front().fetch) return std::nullopt;
+  if (context_.environment.now() < get_start_time()) return std::nullopt;
   std::optional<Segment> segment = std::move(slots_.front().segment);
   slots_.pop_front();
   ++next_number_;
@@ -54,7 +60,7 @@ std::optional<Segment> PlayoutBuffer::take_segment() {
 TimePoint PlayoutBuffer::start_fetches() {
   const TimePoint now = context_.environment.now();
   const Duration lead = std::min(policy_->get_request_lead(), kMaxRequestLifetime);
-  TimePoint next_call_at = TimePoint::max();
+  TimePoint next_call_at = get_start_time() > now ? get_start_time() : TimePoint::max();
   unsigned fetch_count = 0;
   for (SegmentNumber offset = 0; stream_->can_have_segment(next_number_ + offset) &&
                                  fetch_count < policy_->get_max_concurrent_fetches();
@@ -70,11 +76,22 @@ TimePoint PlayoutBuffer::start_fetches() {
         next_call_at = std::min(next_call_at, slot.retry_at);
       }
     }
-    // Later segments would compete with the first, and their due times are not known yet.
-    if (!has_started_) break;
+    // Later segments would compete with the first, unless the path is so long that they must
+    // overlap.
+    if (!has_started_) {
+      const TimePoint overlap_at = next_due_at_ + (offset + 1) * kStartupFetchInterval;
+      if (now < overlap_at) return std::min(next_call_at, overlap_at);
+    }
     fetch_count += slot.fetch ? 1 : 0;
   }
   return next_call_at;
+}
+
+TimePoint PlayoutBuffer::get_start_time() const {
+  if (has_started_ || slots_.size() < 2 || !slots_[0].segment || slots_[1].segment) return {};
+  const Duration lateness = slots_[0].arrived_at - next_due_at_ - kStartupFetchInterval;
+  return std::min(slots_[0].arrived_at + kStartupWaitFactor * lateness,
+                  next_due_at_ + kMaxStartupWait);
 }
 
 void PlayoutBuffer::start_fetch(Slot& slot, SegmentNumber number, Duration time_until_due) {
@@ -103,6 +120,7 @@ void PlayoutBuffer::start_fetch(Slot& slot, SegmentNumber number, Duration time_
         policy_->record_fetch(report);
         if (result) {
           slot.segment = std::move(*result);
+          slot.arrived_at = now;
           last_arrival_at_ = now;
         } else if (result.error().code != ErrorCode::timeout) {
           slot.retry_at = now + std::min(++slot.failure_count * kRetryInterval, kMaxRetryInterval);

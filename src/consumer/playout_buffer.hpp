@@ -36,9 +36,12 @@ class PlayoutBuffer {
     OperationHandle fetch;
     std::optional<Segment> segment;
     TimePoint retry_at;
+    TimePoint arrived_at;
     unsigned failure_count = 0;
   };
 
+  /// Returns the time before which the first segment is held back, because the path is slow.
+  TimePoint get_start_time() const;
   void start_fetch(Slot& slot, SegmentNumber number, Duration time_until_due);
 
   const ConsumerContext& context_;

@@ -9,7 +9,8 @@ constexpr Duration kRequestLead = 5500ms;
 constexpr Duration kSettlingTime = 10s;
 /// After a lower ceiling the receiver ignores higher ones for one to two times this long, so
 /// that the picture does not flicker.
-constexpr Duration kHoldTime = 25s;
+constexpr Duration kMinHoldTime = 10s;
+constexpr Duration kMaxHoldTime = 20s;
 /// One miss can be a handover or a long fade, so a layer is dropped on the second in a row.
 constexpr unsigned kMaxMissCount = 2;
 constexpr Duration kMinProbeDelay = 6s;
@@ -26,7 +27,10 @@ class ResidualLossPolicy final : public LayerPolicy {
       next_probe_at_ = draw_time_after(probe_delay_);
     }
     if (ceiling < held_ceiling_ || (ceiling > held_ceiling_ && now >= hold_until_)) {
-      if (now > settled_at_ && ceiling < held_ceiling_) hold_until_ = draw_time_after(kHoldTime);
+      if (now > settled_at_ && ceiling < held_ceiling_) {
+        hold_until_ = draw_time_after(hold_time_);
+        hold_time_ = std::min(2 * hold_time_, kMaxHoldTime);
+      }
       held_ceiling_ = ceiling;
     }
     return std::min(layer_count_, held_ceiling_);
@@ -62,6 +66,7 @@ class ResidualLossPolicy final : public LayerPolicy {
   TimePoint settled_at_ = environment_.now() + kSettlingTime;
   unsigned held_ceiling_ = kMaxLayerCount;
   TimePoint hold_until_;
+  Duration hold_time_ = kMinHoldTime;
   unsigned layer_count_ = kMaxLayerCount;
   unsigned miss_count_ = 0;
   Duration probe_delay_ = kMinProbeDelay;

@@ -22,6 +22,8 @@ constexpr Duration kMaxStartDelay = 700ms;
 constexpr Duration kMinFirstSegmentLag = 1200ms;
 /// A stalled session that has fallen this far behind skips ahead.
 constexpr Duration kMaxLiveLag = 7s;
+/// On a slow path, skipping more often would abandon each segment before it arrives.
+constexpr Duration kMinJoinInterval = 6s;
 
 }  // namespace
 
@@ -143,11 +145,14 @@ void Session::join_live_feed(SegmentNumber reference, TimePoint published_at,
   playout_start_at_ =
       std::clamp(started_at_ + kMaxStartDelay, first_published_at + kMinFirstSegmentLag,
                  first_published_at + kMinLiveLag + kMaxStartDelay + jitter);
+  joined_at_ = context_.environment.now();
   start_playout(first_segment);
 }
 
 void Session::skip_if_far_behind() {
-  if (!stream_->is_running_feed() || !playout_->is_stalled()) return;
+  if (!stream_->is_running_feed() || !playout_->is_stalled() ||
+      context_.environment.now() < joined_at_ + kMinJoinInterval)
+    return;
   const SegmentNumber number = playout_->get_next_number();
   const auto published_at = context_.transport.estimate_publication_time({stream_->id, number});
   if (published_at && context_.environment.now() - *published_at > kMaxLiveLag)

@@ -34,6 +34,7 @@ class Session final : public Operation {
   /// The name or live edge lookup in progress.
   OperationHandle lookup_;
   TimePoint next_lookup_at_;
+  TimePoint joined_at_;
   TimePoint playout_start_at_;
   SegmentNumber first_undelivered_number_ = 0;
   std::optional<PlayoutBuffer> playout_;

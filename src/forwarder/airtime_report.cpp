@@ -13,10 +13,9 @@ constexpr double kUnitsPerChannel = 10000;
 Bytes encode_airtime_report(const AirtimeReport& report) {
   Bytes bytes;
   ByteWriter writer(bytes);
-  writer.write_integer(
-      static_cast<std::uint16_t>(std::min(report.load.airtime * kUnitsPerChannel, 65535.0)));
-  for (const double value :
-       {report.load.viewer_count, report.prices.add_price, report.prices.keep_price})
+  for (const double airtime : {report.load.airtime, report.load.base_airtime})
+    writer.write_integer(static_cast<std::uint16_t>(std::min(airtime * kUnitsPerChannel, 65535.0)));
+  for (const double value : {report.load.viewer_count, report.price})
     writer.write_integer(encode_magnitude(value));
   writer.write_integer(report.distress_hop_count);
   writer.write_integer(static_cast<std::uint8_t>(report.has_transfer_backlog));
@@ -26,11 +25,11 @@ Bytes encode_airtime_report(const AirtimeReport& report) {
 std::optional<AirtimeReport> decode_airtime_report(ByteSpan bytes) {
   ByteReader reader(bytes);
   const auto read_magnitude = [&] { return decode_magnitude(reader.read_integer<std::uint8_t>()); };
-  const AirtimeReport report{
-      {reader.read_integer<std::uint16_t>() / kUnitsPerChannel, read_magnitude()},
-      {read_magnitude(), read_magnitude()},
-      reader.read_integer<std::uint8_t>(),
-      reader.read_integer<std::uint8_t>() != 0};
+  const auto read_airtime = [&] { return reader.read_integer<std::uint16_t>() / kUnitsPerChannel; };
+  const AirtimeReport report{{read_airtime(), read_airtime(), read_magnitude()},
+                             read_magnitude(),
+                             reader.read_integer<std::uint8_t>(),
+                             reader.read_integer<std::uint8_t>() != 0};
   if (!reader.is_complete()) return std::nullopt;
   return report;
 }

@@ -6,16 +6,12 @@
 
 namespace ridgecast {
 
-/// What the whole channel costs, in viewers: for a layer that is added, and for one that is kept.
-struct Prices {
-  double add_price = 0;
-  double keep_price = 0;
-};
-
 /// The playback that some faces carry.
 struct PlaybackLoad {
   /// The share of the channel that the admitted layers take.
   double airtime = 0;
+  /// The part of it that base layers take.
+  double base_airtime = 0;
   /// Summed over the flows, so a viewer counts once for each hop.
   double viewer_count = 0;
 };
@@ -23,7 +19,8 @@ struct PlaybackLoad {
 /// What a node tells its backbone neighbours about their shared channel.
 struct AirtimeReport {
   PlaybackLoad load;
-  Prices prices;
+  /// What the whole channel costs, in viewers.
+  double price = 0;
   /// Positive while base layers are late: 2 at the sender, 1 at one of its neighbours.
   std::uint8_t distress_hop_count = 0;
   bool has_transfer_backlog = false;

@@ -84,7 +84,12 @@ class BackboneSelector final : public UpstreamSelector {
     const bool has_own_viewer = std::ranges::any_of(
         entry.demands, [](const Demand& demand) { return demand.terms.target == NodeId{}; });
     if (tree && has_own_viewer) context_.router.mark_stream_watched(stream.id, stream.origin);
-    return next_hop;
+    // Moving a request that a neighbour has accepted would fetch its segment along two paths.
+    const std::optional<Neighbor>& current = entry.upstream.neighbor;
+    const bool can_stay = current && current != next_hop &&
+                          std::ranges::count(excluded, *current) == 0 &&
+                          context_.router.is_successor(target, *current);
+    return can_stay ? current : next_hop;
   }
 
   bool should_wait_for_route(const PendingEntry& entry, const DemandTerms& terms) const {

@@ -13,16 +13,18 @@ constexpr Duration kReportedDistressLifetime = 600ms;
 
 /// A backbone layer is relayed by about this many hops that share the channel.
 constexpr double kInterferingHopCount = 3;
+/// About this many senders see the same free airtime at the same time.
+constexpr double kConcurrentRaiseCount = 1.8;
 constexpr double kPlannedLoadDecay = 0.7;
-constexpr double kLoadGain = 0.3;
+constexpr double kLoadGain = 0.5;
 
 /// An audience's first requests all miss the caches, before any price reflects them. So a channel
 /// that was idle carries only base layers for this long.
 constexpr Duration kColdStartTime = 3s;
 /// While an audience grows, a new layer pays in advance for the viewers to come.
 constexpr double kViewerCountGain = 0.15;
-constexpr double kSteadyGrowthFactor = 1.1;
-constexpr double kGrowthPrice = 5;
+constexpr double kSteadyGrowthFactor = 1.2;
+constexpr double kGrowthPrice = 2.5;
 
 /// Shares of a contended channel for the enhancement layers of all transfers nearby. A clip's
 /// backlog is worth clearing quickly; a standing backlog would take the airtime for ever.
@@ -30,7 +32,16 @@ constexpr double kBurstTransferShare = 0.25;
 constexpr double kStandingTransferShare = 0.02;
 /// Even with no viewers some idle time remains, to let the first one's base layer past.
 constexpr double kIdleTransferFactor = 1.6;
+
+/// Base layers that take more of a channel need idle time too, to get past hidden terminals.
+constexpr double kMaxEasyBaseAirtime = 0.18;
+constexpr double kBaseSlackFactor = 1.5;
+constexpr double kMinSlackFactor = 0.01;
 constexpr double kBacklogGain = 0.05;
+
+double get_base_excess(const PlaybackLoad& load) {
+  return std::max(load.base_airtime - kMaxEasyBaseAirtime, 0.0);
+}
 
 }  // namespace
 
@@ -43,31 +54,35 @@ void ChannelBudget::update_budget(AirtimeReport& report, Lateness lateness) {
   erase_expired_reports();
   const PriceCurve curve = get_curve();
   const PlaybackLoad playback = sum_loads(report.load);
-  const double load = load_.update_load(playback.airtime, lateness, curve.get_keep_load(), now);
+  const double load = load_.update_load(playback.airtime, lateness, curve.get_keep_load(), now) +
+                      kBaseSlackFactor * get_base_excess(playback);
   smoothed_load_ = std::lerp(smoothed_load_, std::max(load, 0.0), kLoadGain);
   planned_load_ *= kPlannedLoadDecay;
-  report.prices = curve.compute_prices(smoothed_load_, playback.viewer_count);
-  if (has_hidden_terminals(face_.get_properties()))
-    report.prices.add_price += update_growth_surcharge(playback.viewer_count, smoothed_load_);
+  report.price = curve.compute_price(smoothed_load_, playback.viewer_count);
+  if (has_hidden_terminals(face_.get_properties())) update_growth_surcharge(playback.viewer_count);
   if (playback.airtime == 0 && has_hidden_terminals(face_.get_properties()) &&
       face_.has_radio_statistics())
     first_add_at_ = now + kColdStartTime;
-  prices_ = average_prices(report.prices);
+  price_ = average_prices(report.price);
+  is_overloaded_ = price_ > curve.compute_price(curve.get_keep_load(), playback.viewer_count);
 
   if (lateness.is_base_late) distress_until_ = now + kDistressTime;
   report.distress_hop_count = now < distress_until_ ? 2 : get_neighbor_distress() / 2;
   backlog_ratio_ = std::lerp(backlog_ratio_, report.has_transfer_backlog ? 1 : 0, kBacklogGain);
-  transfer_share_ = compute_transfer_share(playback.airtime);
+  transfer_share_ = compute_transfer_share(playback);
 }
 
 double ChannelBudget::get_keep_price() const {
-  return prices_.keep_price * get_curve().compute_factor(std::min(planned_load_, 0.0));
+  return price_ * get_curve().compute_factor(std::min(planned_load_, 0.0));
 }
 
 double ChannelBudget::get_add_price(double airtime) const {
   if (context_.now() < first_add_at_) return HUGE_VAL;
-  return std::max(prices_.add_price, get_curve().compute_prices(smoothed_load_, 1).add_price) *
-         get_curve().compute_factor(std::max(planned_load_, 0.0) + get_load_change(airtime));
+  // A channel with no viewers has no price yet, but its first layer must fit too.
+  const PriceCurve curve = get_curve();
+  return growth_surcharge_ +
+         std::max(price_, curve.compute_price(smoothed_load_, 1)) *
+             curve.compute_add_factor(std::max(planned_load_, 0.0) + get_load_change(airtime));
 }
 
 bool ChannelBudget::is_base_in_distress() const {
@@ -75,7 +90,8 @@ bool ChannelBudget::is_base_in_distress() const {
 }
 
 double ChannelBudget::get_load_change(double airtime) const {
-  return airtime * (has_hidden_terminals(face_.get_properties()) ? kInterferingHopCount : 1);
+  if (!has_hidden_terminals(face_.get_properties())) return airtime;
+  return airtime * kInterferingHopCount * (airtime > 0 ? kConcurrentRaiseCount : 1);
 }
 
 void ChannelBudget::erase_expired_reports() {
@@ -88,25 +104,21 @@ void ChannelBudget::erase_expired_reports() {
 PlaybackLoad ChannelBudget::sum_loads(PlaybackLoad own_load) const {
   for (const auto& [neighbor, report] : reports_) {
     own_load.airtime += report.load.airtime;
+    own_load.base_airtime += report.load.base_airtime;
     own_load.viewer_count += report.load.viewer_count;
   }
   return own_load;
 }
 
-Prices ChannelBudget::average_prices(Prices own_prices) const {
-  Prices sum = own_prices;
-  for (const auto& [neighbor, report] : reports_) {
-    sum.add_price += report.prices.add_price;
-    sum.keep_price += report.prices.keep_price;
-  }
-  const auto count = static_cast<double>(reports_.size() + 1);
-  return {sum.add_price / count, sum.keep_price / count};
+double ChannelBudget::average_prices(double own_price) const {
+  for (const auto& [neighbor, report] : reports_) own_price += report.price;
+  return own_price / static_cast<double>(reports_.size() + 1);
 }
 
-double ChannelBudget::update_growth_surcharge(double viewer_count, double load) {
+void ChannelBudget::update_growth_surcharge(double viewer_count) {
   earlier_viewer_count_ = std::lerp(earlier_viewer_count_, viewer_count, kViewerCountGain);
   const double growth = std::max(viewer_count - kSteadyGrowthFactor * earlier_viewer_count_, 0.0);
-  return kGrowthPrice * growth * load;
+  growth_surcharge_ = kGrowthPrice * growth * smoothed_load_;
 }
 
 std::uint8_t ChannelBudget::get_neighbor_distress() const {
@@ -119,22 +131,24 @@ std::uint8_t ChannelBudget::get_neighbor_distress() const {
   return hop_count;
 }
 
-double ChannelBudget::compute_transfer_share(double playback_airtime) const {
+double ChannelBudget::compute_transfer_share(const PlaybackLoad& playback) const {
   const LinkProperties& link = face_.get_properties();
-  const bool is_idle = playback_airtime == 0 && prices_.add_price == 0;
+  const bool is_idle = playback.airtime == 0 && price_ == 0;
   if (is_idle && (!has_hidden_terminals(link) || !face_.has_radio_statistics())) return 1;
   // A wire has no contention, so transfers may take half of what playback leaves.
-  if (link.is_point_to_point) return std::max((1 - playback_airtime) / 2, kStandingTransferShare);
+  if (link.is_point_to_point) return std::max((1 - playback.airtime) / 2, kStandingTransferShare);
   const auto sender_count =
       static_cast<double>(1 + std::ranges::count_if(reports_, [](const auto& item) {
                             return item.second.has_transfer_backlog;
                           }));
+  const double slack_factor =
+      std::max(1 - get_base_excess(playback) / kMaxEasyBaseAirtime, kMinSlackFactor);
   // Someone waits for a pole's transfers, within a deadline; nobody waits for a publisher's
   // backlog.
-  if (is_idle && context_.config.role == NodeRole::relay)
-    return kIdleTransferFactor * kBurstTransferShare / sender_count;
-  return (is_idle ? kIdleTransferFactor : 1) *
-         std::lerp(kBurstTransferShare, kStandingTransferShare, backlog_ratio_) / sender_count;
+  const double backlog_ratio =
+      is_idle && context_.config.role == NodeRole::relay ? 0 : backlog_ratio_;
+  return (is_idle ? kIdleTransferFactor : 1) * slack_factor *
+         std::lerp(kBurstTransferShare, kStandingTransferShare, backlog_ratio) / sender_count;
 }
 
 }  // namespace ridgecast

@@ -24,6 +24,7 @@ class ChannelBudget {
   double get_add_price(double airtime) const;
   /// Records a change of this face's airtime that the reports and the busy time do not show yet.
   void record_change(double airtime) { planned_load_ += get_load_change(airtime); }
+  bool is_overloaded() const { return is_overloaded_; }
   /// Returns true while base layers are late within two hops, so enhancement layers must wait.
   bool is_base_in_distress() const;
   /// Returns the share of the channel for the enhancement layers of this node's transfers.
@@ -38,10 +39,10 @@ class ChannelBudget {
   double get_load_change(double airtime) const;
   void erase_expired_reports();
   PlaybackLoad sum_loads(PlaybackLoad own_load) const;
-  Prices average_prices(Prices own_prices) const;
-  double update_growth_surcharge(double viewer_count, double load);
+  double average_prices(double own_price) const;
+  void update_growth_surcharge(double viewer_count);
   std::uint8_t get_neighbor_distress() const;
-  double compute_transfer_share(double playback_airtime) const;
+  double compute_transfer_share(const PlaybackLoad& playback) const;
 
   ForwarderContext& context_;
   Face& face_;
@@ -50,7 +51,9 @@ class ChannelBudget {
   double smoothed_load_ = 0;
   double planned_load_ = 0;
   double earlier_viewer_count_ = 0;
-  Prices prices_;
+  double price_ = 0;
+  double growth_surcharge_ = 0;
+  bool is_overloaded_ = false;
   TimePoint first_add_at_;
   TimePoint distress_until_;
   /// The share of the recent past in which transfers were waiting.

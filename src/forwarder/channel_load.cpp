@@ -12,7 +12,8 @@ namespace {
 constexpr double kAccessEfficiency = 0.76;
 /// On a device's only radio, one sender's backoff overlaps another's frame.
 constexpr double kSingleRadioEfficiency = 0.9;
-constexpr double kOtherAirtimeGain = 0.1;
+constexpr double kOtherAirtimeGain = 0.04;
+constexpr double kCertainErrorGain = 0.5;
 
 constexpr double kAccessReserveIncrease = 0.12;
 constexpr double kBackboneReserveIncrease = 0.03;
@@ -26,9 +27,7 @@ constexpr Duration kIncreaseInterval = 2 * kSegmentDuration;
 
 double ChannelLoad::update_load(double admitted_airtime, Lateness lateness, double max_load,
                                 TimePoint now) {
-  const double unexplained_airtime = measure_occupied_ratio() - admitted_airtime;
-  other_airtime_ =
-      std::lerp(other_airtime_, admitted_airtime > 0 ? unexplained_airtime : 0, kOtherAirtimeGain);
+  update_other_airtime(admitted_airtime);
   // Neighbours on opposite sides can send at once, so their sum may exceed the busy time.
   const bool can_overlap =
       has_hidden_terminals(face_.get_properties()) && face_.has_radio_statistics();
@@ -36,6 +35,18 @@ double ChannelLoad::update_load(double admitted_airtime, Lateness lateness, doub
       admitted_airtime + (can_overlap ? other_airtime_ : std::max(other_airtime_, 0.0));
   update_reserve(max_load - load - reserve_, lateness, now);
   return load + reserve_;
+}
+
+void ChannelLoad::update_other_airtime(double admitted_airtime) {
+  // A new ceiling shows in the busy time only seconds later, so any recent value may explain it.
+  admitted_samples_.push_back(admitted_airtime);
+  const auto [least, most] = std::ranges::minmax(admitted_samples_);
+  const double occupied_ratio = measure_occupied_ratio();
+  const double nearest = std::clamp(other_airtime_, occupied_ratio - most, occupied_ratio - least);
+  other_airtime_ = std::lerp(other_airtime_, nearest, kCertainErrorGain);
+  other_airtime_ =
+      most > 0 ? std::lerp(other_airtime_, occupied_ratio - admitted_airtime, kOtherAirtimeGain)
+               : 0;
 }
 
 double ChannelLoad::measure_occupied_ratio() {

@@ -20,12 +20,14 @@ class ChannelLoad {
   double update_load(double admitted_airtime, Lateness lateness, double max_load, TimePoint now);
 
  private:
+  void update_other_airtime(double admitted_airtime);
   double measure_occupied_ratio();
   void update_reserve(double free_airtime, Lateness lateness, TimePoint now);
 
   Face& face_;
   /// The channel's cumulative busy time over the last segment duration.
   boost::circular_buffer<std::pair<TimePoint, Duration>> busy_samples_{5};
+  boost::circular_buffer_space_optimized<double> admitted_samples_{12};
   double other_airtime_ = 0;
   /// Airtime that is left unused because layers were late although they seemed to fit.
   double reserve_ = 0;

@@ -14,6 +14,7 @@ constexpr Duration kFlowIdleTime = kSegmentDuration + 1500ms;
 /// A brief excess is absorbed by the viewers' buffers.
 constexpr unsigned kMaxExcessCount = 4;
 
+constexpr Duration kMinDropInterval = 3s;
 constexpr Duration kMaxRaiseDelay = 20s;
 /// The time until viewers request a layer that has just been offered.
 constexpr Duration kRaiseTakeUpTime = 5s;
@@ -128,12 +129,15 @@ AirtimeReport LayerAdmission::update_ceilings(bool has_transfer_backlog) {
   std::erase_if(
       flows_, [&](const auto& item) { return now - item.second.last_request_at > kFlowLifetime; });
   AirtimeReport report{.has_transfer_backlog = has_transfer_backlog};
+  base_seconds_.advance_interval();
+  report.load.base_airtime = base_seconds_.get_rate(2) / to_seconds(kSegmentDuration);
   std::vector<Flow*> active_flows;
   for (auto& [key, flow] : flows_) {
     flow.viewers.advance_interval();
     flow.frame_seconds.advance_interval();
     if (now - flow.last_request_at > kFlowIdleTime) continue;
     report.load.airtime += get_airtime(flow, get_used_layer_count(flow));
+
     report.load.viewer_count += flow.bids[0];
     active_flows.push_back(&flow);
   }
@@ -160,9 +164,11 @@ unsigned LayerAdmission::get_used_layer_count(const Flow& flow) const {
 }
 
 unsigned LayerAdmission::get_established_layer_count(const Flow& flow) const {
-  return context_.now() < flow.raised_at + kRaiseTakeUpTime
-             ? std::min(flow.ceiling, get_upstream_ceiling(flow))
-             : get_used_layer_count(flow);
+  const bool is_just_offered = context_.now() < flow.raised_at + kRaiseTakeUpTime;
+  return std::max(
+      get_used_layer_count(flow),
+      std::min({flow.ceiling, flow.supplied_layer_count,
+                is_just_offered ? kMaxLayerCount : flow.requested_layer_count.get_value()}));
 }
 
 unsigned LayerAdmission::get_upstream_ceiling(const Flow& flow) const {
@@ -206,17 +212,17 @@ void LayerAdmission::adjust_ceilings(std::vector<Flow*> flows) {
 
 void LayerAdmission::lower_ceiling(Flow& flow) {
   const unsigned used_count = get_used_layer_count(flow);
-  const auto is_paid = [&](unsigned layer_count) {
-    return layer_count == 1 || get_surplus(flow, layer_count, layer_count) > 0;
-  };
-  if (is_paid(used_count)) {
+  if (used_count == 1 || get_surplus(flow, used_count, used_count) > 0) {
     flow.excess_count = 0;
     flow.raise_delay = std::max(flow.raise_delay - kUpdateInterval / 8, kMinRaiseDelay);
     return;
   }
-  if (++flow.excess_count < kMaxExcessCount) return;
-  for (flow.ceiling = used_count; !is_paid(flow.ceiling); --flow.ceiling)
-    budget_.record_change(get_airtime(flow, flow.ceiling - 1) - get_airtime(flow, flow.ceiling));
+  if (++flow.excess_count < kMaxExcessCount && !budget_.is_overloaded()) return;
+  // The neighbours drop layers too, and their reports take a moment to show it.
+  if (context_.now() < flow.next_drop_at) return;
+  flow.next_drop_at = context_.now() + kMinDropInterval;
+  flow.ceiling = used_count - 1;
+  budget_.record_change(get_airtime(flow, flow.ceiling) - get_airtime(flow, used_count));
   flow.next_raise_at = context_.now() + context_.environment.random.draw_duration(
                                             flow.raise_delay, 2 * flow.raise_delay);
   flow.raise_delay = std::min(3 * flow.raise_delay, kMaxRaiseDelay);

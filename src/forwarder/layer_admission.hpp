@@ -33,6 +33,8 @@ class LayerAdmission {
   /// Counts one copy of a segment whose frames each take `frame_seconds`, and of which the path
   /// upstream supplies `available_layer_count` layers.
   void record_copy(FlowKey key, double frame_seconds, unsigned available_layer_count);
+  /// Counts the channel time of base-layer unicasts, for playback and transfers alike.
+  void record_base_airtime(double seconds) { base_seconds_.add_amount(seconds); }
   void record_queue_delay(unsigned layer, Duration delay);
   /// Records that a phone lacks a base layer that is nearly due. Collisions at a phone cause no
   /// queueing delay, so this is the only sign of them.
@@ -93,6 +95,7 @@ class LayerAdmission {
     RecentMaximum requested_layer_count;
     TimePoint raised_at;
     TimePoint next_raise_at;
+    TimePoint next_drop_at;
     /// Grows with each drop, so that a layer that does not fit is tried ever more rarely.
     Duration raise_delay = kMinRaiseDelay;
     /// The consecutive updates in which the top layer was not paid for.
@@ -119,6 +122,7 @@ class LayerAdmission {
   Face& face_;
   ChannelBudget budget_;
   std::map<FlowKey, Flow> flows_;
+  SegmentRate base_seconds_;
   Lateness lateness_;
   std::vector<LinkAddress> late_receivers_;
   bool are_enhancements_paused_ = false;

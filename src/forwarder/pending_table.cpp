@@ -25,6 +25,24 @@ PendingEntry::PendingEntry(PendingTable& owner, StreamState& stream_state, Segme
       segment_number(number),
       timer(owner.context_.environment.scheduler, [this] { table.service_(*this); }) {}
 
+bool PendingEntry::has_partial_layer() const {
+  if (segment == nullptr) return upstream.has_symbols;
+  const unsigned layer = segment->get_complete_layer_count();
+  for (unsigned block = segment->get_block_count(layer);
+       block < segment->get_block_count(layer + 1); ++block) {
+    if (segment->get_held_mask(block) != 0) return true;
+  }
+  return false;
+}
+
+bool PendingEntry::has_end_of_partial_layer() const {
+  if (segment == nullptr || segment->get_complete_layer_count() == segment->get_layer_count())
+    return false;
+  const unsigned block = segment->get_block_count(segment->get_complete_layer_count() + 1) - 1;
+  return (segment->get_held_mask(block) >>
+          (segment->get_manifest()->blocks[block].packet_count - 1)) != 0;
+}
+
 unsigned PendingEntry::get_ceiling() const {
   return std::max<unsigned>(upstream.ceiling, get_complete_layer_count());
 }
@@ -130,6 +148,8 @@ PendingEntry& PendingTable::create_entry(const StreamPtr& stream, SegmentNumber 
       std::make_unique<PendingEntry>(*this, state, number);
   peak_count_ = std::max(peak_count_, entries_.size());
   entry->upstream.waiting_since = now;
+  entry->upstream.precedes_publication =
+      state.estimate_publication_time(number) > now - kSegmentDuration / 4 && number != kAnySegment;
   // Starting from the stream's recent ceiling saves a correction down the whole tree.
   if (!context_.is_phone()) entry->upstream.ceiling = state.get_ceiling(now);
   if (CachedSegment* segment = context_.store.find_segment(entry->get_key()))

@@ -78,6 +78,10 @@ struct UpstreamRequest {
   std::uint8_t corrupt_count = 0;
   bool is_urgent = false;
   bool is_broadcast = false;
+  /// The request waits for a live segment, whose arrival then measures the path.
+  bool precedes_publication = false;
+  /// Symbols have arrived, even if their manifest has not.
+  bool has_symbols = false;
 
   /// `target` is the result of a search for this entry.
   bool is_target_found = false;
@@ -92,6 +96,10 @@ struct PendingEntry {
   unsigned get_complete_layer_count() const {
     return segment != nullptr ? segment->get_complete_layer_count() : 0;
   }
+  /// Returns true if some packets of the lowest incomplete layer are here.
+  bool has_partial_layer() const;
+  /// Returns true if its last packet is, so that the others must be lost.
+  bool has_end_of_partial_layer() const;
   /// Returns the most layers that playback can get through this node.
   unsigned get_ceiling() const;
   unsigned get_granted_layer_count(const DemandTerms& terms) const;

@@ -10,8 +10,8 @@ constexpr Duration kInitialTimeout = 20ms;
 constexpr Duration kRadioRetryTime = 35ms;
 constexpr Duration kMinTimeoutMargin = 2ms;
 constexpr Duration kMaxPollInterval = 500ms;
-/// How long after its publication a live segment is overdue.
-constexpr Duration kTransitAllowance = 650ms;
+/// How long after its usual arrival a live segment is overdue.
+constexpr Duration kTransitAllowance = 450ms;
 
 }  // namespace
 
@@ -33,9 +33,11 @@ Duration PollTiming::back_off(Duration timeout, double factor, unsigned exponent
 }
 
 TimePoint PollTiming::defer_until_overdue(const PendingEntry& entry, TimePoint time) {
-  if (entry.segment != nullptr || entry.segment_number == kAnySegment) return time;
+  if (entry.segment != nullptr || entry.upstream.has_symbols || entry.segment_number == kAnySegment)
+    return time;
   const auto published_at = entry.state.estimate_publication_time(entry.segment_number);
-  return published_at ? std::max(time, *published_at + kTransitAllowance) : time;
+  return published_at ? std::max(time, *published_at + entry.state.transit_time + kTransitAllowance)
+                      : time;
 }
 
 Duration PollTiming::get_round_trip_timeout() const {

@@ -12,13 +12,14 @@ constexpr double kExclusiveKeepLoad = 1.06;
 /// A few senders take turns well. Among many, each waits for several that do not hear one another,
 /// and its backoffs hardly advance once the channel is 85% busy.
 constexpr double kSparseAddLoad = 0.78;
-constexpr double kSparseKeepLoad = 0.88;
-constexpr double kDenseAddLoad = 0.47;
-constexpr double kDenseKeepLoad = 0.72;
+constexpr double kSparseKeepLoad = 0.87;
+constexpr double kDenseAddLoad = 0.5;
+constexpr double kDenseKeepLoad = 0.8;
 constexpr double kSparseNeighborCount = 3;
 constexpr double kDenseNeighborCount = 7;
 
-constexpr double kAddToKeepPriceRatio = 8;
+constexpr double kAddToKeepPriceRatio = 12;
+constexpr double kMaxOverload = 2;
 constexpr double kLastHopBudgetShare = 0.3;
 constexpr double kBackboneBudgetShare = 0.3;
 
@@ -36,9 +37,8 @@ PriceCurve::PriceCurve(const LinkProperties& link, std::size_t neighbor_count)
   keep_load_ = std::lerp(kSparseKeepLoad, kDenseKeepLoad, density);
 }
 
-Prices PriceCurve::compute_prices(double load, double viewer_count) const {
-  const double budget = budget_share_ * viewer_count;
-  return {budget * compute_factor(load - add_load_), budget * compute_factor(load - keep_load_)};
+double PriceCurve::compute_price(double load, double viewer_count) const {
+  return budget_share_ * viewer_count * compute_factor(std::min(load - keep_load_, kMaxOverload));
 }
 
 double PriceCurve::compute_factor(double load_change) const {

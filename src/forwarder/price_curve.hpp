@@ -17,8 +17,13 @@ class PriceCurve {
  public:
   PriceCurve(const LinkProperties& link, std::size_t neighbor_count);
 
-  Prices compute_prices(double load, double viewer_count) const;
-  /// Returns the factor by which both prices change if the load changes by `load_change`.
+  /// Returns the price for keeping a layer.
+  double compute_price(double load, double viewer_count) const;
+  /// Returns the factor by which adding a layer that causes `load_change` costs more.
+  double compute_add_factor(double load_change) const {
+    return compute_factor(load_change + keep_load_ - add_load_);
+  }
+  /// Returns the factor by which the price changes if the load changes by `load_change`.
   double compute_factor(double load_change) const;
   /// Returns the load above which layers of average value are dropped.
   double get_keep_load() const { return keep_load_; }

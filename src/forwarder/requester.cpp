@@ -11,6 +11,7 @@ constexpr Duration kSelectionInterval = 50ms;
 /// The radio's retries let later frames overtake earlier ones by up to this time.
 constexpr Duration kReorderTime = 25ms;
 
+constexpr unsigned kMaxSegmentsInFlight = 3;
 constexpr unsigned kMaxRefusalCount = 6;
 /// After this many corrupt frames of one segment, the node prefers another neighbour.
 constexpr unsigned kMaxCorruptCount = 4;
@@ -48,6 +49,24 @@ LayerBids sum_bids(const PendingEntry& entry, TimePoint now) {
       for (float& bid : bids) bid += demand.terms.viewer_count;
   }
   return bids;
+}
+
+/// Returns how many layers of the segments before `entry` have arrived and are still admitted.
+std::uint8_t count_established_layers(const ForwarderContext& context, const PendingEntry& entry) {
+  if (context.now() >= entry.state.ceiling_expiry) return 0;
+  unsigned layer_count = 1;
+  for (SegmentNumber distance = 1; distance <= kMaxSegmentsInFlight; ++distance) {
+    if (const CachedSegment* segment =
+            context.store.find_segment({entry.get_key().stream, entry.segment_number - distance}))
+      layer_count = std::max(layer_count, segment->get_complete_layer_count());
+  }
+  return std::min<unsigned>(layer_count, entry.state.ceiling);
+}
+
+void record_transit_time(const PendingEntry& entry, TimePoint now) {
+  if (!entry.upstream.precedes_publication || !entry.segment->published_at) return;
+  entry.state.transit_time =
+      std::max(now - *entry.segment->published_at, entry.state.transit_time * 3 / 4);
 }
 
 bool exceeds_request(const DemandTerms& terms, const UpstreamRequest& upstream) {
@@ -157,8 +176,7 @@ void Requester::send_request(PendingEntry& entry, const DemandTerms& terms) {
                                   : terms.playback_layer_count,
       .transfer_layer_count = std::min(terms.transfer_layer_count, upstream.target_layer_count),
       .established_layer_count =
-          std::max(terms.established_layer_count,
-                   now < entry.state.ceiling_expiry ? entry.state.ceiling : std::uint8_t{0}),
+          std::max(terms.established_layer_count, count_established_layers(context_, entry)),
       .is_urgent = terms.is_urgent,
       .is_unicast_only = upstream.corrupt_count > 0,
       .is_after_broadcast = upstream.is_broadcast,
@@ -267,11 +285,15 @@ void Requester::on_data_received(PendingEntry& entry, Neighbor sender,
   }
   if (outcome == BlockAssembler::Outcome::duplicate) return;
   upstream.idle_poll_count = 0;
+  if (!symbol_layer) record_transit_time(entry, context_.now());
+  upstream.has_symbols |= symbol_layer.has_value();
   // The manifest that the phone has just asked for lets it say which packets it lacks.
   const bool can_list_losses =
       upstream.is_broadcast && upstream.unanswered_count > 0 && !symbol_layer;
   record_reply(entry);
   if (can_list_losses) upstream.next_poll_at = context_.now();
+  if (!context_.is_phone() && (entry.segment == nullptr || entry.has_end_of_partial_layer()))
+    on_gap_detected(entry);
   entry.timer.start_no_later_than(upstream.next_poll_at);
 }
 

@@ -36,6 +36,8 @@ struct StreamState {
   unsigned pending_count = 0;
   TimePoint last_used_at;
   std::optional<LiveEdge> edge;
+  /// About the longest recent time from a live segment's publication to its arrival.
+  Duration transit_time{};
   /// The ceiling that an upstream neighbour last reported.
   std::uint8_t ceiling = kMaxLayerCount;
   SegmentNumber ceiling_segment = 0;

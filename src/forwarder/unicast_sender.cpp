@@ -17,6 +17,17 @@ constexpr Duration kPacingBurst = 200ms;
 constexpr double kMaxPlaybackSpeed = 16;
 constexpr Duration kMaxPlaybackLead = 2s;
 
+constexpr Duration kUnreachablePause = 80ms;
+
+bool is_worth_a_burst(const UnicastDelivery& delivery, unsigned layer, bool is_cut_through) {
+  if (delivery.get_entry().get_complete_layer_count() >=
+      std::min(layer + 1, delivery.get_granted_layer_count()))
+    return true;
+  if (is_cut_through) return delivery.get_sendable_count(layer) > 0;
+  const bool is_paced = layer >= std::max<unsigned>(delivery.terms.playback_layer_count, 1);
+  return is_paced && delivery.get_sendable_count(layer) >= kMaxBlockPackets;
+}
+
 }  // namespace
 
 UnicastSender::UnicastSender(ForwarderContext& context, PendingTable& table, Face& face,
@@ -83,18 +94,16 @@ std::optional<Priority> UnicastSender::select_batch() {
   std::vector<UnicastDelivery*> finished;
   std::erase_if(active_deliveries_, [&](UnicastDelivery* delivery) {
     const std::optional<unsigned> layer = delivery->find_unsent_layer();
-    if (!layer || monitor.has_failed_since(face_.get_link_address(delivery->receiver),
-                                           delivery->requested_at)) {
+    const bool is_unreachable =
+        monitor.has_failed_since(delivery->receiver, delivery->requested_at);
+    if (!layer || (is_unreachable && delivery->is_for_phone)) {
       finished.push_back(delivery);
       return false;
     }
-    const bool is_layer_complete = delivery->get_entry().segment->get_complete_layer_count() >=
-                                   std::min(*layer + 1, delivery->get_granted_layer_count());
-    delivery->is_active = is_layer_complete || delivery->get_sendable_count(*layer) >=
-                                                   (is_cut_through ? 1
-                                                    : delivery->terms.playback_layer_count == 0
-                                                        ? kMaxBlockPackets
-                                                        : std::numeric_limits<unsigned>::max());
+    // A phone has walked away, but a pole may only be hearing a hidden sender.
+    if (is_unreachable)
+      delivery->not_before = delivery->requested_at = context_.now() + kUnreachablePause;
+    delivery->is_active = is_worth_a_burst(*delivery, *layer, is_cut_through);
     if (!delivery->is_active) return true;
     const std::optional<Batch> batch = plan_batch(*delivery, *layer);
     if (batch && (!selected_ || std::tie(batch->priority, batch->rank) <
@@ -159,11 +168,12 @@ TimePoint& UnicastSender::get_playback_end(LinkAddress phone) {
 void UnicastSender::send_batch(std::size_t max_frame_count) {
   const TimePoint now = context_.now();
   UnicastDelivery& delivery = *selected_->delivery;
-  const std::size_t burst_size =
-      std::min<std::size_t>(max_frame_count, delivery.get_sendable_count(selected_->layer));
+  const std::size_t burst_size = delivery.get_sendable_count(selected_->layer);
   if (context_.options.use_probing && !face_.try_start_burst(delivery.receiver, burst_size)) return;
   const unsigned frame_count = delivery.send_frames(face_, selected_->layer, max_frame_count, now);
   const double frame_seconds = admission_.get_unicast_frame_seconds();
+  if (selected_->layer == 0 && !delivery.is_for_phone)
+    admission_.record_base_airtime(frame_count * frame_seconds);
   if (std::exchange(delivery.is_uncounted, false)) {
     admission_.record_copy(
         delivery.get_flow_key(), frame_seconds,

@@ -9,6 +9,7 @@ namespace {
 constexpr std::size_t kPacketQueueBytes = std::size_t{4} << 20;
 /// Enough queued channel time to keep the radio busy until the node hears that the queue drained.
 constexpr double kQueueTargetSeconds = 3.5e-3;
+constexpr double kQueueTargetAggregateCount = 1.1;
 
 constexpr std::size_t kMinProbedFrameCount = 4;
 constexpr double kContendedFailureRatio = 0.6;
@@ -93,12 +94,14 @@ void Face::transmit_frame(LinkAddress destination, Frame frame) {
     dtim_batch_.add_frame(std::move(frame), environment_.now());
     return schedule_poll();
   }
+  const double size_ratio = (static_cast<double>(frame.get_wire_size()) + kFrameHeaderBytes) /
+                            (static_cast<double>(mtu) + kFrameHeaderBytes);
   const std::size_t previous_depth = device_.get_queue_depth();
   device_.send_frame(address, std::move(frame));
   const bool is_queued = device_.get_queue_depth() > previous_depth;
   if (is_broadcast) are_broadcasts_held_ = !is_queued;
   if (is_queued) {
-    window_.record_frame(get_frame_seconds(is_broadcast), environment_.now());
+    window_.record_frame(get_frame_seconds(is_broadcast) * size_ratio, environment_.now());
   }
 }
 
@@ -112,7 +115,11 @@ void Face::fill_driver_queue() {
   if (window_.get_queued_seconds() < queued_seconds) dtim_batch_.record_drain(environment_.now());
   if (pause_for_beacon()) return;
   control_outbox_.flush_frames();
-  while (get_free_frame_count() > 0 && window_.get_queued_seconds() < kQueueTargetSeconds) {
+  const double target_seconds =
+      std::max(kQueueTargetSeconds, kQueueTargetAggregateCount *
+                                        static_cast<double>(get_properties().aggregation_frames) *
+                                        get_frame_seconds(false));
+  while (get_free_frame_count() > 0 && window_.get_queued_seconds() < target_seconds) {
     TrafficSource* source = select_source();
     if (source == nullptr) return;
     source->send_batch(std::min(get_properties().aggregation_frames, get_free_frame_count()));
@@ -142,11 +149,14 @@ TrafficSource* Face::select_source() {
 }
 
 bool Face::try_start_burst(LinkAddress destination, std::size_t frame_count) {
-  if (frame_count < kMinProbedFrameCount || get_monitor().get_failure_ratio() == 0 ||
+  if (std::min(frame_count, get_properties().aggregation_frames) < kMinProbedFrameCount ||
+      get_monitor().get_failure_ratio() == 0 ||
       window_.is_confirmed(destination, environment_.now()))
     return true;
   transmit_frame(destination, {});
-  window_.start_probe(destination, environment_.now());
+  window_.start_probe(destination,
+                      from_seconds(static_cast<double>(frame_count) * get_frame_seconds(false)),
+                      environment_.now());
   return false;
 }
 

@@ -17,8 +17,8 @@ class TransmitWindow {
  public:
   void record_frame(double seconds, TimePoint now);
   void record_depth(std::size_t depth, TimePoint now);
-  /// Marks the last recorded frame as a probe of `destination`.
-  void start_probe(LinkAddress destination, TimePoint now);
+  /// Marks the last recorded frame as a probe of `destination`, for a burst of `burst_time`.
+  void start_probe(LinkAddress destination, Duration burst_time, TimePoint now);
 
   /// Returns the estimated channel time of the queued frames.
   double get_queued_seconds() const { return queued_seconds_; }
@@ -43,6 +43,9 @@ class TransmitWindow {
   std::size_t probe_position_ = 0;
   LinkAddress probed_destination_ = kBroadcastAddress;
   TimePoint probed_at_;
+  Duration burst_time_{};
+  /// How many more consecutive prompt probes the burst needs.
+  unsigned missing_probe_count_ = 0;
   TimePoint progress_deadline_;
   /// How long the driver takes to report a frame that met no delay: about the quickest recent
   /// probe.

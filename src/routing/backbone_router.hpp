@@ -20,6 +20,9 @@ class BackboneRouter final : public RouterBase {
   MessageAuthenticator& get_message_authenticator() override { return credentials_; }
 
   std::optional<Neighbor> find_pole() override { return std::nullopt; }
+  bool is_successor(NodeId destination, Neighbor neighbor) const override {
+    return selector_.is_successor(destination, neighbor);
+  }
   std::optional<Neighbor> select_next_hop(NodeId destination, std::optional<StreamId> stream,
                                           std::span<const Neighbor> excluded) override {
     return selector_.select_next_hop(destination, stream, excluded);

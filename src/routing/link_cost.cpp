@@ -15,7 +15,7 @@ constexpr double kTransmissionOverheadUs = 180;
 constexpr double kNominalLossRatio = 0.3;
 /// The nominal loss counts as this many permanent samples, and this many that decay.
 constexpr double kPriorWeight = 4;
-constexpr double kInitialWeight = 10;
+constexpr double kInitialWeight = 3;
 constexpr double kDecayPerSecond = 0.95;
 /// The cost changes when the measured transmission count differs from its own by these factors.
 constexpr double kIncreaseFactor = 2.5;
@@ -31,6 +31,12 @@ constexpr std::uint64_t kMinAttemptCount = 64;
 constexpr double kBusyWeight = 3;
 constexpr double kNominalBusyRatio = 0.55;
 constexpr double kBusyDecayPerSecond = 0.9;
+
+/// One stream can fill a slow link, so there a path's worst link matters more than its total, and
+/// the loaded cost grows with a power of the transmission count. On fast links that only adds
+/// noise.
+constexpr double kSlowFrameAirtimeUs = 500;
+constexpr double kMaxLossExponent = 3;
 
 /// Each second above this busy ratio counts as an outage.
 constexpr double kSaturatedBusyRatio = 0.9;
@@ -93,8 +99,11 @@ void LinkCostEstimator::update_cost() {
     transmission_count_ = measured;
   }
   load_factor_ = get_load_weight(busy_ratio_) / get_load_weight(kNominalBusyRatio);
-  loaded_cost_ =
-      1 + static_cast<Cost>(frame_airtime_us_ * measured * get_penalty_factor() * load_factor_);
+  const double loss_exponent =
+      std::min(1 + frame_airtime_us_ / kSlowFrameAirtimeUs, kMaxLossExponent);
+  loaded_cost_ = 1 + static_cast<Cost>(frame_airtime_us_ * nominal *
+                                       std::pow(measured / nominal, loss_exponent) *
+                                       get_penalty_factor() * load_factor_);
   loss_weight_ *= kDecayPerSecond;
   sample_weight_ *= kDecayPerSecond;
 }

@@ -14,4 +14,12 @@ std::optional<Neighbor> NextHopSelector::select_next_hop(NodeId destination,
                 : select_cheapest(*route, successors).neighbor;
 }
 
+bool NextHopSelector::is_successor(NodeId destination, Neighbor neighbor) const {
+  const Route* route = table_.find_route(destination);
+  return route &&
+         std::ranges::any_of(table_.list_successors(*route, {}), [&](const Candidate& successor) {
+           return successor.adjacency->neighbor == neighbor;
+         });
+}
+
 }  // namespace ridgecast::routing

@@ -14,6 +14,8 @@ class NextHopSelector {
   std::optional<Neighbor> select_next_hop(NodeId destination, std::optional<StreamId> stream,
                                           std::span<const Neighbor> excluded);
 
+  bool is_successor(NodeId destination, Neighbor neighbor) const;
+
  private:
   const RouteTable& table_;
   SeqnoRequester& requester_;

@@ -26,6 +26,7 @@ class PhoneRouter final : public RouterBase {
 
   std::vector<NeighborInfo> list_neighbors() const override { return {}; }
   std::vector<RouteInfo> list_routes() const override { return {}; }
+  bool is_successor(NodeId, Neighbor) const override { return false; }
   std::optional<Neighbor> select_next_hop(NodeId, std::optional<StreamId>,
                                           std::span<const Neighbor>) override {
     return std::nullopt;

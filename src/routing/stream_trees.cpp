@@ -86,7 +86,7 @@ void StreamTrees::append_offers(Bytes& records) {
   for (const auto& [key, tree] : trees_) {
     if (const auto offer = compute_offer(key.first, tree)) offers.emplace_back(key, *offer);
   }
-  if (!table_.is_pole()) return;
+
   std::ranges::stable_sort(offers, {}, [](const auto& entry) { return entry.second.join_cost; });
   offers.resize(std::min(offers.size(), kMaxOfferCount));
   Bytes value;
@@ -109,13 +109,14 @@ StreamTrees::Tree* StreamTrees::find_or_create_tree(TreeKey key) {
 }
 
 void StreamTrees::on_offers(const Adjacency& sender, ByteReader& value) {
-  if (!sender.is_pole()) return environment_.counters.increment("drop.route_unauthorized");
   // The list is complete. An offer that outlived its branch would attract new ones.
   for (auto& [key, tree] : trees_) tree.offers.erase(sender.neighbor);
   while (value.has_more()) {
     const TreeKey key{value.read_integer<NodeId>(), value.read_integer<std::uint32_t>()};
     const Offer offer{read_cost(value), value.read_integer<ShortId>(), read_cost(value),
                       value.read_integer<ShortId>(), environment_.now() + kOfferLifetime};
+    if (!sender.is_pole() && key.first != sender.get_id())
+      return environment_.counters.increment("drop.route_unauthorized");
     Tree* tree = value.is_valid() ? find_or_create_tree(key) : nullptr;
     if (tree) tree->offers[sender.neighbor] = offer;
   }
@@ -159,9 +160,11 @@ const StreamTrees::Option& StreamTrees::find_cheapest(std::span<const Option> op
 
 std::optional<StreamTrees::Offer> StreamTrees::compute_offer(NodeId origin,
                                                              const Tree& tree) const {
-  const Route* route = table_.find_route(origin);
-  if (!route || !route->next_hop) return std::nullopt;
   const TimePoint now = environment_.now();
+  // The origin's own offer lets even the first viewer choose a path by measured loss.
+  if (origin == table_.get_local_id() && now < tree.carried_until) return Offer{};
+  const Route* route = table_.find_route(origin);
+  if (!table_.is_pole() || !route || !route->next_hop) return std::nullopt;
   const ShortId local_id = to_short_id(table_.get_local_id());
   const auto options = list_options(tree, *route, table_.list_successors(*route, {}));
   const Option* parent = now < tree.carried_until ? find_parent(tree, options) : nullptr;
