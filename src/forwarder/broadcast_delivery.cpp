@@ -8,11 +8,8 @@ namespace {
 
 /// A finished broadcast stays this long, to continue its symbol sequence for phones that lost more.
 constexpr Duration kLingerTime = 2s;
-constexpr Duration kLayerSpan = 800ms;
-constexpr Duration kUrgentLayerSpan = 400ms;
 /// Time that a receiver needs before its deadline to ask for what it lost.
 constexpr Duration kRepairAllowance = 800ms;
-constexpr Duration kManifestInterval = 70ms;
 /// The code does not protect the manifest, and a phone without it needs two round trips.
 constexpr unsigned kManifestCopyCount = 10;
 
@@ -28,13 +25,15 @@ void BroadcastDelivery::merge_terms(std::span<UnicastDelivery* const> deliveries
     const DemandTerms& merged = delivery->terms;
     terms.expiry =
         std::max(terms.expiry, std::min(merged.expiry + kLingerTime, now + kMaxRequestLifetime));
-    terms.viewer_count = std::min(terms.viewer_count + merged.viewer_count, 0xffff);
+    terms.viewer_count = std::max(terms.viewer_count, merged.viewer_count);
     terms.playback_layer_count = std::max(terms.playback_layer_count, merged.playback_layer_count);
+    has_phones |= delivery->is_for_phone;
+    terms.target = has_phones ? NodeId{} : merged.target;
     terms.is_urgent |= merged.is_urgent;
     deadline = std::min(deadline, merged.expiry);
     admitted_layer_count = std::max(admitted_layer_count, delivery->admitted_layer_count);
     if (delivery->is_catch_up) repeat_layer_count = delivery->admitted_layer_count;
-    if (delivery->needs_manifest()) manifest_count_ = kManifestCopyCount;
+    if (delivery->is_for_phone && delivery->needs_manifest()) manifest_count_ = kManifestCopyCount;
   }
 }
 
@@ -64,12 +63,11 @@ std::optional<TimePoint> BroadcastDelivery::get_due_time(unsigned layer, TimePoi
     // A top-up of a few symbols takes a proportionally shorter time.
     const double full_count =
         kMaxBlockPackets * get_entry().segment->get_manifest()->layers[layer].block_count;
-    const Duration span = std::min(
-        {kLayerSpan, from_seconds(to_seconds(kLayerSpan) * state.planned_count / full_count),
-         layer == 0 && terms.is_urgent ? Duration{} : deadline - kRepairAllowance - now});
-    state.finish_at =
-        now + std::max(span, from_seconds(to_seconds(kUrgentLayerSpan) *
-                                          std::min(1.0, state.planned_count / full_count)));
+    const Duration max_span = from_seconds(to_seconds(sender_.get_layer_span()) *
+                                           std::min(1.0, state.planned_count / full_count));
+    const Duration spare_time =
+        layer == 0 && terms.is_urgent ? Duration{} : deadline - kRepairAllowance - now;
+    state.finish_at = now + std::clamp(spare_time, max_span / 2, max_span);
     state.due_at = std::min(state.due_at.value_or(now), now);
   }
   return state.due_at;
@@ -78,7 +76,7 @@ std::optional<TimePoint> BroadcastDelivery::get_due_time(unsigned layer, TimePoi
 Frame BroadcastDelivery::build_next_frame(unsigned layer, TimePoint now) {
   if (manifest_count_ > 0 && now >= next_manifest_at_) {
     --manifest_count_;
-    next_manifest_at_ = now + kManifestInterval;
+    next_manifest_at_ = now + sender_.get_layer_span() / (kManifestCopyCount + 1);
     return build_manifest_reply(get_entry(), now);
   }
   const CachedSegment& segment = *get_entry().segment;

@@ -44,6 +44,7 @@ class BroadcastDelivery final : public Demand {
   TimePoint deadline = TimePoint::max();
   /// True until the manifest arrives and the first full copy can be planned.
   bool needs_plan = false;
+  bool has_phones = false;
   /// How many phones lacked the average block after its broadcast.
   double shortfall = 0;
   std::uint8_t admitted_layer_count = 1;

@@ -19,9 +19,14 @@ constexpr Duration kKeepaliveInterval = 80ms;
 constexpr double kRedundancyStep = 0.02;
 constexpr double kMinRedundancy = 1.2;
 constexpr double kMaxRedundancy = 2.4;
-/// A held broadcast is slow, and a hidden pole's can destroy it in every period. So up to this much
-/// channel time is spent on unicasts for phones that are already waiting.
-constexpr double kHeldBroadcastPenaltySeconds = 0.15;
+/// A hidden pole that destroyed a broadcast may destroy its repair too. So where there can be one,
+/// up to this much more channel time is spent on unicasts, which the radio itself retries.
+constexpr double kRepairPenaltySeconds = 0.15;
+/// The time over which a layer's symbols are spread: much longer than a fade, unless poles share
+/// the radio. They wait to relay the layer, and a slow broadcast would overlap those of hidden
+/// poles.
+constexpr Duration kLayerSpan = 800ms;
+constexpr Duration kSingleRadioLayerSpan = 100ms;
 /// A broadcast also serves phones that have not asked yet.
 constexpr double kOverhearingDiscount = 0.8;
 
@@ -96,10 +101,11 @@ BroadcastDelivery* BroadcastSender::merge_deliveries(std::span<UnicastDelivery* 
     const double unicast_seconds =
         plan.unicast_frame_count * admission_.get_unicast_frame_seconds() +
         (delivery_count - 1) * kBurstOverheadSeconds;
+    const bool is_risky_repair =
+        has_hidden_senders() && broadcast != nullptr && plan.added_symbol_count > 0;
     const double broadcast_seconds =
         plan.added_symbol_count * face_.get_frame_seconds(true) * kOverhearingDiscount +
-        (plan.added_symbol_count > 0 && face_.are_broadcasts_held() ? kHeldBroadcastPenaltySeconds
-                                                                    : 0);
+        (is_risky_repair ? kRepairPenaltySeconds : 0);
     if (broadcast_seconds >= unicast_seconds * audience / delivery_count) return nullptr;
   } else if (broadcast == nullptr && delivery_count <= get_break_even_count()) {
     return nullptr;
@@ -124,6 +130,7 @@ BroadcastDelivery* BroadcastSender::merge_deliveries(std::span<UnicastDelivery* 
 }
 
 void BroadcastSender::announce_delivery(BroadcastDelivery& delivery) {
+  if (!delivery.has_phones) return;
   delivery.announced_ceiling = delivery.get_ceiling();
   delivery.announcement_count = kAnnouncementCopyCount;
   announcement_timer_.start_no_later_than(next_announcement_at_);
@@ -151,9 +158,15 @@ void BroadcastSender::send_due_announcements() {
   }
 }
 
-void BroadcastSender::record_shortfall(BroadcastDelivery& delivery, std::size_t block_count) {
+void BroadcastSender::record_shortfall(BroadcastDelivery& delivery,
+                                       std::span<const BlockRequest::MissingPackets> missing,
+                                       double weight) {
+  // More redundancy would not have helped a receiver that missed much of the broadcast.
+  if (std::ranges::any_of(missing,
+                          [](const auto& block) { return std::popcount(block.mask) > 10; }))
+    return;
   const PendingEntry& entry = delivery.get_entry();
-  const double shortfall = static_cast<double>(block_count) /
+  const double shortfall = weight * static_cast<double>(missing.size()) /
                            entry.segment->get_block_count(delivery.get_granted_layer_count());
   // One disturbed broadcast, or one lying phone, moves the redundancy by a few steps at most.
   delivery.shortfall += shortfall;
@@ -256,6 +269,14 @@ void BroadcastSender::record_symbols(const BroadcastDelivery& delivery, FlowKey 
   }
   admission_.record_copy(flow, symbol_count / packet_count * get_frame_seconds(),
                          entry.get_ceiling());
+}
+
+Duration BroadcastSender::get_layer_span() const {
+  return face_.get_properties().is_backbone ? kSingleRadioLayerSpan : kLayerSpan;
+}
+
+bool BroadcastSender::has_hidden_senders() const {
+  return face_.are_broadcasts_held() || face_.get_properties().is_backbone;
 }
 
 double BroadcastSender::get_frame_seconds() const {

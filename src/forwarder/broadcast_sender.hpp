@@ -16,14 +16,17 @@ class BroadcastSender final : public TrafficSource {
   BroadcastDelivery* find_delivery(SegmentKey key) const;
   /// Returns the number of phones above which a full copy is cheaper by broadcast.
   double get_break_even_count() const;
+  /// Returns the longest time over which the symbols of one layer are spread.
+  Duration get_layer_span() const;
   /// Plans a broadcast that replaces `deliveries`, all of one entry. Returns null if they are
   /// cheaper as they are, even if `expected_count` phones in all come to share the broadcast.
   BroadcastDelivery* merge_deliveries(std::span<UnicastDelivery* const> deliveries,
                                       double expected_count);
   /// Tells the phones, at a limited rate, that `delivery` will serve them.
   void announce_delivery(BroadcastDelivery& delivery);
-  /// Records that a phone still lacked `block_count` blocks when their broadcast had ended.
-  void record_shortfall(BroadcastDelivery& delivery, std::size_t block_count);
+  /// Records that `weight` receivers still lacked `missing` when its broadcast had ended.
+  void record_shortfall(BroadcastDelivery& delivery,
+                        std::span<const BlockRequest::MissingPackets> missing, double weight);
 
   std::optional<Priority> select_batch() override;
   void send_batch(std::size_t max_frame_count) override;
@@ -37,6 +40,8 @@ class BroadcastSender final : public TrafficSource {
   void send_due_announcements();
   void plan_full_copy(BroadcastDelivery& delivery);
   void record_symbols(const BroadcastDelivery& delivery, FlowKey flow, double symbol_count);
+  /// Returns true if other poles may send long bursts that this one cannot sense.
+  bool has_hidden_senders() const;
   double get_frame_seconds() const;
 
   ForwarderContext& context_;

@@ -47,7 +47,7 @@ void LayerAdmission::RecentMaximum::add_sample(unsigned layer_count, TimePoint n
       seen_at_, [&](TimePoint time) { return now - time < kSegmentDuration + 700ms; });
 }
 
-unsigned LayerAdmission::admit_request(FlowKey key, const StreamPtr& stream,
+unsigned LayerAdmission::admit_request(FlowKey key, LinkAddress requester, const StreamPtr& stream,
                                        const BlockRequest& request) {
   if (flows_.size() >= kMaxFlowCount && !flows_.contains(key)) return 1;
   const TimePoint now = context_.now();
@@ -55,12 +55,14 @@ unsigned LayerAdmission::admit_request(FlowKey key, const StreamPtr& stream,
   Flow& flow = position->second;
   flow.last_request_at = now;
   if (request.is_initial() && !request.is_urgent) {
-    flow.viewers.add_amount(request.viewer_count);
+    if (requester == kBroadcastAddress) flow.viewers.add_amount(request.viewer_count);
     flow.requested_layer_count.add_sample(request.playback_layer_count, now);
   }
-  flow.bids = request.bids;
-  if (key.receiver == kBroadcastAddress)
-    flow.bids.fill(static_cast<float>(std::max(flow.viewers.get_rate(), 1.0)));
+  LayerBids bids = request.bids;
+  if (requester == kBroadcastAddress)
+    bids.fill(static_cast<float>(std::max(flow.viewers.get_rate(), 1.0)));
+  flow.requester_bids.set_bids({face_.get_id(), requester}, bids, now);
+  flow.bids = flow.requester_bids.sum_bids(now);
   if (is_new) flow.created_at = now;
   // A flow that moves here from another link keeps its layers if they are worth keeping.
   if (!key.is_catch_up && now - flow.created_at < kFlowIdleTime && now >= flow.next_raise_at)

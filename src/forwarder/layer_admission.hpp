@@ -9,7 +9,7 @@ namespace ridgecast {
 /// One stream as one face sends it: to one backbone neighbour, or to all phones together.
 struct FlowKey {
   StreamId stream{};
-  /// kBroadcastAddress stands for the phones.
+  /// kBroadcastAddress stands for the phones, and any poles that share their radio.
   LinkAddress receiver{};
   /// Copies for phones that joined after a live segment was broadcast.
   bool is_catch_up = false;
@@ -28,8 +28,10 @@ class LayerAdmission {
   LayerAdmission(ForwarderContext& context, Face& face)
       : context_(context), face_(face), budget_(context, face) {}
 
-  /// Counts one segment request, and returns its ceiling.
-  unsigned admit_request(FlowKey key, const StreamPtr& stream, const BlockRequest& request);
+  /// Counts one segment request, and returns its ceiling. `requester` is kBroadcastAddress for a
+  /// phone.
+  unsigned admit_request(FlowKey key, LinkAddress requester, const StreamPtr& stream,
+                         const BlockRequest& request);
   /// Counts one copy of a segment whose frames each take `frame_seconds`, and of which the path
   /// upstream supplies `available_layer_count` layers.
   void record_copy(FlowKey key, double frame_seconds, unsigned available_layer_count);
@@ -85,6 +87,8 @@ class LayerAdmission {
     StreamPtr stream;
     LayerBids bids{};
     TimePoint created_at;
+    /// By requesting pole, with one item for all the phones.
+    BidTable requester_bids;
     SegmentRate viewers;
     SegmentRate frame_seconds;
     RecentMaximum available_layer_count;

@@ -41,10 +41,10 @@ class PollTiming {
   Duration round_trip_deviation_{};
 };
 
-/// For a radio that phones use.
+/// For a phone.
 std::unique_ptr<PollTiming> create_access_timing(Face& face, Environment& environment);
 std::unique_ptr<PollTiming> create_wire_timing(Face& face, Environment& environment);
-/// For a backbone radio or a wire.
+/// For a pole or a publisher.
 std::unique_ptr<PollTiming> create_backbone_timing(Face& face, Environment& environment);
 
 }  // namespace ridgecast

@@ -17,6 +17,9 @@ constexpr double kDenseAddLoad = 0.5;
 constexpr double kDenseKeepLoad = 0.8;
 constexpr double kSparseNeighborCount = 3;
 constexpr double kDenseNeighborCount = 7;
+/// On a device's only radio most video is broadcast, and a collision causes no retry.
+constexpr double kSingleRadioAddLoad = 0.65;
+constexpr double kSingleRadioKeepLoad = 1.1;
 
 constexpr double kAddToKeepPriceRatio = 12;
 constexpr double kMaxOverload = 2;
@@ -30,6 +33,11 @@ PriceCurve::PriceCurve(const LinkProperties& link, std::size_t neighbor_count)
       keep_load_(kExclusiveKeepLoad),
       budget_share_(link.is_backbone ? kBackboneBudgetShare : kLastHopBudgetShare) {
   if (!has_hidden_terminals(link)) return;
+  if (link.is_access) {
+    add_load_ = kSingleRadioAddLoad;
+    keep_load_ = kSingleRadioKeepLoad;
+    return;
+  }
   const double density = std::clamp((static_cast<double>(neighbor_count) - kSparseNeighborCount) /
                                         (kDenseNeighborCount - kSparseNeighborCount),
                                     0.0, 1.0);

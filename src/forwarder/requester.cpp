@@ -86,9 +86,8 @@ Requester::Requester(ForwarderContext& context, BlockAssembler& assembler)
       table_(context, std::bind_front(&Requester::service_entry, this)) {
   for (std::size_t index = 0; index < context.link.get_face_count(); ++index) {
     Face& face = context.link.get_face(index);
-    timings_.push_back(face.get_properties().is_access
-                           ? create_access_timing(face, context.environment)
-                           : create_backbone_timing(face, context.environment));
+    timings_.push_back(context.is_phone() ? create_access_timing(face, context.environment)
+                                          : create_backbone_timing(face, context.environment));
   }
 
   if (context.is_phone()) {
@@ -281,7 +280,7 @@ void Requester::on_data_received(PendingEntry& entry, Neighbor sender,
     // repair.
     if (upstream.is_broadcast) return;
     // A unicast sender finishes each layer before it starts the next.
-    if (!context_.is_phone()) return on_gap_detected(entry);
+    if (!context_.link.get_properties(sender.face).is_access) return on_gap_detected(entry);
   }
   if (outcome == BlockAssembler::Outcome::duplicate) return;
   upstream.idle_poll_count = 0;

@@ -1,8 +1,5 @@
 #include "forwarder/responder.hpp"
 
-#include <bit>
-#include <cmath>
-
 #include "forwarder/broadcast_listener.hpp"
 
 namespace ridgecast {
@@ -40,13 +37,6 @@ bool is_answered_by_data(const UnicastDelivery& delivery, const BlockRequest& re
          delivery.get_entry().is_satisfied(delivery.terms);
 }
 
-/// Counts a request, and returns how many arrive in the time that a broadcast of the segment takes.
-double count_request(CachedSegment& segment, TimePoint now) {
-  const double elapsed = to_seconds(now - std::exchange(segment.last_requested_at, now));
-  return segment.recent_request_count =
-             1 + segment.recent_request_count * std::exp(-elapsed / to_seconds(kGatherTime));
-}
-
 }  // namespace
 
 Responder::Responder(ForwarderContext& context, PendingTable& table, Face& face)
@@ -55,7 +45,8 @@ Responder::Responder(ForwarderContext& context, PendingTable& table, Face& face)
       face_(face),
       admission_(context, face),
       broadcast_sender_(context, table, face, admission_),
-      unicast_sender_(context, table, face, admission_) {}
+      unicast_sender_(context, table, face, admission_),
+      merger_(context, face, unicast_sender_, broadcast_sender_) {}
 
 void Responder::on_request(LinkAddress sender, BlockRequest request) {
   if (context_.is_phone() && std::ranges::count(context_.peer_clients, sender) == 0)
@@ -70,7 +61,9 @@ void Responder::on_request(LinkAddress sender, BlockRequest request) {
     request.target = {};
     request.viewer_count = std::min(request.viewer_count, kMaxPhoneViewerCount);
     if (is_base_nearly_due(request)) admission_.record_late_receiver(sender);
-    if (request.is_after_broadcast && defer_to_broadcast(sender, request)) return;
+    if (merger_.absorb_phone_request(sender, request)) return;
+  } else {
+    merger_.trim_pole_request(request);
   }
 
   const auto delivery = accept_request(sender, is_phone, request);
@@ -87,7 +80,7 @@ void Responder::on_request(LinkAddress sender, BlockRequest request) {
   if (entry.upstream.neighbor == Neighbor{face_.get_id(), sender})
     entry.upstream.next_poll_at = std::min(entry.upstream.next_poll_at, context_.now() + 50ms);
   table_.schedule_service(entry);
-  if (merge_into_broadcast(**delivery)) return;
+  if (merger_.merge_delivery(**delivery)) return;
   if (is_answered_by_data(**delivery, request)) {
     (*delivery)->reported_ceiling = (*delivery)->get_ceiling();
   } else {
@@ -130,6 +123,7 @@ tl::expected<UnicastDelivery*, ErrorCode> Responder::accept_request(LinkAddress 
     return tl::unexpected(ErrorCode::congestion);
   }
   delivery->is_for_phone = is_phone;
+  delivery->is_on_access_face = is_phone || face_.get_properties().is_access;
   delivery->hit_layer_count = delivery->get_entry().get_complete_layer_count();
   return delivery;
 }
@@ -185,8 +179,9 @@ void Responder::admit_layers(UnicastDelivery& delivery, const BlockRequest& requ
   delivery.is_catch_up = is_popular && entry.segment != nullptr && entry.segment->is_live() &&
                          request.established_layer_count == 0;
   delivery.is_uncounted = request.is_initial() && (is_popular || !request.is_urgent);
-  delivery.admitted_layer_count =
-      admission_.admit_request(delivery.get_flow_key(), entry.state.stream, request);
+  delivery.admitted_layer_count = admission_.admit_request(
+      delivery.get_flow_key(), delivery.is_for_phone ? kBroadcastAddress : delivery.receiver,
+      entry.state.stream, request);
   if (delivery.is_for_phone && is_in_join_burst(entry, request)) delivery.admitted_layer_count = 1;
   if (is_popular && !request.is_urgent && !delivery.is_catch_up)
     delivery.not_before = context_.now() + std::min(kGatherTime, request.lifetime / 6);
@@ -199,53 +194,6 @@ bool Responder::is_in_join_burst(const PendingEntry& entry, const BlockRequest& 
     return true;
   return request.is_initial() && request.established_layer_count == 0 &&
          unicast_sender_.get_active_count() >= kMaxJoinBacklog;
-}
-
-bool Responder::defer_to_broadcast(LinkAddress sender, BlockRequest& request) {
-  BroadcastDelivery* broadcast = broadcast_sender_.find_delivery(request.key);
-  if (broadcast == nullptr || broadcast->get_entry().segment == nullptr) return false;
-  const PendingEntry& entry = broadcast->get_entry();
-  if (!request.has_manifest) {
-    // The phone holds symbols that it cannot use yet, and says which it lacks once it can.
-    face_.send_control_frame(sender, build_manifest_reply(entry, context_.now()));
-    return true;
-  }
-  if (request.is_unicast_only) return false;
-  const unsigned block_count = entry.segment->get_block_count(
-      std::max<unsigned>(broadcast->get_ceiling(), request.transfer_layer_count));
-  std::erase_if(request.missing, [&](const BlockRequest::MissingPackets& missing) {
-    return missing.block >= block_count || broadcast->will_send(missing.block);
-  });
-  if (request.missing.empty()) {
-    if (broadcast->announcement_count == 0) broadcast->repeat_layer_count.reset();
-    broadcast_sender_.announce_delivery(*broadcast);
-    return true;
-  }
-  // More redundancy would not have helped a phone that missed much of the broadcast.
-  if (std::ranges::all_of(request.missing,
-                          [](const auto& missing) { return std::popcount(missing.mask) <= 10; }))
-    broadcast_sender_.record_shortfall(*broadcast, request.missing.size());
-  return false;
-}
-
-bool Responder::merge_into_broadcast(UnicastDelivery& delivery) {
-  const auto needs_unicast = [](const UnicastDelivery* candidate) {
-    return !candidate->is_for_phone || candidate->is_unicast_only ||
-           candidate->terms.playback_layer_count == 0 || candidate->terms.transfer_layer_count > 0;
-  };
-  if (!context_.options.use_broadcast || !face_.get_properties().is_access ||
-      needs_unicast(&delivery))
-    return false;
-  std::vector<UnicastDelivery*> deliveries = unicast_sender_.list_deliveries(delivery.get_entry());
-  std::erase_if(deliveries, needs_unicast);
-  CachedSegment* segment = delivery.get_entry().segment;
-  const double expected_count =
-      segment != nullptr && delivery.is_uncounted ? count_request(*segment, context_.now()) : 0;
-  BroadcastDelivery* broadcast = broadcast_sender_.merge_deliveries(deliveries, expected_count);
-  if (broadcast == nullptr) return false;
-  broadcast_sender_.announce_delivery(*broadcast);
-  for (UnicastDelivery* merged : deliveries) unicast_sender_.erase_delivery(*merged);
-  return true;
 }
 
 }  // namespace ridgecast

@@ -1,7 +1,6 @@
 #pragma once
 
-#include "forwarder/broadcast_sender.hpp"
-#include "forwarder/unicast_sender.hpp"
+#include "forwarder/broadcast_merger.hpp"
 
 namespace ridgecast {
 
@@ -27,9 +26,6 @@ class Responder {
   void admit_layers(UnicastDelivery& delivery, const BlockRequest& request);
   /// Returns true if new viewers come faster than the ceilings can react.
   bool is_in_join_burst(const PendingEntry& entry, const BlockRequest& request) const;
-  /// Removes from `request` what a broadcast is still sending. Returns true if nothing remains.
-  bool defer_to_broadcast(LinkAddress sender, BlockRequest& request);
-  bool merge_into_broadcast(UnicastDelivery& delivery);
 
   ForwarderContext& context_;
   PendingTable& table_;
@@ -38,6 +34,7 @@ class Responder {
   LayerAdmission admission_;
   BroadcastSender broadcast_sender_;
   UnicastSender unicast_sender_;
+  BroadcastMerger merger_;
 
   OperationHandle stream_lookup_;
 };

@@ -28,9 +28,18 @@ class UnicastDelivery final : public Demand {
   }
   bool is_sent_by(const UnicastSender& sender) const { return &sender == &sender_; }
   FlowKey get_flow_key() const {
-    return {get_entry().get_key().stream, is_for_phone ? kBroadcastAddress : receiver, is_catch_up};
+    return {get_entry().get_key().stream, is_on_access_face ? kBroadcastAddress : receiver,
+            is_catch_up};
   }
   bool needs_manifest() const { return needs_manifest_; }
+  /// Leaves only the statuses and the manifest to send, since a broadcast carries the symbols.
+  void skip_symbols() {
+    first_whole_block_ = kMaxSegmentBlocks;
+    partial_blocks_.clear();
+  }
+  bool are_symbols_skipped() const {
+    return first_whole_block_ == kMaxSegmentBlocks && partial_blocks_.empty();
+  }
   /// These four functions need the manifest.
   PacketMask get_unsent_mask(unsigned block) const;
   /// Returns the lowest granted layer with unsent frames; nothing once the delivery is complete.
@@ -54,6 +63,7 @@ class UnicastDelivery final : public Demand {
   std::uint8_t hit_layer_count = 0;
   std::uint8_t reported_ceiling = 0;
   bool is_for_phone = false;
+  bool is_on_access_face = false;
   bool is_catch_up = false;
   bool is_unicast_only = false;
   /// True until the admission control has been told about this copy.
