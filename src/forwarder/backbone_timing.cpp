@@ -5,6 +5,10 @@ namespace {
 
 constexpr Duration kRetryTimeout = 150ms;
 constexpr Duration kUrgentRetryTimeout = 50ms;
+constexpr Duration kRepairTimeout = 110ms;
+constexpr Duration kBaseTimeout = 350ms;
+constexpr Duration kEnhancementTimeout = 800ms;
+constexpr Duration kTransferTimeout = 1500ms;
 constexpr Duration kBusySilenceTimeout = 200ms;
 /// A hidden sender's burst deafens a neighbour, for longer on a slow link, and requests only damage
 /// that burst. So each timeout grows by the airtime of this many frames.
@@ -12,6 +16,12 @@ constexpr double kRetryFrameCount = 50;
 constexpr double kDataFrameCount = 700;
 constexpr double kTransferFrameCount = 4000;
 constexpr double kSilenceFrameCount = 1500;
+
+/// Returns true if the next layer is one that only a transfer wants.
+bool is_paced(const PendingEntry& entry) {
+  return entry.get_complete_layer_count() >=
+         std::max<unsigned>(entry.upstream.playback_layer_count, 1);
+}
 
 class BackboneTiming final : public PollTiming {
  public:
@@ -46,21 +56,18 @@ class BackboneTiming final : public PollTiming {
 
   /// Returns about how many frames cross the channel before the entry's next packet does.
   static double count_preceding_frames(const PendingEntry& entry) {
-    if (entry.get_complete_layer_count() >=
-        std::max<unsigned>(entry.upstream.playback_layer_count, 1))
-      return kTransferFrameCount;
+    if (is_paced(entry)) return kTransferFrameCount;
     return entry.has_partial_layer() ? kRetryFrameCount : kDataFrameCount;
   }
 
   /// Returns the timeout on a saturated channel. A layer that has begun to arrive and then stops
   /// has lost frames; one that has not begun is probably still queued upstream.
   Duration get_data_timeout(const PendingEntry& entry) const {
-    const unsigned layer = entry.get_complete_layer_count();
-    const bool has_begun = entry.has_partial_layer();
-    if (layer == 0 && has_begun) return entry.upstream.is_urgent ? 100ms : 200ms;
-    if (layer == 0) return entry.upstream.is_urgent ? 100ms : 350ms;
-    if (entry.upstream.playback_layer_count == 0) return 1500ms;
-    return has_begun ? 300ms : 1200ms;
+    const UpstreamRequest& upstream = entry.upstream;
+    if (is_paced(entry)) return kTransferTimeout;
+    if (entry.has_partial_layer()) return kRepairTimeout;
+    if (entry.get_complete_layer_count() > 0) return kEnhancementTimeout;
+    return upstream.is_urgent ? kRepairTimeout : kBaseTimeout;
   }
 };
 

@@ -13,7 +13,7 @@ constexpr std::size_t kMaxOfferCount = 20;
 /// A link's cost includes this fraction of the detour that it causes, which limits path stretch.
 constexpr Cost kDetourDivisor = 6;
 /// A parent is replaced only to save more than this fraction of a link's cost.
-constexpr double kMinSavingShare = 0.8;
+constexpr double kMinSavingShare = 1.1;
 
 std::uint16_t to_short_id(NodeId id) { return static_cast<std::uint64_t>(id) % 0xffff + 1; }
 
