@@ -10,8 +10,6 @@ constexpr Duration kSettlingTime = 10s;
 /// After a lower ceiling the receiver ignores higher ones for one to two times this long, so
 /// that the picture does not flicker.
 constexpr Duration kMinHoldTime = 10s;
-constexpr Duration kHoldLead = 0s;
-constexpr unsigned kHoldAfterRaise = 0;
 constexpr Duration kMaxHoldTime = 20s;
 /// One miss can be a handover or a long fade, so a layer is dropped on the second in a row.
 constexpr unsigned kMaxMissCount = 2;
@@ -29,7 +27,7 @@ class ResidualLossPolicy final : public LayerPolicy {
       next_probe_at_ = draw_time_after(probe_delay_);
     }
     if (ceiling < held_ceiling_ || (ceiling > held_ceiling_ && now >= hold_until_)) {
-      if (now > settled_at_ - kHoldLead && (ceiling < held_ceiling_ || kHoldAfterRaise > 0)) {
+      if (now > settled_at_ && ceiling < held_ceiling_) {
         hold_until_ = draw_time_after(hold_time_);
         hold_time_ = std::min(2 * hold_time_, kMaxHoldTime);
       }

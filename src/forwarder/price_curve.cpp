@@ -13,8 +13,8 @@ constexpr double kExclusiveKeepLoad = 1.06;
 /// and its backoffs hardly advance once the channel is 85% busy.
 constexpr double kSparseAddLoad = 0.78;
 constexpr double kSparseKeepLoad = 0.87;
-constexpr double kDenseAddLoad = 0.5;
-constexpr double kDenseKeepLoad = 0.8;
+constexpr double kDenseAddLoad = 0.51;
+constexpr double kDenseKeepLoad = 0.82;
 constexpr double kSparseNeighborCount = 3;
 constexpr double kDenseNeighborCount = 7;
 /// On a device's only radio most video is broadcast, and a collision causes no retry.

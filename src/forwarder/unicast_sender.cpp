@@ -94,8 +94,8 @@ std::optional<Priority> UnicastSender::select_batch() {
   std::vector<UnicastDelivery*> finished;
   std::erase_if(active_deliveries_, [&](UnicastDelivery* delivery) {
     const std::optional<unsigned> layer = delivery->find_unsent_layer();
-    const bool is_unreachable =
-        monitor.has_failed_since(delivery->receiver, delivery->requested_at);
+    const bool is_unreachable = monitor.has_failed_since(face_.get_link_address(delivery->receiver),
+                                                         delivery->requested_at);
     if (!layer || (is_unreachable && delivery->is_for_phone)) {
       finished.push_back(delivery);
       return false;
