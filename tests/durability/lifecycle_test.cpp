@@ -139,7 +139,7 @@ TEST_F(LifecycleTest, SyncedWithdrawalSurvivesAnImmediatePowerLoss) {
   EXPECT_TRUE(sync_records());
   stop_node(pole_count);
   restart_node(pole_count);
-  expect_never_served(pole_count, *clip);
+  EXPECT_EQ(get_error(resolve_name(pole_count, "/site/clip")), ErrorCode::withdrawn);
 }
 
 TEST_F(LifecycleTest, PausedPoleLearnsAWithdrawalBeforeItServes) {
