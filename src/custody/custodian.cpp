@@ -12,7 +12,11 @@ namespace {
 constexpr Duration kGracePeriod = 10s;
 /// How long an acknowledgement waits for others to share its signature and its frame.
 constexpr Duration kReceiptDelay = 150ms;
-constexpr Duration kMiddleLayerReceiptDelay = 2s;
+/// An offer's confirmation waits this long, in which its base layer is usually stored.
+constexpr Duration kConfirmationDelay = 500ms;
+constexpr Duration kFeedBaseReceiptDelay = 800ms;
+/// The receipt for a later layer or segment usually comes within this time.
+constexpr Duration kEnhancementReceiptDelay = 2s;
 
 class PoleCustodian final : public Custodian {
  public:
@@ -53,14 +57,15 @@ class PoleCustodian final : public Custodian {
   void on_datagram(NodeId source, ByteSpan body) {
     const auto offer = decode_offer(body);
     if (!offer) return replicator_.on_receipt_received(source, body);
-    const Offerer offerer{source, offer->is_from_custodian, offer->nonce, offer->stream};
-    receipts_.queue_receipt(offerer, kReceiptDelay);
+    const Offerer offerer{source, offer->is_from_custodian, offer->nonce, offer->stream,
+                          offer->has_certificate};
+    receipts_.queue_receipt(offerer, kConfirmationDelay);
     for (const Offer::Item& item : offer->items) on_segment_offered(offerer, item);
   }
 
   void on_segment_offered(const Offerer& offerer, const Offer::Item& item) {
     const SegmentKey key{offerer.stream, item.segment};
-    receipts_.queue_receipt(offerer, kReceiptDelay, item.segment);
+    receipts_.queue_receipt(offerer, kConfirmationDelay, item.segment);
     if (Obligation* obligation = ledger_.find_obligation(key)) {
       add_other_custodians(*obligation, offerer, item);
     }
@@ -70,7 +75,7 @@ class PoleCustodian final : public Custodian {
         {.key = key,
          .layer_count = item.layer_count,
          .held_layer_count = held_count,
-         .holder = offerer.is_custodian ? std::optional(offerer.node) : std::nullopt,
+         .holder = offerer.node,
          .on_stored = std::bind_front(&PoleCustodian::on_layers_stored, this, offerer, item)});
   }
 
@@ -81,11 +86,18 @@ class PoleCustodian final : public Custodian {
     Obligation& obligation = ledger_.add_obligation(key, stored_key);
     obligation.layer_count = std::max<unsigned>(obligation.layer_count, layer_count);
     add_other_custodians(obligation, offerer, item);
-    const bool is_middle_layer = layer_count > 1 && layer_count < item.layer_count;
-    receipts_.queue_receipt(offerer, is_middle_layer ? kMiddleLayerReceiptDelay : kReceiptDelay,
+    receipts_.queue_receipt(offerer, get_receipt_delay(offerer.stream, item, layer_count),
                             item.segment);
     newer_keys_.insert(key);
     if (!grace_timer_.is_running()) grace_timer_.start_after(kGracePeriod);
+  }
+
+  Duration get_receipt_delay(StreamId id, const Offer::Item& item, unsigned layer_count) const {
+    const auto stream = context_.directory.find_stream(id);
+    if (stream && (*stream)->is_running_feed())
+      return layer_count > 1 ? kEnhancementReceiptDelay : kFeedBaseReceiptDelay;
+    return layer_count > 1 && layer_count < item.layer_count ? kEnhancementReceiptDelay
+                                                             : kReceiptDelay;
   }
 
   void add_other_custodians(Obligation& obligation, const Offerer& offerer,

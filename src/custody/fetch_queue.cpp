@@ -6,8 +6,8 @@ namespace ridgecast::custody {
 namespace {
 
 constexpr std::size_t kMaxJobCount = 256;
-constexpr unsigned kMaxBaseFetchCount = 4;
-constexpr unsigned kMaxEnhancementFetchCount = 3;
+constexpr int kMaxBaseFetchCount = 4;
+constexpr int kMaxEnhancementFetchCount = 3;
 constexpr Duration kResolveTimeout = 2s;
 constexpr Duration kBaseFetchTimeout = 4s;
 constexpr Duration kStorageBackoff = 20s;
@@ -15,7 +15,9 @@ constexpr Duration kStorageBackoff = 20s;
 }  // namespace
 
 FetchQueue::FetchQueue(const CustodyContext& context)
-    : context_(context), start_timer_(context.environment.scheduler, [this] { start_jobs(); }) {}
+    : context_(context),
+      enhancement_slot_count_(kMaxEnhancementFetchCount),
+      start_timer_(context.environment.scheduler, [this] { start_jobs(); }) {}
 
 void FetchQueue::add_request(Request request) {
   if (const auto found = jobs_.find(request.key); found != jobs_.end()) {
@@ -45,13 +47,13 @@ void FetchQueue::start_jobs() {
 
 FetchQueue::Job* FetchQueue::select_next_job() {
   const auto get_class = [](const Job& job) { return std::min(job.request.held_layer_count, 1U); };
-  std::array free_slot_counts{kMaxBaseFetchCount, kMaxEnhancementFetchCount};
+  std::array free_slot_counts{kMaxBaseFetchCount, enhancement_slot_count_};
   for (const auto& [key, job] : jobs_) {
     if (job.is_running) --free_slot_counts[get_class(job)];
   }
   Job* best = nullptr;
   for (auto& [key, job] : jobs_) {
-    if (job.is_running || free_slot_counts[get_class(job)] == 0) continue;
+    if (job.is_running || free_slot_counts[get_class(job)] <= 0) continue;
     if (!best || job.get_rank() < best->get_rank()) best = &job;
   }
   return best;
@@ -66,18 +68,28 @@ void FetchQueue::on_stream_resolved(SegmentKey key, const Result<StreamPtr>& str
   }
   Job& job = jobs_[key];
   const unsigned held_count = job.request.held_layer_count;
-  job.operation = context_.transport.fetch_segment(
-      {.stream = *source,
-       .segment = stored_key.segment,
-       .layer_count = held_count + 1,
-       .purpose = Purpose::transfer,
-       .timeout = held_count == 0 ? kBaseFetchTimeout : kMaxRequestLifetime,
-       .holder = job.request.holder},
-      std::bind_front(&FetchQueue::on_segment_fetched, this, key));
+  const Duration timeout = held_count == 0 ? kBaseFetchTimeout : kMaxRequestLifetime;
+  job.deadline = context_.environment.now() + timeout;
+  // The publisher of a cut does not hold its segments.
+  const bool needs_search = (*stream)->cut && job.request.holder == (*stream)->origin;
+  job.operation =
+      context_.transport.fetch_segment({.stream = *source,
+                                        .segment = stored_key.segment,
+                                        .layer_count = held_count + 1,
+                                        .purpose = Purpose::transfer,
+                                        .timeout = timeout,
+                                        .holder = needs_search ? std::nullopt : job.request.holder},
+                                       std::bind_front(&FetchQueue::on_segment_fetched, this, key));
 }
 
 void FetchQueue::on_segment_fetched(SegmentKey key, const Result<Segment>& segment) {
-  if (!segment || segment->layers.size() <= jobs_[key].request.held_layer_count) {
+  const Job& job = jobs_[key];
+  if (job.request.held_layer_count > 0) {
+    enhancement_slot_count_ = context_.environment.now() < job.deadline
+                                  ? std::min(enhancement_slot_count_ + 1, kMaxEnhancementFetchCount)
+                                  : 1;
+  }
+  if (!segment || segment->layers.size() <= job.request.held_layer_count) {
     context_.environment.counters.increment("custody.fetch_failed");
     return erase_job(key);
   }

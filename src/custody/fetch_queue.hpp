@@ -13,6 +13,7 @@ class FetchQueue {
     unsigned layer_count = 0;
     /// The layers that need no fetch.
     unsigned held_layer_count = 0;
+    /// If absent, the transport searches for one.
     std::optional<NodeId> holder;
     /// Runs each time that more layers are durable. For a cut, `stored_key` is its source's.
     std::function<void(SegmentKey stored_key, unsigned layer_count)> on_stored;
@@ -30,6 +31,7 @@ class FetchQueue {
     Request request;
     std::uint64_t sequence = 0;
     bool is_running = false;
+    TimePoint deadline;
     OperationHandle operation;
 
     /// The job with the lowest rank is the most urgent.
@@ -46,6 +48,8 @@ class FetchQueue {
   const CustodyContext& context_;
   std::map<SegmentKey, Job> jobs_;
   std::uint64_t last_sequence_ = 0;
+  /// Falls to 1 when a fetch times out, and grows with each that succeeds.
+  int enhancement_slot_count_;
   TimePoint failed_until_ = TimePoint::min();
   Timer start_timer_;
 };

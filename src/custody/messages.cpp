@@ -41,6 +41,7 @@ Bytes encode_offer(const Offer& offer) {
     writer.write_integer<std::uint8_t>(item.other_custodians.size());
     for (const NodeId pole : item.other_custodians) writer.write_integer(pole);
   }
+  writer.write_integer<std::uint8_t>(offer.has_certificate);
   return body;
 }
 
@@ -55,6 +56,7 @@ std::optional<Offer> decode_offer(ByteSpan body) {
     item.other_custodians.resize(read_count(reader, kMaxOtherCustodianCount));
     for (NodeId& pole : item.other_custodians) pole = reader.read_integer<NodeId>();
   }
+  offer.has_certificate = read_flag(reader);
   if (!reader.is_complete()) return std::nullopt;
   return offer;
 }
@@ -73,8 +75,9 @@ Bytes sign_receipt(const Receipt& receipt, const Identity& pole) {
     writer.write_integer(item.segment);
     writer.write_integer(item.layer_count);
   }
-  writer.write_var_number(pole.certificate->packet.size());
-  writer.write_bytes(pole.certificate->packet);
+  const Buffer certificate = receipt.omits_certificate ? Buffer() : pole.certificate->packet;
+  writer.write_var_number(certificate.size());
+  writer.write_bytes(certificate);
   writer.write_bytes(pole.key.sign_message(body));
   return body;
 }
@@ -89,6 +92,7 @@ std::optional<Receipt> verify_receipt(ByteSpan body, NodeId signer, TrustStore& 
     item = {reader.read_integer<SegmentNumber>(), read_count(reader, kMaxLayerCount)};
   }
   const ByteSpan certificate_packet = reader.read_bytes(reader.read_var_number());
+  receipt.omits_certificate = certificate_packet.empty();
   const ByteSpan signature = reader.get_remaining();
   if (!reader.is_valid()) return std::nullopt;
   const CertificatePtr certificate = find_pole_certificate(signer, certificate_packet, trust);

@@ -24,6 +24,8 @@ struct Offer {
   bool is_from_custodian = false;
   StreamId stream{};
   std::vector<Item> items;
+  /// The sender has the pole's certificate, so receipts can omit it.
+  bool has_certificate = false;
 };
 
 /// A pole's signed statement of the layers that it has verified and synced to its disk.
@@ -41,6 +43,7 @@ struct Receipt {
   bool is_battery_low = false;
   StreamId stream{};
   std::vector<Item> items;
+  bool omits_certificate = false;
 };
 
 Bytes encode_offer(const Offer& offer);

@@ -6,7 +6,7 @@ namespace {
 constexpr std::size_t kMaxPeerCount = 4096;
 /// After this long without a receipt, a pole's outstanding segments go to another.
 constexpr Duration kSilenceTimeout = 2500ms;
-constexpr unsigned kSilentOfferCount = 4;
+constexpr unsigned kSilentOfferCount = 3;
 constexpr Duration kSilenceBackoff = 10s;
 /// After this long without a receipt, its copies are made again. It outlasts a reboot.
 constexpr Duration kLossTimeout = 60s;
@@ -14,6 +14,8 @@ constexpr unsigned kLostOfferCount = 10;
 /// A pole that answers, but acknowledges nothing new for this long, is treated as refusing.
 constexpr Duration kStallTimeout = 30s;
 constexpr Duration kRefusalBackoff = 30s;
+/// A holder is not probed for this long after a receipt.
+constexpr Duration kReceiptLifetime = 12s;
 /// A pole with no offer for this long has nothing outstanding.
 constexpr Duration kIdleTimeout = 10s;
 
@@ -44,6 +46,7 @@ void PeerTable::record_receipt(NodeId pole, const Receipt& receipt) {
   peer.disk_id = receipt.disk_id;
   peer.is_battery_low = receipt.is_battery_low;
   peer.is_lost = false;
+  peer.last_receipt_at = context_.environment.now();
   peer.unanswered_count = 0;
   peer.silent_until = TimePoint::min();
   if (receipt.is_refusing) peer.refusing_until = context_.environment.now() + kRefusalBackoff;
@@ -91,10 +94,11 @@ void PeerTable::rank_poles() {
   std::ranges::sort(ranking_);
 }
 
-std::vector<NodeId> PeerTable::list_holders() const {
+std::vector<NodeId> PeerTable::list_due_holders() const {
   std::vector<NodeId> holders;
   for (const auto& [pole, peer] : peers_) {
-    if (peer.is_holder) holders.push_back(pole);
+    if (peer.is_holder && context_.environment.now() > peer.last_receipt_at + kReceiptLifetime)
+      holders.push_back(pole);
   }
   return holders;
 }

@@ -29,7 +29,8 @@ class PeerTable {
   /// Returns the nearest available pole that is not among the copies of `obligation`.
   std::optional<NodeId> select_pole(Obligation& obligation);
   /// Returns the poles that have ever acknowledged a layer.
-  std::vector<NodeId> list_holders() const;
+  /// Returns the poles that hold copies and have sent no receipt recently.
+  std::vector<NodeId> list_due_holders() const;
 
  private:
   struct Peer {
@@ -39,6 +40,7 @@ class PeerTable {
     bool is_lost = false;
     unsigned unanswered_count = 0;
     TimePoint first_unanswered_at;
+    TimePoint last_receipt_at = TimePoint::min();
     TimePoint last_offer_at = TimePoint::min();
     TimePoint last_progress_at;
     TimePoint silent_until = TimePoint::min();

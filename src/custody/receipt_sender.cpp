@@ -53,6 +53,7 @@ unsigned ReceiptSender::count_held_layers(SegmentKey key) const {
 Receipt ReceiptSender::make_receipt(const Offerer& offerer,
                                     const std::set<SegmentNumber>& segments) const {
   Receipt receipt{offerer.nonce, disk_id_, is_refusing(offerer), is_battery_low_, offerer.stream};
+  receipt.omits_certificate = offerer.has_certificate;
   for (const SegmentNumber segment : segments) {
     const std::uint8_t layer_count = count_held_layers({offerer.stream, segment});
     receipt.items.push_back({segment, layer_count});
@@ -72,6 +73,7 @@ void ReceiptSender::send_receipts() {
         receipt.items.clear();
         receipt.is_refusing = true;
       }
+      context_.environment.counters.increment("custody.receipts");
       const auto port = offerer.is_custodian ? DatagramPort::custodian : DatagramPort::publisher;
       context_.router.send_datagram(offerer.node, port, sign_receipt(receipt, context_.identity));
     }

@@ -12,6 +12,7 @@ struct Offerer {
   bool is_custodian = false;
   std::uint64_t nonce = 0;
   StreamId stream{};
+  bool has_certificate = false;
 
   auto operator<=>(const Offerer&) const = default;  // NOLINT(modernize-use-nullptr)
 };

@@ -13,6 +13,12 @@ constexpr Duration kFirstOfferDelay = 10ms;
 /// backlog of enhancement layers therefore follows its progress, not its size.
 constexpr Duration kBaseReofferDelay = 1s;
 constexpr Duration kEnhancementReofferDelay = 8s;
+/// A longer backlog means a full channel. The feed's segments then share offers and receipts: after
+/// a receipt, its sender gets no offer for kBackloggedFeedDelay.
+constexpr std::ptrdiff_t kMaxFeedBacklogCount = 8;
+constexpr Duration kBackloggedFeedDelay = 3s;
+/// How long an offer waits for its confirmation.
+constexpr Duration kReceiptTimeout = 700ms;
 constexpr Duration kProbeInterval = 5s;
 constexpr std::size_t kMaxStreamsPerRound = 12;
 
@@ -118,11 +124,22 @@ void Replicator::on_receipt_received(NodeId source, ByteSpan body) {
   const bool was_unsettled = !get_stream_range(unsettled_keys_, receipt->stream).empty();
   for (const Receipt::Item& item : receipt->items) apply_acknowledgement(source, *receipt, item);
   if (peers_.take_validity_change()) review_all_obligations();
+  if (is_backlogged_feed(receipt->stream)) {
+    reoffer_times_.try_emplace({source, {receipt->stream, kAnySegment}},
+                               context_.environment.now() + kBackloggedFeedDelay);
+  }
   // Each finished stream admits another, so the channel alone paces a backlog of short clips.
   if (was_unsettled && get_stream_range(unsettled_keys_, receipt->stream).empty() &&
       !unsettled_keys_.empty()) {
     offer_stream(select_next_stream());
   }
+}
+
+bool Replicator::is_backlogged_feed(StreamId id) const {
+  const auto stream = context_.directory.find_stream(id);
+  const auto backlog = get_stream_range(unsettled_keys_, id);
+  return stream && (*stream)->is_running_feed() &&
+         std::ranges::next(backlog.begin(), kMaxFeedBacklogCount, backlog.end()) != backlog.end();
 }
 
 void Replicator::apply_acknowledgement(NodeId pole, const Receipt& receipt,
@@ -178,7 +195,10 @@ void Replicator::offer_stream(StreamId stream) {
     if (!obligation || !is_servable) continue;
     const std::span<const Copy> assigned = assign_poles(*obligation);
     for (const Copy& copy : assigned) {
-      if (is_complete(*obligation, copy) || reoffer_times_.contains({copy.pole, key})) continue;
+      if (is_complete(*obligation, copy) || reoffer_times_.contains({copy.pole, key}) ||
+          reoffer_times_.contains({copy.pole, {stream, kAnySegment}}))
+        continue;
+      reoffer_times_[{copy.pole, key}] = context_.environment.now() + kReceiptTimeout;
       items[copy.pole].push_back(
           {key.segment, obligation->layer_count, list_other_poles(assigned, copy.pole)});
     }
@@ -213,6 +233,9 @@ std::span<const Copy> Replicator::assign_poles(Obligation& obligation) {
 void Replicator::send_offer(NodeId pole, Offer offer) {
   offer.nonce = nonce_;
   offer.is_from_custodian = is_custodian_;
+  offer.has_certificate = context_.trust.find_certificate(pole) != nullptr;
+  context_.environment.counters.increment(offer.items.empty() ? "custody.probes"
+                                                              : "custody.offers");
   peers_.record_offer(pole, offer);
   context_.router.send_datagram(pole, DatagramPort::custodian, encode_offer(offer));
 }
@@ -220,7 +243,7 @@ void Replicator::send_offer(NodeId pole, Offer offer) {
 void Replicator::send_probes() {
   probe_timer_.start_after(routing::add_jitter(context_.environment.random, kProbeInterval));
   if (ledger_.get_obligations().empty()) return;
-  for (const NodeId pole : peers_.list_holders()) send_offer(pole, {});
+  for (const NodeId pole : peers_.list_due_holders()) send_offer(pole, {});
   if (peers_.take_validity_change()) review_all_obligations();
 }
 

@@ -28,6 +28,7 @@ class Replicator {
   bool has_precedence(const Copy& copy) const;
   bool is_settled(const Obligation& obligation) const;
   void review_all_obligations();
+  bool is_backlogged_feed(StreamId id) const;
   void apply_acknowledgement(NodeId pole, const Receipt& receipt, const Receipt::Item& item);
 
   void run_offer_round();
@@ -49,6 +50,7 @@ class Replicator {
   /// The obligations with too few copies, and those of them whose base layer has too few.
   std::set<SegmentKey> unsettled_keys_;
   std::set<SegmentKey> unsettled_base_keys_;
+  /// When a segment, or with kAnySegment a whole stream, may be offered to a pole again.
   std::map<std::pair<NodeId, SegmentKey>, TimePoint> reoffer_times_;
   StreamId last_offered_stream_{};
   Timer offer_timer_;
