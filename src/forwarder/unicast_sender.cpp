@@ -139,6 +139,8 @@ std::optional<UnicastSender::Batch> UnicastSender::plan_batch(UnicastDelivery& d
   if (layer == 0 && delivery.is_for_phone &&
       get_playback_end(delivery.receiver) > now + kMaxPlaybackLead)
     return Batch{Priority::layer_3, {1, terms.expiry}, &delivery, layer};
+  if (!is_playback && face_.get_lossy_outbox().is_lossy(delivery.receiver))
+    return Batch{Priority::layer_3, {1, terms.expiry}, &delivery, layer};
   if (!is_playback) {
     return Batch{layer == 0 ? Priority::base_transfer : Priority::paced_transfer,
                  {0, terms.expiry},

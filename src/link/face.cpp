@@ -28,7 +28,7 @@ Face::Face(FaceId id, LinkDevice& device, Environment& environment, NodeRole rol
       environment_(environment),
       control_outbox_(*this, environment, role),
       packet_source_(*this),
-      sources_{&control_outbox_, &packet_source_},
+      sources_{&control_outbox_, &lossy_outbox_, &packet_source_},
       next_piece_sequence_(environment.random.draw_bits()),
       poll_timer_(environment.scheduler, [this] { fill_driver_queue(); }) {}
 
@@ -63,12 +63,14 @@ void Face::send_control_frame(LinkAddress destination, Frame frame) {
     last_addressee_heard_at_ = {};
     control_outbox_.reset_gate();
   }
-  control_outbox_.push_frame(destination, std::move(frame));
+  if (!lossy_outbox_.try_defer_frame(destination, frame))
+    control_outbox_.push_frame(destination, std::move(frame));
   schedule_poll();
 }
 
 bool Face::send_packet(LinkAddress destination, Frame frame) {
   schedule_poll();
+  if (lossy_outbox_.try_defer_frame(destination, frame)) return true;
   if (packet_source_.queue.push_frame(destination, std::move(frame))) return true;
   environment_.counters.increment("drop.packet_queue_full");
   return false;
@@ -101,7 +103,9 @@ void Face::transmit_frame(LinkAddress destination, Frame frame) {
   const bool is_queued = device_.get_queue_depth() > previous_depth;
   if (is_broadcast) are_broadcasts_held_ = !is_queued;
   if (is_queued) {
-    window_.record_frame(get_frame_seconds(is_broadcast) * size_ratio, environment_.now());
+    const double seconds = get_frame_seconds(is_broadcast) * size_ratio;
+    window_.record_frame(seconds + lossy_outbox_.get_retry_seconds(destination, seconds),
+                         environment_.now());
   }
 }
 

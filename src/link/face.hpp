@@ -3,6 +3,7 @@
 #include "link/channel_monitor.hpp"
 #include "link/control_outbox.hpp"
 #include "link/dtim_batch.hpp"
+#include "link/lossy_outbox.hpp"
 #include "link/message_authenticator.hpp"
 #include "link/transmit_window.hpp"
 
@@ -25,6 +26,7 @@ class Face {
   std::size_t get_free_frame_count() const;
   /// Returns true if the driver holds broadcasts for the DTIM beacon, outside its queue.
   bool are_broadcasts_held() const { return are_broadcasts_held_; }
+  LossyOutbox& get_lossy_outbox() { return lossy_outbox_; }
   DtimBatch& get_dtim_batch() { return dtim_batch_; }
 
   void set_authenticator(MessageAuthenticator& authenticator) { authenticator_ = &authenticator; }
@@ -91,6 +93,7 @@ class Face {
   MessageAuthenticator* authenticator_ = nullptr;
   ChannelMonitor monitor_;
   ControlOutbox control_outbox_;
+  LossyOutbox lossy_outbox_{*this, environment_};
   PacketSource packet_source_;
   std::vector<TrafficSource*> sources_;
   TransmitWindow window_;

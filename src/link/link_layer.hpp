@@ -45,6 +45,9 @@ class LinkLayer final : public MessageLink {
     return get_face(destination.face).send_packet(destination.address, std::move(frame));
   }
 
+  void set_link_lossy(Neighbor neighbor, bool is_lossy) override {
+    get_face(neighbor.face).get_lossy_outbox().set_lossy(neighbor.address, is_lossy);
+  }
   bool try_admit_refusal(Neighbor requester) override;
   bool has_failed_since(Neighbor neighbor, TimePoint time) override;
   void record_crowd_size(FaceId face, double viewer_count) override;

@@ -34,6 +34,8 @@ class MessageLink {
   /// `body` has at most kMaxPacketSize bytes; up to `mtu - kMessageOverhead` fit one frame.
   virtual void send_message(Neighbor destination, MessageType type, ByteSpan body) = 0;
   virtual void set_handler(MessageType type, Handler handler) = 0;
+  /// Reports whether the link to `neighbor` loses most frames.
+  virtual void set_link_lossy(Neighbor /*neighbor*/, bool /*is_lossy*/) {}
   /// Returns false if `requester` has been refused so often that another refusal is not worth its
   /// airtime. Its request then ends in a timeout.
   virtual bool try_admit_refusal(Neighbor /*requester*/) { return true; }

@@ -8,6 +8,8 @@ namespace ridgecast::routing {
 /// the penalty starts when the score reaches kSuppressScore and ends below kReuseScore.
 class FlapDamper {
  public:
+  static constexpr unsigned kMaxPenaltyFactor = 32;
+
   void record_outage() {
     score_ = std::min(score_ + 1, kMaxScore);
     if (score_ >= kSuppressScore) penalty_factor_ = std::max(penalty_factor_, kPenaltyFactor);
@@ -28,7 +30,6 @@ class FlapDamper {
   static constexpr double kMaxScore = 8;
   static constexpr double kDecayPerSecond = 0.975;
   static constexpr unsigned kPenaltyFactor = 8;
-  static constexpr unsigned kMaxPenaltyFactor = 32;
 
   double score_ = 0;
   unsigned penalty_factor_ = 1;

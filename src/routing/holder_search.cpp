@@ -34,7 +34,8 @@ unsigned estimate_radius(const RouteTable& table) {
     if (route.next_hop)
       radius = std::max(radius, route.distance.cost / route.next_hop->estimator.get_nominal_cost());
   }
-  return std::min(radius, kMaxRadius);
+  // Raised link costs inflate the estimate.
+  return std::min<std::size_t>({radius, kMaxRadius, table.get_routes().size()});
 }
 
 void write_query(ByteWriter<>& writer, const HolderQuery& query) {
@@ -59,9 +60,11 @@ HolderSearch::Search::Search(HolderSearch& owner, HolderQuery query, Callback<No
   timer_.start_after(0ms);
 }
 
-void HolderSearch::Search::on_answer(const HolderQuery& query, NodeId holder, Quality quality) {
+void HolderSearch::Search::on_answer(const HolderQuery& query, NodeId holder, Cost penalty) {
   if (query != query_) return;
-  if (quality == Quality::good) return timer_.start_after(0ms);
+  if (penalty == 0) return timer_.start_after(0ms);
+  if (penalty >= lowest_penalty_) return;
+  lowest_penalty_ = penalty;
   degraded_holder_ = holder;
 }
 
@@ -72,7 +75,7 @@ void HolderSearch::Search::advance_search() {
         make_error(ErrorCode::congestion,
                    fmt::format("the search table is full ({} entries)", kMaxEntryCount)));
   }
-  if (owner_.get_quality(entry->answer) == Quality::good) {
+  if (owner_.get_penalty(entry->answer) == 0) {
     return complete_search(entry->answer.holder);
   }
   if (ring_index_ == kRings.size()) {
@@ -129,8 +132,7 @@ void HolderSearch::answer_or_forward(Entry& entry, Flood flood) {
   entry.prefetch.reset();
   const TimePoint now = environment_.now();
   const bool is_held = is_held_(flood.query);
-  if (is_held ||
-      (entry.answer.holder != flood.searcher && get_quality(entry.answer) == Quality::good)) {
+  if (is_held || (entry.answer.holder != flood.searcher && get_penalty(entry.answer) == 0)) {
     entry.next_answer_at = now + kAnswerSuppressionTime * kRings[flood.ring_index].copy_count;
     return send_answer(
         flood.query,
@@ -138,8 +140,8 @@ void HolderSearch::answer_or_forward(Entry& entry, Flood flood) {
         flood.ring_index);
   }
   if (--flood.hop_limit == 0) return;
-  if (send_query(entry, flood) || entry.forwarded_quality == Quality::good)
-    entry.forwarded_quality = Quality::unusable;
+  if (send_query(entry, flood) || entry.forwarded_penalty == 0)
+    entry.forwarded_penalty = kInfiniteCost;
 }
 
 void HolderSearch::on_answer(const Adjacency& sender, ByteReader& value) {
@@ -152,18 +154,17 @@ void HolderSearch::on_answer(const Adjacency& sender, ByteReader& value) {
   const auto found = entries_.find(query);
   if (!value.is_valid() || !sender.is_pole() || found == entries_.end()) return;
   Entry& entry = found->second;
-  const Quality quality = get_quality(answer);
+  const Cost penalty = get_penalty(answer);
   // Of equally good answers, the first is from the nearest holder.
-  if (quality > get_quality(entry.answer)) entry.answer = answer;
-  if (quality > entry.forwarded_quality) {
-    entry.forwarded_quality = quality;
-    if (quality == Quality::good) {
+  if (penalty < get_penalty(entry.answer)) entry.answer = answer;
+  if (penalty < entry.forwarded_penalty) {
+    entry.forwarded_penalty = penalty;
+    if (penalty == 0) {
       entry.next_answer_at = now + kAnswerSuppressionTime * kRings[entry.ring_index].copy_count;
     }
     send_answer(query, answer, entry.ring_index);
   }
-  if (quality == Quality::unusable) return;
-  for (Search& search : searches_) search.on_answer(query, answer.holder, quality);
+  for (Search& search : searches_) search.on_answer(query, answer.holder, penalty);
 }
 
 bool HolderSearch::send_query(Entry& entry, const Flood& flood) {
@@ -199,12 +200,11 @@ void HolderSearch::send_answer(const HolderQuery& query, const Answer& answer,
                               kRings[ring_index].copy_count);
 }
 
-HolderSearch::Quality HolderSearch::get_quality(const Answer& answer) const {
+Cost HolderSearch::get_penalty(const Answer& answer) const {
   const Route* route = table_.find_route(answer.holder);
-  if (!route || !route->next_hop || environment_.now() >= answer.expires_at)
-    return Quality::unusable;
+  if (!route || !route->next_hop || environment_.now() >= answer.expires_at) return kInfiniteCost;
   const Cost tolerance = answer.nominal_cost / 4 + route->next_hop->estimator.get_nominal_cost();
-  return route->cost <= answer.nominal_cost + tolerance ? Quality::good : Quality::degraded;
+  return route->cost <= answer.nominal_cost + tolerance ? 0 : route->cost;
 }
 
 HolderSearch::Entry* HolderSearch::find_or_create_entry(const HolderQuery& query) {

@@ -22,16 +22,12 @@ class HolderSearch {
   void set_prefetcher(const HolderPrefetcher& prefetch) { prefetch_ = prefetch; }
 
  private:
-  /// A degraded holder lies behind lossy or jammed links. It does not stop the search, and is the
-  /// result only if no other holder answers.
-  enum class Quality : std::uint8_t { unusable, degraded, good };
-
   class Search : public Operation,
                  public boost::intrusive::list_base_hook<
                      boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
    public:
     Search(HolderSearch& owner, HolderQuery query, Callback<NodeId> on_done);
-    void on_answer(const HolderQuery& query, NodeId holder, Quality quality);
+    void on_answer(const HolderQuery& query, NodeId holder, Cost penalty);
 
    private:
     void advance_search();
@@ -42,6 +38,7 @@ class HolderSearch {
     Callback<NodeId> on_done_;
     std::uint8_t ring_index_ = 0;
     std::optional<NodeId> degraded_holder_;
+    Cost lowest_penalty_ = kInfiniteCost;
     Timer timer_;
   };
   struct Flood {
@@ -62,8 +59,8 @@ class HolderSearch {
     /// The latest flood that this node sent, and the time until which it suppresses equal ones.
     std::uint8_t ring_index = 0;
     TimePoint suppressed_until = TimePoint::min();
-    /// This node forwards an answer only if its quality is above this one.
-    Quality forwarded_quality = Quality::good;
+    /// This node forwards an answer only if its penalty is below this one.
+    Cost forwarded_penalty = 0;
     Answer answer;
     TimePoint next_answer_at = TimePoint::min();
     OperationHandle prefetch;
@@ -75,7 +72,10 @@ class HolderSearch {
   /// Returns false if the flood is merged into an earlier one, or exceeds the rate limit.
   bool send_query(Entry& entry, const Flood& flood);
   void send_answer(const HolderQuery& query, const Answer& answer, std::uint8_t ring_index);
-  Quality get_quality(const Answer& answer) const;
+  /// Returns 0 for a good answer and kInfiniteCost for an unusable one. A degraded holder lies
+  /// behind lossy or jammed links: its penalty is the cost of its route, and it does not stop the
+  /// search.
+  Cost get_penalty(const Answer& answer) const;
   Entry* find_or_create_entry(const HolderQuery& query);
   void remove_expired_entries();
 

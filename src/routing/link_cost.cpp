@@ -112,6 +112,12 @@ bool LinkCostEstimator::has_heavy_loss() const {
   return transmission_count_ > to_transmission_count(kNominalLossRatio);
 }
 
+unsigned LinkCostEstimator::get_penalty_factor() const {
+  // Otherwise an unused lossy link, which has no outages, would cost less than a congested good
+  // one.
+  return has_heavy_loss() ? FlapDamper::kMaxPenaltyFactor : damper_.get_penalty_factor();
+}
+
 double LinkCostEstimator::get_loss_ratio() const {
   return (loss_weight_ + kNominalLossRatio * kPriorWeight) / (sample_weight_ + kPriorWeight);
 }

@@ -51,8 +51,8 @@ class LinkCostEstimator {
   /// Returns the weight of the channel load in get_loaded_cost().
   double get_load_factor() const { return load_factor_; }
 
-  /// Returns a value above 1 while repeated outages multiply the costs.
-  unsigned get_penalty_factor() const { return damper_.get_penalty_factor(); }
+  /// Returns a value above 1 while repeated outages or heavy loss multiply the costs.
+  unsigned get_penalty_factor() const;
 
  private:
   double frame_airtime_us_;

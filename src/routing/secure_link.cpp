@@ -7,8 +7,9 @@ constexpr std::uint8_t kBroadcastFlag = 1;
 constexpr std::uint8_t kAcknowledgeFlag = 2;
 constexpr std::uint8_t kPublisherFlag = 4;
 
-/// The delay after transmission n is n times this value.
-constexpr Duration kRetransmissionUnit = 50ms;
+constexpr Duration kMinRadioTimeout = 50ms;
+/// The timeout is at least the airtime of this many frames, because slow links have long queues.
+constexpr unsigned kTimeoutFrameCount = 300;
 /// Exceeds the round-trip time of an uplink.
 constexpr Duration kPointToPointTimeout = 250ms;
 constexpr unsigned kMaxTransmissionCount = 4;
@@ -50,7 +51,8 @@ void SecureLink::set_handler(RecordType type, Handler handler) {
 
 void SecureLink::send_records(Neighbor neighbor, ByteSpan records) {
   if (Adjacency* adjacency = neighbors_.find_adjacency(neighbor)) {
-    transmit_unicast(neighbor, seal_unicast(adjacency->session, 0, records));
+    link_.send_message(neighbor, MessageType::routing,
+                       seal_unicast(adjacency->session, 0, records));
   }
 }
 
@@ -60,12 +62,15 @@ void SecureLink::send_with_retries(Neighbor neighbor, ByteSpan records) {
     return send_records(neighbor, records);
   }
   Bytes message = seal_unicast(adjacency->session, kAcknowledgeFlag, records);
-  transmit_unicast(neighbor, message);
+  link_.send_message(neighbor, MessageType::routing, message);
   const bool is_point_to_point = link_.get_properties(neighbor.face).is_point_to_point;
-  const TimePoint retransmit_at =
-      environment_.now() + (is_point_to_point ? kPointToPointTimeout : kRetransmissionUnit);
+  const Duration timeout =
+      is_point_to_point ? kPointToPointTimeout
+                        : std::max(kMinRadioTimeout,
+                                   adjacency->estimator.get_frame_airtime() * kTimeoutFrameCount);
+  const TimePoint retransmit_at = environment_.now() + timeout;
   unacknowledged_[{neighbor, adjacency->session.sent_unicast_counter}] = {std::move(message),
-                                                                          retransmit_at};
+                                                                          timeout, retransmit_at};
   retransmission_timer_.start_no_later_than(retransmit_at);
 }
 
@@ -99,15 +104,6 @@ Bytes SecureLink::seal_unicast(Session& session, std::uint8_t flags, ByteSpan re
   Bytes message = encode_message(flags, ++session.sent_unicast_counter, records);
   ByteWriter(message).write_integer(compute_tag(session.send_key, compute_sha256(message)));
   return message;
-}
-
-void SecureLink::transmit_unicast(Neighbor neighbor, ByteSpan message) {
-  const Adjacency* adjacency = neighbors_.find_adjacency(neighbor);
-  if (adjacency && adjacency->estimator.has_heavy_loss() &&
-      !lossy_link_limit_.try_consume(environment_.now())) {
-    return environment_.counters.increment("drop.lossy_link_rate_limit");
-  }
-  link_.send_message(neighbor, MessageType::routing, message);
 }
 
 void SecureLink::on_message(Neighbor sender, ByteSpan message) {
@@ -157,8 +153,8 @@ void SecureLink::retransmit_messages() {
   const TimePoint now = environment_.now();
   for (auto& [key, entry] : unacknowledged_) {
     if (entry.retransmit_at <= now) {
-      transmit_unicast(key.first, entry.message);
-      entry.retransmit_at = now + kRetransmissionUnit * ++entry.transmission_count;
+      link_.send_message(key.first, MessageType::routing, entry.message);
+      entry.retransmit_at = now + entry.timeout * ++entry.transmission_count;
     }
     retransmission_timer_.start_no_later_than(entry.retransmit_at);
   }

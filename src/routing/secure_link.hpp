@@ -52,13 +52,14 @@ class SecureLink {
  private:
   struct Unacknowledged {
     Bytes message;
+    /// The delay after transmission n is n times this value.
+    Duration timeout{};
     TimePoint retransmit_at;
     unsigned transmission_count = 1;
   };
 
   Bytes encode_message(std::uint8_t flags, std::uint64_t counter, ByteSpan records) const;
   Bytes seal_unicast(Session& session, std::uint8_t flags, ByteSpan records) const;
-  void transmit_unicast(Neighbor neighbor, ByteSpan message);
   void on_message(Neighbor sender, ByteSpan message);
   void send_acknowledgement(Neighbor neighbor, std::uint64_t counter);
   void dispatch_records(Adjacency& sender, ByteSpan records);
@@ -72,8 +73,6 @@ class SecureLink {
   std::map<std::uint64_t, Handler> handlers_;
   std::map<FaceId, std::uint64_t> broadcast_counters_;
   std::map<std::pair<Neighbor, std::uint64_t>, Unacknowledged> unacknowledged_;
-  /// A unicast that uses all the radio's retries blocks the frames to every other neighbour.
-  TokenBucket lossy_link_limit_{200ms, 20};
   Timer retransmission_timer_;
 };
 

@@ -1,0 +1,58 @@
+#include "link/lossy_outbox.hpp"
+
+#include "link/face.hpp"
+
+namespace ridgecast {
+namespace {
+
+constexpr std::size_t kLossyQueueBytes = std::size_t{16} << 10;
+constexpr Duration kDeferredFrameLifetime = 300ms;
+/// For one frame at 85% loss.
+constexpr double kMeanRetryCount = 4;
+constexpr double kMeanBackoffSeconds = 5e-3;
+
+}  // namespace
+
+void LossyOutbox::set_lossy(LinkAddress neighbor, bool is_lossy) {
+  if (is_lossy) {
+    queues_.try_emplace(neighbor, kLossyQueueBytes);
+  } else {
+    queues_.erase(neighbor);
+  }
+}
+
+double LossyOutbox::get_retry_seconds(LinkAddress neighbor, double frame_seconds) const {
+  return is_lossy(neighbor) ? kMeanBackoffSeconds + kMeanRetryCount * frame_seconds : 0;
+}
+
+bool LossyOutbox::try_defer_frame(LinkAddress destination, Frame& frame) {
+  const TimePoint now = environment_.now();
+  const auto found = queues_.find(destination);
+  if (found == queues_.end() || priority_limit_.try_consume(now)) return false;
+  FrameQueue& queue = found->second;
+  if (frame.fragment.empty() &&
+      queue.merge_messages(destination, frame, face_.get_properties().mtu - kMaxCredentialSize))
+    return true;
+  if (!queue.push_frame(destination, std::move(frame), now + kDeferredFrameLifetime))
+    environment_.counters.increment("drop.control_queue_full");
+  return true;
+}
+
+std::optional<Priority> LossyOutbox::select_batch() {
+  selected_queue_ = nullptr;
+  for (auto& [neighbor, queue] : queues_) {
+    for (; !queue.empty() && queue.front().expiry < environment_.now(); queue.pop_frame())
+      environment_.counters.increment("drop.control_expired");
+    if (!queue.empty() &&
+        (!selected_queue_ || queue.front().expiry < selected_queue_->front().expiry))
+      selected_queue_ = &queue;
+  }
+  return selected_queue_ ? std::optional(Priority::layer_3) : std::nullopt;
+}
+
+void LossyOutbox::send_batch(std::size_t /*max_frame_count*/) {
+  FrameQueue::Item item = selected_queue_->pop_frame();
+  face_.transmit_frame(item.destination, std::move(item.frame));
+}
+
+}  // namespace ridgecast

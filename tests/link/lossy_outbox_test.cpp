@@ -1,0 +1,47 @@
+#include <gmock/gmock.h>
+
+#include "base/memory_storage.hpp"
+#include "link/link_layer.hpp"
+
+namespace ridgecast {
+namespace {
+
+constexpr LinkAddress kGoodNeighbor{1};
+constexpr LinkAddress kLossyNeighbor{2};
+
+/// A radio whose queue drains only when the test clears it.
+class LossyOutboxTest : public testing::Test, public LinkDevice {
+ protected:
+  const LinkProperties& get_properties() const override { return properties; }
+  void send_frame(LinkAddress destination, Frame) override { driver_queue.push_back(destination); }
+  std::size_t get_queue_depth() const override { return driver_queue.size(); }
+  const LinkStatistics& get_statistics() override { return statistics; }
+
+  void send_full_frames(LinkAddress destination, int count) {
+    for (int index = 0; index < count; ++index)
+      link.send_message({0, destination}, MessageType::routing, Bytes(1400));
+    scheduler.run_until(scheduler.now() + 1ms);
+  }
+
+  LinkProperties properties{.is_backbone = true, .unicast_mbps = 54, .broadcast_mbps = 54};
+  LinkStatistics statistics;
+  std::vector<LinkAddress> driver_queue;
+  Scheduler scheduler;
+  SeededRandom random{1};
+  MemoryStorage storage{scheduler};
+  NodeObserver observer;
+  Environment environment{scheduler, random, storage, observer};
+  LinkLayer link{environment, {this}, NodeRole::relay};
+};
+
+TEST_F(LossyOutboxTest, BacklogForALossyLinkEntersTheDriverOneFrameAtATime) {
+  link.set_link_lossy({0, kLossyNeighbor}, true);
+  send_full_frames(kLossyNeighbor, 10);
+  EXPECT_LE(driver_queue.size(), 3);
+  driver_queue.clear();
+  send_full_frames(kGoodNeighbor, 2);
+  EXPECT_THAT(driver_queue, testing::ElementsAre(kGoodNeighbor, kGoodNeighbor, kLossyNeighbor));
+}
+
+}  // namespace
+}  // namespace ridgecast
