@@ -4,6 +4,7 @@ namespace ridgecast::directory {
 namespace {
 
 constexpr std::size_t kMaxQueueLength = 32;
+constexpr unsigned kSuppressionCount = 3;
 /// Separates the neighbours that forward the same record.
 constexpr Duration kJitter = 15ms;
 /// Outlasts a typical fade.
@@ -35,10 +36,18 @@ void RecordPusher::push_records(const Bundle& records) {
       context_.environment.counters.increment("drop.record_push_queue_full");
       continue;
     }
-    queue_.push_back({record, is_for_phones(context_.store.get_index(), record.packet),
-                      choose_broadcast_count(context_.router.list_neighbors().size())});
+    QueuedRecord& queued = queue_.emplace_back(QueuedRecord{record, is_for_phones(context_.store.get_index(), record.packet)});
+    queued.is_bulk = !queued.is_for_phones && !full_flood_limit_.try_consume(context_.environment.now());
+    queued.remaining_count = choose_broadcast_count(context_.router.list_neighbors().size()) / (queued.is_bulk ? 2 : 1);
     if (!timer_.is_running()) schedule_broadcast(0s);
   }
+}
+
+void RecordPusher::on_push_overheard(const Bundle& records) {
+  for (QueuedRecord& queued : queue_) {
+    queued.overheard_count += std::ranges::count_if(records, [&](const SignedRecord& record) { return std::ranges::equal(record.packet, queued.record.packet); });
+  }
+  queue_.remove_if([](const QueuedRecord& queued) { return queued.is_bulk && queued.overheard_count >= kSuppressionCount; });
 }
 
 void RecordPusher::schedule_broadcast(Duration min_delay) {
@@ -46,6 +55,7 @@ void RecordPusher::schedule_broadcast(Duration min_delay) {
 }
 
 void RecordPusher::broadcast_next_bundle() {
+  if (queue_.empty()) return;
   RecordPush backbone_push;
   RecordPush access_push;
   for (QueuedRecord& queued : queue_) {

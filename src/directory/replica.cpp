@@ -70,10 +70,11 @@ void Replica::on_reply(Neighbor sender, const SyncReply& reply) {
 }
 
 void Replica::on_push(Neighbor /*sender*/, const RecordPush& push) {
+  pusher_.on_push_overheard(push.records);
   const Bundle new_records = context_.store.add_records(push.records);
   if (new_records.empty()) return;
   pusher_.push_records(new_records);
-  reset_summary_interval();
+  if (summary_reset_limit_.try_consume(context_.environment.now())) reset_summary_interval();
 }
 
 void Replica::start_reconciliation(Neighbor neighbor) {

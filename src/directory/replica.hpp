@@ -42,6 +42,7 @@ class Replica {
   boost::circular_buffer<std::uint64_t> known_hashes_;
   /// While records pour in, hashes always differ, and pushes alone do nearly all the work.
   TokenBucket reconciliation_budget_{2s, 4};
+  TokenBucket summary_reset_limit_{2s, 4};
   Duration summary_interval_{};
   Timer summary_timer_;
 };

@@ -1,4 +1,5 @@
 #include "content/manifest.hpp"
+#include "content/naming.hpp"
 #include "content/sample_site.hpp"
 #include "content/stream_record.hpp"
 #include "fuzz/fuzz_target.hpp"
@@ -50,8 +51,10 @@ void run_input(ByteSpan input) {
   const Fixture& fixture = get_fixture();
   const Buffer packet(input);
   if (const auto manifest = decode_manifest_content(input)) check_manifest(*manifest);
-  if (verify_manifest(*fixture.stream, packet)) {
-    const Buffer expected = sign_data(ndn::decode_data(packet).value(), fixture.publisher);
+  if (const auto manifest = verify_manifest(*fixture.stream, packet)) {
+    const ndn::Data data = ndn::decode_data(packet).value();
+    require_invariant(data.name == make_manifest_name(fixture.stream->versioned_name, (*manifest)->key.segment), "no other packet of the publisher verifies as a manifest");
+    const Buffer expected = sign_data(data, fixture.publisher);
     require_invariant(std::ranges::equal(packet, expected),
                       "a manifest verifies only as its publisher signs it");
   }

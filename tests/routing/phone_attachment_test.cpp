@@ -161,10 +161,13 @@ TEST_F(PhoneAttachmentTest, ReplayDoesNotKeepDeadPole) {
   watch_for(1s);
   pole.kill_router();
   for (int index = 0; index < 10; ++index) {
-    for (const SentMessage& beacon : beacons) phone.receive_message(beacon);
+    for (const SentMessage& beacon : beacons) {
+      const std::uint64_t previous_count = get_replay_count();
+      phone.receive_message(beacon);
+      EXPECT_TRUE(get_replay_count() > previous_count || beacon.body == beacons.back().body);
+    }
     watch_for(500ms);
   }
-  EXPECT_GT(get_replay_count(), 0);
   EXPECT_EQ(find_pole(), std::nullopt);
 }
 
