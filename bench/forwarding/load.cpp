@@ -1,8 +1,7 @@
 // A load generator for any NDN forwarder's Unix socket.
-//   forwarding_load fetch SOCKET PACKETS_FILE PART_COUNT
-//     Fetches each packet of the file with one Interest and compares the reply with it. Prints the
-//     packet count, then the seconds that each of PART_COUNT equal parts took. The last part goes
-//     first, so that no forwarder can fetch a part ahead of its timing.
+//   forwarding_load fetch SOCKET PACKETS_FILE PART_COUNT PART_INDEX
+//     Fetches each packet of one of the file's equal parts with one Interest, and compares the
+//     reply with it. Prints the packet count and the seconds that it took.
 //   forwarding_load pend SOCKET PREFIX COUNT
 //     Sends COUNT Interests under PREFIX, prints how many bytes came back, and waits to be killed.
 
@@ -78,14 +77,12 @@ class Fetcher {
   std::unordered_map<std::string_view, Timer> outstanding_;
 };
 
-void fetch_parts(Fetcher&& fetcher, std::span<const ndn::Data> packets, std::size_t part_count) {
-  std::cout << packets.size() << '\n';
+void fetch_part(Fetcher&& fetcher, std::span<const ndn::Data> packets, std::size_t part_count,
+                std::size_t part_index) {
   const std::size_t part_size = packets.size() / part_count;
-  for (std::size_t part = part_count; part-- > 0;) {
-    const TimePoint start_time = EventLoop::read_clock();
-    fetcher.fetch_packets(packets.subspan(part * part_size, part_size));
-    std::cout << to_seconds(EventLoop::read_clock() - start_time) << '\n';
-  }
+  const TimePoint start_time = EventLoop::read_clock();
+  fetcher.fetch_packets(packets.subspan(part_index * part_size, part_size));
+  std::cout << part_size << ' ' << to_seconds(EventLoop::read_clock() - start_time) << '\n';
 }
 
 void hold_interests(StreamSocket socket, const ndn::Name& prefix, std::uint32_t count) {
@@ -106,13 +103,14 @@ void hold_interests(StreamSocket socket, const ndn::Name& prefix, std::uint32_t 
 
 int main(int argc, char** argv) {
   using namespace ridgecast;
-  if (argc != 5) return kExitBadInput;
+  const bool is_fetch = argc > 1 && std::string_view(argv[1]) == "fetch";
+  if (argc != (is_fetch ? 6 : 5)) return kExitBadInput;
   EventLoop loop;
   StreamSocket socket(loop.get_io_context());
   socket.connect(boost::asio::local::stream_protocol::endpoint(argv[2]));
   const auto count = std::stoul(argv[4]);
-  if (std::string_view(argv[1]) == "fetch") {
-    fetch_parts(Fetcher(loop, std::move(socket)), read_packets(argv[3]), count);
+  if (is_fetch) {
+    fetch_part(Fetcher(loop, std::move(socket)), read_packets(argv[3]), count, std::stoul(argv[5]));
   } else {
     hold_interests(std::move(socket), get_or_throw(ndn::Name::parse_uri(argv[3])), count);
   }

@@ -24,9 +24,10 @@ from mesh import SITE_PREFIX, Node, Site
 from peers import start_peer_chain
 from programs import run_program
 
-PACKET_SIZE = 1200
 SEGMENT_COUNT = 150
 LAYER_SIZES = [75_000, 112_500, 187_500, 375_000]
+LARGE_CACHE_MB = 150
+SMALL_CACHE_MB = 32
 PENDING_COUNT = 30_000
 IDLE_SECONDS = 10
 HOP_COUNT = 5
@@ -37,34 +38,46 @@ LOSSY_SEGMENT_SIZE = 250_000
 Figures = Iterator[tuple[str, float]]
 
 
-def fetch_feed(site: Site, socket: Path, part_count: int = 1) -> list[float]:
-    """Returns the packet count, then the seconds that each part took."""
+def fetch_part(site: Site, socket: Path, part_count: int = 1, part_index: int = 0) -> list[float]:
+    """Fetches one of the feed's equal parts. Returns the packet count and the seconds."""
     command = [BENCH_BIN / "forwarding_load", "fetch", socket, site.directory / "packets"]
-    return [float(line) for line in run_program(*command, part_count).stdout.split()]
+    return [float(word) for word in run_program(*command, part_count, part_index).stdout.split()]
 
 
-def measure_packet_rate(site: Site, forwarder: Forwarder) -> float:
+def measure_packet_rate(site: Site, forwarder: Forwarder, **part: int) -> float:
     start_seconds = forwarder.read_cpu_seconds()
-    packet_count = fetch_feed(site, forwarder.client_socket)[0]
+    packet_count, _ = fetch_part(site, forwarder.client_socket, **part)
     return packet_count / (forwarder.read_cpu_seconds() - start_seconds)
 
 
-def start_forwarder(source: Node, peer: Path | None, segment_count: int) -> Forwarder:
+def start_forwarder(
+    source: Node, peer: Path | None, segment_count: int, cache_mb: int = LARGE_CACHE_MB
+) -> Forwarder:
     if peer:
-        forwarder = start_peer_chain(source, peer)
+        forwarder = start_peer_chain(source, peer, cache_mb)
         start_source(source, segment_count, LAYER_SIZES)
         return forwarder
     [pole] = add_poles(source, 1)
+    pole.config["cache_mb"] = cache_mb
     pole.enable_gateway()
     start_source(source, segment_count, LAYER_SIZES)
     source.site.start()
     return to_forwarder(pole, pole)
 
 
+def measure_full_cache(source: Node, peer: Path | None = None) -> Figures:
+    forwarder = start_forwarder(source, peer, SEGMENT_COUNT, SMALL_CACHE_MB)
+    fetch_part(source.site, forwarder.client_socket, part_count=2, part_index=0)
+    rate = measure_packet_rate(source.site, forwarder, part_count=2, part_index=1)
+    yield "Data per CPU-second, Interest, miss, full cache", rate
+
+
 def measure_interests(source: Node, peer: Path | None = None) -> Figures:
     forwarder = start_forwarder(source, peer, SEGMENT_COUNT)
     start_bytes = forwarder.read_rss_bytes()
-    yield "Data per CPU-second, Interest, miss", measure_packet_rate(source.site, forwarder)
+    yield "Data per CPU-second, Interest, miss, empty cache", measure_packet_rate(
+        source.site, forwarder
+    )
     yield "Data per CPU-second, Interest, hit", measure_packet_rate(source.site, forwarder)
     feed_bytes = (source.site.directory / "packets").stat().st_size
     yield "RSS for each cached byte", (forwarder.read_rss_bytes() - start_bytes) / feed_bytes
@@ -84,7 +97,7 @@ def measure_memory(source: Node, peer: Path | None = None) -> Figures:
     forwarder = start_forwarder(source, peer, segment_count=1)
     time.sleep(IDLE_SECONDS)
     yield "idle RSS, MB", forwarder.read_rss_bytes() / 1e6
-    fetch_feed(source.site, forwarder.client_socket)
+    fetch_part(source.site, forwarder.client_socket)
     start_bytes = forwarder.read_rss_bytes()
     arguments = ["pend", forwarder.client_socket, f"{SITE_PREFIX}/feed/v=1/seq=1/0", PENDING_COUNT]
     load = source.site.start_process(
@@ -98,12 +111,16 @@ def measure_memory(source: Node, peer: Path | None = None) -> Figures:
 
 def measure_lossy_chain(source: Node, peer: Path | None = None) -> Figures:
     if peer:
-        socket = start_peer_chain(source, peer, HOP_COUNT, LOSS).client_socket
+        socket = start_peer_chain(source, peer, LARGE_CACHE_MB, HOP_COUNT, LOSS).client_socket
     else:
         socket = add_poles(source, HOP_COUNT, LOSS)[-1].ndn_socket
     start_source(source, LOSSY_SEGMENT_COUNT, [LOSSY_SEGMENT_SIZE])
     source.site.start()
-    seconds = fetch_feed(source.site, socket, LOSSY_SEGMENT_COUNT)[1:]
+    # In reverse order, no forwarder can fetch a segment ahead of its timing.
+    seconds = [
+        fetch_part(source.site, socket, LOSSY_SEGMENT_COUNT, index)[1]
+        for index in reversed(range(LOSSY_SEGMENT_COUNT))
+    ]
     yield "seconds over five lossy hops, median segment", statistics.median(seconds)
     yield "seconds over five lossy hops, slowest segment", max(seconds)
 
@@ -116,6 +133,7 @@ def measure_roofline(_source: Node) -> Figures:
 
 SHARED_CASES = {
     "interests": measure_interests,
+    "evictions": measure_full_cache,
     "memory": measure_memory,
     "chain": measure_lossy_chain,
 }

@@ -9,7 +9,8 @@ from forwarders import UNLIMITED_MBPS, Forwarder, insert_lossy_link
 from mesh import SITE_PREFIX, Node, Site
 from programs import run_program, wait_until
 
-CACHE_PACKET_COUNT = 400_000
+PACKET_SIZE = 1200
+NDND_MAX_THREAD_CAPACITY = 65_535
 NFD_CONFIG = """
 log {{\ndefault_level ERROR\n}}
 tables {{\ncs_max_packets {cache_packet_count}\n}}
@@ -19,30 +20,33 @@ rib {{\nlocalhost_security {{\ntrust-anchor {{\ntype any\n}}\n}}\n}}
 """
 
 
-def format_nfd_config(socket: Path, port: int) -> str:
-    return NFD_CONFIG.format(socket=socket, port=port, cache_packet_count=CACHE_PACKET_COUNT)
+def format_nfd_config(socket: Path, port: int, cache_packet_count: int) -> str:
+    return NFD_CONFIG.format(socket=socket, port=port, cache_packet_count=cache_packet_count)
 
 
-def format_ndnd_config(socket: Path, port: int) -> str:
+def format_ndnd_config(socket: Path, port: int, cache_packet_count: int) -> str:
     faces = {
         "unix": {"socket_path": str(socket)},
         "udp": {"port_unicast": port, "enabled_multicast": False},
         "tcp": {"enabled": False},
         "websocket": {"enabled": False},
     }
-    tables = {"content_store": {"capacity": 65_535}}
-    return json.dumps({"faces": faces, "fw": {"threads": 2}, "tables": tables})
+    thread_count = 1 + cache_packet_count // NDND_MAX_THREAD_CAPACITY
+    tables = {"content_store": {"capacity": cache_packet_count // thread_count}}
+    return json.dumps({"faces": faces, "fw": {"threads": thread_count}, "tables": tables})
 
 
 CONFIG_FORMATTERS = {"nfd": format_nfd_config, "yanfd": format_ndnd_config}
 
 
 class Peer(Forwarder):
-    def __init__(self, site: Site, program: Path, index: int) -> None:
+    def __init__(self, site: Site, program: Path, cache_mb: int, index: int) -> None:
         port = 7000 + index
         self.address, self.nfdc = f"127.0.0.1:{port}", program.with_name("nfdc")
         socket, config_path = site.directory / f"peer{index}", site.directory / f"peer{index}.conf"
-        config_path.write_text(CONFIG_FORMATTERS[program.name](socket, port))
+        config_path.write_text(
+            CONFIG_FORMATTERS[program.name](socket, port, cache_mb * 10**6 // PACKET_SIZE)
+        )
         self.environment = [
             "env",
             "GOMAXPROCS=1",  # A pole has one core, and ndnd costs more CPU time on several.
@@ -69,11 +73,11 @@ class Peer(Forwarder):
 
 
 def start_peer_chain(
-    source: Node, program: Path, lossy_hop_count: int = 0, loss: float = 0
+    source: Node, program: Path, cache_mb: int, lossy_hop_count: int = 0, loss: float = 0
 ) -> Peer:
     """Starts one peer beside `source` and one after each lossy hop, and returns the last."""
     site = source.site
-    chain = [Peer(site, program, index) for index in range(lossy_hop_count + 1)]
+    chain = [Peer(site, program, cache_mb, index) for index in range(lossy_hop_count + 1)]
     tunnel = {"listen": site.allocate_address(), "remote": chain[0].address}
     source.config["tunnels"].append({"protocol": "udp", "mbps": UNLIMITED_MBPS, **tunnel})
     chain[0].add_face(tunnel["listen"], is_upstream=True, is_reliable=False)

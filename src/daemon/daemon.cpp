@@ -85,7 +85,8 @@ void run_until_signal(EventLoop& loop) {
   boost::asio::io_context& io_context = loop.get_io_context();
   boost::asio::signal_set signals(io_context, SIGINT, SIGTERM);
   signals.async_wait([&](const boost::system::error_code&, int) { io_context.stop(); });
-  loop.run_until_stopped();
+  // Well under the 3.5 ms of frames that a face keeps in its driver's queue.
+  loop.run_until_stopped(/*wakeup_interval=*/1ms);
 }
 
 }  // namespace ridgecast

@@ -7,16 +7,14 @@
 namespace ridgecast {
 namespace {
 
-/// Well under the 3.5 ms of frames that a face keeps in its driver's queue.
-constexpr Duration kWakeupInterval = 1ms;
 constexpr unsigned kWakeupBurstCount = 16;
 
 }  // namespace
 
 EventLoop::EventLoop() : scheduler_(read_clock()) {}
 
-void EventLoop::run_until_stopped() {
-  TokenBucket wakeups(kWakeupInterval, kWakeupBurstCount);
+void EventLoop::run_until_stopped(Duration wakeup_interval) {
+  TokenBucket wakeups(wakeup_interval, kWakeupBurstCount);
   while (!io_context_.stopped()) {
     const TimePoint now = read_clock();
     const TimePoint next_turn = wakeups.reserve_token(now);

@@ -25,9 +25,10 @@ class EventLoop {
   boost::asio::io_context& get_io_context() { return io_context_; }
   Scheduler& get_scheduler() { return scheduler_; }
 
-  /// Like io_context::run(), but a busy loop sleeps between turns and handles its events in
-  /// batches, as a network driver moderates its interrupts: a wake-up costs more than ten packets.
-  void run_until_stopped();
+  /// Like io_context::run(), but a busy loop wakes once each `wakeup_interval` and handles its
+  /// events in batches, as a network driver moderates its interrupts: a wake-up costs more than ten
+  /// packets.
+  void run_until_stopped(Duration wakeup_interval);
 
   /// Every call from an I/O handler into the node, and every start of a Timer, goes through this
   /// function: it advances the Scheduler, runs `function`, runs the timers that became due and

@@ -14,7 +14,7 @@ TEST_F(EventLoopTest, TimerStartedInABusyPeriodExpiresInTheIdlePeriodAfterIt) {
   });
   const TimePoint start_time = EventLoop::read_clock();
   loop.call_node([&] { tick_timer.start_after(300us); });
-  loop.run_until_stopped();
+  loop.run_until_stopped(1ms);
   EXPECT_EQ(tick_count, 100);
   // Without a limit on its wake-ups, the loop would finish in 50 ms.
   EXPECT_GT(EventLoop::read_clock() - start_time, 75ms);

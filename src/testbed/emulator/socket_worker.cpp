@@ -7,6 +7,8 @@ namespace ridgecast::testbed {
 namespace {
 
 constexpr std::size_t kMaxUnsentBytes = std::size_t{16} << 20;
+/// A busy worker polls, so that a daemon which sends a frame does not pay for waking it.
+constexpr Duration kWorkerWakeupInterval = 200us;
 
 }  // namespace
 
@@ -17,7 +19,7 @@ SocketWorker::SocketWorker(const SiteNetwork& network, TrafficAuditor& auditor,
       output_timer_(loop_.get_scheduler(), [this, &output] { output.add_output(output_); }),
       thread_([this, &output] {
         const auto work_guard = make_work_guard(loop_.get_io_context());
-        output.capture_error([this] { loop_.get_io_context().run(); });
+        output.capture_error([this] { loop_.run_until_stopped(kWorkerWakeupInterval); });
       }) {}
 
 SocketWorker::~SocketWorker() { loop_.get_io_context().stop(); }
