@@ -33,7 +33,7 @@ inline void check_label(std::string_view label) {
   if (label.empty() || label.size() > kMaxLabelSize || label.starts_with('.') ||
       std::ranges::any_of(label, is_forbidden)) {
     throw_invalid_input(
-        "label '{}' must have 1 to {} bytes, with no '/', control character or leading '.'", label,
+        "label {:?} must have 1 to {} bytes, with no '/', control character or leading '.'", label,
         kMaxLabelSize);
   }
 }

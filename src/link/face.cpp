@@ -172,8 +172,9 @@ std::optional<Priority> Face::PacketSource::select_batch() {
 }
 
 void Face::PacketSource::send_batch(std::size_t max_frame_count) {
-  for (; max_frame_count > 0 && !queue.empty(); --max_frame_count) {
+  for (std::size_t frame_count = 0; frame_count < max_frame_count && !queue.empty();) {
     FrameQueue::Item item = queue.pop_frame();
+    frame_count += 1 + (item.frame.get_wire_size() - 1) / face.get_properties().mtu;
     face.transmit_frame(item.destination, std::move(item.frame));
   }
 }

@@ -17,7 +17,8 @@ void EventLoop::run_until_stopped(Duration wakeup_interval) {
   TokenBucket wakeups(wakeup_interval, kWakeupBurstCount);
   while (!io_context_.stopped()) {
     const TimePoint now = read_clock();
-    const TimePoint next_turn = wakeups.reserve_token(now);
+    const TimePoint next_turn =
+        std::exchange(is_sleep_skipped_, false) ? now : wakeups.reserve_token(now);
     std::this_thread::sleep_for(next_turn - now);
     if (next_turn > now && poll_events()) continue;
     arm_wakeup();

@@ -29,6 +29,8 @@ class EventLoop {
   /// events in batches, as a network driver moderates its interrupts: a wake-up costs more than ten
   /// packets.
   void run_until_stopped(Duration wakeup_interval);
+  /// For a peer that sends nothing until it has its replies, so that a sleep gathers no batch.
+  void skip_next_sleep() { is_sleep_skipped_ = true; }
 
   /// Every call from an I/O handler into the node, and every start of a Timer, goes through this
   /// function: it advances the Scheduler, runs `function`, runs the timers that became due and
@@ -76,6 +78,7 @@ class EventLoop {
   unsigned call_depth_ = 0;
   /// While it is set, run_until_stopped() arms `wakeup_timer_` itself, and only if it has to wait.
   bool is_polling_ = false;
+  bool is_sleep_skipped_ = false;
 };
 
 }  // namespace ridgecast

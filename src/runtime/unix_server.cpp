@@ -39,7 +39,10 @@ void UnixServer::add_connection(StreamSocket socket) {
     return counters_.increment("drop.unix_connection_limit");
   }
   const auto connection = connections_.emplace(connections_.end());
-  const auto on_element = [connection](ByteSpan wire) { connection->handler(wire); };
+  const auto on_element = [this, connection](ByteSpan wire) {
+    loop_.skip_next_sleep();
+    connection->handler(wire);
+  };
   const auto on_closed = [this, connection](bool is_malformed) {
     if (is_malformed) counters_.increment("drop.oversized_packet");
     connections_.erase(connection);

@@ -155,5 +155,15 @@ TEST_F(FetchTest, PollutedRepairSymbolsAreRejectedAndReplaced) {
   }));
 }
 
+TEST_F(FetchTest, PoleWithALowBatteryPassesOnTwoLayersForPlayback) {
+  publish_on_chain(2);
+  mesh.get_node(chain.back()).set_battery_level(0.05);
+  const std::size_t phone = add_phone(chain.back());
+  mesh.run_for(5s);
+  const StreamPtr resolved = mesh.resolve_name(phone, "/site/clip").value();
+  EXPECT_EQ(mesh.fetch_segment(phone, {.stream = resolved}).value().layers.size(), 2);
+  EXPECT_EQ(assemble_layers(download_clip(phone)), payloads);
+}
+
 }  // namespace
 }  // namespace ridgecast::test
