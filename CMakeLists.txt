@@ -3,7 +3,7 @@ project(ridgecast VERSION 0.1.0 LANGUAGES C CXX)
 
 option(RIDGECAST_BUILD_TESTS "Build the tests and benchmarks" ON)
 option(RIDGECAST_SANITIZE "Build with AddressSanitizer and UndefinedBehaviorSanitizer" OFF)
-option(RIDGECAST_STATIC_DAEMON "Link OpenSSL, SQLite and libstdc++ into ridgecastd" ON)
+option(RIDGECAST_STATIC_DAEMON "Link OpenSSL, SQLite, libnl and libstdc++ into ridgecastd" ON)
 
 if(NOT CMAKE_BUILD_TYPE)
   set(CMAKE_BUILD_TYPE Release CACHE STRING "Build type" FORCE)

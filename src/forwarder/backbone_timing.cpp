@@ -74,6 +74,7 @@ class BackboneTiming final : public PollTiming {
 }  // namespace
 
 std::unique_ptr<PollTiming> create_backbone_timing(Face& face, Environment& environment) {
+  if (face.get_properties().is_point_to_point) return create_wire_timing(face, environment);
   return std::make_unique<BackboneTiming>(face, environment);
 }
 

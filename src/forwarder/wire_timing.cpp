@@ -53,8 +53,9 @@ class WireTiming final : public PollTiming {
                     attempt_index);
   }
 
-  double loss_ratio_ = 0;
-  unsigned sample_count_ = 0;
+  /// A new wire counts as lossy until a few exchanges have succeeded.
+  double loss_ratio_ = 0.25;
+  unsigned sample_count_ = 2;
 };
 
 }  // namespace
