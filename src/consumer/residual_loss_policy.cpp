@@ -27,7 +27,7 @@ class ResidualLossPolicy final : public LayerPolicy {
       next_probe_at_ = draw_time_after(probe_delay_);
     }
     if (ceiling < held_ceiling_ || (ceiling > held_ceiling_ && now >= hold_until_)) {
-      if (now > settled_at_ && ceiling < held_ceiling_) {
+      if (now > settled_at_ && ceiling < std::min(held_ceiling_, received_layer_count_)) {
         hold_until_ = draw_time_after(hold_time_);
         hold_time_ = std::min(2 * hold_time_, kMaxHoldTime);
       }
@@ -38,6 +38,7 @@ class ResidualLossPolicy final : public LayerPolicy {
 
   void record_fetch(const FetchReport& report) override {
     if (!report.has_timed_out) {
+      received_layer_count_ = report.received_layer_count;
       miss_count_ = 0;
       probe_delay_ = std::max(probe_delay_ - 1s, kMinProbeDelay);
       return;
@@ -68,6 +69,7 @@ class ResidualLossPolicy final : public LayerPolicy {
   TimePoint hold_until_;
   Duration hold_time_ = kMinHoldTime;
   unsigned layer_count_ = kMaxLayerCount;
+  unsigned received_layer_count_ = 0;
   unsigned miss_count_ = 0;
   Duration probe_delay_ = kMinProbeDelay;
   TimePoint next_probe_at_;

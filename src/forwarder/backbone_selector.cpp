@@ -83,6 +83,9 @@ class BackboneSelector final : public UpstreamSelector {
       next_hop = context_.router.select_next_hop(target, tree, {});
     const bool has_own_viewer = std::ranges::any_of(
         entry.demands, [](const Demand& demand) { return demand.terms.target == NodeId{}; });
+    if (tree)
+      context_.router.set_stream_viewer_count(stream.id, stream.origin,
+                                              entry.state.bids.sum_bids(context_.now())[0]);
     if (tree && has_own_viewer) context_.router.mark_stream_watched(stream.id, stream.origin);
     // Moving a request that a neighbour has accepted would fetch its segment along two paths.
     const std::optional<Neighbor>& current = entry.upstream.neighbor;

@@ -14,13 +14,17 @@ constexpr Duration kReportedDistressLifetime = 600ms;
 /// A backbone layer is relayed by about this many hops that share the channel.
 constexpr double kInterferingHopCount = 3;
 /// About this many senders see the same free airtime at the same time.
-constexpr double kConcurrentRaiseCount = 1.8;
+constexpr double kConcurrentRaiseCount = 1.4;
 constexpr double kPlannedLoadDecay = 0.7;
 constexpr double kLoadGain = 0.5;
 
 /// An audience's first requests all miss the caches, before any price reflects them. So a channel
 /// that was idle carries only base layers for this long.
 constexpr Duration kColdStartTime = 3s;
+/// A hop whose base layers take more of the time than this holds each segment for so long that the
+/// path has no time to wait for enhancement layers.
+constexpr double kMaxQuickHopAirtime = 0.08;
+constexpr double kBaseSlackFactor = 4.5;
 /// While an audience grows, a new layer pays in advance for the viewers to come.
 constexpr double kViewerCountGain = 0.15;
 constexpr double kSteadyGrowthFactor = 1.2;
@@ -35,13 +39,9 @@ constexpr double kIdleTransferFactor = 1.6;
 
 /// Base layers that take more of a channel need idle time too, to get past hidden terminals.
 constexpr double kMaxEasyBaseAirtime = 0.18;
-constexpr double kBaseSlackFactor = 1.5;
+
 constexpr double kMinSlackFactor = 0.01;
 constexpr double kBacklogGain = 0.05;
-
-double get_base_excess(const PlaybackLoad& load) {
-  return std::max(load.base_airtime - kMaxEasyBaseAirtime, 0.0);
-}
 
 }  // namespace
 
@@ -55,7 +55,7 @@ void ChannelBudget::update_budget(AirtimeReport& report, Lateness lateness) {
   const PriceCurve curve = get_curve();
   const PlaybackLoad playback = sum_loads(report.load);
   const double load = load_.update_load(playback.airtime, lateness, curve.get_keep_load(), now) +
-                      kBaseSlackFactor * get_base_excess(playback);
+                      compute_base_slack(report.load);
   smoothed_load_ = std::lerp(smoothed_load_, std::max(load, 0.0), kLoadGain);
   planned_load_ *= kPlannedLoadDecay;
   report.price = curve.compute_price(smoothed_load_, playback.viewer_count);
@@ -110,6 +110,14 @@ PlaybackLoad ChannelBudget::sum_loads(PlaybackLoad own_load) const {
   return own_load;
 }
 
+double ChannelBudget::compute_base_slack(const PlaybackLoad& own_load) const {
+  if (!has_hidden_terminals(face_.get_properties())) return 0;
+  double hop_airtime = std::max(own_load.base_airtime, kMaxQuickHopAirtime);
+  for (const auto& [neighbor, report] : reports_)
+    hop_airtime = std::max(hop_airtime, report.load.base_airtime);
+  return kBaseSlackFactor * (hop_airtime - kMaxQuickHopAirtime);
+}
+
 double ChannelBudget::average_prices(double own_price) const {
   for (const auto& [neighbor, report] : reports_) own_price += report.price;
   return own_price / static_cast<double>(reports_.size() + 1);
@@ -142,7 +150,7 @@ double ChannelBudget::compute_transfer_share(const PlaybackLoad& playback) const
                             return item.second.has_transfer_backlog;
                           }));
   const double slack_factor =
-      std::max(1 - get_base_excess(playback) / kMaxEasyBaseAirtime, kMinSlackFactor);
+      std::clamp(2 - playback.base_airtime / kMaxEasyBaseAirtime, kMinSlackFactor, 1.0);
   // Someone waits for a pole's transfers, within a deadline; nobody waits for a publisher's
   // backlog.
   const double backlog_ratio =

@@ -39,6 +39,8 @@ class ChannelBudget {
   double get_load_change(double airtime) const;
   void erase_expired_reports();
   PlaybackLoad sum_loads(PlaybackLoad own_load) const;
+  /// Returns the idle time that base layers need beyond their airtime.
+  double compute_base_slack(const PlaybackLoad& own_load) const;
   double average_prices(double own_price) const;
   void update_growth_surcharge(double viewer_count);
   std::uint8_t get_neighbor_distress() const;

@@ -64,13 +64,16 @@ double ChannelLoad::measure_occupied_ratio() {
 
 void ChannelLoad::update_reserve(double free_airtime, Lateness lateness, TimePoint now) {
   reserve_ = std::max(reserve_ - kReserveDecrease, 0.0);
-  // Lateness under a load that is known to be too high is no evidence against the estimate.
-  if (free_airtime < 0) next_increase_at_ = now + kIncreaseInterval;
+  // Lateness under a load that is known to be too high is no evidence against the estimate,
+  // unless it lasts: the busy time of a saturated channel does not show how much is too much.
+  const bool was_overloaded = std::exchange(is_overloaded_, free_airtime < 0);
+  if (is_overloaded_ && !was_overloaded)
+    next_increase_at_ = std::max(next_increase_at_, now + kSegmentDuration);
   if (!(lateness.is_base_late || lateness.is_enhancement_late) || now < next_increase_at_) return;
   // On an access channel the cause may be a hidden pole, which leaves the load far below its limit.
   const bool is_backbone = face_.get_properties().is_backbone;
   if (lateness.is_base_late && !is_backbone)
-    reserve_ += std::min(free_airtime, kMaxHiddenPoleIncrease * (1 - reserve_));
+    reserve_ += std::clamp(free_airtime, 0.0, kMaxHiddenPoleIncrease * (1 - reserve_));
   reserve_ = std::min(
       reserve_ + (is_backbone ? kBackboneReserveIncrease : kAccessReserveIncrease) * (1 - reserve_),
       kMaxReserve);

@@ -31,6 +31,7 @@ class ChannelLoad {
   double other_airtime_ = 0;
   /// Airtime that is left unused because layers were late although they seemed to fit.
   double reserve_ = 0;
+  bool is_overloaded_ = false;
   TimePoint next_increase_at_;
 };
 

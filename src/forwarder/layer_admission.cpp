@@ -24,6 +24,25 @@ constexpr Duration kMaxEnhancementDelay = 1500ms;
 constexpr Duration kMaxLastHopDelay = 2300ms;
 constexpr double kLateReceiverShare = 0.04;
 
+/// A clip's viewers are at different segments, but later ones find each segment in the cache.
+constexpr double kClipReuseFactor = 4;
+/// At 1, each doubling of a viewer's rate would be worth the same. More favours the lower layers.
+constexpr double kChargeExponent = 1.35;
+constexpr double kReferenceKbps = 1500;
+
+double compute_frame_rate(const Stream& stream, unsigned layer_count) {
+  const auto rates = std::span(stream.layer_kbps)
+                         .first(std::min<std::size_t>(layer_count, stream.layer_kbps.size()));
+  return std::accumulate(rates.begin(), rates.end(), 1.0) / kKilobitsPerFrame;
+}
+
+/// Returns the frames a second for which the top one of `layer_count` layers pays.
+double compute_charged_frame_rate(const Stream& stream, unsigned layer_count) {
+  const double reference_rate = kReferenceKbps / kKilobitsPerFrame;
+  return reference_rate *
+         std::pow(compute_frame_rate(stream, layer_count) / reference_rate, kChargeExponent);
+}
+
 }  // namespace
 
 void LayerAdmission::SegmentRate::advance_interval() {
@@ -51,7 +70,8 @@ unsigned LayerAdmission::admit_request(FlowKey key, LinkAddress requester, const
                                        const BlockRequest& request) {
   if (flows_.size() >= kMaxFlowCount && !flows_.contains(key)) return 1;
   const TimePoint now = context_.now();
-  const auto [position, is_new] = flows_.try_emplace(key, Flow{stream});
+  const auto [position, is_new] =
+      flows_.try_emplace(key, Flow{stream, key.receiver != kBroadcastAddress});
   Flow& flow = position->second;
   flow.last_request_at = now;
   if (request.is_initial() && !request.is_urgent) {
@@ -68,8 +88,13 @@ unsigned LayerAdmission::admit_request(FlowKey key, LinkAddress requester, const
   if (!key.is_catch_up && now - flow.created_at < kFlowIdleTime && now >= flow.next_raise_at)
     raise_ceiling(flow, std::min(request.established_layer_count, request.playback_layer_count));
   if (!key.is_catch_up) forward_bids(key, flow);
-  return std::min(context_.options.use_admission ? flow.ceiling : kMaxLayerCount,
-                  context_.max_layer_count);
+  return get_ceiling(key);
+}
+
+unsigned LayerAdmission::get_ceiling(FlowKey key) const {
+  const auto found = flows_.find(key);
+  const bool is_limited = context_.options.use_admission && found != flows_.end();
+  return std::min(is_limited ? found->second.ceiling : kMaxLayerCount, context_.max_layer_count);
 }
 
 void LayerAdmission::record_copy(FlowKey key, double frame_seconds,
@@ -153,11 +178,11 @@ AirtimeReport LayerAdmission::update_ceilings(bool has_transfer_backlog) {
 }
 
 double LayerAdmission::get_airtime(const Flow& flow, unsigned layer_count) const {
-  const std::vector<std::uint32_t>& rates = flow.stream->layer_kbps;
-  const double kbps = std::accumulate(
-      rates.begin(), rates.begin() + std::min<std::size_t>(layer_count, rates.size()), 1.0);
-  return kbps / kKilobitsPerFrame *
-         std::max(flow.frame_seconds.get_rate(2), get_unicast_frame_seconds());
+  return compute_frame_rate(*flow.stream, layer_count) * get_frame_seconds(flow);
+}
+
+double LayerAdmission::get_frame_seconds(const Flow& flow) const {
+  return std::max(flow.frame_seconds.get_rate(2), get_unicast_frame_seconds());
 }
 
 unsigned LayerAdmission::get_used_layer_count(const Flow& flow) const {
@@ -180,19 +205,25 @@ unsigned LayerAdmission::get_upstream_ceiling(const Flow& flow) const {
 
 double LayerAdmission::get_surplus(const Flow& flow, unsigned layer_count,
                                    unsigned established_layer_count) const {
-  // Charging for all the layers up to this one makes each doubling of the rate worth the same.
   const double airtime = get_airtime(flow, layer_count);
   const double price =
       layer_count <= established_layer_count
           ? budget_.get_keep_price()
           : budget_.get_add_price(airtime - get_airtime(flow, established_layer_count));
-  return flow.bids[layer_count - 1] - price * airtime;
+  // A pole's bids are for one copy of each segment, however fast it fetches a clip.
+  const double frame_seconds =
+      flow.is_for_pole ? get_unicast_frame_seconds() : get_frame_seconds(flow);
+  return flow.bids[layer_count - 1] -
+         price * frame_seconds * compute_charged_frame_rate(*flow.stream, layer_count);
 }
 
 void LayerAdmission::forward_bids(FlowKey key, const Flow& flow) {
   LayerBids bids = flow.bids;
+  const bool is_reused = !face_.get_properties().is_backbone && !flow.stream->is_running_feed();
+  const double reuse_factor = is_reused ? std::min<double>(bids[0], kClipReuseFactor) : 1;
   for (unsigned layer = 1; layer < kMaxLayerCount; ++layer) {
     bids[layer] = static_cast<float>(
+        reuse_factor *
         std::max(get_surplus(flow, layer + 1, get_established_layer_count(flow)), 0.0));
   }
   context_.streams.acquire_state(flow.stream, context_.now())

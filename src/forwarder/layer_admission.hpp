@@ -32,6 +32,7 @@ class LayerAdmission {
   /// phone.
   unsigned admit_request(FlowKey key, LinkAddress requester, const StreamPtr& stream,
                          const BlockRequest& request);
+  unsigned get_ceiling(FlowKey key) const;
   /// Counts one copy of a segment whose frames each take `frame_seconds`, and of which the path
   /// upstream supplies `available_layer_count` layers.
   void record_copy(FlowKey key, double frame_seconds, unsigned available_layer_count);
@@ -54,6 +55,7 @@ class LayerAdmission {
   double get_phone_viewer_count() const;
   /// See ChannelBudget.
   bool are_enhancements_paused() const { return are_enhancements_paused_; }
+  bool is_overloaded() const { return budget_.is_overloaded(); }
   double get_transfer_share() const {
     return context_.options.use_transfer_pacing ? budget_.get_transfer_share() : 1;
   }
@@ -85,6 +87,7 @@ class LayerAdmission {
   };
   struct Flow {
     StreamPtr stream;
+    bool is_for_pole = false;
     LayerBids bids{};
     TimePoint created_at;
     /// By requesting pole, with one item for all the phones.
@@ -108,6 +111,8 @@ class LayerAdmission {
 
   /// Returns the share of the channel that the lowest `layer_count` layers of `flow` take.
   double get_airtime(const Flow& flow, unsigned layer_count) const;
+  /// Returns the channel time of all the copies of one frame.
+  double get_frame_seconds(const Flow& flow) const;
   unsigned get_used_layer_count(const Flow& flow) const;
   /// Returns how many layers pay the keep price: those in use, and those just offered.
   unsigned get_established_layer_count(const Flow& flow) const;

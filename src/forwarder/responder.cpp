@@ -90,7 +90,9 @@ void Responder::on_request(LinkAddress sender, BlockRequest request) {
 }
 
 AirtimeReport Responder::update_admission() {
-  return admission_.update_ceilings(unicast_sender_.has_transfer_backlog());
+  const AirtimeReport report = admission_.update_ceilings(unicast_sender_.has_transfer_backlog());
+  if (admission_.is_overloaded()) unicast_sender_.trim_deliveries();
+  return report;
 }
 
 tl::expected<UnicastDelivery*, ErrorCode> Responder::accept_request(LinkAddress sender,

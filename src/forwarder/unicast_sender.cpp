@@ -81,6 +81,19 @@ void UnicastSender::send_status(UnicastDelivery& delivery) {
                                           .ceiling = delivery.reported_ceiling}));
 }
 
+void UnicastSender::trim_deliveries() {
+  for (const auto& [receiver, deliveries] : deliveries_by_receiver_) {
+    for (const auto& [key, delivery] : deliveries) {
+      const unsigned ceiling = admission_.get_ceiling(delivery->get_flow_key());
+      if (delivery->is_for_phone || ceiling >= delivery->admitted_layer_count) continue;
+      delivery->admitted_layer_count = ceiling;
+      delivery->terms.playback_layer_count =
+          std::min<unsigned>(delivery->terms.playback_layer_count, ceiling);
+      on_delivery_updated(*delivery);
+    }
+  }
+}
+
 bool UnicastSender::has_transfer_backlog() const {
   return next_transfer_at_ + kPacingBurst / 2 > context_.now();
 }

@@ -23,6 +23,8 @@ class UnicastSender final : public TrafficSource {
   void erase_delivery(UnicastDelivery& delivery);
   void send_status(UnicastDelivery& delivery);
 
+  /// Applies lowered ceilings to the requests that poles have already made.
+  void trim_deliveries();
   bool has_transfer_backlog() const;
 
   std::optional<Priority> select_batch() override;

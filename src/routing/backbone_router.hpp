@@ -27,6 +27,9 @@ class BackboneRouter final : public RouterBase {
                                           std::span<const Neighbor> excluded) override {
     return selector_.select_next_hop(destination, stream, excluded);
   }
+  void set_stream_viewer_count(StreamId stream, NodeId origin, double viewer_count) override {
+    trees_.set_viewer_count(stream, origin, viewer_count);
+  }
   void mark_stream_carried(StreamId stream, NodeId origin) override {
     trees_.mark_carried(stream, origin);
   }

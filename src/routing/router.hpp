@@ -65,6 +65,8 @@ class Router {
   /// Records that phones or local clients watch `stream` here, so that this node stays in the tree
   /// whatever its backbone neighbours choose. The record lasts a few seconds.
   virtual void mark_stream_watched(StreamId stream, NodeId origin) = 0;
+  /// Sets the number of viewers that get `stream` through this node.
+  virtual void set_stream_viewer_count(StreamId stream, NodeId origin, double viewer_count) = 0;
   /// Reports that repeated requests to `neighbor` got no reply. It is avoided until it answers
   /// a probe or solicitation. Repeated reports raise the cost of its link.
   virtual void report_silence(Neighbor neighbor) = 0;

@@ -1,5 +1,7 @@
 #include "routing/stream_trees.hpp"
 
+#include "link/magnitude.hpp"
+
 namespace ridgecast::routing {
 namespace {
 
@@ -14,6 +16,18 @@ constexpr std::size_t kMaxOfferCount = 20;
 constexpr Cost kDetourDivisor = 6;
 /// A parent is replaced only to save more than this fraction of a link's cost.
 constexpr double kMinSavingShare = 1.1;
+
+/// A trunk is a branch with enough viewers to pay for enhancement layers. Joining one saves about
+/// this many links; otherwise the poles of one crowd would get those layers along parallel paths.
+constexpr double kMaxSharingGain = 2.5;
+constexpr double kTrunkDetourShare = 0.5;
+constexpr double kTrunkViewerCount = 5;
+
+/// Returns about the chance that `viewer_count` viewers pay for the layers that a branch with
+/// `joining_count` viewers would need.
+double estimate_trunk_probability(double viewer_count, double joining_count) {
+  return viewer_count / (viewer_count + std::max(joining_count / 3, kTrunkViewerCount));
+}
 
 std::uint16_t to_short_id(NodeId id) { return static_cast<std::uint64_t>(id) % 0xffff + 1; }
 
@@ -46,7 +60,8 @@ Neighbor StreamTrees::select_parent(StreamId stream, const Route& route,
   const Option& best = find_cheapest(options, own_branch);
   if (parent && parent->adjacency->estimator.get_penalty_factor() <=
                     best.adjacency->estimator.get_penalty_factor()) {
-    const Cost saving = parent->cost_without_branch - best.get_cost_without(own_branch);
+    const double saving =
+        parent->get_score_without(own_branch) - best.get_score_without(own_branch);
     const double hysteresis = best.adjacency->estimator.get_loaded_cost() * kMinSavingShare;
     if (!confirm_change(*tree, saving > hysteresis)) return *tree->parent;
   }
@@ -80,6 +95,11 @@ void StreamTrees::mark_watched(StreamId stream, NodeId origin) {
   }
 }
 
+void StreamTrees::set_viewer_count(StreamId stream, NodeId origin, double viewer_count) {
+  if (Tree* tree = find_or_create_tree(to_tree_key(stream, origin)))
+    tree->viewer_count = viewer_count;
+}
+
 void StreamTrees::append_offers(Bytes& records) {
   remove_expired_state();
   std::vector<std::pair<TreeKey, Offer>> offers;
@@ -98,6 +118,7 @@ void StreamTrees::append_offers(Bytes& records) {
     writer.write_integer(offer.branch);
     writer.write_var_number(offer.cost_without_branch);
     writer.write_integer(offer.parent);
+    writer.write_integer(encode_magnitude(offer.viewer_count));
   }
   append_record(records, RecordType::tree_offers, value);
 }
@@ -113,8 +134,12 @@ void StreamTrees::on_offers(const Adjacency& sender, ByteReader& value) {
   for (auto& [key, tree] : trees_) tree.offers.erase(sender.neighbor);
   while (value.has_more()) {
     const TreeKey key{value.read_integer<NodeId>(), value.read_integer<std::uint32_t>()};
-    const Offer offer{read_cost(value), value.read_integer<ShortId>(), read_cost(value),
-                      value.read_integer<ShortId>(), environment_.now() + kOfferLifetime};
+    const Offer offer{read_cost(value),
+                      value.read_integer<ShortId>(),
+                      read_cost(value),
+                      value.read_integer<ShortId>(),
+                      decode_magnitude(value.read_integer<std::uint8_t>()),
+                      environment_.now() + kOfferLifetime};
     if (!sender.is_pole() && key.first != sender.get_id())
       return environment_.counters.increment("drop.route_unauthorized");
     Tree* tree = value.is_valid() ? find_or_create_tree(key) : nullptr;
@@ -138,7 +163,14 @@ std::vector<StreamTrees::Option> StreamTrees::list_options(const Tree& tree, con
                                      apply_load_factor(estimator, detour / kDetourDivisor));
     offer.join_cost = add_costs(offer.join_cost, link_cost);
     offer.cost_without_branch = add_costs(offer.cost_without_branch, link_cost);
-    options.push_back({offer, successor.adjacency, has_offer});
+    const bool is_parent = successor.adjacency->neighbor == tree.parent;
+    const double other_count =
+        std::max(offer.viewer_count - (is_parent ? tree.viewer_count : 0), 0.0);
+    const double gain =
+        kMaxSharingGain * estimator.get_cost() *
+            estimate_trunk_probability(other_count, tree.viewer_count) -
+        kTrunkDetourShare * detour * estimate_trunk_probability(tree.viewer_count, 0);
+    options.push_back({offer, successor.adjacency, has_offer, gain * estimator.get_load_factor()});
   }
   return options;
 }
@@ -154,7 +186,7 @@ const StreamTrees::Option& StreamTrees::find_cheapest(std::span<const Option> op
                                                       ShortId excluded_branch) {
   // All nodes break ties alike, so that branches that are created together merge.
   return *std::ranges::min_element(options, {}, [&](const Option& option) {
-    return std::pair(option.get_cost_without(excluded_branch), option.adjacency->get_id());
+    return std::pair(option.get_score_without(excluded_branch), option.adjacency->get_id());
   });
 }
 
@@ -162,7 +194,8 @@ std::optional<StreamTrees::Offer> StreamTrees::compute_offer(NodeId origin,
                                                              const Tree& tree) const {
   const TimePoint now = environment_.now();
   // The origin's own offer lets even the first viewer choose a path by measured loss.
-  if (origin == table_.get_local_id() && now < tree.carried_until) return Offer{};
+  if (origin == table_.get_local_id() && now < tree.carried_until)
+    return Offer{.viewer_count = std::numeric_limits<double>::max()};
   const Route* route = table_.find_route(origin);
   if (!table_.is_pole() || !route || !route->next_hop) return std::nullopt;
   const ShortId local_id = to_short_id(table_.get_local_id());
@@ -178,9 +211,10 @@ std::optional<StreamTrees::Offer> StreamTrees::compute_offer(NodeId origin,
   const ShortId parent_id = to_short_id(parent->adjacency->get_id());
   const auto child_count = std::ranges::count(
       tree.offers, local_id, [](const auto& entry) { return entry.second.parent; });
-  if (now < tree.watched_until || child_count > 1) return Offer{penalty, 0, penalty, parent_id};
+  if (now < tree.watched_until || child_count > 1)
+    return Offer{penalty, 0, penalty, parent_id, tree.viewer_count};
   return Offer{penalty, parent->branch != 0 ? parent->branch : local_id,
-               parent->cost_without_branch + penalty, parent_id};
+               parent->cost_without_branch + penalty, parent_id, tree.viewer_count};
 }
 
 void StreamTrees::remove_expired_state() {

@@ -23,6 +23,7 @@ class StreamTrees {
                          std::span<const Candidate> successors);
   void mark_carried(StreamId stream, NodeId origin);
   void mark_watched(StreamId stream, NodeId origin);
+  void set_viewer_count(StreamId stream, NodeId origin, double viewer_count);
   /// Removes expired state, then appends this node's offers to a hello.
   void append_offers(Bytes& records);
 
@@ -40,12 +41,15 @@ class StreamTrees {
     Cost cost_without_branch = 0;
     /// The sender's parent, while the sender carries the stream.
     ShortId parent = 0;
+    /// The viewers that get the stream through the sender.
+    double viewer_count = 0;
     TimePoint expires_at;
   };
   struct Tree {
     boost::container::flat_map<Neighbor, Offer> offers;
     std::optional<Neighbor> parent;
     std::optional<TimePoint> change_parent_at;
+    double viewer_count = 0;
     TimePoint carried_until = TimePoint::min();
     TimePoint watched_until = TimePoint::min();
   };
@@ -53,9 +57,14 @@ class StreamTrees {
   struct Option : Offer {
     const Adjacency* adjacency = nullptr;
     bool has_offer = false;
+    /// What the option saves by sharing enhancement layers with the successor's other viewers.
+    double sharing_gain = 0;
 
     Cost get_cost_without(ShortId excluded_branch) const {
       return branch == excluded_branch ? cost_without_branch : join_cost;
+    }
+    double get_score_without(ShortId excluded_branch) const {
+      return get_cost_without(excluded_branch) - sharing_gain;
     }
   };
 
