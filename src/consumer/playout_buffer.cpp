@@ -10,7 +10,7 @@ constexpr Duration kStartupFetchInterval = 900ms;
 /// After a first segment that took longer, the player waits for the second: at most this many times
 /// the excess, and no longer than kMaxStartupWait in all.
 constexpr unsigned kStartupWaitFactor = 3;
-constexpr Duration kMaxStartupWait = 3500ms;
+constexpr Duration kMaxStartupWait = 3100ms;
 constexpr Duration kRetryInterval = 100ms;
 constexpr Duration kMaxRetryInterval = 1s;
 

@@ -72,7 +72,9 @@ class BackboneSelector final : public UpstreamSelector {
     const Stream& stream = *entry.state.stream;
     const NodeId target = entry.upstream.target;
     std::optional<StreamId> tree;
-    if (target == stream.origin && terms.playback_layer_count > 0) tree = stream.id;
+    const bool is_for_viewers =
+        terms.playback_layer_count > 0 || entry.segment_number == kAnySegment;
+    if (target == stream.origin && is_for_viewers) tree = stream.id;
 
     std::vector<Neighbor> excluded;
     for (const auto& [neighbor, expiry] : avoided_) {

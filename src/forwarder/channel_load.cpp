@@ -18,7 +18,8 @@ constexpr double kCertainErrorGain = 0.5;
 constexpr double kAccessReserveIncrease = 0.12;
 constexpr double kBackboneReserveIncrease = 0.03;
 constexpr double kMaxHiddenPoleIncrease = 0.3;
-constexpr double kReserveDecrease = 0.004;
+constexpr double kReserveDecay = 0.985;
+constexpr double kReserveDecrease = 0.003;
 constexpr double kMaxReserve = 0.7;
 /// The time until a lower ceiling shows in the queues.
 constexpr Duration kIncreaseInterval = 2 * kSegmentDuration;
@@ -63,7 +64,7 @@ double ChannelLoad::measure_occupied_ratio() {
 }
 
 void ChannelLoad::update_reserve(double free_airtime, Lateness lateness, TimePoint now) {
-  reserve_ = std::max(reserve_ - kReserveDecrease, 0.0);
+  reserve_ = std::max(reserve_ * kReserveDecay - kReserveDecrease, 0.0);
   // Lateness under a load that is known to be too high is no evidence against the estimate,
   // unless it lasts: the busy time of a saturated channel does not show how much is too much.
   const bool was_overloaded = std::exchange(is_overloaded_, free_airtime < 0);
@@ -72,7 +73,7 @@ void ChannelLoad::update_reserve(double free_airtime, Lateness lateness, TimePoi
   if (!(lateness.is_base_late || lateness.is_enhancement_late) || now < next_increase_at_) return;
   // On an access channel the cause may be a hidden pole, which leaves the load far below its limit.
   const bool is_backbone = face_.get_properties().is_backbone;
-  if (lateness.is_base_late && !is_backbone)
+  if (lateness.is_base_lost && !is_backbone)
     reserve_ += std::clamp(free_airtime, 0.0, kMaxHiddenPoleIncrease * (1 - reserve_));
   reserve_ = std::min(
       reserve_ + (is_backbone ? kBackboneReserveIncrease : kAccessReserveIncrease) * (1 - reserve_),

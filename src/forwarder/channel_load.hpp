@@ -8,6 +8,8 @@ namespace ridgecast {
 struct Lateness {
   bool is_base_late = false;
   bool is_enhancement_late = false;
+  /// Phones lack base layers that were sent in time.
+  bool is_base_lost = false;
 };
 
 /// Estimates the share of a channel that is in use. The admitted airtime shows a change at once;

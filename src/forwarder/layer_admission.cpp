@@ -127,7 +127,7 @@ void LayerAdmission::record_late_receiver(LinkAddress phone) {
       std::max(2.0, kLateReceiverShare * get_phone_viewer_count())) {
     late_receivers_.push_back(phone);
   } else {
-    lateness_.is_base_late = true;
+    lateness_.is_base_late = lateness_.is_base_lost = true;
   }
 }
 

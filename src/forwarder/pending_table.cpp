@@ -148,8 +148,7 @@ PendingEntry& PendingTable::create_entry(const StreamPtr& stream, SegmentNumber 
       std::make_unique<PendingEntry>(*this, state, number);
   peak_count_ = std::max(peak_count_, entries_.size());
   entry->upstream.waiting_since = now;
-  entry->upstream.precedes_publication =
-      state.estimate_publication_time(number) > now - kSegmentDuration / 4 && number != kAnySegment;
+  entry->upstream.created_at = now;
   // Starting from the stream's recent ceiling saves a correction down the whole tree.
   if (!context_.is_phone()) entry->upstream.ceiling = state.get_ceiling(now);
   if (CachedSegment* segment = context_.store.find_segment(entry->get_key()))

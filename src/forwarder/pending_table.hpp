@@ -59,6 +59,7 @@ struct UpstreamRequest {
   /// The target that last could not be reached or did not have the segment.
   std::optional<NodeId> failed_target;
   OperationHandle holder_search;
+  TimePoint created_at;
   TimePoint sent_at;
   TimePoint expiry;
   /// Since when the request has had no reply, or no neighbour to send it to.
@@ -78,9 +79,8 @@ struct UpstreamRequest {
   std::uint8_t corrupt_count = 0;
   bool is_urgent = false;
   bool is_broadcast = false;
-  /// The request waits for a live segment, whose arrival then measures the path.
-  bool precedes_publication = false;
-  /// Symbols have arrived, even if their manifest has not.
+
+  /// Base-layer symbols have arrived, even if their manifest has not.
   bool has_symbols = false;
 
   /// `target` is the result of a search for this entry.

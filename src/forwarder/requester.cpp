@@ -64,9 +64,10 @@ std::uint8_t count_established_layers(const ForwarderContext& context, const Pen
 }
 
 void record_transit_time(const PendingEntry& entry, TimePoint now) {
-  if (!entry.upstream.precedes_publication || !entry.segment->published_at) return;
-  entry.state.transit_time =
-      std::max(now - *entry.segment->published_at, entry.state.transit_time * 3 / 4);
+  const auto published_at = entry.state.estimate_publication_time(entry.segment_number);
+  if (!published_at) return;
+  entry.state.transit_time = std::max(now - std::max(*published_at, entry.upstream.created_at),
+                                      entry.state.transit_time * 3 / 4);
 }
 
 bool exceeds_request(const DemandTerms& terms, const UpstreamRequest& upstream) {
@@ -284,8 +285,8 @@ void Requester::on_data_received(PendingEntry& entry, Neighbor sender,
   }
   if (outcome == BlockAssembler::Outcome::duplicate) return;
   upstream.idle_poll_count = 0;
-  if (!symbol_layer) record_transit_time(entry, context_.now());
-  upstream.has_symbols |= symbol_layer.has_value();
+  if (symbol_layer == 0U && !std::exchange(upstream.has_symbols, true))
+    record_transit_time(entry, context_.now());
   // The manifest that the phone has just asked for lets it say which packets it lacks.
   const bool can_list_losses =
       upstream.is_broadcast && upstream.unanswered_count > 0 && !symbol_layer;
