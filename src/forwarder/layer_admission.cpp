@@ -3,11 +3,12 @@
 #include <cmath>
 #include <numeric>
 
+#include "forwarder/layer_value.hpp"
+
 namespace ridgecast {
 namespace {
 
 constexpr Duration kFlowLifetime = 6s;
-constexpr double kKilobitsPerFrame = 1330 * 8e-3;
 constexpr unsigned kIntervalsPerSegment = kSegmentDuration / LayerAdmission::kUpdateInterval;
 /// A flow with no request for this long has probably ended, and no longer counts as demand.
 constexpr Duration kFlowIdleTime = kSegmentDuration + 1500ms;
@@ -23,25 +24,6 @@ constexpr Duration kMaxEnhancementDelay = 1500ms;
 /// Feeds that publish at the same moment fill an access channel for most of a segment duration.
 constexpr Duration kMaxLastHopDelay = 2300ms;
 constexpr double kLateReceiverShare = 0.04;
-
-/// A clip's viewers are at different segments, but later ones find each segment in the cache.
-constexpr double kClipReuseFactor = 4;
-/// At 1, each doubling of a viewer's rate would be worth the same. More favours the lower layers.
-constexpr double kChargeExponent = 1.35;
-constexpr double kReferenceKbps = 1500;
-
-double compute_frame_rate(const Stream& stream, unsigned layer_count) {
-  const auto rates = std::span(stream.layer_kbps)
-                         .first(std::min<std::size_t>(layer_count, stream.layer_kbps.size()));
-  return std::accumulate(rates.begin(), rates.end(), 1.0) / kKilobitsPerFrame;
-}
-
-/// Returns the frames a second for which the top one of `layer_count` layers pays.
-double compute_charged_frame_rate(const Stream& stream, unsigned layer_count) {
-  const double reference_rate = kReferenceKbps / kKilobitsPerFrame;
-  return reference_rate *
-         std::pow(compute_frame_rate(stream, layer_count) / reference_rate, kChargeExponent);
-}
 
 }  // namespace
 
@@ -169,6 +151,7 @@ AirtimeReport LayerAdmission::update_ceilings(bool has_transfer_backlog) {
     active_flows.push_back(&flow);
   }
   budget_.update_budget(report, std::exchange(lateness_, {}));
+  viewer_count_ = report.load.viewer_count;
   late_receivers_.clear();
   adjust_ceilings(active_flows);
   if (std::exchange(are_enhancements_paused_,
@@ -219,11 +202,12 @@ double LayerAdmission::get_surplus(const Flow& flow, unsigned layer_count,
 
 void LayerAdmission::forward_bids(FlowKey key, const Flow& flow) {
   LayerBids bids = flow.bids;
-  const bool is_reused = !face_.get_properties().is_backbone && !flow.stream->is_running_feed();
-  const double reuse_factor = is_reused ? std::min<double>(bids[0], kClipReuseFactor) : 1;
+  const double bid_factor = face_.get_properties().is_backbone
+                                ? 1
+                                : compute_viewer_bid(*flow.stream, bids[0], viewer_count_);
   for (unsigned layer = 1; layer < kMaxLayerCount; ++layer) {
     bids[layer] = static_cast<float>(
-        reuse_factor *
+        bid_factor *
         std::max(get_surplus(flow, layer + 1, get_established_layer_count(flow)), 0.0));
   }
   context_.streams.acquire_state(flow.stream, context_.now())

@@ -132,6 +132,7 @@ class LayerAdmission {
   ChannelBudget budget_;
   std::map<FlowKey, Flow> flows_;
   SegmentRate base_seconds_;
+  double viewer_count_ = 0;
   Lateness lateness_;
   std::vector<LinkAddress> late_receivers_;
   bool are_enhancements_paused_ = false;
