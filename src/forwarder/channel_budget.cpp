@@ -30,19 +30,6 @@ constexpr double kViewerCountGain = 0.15;
 constexpr double kSteadyGrowthFactor = 1.2;
 constexpr double kGrowthPrice = 2.5;
 
-/// Shares of a contended channel for the enhancement layers of all transfers nearby. A clip's
-/// backlog is worth clearing quickly; a standing backlog would take the airtime for ever.
-constexpr double kBurstTransferShare = 0.25;
-constexpr double kStandingTransferShare = 0.02;
-/// Even with no viewers some idle time remains, to let the first one's base layer past.
-constexpr double kIdleTransferFactor = 1.6;
-
-/// Base layers that take more of a channel need idle time too, to get past hidden terminals.
-constexpr double kMaxEasyBaseAirtime = 0.18;
-
-constexpr double kMinSlackFactor = 0.01;
-constexpr double kBacklogGain = 0.05;
-
 }  // namespace
 
 void ChannelBudget::add_report(LinkAddress neighbor, const AirtimeReport& report) {
@@ -68,8 +55,17 @@ void ChannelBudget::update_budget(AirtimeReport& report, Lateness lateness) {
 
   if (lateness.is_base_late) distress_until_ = now + kDistressTime;
   report.distress_hop_count = now < distress_until_ ? 2 : get_neighbor_distress() / 2;
-  backlog_ratio_ = std::lerp(backlog_ratio_, report.has_transfer_backlog ? 1 : 0, kBacklogGain);
-  transfer_share_ = compute_transfer_share(playback);
+  transfer_share_.update_share({.playback = playback,
+                                .is_idle = playback.airtime == 0 && price_ == 0,
+                                .has_backlog = report.has_transfer_backlog,
+                                .other_sender_count = count_transfer_backlogs()});
+}
+
+double ChannelBudget::get_unicast_frame_seconds() const {
+  // Access bursts are short and go to many receivers, so probes and fades leave the channel idle.
+  const double idle_factor = face_.get_properties().is_backbone ? 1 : 1.2;
+  return idle_factor * face_.get_frame_seconds(false) /
+         (1 - face_.get_monitor().get_failure_ratio());
 }
 
 double ChannelBudget::get_keep_price() const {
@@ -139,24 +135,9 @@ std::uint8_t ChannelBudget::get_neighbor_distress() const {
   return hop_count;
 }
 
-double ChannelBudget::compute_transfer_share(const PlaybackLoad& playback) const {
-  const LinkProperties& link = face_.get_properties();
-  const bool is_idle = playback.airtime == 0 && price_ == 0;
-  if (is_idle && (!has_hidden_terminals(link) || !face_.has_radio_statistics())) return 1;
-  // A wire has no contention, so transfers may take half of what playback leaves.
-  if (link.is_point_to_point) return std::max((1 - playback.airtime) / 2, kStandingTransferShare);
-  const auto sender_count =
-      static_cast<double>(1 + std::ranges::count_if(reports_, [](const auto& item) {
-                            return item.second.has_transfer_backlog;
-                          }));
-  const double slack_factor =
-      std::clamp(2 - playback.base_airtime / kMaxEasyBaseAirtime, kMinSlackFactor, 1.0);
-  // Someone waits for a pole's transfers, within a deadline; nobody waits for a publisher's
-  // backlog.
-  const double backlog_ratio =
-      is_idle && context_.config.role == NodeRole::relay ? 0 : backlog_ratio_;
-  return (is_idle ? kIdleTransferFactor : 1) * slack_factor *
-         std::lerp(kBurstTransferShare, kStandingTransferShare, backlog_ratio) / sender_count;
+std::size_t ChannelBudget::count_transfer_backlogs() const {
+  return std::ranges::count_if(reports_,
+                               [](const auto& item) { return item.second.has_transfer_backlog; });
 }
 
 }  // namespace ridgecast

@@ -3,6 +3,7 @@
 #include "forwarder/channel_load.hpp"
 #include "forwarder/context.hpp"
 #include "forwarder/price_curve.hpp"
+#include "forwarder/transfer_share.hpp"
 
 namespace ridgecast {
 
@@ -12,23 +13,26 @@ namespace ridgecast {
 class ChannelBudget {
  public:
   ChannelBudget(ForwarderContext& context, Face& face)
-      : context_(context), face_(face), load_(face) {}
+      : context_(context), face_(face), load_(face), transfer_share_(face, context.config.role) {}
 
   void add_report(LinkAddress neighbor, const AirtimeReport& report);
   /// Takes this node's load from `report`, and fills in its prices and distress.
   void update_budget(AirtimeReport& report, Lateness lateness);
 
+  /// Returns the channel time of delivering one full frame by unicast, retries included.
+  double get_unicast_frame_seconds() const;
   /// Returns the bid that a layer needs for each unit of airtime to be kept.
   double get_keep_price() const;
   /// Returns the same for adding a layer that takes `airtime`, at the load that it would cause.
   double get_add_price(double airtime) const;
   /// Records a change of this face's airtime that the reports and the busy time do not show yet.
   void record_change(double airtime) { planned_load_ += get_load_change(airtime); }
+  /// Returns true if the price is so high that layers of average value must go.
   bool is_overloaded() const { return is_overloaded_; }
   /// Returns true while base layers are late within two hops, so enhancement layers must wait.
   bool is_base_in_distress() const;
   /// Returns the share of the channel for the enhancement layers of this node's transfers.
-  double get_transfer_share() const { return transfer_share_; }
+  double get_transfer_share() const { return transfer_share_.get_share(); }
 
  private:
   struct ReceivedReport : AirtimeReport {
@@ -44,7 +48,7 @@ class ChannelBudget {
   double average_prices(double own_price) const;
   void update_growth_surcharge(double viewer_count);
   std::uint8_t get_neighbor_distress() const;
-  double compute_transfer_share(const PlaybackLoad& playback) const;
+  std::size_t count_transfer_backlogs() const;
 
   ForwarderContext& context_;
   Face& face_;
@@ -58,9 +62,7 @@ class ChannelBudget {
   bool is_overloaded_ = false;
   TimePoint first_add_at_;
   TimePoint distress_until_;
-  /// The share of the recent past in which transfers were waiting.
-  double backlog_ratio_ = 0;
-  double transfer_share_ = 1;
+  TransferShare transfer_share_;
 };
 
 }  // namespace ridgecast

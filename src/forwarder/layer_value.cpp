@@ -35,7 +35,7 @@ double compute_charged_frame_rate(const Stream& stream, unsigned layer_count) {
 double compute_viewer_bid(const Stream& stream, double viewer_count, double total_viewer_count) {
   if (!stream.is_running_feed()) return std::min(viewer_count, kMaxClipReuseFactor);
   const double typical_count = std::max(total_viewer_count * kTypicalAudienceShare, 1.0);
-  return std::pow(typical_count / viewer_count, kFairnessExponent);
+  return std::pow(typical_count / std::max(viewer_count, 1.0), kFairnessExponent);
 }
 
 }  // namespace ridgecast

@@ -23,15 +23,13 @@ constexpr double kSingleRadioKeepLoad = 1.1;
 
 constexpr double kAddToKeepPriceRatio = 12;
 constexpr double kMaxOverload = 2;
-constexpr double kLastHopBudgetShare = 0.3;
-constexpr double kBackboneBudgetShare = 0.3;
+/// The share of its bid that a viewer spends on one hop.
+constexpr double kBudgetShare = 0.3;
 
 }  // namespace
 
 PriceCurve::PriceCurve(const LinkProperties& link, std::size_t neighbor_count)
-    : add_load_(kExclusiveAddLoad),
-      keep_load_(kExclusiveKeepLoad),
-      budget_share_(link.is_backbone ? kBackboneBudgetShare : kLastHopBudgetShare) {
+    : add_load_(kExclusiveAddLoad), keep_load_(kExclusiveKeepLoad) {
   if (!has_hidden_terminals(link)) return;
   if (link.is_access) {
     add_load_ = kSingleRadioAddLoad;
@@ -46,7 +44,7 @@ PriceCurve::PriceCurve(const LinkProperties& link, std::size_t neighbor_count)
 }
 
 double PriceCurve::compute_price(double load, double viewer_count) const {
-  return budget_share_ * viewer_count * compute_factor(std::min(load - keep_load_, kMaxOverload));
+  return kBudgetShare * viewer_count * compute_factor(std::min(load - keep_load_, kMaxOverload));
 }
 
 double PriceCurve::compute_factor(double load_change) const {

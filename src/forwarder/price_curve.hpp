@@ -29,11 +29,9 @@ class PriceCurve {
   double get_keep_load() const { return keep_load_; }
 
  private:
-  /// The loads at which each price is `budget_share_` of the viewers.
+  /// The loads at which a layer of average value can just be added, and kept.
   double add_load_;
   double keep_load_;
-  /// The share of its bid that a viewer spends on one hop.
-  double budget_share_;
 };
 
 }  // namespace ridgecast

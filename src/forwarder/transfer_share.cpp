@@ -1,0 +1,45 @@
+#include "forwarder/transfer_share.hpp"
+
+#include <cmath>
+
+#include "forwarder/price_curve.hpp"
+
+namespace ridgecast {
+namespace {
+
+/// These are for all transfers nearby. A clip's backlog is worth clearing quickly; a standing
+/// backlog would take the airtime for ever.
+constexpr double kBurstTransferShare = 0.25;
+constexpr double kStandingTransferShare = 0.02;
+constexpr double kBacklogGain = 0.05;
+/// Even with no viewers some idle time remains, to let the first one's base layer past.
+constexpr double kIdleTransferFactor = 1.6;
+/// Base layers that take more of a channel need idle time too, to get past hidden terminals. At
+/// twice this airtime, transfers all but stop.
+constexpr double kMaxEasyBaseAirtime = 0.18;
+constexpr double kMinSlackFactor = 0.01;
+
+}  // namespace
+
+void TransferShare::update_share(const Conditions& conditions) {
+  backlog_ratio_ = std::lerp(backlog_ratio_, conditions.has_backlog ? 1 : 0, kBacklogGain);
+  share_ = compute_share(conditions);
+}
+
+double TransferShare::compute_share(const Conditions& conditions) const {
+  const LinkProperties& link = face_.get_properties();
+  if (conditions.is_idle && (!has_hidden_terminals(link) || !face_.has_radio_statistics()))
+    return 1;
+  // A wire has no contention, so transfers may take half of what playback leaves.
+  if (link.is_point_to_point)
+    return std::max((1 - conditions.playback.airtime) / 2, kStandingTransferShare);
+  const double slack_factor =
+      std::clamp(2 - conditions.playback.base_airtime / kMaxEasyBaseAirtime, kMinSlackFactor, 1.0);
+  // A pole's transfers have a deadline; nobody waits for a publisher's backlog.
+  const double backlog_ratio = conditions.is_idle && role_ == NodeRole::relay ? 0 : backlog_ratio_;
+  return (conditions.is_idle ? kIdleTransferFactor : 1) * slack_factor *
+         std::lerp(kBurstTransferShare, kStandingTransferShare, backlog_ratio) /
+         static_cast<double>(1 + conditions.other_sender_count);
+}
+
+}  // namespace ridgecast
