@@ -10,7 +10,7 @@ constexpr Duration kInitialInterval = 40ms;
 constexpr Duration kMinHelloInterval = 500ms;
 constexpr Duration kMaxHelloInterval = 3s;
 /// For a tunnel whose peer never answers, such as a stock NDN forwarder.
-constexpr Duration kUnansweredTunnelInterval = 5s;
+constexpr Duration kUnansweredTunnelInterval = 1s;
 
 /// The share of channel time for the hellos of all nodes in interference range.
 constexpr double kAirtimeShare = 0.007;
