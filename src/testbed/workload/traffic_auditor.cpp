@@ -9,7 +9,6 @@
 #include "testbed/workload/reply_frame.hpp"
 
 namespace ridgecast::testbed {
-namespace {
 
 /// The bytes that were first sent under each name. Their sender can only be the publisher.
 class PacketRegistry {
@@ -51,8 +50,6 @@ struct NodeTraffic {
   std::map<std::pair<BlockReference, std::optional<NodeIndex>>, std::vector<Duration>> reply_times;
   std::map<BlockReference, std::bitset<256>> received_symbols;
 };
-
-}  // namespace
 
 struct TrafficAuditor::State {
   Duration duration{};
