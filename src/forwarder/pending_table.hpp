@@ -34,7 +34,7 @@ class Demand : public boost::intrusive::list_base_hook<> {
 
   /// The entry has more data or another ceiling. This function must not detach any demand.
   virtual void on_entry_updated() = 0;
-  /// The demand has expired or was refused. This function must detach or destroy the demand.
+  /// The demand has expired or was refused. This function must detach, destroy or extend it.
   virtual void on_demand_failed(ErrorCode reason) = 0;
 
   PendingEntry& get_entry() const { return *entry_; }

@@ -48,6 +48,7 @@ void UnicastDelivery::apply_request(const BlockRequest& request, TimePoint now) 
       .established_layer_count = std::min(request.established_layer_count, admitted_layer_count),
       .is_urgent = request.is_urgent};
   bid = is_for_phone ? request.viewer_count : request.bids[0];
+  is_overdue_ = false;
   requested_at = now;
   requested_layer_count = request.playback_layer_count;
   sequence = request.sequence;
@@ -65,6 +66,17 @@ void UnicastDelivery::apply_request(const BlockRequest& request, TimePoint now) 
   }
   first_whole_block_ = kMaxSegmentBlocks;
   partial_blocks_ = std::move(missing);
+}
+
+bool UnicastDelivery::try_extend_for_base(TimePoint now) {
+  // Long enough for enhancement layers nearby to pause, and for the base layer to use that room.
+  constexpr Duration kOverdueLifetime = 3s;
+  if (std::exchange(is_overdue_, true)) return false;
+  terms.expiry = now + kOverdueLifetime;
+  terms.playback_layer_count = 1;
+  terms.transfer_layer_count = 0;
+  terms.is_urgent = true;
+  return true;
 }
 
 void UnicastDelivery::on_entry_updated() { sender_.on_delivery_updated(*this); }

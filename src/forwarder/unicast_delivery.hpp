@@ -20,6 +20,8 @@ class UnicastDelivery final : public Demand {
   static std::size_t get_byte_count(const BlockRequest& request);
   /// Replaces the terms and the unsent packets with those of `request`.
   void apply_request(const BlockRequest& request, TimePoint now);
+  /// Keeps an expired delivery for its base layer alone. Returns false if it was already extended.
+  bool try_extend_for_base(TimePoint now);
   void on_entry_updated() override;
   void on_demand_failed(ErrorCode reason) override;
 
@@ -73,6 +75,7 @@ class UnicastDelivery final : public Demand {
  private:
   void mark_sent(unsigned block, PacketMask sent);
 
+  bool is_overdue_ = false;
   bool needs_manifest_ = true;
   /// Every packet of the blocks from here up is unsent; `partial_blocks_` lists the others.
   std::uint8_t first_whole_block_ = 0;

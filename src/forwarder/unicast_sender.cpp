@@ -234,9 +234,14 @@ void UnicastSender::on_delivery_failed(UnicastDelivery& delivery, ErrorCode reas
     face_.send_message(delivery.receiver, MessageType::block_status,
                        encode_block_status({key, delivery.sequence, reason}));
   } else if (delivery.is_active) {
+    const bool is_base_unsent =
+        delivery.terms.playback_layer_count > 0 && delivery.find_unsent_layer() == 0U;
+    // The frozen player would only request it again.
+    if (is_base_unsent && context_.options.use_priorities &&
+        delivery.try_extend_for_base(context_.now()))
+      return;
     context_.environment.counters.increment("drop.deadline_passed");
-    if (delivery.terms.playback_layer_count > 0 && delivery.find_unsent_layer() == 0U &&
-        context_.now() - delivery.not_before > kMinCapacityWait) {
+    if (is_base_unsent && context_.now() - delivery.not_before > kMinCapacityWait) {
       context_.environment.observer.on_base_layer_dropped(key, face_.get_id());
     }
   }
