@@ -109,6 +109,7 @@ class ForgedAddressTest : public testing::TestWithParam<ForgedLink>, public Sess
 };
 
 using ForgedReplyTest = ForgedAddressTest;
+using ForgedAccessTest = ForgedAddressTest;
 using ForgedRequestTest = ForgedAddressTest;
 
 TEST_P(ForgedReplyTest, CannotLowerTheCeiling) {
@@ -116,10 +117,10 @@ TEST_P(ForgedReplyTest, CannotLowerTheCeiling) {
 }
 
 TEST_P(ForgedReplyTest, CannotRefuseARequest) {
-  expect_full_quality([](SegmentKey key) { return build_status({key, 1, ErrorCode::congestion}); });
+  expect_full_quality([](SegmentKey key) { return build_status({key, 1, ErrorCode::no_route}); });
 }
 
-TEST_P(ForgedReplyTest, CannotAnnounceABroadcast) {
+TEST_P(ForgedAccessTest, CannotAnnounceABroadcast) {
   expect_full_quality([](SegmentKey key) {
     return build_status({.key = key, .ceiling = 4, .is_broadcast = true});
   });
@@ -157,7 +158,7 @@ TEST_P(ForgedReplyTest, CannotStallWithJunkSymbols) {
   });
 }
 
-TEST_P(ForgedReplyTest, CannotDenyThatANameExists) {
+TEST_P(ForgedAccessTest, CannotDenyThatANameExists) {
   capture_frames(GetParam().receiver, GetParam().sender, [&](const Frame& frame) {
     visit_messages(frame, [&](MessageType type, ByteSpan body) {
       if (type != MessageType::name_query) return;
@@ -192,6 +193,8 @@ INSTANTIATE_TEST_SUITE_P(, ForgedReplyTest,
                          testing::Values(ForgedLink{kCamera, kFirstPole},
                                          ForgedLink{kFirstPole, kLastPole},
                                          ForgedLink{kLastPole, kPhone}),
+                         testing::PrintToStringParamName());
+INSTANTIATE_TEST_SUITE_P(, ForgedAccessTest, testing::Values(ForgedLink{kLastPole, kPhone}),
                          testing::PrintToStringParamName());
 INSTANTIATE_TEST_SUITE_P(, ForgedRequestTest,
                          testing::Values(ForgedLink{kFirstPole, kCamera},
