@@ -10,7 +10,8 @@ constexpr Duration kInitialInterval = 40ms;
 constexpr Duration kMinHelloInterval = 500ms;
 constexpr Duration kMaxHelloInterval = 3s;
 /// For a tunnel whose peer never answers, such as a stock NDN forwarder.
-constexpr Duration kUnansweredTunnelInterval = 1s;
+constexpr Duration kUnansweredTunnelInterval = 5s;
+constexpr Duration kTunnelAnswerLifetime = 30s;
 
 /// The share of channel time for the hellos of all nodes in interference range.
 constexpr double kAirtimeShare = 0.007;
@@ -62,7 +63,9 @@ void HelloSender::broadcast_hello(FaceId face) {
 Duration HelloSender::compute_interval(FaceId face, std::size_t message_size) const {
   const LinkProperties& properties = link_.get_properties(face);
   const std::size_t neighbor_count = neighbors_.count_adjacencies(face);
-  if (properties.is_point_to_point && neighbor_count == 0) return kUnansweredTunnelInterval;
+  if (properties.is_point_to_point && neighbor_count == 0 &&
+      environment_.now() > secure_link_.get_reception_time(face) + kTunnelAnswerLifetime)
+    return kUnansweredTunnelInterval;
   const double round_airtime = to_seconds(get_broadcast_airtime(properties, message_size)) *
                                kInterferersPerNeighbor * neighbor_count;
   return std::clamp(from_seconds(round_airtime / kAirtimeShare), kMinHelloInterval,

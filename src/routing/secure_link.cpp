@@ -113,6 +113,7 @@ void SecureLink::on_message(Neighbor sender, ByteSpan message) {
   if (!reader.is_valid() || !link_.get_properties(sender.face).is_backbone) {
     return environment_.counters.increment("drop.routing_malformed");
   }
+  reception_times_[sender.face] = environment_.now();
   // Two publishers have no routes to offer each other.
   if (!is_pole_ && (flags & kPublisherFlag)) return;
 

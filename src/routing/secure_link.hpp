@@ -41,6 +41,9 @@ class SecureLink {
 
   void set_handler(RecordType type, Handler handler);
 
+  /// Returns when `face` last received a routing message, authenticated or not.
+  TimePoint get_reception_time(FaceId face) const { return reception_times_[face]; }
+
   void send_records(Neighbor neighbor, ByteSpan records);
   /// Retransmits a few times until acknowledged, because a fade can outlast the radio's retries.
   void send_with_retries(Neighbor neighbor, ByteSpan records);
@@ -71,6 +74,7 @@ class SecureLink {
   Authenticator& authenticator_;
   bool is_pole_;
   std::map<std::uint64_t, Handler> handlers_;
+  std::vector<TimePoint> reception_times_ = std::vector(link_.get_face_count(), TimePoint::min());
   std::map<FaceId, std::uint64_t> broadcast_counters_;
   std::map<std::pair<Neighbor, std::uint64_t>, Unacknowledged> unacknowledged_;
   Timer retransmission_timer_;
