@@ -7,6 +7,7 @@ namespace {
 constexpr Duration kBroadcastQuietTime = 230ms;
 /// Spreads a crowd's requests for repair, so that the first ones can suppress the rest.
 constexpr Duration kBroadcastPollSpread = 250ms;
+constexpr Duration kLastPollLead = 500ms;
 
 class AccessTiming final : public PollTiming {
  public:
@@ -25,7 +26,9 @@ class AccessTiming final : public PollTiming {
                                        : get_radio_timeout(get_unicast_timeout(entry)),
                  face_.has_radio_statistics() ? 1.5 : 1.25, upstream.idle_poll_count);
     const TimePoint time = defer_until_overdue(entry, environment_.now() + timeout);
-    return add_crowd_delay(time, upstream, upstream.is_broadcast ? kBroadcastPollSpread : 0ms);
+    return std::min(
+        add_crowd_delay(time, upstream, upstream.is_broadcast ? kBroadcastPollSpread : 0ms),
+        get_last_poll_time(entry));
   }
 
   bool is_neighbor_silent(const UpstreamRequest& upstream) const override {
@@ -38,6 +41,14 @@ class AccessTiming final : public PollTiming {
   }
 
  private:
+  /// Returns the latest poll that can still bring a missing base layer in time.
+  TimePoint get_last_poll_time(const PendingEntry& entry) const {
+    if (entry.get_complete_layer_count() > 0 || entry.demands.empty()) return TimePoint::max();
+    const TimePoint time = std::max(entry.demands.front().terms.expiry - kLastPollLead,
+                                    environment_.now() + kLastPollLead / 3);
+    return add_crowd_delay(time, entry.upstream, 0ms);
+  }
+
   /// One lost broadcast makes a whole crowd poll, so the random delay grows with the crowd.
   TimePoint add_crowd_delay(TimePoint time, const UpstreamRequest& upstream,
                             Duration min_spread) const {

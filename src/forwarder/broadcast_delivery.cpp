@@ -12,6 +12,7 @@ constexpr Duration kLingerTime = 2s;
 constexpr Duration kRepairAllowance = 800ms;
 /// The code does not protect the manifest, and a phone without it needs two round trips.
 constexpr unsigned kManifestCopyCount = 10;
+constexpr unsigned kEncodingBatchSize = 6;
 
 }  // namespace
 
@@ -87,14 +88,28 @@ Frame BroadcastDelivery::build_next_frame(unsigned layer, TimePoint now) {
     block = layout.first_block + state.next_block++ % layout.block_count;
   } while (blocks_[block].planned_count == 0);
   *state.due_at += (state.finish_at - *state.due_at) / state.planned_count--;
-  --blocks_[block].planned_count;
+  return build_next_symbol(block);
+}
 
-  const std::uint8_t symbol = blocks_[block].next_symbol++;
+Frame BroadcastDelivery::build_next_symbol(unsigned block) {
+  const CachedSegment& segment = *get_entry().segment;
   const std::span<const Buffer> packets = segment.get_packets(block);
-  if (symbol == kSymbolCount - 1) blocks_[block].next_symbol = packets.size();
-  return build_symbol_reply(
-      *segment.get_manifest(), block, symbol,
-      symbol < packets.size() ? packets[symbol] : encode_repair_symbol(packets, symbol));
+  BlockState& state = blocks_[block];
+  const unsigned planned_count = state.planned_count--;
+  const unsigned symbol = state.next_symbol++;
+  if (symbol < packets.size())
+    return build_symbol_reply(*segment.get_manifest(), block, symbol, packets[symbol]);
+
+  if (symbol == kSymbolCount - 1) state.next_symbol = packets.size();
+  if (state.encoded_symbols.empty()) {
+    state.encoded_symbols = encode_repair_symbols(
+        packets, symbol, std::min({planned_count, kEncodingBatchSize, kSymbolCount - symbol}));
+    std::ranges::reverse(state.encoded_symbols);
+  }
+  Frame frame = build_symbol_reply(*segment.get_manifest(), block, symbol,
+                                   std::move(state.encoded_symbols.back()));
+  state.encoded_symbols.pop_back();
+  return frame;
 }
 
 bool BroadcastDelivery::is_finished() const {

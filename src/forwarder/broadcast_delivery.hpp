@@ -44,6 +44,7 @@ class BroadcastDelivery final : public Demand {
   TimePoint deadline = TimePoint::max();
   /// True until the manifest arrives and the first full copy can be planned.
   bool needs_plan = false;
+  /// Only phones need announcements; a pole gets its own statuses.
   bool has_phones = false;
   /// How many phones lacked the average block after its broadcast.
   double shortfall = 0;
@@ -58,6 +59,8 @@ class BroadcastDelivery final : public Demand {
   struct BlockState {
     std::uint8_t planned_count = 0;
     std::uint8_t next_symbol = 0;
+    /// The repair symbols from `next_symbol` on, in reverse order.
+    std::vector<Buffer> encoded_symbols;
   };
   struct LayerState {
     std::optional<TimePoint> due_at;
@@ -66,6 +69,8 @@ class BroadcastDelivery final : public Demand {
     unsigned next_block = 0;
     bool has_new_symbols = false;
   };
+
+  Frame build_next_symbol(unsigned block);
 
   BroadcastSender& sender_;
   std::vector<BlockState> blocks_;

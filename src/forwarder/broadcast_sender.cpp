@@ -9,6 +9,12 @@ namespace {
 constexpr std::uint8_t kAnnouncementCopyCount = 3;
 constexpr Duration kAnnouncementInterval = 15ms;
 constexpr Duration kHeldFrameInterval = DtimBatch::kPeriod / DtimBatch::kMaxFrameCount;
+/// Frames that fall due within this time share one wake-up.
+constexpr Duration kPacingQuantum = 5ms;
+/// A pole whose unicasts fail more often than fades explain has a hidden neighbour, and its batches
+/// harm that neighbour's phones in turn. Both then price their frames higher, and shed layers.
+constexpr double kUsualDeliveryRatio = 0.7;
+constexpr double kCollisionExponent = 4;
 /// The redundancy settles where this many phones lack the average block after its broadcast.
 constexpr double kShortfallTarget = 0.5;
 /// Each unicast burst costs a probe, and now and then the wait for a fade to end.
@@ -201,7 +207,7 @@ std::optional<Priority> BroadcastSender::select_batch() {
   }
   selected_layer_ = best_rank.first;
   if (selected_layer_ < kMaxLayerCount) return get_playback_priority(selected_layer_);
-  if (next_start != TimePoint::max()) face_.schedule_poll(next_start + 1ms);
+  if (next_start != TimePoint::max()) face_.schedule_poll(next_start + kPacingQuantum);
   return std::nullopt;
 }
 
@@ -281,7 +287,11 @@ bool BroadcastSender::has_hidden_senders() const {
 
 double BroadcastSender::get_frame_seconds() const {
   const double seconds = face_.get_frame_seconds(true);
-  return face_.are_broadcasts_held() ? std::max(seconds, to_seconds(kHeldFrameInterval)) : seconds;
+  if (!face_.are_broadcasts_held()) return seconds;
+  const double collision_factor =
+      kUsualDeliveryRatio / (1 - face_.get_monitor().get_failure_ratio());
+  return std::max(seconds, to_seconds(kHeldFrameInterval)) *
+         std::pow(std::max(collision_factor, 1.0), kCollisionExponent);
 }
 
 }  // namespace ridgecast

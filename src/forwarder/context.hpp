@@ -15,9 +15,6 @@ struct ForwarderContext : TransportContext {
   StreamTable streams;
   /// The most layers that this node passes on for playback.
   unsigned max_layer_count = kMaxLayerCount;
-  /// The neighbours that last looked for a peer. A phone answers only these, so that a request
-  /// sent by broadcast does not draw a reply from every phone in range.
-  boost::circular_buffer_space_optimized<LinkAddress> peer_clients{64};
   /// See TransportUsage.
   std::uint64_t requested_bytes = 0;
   std::uint64_t hit_bytes = 0;

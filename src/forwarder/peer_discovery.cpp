@@ -52,8 +52,6 @@ void PeerDiscovery::reject_peer(Neighbor peer, Duration duration) {
 
 void PeerDiscovery::on_query(Neighbor sender, ByteSpan body) {
   const auto query = decode_peer_message(body);
-  if (query && std::ranges::count(context_.peer_clients, sender.address) == 0)
-    context_.peer_clients.push_back(sender.address);
   if (!query || context_.config.sharing_kbps == 0 || offer_timer_.is_running() ||
       std::ranges::count(query->rejected_peers,
                          context_.link.get_properties(sender.face).local_address) > 0) {

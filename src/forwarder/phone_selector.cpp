@@ -22,7 +22,9 @@ class PhoneSelector final : public UpstreamSelector {
       return tl::unexpected(ErrorCode::no_route);
     if (!pole && !entry.upstream.neighbor && waited < kPoleTimeout && !peers_.has_peer())
       return std::nullopt;
-    return peers_.find_peer(entry.get_key(), !pole);
+    const std::optional<Neighbor> peer = peers_.find_peer(entry.get_key(), !pole);
+    if (peer) entry.upstream.target = to_peer_target(peer->address);
+    return peer;
   }
 
   void avoid_neighbor(Neighbor neighbor, Duration duration) override {

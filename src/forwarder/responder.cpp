@@ -20,6 +20,7 @@ constexpr Duration kGatherTime = 500ms;
 constexpr Duration kLateBaseLifetime = 1600ms;
 constexpr std::size_t kMaxJoinBacklog = 6;
 constexpr double kMaxLatecomerCount = 3;
+constexpr unsigned kMaxRepairBacklog = 48;
 constexpr Duration kRepairGatherTime = 30ms;
 
 bool is_base_nearly_due(const BlockRequest& request) {
@@ -49,7 +50,8 @@ Responder::Responder(ForwarderContext& context, PendingTable& table, Face& face)
       merger_(context, face, unicast_sender_, broadcast_sender_) {}
 
 void Responder::on_request(LinkAddress sender, BlockRequest request) {
-  if (context_.is_phone() && std::ranges::count(context_.peer_clients, sender) == 0)
+  // Otherwise a request sent by broadcast would draw a reply from every phone in range.
+  if (context_.is_phone() && request.target != to_peer_target(face_.get_properties().local_address))
     return context_.environment.counters.increment("drop.unsolicited_request");
   if (request.lifetime == 0s) {
     if (UnicastDelivery* delivery = unicast_sender_.find_delivery(sender, request.key))
@@ -60,7 +62,7 @@ void Responder::on_request(LinkAddress sender, BlockRequest request) {
   if (is_phone) {
     request.target = {};
     request.viewer_count = std::min(request.viewer_count, kMaxPhoneViewerCount);
-    if (is_base_nearly_due(request)) admission_.record_late_receiver(sender);
+    if (is_base_nearly_due(request)) on_late_request(sender, request);
     if (merger_.absorb_phone_request(sender, request)) return;
   } else {
     merger_.trim_pole_request(request);
@@ -87,6 +89,16 @@ void Responder::on_request(LinkAddress sender, BlockRequest request) {
     unicast_sender_.send_status(**delivery);
   }
   unicast_sender_.on_delivery_updated(**delivery);
+}
+
+void Responder::on_late_request(LinkAddress phone, BlockRequest& request) {
+  admission_.record_late_receiver(phone);
+  // No time remains for a held broadcast to fail again.
+  if (!face_.are_broadcasts_held() || !request.is_after_broadcast ||
+      unicast_sender_.get_active_count() >= kMaxRepairBacklog)
+    return;
+  request.is_unicast_only = true;
+  request.playback_layer_count = 1;
 }
 
 AirtimeReport Responder::update_admission() {

@@ -19,6 +19,8 @@ class Responder {
   double get_viewer_count() const { return admission_.get_phone_viewer_count(); }
 
  private:
+  /// Handles a request for a base layer that is nearly due.
+  void on_late_request(LinkAddress phone, BlockRequest& request);
   tl::expected<UnicastDelivery*, ErrorCode> accept_request(LinkAddress sender, bool is_phone,
                                                            const BlockRequest& request);
   bool is_within_quota(LinkAddress sender, bool is_phone, SegmentKey key) const;

@@ -8,7 +8,8 @@ namespace {
 constexpr Duration kPauseLead = 24ms;
 /// The estimate can be late by one aggregate and the driver's delay in reporting it.
 constexpr Duration kSubmissionLead = 6ms;
-constexpr Duration kPauseLag = 2ms;
+/// The estimate is a lower bound.
+constexpr Duration kPauseLag = 12ms;
 /// The preamble and the shortest wait for the channel.
 constexpr Duration kMinFrameOverhead = 54us;
 

@@ -62,12 +62,17 @@ Buffer remove_padding(ByteSpan symbol) {
 
 }  // namespace
 
-Buffer encode_repair_symbol(std::span<const Buffer> packets, std::uint8_t index) {
-  SymbolRows sum(1, std::ranges::max_element(packets, {}, &Buffer::size)->size());
+std::vector<Buffer> encode_repair_symbols(std::span<const Buffer> packets, unsigned first_index,
+                                          unsigned count) {
+  SymbolRows sums(count, std::ranges::max_element(packets, {}, &Buffer::size)->size());
   for (unsigned packet = 0; packet < packets.size(); ++packet) {
-    sum.add_multiples(packets[packet], [&](std::size_t) { return get_coefficient(index, packet); });
+    sums.add_multiples(packets[packet],
+                       [&](std::size_t row) { return get_coefficient(first_index + row, packet); });
   }
-  return Buffer(sum.get_row(0));
+  std::vector<Buffer> symbols;
+  symbols.reserve(count);
+  for (unsigned row = 0; row < count; ++row) symbols.emplace_back(sums.get_row(row));
+  return symbols;
 }
 
 bool recover_packets(std::span<Buffer> packets, std::span<const RepairSymbol> repair) {

@@ -15,8 +15,10 @@ struct RepairSymbol {
   Buffer bytes;
 };
 
-/// Returns repair symbol `index`, which must be at least `packets.size()`.
-Buffer encode_repair_symbol(std::span<const Buffer> packets, std::uint8_t index);
+/// Returns `count` repair symbols from `first_index`, which must be at least `packets.size()`. It
+/// reads the packets once for all of them.
+std::vector<Buffer> encode_repair_symbols(std::span<const Buffer> packets, unsigned first_index,
+                                          unsigned count);
 
 /// Fills the empty entries of `packets` from as many distinct `repair` symbols. Returns false if
 /// the symbols are too few or inconsistent in size, or a result is not a TLV element. The results

@@ -63,13 +63,15 @@ struct BlockRequest {
   std::uint16_t viewer_count = 0;
   /// Phones leave them zero.
   LayerBids bids{};
-  /// The node to route towards. Phones leave it zero.
+  /// The node to route towards. A phone leaves it zero, or names its peer with to_peer_target().
   NodeId target{};
   std::vector<MissingPackets> missing;
 
   /// Returns false if the request only asks again for lost packets.
   bool is_initial() const { return !has_manifest || sequence == 1; }
 };
+
+constexpr NodeId to_peer_target(LinkAddress peer) { return static_cast<NodeId>(peer); }
 
 /// Accepts or refuses a request. Broadcast, it announces that the segment will be broadcast.
 struct BlockStatus {

@@ -35,7 +35,7 @@ TEST(ErasureCodeTest, AnyKDistinctSymbolsGiveTheBlock) {
       if (index < packets.size()) {
         received[index] = packets[index];
       } else {
-        repair.push_back({index, encode_repair_symbol(packets, index)});
+        repair.push_back({index, encode_repair_symbols(packets, index, 1).front()});
       }
     }
     ASSERT_TRUE(recover_packets(received, repair)) << "seed " << seed;
@@ -47,7 +47,7 @@ TEST(ErasureCodeTest, AnyKDistinctSymbolsGiveTheBlock) {
 TEST(ErasureCodeTest, RejectsTooFewRepeatedOrTruncatedSymbols) {
   std::mt19937 random(1);
   std::vector<Buffer> packets = make_block(random, 5);
-  const RepairSymbol first{5, encode_repair_symbol(packets, 5)};
+  const RepairSymbol first{5, encode_repair_symbols(packets, 5, 1).front()};
   const RepairSymbol truncated{6, Buffer(ByteSpan(first.bytes).first(10))};
   packets[1] = packets[3] = {};
   EXPECT_FALSE(recover_packets(packets, std::array{first}));
