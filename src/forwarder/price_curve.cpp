@@ -18,8 +18,8 @@ constexpr double kDenseKeepLoad = 0.82;
 constexpr double kSparseNeighborCount = 3;
 constexpr double kDenseNeighborCount = 7;
 /// On a device's only radio most video is broadcast, and a collision causes no retry.
-constexpr double kSingleRadioAddLoad = 0.65;
-constexpr double kSingleRadioKeepLoad = 1.1;
+constexpr double kSingleRadioAddLoad = 0.9;
+constexpr double kSingleRadioKeepLoad = 1.3;
 
 constexpr double kAddToKeepPriceRatio = 12;
 constexpr double kMaxOverload = 2;

@@ -22,7 +22,6 @@ class FeedbackGate {
   void record_transmission(TimePoint now, double busy_ratio, Random& random);
   /// Refunds the last transmission, since a cell that carries replies has not collapsed.
   void record_reply();
-  void reset_backoff();
 
  private:
   double crowd_size_ = 0;

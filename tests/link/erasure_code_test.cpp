@@ -29,13 +29,15 @@ TEST(ErasureCodeTest, AnyKDistinctSymbolsGiveTheBlock) {
     std::iota(indices.begin(), indices.end(), 0);
     std::ranges::shuffle(indices, random);
 
+    const std::vector<Buffer> encoded =
+        encode_repair_symbols(packets, packets.size(), indices.size() - packets.size());
     std::vector<Buffer> received(packets.size());
     std::vector<RepairSymbol> repair;
     for (const std::uint8_t index : std::span(indices).first(packets.size())) {
       if (index < packets.size()) {
         received[index] = packets[index];
       } else {
-        repair.push_back({index, encode_repair_symbols(packets, index, 1).front()});
+        repair.push_back({index, encoded[index - packets.size()]});
       }
     }
     ASSERT_TRUE(recover_packets(received, repair)) << "seed " << seed;
