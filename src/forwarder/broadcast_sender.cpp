@@ -213,11 +213,14 @@ std::optional<Priority> BroadcastSender::select_batch() {
 
 void BroadcastSender::send_batch(std::size_t /*max_frame_count*/) {
   const TimePoint now = context_.now();
-  face_.transmit_frame(kBroadcastAddress,
-                       selected_delivery_->build_next_frame(selected_layer_, now));
-  if (face_.are_broadcasts_held())
+  // Held frames take no room in the driver's queue, so all that are due go together.
+  do {
+    face_.transmit_frame(kBroadcastAddress,
+                         selected_delivery_->build_next_frame(selected_layer_, now));
+    if (!face_.are_broadcasts_held()) return;
     next_held_frame_at_ =
         std::max(next_held_frame_at_, now - DtimBatch::kPeriod) + kHeldFrameInterval;
+  } while (select_batch());
 }
 
 void BroadcastSender::on_delivery_updated(BroadcastDelivery& delivery) {

@@ -15,6 +15,8 @@ constexpr Duration kGatedFrameLifetime = 600ms;
 constexpr std::size_t kAddresseeSize = 5 + sizeof(LinkAddress);
 constexpr Duration kUnicastReplyInterval = 14ms;
 constexpr unsigned kUnicastReplyBurst = 20;
+/// The driver's queue has to drain before each DTIM beacon.
+constexpr unsigned kMaxQueuedReplyCount = 6;
 
 }  // namespace
 
@@ -55,13 +57,17 @@ void ControlOutbox::reset_gate() {
 std::optional<Priority> ControlOutbox::select_batch() {
   if (!budget_ || queue_.empty() || queue_.front().destination == kBroadcastAddress)
     return std::nullopt;
+  if (face_.are_broadcasts_held() &&
+      face_.get_free_frame_count() + kMaxQueuedReplyCount <= face_.get_properties().queue_frames)
+    return std::nullopt;
   return Priority::base_layer;
 }
 
 void ControlOutbox::send_batch(std::size_t /*max_frame_count*/) {
-  // Another source may have queued the frame since flush_frames().
-  if (budget_->try_consume(environment_.now())) return transmit_front();
   drop_oldest_frames(kMaxPoleBacklog);
+  // A held reply would come after several retries, and unicasts cannot starve held video.
+  if (face_.are_broadcasts_held() || budget_->try_consume(environment_.now()))
+    return transmit_front();
 
   Frame packed;
   while (!queue_.empty() && queue_.front().frame.fragment.empty() &&

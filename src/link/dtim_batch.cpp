@@ -3,9 +3,6 @@
 namespace ridgecast {
 namespace {
 
-/// The pause starts this long before the beacon, in which time most unicasts succeed or are
-/// dropped.
-constexpr Duration kPauseLead = 24ms;
 /// The estimate can be late by one aggregate and the driver's delay in reporting it.
 constexpr Duration kSubmissionLead = 6ms;
 /// The estimate is a lower bound.
@@ -28,7 +25,7 @@ void DtimBatch::record_drain(TimePoint now) {
 
 void DtimBatch::submit_frames(LinkDevice& device, Random& random, TimePoint now) {
   skip_missed_beacons(now);
-  if (frames_.empty() || now < beacon_at_ - kPauseLead || device.get_queue_depth() > 0) return;
+  if (frames_.empty() || now < beacon_at_ - pause_lead_ || device.get_queue_depth() > 0) return;
   held_at_ = now;
   held_airtime_ = {};
   // In random order, a fade or a hidden pole's batch costs each block the same share.
@@ -41,21 +38,24 @@ void DtimBatch::submit_frames(LinkDevice& device, Random& random, TimePoint now)
   }
   paused_until_ = beacon_at_ + kPauseLag;
   beacon_at_ += kPeriod;
+  pause_lead_ = std::max(pause_lead_ * 3 / 4, kMinPauseLead);
 }
 
 bool DtimBatch::are_unicasts_paused(TimePoint now) const {
-  return now < paused_until_ || (!frames_.empty() && now >= beacon_at_ - kPauseLead);
+  return now < paused_until_ || (!frames_.empty() && now >= beacon_at_ - pause_lead_);
 }
 
 std::optional<TimePoint> DtimBatch::get_next_event_time(TimePoint now) const {
   if (now < paused_until_) return paused_until_;
   if (frames_.empty()) return std::nullopt;
-  return beacon_at_ - (are_unicasts_paused(now) ? kSubmissionLead : kPauseLead);
+  return beacon_at_ - (are_unicasts_paused(now) ? kSubmissionLead : pause_lead_);
 }
 
 void DtimBatch::skip_missed_beacons(TimePoint now) {
   const Duration overdue = now + kSubmissionLead - beacon_at_;
-  if (overdue >= 0s) beacon_at_ += (overdue / kPeriod + 1) * kPeriod;
+  if (overdue < 0s) return;
+  if (!frames_.empty()) pause_lead_ = std::min(2 * pause_lead_, kPeriod);
+  beacon_at_ += (overdue / kPeriod + 1) * kPeriod;
 }
 
 }  // namespace ridgecast

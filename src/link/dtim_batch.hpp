@@ -31,11 +31,16 @@ class DtimBatch {
   std::optional<TimePoint> get_next_event_time(TimePoint now) const;
 
  private:
+  /// On a quiet channel, most unicasts succeed or are dropped within this time.
+  static constexpr Duration kMinPauseLead = 24ms;
+
   void skip_missed_beacons(TimePoint now);
 
   std::vector<Frame> frames_;
   /// The estimated time of the beacon for which `frames_` wait.
   TimePoint beacon_at_;
+  /// The pause starts this long before the beacon. Each missed beacon doubles it.
+  Duration pause_lead_ = kMinPauseLead;
   TimePoint paused_until_;
   /// The last time at which the driver is known to have held the previous batch, and the least
   /// channel time that it needs.

@@ -28,7 +28,7 @@ class DtimBatchTest : public testing::Test {
 
   DtimBatch batch;
   HoldingDevice device;
-  Random random{1};
+  SeededRandom random{1};
   TimePoint now = TimePoint{} + 1100ms;
 };
 
@@ -43,13 +43,13 @@ TEST_F(DtimBatchTest, WaitsForTheDriverQueueToDrain) {
   EXPECT_EQ(device.held_count, DtimBatch::kMaxFrameCount);
 }
 
-TEST_F(DtimBatchTest, SkipsABeaconWhileAUnicastIsBeingRetried) {
+TEST_F(DtimBatchTest, PausesEarlierAfterMissingABeacon) {
   device.queue_depth = 1;
   fill_batch();
   const TimePoint missed_at = batch.get_next_event_time(now).value();
   batch.submit_frames(device, random, missed_at);
   EXPECT_FALSE(batch.are_unicasts_paused(missed_at));
-  EXPECT_EQ(batch.get_next_event_time(missed_at), now + DtimBatch::kPeriod);
+  EXPECT_EQ(batch.get_next_event_time(missed_at), now + DtimBatch::kPeriod - 24ms);
 }
 
 TEST_F(DtimBatchTest, LearnsTheBeaconPhaseFromDrains) {

@@ -8,7 +8,7 @@ namespace {
 /// Returns how many times a second an eager phone transmits on an idle channel.
 double measure_frame_rate(double crowd_size, bool gets_replies) {
   constexpr Duration kDuration = 600s;
-  Random random(1);
+  SeededRandom random(1);
   FeedbackGate gate;
   gate.record_crowd_size(crowd_size);
   double frame_count = 0;
@@ -31,7 +31,7 @@ TEST(FeedbackGateTest, AnsweredTransmissionsAreNotLimitedToTheShare) {
 }
 
 TEST(FeedbackGateTest, BacksOffOnASaturatedChannelBeforeTheCrowdIsCounted) {
-  Random random(1);
+  SeededRandom random(1);
   FeedbackGate gate;
   TimePoint now;
   for (int attempt = 0; attempt < 8; ++attempt) {
