@@ -14,7 +14,7 @@ constexpr Duration kPacingQuantum = 5ms;
 /// A pole whose unicasts fail more often than fades explain has a hidden neighbour, and its batches
 /// harm that neighbour's phones in turn. Both then price their frames higher, and shed layers.
 constexpr double kUsualDeliveryRatio = 0.7;
-constexpr double kCollisionExponent = 4;
+constexpr double kCollisionExponent = 3;
 /// The redundancy settles where this many phones lack the average block after its broadcast.
 constexpr double kShortfallTarget = 0.5;
 /// Each unicast burst costs a probe, and now and then the wait for a fade to end.
@@ -27,7 +27,7 @@ constexpr double kMinRedundancy = 1.2;
 constexpr double kMaxRedundancy = 2.4;
 /// A hidden pole that destroyed a broadcast may destroy its repair too. So where there can be one,
 /// up to this much more channel time is spent on unicasts, which the radio itself retries.
-constexpr double kRepairPenaltySeconds = 0.15;
+constexpr double kRepairPenaltySeconds = 0.06;
 /// The time over which a layer's symbols are spread: much longer than a fade, unless poles share
 /// the radio. They wait to relay the layer, and a slow broadcast would overlap those of hidden
 /// poles.
@@ -108,7 +108,7 @@ BroadcastDelivery* BroadcastSender::merge_deliveries(std::span<UnicastDelivery* 
         plan.unicast_frame_count * admission_.get_unicast_frame_seconds() +
         (delivery_count - 1) * kBurstOverheadSeconds;
     const bool is_risky_repair =
-        has_hidden_senders() && broadcast != nullptr && plan.added_symbol_count > 0;
+        face_.has_hidden_senders() && broadcast != nullptr && plan.added_symbol_count > 0;
     const double broadcast_seconds =
         plan.added_symbol_count * face_.get_frame_seconds(true) * kOverhearingDiscount +
         (is_risky_repair ? kRepairPenaltySeconds : 0);
@@ -282,10 +282,6 @@ void BroadcastSender::record_symbols(const BroadcastDelivery& delivery, FlowKey 
 
 Duration BroadcastSender::get_layer_span() const {
   return face_.get_properties().is_backbone ? kSingleRadioLayerSpan : kLayerSpan;
-}
-
-bool BroadcastSender::has_hidden_senders() const {
-  return face_.are_broadcasts_held() || face_.get_properties().is_backbone;
 }
 
 double BroadcastSender::get_frame_seconds() const {

@@ -40,8 +40,6 @@ class BroadcastSender final : public TrafficSource {
   void send_due_announcements();
   void plan_full_copy(BroadcastDelivery& delivery);
   void record_symbols(const BroadcastDelivery& delivery, FlowKey flow, double symbol_count);
-  /// Returns true if other poles may send long bursts that this one cannot sense.
-  bool has_hidden_senders() const;
   double get_frame_seconds() const;
 
   ForwarderContext& context_;

@@ -46,9 +46,8 @@ void ChannelBudget::update_budget(AirtimeReport& report, Lateness lateness) {
   smoothed_load_ = std::lerp(smoothed_load_, std::max(load, 0.0), kLoadGain);
   planned_load_ *= kPlannedLoadDecay;
   report.price = curve.compute_price(smoothed_load_, playback.viewer_count);
-  if (has_hidden_terminals(face_.get_properties())) update_growth_surcharge(playback.viewer_count);
-  if (playback.airtime == 0 && has_hidden_terminals(face_.get_properties()) &&
-      face_.has_radio_statistics())
+  if (face_.has_hidden_senders()) update_growth_surcharge(playback.viewer_count);
+  if (playback.airtime == 0 && face_.has_hidden_senders() && face_.has_radio_statistics())
     first_add_at_ = now + kColdStartTime;
   price_ = average_prices(report.price);
   is_overloaded_ = price_ > curve.compute_price(curve.get_keep_load(), playback.viewer_count);

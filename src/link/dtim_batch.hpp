@@ -11,8 +11,9 @@ namespace ridgecast {
 /// retrying, which can slow them eightfold. So a face pauses unicasts shortly before each beacon,
 /// and hands the batch over once the driver's queue is empty.
 ///
-/// No driver reports the time of the beacon. But a unicast that completes before the batch could
-/// have been sent proves that the beacon is still to come, and each one moves the estimate later.
+/// No driver reports the time of the beacon. But no unicast completes while a batch is on the air,
+/// so each one that does excludes the phases just before it. The estimate is the first that
+/// remains.
 class DtimBatch {
  public:
   /// hostapd's defaults. Its buffer holds 128 frames, of which control frames need a few.
@@ -42,10 +43,11 @@ class DtimBatch {
   /// The pause starts this long before the beacon. Each missed beacon doubles it.
   Duration pause_lead_ = kMinPauseLead;
   TimePoint paused_until_;
-  /// The last time at which the driver is known to have held the previous batch, and the least
-  /// channel time that it needs.
-  TimePoint held_at_;
-  Duration held_airtime_{};
+  /// When the previous batch was handed over, and the least channel time that it needs.
+  TimePoint submitted_at_;
+  Duration submitted_airtime_{};
+  /// By phase within the period.
+  std::vector<TimePoint> excluded_until_;
 };
 
 }  // namespace ridgecast

@@ -27,6 +27,11 @@ class Face {
   /// Returns true if the driver holds broadcasts for the DTIM beacon, outside its queue.
   bool are_broadcasts_held() const { return are_broadcasts_held_; }
   LossyOutbox& get_lossy_outbox() { return lossy_outbox_; }
+  /// Returns true if other poles may send long bursts that this node cannot sense.
+  bool has_hidden_senders() const {
+    return are_broadcasts_held_ ||
+           (get_properties().is_backbone && !get_properties().is_point_to_point);
+  }
   DtimBatch& get_dtim_batch() { return dtim_batch_; }
 
   void set_authenticator(MessageAuthenticator& authenticator) { authenticator_ = &authenticator; }

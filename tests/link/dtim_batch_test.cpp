@@ -54,6 +54,7 @@ TEST_F(DtimBatchTest, PausesEarlierAfterMissingABeacon) {
 
 TEST_F(DtimBatchTest, LearnsTheBeaconPhaseFromDrains) {
   for (const Duration offset : {50ms, 120ms, 190ms}) {
+    batch = {};
     fill_batch();
     const TimePoint beacon_at = now + offset;
     for (; now < beacon_at; now += 3ms) {

@@ -23,7 +23,7 @@ TEST(LastHopTest, HiddenPolesInPowerSaveServeOneCrowd) {
     watch = ["/site/*"]
     start_s = [10, 20]
   )",
-                 600);
+                 400);
 }
 
 TEST(LastHopTest, OneRadioFeedsPolesAndPhonesWithOneBroadcast) {
@@ -38,7 +38,7 @@ TEST(LastHopTest, OneRadioFeedsPolesAndPhonesWithOneBroadcast) {
     watch = ["/site/main"]
     start_s = [10, 20]
   )",
-                 800);
+                 550);
 }
 
 }  // namespace
