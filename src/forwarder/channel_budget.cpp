@@ -28,7 +28,7 @@ constexpr double kBaseSlackFactor = 4.5;
 /// While an audience grows, a new layer pays in advance for the viewers to come.
 constexpr double kViewerCountGain = 0.15;
 constexpr double kSteadyGrowthFactor = 1.2;
-constexpr double kGrowthPrice = 2.5;
+constexpr double kGrowthPrice = 2;
 
 }  // namespace
 

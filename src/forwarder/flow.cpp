@@ -91,6 +91,8 @@ LayerBids Flow::compute_upstream_bids(double factor) const {
 }
 
 double Flow::get_frame_seconds() const {
+  // A new branch catches up on a few live segments at once, but then takes one at a time.
+  if (is_for_pole_ && stream_->is_running_feed()) return budget_.get_unicast_frame_seconds();
   return std::max(frame_seconds_.get_rate(2), budget_.get_unicast_frame_seconds());
 }
 

@@ -11,8 +11,8 @@ constexpr double kExclusiveAddLoad = 0.95;
 constexpr double kExclusiveKeepLoad = 1.06;
 /// A few senders take turns well. Among many, each waits for several that do not hear one another,
 /// and its backoffs hardly advance once the channel is 85% busy.
-constexpr double kSparseAddLoad = 0.72;
-constexpr double kSparseKeepLoad = 0.835;
+constexpr double kSparseAddLoad = 0.745;
+constexpr double kSparseKeepLoad = 0.84;
 constexpr double kDenseAddLoad = 0.51;
 constexpr double kDenseKeepLoad = 0.82;
 constexpr double kSparseNeighborCount = 3;

@@ -1,6 +1,5 @@
 #pragma once
 
-#include "forwarder/airtime_report.hpp"
 #include "link/link_device.hpp"
 
 namespace ridgecast {

@@ -50,7 +50,7 @@ TEST(ScaleFailureTest, BroadcastAndSuppressionPreventARequestStorm) {
             5 * get_metric(enabled, "/airtime_s/request"));
 }
 
-TEST(ScaleFailureTest, AdmissionAndDampingReduceLayerHerding) {
+TEST(ScaleFailureTest, AdmissionAndDampingPreventLayerHerding) {
   const Scenario scenario = parse_scenario(R"(
     duration_s = 180
     relays.positions = [[80, 0], [160, 0], [230, 40], [230, -40]]
@@ -76,8 +76,37 @@ TEST(ScaleFailureTest, AdmissionAndDampingReduceLayerHerding) {
   EXPECT_TRUE(enabled.has_passed());
   for (const auto* metric : {"/herd_swing_count", "/layer_switches_per_min/mean"})
     EXPECT_GT(get_metric(disabled, metric), 2 * get_metric(enabled, metric)) << metric;
+  EXPECT_LE(get_metric(enabled, "/herd_swing_count"), 1);
   // Playing only the 300 kbps base layer would be stable too.
-  EXPECT_GT(get_metric(enabled, "/played_kbps/mean"), 600);
+  EXPECT_GT(get_metric(enabled, "/played_kbps/mean"), 1100);
+}
+
+TEST(ScaleFailureTest, ACrowdOutbidsALoneViewerOfAnotherFeed) {
+  const CheckResult result = measure_scenario(parse_scenario(R"(
+    duration_s = 90
+    relays.positions = [[80, 0], [160, 0], [240, 0]]
+    radio.backbone = { broadcast_mbps = 12, unicast_mbps = 18, aggregation_frames = 8 }
+    cameras = [{ name = "/site/main", position = [10, 10] },
+               { name = "/site/river", position = [10, -10] }]
+    [[audience]]
+    name = "lone"
+    count = 1
+    area = { center = [240, 0], radius_m = 20 }
+    watch = ["/site/river"]
+    start_s = [10, 11]
+    [[audience]]
+    name = "crowd"
+    count = 30
+    area = { center = [160, 0], radius_m = 20 }
+    watch = ["/site/main"]
+    start_s = [30, 32]
+  )"));
+  EXPECT_EQ(get_metric(result, "/good_session_ratio"), 1);
+  const Session& lone = std::ranges::min(
+      result.sessions, {}, [](const Session& session) { return session.period.start; });
+  EXPECT_GE(lone.get_layer_count(29s), 3);
+  EXPECT_LE(lone.get_layer_count(80s), 2);
+  EXPECT_GT(get_metric(result, "/groups/crowd/played_kbps/mean"), 1100);
 }
 
 TEST(ScaleFailureTest, RankingByBenefitHalvesTheBaseLayerMissesOfLru) {

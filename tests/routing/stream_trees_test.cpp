@@ -44,6 +44,28 @@ TEST_F(StreamTreesTest, ExcludedParentIsReplacedForLaterSegments) {
   EXPECT_EQ(router.select_next_hop(tree.origin, kStream, {}), alternate);
 }
 
+TEST(StreamTrunkTest, PoleMovesToTheParentThatServesACrowd) {
+  constexpr StreamId kStream{1};
+  RouterMesh mesh;
+  const NodeId origin = mesh.add_publisher({0, 0}).get_id();
+  RouterNode& north = mesh.add_pole({60, 50});
+  RouterNode& south = mesh.add_pole({60, -50});
+  RouterNode& child = mesh.add_pole({120, 0});
+  mesh.run_for(5s);
+  for (const RouterNode* trunk : {&north, &south}) {
+    for (int segment = 0; segment < 5; ++segment) {
+      for (RouterNode* pole : {&north, &south, &child}) {
+        Router& router = pole->get_router();
+        ASSERT_TRUE(router.select_next_hop(origin, kStream, {}));
+        router.mark_stream_watched(kStream, origin);
+        router.set_stream_viewer_count(kStream, origin, pole == trunk ? 100 : 1);
+      }
+      mesh.run_for(2s);
+    }
+    EXPECT_EQ(child.get_router().select_next_hop(origin, kStream, {}), trunk->to_neighbor());
+  }
+}
+
 TEST_F(StreamTreesTest, FullTableStillRoutesAndEmptiesAgain) {
   RouterNode& pole = mesh.nodes[55];
   const auto select_next_hops = [&](std::uint64_t first_stream, std::size_t count) {
