@@ -17,6 +17,9 @@ constexpr double kInterferingHopCount = 3;
 constexpr double kConcurrentRaiseCount = 1.4;
 constexpr double kPlannedLoadDecay = 0.7;
 constexpr double kLoadGain = 0.5;
+/// Shares of the price that a refused layer would pay.
+constexpr double kMinKeepPriceShare = 0.08;
+constexpr double kMinAddPriceShare = 0.2;
 
 /// An audience's first requests all miss the caches, before any price reflects them. So a channel
 /// that was idle carries only base layers for this long.
@@ -68,14 +71,15 @@ double ChannelBudget::get_unicast_frame_seconds() const {
 }
 
 double ChannelBudget::get_keep_price() const {
-  return price_ * get_curve().compute_factor(std::min(planned_load_, 0.0));
+  return std::max(price_ * get_curve().compute_factor(std::min(planned_load_, 0.0)),
+                  kMinKeepPriceShare * refused_price_);
 }
 
 double ChannelBudget::get_add_price(double airtime) const {
   if (context_.now() < first_add_at_) return HUGE_VAL;
   // A channel with no viewers has no price yet, but its first layer must fit too.
   const PriceCurve curve = get_curve();
-  return growth_surcharge_ +
+  return growth_surcharge_ + kMinAddPriceShare * refused_price_ +
          std::max(price_, curve.compute_price(smoothed_load_, 1)) *
              curve.compute_add_factor(std::max(planned_load_, 0.0) + get_load_change(airtime));
 }

@@ -25,6 +25,9 @@ class ChannelBudget {
   double get_keep_price() const;
   /// Returns the same for adding a layer that takes `airtime`, at the load that it would cause.
   double get_add_price(double airtime) const;
+  /// Sets the highest price that a refused layer would pay. A large layer never raises the load, so
+  /// much less valuable ones would otherwise keep the airtime that it needs.
+  void set_refused_price(double price) { refused_price_ = price; }
   /// Records a change of this face's airtime that the reports and the busy time do not show yet.
   void record_change(double airtime) { planned_load_ += get_load_change(airtime); }
   /// Returns true if the price is so high that layers of average value must go.
@@ -58,6 +61,7 @@ class ChannelBudget {
   double planned_load_ = 0;
   double earlier_viewer_count_ = 0;
   double price_ = 0;
+  double refused_price_ = 0;
   double growth_surcharge_ = 0;
   bool is_overloaded_ = false;
   TimePoint first_add_at_;

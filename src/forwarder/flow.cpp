@@ -81,6 +81,10 @@ bool Flow::is_active() const { return context_.now() - last_request_at_ <= kFlow
 
 bool Flow::has_expired() const { return context_.now() - last_request_at_ > kFlowLifetime; }
 
+double Flow::get_refused_price() const {
+  return ceiling_ < kMaxLayerCount ? bids_[ceiling_] / get_charged_airtime(ceiling_ + 1) : 0;
+}
+
 LayerBids Flow::compute_upstream_bids(double factor) const {
   LayerBids bids = bids_;
   for (unsigned layer = 1; layer < kMaxLayerCount; ++layer) {
@@ -98,6 +102,12 @@ double Flow::get_frame_seconds() const {
 
 double Flow::get_airtime(unsigned layer_count) const {
   return compute_frame_rate(*stream_, layer_count) * get_frame_seconds();
+}
+
+double Flow::get_charged_airtime(unsigned layer_count) const {
+  // A pole's bids are for one copy of each segment, however fast it fetches a clip.
+  return compute_charged_frame_rate(*stream_, layer_count) *
+         (is_for_pole_ ? budget_.get_unicast_frame_seconds() : get_frame_seconds());
 }
 
 unsigned Flow::get_used_layer_count() const {
@@ -118,11 +128,7 @@ double Flow::compute_surplus(unsigned layer_count, unsigned established_layer_co
       layer_count <= established_layer_count
           ? budget_.get_keep_price()
           : budget_.get_add_price(get_airtime(layer_count) - get_airtime(established_layer_count));
-  // A pole's bids are for one copy of each segment, however fast it fetches a clip.
-  const double frame_seconds =
-      is_for_pole_ ? budget_.get_unicast_frame_seconds() : get_frame_seconds();
-  return bids_[layer_count - 1] -
-         price * frame_seconds * compute_charged_frame_rate(*stream_, layer_count);
+  return bids_[layer_count - 1] - price * get_charged_airtime(layer_count);
 }
 
 void Flow::offer_layers(unsigned moved_layer_count) {

@@ -31,6 +31,8 @@ class Flow {
   double get_used_airtime() const { return get_airtime(get_used_layer_count()); }
   /// Returns the bid for each unit of airtime of the top layer in use.
   double get_value() const { return bids_[get_used_layer_count() - 1] / get_used_airtime(); }
+  /// Returns the price that the first layer above the ceiling would pay.
+  double get_refused_price() const;
   /// Returns what is left of the bids once this hop is paid, times `factor`.
   LayerBids compute_upstream_bids(double factor) const;
 
@@ -38,6 +40,7 @@ class Flow {
   /// Returns the channel time of all the copies of one frame.
   double get_frame_seconds() const;
   double get_airtime(unsigned layer_count) const;
+  double get_charged_airtime(unsigned layer_count) const;
   unsigned get_used_layer_count() const;
   /// Returns how many layers pay the keep price: those in use, and those just offered.
   unsigned get_established_layer_count() const;

@@ -94,13 +94,16 @@ AirtimeReport LayerAdmission::update_ceilings(bool has_transfer_backlog) {
   base_seconds_.advance_interval();
   report.load.base_airtime = base_seconds_.get_rate(2) / to_seconds(kSegmentDuration);
   std::vector<Flow*> active_flows;
+  double refused_price = 0;
   for (auto& [key, flow] : flows_) {
     flow.advance_interval();
     if (!flow.is_active()) continue;
     report.load.airtime += flow.get_used_airtime();
     report.load.viewer_count += flow.get_viewer_count();
+    if (!key.is_catch_up) refused_price = std::max(refused_price, flow.get_refused_price());
     active_flows.push_back(&flow);
   }
+  budget_.set_refused_price(refused_price);
   budget_.update_budget(report, std::exchange(lateness_, {}));
   viewer_count_ = report.load.viewer_count;
   late_receivers_.clear();
