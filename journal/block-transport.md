@@ -41,9 +41,15 @@ times. A node sees only its queue's depth, but that is enough to send one frame 
 | Poll eagerly for a frozen player | Helped the fast backbone a little; single-radio fell from 0.989 to 0.947 good. The wait now scales with the link's frame time |
 | Serve a receiver that has just passed its probe before the others | No gain; tried together with a faster budget recovery, which made things worse |
 
-Slotted schedules were only estimated. Senders up to 220 m apart can conflict, which needs about 25 colours
-on this grid, or 10 Mbit/s for each pole and 200 ms for each hop. That looked no better than probing, but
-22% of frames still collide and the roofline is 1.8 times our rate, so it is the next thing to try.
+Under a fixed overload (a reduced festival-full at a fixed price), the busiest 1% of poles spent 72% of their time
+waiting for a probe, because a backoff advances only in idle slots. Nothing moved the 5.2 M frames delivered by more than
+3%: staggering feeds or layers by up to 1 s, staying with a confirmed receiver, or accepting slow probes. No probing at all
+lost 11%. Pacing enhancement layers to keep the channel a quarter idle made 2 to 20 times as many segments late.
+Choosing [which layers to send](layer-admission.md) gained far more than any of these.
+
+Slotted schedules were only estimated. Senders up to 190 m apart conflict, so a schedule by hashed election
+keeps about 0.47 transmissions going in each interference range, against about 0.4 useful ones now. Reservations could reach
+0.7, but a frame of 50 slots adds 100 ms or more to each of 15 hops.
 
 ## Crowds
 

@@ -11,10 +11,11 @@ swung with a period of about 35 s. A storm of joins wound the price up so far th
 layer for the rest of the run (367 kbps) on a channel that was one third busy. The last commit with it is the
 parent of "Admit layers against shared demand curves instead of a price".
 
-## Shared demand curves: chosen
+## Shared demand curves: replaced
 
 A pole knows what its flows cost, so it need not discover that by feedback. Summing the neighbours' curves
 gives a threshold at once and has no integrator. The first version gave 1,268 kbps, and 1,488 on front-row.
+Commit 8c4e039 has the last version, with the constants that this section names.
 
 | variation | result |
 | --- | --- |
@@ -42,13 +43,46 @@ share left a 20 s clip unacknowledged after 15 s. So the share starts at 25% and
 Letting that decay apply to poles on an idle backbone made acknowledged layers miss their 10 s deadline on 8 of 1,000
 random sites, so there it applies only to publishers.
 
+## Bids against a price curve: chosen
+
+The demand curves left 4 to 6 layer switches a minute and 503 kbps on festival-full. Two bounds showed where to look:
+a tenfold faster access radio changed nothing (1,449 against 1,377 kbps), and a tenfold faster backbone gave 2,555.
+With admission off, the backbone delivered only 24% more frames. So the airtime was being spent on the wrong layers.
+Each hop judged only its own link, so one viewer eight hops out got as much as one viewer one hop out. Worse, viewer
+counts were averaged over 8 s at each hop and restarted at 1 after each change of parent.
+
+"Festival" below is the first 90 to 100 s of festival-1000. "Reduced" is festival-full for 64 to 75 s with 15 to 30% of its crowds.
+
+| step | festival: kbps, switches a minute | reduced | backbone frames on the festival |
+| --- | --- | --- | --- |
+| demand curves | 1,377, 3.7 | 620, 4.2 | 9.8 M |
+| bids against one fixed price, chosen for each scenario | 1,410, 3.9 | 631, 2.9 | 7.4 M |
+| a price that integrates the busy ratio | 1,252, 4.9 | 627, 4.5 | 9.5 M |
+| price = viewers x load^2, keeping at a quarter of it | 1,689, 3.3, but 0.95 good | collapses in a 10 s ramp | 10.6 M |
+| a steep price for keeping, and a surcharge while the audience grows | 1,592, 2.5 | 804, 3.8 | 8.2 M |
+| one exponential curve; a pause only for a base layer that is nearly due | 1,547, 1.9 | 830, 2.1 | 7.9 M |
+
+The integrator swung again, as in our first attempt. Scaling by the viewers is what lets one memoryless curve serve 590
+and 10,000 of them. Pausing enhancement layers for any base layer that had waited 550 ms caused a third of all switches.
+
+| further change, by itself | result |
+| --- | --- |
+| Prefer parents with many viewers | festival +3%; reduced, no change |
+| Count a clip's later viewers | reduced 881 to 923 kbps, but the worst feed fell from 577 to 415 |
+| Charge by rate^1.5 in place of rate | worst feed 570 to 639, mean 801 to 789; we use 1.35 |
+| Bid viewers^0.8 | favours lone walkers, who are expensive: festival-full 652 / 383 (mean / worst feed). Removed |
+| Equalise feeds within each pole instead | festival-full, seed 2: 786 / 390 before; 756 / 510 after, in an 84 s run |
+| Count a neighbourhood's base airtime twice above 18% | starved the main stage of festival-full; it now applies to single hops |
+| Apply a lower ceiling to requests already made | layer-herding had no swing on 6 of 8 seeds, against 0 of 6 |
+| Let only phones' losses, not a join burst's queue, imply a hidden pole | front-row 2,118 to 2,605 |
+| Raise the dense loads from 51 / 82% to 56 / 84% | under 3% more bitrate, and several times the late segments |
+
+A test written for the design's main claim failed: a lone viewer kept 1,500 kbps while a later crowd stayed at 750.
+The crowd's layer was too large to add, so the load never rose and nobody was displaced. Hence the price floor from
+refused layers.
+
 ## Open
 
-- Layer switches are 4 to 6 a minute against a target of 2. A viewer's ceiling is the lowest of about ten, and
-  replays make each neighbourhood's load jump.
-- On layer-herding both feeds ran at 1,500 kbps for most of a minute in some runs, but one late base layer pauses all
-  enhancement layers, and budget and receivers then recover slowly. Builds ranged from 590 to 1,250 kbps.
-- On a reduced layer-herding (four seeds, mean 745 kbps), ignoring the busy ratio gave 890, and delay limits that
-  grow with the link's frame time 900, with one seed at 0.975 good. A 10 s hold with faster recovery gave 1,020 but
-  more swings. Tolerating 2.3 s of enhancement delay on the access radio took one front-row seed from 2,094 to
-  2,461 kbps and left another unchanged. The first (below five neighbours) and the last are in.
+layer-herding now steps cleanly from 1,500 to 750 kbps and back, but its first 8 to 12 s are at lower layers. Perfect
+steps would average 1,245 kbps, so the target of 1,200 leaves room for only about 6 s of that. A shorter cold start
+(2 s) let both cameras add layers at once: 1,129 against 1,159 kbps, with more swings.
