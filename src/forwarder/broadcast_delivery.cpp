@@ -88,6 +88,8 @@ Frame BroadcastDelivery::build_next_frame(unsigned layer, TimePoint now) {
     block = layout.first_block + state.next_block++ % layout.block_count;
   } while (blocks_[block].planned_count == 0);
   *state.due_at += (state.finish_at - *state.due_at) / state.planned_count--;
+  // Otherwise a later top-up would seem to have waited since this time.
+  if (state.planned_count == 0) state.due_at.reset();
   return build_next_symbol(block);
 }
 
