@@ -37,30 +37,35 @@ StaticFiles::StaticFiles(const std::filesystem::path& root) {
   }
   for (const auto& entry : std::filesystem::recursive_directory_iterator(root)) {
     if (!entry.is_regular_file()) continue;
-    bodies_by_path_["/" + entry.path().lexically_relative(root).generic_string()] =
-        http::create_body(read_small_file(entry.path()));
+    files_by_path_["/" + entry.path().lexically_relative(root).generic_string()] = {entry.path()};
   }
 }
 
-void StaticFiles::serve_path(http::Exchange& exchange, std::string_view path) const {
+void StaticFiles::serve_path(http::Exchange& exchange, std::string_view path) {
   std::string file_path(path == "/" ? "/index" : path);
-  if (!bodies_by_path_.contains(file_path)) file_path += ".html";
-  const auto file = bodies_by_path_.find(file_path);
-  if (file == bodies_by_path_.end()) {
+  if (!files_by_path_.contains(file_path)) file_path += ".html";
+  auto file = files_by_path_.find(file_path);
+  if (file == files_by_path_.end()) {
     return send_error(exchange, {ErrorCode::not_found, fmt::format("no page at {}", path)});
   }
   // The file names under /assets/ contain a hash or a version.
   http::Response response{
       .content_type = get_content_type(file_path),
-      .body = file->second,
       .cache_control = path.starts_with("/assets/") ? kImmutableCacheControl : "no-cache",
       .headers = {{"Content-Security-Policy", kContentSecurityPolicy},
                   {"Vary", "Accept-Encoding"}}};
-  const auto compressed_file = bodies_by_path_.find(file_path + ".gz");
-  if (exchange.get_request().accepts_gzip && compressed_file != bodies_by_path_.end()) {
-    response.body = compressed_file->second;
+  const auto compressed_file = files_by_path_.find(file_path + ".gz");
+  if (exchange.get_request().accepts_gzip && compressed_file != files_by_path_.end()) {
+    file = compressed_file;
     response.headers.emplace_back("Content-Encoding", "gzip");
   }
+  auto& [source_path, body] = file->second;
+  try {
+    if (!body) body = http::create_body(read_small_file(source_path));
+  } catch (const Failure&) {
+    return send_error(exchange, {ErrorCode::storage_failure, fmt::format("cannot read {}", path)});
+  }
+  response.body = *body;
   exchange.send_response(std::move(response));
 }
 

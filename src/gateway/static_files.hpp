@@ -6,17 +6,23 @@
 
 namespace ridgecast::gateway {
 
-/// The built web pages, read once, so that no request touches the file system.
+/// The built web pages. They are listed at start, so no request can name another file, and each is
+/// read on its first request.
 class StaticFiles {
  public:
   /// Throws Failure if `root` has no index.html. With an empty `root`, there are no pages.
   explicit StaticFiles(const std::filesystem::path& root);
 
   /// "/" is index.html, and "/NAME" is also NAME.html.
-  void serve_path(http::Exchange& exchange, std::string_view path) const;
+  void serve_path(http::Exchange& exchange, std::string_view path);
 
  private:
-  std::map<std::string, http::Body> bodies_by_path_;
+  struct File {
+    std::filesystem::path path;
+    std::optional<http::Body> body;
+  };
+
+  std::map<std::string, File> files_by_path_;
 };
 
 }  // namespace ridgecast::gateway

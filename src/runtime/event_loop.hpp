@@ -26,8 +26,7 @@ class EventLoop {
   Scheduler& get_scheduler() { return scheduler_; }
 
   /// Like io_context::run(), but a busy loop wakes once each `wakeup_interval` and handles its
-  /// events in batches, as a network driver moderates its interrupts: a wake-up costs more than ten
-  /// packets.
+  /// events in batches, as a network driver moderates its interrupts.
   void run_until_stopped(Duration wakeup_interval);
   /// For a peer that sends nothing until it has its replies, so that a sleep gathers no batch.
   void skip_next_sleep() { is_sleep_skipped_ = true; }
