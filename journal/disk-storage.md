@@ -23,5 +23,14 @@ the free list can still make writes fail; the pole then refuses custody and serv
 **A full disk.** A WAL commit needs space even to delete, so a store that fills the disk could never
 shrink. Writes therefore stop 24 MiB short of full, and small records 8 MiB short.
 
-**Left as it is.** Reads run on the event loop, because the core's interface is synchronous. A slow card
-delays forwarding by the time of one layer's read.
+**Reads on the event loop.** The guess was that a slow card delays forwarding by one layer's read. With a
+simulated card of 10 MB/s, one download stopped the loop for 137 to 204 ms at a time, and neighbours call
+a pole silent after 200 ms. The scrubber also read a whole segment every 2 s.
+
+| option | verdict |
+| --- | --- |
+| Make every read asynchronous | Not built. Start-up and the directory read small records, and each caller would need a second state. |
+| Read on a thread and keep the values | Not built. Each write would have to invalidate reads in flight. |
+| Read on a thread and discard the values | Chosen. The loop's own read then hits the page cache. The longest pause is 3 to 4 ms, and the download takes the same 1.0 s. |
+
+The simulator's storage never waits, so it skips this step and its results do not change.

@@ -34,12 +34,13 @@ The second version made these changes together; they were not timed separately.
 - An entry stores its name once, and the rest of the Interest only if it has parameters.
 - One scan of the table replaces a timer in each entry.
 
-348 bytes misses the goal of 256. About 110 of them are the operation that waits for the segment, and 64
-the name. One entry for each layer, with a bitmap of chunks, would remove both, but has no room for each
-Interest's nonce and PitToken.
+348 bytes missed the goal of 256. About 110 of them were the operation that waited for the segment.
+One entry for each layer, with a bitmap of chunks, has no room for each Interest's nonce and PitToken.
+Instead the entries of a layer share one lookup, which finds them by name prefix when it ends: 237 bytes.
 
 ## Found with real peers
 
 - NFD drops fragments on a TCP face. An 8,000-byte packet never arrived until the tunnel had `mtu = 8800`.
 - ndnget of 3 MB from ndnserve over three loopback hops retransmitted 33 and 64 of 375 packets in two runs.
-  No node counted a drop; the cause was not found.
+  A face counted an 8 kB packet as one frame, so its six pieces overran the driver's queue. Counting the
+  pieces took the retransmissions from 99 to 0.

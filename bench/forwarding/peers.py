@@ -49,7 +49,7 @@ class Peer(Forwarder):
         )
         self.environment = [
             "env",
-            "GOMAXPROCS=1",  # A pole has one core, and ndnd costs more CPU time on several.
+            "GOMAXPROCS=1",  # A pole has one core.
             "NDN_CLIENT_PIB=pib-memory:",
             "NDN_CLIENT_TPM=tpm-memory:",
             f"NDN_CLIENT_TRANSPORT=unix://{socket}",
