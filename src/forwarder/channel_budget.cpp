@@ -8,8 +8,8 @@ namespace ridgecast {
 namespace {
 
 constexpr Duration kReportLifetime = 10s;
-constexpr Duration kDistressTime = 600ms;
-constexpr Duration kReportedDistressLifetime = 600ms;
+constexpr Duration kDistressTime = 1100ms;
+constexpr Duration kReportedDistressLifetime = 1500ms;
 
 /// A backbone layer is relayed by about this many hops that share the channel.
 constexpr double kInterferingHopCount = 3;
@@ -24,10 +24,6 @@ constexpr double kMinAddPriceShare = 0.2;
 /// An audience's first requests all miss the caches, before any price reflects them. So a channel
 /// that was idle carries only base layers for this long.
 constexpr Duration kColdStartTime = 3s;
-/// A hop whose base layers take more of the time than this holds each segment for so long that the
-/// path has no time to wait for enhancement layers.
-constexpr double kMaxQuickHopAirtime = 0.08;
-constexpr double kBaseSlackFactor = 4.5;
 /// While an audience grows, a new layer pays in advance for the viewers to come.
 constexpr double kViewerCountGain = 0.15;
 constexpr double kSteadyGrowthFactor = 1.2;
@@ -44,8 +40,7 @@ void ChannelBudget::update_budget(AirtimeReport& report, Lateness lateness) {
   erase_expired_reports();
   const PriceCurve curve = get_curve();
   const PlaybackLoad playback = sum_loads(report.load);
-  const double load = load_.update_load(playback.airtime, lateness, curve.get_keep_load(), now) +
-                      compute_base_slack(report.load);
+  const double load = load_.update_load(playback.airtime, lateness, curve.get_keep_load(), now);
   smoothed_load_ = std::lerp(smoothed_load_, std::max(load, 0.0), kLoadGain);
   planned_load_ *= kPlannedLoadDecay;
   report.price = curve.compute_price(smoothed_load_, playback.viewer_count);
@@ -56,7 +51,6 @@ void ChannelBudget::update_budget(AirtimeReport& report, Lateness lateness) {
   is_overloaded_ = price_ > curve.compute_price(curve.get_keep_load(), playback.viewer_count);
 
   if (lateness.is_base_late) distress_until_ = now + kDistressTime;
-  report.distress_hop_count = now < distress_until_ ? 2 : get_neighbor_distress() / 2;
   transfer_share_.update_share({.playback = playback,
                                 .is_idle = playback.airtime == 0 && price_ == 0,
                                 .has_backlog = report.has_transfer_backlog,
@@ -88,6 +82,10 @@ bool ChannelBudget::is_base_in_distress() const {
   return context_.now() < distress_until_ || get_neighbor_distress() > 0;
 }
 
+std::uint8_t ChannelBudget::get_distress_hop_count() const {
+  return context_.now() < distress_until_ ? 2 : get_neighbor_distress() / 2;
+}
+
 double ChannelBudget::get_load_change(double airtime) const {
   if (!has_hidden_terminals(face_.get_properties())) return airtime;
   return airtime * kInterferingHopCount * (airtime > 0 ? kConcurrentRaiseCount : 1);
@@ -107,14 +105,6 @@ PlaybackLoad ChannelBudget::sum_loads(PlaybackLoad own_load) const {
     own_load.viewer_count += report.load.viewer_count;
   }
   return own_load;
-}
-
-double ChannelBudget::compute_base_slack(const PlaybackLoad& own_load) const {
-  if (!has_hidden_terminals(face_.get_properties())) return 0;
-  double hop_airtime = std::max(own_load.base_airtime, kMaxQuickHopAirtime);
-  for (const auto& [neighbor, report] : reports_)
-    hop_airtime = std::max(hop_airtime, report.load.base_airtime);
-  return kBaseSlackFactor * (hop_airtime - kMaxQuickHopAirtime);
 }
 
 double ChannelBudget::average_prices(double own_price) const {

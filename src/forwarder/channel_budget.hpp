@@ -16,7 +16,7 @@ class ChannelBudget {
       : context_(context), face_(face), load_(face), transfer_share_(face, context.config.role) {}
 
   void add_report(LinkAddress neighbor, const AirtimeReport& report);
-  /// Takes this node's load from `report`, and fills in its prices and distress.
+  /// Takes this node's load from `report`, and fills in its price.
   void update_budget(AirtimeReport& report, Lateness lateness);
 
   /// Returns the channel time of delivering one full frame by unicast, retries included.
@@ -34,6 +34,8 @@ class ChannelBudget {
   bool is_overloaded() const { return is_overloaded_; }
   /// Returns true while base layers are late within two hops, so enhancement layers must wait.
   bool is_base_in_distress() const;
+  /// See AirtimeReport.
+  std::uint8_t get_distress_hop_count() const;
   /// Returns the share of the channel for the enhancement layers of this node's transfers.
   double get_transfer_share() const { return transfer_share_.get_share(); }
 
@@ -46,8 +48,6 @@ class ChannelBudget {
   double get_load_change(double airtime) const;
   void erase_expired_reports();
   PlaybackLoad sum_loads(PlaybackLoad own_load) const;
-  /// Returns the idle time that base layers need beyond their airtime.
-  double compute_base_slack(const PlaybackLoad& own_load) const;
   double average_prices(double own_price) const;
   void update_growth_surcharge(double viewer_count);
   std::uint8_t get_neighbor_distress() const;

@@ -30,6 +30,7 @@ class Forwarder final : public SegmentTransport {
       if (const auto report = decode_airtime_report(bytes);
           report && is_backbone_radio(sender.face)) {
         responders_[sender.face]->on_airtime_report(sender.address, *report);
+        if (report->distress_hop_count > 0) announce_report(sender.face, announced_report_);
       }
     });
     admission_timer_.start_after(
@@ -130,8 +131,14 @@ class Forwarder final : public SegmentTransport {
   }
 
   bool is_backbone_radio(std::size_t face) const {
-    const LinkProperties& link = context_.link.get_properties(face);
-    return link.is_backbone && !link.is_point_to_point;
+    return has_hidden_terminals(context_.link.get_properties(face));
+  }
+
+  void announce_report(std::size_t face, AirtimeReport report) {
+    report.distress_hop_count = responders_[face]->get_distress_hop_count();
+    const bool is_urgent =
+        report.distress_hop_count > std::exchange(announced_report_, report).distress_hop_count;
+    context_.router.set_backbone_announcement(encode_airtime_report(report), is_urgent);
   }
 
   void update_admission() {
@@ -139,8 +146,7 @@ class Forwarder final : public SegmentTransport {
     for (std::size_t face = 0; face < responders_.size(); ++face) {
       const AirtimeReport report = responders_[face]->update_admission();
       has_playback |= report.load.airtime > 0;
-      if (is_backbone_radio(face) && !context_.is_phone())
-        context_.router.set_backbone_announcement(encode_airtime_report(report));
+      if (is_backbone_radio(face) && !context_.is_phone()) announce_report(face, report);
     }
     context_.router.set_viewer_count(get_usage().viewer_count);
     if (has_playback || !context_.is_phone())
@@ -153,6 +159,7 @@ class Forwarder final : public SegmentTransport {
   PendingTable& table_ = requester_.get_table();
   DataReceiver receiver_;
   std::vector<std::unique_ptr<Responder>> responders_;  ///< By face.
+  AirtimeReport announced_report_;
   Timer admission_timer_;
 };
 

@@ -75,6 +75,11 @@ void LayerAdmission::record_late_receiver(LinkAddress phone) {
   }
 }
 
+void LayerAdmission::add_report(LinkAddress neighbor, const AirtimeReport& report) {
+  budget_.add_report(neighbor, report);
+  if (report.distress_hop_count > 0) are_enhancements_paused_ = context_.options.use_admission;
+}
+
 double LayerAdmission::get_viewer_count(FlowKey key) const {
   const auto found = flows_.find(key);
   return found == flows_.end() ? 0 : found->second.get_phone_count();

@@ -41,9 +41,7 @@ class LayerAdmission {
   /// Records that a phone lacks a base layer that is nearly due. Collisions at a phone cause no
   /// queueing delay, so this is the only sign of them.
   void record_late_receiver(LinkAddress phone);
-  void add_report(LinkAddress neighbor, const AirtimeReport& report) {
-    budget_.add_report(neighbor, report);
-  }
+  void add_report(LinkAddress neighbor, const AirtimeReport& report);
   /// Recomputes the ceilings, and returns the report for the neighbours. It runs once every
   /// kUpdateInterval.
   AirtimeReport update_ceilings(bool has_transfer_backlog);
@@ -54,6 +52,9 @@ class LayerAdmission {
   /// See ChannelBudget for these.
   double get_unicast_frame_seconds() const { return budget_.get_unicast_frame_seconds(); }
   bool are_enhancements_paused() const { return are_enhancements_paused_; }
+  std::uint8_t get_distress_hop_count() const {
+    return context_.options.use_admission ? budget_.get_distress_hop_count() : 0;
+  }
   bool is_overloaded() const { return budget_.is_overloaded(); }
   double get_transfer_share() const {
     return context_.options.use_transfer_pacing ? budget_.get_transfer_share() : 1;

@@ -11,6 +11,8 @@ constexpr Duration kSelectionInterval = 50ms;
 /// The radio's retries let later frames overtake earlier ones by up to this time.
 constexpr Duration kReorderTime = 25ms;
 
+/// A longer wait was an outage, and says nothing about the path.
+constexpr Duration kMaxTransitTime = 2500ms;
 constexpr unsigned kMaxSegmentsInFlight = 3;
 constexpr unsigned kMaxRefusalCount = 6;
 /// After this many corrupt frames of one segment, the node prefers another neighbour.
@@ -66,8 +68,8 @@ std::uint8_t count_established_layers(const ForwarderContext& context, const Pen
 void record_transit_time(const PendingEntry& entry, TimePoint now) {
   const auto published_at = entry.state.estimate_publication_time(entry.segment_number);
   if (!published_at) return;
-  entry.state.transit_time = std::max(now - std::max(*published_at, entry.upstream.created_at),
-                                      entry.state.transit_time * 3 / 4);
+  entry.state.transit_time = std::clamp(now - std::max(*published_at, entry.upstream.created_at),
+                                        entry.state.transit_time * 3 / 4, kMaxTransitTime);
 }
 
 bool exceeds_request(const DemandTerms& terms, const UpstreamRequest& upstream) {

@@ -16,6 +16,7 @@ class Responder {
   }
   /// Updates the ceilings, and returns the report for the neighbours.
   AirtimeReport update_admission();
+  std::uint8_t get_distress_hop_count() const { return admission_.get_distress_hop_count(); }
   double get_viewer_count() const { return admission_.get_phone_viewer_count(); }
 
  private:

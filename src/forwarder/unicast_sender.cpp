@@ -9,7 +9,7 @@ constexpr double kCutThroughBusyRatio = 0.02;
 /// A base layer that expires after a shorter wait came too late, whatever the capacity.
 constexpr Duration kMinCapacityWait = 100ms;
 /// A base layer with this much time left still reaches its viewers, however long it has waited.
-constexpr Duration kMinBaseSlack = 1500ms;
+constexpr Duration kMinBaseSlack = 2s;
 /// A paced sender may run this far ahead of its average rate.
 constexpr Duration kPacingBurst = 200ms;
 /// A phone that takes base layers faster than this many viewers would, for longer than
@@ -161,10 +161,10 @@ std::optional<UnicastSender::Batch> UnicastSender::plan_batch(UnicastDelivery& d
                  layer};
   }
 
-  const bool has_slack = layer == 0 && !delivery.is_for_phone && !terms.is_urgent &&
-                         terms.expiry - now > kMinBaseSlack;
-  if (!delivery.is_catch_up && !has_slack)
-    admission_.record_queue_delay(layer, now - delivery.not_before);
+  const bool has_slack = layer == 0 ? (!delivery.is_for_phone || delivery.is_catch_up) &&
+                                          !terms.is_urgent && terms.expiry - now > kMinBaseSlack
+                                    : delivery.is_catch_up;
+  if (!has_slack) admission_.record_queue_delay(layer, now - delivery.not_before);
   if (layer == 0)
     return Batch{Priority::base_layer, {terms.is_urgent ? 0 : 1, terms.expiry}, &delivery, layer};
   // Part of a layer is worthless, so one that cannot finish in time is not sent at all.
@@ -236,14 +236,14 @@ void UnicastSender::on_delivery_failed(UnicastDelivery& delivery, ErrorCode reas
   } else if (delivery.is_active) {
     const bool is_base_unsent =
         delivery.terms.playback_layer_count > 0 && delivery.find_unsent_layer() == 0U;
-    // The frozen player would only request it again.
-    if (is_base_unsent && context_.options.use_priorities &&
-        delivery.try_extend_for_base(context_.now()))
-      return;
     context_.environment.counters.increment("drop.deadline_passed");
     if (is_base_unsent && context_.now() - delivery.not_before > kMinCapacityWait) {
       context_.environment.observer.on_base_layer_dropped(key, face_.get_id());
     }
+    // The frozen player would only request it again.
+    if (is_base_unsent && context_.options.use_priorities &&
+        delivery.try_extend_for_base(context_.now()))
+      return;
   }
   erase_delivery(delivery);
 }

@@ -52,8 +52,9 @@ class BackboneRouter final : public RouterBase {
     search_.set_prefetcher(prefetch);
   }
 
-  void set_backbone_announcement(Bytes announcement) override {
+  void set_backbone_announcement(Bytes announcement, bool is_urgent) override {
     announcement_ = std::move(announcement);
+    if (is_urgent) hellos_.reset_intervals();
   }
 
   void send_datagram(NodeId destination, DatagramPort port, ByteSpan body) override {

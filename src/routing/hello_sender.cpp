@@ -27,21 +27,28 @@ HelloSender::HelloSender(Environment& environment, MessageLink& link, SecureLink
       secure_link_(secure_link),
       neighbors_(neighbors),
       encode_hello_(std::move(encode_hello)),
-      intervals_(link.get_face_count(), kInitialInterval) {
+      intervals_(link.get_face_count(), kInitialInterval),
+      steady_intervals_(intervals_) {
   for (std::size_t face = 0; face < link.get_face_count(); ++face) {
-    Timer& timer =
-        timers_.emplace_back(environment.scheduler, [this, face] { broadcast_hello(face); });
-    if (!link.get_properties(face).is_backbone) continue;
-    timer.start_after(environment.random.draw_duration(0ms, kInitialInterval));
+    timers_.emplace_back(environment.scheduler, [this, face] { broadcast_hello(face); });
   }
+  reset_intervals();
   neighbors.add_observer([this](AdjacencyEvent event, const Adjacency& adjacency) {
     if (event != AdjacencyEvent::reachable) return;
     timers_[adjacency.neighbor.face].start_no_later_than(environment_.now() + kMinHelloInterval);
   });
 }
 
+void HelloSender::reset_intervals() {
+  for (std::size_t face = 0; face < timers_.size(); ++face) {
+    if (!link_.get_properties(face).is_backbone) continue;
+    intervals_[face] = kInitialInterval;
+    timers_[face].start_after(environment_.random.draw_duration(0ms, kInitialInterval));
+  }
+}
+
 Duration HelloSender::get_interval(FaceId face) const {
-  return std::clamp(intervals_[face], kMinHelloInterval, kMaxHelloInterval);
+  return std::clamp(steady_intervals_[face], kMinHelloInterval, kMaxHelloInterval);
 }
 
 void HelloSender::send_unicast_hello(Neighbor neighbor, RecordType type) {
@@ -54,10 +61,9 @@ void HelloSender::broadcast_hello(FaceId face) {
   const bool has_receivers = neighbors_.count_adjacencies(face) > 0;
   const std::size_t message_size =
       secure_link_.broadcast_on_face(face, has_receivers ? encode_hello_() : Bytes{});
-  const Duration interval =
-      std::min(intervals_[face] * 3 / 2, compute_interval(face, message_size));
-  intervals_[face] = interval;
-  timers_[face].start_after(add_jitter(environment_.random, interval));
+  steady_intervals_[face] = compute_interval(face, message_size);
+  intervals_[face] = std::min(intervals_[face] * 3 / 2, steady_intervals_[face]);
+  timers_[face].start_after(add_jitter(environment_.random, intervals_[face]));
 }
 
 Duration HelloSender::compute_interval(FaceId face, std::size_t message_size) const {

@@ -86,8 +86,8 @@ class Router {
   virtual void set_holder_prefetcher(const HolderPrefetcher& /*prefetch*/) {}
 
   /// Sets the opaque bytes (at most 600) that this node's authenticated hellos carry to backbone
-  /// neighbours.
-  virtual void set_backbone_announcement(Bytes announcement) = 0;
+  /// neighbours. If `is_urgent`, several hellos go out at once.
+  virtual void set_backbone_announcement(Bytes announcement, bool is_urgent) = 0;
   /// `handler` gets each fresh announcement of a backbone neighbour.
   virtual void set_announcement_handler(MessageLink::Handler handler) = 0;
 

@@ -14,8 +14,8 @@ constexpr Duration kMaxConfirmationTime = 3s;
 constexpr std::size_t kMaxOfferCount = 20;
 /// A link's cost includes this fraction of the detour that it causes, which limits path stretch.
 constexpr Cost kDetourDivisor = 6;
-/// A parent is replaced only to save more than this fraction of a link's cost.
-constexpr double kMinSavingShare = 1.1;
+/// A parent is replaced only to save more than this many links.
+constexpr double kMinSavedLinkCount = 1.1;
 
 /// A trunk is a branch with enough viewers to pay for enhancement layers. Joining one saves about
 /// this many links; otherwise the poles of one crowd would get those layers along parallel paths.
@@ -62,7 +62,7 @@ Neighbor StreamTrees::select_parent(StreamId stream, const Route& route,
                     best.adjacency->estimator.get_penalty_factor()) {
     const double saving =
         parent->get_score_without(own_branch) - best.get_score_without(own_branch);
-    const double hysteresis = best.adjacency->estimator.get_loaded_cost() * kMinSavingShare;
+    const double hysteresis = best.adjacency->estimator.get_loaded_cost() * kMinSavedLinkCount;
     if (!confirm_change(*tree, saving > hysteresis)) return *tree->parent;
   }
   if (tree->parent) environment_.counters.increment("routing.parent_changes");
