@@ -161,10 +161,8 @@ std::optional<UnicastSender::Batch> UnicastSender::plan_batch(UnicastDelivery& d
                  layer};
   }
 
-  const bool has_slack = layer == 0 ? (!delivery.is_for_phone || delivery.is_catch_up) &&
-                                          !terms.is_urgent && terms.expiry - now > kMinBaseSlack
-                                    : delivery.is_catch_up;
-  if (!has_slack) admission_.record_queue_delay(layer, now - delivery.not_before);
+  if (is_delay_critical(delivery, layer))
+    admission_.record_queue_delay(layer, now - delivery.not_before);
   if (layer == 0)
     return Batch{Priority::base_layer, {terms.is_urgent ? 0 : 1, terms.expiry}, &delivery, layer};
   // Part of a layer is worthless, so one that cannot finish in time is not sent at all.
@@ -172,6 +170,12 @@ std::optional<UnicastSender::Batch> UnicastSender::plan_batch(UnicastDelivery& d
       terms.expiry)
     return std::nullopt;
   return Batch{get_playback_priority(layer), {-delivery.bid, terms.expiry}, &delivery, layer};
+}
+
+bool UnicastSender::is_delay_critical(const UnicastDelivery& delivery, unsigned layer) const {
+  if (layer > 0) return !delivery.is_catch_up;
+  return (delivery.is_for_phone && !delivery.is_catch_up) || delivery.terms.is_urgent ||
+         delivery.terms.expiry - context_.now() <= kMinBaseSlack;
 }
 
 TimePoint& UnicastSender::get_playback_end(LinkAddress phone) {
@@ -237,7 +241,9 @@ void UnicastSender::on_delivery_failed(UnicastDelivery& delivery, ErrorCode reas
     const bool is_base_unsent =
         delivery.terms.playback_layer_count > 0 && delivery.find_unsent_layer() == 0U;
     context_.environment.counters.increment("drop.deadline_passed");
-    if (is_base_unsent && context_.now() - delivery.not_before > kMinCapacityWait) {
+    const bool was_suspended = context_.now() - delivery.terms.expiry > kMinCapacityWait;
+    if (is_base_unsent && !was_suspended &&
+        context_.now() - delivery.not_before > kMinCapacityWait) {
       context_.environment.observer.on_base_layer_dropped(key, face_.get_id());
     }
     // The frozen player would only request it again.

@@ -43,6 +43,8 @@ class UnicastSender final : public TrafficSource {
   };
 
   std::optional<Batch> plan_batch(UnicastDelivery& delivery, unsigned layer);
+  /// Returns true if a long wait of `layer` means that enhancement layers must give way.
+  bool is_delay_critical(const UnicastDelivery& delivery, unsigned layer) const;
   /// Returns when `phone` could have played the base layers sent to it, at kMaxPlaybackSpeed.
   TimePoint& get_playback_end(LinkAddress phone);
 
