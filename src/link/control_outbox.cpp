@@ -57,7 +57,7 @@ void ControlOutbox::reset_gate() {
 std::optional<Priority> ControlOutbox::select_batch() {
   if (!budget_ || queue_.empty() || queue_.front().destination == kBroadcastAddress)
     return std::nullopt;
-  if (face_.are_broadcasts_held() &&
+  if (face_.get_dtim_batch().is_in_use(environment_.now()) &&
       face_.get_free_frame_count() + kMaxQueuedReplyCount <= face_.get_properties().queue_frames)
     return std::nullopt;
   return Priority::base_layer;
@@ -66,7 +66,8 @@ std::optional<Priority> ControlOutbox::select_batch() {
 void ControlOutbox::send_batch(std::size_t /*max_frame_count*/) {
   drop_oldest_frames(kMaxPoleBacklog);
   // A held reply would come after several retries, and unicasts cannot starve held video.
-  if (face_.are_broadcasts_held() || budget_->try_consume(environment_.now()))
+  if (face_.get_dtim_batch().is_in_use(environment_.now()) ||
+      budget_->try_consume(environment_.now()))
     return transmit_front();
 
   Frame packed;

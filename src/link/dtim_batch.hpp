@@ -21,6 +21,9 @@ class DtimBatch {
   static constexpr std::size_t kMaxFrameCount = 120;
 
   bool is_full() const { return frames_.size() >= kMaxFrameCount; }
+  bool is_in_use(TimePoint now) const {
+    return !frames_.empty() || (submitted_airtime_ > 0s && now < submitted_at_ + 10 * kPeriod);
+  }
   void add_frame(Frame frame, TimePoint now);
   /// Records that a unicast has left the driver's queue.
   void record_drain(TimePoint now);
