@@ -8,6 +8,7 @@
 namespace ridgecast {
 
 Digest compute_sha256(ByteSpan bytes, ByteSpan suffix) {
+  // Unlike EVP, these deprecated functions load no provider, which saves idle memory.
   SHA256_CTX context;
   SHA256_Init(&context);
   SHA256_Update(&context, bytes.data(), bytes.size());

@@ -36,18 +36,25 @@ void RecordPusher::push_records(const Bundle& records) {
       context_.environment.counters.increment("drop.record_push_queue_full");
       continue;
     }
-    QueuedRecord& queued = queue_.emplace_back(QueuedRecord{record, is_for_phones(context_.store.get_index(), record.packet)});
-    queued.is_bulk = !queued.is_for_phones && !full_flood_limit_.try_consume(context_.environment.now());
-    queued.remaining_count = choose_broadcast_count(context_.router.list_neighbors().size()) / (queued.is_bulk ? 2 : 1);
+    QueuedRecord& queued = queue_.emplace_back(
+        QueuedRecord{record, is_for_phones(context_.store.get_index(), record.packet)});
+    queued.is_bulk =
+        !queued.is_for_phones && !full_flood_limit_.try_consume(context_.environment.now());
+    queued.remaining_count =
+        choose_broadcast_count(context_.router.list_neighbors().size()) / (queued.is_bulk ? 2 : 1);
     if (!timer_.is_running()) schedule_broadcast(0s);
   }
 }
 
 void RecordPusher::on_push_overheard(const Bundle& records) {
   for (QueuedRecord& queued : queue_) {
-    queued.overheard_count += std::ranges::count_if(records, [&](const SignedRecord& record) { return std::ranges::equal(record.packet, queued.record.packet); });
+    queued.overheard_count += std::ranges::count_if(records, [&](const SignedRecord& record) {
+      return std::ranges::equal(record.packet, queued.record.packet);
+    });
   }
-  queue_.remove_if([](const QueuedRecord& queued) { return queued.is_bulk && queued.overheard_count >= kSuppressionCount; });
+  queue_.remove_if([](const QueuedRecord& queued) {
+    return queued.is_bulk && queued.overheard_count >= kSuppressionCount;
+  });
 }
 
 void RecordPusher::schedule_broadcast(Duration min_delay) {

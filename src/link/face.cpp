@@ -70,7 +70,6 @@ void Face::send_control_frame(LinkAddress destination, Frame frame) {
 
 bool Face::send_packet(LinkAddress destination, Frame frame) {
   schedule_poll();
-  if (lossy_outbox_.try_defer_frame(destination, frame)) return true;
   if (packet_source_.queue.push_frame(destination, std::move(frame))) return true;
   environment_.counters.increment("drop.packet_queue_full");
   return false;

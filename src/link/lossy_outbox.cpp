@@ -16,8 +16,9 @@ constexpr double kMeanBackoffSeconds = 5e-3;
 void LossyOutbox::set_lossy(LinkAddress neighbor, bool is_lossy) {
   if (is_lossy) {
     queues_.try_emplace(neighbor, kLossyQueueBytes);
-  } else {
-    queues_.erase(neighbor);
+  } else if (auto entry = queues_.extract(neighbor)) {
+    while (!entry.mapped().empty())
+      face_.send_control_frame(neighbor, entry.mapped().pop_frame().frame);
   }
 }
 

@@ -216,6 +216,7 @@ Digest PrivateKey::derive_shared_key(const PublicKey& peer) const {
 }
 
 Digest compute_hmac(const Digest& key, ByteSpan message) {
+  // OpenSSL's HMAC would load its providers, which raises the daemon's idle memory.
   return compute_sha256(pad_hmac_key(key, 0x5c), compute_sha256(pad_hmac_key(key, 0x36), message));
 }
 

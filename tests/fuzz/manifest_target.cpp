@@ -53,7 +53,9 @@ void run_input(ByteSpan input) {
   if (const auto manifest = decode_manifest_content(input)) check_manifest(*manifest);
   if (const auto manifest = verify_manifest(*fixture.stream, packet)) {
     const ndn::Data data = ndn::decode_data(packet).value();
-    require_invariant(data.name == make_manifest_name(fixture.stream->versioned_name, (*manifest)->key.segment), "no other packet of the publisher verifies as a manifest");
+    require_invariant(
+        data.name == make_manifest_name(fixture.stream->versioned_name, (*manifest)->key.segment),
+        "no other packet of the publisher verifies as a manifest");
     const Buffer expected = sign_data(data, fixture.publisher);
     require_invariant(std::ranges::equal(packet, expected),
                       "a manifest verifies only as its publisher signs it");

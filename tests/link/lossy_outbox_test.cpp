@@ -43,5 +43,13 @@ TEST_F(LossyOutboxTest, BacklogForALossyLinkEntersTheDriverOneFrameAtATime) {
   EXPECT_THAT(driver_queue, testing::ElementsAre(kGoodNeighbor, kGoodNeighbor, kLossyNeighbor));
 }
 
+TEST_F(LossyOutboxTest, DeferredFramesGoOutWhenTheLinkRecovers) {
+  link.set_link_lossy({0, kLossyNeighbor}, true);
+  send_full_frames(kLossyNeighbor, 10);
+  link.set_link_lossy({0, kLossyNeighbor}, false);
+  scheduler.run_until(scheduler.now() + 1ms);
+  EXPECT_EQ(driver_queue.size(), 10);
+}
+
 }  // namespace
 }  // namespace ridgecast
