@@ -49,3 +49,19 @@ was that of the commit "Benchmark a pole's start with a full store" or shortly a
 All 1,888 layers matched: 83 clips, and 306 segments of two feeds. This was one run. After step 1 the poles
 held an estimated 3.6 copies of each segment, because a pole that was silent for 2.5 s is replaced but keeps
 what it has.
+
+The test was repeated with the build of "Keep links that lose most frames from blocking good ones", on the same
+layout and impairments. In 3 minutes: 4 partitions, 3 power losses of one pole, 2 of all poles and 1 of the
+publisher. The nearest pole was then destroyed and not replaced. 230 s later, still publishing, all machines lost
+power and the next two poles were destroyed. A new pole fetched all 1,833 acknowledged layers intact: 119 clips,
+and 221 segments of two feeds.
+
+## Fewer messages under a backlog
+
+On `scenarios/margin/hidden-flow`, offers, receipts and their hop acknowledgements collided with base layers.
+
+| change, cumulative | delivered unicast routing frames | MB sent |
+| --- | --- | --- |
+| none | 8,316 | 10.2 |
+| no certificate in receipts, fewer probes, later confirmations, hop retries scaled to the link | 6,206 | 3.4 |
+| a backlogged feed shares offers; measured together with a new backbone sender | 2,871 | 0.75 |

@@ -27,3 +27,4 @@ revocations and the catalogue no home. All records together are about 7 MB, so e
 | A pole that finds no neighbour in 3 s is isolated. | With handshakes delayed by 5 s, a restarted pole served a withdrawn clip. | An unauthenticated "ready" summary extends the wait. The first version still failed on 6 of 60 seeds, because summaries had backed off past the 1 s extension; they now stay at 300 ms during a catch-up. |
 | Verify signatures again when a stored record is first used. | Listing 10,000 clips would verify 10,000 signatures in one turn of the event loop. | A checksum detects bit rot, and the disk holds the pole's private key anyway. |
 | Refuse each query beyond the quota, so that the client backs off. | A real flooder ignores refusals. On `cache-pressure` the pole's replies took 2.8 s of airtime. | Two refusals a second, then silence: 0.45 s. The forwarder and the flood generator also changed between the two runs. |
+| The flood is cheap at any plausible publishing rate. | Each clip a second took 1% of every pole's channel: 4.2% at four. | Beyond a burst, new names get half the copies and are suppressed on overhearing, and summaries stop following each record: 2.3%, with `clip_available_s.p99` at 0.10 s. Pacing the publisher was rejected, because an import of 10,000 names would take over an hour. The benchmark now fills at 4 clips a second; 40 a second was not measured again, and should still be far above 3%. |

@@ -79,3 +79,37 @@ try is repair that the sender starts from its driver's failure counts.
 The margin that plays without a stall moves with small changes to the forwarder. Over four builds, the
 chain at 50% had no stall in 1, 5, 4 and 5 of five seeds, and at 100% in 5, 5, 4 and 5. The test therefore
 uses 250%, which held in all four. That is a regression guard, not the promise.
+
+## A second review of replaced tests
+
+| test | commit | verdict |
+| --- | --- | --- |
+| The manifest fuzzer's invariant | 8b2e4df | As strict for forgeries, but weaker in one way: any other packet of the publisher, such as the stream record among its seeds, could have verified as a manifest unnoticed. It now checks the name too. |
+| `ReplayDoesNotKeepDeadPole` | 8d731c7 | Weaker: one rejected replay satisfied it. It now requires the rejection of every older beacon. |
+| `ChallengeDefeatsReplayFromBeforeRestart` | 8d731c7 | Stricter. It checks right after each replay, not 500 ms later, and its check of beacon 2 implies the old one of beacon 1. |
+| The mock RTSP camera | bcabcda | As strict: the assertions and the 45 ms limit are unchanged. Neither version declares a true offset between the tracks, so neither shows that one is honoured. |
+
+All six fuzz targets then ran for 10 minutes with no report: tlv 2.4 million inputs, link_frame 8.4, node 11.4,
+manifest 19.6, vp9 24.3 and custody 8.5. The node target adds valid credentials to mutated frames.
+
+## Links with 88% loss
+
+Seed 549 of the fault sweep violated `custody`. Its site, with other seeds, failed in 26 of 30 runs. Retries
+towards lossy poles filled each driver's queue, so good neighbours seemed silent, and their x32 penalty
+exceeded the x4 of a lossy link: routes then preferred the worst links.
+
+| change | failed runs |
+| --- | --- |
+| none | 20 of 20 |
+| frames for lossy links go one at a time, control frames last | 12 of 20 |
+| and transfers last | 8 of 20 |
+| and fewer probes of lossy neighbours (not kept) | 10 of 20 |
+| only: x32 for heavy loss, a capped search radius, no searches for a departed publisher's offers | 22 of 30 |
+| all that were kept | 3 of 30; 3 of 16 on a later build |
+
+Seeds 1 to 2,000 then had no `custody` violation. In the remaining runs of that site that were traced, the request
+went to a lossy custodian although a good one existed. Searching again after a silence is the next thing to try.
+The site of seed 1108 also fails in about 1 run of 30, where a fetch shares a paced, saturated channel with custody.
+
+Keeping an overdue base layer for 3 s seemed to cut `base_priority` failures from 11 to 2 in 1,000 sites. That
+figure was wrong: the change also postponed the drop event that the check reads.
