@@ -31,9 +31,10 @@ class AccessTiming final : public PollTiming {
         get_last_poll_time(entry));
   }
 
-  bool is_neighbor_silent(const UpstreamRequest& upstream) const override {
+  bool is_neighbor_silent(const PendingEntry& entry) const override {
+    const UpstreamRequest& upstream = entry.upstream;
     // A pole that a phone can hear is merely busy, and looking for another would add to its load.
-    return PollTiming::is_neighbor_silent(upstream) &&
+    return PollTiming::is_neighbor_silent(entry) &&
            (upstream.unanswered_count >= 4 * kSilentRequestCount ||
             !face_.was_heard_since(
                 upstream.neighbor->address,

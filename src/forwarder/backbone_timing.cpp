@@ -1,3 +1,4 @@
+#include "forwarder/layer_value.hpp"
 #include "forwarder/poll_timing.hpp"
 
 namespace ridgecast {
@@ -15,7 +16,11 @@ constexpr Duration kBusySilenceTimeout = 200ms;
 constexpr double kRetryFrameCount = 50;
 constexpr double kDataFrameCount = 700;
 constexpr double kTransferFrameCount = 4000;
-constexpr double kSilenceFrameCount = 1500;
+/// The longer a base layer takes on one hop, the more such bursts follow one another. With bursts
+/// of kLongBaseBurst a healthy neighbour may be deaf for kLongDeafTime.
+constexpr Duration kLongBaseBurst = 100ms;
+constexpr Duration kLongDeafTime = 800ms;
+constexpr Duration kMaxDeafTime = 4s;
 
 /// Returns true if the next layer is one that only a transfer wants.
 bool is_paced(const PendingEntry& entry) {
@@ -42,16 +47,25 @@ class BackboneTiming final : public PollTiming {
     return defer_until_overdue(entry, environment_.now() + timeout);
   }
 
-  bool is_neighbor_silent(const UpstreamRequest& upstream) const override {
-    return PollTiming::is_neighbor_silent(upstream) &&
+  bool is_neighbor_silent(const PendingEntry& entry) const override {
+    const UpstreamRequest& upstream = entry.upstream;
+    return PollTiming::is_neighbor_silent(entry) &&
            environment_.now() - upstream.waiting_since >=
-               get_radio_timeout(kBusySilenceTimeout) + get_airtime(kSilenceFrameCount);
+               get_radio_timeout(kBusySilenceTimeout) + estimate_deaf_time(*entry.state.stream);
   }
 
  private:
   Duration get_airtime(double frame_count) const {
     return face_.has_radio_statistics() ? from_seconds(frame_count * face_.get_frame_seconds(false))
                                         : 0s;
+  }
+
+  Duration estimate_deaf_time(const Stream& stream) const {
+    const Duration burst =
+        get_airtime(compute_frame_rate(stream, 1) * to_seconds(kSegmentDuration));
+    const double burst_ratio = to_seconds(burst) / to_seconds(kLongBaseBurst);
+    return std::min(from_seconds(to_seconds(kLongDeafTime) * burst_ratio * burst_ratio),
+                    kMaxDeafTime);
   }
 
   /// Returns about how many frames cross the channel before the entry's next packet does.

@@ -34,6 +34,7 @@ class ChannelBudget {
   bool is_overloaded() const { return is_overloaded_; }
   /// Returns true while base layers are late within two hops, so enhancement layers must wait.
   bool is_base_in_distress() const;
+  std::ptrdiff_t get_neighbor_count() const { return std::ssize(reports_); }
   /// See AirtimeReport.
   std::uint8_t get_distress_hop_count() const;
   /// Returns the share of the channel for the enhancement layers of this node's transfers.

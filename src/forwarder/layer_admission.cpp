@@ -6,6 +6,9 @@ namespace ridgecast {
 namespace {
 
 constexpr Duration kMaxBaseDelay = 550ms;
+/// Among many neighbours a long wait is common and harmless, and a pause reaches many viewers.
+constexpr Duration kBaseDelayPerNeighbor = 40ms;
+constexpr std::ptrdiff_t kMaxDelayNeighborCount = 12;
 constexpr Duration kMaxEnhancementDelay = 1500ms;
 /// Feeds that publish at the same moment fill an access channel for most of a segment duration.
 constexpr Duration kMaxLastHopDelay = 2300ms;
@@ -58,7 +61,8 @@ void LayerAdmission::record_queue_delay(unsigned layer, Duration delay) {
         delay > (face_.get_properties().is_backbone || face_.are_broadcasts_held()
                      ? kMaxEnhancementDelay
                      : kMaxLastHopDelay);
-  } else if (delay > kMaxBaseDelay) {
+  } else if (delay > kMaxBaseDelay + kBaseDelayPerNeighbor * std::min(budget_.get_neighbor_count(),
+                                                                      kMaxDelayNeighborCount)) {
     lateness_.is_base_late = true;
     are_enhancements_paused_ = context_.options.use_admission;
   }

@@ -21,7 +21,8 @@ void PollTiming::record_round_trip(Duration sample) {
   smoothed_round_trip_ = smoothed + (sample - smoothed) / 8;
 }
 
-bool PollTiming::is_neighbor_silent(const UpstreamRequest& upstream) const {
+bool PollTiming::is_neighbor_silent(const PendingEntry& entry) const {
+  const UpstreamRequest& upstream = entry.upstream;
   return upstream.unanswered_count >= kSilentRequestCount &&
          environment_.now() - upstream.waiting_since >= kSilenceTimeout;
 }

@@ -19,7 +19,7 @@ class PollTiming {
   /// Returns when to ask again for what an accepted request still lacks, should no data come.
   virtual TimePoint get_poll_time(const PendingEntry& entry) const = 0;
   /// Returns true if the neighbour has left so many requests unanswered that it may have failed.
-  virtual bool is_neighbor_silent(const UpstreamRequest& upstream) const;
+  virtual bool is_neighbor_silent(const PendingEntry& entry) const;
 
  protected:
   static constexpr Duration kSilenceTimeout = 200ms;

@@ -136,7 +136,7 @@ void Requester::advance_request(PendingEntry& entry, const DemandTerms& terms) {
   upstream.is_urgent = terms.is_urgent;
   upstream.next_poll_at = context_.now() + kSelectionInterval;
 
-  if (upstream.neighbor && timings_[upstream.neighbor->face]->is_neighbor_silent(upstream)) {
+  if (upstream.neighbor && timings_[upstream.neighbor->face]->is_neighbor_silent(entry)) {
     context_.environment.counters.increment("forwarder.upstream_silent");
     context_.router.report_silence(*upstream.neighbor);
     selector_->avoid_neighbor(*upstream.neighbor, kFailurePenalty);

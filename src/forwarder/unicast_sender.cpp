@@ -9,7 +9,7 @@ constexpr double kCutThroughBusyRatio = 0.02;
 /// A base layer that expires after a shorter wait came too late, whatever the capacity.
 constexpr Duration kMinCapacityWait = 100ms;
 /// A base layer with this much time left still reaches its viewers, however long it has waited.
-constexpr Duration kMinBaseSlack = 2s;
+constexpr Duration kMinBaseSlack = 1500ms;
 /// A paced sender may run this far ahead of its average rate.
 constexpr Duration kPacingBurst = 200ms;
 /// A phone that takes base layers faster than this many viewers would, for longer than

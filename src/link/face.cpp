@@ -12,6 +12,8 @@ constexpr double kQueueTargetSeconds = 3.5e-3;
 constexpr double kQueueTargetAggregateCount = 1.1;
 
 constexpr std::size_t kMinProbedFrameCount = 4;
+/// A small frame counts as this much of a full one, which allows for its retries on a slow link.
+constexpr double kMinSizeRatio = 0.3;
 constexpr double kContendedFailureRatio = 0.6;
 
 // 802.11 costs: the header of a frame; the preamble and mean contention of a transmission; its
