@@ -1,3 +1,5 @@
+#include <cmath>
+
 #include "forwarder/layer_value.hpp"
 #include "forwarder/poll_timing.hpp"
 
@@ -13,7 +15,7 @@ constexpr Duration kTransferTimeout = 1500ms;
 constexpr Duration kBusySilenceTimeout = 200ms;
 /// A hidden sender's burst deafens a neighbour, for longer on a slow link, and requests only damage
 /// that burst. So each timeout grows by the airtime of this many frames.
-constexpr double kRetryFrameCount = 50;
+constexpr double kRetryFrameCount = 20;
 constexpr double kDataFrameCount = 700;
 constexpr double kTransferFrameCount = 4000;
 /// The longer a base layer takes on one hop, the more such bursts follow one another. With bursts
@@ -64,7 +66,7 @@ class BackboneTiming final : public PollTiming {
     const Duration burst =
         get_airtime(compute_frame_rate(stream, 1) * to_seconds(kSegmentDuration));
     const double burst_ratio = to_seconds(burst) / to_seconds(kLongBaseBurst);
-    return std::min(from_seconds(to_seconds(kLongDeafTime) * burst_ratio * burst_ratio),
+    return std::min(from_seconds(to_seconds(kLongDeafTime) * std::pow(burst_ratio, 3)),
                     kMaxDeafTime);
   }
 

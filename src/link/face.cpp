@@ -104,7 +104,7 @@ void Face::transmit_frame(LinkAddress destination, Frame frame) {
   const bool is_queued = device_.get_queue_depth() > previous_depth;
   if (is_broadcast) are_broadcasts_held_ = !is_queued;
   if (is_queued) {
-    const double seconds = get_frame_seconds(is_broadcast) * size_ratio;
+    const double seconds = get_frame_seconds(is_broadcast) * std::max(size_ratio, kMinSizeRatio);
     window_.record_frame(seconds + lossy_outbox_.get_retry_seconds(destination, seconds),
                          environment_.now());
   }
@@ -159,6 +159,7 @@ bool Face::try_start_burst(LinkAddress destination, std::size_t frame_count) {
       window_.is_confirmed(destination, environment_.now()))
     return true;
   transmit_frame(destination, {});
+
   window_.start_probe(destination,
                       from_seconds(static_cast<double>(frame_count) * get_frame_seconds(false)),
                       environment_.now());
