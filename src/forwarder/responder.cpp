@@ -62,6 +62,9 @@ void Responder::on_request(LinkAddress sender, BlockRequest request) {
   if (is_phone) {
     request.target = {};
     request.viewer_count = std::min(request.viewer_count, kMaxPhoneViewerCount);
+    if (request.is_initial() && !request.is_urgent)
+      request.viewer_count =
+          viewer_quota_.admit_viewers(sender, request.viewer_count, context_.now());
     if (is_base_nearly_due(request)) on_late_request(sender, request);
     if (merger_.absorb_phone_request(sender, request)) return;
   } else {

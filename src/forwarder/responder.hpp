@@ -1,6 +1,7 @@
 #pragma once
 
 #include "forwarder/broadcast_merger.hpp"
+#include "forwarder/viewer_quota.hpp"
 
 namespace ridgecast {
 
@@ -38,6 +39,7 @@ class Responder {
   BroadcastSender broadcast_sender_;
   UnicastSender unicast_sender_;
   BroadcastMerger merger_;
+  ViewerQuota viewer_quota_;
 
   OperationHandle stream_lookup_;
 };

@@ -84,6 +84,12 @@ TEST(FaultyPhoneTest, RequestsThatResembleACrowdStallNoViewer) {
       {.playback_layer_count = 4, .is_urgent = true, .lifetime = 3s, .viewer_count = 1000});
 }
 
+TEST(FaultyPhoneTest, InflatedViewerCountsStallNoViewer) {
+  for (const Duration lifetime : {90ms, 3000ms})
+    expect_viewers_unaffected(
+        {.playback_layer_count = 1, .lifetime = lifetime, .viewer_count = 16});
+}
+
 TEST(FaultyPhoneTest, DownloadsStallNoViewer) {
   expect_viewers_unaffected({.transfer_layer_count = 4, .lifetime = 3s});
 }
