@@ -25,13 +25,17 @@ replies waited 2 s. That, not the unicast rate, was why unicast did so badly bes
   layers from 0.959 to 0.990.
 - A pole does not hear of the harm that it does to a hidden pole's phones, but its own unicasts collide too.
   Pricing a frame by (0.7 / delivery ratio) to the power 1 / 2 / 4 gave 0.997 / 0.997 / 1.000 at 794 / 767 / 746 kbps on
-  eight of the harder seeds. We use 3.
+  eight of the harder seeds. We use 3, and 0.75.
 - 400 viewers who join one pole within 5 s, and then 200 replays: 0.58 before, and 0.27 with the first `DtimBatch`,
   whose queue never drained in time. A pause that grows, with unpacked replies, gave 0.87, and the later steps 0.93.
   Packing only a backlog of 4, 16 or 40 replies gave 0.63 to 0.74.
 - Limiting queued replies when there was no batch took `cdn` from 0.54 to 0.50 good (seeds 1-3); without that it has 0.59.
-- Not built: the manifest inside the code (its copies take under 2% of the access data airtime), a choice of mode for each phone,
-  and alternate beacons for hidden poles.
+- On seed 1 two hidden poles' beacons nearly coincide, and single runs misled us: the cell either works or
+  falls into a state in which both poles repair all the time. With slightly varied constants (first 60 s), 6 of 8
+  runs with a repair penalty of 0.15 or 0.4 s had under 0.77 good. Skipping beacons at random while the batch is under 50% / 80% / 100% full left 3 of 8 /
+  2 of 24 / 0 of 8 runs below 0.99. Fewer unicast repairs made it worse.
+- Not built: the manifest inside the code (its copies take under 2% of the access data airtime), and a choice of
+  mode for each phone.
 
 ## Bugs that the traces showed
 
@@ -76,7 +80,7 @@ data frames on replay-storm, and 16% on cache-pressure, whose bottleneck is the 
 
 ## Open
 
-- Where two hidden poles share a crowd and their beacons nearly coincide, one run in about eight has 0.96 to 0.98 good,
-  mostly from the seconds in which the crowd arrives. They need to tell each other, over the backbone.
+- Hidden poles whose beacons nearly coincide avoid each other only by chance, and eight runs do not show that the bad
+  state is gone. They could agree on alternate beacons over the backbone.
 - A DTIM period of 307 ms gives 0.86 good; 100 ms gives 0.999.
 - A 5 x 5 single-radio site with a replay burst is over 80% busy, nearly all with base layers: 0.75 good, against 0.71 before.

@@ -13,7 +13,8 @@ constexpr Duration kHeldFrameInterval = DtimBatch::kPeriod / DtimBatch::kMaxFram
 constexpr Duration kPacingQuantum = 5ms;
 /// A pole whose unicasts fail more often than fades explain has a hidden neighbour, and its batches
 /// harm that neighbour's phones in turn. Both then price their frames higher, and shed layers.
-constexpr double kUsualDeliveryRatio = 0.7;
+constexpr double kUsualDeliveryRatio = 0.75;
+constexpr double kCollidingFailureRatio = 0.4;
 constexpr double kCollisionExponent = 3;
 /// The redundancy settles where this many phones lack the average block after its broadcast.
 constexpr double kShortfallTarget = 0.5;
@@ -221,6 +222,8 @@ void BroadcastSender::send_batch(std::size_t /*max_frame_count*/) {
     next_held_frame_at_ =
         std::max(next_held_frame_at_, now - DtimBatch::kPeriod) + kHeldFrameInterval;
   } while (select_batch());
+  face_.get_dtim_batch().set_colliding(face_.get_monitor().get_failure_ratio() >
+                                       kCollidingFailureRatio);
 }
 
 void BroadcastSender::on_delivery_updated(BroadcastDelivery& delivery) {

@@ -44,6 +44,11 @@ void DtimBatch::record_drain(TimePoint now) {
 void DtimBatch::submit_frames(LinkDevice& device, Random& random, TimePoint now) {
   skip_missed_beacons(now);
   if (frames_.empty() || now < beacon_at_ - pause_lead_ || device.get_queue_depth() > 0) return;
+  // Hidden poles whose beacons coincide would otherwise collide in every period.
+  if (is_colliding_ && !is_full() && random.draw_index(2) == 0) {
+    beacon_at_ += kPeriod;
+    return;
+  }
   excluded_until_.resize(kPhaseCount);
   submitted_at_ = now;
   submitted_airtime_ = {};

@@ -24,6 +24,8 @@ class DtimBatch {
   bool is_in_use(TimePoint now) const {
     return !frames_.empty() || (submitted_airtime_ > 0s && now < submitted_at_ + 10 * kPeriod);
   }
+  /// While `is_colliding`, a batch with room to spare skips half of its beacons, at random.
+  void set_colliding(bool is_colliding) { is_colliding_ = is_colliding; }
   void add_frame(Frame frame, TimePoint now);
   /// Records that a unicast has left the driver's queue.
   void record_drain(TimePoint now);
@@ -46,6 +48,7 @@ class DtimBatch {
   /// The pause starts this long before the beacon. Each missed beacon doubles it.
   Duration pause_lead_ = kMinPauseLead;
   TimePoint paused_until_;
+  bool is_colliding_ = false;
   /// When the previous batch was handed over, and the least channel time that it needs.
   TimePoint submitted_at_;
   Duration submitted_airtime_{};

@@ -52,6 +52,18 @@ TEST_F(DtimBatchTest, PausesEarlierAfterMissingABeacon) {
   EXPECT_EQ(batch.get_next_event_time(missed_at), now + DtimBatch::kPeriod - 24ms);
 }
 
+TEST_F(DtimBatchTest, SkipsHalfOfTheBeaconsWhileColliding) {
+  batch.set_colliding(true);
+  int used_beacon_count = 0;
+  for (int beacon = 0; beacon < 200; ++beacon, now += 100ms) {
+    batch.add_frame({{}, Buffer(Bytes(1400))}, now);
+    now = batch.get_next_event_time(now).value();
+    batch.submit_frames(device, random, now);
+    used_beacon_count += std::exchange(device.held_count, 0) > 0 ? 1 : 0;
+  }
+  EXPECT_NEAR(used_beacon_count, 100, 25);
+}
+
 TEST_F(DtimBatchTest, LearnsTheBeaconPhaseFromDrains) {
   for (const Duration offset : {50ms, 120ms, 190ms}) {
     batch = {};
