@@ -27,7 +27,7 @@ replies waited 2 s. That, not the unicast rate, was why unicast did so badly bes
   Pricing a frame by (0.7 / delivery ratio) to the power 1 / 2 / 4 gave 0.997 / 0.997 / 1.000 at 794 / 767 / 746 kbps on
   eight of the harder seeds. We use 3, and 0.75.
 - 400 viewers who join one pole within 5 s, and then 200 replays: 0.58 before, and 0.27 with the first `DtimBatch`,
-  whose queue never drained in time. A pause that grows, with unpacked replies, gave 0.87, and the later steps 0.93.
+  whose queue never drained in time. A pause that grows, with unpacked replies, gave 0.87, and the later steps 0.93 (0.89 with beacon skipping).
   Packing only a backlog of 4, 16 or 40 replies gave 0.63 to 0.74.
 - Limiting queued replies when there was no batch took `cdn` from 0.54 to 0.50 good (seeds 1-3); without that it has 0.59.
 - On seed 1 two hidden poles' beacons nearly coincide, and single runs misled us: the cell either works or
