@@ -7,6 +7,8 @@ namespace {
 
 /// One suppressed request in this many is sent all the same.
 constexpr std::uint16_t kCensusInterval = 16;
+/// An enhancement layer that lacks more than one packet in this many is not repaired.
+constexpr int kRepairableLossDivisor = 3;
 
 }  // namespace
 
@@ -55,7 +57,8 @@ unsigned count_repairable_layers(const PendingEntry& entry,
   std::array<int, kMaxLayerCount> spare_counts{};
   for (const Manifest::Block& block : blocks) spare_counts[block.layer] += block.packet_count;
   for (const auto& [block, mask] : missing) {
-    if (block < blocks.size()) spare_counts[blocks[block].layer] -= 3 * std::popcount(mask);
+    if (block < blocks.size())
+      spare_counts[blocks[block].layer] -= kRepairableLossDivisor * std::popcount(mask);
   }
   return std::find_if(spare_counts.begin() + 1, spare_counts.end(),
                       [](int count) { return count < 0; }) -

@@ -22,7 +22,8 @@ constexpr double kSingleRadioAddLoad = 0.9;
 constexpr double kSingleRadioKeepLoad = 1.3;
 
 constexpr double kAddToKeepPriceRatio = 12;
-constexpr double kMaxOverload = 2;
+/// Keeps the price finite under any load.
+constexpr double kMaxLoadChange = 2;
 /// The share of its bid that a viewer spends on one hop.
 constexpr double kBudgetShare = 0.3;
 
@@ -44,11 +45,12 @@ PriceCurve::PriceCurve(const LinkProperties& link, std::size_t neighbor_count)
 }
 
 double PriceCurve::compute_price(double load, double viewer_count) const {
-  return kBudgetShare * viewer_count * compute_factor(std::min(load - keep_load_, kMaxOverload));
+  return kBudgetShare * viewer_count * compute_factor(load - keep_load_);
 }
 
 double PriceCurve::compute_factor(double load_change) const {
-  return std::pow(kAddToKeepPriceRatio, std::min(load_change, 2.0) / (keep_load_ - add_load_));
+  return std::pow(kAddToKeepPriceRatio,
+                  std::min(load_change, kMaxLoadChange) / (keep_load_ - add_load_));
 }
 
 }  // namespace ridgecast

@@ -14,7 +14,6 @@ constexpr double kQueueTargetAggregateCount = 1.1;
 constexpr std::size_t kMinProbedFrameCount = 4;
 /// A small frame counts as this much of a full one, which allows for its retries on a slow link.
 constexpr double kMinSizeRatio = 0.3;
-constexpr double kContendedFailureRatio = 0.6;
 
 // 802.11 costs: the header of a frame; the preamble and mean contention of a transmission; its
 // acknowledgement.
@@ -159,7 +158,6 @@ bool Face::try_start_burst(LinkAddress destination, std::size_t frame_count) {
       window_.is_confirmed(destination, environment_.now()))
     return true;
   transmit_frame(destination, {});
-
   window_.start_probe(destination,
                       from_seconds(static_cast<double>(frame_count) * get_frame_seconds(false)),
                       environment_.now());
