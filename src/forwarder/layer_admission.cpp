@@ -63,9 +63,13 @@ void LayerAdmission::record_queue_delay(unsigned layer, Duration delay) {
                      : kMaxLastHopDelay);
   } else if (delay > kMaxBaseDelay + kBaseDelayPerNeighbor * std::min(budget_.get_neighbor_count(),
                                                                       kMaxDelayNeighborCount)) {
-    lateness_.is_base_late = true;
-    are_enhancements_paused_ = context_.options.use_admission;
+    record_base_distress();
   }
+}
+
+void LayerAdmission::record_base_distress() {
+  lateness_.is_base_late = true;
+  are_enhancements_paused_ = context_.options.use_admission;
 }
 
 void LayerAdmission::record_late_receiver(LinkAddress phone) {

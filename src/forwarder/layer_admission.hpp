@@ -38,6 +38,8 @@ class LayerAdmission {
   /// Counts the channel time of base-layer unicasts, for playback and transfers alike.
   void record_base_airtime(double seconds) { base_seconds_.add_amount(seconds); }
   void record_queue_delay(unsigned layer, Duration delay);
+  /// Pauses enhancement layers here and within two hops.
+  void record_base_distress();
   /// Records that a phone lacks a base layer that is nearly due. Collisions at a phone cause no
   /// queueing delay, so this is the only sign of them.
   void record_late_receiver(LinkAddress phone);

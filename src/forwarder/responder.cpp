@@ -14,6 +14,7 @@ constexpr std::size_t kMaxPhoneQuota = 24;
 constexpr std::size_t kMaxSharedEntryCount = 16;
 /// The last part of the pending table is reserved for playback.
 constexpr std::size_t kPlaybackReserveDivisor = 8;
+constexpr std::size_t kDistressFreeDivisor = 2;
 constexpr std::uint16_t kMaxPhoneViewerCount = 16;
 /// How long a request for a popular stream waits for others to share a broadcast with.
 constexpr Duration kGatherTime = 500ms;
@@ -131,9 +132,14 @@ tl::expected<UnicastDelivery*, ErrorCode> Responder::accept_request(LinkAddress 
     return tl::unexpected(ErrorCode::quota_exceeded);
   }
   const bool is_playback = request.transfer_layer_count == 0 || request.playback_layer_count > 0;
+  // Enhancement layers pause before a base layer has to be refused.
+  if (is_playback && free_count < context_.config.pending_limit / kDistressFreeDivisor)
+    admission_.record_base_distress();
   const bool has_room =
       is_playback || free_count > context_.config.pending_limit / kPlaybackReserveDivisor;
   delivery = has_room ? unicast_sender_.create_delivery(sender, *stream, request) : nullptr;
+  while (delivery == nullptr && is_playback && unicast_sender_.try_shed_enhancement())
+    delivery = unicast_sender_.create_delivery(sender, *stream, request);
   if (delivery == nullptr) {
     environment.counters.increment("drop.pending_table_full");
     if (is_playback) environment.observer.on_base_layer_dropped(request.key, face_.get_id());

@@ -73,6 +73,16 @@ void UnicastSender::erase_delivery(UnicastDelivery& delivery) {
   if (deliveries->second.empty()) deliveries_by_receiver_.erase(deliveries);
 }
 
+bool UnicastSender::try_shed_enhancement() {
+  const auto found = std::ranges::find_if(active_deliveries_, [](const UnicastDelivery* delivery) {
+    return delivery->find_unsent_layer() > 0U;
+  });
+  if (found == active_deliveries_.end()) return false;
+  context_.environment.counters.increment("drop.enhancement_shed");
+  erase_delivery(**found);
+  return true;
+}
+
 void UnicastSender::send_status(UnicastDelivery& delivery) {
   delivery.reported_ceiling = delivery.get_ceiling();
   face_.send_message(delivery.receiver, MessageType::block_status,

@@ -20,6 +20,8 @@ class UnicastSender final : public TrafficSource {
   /// Returns null if the pending table is full.
   UnicastDelivery* create_delivery(LinkAddress receiver, const StreamPtr& stream,
                                    const BlockRequest& request);
+  /// Erases one delivery that has only enhancement layers left. Returns false if there is none.
+  bool try_shed_enhancement();
   void erase_delivery(UnicastDelivery& delivery);
   void send_status(UnicastDelivery& delivery);
 
