@@ -113,3 +113,74 @@ The site of seed 1108 also fails in about 1 run of 30, where a fetch shares a pa
 
 Keeping an overdue base layer for 3 s seemed to cut `base_priority` failures from 11 to 2 in 1,000 sites. That
 figure was wrong: the change also postponed the drop event that the check reads.
+
+## The check after bids, prices and hop authentication
+
+A model that wrote none of the code read the changes from 8c4e039 to 065bc32, chiefly those to the forwarder, link
+and routing. All figures are from 065bc32 unless they name another commit.
+
+| defect | effect | outcome |
+| --- | --- | --- |
+| One phone could inflate its pole's viewer count, which sets prices and the cell's feedback rate. The faulty-phone tests sent only urgent playback requests, which are not counted | At 240 requests a second, other viewers froze or took 5.2 s to start (e366240) | A quota for each phone: 0.7 s and no freeze. That load still holds the cell at the base layer |
+| An overdue base layer was extended before its drop was reported | The `base_priority` check could hardly fire | The first missed deadline is reported |
+| The transit time had no cap | After an outage, polls would be deferred past their deadlines; not reproduced | Capped at 2.5 s |
+| A lossy link that recovered lost its deferred frames | Uncounted drops; not reproduced | They are sent |
+| Shedding a delivery frees its bytes at once, but its entry only later | At the entry limit, one request sheds all of a face's enhancement deliveries and is still refused; not reproduced | Open. It applies to `cdn` too |
+
+The baselines share the routing, and `cdn` the poll timing. From 8c4e039 to 20c3384, over four seeds with a quarter
+of the audience, the `good_session_ratio` of `cdn` went from 0.40 to 0.31 on `slow-backbone` and from 0.70 to 0.68
+on `two-fields`; that of `ndn` stayed at 0.15, and went from 0.58 to 0.55. Seeds differ by more than that.
+
+### Real processes
+
+`tests/e2e/test_promises.py` ran as it is, and with its checks on another schedule. That one has 15% loss and two or three
+faults at once, of 0.3 to 12 s, which also hit the camera. Its withdrawal is made on a partitioned publisher that is
+killed as soon as it confirms.
+
+| schedule | seed | faults | requests | violations of promises 1 to 4 | longest gap in a live session, s |
+| --- | --- | --- | --- | --- | --- |
+| one fault at a time | 23 | 12 | 1,980 | 0 | 2.8 |
+| overlapping faults | 24 | 37 | 2,491 | 0 | 13.1 |
+
+Seeds 21 and 22 passed on 44ff34d, with 4,642 requests.
+
+### The 10% margin on other sites
+
+Promise 5 does not hold at 10% on three sites that no change was tuned on. Each feed has the default layers with no
+size jitter, and six viewers at its last pole. Hops are about 80 m, runs last 120 s, and the seeds are 11 to 15.
+
+| site | feeds | hops | loss | aggregation |
+| --- | --- | --- | --- | --- |
+| shared chain | 3, on one path | 4 | 10% | 4 |
+| lossy chain | 1 | 6 | 25% | 1 |
+| crossing | 2, at right angles through their second pole | 3 each | 10% | 4 |
+
+"Spare" is how far the raw flows of all feeds can grow together, which is less than one can grow beside the others. It
+omits custody off the path, which may add a fourth hop at the crossing. `measure_raw_goodput_kbps` counts a frame for
+every path through its receiver, so it is wrong for paths that share a node; a copy that marks each flow's frames
+measured these.
+
+| site | backbone, Mbit/s | spare | runs with no stall | worst stall ratio | worst startup, s |
+| --- | --- | --- | --- | --- | --- |
+| shared chain | 5 | 15% | 1 of 5 | 2.9% | 3.1 |
+| shared chain | 5.3 | 17% | 4 of 5 | 0.5% | 1.5 |
+| shared chain | 5.6 | 24% | 4 of 5 | 2.0% | 2.6 |
+| shared chain | 6 | 32% | 5 of 5 | 0.0% | 3.1 |
+| shared chain | 7 | 52% | 5 of 5 | 0.0% | 0.9 |
+| shared chain | 8 | 75% | 5 of 5 | 0.0% | 0.7 |
+| lossy chain | 2.5 | -1% | 2 of 5 | 36.4% | 4.3 |
+| lossy chain | 3 | 15% | 2 of 5 | 2.6% | 4.6 |
+| lossy chain | 3.5 | 34% | 5 of 5 | 0.0% | 5.3 |
+| lossy chain | 4 | 51% | 5 of 5 | 0.0% | 2.3 |
+| lossy chain | 5 | 86% | 5 of 5 | 0.0% | 1.7 |
+| lossy chain | 6 | 122% | 5 of 5 | 0.0% | 4.1 |
+| crossing | 3.5 | 64% | 2 of 5 | 100.0% | 21.5 |
+| crossing | 4 | 88% | 2 of 5 | 100.0% | 7.3 |
+| crossing | 4.3 | 101% | 3 of 5 | 79.0% | 0.7 |
+| crossing | 4.6 | 116% | 4 of 5 | 1.9% | 0.7 |
+| crossing | 5 | 134% | 4 of 5 | 0.6% | 0.7 |
+| crossing | 6 | 176% | 5 of 5 | 0.0% | 0.7 |
+
+No run had a `base_priority` violation. The crossing suffers a congestion collapse: in the worst runs of 44ff34d,
+two thirds of the unicasts collided and control airtime tripled, with 1% of the airtime spent on enhancement layers.
+Without probing, batching or priorities it was no better, and both baselines collapsed too.
