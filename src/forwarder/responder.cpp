@@ -138,7 +138,10 @@ tl::expected<UnicastDelivery*, ErrorCode> Responder::accept_request(LinkAddress 
   const bool has_room =
       is_playback || free_count > context_.config.pending_limit / kPlaybackReserveDivisor;
   delivery = has_room ? unicast_sender_.create_delivery(sender, *stream, request) : nullptr;
-  while (delivery == nullptr && is_playback && unicast_sender_.try_shed_enhancement())
+  // Shedding frees bytes at once, but no entry.
+  const bool can_shed = is_playback && context_.options.use_priorities &&
+                        table_.get_entry_count() < context_.config.pending_limit;
+  while (delivery == nullptr && can_shed && unicast_sender_.try_shed_enhancement())
     delivery = unicast_sender_.create_delivery(sender, *stream, request);
   if (delivery == nullptr) {
     environment.counters.increment("drop.pending_table_full");
