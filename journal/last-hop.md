@@ -34,6 +34,8 @@ replies waited 2 s. That, not the unicast rate, was why unicast did so badly bes
   falls into a state in which both poles repair all the time. With slightly varied constants (first 60 s), 6 of 8
   runs with a repair penalty of 0.15 or 0.4 s had under 0.77 good. Skipping beacons at random while the batch is under 50% / 80% / 100% full left 3 of 8 /
   2 of 24 / 0 of 8 runs below 0.99. Fewer unicast repairs made it worse.
+- Pricing collisions from 25% of failed unicasts, not 30%, failed `LastHopTest` (354 against 445 kbps) and cost harsh-radio 5% over
+  24 seeds, so we went back. One of those 24 runs has a `base_priority` violation at 30%, and none at 25%.
 - Not built: the manifest inside the code (its copies take under 2% of the access data airtime), and a choice of
   mode for each phone.
 

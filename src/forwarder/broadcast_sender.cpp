@@ -13,7 +13,7 @@ constexpr Duration kHeldFrameInterval = DtimBatch::kPeriod / DtimBatch::kMaxFram
 constexpr Duration kPacingQuantum = 5ms;
 /// A pole whose unicasts fail more often than fades explain has a hidden neighbour, and its batches
 /// harm that neighbour's phones in turn. Both then price their frames higher, and shed layers.
-constexpr double kUsualDeliveryRatio = 0.75;
+constexpr double kUsualDeliveryRatio = 0.7;
 constexpr double kCollidingFailureRatio = 0.4;
 constexpr double kCollisionExponent = 3;
 /// The redundancy settles where this many phones lack the average block after its broadcast.
