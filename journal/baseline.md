@@ -73,3 +73,17 @@ were 4 for stalls and 2 for delay.
 
 festival-1000 misses two targets on every seed: at most 2 layer switches a minute, and at most
 0.05 cores on the busiest relay.
+
+## With bids and prices
+
+Commit 065bc32 against `baseline`, both emulated on 1,000 processes, alternately, with seeds 101 / 102 / 103. The candidate's third run was
+not valid: the host withheld its CPUs (166 s of wait, the most of the six runs) and the p99 lag was 42 ms. docs/benchmarks.md has its repetition.
+
+| festival-1000 | baseline | candidate |
+| --- | --- | --- |
+| `good_session_ratio` | 0.969 / 0.964 / 0.978 | 1 / 1 / (0.599) |
+| `played_kbps.mean` | 1,251 / 1,253 / 1,308 | 1,807 / 1,825 / (1,481) |
+| `worst_feed_kbps` | 962 / 1,291 / 1,112 | 1,279 / 1,438 / (1,048) |
+| `layer_switches_per_min.mean` | 7.5 / 9.6 / 9.2 | 1.3 / 1.3 / (3.8) |
+| `startup_s.p50` | 0.05 / 0.05 / 0.05 | 0.11 / 0.11 / (0.13) |
+| `relay_cpu_peak` | 0.123 / 0.103 / 0.122 | 0.077 / 0.075 / (0.194) |

@@ -10,6 +10,28 @@ another is named; later tuning is not in them.
 front-row has `--audience-scale 0.5`. Cells list seeds 101 / 102 / 103. With the defaults, seeds differ in bitrate
 by up to 10%, and by 44% on layer-herding. A change of the mean below about 5% (20% there) is noise.
 
+## Again, with bids and prices
+
+At commit 065bc32: good sessions and kbps, each the worse of seeds 101 and 102.
+
+| off | festival-90s | layer-herding | cache-pressure | harsh-radio |
+| --- | --- | --- | --- | --- |
+| nothing | 1.000, 1,730 | 1.000, 1,111 | 1.000, 885 | 1.000, 660 |
+| admission | 0.573, 1,562 | 1.000, 940 | 0.994, 898 | 0.156, 575 |
+| batching | 0.999, 1,591 | 1.000, 1,142 | 1.000, 876 | 1.000, 683 |
+| broadcast | 1.000, 1,638 | 0.000, 170 | 0.308, 228 | 0.458, 514 |
+| damping | 1.000, 1,656 | 1.000, 1,148 | 1.000, 872 | 1.000, 673 |
+| overhearing | 1.000, 1,730 | 0.998, 1,157 | 1.000, 804 | 1.000, 674 |
+| pacing | 1.000, 1,677 | 1.000, 300 | 1.000, 844 | 0.958, 635 |
+| priorities | 1.000, 1,678 | 0.000, 289 | 0.601, 755 | 0.924, 652 |
+| probing | 0.992, 1,341 | 1.000, 1,116 | 1.000, 1,015 | 0.996, 572 |
+| suppression | 1.000, 1,771 | 1.000, 1,086 | 1.000, 937 | 1.000, 676 |
+| admission-damping | 0.650, 1,582 | 1.000, 961 | 0.997, 912 | 0.232, 526 |
+
+layer-herding has 4 and 1 swings, 8 and 10 without admission, and 17 and 18 without damping as well. With steady ceilings,
+damping by itself no longer helps there (2 and 0 swings without it); on the festival it cuts switches from 4.3 and 2.3 a minute to
+2.7 and 2.1. Probing costs cache-pressure 13% of its bitrate, which we have not looked into. The rest of this page is from the first measurement.
+
 ## Summary
 
 | mechanism | what turning it off loses | what turning it off gains |
