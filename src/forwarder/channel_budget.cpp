@@ -87,7 +87,7 @@ std::uint8_t ChannelBudget::get_distress_hop_count() const {
 }
 
 double ChannelBudget::get_load_change(double airtime) const {
-  if (!has_hidden_terminals(face_.get_properties())) return airtime;
+  if (!face_.get_properties().is_backbone_radio()) return airtime;
   return airtime * kInterferingHopCount * (airtime > 0 ? kConcurrentRaiseCount : 1);
 }
 

@@ -3,7 +3,6 @@
 #include <cmath>
 
 #include "content/stream.hpp"
-#include "forwarder/price_curve.hpp"
 
 namespace ridgecast {
 namespace {
@@ -31,7 +30,7 @@ double ChannelLoad::update_load(double admitted_airtime, Lateness lateness, doub
   update_other_airtime(admitted_airtime);
   // Neighbours on opposite sides can send at once, so their sum may exceed the busy time.
   const bool can_overlap =
-      has_hidden_terminals(face_.get_properties()) && face_.has_radio_statistics();
+      face_.get_properties().is_backbone_radio() && face_.has_radio_statistics();
   const double load =
       admitted_airtime + (can_overlap ? other_airtime_ : std::max(other_airtime_, 0.0));
   update_reserve(max_load - load - reserve_, lateness, now);

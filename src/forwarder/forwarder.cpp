@@ -28,7 +28,7 @@ class Forwarder final : public SegmentTransport {
     if (context_.is_phone()) return;
     context.router.set_announcement_handler([this](Neighbor sender, ByteSpan bytes) {
       if (const auto report = decode_airtime_report(bytes);
-          report && is_backbone_radio(sender.face)) {
+          report && context_.link.get_properties(sender.face).is_backbone_radio()) {
         responders_[sender.face]->on_airtime_report(sender.address, *report);
         if (report->distress_hop_count > 0) announce_report(sender.face, announced_report_);
       }
@@ -130,10 +130,6 @@ class Forwarder final : public SegmentTransport {
       admission_timer_.start_after(LayerAdmission::kUpdateInterval);
   }
 
-  bool is_backbone_radio(std::size_t face) const {
-    return has_hidden_terminals(context_.link.get_properties(face));
-  }
-
   void announce_report(std::size_t face, AirtimeReport report) {
     report.distress_hop_count = responders_[face]->get_distress_hop_count();
     const bool is_urgent =
@@ -146,7 +142,8 @@ class Forwarder final : public SegmentTransport {
     for (std::size_t face = 0; face < responders_.size(); ++face) {
       const AirtimeReport report = responders_[face]->update_admission();
       has_playback |= report.load.airtime > 0;
-      if (is_backbone_radio(face) && !context_.is_phone()) announce_report(face, report);
+      if (context_.link.get_properties(face).is_backbone_radio() && !context_.is_phone())
+        announce_report(face, report);
     }
     context_.router.set_viewer_count(get_usage().viewer_count);
     if (has_playback || !context_.is_phone())

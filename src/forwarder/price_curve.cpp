@@ -31,7 +31,7 @@ constexpr double kBudgetShare = 0.3;
 
 PriceCurve::PriceCurve(const LinkProperties& link, std::size_t neighbor_count)
     : add_load_(kExclusiveAddLoad), keep_load_(kExclusiveKeepLoad) {
-  if (!has_hidden_terminals(link)) return;
+  if (!link.is_backbone_radio()) return;
   if (link.is_access) {
     add_load_ = kSingleRadioAddLoad;
     keep_load_ = kSingleRadioKeepLoad;

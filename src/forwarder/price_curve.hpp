@@ -4,11 +4,6 @@
 
 namespace ridgecast {
 
-/// Returns true on a radio that poles share, where a sender cannot hear all that its receiver does.
-inline bool has_hidden_terminals(const LinkProperties& link) {
-  return link.is_backbone && !link.is_point_to_point;
-}
-
 /// The price of a channel as a function of its load. It is proportional to the viewers who use the
 /// channel, so the load settles at the same point for any audience, and it has no state that could
 /// wind up. A layer is added at a higher price than it is kept, which keeps the picture steady.

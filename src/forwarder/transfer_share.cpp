@@ -2,8 +2,6 @@
 
 #include <cmath>
 
-#include "forwarder/price_curve.hpp"
-
 namespace ridgecast {
 namespace {
 
@@ -28,8 +26,7 @@ void TransferShare::update_share(const Conditions& conditions) {
 
 double TransferShare::compute_share(const Conditions& conditions) const {
   const LinkProperties& link = face_.get_properties();
-  if (conditions.is_idle && (!has_hidden_terminals(link) || !face_.has_radio_statistics()))
-    return 1;
+  if (conditions.is_idle && (!link.is_backbone_radio() || !face_.has_radio_statistics())) return 1;
   // A wire has no contention, so transfers may take half of what playback leaves.
   if (link.is_point_to_point)
     return std::max((1 - conditions.playback.airtime) / 2, kStandingTransferShare);

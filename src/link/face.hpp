@@ -29,8 +29,7 @@ class Face {
   LossyOutbox& get_lossy_outbox() { return lossy_outbox_; }
   /// Returns true if other poles may send long bursts that this node cannot sense.
   bool has_hidden_senders() const {
-    return are_broadcasts_held_ ||
-           (get_properties().is_backbone && !get_properties().is_point_to_point);
+    return are_broadcasts_held_ || get_properties().is_backbone_radio();
   }
   DtimBatch& get_dtim_batch() { return dtim_batch_; }
 

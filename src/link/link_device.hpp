@@ -10,6 +10,9 @@ enum class LinkAddress : std::uint64_t {};
 inline constexpr LinkAddress kBroadcastAddress{~std::uint64_t{0}};
 
 struct LinkProperties {
+  /// Returns true on a radio that poles share, where some senders are hidden from others.
+  bool is_backbone_radio() const { return is_backbone && !is_point_to_point; }
+
   LinkAddress local_address{};
   /// Poles and publishers are on this link.
   bool is_backbone = false;
