@@ -57,43 +57,47 @@ class PoleCustodian final : public Custodian {
   void on_datagram(NodeId source, ByteSpan body) {
     const auto offer = decode_offer(body);
     if (!offer) return replicator_.on_receipt_received(source, body);
-    const Offerer offerer{source, offer->is_from_custodian, offer->nonce, offer->stream,
-                          offer->has_certificate};
-    receipts_.queue_receipt(offerer, kConfirmationDelay);
-    for (const Offer::Item& item : offer->items) on_segment_offered(offerer, item);
+    const Offerer offerer{source, offer->is_from_custodian, offer->nonce, offer->has_certificate};
+    const Duration delay = std::max<Duration>(kConfirmationDelay, offer->receipt_delay);
+    receipts_.queue_receipt(offerer, delay);
+    for (const Offer::Item& item : offer->items) {
+      receipts_.queue_receipt(offerer, delay, item.key);
+      on_segment_offered(offerer, item, offer->receipt_delay);
+    }
   }
 
-  void on_segment_offered(const Offerer& offerer, const Offer::Item& item) {
-    const SegmentKey key{offerer.stream, item.segment};
-    receipts_.queue_receipt(offerer, kConfirmationDelay, item.segment);
+  void on_segment_offered(const Offerer& offerer, const Offer::Item& item,
+                          Duration min_receipt_delay) {
+    const SegmentKey key = item.key;
     if (Obligation* obligation = ledger_.find_obligation(key)) {
       add_other_custodians(*obligation, offerer, item);
     }
     const unsigned held_count = receipts_.count_held_layers(key);
     if (held_count >= item.layer_count || receipts_.is_refusing(offerer)) return;
-    fetch_queue_.add_request(
-        {.key = key,
-         .layer_count = item.layer_count,
-         .held_layer_count = held_count,
-         .holder = offerer.node,
-         .on_stored = std::bind_front(&PoleCustodian::on_layers_stored, this, offerer, item)});
+    fetch_queue_.add_request({.key = key,
+                              .layer_count = item.layer_count,
+                              .held_layer_count = held_count,
+                              .holder = offerer.node,
+                              .not_before = context_.environment.now() + item.fetch_delay,
+                              .on_stored = std::bind_front(&PoleCustodian::on_layers_stored, this,
+                                                           offerer, item, min_receipt_delay)});
   }
 
-  void on_layers_stored(const Offerer& offerer, const Offer::Item& item, SegmentKey stored_key,
-                        unsigned layer_count) {
-    if (context_.directory.is_custody_ended(offerer.stream)) return;
-    const SegmentKey key{offerer.stream, item.segment};
+  void on_layers_stored(const Offerer& offerer, const Offer::Item& item, Duration min_receipt_delay,
+                        SegmentKey stored_key, unsigned layer_count) {
+    const SegmentKey key = item.key;
+    if (context_.directory.is_custody_ended(key.stream)) return;
     Obligation& obligation = ledger_.add_obligation(key, stored_key);
     obligation.layer_count = std::max<unsigned>(obligation.layer_count, layer_count);
     add_other_custodians(obligation, offerer, item);
-    receipts_.queue_receipt(offerer, get_receipt_delay(offerer.stream, item, layer_count),
-                            item.segment);
+    receipts_.queue_receipt(offerer,
+                            std::max(min_receipt_delay, get_receipt_delay(item, layer_count)), key);
     newer_keys_.insert(key);
     if (!grace_timer_.is_running()) grace_timer_.start_after(kGracePeriod);
   }
 
-  Duration get_receipt_delay(StreamId id, const Offer::Item& item, unsigned layer_count) const {
-    const auto stream = context_.directory.find_stream(id);
+  Duration get_receipt_delay(const Offer::Item& item, unsigned layer_count) const {
+    const auto stream = context_.directory.find_stream(item.key.stream);
     if (stream && (*stream)->is_running_feed())
       return layer_count > 1 ? kEnhancementReceiptDelay : kFeedBaseReceiptDelay;
     return layer_count > 1 && layer_count < item.layer_count ? kEnhancementReceiptDelay

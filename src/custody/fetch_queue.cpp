@@ -20,6 +20,7 @@ FetchQueue::FetchQueue(const CustodyContext& context)
       start_timer_(context.environment.scheduler, [this] { start_jobs(); }) {}
 
 void FetchQueue::add_request(Request request) {
+  start_timer_.start_after(0s);
   if (const auto found = jobs_.find(request.key); found != jobs_.end()) {
     Request& queued = found->second.request;
     request.held_layer_count = queued.held_layer_count;
@@ -33,7 +34,6 @@ void FetchQueue::add_request(Request request) {
     jobs_.erase(std::ranges::max_element(jobs_, {},
                                          [](const auto& item) { return item.second.get_rank(); }));
   }
-  start_timer_.start_after(0s);
 }
 
 void FetchQueue::start_jobs() {
@@ -54,7 +54,11 @@ FetchQueue::Job* FetchQueue::select_next_job() {
   Job* best = nullptr;
   for (auto& [key, job] : jobs_) {
     if (job.is_running || free_slot_counts[get_class(job)] <= 0) continue;
-    if (!best || job.get_rank() < best->get_rank()) best = &job;
+    if (job.request.not_before > context_.environment.now()) {
+      start_timer_.start_no_later_than(job.request.not_before);
+    } else if (!best || job.get_rank() < best->get_rank()) {
+      best = &job;
+    }
   }
   return best;
 }

@@ -15,6 +15,7 @@ class FetchQueue {
     unsigned held_layer_count = 0;
     /// If absent, the transport searches for one.
     std::optional<NodeId> holder;
+    TimePoint not_before = TimePoint::min();
     /// Runs each time that more layers are durable. For a cut, `stored_key` is its source's.
     std::function<void(SegmentKey stored_key, unsigned layer_count)> on_stored;
   };

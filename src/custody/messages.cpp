@@ -5,10 +5,18 @@
 namespace ridgecast::custody {
 namespace {
 
-/// "RCO1" and "RCR1". They also separate a receipt's signature from all others made by a pole's
+/// "RCO2" and "RCR2". They also separate a receipt's signature from all others made by a pole's
 /// key.
-constexpr std::uint32_t kOfferTag = 0x52434f31;
-constexpr std::uint32_t kReceiptTag = 0x52435231;
+constexpr std::uint32_t kOfferTag = 0x52434f32;
+constexpr std::uint32_t kReceiptTag = 0x52435232;
+
+// An item's first byte has its layer count, and a flag for each field that the previous item does
+// not imply. Consecutive segments therefore take one byte each.
+constexpr unsigned kLayerCountMask = 0x0f;
+constexpr unsigned kDelayFlag = 0x10;
+constexpr unsigned kStreamFlag = 0x20;
+constexpr unsigned kSegmentFlag = 0x40;
+constexpr unsigned kCustodiansFlag = 0x80;
 
 std::uint8_t read_count(ByteReader& reader, std::size_t max_count) {
   const auto count = reader.read_integer<std::uint8_t>();
@@ -18,6 +26,68 @@ std::uint8_t read_count(ByteReader& reader, std::size_t max_count) {
 }
 
 bool read_flag(ByteReader& reader) { return read_count(reader, 1) == 1; }
+
+template <typename Item>
+void write_common_fields(ByteWriter<>& writer, const Item& item, SegmentKey previous,
+                         unsigned flags) {
+  if (item.key.stream != previous.stream) flags |= kStreamFlag;
+  if (item.key.segment != previous.segment + 1) flags |= kSegmentFlag;
+  writer.write_integer<std::uint8_t>(flags | item.layer_count);
+  if (flags & kStreamFlag) writer.write_integer(item.key.stream);
+  if (flags & kSegmentFlag) writer.write_var_number(item.key.segment);
+}
+
+/// Turns `item` into the one that follows it, and returns the flags.
+template <typename Item>
+unsigned read_common_fields(ByteReader& reader, Item& item) {
+  const auto flags = reader.read_integer<std::uint8_t>();
+  item.layer_count = flags & kLayerCountMask;
+  if (item.layer_count > kMaxLayerCount) reader.invalidate();
+  if (flags & kStreamFlag) item.key.stream = reader.read_integer<StreamId>();
+  item.key.segment = flags & kSegmentFlag ? reader.read_var_number() : item.key.segment + 1;
+  return flags;
+}
+
+void write_item(ByteWriter<>& writer, const Offer::Item& item, const Offer::Item& previous) {
+  const bool has_custodians = item.other_custodians != previous.other_custodians;
+  const bool has_delay = item.fetch_delay > 0s;
+  write_common_fields(writer, item, previous.key,
+                      (has_custodians ? kCustodiansFlag : 0) | (has_delay ? kDelayFlag : 0));
+  if (has_delay) writer.write_integer(item.fetch_delay.count());
+  if (!has_custodians) return;
+  writer.write_integer<std::uint8_t>(item.other_custodians.size());
+  for (const NodeId pole : item.other_custodians) writer.write_integer(pole);
+}
+
+void read_item(ByteReader& reader, Offer::Item& item) {
+  const unsigned flags = read_common_fields(reader, item);
+  item.fetch_delay = Milliseconds(flags & kDelayFlag ? reader.read_integer<std::uint16_t>() : 0);
+  if (!(flags & kCustodiansFlag)) return;
+  item.other_custodians.resize(read_count(reader, kMaxOtherCustodianCount));
+  for (NodeId& pole : item.other_custodians) pole = reader.read_integer<NodeId>();
+}
+
+void write_item(ByteWriter<>& writer, const Receipt::Item& item, const Receipt::Item& previous) {
+  write_common_fields(writer, item, previous.key, 0);
+}
+
+void read_item(ByteReader& reader, Receipt::Item& item) { read_common_fields(reader, item); }
+
+template <typename Item>
+void write_items(ByteWriter<>& writer, const std::vector<Item>& items) {
+  writer.write_integer<std::uint8_t>(items.size());
+  Item previous{};
+  for (const Item& item : items) write_item(writer, item, std::exchange(previous, item));
+}
+
+template <typename Item>
+void read_items(ByteReader& reader, std::vector<Item>& items) {
+  Item item{};
+  for (auto count = read_count(reader, kMaxSegmentsPerMessage); count > 0; --count) {
+    read_item(reader, item);
+    items.push_back(item);
+  }
+}
 
 CertificatePtr find_pole_certificate(NodeId pole, ByteSpan packet, TrustStore& trust) {
   if (!trust.find_certificate(pole) && !trust.add_certificate(Buffer(packet))) return nullptr;
@@ -33,31 +103,20 @@ Bytes encode_offer(const Offer& offer) {
   writer.write_integer(kOfferTag);
   writer.write_integer(offer.nonce);
   writer.write_integer<std::uint8_t>(offer.is_from_custodian);
-  writer.write_integer(offer.stream);
-  writer.write_integer<std::uint8_t>(offer.items.size());
-  for (const Offer::Item& item : offer.items) {
-    writer.write_integer(item.segment);
-    writer.write_integer(item.layer_count);
-    writer.write_integer<std::uint8_t>(item.other_custodians.size());
-    for (const NodeId pole : item.other_custodians) writer.write_integer(pole);
-  }
+  write_items(writer, offer.items);
   writer.write_integer<std::uint8_t>(offer.has_certificate);
+  writer.write_integer(offer.receipt_delay.count());
   return body;
 }
 
 std::optional<Offer> decode_offer(ByteSpan body) {
   ByteReader reader(body);
   if (reader.read_integer<std::uint32_t>() != kOfferTag) return std::nullopt;
-  Offer offer{reader.read_integer<std::uint64_t>(), read_flag(reader),
-              reader.read_integer<StreamId>()};
-  offer.items.resize(read_count(reader, kMaxSegmentsPerMessage));
-  for (Offer::Item& item : offer.items) {
-    item = {reader.read_integer<SegmentNumber>(), read_count(reader, kMaxLayerCount)};
-    item.other_custodians.resize(read_count(reader, kMaxOtherCustodianCount));
-    for (NodeId& pole : item.other_custodians) pole = reader.read_integer<NodeId>();
-  }
+  Offer offer{reader.read_integer<std::uint64_t>(), read_flag(reader)};
+  read_items(reader, offer.items);
   offer.has_certificate = read_flag(reader);
-  if (!reader.is_complete()) return std::nullopt;
+  offer.receipt_delay = 1ms * reader.read_integer<std::uint16_t>();
+  if (!reader.is_valid() || !std::ranges::equal(encode_offer(offer), body)) return std::nullopt;
   return offer;
 }
 
@@ -69,12 +128,7 @@ Bytes sign_receipt(const Receipt& receipt, const Identity& pole) {
   writer.write_integer(receipt.disk_id);
   writer.write_integer<std::uint8_t>(receipt.is_refusing);
   writer.write_integer<std::uint8_t>(receipt.is_battery_low);
-  writer.write_integer(receipt.stream);
-  writer.write_integer<std::uint8_t>(receipt.items.size());
-  for (const Receipt::Item& item : receipt.items) {
-    writer.write_integer(item.segment);
-    writer.write_integer(item.layer_count);
-  }
+  write_items(writer, receipt.items);
   const Buffer certificate = receipt.omits_certificate ? Buffer() : pole.certificate->packet;
   writer.write_var_number(certificate.size());
   writer.write_bytes(certificate);
@@ -86,11 +140,8 @@ std::optional<Receipt> verify_receipt(ByteSpan body, NodeId signer, TrustStore& 
   ByteReader reader(body);
   if (reader.read_integer<std::uint32_t>() != kReceiptTag) return std::nullopt;
   Receipt receipt{reader.read_integer<std::uint64_t>(), reader.read_integer<std::uint32_t>(),
-                  read_flag(reader), read_flag(reader), reader.read_integer<StreamId>()};
-  receipt.items.resize(read_count(reader, kMaxSegmentsPerMessage));
-  for (Receipt::Item& item : receipt.items) {
-    item = {reader.read_integer<SegmentNumber>(), read_count(reader, kMaxLayerCount)};
-  }
+                  read_flag(reader), read_flag(reader)};
+  read_items(reader, receipt.items);
   const ByteSpan certificate_packet = reader.read_bytes(reader.read_var_number());
   receipt.omits_certificate = certificate_packet.empty();
   const ByteSpan signature = reader.get_remaining();

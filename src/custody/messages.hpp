@@ -1,5 +1,7 @@
 #pragma once
 
+#include <utility>
+
 #include "custody/custody_context.hpp"
 
 // The custody datagrams. docs/custody.md gives their encoding.
@@ -9,29 +11,34 @@ namespace ridgecast::custody {
 inline constexpr std::size_t kMaxSegmentsPerMessage = 32;
 inline constexpr std::size_t kMaxOtherCustodianCount = kCustodyCopyCount - 1;
 
+using Milliseconds = std::chrono::duration<std::uint16_t, std::milli>;
+
 /// Asks a pole to take custody of segments and to report what it holds of them. An offer of no
 /// segments is a liveness probe.
 struct Offer {
   struct Item {
-    SegmentNumber segment = 0;
+    SegmentKey key;
     std::uint8_t layer_count = 0;
     /// The other poles that hold the segment or were asked to, besides the sender.
     std::vector<NodeId> other_custodians;
+    /// For a feed's upcoming segment, the expected time until it is published.
+    Milliseconds fetch_delay{};
   };
 
   std::uint64_t nonce = 0;
   /// True if a custodian restores or confirms copies; false if a publisher hands over.
   bool is_from_custodian = false;
-  StreamId stream{};
   std::vector<Item> items;
   /// The sender has the pole's certificate, so receipts can omit it.
   bool has_certificate = false;
+  /// The pole collects acknowledgements for at least this long before it sends a receipt.
+  Milliseconds receipt_delay{};
 };
 
 /// A pole's signed statement of the layers that it has verified and synced to its disk.
 struct Receipt {
   struct Item {
-    SegmentNumber segment = 0;
+    SegmentKey key;
     std::uint8_t layer_count = 0;
   };
 
@@ -41,10 +48,22 @@ struct Receipt {
   /// The pole takes no further layers from the sender of the offer for now.
   bool is_refusing = false;
   bool is_battery_low = false;
-  StreamId stream{};
   std::vector<Item> items;
   bool omits_certificate = false;
 };
+
+/// Returns copies of `message`, at least one, that share out its items so that each fits a
+/// datagram.
+template <typename Message>
+std::vector<Message> split_message(Message message) {
+  const auto items = std::exchange(message.items, {});
+  std::vector<Message> parts{message};
+  for (const auto& item : items) {
+    if (parts.back().items.size() == kMaxSegmentsPerMessage) parts.push_back(message);
+    parts.back().items.push_back(item);
+  }
+  return parts;
+}
 
 Bytes encode_offer(const Offer& offer);
 std::optional<Offer> decode_offer(ByteSpan body);

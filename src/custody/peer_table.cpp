@@ -10,20 +10,63 @@ constexpr unsigned kSilentOfferCount = 3;
 constexpr Duration kSilenceBackoff = 10s;
 /// After this long without a receipt, its copies are made again. It outlasts a reboot.
 constexpr Duration kLossTimeout = 60s;
-constexpr unsigned kLostOfferCount = 10;
+constexpr unsigned kLostOfferCount = 5;
 /// A pole that answers, but acknowledges nothing new for this long, is treated as refusing.
 constexpr Duration kStallTimeout = 30s;
 constexpr Duration kRefusalBackoff = 30s;
 /// A holder is not probed for this long after a receipt.
 constexpr Duration kReceiptLifetime = 12s;
-/// A pole with no offer for this long has nothing outstanding.
+/// A pole whose next offer is overdue by this time has nothing outstanding.
 constexpr Duration kIdleTimeout = 10s;
+
+/// Offers to one pole are as far apart as the airtime of this many full frames on its route.
+constexpr unsigned kIntervalFrameCount = 1000;
+/// Leaves time to repeat a lost offer, and still have a segment acknowledged within 15 s.
+constexpr Duration kMaxOfferInterval = 4s;
+/// Nobody waits for custodians to confirm each other's copies.
+constexpr unsigned kCustodianIntervalFactor = 4;
+/// After more than kSilentOfferCount unproductive offers, the interval doubles with each.
+constexpr Duration kMinBackoffInterval = 500ms;
+constexpr unsigned kMaxDoublingCount = 4;
+constexpr Duration kMaxBackoffInterval = 32s;
+
+Duration apply_backoff(Duration interval, unsigned unproductive_count) {
+  if (interval == 0s || unproductive_count <= kSilentOfferCount) return interval;
+  const unsigned factor = 1U << std::min(unproductive_count - kSilentOfferCount, kMaxDoublingCount);
+  return std::min(std::max(interval, kMinBackoffInterval) * factor, kMaxBackoffInterval);
+}
 
 }  // namespace
 
-void PeerTable::record_offer(NodeId pole, const Offer& offer) {
+bool PeerTable::is_offer_due(NodeId pole) const {
+  return context_.environment.now() >= get_peer(pole).next_offer_at;
+}
+
+Duration PeerTable::get_offer_interval(NodeId pole, bool is_channel_full) const {
+  const std::vector<RouteInfo> routes = context_.router.list_routes();
+  const auto route = std::ranges::find(routes, pole, &RouteInfo::destination);
+  if (route == routes.end()) return 0s;
+  const Duration interval =
+      is_channel_full ? kMaxOfferInterval : 1us * route->cost * kIntervalFrameCount;
+  return std::min(interval, kMaxOfferInterval) * (is_custodian_ ? kCustodianIntervalFactor : 1);
+}
+
+void PeerTable::record_offer(NodeId pole, const Offer& offer, Duration interval) {
   const TimePoint now = context_.environment.now();
   Peer& peer = get_or_add_peer(pole);
+  record_unanswered_offer(peer);
+  peer.next_offer_at = now + apply_backoff(interval, ++peer.unproductive_count);
+  if (offer.items.empty()) return;
+
+  if (now > peer.in_use_until) peer.last_progress_at = now;
+  peer.in_use_until = peer.next_offer_at + kIdleTimeout;
+  if (now > peer.last_progress_at + kStallTimeout && peer.unproductive_count > kSilentOfferCount) {
+    peer.refusing_until = now + kRefusalBackoff;
+  }
+}
+
+void PeerTable::record_unanswered_offer(Peer& peer) {
+  const TimePoint now = context_.environment.now();
   if (peer.unanswered_count++ == 0) peer.first_unanswered_at = now;
   const Duration silence = now - peer.first_unanswered_at;
   if (silence > kSilenceTimeout && peer.unanswered_count > kSilentOfferCount) {
@@ -32,11 +75,6 @@ void PeerTable::record_offer(NodeId pole, const Offer& offer) {
   if (silence > kLossTimeout && peer.unanswered_count > kLostOfferCount && !peer.is_lost) {
     peer.is_lost = has_validity_changed_ = true;
   }
-  if (offer.items.empty()) return;
-
-  if (now > peer.last_offer_at + kIdleTimeout) peer.last_progress_at = now;
-  peer.last_offer_at = now;
-  if (now > peer.last_progress_at + kStallTimeout) peer.refusing_until = now + kRefusalBackoff;
 }
 
 void PeerTable::record_receipt(NodeId pole, const Receipt& receipt) {
@@ -48,6 +86,7 @@ void PeerTable::record_receipt(NodeId pole, const Receipt& receipt) {
   peer.is_lost = false;
   peer.last_receipt_at = context_.environment.now();
   peer.unanswered_count = 0;
+  if (receipt.items.empty()) peer.unproductive_count = 0;
   peer.silent_until = TimePoint::min();
   if (receipt.is_refusing) peer.refusing_until = context_.environment.now() + kRefusalBackoff;
 }
@@ -55,6 +94,9 @@ void PeerTable::record_receipt(NodeId pole, const Receipt& receipt) {
 void PeerTable::record_progress(NodeId pole) {
   Peer& peer = get_or_add_peer(pole);
   peer.is_holder = true;
+  if (std::exchange(peer.unproductive_count, 0) > kSilentOfferCount) {
+    peer.next_offer_at = TimePoint::min();
+  }
   peer.last_progress_at = context_.environment.now();
 }
 
@@ -88,7 +130,7 @@ void PeerTable::rank_poles() {
   for (const RouteInfo& route : context_.router.list_routes()) {
     if (!route.is_pole || route.destination == local_id) continue;
     // Hysteresis keeps a feed on the same poles while link costs drift.
-    const bool is_in_use = ranked_at_ < get_peer(route.destination).last_offer_at + kIdleTimeout;
+    const bool is_in_use = ranked_at_ < get_peer(route.destination).in_use_until;
     ranking_.emplace_back(route.cost - (is_in_use ? route.cost / 4 : 0), route.destination);
   }
   std::ranges::sort(ranking_);
@@ -97,7 +139,8 @@ void PeerTable::rank_poles() {
 std::vector<NodeId> PeerTable::list_due_holders() const {
   std::vector<NodeId> holders;
   for (const auto& [pole, peer] : peers_) {
-    if (peer.is_holder && context_.environment.now() > peer.last_receipt_at + kReceiptLifetime)
+    if (peer.is_holder && is_offer_due(pole) &&
+        context_.environment.now() > peer.last_receipt_at + kReceiptLifetime)
       holders.push_back(pole);
   }
   return holders;

@@ -7,15 +7,21 @@
 
 namespace ridgecast::custody {
 
-/// What a node knows about the poles to which it offers segments: whose copies still count, and
-/// which pole should take the next one.
+/// What a node knows about the poles to which it offers segments: whose copies still count,
+/// which pole should take the next one, and when each may get another offer.
 class PeerTable {
  public:
   /// A custodian does not count the copies on a pole whose battery is low; a publisher does.
   PeerTable(const CustodyContext& context, bool is_custodian)
       : context_(context), is_custodian_(is_custodian) {}
 
-  void record_offer(NodeId pole, const Offer& offer);
+  /// Returns false until the interval after the previous offer to `pole` has passed.
+  bool is_offer_due(NodeId pole) const;
+  /// Returns the time between offers that the route to `pole` can afford, or with
+  /// `is_channel_full` that of the slowest routes. It is 0 for offers that take no airtime.
+  Duration get_offer_interval(NodeId pole, bool is_channel_full) const;
+  /// The next offer is due after `interval`, or exponentially later while offers achieve nothing.
+  void record_offer(NodeId pole, const Offer& offer, Duration interval);
   void record_receipt(NodeId pole, const Receipt& receipt);
   /// Records that `pole` has acknowledged a further layer.
   void record_progress(NodeId pole);
@@ -28,7 +34,6 @@ class PeerTable {
   bool is_available(NodeId pole) const;
   /// Returns the nearest available pole that is not among the copies of `obligation`.
   std::optional<NodeId> select_pole(Obligation& obligation);
-  /// Returns the poles that have ever acknowledged a layer.
   /// Returns the poles that hold copies and have sent no receipt recently.
   std::vector<NodeId> list_due_holders() const;
 
@@ -39,9 +44,13 @@ class PeerTable {
     bool is_battery_low = false;
     bool is_lost = false;
     unsigned unanswered_count = 0;
+    /// Offers since the pole last acknowledged a further layer or answered a probe.
+    unsigned unproductive_count = 0;
+    TimePoint next_offer_at = TimePoint::min();
     TimePoint first_unanswered_at;
     TimePoint last_receipt_at = TimePoint::min();
-    TimePoint last_offer_at = TimePoint::min();
+    /// Until this time, the pole has segments outstanding.
+    TimePoint in_use_until = TimePoint::min();
     TimePoint last_progress_at;
     TimePoint silent_until = TimePoint::min();
     TimePoint refusing_until = TimePoint::min();
@@ -49,6 +58,7 @@ class PeerTable {
 
   Peer& get_or_add_peer(NodeId pole);
   const Peer& get_peer(NodeId pole) const;
+  void record_unanswered_offer(Peer& peer);
   void rank_poles();
 
   const CustodyContext& context_;

@@ -6,7 +6,8 @@ namespace ridgecast::custody {
 namespace {
 
 constexpr std::string_view kDiskIdKey = "disk-id/1";
-constexpr std::size_t kMaxQueuedReceiptCount = 64;
+constexpr std::size_t kMaxOffererCount = 64;
+constexpr std::size_t kMaxKeysPerOfferer = 256;
 
 std::uint32_t load_or_create_disk_id(Environment& environment) {
   if (const auto value = environment.storage.read_value(kDiskIdKey)) {
@@ -31,16 +32,22 @@ ReceiptSender::ReceiptSender(const CustodyContext& context, Ledger& ledger,
       ledger_(ledger),
       fetch_queue_(fetch_queue),
       disk_id_(load_or_create_disk_id(context.environment)),
-      timer_(context.environment.scheduler, [this] { send_receipts(); }) {}
+      timer_(context.environment.scheduler, [this] { send_due_receipts(); }) {}
 
 void ReceiptSender::queue_receipt(const Offerer& offerer, Duration max_delay,
-                                  std::optional<SegmentNumber> segment) {
-  if (queue_.size() == kMaxQueuedReceiptCount && !queue_.contains(offerer)) {
+                                  std::optional<SegmentKey> key) {
+  if (queue_.size() == kMaxOffererCount && !queue_.contains(offerer)) {
     return context_.environment.counters.increment("drop.custody_receipt_queue_full");
   }
-  auto& segments = queue_[offerer];
-  if (segment && segments.size() < kMaxSegmentsPerMessage) segments.insert(*segment);
-  timer_.start_no_later_than(context_.environment.now() + max_delay);
+  Batch& batch = queue_[offerer];
+  if (key) batch.keys.insert(*key);
+  if (batch.keys.size() > kMaxKeysPerOfferer) {
+    context_.environment.counters.increment("drop.custody_receipt_queue_full");
+    batch.keys.erase(
+        std::ranges::min(batch.keys, {}, std::bind_front(&ReceiptSender::count_held_layers, this)));
+  }
+  batch.due_at = std::min(batch.due_at, context_.environment.now() + max_delay);
+  timer_.start_no_later_than(batch.due_at);
 }
 
 unsigned ReceiptSender::count_held_layers(SegmentKey key) const {
@@ -51,33 +58,39 @@ unsigned ReceiptSender::count_held_layers(SegmentKey key) const {
 }
 
 Receipt ReceiptSender::make_receipt(const Offerer& offerer,
-                                    const std::set<SegmentNumber>& segments) const {
-  Receipt receipt{offerer.nonce, disk_id_, is_refusing(offerer), is_battery_low_, offerer.stream};
+                                    const std::set<SegmentKey>& keys) const {
+  Receipt receipt{offerer.nonce, disk_id_, is_refusing(offerer), is_battery_low_};
   receipt.omits_certificate = offerer.has_certificate;
-  for (const SegmentNumber segment : segments) {
-    const std::uint8_t layer_count = count_held_layers({offerer.stream, segment});
-    receipt.items.push_back({segment, layer_count});
+  for (const SegmentKey key : keys) {
+    receipt.items.push_back({key, static_cast<std::uint8_t>(count_held_layers(key))});
   }
   return receipt;
 }
 
-void ReceiptSender::send_receipts() {
-  std::map<Offerer, Receipt> receipts;
-  for (const auto& [offerer, segments] : queue_) {
-    receipts[offerer] = make_receipt(offerer, segments);
-  }
-  queue_.clear();
-  ledger_.commit_changes([this, receipts = std::move(receipts)](const Result<>& result) mutable {
-    for (auto& [offerer, receipt] : receipts) {
-      if (!result) {
-        receipt.items.clear();
-        receipt.is_refusing = true;
-      }
-      context_.environment.counters.increment("custody.receipts");
-      const auto port = offerer.is_custodian ? DatagramPort::custodian : DatagramPort::publisher;
-      context_.router.send_datagram(offerer.node, port, sign_receipt(receipt, context_.identity));
+void ReceiptSender::send_due_receipts() {
+  const TimePoint now = context_.environment.now();
+  for (const auto& [offerer, batch] : queue_) {
+    if (batch.due_at > now) {
+      timer_.start_no_later_than(batch.due_at);
+    } else {
+      ledger_.commit_changes(std::bind_front(&ReceiptSender::on_ledger_committed, this, offerer,
+                                             make_receipt(offerer, batch.keys)));
     }
-  });
+  }
+  std::erase_if(queue_, [&](const auto& item) { return item.second.due_at <= now; });
+}
+
+void ReceiptSender::on_ledger_committed(const Offerer& offerer, Receipt receipt,
+                                        const Result<>& result) const {
+  if (!result) {
+    receipt.items.clear();
+    receipt.is_refusing = true;
+  }
+  const auto port = offerer.is_custodian ? DatagramPort::custodian : DatagramPort::publisher;
+  for (const Receipt& part : split_message(std::move(receipt))) {
+    context_.environment.counters.increment("custody.receipts");
+    context_.router.send_datagram(offerer.node, port, sign_receipt(part, context_.identity));
+  }
 }
 
 }  // namespace ridgecast::custody

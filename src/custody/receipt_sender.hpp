@@ -6,12 +6,11 @@
 
 namespace ridgecast::custody {
 
-/// The sender of an offer, and the stream that it offered.
+/// The sender of an offer.
 struct Offerer {
   NodeId node{};
   bool is_custodian = false;
   std::uint64_t nonce = 0;
-  StreamId stream{};
   bool has_certificate = false;
 
   auto operator<=>(const Offerer&) const = default;  // NOLINT(modernize-use-nullptr)
@@ -22,9 +21,9 @@ class ReceiptSender {
  public:
   ReceiptSender(const CustodyContext& context, Ledger& ledger, const FetchQueue& fetch_queue);
 
-  /// Schedules a receipt for `offerer`, which reports on `segment` if one is given.
+  /// Schedules a receipt for `offerer`, which reports on `key` if one is given.
   void queue_receipt(const Offerer& offerer, Duration max_delay,
-                     std::optional<SegmentNumber> segment = {});
+                     std::optional<SegmentKey> key = {});
   /// Returns how many layers of `key` are in this pole's custody and intact.
   unsigned count_held_layers(SegmentKey key) const;
   /// A pole that is low on battery still takes a publisher's segments: at night, all may be low.
@@ -34,15 +33,21 @@ class ReceiptSender {
   void set_battery_low(bool is_low) { is_battery_low_ = is_low; }
 
  private:
-  Receipt make_receipt(const Offerer& offerer, const std::set<SegmentNumber>& segments) const;
-  void send_receipts();
+  struct Batch {
+    std::set<SegmentKey> keys;
+    TimePoint due_at = TimePoint::max();
+  };
+
+  Receipt make_receipt(const Offerer& offerer, const std::set<SegmentKey>& keys) const;
+  void send_due_receipts();
+  void on_ledger_committed(const Offerer& offerer, Receipt receipt, const Result<>& result) const;
 
   const CustodyContext& context_;
   Ledger& ledger_;
   const FetchQueue& fetch_queue_;
   std::uint32_t disk_id_;
   bool is_battery_low_ = false;
-  std::map<Offerer, std::set<SegmentNumber>> queue_;
+  std::map<Offerer, Batch> queue_;
   Timer timer_;
 };
 

@@ -13,14 +13,13 @@ constexpr Duration kFirstOfferDelay = 10ms;
 /// backlog of enhancement layers therefore follows its progress, not its size.
 constexpr Duration kBaseReofferDelay = 1s;
 constexpr Duration kEnhancementReofferDelay = 8s;
-/// A longer backlog means a full channel. The feed's segments then share offers and receipts: after
-/// a receipt, its sender gets no offer for kBackloggedFeedDelay.
+/// A longer backlog means a full channel. The feed's segments then share offers and receipts.
 constexpr std::ptrdiff_t kMaxFeedBacklogCount = 8;
-constexpr Duration kBackloggedFeedDelay = 3s;
 /// How long an offer waits for its confirmation.
 constexpr Duration kReceiptTimeout = 700ms;
 constexpr Duration kProbeInterval = 5s;
-constexpr std::size_t kMaxStreamsPerRound = 12;
+constexpr std::size_t kMaxStreamsPerRound = 128;
+constexpr std::size_t kMaxItemsPerRound = 384;
 
 /// Rounding makes the segments of a backlog due together, so that they share one offer.
 TimePoint get_reoffer_time(TimePoint now, unsigned held_layer_count) {
@@ -43,6 +42,8 @@ std::vector<NodeId> list_other_poles(std::span<const Copy> copies, NodeId receiv
   for (const Copy& copy : copies) {
     if (copy.pole != receiver) poles.push_back(copy.pole);
   }
+  // Equal lists are encoded once.
+  std::ranges::sort(poles);
   return poles;
 }
 
@@ -77,6 +78,10 @@ void Replicator::review_obligation(SegmentKey key) {
   unsettled_keys_.insert(key);
   if (count_copies(*obligation, 1) < get_required_copy_count()) unsettled_base_keys_.insert(key);
   if (!offer_timer_.is_running()) offer_timer_.start_after(kFirstOfferDelay);
+}
+
+void Replicator::record_live_edge(SegmentKey key) {
+  live_edges_[key.stream] = {key.segment, context_.environment.now()};
 }
 
 void Replicator::review_all_obligations() {
@@ -121,18 +126,8 @@ void Replicator::on_receipt_received(NodeId source, ByteSpan body) {
     return context_.environment.counters.increment("drop.custody_receipt_invalid");
   }
   peers_.record_receipt(source, *receipt);
-  const bool was_unsettled = !get_stream_range(unsettled_keys_, receipt->stream).empty();
   for (const Receipt::Item& item : receipt->items) apply_acknowledgement(source, *receipt, item);
   if (peers_.take_validity_change()) review_all_obligations();
-  if (is_backlogged_feed(receipt->stream)) {
-    reoffer_times_.try_emplace({source, {receipt->stream, kAnySegment}},
-                               context_.environment.now() + kBackloggedFeedDelay);
-  }
-  // Each finished stream admits another, so the channel alone paces a backlog of short clips.
-  if (was_unsettled && get_stream_range(unsettled_keys_, receipt->stream).empty() &&
-      !unsettled_keys_.empty()) {
-    offer_stream(select_next_stream());
-  }
 }
 
 bool Replicator::is_backlogged_feed(StreamId id) const {
@@ -144,7 +139,7 @@ bool Replicator::is_backlogged_feed(StreamId id) const {
 
 void Replicator::apply_acknowledgement(NodeId pole, const Receipt& receipt,
                                        const Receipt::Item& item) {
-  const SegmentKey key{receipt.stream, item.segment};
+  const SegmentKey key = item.key;
   Obligation* obligation = ledger_.find_obligation(key);
   Copy* copy = obligation ? obligation->add_copy(pole) : nullptr;
   if (!copy) return;
@@ -162,19 +157,26 @@ void Replicator::apply_acknowledgement(NodeId pole, const Receipt& receipt,
 
 void Replicator::run_offer_round() {
   offer_timer_.start_after(routing::add_jitter(context_.environment.random, kOfferInterval));
-  expire_reoffer_times();
+  remove_expired_entries();
   std::set<StreamId> offered_streams;
-  while (!unsettled_keys_.empty() && offered_streams.size() < kMaxStreamsPerRound) {
+  ItemsByPole items;
+  std::size_t item_count = 0;
+  while (!unsettled_keys_.empty() && offered_streams.size() < kMaxStreamsPerRound &&
+         item_count < kMaxItemsPerRound) {
     const StreamId stream = select_next_stream();
     if (!offered_streams.insert(stream).second) break;
-    offer_stream(stream);
+    item_count += collect_due_items(stream, items);
   }
+  for (auto& [pole, pole_items] : items) send_offer(pole, std::move(pole_items));
   if (unsettled_keys_.empty()) offer_timer_.cancel();
 }
 
-void Replicator::expire_reoffer_times() {
+void Replicator::remove_expired_entries() {
   const TimePoint now = context_.environment.now();
   std::erase_if(reoffer_times_, [&](const auto& item) { return item.second <= now; });
+  std::erase_if(live_edges_, [&](const auto& item) {
+    return item.second.published_at + kSegmentDuration < now;
+  });
 }
 
 StreamId Replicator::select_next_stream() {
@@ -183,12 +185,12 @@ StreamId Replicator::select_next_stream() {
   return last_offered_stream_;
 }
 
-void Replicator::offer_stream(StreamId stream) {
+std::size_t Replicator::collect_due_items(StreamId stream, ItemsByPole& items) {
   std::set<SegmentKey> window;
   add_newest_keys(unsettled_base_keys_, stream, window);
   add_newest_keys(unsettled_keys_, stream, window);
   const bool is_servable = context_.directory.find_stream(stream).has_value();
-  std::map<NodeId, std::vector<Offer::Item>> items;
+  std::size_t item_count = 0;
   for (const SegmentKey key : window) {
     Obligation* obligation = ledger_.find_obligation(key);
     if (!obligation) review_obligation(key);
@@ -196,16 +198,15 @@ void Replicator::offer_stream(StreamId stream) {
     const std::span<const Copy> assigned = assign_poles(*obligation);
     for (const Copy& copy : assigned) {
       if (is_complete(*obligation, copy) || reoffer_times_.contains({copy.pole, key}) ||
-          reoffer_times_.contains({copy.pole, {stream, kAnySegment}}))
+          !peers_.is_offer_due(copy.pole))
         continue;
       reoffer_times_[{copy.pole, key}] = context_.environment.now() + kReceiptTimeout;
       items[copy.pole].push_back(
-          {key.segment, obligation->layer_count, list_other_poles(assigned, copy.pole)});
+          {key, obligation->layer_count, list_other_poles(assigned, copy.pole)});
+      ++item_count;
     }
   }
-  for (auto& [pole, pole_items] : items) {
-    send_offer(pole, {.stream = stream, .items = std::move(pole_items)});
-  }
+  return item_count;
 }
 
 std::span<const Copy> Replicator::assign_poles(Obligation& obligation) {
@@ -230,14 +231,42 @@ std::span<const Copy> Replicator::assign_poles(Obligation& obligation) {
   return {copies.data(), std::min(usable_count, required_count)};
 }
 
-void Replicator::send_offer(NodeId pole, Offer offer) {
-  offer.nonce = nonce_;
-  offer.is_from_custodian = is_custodian_;
-  offer.has_certificate = context_.trust.find_certificate(pole) != nullptr;
-  context_.environment.counters.increment(offer.items.empty() ? "custody.probes"
-                                                              : "custody.offers");
-  peers_.record_offer(pole, offer);
-  context_.router.send_datagram(pole, DatagramPort::custodian, encode_offer(offer));
+void Replicator::add_upcoming_items(NodeId pole, Duration period, std::vector<Offer::Item>& items) {
+  const TimePoint now = context_.environment.now();
+  for (const auto& [stream, edge] : live_edges_) {
+    Obligation* obligation = ledger_.find_obligation({stream, edge.segment});
+    if (!obligation) continue;
+    const std::span<const Copy> assigned = assign_poles(*obligation);
+    if (std::ranges::count(assigned, pole, &Copy::pole) == 0) continue;
+    SegmentNumber segment = edge.segment;
+    for (Duration delay = edge.published_at + kSegmentDuration - now; delay < period;
+         delay += kSegmentDuration) {
+      items.push_back({{stream, ++segment},
+                       obligation->layer_count,
+                       list_other_poles(assigned, pole),
+                       std::chrono::ceil<Milliseconds>(delay)});
+    }
+  }
+}
+
+void Replicator::send_offer(NodeId pole, std::vector<Offer::Item> items) {
+  const bool is_channel_full = std::ranges::any_of(
+      items, [&](const Offer::Item& item) { return is_backlogged_feed(item.key.stream); });
+  const Duration interval = peers_.get_offer_interval(pole, is_channel_full);
+  // Otherwise the pole would fetch several base layers at once, and late.
+  if (interval > kOfferInterval) add_upcoming_items(pole, interval + kOfferInterval, items);
+  const Offer offer{.nonce = nonce_,
+                    .is_from_custodian = is_custodian_,
+                    .items = std::move(items),
+                    .has_certificate = context_.trust.find_certificate(pole) != nullptr,
+                    // The receipt arrives just before the next offer is due.
+                    .receipt_delay = std::chrono::floor<Milliseconds>(interval * 3 / 4)};
+  peers_.record_offer(pole, offer, interval);
+  for (const Offer& part : split_message(offer)) {
+    context_.environment.counters.increment(part.items.empty() ? "custody.probes"
+                                                               : "custody.offers");
+    context_.router.send_datagram(pole, DatagramPort::custodian, encode_offer(part));
+  }
 }
 
 void Replicator::send_probes() {

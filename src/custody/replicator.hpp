@@ -14,6 +14,8 @@ class Replicator {
 
   /// Starts to offer `key` if it has too few copies.
   void review_obligation(SegmentKey key);
+  /// Records that a running feed has just published `key`, which predicts its next segments.
+  void record_live_edge(SegmentKey key);
   void on_receipt_received(NodeId source, ByteSpan body);
   /// While `is_low` is true, this node's own copy does not count.
   void set_battery_low(bool is_low);
@@ -22,6 +24,12 @@ class Replicator {
   unsigned count_copies(const Obligation& obligation, unsigned layer_count) const;
 
  private:
+  using ItemsByPole = std::map<NodeId, std::vector<Offer::Item>>;
+  struct LiveEdge {
+    SegmentNumber segment = 0;
+    TimePoint published_at;
+  };
+
   unsigned get_required_copy_count() const;
   bool is_complete(const Obligation& obligation, const Copy& copy) const;
   /// Returns true if restoring copies would be the task of `copy`'s pole rather than this one's.
@@ -32,13 +40,16 @@ class Replicator {
   void apply_acknowledgement(NodeId pole, const Receipt& receipt, const Receipt::Item& item);
 
   void run_offer_round();
-  void expire_reoffer_times();
+  void remove_expired_entries();
   /// Returns the unsettled streams in rotation. There must be one.
   StreamId select_next_stream();
-  void offer_stream(StreamId stream);
+  /// Adds the due segments of `stream` to `items`, and returns how many items that makes.
+  std::size_t collect_due_items(StreamId stream, ItemsByPole& items);
   /// Returns the copies that would settle `obligation`, after adding poles for unavailable ones.
   std::span<const Copy> assign_poles(Obligation& obligation);
-  void send_offer(NodeId pole, Offer offer);
+  /// Adds the segments that the feeds that go to `pole` will publish during `period`.
+  void add_upcoming_items(NodeId pole, Duration period, std::vector<Offer::Item>& items);
+  void send_offer(NodeId pole, std::vector<Offer::Item> items);
   void send_probes();
 
   const CustodyContext& context_;
@@ -50,8 +61,10 @@ class Replicator {
   /// The obligations with too few copies, and those of them whose base layer has too few.
   std::set<SegmentKey> unsettled_keys_;
   std::set<SegmentKey> unsettled_base_keys_;
-  /// When a segment, or with kAnySegment a whole stream, may be offered to a pole again.
+  /// When a segment may be offered to a pole again.
   std::map<std::pair<NodeId, SegmentKey>, TimePoint> reoffer_times_;
+  /// Holds the feeds that have published within one segment duration.
+  std::map<StreamId, LiveEdge> live_edges_;
   StreamId last_offered_stream_{};
   Timer offer_timer_;
   Timer probe_timer_;

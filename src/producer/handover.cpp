@@ -47,6 +47,7 @@ void Handover::add_segments(const Stream& stream, SegmentNumber first, SegmentNu
     ledger_.add_obligation(key, custody::get_stored_key(stream, segment)).layer_count =
         stream.layer_kbps.size();
     replicator_.review_obligation(key);
+    if (stream.is_running_feed()) replicator_.record_live_edge(key);
   }
   ledger_.commit_changes();
 }

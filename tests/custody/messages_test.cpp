@@ -9,22 +9,60 @@ namespace {
 
 constexpr std::size_t kMaxDatagramSize = 1200;
 
+/// Returns the most items of one message, none of which shares a field with the previous one.
+template <typename Item>
+std::vector<Item> make_unrelated_items() {
+  std::vector<Item> items;
+  items.reserve(kMaxSegmentsPerMessage);
+  for (std::size_t index = 1; index <= kMaxSegmentsPerMessage; ++index) {
+    items.push_back({{StreamId{index}, 1'000'000}, 4});
+  }
+  return items;
+}
+
 class CustodyMessagesTest : public testing::Test, public SampleSite {
  protected:
   Identity pole = issue_identity(site, {.label = "pole-1"}, random);
   TrustStore trust{site.certificate};
-  Receipt receipt{1, 2, true, false, StreamId{3}, {kMaxSegmentsPerMessage, {9, 4}}};
+  Receipt receipt{1, 2, true, false, make_unrelated_items<Receipt::Item>()};
 };
 
 TEST_F(CustodyMessagesTest, LargestOfferRoundTripsInOneDatagram) {
-  const Offer::Item item{9, 4, std::vector<NodeId>(kMaxOtherCustodianCount)};
-  const Bytes body = encode_offer({1, true, StreamId{2}, {kMaxSegmentsPerMessage, item}});
+  Offer offer{1, true, make_unrelated_items<Offer::Item>(), false, 3s};
+  std::uint64_t id = 0;
+  for (Offer::Item& item : offer.items) {
+    item.other_custodians.assign(kMaxOtherCustodianCount, NodeId{++id});
+    item.fetch_delay = 2s;
+  }
+  const Bytes body = encode_offer(offer);
   EXPECT_LE(body.size(), kMaxDatagramSize);
   EXPECT_EQ(encode_offer(decode_offer(body).value()), body);
   for (std::size_t size = 0; size < body.size(); ++size) {
     EXPECT_FALSE(decode_offer(ByteSpan(body).first(size)));
   }
-  EXPECT_FALSE(decode_offer(encode_offer({.items = {{0, kMaxLayerCount + 1}}})));
+  EXPECT_FALSE(decode_offer(encode_offer({.items = {{{}, kMaxLayerCount + 1}}})));
+}
+
+TEST_F(CustodyMessagesTest, ConsecutiveSegmentsTakeOneByteEach) {
+  Offer offer{.items = {{{StreamId{5}, 700}, 4, {NodeId{1}, NodeId{2}}}}};
+  const std::size_t single_size = encode_offer(offer).size();
+  offer.items.push_back({{StreamId{5}, 701}, 2, {NodeId{1}, NodeId{2}}});
+  const Bytes body = encode_offer(offer);
+  EXPECT_EQ(body.size(), single_size + 1);
+  const Offer::Item decoded = decode_offer(body).value().items.at(1);
+  EXPECT_EQ(decoded.key, offer.items[1].key);
+  EXPECT_EQ(decoded.layer_count, 2);
+  EXPECT_EQ(decoded.other_custodians, offer.items[1].other_custodians);
+}
+
+TEST_F(CustodyMessagesTest, SplittingKeepsEveryItemAndTheHeader) {
+  receipt.items.push_back({{StreamId{99}, 7}, 1});
+  const std::vector<Receipt> parts = split_message(receipt);
+  ASSERT_EQ(parts.size(), 2);
+  EXPECT_EQ(parts[0].items.size(), kMaxSegmentsPerMessage);
+  EXPECT_EQ(parts[1].items.at(0).key, receipt.items.back().key);
+  EXPECT_EQ(parts[1].disk_id, receipt.disk_id);
+  EXPECT_EQ(split_message(Offer{}).size(), 1);
 }
 
 TEST_F(CustodyMessagesTest, ReceiptVerifiesOnlyUnaltered) {

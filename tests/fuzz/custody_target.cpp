@@ -39,15 +39,16 @@ std::vector<Buffer> create_seed_inputs() {
   const ndn::Name name = parse_name("/site/live/main");
   const Buffer withdrawal = sign_withdrawal({name, 1}, fixture.site).value();
   const Bundle bundle{{withdrawal, fixture.site.certificate->packet}};
-  return {withdrawal,
-          sign_revocation(NodeId{1}, fixture.site).value(),
-          encode_without_checksum(SyncRequest{.fingerprints = {1, 2}}),
-          encode_without_checksum(SyncReply{.child_hashes = {1}, .records = bundle}),
-          encode_without_checksum(RecordPush{bundle}),
-          encode_without_checksum(QueryRequest{.query = CatalogQuery{name}}),
-          encode_without_checksum(QueryReply{.streams = {StreamId{1}}, .records = bundle}),
-          Buffer(custody::encode_offer({.items = {{1, 4, {NodeId{1}}}}})),
-          Buffer(custody::sign_receipt({.nonce = 7, .items = {{1, 4}}}, fixture.pole))};
+  return {
+      withdrawal,
+      sign_revocation(NodeId{1}, fixture.site).value(),
+      encode_without_checksum(SyncRequest{.fingerprints = {1, 2}}),
+      encode_without_checksum(SyncReply{.child_hashes = {1}, .records = bundle}),
+      encode_without_checksum(RecordPush{bundle}),
+      encode_without_checksum(QueryRequest{.query = CatalogQuery{name}}),
+      encode_without_checksum(QueryReply{.streams = {StreamId{1}}, .records = bundle}),
+      Buffer(custody::encode_offer({.items = {{{StreamId{2}, 1}, 4, {NodeId{1}}}}})),
+      Buffer(custody::sign_receipt({.nonce = 7, .items = {{{StreamId{2}, 1}, 4}}}, fixture.pole))};
 }
 
 void run_input(ByteSpan input) {

@@ -19,7 +19,7 @@ class TestMesh::Device final : public LinkDevice {
         properties_{.local_address = LinkAddress{index},
                     .is_backbone = !is_access,
                     .is_access = is_access,
-                    .unicast_mbps = 150,
+                    .unicast_mbps = mesh.unicast_mbps,
                     .broadcast_mbps = 54,
                     .aggregation_frames = 32,
                     .mtu = mesh.mtu},

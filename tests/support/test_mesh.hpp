@@ -64,6 +64,7 @@ class TestMesh {
   Identity site;
   Duration link_delay = 2ms;
   std::size_t mtu = 1500;
+  double unicast_mbps = 150;
   FrameFilter frame_filter;
 
  private:
