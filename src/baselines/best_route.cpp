@@ -30,12 +30,14 @@ std::optional<NodeId> BestRoute::find_holder(SegmentKey key) {
   const bool is_new = !holders_.contains(key);
   Holder& holder = holders_[key];
   if (is_new) {
-    holder.search =
-        context_.router.find_holder({key}, [this, &holder](const Result<NodeId>& found) {
-          if (found) holder.id = *found;
+    holder.search = context_.router.find_holder(
+        {key},
+        [this, &holder](const Result<FoundHolder>& found) {
+          if (found) holder.id = found->id;
           holder.expiry = context_.environment.now() + (found ? 10s : 1s);
           holder.search.reset();
-        });
+        },
+        nullptr);
   }
   return holder.id;
 }

@@ -23,7 +23,7 @@ class PoleCustodian final : public Custodian {
   explicit PoleCustodian(const CustodyContext& context) : context_(context) {
     context.router.set_datagram_handler(DatagramPort::custodian,
                                         std::bind_front(&PoleCustodian::on_datagram, this));
-    context.router.set_holder_predicate(std::bind_front(&PoleCustodian::is_held, this));
+    context.router.set_held_layer_counter(std::bind_front(&PoleCustodian::count_held_layers, this));
     context.router.set_holder_prefetcher(std::bind_front(&PoleCustodian::prefetch_segment, this));
   }
 
@@ -44,14 +44,16 @@ class PoleCustodian final : public Custodian {
                                            on_ready);
   }
 
-  bool is_held(const HolderQuery& query) const {
+  unsigned count_held_layers(const HolderQuery& query) const {
     const SegmentKey key = resolve_key(query.key);
     const unsigned layer_count = std::max(query.layer_count, 1U);
-    if (context_.store.get_layer_count(key) < layer_count) return false;
+    if (context_.store.get_layer_count(key) < layer_count) return 0;
     // A corrupt copy must not answer a search, or it would hide the intact ones farther away.
     const auto stream = context_.directory.find_stream(key.stream);
-    return stream ? context_.store.verify_segment(**stream, key.segment, layer_count)
-                  : stream.error().code != ErrorCode::withdrawn;
+    const bool is_intact = stream
+                               ? context_.store.verify_segment(**stream, key.segment, layer_count)
+                               : stream.error().code != ErrorCode::withdrawn;
+    return is_intact ? context_.store.get_layer_count(key) : 0;
   }
 
   void on_datagram(NodeId source, ByteSpan body) {

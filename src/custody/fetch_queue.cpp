@@ -88,13 +88,14 @@ void FetchQueue::on_stream_resolved(SegmentKey key, const Result<StreamPtr>& str
 
 void FetchQueue::on_segment_fetched(SegmentKey key, const Result<Segment>& segment) {
   const Job& job = jobs_[key];
+  const bool has_timed_out = context_.environment.now() >= job.deadline;
   if (job.request.held_layer_count > 0) {
-    enhancement_slot_count_ = context_.environment.now() < job.deadline
-                                  ? std::min(enhancement_slot_count_ + 1, kMaxEnhancementFetchCount)
-                                  : 1;
+    enhancement_slot_count_ =
+        has_timed_out ? 1 : std::min(enhancement_slot_count_ + 1, kMaxEnhancementFetchCount);
   }
   if (!segment || segment->layers.size() <= job.request.held_layer_count) {
     context_.environment.counters.increment("custody.fetch_failed");
+    if (has_timed_out && job.request.held_layer_count == 0) drop_waiting_jobs(job.request.holder);
     return erase_job(key);
   }
   const auto on_synced =
@@ -116,6 +117,12 @@ void FetchQueue::on_segment_synced(SegmentKey key, SegmentKey stored_key,
   request.on_stored(stored_key, *count);
   request.held_layer_count = *count;
   if (*count < request.layer_count && !has_storage_failed()) add_request(std::move(request));
+}
+
+void FetchQueue::drop_waiting_jobs(std::optional<NodeId> holder) {
+  std::erase_if(jobs_, [&](const auto& item) {
+    return !item.second.is_running && item.second.request.holder == holder;
+  });
 }
 
 void FetchQueue::erase_job(SegmentKey key) {

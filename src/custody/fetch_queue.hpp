@@ -44,6 +44,8 @@ class FetchQueue {
   void on_stream_resolved(SegmentKey key, const Result<StreamPtr>& stream);
   void on_segment_fetched(SegmentKey key, const Result<Segment>& segment);
   void on_segment_synced(SegmentKey key, SegmentKey stored_key, const Result<unsigned>& count);
+  /// Leaves it to the holder's offers, which back off, to retry a path that carries no base layer.
+  void drop_waiting_jobs(std::optional<NodeId> holder);
   void erase_job(SegmentKey key);
 
   const CustodyContext& context_;

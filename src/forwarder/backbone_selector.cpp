@@ -1,3 +1,5 @@
+#include <utility>
+
 #include "forwarder/upstream_selector.hpp"
 
 namespace ridgecast {
@@ -7,6 +9,21 @@ namespace {
 constexpr Duration kRouteTimeout = 800ms;
 constexpr Duration kHolderLifetime = 10s;
 
+void schedule_selection(PendingEntry& entry) {
+  entry.upstream.next_poll_at = {};
+  entry.table.schedule_service(entry);
+}
+
+void set_target(PendingEntry& entry, const HolderQuery& query, const FoundHolder& holder) {
+  UpstreamRequest& upstream = entry.upstream;
+  // A holder that has refused may have lost a layer that it did not verify.
+  const bool has_refused = std::exchange(upstream.failed_target, std::nullopt) == holder.id;
+  upstream.target_layer_count = has_refused ? query.layer_count : holder.layer_count;
+  upstream.target = holder.id;
+  upstream.is_target_found = true;
+  schedule_selection(entry);
+}
+
 class BackboneSelector final : public UpstreamSelector {
  public:
   explicit BackboneSelector(ForwarderContext& context) : context_(context) {}
@@ -15,13 +32,11 @@ class BackboneSelector final : public UpstreamSelector {
     UpstreamRequest& upstream = entry.upstream;
     const bool is_target_given = terms.target != NodeId{};
     upstream.target = is_target_given ? terms.target : choose_target(entry);
-    const bool is_exhausted = terms.transfer_layer_count > upstream.target_layer_count &&
-                              entry.get_complete_layer_count() >= upstream.target_layer_count;
-    if (upstream.target != upstream.failed_target && !is_exhausted) {
+    if (upstream.target != upstream.failed_target && !is_target_exhausted(entry)) {
       if (context_.is_local_node(upstream.target)) {
         if (can_serve_locally(entry, terms)) return std::nullopt;
       } else if (const auto next_hop = select_next_hop(entry, terms)) {
-        upstream.holder_search.reset();
+        if (!upstream.is_target_found) upstream.holder_search.reset();
         return next_hop;
       } else if (should_wait_for_route(entry, terms)) {
         return std::nullopt;
@@ -33,7 +48,8 @@ class BackboneSelector final : public UpstreamSelector {
       return tl::unexpected(context_.is_local_node(upstream.target) ? ErrorCode::not_found
                                                                     : ErrorCode::no_route);
     }
-    if (!upstream.holder_search) start_holder_search(entry);
+    if (!upstream.holder_search || upstream.target != upstream.failed_target)
+      start_holder_search(entry);
     return std::nullopt;
   }
 
@@ -106,21 +122,18 @@ class BackboneSelector final : public UpstreamSelector {
   void start_holder_search(PendingEntry& entry) {
     entry.upstream.failed_target = entry.upstream.target;
     const HolderQuery query{entry.get_key(), entry.get_complete_layer_count() + 1};
-    entry.upstream.holder_search =
-        context_.router.find_holder(query, [this, &entry, query](const Result<NodeId>& holder) {
-          if (holder) {
-            entry.upstream.failed_target.reset();
-            entry.upstream.is_target_found = true;
-            entry.upstream.target = *holder;
-            entry.upstream.target_layer_count = query.layer_count;
-            entry.state.holder = *holder;
-            entry.state.holder_expiry = context_.now() + kHolderLifetime;
-          }
-          entry.upstream.has_search_failed = !holder;
-          entry.upstream.next_poll_at = {};
-          entry.table.schedule_service(entry);
-          entry.upstream.holder_search.reset();
-        });
+    const auto on_done = [this, &entry, query](const Result<FoundHolder>& holder) {
+      if (holder) set_target(entry, query, *holder);
+      if (holder && !holder->is_degraded) {
+        entry.state.holder = holder->id;
+        entry.state.holder_expiry = context_.now() + kHolderLifetime;
+      }
+      entry.upstream.has_search_failed = !holder;
+      schedule_selection(entry);
+      entry.upstream.holder_search.reset();
+    };
+    entry.upstream.holder_search = context_.router.find_holder(
+        query, on_done, std::bind_front(set_target, std::ref(entry), query));
   }
 
   ForwarderContext& context_;
@@ -128,6 +141,11 @@ class BackboneSelector final : public UpstreamSelector {
 };
 
 }  // namespace
+
+bool is_target_exhausted(const PendingEntry& entry) {
+  return entry.upstream.transfer_layer_count > entry.upstream.target_layer_count &&
+         entry.get_complete_layer_count() >= entry.upstream.target_layer_count;
+}
 
 std::unique_ptr<UpstreamSelector> create_backbone_selector(ForwarderContext& context) {
   return std::make_unique<BackboneSelector>(context);

@@ -293,7 +293,7 @@ void Requester::on_data_received(PendingEntry& entry, Neighbor sender,
   const bool can_list_losses =
       upstream.is_broadcast && upstream.unanswered_count > 0 && !symbol_layer;
   record_reply(entry);
-  if (can_list_losses) upstream.next_poll_at = context_.now();
+  if (can_list_losses || is_target_exhausted(entry)) upstream.next_poll_at = context_.now();
   if (!context_.is_phone() && (entry.segment == nullptr || entry.has_end_of_partial_layer()))
     on_gap_detected(entry);
   entry.timer.start_no_later_than(upstream.next_poll_at);

@@ -16,6 +16,8 @@ constexpr double kIdleTransferFactor = 1.6;
 /// twice this airtime, transfers all but stop.
 constexpr double kMaxEasyBaseAirtime = 0.18;
 constexpr double kMinSlackFactor = 0.01;
+/// With no viewers, those base layers are transfers too.
+constexpr double kMinIdleSlackFactor = 0.5;
 
 }  // namespace
 
@@ -30,10 +32,11 @@ double TransferShare::compute_share(const Conditions& conditions) const {
   // A wire has no contention, so transfers may take half of what playback leaves.
   if (link.is_point_to_point)
     return std::max((1 - conditions.playback.airtime) / 2, kStandingTransferShare);
-  const double slack_factor =
-      std::clamp(2 - conditions.playback.base_airtime / kMaxEasyBaseAirtime, kMinSlackFactor, 1.0);
   // A pole's transfers have a deadline; nobody waits for a publisher's backlog.
-  const double backlog_ratio = conditions.is_idle && role_ == NodeRole::relay ? 0 : backlog_ratio_;
+  const bool is_idle_pole = conditions.is_idle && role_ == NodeRole::relay;
+  const double slack_factor = std::clamp(2 - conditions.playback.base_airtime / kMaxEasyBaseAirtime,
+                                         is_idle_pole ? kMinIdleSlackFactor : kMinSlackFactor, 1.0);
+  const double backlog_ratio = is_idle_pole ? 0 : backlog_ratio_;
   return (conditions.is_idle ? kIdleTransferFactor : 1) * slack_factor *
          std::lerp(kBurstTransferShare, kStandingTransferShare, backlog_ratio) /
          static_cast<double>(1 + conditions.other_sender_count);

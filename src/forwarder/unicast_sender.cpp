@@ -105,7 +105,11 @@ void UnicastSender::trim_deliveries() {
 }
 
 bool UnicastSender::has_transfer_backlog() const {
-  return next_transfer_at_ + kPacingBurst / 2 > context_.now();
+  return get_next_transfer_time() + kPacingBurst / 2 > context_.now();
+}
+
+TimePoint UnicastSender::get_next_transfer_time() const {
+  return last_transfer_at_ + from_seconds(last_transfer_seconds_ / admission_.get_transfer_share());
 }
 
 std::optional<Priority> UnicastSender::select_batch() {
@@ -150,9 +154,10 @@ std::optional<UnicastSender::Batch> UnicastSender::plan_batch(UnicastDelivery& d
   const bool is_playback =
       terms.transfer_layer_count == 0 ||
       layer < std::min<unsigned>(terms.playback_layer_count, delivery.get_ceiling());
-  const TimePoint start = std::max({delivery.not_before, next_sharing_at_,
-                                    face_.get_window().get_next_probe_time(delivery.receiver),
-                                    is_playback || layer == 0 ? TimePoint{} : next_transfer_at_});
+  const TimePoint start =
+      std::max({delivery.not_before, next_sharing_at_,
+                face_.get_window().get_next_probe_time(delivery.receiver),
+                is_playback || layer == 0 ? TimePoint{} : get_next_transfer_time()});
   if (start > now) {
     face_.schedule_poll(start);
     return std::nullopt;
@@ -222,8 +227,8 @@ void UnicastSender::send_batch(std::size_t max_frame_count) {
   }
   if (!context_.options.use_priorities) delivery.not_before = now;
   if (selected_->priority == Priority::paced_transfer && admission_.get_transfer_share() < 1) {
-    next_transfer_at_ = std::max(next_transfer_at_, now - kPacingBurst) +
-                        from_seconds(frame_count * frame_seconds / admission_.get_transfer_share());
+    last_transfer_at_ = std::max(get_next_transfer_time(), now - kPacingBurst);
+    last_transfer_seconds_ = frame_count * frame_seconds;
   }
   if (context_.is_phone()) {
     const double kilobits = static_cast<double>(frame_count * face_.get_properties().mtu) * 8e-3;

@@ -45,6 +45,7 @@ class UnicastSender final : public TrafficSource {
   };
 
   std::optional<Batch> plan_batch(UnicastDelivery& delivery, unsigned layer);
+  TimePoint get_next_transfer_time() const;
   /// Returns true if a long wait of `layer` means that enhancement layers must give way.
   bool is_delay_critical(const UnicastDelivery& delivery, unsigned layer) const;
   /// Returns when `phone` could have played the base layers sent to it, at kMaxPlaybackSpeed.
@@ -62,7 +63,10 @@ class UnicastSender final : public TrafficSource {
 
   /// Indexed by a hash of the phone's address, so that the table does not grow with the crowd.
   std::vector<TimePoint> playback_ends_;
-  TimePoint next_transfer_at_;
+  /// The paced start and the airtime of the latest batch. The pause after it follows the current
+  /// share.
+  TimePoint last_transfer_at_;
+  double last_transfer_seconds_ = 0;
   TimePoint next_sharing_at_;
 };
 

@@ -17,6 +17,9 @@ class UpstreamSelector {
   virtual void avoid_neighbor(Neighbor neighbor, Duration duration) = 0;
 };
 
+/// Returns true if a transfer has all the layers that its target holds, and wants more.
+bool is_target_exhausted(const PendingEntry& entry);
+
 /// Routes towards the stream's origin or, failing that, a holder that a search finds.
 std::unique_ptr<UpstreamSelector> create_backbone_selector(ForwarderContext& context);
 /// Asks the phone's pole or, failing that, a neighbouring phone.

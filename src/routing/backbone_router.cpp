@@ -18,9 +18,9 @@ BackboneRouter::BackboneRouter(Environment& environment, MessageLink& link, Trus
       search_(environment, link_, neighbors_, routes_),
       credentials_(environment, link, identity, neighbors_, beacon_senders_) {
   neighbors_.add_observer([this, &link](AdjacencyEvent event, const Adjacency& adjacency) {
-    link.set_link_lossy(adjacency.neighbor,
-                        event != AdjacencyEvent::removed &&
-                            (adjacency.estimator.has_heavy_loss() || !adjacency.is_reachable()));
+    link.set_link_lossy(adjacency.neighbor, event != AdjacencyEvent::removed &&
+                                                (adjacency.estimator.has_heavy_send_loss() ||
+                                                 !adjacency.is_reachable()));
     if (event == AdjacencyEvent::reachable) get_listeners().notify_neighbor(adjacency.get_info());
   });
   link_.set_handler(RecordType::announcement, [this](Adjacency& sender, ByteReader& value) {

@@ -42,11 +42,12 @@ class BackboneRouter final : public RouterBase {
   void set_viewer_count(std::size_t viewer_count) override;
   void set_battery_low(bool is_low) override { routes_.set_battery_low(is_low); }
 
-  OperationHandle find_holder(HolderQuery query, Callback<NodeId> on_done) override {
-    return search_.find_holder(query, std::move(on_done));
+  OperationHandle find_holder(HolderQuery query, Callback<FoundHolder> on_done,
+                              DegradedHolderHandler on_degraded_holder) override {
+    return search_.find_holder(query, std::move(on_done), std::move(on_degraded_holder));
   }
-  void set_holder_predicate(std::function<bool(const HolderQuery&)> is_held) override {
-    search_.set_predicate(std::move(is_held));
+  void set_held_layer_counter(HeldLayerCounter count_layers) override {
+    search_.set_layer_counter(std::move(count_layers));
   }
   void set_holder_prefetcher(const HolderPrefetcher& prefetch) override {
     search_.set_prefetcher(prefetch);

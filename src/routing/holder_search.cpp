@@ -51,21 +51,25 @@ HolderQuery read_query(ByteReader& reader) {
 
 }  // namespace
 
-HolderSearch::Search::Search(HolderSearch& owner, HolderQuery query, Callback<NodeId> on_done)
+HolderSearch::Search::Search(HolderSearch& owner, HolderQuery query, Callback<FoundHolder> on_done,
+                             DegradedHolderHandler on_degraded_holder)
     : owner_(owner),
       query_(query),
       on_done_(std::move(on_done)),
+      on_degraded_holder_(std::move(on_degraded_holder)),
       timer_(owner.environment_.scheduler, [this] { advance_search(); }) {
   owner.searches_.push_back(*this);
   timer_.start_after(0ms);
 }
 
-void HolderSearch::Search::on_answer(const HolderQuery& query, NodeId holder, Cost penalty) {
+void HolderSearch::Search::on_answer(const HolderQuery& query, FoundHolder holder, Cost penalty) {
   if (query != query_) return;
   if (penalty == 0) return timer_.start_after(0ms);
   if (penalty >= lowest_penalty_) return;
   lowest_penalty_ = penalty;
+  holder.is_degraded = true;
   degraded_holder_ = holder;
+  if (on_degraded_holder_) on_degraded_holder_(holder);
 }
 
 void HolderSearch::Search::advance_search() {
@@ -91,7 +95,7 @@ void HolderSearch::Search::advance_search() {
   timer_.start_after(ring.base_timeout + ring.timeout_per_hop * hop_count);
 }
 
-void HolderSearch::Search::complete_search(Result<NodeId> result) {
+void HolderSearch::Search::complete_search(Result<FoundHolder> result) {
   unlink();
   std::exchange(on_done_, nullptr)(std::move(result));
 }
@@ -106,12 +110,9 @@ HolderSearch::HolderSearch(Environment& environment, SecureLink& link,
   link.set_handler(RecordType::holder_answer, std::bind_front(&HolderSearch::on_answer, this));
 }
 
-OperationHandle HolderSearch::find_holder(HolderQuery query, Callback<NodeId> on_done) {
-  return std::make_unique<Search>(*this, query, std::move(on_done));
-}
-
-void HolderSearch::set_predicate(std::function<bool(const HolderQuery&)> is_held) {
-  is_held_ = std::move(is_held);
+OperationHandle HolderSearch::find_holder(HolderQuery query, Callback<FoundHolder> on_done,
+                                          DegradedHolderHandler on_degraded_holder) {
+  return std::make_unique<Search>(*this, query, std::move(on_done), std::move(on_degraded_holder));
 }
 
 void HolderSearch::on_query(const Adjacency& /*sender*/, ByteReader& value) {
@@ -131,13 +132,14 @@ void HolderSearch::on_query(const Adjacency& /*sender*/, ByteReader& value) {
 void HolderSearch::answer_or_forward(Entry& entry, Flood flood) {
   entry.prefetch.reset();
   const TimePoint now = environment_.now();
-  const bool is_held = is_held_(flood.query);
-  if (is_held || (entry.answer.holder != flood.searcher && get_penalty(entry.answer) == 0)) {
+  const FoundHolder local{table_.get_local_id(),
+                          static_cast<std::uint8_t>(count_layers_(flood.query))};
+  const bool is_held = local.layer_count > 0;
+  if (is_held || (entry.answer.holder.id != flood.searcher && get_penalty(entry.answer) == 0)) {
     entry.next_answer_at = now + kAnswerSuppressionTime * kRings[flood.ring_index].copy_count;
-    return send_answer(
-        flood.query,
-        is_held ? Answer{table_.get_local_id(), 0, now + kAnswerLifetime} : entry.answer,
-        flood.ring_index);
+    return send_answer(flood.query,
+                       is_held ? Answer{local, 0, now + kAnswerLifetime} : entry.answer,
+                       flood.ring_index);
   }
   if (--flood.hop_limit == 0) return;
   if (send_query(entry, flood) || entry.forwarded_penalty == 0)
@@ -148,9 +150,10 @@ void HolderSearch::on_answer(const Adjacency& sender, ByteReader& value) {
   const TimePoint now = environment_.now();
   const HolderQuery query = read_query(value);
   const Answer answer{
-      value.read_integer<NodeId>(),
+      {value.read_integer<NodeId>(), value.read_integer<std::uint8_t>()},
       add_costs(read_cost(value), sender.estimator.get_nominal_cost()),
       now + std::min<Duration>(1ms * value.read_integer<std::uint16_t>(), kAnswerLifetime)};
+  if (answer.holder.layer_count < query.layer_count) value.invalidate();
   const auto found = entries_.find(query);
   if (!value.is_valid() || !sender.is_pole() || found == entries_.end()) return;
   Entry& entry = found->second;
@@ -193,7 +196,8 @@ void HolderSearch::send_answer(const HolderQuery& query, const Answer& answer,
   Bytes value;
   ByteWriter writer(value);
   write_query(writer, query);
-  writer.write_integer(answer.holder);
+  writer.write_integer(answer.holder.id);
+  writer.write_integer(answer.holder.layer_count);
   writer.write_var_number(answer.nominal_cost);
   writer.write_integer<std::uint16_t>((answer.expires_at - environment_.now()) / 1ms);
   broadcaster_.enqueue_record(encode_record(RecordType::holder_answer, value),
@@ -201,7 +205,7 @@ void HolderSearch::send_answer(const HolderQuery& query, const Answer& answer,
 }
 
 Cost HolderSearch::get_penalty(const Answer& answer) const {
-  const Route* route = table_.find_route(answer.holder);
+  const Route* route = table_.find_route(answer.holder.id);
   if (!route || !route->next_hop || environment_.now() >= answer.expires_at) return kInfiniteCost;
   const Cost tolerance = answer.nominal_cost / 4 + route->next_hop->estimator.get_nominal_cost();
   return route->cost <= answer.nominal_cost + tolerance ? 0 : route->cost;

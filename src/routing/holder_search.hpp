@@ -17,8 +17,9 @@ class HolderSearch {
   HolderSearch(Environment& environment, SecureLink& link, const NeighborTable& neighbors,
                const RouteTable& table);
 
-  OperationHandle find_holder(HolderQuery query, Callback<NodeId> on_done);
-  void set_predicate(std::function<bool(const HolderQuery&)> is_held);
+  OperationHandle find_holder(HolderQuery query, Callback<FoundHolder> on_done,
+                              DegradedHolderHandler on_degraded_holder);
+  void set_layer_counter(HeldLayerCounter count_layers) { count_layers_ = std::move(count_layers); }
   void set_prefetcher(const HolderPrefetcher& prefetch) { prefetch_ = prefetch; }
 
  private:
@@ -26,18 +27,20 @@ class HolderSearch {
                  public boost::intrusive::list_base_hook<
                      boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
    public:
-    Search(HolderSearch& owner, HolderQuery query, Callback<NodeId> on_done);
-    void on_answer(const HolderQuery& query, NodeId holder, Cost penalty);
+    Search(HolderSearch& owner, HolderQuery query, Callback<FoundHolder> on_done,
+           DegradedHolderHandler on_degraded_holder);
+    void on_answer(const HolderQuery& query, FoundHolder holder, Cost penalty);
 
    private:
     void advance_search();
-    void complete_search(Result<NodeId> result);
+    void complete_search(Result<FoundHolder> result);
 
     HolderSearch& owner_;
     HolderQuery query_;
-    Callback<NodeId> on_done_;
+    Callback<FoundHolder> on_done_;
+    DegradedHolderHandler on_degraded_holder_;
     std::uint8_t ring_index_ = 0;
-    std::optional<NodeId> degraded_holder_;
+    std::optional<FoundHolder> degraded_holder_;
     Cost lowest_penalty_ = kInfiniteCost;
     Timer timer_;
   };
@@ -48,7 +51,7 @@ class HolderSearch {
     std::uint8_t hop_limit = 0;
   };
   struct Answer {
-    NodeId holder{};
+    FoundHolder holder;
     /// The sum of the nominal costs of the links that the answer has crossed.
     Cost nominal_cost = 0;
     TimePoint expires_at = TimePoint::min();
@@ -82,7 +85,7 @@ class HolderSearch {
   Environment& environment_;
   const RouteTable& table_;
   RepeatingBroadcaster broadcaster_;
-  std::function<bool(const HolderQuery&)> is_held_ = [](const HolderQuery&) { return false; };
+  HeldLayerCounter count_layers_ = [](const HolderQuery&) { return 0; };
   HolderPrefetcher prefetch_;
   std::map<HolderQuery, Entry> entries_;
   boost::intrusive::list<Search, boost::intrusive::constant_time_size<false>> searches_;

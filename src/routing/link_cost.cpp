@@ -25,6 +25,7 @@ constexpr double kDecreaseFactor = 1.5;
 constexpr std::uint64_t kMaxMissedCount = 10;
 /// With fewer attempts, the retries of one frame inside one fade dominate the failure ratio.
 constexpr std::uint64_t kMinAttemptCount = 64;
+constexpr double kMaxReliableFailureRatio = 0.7;
 
 /// A link's loaded cost is proportional to 1 + kBusyWeight x (busy ratio)², which spreads the trees
 /// away from the busiest area. At kNominalBusyRatio it equals the cost.
@@ -71,9 +72,12 @@ void LinkCostEstimator::record_broadcast(std::uint64_t missed_count) {
 
 void LinkCostEstimator::record_unicasts(const LinkStatistics::Station& station) {
   const auto previous = std::exchange(previous_station_, station);
-  if (!previous || station.attempt_count < previous->attempt_count + kMinAttemptCount) return;
+  if (!previous || station.attempt_count < previous->attempt_count) return;
   const double attempt_count = station.attempt_count - previous->attempt_count;
   const double failure_count = station.failure_count - previous->failure_count;
+  attempt_weight_ += attempt_count;
+  failure_weight_ += failure_count;
+  if (attempt_count < kMinAttemptCount) return;
   loss_weight_ += std::min(failure_count / attempt_count, 1.0);
   sample_weight_ += 1;
 }
@@ -104,8 +108,10 @@ void LinkCostEstimator::update_cost() {
   loaded_cost_ = 1 + static_cast<Cost>(frame_airtime_us_ * nominal *
                                        std::pow(measured / nominal, loss_exponent) *
                                        get_penalty_factor() * load_factor_);
-  loss_weight_ *= kDecayPerSecond;
-  sample_weight_ *= kDecayPerSecond;
+  is_sending_reliably_ =
+      failure_weight_ + kPriorWeight < kMaxReliableFailureRatio * attempt_weight_;
+  for (double* weight : {&loss_weight_, &sample_weight_, &attempt_weight_, &failure_weight_})
+    *weight *= kDecayPerSecond;
 }
 
 bool LinkCostEstimator::has_heavy_loss() const {

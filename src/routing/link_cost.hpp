@@ -38,6 +38,9 @@ class LinkCostEstimator {
   double get_loss_ratio() const;
   /// Returns true while loss has raised the cost.
   bool has_heavy_loss() const;
+  /// As has_heavy_loss(), unless this node's own unicasts show that only the reverse direction has
+  /// it.
+  bool has_heavy_send_loss() const { return has_heavy_loss() && !is_sending_reliably_; }
   /// Returns the cost of this link with ordinary loss and no outages.
   Cost get_nominal_cost() const { return nominal_cost_; }
   Cost get_cost() const {
@@ -65,6 +68,9 @@ class LinkCostEstimator {
   std::optional<std::pair<TimePoint, Duration>> previous_busy_sample_;
   double sample_weight_;
   double loss_weight_;
+  bool is_sending_reliably_ = false;
+  double attempt_weight_ = 0;
+  double failure_weight_ = 0;
   std::optional<LinkStatistics::Station> previous_station_;
 };
 

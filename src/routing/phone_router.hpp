@@ -20,7 +20,8 @@ class PhoneRouter final : public RouterBase {
   void report_silence(Neighbor neighbor) override { tracker_.report_silence(neighbor); }
   void report_reply(Neighbor neighbor) override { tracker_.report_reply(neighbor); }
   void on_retune(FaceId face) override { tracker_.on_retune(face); }
-  OperationHandle find_holder(HolderQuery, Callback<NodeId> on_done) override {
+  OperationHandle find_holder(HolderQuery, Callback<FoundHolder> on_done,
+                              DegradedHolderHandler) override {
     return std::make_unique<RefusedSearch>(scheduler_, std::move(on_done));
   }
 
@@ -36,7 +37,7 @@ class PhoneRouter final : public RouterBase {
   void mark_stream_watched(StreamId, NodeId) override {}
   void set_viewer_count(std::size_t) override {}
   void set_battery_low(bool) override {}
-  void set_holder_predicate(std::function<bool(const HolderQuery&)>) override {}
+  void set_held_layer_counter(HeldLayerCounter) override {}
   void set_backbone_announcement(Bytes, bool) override {}
   void send_datagram(NodeId, DatagramPort, ByteSpan) override {}
   void set_datagram_handler(DatagramPort, std::function<void(NodeId, ByteSpan)>) override {}
@@ -44,7 +45,7 @@ class PhoneRouter final : public RouterBase {
  private:
   class RefusedSearch : public Operation {
    public:
-    RefusedSearch(Scheduler& scheduler, Callback<NodeId> on_done)
+    RefusedSearch(Scheduler& scheduler, Callback<FoundHolder> on_done)
         : timer_(scheduler, [on_done = std::move(on_done)] {
             on_done(make_error(ErrorCode::unauthorized, "a phone cannot search among poles"));
           }) {

@@ -29,7 +29,19 @@ struct HolderQuery {
   auto operator<=>(const HolderQuery&) const = default;
 };
 
-/// Reads what the holder predicate needs from disk; see Storage::prefetch_values().
+struct FoundHolder {
+  NodeId id{};
+  /// At least that of the query. The holder has not verified the further layers.
+  std::uint8_t layer_count = 0;
+  /// The holder lies behind lossy or jammed links.
+  bool is_degraded = false;
+};
+
+/// Gets each degraded holder that is the best so far, while a search goes on.
+using DegradedHolderHandler = std::function<void(const FoundHolder&)>;
+/// Returns how many layers this node holds, or 0 unless those of the query are intact.
+using HeldLayerCounter = std::function<unsigned(const HolderQuery&)>;
+/// Reads what the HeldLayerCounter needs from disk; see Storage::prefetch_values().
 using HolderPrefetcher =
     std::function<OperationHandle(const HolderQuery&, const std::function<void()>& on_ready)>;
 
@@ -81,8 +93,9 @@ class Router {
 
   /// Finds another reachable pole that holds the data, by a merged, rate-limited expanding search.
   [[nodiscard]] virtual OperationHandle find_holder(HolderQuery query,
-                                                    Callback<NodeId> on_done) = 0;
-  virtual void set_holder_predicate(std::function<bool(const HolderQuery&)> is_held) = 0;
+                                                    Callback<FoundHolder> on_done,
+                                                    DegradedHolderHandler on_degraded_holder) = 0;
+  virtual void set_held_layer_counter(HeldLayerCounter count_layers) = 0;
   virtual void set_holder_prefetcher(const HolderPrefetcher& /*prefetch*/) {}
 
   /// Sets the opaque bytes (at most 600) that this node's authenticated hellos carry to backbone

@@ -31,11 +31,13 @@ class RestorationTest : public SiteFixture {
     expect_retrievable(pole_count, clip);
   }
 
-  /// Flips one bit in each value under `prefix`.
-  void corrupt_values(std::size_t pole, std::string_view prefix) {
+  /// Flips one bit in each value whose key has `prefix` and `suffix`.
+  void corrupt_values(std::size_t pole, std::string_view prefix, std::string_view suffix = "") {
     std::map<std::string, Storage::Value> values;
     Storage& storage = get_storage(pole);
-    storage.scan_prefix(prefix, [&](auto key, const auto& value) { values.emplace(key, value); });
+    storage.scan_prefix(prefix, [&](auto key, const auto& value) {
+      if (key.ends_with(suffix)) values.emplace(key, value);
+    });
     ASSERT_FALSE(values.empty());
     for (auto& [key, value] : values) {
       value.back() = flip_bit(value.back(), random.draw_index(value.back().size()));
@@ -60,6 +62,13 @@ TEST_F(RestorationTest, RollingRestartMakesNoFurtherCopy) {
   }
   run_for(200s);
   EXPECT_EQ(list_custodians(), custodians);
+}
+
+TEST_F(RestorationTest, OneSearchFindsAllLayersOfASegment) {
+  const TimePoint start = scheduler.now();
+  expect_retrievable(pole_count, clip, 0, 0, 1);
+  EXPECT_LT(scheduler.now() - start, 1s);
+  EXPECT_LE(get_counter(pole_count, "routing.search_queries"), 3);
 }
 
 TEST_F(RestorationTest, ClipOutlivesAllItsOriginalCustodians) {
@@ -102,6 +111,12 @@ TEST_F(RestorationTest, ScrubRepairsBitRotThatNobodyReads) {
 TEST_F(RestorationTest, CorruptCustodiansDoNotHideAnIntactOne) {
   corrupt_values(custodians[1], "segment/");
   corrupt_values(custodians[2], "segment/");
+  expect_retrievable(pole_count, clip);
+}
+
+TEST_F(RestorationTest, CorruptTopLayersDoNotHideAnIntactOne) {
+  corrupt_values(custodians[1], "segment/", "\x04");
+  corrupt_values(custodians[2], "segment/", "\x04");
   expect_retrievable(pole_count, clip);
 }
 

@@ -3,6 +3,8 @@
 import sys
 from pathlib import Path
 
+import pytest
+
 from programs import BIN, ROOT, run_program
 
 SMOKE_SCENARIO = ROOT / "scenarios/smoke.toml"
@@ -17,6 +19,12 @@ def run_script(name: str, output_directory: Path, *arguments: object) -> str:
 
 def test_random_faults_break_no_promise(tmp_path: Path) -> None:
     assert run_script("fault_sweep.py", tmp_path, "--count", 20) == "0 of 20 seeds failed\n"
+
+
+@pytest.mark.parametrize("seed", [549, 1108, 3320, 3715])
+def test_custody_audit_passes_on_lossy_and_saturated_sites(tmp_path: Path, seed: int) -> None:
+    output = run_script("fault_sweep.py", tmp_path, "--first-seed", seed, "--count", 1)
+    assert output == "0 of 1 seeds failed\n"
 
 
 def test_table_and_roofline_have_a_row_for_the_scenario(tmp_path: Path) -> None:

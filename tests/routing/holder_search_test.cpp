@@ -10,15 +10,17 @@ namespace {
 class HolderSearchTest : public testing::Test {
  protected:
   static NodeId make_holder(RouterNode& node) {
-    node.get_router().set_holder_predicate(
-        [](const HolderQuery& query) { return query.layer_count == 1; });
+    node.get_router().set_held_layer_counter(
+        [](const HolderQuery& query) { return query.layer_count <= 2 ? 2 : 0; });
     return node.get_id();
   }
   void start_search(RouterNode& node, SegmentNumber segment, unsigned layer_count = 1) {
     searches.push_back(node.get_router().find_holder(
-        {{StreamId{7}, segment}, layer_count}, [this](const Result<NodeId>& result) {
-          result ? holders.push_back(*result) : errors.push_back(result.error().code);
-        }));
+        {{StreamId{7}, segment}, layer_count},
+        [this](const Result<FoundHolder>& result) {
+          result ? holders.push_back(result->id) : errors.push_back(result.error().code);
+        },
+        [this](const FoundHolder& holder) { degraded_holders.push_back(holder); }));
   }
   void start_grid() {
     mesh.add_grid(12, 5);
@@ -28,6 +30,7 @@ class HolderSearchTest : public testing::Test {
   RouterMesh mesh{kLoadedMesh};
   std::vector<OperationHandle> searches;
   std::vector<NodeId> holders;
+  std::vector<FoundHolder> degraded_holders;
   std::vector<ErrorCode> errors;
 };
 
@@ -85,7 +88,11 @@ TEST_F(HolderSearchTest, HolderBehindUnreliableLinkIsLastChoice) {
   }
   const NodeId degraded_holder = make_holder(mesh.nodes[0]);
   start_search(searcher, 0);
-  mesh.run_for(5s);
+  mesh.run_for(500ms);
+  EXPECT_TRUE(holders.empty());
+  EXPECT_EQ(degraded_holders.at(0).id, degraded_holder);
+  EXPECT_EQ(degraded_holders.at(0).layer_count, 2);
+  mesh.run_for(4500ms);
   const NodeId distant_holder = make_holder(mesh.nodes.back());
   start_search(searcher, 0);
   mesh.run_for(5s);
@@ -104,7 +111,7 @@ TEST_F(HolderSearchTest, HolderFindsAnotherHolder) {
 TEST_F(HolderSearchTest, EndsWithNotFoundWhenNoPoleHasEnoughLayers) {
   start_grid();
   make_holder(mesh.nodes[1]);
-  start_search(mesh.nodes[0], 0, 2);
+  start_search(mesh.nodes[0], 0, 3);
   mesh.run_for(5s);
   EXPECT_EQ(errors, std::vector{ErrorCode::not_found});
   const std::uint64_t query_count = mesh.sum_counter("routing.search_queries");

@@ -57,6 +57,17 @@ TEST_F(LinkCostTest, HeavyLossRaisesCostUntilItEnds) {
   EXPECT_EQ(estimator.get_cost(), nominal_cost);
 }
 
+TEST_F(LinkCostTest, LossInTheReverseDirectionIsNoSendLoss) {
+  apply_loss(0.85, 60);
+  EXPECT_TRUE(estimator.has_heavy_send_loss());
+  for (int second = 0; second < 30; ++second) {
+    estimator.record_broadcast(10);
+    apply_loss(0.2, 1);
+  }
+  EXPECT_TRUE(estimator.has_heavy_loss());
+  EXPECT_FALSE(estimator.has_heavy_send_loss());
+}
+
 TEST_F(LinkCostTest, LoadedCostFollowsLossAndBusyTime) {
   apply_loss(0.05, 60);
   const Cost clear_cost = estimator.get_loaded_cost();
