@@ -10,10 +10,9 @@ namespace {
 
 /// A custodian leaves the offerer one to two of these periods to place the other copies.
 constexpr Duration kGracePeriod = 10s;
-/// How long an acknowledgement waits for others to share its signature and its frame.
-constexpr Duration kReceiptDelay = 150ms;
-/// An offer's confirmation waits this long, in which its base layer is usually stored.
-constexpr Duration kConfirmationDelay = 500ms;
+/// How long a receipt waits for more to acknowledge. An offer's base layer is usually stored by
+/// then.
+constexpr Duration kReceiptDelay = 500ms;
 constexpr Duration kFeedBaseReceiptDelay = 800ms;
 /// The receipt for a later layer or segment usually comes within this time.
 constexpr Duration kEnhancementReceiptDelay = 2s;
@@ -60,7 +59,7 @@ class PoleCustodian final : public Custodian {
     const auto offer = decode_offer(body);
     if (!offer) return replicator_.on_receipt_received(source, body);
     const Offerer offerer{source, offer->is_from_custodian, offer->nonce, offer->has_certificate};
-    const Duration delay = std::max<Duration>(kConfirmationDelay, offer->receipt_delay);
+    const Duration delay = std::max<Duration>(kReceiptDelay, offer->receipt_delay);
     receipts_.queue_receipt(offerer, delay);
     for (const Offer::Item& item : offer->items) {
       receipts_.queue_receipt(offerer, delay, item.key);

@@ -189,7 +189,8 @@ std::size_t Replicator::collect_due_items(StreamId stream, ItemsByPole& items) {
   std::set<SegmentKey> window;
   add_newest_keys(unsettled_base_keys_, stream, window);
   add_newest_keys(unsettled_keys_, stream, window);
-  const bool is_servable = context_.directory.find_stream(stream).has_value();
+  const auto record = context_.directory.find_stream(stream);
+  const bool is_servable = record && !context_.directory.is_record_held((*record)->packet);
   std::size_t item_count = 0;
   for (const SegmentKey key : window) {
     Obligation* obligation = ledger_.find_obligation(key);

@@ -100,6 +100,9 @@ class ReplicaDirectory final : public DirectoryBase {
   }
 
   bool is_ready() const override { return readiness_.is_ready(); }
+  bool is_record_held(const Buffer& record) const override {
+    return replica_.is_record_held(record);
+  }
 
   Result<> publish_record(const Buffer& record, const Buffer& certificate) override {
     return get_context().store.add_record({record, certificate}).map([&](bool is_new) {

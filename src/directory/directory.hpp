@@ -46,6 +46,8 @@ class Directory {
   /// Verifies a signed record of any kind, stores it and spreads it. `certificate` is the signer's
   /// certificate packet, or empty for the site key.
   virtual Result<> publish_record(const Buffer& record, const Buffer& certificate) = 0;
+  /// Returns true while a published `record` waits here to be spread together with later ones.
+  virtual bool is_record_held(const Buffer& /*record*/) const { return false; }
   /// Succeeds once all records that this node has accepted would survive a power loss.
   [[nodiscard]] virtual OperationHandle sync_records(Callback<> on_synced) = 0;
   /// `listener` runs for each stream that a withdrawal, a revocation or its retention period ends.

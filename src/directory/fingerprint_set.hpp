@@ -24,6 +24,8 @@ struct FingerprintRange {
     const std::uint64_t width = (last - first) / kChildCount + 1;
     return {first + index * width, first + index * width + (width - 1)};
   }
+
+  bool operator==(const FingerprintRange&) const = default;
 };
 
 /// The fingerprints of the records that a node replicates.

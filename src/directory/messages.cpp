@@ -1,5 +1,7 @@
 #include "directory/messages.hpp"
 
+#include "directory/compression.hpp"
+
 namespace ridgecast::directory {
 namespace {
 
@@ -53,10 +55,12 @@ void read_fields(ByteReader& reader, Bundle& bundle) {
 void write_fields(Writer& writer, const Summary& summary) {
   writer.write_integer(summary.root_hash);
   writer.write_integer<std::uint8_t>(summary.is_ready);
+  writer.write_integer(summary.record_count);
 }
 
 void read_fields(ByteReader& reader, Summary& summary) {
-  summary = {reader.read_integer<std::uint64_t>(), reader.read_integer<std::uint8_t>() != 0};
+  summary = {reader.read_integer<std::uint64_t>(), reader.read_integer<std::uint8_t>() != 0,
+             reader.read_integer<std::uint32_t>()};
 }
 
 void write_fields(Writer& writer, const SyncRequest& request) {
@@ -91,9 +95,21 @@ void read_fields(ByteReader& reader, SyncReply& reply) {
   if (reply.child_hashes.size() > FingerprintRange::kChildCount) reader.invalidate();
 }
 
-void write_fields(Writer& writer, const RecordPush& push) { write_fields(writer, push.records); }
+void write_fields(Writer& writer, const RecordPush& push) {
+  Bytes bundle;
+  Writer bundle_writer(bundle);
+  write_fields(bundle_writer, push.records);
+  writer.write_bytes(compress_bytes(bundle));
+}
 
-void read_fields(ByteReader& reader, RecordPush& push) { read_fields(reader, push.records); }
+void read_fields(ByteReader& reader, RecordPush& push) {
+  const auto bundle =
+      decompress_bytes(reader.read_bytes(reader.get_remaining().size()), kMaxBundleSize);
+  if (!bundle) return reader.invalidate();
+  ByteReader bundle_reader(*bundle);
+  read_fields(bundle_reader, push.records);
+  if (!bundle_reader.is_complete()) reader.invalidate();
+}
 
 void write_fields(Writer& writer, const ndn::Name& name) {
   writer.write_integer(QueryType::name);
@@ -172,6 +188,12 @@ void read_fields(ByteReader& reader, QueryReply& reply) {
 }
 
 }  // namespace
+
+bool contains_packet(const Bundle& bundle, const Buffer& packet) {
+  return std::ranges::any_of(bundle, [&](const SignedRecord& record) {
+    return std::ranges::equal(record.packet, packet);
+  });
+}
 
 bool try_append_records(Bundle& bundle, const Bundle& records, std::size_t max_size) {
   const std::size_t previous_count = bundle.size();

@@ -26,6 +26,7 @@ struct SignedRecord {
 /// Records on the wire. Consecutive ones from one signer share a copy of its certificate.
 using Bundle = std::vector<SignedRecord>;
 
+bool contains_packet(const Bundle& bundle, const Buffer& packet);
 /// Appends `records` unless `bundle` is not empty and would encode to more than `max_size` bytes.
 bool try_append_records(Bundle& bundle, const Bundle& records,
                         std::size_t max_size = kMaxBundleSize);
@@ -34,6 +35,7 @@ struct Summary {
   static constexpr MessageType kType = MessageType::directory_summary;
   std::uint64_t root_hash = 0;
   bool is_ready = false;
+  std::uint32_t record_count = 0;
 };
 
 /// Asks for the records with `fingerprints` or, if there are none, for the contents of `range`.
@@ -52,12 +54,14 @@ struct SyncReply {
   Summary summary;
   /// The hashes of the children of a range that is too large to list.
   std::vector<std::uint64_t> child_hashes;
-  /// The contents of a range, or the requested records that did not fit.
+  /// The contents of a range, the requested records that did not fit or, beside the root's child
+  /// hashes, the newest records.
   std::vector<Fingerprint> fingerprints;
   Bundle records;
 };
 
-/// A broadcast of new records.
+/// A broadcast of new records. It is compressed, because one publisher's records differ in little
+/// more than their signatures.
 struct RecordPush {
   static constexpr MessageType kType = MessageType::directory_push;
   Bundle records;

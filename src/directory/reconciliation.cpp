@@ -31,7 +31,7 @@ Reconciliation::Reconciliation(const Context& context, Neighbor neighbor,
       outcome_{neighbor, context.environment.now()},
       timer_(context.environment.scheduler, [this] { send_request(); }) {
   context.environment.counters.increment("directory.reconciliation");
-  prepare_next_request();
+  request_ = {context.draw_nonce(), context.get_fingerprints().get_root_hash()};
   send_request();
 }
 
@@ -47,7 +47,8 @@ void Reconciliation::on_reply(Neighbor sender, const SyncReply& reply,
   }
   for (std::size_t index = 0; index < reply.child_hashes.size(); ++index) {
     const FingerprintRange child = request_.range.get_child(index);
-    if (local.hash_range(child) != reply.child_hashes[index]) differing_ranges_.push_back(child);
+    if (local.hash_range(child) != reply.child_hashes[index])
+      differing_ranges_.emplace_back(child, reply.child_hashes[index]);
   }
   if (differing_ranges_.size() + missing_fingerprints_.size() > kMaxRangeCount) {
     outcome_.summary.reset();
@@ -70,10 +71,13 @@ bool Reconciliation::prepare_next_request() {
     missing_fingerprints_.pop_back();
   }
   if (!request_.fingerprints.empty()) return true;
-  if (differing_ranges_.empty()) return false;
-  request_.range = differing_ranges_.back();
-  differing_ranges_.pop_back();
-  return true;
+  while (!differing_ranges_.empty()) {
+    const auto [range, hash] = differing_ranges_.back();
+    differing_ranges_.pop_back();
+    request_.range = range;
+    if (context_.get_fingerprints().hash_range(range) != hash) return true;
+  }
+  return false;
 }
 
 void Reconciliation::send_request() {

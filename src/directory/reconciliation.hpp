@@ -32,7 +32,8 @@ class Reconciliation {
   const Context& context_;
   std::function<void(Outcome)> on_done_;
   Outcome outcome_;
-  std::vector<FingerprintRange> differing_ranges_{FingerprintRange{}};
+  /// Each range has the neighbour's hash of it.
+  std::vector<std::pair<FingerprintRange, std::uint64_t>> differing_ranges_;
   std::vector<Fingerprint> missing_fingerprints_;
   SyncRequest request_;
   unsigned attempt_count_ = 0;

@@ -1,10 +1,12 @@
 #include "directory/record_pusher.hpp"
 
+#include <boost/range/iterator_range.hpp>
+
 namespace ridgecast::directory {
 namespace {
 
-constexpr std::size_t kMaxQueueLength = 32;
-constexpr unsigned kSuppressionCount = 3;
+constexpr std::size_t kMaxQueueLength = 256;
+constexpr unsigned kSuppressionCount = 2;
 /// Separates the neighbours that forward the same record.
 constexpr Duration kJitter = 15ms;
 /// Outlasts a typical fade.
@@ -17,14 +19,13 @@ unsigned choose_broadcast_count(std::size_t neighbor_count) {
 
 bool is_access_only(const LinkProperties& properties) { return !properties.is_backbone; }
 
-/// Returns false for the first record of a name, which cannot concern a phone yet.
-bool is_for_phones(const RecordIndex& index, const Buffer& packet) {
+}  // namespace
+
+bool is_new_name(const RecordIndex& index, const Buffer& packet) {
   const auto record = decode_record(packet);
   const auto* stream = std::get_if<StreamDescription>(&record->body);
-  return !stream || stream->revision > 0 || index.count_versions(stream->name) > 1;
+  return stream && stream->revision == 0 && index.count_versions(stream->name) <= 1;
 }
-
-}  // namespace
 
 RecordPusher::RecordPusher(const Context& context)
     : context_(context),
@@ -37,9 +38,10 @@ void RecordPusher::push_records(const Bundle& records) {
       continue;
     }
     QueuedRecord& queued = queue_.emplace_back(
-        QueuedRecord{record, is_for_phones(context_.store.get_index(), record.packet)});
+        QueuedRecord{record, !is_new_name(context_.store.get_index(), record.packet)});
     queued.is_bulk =
-        !queued.is_for_phones && !full_flood_limit_.try_consume(context_.environment.now());
+        !queued.is_for_phones &&
+        (records.size() > 1 || !full_flood_limit_.try_consume(context_.environment.now()));
     queued.remaining_count =
         choose_broadcast_count(context_.router.list_neighbors().size()) / (queued.is_bulk ? 2 : 1);
     if (!timer_.is_running()) schedule_broadcast(0s);
@@ -48,9 +50,7 @@ void RecordPusher::push_records(const Bundle& records) {
 
 void RecordPusher::on_push_overheard(const Bundle& records) {
   for (QueuedRecord& queued : queue_) {
-    queued.overheard_count += std::ranges::count_if(records, [&](const SignedRecord& record) {
-      return std::ranges::equal(record.packet, queued.record.packet);
-    });
+    if (contains_packet(records, queued.record.packet)) ++queued.overheard_count;
   }
   queue_.remove_if([](const QueuedRecord& queued) {
     return queued.is_bulk && queued.overheard_count >= kSuppressionCount;
@@ -61,12 +61,26 @@ void RecordPusher::schedule_broadcast(Duration min_delay) {
   timer_.start_after(context_.environment.random.draw_duration(min_delay, min_delay + kJitter));
 }
 
+RecordPush RecordPusher::fill_frame() const {
+  RecordPush push;
+  for (const QueuedRecord& queued : queue_) {
+    if (!try_append_records(push.records, {queued.record})) break;
+  }
+  while (push.records.size() > 1) {
+    const std::size_t size = encode_message(push).size();
+    if (size <= kMaxBroadcastBundleSize) break;
+    push.records.resize(
+        std::max<std::size_t>(push.records.size() * kMaxBroadcastBundleSize / size, 1));
+  }
+  return push;
+}
+
 void RecordPusher::broadcast_next_bundle() {
   if (queue_.empty()) return;
-  RecordPush backbone_push;
+  const RecordPush backbone_push = fill_frame();
   RecordPush access_push;
-  for (QueuedRecord& queued : queue_) {
-    if (!try_append_records(backbone_push.records, {queued.record}, kMaxBroadcastBundleSize)) break;
+  for (QueuedRecord& queued :
+       boost::make_iterator_range_n(queue_.begin(), backbone_push.records.size())) {
     if (queued.is_for_phones) access_push.records.push_back(queued.record);
     --queued.remaining_count;
   }

@@ -7,6 +7,9 @@
 
 namespace ridgecast::directory {
 
+/// Returns true for the first record of a name, which cannot concern a phone yet.
+bool is_new_name(const RecordIndex& index, const Buffer& packet);
+
 /// Floods new records: broadcasts each a few times, at a bounded rate. Reconciliation repairs what
 /// the flood misses.
 class RecordPusher {
@@ -27,6 +30,8 @@ class RecordPusher {
     unsigned overheard_count = 0;
   };
 
+  /// Returns as many records from the front of the queue as fit one frame.
+  RecordPush fill_frame() const;
   void schedule_broadcast(Duration min_delay);
   void broadcast_next_bundle();
 

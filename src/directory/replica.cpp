@@ -7,6 +7,10 @@ namespace {
 constexpr Duration kMinSummaryInterval = 150ms;
 constexpr Duration kMaxSummaryInterval = 4s;
 constexpr Duration kCatchUpSummaryInterval = 300ms;
+/// For this long after a change, a neighbour with fewer records is probably just behind.
+constexpr Duration kPropagationTime = 2s;
+/// And for this long, what a neighbour has beyond this node is probably still being pushed.
+constexpr Duration kPushGap = 150ms;
 constexpr std::size_t kKnownHashCount = 32;
 
 }  // namespace
@@ -14,6 +18,7 @@ constexpr std::size_t kKnownHashCount = 32;
 Replica::Replica(const Context& context)
     : context_(context),
       pusher_(context),
+      batcher_(context, std::bind_front(&Replica::on_records_released, this)),
       readiness_(context, {std::bind_front(&Replica::start_reconciliation, this),
                            std::bind_front(&Replica::reset_summary_interval, this)}),
       known_hashes_(kKnownHashCount),
@@ -27,9 +32,18 @@ Replica::Replica(const Context& context)
   reset_summary_interval();
 }
 
-void Replica::announce_record(const SignedRecord& record) {
-  pusher_.push_records({record});
+void Replica::on_records_released(const Bundle& records) {
+  released_summary_ = get_summary();
+  remember_records(records);
+  pusher_.push_records(records);
   reset_summary_interval();
+}
+
+void Replica::remember_records(const Bundle& new_records) {
+  changed_at_ = context_.environment.now();
+  for (const SignedRecord& record : new_records) {
+    newest_fingerprints_.push_back(get_fingerprint(record.packet));
+  }
 }
 
 void Replica::on_summary(Neighbor sender, const Summary& summary) {
@@ -48,13 +62,19 @@ bool Replica::should_reconcile(Neighbor neighbor, const Summary& summary) {
   const bool has_unknown_hash = !is_known_hash(summary.root_hash);
   if (!readiness_.is_ready())
     return has_unknown_hash || (summary.is_ready && context_.is_pole(neighbor));
+  const TimePoint now = context_.environment.now();
+  const bool is_behind = summary.record_count < get_summary().record_count;
   return has_unknown_hash && summary.is_ready &&
-         reconciliation_budget_.try_consume(context_.environment.now());
+         now >= changed_at_ + (is_behind ? kPropagationTime : kPushGap) &&
+         reconciliation_budget_.try_consume(now);
 }
 
 void Replica::on_request(Neighbor sender, const SyncRequest& request) {
   SyncReply reply = answer_sync_request(context_.store, request);
   reply.summary = get_summary();
+  if (!reply.child_hashes.empty() && request.range == FingerprintRange{}) {
+    reply.fingerprints.assign(newest_fingerprints_.begin(), newest_fingerprints_.end());
+  }
   context_.send_message(sender, reply);
 }
 
@@ -62,6 +82,7 @@ void Replica::on_reply(Neighbor sender, const SyncReply& reply) {
   if (!reconciliation_) return on_push(sender, {reply.records});
   const Bundle new_records = context_.store.add_records(reply.records);
   if (!new_records.empty()) {
+    remember_records(new_records);
     readiness_.on_records_pulled();
     if (!reconciliation_->is_bulk_transfer()) pusher_.push_records(new_records);
     reset_summary_interval();
@@ -73,6 +94,7 @@ void Replica::on_push(Neighbor /*sender*/, const RecordPush& push) {
   pusher_.on_push_overheard(push.records);
   const Bundle new_records = context_.store.add_records(push.records);
   if (new_records.empty()) return;
+  remember_records(new_records);
   pusher_.push_records(new_records);
   if (summary_reset_limit_.try_consume(context_.environment.now())) reset_summary_interval();
 }
@@ -90,7 +112,9 @@ void Replica::on_reconciliation_done(const Reconciliation::Outcome& outcome) {
 }
 
 Summary Replica::get_summary() const {
-  return {context_.get_fingerprints().get_root_hash(), readiness_.is_ready()};
+  const FingerprintSet& fingerprints = context_.get_fingerprints();
+  return {fingerprints.get_root_hash(), readiness_.is_ready(),
+          static_cast<std::uint32_t>(fingerprints.list_range({}).size())};
 }
 
 bool Replica::is_known_hash(std::uint64_t root_hash) const {
@@ -114,7 +138,9 @@ void Replica::schedule_summary() {
 }
 
 void Replica::broadcast_summary() {
-  context_.broadcast_message(&LinkProperties::is_backbone, get_summary());
+  context_.broadcast_message(&LinkProperties::is_backbone, batcher_.get_held_records().empty()
+                                                               ? get_summary()
+                                                               : released_summary_);
   summary_interval_ = std::min(
       2 * summary_interval_, readiness_.is_ready() ? kMaxSummaryInterval : kCatchUpSummaryInterval);
   schedule_summary();

@@ -3,6 +3,7 @@
 #include <boost/circular_buffer.hpp>
 
 #include "base/token_bucket.hpp"
+#include "directory/announcement_batcher.hpp"
 #include "directory/readiness.hpp"
 #include "directory/record_pusher.hpp"
 
@@ -15,10 +16,15 @@ class Replica {
   explicit Replica(const Context& context);
 
   /// Spreads a record that the caller has added to the store.
-  void announce_record(const SignedRecord& record);
+  void announce_record(const SignedRecord& record) { batcher_.add_record(record); }
+  bool is_record_held(const Buffer& packet) const {
+    return contains_packet(batcher_.get_held_records(), packet);
+  }
   Readiness& get_readiness() { return readiness_; }
 
  private:
+  void on_records_released(const Bundle& records);
+  void remember_records(const Bundle& new_records);
   void on_summary(Neighbor sender, const Summary& summary);
   void on_request(Neighbor sender, const SyncRequest& request);
   void on_reply(Neighbor sender, const SyncReply& reply);
@@ -36,6 +42,12 @@ class Replica {
 
   const Context& context_;
   RecordPusher pusher_;
+  AnnouncementBatcher batcher_;
+  /// Broadcast in place of the current summary while records are held, so that nobody pulls them.
+  Summary released_summary_;
+  /// A neighbour that has missed a push finds its records here, without descending the hash tree.
+  boost::circular_buffer<Fingerprint> newest_fingerprints_{FingerprintRange::kChildCount};
+  TimePoint changed_at_ = TimePoint::min();
   Readiness readiness_;
   std::optional<Reconciliation> reconciliation_;
   /// The root hashes of record sets that hold nothing new for this node.

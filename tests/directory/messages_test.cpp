@@ -22,7 +22,7 @@ void expect_round_trip_and_corruption_detected(const Message& message) {
 }
 
 TEST(DirectoryMessagesTest, RoundTripAndDetectCorruption) {
-  expect_round_trip_and_corruption_detected(Summary{42, true});
+  expect_round_trip_and_corruption_detected(Summary{42, true, 7});
   expect_round_trip_and_corruption_detected(SyncRequest{1, 2, {3, 4}, {5, 6}});
   expect_round_trip_and_corruption_detected(SyncReply{1, {2, true}, {3}, {4, 5}, make_bundle(2)});
   expect_round_trip_and_corruption_detected(RecordPush{make_bundle(2)});
@@ -32,6 +32,22 @@ TEST(DirectoryMessagesTest, RoundTripAndDetectCorruption) {
       QueryRequest{1, false, CatalogQuery{parse_name("/site"), StreamKind::live, 300, 20}});
   expect_round_trip_and_corruption_detected(
       QueryReply{1, ErrorCode::withdrawn, 7, {StreamId{9}}, make_bundle(1)});
+}
+
+TEST(DirectoryMessagesTest, PushRoundTripsIncompressibleRecordsOfAnySize) {
+  SeededRandom random{1};
+  for (std::size_t size = 1; size <= kMaxRecordSize; size += 1 + size / 50) {
+    Bytes packet(size);
+    std::ranges::generate(packet, [&] { return random.draw_bits(); });
+    const auto push = decode_message<RecordPush>(encode_message(RecordPush{{{Buffer(packet)}}}));
+    EXPECT_TRUE(std::ranges::equal(push.value().records.at(0).packet, packet)) << size;
+  }
+}
+
+TEST(DirectoryMessagesTest, RejectAPushThatExpandsBeyondABundle) {
+  const Bytes body = encode_message(RecordPush{make_bundle(100)});
+  EXPECT_LT(body.size(), kMaxBroadcastBundleSize);
+  EXPECT_FALSE(decode_message<RecordPush>(body));
 }
 
 TEST(DirectoryMessagesTest, RejectAListLongerThanTheMessage) {

@@ -44,6 +44,38 @@ TEST_F(ResolutionTest, RecordCrossesTwentyLossyHopsInOneSecond) {
   EXPECT_TRUE(run_until([&] { return get_directory(pole_count).find_stream(id).has_value(); }, 1s));
 }
 
+TEST_F(ResolutionTest, NamesInQuickSuccessionShareFramesButANewVersionDoesNotWait) {
+  constexpr int kNameCount = 400;
+  build_site(1, 0);
+  run_for(10s);
+  count_messages(MessageType::directory_push, message_count);
+  for (int number = 0; number < kNameCount; ++number) {
+    announce_clip(kPublisher, number);
+    run_for(25ms);
+  }
+  const StreamId replacement = announce_clip(kPublisher, 0, 2)->id;
+  run_for(300ms);
+  EXPECT_TRUE(get_directory(1).find_stream(replacement));
+  run_for(2s);
+  EXPECT_EQ(count_names(1), kNameCount);
+  // Both nodes repeat their frames, because neither has another neighbour.
+  EXPECT_LT(message_count, kNameCount);
+}
+
+TEST_F(ResolutionTest, MissedPushIsRepairedWithoutDescendingTheHashTree) {
+  build_site(1, 0);
+  announce_clips(kPublisher, 1000);
+  run_for(30s);
+  frame_filter = [&](std::size_t, std::size_t, Bytes& wire) {
+    if (has_message(wire, MessageType::directory_request)) ++message_count;
+    return !has_message(wire, MessageType::directory_push);
+  };
+  for (int number = 1000; number < 1010; ++number) announce_clip(kPublisher, number);
+  run_for(1s);
+  EXPECT_EQ(count_names(1), 1010);
+  EXPECT_THAT(message_count, testing::AllOf(testing::Ge(2), testing::Le(4)));
+}
+
 TEST_F(ResolutionTest, BothSidesOfAPartitionMergeAndThenStopReconciling) {
   build_site(6);
   set_connected(pole_count, false);
