@@ -1,5 +1,3 @@
-#include <utility>
-
 #include "forwarder/upstream_selector.hpp"
 
 namespace ridgecast {
@@ -9,19 +7,25 @@ namespace {
 constexpr Duration kRouteTimeout = 800ms;
 constexpr Duration kHolderLifetime = 10s;
 
-void schedule_selection(PendingEntry& entry) {
-  entry.upstream.next_poll_at = {};
+bool is_for_viewers(const PendingEntry& entry, const DemandTerms& terms) {
+  return terms.playback_layer_count > 0 || entry.segment_number == kAnySegment;
+}
+
+/// Keeps `target` for `entry` until it fails, runs out of layers, or a search finds another.
+void pin_target(PendingEntry& entry, NodeId target, unsigned layer_count = kMaxLayerCount) {
+  UpstreamRequest& upstream = entry.upstream;
+  upstream.failed_target.reset();
+  upstream.target = target;
+  upstream.target_layer_count = layer_count;
+  upstream.is_target_found = true;
+  upstream.next_poll_at = {};
   entry.table.schedule_service(entry);
 }
 
-void set_target(PendingEntry& entry, const HolderQuery& query, const FoundHolder& holder) {
-  UpstreamRequest& upstream = entry.upstream;
+void pin_holder(PendingEntry& entry, const HolderQuery& query, const FoundHolder& holder) {
   // A holder that has refused may have lost a layer that it did not verify.
-  const bool has_refused = std::exchange(upstream.failed_target, std::nullopt) == holder.id;
-  upstream.target_layer_count = has_refused ? query.layer_count : holder.layer_count;
-  upstream.target = holder.id;
-  upstream.is_target_found = true;
-  schedule_selection(entry);
+  const bool has_refused = entry.upstream.failed_target == holder.id;
+  pin_target(entry, holder.id, has_refused ? query.layer_count : holder.layer_count);
 }
 
 class BackboneSelector final : public UpstreamSelector {
@@ -32,6 +36,10 @@ class BackboneSelector final : public UpstreamSelector {
     UpstreamRequest& upstream = entry.upstream;
     const bool is_target_given = terms.target != NodeId{};
     upstream.target = is_target_given ? terms.target : choose_target(entry);
+    if (needs_better_target(entry, terms)) {
+      start_holder_search(entry);
+      pin_target(entry, upstream.target);
+    }
     if (upstream.target != upstream.failed_target && !is_target_exhausted(entry)) {
       if (context_.is_local_node(upstream.target)) {
         if (can_serve_locally(entry, terms)) return std::nullopt;
@@ -88,9 +96,7 @@ class BackboneSelector final : public UpstreamSelector {
     const Stream& stream = *entry.state.stream;
     const NodeId target = entry.upstream.target;
     std::optional<StreamId> tree;
-    const bool is_for_viewers =
-        terms.playback_layer_count > 0 || entry.segment_number == kAnySegment;
-    if (target == stream.origin && is_for_viewers) tree = stream.id;
+    if (target == stream.origin && is_for_viewers(entry, terms)) tree = stream.id;
 
     std::vector<Neighbor> excluded;
     for (const auto& [neighbor, expiry] : avoided_) {
@@ -113,6 +119,13 @@ class BackboneSelector final : public UpstreamSelector {
     return can_stay ? current : next_hop;
   }
 
+  /// Returns true if a transfer's first target lies behind a lossy link, where a custodian may not.
+  bool needs_better_target(const PendingEntry& entry, const DemandTerms& terms) const {
+    const UpstreamRequest& upstream = entry.upstream;
+    return terms.target == NodeId{} && !is_for_viewers(entry, terms) && !upstream.is_target_found &&
+           !upstream.failed_target && context_.router.is_route_lossy(upstream.target);
+  }
+
   bool should_wait_for_route(const PendingEntry& entry, const DemandTerms& terms) const {
     const bool had_route = terms.target != NodeId{} || entry.state.stream->is_running_feed();
     return had_route && (entry.upstream.neighbor ||
@@ -123,17 +136,16 @@ class BackboneSelector final : public UpstreamSelector {
     entry.upstream.failed_target = entry.upstream.target;
     const HolderQuery query{entry.get_key(), entry.get_complete_layer_count() + 1};
     const auto on_done = [this, &entry, query](const Result<FoundHolder>& holder) {
-      if (holder) set_target(entry, query, *holder);
+      holder ? pin_holder(entry, query, *holder) : pin_target(entry, entry.state.stream->origin);
+      entry.upstream.has_search_failed = !holder;
       if (holder && !holder->is_degraded) {
         entry.state.holder = holder->id;
         entry.state.holder_expiry = context_.now() + kHolderLifetime;
       }
-      entry.upstream.has_search_failed = !holder;
-      schedule_selection(entry);
       entry.upstream.holder_search.reset();
     };
     entry.upstream.holder_search = context_.router.find_holder(
-        query, on_done, std::bind_front(set_target, std::ref(entry), query));
+        query, on_done, std::bind_front(pin_holder, std::ref(entry), query));
   }
 
   ForwarderContext& context_;

@@ -10,6 +10,7 @@ BackboneRouter::BackboneRouter(Environment& environment, MessageLink& link, Trus
       link_(environment, link, neighbors_, authenticator_, routes_.is_pole()),
       hellos_(environment, link, link_, neighbors_, [this] { return encode_hello(); }),
       monitor_(environment, link, trust, link_, neighbors_, hellos_),
+      lossy_links_(environment, link, neighbors_),
       exchange_(environment, link_, neighbors_, routes_),
       requester_(environment, link_, routes_, exchange_),
       trees_(environment, link_, routes_),
@@ -17,10 +18,7 @@ BackboneRouter::BackboneRouter(Environment& environment, MessageLink& link, Trus
       datagrams_(environment, link_, routes_, selector_),
       search_(environment, link_, neighbors_, routes_),
       credentials_(environment, link, identity, neighbors_, beacon_senders_) {
-  neighbors_.add_observer([this, &link](AdjacencyEvent event, const Adjacency& adjacency) {
-    link.set_link_lossy(adjacency.neighbor, event != AdjacencyEvent::removed &&
-                                                (adjacency.estimator.has_heavy_send_loss() ||
-                                                 !adjacency.is_reachable()));
+  neighbors_.add_observer([this](AdjacencyEvent event, const Adjacency& adjacency) {
     if (event == AdjacencyEvent::reachable) get_listeners().notify_neighbor(adjacency.get_info());
   });
   link_.set_handler(RecordType::announcement, [this](Adjacency& sender, ByteReader& value) {
@@ -50,6 +48,11 @@ std::vector<RouteInfo> BackboneRouter::list_routes() const {
     routes.push_back({destination, route.is_pole, route.next_hop->neighbor, route.cost});
   }
   return routes;
+}
+
+bool BackboneRouter::is_route_lossy(NodeId destination) const {
+  const Route* route = routes_.find_route(destination);
+  return route && route->next_hop && route->cost >= route->next_hop->estimator.get_min_lossy_cost();
 }
 
 void BackboneRouter::set_viewer_count(std::size_t viewer_count) {

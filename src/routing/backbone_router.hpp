@@ -3,6 +3,7 @@
 #include "routing/backbone_credentials.hpp"
 #include "routing/datagram_service.hpp"
 #include "routing/holder_search.hpp"
+#include "routing/lossy_link_marker.hpp"
 #include "routing/neighbor_monitor.hpp"
 #include "routing/router_base.hpp"
 
@@ -27,6 +28,7 @@ class BackboneRouter final : public RouterBase {
                                           std::span<const Neighbor> excluded) override {
     return selector_.select_next_hop(destination, stream, excluded);
   }
+  bool is_route_lossy(NodeId destination) const override;
   void set_stream_viewer_count(StreamId stream, NodeId origin, double viewer_count) override {
     trees_.set_viewer_count(stream, origin, viewer_count);
   }
@@ -75,6 +77,7 @@ class BackboneRouter final : public RouterBase {
   SecureLink link_;
   HelloSender hellos_;
   NeighborMonitor monitor_;
+  LossyLinkMarker lossy_links_;
   RouteExchange exchange_;
   SeqnoRequester requester_;
   StreamTrees trees_;

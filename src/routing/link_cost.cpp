@@ -20,6 +20,8 @@ constexpr double kDecayPerSecond = 0.95;
 /// The cost changes when the measured transmission count differs from its own by these factors.
 constexpr double kIncreaseFactor = 2.5;
 constexpr double kDecreaseFactor = 1.5;
+/// Makes one lossy link cost more than a path of several that only have outages.
+constexpr unsigned kHeavyLossFactor = 4;
 
 /// A longer run of lost broadcasts is an outage, which liveness probes handle.
 constexpr std::uint64_t kMaxMissedCount = 10;
@@ -116,6 +118,15 @@ void LinkCostEstimator::update_cost() {
 
 bool LinkCostEstimator::has_heavy_loss() const {
   return transmission_count_ > to_transmission_count(kNominalLossRatio);
+}
+
+Cost LinkCostEstimator::get_cost() const {
+  return 1 + static_cast<Cost>(frame_airtime_us_ * transmission_count_ * get_penalty_factor() *
+                               (has_heavy_loss() ? kHeavyLossFactor : 1));
+}
+
+Cost LinkCostEstimator::get_min_lossy_cost() const {
+  return nominal_cost_ * FlapDamper::kMaxPenaltyFactor * kHeavyLossFactor;
 }
 
 unsigned LinkCostEstimator::get_penalty_factor() const {

@@ -43,9 +43,9 @@ class LinkCostEstimator {
   bool has_heavy_send_loss() const { return has_heavy_loss() && !is_sending_reliably_; }
   /// Returns the cost of this link with ordinary loss and no outages.
   Cost get_nominal_cost() const { return nominal_cost_; }
-  Cost get_cost() const {
-    return 1 + static_cast<Cost>(frame_airtime_us_ * transmission_count_ * get_penalty_factor());
-  }
+  Cost get_cost() const;
+  /// Returns a lower bound on the cost that this link would have with heavy loss.
+  Cost get_min_lossy_cost() const;
 
   /// Returns the cost weighted by the current loss and channel load. It changes continuously, so it
   /// only ranks next hops that are already loop-free.

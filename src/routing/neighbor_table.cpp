@@ -43,10 +43,8 @@ void NeighborTable::set_liveness(Adjacency& adjacency, Liveness liveness) {
 
 void NeighborTable::update_cost(Adjacency& adjacency) {
   const Cost previous_cost = adjacency.get_cost();
-  const bool had_send_loss = adjacency.estimator.has_heavy_send_loss();
   adjacency.estimator.update_cost();
-  if (adjacency.get_cost() != previous_cost ||
-      adjacency.estimator.has_heavy_send_loss() != had_send_loss) {
+  if (adjacency.get_cost() != previous_cost) {
     notify_observers(AdjacencyEvent::cost_changed, adjacency);
   }
 }

@@ -72,6 +72,8 @@ class Router {
                                                   std::span<const Neighbor> excluded) = 0;
   /// Returns true if `neighbor` is one of the next hops that select_next_hop() chooses among.
   virtual bool is_successor(NodeId destination, Neighbor neighbor) const = 0;
+  /// Returns true if the route to `destination` costs as much as a link that loses most frames.
+  virtual bool is_route_lossy(NodeId /*destination*/) const { return false; }
   /// Records that this node receives or originates `stream`. The record lasts a few seconds.
   virtual void mark_stream_carried(StreamId stream, NodeId origin) = 0;
   /// Records that phones or local clients watch `stream` here, so that this node stays in the tree

@@ -7,6 +7,12 @@ using testing::ElementsAre;
 using testing::IsEmpty;
 using HandoverTest = SiteFixture;
 
+bool is_routing_broadcast(ByteSpan wire) {
+  const Frame frame = decode_frame(wire).value();
+  const auto [type, value] = ByteReader({frame.fields.data(), frame.fields.size()}).read_element();
+  return type == static_cast<std::uint64_t>(MessageType::routing) && (value[0] & 1) != 0;
+}
+
 TEST_F(HandoverTest, AcknowledgedClipSurvivesAnImmediatePowerLossOfTheWholeSite) {
   build_site(10);
   const StreamPtr clip = hand_over_clip("/site/goal");
@@ -43,6 +49,21 @@ TEST_F(HandoverTest, BaseLayersSurviveAPublisherThatDiesDuringHandover) {
       fetch_segment(pole_count, {.stream = status.stream, .purpose = Purpose::transfer});
   ASSERT_TRUE(segment) << segment.error().message;
   EXPECT_TRUE(assemble_layer(*segment, 0) == payloads[0]);
+}
+
+TEST_F(HandoverTest, TransferPrefersACustodianToAPublisherBehindLossyLinks) {
+  build_site(6, 0);
+  const StreamPtr clip = hand_over_clip("/site/goal");
+  std::size_t hello_count = 0;
+  frame_filter = [&](std::size_t sender, std::size_t, Bytes& wire) {
+    if (sender != kPublisher) return true;
+    return !has_message(wire, MessageType::block_symbol) &&
+           (!is_routing_broadcast(wire) || ++hello_count % 10 == 0);
+  };
+  run_for(60s);
+  ASSERT_TRUE(
+      run_until([&] { return get_node(pole_count).get_router().is_route_lossy(clip->origin); }));
+  expect_retrievable(pole_count, clip);
 }
 
 TEST_F(HandoverTest, PublishingPoleCountsAsOneCustodian) {

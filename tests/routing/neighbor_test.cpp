@@ -114,6 +114,19 @@ TEST_F(NeighborTest, CorruptionNeverAltersAnnouncementsOrRoutes) {
   EXPECT_TRUE(mesh.has_converged());
 }
 
+TEST_F(NeighborTest, DownNeighborIsLossyOnlyWhileItIsNotHeard) {
+  mesh.filter_message = [](const SentMessage& message) {
+    return message.destination == kBroadcastAddress;
+  };
+  pole.get_router().report_silence(peer.to_neighbor());
+  mesh.run_for(3s);
+  ASSERT_EQ(count_neighbors(), 0);
+  EXPECT_FALSE(pole.lossy_flags.at(peer.to_neighbor()));
+  peer.kill_router();
+  mesh.run_for(3s);
+  EXPECT_TRUE(pole.lossy_flags.at(peer.to_neighbor()));
+}
+
 TEST_F(NeighborTest, ReportsRestartedNeighbor) {
   peer.start_router();
   mesh.run_for(200ms);

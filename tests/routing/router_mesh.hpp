@@ -69,6 +69,7 @@ class RouterNode : public MessageLink {
 
   Position position;
   Duration airtime{};
+  std::map<Neighbor, bool> lossy_flags;
 
  private:
   std::size_t get_face_count() const override { return 1; }
@@ -76,6 +77,9 @@ class RouterNode : public MessageLink {
   const LinkStatistics& get_statistics(FaceId) override { return statistics_; }
   void send_message(Neighbor destination, MessageType type, ByteSpan body) override;
   void set_handler(MessageType type, Handler handler) override;
+  void set_link_lossy(Neighbor neighbor, bool is_lossy) override {
+    lossy_flags[neighbor] = is_lossy;
+  }
   void run_timers();
 
   RouterMesh& mesh_;
