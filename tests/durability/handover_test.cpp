@@ -8,9 +8,11 @@ using testing::IsEmpty;
 using HandoverTest = SiteFixture;
 
 bool is_routing_broadcast(ByteSpan wire) {
-  const Frame frame = decode_frame(wire).value();
-  const auto [type, value] = ByteReader({frame.fields.data(), frame.fields.size()}).read_element();
-  return type == static_cast<std::uint64_t>(MessageType::routing) && (value[0] & 1) != 0;
+  bool is_found = false;
+  visit_messages(decode_frame(wire).value(), [&](MessageType type, ByteSpan body) {
+    is_found |= type == MessageType::routing && (body[0] & 1) != 0;
+  });
+  return is_found;
 }
 
 TEST_F(HandoverTest, AcknowledgedClipSurvivesAnImmediatePowerLossOfTheWholeSite) {
@@ -54,11 +56,11 @@ TEST_F(HandoverTest, BaseLayersSurviveAPublisherThatDiesDuringHandover) {
 TEST_F(HandoverTest, TransferPrefersACustodianToAPublisherBehindLossyLinks) {
   build_site(6, 0);
   const StreamPtr clip = hand_over_clip("/site/goal");
-  std::size_t hello_count = 0;
-  frame_filter = [&](std::size_t sender, std::size_t, Bytes& wire) {
+  std::map<std::size_t, unsigned> hello_counts;
+  frame_filter = [&](std::size_t sender, std::size_t receiver, Bytes& wire) {
     if (sender != kPublisher) return true;
     return !has_message(wire, MessageType::block_symbol) &&
-           (!is_routing_broadcast(wire) || ++hello_count % 10 == 0);
+           (!is_routing_broadcast(wire) || ++hello_counts[receiver] % 10 == 0);
   };
   run_for(60s);
   ASSERT_TRUE(
