@@ -7,6 +7,7 @@ namespace {
 
 constexpr std::size_t kLossyQueueBytes = std::size_t{16} << 10;
 constexpr Duration kDeferredFrameLifetime = 300ms;
+constexpr Duration kFailureLifetime = 1s;
 /// For one frame at 85% loss.
 constexpr double kMeanRetryCount = 4;
 constexpr double kMeanBackoffSeconds = 5e-3;
@@ -15,22 +16,29 @@ constexpr double kMeanBackoffSeconds = 5e-3;
 
 void LossyOutbox::set_lossy(LinkAddress neighbor, bool is_lossy) {
   if (is_lossy) {
-    queues_.try_emplace(neighbor, kLossyQueueBytes);
-  } else if (auto entry = queues_.extract(neighbor)) {
-    while (!entry.mapped().empty())
+    lossy_neighbors_.insert(neighbor);
+  } else if (lossy_neighbors_.erase(neighbor) > 0) {
+    for (auto entry = queues_.extract(neighbor); entry && !entry.mapped().empty();)
       face_.send_control_frame(neighbor, entry.mapped().pop_frame().frame);
   }
 }
 
 double LossyOutbox::get_retry_seconds(LinkAddress neighbor, double frame_seconds) const {
-  return is_lossy(neighbor) ? kMeanBackoffSeconds + kMeanRetryCount * frame_seconds : 0;
+  return needs_retries(neighbor) ? kMeanBackoffSeconds + kMeanRetryCount * frame_seconds : 0;
+}
+
+bool LossyOutbox::needs_retries(LinkAddress neighbor) const {
+  if (is_lossy(neighbor)) return true;
+  // A phone's feedback gate already limits its unanswered frames.
+  return face_.get_properties().is_backbone_radio() && face_.get_gate() == nullptr &&
+         face_.get_monitor().has_failed_since(face_.get_link_address(neighbor),
+                                              environment_.now() - kFailureLifetime);
 }
 
 bool LossyOutbox::try_defer_frame(LinkAddress destination, Frame& frame) {
   const TimePoint now = environment_.now();
-  const auto found = queues_.find(destination);
-  if (found == queues_.end() || priority_limit_.try_consume(now)) return false;
-  FrameQueue& queue = found->second;
+  if (!needs_retries(destination) || priority_limit_.try_consume(now)) return false;
+  FrameQueue& queue = queues_.try_emplace(destination, kLossyQueueBytes).first->second;
   if (frame.fragment.empty() &&
       queue.merge_messages(destination, frame, face_.get_properties().mtu - kMaxCredentialSize))
     return true;
@@ -41,6 +49,7 @@ bool LossyOutbox::try_defer_frame(LinkAddress destination, Frame& frame) {
 
 std::optional<Priority> LossyOutbox::select_batch() {
   selected_queue_ = nullptr;
+  std::erase_if(queues_, [](const auto& item) { return item.second.empty(); });
   for (auto& [neighbor, queue] : queues_) {
     for (; !queue.empty() && queue.front().expiry < environment_.now(); queue.pop_frame())
       environment_.counters.increment("drop.control_expired");

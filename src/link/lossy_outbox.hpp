@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "base/environment.hpp"
 #include "base/token_bucket.hpp"
 #include "link/frame_queue.hpp"
@@ -17,8 +19,8 @@ class LossyOutbox final : public TrafficSource {
   LossyOutbox(Face& face, Environment& environment) : face_(face), environment_(environment) {}
 
   void set_lossy(LinkAddress neighbor, bool is_lossy);
-  bool is_lossy(LinkAddress neighbor) const { return queues_.contains(neighbor); }
-  /// Returns the time that retries add to a frame of `frame_seconds`; 0 unless `neighbor` is lossy.
+  bool is_lossy(LinkAddress neighbor) const { return lossy_neighbors_.contains(neighbor); }
+  /// Returns the time that retries add to a frame of `frame_seconds`; 0 for a healthy `neighbor`.
   double get_retry_seconds(LinkAddress neighbor, double frame_seconds) const;
   /// Returns false, and leaves `frame` alone, if it may go ahead of other traffic.
   bool try_defer_frame(LinkAddress destination, Frame& frame);
@@ -27,8 +29,13 @@ class LossyOutbox final : public TrafficSource {
   void send_batch(std::size_t max_frame_count) override;
 
  private:
+  /// Returns true if `neighbor` is lossy, or if the driver reports only failures for it. The driver
+  /// does so long before routing finds a neighbour dead.
+  bool needs_retries(LinkAddress neighbor) const;
+
   Face& face_;
   Environment& environment_;
+  std::set<LinkAddress> lossy_neighbors_;
   std::map<LinkAddress, FrameQueue> queues_;
   FrameQueue* selected_queue_ = nullptr;
   TokenBucket priority_limit_{200ms, 3};

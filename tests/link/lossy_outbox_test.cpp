@@ -43,6 +43,17 @@ TEST_F(LossyOutboxTest, BacklogForALossyLinkEntersTheDriverOneFrameAtATime) {
   EXPECT_THAT(driver_queue, testing::ElementsAre(kGoodNeighbor, kGoodNeighbor, kLossyNeighbor));
 }
 
+TEST_F(LossyOutboxTest, DriverFailuresDeferFramesBeforeRoutingReportsTheLink) {
+  statistics.stations = {{kLossyNeighbor}};
+  for (int sample = 0; sample < 4; ++sample) {
+    scheduler.run_until(statistics.sampled_at = scheduler.now() + 100ms);
+    statistics.stations[0].failure_count = statistics.stations[0].attempt_count += 16;
+    link.get_face(0).get_monitor();
+  }
+  send_full_frames(kLossyNeighbor, 100);
+  EXPECT_LE(driver_queue.size(), 3);
+}
+
 TEST_F(LossyOutboxTest, DeferredFramesGoOutWhenTheLinkRecovers) {
   link.set_link_lossy({0, kLossyNeighbor}, true);
   send_full_frames(kLossyNeighbor, 10);
