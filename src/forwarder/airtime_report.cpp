@@ -17,7 +17,6 @@ Bytes encode_airtime_report(const AirtimeReport& report) {
     writer.write_integer(static_cast<std::uint16_t>(std::min(airtime * kUnitsPerChannel, 65535.0)));
   for (const double value : {report.load.viewer_count, report.price})
     writer.write_integer(encode_magnitude(value));
-  writer.write_integer(report.distress_hop_count);
   writer.write_integer(static_cast<std::uint8_t>(report.has_transfer_backlog));
   return bytes;
 }
@@ -28,7 +27,6 @@ std::optional<AirtimeReport> decode_airtime_report(ByteSpan bytes) {
   const auto read_airtime = [&] { return reader.read_integer<std::uint16_t>() / kUnitsPerChannel; };
   const AirtimeReport report{{read_airtime(), read_airtime(), read_magnitude()},
                              read_magnitude(),
-                             reader.read_integer<std::uint8_t>(),
                              reader.read_integer<std::uint8_t>() != 0};
   if (!reader.is_complete()) return std::nullopt;
   return report;

@@ -21,8 +21,6 @@ struct AirtimeReport {
   PlaybackLoad load;
   /// What the whole channel costs, in viewers.
   double price = 0;
-  /// Positive while base layers are late: 2 at the sender, 1 at one of its neighbours.
-  std::uint8_t distress_hop_count = 0;
   bool has_transfer_backlog = false;
 };
 

@@ -8,8 +8,6 @@ namespace ridgecast {
 namespace {
 
 constexpr Duration kReportLifetime = 10s;
-constexpr Duration kDistressTime = 1100ms;
-constexpr Duration kReportedDistressLifetime = 1500ms;
 
 /// A backbone layer is relayed by about this many hops that share the channel.
 constexpr double kInterferingHopCount = 3;
@@ -40,6 +38,7 @@ void ChannelBudget::update_budget(AirtimeReport& report, Lateness lateness) {
   erase_expired_reports();
   const PriceCurve curve = get_curve();
   const PlaybackLoad playback = sum_loads(report.load);
+  viewer_count_ = playback.viewer_count;
   const double load = load_.update_load(playback.airtime, lateness, curve.get_keep_load(), now);
   smoothed_load_ = std::lerp(smoothed_load_, std::max(load, 0.0), kLoadGain);
   planned_load_ *= kPlannedLoadDecay;
@@ -50,7 +49,6 @@ void ChannelBudget::update_budget(AirtimeReport& report, Lateness lateness) {
   price_ = average_prices(report.price);
   is_overloaded_ = price_ > curve.compute_price(curve.get_keep_load(), playback.viewer_count);
 
-  if (lateness.is_base_late) distress_until_ = now + kDistressTime;
   transfer_share_.update_share({.playback = playback,
                                 .is_idle = playback.airtime == 0 && price_ == 0,
                                 .has_backlog = report.has_transfer_backlog,
@@ -76,14 +74,6 @@ double ChannelBudget::get_add_price(double airtime) const {
   return growth_surcharge_ + kMinAddPriceShare * refused_price_ +
          std::max(price_, curve.compute_price(smoothed_load_, 1)) *
              curve.compute_add_factor(std::max(planned_load_, 0.0) + get_load_change(airtime));
-}
-
-bool ChannelBudget::is_base_in_distress() const {
-  return context_.now() < distress_until_ || get_neighbor_distress() > 0;
-}
-
-std::uint8_t ChannelBudget::get_distress_hop_count() const {
-  return context_.now() < distress_until_ ? 2 : get_neighbor_distress() / 2;
 }
 
 double ChannelBudget::get_load_change(double airtime) const {
@@ -116,16 +106,6 @@ void ChannelBudget::update_growth_surcharge(double viewer_count) {
   earlier_viewer_count_ = std::lerp(earlier_viewer_count_, viewer_count, kViewerCountGain);
   const double growth = std::max(viewer_count - kSteadyGrowthFactor * earlier_viewer_count_, 0.0);
   growth_surcharge_ = kGrowthPrice * growth * smoothed_load_;
-}
-
-std::uint8_t ChannelBudget::get_neighbor_distress() const {
-  std::uint8_t hop_count = 0;
-  for (const auto& [neighbor, report] : reports_) {
-    if (context_.now() - report.received_at < kReportedDistressLifetime) {
-      hop_count = std::max(hop_count, report.distress_hop_count);
-    }
-  }
-  return hop_count;
 }
 
 std::size_t ChannelBudget::count_transfer_backlogs() const {

@@ -32,11 +32,9 @@ class ChannelBudget {
   void record_change(double airtime) { planned_load_ += get_load_change(airtime); }
   /// Returns true if the price is so high that layers of average value must go.
   bool is_overloaded() const { return is_overloaded_; }
-  /// Returns true while base layers are late within two hops, so enhancement layers must wait.
-  bool is_base_in_distress() const;
+  /// Returns the viewers of this face's and the neighbours' flows.
+  double get_viewer_count() const { return viewer_count_; }
   std::ptrdiff_t get_neighbor_count() const { return std::ssize(reports_); }
-  /// See AirtimeReport.
-  std::uint8_t get_distress_hop_count() const;
   /// Returns the share of the channel for the enhancement layers of this node's transfers.
   double get_transfer_share() const { return transfer_share_.get_share(); }
 
@@ -51,7 +49,6 @@ class ChannelBudget {
   PlaybackLoad sum_loads(PlaybackLoad own_load) const;
   double average_prices(double own_price) const;
   void update_growth_surcharge(double viewer_count);
-  std::uint8_t get_neighbor_distress() const;
   std::size_t count_transfer_backlogs() const;
 
   ForwarderContext& context_;
@@ -60,13 +57,13 @@ class ChannelBudget {
   ChannelLoad load_;
   double smoothed_load_ = 0;
   double planned_load_ = 0;
+  double viewer_count_ = 0;
   double earlier_viewer_count_ = 0;
   double price_ = 0;
   double refused_price_ = 0;
   double growth_surcharge_ = 0;
   bool is_overloaded_ = false;
   TimePoint first_add_at_;
-  TimePoint distress_until_;
   TransferShare transfer_share_;
 };
 

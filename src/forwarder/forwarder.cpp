@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "forwarder/data_receiver.hpp"
+#include "forwarder/deadline_monitor.hpp"
 #include "forwarder/local_fetch.hpp"
 #include "forwarder/responder.hpp"
 
@@ -21,7 +22,7 @@ class Forwarder final : public SegmentTransport {
         admission_timer_(context.environment.scheduler, [this] { update_admission(); }) {
     for (std::size_t face = 0; face < context.link.get_face_count(); ++face) {
       responders_.push_back(
-          std::make_unique<Responder>(context_, table_, context.link.get_face(face)));
+          std::make_unique<Responder>(context_, table_, context.link.get_face(face), distress_));
     }
     context.link.set_handler(MessageType::block_request,
                              std::bind_front(&Forwarder::on_request, this));
@@ -30,7 +31,6 @@ class Forwarder final : public SegmentTransport {
       if (const auto report = decode_airtime_report(bytes);
           report && context_.link.get_properties(sender.face).is_backbone_radio()) {
         responders_[sender.face]->on_airtime_report(sender.address, *report);
-        if (report->distress_hop_count > 0) announce_report(sender.face, announced_report_);
       }
     });
     admission_timer_.start_after(
@@ -39,6 +39,7 @@ class Forwarder final : public SegmentTransport {
 
   OperationHandle fetch_segment(FetchRequest request, Callback<Segment> on_done) override {
     if (request.purpose == Purpose::playback) receiver_.prepare_playback(request.stream);
+    monitor_.start_checks();
     return std::make_unique<LocalFetch>(context_, table_, std::move(request), std::move(on_done));
   }
 
@@ -126,15 +127,9 @@ class Forwarder final : public SegmentTransport {
       return context_.environment.counters.increment("drop.malformed_request");
     }
     responders_[sender.face]->on_request(sender.address, std::move(*request));
+    monitor_.start_checks();
     if (!admission_timer_.is_running())
       admission_timer_.start_after(LayerAdmission::kUpdateInterval);
-  }
-
-  void announce_report(std::size_t face, AirtimeReport report) {
-    report.distress_hop_count = responders_[face]->get_distress_hop_count();
-    const bool is_urgent =
-        report.distress_hop_count > std::exchange(announced_report_, report).distress_hop_count;
-    context_.router.set_backbone_announcement(encode_airtime_report(report), is_urgent);
   }
 
   void update_admission() {
@@ -143,7 +138,7 @@ class Forwarder final : public SegmentTransport {
       const AirtimeReport report = responders_[face]->update_admission();
       has_playback |= report.load.airtime > 0;
       if (context_.link.get_properties(face).is_backbone_radio() && !context_.is_phone())
-        announce_report(face, report);
+        context_.router.set_backbone_announcement(encode_airtime_report(report));
     }
     context_.router.set_viewer_count(get_usage().viewer_count);
     if (has_playback || !context_.is_phone())
@@ -155,8 +150,9 @@ class Forwarder final : public SegmentTransport {
   Requester requester_;
   PendingTable& table_ = requester_.get_table();
   DataReceiver receiver_;
+  BaseDistress distress_{context_};
+  DeadlineMonitor monitor_{context_, table_, distress_};
   std::vector<std::unique_ptr<Responder>> responders_;  ///< By face.
-  AirtimeReport announced_report_;
   Timer admission_timer_;
 };
 

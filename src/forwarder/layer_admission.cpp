@@ -9,10 +9,13 @@ constexpr Duration kMaxBaseDelay = 550ms;
 /// Among many neighbours a long wait is common and harmless, and a pause reaches many viewers.
 constexpr Duration kBaseDelayPerNeighbor = 40ms;
 constexpr std::ptrdiff_t kMaxDelayNeighborCount = 12;
+constexpr Duration kCongestionPause = 1700ms;
 constexpr Duration kMaxEnhancementDelay = 1500ms;
 /// Feeds that publish at the same moment fill an access channel for most of a segment duration.
 constexpr Duration kMaxLastHopDelay = 2300ms;
 constexpr double kLateReceiverShare = 0.04;
+/// Where poles share the radio, a hidden one may hit too few phones to reach that share.
+constexpr Duration kUnconfirmedPause = 1500ms;
 
 void adjust_ceilings(std::vector<Flow*> flows) {
   // Each change moves the price for the next, so the least valuable layer is the first to go.
@@ -69,7 +72,7 @@ void LayerAdmission::record_queue_delay(unsigned layer, Duration delay) {
 
 void LayerAdmission::record_base_distress() {
   lateness_.is_base_late = true;
-  are_enhancements_paused_ = context_.options.use_admission;
+  distress_.pause_enhancements(face_, kCongestionPause);
 }
 
 void LayerAdmission::record_late_receiver(LinkAddress phone) {
@@ -78,14 +81,12 @@ void LayerAdmission::record_late_receiver(LinkAddress phone) {
   if (static_cast<double>(late_receivers_.size()) <
       std::max(2.0, kLateReceiverShare * get_phone_viewer_count())) {
     late_receivers_.push_back(phone);
+    if (!distress_.is_pause_costly(face_) && unconfirmed_pause_limit_.try_consume(context_.now()))
+      distress_.pause_enhancements(face_, kUnconfirmedPause);
   } else {
-    lateness_.is_base_late = lateness_.is_base_lost = true;
+    lateness_.is_base_lost = true;
+    record_base_distress();
   }
-}
-
-void LayerAdmission::add_report(LinkAddress neighbor, const AirtimeReport& report) {
-  budget_.add_report(neighbor, report);
-  if (report.distress_hop_count > 0) are_enhancements_paused_ = context_.options.use_admission;
 }
 
 double LayerAdmission::get_viewer_count(FlowKey key) const {
@@ -119,11 +120,9 @@ AirtimeReport LayerAdmission::update_ceilings(bool has_transfer_backlog) {
   budget_.set_refused_price(refused_price);
   budget_.update_budget(report, std::exchange(lateness_, {}));
   viewer_count_ = report.load.viewer_count;
+  distress_.set_viewer_count(face_, budget_.get_viewer_count());
   late_receivers_.clear();
   adjust_ceilings(std::move(active_flows));
-  if (std::exchange(are_enhancements_paused_,
-                    context_.options.use_admission && budget_.is_base_in_distress()))
-    face_.schedule_poll();
   return report;
 }
 

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "forwarder/base_distress.hpp"
 #include "forwarder/flow.hpp"
 
 namespace ridgecast {
@@ -24,8 +25,8 @@ class LayerAdmission {
   static constexpr std::size_t kMaxFlowCount = 2048;
   static constexpr Duration kUpdateInterval = SegmentRate::kInterval;
 
-  LayerAdmission(ForwarderContext& context, Face& face)
-      : context_(context), face_(face), budget_(context, face) {}
+  LayerAdmission(ForwarderContext& context, Face& face, BaseDistress& distress)
+      : context_(context), face_(face), distress_(distress), budget_(context, face) {}
 
   /// Counts one segment request, and returns its ceiling. `requester` is kBroadcastAddress for a
   /// phone.
@@ -38,12 +39,15 @@ class LayerAdmission {
   /// Counts the channel time of base-layer unicasts, for playback and transfers alike.
   void record_base_airtime(double seconds) { base_seconds_.add_amount(seconds); }
   void record_queue_delay(unsigned layer, Duration delay);
-  /// Pauses enhancement layers here and within two hops.
+  /// Counts the load as higher for a while, and pauses enhancement layers nearby.
   void record_base_distress();
+  bool are_enhancements_paused() const { return distress_.are_enhancements_paused(face_); }
   /// Records that a phone lacks a base layer that is nearly due. Collisions at a phone cause no
   /// queueing delay, so this is the only sign of them.
   void record_late_receiver(LinkAddress phone);
-  void add_report(LinkAddress neighbor, const AirtimeReport& report);
+  void add_report(LinkAddress neighbor, const AirtimeReport& report) {
+    budget_.add_report(neighbor, report);
+  }
   /// Recomputes the ceilings, and returns the report for the neighbours. It runs once every
   /// kUpdateInterval.
   AirtimeReport update_ceilings(bool has_transfer_backlog);
@@ -53,10 +57,6 @@ class LayerAdmission {
 
   /// See ChannelBudget for these.
   double get_unicast_frame_seconds() const { return budget_.get_unicast_frame_seconds(); }
-  bool are_enhancements_paused() const { return are_enhancements_paused_; }
-  std::uint8_t get_distress_hop_count() const {
-    return context_.options.use_admission ? budget_.get_distress_hop_count() : 0;
-  }
   bool is_overloaded() const { return budget_.is_overloaded(); }
   double get_transfer_share() const {
     return context_.options.use_transfer_pacing ? budget_.get_transfer_share() : 1;
@@ -65,13 +65,15 @@ class LayerAdmission {
  private:
   ForwarderContext& context_;
   Face& face_;
+  BaseDistress& distress_;
   ChannelBudget budget_;
   std::map<FlowKey, Flow> flows_;
   SegmentRate base_seconds_;
   double viewer_count_ = 0;
   Lateness lateness_;
   std::vector<LinkAddress> late_receivers_;
-  bool are_enhancements_paused_ = false;
+  /// Limits the pauses that the claim of a single phone causes.
+  TokenBucket unconfirmed_pause_limit_{10s, 12};
 };
 
 }  // namespace ridgecast

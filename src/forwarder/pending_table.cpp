@@ -85,6 +85,7 @@ bool PendingTable::attach_demand(Demand& demand, const StreamPtr& stream, Segmen
   if (!reserve_bytes(byte_count + (entry == nullptr ? kEntryBytes : 0))) return false;
   if (entry == nullptr) entry = &create_entry(stream, number);
   demand.entry_ = entry;
+  demand.attached_at = context_.now();
   demand.byte_count_ = byte_count;
   entry->demands.push_back(demand);
   schedule_service(*entry);

@@ -36,12 +36,15 @@ class Demand : public boost::intrusive::list_base_hook<> {
   virtual void on_entry_updated() = 0;
   /// The demand has expired or was refused. This function must detach, destroy or extend it.
   virtual void on_demand_failed(ErrorCode reason) = 0;
+  /// Returns the face that has yet to send the base layer, or null. It needs the manifest.
+  virtual Face* find_unsent_base_face() const { return nullptr; }
 
   PendingEntry& get_entry() const { return *entry_; }
   /// Returns how many layers the demand gets, under the entry's ceiling.
   unsigned get_granted_layer_count() const;
 
   DemandTerms terms;
+  TimePoint attached_at;
 
  protected:
   void detach_from_entry();

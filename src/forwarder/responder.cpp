@@ -25,9 +25,10 @@ constexpr unsigned kMaxRepairBacklog = 48;
 constexpr Duration kRepairGatherTime = 30ms;
 
 bool is_base_nearly_due(const BlockRequest& request) {
-  return request.lifetime < kLateBaseLifetime && !request.is_initial() &&
-         request.playback_layer_count > 0 && !request.missing.empty() &&
-         request.missing.front().block == 0;
+  if (request.lifetime >= kLateBaseLifetime || request.playback_layer_count == 0 ||
+      request.sequence == 1)
+    return false;
+  return !request.has_manifest || (!request.missing.empty() && request.missing.front().block == 0);
 }
 
 /// Returns true if the data can go out at once and a status would tell the phone nothing new. Each
@@ -41,11 +42,12 @@ bool is_answered_by_data(const UnicastDelivery& delivery, const BlockRequest& re
 
 }  // namespace
 
-Responder::Responder(ForwarderContext& context, PendingTable& table, Face& face)
+Responder::Responder(ForwarderContext& context, PendingTable& table, Face& face,
+                     BaseDistress& distress)
     : context_(context),
       table_(table),
       face_(face),
-      admission_(context, face),
+      admission_(context, face, distress),
       broadcast_sender_(context, table, face, admission_),
       unicast_sender_(context, table, face, admission_),
       merger_(context, face, unicast_sender_, broadcast_sender_) {}

@@ -9,7 +9,7 @@ namespace ridgecast {
 /// refuses each request, fixes its ceiling, and assigns it to unicast or broadcast.
 class Responder {
  public:
-  Responder(ForwarderContext& context, PendingTable& table, Face& face);
+  Responder(ForwarderContext& context, PendingTable& table, Face& face, BaseDistress& distress);
 
   void on_request(LinkAddress sender, BlockRequest request);
   void on_airtime_report(LinkAddress sender, const AirtimeReport& report) {
@@ -17,7 +17,6 @@ class Responder {
   }
   /// Updates the ceilings, and returns the report for the neighbours.
   AirtimeReport update_admission();
-  std::uint8_t get_distress_hop_count() const { return admission_.get_distress_hop_count(); }
   double get_viewer_count() const { return admission_.get_phone_viewer_count(); }
 
  private:

@@ -85,6 +85,10 @@ void UnicastDelivery::on_demand_failed(ErrorCode reason) {
   sender_.on_delivery_failed(*this, reason);
 }
 
+Face* UnicastDelivery::find_unsent_base_face() const {
+  return find_unsent_layer() == 0U && !sender_.is_over_quota(*this) ? &sender_.get_face() : nullptr;
+}
+
 PacketMask UnicastDelivery::get_unsent_mask(unsigned block) const {
   const PacketMask all =
       get_full_mask(get_entry().segment->get_manifest()->blocks[block].packet_count);

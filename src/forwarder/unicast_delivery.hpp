@@ -24,6 +24,7 @@ class UnicastDelivery final : public Demand {
   bool try_extend_for_base(TimePoint now);
   void on_entry_updated() override;
   void on_demand_failed(ErrorCode reason) override;
+  Face* find_unsent_base_face() const override;
 
   unsigned get_ceiling() const {
     return std::clamp<unsigned>(admitted_layer_count, 1, get_entry().get_ceiling());

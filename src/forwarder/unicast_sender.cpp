@@ -164,8 +164,7 @@ std::optional<UnicastSender::Batch> UnicastSender::plan_batch(UnicastDelivery& d
   }
   if (!context_.options.use_priorities)
     return Batch{Priority::base_layer, {0, delivery.not_before}, &delivery, layer};
-  if (layer == 0 && delivery.is_for_phone &&
-      get_playback_end(delivery.receiver) > now + kMaxPlaybackLead)
+  if (layer == 0 && is_over_quota(delivery))
     return Batch{Priority::layer_3, {1, terms.expiry}, &delivery, layer};
   if (!is_playback && face_.get_lossy_outbox().is_lossy(delivery.receiver))
     return Batch{Priority::layer_3, {1, terms.expiry}, &delivery, layer};
@@ -191,6 +190,11 @@ bool UnicastSender::is_delay_critical(const UnicastDelivery& delivery, unsigned 
   if (layer > 0) return !delivery.is_catch_up;
   return (delivery.is_for_phone && !delivery.is_catch_up) || delivery.terms.is_urgent ||
          delivery.terms.expiry - context_.now() <= kMinBaseSlack;
+}
+
+bool UnicastSender::is_over_quota(const UnicastDelivery& delivery) {
+  return delivery.is_for_phone &&
+         get_playback_end(delivery.receiver) > context_.now() + kMaxPlaybackLead;
 }
 
 TimePoint& UnicastSender::get_playback_end(LinkAddress phone) {

@@ -12,6 +12,9 @@ class UnicastSender final : public TrafficSource {
                 LayerAdmission& admission);
   ~UnicastSender() override { face_.remove_source(*this); }
 
+  Face& get_face() const { return face_; }
+  /// Returns true if the receiver is a phone that takes base layers too fast.
+  bool is_over_quota(const UnicastDelivery& delivery);
   UnicastDelivery* find_delivery(LinkAddress receiver, SegmentKey key) const;
   std::size_t get_delivery_count(LinkAddress receiver) const;
   std::size_t get_active_count() const { return active_deliveries_.size(); }

@@ -24,6 +24,9 @@ BackboneRouter::BackboneRouter(Environment& environment, MessageLink& link, Trus
   link_.set_handler(RecordType::announcement, [this](Adjacency& sender, ByteReader& value) {
     get_listeners().announcement_handler(sender.neighbor, value.get_remaining());
   });
+  link_.set_handler(RecordType::alert, [this](Adjacency& sender, ByteReader& value) {
+    get_listeners().alert_handler(sender.neighbor, value.get_remaining());
+  });
   start_beacons(environment, link, identity);
 }
 

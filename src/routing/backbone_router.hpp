@@ -55,9 +55,11 @@ class BackboneRouter final : public RouterBase {
     search_.set_prefetcher(prefetch);
   }
 
-  void set_backbone_announcement(Bytes announcement, bool is_urgent) override {
+  void set_backbone_announcement(Bytes announcement) override {
     announcement_ = std::move(announcement);
-    if (is_urgent) hellos_.reset_intervals();
+  }
+  void broadcast_alert(FaceId face, ByteSpan alert) override {
+    link_.broadcast_on_face(face, encode_record(RecordType::alert, alert));
   }
 
   void send_datagram(NodeId destination, DatagramPort port, ByteSpan body) override {

@@ -31,20 +31,13 @@ HelloSender::HelloSender(Environment& environment, MessageLink& link, SecureLink
       steady_intervals_(intervals_) {
   for (std::size_t face = 0; face < link.get_face_count(); ++face) {
     timers_.emplace_back(environment.scheduler, [this, face] { broadcast_hello(face); });
+    if (link.get_properties(face).is_backbone)
+      timers_[face].start_after(environment.random.draw_duration(0ms, kInitialInterval));
   }
-  reset_intervals();
   neighbors.add_observer([this](AdjacencyEvent event, const Adjacency& adjacency) {
     if (event != AdjacencyEvent::reachable) return;
     timers_[adjacency.neighbor.face].start_no_later_than(environment_.now() + kMinHelloInterval);
   });
-}
-
-void HelloSender::reset_intervals() {
-  for (std::size_t face = 0; face < timers_.size(); ++face) {
-    if (!link_.get_properties(face).is_backbone) continue;
-    intervals_[face] = kInitialInterval;
-    timers_[face].start_after(environment_.random.draw_duration(0ms, kInitialInterval));
-  }
 }
 
 Duration HelloSender::get_interval(FaceId face) const {

@@ -14,8 +14,6 @@ class HelloSender {
 
   /// Returns the steady-state mean time between this node's hellos on `face`.
   Duration get_interval(FaceId face) const;
-  /// Sends the next few hellos in quick succession, as after a start.
-  void reset_intervals();
   /// Sends a probe or probe reply with a hello, which replaces the broadcasts that were lost.
   void send_unicast_hello(Neighbor neighbor, RecordType type);
 

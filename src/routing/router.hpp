@@ -101,10 +101,13 @@ class Router {
   virtual void set_holder_prefetcher(const HolderPrefetcher& /*prefetch*/) {}
 
   /// Sets the opaque bytes (at most 600) that this node's authenticated hellos carry to backbone
-  /// neighbours. If `is_urgent`, several hellos go out at once.
-  virtual void set_backbone_announcement(Bytes announcement, bool is_urgent) = 0;
+  /// neighbours.
+  virtual void set_backbone_announcement(Bytes announcement) = 0;
   /// `handler` gets each fresh announcement of a backbone neighbour.
   virtual void set_announcement_handler(MessageLink::Handler handler) = 0;
+  /// Sends opaque bytes to the neighbours on backbone `face`, in one authenticated broadcast.
+  virtual void broadcast_alert(FaceId face, ByteSpan alert) = 0;
+  virtual void set_alert_handler(MessageLink::Handler handler) = 0;
 
   /// Sends up to 1,200 bytes to a pole or publisher over any number of hops, unreliably. Only
   /// authenticated neighbours are relayed; `source` is not authenticated end to end.

@@ -8,6 +8,7 @@ namespace ridgecast::routing {
 struct RouterListeners {
   std::vector<std::function<void(const NeighborInfo&)>> neighbor_listeners;
   MessageLink::Handler announcement_handler = [](Neighbor, ByteSpan) {};
+  MessageLink::Handler alert_handler = [](Neighbor, ByteSpan) {};
 
   void notify_neighbor(const NeighborInfo& info) const {
     for (const auto& listener : neighbor_listeners) listener(info);
@@ -22,6 +23,9 @@ class RouterBase : public Router {
   }
   void set_announcement_handler(MessageLink::Handler handler) final {
     listeners_.announcement_handler = std::move(handler);
+  }
+  void set_alert_handler(MessageLink::Handler handler) final {
+    listeners_.alert_handler = std::move(handler);
   }
 
  protected:

@@ -19,9 +19,9 @@ TEST(MagnitudeTest, RoundTripsWithinFivePercentAndSaturates) {
 }
 
 TEST(AirtimeReportTest, RoundTripsAndRejectsATruncatedReport) {
-  Bytes bytes = encode_airtime_report({{0.5, 0.125, 64}, 256, 2, true});
+  Bytes bytes = encode_airtime_report({{0.5, 0.125, 64}, 256, true});
   const AirtimeReport report = decode_airtime_report(bytes).value();
-  EXPECT_THAT(report, testing::FieldsAre(testing::FieldsAre(0.5, 0.125, 64), 256, 2, true));
+  EXPECT_THAT(report, testing::FieldsAre(testing::FieldsAre(0.5, 0.125, 64), 256, true));
   bytes.pop_back();
   EXPECT_FALSE(decode_airtime_report(bytes));
 }

@@ -15,7 +15,7 @@ class NeighborTest : public testing::Test {
       return true;
     };
     register_listeners();
-    peer.get_router().set_backbone_announcement({1, 2, 3}, false);
+    peer.get_router().set_backbone_announcement({1, 2, 3});
     mesh.run_for(2s);
   }
 

@@ -1,0 +1,118 @@
+#include "forwarder/base_distress.hpp"
+
+// journal/base-distress.md has the measurements behind these constants.
+
+namespace ridgecast {
+namespace {
+
+constexpr std::size_t kAccessScope = 0;
+constexpr double kCrowdViewerCount = 150;
+/// In a larger mesh paths are long, and a flow that is paused has little time to catch up.
+constexpr unsigned kLargeMeshNodeCount = 30;
+constexpr unsigned kMinDenseMeshDegree = 8;
+constexpr unsigned kDenseHopCount = 2;
+constexpr Duration kAlertTimeUnit = 10ms;
+/// The interval between the copies of an alert grows by half each time.
+constexpr Duration kFirstAlertInterval = 30ms;
+constexpr Duration kMaxAlertInterval = 200ms;
+constexpr double kSharedBusyRatio = 0.5;
+
+/// A pole does not know which neighbours use its access channel. They harm its base layers mainly
+/// with batches of held broadcasts, and then both poles find the channel busy.
+bool may_share_access_channel(Face& face) {
+  return face.are_broadcasts_held() && face.get_monitor().get_busy_ratio() > kSharedBusyRatio;
+}
+
+}  // namespace
+
+BaseDistress::BaseDistress(ForwarderContext& context)
+    : context_(context),
+      face_expiries_(context.link.get_face_count()),
+      viewer_counts_(context.link.get_face_count()),
+      alert_timer_(context.environment.scheduler, [this] { broadcast_alert(); }),
+      resume_timer_(context.environment.scheduler, [this] { resume_faces(); }) {
+  if (context.options.use_admission)
+    context.router.set_alert_handler(std::bind_front(&BaseDistress::on_alert, this));
+}
+
+void BaseDistress::pause_enhancements(Face& face, Duration duration) {
+  if (!context_.options.use_admission) return;
+  const TimePoint expiry = context_.now() + std::min(duration, kMaxPause);
+  extend_pause(face.get_id(), expiry);
+  if (context_.is_phone()) return;
+  if (face.get_properties().is_backbone_radio()) {
+    const std::size_t hop_count = is_mesh_dense() ? kDenseHopCount : kScopeCount - 1;
+    for (std::size_t scope = 1; scope <= hop_count; ++scope) extend_alert(scope, expiry);
+  } else if (may_share_access_channel(face)) {
+    extend_alert(kAccessScope, expiry);
+  }
+}
+
+bool BaseDistress::is_pause_costly(const Face& face) const {
+  return !face.get_properties().is_backbone || viewer_counts_[face.get_id()] > kCrowdViewerCount ||
+         context_.router.list_routes().size() > kLargeMeshNodeCount;
+}
+
+bool BaseDistress::is_mesh_dense() const {
+  return context_.router.list_neighbors().size() >= kMinDenseMeshDegree;
+}
+
+void BaseDistress::on_alert(Neighbor sender, ByteSpan alert) {
+  if (alert.size() != kScopeCount)
+    return context_.environment.counters.increment("drop.malformed_alert");
+  const auto get_expiry = [&](std::size_t scope) {
+    return context_.now() + alert[scope] * kAlertTimeUnit;
+  };
+  for (std::size_t face = 0; face < face_expiries_.size(); ++face) {
+    if (face == sender.face) {
+      extend_pause(face, get_expiry(1));
+    } else if (may_share_access_channel(context_.link.get_face(face))) {
+      extend_pause(face, get_expiry(kAccessScope));
+    }
+  }
+  for (std::size_t scope = 2; scope < kScopeCount; ++scope)
+    extend_alert(scope - 1, get_expiry(scope));
+}
+
+void BaseDistress::extend_pause(FaceId face, TimePoint expiry) {
+  if (expiry <= std::max(face_expiries_[face], context_.now())) return;
+  if (std::exchange(face_expiries_[face], expiry) <= context_.now())
+    context_.environment.counters.increment("forwarder.enhancement_pauses");
+  resume_timer_.start_no_later_than(expiry);
+}
+
+void BaseDistress::extend_alert(std::size_t scope, TimePoint expiry) {
+  const TimePoint now = context_.now();
+  if (expiry <= std::max(scope_expiries_[scope], now)) return;
+  if (std::exchange(scope_expiries_[scope], expiry) > now) return;
+  alert_interval_ = kFirstAlertInterval;
+  alert_timer_.start_no_later_than(
+      now + context_.environment.random.draw_duration(0s, kFirstAlertInterval / 2));
+}
+
+void BaseDistress::broadcast_alert() {
+  const TimePoint now = context_.now();
+  if (std::ranges::max(scope_expiries_) <= now) return;
+  Bytes alert;
+  for (const TimePoint expiry : scope_expiries_)
+    alert.push_back((std::max(expiry, now) - now) / kAlertTimeUnit);
+  for (std::size_t face = 0; face < face_expiries_.size(); ++face) {
+    if (context_.link.get_properties(face).is_backbone_radio())
+      context_.router.broadcast_alert(face, alert);
+  }
+  alert_timer_.start_after(
+      context_.environment.random.draw_duration(alert_interval_ / 2, alert_interval_ * 3 / 2));
+  alert_interval_ = std::min(alert_interval_ * 3 / 2, kMaxAlertInterval);
+}
+
+void BaseDistress::resume_faces() {
+  for (std::size_t face = 0; face < face_expiries_.size(); ++face) {
+    if (face_expiries_[face] > context_.now()) {
+      resume_timer_.start_no_later_than(face_expiries_[face]);
+    } else {
+      context_.link.get_face(face).schedule_poll();
+    }
+  }
+}
+
+}  // namespace ridgecast

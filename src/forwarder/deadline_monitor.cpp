@@ -1,0 +1,83 @@
+#include "forwarder/deadline_monitor.hpp"
+
+// journal/base-distress.md has the measurements behind these constants.
+
+namespace ridgecast {
+namespace {
+
+constexpr Duration kCheckInterval = 100ms;
+/// A base layer is at risk once it has waited this long, and has less than kRiskSlack left.
+constexpr Duration kRiskWait = 700ms;
+constexpr Duration kRiskSlack = 2200ms;
+/// In a crowd, base layers are often that late and a pause is costly. There the threshold is this
+/// value times the channel's busy ratio, and less after a short wait, as for a session's second
+/// segment.
+constexpr Duration kCrowdRiskSlack = 1500ms;
+/// For a driver that reports no busy time.
+constexpr double kAssumedBusyRatio = 0.5;
+/// On a channel that is less busy, enhancement layers are not the obstacle.
+constexpr double kMinBusyRatio = 0.1;
+/// The pause is longer than this by the slack that is missing.
+constexpr Duration kMinRiskPause = 400ms;
+/// A feed with no new segment for this long has probably stopped.
+constexpr Duration kFeedTimeout = 10s;
+
+/// Returns true if a neighbour has been asked for the entry's segment, and that segment probably
+/// exists. Otherwise no pause would bring it.
+bool is_arrival_expected(const PendingEntry& entry, TimePoint now) {
+  if (!entry.upstream.neighbor) return false;
+  if (entry.segment != nullptr || !entry.state.stream->is_running_feed()) return true;
+  return entry.state.edge && now - entry.state.edge->published_at < kFeedTimeout;
+}
+
+}  // namespace
+
+DeadlineMonitor::DeadlineMonitor(ForwarderContext& context, PendingTable& table,
+                                 BaseDistress& distress)
+    : context_(context),
+      table_(table),
+      distress_(distress),
+      timer_(context.environment.scheduler, [this] {
+        table_.visit_entries(std::bind_front(&DeadlineMonitor::check_entry, this));
+      }) {}
+
+void DeadlineMonitor::start_checks() {
+  if (!context_.is_phone() && !timer_.is_running()) timer_.start_after(kCheckInterval);
+}
+
+void DeadlineMonitor::check_entry(const PendingEntry& entry) {
+  for (const Demand& demand : entry.demands) {
+    if (demand.terms.playback_layer_count == 0) continue;
+    start_checks();
+    check_demand(demand);
+  }
+}
+
+void DeadlineMonitor::check_demand(const Demand& demand) {
+  const TimePoint now = context_.now();
+  const PendingEntry& entry = demand.get_entry();
+  const auto published_at = entry.state.estimate_publication_time(entry.segment_number);
+  const Duration wait = now - std::max(demand.attached_at, published_at.value_or(TimePoint{}));
+  if (wait < kRiskWait) return;
+  const Duration slack = demand.terms.expiry - now;
+  if (entry.get_complete_layer_count() > 0) {
+    if (Face* face = demand.find_unsent_base_face()) check_slack(*face, wait, slack);
+  } else if (is_arrival_expected(entry, now)) {
+    check_slack(context_.link.get_face(entry.upstream.neighbor->face), wait, slack);
+  }
+}
+
+void DeadlineMonitor::check_slack(Face& face, Duration wait, Duration slack) {
+  if (slack > kRiskSlack) return;
+  const double busy_ratio =
+      face.has_radio_statistics() ? face.get_monitor().get_busy_ratio() : kAssumedBusyRatio;
+  if (busy_ratio < kMinBusyRatio) return;
+  const Duration min_slack =
+      distress_.is_pause_costly(face)
+          ? std::min(wait * 3 / 5, from_seconds(busy_ratio * to_seconds(kCrowdRiskSlack)))
+          : kRiskSlack;
+  const Duration shortfall = min_slack - slack;
+  if (shortfall >= 0s) distress_.pause_enhancements(face, kMinRiskPause + shortfall);
+}
+
+}  // namespace ridgecast
