@@ -1,5 +1,7 @@
 #include "custody/messages.hpp"
 
+#include <utility>
+
 #include "content/stream.hpp"
 
 namespace ridgecast::custody {
@@ -17,6 +19,11 @@ constexpr unsigned kDelayFlag = 0x10;
 constexpr unsigned kStreamFlag = 0x20;
 constexpr unsigned kSegmentFlag = 0x40;
 constexpr unsigned kCustodiansFlag = 0x80;
+
+constexpr std::size_t kMaxItemCount = 255;
+/// The room for items in a datagram, beside a header and a signature, and beside a certificate too.
+constexpr std::size_t kMaxItemsSize = 1080;
+constexpr std::size_t kMaxItemsSizeWithCertificate = 160;
 
 std::uint8_t read_count(ByteReader& reader, std::size_t max_count) {
   const auto count = reader.read_integer<std::uint8_t>();
@@ -83,10 +90,34 @@ void write_items(ByteWriter<>& writer, const std::vector<Item>& items) {
 template <typename Item>
 void read_items(ByteReader& reader, std::vector<Item>& items) {
   Item item{};
-  for (auto count = read_count(reader, kMaxSegmentsPerMessage); count > 0; --count) {
+  for (auto count = read_count(reader, kMaxItemCount); count > 0; --count) {
     read_item(reader, item);
     items.push_back(item);
   }
+}
+
+template <typename Item>
+std::size_t get_item_size(const Item& item, const std::vector<Item>& preceding_items) {
+  Bytes bytes;
+  ByteWriter writer(bytes);
+  write_item(writer, item, preceding_items.empty() ? Item{} : preceding_items.back());
+  return bytes.size();
+}
+
+template <typename Message>
+std::vector<Message> split_message(Message message, std::size_t max_items_size) {
+  const auto items = std::exchange(message.items, {});
+  std::vector<Message> parts{message};
+  std::size_t size = 0;
+  for (const auto& item : items) {
+    size += get_item_size(item, parts.back().items);
+    if (size > max_items_size || parts.back().items.size() == kMaxItemCount) {
+      parts.push_back(message);
+      size = get_item_size(item, {});
+    }
+    parts.back().items.push_back(item);
+  }
+  return parts;
 }
 
 CertificatePtr find_pole_certificate(NodeId pole, ByteSpan packet, TrustStore& trust) {
@@ -96,6 +127,16 @@ CertificatePtr find_pole_certificate(NodeId pole, ByteSpan packet, TrustStore& t
 }
 
 }  // namespace
+
+std::vector<Offer> split_offer(Offer offer) {
+  return split_message(std::move(offer), kMaxItemsSize);
+}
+
+std::vector<Receipt> split_receipt(Receipt receipt) {
+  const std::size_t max_size =
+      receipt.omits_certificate ? kMaxItemsSize : kMaxItemsSizeWithCertificate;
+  return split_message(std::move(receipt), max_size);
+}
 
 Bytes encode_offer(const Offer& offer) {
   Bytes body;

@@ -1,14 +1,10 @@
 #pragma once
 
-#include <utility>
-
 #include "custody/custody_context.hpp"
 
 // The custody datagrams. docs/custody.md gives their encoding.
 namespace ridgecast::custody {
 
-/// These limits keep both messages within one datagram.
-inline constexpr std::size_t kMaxSegmentsPerMessage = 32;
 inline constexpr std::size_t kMaxOtherCustodianCount = kCustodyCopyCount - 1;
 
 using Milliseconds = std::chrono::duration<std::uint16_t, std::milli>;
@@ -52,18 +48,9 @@ struct Receipt {
   bool omits_certificate = false;
 };
 
-/// Returns copies of `message`, at least one, that share out its items so that each fits a
-/// datagram.
-template <typename Message>
-std::vector<Message> split_message(Message message) {
-  const auto items = std::exchange(message.items, {});
-  std::vector<Message> parts{message};
-  for (const auto& item : items) {
-    if (parts.back().items.size() == kMaxSegmentsPerMessage) parts.push_back(message);
-    parts.back().items.push_back(item);
-  }
-  return parts;
-}
+/// Each returns copies of its argument, at least one, that divide its items so as to fit datagrams.
+std::vector<Offer> split_offer(Offer offer);
+std::vector<Receipt> split_receipt(Receipt receipt);
 
 Bytes encode_offer(const Offer& offer);
 std::optional<Offer> decode_offer(ByteSpan body);

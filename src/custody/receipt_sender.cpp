@@ -87,7 +87,7 @@ void ReceiptSender::on_ledger_committed(const Offerer& offerer, Receipt receipt,
     receipt.is_refusing = true;
   }
   const auto port = offerer.is_custodian ? DatagramPort::custodian : DatagramPort::publisher;
-  for (const Receipt& part : split_message(std::move(receipt))) {
+  for (const Receipt& part : split_receipt(std::move(receipt))) {
     context_.environment.counters.increment("custody.receipts");
     context_.router.send_datagram(offerer.node, port, sign_receipt(part, context_.identity));
   }

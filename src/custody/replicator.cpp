@@ -18,8 +18,11 @@ constexpr std::ptrdiff_t kMaxFeedBacklogCount = 8;
 /// How long an offer waits for its confirmation.
 constexpr Duration kReceiptTimeout = 700ms;
 constexpr Duration kProbeInterval = 5s;
+constexpr std::size_t kWindowSegmentCount = 16;
 constexpr std::size_t kMaxStreamsPerRound = 128;
-constexpr std::size_t kMaxItemsPerRound = 384;
+/// With this many copies outstanding, only streams that lack a base layer get further offers, and
+/// this many a round. More would overflow the poles' fetch queues.
+constexpr std::size_t kMaxOutstandingCount = 384;
 
 /// Rounding makes the segments of a backlog due together, so that they share one offer.
 TimePoint get_reoffer_time(TimePoint now, unsigned held_layer_count) {
@@ -32,7 +35,7 @@ void add_newest_keys(const std::set<SegmentKey>& keys, StreamId stream,
                      std::set<SegmentKey>& window) {
   std::size_t count = 0;
   for (const SegmentKey key : get_reversed_stream_range(keys, stream)) {
-    if (count++ == kMaxSegmentsPerMessage / 2) break;
+    if (count++ == kWindowSegmentCount) break;
     window.insert(key);
   }
 }
@@ -158,40 +161,42 @@ void Replicator::apply_acknowledgement(NodeId pole, const Receipt& receipt,
 void Replicator::run_offer_round() {
   offer_timer_.start_after(routing::add_jitter(context_.environment.random, kOfferInterval));
   remove_expired_entries();
-  std::set<StreamId> offered_streams;
   ItemsByPole items;
-  std::size_t item_count = 0;
-  while (!unsettled_keys_.empty() && offered_streams.size() < kMaxStreamsPerRound &&
-         item_count < kMaxItemsPerRound) {
-    const StreamId stream = select_next_stream();
-    if (!offered_streams.insert(stream).second) break;
-    item_count += collect_due_items(stream, items);
-  }
+  rotate_streams(unsettled_base_keys_, last_base_stream_,
+                 reoffer_times_.size() + kMaxOutstandingCount, items);
+  rotate_streams(unsettled_keys_, last_stream_, kMaxOutstandingCount, items);
   for (auto& [pole, pole_items] : items) send_offer(pole, std::move(pole_items));
   if (unsettled_keys_.empty()) offer_timer_.cancel();
 }
 
 void Replicator::remove_expired_entries() {
   const TimePoint now = context_.environment.now();
-  std::erase_if(reoffer_times_, [&](const auto& item) { return item.second <= now; });
+  std::erase_if(reoffer_times_, [&](const auto& item) {
+    return item.second <= now || !unsettled_keys_.contains(item.first.second);
+  });
   std::erase_if(live_edges_, [&](const auto& item) {
     return item.second.published_at + kSegmentDuration < now;
   });
 }
 
-StreamId Replicator::select_next_stream() {
-  const auto next = get_stream_range(unsettled_keys_, last_offered_stream_).end();
-  last_offered_stream_ = (next == unsettled_keys_.end() ? unsettled_keys_.begin() : next)->stream;
-  return last_offered_stream_;
+void Replicator::rotate_streams(const std::set<SegmentKey>& keys, StreamId& last_stream,
+                                std::size_t max_outstanding_count, ItemsByPole& items) {
+  std::set<StreamId> visited_streams;
+  while (!keys.empty() && visited_streams.size() < kMaxStreamsPerRound &&
+         reoffer_times_.size() < max_outstanding_count) {
+    const auto next = get_stream_range(keys, last_stream).end();
+    last_stream = (next == keys.end() ? keys.begin() : next)->stream;
+    if (!visited_streams.insert(last_stream).second) return;
+    collect_due_items(last_stream, items);
+  }
 }
 
-std::size_t Replicator::collect_due_items(StreamId stream, ItemsByPole& items) {
+void Replicator::collect_due_items(StreamId stream, ItemsByPole& items) {
   std::set<SegmentKey> window;
   add_newest_keys(unsettled_base_keys_, stream, window);
   add_newest_keys(unsettled_keys_, stream, window);
   const auto record = context_.directory.find_stream(stream);
   const bool is_servable = record && !context_.directory.is_record_held((*record)->packet);
-  std::size_t item_count = 0;
   for (const SegmentKey key : window) {
     Obligation* obligation = ledger_.find_obligation(key);
     if (!obligation) review_obligation(key);
@@ -204,10 +209,8 @@ std::size_t Replicator::collect_due_items(StreamId stream, ItemsByPole& items) {
       reoffer_times_[{copy.pole, key}] = context_.environment.now() + kReceiptTimeout;
       items[copy.pole].push_back(
           {key, obligation->layer_count, list_other_poles(assigned, copy.pole)});
-      ++item_count;
     }
   }
-  return item_count;
 }
 
 std::span<const Copy> Replicator::assign_poles(Obligation& obligation) {
@@ -263,7 +266,7 @@ void Replicator::send_offer(NodeId pole, std::vector<Offer::Item> items) {
                     // The receipt arrives just before the next offer is due.
                     .receipt_delay = std::chrono::floor<Milliseconds>(interval * 3 / 4)};
   peers_.record_offer(pole, offer, interval);
-  for (const Offer& part : split_message(offer)) {
+  for (const Offer& part : split_offer(offer)) {
     context_.environment.counters.increment(part.items.empty() ? "custody.probes"
                                                                : "custody.offers");
     context_.router.send_datagram(pole, DatagramPort::custodian, encode_offer(part));

@@ -41,10 +41,10 @@ class Replicator {
 
   void run_offer_round();
   void remove_expired_entries();
-  /// Returns the unsettled streams in rotation. There must be one.
-  StreamId select_next_stream();
-  /// Adds the due segments of `stream` to `items`, and returns how many items that makes.
-  std::size_t collect_due_items(StreamId stream, ItemsByPole& items);
+  /// Collects the due items of the streams in `keys` that follow `last_stream`, which it advances.
+  void rotate_streams(const std::set<SegmentKey>& keys, StreamId& last_stream,
+                      std::size_t max_outstanding_count, ItemsByPole& items);
+  void collect_due_items(StreamId stream, ItemsByPole& items);
   /// Returns the copies that would settle `obligation`, after adding poles for unavailable ones.
   std::span<const Copy> assign_poles(Obligation& obligation);
   /// Adds the segments that the feeds that go to `pole` will publish during `period`.
@@ -61,11 +61,12 @@ class Replicator {
   /// The obligations with too few copies, and those of them whose base layer has too few.
   std::set<SegmentKey> unsettled_keys_;
   std::set<SegmentKey> unsettled_base_keys_;
-  /// When a segment may be offered to a pole again.
+  /// The outstanding copies, and when each may be offered again.
   std::map<std::pair<NodeId, SegmentKey>, TimePoint> reoffer_times_;
   /// Holds the feeds that have published within one segment duration.
   std::map<StreamId, LiveEdge> live_edges_;
-  StreamId last_offered_stream_{};
+  StreamId last_base_stream_{};
+  StreamId last_stream_{};
   Timer offer_timer_;
   Timer probe_timer_;
 };

@@ -9,12 +9,12 @@ namespace {
 
 constexpr std::size_t kMaxDatagramSize = 1200;
 
-/// Returns the most items of one message, none of which shares a field with the previous one.
+/// Returns `count` items, none of which shares a field with the previous one.
 template <typename Item>
-std::vector<Item> make_unrelated_items() {
+std::vector<Item> make_unrelated_items(std::size_t count) {
   std::vector<Item> items;
-  items.reserve(kMaxSegmentsPerMessage);
-  for (std::size_t index = 1; index <= kMaxSegmentsPerMessage; ++index) {
+  items.reserve(count);
+  for (std::size_t index = 1; index <= count; ++index) {
     items.push_back({{StreamId{index}, 1'000'000}, 4});
   }
   return items;
@@ -24,18 +24,17 @@ class CustodyMessagesTest : public testing::Test, public SampleSite {
  protected:
   Identity pole = issue_identity(site, {.label = "pole-1"}, random);
   TrustStore trust{site.certificate};
-  Receipt receipt{1, 2, true, false, make_unrelated_items<Receipt::Item>()};
+  Receipt receipt{1, 2, true, false, make_unrelated_items<Receipt::Item>(8)};
 };
 
-TEST_F(CustodyMessagesTest, LargestOfferRoundTripsInOneDatagram) {
-  Offer offer{1, true, make_unrelated_items<Offer::Item>(), false, 3s};
+TEST_F(CustodyMessagesTest, OfferRoundTripsOnlyWhole) {
+  Offer offer{1, true, make_unrelated_items<Offer::Item>(8), false, 3s};
   std::uint64_t id = 0;
   for (Offer::Item& item : offer.items) {
     item.other_custodians.assign(kMaxOtherCustodianCount, NodeId{++id});
     item.fetch_delay = 2s;
   }
   const Bytes body = encode_offer(offer);
-  EXPECT_LE(body.size(), kMaxDatagramSize);
   EXPECT_EQ(encode_offer(decode_offer(body).value()), body);
   for (std::size_t size = 0; size < body.size(); ++size) {
     EXPECT_FALSE(decode_offer(ByteSpan(body).first(size)));
@@ -55,19 +54,35 @@ TEST_F(CustodyMessagesTest, ConsecutiveSegmentsTakeOneByteEach) {
   EXPECT_EQ(decoded.other_custodians, offer.items[1].other_custodians);
 }
 
-TEST_F(CustodyMessagesTest, SplittingKeepsEveryItemAndTheHeader) {
-  receipt.items.push_back({{StreamId{99}, 7}, 1});
-  const std::vector<Receipt> parts = split_message(receipt);
-  ASSERT_EQ(parts.size(), 2);
-  EXPECT_EQ(parts[0].items.size(), kMaxSegmentsPerMessage);
-  EXPECT_EQ(parts[1].items.at(0).key, receipt.items.back().key);
-  EXPECT_EQ(parts[1].disk_id, receipt.disk_id);
-  EXPECT_EQ(split_message(Offer{}).size(), 1);
+TEST_F(CustodyMessagesTest, SplitOfferKeepsEveryItemAndFitsDatagrams) {
+  Offer offer{.items = make_unrelated_items<Offer::Item>(300)};
+  for (SegmentNumber segment = 0; segment < 700; ++segment) offer.items.push_back({{{}, segment}});
+  std::size_t item_count = 0;
+  for (const Offer& part : split_offer(offer)) {
+    const Bytes body = encode_offer(part);
+    EXPECT_LE(body.size(), kMaxDatagramSize);
+    item_count += decode_offer(body).value().items.size();
+  }
+  EXPECT_EQ(item_count, offer.items.size());
+  EXPECT_EQ(split_offer({}).size(), 1);
+}
+
+TEST_F(CustodyMessagesTest, SplitReceiptKeepsEveryItemAndFitsDatagrams) {
+  receipt.items = make_unrelated_items<Receipt::Item>(300);
+  for (const bool omits_certificate : {false, true}) {
+    receipt.omits_certificate = omits_certificate;
+    std::size_t item_count = 0;
+    for (const Receipt& part : split_receipt(receipt)) {
+      const Bytes body = sign_receipt(part, pole);
+      EXPECT_LE(body.size(), kMaxDatagramSize);
+      item_count += verify_receipt(body, pole.get_id(), trust).value().items.size();
+    }
+    EXPECT_EQ(item_count, receipt.items.size());
+  }
 }
 
 TEST_F(CustodyMessagesTest, ReceiptVerifiesOnlyUnaltered) {
   const Buffer body(sign_receipt(receipt, pole));
-  EXPECT_LE(body.size(), kMaxDatagramSize);
   EXPECT_EQ(verify_receipt(body, pole.get_id(), trust).value().items.back().layer_count, 4);
   for (std::size_t index = 0; index < body.size(); ++index) {
     EXPECT_FALSE(verify_receipt(flip_bit(body, index), pole.get_id(), trust)) << index;

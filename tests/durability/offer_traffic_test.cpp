@@ -15,25 +15,47 @@ class OfferTrafficTest : public SiteFixture {
     return (get_counter(kPublisher, "custody.offers") - previous_count) / kCustodyCopyCount;
   }
 
-  const std::vector<std::size_t> layer_sizes{1000, 1000, 1000, 1000};
+  void publish_clips(unsigned first, unsigned count) {
+    for (unsigned index = first; index < first + count; ++index) {
+      const auto clip =
+          start_publication(kPublisher, "/site/" + std::to_string(index), StreamKind::clip);
+      ASSERT_TRUE(clip->append_segment(make_payloads(index, layer_sizes)));
+      ASSERT_TRUE(clip->finish_stream(kSegmentDuration));
+    }
+  }
+
+  std::vector<std::size_t> layer_sizes{1000, 1000, 1000, 1000};
 };
 
 TEST_F(OfferTrafficTest, ClipsShareOffersAndReceipts) {
   constexpr unsigned kClipCount = 30;
   build_site(3, 0);
   run_for(5s);
-  for (unsigned index = 0; index < kClipCount; ++index) {
-    const auto clip =
-        start_publication(kPublisher, "/site/" + std::to_string(index), StreamKind::clip);
-    ASSERT_TRUE(clip->append_segment(make_payloads(index, layer_sizes)));
-    ASSERT_TRUE(clip->finish_stream(kSegmentDuration));
-  }
+  publish_clips(0, kClipCount);
   run_for(10s);
   EXPECT_THAT(get_node(kPublisher).get_producer()->list_publications(),
               testing::Contains(testing::Field(&PublicationStatus::is_safe_to_leave, true))
                   .Times(kClipCount));
   EXPECT_LE(get_counter(kPublisher, "custody.offers"), 4 * kCustodyCopyCount);
   EXPECT_LE(get_counter(1, "custody.receipts"), kClipCount / 3);
+}
+
+TEST_F(OfferTrafficTest, NewBaseLayerOvertakesABacklogOfEnhancementLayers) {
+  constexpr unsigned kClipCount = 1000;
+  build_site(3, 0);
+  run_for(5s);
+  layer_sizes = {10, 1200, 10, 10};
+  frame_filter = [](std::size_t, std::size_t, Bytes& wire) {
+    return wire.size() < 1200 || !has_message(wire, MessageType::block_symbol);
+  };
+  publish_clips(0, kClipCount);
+  run_for(15s);
+  for (unsigned index = kClipCount; index < kClipCount + 5; ++index) {
+    publish_clips(index, 1);
+    run_for(2s);
+    EXPECT_EQ(get_newest_status().base_acknowledged_count, 1) << index;
+    EXPECT_EQ(get_newest_status().fully_acknowledged_count, 0) << index;
+  }
 }
 
 TEST_F(OfferTrafficTest, SlowRouteGetsFewOffersButFetchesEachSegmentPromptly) {
