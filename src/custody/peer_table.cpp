@@ -21,8 +21,6 @@ constexpr Duration kIdleTimeout = 10s;
 
 /// Offers to one pole are as far apart as the airtime of this many full frames on its route.
 constexpr unsigned kIntervalFrameCount = 1000;
-/// Leaves time to repeat a lost offer, and still have a segment acknowledged within 15 s.
-constexpr Duration kMaxOfferInterval = 4s;
 /// Nobody waits for custodians to confirm each other's copies.
 constexpr unsigned kCustodianIntervalFactor = 4;
 /// After more than kSilentOfferCount unproductive offers, the interval doubles with each.
@@ -42,12 +40,12 @@ bool PeerTable::is_offer_due(NodeId pole) const {
   return context_.environment.now() >= get_peer(pole).next_offer_at;
 }
 
-Duration PeerTable::get_offer_interval(NodeId pole, bool is_channel_full) const {
+Duration PeerTable::get_offer_interval(NodeId pole, Duration min_interval) const {
   const std::vector<RouteInfo> routes = context_.router.list_routes();
   const auto route = std::ranges::find(routes, pole, &RouteInfo::destination);
   if (route == routes.end()) return 0s;
   const Duration interval =
-      is_channel_full ? kMaxOfferInterval : 1us * route->cost * kIntervalFrameCount;
+      std::max<Duration>(min_interval, 1us * route->cost * kIntervalFrameCount);
   return std::min(interval, kMaxOfferInterval) * (is_custodian_ ? kCustodianIntervalFactor : 1);
 }
 

@@ -7,6 +7,9 @@
 
 namespace ridgecast::custody {
 
+/// Leaves time to repeat a lost offer, and still have a segment acknowledged within 15 s.
+inline constexpr Duration kMaxOfferInterval = 4s;
+
 /// What a node knows about the poles to which it offers segments: whose copies still count,
 /// which pole should take the next one, and when each may get another offer.
 class PeerTable {
@@ -17,9 +20,9 @@ class PeerTable {
 
   /// Returns false until the interval after the previous offer to `pole` has passed.
   bool is_offer_due(NodeId pole) const;
-  /// Returns the time between offers that the route to `pole` can afford, or with
-  /// `is_channel_full` that of the slowest routes. It is 0 for offers that take no airtime.
-  Duration get_offer_interval(NodeId pole, bool is_channel_full) const;
+  /// Returns the time between offers that the route to `pole` can afford, and at least
+  /// `min_interval`. It is 0 for offers that take no airtime.
+  Duration get_offer_interval(NodeId pole, Duration min_interval) const;
   /// The next offer is due after `interval`, or exponentially later while offers achieve nothing.
   void record_offer(NodeId pole, const Offer& offer, Duration interval);
   void record_receipt(NodeId pole, const Receipt& receipt);

@@ -15,6 +15,8 @@ constexpr Duration kBaseReofferDelay = 1s;
 constexpr Duration kEnhancementReofferDelay = 8s;
 /// A longer backlog means a full channel. The feed's segments then share offers and receipts.
 constexpr std::ptrdiff_t kMaxFeedBacklogCount = 8;
+/// A pole takes at least this long to store a segment, so an earlier offer would only queue.
+constexpr Duration kIntervalPerItem = 12ms;
 /// How long an offer waits for its confirmation.
 constexpr Duration kReceiptTimeout = 700ms;
 constexpr Duration kProbeInterval = 5s;
@@ -253,10 +255,14 @@ void Replicator::add_upcoming_items(NodeId pole, Duration period, std::vector<Of
   }
 }
 
-void Replicator::send_offer(NodeId pole, std::vector<Offer::Item> items) {
+Duration Replicator::get_min_offer_interval(std::span<const Offer::Item> items) const {
   const bool is_channel_full = std::ranges::any_of(
       items, [&](const Offer::Item& item) { return is_backlogged_feed(item.key.stream); });
-  const Duration interval = peers_.get_offer_interval(pole, is_channel_full);
+  return is_channel_full ? kMaxOfferInterval : kIntervalPerItem * std::ssize(items);
+}
+
+void Replicator::send_offer(NodeId pole, std::vector<Offer::Item> items) {
+  const Duration interval = peers_.get_offer_interval(pole, get_min_offer_interval(items));
   // Otherwise the pole would fetch several base layers at once, and late.
   if (interval > kOfferInterval) add_upcoming_items(pole, interval + kOfferInterval, items);
   const Offer offer{.nonce = nonce_,

@@ -49,6 +49,7 @@ class Replicator {
   std::span<const Copy> assign_poles(Obligation& obligation);
   /// Adds the segments that the feeds that go to `pole` will publish during `period`.
   void add_upcoming_items(NodeId pole, Duration period, std::vector<Offer::Item>& items);
+  Duration get_min_offer_interval(std::span<const Offer::Item> items) const;
   void send_offer(NodeId pole, std::vector<Offer::Item> items);
   void send_probes();
 

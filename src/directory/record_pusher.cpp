@@ -31,7 +31,7 @@ RecordPusher::RecordPusher(const Context& context)
     : context_(context),
       timer_(context.environment.scheduler, [this] { broadcast_next_bundle(); }) {}
 
-void RecordPusher::push_records(const Bundle& records) {
+void RecordPusher::push_records(const Bundle& records, bool is_origin) {
   for (const SignedRecord& record : records) {
     if (queue_.size() == kMaxQueueLength) {
       context_.environment.counters.increment("drop.record_push_queue_full");
@@ -42,8 +42,8 @@ void RecordPusher::push_records(const Bundle& records) {
     queued.is_bulk =
         !queued.is_for_phones &&
         (records.size() > 1 || !full_flood_limit_.try_consume(context_.environment.now()));
-    queued.remaining_count =
-        choose_broadcast_count(context_.router.list_neighbors().size()) / (queued.is_bulk ? 2 : 1);
+    queued.remaining_count = choose_broadcast_count(context_.router.list_neighbors().size()) /
+                             (queued.is_bulk && !is_origin ? 2 : 1);
     if (!timer_.is_running()) schedule_broadcast(0s);
   }
 }

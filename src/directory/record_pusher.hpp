@@ -16,7 +16,9 @@ class RecordPusher {
  public:
   explicit RecordPusher(const Context& context);
 
-  void push_records(const Bundle& records);
+  /// With `is_origin`, bulk records get all their copies, because no other node could make up for a
+  /// loss.
+  void push_records(const Bundle& records, bool is_origin = false);
   /// Reports that a neighbour has broadcast `records`.
   void on_push_overheard(const Bundle& records);
 

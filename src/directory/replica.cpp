@@ -35,7 +35,7 @@ Replica::Replica(const Context& context)
 void Replica::on_records_released(const Bundle& records) {
   released_summary_ = get_summary();
   remember_records(records);
-  pusher_.push_records(records);
+  pusher_.push_records(records, /*is_origin=*/true);
   reset_summary_interval();
 }
 

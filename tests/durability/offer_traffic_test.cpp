@@ -52,7 +52,8 @@ TEST_F(OfferTrafficTest, NewBaseLayerOvertakesABacklogOfEnhancementLayers) {
   run_for(15s);
   for (unsigned index = kClipCount; index < kClipCount + 5; ++index) {
     publish_clips(index, 1);
-    run_for(2s);
+    // One offer interval of at most 4 s, and a receipt. A turn of the backlog takes a minute.
+    run_for(6s);
     EXPECT_EQ(get_newest_status().base_acknowledged_count, 1) << index;
     EXPECT_EQ(get_newest_status().fully_acknowledged_count, 0) << index;
   }
