@@ -65,3 +65,63 @@ On `scenarios/margin/hidden-flow`, offers, receipts and their hop acknowledgemen
 | none | 8,316 | 10.2 |
 | no certificate in receipts, fewer probes, later confirmations, hop retries scaled to the link | 6,206 | 3.4 |
 | a backlogged feed shares offers; measured together with a new backbone sender | 2,871 | 0.75 |
+
+## Batching, pacing and backoff
+
+On backbones of 2 to 6 Mbit/s, offers and receipts took up to 9 s of 120, and grew as the channel congested: each was
+repeated after a fixed 0.7 s, and each receipt covered one stream. The sites are those of `promise-check.md`
+(crossing at 4 Mbit/s, shared chain at 5) and `scenarios/margin/chain`. Means of seeds 1-27:
+
+| version | unicast routing airtime, s | runs with no stall | `startup_s.p99` | stall ratio, crossing |
+| --- | --- | --- | --- | --- |
+| before | 5.8 / 6.5 / 0.95 | 37 / 37 / 89% | 1.3 / 1.4 / 2.1 | 0.354 |
+| shared messages, backoff, offers at most 1.4 s apart | 3.5 / 4.3 / 0.90 | 59 / 48 / 74% | 0.9 / 1.3 / 2.1 | 0.170 |
+| the same, 4 s apart | 1.2 / 1.7 / 0.45 | 74 / 7 / 63% | 1.9 / 3.2 / 2.9 | 0.001 |
+| and offers name a feed's upcoming segments (kept) | 1.5 / 2.1 / 0.49 | 78 / 89 / 85% | 0.7 / 0.8 / 2.1 | 0.001 |
+
+The wrong guess was that nobody depends on when a custodian fetches. Startup and stalls got worse with late
+fetches, probably because prompt ones leave the live edge in the first poles' caches, while late ones come in pairs
+and compete with a viewer's first segments. A standing request for the next segment was not built: it would reach
+the path before the viewers' requests, and pin them to the shortest path instead of the stream's tree.
+
+### A sustained import
+
+A 50 s run at 40 clips a second looked solved, but the full benchmark was not. The publisher's transfer share carries
+fewer enhancement layers than that, so thousands of clips stay unfinished.
+
+| change, cumulative | worst 20 s of control airtime | `custody_ack_ratio.base` |
+| --- | --- | --- |
+| shared messages, and the directory's batching (one seed) | 3.6% | 0.84 |
+| a separate rotation for base layers; at most 384 copies outstanding (one seed) | 3.2% | 1.0 |
+| datagrams filled by size, not 32 items (three seeds) | 3.0-3.4% | 1.0 |
+| 12 ms of interval for each item (six seeds) | 2.8-3.9% | 1.0 |
+
+The last two cut unicast routing airtime from 2.4 to 1.8 s, nearly all by the second. The peaks were the directory's.
+
+## Audit failures on lossy and saturated sites
+
+The earlier diagnosis was that requests chose the wrong custodian. Traces of the failed audit fetches showed mostly
+something else: a fetch searched once for each layer, and after each layer idled for 2.7 s until its next poll.
+Four layers hardly fitted in 10 s on an idle channel. Site 549 of `bench/fault_sweep.py`, with other seeds:
+
+| change, cumulative | failed runs | audit retries in a run |
+| --- | --- | --- |
+| none | 9 of 45 | 4.2 |
+| answers carry the layer count; the next search starts at once; a degraded holder is used while the search goes on | 2 of 54 | 0.7 |
+| the four changes below, measured together | 2 of 450, and 0 of 500 on the next build | 0.2 |
+| heavy loss costs x128; a down neighbour that is heard is not lossy; a search while the publisher's route is lossy | 0 of 600 | 0.2 |
+
+- Custody's own base layers cut a pole's transfer share to 0.004 with no viewer in range.
+- The pause after a batch was fixed by the share at that moment, and blocked one pole for at least 8 s after the share had recovered.
+- A pole that lost a neighbour's hellos to hidden terminals sent it everything last, although that direction was good.
+- Poles went on through a queue of fetches from a node that they could hardly reach.
+
+The last row cannot be told from the one before by its rate. Each of its changes removes a cause that was traced in a failed run:
+three good links with outages cost more than one with 88% loss; two good neighbours stayed down for 30 s, because a flood
+left no room for their probes; and a fetch stayed with a publisher behind lossy links.
+
+Treating no down neighbour as lossy (tried together with x128) was worse, with 5 failures in 300: in three of them, links with 88% loss still had
+ordinary costs.
+
+On seeds 5,001 to 5,400 of the sweep, audit retries fell from 58 to 1. The mean `custody_ack_ratio.base` of those sites,
+most of which have faults, fell from 0.931 to 0.925, probably because backoff delays the first offer after an outage.
