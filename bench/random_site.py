@@ -20,6 +20,10 @@ def format_toml_value(value: Any) -> str:
     return json.dumps(round(value, 2) if isinstance(value, float) else value)
 
 
+def format_toml(site: Table) -> str:
+    return "".join(f"{key} = {format_toml_value(value)}\n" for key, value in site.items())
+
+
 class SiteGenerator(random.Random):
     def __init__(self, seed: int) -> None:
         super().__init__(seed)
@@ -44,7 +48,7 @@ class SiteGenerator(random.Random):
         ]
         site["audience"] = [self._draw_group(index) for index in range(self.randint(1, 4))]
         site["faults"] = [self._draw_fault() for _ in range(self.randint(2, 9))]
-        return "".join(f"{key} = {format_toml_value(value)}\n" for key, value in site.items())
+        return format_toml(site)
 
     def _draw_near(self, center: list[float], distance: float) -> list[float]:
         angle = self.uniform(-2, 2)

@@ -1,43 +1,74 @@
 #!/usr/bin/env python3
-"""Runs scenarios/margin with ever smaller base layers, and prints how often viewers stall."""
+"""Runs random sites whose base layers leave little spare capacity, and prints how many stall."""
 
 import argparse
-import re
-import tomllib
+import json
+import subprocess
 from pathlib import Path
 
-from runs import REPOSITORY_ROOT, Run, Runner, add_runner_arguments
+from margin_site import LAYOUT_NAMES, MarginSite
+from runs import Run, Runner, Summary, add_runner_arguments, count_violations
 
-SPARE_PERCENTAGES = [10, 30, 50, 100, 250]
+CALIBRATED_PERCENT = 10
+MAX_STARTUP_S = 4
 
 
-def measure_row(runner: Runner, options: argparse.Namespace, path: Path, spare_percent: int) -> str:
-    text = path.read_text()
-    base_kbps = round(tomllib.loads(text)["media"]["layer_kbps"][0] * 110 / (100 + spare_percent))
-    scenario = options.output / f"{path.stem}-{spare_percent}.toml"
-    scenario.write_text(re.sub(r"(?<=layer_kbps = \[)\d+", str(base_kbps), text))
-    runs = [Run(scenario, "ridgecast", seed) for seed in options.seeds]
-    summaries = runner.map_jobs(runner.execute_run, runs).values()
+def write_scenario(options: argparse.Namespace, seed: int, percent: int, base_kbps: int) -> Path:
+    path: Path = options.output / f"site{seed}-{percent}.toml"
+    path.write_text(MarginSite(seed).generate_toml(base_kbps))
+    return path
+
+
+def find_base_kbps(options: argparse.Namespace, seed: int) -> int:
+    """Returns the base rate that leaves CALIBRATED_PERCENT of spare capacity."""
+    program = options.program.parent.parent / "bench-bin/max_base_rate"
+    scenario = write_scenario(options, seed, CALIBRATED_PERCENT, 300)
+    paths = json.dumps(MarginSite(seed).list_paths())
+    return int(subprocess.check_output([program, scenario, paths]))
+
+
+def measure_site(runner: Runner, options: argparse.Namespace, seed: int) -> dict[int, Summary]:
+    capacity_kbps = find_base_kbps(options, seed) * (100 + CALIBRATED_PERCENT)
+    summaries = {}
+    for percent in options.percentages:
+        scenario = write_scenario(options, seed, percent, capacity_kbps // (100 + percent))
+        summaries[percent] = runner.execute_run(Run(scenario, "ridgecast", seed))
+    return summaries
+
+
+def format_row(layout_name: str, percent: int, summaries: list[Summary]) -> str:
     stall_ratios = [summary["stall_ratio"]["p99"] for summary in summaries]
-    startup = max(summary["startup_s"]["p99"] for summary in summaries)
+    startups = [summary["startup_s"]["p99"] for summary in summaries]
     return (
-        f"| {path.stem} | {spare_percent}% | {base_kbps:,} | {stall_ratios.count(0)} of {len(runs)}"
-        f" | {max(stall_ratios):.1%} | {startup:.1f} |"
+        f"| {layout_name} | {percent}% | {len(summaries)} | {stall_ratios.count(0)}"
+        f" | {max(stall_ratios):.1%} | {sum(startup <= MAX_STARTUP_S for startup in startups)}"
+        f" | {max(startups):.1f} | {sum(map(count_violations, summaries))} |"
     )
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--seeds", type=int, nargs="+", default=[1, 2, 3, 4, 5])
+    parser.add_argument("--first-seed", type=int, default=1)
+    parser.add_argument("--count", type=int, default=60)
+    parser.add_argument("--percentages", type=int, nargs="+", default=[CALIBRATED_PERCENT])
     add_runner_arguments(parser, "out/spare-capacity")
     options = parser.parse_args()
     options.output.mkdir(parents=True, exist_ok=True)
     runner = Runner(options, threads_per_run=1)
-    print("| scenario | spare | base, kbps | runs with no stall | worst stall ratio | startup, s |")
-    print("| --- " * 6 + "|")
-    for path in sorted((REPOSITORY_ROOT / "scenarios/margin").glob("*.toml")):
-        for spare_percent in SPARE_PERCENTAGES:
-            print(measure_row(runner, options, path, spare_percent), flush=True)
+    seeds = range(options.first_seed, options.first_seed + options.count)
+    results = runner.map_jobs(lambda seed: measure_site(runner, options, seed), seeds)
+    print(
+        "| layout | spare | sites | with no stall | worst stall ratio"
+        f" | started within {MAX_STARTUP_S} s | worst startup, s | violations |"
+    )
+    print("| --- " * 8 + "|")
+    for percent in options.percentages:
+        for name in LAYOUT_NAMES:
+            rows = [
+                results[seed][percent] for seed in seeds if MarginSite(seed).layout_name == name
+            ]
+            if rows:
+                print(format_row(name, percent, rows))
 
 
 if __name__ == "__main__":

@@ -9,6 +9,9 @@ namespace {
 constexpr Duration kStep = 1ms;
 constexpr Duration kWindow = 10s;
 constexpr unsigned kWindowCount = 10;
+/// Paces are multiples of this share of the link rate.
+constexpr double kPaceStep = 0.0025;
+constexpr unsigned kPaceCount = 160;
 
 struct RawFlow {
   Path path;
@@ -21,45 +24,65 @@ double get_frame_kilobits(const SitePlan& plan) {
   return 8e-3 * static_cast<double>(plan.settings.backbone.mtu);
 }
 
+/// Passes on `frame_count` frames that have reached `node`. Their payload is `flow_index`.
+void forward_frames(TestSite& site, std::vector<RawFlow>& flows, std::uint8_t flow_index,
+                    NodeIndex node, std::size_t frame_count) {
+  RawFlow& flow = flows[flow_index];
+  if (node == flow.path.back()) {
+    flow.delivered_count += frame_count;
+    return;
+  }
+  site.payload = Buffer(Bytes{flow_index});
+  site.send_frames(node, std::ranges::find(flow.path, node)[1], frame_count, 0,
+                   site.plan.settings.backbone.mtu);
+}
+
 /// Sources send whole aggregates, and each hop forwards what it receives at once.
 void run_flows(TestSite& site, std::vector<RawFlow>& flows, Duration duration) {
-  const RadioSettings& radio = site.plan.settings.backbone;
+  const std::size_t aggregate_size = site.plan.settings.backbone.aggregation_frames;
   for (const Duration end = site.now + duration; site.now < end;) {
     site.run_for(kStep);
-    for (RawFlow& flow : flows) {
-      if (site.now >= flow.next_send_time) {
-        site.send_frames(flow.path[0], flow.path[1], radio.aggregation_frames, 0, radio.mtu);
-        flow.next_send_time +=
-            radio.aggregation_frames * from_seconds(get_frame_kilobits(site.plan) / flow.kbps);
-      }
-      for (const Notification& reception : std::span(site.receptions)) {
-        const auto hop = std::ranges::find(flow.path, reception.node);
-        if (reception.node == flow.path.back()) {
-          flow.delivered_count += reception.frames->size();
-        } else if (hop != flow.path.end()) {
-          site.send_frames(*hop, hop[1], reception.frames->size(), 0, radio.mtu);
-        }
-      }
+    for (std::size_t index = 0; index < flows.size(); ++index) {
+      RawFlow& flow = flows[index];
+      if (site.now < flow.next_send_time) continue;
+      forward_frames(site, flows, index, flow.path[0], aggregate_size);
+      flow.next_send_time +=
+          aggregate_size * from_seconds(get_frame_kilobits(site.plan) / flow.kbps);
     }
-    site.receptions.clear();
+    for (const Notification& reception : std::exchange(site.receptions, {})) {
+      for (const ModelFrame& frame : *reception.frames)
+        forward_frames(site, flows, frame.contents->fragment.data()[0], reception.node, 1);
+    }
   }
 }
 
-/// Returns the goodput of the first of `flows`.
-double measure_worst_window_kbps(const SitePlan& plan, std::vector<RawFlow> flows) {
+/// Returns the goodput of the first of `flows`, or `min_kbps` if that is higher.
+double measure_worst_window_kbps(const SitePlan& plan, std::vector<RawFlow> flows,
+                                 double min_kbps) {
   TestSite site({});
   site.plan = plan;
   site.start_network();
   for (std::size_t index = 0; index < plan.faults.size(); ++index)
     site.network->start_fault(index, plan.faults[index]);
   run_flows(site, flows, 2s);
-  std::size_t min_count = SIZE_MAX;
-  for (unsigned window = 0; window < kWindowCount; ++window) {
+  double kbps = HUGE_VAL;
+  for (unsigned window = 0; window < kWindowCount && kbps > min_kbps; ++window) {
     flows[0].delivered_count = 0;
     run_flows(site, flows, kWindow);
-    min_count = std::min(min_count, flows[0].delivered_count);
+    kbps = std::min(kbps, static_cast<double>(flows[0].delivered_count) * get_frame_kilobits(plan) /
+                              to_seconds(kWindow));
   }
-  return static_cast<double>(min_count) * get_frame_kilobits(plan) / to_seconds(kWindow);
+  return std::max(kbps, min_kbps);
+}
+
+double measure_best_pace_kbps(const SitePlan& plan, std::vector<RawFlow> flows) {
+  double best_kbps = 0;
+  for (unsigned step = kPaceCount; step > 0; --step) {
+    flows[0].kbps = step * kPaceStep * 1e3 * plan.settings.backbone.unicast_mbps;
+    if (flows[0].kbps <= best_kbps) break;
+    best_kbps = measure_worst_window_kbps(plan, flows, best_kbps);
+  }
+  return best_kbps;
 }
 
 }  // namespace
@@ -79,17 +102,17 @@ double compute_base_layer_kbps(const SitePlan& plan) {
   return static_cast<double>(byte_count) / bytes_per_kbps;
 }
 
-double measure_raw_goodput_kbps(const SitePlan& plan, const Path& path,
-                                const std::vector<Path>& competing_paths) {
-  const double base_kbps = compute_base_layer_kbps(plan);
-  std::vector<RawFlow> flows{{path}};
-  for (const Path& competing_path : competing_paths) flows.push_back({competing_path, base_kbps});
-  double best_kbps = 0;
-  for (unsigned permille = 100; permille <= 300; permille += 5) {
-    flows[0].kbps = permille * plan.settings.backbone.unicast_mbps;
-    best_kbps = std::max(best_kbps, measure_worst_window_kbps(plan, flows));
+double measure_raw_goodput_kbps(const SitePlan& plan, const std::vector<Path>& paths,
+                                double competing_kbps) {
+  std::vector<RawFlow> flows;
+  flows.reserve(paths.size());
+  for (const Path& path : paths) flows.push_back({path, competing_kbps});
+  double kbps = HUGE_VAL;
+  for (RawFlow& flow : flows) {
+    std::swap(flows[0].path, flow.path);
+    kbps = std::min(kbps, measure_best_pace_kbps(plan, flows));
   }
-  return best_kbps;
+  return kbps;
 }
 
 }  // namespace ridgecast::testbed

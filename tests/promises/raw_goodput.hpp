@@ -10,9 +10,9 @@ using Path = std::vector<NodeIndex>;
 /// Returns the rate of the manifests, index packets and chunks of one feed's base layer.
 double compute_base_layer_kbps(const SitePlan& plan);
 
-/// Sends raw full frames along `path` at each of many paces, and returns the highest goodput that
-/// holds in every 10 s window. Each of `competing_paths` carries one base layer meanwhile.
-double measure_raw_goodput_kbps(const SitePlan& plan, const Path& path,
-                                const std::vector<Path>& competing_paths = {});
+/// Sends raw full frames along each of `paths` at many paces, while the others carry
+/// `competing_kbps`. Returns the highest goodput that every path reaches in every 10 s window.
+double measure_raw_goodput_kbps(const SitePlan& plan, const std::vector<Path>& paths,
+                                double competing_kbps);
 
 }  // namespace ridgecast::testbed

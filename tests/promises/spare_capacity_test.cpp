@@ -15,34 +15,29 @@ SitePlan load_plan(const std::string& name) {
 }
 
 /// The custodians lie on the path, so base custody adds no bytes to those of the base layer.
-double measure_spare_capacity(const SitePlan& plan, const Path& path,
-                              const std::vector<Path>& competing_paths = {}) {
-  const double goodput_kbps = measure_raw_goodput_kbps(plan, path, competing_paths);
+double measure_spare_capacity(const SitePlan& plan, const std::vector<Path>& paths) {
   const double base_kbps = compute_base_layer_kbps(plan);
+  const double goodput_kbps = measure_raw_goodput_kbps(plan, paths, base_kbps);
   fmt::print("raw goodput {:.0f} kbps, base layer {:.0f} kbps\n", goodput_kbps, base_kbps);
   return goodput_kbps / base_kbps - 1;
 }
 
 TEST(SpareCapacityTest, ChainHasTenPercentAndPlaysWithoutAStall) {
   const SitePlan plan = load_plan("chain");
-  EXPECT_NEAR(measure_spare_capacity(plan, {5, 0, 1, 2, 3, 4}), 0.11, 0.01);
+  EXPECT_NEAR(measure_spare_capacity(plan, {{5, 0, 1, 2, 3, 4}}), 0.11, 0.01);
   expect_no_stall(simulate_and_check(plan), kMaxStartup);
 }
 
 TEST(SpareCapacityTest, PathBesideAHiddenFlowHasTenPercentAndPlaysWithoutAStall) {
   const SitePlan plan = load_plan("hidden-flow");
-  const Path first{6, 0, 1, 2};
-  const Path second{7, 3, 4, 5};
-  EXPECT_NEAR(std::min(measure_spare_capacity(plan, first, {second}),
-                       measure_spare_capacity(plan, second, {first})),
-              0.11, 0.01);
+  EXPECT_NEAR(measure_spare_capacity(plan, {{6, 0, 1, 2}, {7, 3, 4, 5}}), 0.11, 0.01);
   expect_no_stall(simulate_and_check(plan), kMaxStartup);
 }
 
 TEST(SpareCapacityTest, OnlyTheLongerPathHasTenPercentAndPlaysWithoutAStall) {
   const SitePlan plan = load_plan("longer-path");
-  EXPECT_LT(measure_spare_capacity(plan, {7, 0, 1, 2, 3, 4}), 0);
-  EXPECT_NEAR(measure_spare_capacity(plan, {7, 0, 1, 2, 5, 6, 4}), 0.11, 0.01);
+  EXPECT_LT(measure_spare_capacity(plan, {{7, 0, 1, 2, 3, 4}}), 0);
+  EXPECT_NEAR(measure_spare_capacity(plan, {{7, 0, 1, 2, 5, 6, 4}}), 0.11, 0.01);
   expect_no_stall(simulate_and_check(plan), kMaxStartup);
 }
 

@@ -1,0 +1,51 @@
+// Prints the highest nominal base rate, in kbps, that leaves 10% spare capacity on each of some
+// paths of a scenario. bench/spare_capacity.py calibrates its sites with it.
+
+#include <fmt/core.h>
+
+#include <boost/json.hpp>
+
+#include "promises/raw_goodput.hpp"
+
+namespace ridgecast::testbed {
+namespace {
+
+constexpr double kCapacityFactor = 1.1;
+constexpr double kRelativeTolerance = 0.01;
+
+/// Returns the rate of base-layer packets that each path can carry beside the same on the others.
+double find_max_packet_kbps(const SitePlan& plan, const std::vector<Path>& paths) {
+  double high = measure_raw_goodput_kbps(plan, paths, 1) / kCapacityFactor;
+  double low = paths.size() == 1 ? high : 0;
+  while (high - low > std::max(kRelativeTolerance * high, 1.0)) {
+    const double kbps = (low + high) / 2;
+    (measure_raw_goodput_kbps(plan, paths, kbps) >= kCapacityFactor * kbps ? low : high) = kbps;
+  }
+  return low;
+}
+
+unsigned convert_to_nominal_kbps(SitePlan plan, double packet_kbps) {
+  unsigned& nominal_kbps = plan.settings.layer_kbps[0];
+  // The overhead depends a little on the rate, so the estimate is refined.
+  for (unsigned round = 0; round < 3; ++round)
+    nominal_kbps =
+        static_cast<unsigned>(nominal_kbps * packet_kbps / compute_base_layer_kbps(plan));
+  return nominal_kbps;
+}
+
+}  // namespace
+}  // namespace ridgecast::testbed
+
+int main(int argc, char** argv) try {
+  using namespace ridgecast::testbed;
+  if (argc != 3) throw std::invalid_argument("usage: max_base_rate SCENARIO '[[NODE, ...], ...]'");
+  const SitePlan plan = build_site_plan(load_scenario(argv[1]));
+  const auto paths = boost::json::value_to<std::vector<Path>>(boost::json::parse(argv[2]));
+  const auto feed_count = std::ranges::count(plan.nodes, DeviceRole::publisher, &PlannedNode::role);
+  const double packet_kbps = find_max_packet_kbps(plan, paths) * static_cast<double>(paths.size()) /
+                             static_cast<double>(feed_count);
+  fmt::print("{}\n", convert_to_nominal_kbps(plan, packet_kbps));
+} catch (const std::exception& error) {
+  std::fprintf(stderr, "%s\n", error.what());
+  return 2;
+}
