@@ -11,6 +11,8 @@ constexpr Duration kStartupFetchInterval = 900ms;
 /// the excess, and no longer than kMaxStartupWait in all.
 constexpr unsigned kStartupWaitFactor = 3;
 constexpr Duration kMaxStartupWait = 3100ms;
+/// A request takes at most about this share of its segment's time on the same path.
+constexpr double kRequestTransitShare = 0.5;
 constexpr Duration kRetryInterval = 100ms;
 constexpr Duration kMaxRetryInterval = 1s;
 
@@ -30,15 +32,18 @@ FetchReport create_fetch_report(const FetchRequest& request, const Result<Segmen
 }
 
 PlayoutBuffer::PlayoutBuffer(const ConsumerContext& context, Consumer& consumer, StreamPtr stream,
-                             SegmentNumber first_segment, std::function<void()> on_change)
+                             SegmentNumber first_segment, StartWindow start,
+                             std::function<void()> on_change)
     : context_(context),
       consumer_(consumer),
       stream_(std::move(stream)),
       policy_(context.create_layer_policy(context.environment, stream_)),
       on_change_(std::move(on_change)),
       next_number_(first_segment),
-      next_due_at_(context.environment.now()),
-      last_arrival_at_(next_due_at_) {}
+      created_at_(context.environment.now()),
+      next_due_at_(std::max(created_at_, start.earliest)),
+      latest_start_at_(start.latest),
+      last_arrival_at_(created_at_) {}
 
 TimePoint PlayoutBuffer::get_last_arrival_time() const {
   const bool has_next_base =
@@ -59,14 +64,14 @@ std::optional<Segment> PlayoutBuffer::take_segment() {
 
 TimePoint PlayoutBuffer::start_fetches() {
   const TimePoint now = context_.environment.now();
-  const Duration lead = std::min(policy_->get_request_lead(), kMaxRequestLifetime);
   TimePoint next_call_at = get_start_time() > now ? get_start_time() : TimePoint::max();
   unsigned fetch_count = 0;
   for (SegmentNumber offset = 0; stream_->can_have_segment(next_number_ + offset) &&
                                  fetch_count < policy_->get_max_concurrent_fetches();
        ++offset) {
     const TimePoint due_at = std::max(next_due_at_, now) + offset * kSegmentDuration;
-    if (due_at - lead > now) return std::min(next_call_at, due_at - lead);
+    const TimePoint request_at = get_request_time(next_number_ + offset, due_at);
+    if (request_at > now) return std::min(next_call_at, request_at);
     if (offset == slots_.size()) slots_.emplace_back();
     Slot& slot = slots_[offset];
     if (!slot.fetch && !slot.segment) {
@@ -79,7 +84,7 @@ TimePoint PlayoutBuffer::start_fetches() {
     // Later segments would compete with the first, unless the path is so long that they must
     // overlap.
     if (!has_started_) {
-      const TimePoint overlap_at = next_due_at_ + (offset + 1) * kStartupFetchInterval;
+      const TimePoint overlap_at = created_at_ + (offset + 1) * kStartupFetchInterval;
       if (now < overlap_at) return std::min(next_call_at, overlap_at);
     }
     fetch_count += slot.fetch ? 1 : 0;
@@ -88,18 +93,36 @@ TimePoint PlayoutBuffer::start_fetches() {
 }
 
 TimePoint PlayoutBuffer::get_start_time() const {
-  if (has_started_ || slots_.size() < 2 || !slots_[0].segment || slots_[1].segment) return {};
-  const Duration lateness = slots_[0].arrived_at - next_due_at_ - kStartupFetchInterval;
-  return std::min(slots_[0].arrived_at + kStartupWaitFactor * lateness,
-                  next_due_at_ + kMaxStartupWait);
+  if (has_started_) return {};
+  if (slots_.size() < 2) return std::max(next_due_at_, latest_start_at_);
+  if (!slots_[0].segment ||
+      context_.transport.get_cached_layer_count({stream_->id, next_number_ + 1}) > 0 ||
+      slots_[1].segment)
+    return next_due_at_;
+  const Duration lateness = slots_[0].arrived_at - created_at_ - kStartupFetchInterval;
+  return std::max({next_due_at_, latest_start_at_,
+                   std::min(slots_[0].arrived_at + kStartupWaitFactor * lateness,
+                            created_at_ + kMaxStartupWait)});
+}
+
+TimePoint PlayoutBuffer::get_request_time(SegmentNumber number, TimePoint due_at) const {
+  TimePoint time = due_at - policy_->get_request_lead();
+  if (const auto published_at =
+          context_.transport.estimate_publication_time({stream_->id, number})) {
+    const Duration transit_time = context_.transport.get_live_path(stream_->id).transit_time;
+    time = std::min(time,
+                    *published_at - from_seconds(to_seconds(transit_time) * kRequestTransitShare));
+  }
+  return std::max(time, due_at - kMaxRequestLifetime);
 }
 
 void PlayoutBuffer::start_fetch(Slot& slot, SegmentNumber number, Duration time_until_due) {
   FetchRequest request{.stream = stream_,
                        .segment = number,
                        .layer_count = 1,
-                       .timeout = kUrgentTimeout,
-                       .is_urgent = time_until_due <= 2 * kDeliveryMargin};
+                       .timeout = time_until_due + kUrgentTimeout,
+                       .is_urgent = (!has_started_ && number == next_number_) ||
+                                    time_until_due <= 2 * kDeliveryMargin};
   if (request.is_urgent) {
     request.layer_count =
         std::max(1U, context_.transport.get_cached_layer_count({stream_->id, number}));

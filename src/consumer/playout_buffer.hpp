@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "consumer/consumer_context.hpp"
+#include "consumer/live_start.hpp"
 
 namespace ridgecast {
 
@@ -16,7 +17,7 @@ class PlayoutBuffer {
  public:
   /// `on_change` runs when a fetch ends; the owner should then call the functions below.
   PlayoutBuffer(const ConsumerContext& context, Consumer& consumer, StreamPtr stream,
-                SegmentNumber first_segment, std::function<void()> on_change);
+                SegmentNumber first_segment, StartWindow start, std::function<void()> on_change);
 
   /// Takes a newer revision of the stream, which may give its length.
   void set_stream(StreamPtr stream) { stream_ = std::move(stream); }
@@ -40,8 +41,9 @@ class PlayoutBuffer {
     unsigned failure_count = 0;
   };
 
-  /// Returns the time before which the first segment is held back, because the path is slow.
+  /// Returns the time before which the first segment is held back.
   TimePoint get_start_time() const;
+  TimePoint get_request_time(SegmentNumber number, TimePoint due_at) const;
   void start_fetch(Slot& slot, SegmentNumber number, Duration time_until_due);
 
   const ConsumerContext& context_;
@@ -51,7 +53,9 @@ class PlayoutBuffer {
   std::function<void()> on_change_;
   SegmentNumber next_number_;
   bool has_started_ = false;
+  TimePoint created_at_;
   TimePoint next_due_at_;
+  TimePoint latest_start_at_;
   TimePoint last_arrival_at_;
   /// From `next_number_` up.
   std::deque<Slot> slots_;

@@ -1,6 +1,6 @@
 #include "consumer/session.hpp"
 
-#include <cmath>
+#include "consumer/live_start.hpp"
 
 namespace ridgecast {
 namespace {
@@ -13,13 +13,6 @@ constexpr Duration kLookupRetryDelay = 100ms;
 constexpr Duration kArrivalTimeout = kSegmentDuration + 1500ms;
 constexpr Duration kMaxRevalidationDelay = 3s;
 constexpr Duration kVersionCheckInterval = 500ms;
-/// A live segment plays at least this long after its publication: the time for it to cross the
-/// mesh and survive a failover. Starting on a segment boundary adds up to one segment duration.
-constexpr Duration kMinLiveLag = 2700ms;
-/// A start that would have less than this much lag to spare is delayed, by at most this long.
-constexpr Duration kMaxStartDelay = 700ms;
-/// The first segment of a new feed waits only this long, since the viewer is waiting too.
-constexpr Duration kMinFirstSegmentLag = 1200ms;
 /// A stalled session that has fallen this far behind skips ahead.
 constexpr Duration kMaxLiveLag = 7s;
 /// On a slow path, skipping more often would abandon each segment before it arrives.
@@ -65,8 +58,6 @@ void Session::advance_session() {
 
 void Session::advance_playout() {
   skip_if_far_behind();
-  if (context_.environment.now() < playout_start_at_)
-    return timer_.start_no_later_than(std::min(playout_start_at_, playout_->start_fetches()));
   while (const std::optional<Segment> segment = playout_->take_segment()) {
     first_undelivered_number_ = playout_->get_next_number();
     observer_.on_segment_ready(first_undelivered_number_ - 1, *segment);
@@ -110,7 +101,7 @@ void Session::on_stream_resolved(const Result<StreamPtr>& stream) {
   if (stream_->is_running_feed()) {
     find_live_edge();
   } else if (!playout_) {
-    start_playout(0);
+    start_playout(0, {});
   }
 }
 
@@ -130,23 +121,17 @@ void Session::find_live_edge() {
 
 void Session::join_live_feed(SegmentNumber reference, TimePoint published_at,
                              SegmentNumber last_segment) {
-  const Duration spare_lag = context_.environment.now() - published_at - kMinLiveLag;
-  const auto offset =
-      static_cast<std::int64_t>(std::floor(to_seconds(spare_lag) / to_seconds(kSegmentDuration)));
-  const std::int64_t first_segment = std::max<std::int64_t>(
-      std::min<std::int64_t>(reference + offset, last_segment), first_undelivered_number_);
+  const LiveStart start(reference, published_at, context_.transport.get_live_path(stream_->id));
+  const std::int64_t first_segment =
+      std::max<std::int64_t>(std::min(start.choose_segment(context_.environment.now()),
+                                      std::int64_t{last_segment} + (start.is_path_slow() ? 1 : 0)),
+                             first_undelivered_number_);
   // A segment that is merely slow is not abandoned for the next, which would be no quicker.
   const std::int64_t skipped_count = playout_ ? first_segment - playout_->get_next_number() : -1;
   if (skipped_count == 0 || skipped_count == 1) return;
-  const TimePoint first_published_at =
-      published_at + (first_segment - reference) * kSegmentDuration;
-  // Without the jitter, all delayed sessions would request each segment at the same instant.
-  const Duration jitter = context_.environment.random.draw_duration(0s, kMaxStartDelay);
-  playout_start_at_ =
-      std::clamp(started_at_ + kMaxStartDelay, first_published_at + kMinFirstSegmentLag,
-                 first_published_at + kMinLiveLag + kMaxStartDelay + jitter);
   joined_at_ = context_.environment.now();
-  start_playout(first_segment);
+  start_playout(first_segment,
+                start.choose_window(first_segment, started_at_, context_.environment.random));
 }
 
 void Session::skip_if_far_behind() {
@@ -159,8 +144,9 @@ void Session::skip_if_far_behind() {
     join_live_feed(number, *published_at, kAnySegment - 1);
 }
 
-void Session::start_playout(SegmentNumber first_segment) {
-  playout_.emplace(context_, consumer_, stream_, first_segment, [this] { timer_.start_after(0s); });
+void Session::start_playout(SegmentNumber first_segment, StartWindow start) {
+  playout_.emplace(context_, consumer_, stream_, first_segment, start,
+                   [this] { timer_.start_after(0s); });
 }
 
 void Session::schedule_lookup() {

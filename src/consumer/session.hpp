@@ -21,7 +21,7 @@ class Session final : public Operation {
   /// `reference` was published at `published_at`.
   void join_live_feed(SegmentNumber reference, TimePoint published_at, SegmentNumber last_segment);
   void skip_if_far_behind();
-  void start_playout(SegmentNumber first_segment);
+  void start_playout(SegmentNumber first_segment, StartWindow start);
   void schedule_lookup();
 
   const ConsumerContext& context_;
@@ -35,7 +35,6 @@ class Session final : public Operation {
   OperationHandle lookup_;
   TimePoint next_lookup_at_;
   TimePoint joined_at_;
-  TimePoint playout_start_at_;
   SegmentNumber first_undelivered_number_ = 0;
   std::optional<PlayoutBuffer> playout_;
   std::optional<Result<>> result_;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/live_path.hpp"
 #include "content/segment.hpp"
 
 namespace ridgecast {
@@ -59,6 +60,8 @@ class SegmentTransport {
   virtual std::optional<TimePoint> estimate_publication_time(SegmentKey /*key*/) const {
     return std::nullopt;
   }
+  /// On a phone, returns the path to its pole.
+  virtual LivePath get_live_path(StreamId /*stream*/) const { return {}; }
   /// Returns how many layers of `key`, from the base up, are complete in the cache.
   virtual unsigned get_cached_layer_count(SegmentKey key) const = 0;
   /// Evicts a withdrawn stream and refuses its pending requests.

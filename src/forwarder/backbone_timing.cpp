@@ -1,6 +1,6 @@
 #include <cmath>
 
-#include "forwarder/layer_value.hpp"
+#include "forwarder/base_burst.hpp"
 #include "forwarder/poll_timing.hpp"
 
 namespace ridgecast {
@@ -16,7 +16,7 @@ constexpr Duration kBusySilenceTimeout = 200ms;
 /// A hidden sender's burst deafens a neighbour, for longer on a slow link, and requests only damage
 /// that burst. So each timeout grows by the airtime of this many frames.
 constexpr double kRetryFrameCount = 20;
-constexpr double kDataFrameCount = 700;
+constexpr double kDataFrameCount = 150;
 constexpr double kTransferFrameCount = 4000;
 /// The longer a base layer takes on one hop, the more such bursts follow one another. With bursts
 /// of kLongBaseBurst a healthy neighbour may be deaf for kLongDeafTime.
@@ -64,7 +64,7 @@ class BackboneTiming final : public PollTiming {
 
   Duration estimate_deaf_time(const Stream& stream) const {
     const Duration burst =
-        get_airtime(compute_frame_rate(stream, 1) * to_seconds(kSegmentDuration));
+        compute_base_burst_time(stream, to_seconds(get_airtime(1)));
     const double burst_ratio = to_seconds(burst) / to_seconds(kLongBaseBurst);
     return std::min(from_seconds(to_seconds(kLongDeafTime) * std::pow(burst_ratio, 3)),
                     kMaxDeafTime);

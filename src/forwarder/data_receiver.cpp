@@ -58,6 +58,7 @@ void DataReceiver::on_manifest(Neighbor sender, ByteSpan body, const Buffer& pac
 
   CachedSegment* segment = verify_and_store(*state, header->key, packet);
   if (segment == nullptr) return finish_reception(entry, sender, Outcome::corrupt);
+  if (context_.is_phone()) state->pole_path = header->path;
   if (header->age && !segment->published_at) {
     segment->published_at = context_.now() - *header->age;
     state->advance_edge(segment->get_manifest()->key.segment, *segment->published_at);

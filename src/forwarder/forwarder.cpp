@@ -86,6 +86,11 @@ class Forwarder final : public SegmentTransport {
     return state != nullptr ? state->estimate_publication_time(key.segment) : std::nullopt;
   }
 
+  LivePath get_live_path(StreamId stream) const override {
+    const StreamState* state = context_.streams.find_state(stream);
+    return state != nullptr ? (context_.is_phone() ? state->pole_path : state->path) : LivePath{};
+  }
+
   unsigned get_cached_layer_count(SegmentKey key) const override {
     const CachedSegment* segment = context_.store.find_segment(key);
     return segment != nullptr ? segment->get_complete_layer_count() : 0;

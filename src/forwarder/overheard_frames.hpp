@@ -3,6 +3,7 @@
 #include <boost/container/deque.hpp>
 
 #include "forwarder/context.hpp"
+#include "link/messages.hpp"
 
 namespace ridgecast {
 
@@ -30,7 +31,7 @@ class OverheardFrames {
     TimePoint received_at;
     Buffer fragment;
     Buffer section;  ///< Empty for a symbol.
-    std::array<std::uint8_t, 16> body;
+    std::array<std::uint8_t, kMaxHeaderSize> body;
     std::uint8_t body_size;
     MessageType type;
   };

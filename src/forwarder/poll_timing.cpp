@@ -2,6 +2,8 @@
 
 #include <cmath>
 
+#include "forwarder/base_burst.hpp"
+
 namespace ridgecast {
 namespace {
 
@@ -33,12 +35,15 @@ Duration PollTiming::back_off(Duration timeout, double factor, unsigned exponent
                                to_seconds(2 * timeout + kMaxPollInterval)));
 }
 
-TimePoint PollTiming::defer_until_overdue(const PendingEntry& entry, TimePoint time) {
+TimePoint PollTiming::defer_until_overdue(const PendingEntry& entry, TimePoint time) const {
   if (entry.segment != nullptr || entry.upstream.has_symbols || entry.segment_number == kAnySegment)
     return time;
   const auto published_at = entry.state.estimate_publication_time(entry.segment_number);
-  return published_at ? std::max(time, *published_at + entry.state.transit_time + kTransitAllowance)
-                      : time;
+  if (!published_at) return time;
+  const Duration transit_time = entry.state.path.transit_time;
+  // Long bursts wait for each other, so their transit time varies by as much again.
+  const Duration variation = has_long_base_burst(*entry.state.stream, face_) ? transit_time : 0s;
+  return std::max(time, *published_at + transit_time + variation + kTransitAllowance);
 }
 
 Duration PollTiming::get_round_trip_timeout() const {

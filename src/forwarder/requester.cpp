@@ -1,5 +1,6 @@
 #include "forwarder/requester.hpp"
 
+#include "forwarder/base_burst.hpp"
 #include "forwarder/broadcast_listener.hpp"
 #include "forwarder/local_content.hpp"
 
@@ -11,8 +12,8 @@ constexpr Duration kSelectionInterval = 50ms;
 /// The radio's retries let later frames overtake earlier ones by up to this time.
 constexpr Duration kReorderTime = 25ms;
 
-/// A longer wait was an outage, and says nothing about the path.
-constexpr Duration kMaxTransitTime = 2500ms;
+/// A request that a later demand outlives is renewed this long before it expires.
+constexpr Duration kRenewalLead = 500ms;
 constexpr unsigned kMaxSegmentsInFlight = 3;
 constexpr unsigned kMaxRefusalCount = 6;
 /// After this many corrupt frames of one segment, the node prefers another neighbour.
@@ -65,16 +66,11 @@ std::uint8_t count_established_layers(const ForwarderContext& context, const Pen
   return std::min<unsigned>(layer_count, entry.state.ceiling);
 }
 
-void record_transit_time(const PendingEntry& entry, TimePoint now) {
-  const auto published_at = entry.state.estimate_publication_time(entry.segment_number);
-  if (!published_at) return;
-  entry.state.transit_time = std::clamp(now - std::max(*published_at, entry.upstream.created_at),
-                                        entry.state.transit_time * 3 / 4, kMaxTransitTime);
-}
-
 bool exceeds_request(const DemandTerms& terms, const UpstreamRequest& upstream) {
+  const unsigned certain_layer_count =
+      std::max<unsigned>(upstream.transfer_layer_count, upstream.playback_layer_count > 0 ? 1 : 0);
   return terms.playback_layer_count > upstream.playback_layer_count ||
-         terms.transfer_layer_count > upstream.transfer_layer_count ||
+         terms.transfer_layer_count > certain_layer_count ||
          (terms.is_urgent && !upstream.is_urgent);
 }
 
@@ -122,6 +118,10 @@ void Requester::service_entry(PendingEntry& entry) {
     entry.notify_demands();
   }
   if (!entry.is_satisfied(terms) && !entry.prefetch) {
+    if (!context_.is_phone() && upstream.neighbor && terms.expiry > upstream.expiry)
+      upstream.next_poll_at =
+          std::min(upstream.next_poll_at,
+                   std::max(upstream.expiry - kRenewalLead, upstream.sent_at + kRenewalLead / 2));
     if (now >= upstream.next_poll_at || exceeds_request(terms, upstream))
       advance_request(entry, terms);
     entry.timer.start_no_later_than(upstream.next_poll_at);
@@ -193,6 +193,12 @@ void Requester::send_request(PendingEntry& entry, const DemandTerms& terms) {
   }
   context_.link.send_message(*upstream.neighbor, MessageType::block_request,
                              encode_block_request(request));
+  if (const Stream& stream = *entry.state.stream; stream.is_running_feed()) {
+    // Each hop passes on a whole base layer, so the route shows a slow path before it is used.
+    const double frame_seconds = to_seconds(context_.router.estimate_path_airtime(stream.origin));
+    entry.state.record_request(entry.segment_number, compute_base_burst_time(stream, frame_seconds),
+                               now);
+  }
   if (request.is_unicast_only) upstream.is_broadcast = false;
   if (upstream.unanswered_count == 0) upstream.waiting_since = now;
   increment_saturating(upstream.unanswered_count);
@@ -287,8 +293,7 @@ void Requester::on_data_received(PendingEntry& entry, Neighbor sender,
   }
   if (outcome == BlockAssembler::Outcome::duplicate) return;
   upstream.idle_poll_count = 0;
-  if (symbol_layer == 0U && !std::exchange(upstream.has_symbols, true))
-    record_transit_time(entry, context_.now());
+  if (symbol_layer == 0U && !std::exchange(upstream.has_symbols, true)) on_base_started(entry);
   // The manifest that the phone has just asked for lets it say which packets it lacks.
   const bool can_list_losses =
       upstream.is_broadcast && upstream.unanswered_count > 0 && !symbol_layer;
@@ -297,6 +302,13 @@ void Requester::on_data_received(PendingEntry& entry, Neighbor sender,
   if (!context_.is_phone() && (entry.segment == nullptr || entry.has_end_of_partial_layer()))
     on_gap_detected(entry);
   entry.timer.start_no_later_than(upstream.next_poll_at);
+}
+
+void Requester::on_base_started(const PendingEntry& entry) {
+  entry.state.record_arrival(entry.segment_number, entry.upstream.created_at, context_.now());
+  const Face& face = context_.link.get_face(entry.upstream.neighbor->face);
+  if (!context_.is_phone() && has_long_base_burst(*entry.state.stream, face))
+    prefetcher_.prefetch_next_segment(entry, context_.now());
 }
 
 void Requester::on_gap_detected(PendingEntry& entry) {

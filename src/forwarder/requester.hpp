@@ -1,6 +1,7 @@
 #pragma once
 
 #include "forwarder/block_assembler.hpp"
+#include "forwarder/live_prefetcher.hpp"
 #include "forwarder/poll_timing.hpp"
 #include "forwarder/upstream_selector.hpp"
 
@@ -25,6 +26,7 @@ class Requester {
   void change_neighbor(PendingEntry& entry, std::optional<Neighbor> neighbor);
   void cancel_request(const PendingEntry& entry);
 
+  void on_base_started(const PendingEntry& entry);
   /// Records a symbol of a layer above an incomplete one, which must therefore have lost packets.
   void on_gap_detected(PendingEntry& entry);
   void on_refusal(PendingEntry& entry, ErrorCode reason);
@@ -36,6 +38,7 @@ class Requester {
   std::unique_ptr<UpstreamSelector> selector_;
   std::vector<std::unique_ptr<PollTiming>> timings_;  ///< By face.
   PendingTable table_;
+  LivePrefetcher prefetcher_{table_};
 };
 
 }  // namespace ridgecast

@@ -1,6 +1,13 @@
 #include "forwarder/stream_table.hpp"
 
 namespace ridgecast {
+namespace {
+
+/// A longer wait was an outage, and says nothing about the path.
+constexpr Duration kMaxTransitTime = 2500ms;
+constexpr Duration kMaxRequestGap = 10s;
+
+}  // namespace
 
 void StreamState::advance_edge(SegmentNumber segment, TimePoint published_at) {
   if (!edge || segment > edge->segment) edge = {segment, published_at};
@@ -9,6 +16,21 @@ void StreamState::advance_edge(SegmentNumber segment, TimePoint published_at) {
 std::optional<TimePoint> StreamState::estimate_publication_time(SegmentNumber segment) const {
   if (!edge) return std::nullopt;
   return edge->published_at + (std::int64_t{segment} - edge->segment) * kSegmentDuration;
+}
+
+void StreamState::record_request(SegmentNumber segment, Duration expected_time, TimePoint now) {
+  path.transit_time = std::clamp(expected_time, path.transit_time, kMaxTransitTime);
+  if (now - last_requested_at > kMaxRequestGap) path.first_segment = kAnySegment;
+  if (segment == kAnySegment) return;
+  path.first_segment = std::min(path.first_segment, segment);
+  last_requested_at = now;
+}
+
+void StreamState::record_arrival(SegmentNumber segment, TimePoint needed_at, TimePoint now) {
+  const auto published_at = estimate_publication_time(segment);
+  if (!published_at) return;
+  path.transit_time = std::clamp(now - std::max(*published_at, needed_at),
+                                 path.transit_time * 3 / 4, kMaxTransitTime);
 }
 
 StreamState::Announcement* StreamState::find_announcement(SegmentNumber segment) {

@@ -3,6 +3,7 @@
 #include <boost/circular_buffer.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
 
+#include "base/live_path.hpp"
 #include "content/stream.hpp"
 #include "forwarder/bid_table.hpp"
 
@@ -25,6 +26,10 @@ struct StreamState {
   void advance_edge(SegmentNumber segment, TimePoint published_at);
   /// Extrapolates from the live edge.
   std::optional<TimePoint> estimate_publication_time(SegmentNumber segment) const;
+  /// Records a request for a live `segment`, on a path where it should take `expected_time`.
+  void record_request(SegmentNumber segment, Duration expected_time, TimePoint now);
+  /// Records that `segment`, which was first needed at `needed_at`, has begun to arrive.
+  void record_arrival(SegmentNumber segment, TimePoint needed_at, TimePoint now);
   Announcement* find_announcement(SegmentNumber segment);
   /// Keeps the ceiling of the highest recent segment, since catch-up copies have a lower one.
   void record_ceiling(SegmentNumber segment, std::uint8_t layer_count, TimePoint now);
@@ -36,8 +41,10 @@ struct StreamState {
   unsigned pending_count = 0;
   TimePoint last_used_at;
   std::optional<LiveEdge> edge;
-  /// About the longest recent time from a live segment's publication to its arrival.
-  Duration transit_time{};
+  /// The path to this node and, on a phone, the path to its pole.
+  LivePath path;
+  LivePath pole_path;
+  TimePoint last_requested_at;
   /// The ceiling that an upstream neighbour last reported.
   std::uint8_t ceiling = kMaxLayerCount;
   SegmentNumber ceiling_segment = 0;

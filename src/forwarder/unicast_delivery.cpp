@@ -6,24 +6,11 @@
 
 namespace ridgecast {
 
-namespace {
-
-/// A live session's lag allows for a path that takes this long.
-constexpr Duration kUsualTransitTime = 1s;
-constexpr Duration kMaxExtraLag = 1100ms;
-
-}  // namespace
-
 using MissingPackets = BlockRequest::MissingPackets;
 
-Frame build_manifest_reply(const PendingEntry& entry, TimePoint now, bool is_for_phone) {
-  ManifestHeader header{entry.get_key()};
-  // Phones time their playout by this age, so a lower one gives a slow path the time that it needs.
-  const Duration extra_lag =
-      is_for_phone
-          ? std::clamp<Duration>(entry.state.transit_time - kUsualTransitTime, 0s, kMaxExtraLag)
-          : 0s;
-  if (entry.segment->published_at) header.age = now - *entry.segment->published_at - extra_lag;
+Frame build_manifest_reply(const PendingEntry& entry, TimePoint now) {
+  ManifestHeader header{.key = entry.get_key(), .path = entry.state.path};
+  if (entry.segment->published_at) header.age = now - *entry.segment->published_at;
   return build_manifest_frame(header, entry.segment->get_manifest()->packet);
 }
 
@@ -123,7 +110,7 @@ unsigned UnicastDelivery::send_frames(Face& face, unsigned layer, std::size_t ma
   const CachedSegment& segment = *get_entry().segment;
   unsigned count = 0;
   if (std::exchange(needs_manifest_, false)) {
-    Frame manifest = build_manifest_reply(get_entry(), now, is_for_phone);
+    Frame manifest = build_manifest_reply(get_entry(), now);
     if (get_granted_layer_count() == 0) {
       face.send_control_frame(receiver, std::move(manifest));
     } else {

@@ -7,7 +7,7 @@ namespace ridgecast {
 
 class UnicastSender;
 
-Frame build_manifest_reply(const PendingEntry& entry, TimePoint now, bool is_for_phone = true);
+Frame build_manifest_reply(const PendingEntry& entry, TimePoint now);
 Frame build_symbol_reply(const Manifest& manifest, unsigned block, unsigned symbol, Buffer bytes);
 
 /// One neighbour's demand for a segment, and the packets that it has yet to be sent.

@@ -1,5 +1,7 @@
 #include "forwarder/unicast_sender.hpp"
 
+#include "forwarder/base_burst.hpp"
+
 namespace ridgecast {
 namespace {
 
@@ -26,6 +28,17 @@ bool is_worth_a_burst(const UnicastDelivery& delivery, unsigned layer, bool is_c
   if (is_cut_through) return delivery.get_sendable_count(layer) > 0;
   const bool is_paced = layer >= std::max<unsigned>(delivery.terms.playback_layer_count, 1);
   return is_paced && delivery.get_sendable_count(layer) >= kMaxBlockPackets;
+}
+
+std::pair<float, TimePoint> rank_base_layer(const UnicastDelivery& delivery, const Face& face) {
+  const PendingEntry& entry = delivery.get_entry();
+  // Deadlines and urgency change as requests are renewed, which would interleave long bursts.
+  if (delivery.terms.playback_layer_count > 0 && !delivery.is_for_phone &&
+      has_long_base_burst(*entry.state.stream, face)) {
+    if (const auto published_at = entry.state.estimate_publication_time(entry.segment_number))
+      return {1, *published_at};
+  }
+  return {delivery.terms.is_urgent ? 0 : 1, delivery.terms.expiry};
 }
 
 }  // namespace
@@ -116,8 +129,6 @@ std::optional<Priority> UnicastSender::select_batch() {
   selected_.reset();
   if (active_deliveries_.empty() || face_.get_window().is_probing()) return std::nullopt;
   const ChannelMonitor& monitor = face_.get_monitor();
-  const bool is_cut_through =
-      monitor.get_busy_ratio() < kCutThroughBusyRatio || !context_.options.use_batching;
   std::vector<UnicastDelivery*> finished;
   std::erase_if(active_deliveries_, [&](UnicastDelivery* delivery) {
     const std::optional<unsigned> layer = delivery->find_unsent_layer();
@@ -130,7 +141,7 @@ std::optional<Priority> UnicastSender::select_batch() {
     // A phone has walked away, but a pole may only be hearing a hidden sender.
     if (is_unreachable)
       delivery->not_before = delivery->requested_at = context_.now() + kUnreachablePause;
-    delivery->is_active = is_worth_a_burst(*delivery, *layer, is_cut_through);
+    delivery->is_active = is_worth_a_burst(*delivery, *layer, can_cut_through(*delivery));
     if (!delivery->is_active) return true;
     const std::optional<Batch> batch = plan_batch(*delivery, *layer);
     if (batch && (!selected_ || std::tie(batch->priority, batch->rank) <
@@ -141,6 +152,12 @@ std::optional<Priority> UnicastSender::select_batch() {
   for (UnicastDelivery* delivery : finished) erase_delivery(*delivery);
   if (!selected_) return std::nullopt;
   return selected_->priority;
+}
+
+bool UnicastSender::can_cut_through(const UnicastDelivery& delivery) const {
+  return !context_.options.use_batching ||
+         (face_.get_monitor().get_busy_ratio() < kCutThroughBusyRatio &&
+          !has_long_base_burst(*delivery.get_entry().state.stream, face_));
 }
 
 std::optional<UnicastSender::Batch> UnicastSender::plan_batch(UnicastDelivery& delivery,
@@ -178,7 +195,7 @@ std::optional<UnicastSender::Batch> UnicastSender::plan_batch(UnicastDelivery& d
   if (is_delay_critical(delivery, layer))
     admission_.record_queue_delay(layer, now - delivery.not_before);
   if (layer == 0)
-    return Batch{Priority::base_layer, {terms.is_urgent ? 0 : 1, terms.expiry}, &delivery, layer};
+    return Batch{Priority::base_layer, rank_base_layer(delivery, face_), &delivery, layer};
   // Part of a layer is worthless, so one that cannot finish in time is not sent at all.
   if (now + from_seconds(delivery.get_sendable_count(layer) * face_.get_frame_seconds(false)) >
       terms.expiry)

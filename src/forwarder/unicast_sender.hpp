@@ -47,6 +47,7 @@ class UnicastSender final : public TrafficSource {
     unsigned layer = 0;
   };
 
+  bool can_cut_through(const UnicastDelivery& delivery) const;
   std::optional<Batch> plan_batch(UnicastDelivery& delivery, unsigned layer);
   TimePoint get_next_transfer_time() const;
   /// Returns true if a long wait of `layer` means that enhancement layers must give way.

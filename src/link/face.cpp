@@ -12,6 +12,8 @@ constexpr double kQueueTargetSeconds = 3.5e-3;
 constexpr double kQueueTargetAggregateCount = 1.1;
 
 constexpr std::size_t kMinProbedFrameCount = 4;
+/// With no aggregation, a probe costs much less than a failed frame only on a very slow link.
+constexpr double kMinProbedFrameSeconds = 2e-3;
 /// A small frame counts as this much of a full one, which allows for its retries on a slow link.
 constexpr double kMinSizeRatio = 0.3;
 
@@ -153,14 +155,16 @@ TrafficSource* Face::select_source() {
 }
 
 bool Face::try_start_burst(LinkAddress destination, std::size_t frame_count) {
-  if (std::min(frame_count, get_properties().aggregation_frames) < kMinProbedFrameCount ||
-      get_monitor().get_failure_ratio() == 0 ||
+  const Duration burst_time =
+      from_seconds(static_cast<double>(frame_count) * get_frame_seconds(false));
+  const bool is_worth_a_probe = frame_count >= kMinProbedFrameCount &&
+                                (get_properties().aggregation_frames >= kMinProbedFrameCount ||
+                                 get_frame_seconds(false) >= kMinProbedFrameSeconds);
+  if (!is_worth_a_probe || get_monitor().get_failure_ratio() == 0 ||
       window_.is_confirmed(destination, environment_.now()))
     return true;
   transmit_frame(destination, {});
-  window_.start_probe(destination,
-                      from_seconds(static_cast<double>(frame_count) * get_frame_seconds(false)),
-                      environment_.now());
+  window_.start_probe(destination, burst_time, environment_.now());
   return false;
 }
 

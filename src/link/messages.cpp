@@ -13,7 +13,7 @@ constexpr std::uint8_t kHasManifestFlag = 4;
 constexpr std::uint8_t kAfterBroadcastFlag = 8;
 constexpr Duration kUnknownAge = 65535ms;
 
-using HeaderBytes = boost::container::static_vector<std::uint8_t, 16>;
+using HeaderBytes = boost::container::static_vector<std::uint8_t, kMaxHeaderSize>;
 
 template <typename Writer>
 void write_key(Writer& writer, SegmentKey key) {
@@ -75,12 +75,14 @@ Frame build_manifest_frame(const ManifestHeader& header, Buffer manifest) {
   ByteWriter writer(body);
   write_key(writer, header.key);
   write_milliseconds(writer, header.age.value_or(kUnknownAge));
+  write_milliseconds(writer, header.path.transit_time);
+  writer.write_integer(header.path.first_segment);
   return build_frame(MessageType::manifest, body, std::move(manifest));
 }
 
 std::optional<ManifestHeader> decode_manifest_header(ByteSpan body) {
   ByteReader reader(body);
-  ManifestHeader header{read_key(reader), read_milliseconds(reader)};
+  ManifestHeader header{read_key(reader), read_milliseconds(reader), {read_milliseconds(reader), reader.read_integer<SegmentNumber>()}};
   if (header.age == kUnknownAge) header.age.reset();
   return accept_if_complete(reader, header);
 }

@@ -3,11 +3,15 @@
 #include "base/identifiers.hpp"
 #include "base/result.hpp"
 #include "base/time.hpp"
+#include "base/live_path.hpp"
 #include "link/link_device.hpp"
 
 // The messages of the block transport. docs/link-protocol.md gives their wire formats.
 
 namespace ridgecast {
+
+/// The largest encoded SymbolHeader, ManifestHeader or BlockStatus.
+inline constexpr std::size_t kMaxHeaderSize = 20;
 
 /// Bit i stands for packet i of a block.
 using PacketMask = std::uint64_t;
@@ -35,6 +39,7 @@ struct ManifestHeader {
   SegmentKey key;
   /// The time since a live segment was published, if the sender knows it.
   std::optional<Duration> age;
+  LivePath path;
 };
 
 /// Asks for one segment, and replaces the sender's earlier request for it.

@@ -58,6 +58,12 @@ bool BackboneRouter::is_route_lossy(NodeId destination) const {
   return route && route->next_hop && route->cost >= route->next_hop->estimator.get_min_lossy_cost();
 }
 
+Duration BackboneRouter::estimate_path_airtime(NodeId source) const {
+  const Route* route = routes_.find_route(source);
+  // Unlike the cost, the feasibility distance has no penalties for recent outages.
+  return route != nullptr && route->next_hop != nullptr ? route->distance.cost * 1us : 0us;
+}
+
 void BackboneRouter::set_viewer_count(std::size_t viewer_count) {
   for (auto& [face, sender] : beacon_senders_) sender.set_viewer_count(viewer_count);
 }

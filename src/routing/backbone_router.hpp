@@ -29,6 +29,7 @@ class BackboneRouter final : public RouterBase {
     return selector_.select_next_hop(destination, stream, excluded);
   }
   bool is_route_lossy(NodeId destination) const override;
+  Duration estimate_path_airtime(NodeId source) const override;
   void set_stream_viewer_count(StreamId stream, NodeId origin, double viewer_count) override {
     trees_.set_viewer_count(stream, origin, viewer_count);
   }

@@ -74,6 +74,9 @@ class Router {
   virtual bool is_successor(NodeId destination, Neighbor neighbor) const = 0;
   /// Returns true if the route to `destination` costs as much as a link that loses most frames.
   virtual bool is_route_lossy(NodeId /*destination*/) const { return false; }
+  /// Returns the channel time that one full frame takes on all hops from `source` together; zero
+  /// with no route.
+  virtual Duration estimate_path_airtime(NodeId /*source*/) const { return {}; }
   /// Records that this node receives or originates `stream`. The record lasts a few seconds.
   virtual void mark_stream_carried(StreamId stream, NodeId origin) = 0;
   /// Records that phones or local clients watch `stream` here, so that this node stays in the tree

@@ -1,0 +1,16 @@
+#pragma once
+
+#include "base/identifiers.hpp"
+#include "base/time.hpp"
+
+namespace ridgecast {
+
+/// How a live feed reaches a pole.
+struct LivePath {
+  /// About the longest recent time from a segment's publication to its arrival.
+  Duration transit_time{};
+  /// The pole has been requesting the feed since this segment; kAnySegment if it has not.
+  SegmentNumber first_segment = kAnySegment;
+};
+
+}  // namespace ridgecast

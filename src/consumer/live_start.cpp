@@ -1,0 +1,65 @@
+#include "consumer/live_start.hpp"
+
+#include <cmath>
+
+// journal/slow-links.md has the measurements behind these constants.
+
+namespace ridgecast {
+namespace {
+
+/// Enough for a segment to cross the mesh in kFastTransitTime, and to survive a failover.
+constexpr Duration kMinTargetLag = 3400ms;
+constexpr Duration kFastTransitTime = 400ms;
+/// A segment may have to wait for the one ahead of it at each hop.
+constexpr double kLagPerTransitTime = 3;
+/// With a segment's own duration, the delay from the camera stays under 8 s.
+constexpr Duration kMaxTargetLag = 5800ms;
+/// Starting on a segment boundary adds up to one segment duration to this lag.
+constexpr Duration kMaxInitialLag = 3800ms;
+/// The first segment of a new feed waits only this long, since the viewer is waiting too.
+constexpr Duration kMinFirstSegmentLag = 1200ms;
+
+/// How long a viewer waits for the target lag: on a fast path, on any path that already carries the
+/// feed, and as the first viewer behind a slow path.
+constexpr Duration kFastStartDelay = 700ms;
+constexpr Duration kMaxStartDelay = 1850ms;
+constexpr Duration kMaxColdStartDelay = 3800ms;
+constexpr Duration kSlowTransitTime = 1200ms;
+
+}  // namespace
+
+LiveStart::LiveStart(SegmentNumber reference, TimePoint published_at, LivePath path)
+    : origin_time_(published_at - std::int64_t{reference} * kSegmentDuration),
+      path_(path),
+      target_lag_(std::clamp(
+          kMinTargetLag +
+              from_seconds(kLagPerTransitTime * to_seconds(path.transit_time - kFastTransitTime)),
+          kMinTargetLag, kMaxTargetLag)) {}
+
+bool LiveStart::is_path_slow() const { return path_.transit_time > kSlowTransitTime; }
+
+std::int64_t LiveStart::choose_segment(TimePoint now) const {
+  const Duration lag = std::min(target_lag_ - kFastStartDelay, kMaxInitialLag);
+  const auto segment = static_cast<std::int64_t>(
+      std::floor(to_seconds(now - lag - origin_time_) / to_seconds(kSegmentDuration)));
+  // A slow path has no room for a backlog, so the viewer waits in place of fetching one.
+  return is_path_slow() && segment < path_.first_segment ? segment + 1 : segment;
+}
+
+StartWindow LiveStart::choose_window(std::int64_t segment, TimePoint requested_at,
+                                     Random& random) const {
+  const TimePoint published_at = origin_time_ + segment * kSegmentDuration;
+  const bool is_cold = segment <= path_.first_segment && path_.transit_time > kFastTransitTime;
+  const Duration max_delay =
+      is_cold && is_path_slow()
+          ? kMaxColdStartDelay
+          : std::clamp(target_lag_ - kMaxInitialLag, kFastStartDelay, kMaxStartDelay);
+  // Without the jitter, all delayed sessions would request each segment at the same instant.
+  const Duration lag =
+      std::min(target_lag_ + random.draw_duration(0s, kFastStartDelay), kMaxTargetLag);
+  return {
+      std::clamp(requested_at + max_delay, published_at + kMinFirstSegmentLag, published_at + lag),
+      is_cold ? requested_at + kMaxColdStartDelay : TimePoint{}};
+}
+
+}  // namespace ridgecast

@@ -1,0 +1,36 @@
+#pragma once
+
+#include "base/random.hpp"
+#include "content/segment_transport.hpp"
+
+namespace ridgecast {
+
+/// Playback starts within this window, as soon as the second segment has arrived too.
+struct StartWindow {
+  TimePoint earliest;
+  TimePoint latest;
+};
+
+/// Chooses where and when a viewer starts a live feed. That fixes the lag between the publication
+/// and the playback of every later segment, which is all the time that it has to cross the mesh.
+class LiveStart {
+ public:
+  /// Segment `reference` was published at `published_at`.
+  LiveStart(SegmentNumber reference, TimePoint published_at, LivePath path);
+
+  /// Returns the newest segment that is old enough to start with at `now`. It may be negative, or
+  /// beyond the end of a feed that has stopped.
+  std::int64_t choose_segment(TimePoint now) const;
+  /// Returns when to play `segment`, for a viewer who has waited since `requested_at`.
+  StartWindow choose_window(std::int64_t segment, TimePoint requested_at, Random& random) const;
+  /// Returns true if segments take so long that later ones are already on their way.
+  bool is_path_slow() const;
+
+ private:
+  /// The publication time of segment 0.
+  TimePoint origin_time_;
+  LivePath path_;
+  Duration target_lag_;
+};
+
+}  // namespace ridgecast
