@@ -28,6 +28,10 @@ constexpr Duration kSlowTransitTime = 1200ms;
 
 }  // namespace
 
+bool is_fast_path(LivePath path) { return path.transit_time <= kFastTransitTime; }
+
+bool is_slow_path(LivePath path) { return path.transit_time > kSlowTransitTime; }
+
 LiveStart::LiveStart(SegmentNumber reference, TimePoint published_at, LivePath path)
     : origin_time_(published_at - std::int64_t{reference} * kSegmentDuration),
       path_(path),
@@ -36,22 +40,20 @@ LiveStart::LiveStart(SegmentNumber reference, TimePoint published_at, LivePath p
               from_seconds(kLagPerTransitTime * to_seconds(path.transit_time - kFastTransitTime)),
           kMinTargetLag, kMaxTargetLag)) {}
 
-bool LiveStart::is_path_slow() const { return path_.transit_time > kSlowTransitTime; }
-
 std::int64_t LiveStart::choose_segment(TimePoint now) const {
   const Duration lag = std::min(target_lag_ - kFastStartDelay, kMaxInitialLag);
   const auto segment = static_cast<std::int64_t>(
       std::floor(to_seconds(now - lag - origin_time_) / to_seconds(kSegmentDuration)));
-  // A slow path has no room for a backlog, so the viewer waits in place of fetching one.
-  return is_path_slow() && segment < path_.first_segment ? segment + 1 : segment;
+  // The viewer waits for the lag in place of fetching a backlog.
+  return is_slow_path(path_) && segment < path_.first_segment ? segment + 1 : segment;
 }
 
 StartWindow LiveStart::choose_window(std::int64_t segment, TimePoint requested_at,
                                      Random& random) const {
   const TimePoint published_at = origin_time_ + segment * kSegmentDuration;
-  const bool is_cold = segment <= path_.first_segment && path_.transit_time > kFastTransitTime;
+  const bool is_cold = segment <= path_.first_segment && !is_fast_path(path_);
   const Duration max_delay =
-      is_cold && is_path_slow()
+      is_cold && is_slow_path(path_)
           ? kMaxColdStartDelay
           : std::clamp(target_lag_ - kMaxInitialLag, kFastStartDelay, kMaxStartDelay);
   // Without the jitter, all delayed sessions would request each segment at the same instant.

@@ -5,6 +5,11 @@
 
 namespace ridgecast {
 
+/// Returns true if the least lag is enough for `path`.
+bool is_fast_path(LivePath path);
+/// Returns true if `path` takes so long that it probably has no room for a backlog.
+bool is_slow_path(LivePath path);
+
 /// Playback starts within this window, as soon as the second segment has arrived too.
 struct StartWindow {
   TimePoint earliest;
@@ -23,8 +28,6 @@ class LiveStart {
   std::int64_t choose_segment(TimePoint now) const;
   /// Returns when to play `segment`, for a viewer who has waited since `requested_at`.
   StartWindow choose_window(std::int64_t segment, TimePoint requested_at, Random& random) const;
-  /// Returns true if segments take so long that later ones are already on their way.
-  bool is_path_slow() const;
 
  private:
   /// The publication time of segment 0.

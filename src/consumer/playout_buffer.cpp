@@ -11,8 +11,6 @@ constexpr Duration kStartupFetchInterval = 900ms;
 /// the excess, and no longer than kMaxStartupWait in all.
 constexpr unsigned kStartupWaitFactor = 3;
 constexpr Duration kMaxStartupWait = 3100ms;
-/// A request takes at most about this share of its segment's time on the same path.
-constexpr double kRequestTransitShare = 0.5;
 constexpr Duration kRetryInterval = 100ms;
 constexpr Duration kMaxRetryInterval = 1s;
 
@@ -107,12 +105,11 @@ TimePoint PlayoutBuffer::get_start_time() const {
 
 TimePoint PlayoutBuffer::get_request_time(SegmentNumber number, TimePoint due_at) const {
   TimePoint time = due_at - policy_->get_request_lead();
-  if (const auto published_at =
-          context_.transport.estimate_publication_time({stream_->id, number})) {
-    const Duration transit_time = context_.transport.get_live_path(stream_->id).transit_time;
-    time = std::min(time,
-                    *published_at - from_seconds(to_seconds(transit_time) * kRequestTransitShare));
-  }
+  const LivePath path = context_.transport.get_live_path(stream_->id);
+  const auto published_at = context_.transport.estimate_publication_time({stream_->id, number});
+  // A longer lag helps only if the request still reaches the camera in time.
+  if (published_at && !is_fast_path(path))
+    time = std::min(time, *published_at - path.transit_time / 2);
   return std::max(time, due_at - kMaxRequestLifetime);
 }
 

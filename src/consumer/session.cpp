@@ -121,10 +121,13 @@ void Session::find_live_edge() {
 
 void Session::join_live_feed(SegmentNumber reference, TimePoint published_at,
                              SegmentNumber last_segment) {
-  const LiveStart start(reference, published_at, context_.transport.get_live_path(stream_->id));
+  const LivePath path = context_.transport.get_live_path(stream_->id);
+  const LiveStart start(reference, published_at, path);
+  // Behind a slow path, the next segment is already on its way.
+
   const std::int64_t first_segment =
       std::max<std::int64_t>(std::min(start.choose_segment(context_.environment.now()),
-                                      std::int64_t{last_segment} + (start.is_path_slow() ? 1 : 0)),
+                                      std::int64_t{last_segment} + (is_slow_path(path) ? 1 : 0)),
                              first_undelivered_number_);
   // A segment that is merely slow is not abandoned for the next, which would be no quicker.
   const std::int64_t skipped_count = playout_ ? first_segment - playout_->get_next_number() : -1;

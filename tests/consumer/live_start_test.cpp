@@ -1,0 +1,57 @@
+#include "consumer/live_start.hpp"
+
+#include <gmock/gmock.h>
+
+namespace ridgecast {
+namespace {
+
+using testing::AllOf;
+using testing::Each;
+using testing::Field;
+using testing::Ge;
+using testing::Le;
+using testing::Lt;
+
+struct StartChoice {
+  std::int64_t segment = 0;
+  Duration startup{};
+  Duration latest_startup{};
+  Duration lag{};
+};
+
+/// Returns the choices of viewers who tap at each phase of a segment.
+std::vector<StartChoice> list_start_choices(LivePath path) {
+  const LiveStart start(0, TimePoint{}, path);
+  Random random(1);
+  std::vector<StartChoice> choices;
+  for (TimePoint now{100s}; now < TimePoint{102s}; now += 50ms) {
+    const std::int64_t segment = start.choose_segment(now);
+    const StartWindow window = start.choose_window(segment, now, random);
+    const TimePoint started_at = std::max(now, window.earliest);
+    choices.push_back({segment, started_at - now, std::max(started_at, window.latest) - now,
+                       started_at - TimePoint{segment * kSegmentDuration}});
+  }
+  return choices;
+}
+
+TEST(LiveStartTest, FastPathStartsQuicklyWithAShortLag) {
+  EXPECT_THAT(list_start_choices({.transit_time = 100ms}),
+              Each(AllOf(Field(&StartChoice::latest_startup, Le(700ms)),
+                         Field(&StartChoice::lag, AllOf(Ge(3400ms), Le(4700ms))))));
+}
+
+TEST(LiveStartTest, SlowPathThatCarriesTheFeedGetsTheLongestLagOfAGoodSession) {
+  EXPECT_THAT(list_start_choices({.transit_time = 2s, .first_segment = 10}),
+              Each(AllOf(Field(&StartChoice::latest_startup, Lt(2s)),
+                         Field(&StartChoice::lag, AllOf(Ge(5600ms), Lt(6s))))));
+}
+
+TEST(LiveStartTest, FirstViewerOfASlowPathWaitsInPlaceOfFetchingABacklog) {
+  EXPECT_THAT(
+      list_start_choices({.transit_time = 2s}),
+      Each(AllOf(Field(&StartChoice::segment, Ge(49)), Field(&StartChoice::latest_startup, Lt(4s)),
+                 Field(&StartChoice::lag, AllOf(Ge(5600ms), Lt(6s))))));
+}
+
+}  // namespace
+}  // namespace ridgecast
