@@ -8,6 +8,8 @@ namespace {
 constexpr unsigned kPoleQueriesPerSecond = 100;
 constexpr unsigned kCatalogQueryCost = 4;
 constexpr unsigned kMissesPerSecond = 8;
+/// A pole can spread its queries over several neighbours, which share one channel.
+constexpr unsigned kPoleMissCost = 4;
 /// An honest phone backs off at the first refusal; answering the rest would double a flood's
 /// airtime.
 constexpr unsigned kRefusalsPerSecond = 2;
@@ -57,9 +59,11 @@ void PoleResponder::send_reply(Neighbor requester, const QueryRequest& request,
   // The requester repeats its query until this pole is ready.
   if (reply.error == ErrorCode::not_ready) return;
   if (reply.error == ErrorCode::not_found) {
-    if (!miss_quota_.try_consume(requester, context_.environment.now())) {
+    const bool is_pole = context_.is_pole(requester);
+    if (!miss_quota_.try_consume(requester, context_.environment.now(),
+                                 is_pole ? kPoleMissCost : 1)) {
       context_.environment.counters.increment("drop.name_miss_quota");
-      if (!refusal_quota_.try_consume(requester, context_.environment.now())) return;
+      if (is_pole || !refusal_quota_.try_consume(requester, context_.environment.now())) return;
       if (!context_.link.try_admit_refusal(requester)) return;
       reply.error = ErrorCode::quota_exceeded;
     } else if (context_.list_pole_neighbors().empty()) {

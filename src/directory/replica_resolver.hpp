@@ -19,7 +19,7 @@ class ReplicaResolver final : public Resolver {
   bool should_search_neighbors(const Lookup& lookup);
 
   Readiness& readiness_;
-  TokenBucket search_budget_{25ms, 40};
+  TokenBucket search_budget_{250ms, 40};
 };
 
 }  // namespace ridgecast::directory
