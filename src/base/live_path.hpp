@@ -11,6 +11,8 @@ struct LivePath {
   Duration transit_time{};
   /// The pole has been requesting the feed since this segment; kAnySegment if it has not.
   SegmentNumber first_segment = kAnySegment;
+  /// The links are so slow that a base layer alone keeps neighbouring hops waiting.
+  bool has_long_bursts = false;
 };
 
 }  // namespace ridgecast

@@ -7,11 +7,12 @@
 namespace ridgecast {
 namespace {
 
-/// Enough for a segment to cross the mesh in kFastTransitTime, and to survive a failover.
+/// Enough for a segment to cross the mesh in kUsualTransitTime, and to survive a failover.
 constexpr Duration kMinTargetLag = 3400ms;
+constexpr Duration kUsualTransitTime = 1s;
+/// A long burst may have to wait for the one ahead of it at each hop.
 constexpr Duration kFastTransitTime = 400ms;
-/// A segment may have to wait for the one ahead of it at each hop.
-constexpr double kLagPerTransitTime = 3;
+constexpr int kLagPerTransitTime = 3;
 /// With a segment's own duration, the delay from the camera stays under 8 s.
 constexpr Duration kMaxTargetLag = 5800ms;
 /// Starting on a segment boundary adds up to one segment duration to this lag.
@@ -26,19 +27,29 @@ constexpr Duration kMaxStartDelay = 1850ms;
 constexpr Duration kMaxColdStartDelay = 3800ms;
 constexpr Duration kSlowTransitTime = 1200ms;
 
+Duration compute_target_lag(LivePath path) {
+  if (is_fast_path(path)) {
+    return std::clamp(kMinTargetLag + path.transit_time - kUsualTransitTime, kMinTargetLag,
+                      kMaxInitialLag + kFastStartDelay);
+  }
+  return std::min(kMinTargetLag + kLagPerTransitTime * (path.transit_time - kFastTransitTime),
+                  kMaxTargetLag);
+}
+
 }  // namespace
 
-bool is_fast_path(LivePath path) { return path.transit_time <= kFastTransitTime; }
+bool is_fast_path(LivePath path) {
+  return !path.has_long_bursts || path.transit_time <= kFastTransitTime;
+}
 
-bool is_slow_path(LivePath path) { return path.transit_time > kSlowTransitTime; }
+bool is_slow_path(LivePath path) {
+  return path.has_long_bursts && path.transit_time > kSlowTransitTime;
+}
 
 LiveStart::LiveStart(SegmentNumber reference, TimePoint published_at, LivePath path)
     : origin_time_(published_at - std::int64_t{reference} * kSegmentDuration),
       path_(path),
-      target_lag_(std::clamp(
-          kMinTargetLag +
-              from_seconds(kLagPerTransitTime * to_seconds(path.transit_time - kFastTransitTime)),
-          kMinTargetLag, kMaxTargetLag)) {}
+      target_lag_(compute_target_lag(path)) {}
 
 std::int64_t LiveStart::choose_segment(TimePoint now) const {
   const Duration lag = std::min(target_lag_ - kFastStartDelay, kMaxInitialLag);

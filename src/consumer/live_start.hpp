@@ -5,7 +5,7 @@
 
 namespace ridgecast {
 
-/// Returns true if the least lag is enough for `path`.
+/// Returns true if `path` needs no more lag than a quick start gives.
 bool is_fast_path(LivePath path);
 /// Returns true if `path` takes so long that it probably has no room for a backlog.
 bool is_slow_path(LivePath path);

@@ -2,8 +2,6 @@
 
 #include <cmath>
 
-#include "forwarder/base_burst.hpp"
-
 namespace ridgecast {
 namespace {
 
@@ -35,14 +33,14 @@ Duration PollTiming::back_off(Duration timeout, double factor, unsigned exponent
                                to_seconds(2 * timeout + kMaxPollInterval)));
 }
 
-TimePoint PollTiming::defer_until_overdue(const PendingEntry& entry, TimePoint time) const {
+TimePoint PollTiming::defer_until_overdue(const PendingEntry& entry, TimePoint time) {
   if (entry.segment != nullptr || entry.upstream.has_symbols || entry.segment_number == kAnySegment)
     return time;
   const auto published_at = entry.state.estimate_publication_time(entry.segment_number);
   if (!published_at) return time;
   const Duration transit_time = entry.state.path.transit_time;
   // Long bursts wait for each other, so their transit time varies by as much again.
-  const Duration variation = has_long_base_burst(*entry.state.stream, face_) ? transit_time : 0s;
+  const Duration variation = entry.state.path.has_long_bursts ? transit_time : 0s;
   return std::max(time, *published_at + transit_time + variation + kTransitAllowance);
 }
 

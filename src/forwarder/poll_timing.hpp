@@ -28,7 +28,7 @@ class PollTiming {
   /// Returns `timeout` x `factor` ^ `exponent`, with a cap.
   static Duration back_off(Duration timeout, double factor, unsigned exponent);
   /// Returns `time`, or the time at which the entry's live segment is overdue if that is later.
-  TimePoint defer_until_overdue(const PendingEntry& entry, TimePoint time) const;
+  static TimePoint defer_until_overdue(const PendingEntry& entry, TimePoint time);
   Duration get_round_trip_timeout() const;
   /// Scales `busy_channel_timeout`, the timeout on a saturated channel, to the present load.
   Duration get_radio_timeout(Duration busy_channel_timeout) const;

@@ -198,6 +198,9 @@ void Requester::send_request(PendingEntry& entry, const DemandTerms& terms) {
     const double frame_seconds = to_seconds(context_.router.estimate_path_airtime(stream.origin));
     entry.state.record_request(entry.segment_number, compute_base_burst_time(stream, frame_seconds),
                                now);
+    entry.state.path.has_long_bursts =
+        !context_.is_phone() &&
+        has_long_base_burst(stream, context_.link.get_face(upstream.neighbor->face));
   }
   if (request.is_unicast_only) upstream.is_broadcast = false;
   if (upstream.unanswered_count == 0) upstream.waiting_since = now;
@@ -306,9 +309,7 @@ void Requester::on_data_received(PendingEntry& entry, Neighbor sender,
 
 void Requester::on_base_started(const PendingEntry& entry) {
   entry.state.record_arrival(entry.segment_number, entry.upstream.created_at, context_.now());
-  const Face& face = context_.link.get_face(entry.upstream.neighbor->face);
-  if (!context_.is_phone() && has_long_base_burst(*entry.state.stream, face))
-    prefetcher_.prefetch_next_segment(entry, context_.now());
+  if (entry.state.path.has_long_bursts) prefetcher_.prefetch_next_segment(entry, context_.now());
 }
 
 void Requester::on_gap_detected(PendingEntry& entry) {

@@ -77,12 +77,16 @@ Frame build_manifest_frame(const ManifestHeader& header, Buffer manifest) {
   write_milliseconds(writer, header.age.value_or(kUnknownAge));
   write_milliseconds(writer, header.path.transit_time);
   writer.write_integer(header.path.first_segment);
+  writer.write_integer<std::uint8_t>(header.path.has_long_bursts ? 1 : 0);
   return build_frame(MessageType::manifest, body, std::move(manifest));
 }
 
 std::optional<ManifestHeader> decode_manifest_header(ByteSpan body) {
   ByteReader reader(body);
-  ManifestHeader header{read_key(reader), read_milliseconds(reader), {read_milliseconds(reader), reader.read_integer<SegmentNumber>()}};
+  ManifestHeader header{read_key(reader),
+                        read_milliseconds(reader),
+                        {read_milliseconds(reader), reader.read_integer<SegmentNumber>(),
+                         reader.read_integer<std::uint8_t>() != 0}};
   if (header.age == kUnknownAge) header.age.reset();
   return accept_if_complete(reader, header);
 }

@@ -1,9 +1,9 @@
 #pragma once
 
 #include "base/identifiers.hpp"
+#include "base/live_path.hpp"
 #include "base/result.hpp"
 #include "base/time.hpp"
-#include "base/live_path.hpp"
 #include "link/link_device.hpp"
 
 // The messages of the block transport. docs/link-protocol.md gives their wire formats.
@@ -11,7 +11,7 @@
 namespace ridgecast {
 
 /// The largest encoded SymbolHeader, ManifestHeader or BlockStatus.
-inline constexpr std::size_t kMaxHeaderSize = 20;
+inline constexpr std::size_t kMaxHeaderSize = 21;
 
 /// Bit i stands for packet i of a block.
 using PacketMask = std::uint64_t;

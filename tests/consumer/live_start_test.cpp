@@ -40,15 +40,22 @@ TEST(LiveStartTest, FastPathStartsQuicklyWithAShortLag) {
                          Field(&StartChoice::lag, AllOf(Ge(3400ms), Le(4700ms))))));
 }
 
+TEST(LiveStartTest, CongestedFastLinksAddLagButNoStartupTime) {
+  EXPECT_THAT(list_start_choices({.transit_time = 2500ms}),
+              Each(AllOf(Field(&StartChoice::latest_startup, Le(700ms)),
+                         Field(&StartChoice::lag, AllOf(Ge(4500ms), Lt(6s))))));
+}
+
 TEST(LiveStartTest, SlowPathThatCarriesTheFeedGetsTheLongestLagOfAGoodSession) {
-  EXPECT_THAT(list_start_choices({.transit_time = 2s, .first_segment = 10}),
-              Each(AllOf(Field(&StartChoice::latest_startup, Lt(2s)),
-                         Field(&StartChoice::lag, AllOf(Ge(5600ms), Lt(6s))))));
+  EXPECT_THAT(
+      list_start_choices({.transit_time = 2s, .first_segment = 10, .has_long_bursts = true}),
+      Each(AllOf(Field(&StartChoice::latest_startup, Lt(2s)),
+                 Field(&StartChoice::lag, AllOf(Ge(5600ms), Lt(6s))))));
 }
 
 TEST(LiveStartTest, FirstViewerOfASlowPathWaitsInPlaceOfFetchingABacklog) {
   EXPECT_THAT(
-      list_start_choices({.transit_time = 2s}),
+      list_start_choices({.transit_time = 2s, .has_long_bursts = true}),
       Each(AllOf(Field(&StartChoice::segment, Ge(49)), Field(&StartChoice::latest_startup, Lt(4s)),
                  Field(&StartChoice::lag, AllOf(Ge(5600ms), Lt(6s))))));
 }
