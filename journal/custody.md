@@ -123,5 +123,17 @@ left no room for their probes; and a fetch stayed with a publisher behind lossy 
 Treating no down neighbour as lossy (tried together with x128) was worse, with 5 failures in 300: in three of them, links with 88% loss still had
 ordinary costs.
 
+Of 8,000 fresh sweep seeds, only 11925 failed. Seven of its 13 poles flood their neighbours, and half of all frames of that flood
+were our own replies, which go ahead of video:
+
+| change, cumulative | failed runs of that site |
+| --- | --- |
+| none | 6 of 18 |
+| a pole gets 2 replies a second for missing names, not 10; unknown streams cause 4 queries a second, not 40 | 3 of 36 |
+| refusals of unknown streams are limited for each face (not kept) | 1 of 108 |
+| instead, the phones' refusal budget covers those and Nacks on the backbone radio | 0 of 72 |
+
+In the slow fetches that were traced, a base layer took 2.5 s over one hop, so that path had no spare capacity.
+
 On seeds 5,001 to 5,400 of the sweep, audit retries fell from 58 to 1. The mean `custody_ack_ratio.base` of those sites,
 most of which have faults, fell from 0.931 to 0.925, probably because backoff delays the first offer after an outage.

@@ -76,7 +76,12 @@ void Responder::on_request(LinkAddress sender, BlockRequest request) {
 
   const auto delivery = accept_request(sender, is_phone, request);
   if (!delivery) {
-    if (!context_.link.try_admit_refusal({face_.get_id(), sender})) return;
+    // A pole needs every refusal to fail over, unless it asks for streams that do not exist.
+    const bool is_unknown =
+        delivery.error() == ErrorCode::not_ready && context_.directory.is_ready();
+    if ((face_.get_properties().is_access || is_unknown) &&
+        !context_.link.try_admit_refusal({face_.get_id(), sender}))
+      return;
     face_.send_message(sender, MessageType::block_status,
                        encode_block_status({request.key, request.sequence, delivery.error()}));
     return;

@@ -14,7 +14,8 @@ LinkLayer::LinkLayer(Environment& environment, const std::vector<LinkDevice*>& d
 
 bool LinkLayer::try_admit_refusal(Neighbor requester) {
   constexpr std::size_t kBudgetCount = 251;
-  if (!get_properties(requester.face).is_access) return true;
+  const LinkProperties& link = get_properties(requester.face);
+  if (link.is_point_to_point && !link.is_access) return true;
   refusal_budgets_.resize(kBudgetCount, TokenBucket(300ms, 24));
   return refusal_budgets_[hash_value(requester) % kBudgetCount].try_consume(environment_.now());
 }

@@ -1,5 +1,8 @@
 #include "content/sample_site.hpp"
+#include "directory/messages.hpp"
 #include "durability/site_fixture.hpp"
+#include "link/link_layer.hpp"
+#include "link/messages.hpp"
 
 namespace ridgecast::test {
 namespace {
@@ -181,6 +184,28 @@ TEST_F(ResolutionTest, PhoneWithSharingOffAnswersNobody) {
   set_link(holder, 1);
   ASSERT_TRUE(resolve_name(holder, "/site/0"));
   EXPECT_EQ(get_error(resolve_name(add_phone(holder), "/site/0")), ErrorCode::timeout);
+}
+
+TEST_F(ResolutionTest, FloodFromAPoleDrawsFewReplies) {
+  constexpr std::uint32_t kRequestCount = 1000;
+  build_site(2, 0);
+  stop_node(kPublisher);
+  run_for(10s);
+  frame_filter = [&](std::size_t sender, std::size_t, Bytes& wire) {
+    if (sender == 2 && has_message(wire, MessageType::credential)) ++message_count;
+    return true;
+  };
+  const Neighbor target = get_node(1).get_router().list_neighbors().at(0).neighbor;
+  LinkLayer& link = get_node(1).get_link_layer();
+  for (std::uint32_t index = 1; index <= kRequestCount; ++index) {
+    const directory::QueryRequest query{.nonce = index, .query = StreamId{index}};
+    link.send_message(target, MessageType::name_query, directory::encode_message(query));
+    link.send_message(target, MessageType::block_request,
+                      encode_block_request(
+                          {.key = {StreamId{index}}, .playback_layer_count = 1, .lifetime = 1s}));
+    run_for(20ms);
+  }
+  EXPECT_THAT(message_count, testing::AllOf(testing::Gt(0), testing::Lt(kRequestCount / 3)));
 }
 
 TEST_F(ResolutionTest, FloodOfMissingNamesIsThrottledAndHarmsNoOtherPhone) {
