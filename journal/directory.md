@@ -58,3 +58,6 @@ With 10,000 clips, single windows still reached 3.9%. Worst window of each of si
 
 The first three were guesses that reconciliation was inefficient. But the origin sent each frame once, and when all its few
 neighbours missed one, every pole had to pull it.
+
+A review found that the two delays had no bound. A withdrawal can lower the record count, so a pole that missed one
+took its neighbours to be behind for as long as an import lasted. A difference that lasts 8 s is now always reconciled.

@@ -11,6 +11,8 @@ constexpr Duration kCatchUpSummaryInterval = 300ms;
 constexpr Duration kPropagationTime = 2s;
 /// And for this long, what a neighbour has beyond this node is probably still being pushed.
 constexpr Duration kPushGap = 150ms;
+/// Changes may never stop, and a withdrawal or a revocation can lower the record count.
+constexpr Duration kMaxDeferral = 8s;
 constexpr std::size_t kKnownHashCount = 32;
 
 }  // namespace
@@ -62,11 +64,19 @@ bool Replica::should_reconcile(Neighbor neighbor, const Summary& summary) {
   const bool has_unknown_hash = !is_known_hash(summary.root_hash);
   if (!readiness_.is_ready())
     return has_unknown_hash || (summary.is_ready && context_.is_pole(neighbor));
+  if (!has_unknown_hash) difference_start_times_.erase(neighbor);
+  return has_unknown_hash && summary.is_ready && !is_difference_transient(neighbor, summary) &&
+         reconciliation_budget_.try_consume(context_.environment.now());
+}
+
+bool Replica::is_difference_transient(Neighbor neighbor, const Summary& summary) {
   const TimePoint now = context_.environment.now();
+  std::erase_if(difference_start_times_,
+                [&](const auto& item) { return !context_.router.get_neighbor_role(item.first); });
+  const TimePoint started_at = difference_start_times_.try_emplace(neighbor, now).first->second;
   const bool is_behind = summary.record_count < get_summary().record_count;
-  return has_unknown_hash && summary.is_ready &&
-         now >= changed_at_ + (is_behind ? kPropagationTime : kPushGap) &&
-         reconciliation_budget_.try_consume(now);
+  return now < changed_at_ + (is_behind ? kPropagationTime : kPushGap) &&
+         now < started_at + kMaxDeferral;
 }
 
 void Replica::on_request(Neighbor sender, const SyncRequest& request) {
@@ -107,6 +117,7 @@ void Replica::start_reconciliation(Neighbor neighbor) {
 
 void Replica::on_reconciliation_done(const Reconciliation::Outcome& outcome) {
   reconciliation_.reset();
+  if (outcome.summary) difference_start_times_.erase(outcome.neighbor);
   if (outcome.summary && outcome.new_record_count == 0) remember_hash(outcome.summary->root_hash);
   readiness_.on_reconciliation_done(outcome);
 }

@@ -30,6 +30,8 @@ class Replica {
   void on_reply(Neighbor sender, const SyncReply& reply);
   void on_push(Neighbor sender, const RecordPush& push);
   bool should_reconcile(Neighbor neighbor, const Summary& summary);
+  /// Returns true if pushes that are under way probably explain the unknown hash in `summary`.
+  bool is_difference_transient(Neighbor neighbor, const Summary& summary);
   void start_reconciliation(Neighbor neighbor);
   void on_reconciliation_done(const Reconciliation::Outcome& outcome);
 
@@ -47,6 +49,8 @@ class Replica {
   Summary released_summary_;
   /// A neighbour that has missed a push finds its records here, without descending the hash tree.
   boost::circular_buffer<Fingerprint> newest_fingerprints_{FingerprintRange::kChildCount};
+  /// Since when each neighbour has sent only unknown hashes.
+  std::map<Neighbor, TimePoint> difference_start_times_;
   TimePoint changed_at_ = TimePoint::min();
   Readiness readiness_;
   std::optional<Reconciliation> reconciliation_;

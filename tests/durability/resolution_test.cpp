@@ -1,5 +1,6 @@
 #include "content/sample_site.hpp"
 #include "directory/messages.hpp"
+#include "directory/records.hpp"
 #include "durability/site_fixture.hpp"
 #include "link/link_layer.hpp"
 #include "link/messages.hpp"
@@ -77,6 +78,28 @@ TEST_F(ResolutionTest, MissedPushIsRepairedWithoutDescendingTheHashTree) {
   run_for(1s);
   EXPECT_EQ(count_names(1), 1010);
   EXPECT_THAT(message_count, testing::AllOf(testing::Ge(2), testing::Le(4)));
+}
+
+TEST_F(ResolutionTest, MissedWithdrawalArrivesDuringAnImport) {
+  build_site(3, 0);
+  for (const std::uint64_t version : {1, 2}) announce_clip(kPublisher, 0, version);
+  const StreamPtr clip = announce_clip(kPublisher, 0, 3);
+  run_for(10s);
+  ASSERT_TRUE(get_directory(pole_count).find_stream(clip->id));
+  for (int number = 1; number <= 30; ++number) {
+    announce_clip(kPublisher, number);
+    run_for(1s);
+    if (number == 3) {
+      frame_filter = [&](std::size_t, std::size_t receiver, Bytes&) {
+        return receiver != pole_count;
+      };
+      publish_record(1, sign_withdrawal({clip->name, clip->version}, site));
+      run_for(600ms);
+      frame_filter = nullptr;
+      ASSERT_TRUE(get_directory(pole_count).find_stream(clip->id));
+    }
+  }
+  EXPECT_EQ(get_error(get_directory(pole_count).find_stream(clip->id)), ErrorCode::withdrawn);
 }
 
 TEST_F(ResolutionTest, BothSidesOfAPartitionMergeAndThenStopReconciling) {
