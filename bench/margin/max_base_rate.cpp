@@ -15,11 +15,11 @@ constexpr double kRelativeTolerance = 0.01;
 
 /// Returns the rate of base-layer packets that each path can carry beside the same on the others.
 double find_max_packet_kbps(const SitePlan& plan, const std::vector<Path>& paths) {
-  double high = measure_raw_goodput_kbps(plan, paths, 1) / kCapacityFactor;
-  double low = paths.size() == 1 ? high : 0;
+  double low = 0;
+  double high = 1e3 * plan.settings.backbone.unicast_mbps / 2;
   while (high - low > std::max(kRelativeTolerance * high, 1.0)) {
     const double kbps = (low + high) / 2;
-    (measure_raw_goodput_kbps(plan, paths, kbps) >= kCapacityFactor * kbps ? low : high) = kbps;
+    (has_raw_goodput(plan, paths, kCapacityFactor * kbps, kbps) ? low : high) = kbps;
   }
   return low;
 }

@@ -7,6 +7,9 @@ namespace ridgecast {
 
 /// How a live feed reaches a pole.
 struct LivePath {
+  /// A longer wait was an outage, and says nothing about the path.
+  static constexpr Duration kMaxTransitTime = 2500ms;
+
   /// About the longest recent time from a segment's publication to its arrival.
   Duration transit_time{};
   /// The pole has been requesting the feed since this segment; kAnySegment if it has not.

@@ -3,8 +3,6 @@
 namespace ridgecast {
 namespace {
 
-/// A longer wait was an outage, and says nothing about the path.
-constexpr Duration kMaxTransitTime = 2500ms;
 constexpr Duration kMaxRequestGap = 10s;
 
 }  // namespace
@@ -19,9 +17,9 @@ std::optional<TimePoint> StreamState::estimate_publication_time(SegmentNumber se
 }
 
 void StreamState::record_request(SegmentNumber segment, Duration expected_time, TimePoint now) {
-  path.transit_time = std::clamp(expected_time, path.transit_time, kMaxTransitTime);
+  path.transit_time = std::clamp(expected_time, path.transit_time, LivePath::kMaxTransitTime);
   if (now - last_requested_at > kMaxRequestGap) path.first_segment = kAnySegment;
-  if (segment == kAnySegment) return;
+  if (segment == kAnySegment || estimate_publication_time(segment) < now - kMaxRequestGap) return;
   path.first_segment = std::min(path.first_segment, segment);
   last_requested_at = now;
 }
@@ -30,7 +28,7 @@ void StreamState::record_arrival(SegmentNumber segment, TimePoint needed_at, Tim
   const auto published_at = estimate_publication_time(segment);
   if (!published_at) return;
   path.transit_time = std::clamp(now - std::max(*published_at, needed_at),
-                                 path.transit_time * 3 / 4, kMaxTransitTime);
+                                 path.transit_time * 3 / 4, LivePath::kMaxTransitTime);
 }
 
 StreamState::Announcement* StreamState::find_announcement(SegmentNumber segment) {

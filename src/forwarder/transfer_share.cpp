@@ -15,6 +15,7 @@ constexpr double kIdleTransferFactor = 1.6;
 /// Base layers that take more of a channel need idle time too, to get past hidden terminals. At
 /// twice this airtime, transfers all but stop.
 constexpr double kMaxEasyBaseAirtime = 0.18;
+constexpr double kMaxEasySlowBaseAirtime = 0.1;
 constexpr double kMinSlackFactor = 0.01;
 /// With no viewers, those base layers are transfers too.
 constexpr double kMinIdleSlackFactor = 0.5;
@@ -34,7 +35,9 @@ double TransferShare::compute_share(const Conditions& conditions) const {
     return std::max((1 - conditions.playback.airtime) / 2, kStandingTransferShare);
   // A pole's transfers have a deadline; nobody waits for a publisher's backlog.
   const bool is_idle_pole = conditions.is_idle && role_ == NodeRole::relay;
-  const double slack_factor = std::clamp(2 - conditions.playback.base_airtime / kMaxEasyBaseAirtime,
+  const double easy_airtime =
+      link.is_slow_backbone() ? kMaxEasySlowBaseAirtime : kMaxEasyBaseAirtime;
+  const double slack_factor = std::clamp(2 - conditions.playback.base_airtime / easy_airtime,
                                          is_idle_pole ? kMinIdleSlackFactor : kMinSlackFactor, 1.0);
   const double backlog_ratio = is_idle_pole ? 0 : backlog_ratio_;
   return (conditions.is_idle ? kIdleTransferFactor : 1) * slack_factor *

@@ -29,6 +29,8 @@ double LossyOutbox::get_retry_seconds(LinkAddress neighbor, double frame_seconds
 
 bool LossyOutbox::needs_retries(LinkAddress neighbor) const {
   if (is_lossy(neighbor)) return true;
+  // There one hidden burst causes the same run of failures.
+  if (face_.get_properties().is_slow_backbone()) return false;
   // A phone's feedback gate already limits its unanswered frames.
   return face_.get_properties().is_backbone_radio() && face_.get_gate() == nullptr &&
          face_.get_monitor().has_failed_since(face_.get_link_address(neighbor),

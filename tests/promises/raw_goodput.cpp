@@ -9,9 +9,10 @@ namespace {
 constexpr Duration kStep = 1ms;
 constexpr Duration kWindow = 10s;
 constexpr unsigned kWindowCount = 10;
-/// Paces are multiples of this share of the link rate.
-constexpr double kPaceStep = 0.0025;
-constexpr unsigned kPaceCount = 160;
+/// Paces start just above the required goodput, and grow in small steps.
+constexpr double kFirstPaceFactor = 1.002;
+constexpr double kPaceFactor = 1.004;
+constexpr unsigned kPaceCount = 100;
 
 struct RawFlow {
   Path path;
@@ -56,33 +57,29 @@ void run_flows(TestSite& site, std::vector<RawFlow>& flows, Duration duration) {
   }
 }
 
-/// Returns the goodput of the first of `flows`, or `min_kbps` if that is higher.
-double measure_worst_window_kbps(const SitePlan& plan, std::vector<RawFlow> flows,
-                                 double min_kbps) {
+/// Returns true if the first of `flows` delivers `kbps` in every window.
+bool is_goodput_sustained(const SitePlan& plan, std::vector<RawFlow> flows, double kbps) {
   TestSite site({});
   site.plan = plan;
   site.start_network();
   for (std::size_t index = 0; index < plan.faults.size(); ++index)
     site.network->start_fault(index, plan.faults[index]);
   run_flows(site, flows, 2s);
-  double kbps = HUGE_VAL;
-  for (unsigned window = 0; window < kWindowCount && kbps > min_kbps; ++window) {
+  const double min_frame_count = kbps * to_seconds(kWindow) / get_frame_kilobits(plan);
+  for (unsigned window = 0; window < kWindowCount; ++window) {
     flows[0].delivered_count = 0;
     run_flows(site, flows, kWindow);
-    kbps = std::min(kbps, static_cast<double>(flows[0].delivered_count) * get_frame_kilobits(plan) /
-                              to_seconds(kWindow));
+    if (static_cast<double>(flows[0].delivered_count) < min_frame_count) return false;
   }
-  return std::max(kbps, min_kbps);
+  return true;
 }
 
-double measure_best_pace_kbps(const SitePlan& plan, std::vector<RawFlow> flows) {
-  double best_kbps = 0;
-  for (unsigned step = kPaceCount; step > 0; --step) {
-    flows[0].kbps = step * kPaceStep * 1e3 * plan.settings.backbone.unicast_mbps;
-    if (flows[0].kbps <= best_kbps) break;
-    best_kbps = measure_worst_window_kbps(plan, flows, best_kbps);
+bool has_sufficient_pace(const SitePlan& plan, std::vector<RawFlow> flows, double kbps) {
+  flows[0].kbps = kFirstPaceFactor * kbps;
+  for (unsigned step = 0; step < kPaceCount; ++step, flows[0].kbps *= kPaceFactor) {
+    if (is_goodput_sustained(plan, flows, kbps)) return true;
   }
-  return best_kbps;
+  return false;
 }
 
 }  // namespace
@@ -102,17 +99,15 @@ double compute_base_layer_kbps(const SitePlan& plan) {
   return static_cast<double>(byte_count) / bytes_per_kbps;
 }
 
-double measure_raw_goodput_kbps(const SitePlan& plan, const std::vector<Path>& paths,
-                                double competing_kbps) {
+bool has_raw_goodput(const SitePlan& plan, const std::vector<Path>& paths, double kbps,
+                     double competing_kbps) {
   std::vector<RawFlow> flows;
   flows.reserve(paths.size());
   for (const Path& path : paths) flows.push_back({path, competing_kbps});
-  double kbps = HUGE_VAL;
-  for (RawFlow& flow : flows) {
+  return std::ranges::all_of(flows, [&](RawFlow& flow) {
     std::swap(flows[0].path, flow.path);
-    kbps = std::min(kbps, measure_best_pace_kbps(plan, flows));
-  }
-  return kbps;
+    return has_sufficient_pace(plan, flows, kbps);
+  });
 }
 
 }  // namespace ridgecast::testbed

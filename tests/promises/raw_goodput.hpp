@@ -11,8 +11,8 @@ using Path = std::vector<NodeIndex>;
 double compute_base_layer_kbps(const SitePlan& plan);
 
 /// Sends raw full frames along each of `paths` at many paces, while the others carry
-/// `competing_kbps`. Returns the highest goodput that every path reaches in every 10 s window.
-double measure_raw_goodput_kbps(const SitePlan& plan, const std::vector<Path>& paths,
-                                double competing_kbps);
+/// `competing_kbps`. Returns true if each path, at some pace, delivers `kbps` in every 10 s window.
+bool has_raw_goodput(const SitePlan& plan, const std::vector<Path>& paths, double kbps,
+                     double competing_kbps);
 
 }  // namespace ridgecast::testbed

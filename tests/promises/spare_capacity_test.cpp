@@ -1,6 +1,4 @@
-// bench/spare_capacity.py runs the same sites with more seeds and margins.
-
-#include <fmt/core.h>
+// bench/spare_capacity.py does the same for many random sites.
 
 #include "promises/raw_goodput.hpp"
 #include "promises/simulation.hpp"
@@ -15,29 +13,32 @@ SitePlan load_plan(const std::string& name) {
 }
 
 /// The custodians lie on the path, so base custody adds no bytes to those of the base layer.
-double measure_spare_capacity(const SitePlan& plan, const std::vector<Path>& paths) {
+bool has_spare_capacity(const SitePlan& plan, const std::vector<Path>& paths, double ratio) {
   const double base_kbps = compute_base_layer_kbps(plan);
-  const double goodput_kbps = measure_raw_goodput_kbps(plan, paths, base_kbps);
-  fmt::print("raw goodput {:.0f} kbps, base layer {:.0f} kbps\n", goodput_kbps, base_kbps);
-  return goodput_kbps / base_kbps - 1;
+  return has_raw_goodput(plan, paths, (1 + ratio) * base_kbps, base_kbps);
+}
+
+void expect_ten_percent_spare(const SitePlan& plan, const std::vector<Path>& paths) {
+  EXPECT_TRUE(has_spare_capacity(plan, paths, 0.1));
+  EXPECT_FALSE(has_spare_capacity(plan, paths, 0.12));
 }
 
 TEST(SpareCapacityTest, ChainHasTenPercentAndPlaysWithoutAStall) {
   const SitePlan plan = load_plan("chain");
-  EXPECT_NEAR(measure_spare_capacity(plan, {{5, 0, 1, 2, 3, 4}}), 0.11, 0.01);
+  expect_ten_percent_spare(plan, {{5, 0, 1, 2, 3, 4}});
   expect_no_stall(simulate_and_check(plan), kMaxStartup);
 }
 
 TEST(SpareCapacityTest, PathBesideAHiddenFlowHasTenPercentAndPlaysWithoutAStall) {
   const SitePlan plan = load_plan("hidden-flow");
-  EXPECT_NEAR(measure_spare_capacity(plan, {{6, 0, 1, 2}, {7, 3, 4, 5}}), 0.11, 0.01);
+  expect_ten_percent_spare(plan, {{6, 0, 1, 2}, {7, 3, 4, 5}});
   expect_no_stall(simulate_and_check(plan), kMaxStartup);
 }
 
 TEST(SpareCapacityTest, OnlyTheLongerPathHasTenPercentAndPlaysWithoutAStall) {
   const SitePlan plan = load_plan("longer-path");
-  EXPECT_LT(measure_spare_capacity(plan, {{7, 0, 1, 2, 3, 4}}), 0);
-  EXPECT_NEAR(measure_spare_capacity(plan, {{7, 0, 1, 2, 5, 6, 4}}), 0.11, 0.01);
+  EXPECT_FALSE(has_spare_capacity(plan, {{7, 0, 1, 2, 3, 4}}, 0));
+  expect_ten_percent_spare(plan, {{7, 0, 1, 2, 5, 6, 4}});
   expect_no_stall(simulate_and_check(plan), kMaxStartup);
 }
 
