@@ -134,11 +134,12 @@ std::optional<Priority> UnicastSender::select_batch() {
     const std::optional<unsigned> layer = delivery->find_unsent_layer();
     const bool is_unreachable = monitor.has_failed_since(face_.get_link_address(delivery->receiver),
                                                          delivery->requested_at);
-    if (!layer || (is_unreachable && delivery->is_for_phone)) {
+    if (!layer || (is_unreachable && (delivery->is_for_phone || *layer > 0))) {
       finished.push_back(delivery);
       return false;
     }
-    // A phone has walked away, but a pole may only be hearing a hidden sender.
+    // A phone has walked away, but a pole may only be hearing a hidden sender. It keeps its base
+    // layer, and has to request enhancement layers again.
     if (is_unreachable)
       delivery->not_before = delivery->requested_at = context_.now() + kUnreachablePause;
     delivery->is_active = is_worth_a_burst(*delivery, *layer, can_cut_through(*delivery));
