@@ -6,7 +6,9 @@ namespace ridgecast {
 namespace {
 
 constexpr std::size_t kAccessScope = 0;
-constexpr double kCrowdViewerCount = 150;
+/// On the backbone, a viewer counts once for each hop nearby.
+constexpr double kBackboneCrowdSize = 150;
+constexpr double kAccessCrowdSize = 50;
 /// In a larger mesh paths are long, and a flow that is paused has little time to catch up.
 constexpr unsigned kLargeMeshNodeCount = 30;
 constexpr unsigned kMinDenseMeshDegree = 8;
@@ -15,12 +17,16 @@ constexpr Duration kAlertTimeUnit = 10ms;
 /// The interval between the copies of an alert grows by half each time.
 constexpr Duration kFirstAlertInterval = 30ms;
 constexpr Duration kMaxAlertInterval = 200ms;
+/// A pole does not know which neighbours use its access channel, but those find it busy too.
 constexpr double kSharedBusyRatio = 0.5;
+/// One pole's own traffic leaves more idle time than this ratio does.
+constexpr double kContendedBusyRatio = 0.9;
 
-/// A pole does not know which neighbours use its access channel. They harm its base layers mainly
-/// with batches of held broadcasts, and then both poles find the channel busy.
-bool may_share_access_channel(Face& face) {
-  return face.are_broadcasts_held() && face.get_monitor().get_busy_ratio() > kSharedBusyRatio;
+/// Returns true if another pole may be delaying the base layers of access `face`. Its batches of
+/// held broadcasts do so at a lower load than its unicasts.
+bool is_access_contended(Face& face) {
+  return face.get_monitor().get_busy_ratio() >
+         (face.are_broadcasts_held() ? kSharedBusyRatio : kContendedBusyRatio);
 }
 
 }  // namespace
@@ -43,13 +49,15 @@ void BaseDistress::pause_enhancements(Face& face, Duration duration) {
   if (face.get_properties().is_backbone_radio()) {
     const std::size_t hop_count = is_mesh_dense() ? kDenseHopCount : kScopeCount - 1;
     for (std::size_t scope = 1; scope <= hop_count; ++scope) extend_alert(scope, expiry);
-  } else if (may_share_access_channel(face)) {
+  } else if (is_access_contended(face)) {
     extend_alert(kAccessScope, expiry);
   }
 }
 
 bool BaseDistress::is_pause_costly(const Face& face) const {
-  return !face.get_properties().is_backbone || viewer_counts_[face.get_id()] > kCrowdViewerCount ||
+  const double crowd_size =
+      face.get_properties().is_backbone ? kBackboneCrowdSize : kAccessCrowdSize;
+  return viewer_counts_[face.get_id()] > crowd_size ||
          context_.router.list_routes().size() > kLargeMeshNodeCount;
 }
 
@@ -66,7 +74,7 @@ void BaseDistress::on_alert(Neighbor sender, ByteSpan alert) {
   for (std::size_t face = 0; face < face_expiries_.size(); ++face) {
     if (face == sender.face) {
       extend_pause(face, get_expiry(1));
-    } else if (may_share_access_channel(context_.link.get_face(face))) {
+    } else if (context_.link.get_face(face).get_monitor().get_busy_ratio() > kSharedBusyRatio) {
       extend_pause(face, get_expiry(kAccessScope));
     }
   }

@@ -6,15 +6,17 @@ namespace ridgecast {
 namespace {
 
 constexpr Duration kCheckInterval = 100ms;
-/// A base layer is at risk once it has waited this long, and has less than kRiskSlack left.
-constexpr Duration kRiskWait = 700ms;
+/// A base layer is at risk if it has less than kRiskSlack left, and has waited for kRiskWait or a
+/// fifth of what is left.
 constexpr Duration kRiskSlack = 2200ms;
+constexpr Duration kRiskWait = 700ms;
 /// In a crowd, base layers are often that late and a pause is costly. There the threshold is this
-/// value times the channel's busy ratio, and less after a short wait, as for a session's second
-/// segment.
+/// value times the channel's busy ratio, and less after a short wait.
 constexpr Duration kCrowdRiskSlack = 1500ms;
 /// For a driver that reports no busy time.
 constexpr double kAssumedBusyRatio = 0.5;
+/// On a busier channel, no slack above kRiskSlack counts.
+constexpr double kJammedBusyRatio = 0.9;
 /// On a channel that is less busy, enhancement layers are not the obstacle.
 constexpr double kMinBusyRatio = 0.1;
 /// The pause is longer than this by the slack that is missing.
@@ -42,7 +44,7 @@ DeadlineMonitor::DeadlineMonitor(ForwarderContext& context, PendingTable& table,
       }) {}
 
 void DeadlineMonitor::start_checks() {
-  if (!context_.is_phone() && !timer_.is_running()) timer_.start_after(kCheckInterval);
+  if (!timer_.is_running()) timer_.start_after(kCheckInterval);
 }
 
 void DeadlineMonitor::check_entry(const PendingEntry& entry) {
@@ -58,8 +60,8 @@ void DeadlineMonitor::check_demand(const Demand& demand) {
   const PendingEntry& entry = demand.get_entry();
   const auto published_at = entry.state.estimate_publication_time(entry.segment_number);
   const Duration wait = now - std::max(demand.attached_at, published_at.value_or(TimePoint{}));
-  if (wait < kRiskWait) return;
   const Duration slack = demand.terms.expiry - now;
+  if (wait < std::min(kRiskWait, slack / 5)) return;
   if (entry.get_complete_layer_count() > 0) {
     if (Face* face = demand.find_unsent_base_face()) check_slack(*face, wait, slack);
   } else if (is_arrival_expected(entry, now)) {
@@ -68,10 +70,10 @@ void DeadlineMonitor::check_demand(const Demand& demand) {
 }
 
 void DeadlineMonitor::check_slack(Face& face, Duration wait, Duration slack) {
-  if (slack > kRiskSlack) return;
   const double busy_ratio =
       face.has_radio_statistics() ? face.get_monitor().get_busy_ratio() : kAssumedBusyRatio;
-  if (busy_ratio < kMinBusyRatio) return;
+  if (busy_ratio > kJammedBusyRatio) slack = std::min(slack, kRiskSlack);
+  if (busy_ratio < kMinBusyRatio || slack > kRiskSlack) return;
   const Duration min_slack =
       distress_.is_pause_costly(face)
           ? std::min(wait * 3 / 5, from_seconds(busy_ratio * to_seconds(kCrowdRiskSlack)))

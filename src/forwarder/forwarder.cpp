@@ -39,7 +39,8 @@ class Forwarder final : public SegmentTransport {
 
   OperationHandle fetch_segment(FetchRequest request, Callback<Segment> on_done) override {
     if (request.purpose == Purpose::playback) receiver_.prepare_playback(request.stream);
-    monitor_.start_checks();
+    // A phone has nothing to pause until a peer sends it a request.
+    if (!context_.is_phone()) monitor_.start_checks();
     return std::make_unique<LocalFetch>(context_, table_, std::move(request), std::move(on_done));
   }
 
