@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <vector>
 
 #include "base/time.hpp"
 
@@ -25,10 +26,38 @@ class TokenBucket {
     return std::max(now, full_at_ - capacity_);
   }
 
+  /// Returns the tokens that are left. The count is negative while the bucket is overdrawn.
+  double get_token_count(TimePoint now) const {
+    return to_seconds(now + capacity_ - std::max(full_at_, now)) / to_seconds(interval_);
+  }
+
+  /// Takes `count` tokens, even if that overdraws the bucket.
+  void consume_tokens(double count, TimePoint now) {
+    full_at_ = std::max(full_at_, now) + std::chrono::round<Duration>(count * interval_);
+  }
+
  private:
   Duration interval_;
   Duration capacity_;
   TimePoint full_at_ = TimePoint::min();
+};
+
+/// A token bucket for each of any number of keys, in constant memory: keys whose hashes collide
+/// share a bucket. It allocates nothing before its first use.
+class TokenBucketTable {
+ public:
+  TokenBucketTable(std::size_t bucket_count, TokenBucket initial_bucket)
+      : bucket_count_(bucket_count), initial_bucket_(initial_bucket) {}
+
+  TokenBucket& get_bucket(std::size_t hash) {
+    buckets_.resize(bucket_count_, initial_bucket_);
+    return buckets_[hash % bucket_count_];
+  }
+
+ private:
+  std::size_t bucket_count_;
+  TokenBucket initial_bucket_;
+  std::vector<TokenBucket> buckets_;
 };
 
 }  // namespace ridgecast

@@ -16,6 +16,9 @@ constexpr std::size_t kMaxSharedEntryCount = 16;
 constexpr std::size_t kPlaybackReserveDivisor = 8;
 constexpr std::size_t kDistressFreeDivisor = 2;
 constexpr std::uint16_t kMaxPhoneViewerCount = 16;
+/// An honest phone averages one viewer in each segment duration, and claims 16 in a census.
+constexpr Duration kViewerTokenInterval = kSegmentDuration / 3;
+constexpr std::size_t kViewerQuotaBucketCount = 4093;
 /// How long a request for a popular stream waits for others to share a broadcast with.
 constexpr Duration kGatherTime = 500ms;
 constexpr Duration kLateBaseLifetime = 1600ms;
@@ -50,7 +53,8 @@ Responder::Responder(ForwarderContext& context, PendingTable& table, Face& face,
       admission_(context, face, distress),
       broadcast_sender_(context, table, face, admission_),
       unicast_sender_(context, table, face, admission_),
-      merger_(context, face, unicast_sender_, broadcast_sender_) {}
+      merger_(context, face, unicast_sender_, broadcast_sender_),
+      viewer_quotas_(kViewerQuotaBucketCount, {kViewerTokenInterval, 2 * kMaxPhoneViewerCount}) {}
 
 void Responder::on_request(LinkAddress sender, BlockRequest request) {
   // Otherwise a request sent by broadcast would draw a reply from every phone in range.
@@ -64,10 +68,7 @@ void Responder::on_request(LinkAddress sender, BlockRequest request) {
   const bool is_phone = !context_.router.get_neighbor_role({face_.get_id(), sender});
   if (is_phone) {
     request.target = {};
-    request.viewer_count = std::min(request.viewer_count, kMaxPhoneViewerCount);
-    if (request.is_initial() && !request.is_urgent)
-      request.viewer_count =
-          viewer_quota_.admit_viewers(sender, request.viewer_count, context_.now());
+    limit_viewer_count(sender, request);
     if (is_base_nearly_due(request)) on_late_request(sender, request);
     if (merger_.absorb_phone_request(sender, request)) return;
   } else {
@@ -100,6 +101,15 @@ void Responder::on_request(LinkAddress sender, BlockRequest request) {
     unicast_sender_.send_status(**delivery);
   }
   unicast_sender_.on_delivery_updated(**delivery);
+}
+
+void Responder::limit_viewer_count(LinkAddress phone, BlockRequest& request) {
+  request.viewer_count = std::min(request.viewer_count, kMaxPhoneViewerCount);
+  if (!request.is_initial() || request.is_urgent) return;
+  TokenBucket& quota = viewer_quotas_.get_bucket(static_cast<std::size_t>(phone));
+  request.viewer_count = std::min(
+      request.viewer_count, static_cast<std::uint16_t>(quota.get_token_count(context_.now())));
+  quota.consume_tokens(request.viewer_count, context_.now());
 }
 
 void Responder::on_late_request(LinkAddress phone, BlockRequest& request) {

@@ -1,7 +1,6 @@
 #pragma once
 
 #include "forwarder/broadcast_merger.hpp"
-#include "forwarder/viewer_quota.hpp"
 
 namespace ridgecast {
 
@@ -20,6 +19,9 @@ class Responder {
   double get_viewer_count() const { return admission_.get_phone_viewer_count(); }
 
  private:
+  /// Limits the viewers that a phone's request stands for. The count sets prices and the whole
+  /// cell's feedback rate, so one phone must not be able to inflate it.
+  void limit_viewer_count(LinkAddress phone, BlockRequest& request);
   /// Handles a request for a base layer that is nearly due.
   void on_late_request(LinkAddress phone, BlockRequest& request);
   tl::expected<UnicastDelivery*, ErrorCode> accept_request(LinkAddress sender, bool is_phone,
@@ -38,7 +40,7 @@ class Responder {
   BroadcastSender broadcast_sender_;
   UnicastSender unicast_sender_;
   BroadcastMerger merger_;
-  ViewerQuota viewer_quota_;
+  TokenBucketTable viewer_quotas_;
 
   OperationHandle stream_lookup_;
 };

@@ -14,10 +14,9 @@ constexpr Duration kMinCapacityWait = 100ms;
 constexpr Duration kMinBaseSlack = 1500ms;
 /// A paced sender may run this far ahead of its average rate.
 constexpr Duration kPacingBurst = 200ms;
-/// A phone that takes base layers faster than this many viewers would, for longer than
-/// kMaxPlaybackLead allows, is served after all others.
-constexpr double kMaxPlaybackSpeed = 16;
-constexpr Duration kMaxPlaybackLead = 2s;
+/// A phone that takes more base layers than this many viewers would is served after all others.
+constexpr unsigned kMaxPlaybackSpeed = 16;
+constexpr std::size_t kBaseQuotaBucketCount = 1021;
 
 constexpr Duration kUnreachablePause = 80ms;
 
@@ -45,7 +44,12 @@ std::pair<float, TimePoint> rank_base_layer(const UnicastDelivery& delivery, con
 
 UnicastSender::UnicastSender(ForwarderContext& context, PendingTable& table, Face& face,
                              LayerAdmission& admission)
-    : context_(context), table_(table), face_(face), admission_(admission) {
+    : context_(context),
+      table_(table),
+      face_(face),
+      admission_(admission),
+      base_quotas_(kBaseQuotaBucketCount,
+                   {kSegmentDuration / kMaxPlaybackSpeed, kMaxPlaybackSpeed}) {
   face.add_source(*this);
 }
 
@@ -212,13 +216,7 @@ bool UnicastSender::is_delay_critical(const UnicastDelivery& delivery, unsigned 
 
 bool UnicastSender::is_over_quota(const UnicastDelivery& delivery) {
   return delivery.is_for_phone &&
-         get_playback_end(delivery.receiver) > context_.now() + kMaxPlaybackLead;
-}
-
-TimePoint& UnicastSender::get_playback_end(LinkAddress phone) {
-  constexpr std::size_t kBucketCount = 1021;
-  playback_ends_.resize(kBucketCount);
-  return playback_ends_[static_cast<std::size_t>(phone) % kBucketCount];
+         get_base_quota(delivery.receiver).get_token_count(context_.now()) < 0;
 }
 
 void UnicastSender::send_batch(std::size_t max_frame_count) {
@@ -242,10 +240,8 @@ void UnicastSender::send_batch(std::size_t max_frame_count) {
   }
   if (delivery.is_for_phone && selected_->priority <= Priority::base_transfer) {
     const Manifest& manifest = *delivery.get_entry().segment->get_manifest();
-    TimePoint& playback_end = get_playback_end(delivery.receiver);
-    playback_end = std::max(playback_end, now) +
-                   from_seconds(to_seconds(kSegmentDuration) / kMaxPlaybackSpeed * frame_count /
-                                static_cast<double>(manifest.get_packet_count(0)));
+    get_base_quota(delivery.receiver)
+        .consume_tokens(frame_count / static_cast<double>(manifest.get_packet_count(0)), now);
   }
   if (!context_.options.use_priorities) delivery.not_before = now;
   if (selected_->priority == Priority::paced_transfer && admission_.get_transfer_share() < 1) {

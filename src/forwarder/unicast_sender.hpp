@@ -52,8 +52,9 @@ class UnicastSender final : public TrafficSource {
   TimePoint get_next_transfer_time() const;
   /// Returns true if a long wait of `layer` means that enhancement layers must give way.
   bool is_delay_critical(const UnicastDelivery& delivery, unsigned layer) const;
-  /// Returns when `phone` could have played the base layers sent to it, at kMaxPlaybackSpeed.
-  TimePoint& get_playback_end(LinkAddress phone);
+  TokenBucket& get_base_quota(LinkAddress phone) {
+    return base_quotas_.get_bucket(static_cast<std::size_t>(phone));
+  }
 
   ForwarderContext& context_;
   PendingTable& table_;
@@ -65,8 +66,8 @@ class UnicastSender final : public TrafficSource {
   std::vector<UnicastDelivery*> active_deliveries_;
   std::optional<Batch> selected_;
 
-  /// Indexed by a hash of the phone's address, so that the table does not grow with the crowd.
-  std::vector<TimePoint> playback_ends_;
+  /// A token stands for the base layer of one segment.
+  TokenBucketTable base_quotas_;
   /// The paced start and the airtime of the latest batch. The pause after it follows the current
   /// share.
   TimePoint last_transfer_at_;

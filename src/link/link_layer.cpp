@@ -13,11 +13,9 @@ LinkLayer::LinkLayer(Environment& environment, const std::vector<LinkDevice*>& d
 }
 
 bool LinkLayer::try_admit_refusal(Neighbor requester) {
-  constexpr std::size_t kBudgetCount = 251;
   const LinkProperties& link = get_properties(requester.face);
   if (link.is_point_to_point && !link.is_access) return true;
-  refusal_budgets_.resize(kBudgetCount, TokenBucket(300ms, 24));
-  return refusal_budgets_[hash_value(requester) % kBudgetCount].try_consume(environment_.now());
+  return refusal_budgets_.get_bucket(hash_value(requester)).try_consume(environment_.now());
 }
 
 bool LinkLayer::has_failed_since(Neighbor neighbor, TimePoint time) {

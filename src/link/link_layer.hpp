@@ -80,8 +80,7 @@ class LinkLayer final : public MessageLink {
   PacketHandler packet_handler_;
   MessageAuthenticator* authenticator_ = nullptr;
   VerificationFilter filter_;
-  /// Indexed by a hash of the requester, so that the table does not grow with the neighbours.
-  std::vector<TokenBucket> refusal_budgets_;
+  TokenBucketTable refusal_budgets_{251, {300ms, 24}};
 };
 
 }  // namespace ridgecast
