@@ -18,7 +18,12 @@ constexpr std::size_t kDistressFreeDivisor = 2;
 constexpr std::uint16_t kMaxPhoneViewerCount = 16;
 /// An honest phone averages one viewer in each segment duration, and claims 16 in a census.
 constexpr Duration kViewerTokenInterval = kSegmentDuration / 3;
-constexpr std::size_t kViewerQuotaBucketCount = 4093;
+/// Copies of segments count as load, so a flood of requests would price out the whole cell's
+/// enhancement layers. The limit applies once there are more viewers than one phone can claim.
+constexpr Duration kCopyTokenInterval = kSegmentDuration / 12;
+constexpr unsigned kCopyBurstCount = 48;
+constexpr double kMinSharedCellViewerCount = 4;
+constexpr std::size_t kQuotaBucketCount = 4093;
 /// How long a request for a popular stream waits for others to share a broadcast with.
 constexpr Duration kGatherTime = 500ms;
 constexpr Duration kLateBaseLifetime = 1600ms;
@@ -54,7 +59,8 @@ Responder::Responder(ForwarderContext& context, PendingTable& table, Face& face,
       broadcast_sender_(context, table, face, admission_),
       unicast_sender_(context, table, face, admission_),
       merger_(context, face, unicast_sender_, broadcast_sender_),
-      viewer_quotas_(kViewerQuotaBucketCount, {kViewerTokenInterval, 2 * kMaxPhoneViewerCount}) {}
+      viewer_quotas_(kQuotaBucketCount, {kViewerTokenInterval, 2 * kMaxPhoneViewerCount}),
+      copy_quotas_(kQuotaBucketCount, {kCopyTokenInterval, kCopyBurstCount}) {}
 
 void Responder::on_request(LinkAddress sender, BlockRequest request) {
   // Otherwise a request sent by broadcast would draw a reply from every phone in range.
@@ -112,6 +118,12 @@ void Responder::limit_viewer_count(LinkAddress phone, BlockRequest& request) {
   quota.consume_tokens(request.viewer_count, context_.now());
 }
 
+bool Responder::try_admit_copy(LinkAddress phone, const BlockRequest& request) {
+  return request.playback_layer_count == 0 || !request.is_initial() ||
+         copy_quotas_.get_bucket(static_cast<std::size_t>(phone)).try_consume(context_.now()) ||
+         get_viewer_count() < kMinSharedCellViewerCount;
+}
+
 void Responder::on_late_request(LinkAddress phone, BlockRequest& request) {
   admission_.record_late_receiver(phone);
   // No time remains for a held broadcast to fail again.
@@ -144,7 +156,8 @@ tl::expected<UnicastDelivery*, ErrorCode> Responder::accept_request(LinkAddress 
   }
 
   const std::size_t free_count = table_.get_free_count();
-  if (!is_within_quota(sender, is_phone, request.key)) {
+  if (!is_within_quota(sender, is_phone, request.key) ||
+      (is_phone && !try_admit_copy(sender, request))) {
     environment.counters.increment("drop.neighbor_quota");
     return tl::unexpected(ErrorCode::quota_exceeded);
   }

@@ -22,6 +22,8 @@ class Responder {
   /// Limits the viewers that a phone's request stands for. The count sets prices and the whole
   /// cell's feedback rate, so one phone must not be able to inflate it.
   void limit_viewer_count(LinkAddress phone, BlockRequest& request);
+  /// Returns false if `request` asks for one more segment than `phone` could play.
+  bool try_admit_copy(LinkAddress phone, const BlockRequest& request);
   /// Handles a request for a base layer that is nearly due.
   void on_late_request(LinkAddress phone, BlockRequest& request);
   tl::expected<UnicastDelivery*, ErrorCode> accept_request(LinkAddress sender, bool is_phone,
@@ -41,6 +43,7 @@ class Responder {
   UnicastSender unicast_sender_;
   BroadcastMerger merger_;
   TokenBucketTable viewer_quotas_;
+  TokenBucketTable copy_quotas_;
 
   OperationHandle stream_lookup_;
 };

@@ -71,7 +71,9 @@ void expect_viewers_unaffected(const BlockRequest& request, bool is_broadcast = 
     if (plan.nodes[index].group != "faulty") return nullptr;
     return std::make_unique<RequestLoop>(node, request, is_broadcast);
   };
-  expect_no_stall(simulate_and_check(plan, start_service), 2s);
+  const CheckResult result = simulate_and_check(plan, start_service);
+  expect_no_stall(result, 2s);
+  EXPECT_GE(result.summary.at_pointer("/played_kbps/mean").to_number<double>(), 1500);
 }
 
 TEST(FaultyPhoneTest, UrgentUnicastRequestsStallNoViewer) {
