@@ -41,13 +41,14 @@ BaseDistress::BaseDistress(ForwarderContext& context)
     context.router.set_alert_handler(std::bind_front(&BaseDistress::on_alert, this));
 }
 
-void BaseDistress::pause_enhancements(Face& face, Duration duration) {
+void BaseDistress::pause_enhancements(Face& face, Duration duration, unsigned max_hop_count) {
   if (!context_.options.use_admission) return;
   const TimePoint expiry = context_.now() + std::min(duration, kMaxPause);
   extend_pause(face.get_id(), expiry);
   if (context_.is_phone()) return;
   if (face.get_properties().is_backbone_radio()) {
-    const std::size_t hop_count = is_mesh_dense() ? kDenseHopCount : kScopeCount - 1;
+    const unsigned hop_count =
+        std::min(max_hop_count, is_mesh_dense() ? kDenseHopCount : kMaxHopCount);
     for (std::size_t scope = 1; scope <= hop_count; ++scope) extend_alert(scope, expiry);
   } else if (is_access_contended(face)) {
     extend_alert(kAccessScope, expiry);

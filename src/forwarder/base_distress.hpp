@@ -9,11 +9,12 @@ namespace ridgecast {
 class BaseDistress {
  public:
   static constexpr Duration kMaxPause = 2500ms;
+  static constexpr unsigned kMaxHopCount = 3;
 
   explicit BaseDistress(ForwarderContext& context);
 
   /// Pauses enhancement layers around `face` for `duration`, or for kMaxPause if that is shorter.
-  void pause_enhancements(Face& face, Duration duration);
+  void pause_enhancements(Face& face, Duration duration, unsigned max_hop_count = kMaxHopCount);
   bool are_enhancements_paused(const Face& face) const {
     return context_.now() < face_expiries_[face.get_id()];
   }
@@ -24,7 +25,7 @@ class BaseDistress {
 
  private:
   /// Scope 0 is the neighbours' access radios. Scope n is the backbone radios within n hops.
-  static constexpr std::size_t kScopeCount = 4;
+  static constexpr std::size_t kScopeCount = 1 + kMaxHopCount;
 
   /// Returns true if this node has so many neighbours that two hops cover its interference range.
   bool is_mesh_dense() const;

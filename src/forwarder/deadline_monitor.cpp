@@ -13,13 +13,15 @@ constexpr Duration kRiskWait = 700ms;
 /// In a crowd, base layers are often that late and a pause is costly. There the threshold is this
 /// value times the channel's busy ratio, and less after a short wait.
 constexpr Duration kCrowdRiskSlack = 1500ms;
+/// In a crowd, a pause on a channel that is less busy than this covers only one hop.
+constexpr double kCongestedBusyRatio = 0.75;
 /// For a driver that reports no busy time.
 constexpr double kAssumedBusyRatio = 0.5;
 /// On a busier channel, no slack above kRiskSlack counts.
 constexpr double kJammedBusyRatio = 0.9;
 /// On a channel that is less busy, enhancement layers are not the obstacle.
 constexpr double kMinBusyRatio = 0.1;
-/// The pause is longer than this by the slack that is missing.
+/// Outside a crowd, the pause is longer than this by the slack that is missing.
 constexpr Duration kMinRiskPause = 400ms;
 /// A feed with no new segment for this long has probably stopped.
 constexpr Duration kFeedTimeout = 10s;
@@ -74,12 +76,13 @@ void DeadlineMonitor::check_slack(Face& face, Duration wait, Duration slack) {
       face.has_radio_statistics() ? face.get_monitor().get_busy_ratio() : kAssumedBusyRatio;
   if (busy_ratio > kJammedBusyRatio) slack = std::min(slack, kRiskSlack);
   if (busy_ratio < kMinBusyRatio || slack > kRiskSlack) return;
-  const Duration min_slack =
-      distress_.is_pause_costly(face)
-          ? std::min(wait * 3 / 5, from_seconds(busy_ratio * to_seconds(kCrowdRiskSlack)))
-          : kRiskSlack;
-  const Duration shortfall = min_slack - slack;
-  if (shortfall >= 0s) distress_.pause_enhancements(face, kMinRiskPause + shortfall);
+  if (!distress_.is_pause_costly(face)) {
+    distress_.pause_enhancements(face, kMinRiskPause + kRiskSlack - slack);
+  } else if (slack <=
+             std::min(wait * 3 / 5, from_seconds(busy_ratio * to_seconds(kCrowdRiskSlack)))) {
+    distress_.pause_enhancements(face, kMinRiskPause,
+                                 busy_ratio > kCongestedBusyRatio ? BaseDistress::kMaxHopCount : 1);
+  }
 }
 
 }  // namespace ridgecast

@@ -77,14 +77,14 @@ TEST_F(BaseDistressTest, PauseCoversTwoHopsInADenseMesh) {
   EXPECT_THAT(list_paused_nodes(), ElementsAre(4, 5, 6));
 }
 
-TEST_F(BaseDistressTest, LargeMeshPausesLater) {
+TEST_F(BaseDistressTest, LargeMeshPausesLaterAndOneHop) {
   for (int count = 0; count < 30; ++count) mesh.set_link(1, mesh.add_node(NodeRole::relay));
   mesh.run_for(5s);
   const OperationHandle fetch = start_starved_fetch();
   mesh.run_for(1500ms);
   EXPECT_THAT(list_paused_nodes(), IsEmpty());
   mesh.run_for(1s);
-  EXPECT_THAT(list_paused_nodes(), ElementsAre(3, 4, 5, 6));
+  EXPECT_THAT(list_paused_nodes(), ElementsAre(5, 6));
 }
 
 TEST_F(BaseDistressTest, PauseHoldsOnlyEnhancementLayersAndEnds) {
