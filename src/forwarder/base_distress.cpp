@@ -17,6 +17,8 @@ constexpr Duration kAlertTimeUnit = 10ms;
 /// The interval between the copies of an alert grows by half each time.
 constexpr Duration kFirstAlertInterval = 30ms;
 constexpr Duration kMaxAlertInterval = 200ms;
+/// Each alert can destroy a hidden sender's frame, so on a slow link copies are further apart.
+constexpr double kMinFrameCountPerAlert = 100;
 /// A pole does not know which neighbours use its access channel, but those find it busy too.
 constexpr double kSharedBusyRatio = 0.5;
 /// One pole's own traffic leaves more idle time than this ratio does.
@@ -59,7 +61,7 @@ bool BaseDistress::is_pause_costly(const Face& face) const {
   const double crowd_size =
       face.get_properties().is_backbone ? kBackboneCrowdSize : kAccessCrowdSize;
   return viewer_counts_[face.get_id()] > crowd_size ||
-         context_.router.list_routes().size() > kLargeMeshNodeCount;
+         context_.router.get_destination_count() > kLargeMeshNodeCount;
 }
 
 bool BaseDistress::is_mesh_dense() const {
@@ -105,12 +107,15 @@ void BaseDistress::broadcast_alert() {
   Bytes alert;
   for (const TimePoint expiry : scope_expiries_)
     alert.push_back((std::max(expiry, now) - now) / kAlertTimeUnit);
+  Duration interval = alert_interval_;
   for (std::size_t face = 0; face < face_expiries_.size(); ++face) {
-    if (context_.link.get_properties(face).is_backbone_radio())
-      context_.router.broadcast_alert(face, alert);
+    if (!context_.link.get_properties(face).is_backbone_radio()) continue;
+    context_.router.broadcast_alert(face, alert);
+    const double frame_seconds = context_.link.get_face(face).get_frame_seconds(false);
+    interval = std::max(interval, from_seconds(kMinFrameCountPerAlert * frame_seconds));
   }
   alert_timer_.start_after(
-      context_.environment.random.draw_duration(alert_interval_ / 2, alert_interval_ * 3 / 2));
+      context_.environment.random.draw_duration(interval / 2, interval * 3 / 2));
   alert_interval_ = std::min(alert_interval_ * 3 / 2, kMaxAlertInterval);
 }
 

@@ -67,22 +67,35 @@ void DeadlineMonitor::check_demand(const Demand& demand) {
   if (entry.get_complete_layer_count() > 0) {
     if (Face* face = demand.find_unsent_base_face()) check_slack(*face, wait, slack);
   } else if (is_arrival_expected(entry, now)) {
-    check_slack(context_.link.get_face(entry.upstream.neighbor->face), wait, slack);
+    Face& face = context_.link.get_face(entry.upstream.neighbor->face);
+    if (entry.segment == nullptr) return check_unconfirmed_segment(face, wait, slack);
+    check_slack(face, wait, slack);
   }
 }
 
-void DeadlineMonitor::check_slack(Face& face, Duration wait, Duration slack) {
+void DeadlineMonitor::check_unconfirmed_segment(Face& face, Duration wait, Duration slack) {
+  const TimePoint now = context_.now();
+  if (unconfirmed_budget_.get_token_count(now) <= 0) return;
+  const TimePoint start = std::max(unconfirmed_until_, now);
+  unconfirmed_until_ = std::max(start, now + check_slack(face, wait, slack));
+  unconfirmed_budget_.consume_tokens(to_seconds(unconfirmed_until_ - start), now);
+}
+
+Duration DeadlineMonitor::check_slack(Face& face, Duration wait, Duration slack) {
   const double busy_ratio =
       face.has_radio_statistics() ? face.get_monitor().get_busy_ratio() : kAssumedBusyRatio;
   if (busy_ratio > kJammedBusyRatio) slack = std::min(slack, kRiskSlack);
-  if (busy_ratio < kMinBusyRatio || slack > kRiskSlack) return;
+  if (busy_ratio < kMinBusyRatio || slack > kRiskSlack) return 0s;
   if (!distress_.is_pause_costly(face)) {
-    distress_.pause_enhancements(face, kMinRiskPause + kRiskSlack - slack);
-  } else if (slack <=
-             std::min(wait * 3 / 5, from_seconds(busy_ratio * to_seconds(kCrowdRiskSlack)))) {
-    distress_.pause_enhancements(face, kMinRiskPause,
-                                 busy_ratio > kCongestedBusyRatio ? BaseDistress::kMaxHopCount : 1);
+    const Duration pause = kMinRiskPause + kRiskSlack - slack;
+    distress_.pause_enhancements(face, pause);
+    return pause;
   }
+  if (slack > std::min(wait * 3 / 5, from_seconds(busy_ratio * to_seconds(kCrowdRiskSlack))))
+    return 0s;
+  distress_.pause_enhancements(face, kMinRiskPause,
+                               busy_ratio > kCongestedBusyRatio ? BaseDistress::kMaxHopCount : 1);
+  return kMinRiskPause;
 }
 
 }  // namespace ridgecast

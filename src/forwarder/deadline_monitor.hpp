@@ -19,12 +19,18 @@ class DeadlineMonitor {
  private:
   void check_entry(const PendingEntry& entry);
   void check_demand(const Demand& demand);
+  void check_unconfirmed_segment(Face& face, Duration wait, Duration slack);
   /// Pauses enhancement layers around `face` if a base layer has too little `slack` after `wait`.
-  void check_slack(Face& face, Duration wait, Duration slack);
+  /// Returns the duration of the pause.
+  Duration check_slack(Face& face, Duration wait, Duration slack);
 
   ForwarderContext& context_;
   PendingTable& table_;
   BaseDistress& distress_;
+  /// Seconds of pause for segments whose manifest has not arrived. Requesters choose their own
+  /// deadlines, and may go on asking for a segment that never comes.
+  TokenBucket unconfirmed_budget_{20s, 12};
+  TimePoint unconfirmed_until_;
   Timer timer_;
 };
 

@@ -125,6 +125,8 @@ bool Responder::try_admit_copy(LinkAddress phone, const BlockRequest& request) {
 }
 
 void Responder::on_late_request(LinkAddress phone, BlockRequest& request) {
+  // This channel is not to blame for a segment that has not reached the node.
+  if (context_.store.find_segment(request.key) == nullptr) return;
   admission_.record_late_receiver(phone);
   // No time remains for a held broadcast to fail again.
   if (!face_.are_broadcasts_held() || !request.is_after_broadcast ||

@@ -27,6 +27,7 @@ class PhoneRouter final : public RouterBase {
 
   std::vector<NeighborInfo> list_neighbors() const override { return {}; }
   std::vector<RouteInfo> list_routes() const override { return {}; }
+  std::size_t get_destination_count() const override { return 0; }
   bool is_successor(NodeId, Neighbor) const override { return false; }
   std::optional<Neighbor> select_next_hop(NodeId, std::optional<StreamId>,
                                           std::span<const Neighbor>) override {

@@ -116,6 +116,19 @@ TEST_F(BaseDistressTest, UnpublishedSegmentsCauseNoPause) {
   EXPECT_THAT(list_paused_nodes(), IsEmpty());
 }
 
+TEST_F(BaseDistressTest, PausesForASegmentThatNeverArrivesAreLimited) {
+  mesh.frame_filter = [](std::size_t, std::size_t receiver, Bytes& wire) {
+    return receiver != kLastPole ||
+           classify_frame(decode_frame(wire).value()) != TrafficClass::data;
+  };
+  for (int second = 0; second < 25; ++second)
+    ASSERT_FALSE(mesh.fetch_segment(kLastPole, {.stream = clip, .timeout = 1s}));
+  EXPECT_THAT(list_paused_nodes(), ElementsAre(3, 4, 5, 6));
+  const OperationHandle fetch = start_fetch(kLastPole, {.stream = clip, .timeout = 2s});
+  mesh.run_for(1s);
+  EXPECT_LT(measure_download_time(2), 200ms);
+}
+
 TEST_F(BaseDistressTest, MalformedAlertIsDropped) {
   mesh.get_node(1).get_router().broadcast_alert(0, Bytes{255});
   mesh.run_for(100ms);

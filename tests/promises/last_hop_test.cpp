@@ -41,5 +41,33 @@ TEST(LastHopTest, OneRadioFeedsPolesAndPhonesWithOneBroadcast) {
                  550);
 }
 
+TEST(LastHopTest, ViewersOfADeadCameraDoNotLowerOtherFeeds) {
+  const CheckResult result = simulate_and_check(build_site_plan(parse_scenario(R"(
+    duration_s = 110
+    relays.positions = [[0, 0], [80, 0], [160, 0], [240, 0]]
+    cameras = [{ name = "/site/live/main", position = [-50, 0] },
+               { name = "/site/live/river", position = [-50, 5] },
+               { name = "/site/live/ridge", position = [-50, 15] },
+               { name = "/site/dead", position = [-50, 10] }]
+    [[audience]]
+    name = "healthy"
+    count = 16
+    area = { center = [240, 0], radius_m = 20 }
+    watch = ["/site/live/*"]
+    start_s = [10, 20]
+    [[audience]]
+    count = 6
+    area = { center = [240, 0], radius_m = 20 }
+    watch = ["/site/dead"]
+    start_s = [10, 20]
+    [[faults]]
+    at_s = 30
+    action = "kill"
+    target = { role = "publisher", content = "/site/dead" }
+  )")));
+  EXPECT_GE(result.summary.at_pointer("/groups/healthy/played_kbps/mean").to_number<double>(),
+            2000);
+}
+
 }  // namespace
 }  // namespace ridgecast::testbed
