@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 
 #include "base/identifiers.hpp"
 #include "base/random.hpp"
@@ -11,6 +12,14 @@ namespace ridgecast {
 
 enum class RequestOutcome : std::uint8_t { data, refusal, timeout, cancelled };
 
+struct BaseLayerDrop {
+  SegmentKey key;
+  std::size_t face_index = 0;
+  /// For a unicast that expired: its receiver, and how long it had been ready to send.
+  std::optional<LinkAddress> receiver{};
+  Duration wait{};
+};
+
 /// Receives the events that a history needs to check the promises. The default ignores them.
 class NodeObserver {
  public:
@@ -20,8 +29,8 @@ class NodeObserver {
   virtual void on_request_ended(std::uint64_t /*request_id*/, RequestOutcome /*outcome*/) {}
   /// This node began to fetch the lowest `layer_count` layers of `key` for a client.
   virtual void on_layers_requested(SegmentKey /*key*/, unsigned /*layer_count*/) {}
-  /// This node dropped or refused a base layer for lack of capacity on face `face_index`.
-  virtual void on_base_layer_dropped(SegmentKey /*key*/, std::size_t /*face_index*/) {}
+  /// This node dropped or refused a base layer for lack of capacity.
+  virtual void on_base_layer_dropped(const BaseLayerDrop& /*drop*/) {}
   /// This publisher verified the acknowledgement of one layer by `custodian`.
   virtual void on_custody_acknowledged(SegmentKey /*key*/, unsigned /*layer*/,
                                        NodeId /*custodian*/) {}

@@ -12,6 +12,10 @@ enum class NodeId : std::uint64_t {};
 /// One version of one content name: the first 8 bytes of the SHA-256 of the versioned name.
 enum class StreamId : std::uint64_t {};
 
+/// Identifies a device on one link. Every device on the link sees the same value for it.
+enum class LinkAddress : std::uint64_t {};
+inline constexpr LinkAddress kBroadcastAddress{~std::uint64_t{0}};
+
 using SegmentNumber = std::uint32_t;
 /// In a HolderQuery, any segment of the stream; in a block request, the newest of a live feed.
 inline constexpr SegmentNumber kAnySegment = ~SegmentNumber{0};

@@ -242,7 +242,7 @@ void BroadcastSender::on_delivery_updated(BroadcastDelivery& delivery) {
 void BroadcastSender::erase_delivery(BroadcastDelivery& delivery) {
   const SegmentKey key = delivery.get_entry().get_key();
   if (std::erase(active_deliveries_, &delivery) > 0 && delivery.get_due_time(0, context_.now())) {
-    context_.environment.observer.on_base_layer_dropped(key, face_.get_id());
+    context_.environment.observer.on_base_layer_dropped({key, face_.get_id()});
   }
   deliveries_.erase(key);
 }

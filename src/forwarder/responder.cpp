@@ -177,7 +177,7 @@ tl::expected<UnicastDelivery*, ErrorCode> Responder::accept_request(LinkAddress 
     delivery = unicast_sender_.create_delivery(sender, *stream, request);
   if (delivery == nullptr) {
     environment.counters.increment("drop.pending_table_full");
-    if (is_playback) environment.observer.on_base_layer_dropped(request.key, face_.get_id());
+    if (is_playback) environment.observer.on_base_layer_dropped({request.key, face_.get_id()});
     return tl::unexpected(ErrorCode::congestion);
   }
   delivery->is_for_phone = is_phone;

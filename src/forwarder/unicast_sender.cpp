@@ -277,7 +277,9 @@ void UnicastSender::on_delivery_failed(UnicastDelivery& delivery, ErrorCode reas
     const bool was_suspended = context_.now() - delivery.terms.expiry > kMinCapacityWait;
     if (is_base_unsent && !was_suspended &&
         context_.now() - delivery.not_before > kMinCapacityWait) {
-      context_.environment.observer.on_base_layer_dropped(key, face_.get_id());
+      context_.environment.observer.on_base_layer_dropped(
+          {key, face_.get_id(), face_.get_link_address(delivery.receiver),
+           context_.now() - delivery.not_before});
     }
     // The frozen player would only request it again.
     if (is_base_unsent && context_.options.use_priorities &&

@@ -1,13 +1,10 @@
 #pragma once
 
+#include "base/identifiers.hpp"
 #include "base/time.hpp"
 #include "link/frame.hpp"
 
 namespace ridgecast {
-
-/// Identifies a device on one link. Every device on the link sees the same value for it.
-enum class LinkAddress : std::uint64_t {};
-inline constexpr LinkAddress kBroadcastAddress{~std::uint64_t{0}};
 
 struct LinkProperties {
   /// Returns true on a radio that poles share, where some senders are hidden from others.

@@ -53,6 +53,14 @@ class AirtimeLog {
   std::map<std::int64_t, std::vector<const Event*>> enhancement_events_;
 };
 
+/// Returns true if the receiver was down throughout the wait, so that no capacity could reach it.
+bool was_receiver_down(const SiteState& site, const BaseLayerDropped& drop, Duration time) {
+  return drop.receiver &&
+         site.has_fault(*drop.receiver, {time, time}, [&](const PlannedFault& fault) {
+           return is_outage(fault.action) && fault.period.contains(time - drop.wait);
+         });
+}
+
 using DropsBySegment = std::multimap<SegmentReference, const Event*>;
 
 /// Returns a drop that explains why `session` stalled or skipped after playback `index`, or null.
@@ -84,6 +92,7 @@ void check_base_priority(const RunIndex& run, const std::vector<Session>& sessio
   std::optional<AirtimeLog> airtime;
   DropsBySegment drops;
   run.history.visit_events<BaseLayerDropped>([&](const Event& event, const BaseLayerDropped& drop) {
+    if (was_receiver_down(run.site, drop, event.time)) return;
     if (!airtime) airtime.emplace(run);
     if (airtime->was_enhancement_sustained(event, drop.face)) drops.emplace(drop, &event);
   });

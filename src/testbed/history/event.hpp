@@ -101,8 +101,10 @@ BOOST_DESCRIBE_STRUCT(RequestEnded, (), (request, result))
 
 struct BaseLayerDropped : SegmentReference {
   unsigned face = 0;
+  std::optional<NodeIndex> receiver{};
+  Duration wait{};
 };
-BOOST_DESCRIBE_STRUCT(BaseLayerDropped, (SegmentReference), (face))
+BOOST_DESCRIBE_STRUCT(BaseLayerDropped, (SegmentReference), (face, receiver, wait))
 
 /// The peaks are since the node started; the byte counts are since its previous sample.
 struct UsageSample {

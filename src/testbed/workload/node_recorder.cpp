@@ -1,5 +1,7 @@
 #include "testbed/workload/node_recorder.hpp"
 
+#include "testbed/radio/traffic.hpp"
+
 namespace ridgecast::testbed {
 
 std::chrono::seconds NodeRecorder::read_wall_clock() const {
@@ -20,8 +22,10 @@ void NodeRecorder::on_layers_requested(SegmentKey key, unsigned layer_count) {
   record_event(SegmentRequested{to_reference(key), layer_count});
 }
 
-void NodeRecorder::on_base_layer_dropped(SegmentKey key, std::size_t face_index) {
-  record_event(BaseLayerDropped{to_reference(key), static_cast<unsigned>(face_index)});
+void NodeRecorder::on_base_layer_dropped(const BaseLayerDrop& drop) {
+  const auto receiver = drop.receiver ? std::optional(to_node_index(*drop.receiver)) : std::nullopt;
+  record_event(BaseLayerDropped{to_reference(drop.key), static_cast<unsigned>(drop.face_index),
+                                receiver, drop.wait});
 }
 
 void NodeRecorder::on_custody_acknowledged(SegmentKey key, unsigned layer, NodeId custodian) {

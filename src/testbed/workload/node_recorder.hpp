@@ -30,7 +30,7 @@ class NodeRecorder final : public NodeObserver {
   void on_request_started(std::uint64_t request_id, TimePoint deadline) override;
   void on_request_ended(std::uint64_t request_id, RequestOutcome outcome) override;
   void on_layers_requested(SegmentKey key, unsigned layer_count) override;
-  void on_base_layer_dropped(SegmentKey key, std::size_t face_index) override;
+  void on_base_layer_dropped(const BaseLayerDrop& drop) override;
   void on_custody_acknowledged(SegmentKey key, unsigned layer, NodeId custodian) override;
 
   /// The Unix time at which every run starts.

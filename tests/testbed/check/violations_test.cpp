@@ -138,6 +138,8 @@ TEST_F(Limits, DetectsPendingEntriesOrBytesAboveTheCap) {
 /// The viewer stalls on segment 7.
 class BasePriority : public HistoryFixture {
  protected:
+  static constexpr NodeIndex kReceiver = 2;
+
   BasePriority() {
     add_session({10s, 17s});
     play_segments(10s, {kLive, 5}, "11");
@@ -145,7 +147,7 @@ class BasePriority : public HistoryFixture {
     add_event(10s, 0, AirtimeSample{.data = 1ms});
   }
   void add_drop(std::uint32_t segment, NodeIndex competitor, Duration lowest_enhancement_airtime) {
-    add_event(14200ms, 0, BaseLayerDropped{{kLive, segment}});
+    add_event(14200ms, 0, BaseLayerDropped{{kLive, segment}, 0, kReceiver, 1s});
     for (const Duration time : {11s, 12s, 13s, 14s}) {
       add_event(time, competitor,
                 AirtimeSample{.enhancement = time == 11s ? lowest_enhancement_airtime : 500ms});
@@ -166,6 +168,20 @@ TEST_F(BasePriority, NeedsEnhancementTrafficThroughoutFourSeconds) {
 TEST_F(BasePriority, IgnoresTrafficBeyondInterferenceRange) {
   add_drop(7, 3, 500ms);
   EXPECT_THAT(list_broken_promises(), IsEmpty());
+}
+
+TEST_F(BasePriority, IgnoresADropWhoseReceiverWasDownThroughoutTheWait) {
+  add_drop(7, 1, 500ms);
+  add_fault(FaultAction::kill, {13s, 20s}, kReceiver);
+  EXPECT_THAT(list_broken_promises(), IsEmpty());
+}
+
+TEST_F(BasePriority, DetectsADropWhoseReceiverRanDuringPartOfTheWait) {
+  add_drop(7, 1, 500ms);
+  add_fault(FaultAction::pause, {13s, 13500ms}, kReceiver);
+  add_fault(FaultAction::kill, {14s, 20s}, kReceiver);
+  add_fault(FaultAction::jam, {10s, 20s}, kReceiver, 0.5);
+  EXPECT_THAT(list_broken_promises(), ElementsAre(Promise::base_priority));
 }
 
 TEST_F(BasePriority, IgnoresADropThatNoViewerMissed) {
