@@ -84,6 +84,9 @@ fetches, probably because prompt ones leave the live edge in the first poles' ca
 and compete with a viewer's first segments. A standing request for the next segment was not built: it would reach
 the path before the viewers' requests, and pin them to the shortest path instead of the stream's tree.
 
+On a saturated chain at 2 Mbit/s, three exchanges in a row were lost in four of six runs, and a healthy pole was replaced. A pole
+on a slow route now has six intervals. Over 18 seeds, runs with a stall went from 1 to 0, and `custody_ack_ratio.base` from 0.84 to 0.82.
+
 ### A sustained import
 
 A 50 s run at 40 clips a second looked solved, but the full benchmark was not. The publisher's transfer share carries

@@ -6,6 +6,8 @@ namespace {
 constexpr std::size_t kMaxPeerCount = 4096;
 /// After this long without a receipt, a pole's outstanding segments go to another.
 constexpr Duration kSilenceTimeout = 2500ms;
+/// A busy, slow route loses several exchanges in a row. A dead pole loses its route sooner.
+constexpr unsigned kSilentIntervalCount = 6;
 constexpr unsigned kSilentOfferCount = 3;
 constexpr Duration kSilenceBackoff = 10s;
 /// After this long without a receipt, its copies are made again. It outlasts a reboot.
@@ -52,7 +54,7 @@ Duration PeerTable::get_offer_interval(NodeId pole, Duration min_interval) const
 void PeerTable::record_offer(NodeId pole, const Offer& offer, Duration interval) {
   const TimePoint now = context_.environment.now();
   Peer& peer = get_or_add_peer(pole);
-  record_unanswered_offer(peer);
+  record_unanswered_offer(peer, interval);
   peer.next_offer_at = now + apply_backoff(interval, ++peer.unproductive_count);
   if (offer.items.empty()) return;
 
@@ -63,11 +65,13 @@ void PeerTable::record_offer(NodeId pole, const Offer& offer, Duration interval)
   }
 }
 
-void PeerTable::record_unanswered_offer(Peer& peer) {
+void PeerTable::record_unanswered_offer(Peer& peer, Duration interval) {
   const TimePoint now = context_.environment.now();
   if (peer.unanswered_count++ == 0) peer.first_unanswered_at = now;
   const Duration silence = now - peer.first_unanswered_at;
-  if (silence > kSilenceTimeout && peer.unanswered_count > kSilentOfferCount) {
+  if (silence >
+          std::max(kSilenceTimeout, kSilentIntervalCount * std::min(interval, kMaxOfferInterval)) &&
+      peer.unanswered_count > kSilentOfferCount) {
     peer.silent_until = now + kSilenceBackoff;
   }
   if (silence > kLossTimeout && peer.unanswered_count > kLostOfferCount && !peer.is_lost) {

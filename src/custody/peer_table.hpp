@@ -61,7 +61,7 @@ class PeerTable {
 
   Peer& get_or_add_peer(NodeId pole);
   const Peer& get_peer(NodeId pole) const;
-  void record_unanswered_offer(Peer& peer);
+  void record_unanswered_offer(Peer& peer, Duration interval);
   void rank_poles();
 
   const CustodyContext& context_;

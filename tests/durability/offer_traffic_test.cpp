@@ -75,6 +75,19 @@ TEST_F(OfferTrafficTest, SlowRouteGetsFewOffersButFetchesEachSegmentPromptly) {
   wait_until_safe();
 }
 
+TEST_F(OfferTrafficTest, LostReceiptsOnASlowRouteCauseNoFurtherCopy) {
+  unicast_mbps = 4;
+  build_site(6, 0);
+  run_for(5s);
+  const auto feed = start_publication(kPublisher, "/site/main", StreamKind::live);
+  count_feed_offers(*feed, 10s);
+  frame_filter = [](std::size_t, std::size_t receiver, Bytes& wire) {
+    return receiver != kPublisher || std::ranges::search(wire, to_bytes("RCR2")).empty();
+  };
+  count_feed_offers(*feed, 18s);
+  EXPECT_EQ(list_custodians().size(), kCustodyCopyCount);
+}
+
 TEST_F(OfferTrafficTest, OffersBackOffWhileNoTransferProgresses) {
   build_site(3, 0);
   const auto feed = start_publication(kPublisher, "/site/main", StreamKind::live);
