@@ -19,7 +19,9 @@ std::optional<TimePoint> StreamState::estimate_publication_time(SegmentNumber se
 void StreamState::record_request(SegmentNumber segment, Duration expected_time, TimePoint now) {
   path.transit_time = std::clamp(expected_time, path.transit_time, LivePath::kMaxTransitTime);
   if (now - last_requested_at > kMaxRequestGap) path.first_segment = kAnySegment;
-  if (segment == kAnySegment || estimate_publication_time(segment) < now - kMaxRequestGap) return;
+  if (segment == kAnySegment ||
+      estimate_publication_time(segment).value_or(now) < now - kMaxRequestGap)
+    return;
   path.first_segment = std::min(path.first_segment, segment);
   last_requested_at = now;
 }

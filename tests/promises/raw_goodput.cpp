@@ -6,7 +6,8 @@
 namespace ridgecast::testbed {
 namespace {
 
-constexpr Duration kStep = 1ms;
+/// Hops forward what they have received at one of these intervals; either may give more goodput.
+constexpr std::array<Duration, 2> kForwardingIntervals{1ms, 100us};
 constexpr Duration kWindow = 10s;
 constexpr unsigned kWindowCount = 10;
 /// Paces start just above the required goodput, and grow in small steps.
@@ -38,11 +39,11 @@ void forward_frames(TestSite& site, std::vector<RawFlow>& flows, std::uint8_t fl
                    site.plan.settings.backbone.mtu);
 }
 
-/// Sources send whole aggregates, and each hop forwards what it receives at once.
-void run_flows(TestSite& site, std::vector<RawFlow>& flows, Duration duration) {
+/// Sources send whole aggregates, and each hop forwards what it has after each `interval`.
+void run_flows(TestSite& site, std::vector<RawFlow>& flows, Duration interval, Duration duration) {
   const std::size_t aggregate_size = site.plan.settings.backbone.aggregation_frames;
   for (const Duration end = site.now + duration; site.now < end;) {
-    site.run_for(kStep);
+    site.run_for(interval);
     for (std::size_t index = 0; index < flows.size(); ++index) {
       RawFlow& flow = flows[index];
       if (site.now < flow.next_send_time) continue;
@@ -58,17 +59,19 @@ void run_flows(TestSite& site, std::vector<RawFlow>& flows, Duration duration) {
 }
 
 /// Returns true if the first of `flows` delivers `kbps` in every window.
-bool is_goodput_sustained(const SitePlan& plan, std::vector<RawFlow> flows, double kbps) {
+bool is_goodput_sustained(const SitePlan& plan, std::vector<RawFlow> flows, Duration interval,
+                          double kbps) {
   TestSite site({});
   site.plan = plan;
+  site.plan.settings.access_channel_count = 1;  // Idle channels only take time to simulate.
   site.start_network();
   for (std::size_t index = 0; index < plan.faults.size(); ++index)
     site.network->start_fault(index, plan.faults[index]);
-  run_flows(site, flows, 2s);
+  run_flows(site, flows, interval, 2s);
   const double min_frame_count = kbps * to_seconds(kWindow) / get_frame_kilobits(plan);
   for (unsigned window = 0; window < kWindowCount; ++window) {
     flows[0].delivered_count = 0;
-    run_flows(site, flows, kWindow);
+    run_flows(site, flows, interval, kWindow);
     if (static_cast<double>(flows[0].delivered_count) < min_frame_count) return false;
   }
   return true;
@@ -77,7 +80,9 @@ bool is_goodput_sustained(const SitePlan& plan, std::vector<RawFlow> flows, doub
 bool has_sufficient_pace(const SitePlan& plan, std::vector<RawFlow> flows, double kbps) {
   flows[0].kbps = kFirstPaceFactor * kbps;
   for (unsigned step = 0; step < kPaceCount; ++step, flows[0].kbps *= kPaceFactor) {
-    if (is_goodput_sustained(plan, flows, kbps)) return true;
+    for (const Duration interval : kForwardingIntervals) {
+      if (is_goodput_sustained(plan, flows, interval, kbps)) return true;
+    }
   }
   return false;
 }
