@@ -44,4 +44,15 @@ struct BusyMesh : test::TestMesh {
   std::vector<OperationHandle> fetches;
 };
 
+/// Building a mesh costs as much as thousands of inputs, so successive inputs share one.
+template <typename Mesh>
+Mesh& get_shared_mesh() {
+  constexpr std::size_t kInputsPerMesh = 4000;
+  // Never destroyed: at exit, the thread's OpenSSL contexts are destroyed before static objects.
+  static auto& mesh = *new std::optional<Mesh>;
+  static std::size_t input_count = 0;
+  if (input_count++ % kInputsPerMesh == 0) mesh.emplace();
+  return *mesh;
+}
+
 }  // namespace ridgecast::fuzz

@@ -16,8 +16,6 @@ struct Ingress {
 constexpr std::array<Ingress, 4> kIngresses{{{0, 1, 0}, {1, 0, 0}, {2, 1, 1}, {1, 2, 0}}};
 /// With this bit in that byte, the sender adds a valid credential, which no mutation would find.
 constexpr std::size_t kSealFlag = 128;
-/// Building a mesh costs as much as thousands of inputs, so successive inputs share one.
-constexpr std::size_t kInputsPerMesh = 4000;
 
 struct Fixture : BusyMesh {
   std::unique_ptr<ApplicationFace> application =
@@ -77,19 +75,16 @@ std::vector<Buffer> create_seed_inputs() {
 }
 
 void run_input(ByteSpan input) {
-  // Never destroyed: at exit, the thread's OpenSSL contexts are destroyed before static objects.
-  static auto& fixture = *new std::optional<Fixture>;
-  static std::size_t input_count = 0;
   if (input.empty()) return;
-  if (input_count++ % kInputsPerMesh == 0) fixture.emplace();
+  auto& fixture = get_shared_mesh<Fixture>();
 
   const std::size_t selector = input.front() % kSealFlag % (kIngresses.size() + 1);
   if (selector == kIngresses.size()) {
-    fixture->application->receive_packet(input.subspan(1));
+    fixture.application->receive_packet(input.subspan(1));
   } else if (const std::optional<Frame> frame = decode_frame(input.subspan(1))) {
-    receive_frame(*fixture, kIngresses[selector], *frame, input.front() >= kSealFlag);
+    receive_frame(fixture, kIngresses[selector], *frame, input.front() >= kSealFlag);
   }
-  fixture->run_for(2ms);
+  fixture.run_for(2ms);
 }
 
 }  // namespace ridgecast::fuzz
