@@ -24,7 +24,8 @@ class BaseDistress {
   bool is_pause_costly(const Face& face) const;
 
  private:
-  /// Scope 0 is the neighbours' access radios. Scope n is the backbone radios within n hops.
+  /// An alert has the rest of the pause for each scope. Scope 0 is the neighbours' access radios,
+  /// and scope n the backbone radios within n hops.
   static constexpr std::size_t kScopeCount = 1 + kMaxHopCount;
 
   /// Returns true if this node has so many neighbours that two hops cover its interference range.

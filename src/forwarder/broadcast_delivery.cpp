@@ -18,7 +18,9 @@ constexpr unsigned kEncodingBatchSize = 6;
 
 void BroadcastDelivery::on_entry_updated() { sender_.on_delivery_updated(*this); }
 
-void BroadcastDelivery::on_demand_failed(ErrorCode /*reason*/) { sender_.erase_delivery(*this); }
+void BroadcastDelivery::on_demand_failed(ErrorCode reason) {
+  sender_.on_delivery_failed(*this, reason);
+}
 
 void BroadcastDelivery::merge_terms(std::span<UnicastDelivery* const> deliveries, TimePoint now) {
   if (is_finished() || deadline < now) deadline = TimePoint::max();

@@ -239,9 +239,12 @@ void BroadcastSender::on_delivery_updated(BroadcastDelivery& delivery) {
   face_.schedule_poll();
 }
 
-void BroadcastSender::erase_delivery(BroadcastDelivery& delivery) {
+void BroadcastSender::on_delivery_failed(BroadcastDelivery& delivery, ErrorCode reason) {
   const SegmentKey key = delivery.get_entry().get_key();
-  if (std::erase(active_deliveries_, &delivery) > 0 && delivery.get_due_time(0, context_.now())) {
+  const bool is_base_unsent =
+      std::erase(active_deliveries_, &delivery) > 0 && delivery.get_due_time(0, context_.now());
+  if (is_base_unsent && reason == ErrorCode::timeout &&
+      !delivery.has_expired_in_suspension(context_.now())) {
     context_.environment.observer.on_base_layer_dropped({key, face_.get_id()});
   }
   deliveries_.erase(key);

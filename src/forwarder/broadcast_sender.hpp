@@ -32,7 +32,7 @@ class BroadcastSender final : public TrafficSource {
   void send_batch(std::size_t max_frame_count) override;
 
   void on_delivery_updated(BroadcastDelivery& delivery);
-  void erase_delivery(BroadcastDelivery& delivery);
+  void on_delivery_failed(BroadcastDelivery& delivery, ErrorCode reason);
 
  private:
   BroadcastDelivery* create_delivery(const UnicastDelivery& first);

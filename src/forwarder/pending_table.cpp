@@ -6,10 +6,15 @@ namespace ridgecast {
 namespace {
 
 constexpr std::size_t kEntryBytes = sizeof(PendingEntry) + sizeof(SegmentKey) + sizeof(void*);
+constexpr Duration kMaxTimerDelay = 100ms;
 
 }  // namespace
 
 unsigned Demand::get_granted_layer_count() const { return entry_->get_granted_layer_count(terms); }
+
+bool Demand::has_expired_in_suspension(TimePoint now) const {
+  return now - terms.expiry > kMaxTimerDelay;
+}
 
 void Demand::detach_from_entry() {
   PendingEntry* entry = std::exchange(entry_, nullptr);

@@ -42,6 +42,8 @@ class Demand : public boost::intrusive::list_base_hook<> {
   PendingEntry& get_entry() const { return *entry_; }
   /// Returns how many layers the demand gets, under the entry's ceiling.
   unsigned get_granted_layer_count() const;
+  /// Returns true if the expiry is so long ago that the node cannot have been running then.
+  bool has_expired_in_suspension(TimePoint now) const;
 
   DemandTerms terms;
   TimePoint attached_at;

@@ -274,8 +274,7 @@ void UnicastSender::on_delivery_failed(UnicastDelivery& delivery, ErrorCode reas
     const bool is_base_unsent =
         delivery.terms.playback_layer_count > 0 && delivery.find_unsent_layer() == 0U;
     context_.environment.counters.increment("drop.deadline_passed");
-    const bool was_suspended = context_.now() - delivery.terms.expiry > kMinCapacityWait;
-    if (is_base_unsent && !was_suspended &&
+    if (is_base_unsent && !delivery.has_expired_in_suspension(context_.now()) &&
         context_.now() - delivery.not_before > kMinCapacityWait) {
       context_.environment.observer.on_base_layer_dropped(
           {key, face_.get_id(), face_.get_link_address(delivery.receiver),
