@@ -184,3 +184,82 @@ measured these.
 No run had a `base_priority` violation. The crossing suffers a congestion collapse: in the worst runs of 44ff34d,
 two thirds of the unicasts collided and control airtime tripled, with 1% of the airtime spent on enhancement layers.
 Without probing, batching or priorities it was no better, and both baselines collapsed too.
+
+## The check after base distress, live starts and custody batching
+
+A model that wrote none of the node's code read the source changes from eb630e3 to 567036d. Figures are from 567036d
+unless they name another commit.
+
+| defect | effect | outcome |
+| --- | --- | --- |
+| Phones that waited for a dead camera counted as late receivers | The cell's other feeds fell from 2,754 to 978 kbps (86f56f3) | Only a segment whose manifest the pole has counts: 2,750 kbps |
+| The same, when the publisher dies in the middle of a base layer | 619 and 820 kbps in place of 2,808, at 2 of 31 kill times 10 ms apart. The earlier code does it too | Open. Requiring the whole base layer in `Responder::on_late_request` gives 2,804 or more, but has had no fault sweep |
+| A replica took a neighbour with fewer records to be behind, but a withdrawal can lower the count | A pole that missed the withdrawal did not reconcile while clips were being published | The deferral is bounded at 8 s |
+| Renewed requests for a segment that never arrives paused enhancement layers over three hops, with no limit | Not reproduced | A budget, for segments with no manifest |
+| A peer could report any transit time | The longest live lag for its client; not reproduced | Capped at 2.5 s |
+| No fuzz target got past the tag of a routing message | Routing records had never been fuzzed | The `routing` target |
+
+A suspected wrap of an offer's fetch delay was wrong: only custodians send probes, and only publishers have live edges.
+
+Four targets ran for 10 minutes with no report: link_frame 7.3 million inputs, node 9.7, custody 4.2 (it includes the
+decompression of pushes) and routing 0.9. The last reaches the parsers of alerts, airtime reports and holder answers,
+but no answer reached a running search. The parsers of the other three targets had not changed.
+
+The baselines share the live start and the routing. Over four seeds with a quarter of the audience, they moved less
+than seeds differ:
+
+| scenario | strategy | good ratio, before and after | kbps, before and after |
+| --- | --- | --- | --- |
+| slow-backbone | cdn | 0.28, 0.28 | 429, 418 |
+| slow-backbone | ndn | 0.16, 0.18 | 200, 208 |
+| two-fields | cdn | 0.65, 0.64 | 1,244, 1,188 |
+| two-fields | ndn | 0.57, 0.57 | 557, 581 |
+
+### Real processes
+
+The overlapping schedule has 15% loss and two or three faults at once, of 0.3 to 12 s. Once it kills all six poles. It
+withdraws a name with two versions while one pole is dead and another partitioned. It also publishes clips throughout
+the faults, 21 in all, and each was fetched afterwards with no publisher and no cache.
+
+| schedule | seed | faults | requests | violations of promises 1 to 4 | longest gap in a live session, s |
+| --- | --- | --- | --- | --- | --- |
+| one fault at a time | 31 | 12 | 1,811 | 0 | 2.8 |
+| overlapping faults | 32 | 41 | 2,177 | 0 | 13.5 |
+| overlapping faults | 33 | 43 | 2,333 | 0 | 25.7 |
+
+In each gap above 6 s the faults had cut every path from the camera, and playback resumed within 1 s of their end.
+These runs have no radio, so they say nothing about promise 5, and they do not measure the caps of promise 4.
+
+### What counts as a drop for lack of capacity
+
+| event | verdict |
+| --- | --- |
+| The receiver was killed or paused throughout the wait | Excluded, by the check and from the scenario's faults |
+| A broadcast ends in a refusal, or expires while its node is paused | Excluded, as for unicast |
+| The request of a viewer that is already frozen arrives late, and expires | Counted: it has a deadline too, and the viewer stays frozen |
+
+A violation needs enhancement traffic in each of four seconds, so a pause can clear it without saving the base layer.
+Judge pauses by stall ratios too.
+
+### Edited tests
+
+| test | verdict |
+| --- | --- |
+| `CustodyMessagesTest` | Stricter. The size limits moved to the tests of split messages, which check every part |
+| `HolderSearchTest` | Stricter: it also checks the early report of a degraded holder |
+| `AirtimeReportTest`, `NeighborTest`, `SessionTest`, `LiveStartTest` | As strict; only fields, signatures or helpers changed |
+| `BaseDistressTest.LargeMeshPausesLaterAndOneHop` | As strict: an exact set of nodes, for a deliberate change of scope |
+| `FaultyPhoneTest` | Stricter: it also requires 1,500 kbps |
+| `SpareCapacityTest` | As strict: the margin is still between 10% and 12%, with a finer search of paces |
+| `bench/custody/three-days.toml` | Harder: 40 clips a second in place of 4 |
+
+### The calibration of the 10% margin
+
+It follows the definition, and in all six layouts the three nearest poles lie on the path, so base custody adds no bytes.
+Two errors were measured at 86f56f3:
+
+- Hops forwarded only every 1 ms, and paces were 0.25% of the link rate apart. With 100 µs and a third of that step, sites
+  13, 12 and 24 carried 2.0%, 4.6% and 9.1% more. The search now tries both intervals, at paces 0.4% apart.
+- Only the measured flow's goodput is checked, so it may displace its competitor. With both flows at the calibrated rate,
+  the worst window delivered 98%, 94%, 93%, 89% and 79% of it on sites 2, 4, 22, 3 and 14. Sites with two paths can
+  therefore be harder than 10%. This remains.
