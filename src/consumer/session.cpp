@@ -124,7 +124,6 @@ void Session::join_live_feed(SegmentNumber reference, TimePoint published_at,
   const LivePath path = context_.transport.get_live_path(stream_->id);
   const LiveStart start(reference, published_at, path);
   // Behind a slow path, the next segment is already on its way.
-
   const std::int64_t first_segment =
       std::max<std::int64_t>(std::min(start.choose_segment(context_.environment.now()),
                                       std::int64_t{last_segment} + (is_slow_path(path) ? 1 : 0)),
