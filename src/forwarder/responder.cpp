@@ -125,9 +125,10 @@ bool Responder::try_admit_copy(LinkAddress phone, const BlockRequest& request) {
 }
 
 void Responder::on_late_request(LinkAddress phone, BlockRequest& request) {
-  // This channel is not to blame for a segment that has not reached the node.
-  if (context_.store.find_segment(request.key) == nullptr) return;
-  admission_.record_late_receiver(phone);
+  // This channel is not to blame for a base layer that has not reached the node.
+  const CachedSegment* segment = context_.store.find_segment(request.key);
+  if (segment == nullptr) return;
+  if (segment->get_complete_layer_count() > 0) admission_.record_late_receiver(phone);
   // No time remains for a held broadcast to fail again.
   if (!face_.are_broadcasts_held() || !request.is_after_broadcast ||
       unicast_sender_.get_active_count() >= kMaxRepairBacklog)
