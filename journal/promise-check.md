@@ -193,7 +193,7 @@ unless they name another commit.
 | defect | effect | outcome |
 | --- | --- | --- |
 | Phones that waited for a dead camera counted as late receivers | The cell's other feeds fell from 2,754 to 978 kbps (86f56f3) | Only a segment whose manifest the pole has counts: 2,750 kbps |
-| The same, when the publisher dies in the middle of a base layer | 619 and 820 kbps in place of 2,808, at 2 of 31 kill times 10 ms apart. The earlier code does it too | Open. Requiring the whole base layer in `Responder::on_late_request` gives 2,804 or more, but has had no fault sweep |
+| The same, when the publisher dies in the middle of a base layer | 619 and 820 kbps in place of 2,808, at 2 of 31 kill times 10 ms apart. The earlier code does it too | The pole must have the whole base layer (fa86a4a): 2,804 or more |
 | A replica took a neighbour with fewer records to be behind, but a withdrawal can lower the count | A pole that missed the withdrawal did not reconcile while clips were being published | The deferral is bounded at 8 s |
 | Renewed requests for a segment that never arrives paused enhancement layers over three hops, with no limit | Not reproduced | A budget, for segments with no manifest |
 | A peer could report any transit time | The longest live lag for its client; not reproduced | Capped at 2.5 s |
