@@ -33,6 +33,7 @@ class BackboneSelector final : public UpstreamSelector {
   explicit BackboneSelector(ForwarderContext& context) : context_(context) {}
 
   Choice select_upstream(PendingEntry& entry, const DemandTerms& terms) override {
+    if (blocks_better_target(entry, terms)) return tl::unexpected(ErrorCode::no_route);
     UpstreamRequest& upstream = entry.upstream;
     const bool is_target_given = terms.target != NodeId{};
     upstream.target = is_target_given ? terms.target : choose_target(entry);
@@ -124,6 +125,17 @@ class BackboneSelector final : public UpstreamSelector {
     const UpstreamRequest& upstream = entry.upstream;
     return terms.target == NodeId{} && !is_for_viewers(entry, terms) && !upstream.is_target_found &&
            !upstream.failed_target && context_.router.is_route_lossy(upstream.target);
+  }
+
+  /// Returns true if a transfer from a custodian behind a lossy link would hold up a merged one
+  /// that has no need of that link.
+  bool blocks_better_target(const PendingEntry& entry, const DemandTerms& terms) const {
+    return terms.target != entry.state.stream->origin && !is_for_viewers(entry, terms) &&
+           context_.router.is_route_lossy(terms.target) &&
+           std::ranges::any_of(entry.demands, [&](const Demand& demand) {
+             return !entry.is_satisfied(demand.terms) &&
+                    !context_.router.is_route_lossy(demand.terms.target);
+           });
   }
 
   bool should_wait_for_route(const PendingEntry& entry, const DemandTerms& terms) const {

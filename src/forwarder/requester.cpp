@@ -31,12 +31,19 @@ DemandTerms merge_terms(const PendingEntry& entry) {
     return std::pair(target != NodeId{} && target != origin, target);
   };
   for (const Demand& demand : entry.demands) {
+    if (!rank_target(demand.terms.target).first || !entry.is_satisfied(demand.terms))
+      merged.target = std::ranges::max(merged.target, demand.terms.target, {}, rank_target);
+  }
+  const bool is_target_custodian = rank_target(merged.target).first;
+  for (const Demand& demand : entry.demands) {
     const DemandTerms& terms = demand.terms;
     merged.expiry = std::max(merged.expiry, terms.expiry);
-    merged.target = std::ranges::max(merged.target, terms.target, {}, rank_target);
     merged.viewer_count = std::min(merged.viewer_count + terms.viewer_count, 0xffff);
     merged.playback_layer_count = std::max(merged.playback_layer_count, terms.playback_layer_count);
-    merged.transfer_layer_count = std::max(merged.transfer_layer_count, terms.transfer_layer_count);
+    // A custodian refuses the whole request if it lacks a layer that was meant for another holder.
+    if (!is_target_custodian || terms.target == merged.target)
+      merged.transfer_layer_count =
+          std::max(merged.transfer_layer_count, terms.transfer_layer_count);
     merged.established_layer_count =
         std::max(merged.established_layer_count, terms.established_layer_count);
     merged.is_urgent |= terms.is_urgent;

@@ -17,6 +17,8 @@ class RestorationTest : public SiteFixture {
     clip_bytes = get_node(custodians[0]).get_custody_used_bytes();
   }
 
+  NodeId get_id(std::size_t pole) { return get_node(pole).get_config().identity->get_id(); }
+
   std::size_t count_whole_copies() {
     return std::ranges::count_if(list_custodians(), [&](std::size_t pole) {
       return get_node(pole).get_custody_used_bytes() == clip_bytes;
@@ -118,6 +120,26 @@ TEST_F(RestorationTest, CorruptTopLayersDoNotHideAnIntactOne) {
   corrupt_values(custodians[1], "segment/", "\x04");
   corrupt_values(custodians[2], "segment/", "\x04");
   expect_retrievable(pole_count, clip);
+}
+
+TEST_F(RestorationTest, RequestForOneHolderIsNotEnlargedByARequestForAnother) {
+  std::ranges::sort(custodians, {}, [&](std::size_t pole) { return get_id(pole); });
+  // The higher identifier wins when requests merge.
+  corrupt_values(custodians[1], "segment/", "\x04");
+  FetchRequest request{
+      .stream = clip, .purpose = Purpose::transfer, .holder = get_id(custodians[0])};
+  std::size_t other_layer_count = 0;
+  const OperationHandle other = get_node(pole_count)
+                                    .get_transport()
+                                    .fetch_segment(request, [&](const Result<Segment>& segment) {
+                                      other_layer_count = segment.value().layers.size();
+                                    });
+  request.layer_count = 3;
+  request.holder = get_id(custodians[1]);
+  const auto segment = fetch_segment(pole_count, request);
+  ASSERT_TRUE(segment) << segment.error().message;
+  EXPECT_EQ(segment->layers.size(), 3);
+  EXPECT_TRUE(run_until([&] { return other_layer_count == kMaxLayerCount; }, 5s));
 }
 
 TEST_F(RestorationTest, PoleRecoversFromBitRotInEveryValue) {
