@@ -56,6 +56,9 @@ publisher. The nearest pole was then destroyed and not replaced. 230 s later, st
 power and the next two poles were destroyed. A new pole fetched all 1,833 acknowledged layers intact: 119 clips,
 and 221 segments of two feeds.
 
+A third run, on ff41b8a, is in `docs/custody.md`. Its first comparison lacked 8 layers, because `get` discards its output when
+a later, unacknowledged segment is incomplete. A `get` of only the acknowledged part returned them intact.
+
 ## Fewer messages under a backlog
 
 On `scenarios/margin/hidden-flow`, offers, receipts and their hop acknowledgements collided with base layers.
@@ -137,6 +140,13 @@ were our own replies, which go ahead of video:
 | instead, the phones' refusal budget covers those and Nacks on the backbone radio | 0 of 72 |
 
 In the slow fetches that were traced, a base layer took 2.5 s over one hop, so that path had no spare capacity.
+
+Site 549 then still failed 1 of 100 fresh seeds, twice. The traced failures came from merging requests that name different holders:
+
+- A relay asked a custodian of three layers for the four that another demand wanted elsewhere. It refused, and the relay
+  went on refusing every request for that custodian. Only demands for the chosen custodian now set the layer count.
+- The higher identifier wins a merge, so that requests cannot wait for each other in a cycle. A custody transfer over an 88% link thus
+  captured a fetch from a good neighbour. Ranking by cost would allow cycles, so the lossy transfer is refused instead.
 
 On seeds 5,001 to 5,400 of the sweep, audit retries fell from 58 to 1. The mean `custody_ack_ratio.base` of those sites,
 most of which have faults, fell from 0.931 to 0.925, probably because backoff delays the first offer after an outage.
