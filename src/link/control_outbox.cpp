@@ -18,6 +18,15 @@ constexpr unsigned kUnicastReplyBurst = 20;
 /// The driver's queue has to drain before each DTIM beacon.
 constexpr unsigned kMaxQueuedReplyCount = 6;
 
+/// Returns true if a backbone radio gets too little of its channel for its control frames. They
+/// then wait here, where they merge and expire, so that new ones are not seconds late.
+bool is_driver_backlogged(const Face& face) {
+  constexpr std::size_t kMaxQueuedControlCount = 24;
+  const LinkProperties& link = face.get_properties();
+  return link.is_backbone_radio() && link.queue_frames - face.get_free_frame_count() >=
+                                         3 * link.aggregation_frames + kMaxQueuedControlCount;
+}
+
 }  // namespace
 
 ControlOutbox::ControlOutbox(Face& face, Environment& environment, NodeRole role)
@@ -42,7 +51,7 @@ void ControlOutbox::push_frame(LinkAddress destination, Frame frame) {
 void ControlOutbox::flush_frames() {
   drop_expired_frames();
   if (queue_.empty() || (gate_ && !try_pass_gate())) return;
-  while (!queue_.empty() && face_.get_free_frame_count() > 0 &&
+  while (!queue_.empty() && face_.get_free_frame_count() > 0 && !is_driver_backlogged(face_) &&
          (!budget_ || queue_.front().destination == kBroadcastAddress ||
           budget_->try_consume(environment_.now())))
     transmit_front();

@@ -54,6 +54,13 @@ TEST_F(LossyOutboxTest, DriverFailuresDeferFramesBeforeRoutingReportsTheLink) {
   EXPECT_LE(driver_queue.size(), 3);
 }
 
+TEST_F(LossyOutboxTest, ControlFramesWaitOutsideADriverThatDoesNotDrain) {
+  send_full_frames(kGoodNeighbor, 40);
+  EXPECT_EQ(std::exchange(driver_queue, {}).size(), 27);
+  send_full_frames(kGoodNeighbor, 1);
+  EXPECT_EQ(driver_queue.size(), 14);
+}
+
 TEST_F(LossyOutboxTest, DeferredFramesGoOutWhenTheLinkRecovers) {
   link.set_link_lossy({0, kLossyNeighbor}, true);
   send_full_frames(kLossyNeighbor, 10);
