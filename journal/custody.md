@@ -148,5 +148,7 @@ Site 549 then still failed 1 of 100 fresh seeds, twice. The traced failures came
 - The higher identifier wins a merge, so that requests cannot wait for each other in a cycle. A custody transfer over an 88% link thus
   captured a fetch from a good neighbour. Ranking by cost would allow cycles, so the lossy transfer is refused instead.
 
+With both, on fresh seeds, site 549 passed 200 of 200 runs, site 1108 100 of 100 and site 11925 50 of 50. So did 600 fresh sites.
+
 On seeds 5,001 to 5,400 of the sweep, audit retries fell from 58 to 1. The mean `custody_ack_ratio.base` of those sites,
 most of which have faults, fell from 0.931 to 0.925, probably because backoff delays the first offer after an outage.

@@ -82,7 +82,7 @@ TEST_F(OfferTrafficTest, LostReceiptsOnASlowRouteCauseNoFurtherCopy) {
   const auto feed = start_publication(kPublisher, "/site/main", StreamKind::live);
   count_feed_offers(*feed, 10s);
   frame_filter = [](std::size_t, std::size_t receiver, Bytes& wire) {
-    return receiver != kPublisher || std::ranges::search(wire, to_bytes("RCR2")).empty();
+    return receiver != kPublisher || to_string_view(wire).find("RCR2") == std::string_view::npos;
   };
   count_feed_offers(*feed, 18s);
   EXPECT_EQ(list_custodians().size(), kCustodyCopyCount);
