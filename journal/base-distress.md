@@ -101,7 +101,8 @@ The independent check approved those exclusions. They removed none of the three.
 
 Site 1108 then failed in 11 of 30 phases. Its jammed poles had up to 256 frames in their drivers' queues, so their alerts
 left seconds late. Limiting the control frames in that queue gave 2 of 30, and changed neither layer-herding nor
-single-radio over six seeds. The table is older than that limit.
+single-radio over six seeds. With that limit (4fe3199) and the audit, seed 265 of the first 1,000 fails, and 2 of 3,000
+fresh ones. Just before it, at 567036d, none of the first 1,000 or of 5,000 fresh ones did, so a clean sweep of 1,000 is partly luck.
 
 ## Open
 
