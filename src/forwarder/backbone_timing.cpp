@@ -63,8 +63,7 @@ class BackboneTiming final : public PollTiming {
   }
 
   Duration estimate_deaf_time(const Stream& stream) const {
-    const Duration burst =
-        compute_base_burst_time(stream, to_seconds(get_airtime(1)));
+    const Duration burst = compute_base_burst_time(stream, to_seconds(get_airtime(1)));
     const double burst_ratio = to_seconds(burst) / to_seconds(kLongBaseBurst);
     return std::min(from_seconds(to_seconds(kLongDeafTime) * std::pow(burst_ratio, 3)),
                     kMaxDeafTime);

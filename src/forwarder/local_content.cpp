@@ -10,7 +10,8 @@ constexpr Duration kMaxEdgeAge = kSegmentDuration + 1s;
 std::optional<SegmentNumber> find_live_edge(ForwarderContext& context, const PendingEntry& entry,
                                             const DemandTerms& terms) {
   const StreamState& state = entry.state;
-  if (state.edge && context.now() - state.edge->published_at < kMaxEdgeAge + state.path.transit_time)
+  if (state.edge &&
+      context.now() - state.edge->published_at < kMaxEdgeAge + state.path.transit_time)
     return state.edge->segment;
   const bool is_last_resort = context.is_local_node(state.stream->origin) ||
                               context.is_local_node(terms.target) ||

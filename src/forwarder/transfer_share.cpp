@@ -19,6 +19,11 @@ constexpr double kMaxEasySlowBaseAirtime = 0.1;
 constexpr double kMinSlackFactor = 0.01;
 /// With no viewers, those base layers are transfers too.
 constexpr double kMinIdleSlackFactor = 0.5;
+/// Busy time that no neighbour reports may be the base layers of nodes whose alerts cannot arrive.
+/// A publisher's backlog yields as it grows through this range.
+constexpr double kMinUnreportedAirtime = 0.4;
+constexpr double kMaxUnreportedAirtime = 0.7;
+constexpr double kMinUnreportedFactor = 0.1;
 
 }  // namespace
 
@@ -41,8 +46,17 @@ double TransferShare::compute_share(const Conditions& conditions) const {
                                          is_idle_pole ? kMinIdleSlackFactor : kMinSlackFactor, 1.0);
   const double backlog_ratio = is_idle_pole ? 0 : backlog_ratio_;
   return (conditions.is_idle ? kIdleTransferFactor : 1) * slack_factor *
+         compute_unreported_factor(conditions) *
          std::lerp(kBurstTransferShare, kStandingTransferShare, backlog_ratio) /
          static_cast<double>(1 + conditions.other_sender_count);
+}
+
+double TransferShare::compute_unreported_factor(const Conditions& conditions) const {
+  if (role_ != NodeRole::publisher || conditions.is_idle) return 1;
+  const double airtime = face_.get_monitor().get_busy_ratio() - conditions.playback.airtime;
+  return std::clamp(
+      (kMaxUnreportedAirtime - airtime) / (kMaxUnreportedAirtime - kMinUnreportedAirtime),
+      kMinUnreportedFactor, 1.0);
 }
 
 }  // namespace ridgecast

@@ -25,6 +25,7 @@ class TransferShare {
 
  private:
   double compute_share(const Conditions& conditions) const;
+  double compute_unreported_factor(const Conditions& conditions) const;
 
   Face& face_;
   NodeRole role_;
