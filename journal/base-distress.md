@@ -104,6 +104,12 @@ left seconds late. Limiting the control frames in that queue gave 2 of 30, and c
 single-radio over six seeds. With that limit (4fe3199) and the audit, seed 265 of the first 1,000 fails, and 2 of 3,000
 fresh ones. Just before it, at 567036d, none of the first 1,000 or of 5,000 fresh ones did, so a clean sweep of 1,000 is partly luck.
 
+Site 1108 failed again once everything was merged. A camera kept 11 to 18% of a jammed channel for custody, beside a partitioned
+pole whose alerts could not reach it. A publisher's share now yields to busy time that no neighbour reports (754b7e0), and that
+camera takes under 3%. This removed one cause only: over 100 seeds the site fails 7 times with the change and without it.
+Seeds 1 to 1,200 and 3,000 fresh ones then passed. Seed 265 passes only because timing changed; there a phone that loses 89% of its
+frames had asked a new pole 0.2 s before its deadline.
+
 ## Open
 
 - A pole that restarts or leaves a partition asks for its viewers' overdue segments with under a second left, and nothing

@@ -97,7 +97,7 @@ Renewal gains nothing here. It stays because a traced segment waited 3.4 s at a 
 | Slower retries of requests | 159, 141 of 192 | Requests and repairs are on the critical path. |
 | Polls aligned so that they share frames | 157, 156 of 192 | |
 
-On 120 fresh sites at 10%, 96 then played without a stall, against 50 before. Skipping ahead only at a lag of 20 s, not 7,
+On 120 fresh sites at 10%, 97 then played without a stall, against 50 before. Skipping ahead only at a lag of 20 s, not 7,
 saved none of the collapsed ones.
 
 **Not solved.** Several feeds on one chain of up to 4 Mbit/s, and crossing feeds, often stall at 10%; a few of those sites
