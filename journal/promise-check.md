@@ -263,3 +263,6 @@ Two errors were measured at 86f56f3:
 - Only the measured flow's goodput is checked, so it may displace its competitor. With both flows at the calibrated rate,
   the worst window delivered 98%, 94%, 93%, 89% and 79% of it on sites 2, 4, 22, 3 and 14. Sites with two paths can
   therefore be harder than 10%. This remains.
+
+After the last fixes (754b7e0), the overlapping schedule passed again with seeds 41 and 42, and so did peak-faults on 1,000
+processes with seed 104.
