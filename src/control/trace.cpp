@@ -49,9 +49,8 @@ class Trace final : public Operation {
     if (origin == node_.get_config().identity->get_id()) {
       return add_step("route", true, "this node is the origin");
     }
-    const auto routes = node_.get_router().list_routes();
-    const auto route = std::ranges::find(routes, origin, &RouteInfo::destination);
-    if (route == routes.end()) {
+    const auto route = node_.get_router().find_route(origin);
+    if (!route) {
       return add_step("route", false,
                       fmt::format("no route to origin {}; only caches and custodians can answer",
                                   format_id(origin)));

@@ -43,9 +43,8 @@ bool PeerTable::is_offer_due(NodeId pole) const {
 }
 
 Duration PeerTable::get_offer_interval(NodeId pole, Duration min_interval) const {
-  const std::vector<RouteInfo> routes = context_.router.list_routes();
-  const auto route = std::ranges::find(routes, pole, &RouteInfo::destination);
-  if (route == routes.end()) return 0s;
+  const std::optional<RouteInfo> route = context_.router.find_route(pole);
+  if (!route) return 0s;
   const Duration interval =
       std::max<Duration>(min_interval, 1us * route->cost * kIntervalFrameCount);
   return std::min(interval, kMaxOfferInterval) * (is_custodian_ ? kCustodianIntervalFactor : 1);

@@ -1,6 +1,13 @@
 #include "routing/backbone_router.hpp"
 
 namespace ridgecast::routing {
+namespace {
+
+RouteInfo to_route_info(NodeId destination, const Route& route) {
+  return {destination, route.is_pole, route.next_hop->neighbor, route.cost};
+}
+
+}  // namespace
 
 BackboneRouter::BackboneRouter(Environment& environment, MessageLink& link, TrustStore& trust,
                                const Identity& identity)
@@ -48,9 +55,15 @@ std::vector<RouteInfo> BackboneRouter::list_routes() const {
   std::vector<RouteInfo> routes;
   for (const auto& [destination, route] : routes_.get_routes()) {
     if (!route.next_hop) continue;
-    routes.push_back({destination, route.is_pole, route.next_hop->neighbor, route.cost});
+    routes.push_back(to_route_info(destination, route));
   }
   return routes;
+}
+
+std::optional<RouteInfo> BackboneRouter::find_route(NodeId destination) const {
+  const Route* route = routes_.find_route(destination);
+  if (route == nullptr || route->next_hop == nullptr) return std::nullopt;
+  return to_route_info(destination, *route);
 }
 
 bool BackboneRouter::is_route_lossy(NodeId destination) const {

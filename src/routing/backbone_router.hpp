@@ -18,6 +18,7 @@ class BackboneRouter final : public RouterBase {
   std::vector<NeighborInfo> list_neighbors() const override;
   std::optional<KeyRole> get_neighbor_role(Neighbor neighbor) const override;
   std::vector<RouteInfo> list_routes() const override;
+  std::optional<RouteInfo> find_route(NodeId destination) const override;
   std::size_t get_destination_count() const override { return routes_.get_routes().size(); }
   MessageAuthenticator& get_message_authenticator() override { return credentials_; }
 

@@ -60,6 +60,7 @@ class Router {
   /// `listener` runs when a backbone neighbour appears or restarts, or a phone's pole changes.
   virtual void add_neighbor_listener(std::function<void(const NeighborInfo&)> listener) = 0;
   virtual std::vector<RouteInfo> list_routes() const = 0;
+  virtual std::optional<RouteInfo> find_route(NodeId /*destination*/) const { return std::nullopt; }
   /// Returns the number of poles and publishers that this node has or recently had a route to.
   virtual std::size_t get_destination_count() const = 0;
   virtual MessageAuthenticator& get_message_authenticator() = 0;
