@@ -20,6 +20,10 @@ struct LinkProperties {
   bool is_access = false;
   /// A wire or tunnel to one peer, with no contention. A broadcast reaches that peer.
   bool is_point_to_point = false;
+  /// The radio has one queue for each AccessCategory.
+  bool has_access_categories = false;
+  /// A unicast transmission of more payload bytes than this starts with RTS/CTS; 0 means never.
+  std::size_t rts_threshold = 0;
   double unicast_mbps = 0;
   double broadcast_mbps = 0;
   std::size_t aggregation_frames = 1;

@@ -18,6 +18,8 @@ struct DeviceSettings {
   LinkProperties properties;
   /// Broadcasts wait for the next DTIM beacon, outside the queue.
   bool are_broadcasts_held = false;
+  /// The driver reports the outcome of each unicast frame, and counts attempts for each neighbour.
+  bool has_transmit_status = true;
 };
 
 /// One node's attachment to a medium: a radio, or one end of a wire.

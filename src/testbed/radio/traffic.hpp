@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "link/access_category.hpp"
 #include "link/message_link.hpp"
 #include "testbed/scenario/site_plan.hpp"
 
@@ -40,6 +41,7 @@ struct ModelFrame {
   NodeIndex destination = kAllNodes;
   std::uint32_t wire_size = 0;
   FrameKind kind;
+  AccessCategory category = AccessCategory::best_effort;
   std::uint16_t attempt_count = 0;
   /// Its first transmission is logged.
   bool is_traced = false;
