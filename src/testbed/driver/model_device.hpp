@@ -25,8 +25,10 @@ class ModelDevice : public LinkDevice {
     if (notification.type == Notification::Type::retuned) {
       node.on_retune(notification.face);
     } else if (notification.type == Notification::Type::queue_drained) {
+      if (settings_.are_broadcasts_held && notification.drained.buffer_bytes[kMulticastSocket] > 0)
+        return;
       // After an immediate restart, the count can include the previous device's frames.
-      queue_depth_ -= std::min<std::size_t>(queue_depth_, notification.drained_count);
+      queue_depth_ -= std::min<std::size_t>(queue_depth_, notification.drained.count);
       node.on_queue_drained(notification.face);
     }
   }

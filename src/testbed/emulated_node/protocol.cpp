@@ -33,6 +33,13 @@ Duration read_duration(ByteReader& reader) {
   return Duration(reader.read_integer<Duration::rep>());
 }
 
+DrainedFrames read_drained_frames(ByteReader& reader) {
+  DrainedFrames drained;
+  drained.count = reader.read_var_number();
+  for (std::uint32_t& size : drained.buffer_bytes) size = reader.read_var_number();
+  return drained;
+}
+
 }  // namespace
 
 std::string encode_settings(const EmulationSettings& settings) { return encode_json(settings); }
@@ -60,7 +67,9 @@ void write_notification(const Notification& notification, Bytes& output) {
     writer.write_integer(notification.face);
     writer.write_integer(notification.type);
     writer.write_integer(notification.sender);
-    writer.write_integer(notification.drained_count);
+    writer.write_var_number(notification.drained.count);
+    for (const std::uint32_t size : notification.drained.buffer_bytes)
+      writer.write_var_number(size);
     if (!notification.frames) return;
     for (const ModelFrame& frame : *notification.frames) {
       write_element(RecordType::frame, output, [&](ByteWriter<>&) {
@@ -77,7 +86,7 @@ NotificationRecord read_notification(ByteSpan body) {
            .face = reader.read_integer<FaceId>(),
            .type = reader.read_integer<Notification::Type>(),
            .sender = reader.read_integer<NodeIndex>(),
-           .drained_count = reader.read_integer<std::uint32_t>()},
+           .drained = read_drained_frames(reader)},
           reader.get_remaining()};
 }
 

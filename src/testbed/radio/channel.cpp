@@ -95,15 +95,14 @@ void Channel::run_next_event() {
 
 void Channel::enqueue_frames(Submission& submission) {
   Radio& radio = *radios_by_node_.at(submission.node);
-  std::size_t dropped_count = 0;
   for (ModelFrame& frame : submission.frames) {
     if (frame.destination == kAllNodes && radio.device.are_broadcasts_held) {
       hold_broadcast(radio, std::move(frame));
-    } else if (!radio.queue.push_frame(std::move(frame), settings_.queue_frames)) {
-      ++dropped_count;
+    } else {
+      radio.queue.push_frame(std::move(frame), settings_.queue_frames);
     }
   }
-  notify_drained(radio, settings_.delay, dropped_count);
+  notify_drained(radio, settings_.delay, radio.queue.take_drained_frames());
   start_contention(radio);
 }
 
@@ -194,7 +193,8 @@ void Channel::finish_transmission(Radio& radio) {
   if (!radio.is_jammer()) {
     const bool is_broadcast = radio.queue.get_selected_frame(0).destination == kAllNodes;
     is_broadcast ? finish_broadcast(radio) : finish_unicast(radio);
-    notify_drained(radio, settings_.delay, radio.queue.remove_finished_frames());
+    radio.queue.remove_finished_frames();
+    notify_drained(radio, settings_.delay, radio.queue.take_drained_frames());
   }
   radio.is_contending = false;
   radio.access.start_countdown(now(), get_random());

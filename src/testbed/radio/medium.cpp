@@ -60,13 +60,13 @@ void Medium::notify_received(const Port& receiver, Duration delay, NodeIndex sen
                            .frames = std::move(frames)});
 }
 
-void Medium::notify_drained(const Port& sender, Duration delay, std::size_t frame_count) {
-  if (frame_count == 0) return;
+void Medium::notify_drained(const Port& sender, Duration delay, const DrainedFrames& drained) {
+  if (drained.count == 0) return;
   sink_->add_notification({.time = round_up(now_) + delay,
                            .node = sender.node,
                            .face = sender.face,
                            .type = Notification::Type::queue_drained,
-                           .drained_count = static_cast<std::uint32_t>(frame_count)});
+                           .drained = drained});
 }
 
 }  // namespace ridgecast::testbed

@@ -46,7 +46,7 @@ class Medium {
   void begin_attempt(const Port& sender, ModelFrame& frame);
   void notify_received(const Port& receiver, Duration delay, NodeIndex sender,
                        std::shared_ptr<const FrameBatch> frames);
-  void notify_drained(const Port& sender, Duration delay, std::size_t frame_count);
+  void notify_drained(const Port& sender, Duration delay, const DrainedFrames& drained);
 
  private:
   void run_events_before(RadioTime end);

@@ -20,6 +20,9 @@ struct DeviceSettings {
   bool are_broadcasts_held = false;
   /// The driver reports the outcome of each unicast frame, and counts attempts for each neighbour.
   bool has_transmit_status = true;
+  /// The configured time between an access point's DTIM beacons; zero on any other port.
+  Duration dtim_period{};
+  bool is_wireless = false;
 };
 
 /// One node's attachment to a medium: a radio, or one end of a wire.

@@ -56,9 +56,11 @@ Radio& SiteNetwork::add_radio(NodeIndex node, std::uint16_t channel) {
                                               .aggregation_frames = settings.aggregation_frames,
                                               .queue_frames = settings.queue_frames,
                                               .mtu = settings.mtu})});
+  radio.device.is_wireless = true;
   radio.position = plan_.nodes[node].get_position();
   if (node < plan_.pole_count && settings.dtim > 0s) {
     radio.device.are_broadcasts_held = true;
+    radio.device.dtim_period = settings.dtim;
     radio.dtim_phase =
         Duration(derive_seed(plan_.settings.seed, "dtim", node) % settings.dtim.count());
   }

@@ -4,7 +4,7 @@
 
 namespace ridgecast::testbed {
 
-ModelFrame create_model_frame(NodeIndex destination, Frame frame) {
+ModelFrame create_model_frame(NodeIndex destination, Frame frame, AccessCategory category) {
   FrameKind kind{classify_frame(frame)};
   visit_messages(frame, [&](MessageType type, ByteSpan body) {
     if (kind.first_message == MessageType{} && type != MessageType::credential)
@@ -14,7 +14,13 @@ ModelFrame create_model_frame(NodeIndex destination, Frame frame) {
     kind.is_enhancement = header && header->layer > 0;
   });
   const auto wire_size = static_cast<std::uint32_t>(frame.get_wire_size());
-  return {std::make_unique<Frame>(std::move(frame)), destination, wire_size, kind};
+  return {
+      .contents = std::make_unique<Frame>(std::move(frame)),
+      .destination = destination,
+      .wire_size = wire_size,
+      .kind = kind,
+      .category = category,
+      .socket = destination == kAllNodes ? kMulticastSocket : static_cast<SocketIndex>(category)};
 }
 
 }  // namespace ridgecast::testbed

@@ -2,8 +2,8 @@
 
 #include <memory>
 
-#include "link/access_category.hpp"
 #include "link/message_link.hpp"
+#include "link/send_socket.hpp"
 #include "testbed/scenario/site_plan.hpp"
 
 /// What passes between nodes and the radio model.
@@ -47,10 +47,12 @@ struct ModelFrame {
   bool is_traced = false;
   /// A `corrupt` fault altered it: the fragment of `contents` holds the whole wire form.
   bool is_altered = false;
+  SocketIndex socket = 0;
 };
 using FrameBatch = std::vector<ModelFrame>;
 
-ModelFrame create_model_frame(NodeIndex destination, Frame frame);
+ModelFrame create_model_frame(NodeIndex destination, Frame frame,
+                              AccessCategory category = AccessCategory::best_effort);
 
 /// The frames that a node passed to one device at one time.
 struct Submission {
@@ -58,6 +60,18 @@ struct Submission {
   NodeIndex node = 0;
   FaceId face = 0;
   FrameBatch frames;
+};
+
+/// The frames that have left a port, whether delivered or dropped.
+struct DrainedFrames {
+  /// `frame` may have lost its `contents`.
+  void add_frame(const ModelFrame& frame) {
+    ++count;
+    buffer_bytes[frame.socket] += estimate_buffer_size(frame.wire_size);
+  }
+
+  std::uint32_t count = 0;
+  std::array<std::uint32_t, kSocketCount> buffer_bytes{};
 };
 
 /// An event that a device reports to its node at `time`.
@@ -69,7 +83,7 @@ struct Notification {
   FaceId face = 0;
   Type type = Type::frames_received;
   NodeIndex sender = 0;
-  std::uint32_t drained_count = 0;
+  DrainedFrames drained;
   std::shared_ptr<const FrameBatch> frames;
 };
 

@@ -5,13 +5,17 @@
 namespace ridgecast::testbed {
 
 bool TransmitQueue::push_frame(ModelFrame&& frame, std::size_t capacity) {
-  if (frames_.size() - (is_head_from_dtim_buffer_ ? 1 : 0) >= capacity) return false;
+  if (frames_.size() - (is_head_from_dtim_buffer_ ? 1 : 0) >= capacity) {
+    drained_.add_frame(frame);
+    return false;
+  }
   frames_.push_back(std::move(frame));
   return true;
 }
 
 void TransmitQueue::hold_broadcast(ModelFrame&& frame) {
   if (held_.size() == kDtimBufferFrames) {
+    drained_.add_frame(held_.front());
     held_.erase(held_.begin());
     if (released_count_ > 0) --released_count_;
   }
@@ -34,10 +38,12 @@ void TransmitQueue::select_frames(std::size_t max_count) {
   }
 }
 
-std::size_t TransmitQueue::remove_finished_frames() {
-  const std::size_t removed_count =
-      std::erase_if(frames_, [](const ModelFrame& frame) { return !frame.contents; });
-  return std::exchange(is_head_from_dtim_buffer_, false) ? 0 : removed_count;
+void TransmitQueue::remove_finished_frames() {
+  std::erase_if(frames_, [this](const ModelFrame& frame) {
+    if (!frame.contents) drained_.add_frame(frame);
+    return !frame.contents;
+  });
+  is_head_from_dtim_buffer_ = false;
 }
 
 }  // namespace ridgecast::testbed

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <utility>
+
 #include "testbed/radio/traffic.hpp"
 
 namespace ridgecast::testbed {
@@ -24,12 +26,15 @@ class TransmitQueue {
   void select_frames(std::size_t max_count);
   std::size_t get_selected_count() const { return selected_indices_.size(); }
   ModelFrame& get_selected_frame(std::size_t index) { return frames_[selected_indices_[index]]; }
-  /// Removes the frames with null `contents`. Returns by how much the queue's depth fell.
-  std::size_t remove_finished_frames();
+  /// Removes the frames with null `contents`.
+  void remove_finished_frames();
+  /// Returns the frames that were removed or dropped since the previous call.
+  DrainedFrames take_drained_frames() { return std::exchange(drained_, {}); }
 
  private:
   FrameBatch frames_;
   std::vector<std::uint32_t> selected_indices_;
+  DrainedFrames drained_;
   FrameBatch held_;
   std::size_t released_count_ = 0;
   /// The first of `frames_` came from `held_`, and does not count towards the depth.

@@ -17,7 +17,10 @@ void Wire::enqueue_frames(Submission& submission) {
       std::min(submission.frames.size(), port.device.properties.queue_frames - port.queue.size());
   std::ranges::move(std::span(submission.frames).first(accepted_count),
                     std::back_inserter(port.queue));
-  notify_drained(port, drain_delay_, submission.frames.size() - accepted_count);
+  DrainedFrames dropped;
+  for (const ModelFrame& frame : std::span(submission.frames).subspan(accepted_count))
+    dropped.add_frame(frame);
+  notify_drained(port, drain_delay_, dropped);
   if (was_idle) start_transmission(port);
 }
 
@@ -48,7 +51,9 @@ void Wire::run_next_event() {
       notify_received(receiver->second, delay_, sender.node, frames);
     }
   }
-  notify_drained(sender, drain_delay_, 1);
+  DrainedFrames drained;
+  drained.add_frame(frames->front());
+  notify_drained(sender, drain_delay_, drained);
   start_transmission(sender);
 }
 

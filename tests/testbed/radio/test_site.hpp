@@ -54,7 +54,7 @@ class TestSite : public NotificationSink {
   }
 
   void add_notification(Notification&& notification) override {
-    queue_depths[notification.node] -= notification.drained_count;
+    queue_depths[notification.node] -= notification.drained.count;
     if (notification.type == Notification::Type::retuned) retune_times.push_back(notification.time);
     if (!notification.frames) return;
     received_counts[notification.node] += notification.frames->size();
