@@ -82,7 +82,9 @@ void RequestHandler::resolve_name(Message& request) {
 }
 
 void RequestHandler::list_catalog(Message& request) {
-  operation_ = node_.get_directory().list_catalog(request.header, kMaxRequestLifetime,
+  CatalogQuery query = request.header;
+  query.is_version_list = request.header.value("is_version_list", false);
+  operation_ = node_.get_directory().list_catalog(query, kMaxRequestLifetime,
                                                   make_reply_callback<CatalogPage>());
 }
 

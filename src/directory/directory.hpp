@@ -10,6 +10,8 @@ struct CatalogQuery {
   std::optional<StreamKind> kind;
   std::size_t offset = 0;
   std::size_t limit = 50;
+  /// Selects all playable versions of the name `prefix`, in ascending order.
+  bool is_version_list = false;
 };
 
 /// The latest version of each matching name: live feeds by name, then clips, newest first.

@@ -11,7 +11,7 @@ constexpr std::uint64_t kCertificateElement = 1;
 constexpr std::uint64_t kRecordElement = 2;
 constexpr std::uint8_t kAnyKind = 0xff;
 
-enum class QueryType : std::uint8_t { name, stream, catalog };
+enum class QueryType : std::uint8_t { name, stream, catalog, versions };
 
 template <typename Integer>
 void write_list(Writer& writer, const std::vector<Integer>& list) {
@@ -122,7 +122,7 @@ void write_fields(Writer& writer, StreamId id) {
 }
 
 void write_fields(Writer& writer, const CatalogQuery& query) {
-  writer.write_integer(QueryType::catalog);
+  writer.write_integer(query.is_version_list ? QueryType::versions : QueryType::catalog);
   writer.write_integer(query.kind ? static_cast<std::uint8_t>(*query.kind) : kAnyKind);
   writer.write_var_number(query.offset);
   writer.write_var_number(query.limit);
@@ -135,8 +135,8 @@ ndn::Name read_trailing_name(ByteReader& reader) {
   return std::move(name).value_or(ndn::Name());
 }
 
-CatalogQuery read_catalog_query(ByteReader& reader) {
-  CatalogQuery query;
+CatalogQuery read_catalog_query(ByteReader& reader, bool is_version_list) {
+  CatalogQuery query{.is_version_list = is_version_list};
   const auto kind = reader.read_integer<std::uint8_t>();
   if (kind != kAnyKind) query.kind = StreamKind{kind};
   query.offset = reader.read_var_number();
@@ -152,7 +152,9 @@ Query read_query(ByteReader& reader) {
     case QueryType::stream:
       return reader.read_integer<StreamId>();
     case QueryType::catalog:
-      return read_catalog_query(reader);
+      return read_catalog_query(reader, /*is_version_list=*/false);
+    case QueryType::versions:
+      return read_catalog_query(reader, /*is_version_list=*/true);
   }
   reader.invalidate();
   return {};

@@ -143,6 +143,14 @@ const StreamEntry* RecordIndex::find_latest(const ndn::Name& name) const {
 
 std::vector<const StreamEntry*> RecordIndex::list_catalog(const CatalogQuery& query) const {
   std::vector<const StreamEntry*> matches;
+  if (query.is_version_list) {
+    for (const StreamEntry* entry : get_name_entry(query.prefix).versions) {
+      if (entry->state == StreamState::active && entry->kind == query.kind.value_or(entry->kind))
+        matches.push_back(entry);
+    }
+    std::ranges::reverse(matches);
+    return matches;
+  }
   for (auto name = names_.lower_bound(query.prefix);
        name != names_.end() && query.prefix.is_prefix_of(name->first); ++name) {
     const StreamEntry* entry = find_playable(name->second);
