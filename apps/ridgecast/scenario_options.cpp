@@ -1,5 +1,6 @@
 #include "scenario_options.hpp"
 
+#include <boost/mp11/algorithm.hpp>
 #include <iostream>
 
 #include "baselines/baselines.hpp"
@@ -11,7 +12,7 @@ namespace ridgecast::cli {
 namespace {
 
 testbed::SitePlan load_plan(const ScenarioOptions& options) {
-  testbed::Scenario scenario = testbed::load_scenario(options.scenario_path);
+  testbed::Scenario scenario = testbed::load_scenario(options.scenario_path, options.overrides);
   scenario.settings.seed = options.seed.value_or(scenario.settings.seed);
   testbed::SitePlan plan = testbed::build_site_plan(scenario, options.audience_scale);
   Progress progress;
@@ -34,6 +35,20 @@ void run_plan(const testbed::SitePlan& plan, testbed::RunOptions options,
     }
   };
   driver(plan, options);
+}
+
+/// Adds an option whose value is the name of one of the enumerators of `Enumeration`.
+template <typename Enumeration>
+void add_enumeration_option(CLI::App& command, const std::string& name, auto& output,
+                            const std::string& description) {
+  std::map<std::string, Enumeration> values;
+  boost::mp11::mp_for_each<boost::describe::describe_enumerators<Enumeration>>(
+      [&](auto enumerator) { values[enumerator.name] = enumerator.value; });
+  command
+      .add_option_function<std::string>(
+          name, [values, &output](const std::string& text) { output = values.at(text); },
+          description)
+      ->check(CLI::IsMember(values));
 }
 
 }  // namespace
@@ -59,6 +74,15 @@ void add_scenario_options(CLI::App& command, ScenarioOptions& options) {
       .add_option("--audience-scale", options.audience_scale,
                   "Multiply the count of each watching group")
       ->capture_default_str();
+  add_enumeration_option<testbed::Profile>(command, "--profile", options.overrides.profile,
+                                           "Replace the scenario's profile");
+  add_enumeration_option<testbed::ClientType>(
+      command, "--client", options.overrides.client,
+      "The client of the on-site groups that name none (default: node)");
+  command
+      .add_option("--layers", options.overrides.max_layer_count,
+                  "Publish only the first N layers or renditions")
+      ->check(CLI::Range(1, 4));
   command
       .add_option("--threads", options.run.thread_count,
                   "Worker threads (default: by the size of the site)")

@@ -77,6 +77,11 @@ std::string TomlValue::get_string() const {
   return text->get();
 }
 
+bool TomlValue::get_boolean() const {
+  if (!get_node().is_boolean()) throw_error("must be true or false");
+  return get_node().as_boolean()->get();
+}
+
 double TomlValue::get_number(NumberRange range) const {
   if (!get_node().is_number()) throw_error("must be a number");
   const double value = node_->is_integer() ? static_cast<double>(node_->as_integer()->get())

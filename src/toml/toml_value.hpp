@@ -43,6 +43,7 @@ class TomlValue {
   /// An absent array has no elements.
   std::vector<TomlValue> get_elements() const;
   std::string get_string() const;
+  bool get_boolean() const;
   double get_number(NumberRange range) const;
   std::int64_t get_integer(NumberRange range) const;
   std::pair<double, double> get_pair(NumberRange range) const;
@@ -58,6 +59,9 @@ class TomlValue {
   }
 
   // These leave `output` unchanged if the value is absent.
+  void read_boolean(bool& output) const {
+    if (*this) output = get_boolean();
+  }
   void read_number(double& output, NumberRange range) const {
     if (*this) output = get_number(range);
   }

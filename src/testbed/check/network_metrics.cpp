@@ -39,9 +39,7 @@ double sum_requested_bytes(const RunIndex& run) {
 }
 
 Metric compute_phone_overhead(const RunIndex& run, const std::vector<Session>& sessions) {
-  const auto is_browser = [&](NodeIndex phone) {
-    return run.plan.get_group(run.plan.nodes[phone]).is_browser;
-  };
+  const auto is_browser = [&](NodeIndex phone) { return run.plan.nodes[phone].is_browser; };
   double spent_bytes = sum_requested_bytes(run);
   run.history.visit_events<AirtimeSample>([&](const Event& event, const AirtimeSample& sample) {
     if (is_phone_event(run, event) && !is_browser(event.node)) spent_bytes += sample.byte_count;

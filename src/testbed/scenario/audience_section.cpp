@@ -51,7 +51,7 @@ AudienceGroup parse_audience_group(const TomlValue& table, const Scenario& scena
     group.move_to = {from_seconds(move_to["at_s"].get_number(kTimeRange)), parse_circle(move_to)};
   }
   group.watch = parse_watch_list(table["watch"], scenario);
-  group.is_browser = table["client"] && table["client"].get_choice({"node", "browser"}) == 1;
+  if (table["client"]) group.client = table["client"].get_enumerator<ClientType>();
   table["zipf"].read_number(group.zipf, {0, 100});
   if (table["start_s"]) group.start_range = parse_time_range(table["start_s"], kTimeRange);
   if (table["watch_s"]) group.watch_range = parse_time_range(table["watch_s"], kTimeRange);

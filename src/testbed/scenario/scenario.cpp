@@ -7,11 +7,13 @@
 namespace ridgecast::testbed {
 namespace {
 
-Scenario parse_root(const toml::table& table, const std::filesystem::path& path) {
+Scenario parse_root(const toml::table& table, const std::filesystem::path& path,
+                    const ScenarioOverrides& overrides) {
   const TomlValue root(table);
-  root.check_keys({"seed", "duration_s", "relays", "phones", "media", "radio", "uplink", "cameras",
-                   "clips", "audience", "faults"});
-  Scenario scenario{parse_settings(root)};
+  root.check_keys({"seed", "duration_s", "profile", "relays", "phones", "media", "radio", "uplink",
+                   "cameras", "clips", "audience", "faults"});
+  Scenario scenario{.settings = parse_settings(root, overrides),
+                    .default_client = overrides.client};
   scenario.settings.name = path.stem().string();
   parse_poles(root["relays"], path.parent_path(), scenario);
   scenario.sources = parse_sources(root, scenario, path.parent_path());
@@ -36,12 +38,13 @@ bool matches_pattern(std::string_view pattern, std::string_view name) {
   return name.starts_with(pattern) && (name == pattern || name[pattern.size()] == '/');
 }
 
-Scenario parse_scenario(std::string_view text, const std::filesystem::path& path) {
-  return parse_root(parse_toml(text, path), path);
+Scenario parse_scenario(std::string_view text, const std::filesystem::path& path,
+                        const ScenarioOverrides& overrides) {
+  return parse_root(parse_toml(text, path), path, overrides);
 }
 
-Scenario load_scenario(const std::filesystem::path& path) {
-  return parse_root(load_toml_file(path), path);
+Scenario load_scenario(const std::filesystem::path& path, const ScenarioOverrides& overrides) {
+  return parse_root(load_toml_file(path), path, overrides);
 }
 
 }  // namespace ridgecast::testbed

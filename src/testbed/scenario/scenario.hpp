@@ -33,6 +33,14 @@ struct LossSettings {
 };
 BOOST_DESCRIBE_STRUCT(LossSettings, (), (min, max, drift, burst))
 
+/// A set of defaults. `field` is ordinary phones and provisioned poles; `lab` is an ideal access
+/// network.
+BOOST_DEFINE_ENUM_CLASS(Profile, field, lab)
+/// Whether a phone exchanges frames with every radio in range, or only with its own pole.
+BOOST_DEFINE_ENUM_CLASS(PhoneLinks, direct, pole)
+BOOST_DEFINE_ENUM_CLASS(ClientType, node, browser)
+
+/// The initializers are the `lab` profile's.
 struct RadioSettings {
   double range_m = 90;
   double interference_range_m = 130;
@@ -44,11 +52,25 @@ struct RadioSettings {
   std::size_t mtu = 1500;
   Duration delay = 1ms;
   LossSettings loss;
-  Duration dtim{};  ///< Access radio only.
+  /// Payload bytes above which a unicast transmission starts with RTS/CTS; 0 means never. Phones
+  /// never use it.
+  std::size_t rts_threshold = 0;
+  bool has_access_categories = false;
+  bool has_transmit_status = true;
+
+  // Access radio only.
+  Duration dtim{};
+  std::size_t dtim_frames = 128;  ///< Broadcasts released at one beacon.
+  std::size_t max_stations = 0;   ///< 0 means any number.
+  PhoneLinks phone_links = PhoneLinks::direct;
+  Duration beacon_loss{};
+  Duration retune = 200ms;
 };
 BOOST_DESCRIBE_STRUCT(RadioSettings, (),
                       (range_m, interference_range_m, broadcast_mbps, unicast_mbps,
-                       aggregation_frames, retry_limit, queue_frames, mtu, delay, loss, dtim))
+                       aggregation_frames, retry_limit, queue_frames, mtu, delay, loss,
+                       rts_threshold, has_access_categories, has_transmit_status, dtim, dtim_frames,
+                       max_stations, phone_links, beacon_loss, retune))
 
 struct UplinkSettings {
   Position position;
@@ -62,11 +84,15 @@ struct SiteSettings {
   std::string name;  ///< The file name without its extension.
   std::uint64_t seed = 1;
   Duration duration = 120s;
+  Profile profile = Profile::lab;
   std::uint64_t relay_cache_bytes = std::uint64_t{256} << 20;
   std::uint64_t relay_custody_bytes = std::uint64_t{32768} << 20;
   std::uint64_t phone_cache_bytes = std::uint64_t{64} << 20;
   std::size_t pending_limit = 4096;
   std::vector<std::uint32_t> layer_kbps{300, 450, 750, 1500};
+  /// `cdn` only: element N is the single-layer rate that looks as good as layers 0 to N. It has as
+  /// many elements as `layer_kbps`.
+  std::vector<std::uint32_t> rendition_kbps{255, 570, 890, 1930};
   double size_jitter = 0.15;
   RadioSettings backbone;
   /// Equal to `backbone` if `access_channel_count` is 0.
@@ -76,9 +102,9 @@ struct SiteSettings {
   std::optional<UplinkSettings> uplink;
 };
 BOOST_DESCRIBE_STRUCT(SiteSettings, (),
-                      (name, seed, duration, relay_cache_bytes, relay_custody_bytes,
-                       phone_cache_bytes, pending_limit, layer_kbps, size_jitter, backbone, access,
-                       access_channel_count, uplink))
+                      (name, seed, duration, profile, relay_cache_bytes, relay_custody_bytes,
+                       phone_cache_bytes, pending_limit, layer_kbps, rendition_kbps, size_jitter,
+                       backbone, access, access_channel_count, uplink))
 
 struct PoleGrid {
   unsigned columns = 20;
@@ -132,7 +158,7 @@ struct AudienceGroup {
   double speed_mps = 0;
   std::optional<Migration> move_to;
   std::vector<std::string> watch;
-  bool is_browser = false;
+  std::optional<ClientType> client;  ///< Absent: Scenario::default_client, if on site.
   double zipf = 1;
   Interval start_range{20s, 30s};
   std::optional<Interval> watch_range;
@@ -187,11 +213,23 @@ struct Scenario {
   std::vector<ContentSource> sources;  ///< In file order.
   std::vector<AudienceGroup> audience;
   std::vector<Fault> faults;
+  ClientType default_client = ClientType::node;
+};
+
+/// The command-line options that change how a scenario file is read.
+struct ScenarioOverrides {
+  /// Replaces the file's `profile`.
+  std::optional<Profile> profile;
+  /// For the on-site groups that omit `client`.
+  ClientType client = ClientType::node;
+  /// Only the first `max_layer_count` layers or renditions are published.
+  std::size_t max_layer_count = 4;
 };
 
 /// `path` names the file in errors and is the base of relative paths. Throws Failure.
-Scenario parse_scenario(std::string_view text, const std::filesystem::path& path = "scenario.toml");
-Scenario load_scenario(const std::filesystem::path& path);
+Scenario parse_scenario(std::string_view text, const std::filesystem::path& path = "scenario.toml",
+                        const ScenarioOverrides& overrides = {});
+Scenario load_scenario(const std::filesystem::path& path, const ScenarioOverrides& overrides = {});
 
 /// Returns true if `pattern` is `name`, a prefix of its components, or a prefix followed by "*".
 bool matches_pattern(std::string_view pattern, std::string_view name);

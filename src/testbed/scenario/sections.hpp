@@ -21,7 +21,7 @@ inline Circle parse_circle(const TomlValue& table) {
   return {parse_position(table["center"]), table["radius_m"].get_number(kDistanceRange)};
 }
 
-SiteSettings parse_settings(const TomlValue& root);
+SiteSettings parse_settings(const TomlValue& root, const ScenarioOverrides& overrides);
 void parse_poles(const TomlValue& relays, const std::filesystem::path& base_directory,
                  Scenario& scenario);
 /// Returns true if `value` is "offsite". Throws for another string, or if there is no uplink.

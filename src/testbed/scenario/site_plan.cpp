@@ -95,6 +95,11 @@ void add_publishers(const Scenario& scenario, SitePlan& plan) {
   }
 }
 
+bool has_browsers(const Scenario& scenario, const AudienceGroup& group) {
+  return group.client.value_or(group.is_offsite ? ClientType::node : scenario.default_client) ==
+         ClientType::browser;
+}
+
 void add_phones(const Scenario& scenario, SitePlan& plan) {
   const MobilityModel mobility(plan);
   for (const AudienceGroup& group : scenario.audience) {
@@ -108,7 +113,8 @@ void add_phones(const Scenario& scenario, SitePlan& plan) {
       SeededRandom random = create_random(plan, "trajectory/" + label);
       plan.nodes.push_back(
           {label, DeviceRole::phone, group.is_offsite, group.name,
-           group.is_offsite ? Trajectory(1) : mobility.draw_trajectory(group, random)});
+           group.is_offsite ? Trajectory(1) : mobility.draw_trajectory(group, random),
+           has_browsers(scenario, group)});
     }
   }
 }
@@ -141,6 +147,19 @@ std::vector<NodeIndex> draw_targets(const Fault& fault, const SitePlan& plan) {
   std::vector<NodeIndex> targets = draw_sample(candidates, count, random);
   std::ranges::sort(targets);
   return targets;
+}
+
+/// A phone that floods or corrupts runs a node, unless its group names a `client`.
+void keep_faulty_phones_as_nodes(const Scenario& scenario, SitePlan& plan) {
+  for (const PlannedFault& fault : plan.faults) {
+    if (fault.action != FaultAction::flood && fault.action != FaultAction::corrupt) continue;
+    for (const NodeIndex target : fault.targets) {
+      PlannedNode& node = plan.nodes[target];
+      node.is_browser =
+          node.is_browser &&
+          std::ranges::find(scenario.audience, node.group, &AudienceGroup::name)->client;
+    }
+  }
 }
 
 /// Returns the first time from `time` on at which `node` is neither killed nor paused.
@@ -195,10 +214,11 @@ SitePlan build_site_plan(const Scenario& scenario, double audience_scale) {
   add_phones(scenario, plan);
   for (const Fault& fault : scenario.faults)
     plan.faults.push_back({fault, draw_targets(fault, plan)});
+  keep_faulty_phones_as_nodes(scenario, plan);
   defer_publications(plan);
   for (const AudienceGroup& group : scenario.audience) {
-    plan.groups.push_back({group.name, group.is_browser, list_choices(group, plan), group.zipf,
-                           group.start_range, group.watch_range});
+    plan.groups.push_back({group.name, has_browsers(scenario, group), list_choices(group, plan),
+                           group.zipf, group.start_range, group.watch_range});
   }
   return plan;
 }

@@ -23,11 +23,13 @@ struct PlannedNode {
   /// A phone's audience group, or a publisher's content name.
   std::string group;
   Trajectory trajectory;
+  /// The phone runs a browser and no node.
+  bool is_browser = false;
 
   bool is_relay() const { return role == DeviceRole::relay || role == DeviceRole::uplink; }
   Position get_position(Duration time = {}) const { return interpolate_position(trajectory, time); }
 };
-BOOST_DESCRIBE_STRUCT(PlannedNode, (), (label, role, is_offsite, group, trajectory))
+BOOST_DESCRIBE_STRUCT(PlannedNode, (), (label, role, is_offsite, group, trajectory, is_browser))
 
 /// A live feed, or one version of one clip.
 struct PlannedPublication {
@@ -60,6 +62,7 @@ BOOST_DESCRIBE_STRUCT(WatchChoice, (), (name, available_at, length))
 /// How the phones of one audience group behave.
 struct PlannedGroup {
   std::string name;
+  /// PlannedNode::is_browser can differ for the target of a `flood` or `corrupt` fault.
   bool is_browser = false;
   std::vector<WatchChoice> choices;  ///< Most popular first; empty for idle phones.
   double zipf = 1;

@@ -28,9 +28,9 @@ void parse_loss(const TomlValue& table, LossSettings& loss) {
 }
 
 void parse_radio(const TomlValue& table, std::vector<std::string_view> keys, RadioSettings& radio) {
-  keys.insert(keys.end(),
-              {"range_m", "interference_range_m", "broadcast_mbps", "unicast_mbps",
-               "aggregation_frames", "retry_limit", "queue_frames", "mtu", "delay_ms", "loss"});
+  keys.insert(keys.end(), {"range_m", "interference_range_m", "broadcast_mbps", "unicast_mbps",
+                           "aggregation_frames", "retry_limit", "queue_frames", "mtu", "delay_ms",
+                           "loss", "rts_threshold", "access_categories", "tx_status"});
   table.check_keys(keys);
   table["range_m"].read_number(radio.range_m, {1, kDistanceRange.max});
   table["interference_range_m"].read_number(radio.interference_range_m, {1, kDistanceRange.max});
@@ -41,32 +41,92 @@ void parse_radio(const TomlValue& table, std::vector<std::string_view> keys, Rad
   table["queue_frames"].read_integer(radio.queue_frames, {1, 65536});
   table["mtu"].read_integer(radio.mtu, {256, 65535});
   table["delay_ms"].read_duration(radio.delay, {0, 10'000});
-  table["dtim_ms"].read_duration(radio.dtim, {0, 10'000});
+  table["rts_threshold"].read_integer(radio.rts_threshold, {0, 1e9});
+  table["access_categories"].read_boolean(radio.has_access_categories);
+  table["tx_status"].read_boolean(radio.has_transmit_status);
   parse_loss(table["loss"], radio.loss);
 }
 
+void apply_field_profile(SiteSettings& settings) {
+  settings.backbone.rts_threshold = 500;
+  settings.backbone.has_access_categories = true;
+  RadioSettings& access = settings.access;
+  access.has_access_categories = true;
+  access.dtim = 102'400us;
+  access.max_stations = 512;
+  access.phone_links = PhoneLinks::pole;
+  access.beacon_loss = 1s;
+  access.retune = 500ms;
+}
+
+void parse_access_radio(const TomlValue& table, RadioSettings& radio) {
+  parse_radio(table,
+              {"channels", "dtim_ms", "dtim_frames", "max_stations", "phone_links",
+               "beacon_loss_ms", "retune_ms"},
+              radio);
+  table["dtim_ms"].read_duration(radio.dtim, {0, 10'000});
+  table["dtim_frames"].read_integer(radio.dtim_frames, {1, 65536});
+  table["max_stations"].read_integer(radio.max_stations, {0, 1e6});
+  if (const TomlValue links = table["phone_links"]) {
+    radio.phone_links = links.get_enumerator<PhoneLinks>();
+  }
+  table["beacon_loss_ms"].read_duration(radio.beacon_loss, {0, 600'000});
+  table["retune_ms"].read_duration(radio.retune, {0, 600'000});
+}
+
 void parse_radios(const TomlValue& table, SiteSettings& settings) {
+  if (settings.profile == Profile::field) apply_field_profile(settings);
   table.check_keys({"backbone", "access"});
   parse_radio(table["backbone"], {}, settings.backbone);
-  parse_radio(table["access"], {"channels", "dtim_ms"}, settings.access);
+  parse_access_radio(table["access"], settings.access);
   table["access"]["channels"].read_integer(settings.access_channel_count, {0, 255});
   if (settings.access_channel_count == 0) settings.access = settings.backbone;
 }
 
-void parse_media(const TomlValue& table, SiteSettings& settings) {
-  table.check_keys({"layer_kbps", "size_jitter"});
+std::vector<std::uint32_t> parse_rates(const TomlValue& value) {
+  std::vector<std::uint32_t> rates;
+  for (const TomlValue& rate : value.get_elements()) {
+    rates.push_back(std::lround(rate.get_number({1, kMaxTotalKbps})));
+  }
+  return rates;
+}
+
+/// Returns renditions that save the same share of `layer_kbps` as the default ones do of the
+/// default layers.
+std::vector<std::uint32_t> derive_rendition_rates(const std::vector<std::uint32_t>& layer_kbps) {
+  const SiteSettings defaults;
+  std::vector<std::uint32_t> rates;
+  double total_kbps = 0;
+  double default_total_kbps = 0;
+  for (std::size_t layer = 0; layer < layer_kbps.size(); ++layer) {
+    total_kbps += layer_kbps[layer];
+    default_total_kbps += defaults.layer_kbps[layer];
+    rates.push_back(std::lround(defaults.rendition_kbps[layer] * total_kbps / default_total_kbps));
+  }
+  return rates;
+}
+
+void parse_media(const TomlValue& table, std::size_t max_layer_count, SiteSettings& settings) {
+  table.check_keys({"layer_kbps", "rendition_kbps", "size_jitter"});
   table["size_jitter"].read_number(settings.size_jitter, kFractionRange);
-  const TomlValue rates = table["layer_kbps"];
-  if (!rates) return;
-  settings.layer_kbps.clear();
-  for (const TomlValue& rate : rates.get_elements()) {
-    settings.layer_kbps.push_back(std::lround(rate.get_number({1, kMaxTotalKbps})));
+  std::vector<std::uint32_t>& layer_kbps = settings.layer_kbps;
+  if (const TomlValue rates = table["layer_kbps"]) {
+    layer_kbps = parse_rates(rates);
+    if (layer_kbps.empty() || layer_kbps.size() > 4 ||
+        std::reduce(layer_kbps.begin(), layer_kbps.end()) > kMaxTotalKbps) {
+      rates.throw_error(
+          fmt::format("must list 1 to 4 layers of at most {} kbps in total", kMaxTotalKbps));
+    }
   }
-  if (settings.layer_kbps.empty() || settings.layer_kbps.size() > 4 ||
-      std::reduce(settings.layer_kbps.begin(), settings.layer_kbps.end()) > kMaxTotalKbps) {
-    rates.throw_error(
-        fmt::format("must list 1 to 4 layers of at most {} kbps in total", kMaxTotalKbps));
+  const TomlValue renditions = table["rendition_kbps"];
+  settings.rendition_kbps =
+      renditions ? parse_rates(renditions) : derive_rendition_rates(layer_kbps);
+  if (settings.rendition_kbps.size() < layer_kbps.size()) {
+    renditions.throw_error(
+        fmt::format("must list a rate for each of the {} layers", layer_kbps.size()));
   }
+  layer_kbps.resize(std::min(layer_kbps.size(), max_layer_count));
+  settings.rendition_kbps.resize(layer_kbps.size());
 }
 
 UplinkSettings parse_uplink(const TomlValue& table) {
@@ -95,10 +155,12 @@ void check_pole_count(const TomlValue& value, std::size_t pole_count) {
 
 }  // namespace
 
-SiteSettings parse_settings(const TomlValue& root) {
+SiteSettings parse_settings(const TomlValue& root, const ScenarioOverrides& overrides) {
   SiteSettings settings;
   root["seed"].read_integer(settings.seed, {0, 0x1p63});
   root["duration_s"].read_duration(settings.duration, kPositiveTimeRange);
+  if (root["profile"]) settings.profile = root["profile"].get_enumerator<Profile>();
+  settings.profile = overrides.profile.value_or(settings.profile);
   const TomlValue relays = root["relays"];
   relays.check_keys({"grid", "positions", "csv", "cache_mb", "custody_mb", "pending_limit"});
   read_megabytes(relays["cache_mb"], settings.relay_cache_bytes);
@@ -106,7 +168,7 @@ SiteSettings parse_settings(const TomlValue& root) {
   relays["pending_limit"].read_integer(settings.pending_limit, {1, 1e7});
   root["phones"].check_keys({"cache_mb"});
   read_megabytes(root["phones"]["cache_mb"], settings.phone_cache_bytes);
-  parse_media(root["media"], settings);
+  parse_media(root["media"], overrides.max_layer_count, settings);
   parse_radios(root["radio"], settings);
   if (root["uplink"]) settings.uplink = parse_uplink(root["uplink"]);
   return settings;

@@ -57,6 +57,7 @@ WorkloadSpec create_workload_spec(const SitePlan& plan, NodeIndex node) {
                     settings.duration, settings.layer_kbps, settings.size_jitter};
   if (planned.role == DeviceRole::phone) {
     if (!plan.get_group(planned).choices.empty()) spec.viewer = plan.get_group(planned);
+    if (spec.viewer) spec.viewer->is_browser = planned.is_browser;
   } else if (planned.role == DeviceRole::publisher) {
     for (const PlannedPublication& publication : plan.publications) {
       if (publication.publisher != node) continue;

@@ -6,18 +6,74 @@ namespace ridgecast::testbed {
 namespace {
 
 using testing::_;
+using testing::ElementsAre;
 using testing::FieldsAre;
 
+auto get_link_settings(const RadioSettings& radio) {
+  return std::tie(radio.range_m, radio.interference_range_m, radio.broadcast_mbps,
+                  radio.unicast_mbps, radio.aggregation_frames, radio.retry_limit,
+                  radio.queue_frames, radio.mtu, radio.delay, radio.loss);
+}
+
+auto get_profile_settings(const RadioSettings& radio) {
+  return std::tie(radio.rts_threshold, radio.has_access_categories, radio.has_transmit_status,
+                  radio.dtim, radio.dtim_frames, radio.max_stations, radio.phone_links,
+                  radio.beacon_loss, radio.retune);
+}
+
 TEST(Scenario, HasTheSpecifiedDefaults) {
-  const Scenario scenario = parse_scenario("[uplink]");
+  const Scenario scenario = parse_scenario("profile = 'lab'\n[uplink]");
   const SiteSettings& settings = scenario.settings;
   const auto loss = FieldsAre(0.05, 0.4, 30s, 20ms);
   EXPECT_THAT(scenario.grid, FieldsAre(20, 20, 50, 10));
-  EXPECT_THAT(settings, FieldsAre(_, 1, 120s, 256 << 20, 32768ULL << 20, 64 << 20, 4096,
-                                  testing::ElementsAre(300, 450, 750, 1500), 0.15, _, _, 12, _));
-  EXPECT_THAT(settings.backbone, FieldsAre(90, 130, 54, 400, 64, 7, 256, 1500, 1ms, loss, 0ms));
-  EXPECT_THAT(settings.access, FieldsAre(50, 70, 54, 150, 32, 7, 256, 1500, 1ms, loss, 0ms));
+  EXPECT_THAT(settings, FieldsAre(_, 1, 120s, Profile::lab, 256 << 20, 32768ULL << 20, 64 << 20,
+                                  4096, ElementsAre(300, 450, 750, 1500),
+                                  ElementsAre(255, 570, 890, 1930), 0.15, _, _, 12, _));
+  EXPECT_THAT(get_link_settings(settings.backbone),
+              FieldsAre(90, 130, 54, 400, 64, 7, 256, 1500, 1ms, loss));
+  EXPECT_THAT(get_profile_settings(settings.backbone),
+              FieldsAre(0, false, true, 0ms, _, _, _, _, _));
+  EXPECT_THAT(get_link_settings(settings.access),
+              FieldsAre(50, 70, 54, 150, 32, 7, 256, 1500, 1ms, loss));
+  EXPECT_THAT(get_profile_settings(settings.access),
+              FieldsAre(0, false, true, 0ms, 128, 0, PhoneLinks::direct, 0ms, 200ms));
   EXPECT_THAT(settings.uplink, testing::Optional(FieldsAre(Position{}, 10, 40ms)));
+}
+
+TEST(Scenario, TakesDefaultsFromTheProfileUnlessAKeyIsSet) {
+  const SiteSettings settings =
+      parse_scenario("profile = 'lab'\nradio.access = { max_stations = 9, tx_status = false }", "",
+                     {.profile = Profile::field})
+          .settings;
+  EXPECT_THAT(get_profile_settings(settings.backbone),
+              FieldsAre(500, true, true, 0ms, _, _, _, _, _));
+  EXPECT_THAT(get_profile_settings(settings.access),
+              FieldsAre(0, true, false, 102'400us, 128, 9, PhoneLinks::pole, 1s, 500ms));
+}
+
+TEST(Scenario, LimitsLayersAndRenditionsTogether) {
+  const SiteSettings settings =
+      parse_scenario("media.layer_kbps = [600, 900, 100]", "", {.max_layer_count = 2}).settings;
+  EXPECT_THAT(settings.layer_kbps, ElementsAre(600, 900));
+  EXPECT_THAT(settings.rendition_kbps, ElementsAre(510, 1140));
+}
+
+TEST(Scenario, AppliesTheDefaultClientToOnSiteGroupsThatNameNone) {
+  const SitePlan plan = build_site_plan(parse_scenario(R"(
+    audience = [{ name = "default", count = 5 }, { name = "nodes", count = 5, client = "node" },
+                { name = "remote", count = 5, area = "offsite" }]
+    [uplink]
+    [[faults]]
+    at_s = 1
+    action = "flood"
+    rate = 10
+    target = { role = "phone", audience = "default", count = 2 })",
+                                                       "", {.client = ClientType::browser}));
+  std::map<std::string, int> browser_counts;
+  for (const PlannedNode& node : plan.nodes) {
+    if (node.is_browser) ++browser_counts[node.group];
+  }
+  EXPECT_THAT(browser_counts, ElementsAre(FieldsAre("default", 3)));
 }
 
 TEST(Scenario, UsesTheBackboneSettingsForASingleRadio) {
@@ -42,6 +98,10 @@ TEST(Scenario, NamesTheKeyAndLineOfEachError) {
            {"relays.csv = \"absent.csv\"", "absent.csv: No such file"},
            {"radio.backbone.loss.min = 0.5", "has min = 0.5 above max = 0.4"},
            {"media.layer_kbps = [20000, 20000]", "at most 35000 kbps in total"},
+           {"media.rendition_kbps = [200]", "must list a rate for each of the 4 layers"},
+           {"profile = 'ideal'", R"(must be "field" or "lab", not "ideal")"},
+           {"radio.access.tx_status = 1", "'radio.access.tx_status' must be true or false"},
+           {"radio.backbone.max_stations = 1", "'radio.backbone.max_stations' is an unknown key"},
            {"[cameras]", "write [[cameras]]"},
            {"\n[[cameras]]\nname = \"/a\"", "line 2: 'cameras.position' is required"},
            {"[[cameras]]\nname = \"/a\"\nposition = \"offsite\"", "needs an [uplink] table"},
