@@ -15,6 +15,9 @@ boost::json::object describe_run(const RunIndex& run, bool is_valid) {
           {"driver", outcome.driver},
           {"strategy", outcome.strategy},
           {"seed", run.settings.seed},
+          {"profile", to_json_value(run.settings.profile)},
+          {"layer_count", run.settings.layer_kbps.size()},
+          {"browser_count", std::ranges::count_if(run.plan.nodes, &PlannedNode::is_browser)},
           {"audience_scale", run.plan.audience_scale},
           {"duration_s", to_seconds(run.settings.duration)},
           {"valid", is_valid},
@@ -56,6 +59,7 @@ boost::json::object build_summary(const RunIndex& run, const CheckResult& result
   boost::json::object summary = describe_run(run, result.is_valid);
   add_session_metrics(run, select_sessions(run, result.sessions, std::nullopt), summary);
   add_airtime_metrics(run, summary);
+  summary["jams"] = summarise_jams(run);
   add_efficiency_metrics(run, result.sessions, summary);
   add_publication_metrics(run, summary);
   add_resource_metrics(run, summary);
@@ -65,6 +69,7 @@ boost::json::object build_summary(const RunIndex& run, const CheckResult& result
     add_session_metrics(run, select_sessions(run, result.sessions, group.name),
                         groups[group.name].emplace_object());
   }
+  summary["airtime_account"] = summarise_airtime_accounts(run);
   return summary;
 }
 

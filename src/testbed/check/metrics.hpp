@@ -17,6 +17,9 @@ void add_efficiency_metrics(const RunIndex& run, const std::vector<Session>& ses
 void add_publication_metrics(const RunIndex& run, boost::json::object& output);
 void add_resource_metrics(const RunIndex& run, boost::json::object& output);
 
+boost::json::object summarise_airtime_accounts(const RunIndex& run);
+/// Returns the share of the time that the jammers of each `jam` fault achieved.
+boost::json::array summarise_jams(const RunIndex& run);
 Metric compute_redundant_reply_ratio(const RunIndex& run);
 std::size_t count_herd_swings(const RunIndex& run, const SessionList& sessions);
 /// Returns for how long no usable pole was in range of the phone of `session`.

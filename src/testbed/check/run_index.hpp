@@ -12,6 +12,9 @@ struct RunIndex {
     for (const Event& event : history.events) log.add_event(event);
     history.visit_events<FaultStarted>(
         [&](const Event&, const FaultStarted& started) { site.set_fault(started.index, started); });
+    history.visit_events<PoleSelected>([&](const Event& event, const PoleSelected& selected) {
+      site.set_pole(event.node, event.time, selected.pole);
+    });
   }
 
   const History& history;

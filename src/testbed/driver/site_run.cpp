@@ -15,13 +15,15 @@ void audit_traced_frames(TrafficAuditor& auditor, Medium& medium, EventSink& sin
 }
 
 /// A plain packet's layer is the name component that follows its segment number.
-bool has_enhancement_name(const Frame& frame) {
+std::uint8_t find_packet_layer(const Frame& frame) {
   ByteReader components(find_segment_packet_name(frame));
   while (components.has_more()) {
     if (components.read_element().type != ndn::component_type::kSequenceNumber) continue;
-    return to_string_view(components.read_element().value) > "0";
+    const std::string_view text = to_string_view(components.read_element().value);
+    const unsigned layer = text.size() == 1 ? text[0] - '0' : 0;
+    return layer < kMaxMediaLayerCount ? layer : 0;
   }
-  return false;
+  return 0;
 }
 
 }  // namespace
@@ -80,7 +82,7 @@ ModelFrame create_audited_frame(TrafficAuditor& auditor, const Port& sender, Dur
                                 NodeIndex destination, Frame&& frame, EventSink& sink) {
   ModelFrame created = create_model_frame(destination, std::move(frame));
   if (created.kind.first_message == MessageType{}) {
-    created.kind.is_enhancement = has_enhancement_name(*created.contents);
+    created.kind.layer = find_packet_layer(*created.contents);
   }
   created.is_traced =
       sender.device.properties.is_point_to_point || find_sampled_reply(*created.contents);

@@ -188,6 +188,50 @@ BOOST_DESCRIBE_STRUCT(AirtimeSample, (),
                       (face, channel, data, request, control, enhancement, busy, byte_count,
                        unicast_attempt_count, unicast_collision_count))
 
+/// The airtime of one kind of traffic. The members from `delivered` to `failed_handshakes` add up
+/// to `total`.
+struct AirtimeCosts {
+  Duration total{};
+  Duration delivered{};  ///< Unicast frames that arrived.
+  Duration broadcast{};  ///< Whole broadcast transmissions, whatever their outcomes.
+  Duration overhead{};   ///< Unicast preambles, acknowledgements and successful handshakes.
+  Duration lost{};       ///< Unicast frames lost by rule 6.
+  Duration collided{};
+  Duration unreachable{};
+  Duration failed_handshakes{};
+  Duration retries{};  ///< The part of `total` in which frames were sent again.
+};
+BOOST_DESCRIBE_STRUCT(AirtimeCosts, (),
+                      (total, delivered, broadcast, overhead, lost, collided, unreachable,
+                       failed_handshakes, retries))
+
+/// What one radio transmitted during `duration_s`. A pole's access radio includes its stations.
+struct AirtimeAccount {
+  static constexpr std::size_t kRequestUse = kMaxMediaLayerCount;
+  static constexpr std::size_t kControlUse = kRequestUse + 1;
+  static constexpr std::size_t kUseCount = kControlUse + 1;
+
+  unsigned channel = 0;
+  /// The data of each layer, then requests, then control traffic.
+  std::vector<AirtimeCosts> uses;
+};
+BOOST_DESCRIBE_STRUCT(AirtimeAccount, (), (channel, uses))
+
+/// What the jammer on one channel of a target transmitted in the `period` that ends now.
+struct JamSample {
+  std::size_t fault_index = 0;
+  unsigned channel = 0;
+  Duration period{};
+  Duration airtime{};
+};
+BOOST_DESCRIBE_STRUCT(JamSample, (), (fault_index, channel, period, airtime))
+
+/// A phone's pole at time 0, and each later change, when its retune starts.
+struct PoleSelected {
+  std::optional<NodeIndex> pole;
+};
+BOOST_DESCRIBE_STRUCT(PoleSelected, (), (pole))
+
 /// Emulator only: a relay's process, about once a second.
 struct ProcessSample {
   std::uint64_t rss_peak_bytes = 0;
@@ -200,7 +244,8 @@ using EventData =
                  StreamAvailable, SessionStarted, SegmentRequested, SegmentReceived, SegmentPlayed,
                  SessionFailed, SessionEnded, RequestStarted, RequestEnded, BaseLayerDropped,
                  UsageSample, AuditFetchEnded, FaultStarted, AuditFetchStarted, AlteredDataSent,
-                 RepliesSent, BlockReceived, UplinkUsage, AirtimeSample, ProcessSample>;
+                 RepliesSent, BlockReceived, UplinkUsage, AirtimeSample, AirtimeAccount, JamSample,
+                 PoleSelected, ProcessSample>;
 
 struct Event {
   Duration time{};

@@ -4,7 +4,7 @@ namespace ridgecast::testbed {
 
 SiteState::SiteState(const SitePlan& plan)
     : plan_(plan),
-
+      pole_changes_(plan.nodes.size()),
       backbone_index_(plan, plan.settings.backbone.range_m),
       access_index_(plan, plan.settings.access.range_m) {
   for (const PlannedFault& fault : plan.faults) set_fault(faults_.size(), fault);
@@ -50,6 +50,9 @@ double SiteState::get_worst_loss(NodeIndex first, NodeIndex second, Interval per
 }
 
 std::optional<NodeIndex> SiteState::find_serving_pole(NodeIndex phone, Duration time) const {
+  const std::vector<PoleChange>& changes = pole_changes_[phone];
+  const auto next = std::ranges::upper_bound(changes, time, {}, &PoleChange::time);
+  if (next != changes.begin()) return std::prev(next)->pole;
   const PlannedNode& node = plan_.nodes[phone];
   for (const NodeIndex pole : node.is_offsite ? std::vector{plan_.pole_count}
                                               : access_index_.find_poles(node.get_position(time))) {

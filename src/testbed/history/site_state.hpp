@@ -13,6 +13,10 @@ class SiteState {
 
   /// Adds a fault, or replaces one whose targets were selected during the run.
   void set_fault(std::size_t index, PlannedFault fault);
+  /// Records a PoleSelected event. `time` must not decrease between calls for one `phone`.
+  void set_pole(NodeIndex phone, Duration time, std::optional<NodeIndex> pole) {
+    pole_changes_[phone].push_back({time, pole});
+  }
   const std::vector<PlannedFault>& get_faults() const { return faults_; }
 
   /// Returns true if a fault that satisfies `predicate` targets `node` at some time in `period`.
@@ -26,7 +30,8 @@ class SiteState {
   /// Returns true if `node` is not killed, wiped or paused at any time in `period`.
   bool is_running(NodeIndex node, Interval period) const;
 
-  /// Returns the nearest pole in range of `phone` that is running and not partitioned from it.
+  /// Returns the pole that `phone` had selected or, if none is recorded (a site with one channel),
+  /// the nearest one in range that is running and not partitioned from it.
   std::optional<NodeIndex> find_serving_pole(NodeIndex phone, Duration time) const;
   /// Returns the relays, ascending, that the relay or publisher `origin` can reach throughout
   /// `period` over links whose loss is at most `max_loss`. A running relay reaches itself.
@@ -34,6 +39,11 @@ class SiteState {
                                                double max_loss) const;
 
  private:
+  struct PoleChange {
+    Duration time{};
+    std::optional<NodeIndex> pole;
+  };
+
   bool is_partitioned(NodeIndex first, NodeIndex second, Interval period) const;
   /// Returns the highest mean loss that the link can have during `period`.
   double get_worst_loss(NodeIndex first, NodeIndex second, Interval period) const;
@@ -41,6 +51,7 @@ class SiteState {
 
   const SitePlan& plan_;
   std::vector<PlannedFault> faults_;
+  std::vector<std::vector<PoleChange>> pole_changes_;  ///< By node.
   PoleIndex backbone_index_;
   PoleIndex access_index_;
 };

@@ -23,12 +23,47 @@ std::string format_message_type(MessageType type) {
 
 AirtimeUsage& AirtimeUsage::operator+=(const AirtimeUsage& other) {
   airtime += other.airtime;
+  retry_airtime += other.retry_airtime;
   byte_count += other.byte_count;
   frame_count += other.frame_count;
   retry_count += other.retry_count;
   transmission_count += other.transmission_count;
+  failed_handshake_count += other.failed_handshake_count;
   std::ranges::transform(outcome_counts, other.outcome_counts, outcome_counts.begin(), std::plus());
+  std::ranges::transform(outcome_times, other.outcome_times, outcome_times.begin(), std::plus());
   return *this;
+}
+
+void AirtimeAccountant::add_usage(bool is_broadcast, FrameKind kind, const AirtimeUsage& usage) {
+  uses_.resize(AirtimeAccount::kUseCount);
+  const std::array<std::size_t, 3> indices{kind.layer, AirtimeAccount::kRequestUse,
+                                           AirtimeAccount::kControlUse};
+  Use& use = uses_[indices[static_cast<std::size_t>(kind.traffic_class)]];
+  if (is_broadcast) {
+    use.broadcast_airtime += usage.airtime;
+  } else {
+    use.unicast += usage;
+  }
+}
+
+std::optional<AirtimeAccount> AirtimeAccountant::build_account(unsigned channel) const {
+  if (uses_.empty()) return std::nullopt;
+  AirtimeAccount account{channel};
+  for (const auto& [unicast, broadcast_airtime] : uses_) {
+    const auto [delivered, collided, faded, lost, unreachable] = unicast.outcome_times;
+    const RadioTime failed_handshakes = unicast.failed_handshake_count * kFailedHandshakeTime;
+    const RadioTime frames = delivered + collided + faded + lost + unreachable;
+    account.uses.push_back({.total = round_time(unicast.airtime + broadcast_airtime),
+                            .delivered = round_time(delivered),
+                            .broadcast = round_time(broadcast_airtime),
+                            .overhead = round_time(unicast.airtime - frames - failed_handshakes),
+                            .lost = round_time(faded + lost),
+                            .collided = round_time(collided),
+                            .unreachable = round_time(unreachable),
+                            .failed_handshakes = round_time(failed_handshakes),
+                            .retries = round_time(unicast.retry_airtime)});
+  }
+  return account;
 }
 
 void AirtimeLedger::add_ledger(const AirtimeLedger& other) {
@@ -38,15 +73,16 @@ void AirtimeLedger::add_ledger(const AirtimeLedger& other) {
 std::string AirtimeLedger::format_csv() const {
   std::string text =
       "radio,mode,class,message,enhancement,airtime_s,transmissions,frames,retries,bytes,"
-      "delivered,collision,fade,independent_loss,unreachable\n";
+      "delivered,collision,fade,independent_loss,unreachable,layer,failed_handshakes\n";
   for (const auto& [category, usage] : usages_) {
-    text += fmt::format(
-        "{},{},{},{},{},{:.3f},{},{},{},{},{}\n", category.is_access ? "access" : "backbone",
-        category.is_broadcast ? "broadcast" : "unicast",
-        boost::describe::enum_to_string(category.kind.traffic_class, ""),
-        format_message_type(category.kind.first_message), category.kind.is_enhancement,
-        usage.airtime / 1.0s, usage.transmission_count, usage.frame_count, usage.retry_count,
-        usage.byte_count, fmt::join(usage.outcome_counts, ","));
+    text += fmt::format("{},{},{},{},{},{:.3f},{},{},{},{},{},{},{}\n",
+                        category.is_access ? "access" : "backbone",
+                        category.is_broadcast ? "broadcast" : "unicast",
+                        boost::describe::enum_to_string(category.kind.traffic_class, ""),
+                        format_message_type(category.kind.first_message), category.kind.layer > 0,
+                        usage.airtime / 1.0s, usage.transmission_count, usage.frame_count,
+                        usage.retry_count, usage.byte_count, fmt::join(usage.outcome_counts, ","),
+                        category.kind.layer, usage.failed_handshake_count);
   }
   return text;
 }

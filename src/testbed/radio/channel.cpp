@@ -7,6 +7,17 @@ constexpr RadioTime kJamBurstTime = 2ms;
 /// A jammer makes up for the bursts that it deferred, unless they are older than this.
 constexpr RadioTime kMaxJamBacklog = 100ms;
 
+bool needs_handshake(Radio& radio) {
+  const std::size_t threshold = radio.device.properties.rts_threshold;
+  if (threshold == 0 || radio.queue.get_selected_frame(0).destination == kAllNodes) return false;
+  std::size_t byte_count = 0;
+  for (std::size_t index = 0; index < radio.queue.get_selected_count(); ++index) {
+    byte_count += radio.queue.get_selected_frame(index).wire_size;
+    if (byte_count > threshold) return true;
+  }
+  return false;
+}
+
 }  // namespace
 
 Channel::Channel(const RadioSettings& settings, unsigned channel_number, std::uint64_t run_seed)
@@ -17,7 +28,11 @@ Channel::Channel(const RadioSettings& settings, unsigned channel_number, std::ui
 
 void Channel::add_radio(Radio& radio) {
   radios_.push_back({radio.position, &radio});
-  if (!radio.is_jammer()) radios_by_node_[radio.node] = &radio;
+  if (radio.is_jammer()) {
+    radio.access.enable_queue(get_jammer_queue());
+  } else {
+    radios_by_node_[radio.node] = &radio;
+  }
   radio.topology_version = 0;
   invalidate_topology();
 }
@@ -49,19 +64,20 @@ void Channel::set_port_active(Port& port, bool is_active) {
   if (std::exchange(radio.is_active, is_active) == is_active) return;
   invalidate_topology();
   if (is_active) {
-    radio.access.start_countdown(now(), get_random());
+    radio.access.start_countdown(kBestEffortQueue, now(), get_random());
     return start_contention(radio);
   }
-  if (!std::exchange(radio.is_contending, false)) return;
-  const bool was_transmitting = std::erase(transmitters_, &radio) > 0;
-  cancel_event(radio, was_transmitting ? EventType::transmission_end : EventType::countdown_end);
+  if (std::exchange(radio.is_transmitting, false)) std::erase(transmitters_, &radio);
+  radio.countdown_event_time = RadioTime::max();
+  cancel_events(radio, [](EventType type) { return type != EventType::dtim_beacon; });
 }
 
 void Channel::reset_port(Port& port) {
   auto& radio = static_cast<Radio&>(port);
-  if (radio.queue.has_unreleased_broadcasts()) cancel_event(radio, EventType::dtim_beacon);
+  cancel_events(radio, [](EventType) { return true; });
   radio.queue = {};
-  radio.access.reset_window();
+  for (QueueIndex queue = 0; queue < kQueueCount; ++queue) radio.access.reset_window(queue);
+  radio.handshake_failure_counts = {};
   radio.counters.reset_statistics(radio.access.get_busy_time(now()));
   radio.statistics = {};
 }
@@ -71,10 +87,11 @@ void Channel::schedule_event(RadioTime time, Radio& radio, EventType type) {
   std::ranges::push_heap(events_, std::greater(), &ChannelEvent::time);
 }
 
-void Channel::cancel_event(const Radio& radio, EventType type) {
-  std::erase_if(events_,
-                [&](const auto& event) { return event.radio == &radio && event.type == type; });
-  std::ranges::make_heap(events_, std::greater(), &ChannelEvent::time);
+void Channel::cancel_events(const Radio& radio, std::predicate<EventType> auto is_cancelled) {
+  const std::size_t count = std::erase_if(events_, [&](const ChannelEvent& event) {
+    return event.radio == &radio && is_cancelled(event.type);
+  });
+  if (count > 0) std::ranges::make_heap(events_, std::greater(), &ChannelEvent::time);
 }
 
 void Channel::run_next_event() {
@@ -83,12 +100,15 @@ void Channel::run_next_event() {
   events_.pop_back();
   switch (type) {
     case EventType::countdown_end:
-      if (radio->access.get_countdown_end() == time) return start_transmission(*radio);
-      return schedule_event(radio->access.get_countdown_end(), *radio, type);
+      if (time == radio->countdown_event_time) finish_countdown(*radio);
+      return;
+    case EventType::handshake_decision:
+      return decide_handshake(*radio);
     case EventType::transmission_end:
       return finish_transmission(*radio);
     case EventType::dtim_beacon:
-      radio->queue.release_broadcasts();
+      radio->queue.release_broadcasts(settings_.dtim_frames);
+      if (radio->queue.has_unreleased_broadcasts()) schedule_dtim_beacon(*radio);
       return start_contention(*radio);
   }
 }
@@ -97,62 +117,104 @@ void Channel::enqueue_frames(Submission& submission) {
   Radio& radio = *radios_by_node_.at(submission.node);
   for (ModelFrame& frame : submission.frames) {
     if (frame.destination == kAllNodes && radio.device.are_broadcasts_held) {
-      hold_broadcast(radio, std::move(frame));
+      if (!radio.queue.has_unreleased_broadcasts()) schedule_dtim_beacon(radio);
+      radio.queue.hold_broadcast(std::move(frame));
     } else {
-      radio.queue.push_frame(std::move(frame), settings_.queue_frames);
+      const QueueIndex queue = radio.device.properties.has_access_categories
+                                   ? static_cast<QueueIndex>(frame.category)
+                                   : kBestEffortQueue;
+      radio.queue.push_frame(queue, std::move(frame), settings_.queue_frames);
     }
   }
   notify_drained(radio, settings_.delay, radio.queue.take_drained_frames());
   start_contention(radio);
 }
 
-void Channel::hold_broadcast(Radio& radio, ModelFrame&& frame) {
-  if (!radio.queue.has_unreleased_broadcasts()) {
-    const RadioTime since_beacon = (now() + settings_.dtim - radio.dtim_phase) % settings_.dtim;
-    schedule_event(now() - since_beacon + settings_.dtim, radio, EventType::dtim_beacon);
-  }
-  radio.queue.hold_broadcast(std::move(frame));
+void Channel::schedule_dtim_beacon(Radio& radio) {
+  const RadioTime since_beacon = (now() + settings_.dtim - radio.dtim_phase) % settings_.dtim;
+  schedule_event(now() - since_beacon + settings_.dtim, radio, EventType::dtim_beacon);
 }
 
 void Channel::start_contention(Radio& radio) {
-  if (!radio.is_active || radio.is_contending) return;
+  if (!radio.is_active) return;
   if (radio.is_jammer()) {
     const double interval = get_random().draw_exponential(1 / radio.jam_rate);
     radio.next_jam_time = std::max(radio.next_jam_time, now() - kMaxJamBacklog) +
                           std::chrono::round<RadioTime>(interval * kJamBurstTime);
-    radio.access.start_countdown(std::max(now(), radio.next_jam_time), get_random());
-  } else if (!radio.queue.has_ready_frame()) {
-    return;
+    radio.access.start_countdown(get_jammer_queue(), std::max(now(), radio.next_jam_time),
+                                 get_random());
   }
-  radio.is_contending = true;
-  radio.access.request_access(now(), get_random());
-  schedule_event(radio.access.get_countdown_end(), radio, EventType::countdown_end);
+  for (QueueIndex queue = 0; queue < kQueueCount; ++queue) {
+    // The transmitting queue draws its backoff when the transmission ends.
+    if (radio.is_transmitting && queue == radio.queue.get_selected_queue()) continue;
+    if (is_contending(radio, queue)) radio.access.request_access(queue, now(), get_random());
+  }
+  if (!radio.is_transmitting) schedule_countdown_end(radio, find_countdown_end(radio));
+}
+
+RadioTime Channel::find_countdown_end(const Radio& radio) const {
+  RadioTime end = RadioTime::max();
+  for (QueueIndex queue = 0; queue < kQueueCount; ++queue) {
+    if (is_contending(radio, queue)) end = std::min(end, radio.access.get_countdown_end(queue));
+  }
+  return end;
+}
+
+void Channel::schedule_countdown_end(Radio& radio, RadioTime time) {
+  if (time >= radio.countdown_event_time) return;
+  radio.countdown_event_time = time;
+  schedule_event(time, radio, EventType::countdown_end);
+}
+
+void Channel::finish_countdown(Radio& radio) {
+  radio.countdown_event_time = RadioTime::max();
+  const RadioTime end = find_countdown_end(radio);
+  end > now() ? schedule_countdown_end(radio, end) : start_transmission(radio);
+}
+
+QueueIndex Channel::resolve_queue_tie(Radio& radio) {
+  QueueIndex winner = kQueueCount;
+  for (QueueIndex queue = 0; queue < kQueueCount; ++queue) {
+    if (!radio.queue.is_ready(queue) || radio.access.get_countdown_end(queue) >= now() + kSlotTime)
+      continue;
+    if (winner < queue) radio.access.start_countdown(queue, now(), get_random());
+    winner = std::min(winner, queue);
+  }
+  return winner;
 }
 
 void Channel::start_transmission(Radio& radio) {
-  // The DTIM buffer can overflow, and drop the released frames, during the countdown.
-  radio.is_contending = radio.is_jammer() || radio.queue.has_ready_frame();
-  if (!radio.is_contending) return;
-  const RadioTime start = now();
-  const RadioTime end = start + (radio.is_jammer() ? kJamBurstTime : select_frames(radio));
-  radio.emission = {radio.position, start, end};
+  RadioTime airtime = kJamBurstTime;
+  if (!radio.is_jammer()) {
+    radio.queue.select_frames(resolve_queue_tie(radio), settings_.aggregation_frames);
+    radio.handshake = needs_handshake(radio) ? Handshake::unanswered : Handshake::none;
+    airtime = radio.handshake == Handshake::none ? begin_attempts(radio) : kFailedHandshakeTime;
+  }
+  radio.is_transmitting = true;
+  radio.emission = {radio.position, now(), now() + airtime, &radio};
   radio.interferers.clear();
-  const double conflict_range_m = settings_.range_m + settings_.interference_range_m;
   for (Radio* other : transmitters_) {
-    if (!is_within_range(radio.position, other->position, conflict_range_m)) continue;
+    if (!can_conflict(radio, *other)) continue;
     radio.interferers.push_back(other->emission);
     other->interferers.push_back(radio.emission);
   }
   transmitters_.push_back(&radio);
+  occupy_channel(radio);
+  if (radio.handshake == Handshake::unanswered) {
+    return schedule_event(now() + kSlotTime, radio, EventType::handshake_decision);
+  }
+  schedule_event(radio.emission.end, radio, EventType::transmission_end);
+}
 
+void Channel::occupy_channel(Radio& radio) {
+  const RadioTime start = radio.emission.start;
+  const RadioTime end = radio.emission.end;
   update_neighbors(radio);
   radio.access.sense_transmission(start, end);
   for (Radio* other : radio.sensing_radios) other->access.sense_transmission(start, end);
-  schedule_event(end, radio, EventType::transmission_end);
 }
 
-RadioTime Channel::select_frames(Radio& radio) {
-  radio.queue.select_frames(settings_.aggregation_frames);
+RadioTime Channel::begin_attempts(Radio& radio) {
   const bool is_broadcast = radio.queue.get_selected_frame(0).destination == kAllNodes;
   const double mbps = is_broadcast ? settings_.broadcast_mbps : settings_.unicast_mbps;
   RadioTime airtime = is_broadcast ? kPreambleTime : kPreambleTime + kAcknowledgementTime;
@@ -161,6 +223,7 @@ RadioTime Channel::select_frames(Radio& radio) {
     begin_attempt(radio, frame);
     airtime += compute_frame_time(frame.wire_size, mbps);
   }
+  radio.handshake_failure_counts[radio.queue.get_selected_queue()] = 0;
   return airtime;
 }
 
@@ -182,7 +245,8 @@ void Channel::update_neighbors(Radio& radio) {
     if (is_within_range(radio.position, position, settings_.interference_range_m)) {
       radio.sensing_radios.push_back(other);
     }
-    if (is_within_range(radio.position, position, settings_.range_m) && !other->is_jammer()) {
+    if (is_within_range(radio.position, position, settings_.range_m) && !other->is_jammer() &&
+        can_exchange_frames(radio, *other)) {
       radio.receivers.push_back(other);
     }
   }
@@ -190,14 +254,21 @@ void Channel::update_neighbors(Radio& radio) {
 
 void Channel::finish_transmission(Radio& radio) {
   std::erase(transmitters_, &radio);
-  if (!radio.is_jammer()) {
-    const bool is_broadcast = radio.queue.get_selected_frame(0).destination == kAllNodes;
-    is_broadcast ? finish_broadcast(radio) : finish_unicast(radio);
-    radio.queue.remove_finished_frames();
-    notify_drained(radio, settings_.delay, radio.queue.take_drained_frames());
+  radio.is_transmitting = false;
+  if (radio.is_jammer()) {
+    radio.jam_airtime += kJamBurstTime;
+    return start_contention(radio);
   }
-  radio.is_contending = false;
-  radio.access.start_countdown(now(), get_random());
+  if (radio.handshake == Handshake::unanswered) {
+    finish_failed_handshake(radio);
+  } else if (radio.queue.get_selected_frame(0).destination == kAllNodes) {
+    finish_broadcast(radio);
+  } else {
+    finish_unicast(radio);
+  }
+  radio.queue.remove_finished_frames();
+  notify_drained(radio, settings_.delay, radio.queue.take_drained_frames());
+  radio.access.start_countdown(radio.queue.get_selected_queue(), now(), get_random());
   start_contention(radio);
 }
 

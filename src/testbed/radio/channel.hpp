@@ -5,8 +5,8 @@
 
 namespace ridgecast::testbed {
 
-/// One radio channel across the whole site: a discrete-event model of rules 1 to 7. Its ports are
-/// Radio objects, which outlive it or are removed first.
+/// One radio channel across the whole site: a discrete-event model of rules 1 to 7, 9 and 10. Its
+/// ports are Radio objects, which outlive it or are removed first.
 class Channel final : public Medium {
  public:
   Channel(const RadioSettings& settings, unsigned channel_number, std::uint64_t run_seed);
@@ -27,7 +27,12 @@ class Channel final : public Medium {
   void reset_port(Port& port) override;
 
  private:
-  enum class EventType : std::uint8_t { countdown_end, transmission_end, dtim_beacon };
+  enum class EventType : std::uint8_t {
+    countdown_end,
+    handshake_decision,
+    transmission_end,
+    dtim_beacon
+  };
   struct ChannelEvent {
     RadioTime time{};
     Radio* radio = nullptr;
@@ -41,14 +46,41 @@ class Channel final : public Medium {
   void enqueue_frames(Submission& submission) override;
   void run_next_event() override;
   void schedule_event(RadioTime time, Radio& radio, EventType type);
-  void cancel_event(const Radio& radio, EventType type);
+  void cancel_events(const Radio& radio, std::predicate<EventType> auto is_cancelled);
 
-  void hold_broadcast(Radio& radio, ModelFrame&& frame);
+  void schedule_dtim_beacon(Radio& radio);
+  QueueIndex get_jammer_queue() const {
+    return settings_.has_access_categories ? kVideoQueue : kBestEffortQueue;
+  }
+  bool is_contending(const Radio& radio, QueueIndex queue) const {
+    return radio.is_jammer() ? queue == get_jammer_queue() : radio.queue.is_ready(queue);
+  }
   void start_contention(Radio& radio);
+  /// Returns RadioTime::max() if no queue is contending.
+  RadioTime find_countdown_end(const Radio& radio) const;
+  /// Does nothing if `radio` already has a countdown event no later than `time`.
+  void schedule_countdown_end(Radio& radio, RadioTime time);
+  void finish_countdown(Radio& radio);
+  /// Returns the highest queue whose countdown ends in this slot. The others draw a new backoff.
+  QueueIndex resolve_queue_tie(Radio& radio);
   void start_transmission(Radio& radio);
-  RadioTime select_frames(Radio& radio);
+  /// Begins an attempt for each selected frame, and returns their airtime with no handshake.
+  RadioTime begin_attempts(Radio& radio);
+  /// Returns true if one of the radios can interfere at a receiver of the other.
+  bool can_conflict(const Radio& first, const Radio& second) const {
+    return is_within_range(first.position, second.position,
+                           settings_.range_m + settings_.interference_range_m);
+  }
+  /// Reports the emission of `radio` to all radios that sense it.
+  void occupy_channel(Radio& radio);
   void update_neighbors(Radio& radio);
   void finish_transmission(Radio& radio);
+
+  // Defined in channel_handshake.cpp.
+  /// Runs one slot after the RTS starts, when all transmissions of that slot are known.
+  void decide_handshake(Radio& sender);
+  void silence_neighbors(Radio& receiver, const Emission& emission);
+  void finish_failed_handshake(Radio& sender);
 
   // Defined in channel_reception.cpp.
   void finish_broadcast(Radio& sender);

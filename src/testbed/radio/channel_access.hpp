@@ -1,58 +1,106 @@
 #pragma once
 
 #include "testbed/radio/model_random.hpp"
+#include "testbed/radio/transmit_queue.hpp"
 
 namespace ridgecast::testbed {
 
-/// Rule 2: one radio's carrier sense and EDCA backoff.
+inline constexpr RadioTime kSlotTime = 9us;
+
+/// Rules 2 and 10: one radio's carrier sense, and the EDCA backoff of each of its queues.
 class ChannelAccess {
  public:
-  static constexpr RadioTime kIdleWait = 34us;
-  static constexpr RadioTime kSlot = 9us;
-
-  /// Draws a backoff that counts from `time`. As in EDCA, a radio draws one after each of its
-  /// transmissions, and counts it down whether or not it has another frame.
-  void start_countdown(RadioTime time, ModelRandom& random) {
-    idle_start_ = std::max(time, busy_end_);
-    slot_count_ = static_cast<std::int32_t>(random.draw_bits() & contention_window_);
+  /// Only the countdowns of enabled queues pause. The best-effort queue is always enabled.
+  void enable_queue(QueueIndex queue) {
+    first_queue_ = std::min(first_queue_, queue);
+    last_queue_ = std::max(last_queue_, queue);
   }
-  /// Reports that a frame is ready at `time`. If the countdown has already ended, the frame waits
-  /// only for kIdleWait of idle time, unless it finds the channel busy.
-  void request_access(RadioTime time, ModelRandom& random) {
-    if (get_countdown_end() >= time) return;
-    if (busy_end_ > time) return start_countdown(time, random);
-    idle_start_ = std::max(time - kIdleWait, busy_end_);
-    slot_count_ = 0;
+
+  /// Draws a backoff that counts from `time`. As in EDCA, a queue draws one after each of its
+  /// transmissions, and counts it down whether or not it has another frame.
+  void start_countdown(QueueIndex queue, RadioTime time, ModelRandom& random) {
+    Backoff& backoff = backoffs_[queue];
+    backoff.slots_start = std::max(time, get_deferral_end()) + kParameters[queue].idle_wait;
+    backoff.slot_count = static_cast<std::int32_t>(random.draw_bits() & get_window(queue));
+  }
+  /// Reports that `queue` has a frame at `time`. If its countdown has already ended, the frame
+  /// waits only for the queue's idle time, unless it finds the channel busy.
+  void request_access(QueueIndex queue, RadioTime time, ModelRandom& random) {
+    if (get_countdown_end(queue) >= time) return;
+    if (get_deferral_end() > time) return start_countdown(queue, time, random);
+    Backoff& backoff = backoffs_[queue];
+    backoff.slots_start = std::max(time, get_deferral_end() + kParameters[queue].idle_wait);
+    backoff.slot_count = 0;
   }
   /// Returns when the countdown ends if the channel stays idle. It never moves earlier.
-  RadioTime get_countdown_end() const { return idle_start_ + kIdleWait + slot_count_ * kSlot; }
+  RadioTime get_countdown_end(QueueIndex queue) const {
+    return backoffs_[queue].slots_start + backoffs_[queue].slot_count * kSlotTime;
+  }
 
-  /// Reports a transmission within interference range, or the radio's own, as it starts.
+  /// Reports a transmission within interference range, or the radio's own, at most one slot after
+  /// `start`. A second report with a later `end` extends it.
   void sense_transmission(RadioTime start, RadioTime end) {
     busy_time_ += std::max(end, busy_end_) - std::max(start, busy_end_);
     busy_end_ = std::max(end, busy_end_);
-    // A countdown that ends in the same slot is not paused, and one that has ended needs no update.
-    if (get_countdown_end() < start + kSlot) return;
-    const RadioTime counted_time = start - idle_start_ - kIdleWait;
-    if (counted_time >= 0s) slot_count_ -= static_cast<std::int32_t>(counted_time / kSlot) + 1;
-    idle_start_ = std::max(idle_start_, busy_end_);
+    pause_countdowns(start, end);
   }
+  /// Rule 9: reports a CTS, which defers the radio but does not count as busy time.
+  void silence_radio(RadioTime start, RadioTime end) {
+    silence_end_ = std::max(end, silence_end_);
+    pause_countdowns(start, end);
+  }
+  bool is_silenced(RadioTime time) const { return silence_end_ > time; }
   RadioTime get_busy_time(RadioTime now) const {
     return busy_time_ - std::max(busy_end_ - now, RadioTime{});
   }
+  bool is_busy(RadioTime time) const { return busy_end_ > time; }
 
-  void double_window() { contention_window_ = std::min(2 * contention_window_ + 1, kMaxWindow); }
-  void reset_window() { contention_window_ = kMinWindow; }
+  void double_window(QueueIndex queue) {
+    if (get_window(queue) < kParameters[queue].max_window) ++backoffs_[queue].doubling_count;
+  }
+  void reset_window(QueueIndex queue) { backoffs_[queue].doubling_count = 0; }
 
  private:
-  static constexpr std::uint32_t kMinWindow = 15;
-  static constexpr std::uint32_t kMaxWindow = 1023;
+  struct Parameters {
+    RadioTime idle_wait;
+    std::uint32_t min_window;
+    std::uint32_t max_window;
+  };
+  /// Video, best effort, background, and broadcasts released at a DTIM beacon.
+  static constexpr std::array<Parameters, kQueueCount> kParameters{
+      {{25us, 7, 15}, {34us, 15, 1023}, {70us, 15, 1023}, {34us, 15, 15}}};
+
+  struct Backoff {
+    /// The end of the idle wait.
+    RadioTime slots_start = -1ns;
+    std::int32_t slot_count = 0;
+    std::uint32_t doubling_count = 0;
+  };
+
+  std::uint32_t get_window(QueueIndex queue) const {
+    return ((kParameters[queue].min_window + 1) << backoffs_[queue].doubling_count) - 1;
+  }
+  RadioTime get_deferral_end() const { return std::max(busy_end_, silence_end_); }
+
+  void pause_countdowns(RadioTime start, RadioTime end) {
+    for (QueueIndex queue = first_queue_; queue <= last_queue_; ++queue) {
+      // A countdown that ends in the same slot is not paused, and one that has ended is not in use.
+      if (get_countdown_end(queue) < start + kSlotTime) continue;
+      Backoff& backoff = backoffs_[queue];
+      if (start >= backoff.slots_start) {
+        backoff.slot_count -=
+            static_cast<std::int32_t>((start - backoff.slots_start) / kSlotTime) + 1;
+      }
+      backoff.slots_start = std::max(backoff.slots_start, end + kParameters[queue].idle_wait);
+    }
+  }
 
   RadioTime busy_end_{};
   RadioTime busy_time_{};  ///< Up to `busy_end_`.
-  RadioTime idle_start_{};
-  std::int32_t slot_count_ = 0;
-  std::uint32_t contention_window_ = kMinWindow;
+  QueueIndex first_queue_ = kBestEffortQueue;
+  QueueIndex last_queue_ = kBestEffortQueue;
+  std::array<Backoff, kQueueCount> backoffs_{};
+  RadioTime silence_end_{};
 };
 
 }  // namespace ridgecast::testbed

@@ -9,7 +9,13 @@ void add_attempt(AirtimeUsage& usage, const ModelFrame& frame, RadioTime airtime
   usage.airtime += airtime;
   usage.byte_count += frame.wire_size;
   ++usage.frame_count;
-  if (frame.attempt_count > 1) ++usage.retry_count;
+  if (!frame.is_retry) return;
+  ++usage.retry_count;
+  usage.retry_airtime += airtime;
+}
+
+RadioTime get_handshake_time(const Radio& sender) {
+  return sender.handshake == Handshake::succeeded ? kHandshakeTime : 0s;
 }
 
 }  // namespace
@@ -28,6 +34,7 @@ Radio* Channel::find_receiver(const Radio& sender, NodeIndex destination) const 
   Radio* receiver = found->second;
   const bool is_reachable = receiver != &sender && receiver->is_active &&
                             !is_partitioned(sender, *receiver) &&
+                            can_exchange_frames(sender, *receiver) &&
                             is_within_range(sender.position, receiver->position, settings_.range_m);
   return is_reachable ? receiver : nullptr;
 }
@@ -41,7 +48,8 @@ FrameOutcome Channel::draw_outcome(Radio& sender, const Radio& receiver, RadioTi
 void Channel::finish_broadcast(Radio& sender) {
   const auto frames = std::make_shared<FrameBatch>();
   const ModelFrame& frame = frames->emplace_back(std::move(sender.queue.get_selected_frame(0)));
-  const auto [position, start, end] = sender.emission;
+  const RadioTime start = sender.emission.start;
+  const RadioTime end = sender.emission.end;
   AirtimeUsage usage{.transmission_count = 1};
   add_attempt(usage, frame, end - start);
   update_neighbors(sender);
@@ -73,7 +81,9 @@ void Channel::finish_unicast(Radio& sender) {
       has_dropped = true;
     }
   }
-  delivered.empty() && !has_dropped ? sender.access.double_window() : sender.access.reset_window();
+  const QueueIndex queue = sender.queue.get_selected_queue();
+  delivered.empty() && !has_dropped ? sender.access.double_window(queue)
+                                    : sender.access.reset_window(queue);
   if (delivered.empty()) return;
   notify_received(*receiver, settings_.delay, sender.node,
                   std::make_shared<FrameBatch>(std::move(delivered)));
@@ -86,7 +96,7 @@ void Channel::draw_aggregate_outcomes(Radio& sender, const Radio* receiver) {
     return !is_within_range(other.position, receiver->position, settings_.interference_range_m);
   });
   // The preamble counts as part of the first frame.
-  RadioTime start = sender.emission.start;
+  RadioTime start = sender.emission.start + get_handshake_time(sender);
   RadioTime end = start + kPreambleTime;
   for (std::size_t index = 0; index < outcomes_.size(); ++index, start = end) {
     end += compute_frame_time(sender.queue.get_selected_frame(index).wire_size,
@@ -96,13 +106,14 @@ void Channel::draw_aggregate_outcomes(Radio& sender, const Radio* receiver) {
 }
 
 void Channel::record_aggregate(Radio& sender) {
-  const RadioTime overhead_share = (kPreambleTime + kAcknowledgementTime) / std::ssize(outcomes_);
+  const RadioTime overhead_share =
+      (get_handshake_time(sender) + kPreambleTime + kAcknowledgementTime) / std::ssize(outcomes_);
   AirtimeUsage usage{.transmission_count = 1};
   for (std::size_t index = 0; index < outcomes_.size(); ++index) {
     const ModelFrame& frame = sender.queue.get_selected_frame(index);
-    add_attempt(usage, frame,
-                compute_frame_time(frame.wire_size, settings_.unicast_mbps) + overhead_share);
-    usage.add_outcome(outcomes_[index]);
+    const RadioTime frame_time = compute_frame_time(frame.wire_size, settings_.unicast_mbps);
+    add_attempt(usage, frame, frame_time + overhead_share);
+    usage.add_outcome(outcomes_[index], frame_time);
     if (index + 1 == outcomes_.size() ||
         sender.queue.get_selected_frame(index + 1).kind != frame.kind) {
       record_usage(sender, frame.destination, frame.kind, std::exchange(usage, {}));
@@ -112,8 +123,15 @@ void Channel::record_aggregate(Radio& sender) {
 
 void Channel::record_usage(Radio& sender, NodeIndex destination, FrameKind kind,
                            const AirtimeUsage& usage) {
-  sender.counters.add_usage(destination, kind, usage);
-  ledger_.add_usage({is_access_, destination == kAllNodes, kind}, usage);
+  const bool is_broadcast = destination == kAllNodes;
+  sender.counters.add_usage(is_broadcast, kind, usage);
+  if (!is_broadcast && usage.frame_count > 0 && sender.device.has_transmit_status) {
+    sender.counters.add_attempts(
+        destination, usage.frame_count,
+        usage.frame_count - usage.get_outcome_count(FrameOutcome::delivered));
+  }
+  sender.accountant->add_usage(is_broadcast, kind, usage);
+  ledger_.add_usage({is_access_, is_broadcast, kind}, usage);
 }
 
 }  // namespace ridgecast::testbed

@@ -28,11 +28,14 @@ class LossModel {
   double compute_mean_loss(const Port& sender, const Port& receiver, RadioTime time) const;
 
   /// `time` must not decrease between calls for one `link`.
+  void update_state(LinkState& link, const Port& sender, const Port& receiver, RadioTime time,
+                    ModelRandom& random) const {
+    if (time < link.expiry) return;
+    link = draw_state(link, compute_mean_loss(sender, receiver, time), time, random);
+  }
   FrameOutcome draw_outcome(LinkState& link, const Port& sender, const Port& receiver,
                             RadioTime time, ModelRandom& random) const {
-    if (time >= link.expiry) {
-      link = draw_state(link, compute_mean_loss(sender, receiver, time), time, random);
-    }
+    update_state(link, sender, receiver, time, random);
     if (link.is_faded) return FrameOutcome::fade;
     return random.draw_fraction() < link.independent_loss ? FrameOutcome::independent_loss
                                                           : FrameOutcome::delivered;

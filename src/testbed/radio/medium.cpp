@@ -30,7 +30,10 @@ void Medium::run_events_before(RadioTime end) {
 }
 
 void Medium::begin_attempt(const Port& sender, ModelFrame& frame) {
-  if (frame.attempt_count++ > 0) return;
+  ++frame.attempt_count;
+  frame.is_retry = frame.was_transmitted;
+  frame.was_transmitted = true;
+  if (frame.is_retry) return;
   if (frame.is_traced) {
     traced_frames_.push_back({round_up(now_), sender.node, frame.destination,
                               sender.device.properties.is_point_to_point, *frame.contents});

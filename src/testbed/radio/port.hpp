@@ -23,6 +23,8 @@ struct DeviceSettings {
   /// The configured time between an access point's DTIM beacons; zero on any other port.
   Duration dtim_period{};
   bool is_wireless = false;
+  /// A phone's pole. It changes with each `retuned` notification.
+  NodeIndex associated_pole = kNoPole;
 };
 
 /// One node's attachment to a medium: a radio, or one end of a wire.

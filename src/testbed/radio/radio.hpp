@@ -9,34 +9,49 @@
 
 namespace ridgecast::testbed {
 
+struct Radio;
+
 /// Where and when a transmission occupies its channel.
 struct Emission {
   Position position;
   RadioTime start{};
   RadioTime end{};
+  const Radio* radio = nullptr;  ///< For comparison only: a jammer's can be destroyed.
 };
 
 inline bool is_within_range(Position from, Position to, double range_m) {
   return (from.x - to.x) * (from.x - to.x) + (from.y - to.y) * (from.y - to.y) <= range_m * range_m;
 }
 
+/// Rule 9. An RTS that is `unanswered` when its transmission ends has failed.
+enum class Handshake : std::uint8_t { none, unanswered, succeeded };
+
 /// The state of one radio, which moves with it from channel to channel.
 struct Radio : Port {
   ChannelAccess access;
   Position position;
-  /// The radio is counting down or transmitting.
-  bool is_contending = false;
+  /// Rule 11: the radio exchanges frames only with `device.associated_pole`.
+  bool is_limited_to_pole = false;
+  bool is_transmitting = false;
+  /// The time of the radio's valid countdown event, or the maximum if it has none.
+  RadioTime countdown_event_time = RadioTime::max();
   TransmitQueue queue;
   RadioCounters counters;
+  /// A phone shares that of its pole, while it has one. Null for a jammer.
+  AirtimeAccountant* accountant = nullptr;
   RadioTime dtim_phase{};
 
   /// Above 0, the radio is a `jam` fault's source of foreign traffic, and has no node of its own.
   double jam_rate = 0;
   RadioTime next_jam_time{};
+  RadioTime jam_airtime{};  ///< Since the previous JamSample.
 
   /// The current or latest transmission, and the others that overlap it nearby.
   Emission emission;
   std::vector<Emission> interferers;
+  Handshake handshake = Handshake::none;
+  /// Consecutive failures, by queue.
+  std::array<std::uint8_t, kQueueCount> handshake_failure_counts{};
 
   /// The other radios within interference range and within range, as of `topology_version`.
   std::vector<Radio*> sensing_radios;
@@ -46,6 +61,13 @@ struct Radio : Port {
   boost::unordered_flat_map<NodeIndex, LinkState> links;
 
   bool is_jammer() const { return jam_rate > 0; }
+  bool accepts_peer(const Radio& peer) const {
+    return !is_limited_to_pole || device.associated_pole == peer.node;
+  }
 };
+
+inline bool can_exchange_frames(const Radio& first, const Radio& second) {
+  return first.accepts_peer(second) && second.accepts_peer(first);
+}
 
 }  // namespace ridgecast::testbed

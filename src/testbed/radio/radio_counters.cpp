@@ -3,28 +3,26 @@
 #include <utility>
 
 namespace ridgecast::testbed {
-namespace {
 
-Duration round_time(RadioTime time) { return std::chrono::round<Duration>(time); }
-
-}  // namespace
-
-void RadioCounters::add_usage(NodeIndex destination, FrameKind kind, const AirtimeUsage& usage) {
+void RadioCounters::add_usage(bool is_broadcast, FrameKind kind, const AirtimeUsage& usage) {
   totals_.class_airtime[static_cast<std::size_t>(kind.traffic_class)] += usage.airtime;
-  if (kind.is_enhancement) totals_.enhancement_airtime += usage.airtime;
+  if (kind.layer > 0) totals_.enhancement_airtime += usage.airtime;
   totals_.byte_count += usage.byte_count;
-  if (destination == kAllNodes) return;
+  if (is_broadcast) return;
   totals_.unicast_attempt_count += usage.frame_count;
   totals_.unicast_collision_count += usage.get_outcome_count(FrameOutcome::collision);
+}
 
+void RadioCounters::add_attempts(NodeIndex destination, std::size_t attempt_count,
+                                 std::size_t failure_count) {
   const LinkAddress address = to_link_address(destination);
   auto station =
       std::ranges::lower_bound(stations_, address, {}, &LinkStatistics::Station::address);
   if (station == stations_.end() || station->address != address) {
     station = stations_.insert(station, {address});
   }
-  station->attempt_count += usage.frame_count;
-  station->failure_count += usage.frame_count - usage.get_outcome_count(FrameOutcome::delivered);
+  station->attempt_count += attempt_count;
+  station->failure_count += failure_count;
   have_stations_changed_ = true;
 }
 

@@ -8,7 +8,9 @@ namespace ridgecast::testbed {
 /// One radio's totals for the history, and the station counters that its driver would report.
 class RadioCounters {
  public:
-  void add_usage(NodeIndex destination, FrameKind kind, const AirtimeUsage& usage);
+  void add_usage(bool is_broadcast, FrameKind kind, const AirtimeUsage& usage);
+  /// Adds to the station counters of `destination`.
+  void add_attempts(NodeIndex destination, std::size_t attempt_count, std::size_t failure_count);
 
   /// Returns the totals since the previous call, unless nothing was transmitted. `busy_time` is
   /// cumulative. The caller sets the face and the channel.

@@ -3,6 +3,12 @@
 namespace ridgecast::testbed {
 namespace {
 
+constexpr FaceId kPoleAccessFace = 1;
+
+Event create_pole_event(Duration time, NodeIndex phone, NodeIndex pole) {
+  return {time, phone, PoleSelected{pole == kNoPole ? std::nullopt : std::optional(pole)}};
+}
+
 void add_fault(LinkFaults& faults, std::size_t fault_id, const PlannedFault& fault) {
   const auto rate = static_cast<float>(fault.rate);
   if (fault.action == FaultAction::partition) {
@@ -27,13 +33,13 @@ void SiteNetwork::set_power_state(NodeIndex node, PowerState state) {
     for (Port* port : nodes_[node].ports) media_[port->medium_index]->reset_port(*port);
   }
   update_activity(node);
-  if (node < plan_.pole_count) channel_selector_.invalidate_selections();
+  if (node < plan_.pole_count) stations_.invalidate_selections();
 }
 
 void SiteNetwork::update_activity(NodeIndex node) {
-  const auto& [ports, power_state, retune_end] = nodes_[node];
-  const bool is_active = power_state == PowerState::running && !retune_end;
-  for (Port* port : ports) media_[port->medium_index]->set_port_active(*port, is_active);
+  const NodePorts& state = nodes_[node];
+  const bool is_active = state.power_state == PowerState::running && !state.retune_end;
+  for (Port* port : state.ports) media_[port->medium_index]->set_port_active(*port, is_active);
 }
 
 void SiteNetwork::start_fault(std::size_t fault_id, const PlannedFault& fault) {
@@ -42,7 +48,8 @@ void SiteNetwork::start_fault(std::size_t fault_id, const PlannedFault& fault) {
   if (fault.action != FaultAction::jam || fault.rate <= 0) return;
   for (const Radio& target : radios_) {
     if (!fault.has_target(target.node)) continue;
-    Jammer& jammer = active.jammers.emplace_back(Jammer{&target});
+    Jammer& jammer =
+        active.jammers.emplace_back(Jammer{&target, std::max(fault.period.start, refresh_time_)});
     jammer.radio.jam_rate = fault.rate;
     jammer.radio.next_jam_time = fault.period.start;
     channels_[jammer.radio.medium_index]->add_radio(jammer.radio);
@@ -76,14 +83,19 @@ void SiteNetwork::apply_link_faults() {
   for (NodeIndex node = 0; node < nodes_.size(); ++node) {
     for (Port* port : nodes_[node].ports) port->faults = node_faults[node];
   }
-  channel_selector_.invalidate_selections();
+  stations_.invalidate_selections();
 }
 
 void SiteNetwork::refresh_radios(NotificationSink& notifications, EventSink& events) {
+  if (refresh_time_ == 0s) record_initial_poles(events);
   refresh_time_ += kRefreshPeriod;
   sample_radios(events);
+  if (refresh_time_ % kAirtimeSamplePeriod == 0s) sample_jammers(events);
+  if (Interval{refresh_time_, get_next_refresh_time()}.contains(plan_.settings.duration)) {
+    record_accounts(events);
+  }
   move_radios();
-  retune_phones(notifications);
+  retune_phones(notifications, events);
   for (auto& [fault_id, active] : faults_) {
     for (Jammer& jammer : active.jammers) follow_target(jammer);
   }
@@ -104,6 +116,33 @@ void SiteNetwork::sample_radios(EventSink& events) {
   }
 }
 
+void SiteNetwork::sample_jammers(EventSink& events) {
+  for (auto& [fault_id, active] : faults_) {
+    for (Jammer& jammer : active.jammers) {
+      const Duration period = refresh_time_ - std::exchange(jammer.sample_start, refresh_time_);
+      const Duration airtime = round_time(std::exchange(jammer.radio.jam_airtime, {}));
+      events.record_event({refresh_time_, jammer.target->node,
+                           JamSample{fault_id, jammer.radio.medium_index, period, airtime}});
+    }
+  }
+}
+
+void SiteNetwork::record_initial_poles(EventSink& events) const {
+  for (const Radio& radio : radios_) {
+    if (radio.node < plan_.pole_count || radio.medium_index == 0) continue;
+    events.record_event(create_pole_event(0s, radio.node, nodes_[radio.node].pole));
+  }
+}
+
+void SiteNetwork::record_accounts(EventSink& events) const {
+  for (const Radio& radio : radios_) {
+    const AirtimeAccountant& accountant = nodes_[radio.node].accountants[radio.face];
+    if (std::optional<AirtimeAccount> account = accountant.build_account(radio.medium_index)) {
+      events.record_event({refresh_time_, radio.node, std::move(*account)});
+    }
+  }
+}
+
 void SiteNetwork::move_radios() {
   for (Radio& radio : radios_) {
     const PlannedNode& node = plan_.nodes[radio.node];
@@ -120,20 +159,47 @@ void SiteNetwork::move_to_channel(Radio& radio, std::uint16_t channel) {
   channels_[channel]->add_radio(radio);
 }
 
-void SiteNetwork::retune_phones(NotificationSink& notifications) {
-  for (const PhoneChannelSelector::Phone& phone : channel_selector_.select_channels()) {
-    Radio& radio = *phone.radio;
-    std::optional<Duration>& retune_end = nodes_[radio.node].retune_end;
-    if (phone.channel != radio.medium_index) {
-      move_to_channel(radio, phone.channel);
-      retune_end = refresh_time_ + kRetuneTime;
-    } else if (retune_end == refresh_time_) {
-      retune_end.reset();
-      update_activity(radio.node);
-      notifications.add_notification(
-          {refresh_time_, radio.node, radio.face, Notification::Type::retuned});
+void SiteNetwork::tune_station(const StationTable::Station& station) {
+  Radio& radio = *station.radio;
+  move_to_channel(radio, station.channel);
+  nodes_[radio.node].pole = station.pole;
+  radio.accountant = station.has_pole() ? &nodes_[station.pole].accountants[kPoleAccessFace]
+                                        : &nodes_[radio.node].accountants[radio.face];
+}
+
+void SiteNetwork::retune_phones(NotificationSink& notifications, EventSink& events) {
+  for (const StationTable::Station& station : stations_.select_poles(refresh_time_)) {
+    Radio& radio = *station.radio;
+    NodePorts& node = nodes_[radio.node];
+    const bool has_new_channel = station.channel != radio.medium_index;
+    const bool has_new_pole = station.pole != node.pole;
+    if (has_new_pole)
+      events.record_event(create_pole_event(refresh_time_, radio.node, station.pole));
+    if (has_new_channel || has_new_pole) {
+      tune_station(station);
+      // With direct links, a phone needs no time to change to a pole on its own channel.
+      const bool needs_retune = has_new_channel || (radio.is_limited_to_pole && station.has_pole());
+      node.retune_end = needs_retune ? refresh_time_ + plan_.settings.access.retune
+                                     : node.retune_end.value_or(refresh_time_);
+      if (needs_retune) update_activity(radio.node);
+    }
+    if (node.retune_end && *node.retune_end <= refresh_time_) {
+      complete_association(radio);
+      report_association(radio, notifications);
     }
   }
+}
+
+void SiteNetwork::complete_association(Radio& radio) {
+  nodes_[radio.node].retune_end.reset();
+  radio.device.associated_pole = nodes_[radio.node].pole;
+  channels_[radio.medium_index]->invalidate_topology();
+  update_activity(radio.node);
+}
+
+void SiteNetwork::report_association(const Radio& radio, NotificationSink& notifications) const {
+  notifications.add_notification({refresh_time_, radio.node, radio.face,
+                                  Notification::Type::retuned, radio.device.associated_pole});
 }
 
 void SiteNetwork::follow_target(Jammer& jammer) {

@@ -4,7 +4,7 @@
 #include <list>
 
 #include "testbed/radio/channel.hpp"
-#include "testbed/radio/channel_selection.hpp"
+#include "testbed/radio/station_table.hpp"
 
 namespace ridgecast::testbed {
 
@@ -19,7 +19,6 @@ class SiteNetwork {
  public:
   /// The period of movement, channel selection and driver statistics.
   static constexpr Duration kRefreshPeriod = 100ms;
-  static constexpr Duration kRetuneTime = 200ms;
 
   /// `plan` outlives the network.
   explicit SiteNetwork(const SitePlan& plan);
@@ -36,10 +35,14 @@ class SiteNetwork {
   /// `fault` is a partition, loss, jam or corrupt fault, and `fault_id` is unique while it lasts.
   void start_fault(std::size_t fault_id, const PlannedFault& fault);
   void end_fault(std::size_t fault_id);
+  /// 802.11v: if `phone` is a station of `pole` and obeys, it retunes at the next refresh.
+  void request_station_move(NodeIndex pole, NodeIndex phone) {
+    stations_.request_move(pole, phone, refresh_time_);
+  }
 
   Duration get_next_refresh_time() const { return refresh_time_ + kRefreshPeriod; }
   /// Call when the media have reached get_next_refresh_time(). Moves and retunes the phones,
-  /// updates each Port::statistics and records the AirtimeSample events that are due.
+  /// updates each Port::statistics and records the events that are due.
   void refresh_radios(NotificationSink& notifications, EventSink& events);
 
   AirtimeLedger sum_ledgers() const;
@@ -50,9 +53,14 @@ class SiteNetwork {
     PowerState power_state = PowerState::running;
     /// When the phone's radio finishes tuning.
     std::optional<Duration> retune_end;
+    /// The pole with which the phone is associated or, during a retune, will be.
+    NodeIndex pole = kNoPole;
+    /// By face.
+    std::array<AirtimeAccountant, 2> accountants;
   };
   struct Jammer {
     const Radio* target = nullptr;
+    Duration sample_start{};
     Radio radio;
   };
   struct ActiveFault {
@@ -72,16 +80,22 @@ class SiteNetwork {
   void apply_link_faults();
   void move_radios();
   void move_to_channel(Radio& radio, std::uint16_t channel);
-  void retune_phones(NotificationSink& notifications);
+  void tune_station(const StationTable::Station& station);
+  void retune_phones(NotificationSink& notifications, EventSink& events);
+  void complete_association(Radio& radio);
+  void report_association(const Radio& radio, NotificationSink& notifications) const;
   void follow_target(Jammer& jammer);
   void sample_radios(EventSink& events);
+  void sample_jammers(EventSink& events);
+  void record_initial_poles(EventSink& events) const;
+  void record_accounts(EventSink& events) const;
 
   const SitePlan& plan_;
   std::deque<Radio> radios_;
   std::vector<std::unique_ptr<Medium>> media_;
   std::vector<Channel*> channels_;
   std::vector<NodePorts> nodes_;
-  PhoneChannelSelector channel_selector_;
+  StationTable stations_;
   std::map<std::size_t, ActiveFault> faults_;
   Duration refresh_time_{};
 };

@@ -1,5 +1,6 @@
 // Builds the media and ports of a site from its plan.
 
+#include "testbed/radio/channel_selection.hpp"
 #include "testbed/radio/site_network.hpp"
 #include "testbed/radio/wire.hpp"
 
@@ -12,7 +13,7 @@ constexpr std::size_t kOffsiteBatchFrames = 64;
 }  // namespace
 
 SiteNetwork::SiteNetwork(const SitePlan& plan)
-    : plan_(plan), nodes_(plan.nodes.size()), channel_selector_(plan) {
+    : plan_(plan), nodes_(plan.nodes.size()), stations_(plan) {
   const SiteSettings& settings = plan.settings;
   for (unsigned number = 0; number <= settings.access_channel_count; ++number) {
     auto channel = std::make_unique<Channel>(number == 0 ? settings.backbone : settings.access,
@@ -23,9 +24,9 @@ SiteNetwork::SiteNetwork(const SitePlan& plan)
   add_radios();
   if (plan.uplink_pole) add_wires();
   for (NodeIndex node = 0; node < nodes_.size(); ++node) update_activity(node);
-  for (const PhoneChannelSelector::Phone& phone : channel_selector_.select_channels()) {
-    move_to_channel(*phone.radio, phone.channel);
-    update_activity(phone.radio->node);
+  for (const StationTable::Station& station : stations_.select_poles(0s)) {
+    tune_station(station);
+    complete_association(*station.radio);
   }
 }
 
@@ -36,12 +37,11 @@ void SiteNetwork::add_radios() {
   for (NodeIndex node = 0; node < nodes_.size(); ++node) {
     if (plan_.nodes[node].is_offsite) continue;
     if (has_access_channels && plan_.nodes[node].role == DeviceRole::phone) {
-      channel_selector_.add_phone(add_radio(node, 1));
+      stations_.add_station(add_radio(node, 1));
       continue;
     }
     add_radio(node, 0);
-    if (node < pole_channels.size())
-      channel_selector_.add_pole(add_radio(node, pole_channels[node]));
+    if (node < pole_channels.size()) stations_.add_pole(add_radio(node, pole_channels[node]));
   }
 }
 
@@ -57,10 +57,23 @@ Radio& SiteNetwork::add_radio(NodeIndex node, std::uint16_t channel) {
                                               .queue_frames = settings.queue_frames,
                                               .mtu = settings.mtu})});
   radio.device.is_wireless = true;
+  radio.device.has_transmit_status = settings.has_transmit_status;
+  if (plan_.nodes[node].role == DeviceRole::phone) {
+    radio.is_limited_to_pole = settings.phone_links == PhoneLinks::pole;
+  } else {
+    radio.device.properties.rts_threshold = settings.rts_threshold;
+    radio.device.properties.has_access_categories = settings.has_access_categories;
+  }
+  if (radio.device.properties.has_access_categories) {
+    for (QueueIndex queue = 0; queue < kAccessCategoryCount; ++queue)
+      radio.access.enable_queue(queue);
+  }
+  radio.accountant = &nodes_[node].accountants.at(radio.face);
   radio.position = plan_.nodes[node].get_position();
   if (node < plan_.pole_count && settings.dtim > 0s) {
     radio.device.are_broadcasts_held = true;
     radio.device.dtim_period = settings.dtim;
+    radio.access.enable_queue(kDtimQueue);
     radio.dtim_phase =
         Duration(derive_seed(plan_.settings.seed, "dtim", node) % settings.dtim.count());
   }

@@ -11,7 +11,7 @@ ModelFrame create_model_frame(NodeIndex destination, Frame frame, AccessCategory
       kind.first_message = type;
     if (type != MessageType::block_symbol) return;
     const std::optional<SymbolHeader> header = decode_symbol_header(body);
-    kind.is_enhancement = header && header->layer > 0;
+    if (header && header->layer < kMaxMediaLayerCount) kind.layer = header->layer;
   });
   const auto wire_size = static_cast<std::uint32_t>(frame.get_wire_size());
   return {

@@ -12,7 +12,10 @@ namespace ridgecast::testbed {
 /// The model's own resolution: a frame lasts a fractional number of microseconds.
 using RadioTime = std::chrono::nanoseconds;
 
+inline Duration round_time(RadioTime time) { return std::chrono::round<Duration>(time); }
+
 inline constexpr NodeIndex kAllNodes = ~NodeIndex{0};
+inline constexpr NodeIndex kNoPole = kAllNodes;
 
 constexpr LinkAddress to_link_address(NodeIndex node) { return LinkAddress{node + 1ULL}; }
 
@@ -29,7 +32,7 @@ constexpr RadioTime compute_serialization_time(std::size_t byte_count, double mb
 /// What a frame carries, for airtime accounting.
 struct FrameKind {
   TrafficClass traffic_class = TrafficClass::data;
-  bool is_enhancement = false;
+  std::uint8_t layer = 0;       ///< Of video data; below kMaxMediaLayerCount.
   MessageType first_message{};  ///< Zero if the frame has no message.
 
   auto operator<=>(const FrameKind&) const = default;
@@ -42,11 +45,15 @@ struct ModelFrame {
   std::uint32_t wire_size = 0;
   FrameKind kind;
   AccessCategory category = AccessCategory::best_effort;
-  std::uint16_t attempt_count = 0;
+  /// Transmissions, and runs of failed handshakes.
+  std::uint16_t attempt_count : 10 = 0;
+  bool was_transmitted : 1 = false;
+  /// Its latest transmission was not its first.
+  bool is_retry : 1 = false;
   /// Its first transmission is logged.
-  bool is_traced = false;
+  bool is_traced : 1 = false;
   /// A `corrupt` fault altered it: the fragment of `contents` holds the whole wire form.
-  bool is_altered = false;
+  bool is_altered : 1 = false;
   SocketIndex socket = 0;
 };
 using FrameBatch = std::vector<ModelFrame>;
@@ -82,7 +89,7 @@ struct Notification {
   NodeIndex node = 0;
   FaceId face = 0;
   Type type = Type::frames_received;
-  NodeIndex sender = 0;
+  NodeIndex sender = 0;  ///< For `retuned`, the phone's pole or kNoPole.
   DrainedFrames drained;
   std::shared_ptr<const FrameBatch> frames;
 };

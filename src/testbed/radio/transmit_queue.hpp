@@ -6,39 +6,57 @@
 
 namespace ridgecast::testbed {
 
-/// Rule 7: a radio's FIFO queue, and the buffer in which broadcasts wait for a DTIM beacon.
+/// An AccessCategory's value, or kDtimQueue.
+using QueueIndex = std::uint8_t;
+inline constexpr auto kVideoQueue = static_cast<QueueIndex>(AccessCategory::video);
+inline constexpr auto kBestEffortQueue = static_cast<QueueIndex>(AccessCategory::best_effort);
+/// The broadcasts that a DTIM beacon has released.
+inline constexpr QueueIndex kDtimQueue = kAccessCategoryCount;
+inline constexpr QueueIndex kQueueCount = kDtimQueue + 1;
+
+/// Rules 7 and 10: a radio's FIFO queue for each access category, and the buffer in which
+/// broadcasts wait for a DTIM beacon.
 class TransmitQueue {
  public:
   static constexpr std::size_t kDtimBufferFrames = 128;
 
-  /// Returns false, and drops `frame`, if the queue already has `capacity` frames.
-  bool push_frame(ModelFrame&& frame, std::size_t capacity);
+  /// Drops `frame` if the access categories together already have `capacity` frames.
+  void push_frame(QueueIndex queue, ModelFrame&& frame, std::size_t capacity);
   /// Adds `frame` to the DTIM buffer, which drops its oldest frame if it is full.
   void hold_broadcast(ModelFrame&& frame);
   bool has_unreleased_broadcasts() const { return held_.size() > released_count_; }
-  /// Lets the frames now in the DTIM buffer be transmitted, ahead of the queue.
-  void release_broadcasts() { released_count_ = held_.size(); }
+  /// Lets the oldest `max_count` unreleased frames of the DTIM buffer be transmitted.
+  void release_broadcasts(std::size_t max_count) {
+    released_count_ = std::min(released_count_ + max_count, held_.size());
+  }
 
-  bool has_ready_frame() const { return !frames_.empty() || released_count_ > 0; }
+  /// Returns true if `queue` may contend. Released broadcasts block the other queues.
+  bool is_ready(QueueIndex queue) const {
+    if (released_count_ > 0 || !queues_[kDtimQueue].empty()) return queue == kDtimQueue;
+    return !queues_[queue].empty();
+  }
 
   /// Selects the next transmission: one broadcast, or up to `max_count` frames for the receiver of
-  /// the oldest frame. They keep their queue positions. Requires has_ready_frame().
-  void select_frames(std::size_t max_count);
+  /// the oldest frame. They keep their queue positions. Requires is_ready(`queue`).
+  void select_frames(QueueIndex queue, std::size_t max_count);
+  QueueIndex get_selected_queue() const { return selected_queue_; }
   std::size_t get_selected_count() const { return selected_indices_.size(); }
-  ModelFrame& get_selected_frame(std::size_t index) { return frames_[selected_indices_[index]]; }
-  /// Removes the frames with null `contents`.
+  ModelFrame& get_selected_frame(std::size_t index) {
+    return queues_[selected_queue_][selected_indices_[index]];
+  }
+  /// Removes the selected frames with null `contents`.
   void remove_finished_frames();
   /// Returns the frames that were removed or dropped since the previous call.
   DrainedFrames take_drained_frames() { return std::exchange(drained_, {}); }
 
  private:
-  FrameBatch frames_;
+  std::size_t released_count_ = 0;
+  /// The element for kDtimQueue has only the broadcast that is being transmitted.
+  std::array<FrameBatch, kQueueCount> queues_;
+  QueueIndex selected_queue_ = kBestEffortQueue;
   std::vector<std::uint32_t> selected_indices_;
   DrainedFrames drained_;
   FrameBatch held_;
-  std::size_t released_count_ = 0;
-  /// The first of `frames_` came from `held_`, and does not count towards the depth.
-  bool is_head_from_dtim_buffer_ = false;
 };
 
 }  // namespace ridgecast::testbed

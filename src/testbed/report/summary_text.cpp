@@ -41,10 +41,10 @@ std::string format_table(const Table& rows) {
 
 std::string format_heading(const Summary& summary) {
   const auto get_text = [&](const char* key) { return format_value(summary.at(key)); };
-  std::string text =
-      fmt::format("{}: {}, strategy {}, seed {}; {} nodes, {} sessions, {} s of wall time\n",
-                  get_text("scenario"), get_text("driver"), get_text("strategy"), get_text("seed"),
-                  get_text("node_count"), get_text("session_count"), get_text("wall_time_s"));
+  std::string text = fmt::format(
+      "{}: {}, {} profile, strategy {}, seed {}; {} nodes, {} sessions, {} s of wall time\n",
+      get_text("scenario"), get_text("driver"), get_text("profile"), get_text("strategy"),
+      get_text("seed"), get_text("node_count"), get_text("session_count"), get_text("wall_time_s"));
   if (summary.at("valid") == true) return text;
   return text + fmt::format(
                     "NOT VALID: this host is too small or too busy for the run (p99 lag {} ms, "
@@ -83,6 +83,7 @@ Table list_main_metrics(const Summary& summary) {
                           "violations"}) {
     if (!summary.at(key).is_null()) rows.push_back({key, format_value(summary[key])});
   }
+  for (const Summary& jam : summary.at("jams")) rows.push_back({"jam", format_value(jam)});
   return rows;
 }
 
@@ -116,8 +117,8 @@ std::string format_comparison(const Summary& summaries) {
   Table rows{{"run"}};
   for (const auto& run : summaries.items()) rows[0].push_back(run.key());
   Summary metrics = summaries.front();
-  metrics.erase("groups");
-  metrics.erase("violation_examples");
+  for (const char* key : {"groups", "violation_examples", "jams", "airtime_account"})
+    metrics.erase(key);
   metrics = metrics.flatten();
   for (const auto& metric : metrics.items()) {
     std::vector<std::string>& row = rows.emplace_back(1, metric.key().substr(1));

@@ -14,6 +14,7 @@ namespace ridgecast::testbed {
 inline constexpr Duration kNever = std::chrono::hours(1'000'000);
 
 inline constexpr Duration kSegmentLength = 2s;
+inline constexpr std::size_t kMaxMediaLayerCount = 4;
 
 struct Interval {
   Duration start{};
@@ -223,7 +224,7 @@ struct ScenarioOverrides {
   /// For the on-site groups that omit `client`.
   ClientType client = ClientType::node;
   /// Only the first `max_layer_count` layers or renditions are published.
-  std::size_t max_layer_count = 4;
+  std::size_t max_layer_count = kMaxMediaLayerCount;
 };
 
 /// `path` names the file in errors and is the base of relative paths. Throws Failure.

@@ -112,7 +112,7 @@ void parse_media(const TomlValue& table, std::size_t max_layer_count, SiteSettin
   std::vector<std::uint32_t>& layer_kbps = settings.layer_kbps;
   if (const TomlValue rates = table["layer_kbps"]) {
     layer_kbps = parse_rates(rates);
-    if (layer_kbps.empty() || layer_kbps.size() > 4 ||
+    if (layer_kbps.empty() || layer_kbps.size() > kMaxMediaLayerCount ||
         std::reduce(layer_kbps.begin(), layer_kbps.end()) > kMaxTotalKbps) {
       rates.throw_error(
           fmt::format("must list 1 to 4 layers of at most {} kbps in total", kMaxTotalKbps));
@@ -159,8 +159,9 @@ SiteSettings parse_settings(const TomlValue& root, const ScenarioOverrides& over
   SiteSettings settings;
   root["seed"].read_integer(settings.seed, {0, 0x1p63});
   root["duration_s"].read_duration(settings.duration, kPositiveTimeRange);
-  if (root["profile"]) settings.profile = root["profile"].get_enumerator<Profile>();
-  settings.profile = overrides.profile.value_or(settings.profile);
+  const TomlValue profile = root["profile"];
+  settings.profile =
+      overrides.profile.value_or(profile ? profile.get_enumerator<Profile>() : Profile::field);
   const TomlValue relays = root["relays"];
   relays.check_keys({"grid", "positions", "csv", "cache_mb", "custody_mb", "pending_limit"});
   read_megabytes(relays["cache_mb"], settings.relay_cache_bytes);

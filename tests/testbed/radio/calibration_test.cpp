@@ -27,9 +27,17 @@ RadioSettings create_settings(double mbps = 54, std::size_t aggregation_frames =
           .loss = {.min = loss, .max = loss, .burst = 0s}};
 }
 
+std::vector<Position> to_positions(const std::vector<double>& offsets) {
+  std::vector<Position> positions(offsets.size());
+  std::ranges::transform(offsets, positions.begin(), [](double x) { return Position{x, 0}; });
+  return positions;
+}
+
 struct CalibrationSite : TestSite {
-  CalibrationSite(const std::vector<double>& offsets, const RadioSettings& settings)
-      : TestSite(offsets) {
+  CalibrationSite(const std::vector<Position>& positions, const RadioSettings& settings)
+      : TestSite({}) {
+    for (const Position position : positions) add_node(DeviceRole::relay, {{0s, position}});
+    plan.pole_count = positions.size();
     plan.settings.backbone = settings;
     plan.settings.access_channel_count = 0;
     start_network();
@@ -39,26 +47,30 @@ struct CalibrationSite : TestSite {
   double get_goodput(std::uint32_t payload_size = kPayloadSize) const {
     return 8e-6 * static_cast<double>(received_counts[0] * payload_size) / to_seconds(now);
   }
+
+  double measure_saturated(NodeIndex destination, std::uint32_t payload_size = kPayloadSize) {
+    while (now < kMeasurementTime) {
+      for (NodeIndex sender = 1; sender < plan.pole_count; ++sender) {
+        send_frames(sender, destination, plan.settings.backbone.queue_frames - queue_depths[sender],
+                    0, payload_size);
+      }
+      run_for(5ms);
+    }
+    return get_goodput(payload_size);
+  }
 };
 
 double measure_saturated(const std::vector<double>& offsets, const RadioSettings& settings,
                          NodeIndex destination,
                          std::uint32_t payload_size = TestSite::kPayloadSize) {
-  CalibrationSite site(offsets, settings);
-  while (site.now < kMeasurementTime) {
-    for (NodeIndex sender = 1; sender < offsets.size(); ++sender) {
-      site.send_frames(sender, destination, settings.queue_frames - site.queue_depths[sender], 0,
-                       payload_size);
-    }
-    site.run_for(5ms);
-  }
-  return site.get_goodput(payload_size);
+  return CalibrationSite(to_positions(offsets), settings)
+      .measure_saturated(destination, payload_size);
 }
 
 double measure_chain(NodeIndex hop_count, double offered_mbps) {
   std::vector<double> offsets;
   for (NodeIndex node = 0; node <= hop_count; ++node) offsets.push_back(node * kSpacingMetres);
-  CalibrationSite site(offsets, create_settings());
+  CalibrationSite site(to_positions(offsets), create_settings());
   RadioTime next_send_time{};
   while (site.now < 1s) {
     if (site.now >= next_send_time) {
@@ -101,7 +113,7 @@ TEST(Calibration, SaturatedHiddenSenders) {
 TEST(Calibration, PoissonHiddenSenders) {
   constexpr Duration kStep = 10us;
   constexpr double kFramesPerStep = 5e6 / (8 * TestSite::kPayloadSize) * to_seconds(kStep);
-  CalibrationSite site({0, -kSpacingMetres, kSpacingMetres}, create_settings());
+  CalibrationSite site(to_positions({0, -kSpacingMetres, kSpacingMetres}), create_settings());
   ModelRandom random(1);
   while (site.now < 10s) {
     for (const NodeIndex sender : {1, 2}) {
@@ -121,6 +133,17 @@ TEST(Calibration, UnicastWithoutAggregation) {
 TEST(Calibration, AggregatedUnicast) {
   for (const auto& [loss, expected] : {std::pair(0.0, 132.4), {0.2, 104.2}, {0.4, 76.8}}) {
     expect_calibrated(measure_saturated({0, 1}, create_settings(150, 32, loss), 0), expected);
+  }
+}
+
+TEST(Calibration, HiddenSendersWithRtsCts) {
+  RadioSettings settings = create_settings(150, 32);
+  settings.rts_threshold = 500;
+  std::vector<Position> positions{{0, 0}};
+  for (const auto& [position, expected] :
+       {std::pair(Position{80, 0}, 126.3), {{-40, 70}, 125.7}, {{-40, -70}, 125.3}}) {
+    positions.push_back(position);
+    expect_calibrated(CalibrationSite(positions, settings).measure_saturated(0), expected);
   }
 }
 

@@ -9,15 +9,9 @@ using testing::ElementsAre;
 
 constexpr FaceId kAccessFace = 1;
 
-/// Lets every radio's initial countdown end, so that the next frame starts at once.
-void start_idle_site(TestSite& site) {
-  site.start_network();
-  site.run_for(1ms);
-}
-
 TEST(Channel, BroadcastReachesRadiosInRangeAfterAirtimeAndDelay) {
   TestSite site({0, 90, 91});
-  start_idle_site(site);
+  site.start_idle_network();
   site.send_frames(0, kAllNodes);
   site.run_for(10ms);
   EXPECT_THAT(site.received_counts, ElementsAre(0, 1, 0));
@@ -26,7 +20,7 @@ TEST(Channel, BroadcastReachesRadiosInRangeAfterAirtimeAndDelay) {
 
 TEST(Channel, AggregateTakesItsReceiversFramesFromAnywhereInTheQueue) {
   TestSite site({0, 10, 20});
-  start_idle_site(site);
+  site.start_idle_network();
   site.send_frames(0, 1, 40);
   site.send_frames(0, 2, 3);
   site.send_frames(0, 1, 40);
@@ -42,7 +36,7 @@ TEST(Channel, AggregateTakesItsReceiversFramesFromAnywhereInTheQueue) {
 
 TEST(Channel, FullQueueDropsFramesAndReportsThemAsDrained) {
   TestSite site({0, 10});
-  start_idle_site(site);
+  site.start_idle_network();
   site.send_frames(0, 1, 300);
   site.run_for(50ms);
   EXPECT_EQ(site.received_counts[1], 256);
@@ -51,7 +45,7 @@ TEST(Channel, FullQueueDropsFramesAndReportsThemAsDrained) {
 
 TEST(Channel, HiddenSenderDestroysOnlyTheFramesThatItOverlaps) {
   TestSite site({0, 80, 200});
-  start_idle_site(site);
+  site.start_idle_network();
   site.send_frames(0, 1, 64);
   site.run_for(500us);
   site.send_frames(2, kAllNodes);  // From 500 to 737 us: frames 16 to 24, of 29.28 us each.
@@ -69,7 +63,7 @@ TEST(Channel, HiddenSenderDestroysOnlyTheFramesThatItOverlaps) {
 
 TEST(Channel, RadioDefersToSenderWithinInterferenceRange) {
   TestSite site({0, 65, 130});
-  start_idle_site(site);
+  site.start_idle_network();
   site.send_frames(0, kAllNodes);
   site.run_for(100us);
   site.send_frames(2, kAllNodes);
@@ -79,7 +73,7 @@ TEST(Channel, RadioDefersToSenderWithinInterferenceRange) {
 
 TEST(Channel, RadiosThatStartTogetherHearNothing) {
   TestSite site({0, 10, 20});
-  start_idle_site(site);
+  site.start_idle_network();
   site.send_frames(0, kAllNodes);
   site.send_frames(1, kAllNodes);
   site.run_for(10ms);
@@ -88,7 +82,7 @@ TEST(Channel, RadiosThatStartTogetherHearNothing) {
 
 TEST(Channel, StatisticsShowRetriesAndBusyTimeOnlyAfterRefresh) {
   TestSite site({0, 100});
-  start_idle_site(site);
+  site.start_idle_network();
   site.send_frames(0, 1);
   site.run_for(98ms);
   EXPECT_EQ(site.queue_depths[0], 0);
@@ -100,11 +94,37 @@ TEST(Channel, StatisticsShowRetriesAndBusyTimeOnlyAfterRefresh) {
   EXPECT_EQ(site.get_port(1).statistics.busy_time, 874us);
 }
 
+TEST(Channel, DriverWithoutTransmitStatusCountsNoAttempts) {
+  TestSite site({0, 100});
+  site.plan.settings.backbone.has_transmit_status = false;
+  site.start_idle_network();
+  site.send_frames(0, 1);
+  site.run_for(1s);
+  EXPECT_FALSE(site.get_port(0).device.has_transmit_status);
+  EXPECT_TRUE(site.get_port(0).statistics.stations.empty());
+  EXPECT_EQ(site.get_port(0).statistics.busy_time, 874us);
+}
+
+TEST(Channel, DtimBeaconReleasesAtMostDtimFrames) {
+  TestSite site({0});
+  site.plan.settings.access.dtim = 100ms;
+  site.plan.settings.access.dtim_frames = 50;
+  const NodeIndex phone = site.add_node(DeviceRole::phone, {{0s, {10, 0}}});
+  site.start_idle_network();
+  site.send_frames(0, kAllNodes, 120, kAccessFace);
+  while (site.receptions.empty()) site.run_for(1ms);
+  site.run_for(50ms);
+  for (const std::size_t expected_count : {50, 100, 120}) {
+    EXPECT_EQ(site.received_counts[phone], expected_count);
+    site.run_for(100ms);
+  }
+}
+
 TEST(Channel, DtimBufferKeepsNewestBroadcastsUntilTheBeacon) {
   TestSite site({0});
   site.plan.settings.access.dtim = 200ms;
   const NodeIndex phone = site.add_node(DeviceRole::phone, {{0s, {10, 0}}});
-  start_idle_site(site);
+  site.start_idle_network();
   site.send_frames(0, kAllNodes, 1, kAccessFace);
   while (site.receptions.empty()) site.run_for(1ms);
 

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "testbed/radio/channel_selection.hpp"
 #include "testbed/radio/test_site.hpp"
 
 namespace ridgecast::testbed {
@@ -143,7 +144,7 @@ TEST(Faults, JamOccupiesEachChannelOfItsTarget) {
     EXPECT_NEAR(to_seconds(port->statistics.busy_time), 8, 0.4);
   }
   EXPECT_EQ(site.get_port(1).statistics.busy_time, 0s);
-  EXPECT_TRUE(site.history.events.empty());
+  EXPECT_TRUE(site.list_events<AirtimeSample>(0).empty());
 }
 
 TEST(Faults, CorruptAltersTheBytesOfItsShareOfFrames) {

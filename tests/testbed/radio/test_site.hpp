@@ -27,12 +27,19 @@ class TestSite : public NotificationSink {
     queue_depths.resize(plan.nodes.size());
   }
 
+  /// Lets every radio's initial countdown end, so that the next frame starts at once.
+  void start_idle_network() {
+    start_network();
+    run_for(1ms);
+  }
+
   /// Queues `count` frames whose wire size is `size`, at the current time.
   void send_frames(NodeIndex sender, NodeIndex destination, std::size_t count = 1, FaceId face = 0,
                    std::uint32_t size = kPayloadSize) {
     Submission submission{now, sender, face};
     for (std::size_t index = 0; index < count; ++index) {
-      submission.frames.push_back({std::make_unique<Frame>(Frame{{}, payload}), destination, size});
+      submission.frames.push_back(
+          {std::make_unique<Frame>(Frame{{}, payload}), destination, size, {}, category});
     }
     queue_depths[sender] += count;
     network->get_medium(get_port(sender, face).medium_index)
@@ -53,6 +60,21 @@ class TestSite : public NotificationSink {
     return *network->get_ports(node)[face];
   }
 
+  template <typename Data>
+  std::vector<Data> list_events(NodeIndex node) const {
+    std::vector<Data> selected;
+    for (const Event& event : history.events) {
+      const auto* data = std::get_if<Data>(&event.data);
+      if (data != nullptr && event.node == node) selected.push_back(*data);
+    }
+    return selected;
+  }
+
+  /// Available after `plan.settings.duration`.
+  AirtimeCosts get_base_costs(NodeIndex node) const {
+    return list_events<AirtimeAccount>(node).at(0).uses.at(0);
+  }
+
   void add_notification(Notification&& notification) override {
     queue_depths[notification.node] -= notification.drained.count;
     if (notification.type == Notification::Type::retuned) retune_times.push_back(notification.time);
@@ -65,6 +87,7 @@ class TestSite : public NotificationSink {
   std::optional<SiteNetwork> network;
   Duration now{};
   Buffer payload{to_bytes("payload")};
+  AccessCategory category = AccessCategory::best_effort;
   EventBuffer history;
   std::vector<Notification> receptions;
   std::vector<Duration> retune_times;

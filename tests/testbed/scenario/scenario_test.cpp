@@ -41,6 +41,7 @@ TEST(Scenario, HasTheSpecifiedDefaults) {
 }
 
 TEST(Scenario, TakesDefaultsFromTheProfileUnlessAKeyIsSet) {
+  EXPECT_EQ(parse_scenario("").settings.profile, Profile::field);
   const SiteSettings settings =
       parse_scenario("profile = 'lab'\nradio.access = { max_stations = 9, tx_status = false }", "",
                      {.profile = Profile::field})
