@@ -12,7 +12,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr unsigned kFormatVersion = 1;
+constexpr unsigned kFormatVersion = 2;
 constexpr std::string_view kHistoryDirectory = "history";
 constexpr std::string_view kPlanFile = "plan.json";
 constexpr std::string_view kOutcomeFile = "outcome.json";
@@ -31,13 +31,32 @@ void write_document(const fs::path& path, const auto& record) {
   write_text_file(path, boost::json::serialize(document) + '\n');
 }
 
-void read_document(const fs::path& path, auto& record) {
+/// Adds the keys that format 1 lacks. Its runs had the radios of the `lab` profile.
+void upgrade_plan(boost::json::value& plan) {
+  const boost::json::value defaults = to_json_value(SitePlan());
+  for (const char* pointer : {"/settings", "/settings/backbone", "/settings/access"}) {
+    for (const auto& member : defaults.at_pointer(pointer).as_object()) {
+      plan.at_pointer(pointer).as_object().emplace(member.key(), member.value());
+    }
+  }
+  for (boost::json::value& node : plan.at("nodes").as_array()) {
+    node.as_object()["is_browser"] =
+        std::ranges::any_of(plan.at("groups").as_array(), [&](const auto& group) {
+          return group.at("name") == node.at("group") && group.at("is_browser").as_bool();
+        });
+  }
+}
+
+template <typename Record>
+void read_document(const fs::path& path, Record& record) {
   if (!fs::exists(path)) {
     throw_invalid_input("{} is missing: this is not a finished run's directory", path.string());
   }
   try {
-    const boost::json::value document = boost::json::parse(read_text_file(path));
-    if (document.at("format") != kFormatVersion) throw std::runtime_error("unknown format version");
+    boost::json::value document = boost::json::parse(read_text_file(path));
+    const auto version = document.at("format").to_number<unsigned>();
+    if (version < 1 || version > kFormatVersion) throw std::runtime_error("unknown format version");
+    if (version == 1 && std::is_same_v<Record, SitePlan>) upgrade_plan(document);
     read_json(document, record);
   } catch (const std::exception& error) {
     throw_invalid_input("{}: {}", path.string(), error.what());
@@ -78,10 +97,15 @@ void write_outcome(const fs::path& output_directory, const RunOutcome& outcome) 
   write_document(output_directory / kHistoryDirectory / kOutcomeFile, outcome);
 }
 
+SitePlan load_plan(const fs::path& output_directory) {
+  SitePlan plan;
+  read_document(output_directory / kHistoryDirectory / kPlanFile, plan);
+  return plan;
+}
+
 History load_history(const fs::path& output_directory) {
   const fs::path directory = output_directory / kHistoryDirectory;
-  History history;
-  read_document(directory / kPlanFile, history.plan);
+  History history{load_plan(output_directory)};
   read_document(directory / kOutcomeFile, history.outcome);
   for (const fs::path& path : list_event_files(directory)) read_events(path, history);
   history.sort_events();

@@ -46,6 +46,7 @@ std::filesystem::path create_history(const std::filesystem::path& output_directo
 void write_outcome(const std::filesystem::path& output_directory, const RunOutcome& outcome);
 /// Throws Failure, naming the file and line, if the history is incomplete or malformed.
 History load_history(const std::filesystem::path& output_directory);
+SitePlan load_plan(const std::filesystem::path& output_directory);
 
 /// Appends events to one file of a history. Not thread-safe. Throws if a write fails.
 class EventFileWriter final : public EventSink {

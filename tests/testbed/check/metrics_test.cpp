@@ -133,5 +133,40 @@ TEST_F(Metrics, InvalidatesARunWithLagOrHostDrops) {
   EXPECT_EQ(check_history().summary.at("valid"), false);
 }
 
+TEST_F(Metrics, SumsTheAirtimeAccountsOfTheSiteAndAroundTheBusiestPole) {
+  for (NodeIndex pole = 0; pole < 4; ++pole) {
+    AirtimeAccount account{0, std::vector<AirtimeCosts>(AirtimeAccount::kUseCount)};
+    account.uses[2] = {.total = 6s * pole, .collided = 6s * pole};
+    account.uses[AirtimeAccount::kRequestUse] = {.total = 1s, .overhead = 1s};
+    add_event(60s, pole, account);
+    account.channel = pole + 1;
+    add_event(60s, pole, account);
+  }
+  EXPECT_EQ(check_history().summary.at_pointer("/airtime_account/backbone/busiest_pole"), "pole-2");
+  EXPECT_DOUBLE_EQ(get_metric("/airtime_account/backbone/site_s/all/total"), 40);
+  EXPECT_DOUBLE_EQ(get_metric("/airtime_account/backbone/busiest_share/layer_2/collided"), 0.6);
+  EXPECT_DOUBLE_EQ(get_metric("/airtime_account/backbone/busiest_share/request/overhead"), 0.05);
+  EXPECT_DOUBLE_EQ(get_metric("/airtime_account/access/busiest_share/all/collided"), 0.3);
+}
+
+TEST_F(Metrics, ReportsTheShareThatJammersAchieved) {
+  add_fault(FaultAction::jam, {500ms, 2s}, 1, 0.8);
+  add_event(1s, 1, JamSample{0, 0, 500ms, 400ms});
+  add_event(2s, 1, JamSample{0, 0, 1s, 500ms});
+  add_event(2s, 1, JamSample{0, 2, 1s, 750ms});
+  EXPECT_DOUBLE_EQ(get_metric("/jams/0/rate"), 0.8);
+  EXPECT_DOUBLE_EQ(get_metric("/jams/0/backbone_share"), 0.6);
+  EXPECT_DOUBLE_EQ(get_metric("/jams/0/access_share"), 0.75);
+}
+
+TEST_F(Metrics, CountsAPhoneThatNoPoleHasRoomForAsUncovered) {
+  for (const NodeIndex phone : {kPhone, kPhone + 1}) {
+    add_event(0s, phone, PoleSelected{0});
+    add_session({10s, 30s}, "/site/live", phone);
+  }
+  add_event(20s, kPhone, PoleSelected{});
+  EXPECT_DOUBLE_EQ(get_metric("/lost_coverage_ratio"), 0.5);
+}
+
 }  // namespace
 }  // namespace ridgecast::testbed

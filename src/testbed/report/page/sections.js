@@ -5,6 +5,8 @@
 const data = JSON.parse(getElement("data").textContent);
 const { summary } = data;
 
+const TARGET_GOOD_RATIO = 0.99;
+
 const formatSeconds = (seconds) => formatNumber(seconds, 2, " s");
 const formatRate = (kbps) => formatNumber(kbps, 0, " kbps");
 
@@ -20,6 +22,7 @@ function showHeader() {
   getElement("title").textContent = summary.scenario;
   getElement("subtitle").textContent = [
     summary.driver,
+    `${summary.profile} profile`,
     `strategy ${summary.strategy}`,
     `seed ${summary.seed}`,
     formatSeconds(summary.duration_s),
@@ -32,7 +35,21 @@ function showHeader() {
   );
   const violationCount = computeSum(Object.values(summary.violations));
   const verdict = getElement("verdict");
-  verdict.textContent = violationCount > 0 ? `Violations: ${violationCount}` : "No violation";
+  const goodRatio = summary.good_session_ratio;
+  // Rounding down keeps a ratio just below the target from being shown as the target.
+  const goodText =
+    goodRatio === null
+      ? "No sessions"
+      : `${formatPercent(Math.floor(goodRatio * 1000) / 1000, 1)} good sessions`;
+  verdict.textContent = `${goodText} · ${violationCount > 0 ? `violations: ${violationCount}` : "no violation"}`;
+  if (goodRatio !== null && goodRatio < TARGET_GOOD_RATIO) {
+    const counts = summary.bad_session_counts;
+    problems.unshift(
+      `Fewer than ${formatPercent(TARGET_GOOD_RATIO)} of the sessions were good: ` +
+        `${counts.never_started} never started, ${counts.startup} started late, ` +
+        `${counts.stall} froze and ${counts.delay} fell behind live.`,
+    );
+  }
   if (!summary.valid) {
     verdict.textContent = "Not valid";
     problems.unshift(
@@ -40,7 +57,7 @@ function showHeader() {
         `${summary.host_drop_count} frames dropped), so these figures do not describe the radio.`,
     );
   }
-  verdict.classList.toggle("failed", problems.length > 0);
+  verdict.classList.toggle("failed", problems.length > 0 || goodRatio === null);
   getElement("problems").append(...problems.map((text) => createElement("li", {}, text)));
 }
 
@@ -139,6 +156,23 @@ function createAirtimePanel(title, secondsByClass) {
   );
 }
 
+/** Returns a panel for each radio that transmitted, with the airtime around its busiest pole. */
+function createAccountPanels() {
+  const formatKey = (key) => key[0].toUpperCase() + key.slice(1).replace("_", " ");
+  const accounts = Object.entries(summary.airtime_account).filter(([, account]) => account);
+  return accounts.map(([radio, { busiest_pole: pole, busiest_share: shares }]) => {
+    const costColumns = Object.keys(shares.all).map((cost) => [
+      formatKey(cost),
+      (use) => formatPercent(shares[use][cost], 1),
+    ]);
+    const table = createTable(Object.keys(shares), {
+      Use: formatKey,
+      ...Object.fromEntries(costColumns),
+    });
+    return createPanel(`${formatKey(radio)} channel around ${pole}`, table);
+  });
+}
+
 function createPoleTable(getScore, columns) {
   return createTable(selectWorst(data.stations, getScore), {
     Name: (station) => station.label,
@@ -190,6 +224,12 @@ function showCoverage() {
     From: (fault) => formatTime(fault.period.start),
     Until: (fault) => formatTime(fault.period.end),
     Targets: (fault) => formatNumber(fault.targets.length),
+    "Jam achieved": (fault) => {
+      const jam = summary.jams.find((entry) => data.faults[entry.fault] === fault);
+      return jam
+        ? `backbone ${formatPercent(jam.backbone_share)}, access ${formatPercent(jam.access_share)}`
+        : "";
+    },
   });
   getElement("coverage").append(
     createPanel("Where phones had no pole", holes),
@@ -210,5 +250,6 @@ getElement("airtime").append(
   createAirtimePanel("Backbone", data.backbone_airtime),
   createAirtimePanel("Access", data.access_airtime),
 );
+getElement("accounts").append(...createAccountPanels());
 getElement("metrics").textContent = JSON.stringify(summary, null, 2);
 showMap(data, siteStates);
