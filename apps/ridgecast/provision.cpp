@@ -54,17 +54,17 @@ void write_pole_directory(const std::filesystem::path& directory, const Surveyed
   // An error in the template is reported with its own path and line.
   if (!settings.template_path.empty()) load_config(settings.template_path, staging_directory);
   const auto config_path = staging_directory / "ridgecastd.toml";
-  create_file(
-      config_path,
-      fmt::format("position = [{:.1f}, {:.1f}]\noperator_token_sha256 = \"{:02x}\"\n\n{}", pole.x,
-                  pole.y, fmt::join(settings.operator_token_digest, ""), settings.config_template),
-      FileAccess::world_readable);
+  create_file(config_path,
+              fmt::format("position = [{:.1f}, {:.1f}]\noperator_token_sha256 = \"{:02x}\"\n\n{}",
+                          pole.position.x, pole.position.y,
+                          fmt::join(settings.operator_token_digest, ""), settings.config_template),
+              FileAccess::world_readable);
   load_config(config_path);
   rename(staging_directory, directory);
 }
 
 void provision_poles(const ProvisionOptions& options) {
-  const auto poles = get_or_throw(load_survey(options.survey_path));
+  const auto poles = get_or_throw(load_survey(options.survey_path)).poles;
   for (const SurveyedPole& pole : poles) check_label(pole.label);
   SystemRandom random;
   const SiteSettings settings{
@@ -83,7 +83,7 @@ void provision_poles(const ProvisionOptions& options) {
     created_count += is_new;
     inventory.push_back({{"label", pole.label},
                          {"id", load_certificate(directory / "pole.cert")->public_key.get_id()},
-                         {"position", {pole.x, pole.y}},
+                         {"position", {pole.position.x, pole.position.y}},
                          {"directory", directory},
                          {"is_new", is_new}});
   }

@@ -1,2 +1,3 @@
 find_library(CSV_LIBRARY csv REQUIRED)
-ridgecast_add_module(survey ridgecast_base ${CSV_LIBRARY})
+find_package(pugixml REQUIRED)
+ridgecast_add_module(survey ridgecast_base ${CSV_LIBRARY} pugixml::pugixml)

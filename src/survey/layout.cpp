@@ -3,8 +3,10 @@
 #include <algorithm>
 #include <boost/algorithm/string.hpp>
 #include <cmath>
+#include <regex>
 
 #include "survey/coordinate.hpp"
+#include "survey/projection.hpp"
 
 namespace ridgecast {
 namespace {
@@ -71,6 +73,61 @@ std::optional<SurveyLayout> match_header(CsvRow header, bool is_geographic) {
   return layout;
 }
 
+/// Returns the coordinates of the rows that hold plain numbers.
+std::vector<SurveyPoint> parse_numeric_rows(const SurveyLayout& layout) {
+  const auto parse_cell = [](std::string_view cell) {
+    return parse_metres(cell, find_decimal_mark(cell));
+  };
+  std::vector<SurveyPoint> points;
+  for (const CsvRow& row : layout.rows) {
+    const Result<double> x = parse_cell(row.get_cell(layout.east_column));
+    const Result<double> y = parse_cell(row.get_cell(layout.north_column));
+    if (x && y) points.push_back({*x, *y});
+  }
+  return points;
+}
+
+/// GIS programs export longitude and latitude as X and Y. Poles are over a metre apart, so valid
+/// angles are degrees if most differ from their median by less than 1. A minority may be mistyped.
+bool are_degrees(const std::vector<SurveyPoint>& points) {
+  const auto is_angle = [](SurveyPoint point) {
+    return std::abs(point.x) <= kLongitude.limit_degrees &&
+           std::abs(point.y) <= kLongitude.limit_degrees;
+  };
+  if (points.empty() || compute_extent(points) == 0) return false;
+  const SurveyPoint median = compute_median_point(points);
+  const std::size_t adjacent_count = std::ranges::count_if(
+      points, [&](SurveyPoint point) { return compute_distance(point, median) < 1; });
+  return is_angle(median) && 2 * adjacent_count > points.size();
+}
+
+/// Replaces a column of well-known text, such as "POINT Z (x y z)", with the columns x and y.
+std::vector<CsvRow> expand_wkt_column(std::vector<CsvRow> rows) {
+  constexpr std::size_t kMaxWktLength = 200;
+  static const std::regex pattern(
+      R"((?:SRID=\d+;)?(?:MULTI)?POINT ?Z?M? ?\(+ *(\S+) +([^ )]+)[^,]*\))", std::regex::icase);
+  std::smatch match;
+  const auto match_point = [&](const std::string& cell) {
+    return cell.size() <= kMaxWktLength && std::regex_match(cell, match, pattern);
+  };
+  const auto first_row = std::ranges::find_if(
+      rows, [&](const CsvRow& row) { return std::ranges::any_of(row.cells, match_point); });
+  if (first_row == rows.end()) return {};
+  const std::size_t column =
+      std::ranges::find_if(first_row->cells, match_point) - first_row->cells.begin();
+  const std::string heading(first_row == rows.begin() ? "" : first_row[-1].get_cell(column));
+  for (CsvRow& row : rows) {
+    if (column >= row.cells.size()) continue;
+    const std::string cell = row.cells[column];
+    std::pair coordinates(cell, cell);
+    if (cell == heading) coordinates = {"x", "y"};
+    if (match_point(cell)) coordinates = {match.str(1), match.str(2)};
+    row.cells[column] = coordinates.second;
+    row.cells.insert(row.cells.begin() + column, coordinates.first);
+  }
+  return rows;
+}
+
 std::optional<SurveyLayout> match_rows_with_header(const std::vector<CsvRow>& rows) {
   for (std::size_t index = 0; index < std::min(rows.size(), kMaxTitleRowCount); ++index) {
     std::optional<SurveyLayout> layout = match_header(rows[index], true);
@@ -79,43 +136,47 @@ std::optional<SurveyLayout> match_rows_with_header(const std::vector<CsvRow>& ro
     std::copy_if(rows.begin() + index, rows.end(), std::back_inserter(layout->rows),
                  [&](const CsvRow& row) { return row.cells != rows[index].cells; });
     remove_annotation_rows(*layout);
+    layout->is_geographic = layout->is_geographic || are_degrees(parse_numeric_rows(*layout));
     return layout;
   }
   return std::nullopt;
 }
 
-/// Values that all differ by less than 1 are degrees, since poles stand over a metre apart.
+std::optional<SurveyLayout> match_rows_with_wkt(const std::vector<CsvRow>& rows) {
+  return match_rows_with_header(expand_wkt_column(rows));
+}
+
+/// The columns are x and y, or latitude and longitude.
 std::optional<SurveyLayout> match_rows_without_header(const std::vector<CsvRow>& rows) {
   if (rows.empty()) return std::nullopt;
-  const auto parse_cell = [](const CsvRow& row, std::size_t column) {
-    return parse_metres(row.get_cell(column), find_decimal_mark(row.get_cell(column)));
+  const auto is_number = [&](std::size_t column) {
+    const std::string_view cell = rows[0].get_cell(column);
+    return parse_metres(cell, find_decimal_mark(cell)).has_value();
   };
-  const std::size_t first = parse_cell(rows[0], 0) ? 0 : 1;
-  if (rows[0].cells.size() != first + 2) return std::nullopt;
-  double spread = 0;
-  for (const std::size_t column : {first, first + 1}) {
-    const Result<double> origin = parse_cell(rows[0], column);
-    if (!origin) return std::nullopt;
-    for (const CsvRow& row : rows) {
-      spread = std::max(spread, std::abs(parse_cell(row, column).value_or(*origin) - *origin));
-    }
+  const std::size_t first = is_number(0) ? 0 : 1;
+  if (rows[0].cells.size() != first + 2 || !is_number(first) || !is_number(first + 1)) {
+    return std::nullopt;
   }
-  SurveyLayout layout{spread > 0 && spread < 1, first, first + 1, first + 2};
+  SurveyLayout layout{
+      .east_column = first, .north_column = first + 1, .column_count = first + 2, .rows = rows};
+  layout.is_geographic = are_degrees(parse_numeric_rows(layout));
   if (layout.is_geographic) std::swap(layout.east_column, layout.north_column);
   if (first == 1) layout.label_column = 0;
-  layout.rows = rows;
   return layout;
 }
 
 }  // namespace
 
-std::optional<SurveyLayout> detect_layout(std::string_view text) {
-  for (const auto match_rows : {match_rows_with_header, match_rows_without_header}) {
+Result<SurveyLayout> detect_csv_layout(std::string_view text) {
+  for (const auto match_rows :
+       {match_rows_with_header, match_rows_with_wkt, match_rows_without_header}) {
     for (const char delimiter : {';', '\t', ',', '|', ' '}) {
-      if (auto layout = match_rows(split_csv_rows(text, delimiter))) return layout;
+      if (auto layout = match_rows(split_csv_rows(text, delimiter))) return std::move(*layout);
     }
   }
-  return std::nullopt;
+  return make_error(ErrorCode::invalid_input,
+                    "no header row names the columns x and y, easting and northing, latitude and "
+                    "longitude, or a column of WKT points; the formats are CSV, GPX and KML");
 }
 
 }  // namespace ridgecast

@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "base/result.hpp"
 #include "survey/csv_rows.hpp"
 
 namespace ridgecast {
@@ -20,6 +21,9 @@ struct SurveyLayout {
 
 /// Finds the delimiter and the header row. A file with no header must have two numeric columns,
 /// optionally after a label.
-std::optional<SurveyLayout> detect_layout(std::string_view text);
+Result<SurveyLayout> detect_csv_layout(std::string_view text);
+
+/// Converts the waypoints of a GPX file, or the points of a KML file, to rows.
+Result<SurveyLayout> read_xml_layout(std::string_view text);
 
 }  // namespace ridgecast

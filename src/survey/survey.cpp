@@ -3,10 +3,10 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <boost/algorithm/string/trim.hpp>
 #include <boost/locale/encoding_utf.hpp>
 #include <cmath>
 #include <map>
-#include <numbers>
 
 #include "survey/coordinate.hpp"
 #include "survey/input_file.hpp"
@@ -14,6 +14,9 @@
 
 namespace ridgecast {
 namespace {
+
+/// No radio link is this long, so a greater distance from the site is a mistyped coordinate.
+constexpr double kMaxLinkMetres = 5000;
 
 template <typename... Arguments>
 tl::unexpected<Error> reject_input(fmt::format_string<Arguments...> format,
@@ -40,7 +43,7 @@ Result<SurveyedPole> parse_pole(const CsvRow& row, const SurveyLayout& layout, c
     return reject_input("line {} is not UTF-8; save the file as \"CSV UTF-8\"", row.line);
   }
   for (const auto& [text, axis, value] :
-       {std::tie(east, kLongitude, pole.x), std::tie(north, kLatitude, pole.y)}) {
+       {std::tie(east, kLongitude, pole.position.x), std::tie(north, kLatitude, pole.position.y)}) {
     if (text.empty()) return reject_input("line {}: a coordinate is missing", row.line);
     const Result<double> parsed =
         layout.is_geographic ? parse_degrees(text, axis) : parse_metres(text, decimal_mark);
@@ -51,26 +54,45 @@ Result<SurveyedPole> parse_pole(const CsvRow& row, const SurveyLayout& layout, c
   return pole;
 }
 
-/// Replaces degrees with metres on the plane that is tangent to the WGS 84 ellipsoid at the site.
-void project_to_metres(std::vector<SurveyedPole>& poles) {
-  constexpr double kEquatorialRadius = 6'378'137;
-  constexpr double kEccentricitySquared = 6.69437999014e-3;
-  constexpr double kRadiansPerDegree = std::numbers::pi / 180;
-  const double reference_longitude = poles.front().x;
-  for (SurveyedPole& pole : poles) pole.x = std::remainder(pole.x - reference_longitude, 360);
-  const double west = std::ranges::min(poles, {}, &SurveyedPole::x).x;
-  const auto [south, north] = std::ranges::minmax(poles, {}, &SurveyedPole::y);
-  const double latitude = (south.y + north.y) / 2 * kRadiansPerDegree;
-  const double curvature = 1 - kEccentricitySquared * std::pow(std::sin(latitude), 2);
-  const double normal_radius = kEquatorialRadius / std::sqrt(curvature);
-  const double meridian_radius = normal_radius * (1 - kEccentricitySquared) / curvature;
-  for (SurveyedPole& pole : poles) {
-    pole.x = (pole.x - west) * kRadiansPerDegree * normal_radius * std::cos(latitude);
-    pole.y = (pole.y - south.y) * kRadiansPerDegree * meridian_radius;
-  }
+std::vector<SurveyPoint> list_positions(const std::vector<SurveyedPole>& poles) {
+  std::vector<SurveyPoint> positions(poles.size());
+  std::ranges::transform(poles, positions.begin(), &SurveyedPole::position);
+  return positions;
 }
 
-Result<std::vector<SurveyedPole>> parse_poles(const SurveyLayout& layout) {
+double find_nearest_distance(SurveyPoint from, const std::vector<SurveyPoint>& points) {
+  double distance = HUGE_VAL;
+  for (const SurveyPoint to : points) distance = std::min(distance, compute_distance(from, to));
+  return distance;
+}
+
+/// Refuses a site with no extent, and a pole that is far from the majority.
+Result<> check_geometry(const std::vector<SurveyedPole>& poles, const SurveyLayout& layout) {
+  std::vector<SurveyPoint> positions = list_positions(poles);
+  if (poles.size() > 1 && compute_extent(positions) < 1) {
+    return reject_input("all {} poles are within 1 m; the coordinates may have lost their decimals",
+                        poles.size());
+  }
+  const auto compute_radius = std::bind_front(compute_distance, compute_median_point(positions));
+  std::ranges::sort(positions, {}, compute_radius);
+  const auto last_inlier = std::ranges::adjacent_find(
+      positions, [](double inner, double outer) { return outer - inner > kMaxLinkMetres; },
+      compute_radius);
+  if (last_inlier == positions.end()) return {};
+  positions.erase(last_inlier + 1, positions.end());
+  const auto outlier = std::ranges::find_if(poles, [&](const SurveyedPole& pole) {
+    return compute_radius(pole.position) > compute_radius(positions.back());
+  });
+  const CsvRow& row = layout.rows[outlier - poles.begin()];
+  return reject_input(
+      "line {}: \"{}\" is {:.0f} km from the other poles; check the sign, order and digits of "
+      "\"{}\" and \"{}\", which were read as {}",
+      row.line, outlier->label, find_nearest_distance(outlier->position, positions) / 1000,
+      row.get_cell(layout.north_column), row.get_cell(layout.east_column),
+      layout.is_geographic ? "latitude and longitude" : "metres north and east");
+}
+
+Result<Survey> parse_poles(const SurveyLayout& layout) {
   const char decimal_mark = find_file_decimal_mark(layout);
   std::vector<SurveyedPole> poles;
   std::map<std::string, std::size_t> label_lines;
@@ -89,19 +111,21 @@ Result<std::vector<SurveyedPole>> parse_poles(const SurveyLayout& layout) {
     }
     poles.push_back(std::move(*pole));
   }
-  if (layout.is_geographic) project_to_metres(poles);
-  return poles;
+  Survey survey{std::move(poles)};
+  if (layout.is_geographic) {
+    const SiteProjection& projection = survey.projection.emplace(list_positions(survey.poles));
+    for (SurveyedPole& pole : survey.poles) pole.position = projection.project_point(pole.position);
+  }
+  return check_geometry(survey.poles, layout).map([&] { return std::move(survey); });
 }
 
 }  // namespace
 
-Result<std::vector<SurveyedPole>> parse_survey(std::string_view file_contents) {
+Result<Survey> parse_survey(std::string_view file_contents) {
   if (file_contents.starts_with("\ufeff")) file_contents.remove_prefix(3);
-  const std::optional<SurveyLayout> layout = detect_layout(file_contents);
-  if (!layout) {
-    return reject_input(
-        "no header row names the columns x and y, easting and northing, or latitude and longitude");
-  }
+  const bool is_xml = boost::trim_left_copy(file_contents).starts_with('<');
+  const auto layout = is_xml ? read_xml_layout(file_contents) : detect_csv_layout(file_contents);
+  if (!layout) return tl::unexpected(layout.error());
   if (!layout->unsupported_heading.empty()) {
     return reject_input("column \"{}\" must be in metres or degrees", layout->unsupported_heading);
   }
@@ -112,10 +136,38 @@ Result<std::vector<SurveyedPole>> parse_survey(std::string_view file_contents) {
   return parse_poles(*layout);
 }
 
-Result<std::vector<SurveyedPole>> load_survey(const std::filesystem::path& path) {
+Result<Survey> load_survey(const std::filesystem::path& path) {
   return read_input_file(path).and_then(parse_survey).map_error([&](const Error& cause) {
     return Error{cause.code, path.string() + ": " + cause.message};
   });
+}
+
+Result<SurveyPoint> convert_site_position(const Survey& survey, double first, double second) {
+  const std::vector<SurveyPoint> poles = list_positions(survey.poles);
+  // Integers are metres even on a site that lies at integral degrees.
+  const bool may_be_degrees =
+      std::max(std::abs(first), std::abs(second)) <= kLongitude.limit_degrees &&
+      (first != std::round(first) || second != std::round(second));
+  if (survey.projection && may_be_degrees) {
+    const SurveyPoint origin = survey.projection->get_origin_degrees();
+    for (const SurveyPoint degrees : {SurveyPoint{second, first}, SurveyPoint{first, second}}) {
+      const SurveyPoint metres = survey.projection->project_point(degrees);
+      if (find_nearest_distance(metres, poles) <= kMaxLinkMetres) return metres;
+      const SurveyPoint sign_corrected = survey.projection->project_point(
+          {std::copysign(degrees.x, origin.x), std::copysign(degrees.y, origin.y)});
+      if (find_nearest_distance(sign_corrected, poles) <= kMaxLinkMetres) {
+        return reject_input("is {:.0f} km from the nearest pole; check the signs of its degrees",
+                            find_nearest_distance(metres, poles) / 1000);
+      }
+    }
+  }
+  const SurveyPoint metres{first, second};
+  const double distance = find_nearest_distance(metres, poles);
+  if (distance <= kMaxLinkMetres) return metres;
+  return reject_input(
+      "is {:.0f} km from the nearest pole; use the survey's coordinates, in which \"{}\" is at "
+      "[{:.0f}, {:.0f}]",
+      distance / 1000, survey.poles[0].label, poles[0].x, poles[0].y);
 }
 
 }  // namespace ridgecast

@@ -1,26 +1,36 @@
 #pragma once
 
 #include <filesystem>
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "base/result.hpp"
+#include "survey/projection.hpp"
 
 namespace ridgecast {
 
 inline constexpr std::size_t kMaxSurveyPoleCount = 10'000;
 
-/// One row of a surveyor's CSV. Latitude and longitude are projected to metres east (`x`) and
-/// north (`y`) of the south-west corner of the site.
 struct SurveyedPole {
   /// Unique; "pole-<row index>" if the file has no label for the row.
   std::string label;
-  double x = 0;
-  double y = 0;
+  SurveyPoint position;  ///< In metres.
 };
 
-/// Errors name the line and the value.
-Result<std::vector<SurveyedPole>> parse_survey(std::string_view file_contents);
-Result<std::vector<SurveyedPole>> load_survey(const std::filesystem::path& path);
+struct Survey {
+  std::vector<SurveyedPole> poles;
+  /// Absent if the file is in metres.
+  std::optional<SiteProjection> projection;
+};
+
+/// Reads a surveyor's CSV, GPX or KML file. Errors name the line and the value.
+Result<Survey> parse_survey(std::string_view file_contents);
+Result<Survey> load_survey(const std::filesystem::path& path);
+
+/// Converts a position that another file gives for the site to the metres of `survey`. The numbers
+/// are x and y or, if `survey` is in degrees, a latitude and a longitude in either order. An
+/// error's message completes the sentence "POSITION ...".
+Result<SurveyPoint> convert_site_position(const Survey& survey, double first, double second);
 
 }  // namespace ridgecast

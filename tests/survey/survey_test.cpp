@@ -9,6 +9,11 @@ using testing::ElementsAre;
 using testing::FieldsAre;
 using testing::HasSubstr;
 
+auto is_pole(const std::string& label, double x, double y, double tolerance = 0) {
+  return FieldsAre(label,
+                   FieldsAre(testing::DoubleNear(x, tolerance), testing::DoubleNear(y, tolerance)));
+}
+
 TEST(Survey, ReadsTheSamePolesFromEachSavedForm) {
   for (const char* text : {
            "name,x,y\nGate,0,12.5\nBarn,1250.25,-40\n",
@@ -19,12 +24,13 @@ TEST(Survey, ReadsTheSamePolesFromEachSavedForm) {
            "Poles\n,,\nlabel, x, y\n\n Gate , 0 , 12.5 m\n# a\nBarn,\"1,250.25\",-40,,\n,,\n",
            "x accuracy,label,x,y\n1,Gate,0,12.5\nx accuracy,label,x,y\n1,Barn,1 250.25,-4e1\n",
            "name  x  y\nGate  0  +12.5\nBarn  1250.25  -40\n",
+           "name;geom\nGate;\"SRID=27700;POINT(0 12.5)\"\nBarn;Point Z (1250.25 -40 7)\n",
            "Gate,0,12.5\nBarn,1250.25,-40\n",
            "name,x,y\n-,m,m\nGate,0,12.5\nBarn,1250.25,-40\nTotal,1250.25,-27.5\n",
        }) {
-    const auto poles = parse_survey(text);
-    ASSERT_TRUE(poles) << text << poles.error().message;
-    EXPECT_THAT(*poles, ElementsAre(FieldsAre("Gate", 0, 12.5), FieldsAre("Barn", 1250.25, -40)))
+    const auto survey = parse_survey(text);
+    ASSERT_TRUE(survey) << text << survey.error().message;
+    EXPECT_THAT(survey->poles, ElementsAre(is_pole("Gate", 0, 12.5), is_pole("Barn", 1250.25, -40)))
         << text;
   }
 }
@@ -36,15 +42,50 @@ TEST(Survey, ProjectsDegreesToMetres) {
            "Lon;Lat\n-2,01;45\n-2;45,01\n",
            "lat,long\n45°0′0″N,2°0′36″W\nN 45 0.6,2°W\n",
            "lat,lng\n45,179.995\n45.01,-179.995\n",
+           "X,Y\n-2.01,45\n-2,45.01\n",
+           "WKT,notes\n\"POINT (-2.01 45)\",\nMULTIPOINT ((-2 45.01)),soft ground\n",
+           "<gpx xmlns='x'><wpt lat='45' lon='-2.01'/><wpt lon='-2' lat='45.01'/></gpx>",
            "45.0,-2.01\n45.01,-2.0\n",
        }) {
-    const auto poles = parse_survey(text);
-    ASSERT_TRUE(poles) << text << poles.error().message;
-    EXPECT_THAT(*poles, ElementsAre(FieldsAre("pole-0", 0, 0),
-                                    FieldsAre("pole-1", testing::DoubleNear(788.4, 0.2),
-                                              testing::DoubleNear(1111.3, 0.2))))
+    const auto survey = parse_survey(text);
+    ASSERT_TRUE(survey) << text << survey.error().message;
+    EXPECT_THAT(survey->poles,
+                ElementsAre(is_pole("pole-0", 0, 0), is_pole("pole-1", 788.4, 1111.3, 0.2)))
         << text;
   }
+}
+
+TEST(Survey, ReadsTheLabelledPointsOfGpxAndKml) {
+  for (const char* text : {
+           R"(<?xml version="1.0"?><gpx><metadata><name>Site</name></metadata>
+              <wpt lat="45" lon="-2.01"><ele>4</ele><name>Bar &amp; Gate</name></wpt>
+              <wpt lat="45.01" lon="-2"><name><![CDATA[Barn]]></name></wpt>
+              <trk><trkseg><trkpt lat="45" lon="-2"/></trkseg></trk></gpx>)",
+           R"(<kml><Document><Placemark><name>Bar &amp; Gate</name>
+              <Point><coordinates> -2.01,45,4 </coordinates></Point></Placemark>
+              <Placemark><LineString><coordinates>0,0 1,1</coordinates></LineString></Placemark>
+              <Folder><Placemark><name>Barn</name>
+              <Point><coordinates>-2,45.01</coordinates></Point></Placemark></Folder>
+              </Document></kml>)",
+       }) {
+    EXPECT_THAT(parse_survey(text).value().poles,
+                ElementsAre(is_pole("Bar & Gate", 0, 0), is_pole("Barn", 788.4, 1111.3, 0.2)));
+  }
+}
+
+TEST(Survey, ConvertsOtherPositionsOnTheSiteToItsMetres) {
+  const Survey survey = parse_survey("lat,lon\n45,-2.01\n45.01,-2\n").value();
+  const auto is_center =
+      FieldsAre(testing::DoubleNear(394.2, 0.1), testing::DoubleNear(555.7, 0.1));
+  EXPECT_THAT(convert_site_position(survey, 45.005, -2.005).value(), is_center);
+  EXPECT_THAT(convert_site_position(survey, -2.005, 45.005).value(), is_center);
+  EXPECT_THAT(convert_site_position(survey, 394.2, 555.7).value(), is_center);
+  EXPECT_THAT(convert_site_position(survey, 45, -2).value(), FieldsAre(45, -2));
+  EXPECT_THAT(convert_site_position(survey, 45.005, 2.005).error().message,
+              HasSubstr("316 km from the nearest pole; check the signs"));
+  const Survey grid_survey = parse_survey("x,y\n300000,400000\n").value();
+  EXPECT_THAT(convert_site_position(grid_survey, 45.005, -2.005).error().message,
+              HasSubstr("500 km from the nearest pole"));
 }
 
 TEST(Survey, NamesTheCauseOfEachError) {
@@ -62,11 +103,19 @@ TEST(Survey, NamesTheCauseOfEachError) {
            {"lat,lon\n45E,2N\n", "letters E and W"},
            {"x (ft),y (ft)\n1,2\n", "must be in metres"},
            {"id,x,y\nA,1,2\nA,3,4\n", "line 3: label \"A\" is already used on line 2"},
+           {"id,lat,lon\nA,45,2\nB,45,-2\nC,45,-2.001\n", "line 2: \"A\" is 315 km from the other"},
+           {"id,x,y\nA,-2,45\nB,-2.001,45\nC,2,45\n", "line 4: \"C\" is 315 km from the other"},
+           {"id,x,y\nA,358000,139000\nB,35805,139000\nC,358100,139000\n", "\"B\" is 322 km"},
+           {"lat,lon\n51.15,-2.59\n51.15,-2.59\n", "all 2 poles are within 1 m"},
+           {"wkt\nPOINT (0 0)\nPOINT EMPTY\n", "line 3: \"POINT EMPTY\" is not a number"},
+           {"<gpx>\n<wpt lat='1'/></gpx>", "line 2: a coordinate is missing"},
+           {"<gpx>\n<wpt></gpx>", "line 2: invalid XML"},
+           {"<gpx><trk/></gpx>", "no GPX waypoint"},
            {"id,x,y\nCaf\xe9,1,2\n", "line 2 is not UTF-8"},
        }) {
-    const auto poles = parse_survey(text);
-    ASSERT_FALSE(poles) << text;
-    EXPECT_THAT(poles.error().message, HasSubstr(expected));
+    const auto survey = parse_survey(text);
+    ASSERT_FALSE(survey) << text;
+    EXPECT_THAT(survey.error().message, HasSubstr(expected));
   }
 }
 

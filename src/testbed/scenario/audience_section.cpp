@@ -43,12 +43,13 @@ AudienceGroup parse_audience_group(const TomlValue& table, const Scenario& scena
   }
   group.count = table["count"].get_integer({0, kMaxNodeCount});
   group.is_offsite = is_offsite(table["area"], scenario);
-  group.area = parse_area(table["area"]);
+  group.area = parse_area(table["area"], scenario);
   table["speed_mps"].read_number(group.speed_mps, {0, 100});
   if (const TomlValue move_to = table["move_to"]) {
     move_to.check_keys({"at_s", "center", "radius_m"});
     if (group.is_offsite) move_to.throw_error("cannot be used with area = \"offsite\"");
-    group.move_to = {from_seconds(move_to["at_s"].get_number(kTimeRange)), parse_circle(move_to)};
+    group.move_to = {from_seconds(move_to["at_s"].get_number(kTimeRange)),
+                     parse_circle(move_to, scenario)};
   }
   group.watch = parse_watch_list(table["watch"], scenario);
   if (table["client"]) group.client = table["client"].get_enumerator<ClientType>();

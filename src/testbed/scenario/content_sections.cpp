@@ -30,7 +30,8 @@ ContentSource parse_common_keys(const TomlValue& table, const Scenario& scenario
   }
   if (source.name.find('=') != std::string::npos)
     table["name"].throw_error("must have %3D for '='");
-  if (!is_offsite(table["position"], scenario)) source.position = parse_position(table["position"]);
+  if (!is_offsite(table["position"], scenario))
+    source.position = parse_position(table["position"], scenario);
   if (table["title"]) source.title = table["title"].get_string();
   if (source.title.size() > kMaxTitleLength) {
     table["title"].throw_error(fmt::format("exceeds {} bytes", kMaxTitleLength));

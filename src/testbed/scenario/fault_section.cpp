@@ -26,7 +26,7 @@ FaultTarget parse_role_target(const TomlValue& table, const Scenario& scenario) 
   table.check_keys({"role", "area", "audience", "content", "fraction", "count", "custodians_of"});
   table.check_exclusive_keys({"fraction", "count"});
   FaultTarget target{parse_target_role(table), is_offsite(table["area"], scenario),
-                     parse_area(table["area"])};
+                     parse_area(table["area"], scenario)};
   if (const TomlValue audience = table["audience"]) {
     if (target.role != DeviceRole::phone) audience.throw_error("needs role = \"phone\"");
     target.audience = audience.get_string();

@@ -16,6 +16,7 @@ Scenario parse_root(const toml::table& table, const std::filesystem::path& path,
                     .default_client = overrides.client};
   scenario.settings.name = path.stem().string();
   parse_poles(root["relays"], path.parent_path(), scenario);
+  if (root["uplink"]) scenario.settings.uplink = parse_uplink(root["uplink"], scenario);
   scenario.sources = parse_sources(root, scenario, path.parent_path());
   for (const TomlValue& group : root["audience"].get_elements()) {
     scenario.audience.push_back(parse_audience_group(group, scenario));

@@ -5,6 +5,7 @@
 #include <string>
 
 #include "runtime/failure.hpp"
+#include "survey/survey.hpp"
 #include "testbed/scenario/geometry.hpp"
 
 /// Throughout the testbed, a point in time is a Duration since the start of the run.
@@ -215,6 +216,7 @@ struct Scenario {
   std::vector<AudienceGroup> audience;
   std::vector<Fault> faults;
   ClientType default_client = ClientType::node;
+  std::optional<Survey> survey;  ///< The source of `poles`, if they come from a surveyor's file.
 };
 
 /// The command-line options that change how a scenario file is read.

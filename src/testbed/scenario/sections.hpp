@@ -11,23 +11,22 @@ inline constexpr NumberRange kPositiveTimeRange{0.001, kTimeRange.max};
 inline constexpr NumberRange kFractionRange{0, 1};
 inline constexpr NumberRange kDistanceRange{0, 1e6};
 
-inline Position parse_position(const TomlValue& value) {
-  const auto [x, y] = value.get_pair({-1e8, 1e8});
-  return {x, y};
-}
+/// Reads `[x, y]` or, if the poles of `scenario` were surveyed in degrees, `[latitude, longitude]`.
+Position parse_position(const TomlValue& value, const Scenario& scenario);
 
 /// Reads the keys `center` and `radius_m` of `table`.
-inline Circle parse_circle(const TomlValue& table) {
-  return {parse_position(table["center"]), table["radius_m"].get_number(kDistanceRange)};
+inline Circle parse_circle(const TomlValue& table, const Scenario& scenario) {
+  return {parse_position(table["center"], scenario), table["radius_m"].get_number(kDistanceRange)};
 }
 
+UplinkSettings parse_uplink(const TomlValue& table, const Scenario& scenario);
 SiteSettings parse_settings(const TomlValue& root, const ScenarioOverrides& overrides);
 void parse_poles(const TomlValue& relays, const std::filesystem::path& base_directory,
                  Scenario& scenario);
 /// Returns true if `value` is "offsite". Throws for another string, or if there is no uplink.
 bool is_offsite(const TomlValue& value, const Scenario& scenario);
 /// Returns nothing if `value` is absent or a string.
-std::optional<Circle> parse_area(const TomlValue& value);
+std::optional<Circle> parse_area(const TomlValue& value, const Scenario& scenario);
 
 std::vector<ContentSource> parse_sources(const TomlValue& root, const Scenario& scenario,
                                          const std::filesystem::path& base_directory);

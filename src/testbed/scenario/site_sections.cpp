@@ -129,15 +129,6 @@ void parse_media(const TomlValue& table, std::size_t max_layer_count, SiteSettin
   settings.rendition_kbps.resize(layer_kbps.size());
 }
 
-UplinkSettings parse_uplink(const TomlValue& table) {
-  table.check_keys({"position", "mbps", "delay_ms"});
-  UplinkSettings uplink;
-  if (table["position"]) uplink.position = parse_position(table["position"]);
-  table["mbps"].read_number(uplink.mbps, kRateRange);
-  table["delay_ms"].read_duration(uplink.delay, {0, 10'000});
-  return uplink;
-}
-
 PoleGrid parse_grid(const TomlValue& table) {
   table.check_keys({"columns", "rows", "spacing_m", "jitter_m"});
   PoleGrid grid;
@@ -153,7 +144,33 @@ void check_pole_count(const TomlValue& value, std::size_t pole_count) {
   value.throw_error(fmt::format("has {} poles, expected 1 to {}", pole_count, kMaxSurveyPoleCount));
 }
 
+void check_positions_are_metres(const TomlValue& value, const std::vector<ListedPole>& poles) {
+  double radius_m = 0;
+  for (const ListedPole& pole : poles) {
+    radius_m = std::max(radius_m, compute_distance(poles[0].position, pole.position));
+  }
+  if (radius_m == 0 || radius_m >= 1) return;
+  value.throw_error("puts all poles within 1 m; for degrees, use a surveyor's file in 'csv'");
+}
+
 }  // namespace
+
+Position parse_position(const TomlValue& value, const Scenario& scenario) {
+  const auto [first, second] = value.get_pair({-1e8, 1e8});
+  if (!scenario.survey) return {first, second};
+  const Result<SurveyPoint> point = convert_site_position(*scenario.survey, first, second);
+  if (!point) value.throw_error(point.error().message);
+  return {point->x, point->y};
+}
+
+UplinkSettings parse_uplink(const TomlValue& table, const Scenario& scenario) {
+  table.check_keys({"position", "mbps", "delay_ms"});
+  UplinkSettings uplink;
+  if (table["position"]) uplink.position = parse_position(table["position"], scenario);
+  table["mbps"].read_number(uplink.mbps, kRateRange);
+  table["delay_ms"].read_duration(uplink.delay, {0, 10'000});
+  return uplink;
+}
 
 SiteSettings parse_settings(const TomlValue& root, const ScenarioOverrides& overrides) {
   SiteSettings settings;
@@ -171,7 +188,6 @@ SiteSettings parse_settings(const TomlValue& root, const ScenarioOverrides& over
   read_megabytes(root["phones"]["cache_mb"], settings.phone_cache_bytes);
   parse_media(root["media"], overrides.max_layer_count, settings);
   parse_radios(root["radio"], settings);
-  if (root["uplink"]) settings.uplink = parse_uplink(root["uplink"]);
   return settings;
 }
 
@@ -183,15 +199,18 @@ void parse_poles(const TomlValue& relays, const std::filesystem::path& base_dire
   if (const TomlValue positions = relays["positions"]) {
     for (const TomlValue& position : positions.get_elements()) {
       scenario.poles.push_back(
-          {fmt::format("pole-{}", scenario.poles.size()), parse_position(position)});
+          {fmt::format("pole-{}", scenario.poles.size()), parse_position(position, scenario)});
     }
     check_pole_count(positions, scenario.poles.size());
+    check_positions_are_metres(positions, scenario.poles);
   }
   if (const TomlValue csv = relays["csv"]) {
-    const auto poles = load_survey(base_directory / csv.get_string());
-    if (!poles) csv.throw_error("cannot be loaded: " + poles.error().message);
-    for (const SurveyedPole& pole : *poles)
-      scenario.poles.push_back({pole.label, {pole.x, pole.y}});
+    const auto survey = load_survey(base_directory / csv.get_string());
+    if (!survey) csv.throw_error("cannot be loaded: " + survey.error().message);
+    scenario.survey = *survey;
+    for (const auto& [label, position] : survey->poles) {
+      scenario.poles.push_back({label, {position.x, position.y}});
+    }
   }
 }
 
@@ -202,10 +221,10 @@ bool is_offsite(const TomlValue& value, const Scenario& scenario) {
   return true;
 }
 
-std::optional<Circle> parse_area(const TomlValue& value) {
+std::optional<Circle> parse_area(const TomlValue& value, const Scenario& scenario) {
   if (!value || value.is_string()) return std::nullopt;
   value.check_keys({"center", "radius_m"});
-  return parse_circle(value);
+  return parse_circle(value, scenario);
 }
 
 }  // namespace ridgecast::testbed

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <cmath>
+#include <span>
+
+namespace ridgecast {
+
+/// East (`x`) and north (`y`), in metres or in degrees.
+struct SurveyPoint {
+  double x = 0;
+  double y = 0;
+};
+
+inline double compute_distance(SurveyPoint from, SurveyPoint to) {
+  return std::hypot(from.x - to.x, from.y - to.y);
+}
+
+// `points` must not be empty.
+/// Returns the lower median of each coordinate.
+SurveyPoint compute_median_point(std::span<const SurveyPoint> points);
+/// Returns the longer side of the bounding box.
+double compute_extent(std::span<const SurveyPoint> points);
+
+/// Maps degrees to metres east and north of a site's south-west corner, on the plane that is
+/// tangent to the WGS 84 ellipsoid at the site.
+class SiteProjection {
+ public:
+  explicit SiteProjection(std::span<const SurveyPoint> site_degrees);
+
+  SurveyPoint project_point(SurveyPoint degrees) const;
+  SurveyPoint get_origin_degrees() const { return origin_degrees_; }
+
+ private:
+  SurveyPoint origin_degrees_;
+  SurveyPoint metres_per_degree_;
+};
+
+}  // namespace ridgecast
