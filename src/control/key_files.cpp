@@ -81,4 +81,15 @@ std::filesystem::path get_certificate_path(std::filesystem::path key_path) {
   return key_path.replace_extension(".cert");
 }
 
+void check_label(std::string_view label) {
+  constexpr std::size_t kMaxLabelSize = 64;
+  const auto is_forbidden = [](unsigned char byte) { return byte == '/' || std::iscntrl(byte); };
+  if (label.empty() || label.size() > kMaxLabelSize || label.starts_with('.') ||
+      std::ranges::any_of(label, is_forbidden)) {
+    throw_invalid_input(
+        "label {:?} must have 1 to {} bytes, with no '/', control character or leading '.'", label,
+        kMaxLabelSize);
+  }
+}
+
 }  // namespace ridgecast

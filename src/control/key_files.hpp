@@ -21,4 +21,7 @@ void save_identity(const Identity& identity, const std::filesystem::path& key_pa
 
 std::filesystem::path get_certificate_path(std::filesystem::path key_path);
 
+/// Throws Failure unless `label` can name both a certificate's owner and a file.
+void check_label(std::string_view label);
+
 }  // namespace ridgecast

@@ -1,6 +1,7 @@
 #include "daemon/config_file.hpp"
 
 #include <boost/algorithm/hex.hpp>
+#include <boost/url/parse.hpp>
 #include <charconv>
 
 #include "control/key_files.hpp"
@@ -141,6 +142,16 @@ Digest parse_digest(const TomlValue& value) {
   return digest;
 }
 
+std::string parse_origin_url(const TomlValue& value) {
+  std::string text = value.get_string();
+  const auto url = boost::urls::parse_absolute_uri(text);
+  if (!url || (url->scheme() != "http" && url->scheme() != "https") || url->host().empty() ||
+      url->path() != "/" || url->has_query()) {
+    value.throw_error(fmt::format(R"(must be "http://HOST/" or "https://HOST/", not {:?})", text));
+  }
+  return text;
+}
+
 GatewayConfig parse_gateway(const TomlValue& root, const path& directory) {
   const TomlValue table = root["gateway"];
   table.check_keys({"listen", "web_root", "max_connections"});
@@ -152,6 +163,11 @@ GatewayConfig parse_gateway(const TomlValue& root, const path& directory) {
   if (const TomlValue digest = root["operator_token_sha256"]) {
     gateway.operator_token_digest = parse_digest(digest);
   }
+  for (const TomlValue& pem_path : root["tls_certificates"].get_elements()) {
+    read_path(pem_path, directory, gateway.tls_certificates.emplace_back());
+  }
+  if (root["player_url"]) gateway.player_url = parse_origin_url(root["player_url"]);
+  if (root["wifi_ssid"]) gateway.wifi_ssid = root["wifi_ssid"].get_string();
   return gateway;
 }
 
@@ -169,10 +185,26 @@ void parse_faces(const TomlValue& root, DaemonConfig& config) {
 }
 
 DaemonConfig parse_root(const TomlValue& root, const path& directory) {
-  root.check_keys({"site_certificate", "key", "data_directory", "cache_mb", "custody_mb",
-                   "pending_limit", "sharing_kbps", "control_socket", "control_socket_mode",
-                   "ndn_socket", "ndn_socket_mode", "battery_path", "position",
-                   "operator_token_sha256", "interfaces", "tunnels", "gateway"});
+  root.check_keys({"site_certificate",
+                   "key",
+                   "data_directory",
+                   "cache_mb",
+                   "custody_mb",
+                   "pending_limit",
+                   "sharing_kbps",
+                   "control_socket",
+                   "control_socket_mode",
+                   "ndn_socket",
+                   "ndn_socket_mode",
+                   "battery_path",
+                   "position",
+                   "operator_token_sha256",
+                   "tls_certificates",
+                   "player_url",
+                   "wifi_ssid",
+                   "interfaces",
+                   "tunnels",
+                   "gateway"});
   DaemonConfig config{.node = parse_node(root, directory)};
   config.data_directory = directory / root["data_directory"].get_string();
   read_path(root["control_socket"], directory, config.control_socket);

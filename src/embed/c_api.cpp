@@ -1,3 +1,8 @@
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+
+#include <mutex>
+
 #include "daemon/config_file.hpp"
 #include "embed/session_reader.hpp"
 #include "runtime/failure.hpp"
@@ -32,6 +37,10 @@ const char* ridgecast_get_error() { return last_error.c_str(); }
 RidgecastStatus ridgecast_start_node(const char* config_path, const RidgecastLimits* limits,
                                      RidgecastNode** node) {
   return catch_errors([&] {
+    // The default logger writes to standard output, which belongs to the app.
+    static std::once_flag logger_flag;
+    std::call_once(logger_flag,
+                   [] { spdlog::set_default_logger(spdlog::stderr_logger_mt("ridgecast")); });
     DaemonConfig config = load_config(config_path);
     if (limits != nullptr) {
       if (limits->cache_mb == 0) throw_invalid_input("limits->cache_mb must be at least 1");

@@ -2,9 +2,12 @@
 
 #include <cmath>
 
+#include "control/json.hpp"
 #include "gateway/fault_relay.hpp"
+#include "gateway/http/tls_certificates.hpp"
 #include "gateway/metrics.hpp"
 #include "gateway/operator_routes.hpp"
+#include "gateway/portal_routes.hpp"
 #include "gateway/responses.hpp"
 #include "interest/interest_plane.hpp"
 
@@ -34,6 +37,16 @@ Face* find_player_face(Node& node) {
   return is_pole ? find_access_face(node.get_link_layer()) : nullptr;
 }
 
+std::shared_ptr<const http::TlsCertificates> load_certificates(const GatewayConfig& config) {
+  if (config.tls_certificates.empty()) return nullptr;
+  // Where DNS leads every name to the pole, each app on each phone tries a handshake. Refusing an
+  // unknown name saves its signature and the airtime of the certificate.
+  using UnknownName = http::TlsCertificates::UnknownName;
+  return std::make_shared<http::TlsCertificates>(
+      config.tls_certificates,
+      config.player_url.empty() ? UnknownName::first_certificate : UnknownName::handshake_failure);
+}
+
 }  // namespace
 
 Gateway::Gateway(EventLoop& loop, Node& node, GatewayConfig config, telemetry::Collector* collector)
@@ -47,7 +60,7 @@ Gateway::Gateway(EventLoop& loop, Node& node, GatewayConfig config, telemetry::C
       hls_routes_(node.get_environment(), node.get_consumer(), playout_),
       server_(loop, node.get_environment().counters, config_.listen.host, config_.listen.port,
               {.max_connections = config_.max_connections},
-              std::bind_front(&Gateway::route_request, this)) {}
+              std::bind_front(&Gateway::route_request, this), load_certificates(config_)) {}
 
 std::size_t Gateway::estimate_viewer_count() {
   return std::lround(playout_.get_budget().estimate_viewer_count());
@@ -70,9 +83,27 @@ void Gateway::route_request(http::Exchange& exchange) {
   }
   if (strip_directory(path, "/api/operator")) return route_operator_request(exchange, path);
   if (path == "/api/catalog") return catalog_routes_.serve_catalog(exchange);
+  if (path == "/api/site") return serve_site_description(exchange);
   if (path == "/metrics") return serve_metrics(exchange);
   if (path == "/ndn") return open_ndn_face(exchange);
-  static_files_.serve_path(exchange, path);
+  serve_page(exchange);
+}
+
+void Gateway::serve_page(http::Exchange& exchange) {
+  const http::Request& request = exchange.get_request();
+  std::optional<http::Response> response = answer_connectivity_probe(request);
+  if (!response) response = guard_operator_page(request, !config_.tls_certificates.empty());
+  if (!response) response = redirect_to_player(request, config_.player_url);
+  if (response) return exchange.send_response(std::move(*response));
+  static_files_.serve_path(exchange, request.path);
+}
+
+void Gateway::serve_site_description(http::Exchange& exchange) const {
+  const auto to_nullable = [](const std::string& text) {
+    return text.empty() ? Json() : Json(text);
+  };
+  exchange.send_response(create_json_response({{"player_url", to_nullable(config_.player_url)},
+                                               {"wifi_ssid", to_nullable(config_.wifi_ssid)}}));
 }
 
 void Gateway::route_operator_request(http::Exchange& exchange, std::string_view path) {

@@ -23,6 +23,8 @@ class Gateway {
  private:
   void route_request(http::Exchange& exchange);
   void route_operator_request(http::Exchange& exchange, std::string_view path);
+  void serve_page(http::Exchange& exchange);
+  void serve_site_description(http::Exchange& exchange) const;
   void serve_metrics(http::Exchange& exchange);
   void open_ndn_face(http::Exchange& exchange);
 

@@ -22,10 +22,30 @@ void to_json(Json& json, const Struct& value) {
 }  // namespace ridgecast::telemetry
 
 namespace ridgecast::gateway {
+namespace {
+
+bool is_confidential(const http::Request& request) {
+  return request.is_encrypted || request.is_from_loopback;
+}
+
+}  // namespace
+
+std::optional<http::Response> guard_operator_page(const http::Request& request, bool has_tls) {
+  if (!request.path.starts_with("/operator") || is_confidential(request)) return std::nullopt;
+  if (has_tls) return create_redirect("https://" + request.host + "/operator");
+  return http::Response{
+      .status = 403,
+      .content_type = "text/plain",
+      .body = http::create_body("The operator's map needs HTTPS, and this pole has no certificate. "
+                                "Run 'ridgecast provision' again and copy the pole's files.\n")};
+}
 
 Result<> authorize_operator(const http::Request& request,
                             const std::optional<Digest>& token_digest) {
   constexpr std::string_view kScheme = "Bearer ";
+  if (!is_confidential(request)) {
+    return make_error(ErrorCode::unauthorized, "the operator token is accepted only over HTTPS");
+  }
   if (!token_digest) {
     return make_error(ErrorCode::unauthorized, "this gateway has no operator token configured");
   }

@@ -5,7 +5,12 @@
 
 namespace ridgecast::gateway {
 
-/// Checks that the bearer token of `request` has the SHA-256 digest `token_digest`.
+/// Returns the response that replaces the operator's page if `request` asks for that page over a
+/// connection that others can read: a redirect to HTTPS if `has_tls`, and otherwise a refusal.
+std::optional<http::Response> guard_operator_page(const http::Request& request, bool has_tls);
+
+/// Checks that `request` came over TLS or loopback, and that its bearer token has the SHA-256
+/// digest `token_digest`.
 Result<> authorize_operator(const http::Request& request,
                             const std::optional<Digest>& token_digest);
 

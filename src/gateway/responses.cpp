@@ -32,6 +32,13 @@ http::Response create_json_response(const nlohmann::json& json) {
   return {.content_type = "application/json", .body = http::create_body(format_json(json))};
 }
 
+http::Response create_redirect(const std::string& url) {
+  return {.status = 302,
+          .content_type = "text/plain",
+          .body = http::create_body(url + '\n'),
+          .headers = {{"Location", url}}};
+}
+
 void send_error(http::Exchange& exchange, const Error& error) {
   http::Response response = create_json_response({{"error", error}});
   response.status = get_http_status(error.code);

@@ -13,6 +13,8 @@ inline constexpr std::chrono::seconds kDirectoryTimeout{4};
 inline constexpr const char* kImmutableCacheControl = "max-age=31536000, immutable";
 
 http::Response create_json_response(const nlohmann::json& json);
+/// The redirect is temporary and uncacheable, because it holds only on this network.
+http::Response create_redirect(const std::string& url);
 /// The body is {"error": {"code": ..., "message": ...}}.
 void send_error(http::Exchange& exchange, const Error& error);
 

@@ -47,6 +47,11 @@ struct GatewayConfig {
   std::size_t max_connections = 1024;
   /// The emulator's fault socket, which the operator's map may use. No file can configure it.
   std::filesystem::path fault_socket;
+  /// PEM files, each with a private key and its certificate chain. Empty: no HTTPS.
+  std::vector<std::filesystem::path> tls_certificates;
+  /// The player's URL and the Wi-Fi network's name at every pole. Empty: unknown.
+  std::string player_url;
+  std::string wifi_ssid;
 };
 
 /// Metres east and north of the site's origin, for the operator's map only.

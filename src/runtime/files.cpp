@@ -51,4 +51,13 @@ void create_file(const std::filesystem::path& path, std::string_view contents, F
   }
 }
 
+bool update_file(const std::filesystem::path& path, std::string_view contents, FileAccess access) {
+  if (exists(path) && read_small_file(path) == contents) return false;
+  const auto temporary_path = std::filesystem::path(path) += ".partial";
+  remove(temporary_path);
+  create_file(temporary_path, contents, access);
+  rename(temporary_path, path);
+  return true;
+}
+
 }  // namespace ridgecast

@@ -14,4 +14,7 @@ std::string read_small_file(const std::filesystem::path& path);
 /// Creates `path` and its parent directories. Throws Failure (invalid_input) if `path` exists.
 void create_file(const std::filesystem::path& path, std::string_view contents, FileAccess access);
 
+/// Creates or atomically replaces `path`. Returns false, and writes nothing, if it has `contents`.
+bool update_file(const std::filesystem::path& path, std::string_view contents, FileAccess access);
+
 }  // namespace ridgecast

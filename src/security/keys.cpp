@@ -12,8 +12,6 @@
 namespace ridgecast {
 namespace {
 
-using Bio = openssl::Owned<BIO, BIO_free>;
-using GenericKey = openssl::Owned<EVP_PKEY, EVP_PKEY_free>;
 using Pkcs8Key = openssl::Owned<PKCS8_PRIV_KEY_INFO, PKCS8_PRIV_KEY_INFO_free>;
 
 /// What precedes the uncompressed point in the SubjectPublicKeyInfo of every P-256 key.
@@ -73,13 +71,11 @@ openssl::Key decode_sec1_key(const unsigned char* der, long size) {
 /// Reads a PKCS #8 or SEC 1 key. PEM_read_bio_ECPrivateKey() would load OpenSSL's provider and all
 /// its decoders, which take 2 MB of memory.
 openssl::Key read_pem_key(std::string_view pem) {
-  const Bio input(BIO_new(BIO_s_mem()));
-  BIO_write(input.get(), pem.data(), pem.size());
-  pem_password_cb* refuse_password = [](char*, int, int, void*) { return -1; };
+  const openssl::Bio input = openssl::open_text(pem);
   unsigned char* der = nullptr;
   long size = 0;
-  if (!PEM_bytes_read_bio(&der, &size, nullptr, PEM_STRING_EVP_PKEY, input.get(), refuse_password,
-                          nullptr))
+  if (!PEM_bytes_read_bio(&der, &size, nullptr, PEM_STRING_EVP_PKEY, input.get(),
+                          openssl::refuse_password, nullptr))
     return nullptr;
   const unsigned char* cursor = der;
   const Pkcs8Key wrapper(d2i_PKCS8_PRIV_KEY_INFO(nullptr, &cursor, size));
@@ -187,13 +183,11 @@ Result<PrivateKey> PrivateKey::decode_pem(std::string_view pem) {
 }
 
 std::string PrivateKey::encode_pem() const {
-  const GenericKey key(EVP_PKEY_new());
+  const openssl::GenericKey key(EVP_PKEY_new());
   EVP_PKEY_set1_EC_KEY(key.get(), state_->key.get());
-  const Bio output(BIO_new(BIO_s_mem()));
+  const openssl::Bio output = openssl::open_text("");
   PEM_write_bio_PrivateKey(output.get(), key.get(), nullptr, nullptr, 0, nullptr, nullptr);
-  char* text = nullptr;
-  const std::size_t size = BIO_get_mem_data(output.get(), &text);
-  return {text, size};
+  return openssl::get_text(output);
 }
 
 const PublicKey& PrivateKey::get_public_key() const { return state_->public_key; }

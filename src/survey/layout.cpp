@@ -115,12 +115,12 @@ std::vector<CsvRow> expand_wkt_column(std::vector<CsvRow> rows) {
   if (first_row == rows.end()) return {};
   const std::size_t column =
       std::ranges::find_if(first_row->cells, match_point) - first_row->cells.begin();
-  const std::string heading(first_row == rows.begin() ? "" : first_row[-1].get_cell(column));
   for (CsvRow& row : rows) {
     if (column >= row.cells.size()) continue;
     const std::string cell = row.cells[column];
     std::pair coordinates(cell, cell);
-    if (cell == heading) coordinates = {"x", "y"};
+    if (find_column({.cells = {cell}}, {"wkt", "geometry", "geom", "shape"}))
+      coordinates = {"x", "y"};
     if (match_point(cell)) coordinates = {match.str(1), match.str(2)};
     row.cells[column] = coordinates.second;
     row.cells.insert(row.cells.begin() + column, coordinates.first);
@@ -176,7 +176,7 @@ Result<SurveyLayout> detect_csv_layout(std::string_view text) {
   }
   return make_error(ErrorCode::invalid_input,
                     "no header row names the columns x and y, easting and northing, latitude and "
-                    "longitude, or a column of WKT points; the formats are CSV, GPX and KML");
+                    "longitude, or WKT; the formats are CSV, GPX and KML");
 }
 
 }  // namespace ridgecast

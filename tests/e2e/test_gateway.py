@@ -13,7 +13,6 @@ from gateway_site import (
     CLIP_TITLE,
     FEED,
     OPERATOR_TOKEN,
-    OPERATOR_TOKEN_DIGEST,
     GatewaySite,
     decode_hls,
     fetch_url,
@@ -115,11 +114,10 @@ def test_metrics_and_logs_name_no_stream(festival: GatewaySite) -> None:
     assert "/replay" not in metrics + festival.gateway.log_path.read_text()
 
 
-def test_a_remote_client_needs_the_token_for_metrics_and_has_a_connection_limit(site: Site) -> None:
+def test_a_remote_client_has_a_connection_limit(site: Site) -> None:
     address = "192.0.2.1"
     pole = site.add_pole(
         gateway={"listen": f"{address}:80", "web_root": WEB_ROOT},
-        operator_token_sha256=OPERATOR_TOKEN_DIGEST,
     )
     Network(site).add_link(pole)
     run_ip(pole.command_prefix, f"address add {address}/24 dev link1")
@@ -128,4 +126,4 @@ def test_a_remote_client_needs_the_token_for_metrics_and_has_a_connection_limit(
     client = run_program(
         *pole.command_prefix, sys.executable, ROOT / "tests/e2e/remote_client.py", address
     )
-    assert json.loads(client.stdout) == {"statuses": [403, 200], "is_33rd_connection_closed": True}
+    assert json.loads(client.stdout) == {"is_33rd_connection_closed": True}

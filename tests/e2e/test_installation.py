@@ -40,6 +40,7 @@ def test_installed_daemon_serves_a_browser_and_an_embedding_app(
     phone = site.add_phone()
     site.link_nodes(poles[-1], phone)
     site.nodes.remove(phone)  # The example runs it.
+    phone.config["interfaces"].append({"name": "absent0"})  # Makes the library log a warning.
     url = poles[-1].enable_gateway()
     site.start()
     publisher.publish_clip(CLIP, "--duration", "4s", "--title", "The goal")
@@ -49,11 +50,22 @@ def test_installed_daemon_serves_a_browser_and_an_embedding_app(
     result = run_program("sh", "-c", '"$@" > "$0"', video_path, example, phone.write_config(), CLIP)
 
     assert f"clip {CLIP} The goal" in result.stderr
+    assert "absent0" in result.stderr and b"absent0" not in video_path.read_bytes()
     assert count_video_frames(video_path) == 120
     with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(url) as response:
         assert response.read() == (prefix / "share/ridgecast/web/index.html").read_bytes()
     missing = run_program(example, phone.write_config(), "/hartwell/none", expected_status=1)
     assert "/hartwell/none" in missing.stderr
+
+
+def test_a_pole_has_status_and_links_no_codec(prefix: Path, site: Site) -> None:
+    pole = site.add_pole()
+    pole.start()
+    status = run_program(prefix / "bin/ridgecast-pole", "status", "--socket", pole.socket)
+    assert pole.label in status.stdout
+    for program in ("ridgecast-pole", "ridgecastd"):
+        libraries = run_program("ldd", prefix / "bin" / program).stdout
+        assert not [name for name in ("libav", "libvpx", "libopus") if name in libraries]
 
 
 def test_library_reports_a_bad_configuration(example: Path) -> None:

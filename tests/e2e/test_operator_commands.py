@@ -1,14 +1,12 @@
-"""Keys, provisioning, status, trace and the signed records."""
+"""Keys, status, trace and the signed records."""
 
-import hashlib
 import re
-import tomllib
 from pathlib import Path
 
 import pytest
 
 from mesh import Node, Site
-from programs import run_ridgecast, run_ridgecast_json, wait_until
+from programs import run_ridgecast, wait_until
 
 
 @pytest.fixture(scope="module")
@@ -37,32 +35,6 @@ def test_keys_are_private_and_never_overwritten(site: Site) -> None:
     run_ridgecast("key", "pole", "site", "--keys", site.key_directory, expected_status=2)
     assert key_path.read_bytes() == key
     assert get_mode(key_path) == 0o600
-
-
-def test_provision_creates_400_poles_and_keeps_them_when_one_is_added(site: Site) -> None:
-    survey_path, output_directory = site.directory / "poles.csv", site.directory / "poles"
-    arguments = ["provision", survey_path, "-o", output_directory, "--keys", site.key_directory]
-    rows = ["name,x,y", *(f"P{index},{index % 20 * 50},{index // 20 * 50}" for index in range(401))]
-    survey_path.write_text("\n".join(rows[:-1]))
-    first_ids = [pole["id"] for pole in run_ridgecast_json(*arguments)["poles"]]
-    survey_path.write_text("\n".join(rows))
-    second_ids = [pole["id"] for pole in run_ridgecast_json(*arguments)["poles"]]
-
-    assert second_ids[:400] == first_ids and len(set(second_ids)) == 401
-    config = tomllib.loads((output_directory / "P21/ridgecastd.toml").read_text())
-    token = (site.key_directory / "operator.token").read_bytes().strip()
-    assert config["position"] == [50, 50]
-    assert config["operator_token_sha256"] == hashlib.sha256(token).hexdigest()
-
-
-def test_provision_refuses_a_label_that_is_a_path(site: Site) -> None:
-    survey_path = site.directory / "poles.csv"
-    survey_path.write_text("name,x,y\ngate,0,0\n../outside,50,0\n")
-    options = ["-o", site.directory / "poles", "--keys", site.key_directory]
-    assert (
-        "../outside" in run_ridgecast("provision", survey_path, *options, expected_status=2).stderr
-    )
-    assert {path.name for path in site.directory.iterdir()} == {"keys", "poles.csv"}
 
 
 def test_status_follows_the_battery_file(site: Site) -> None:

@@ -107,6 +107,7 @@ TEST(Survey, NamesTheCauseOfEachError) {
            {"id,x,y\nA,-2,45\nB,-2.001,45\nC,2,45\n", "line 4: \"C\" is 315 km from the other"},
            {"id,x,y\nA,358000,139000\nB,35805,139000\nC,358100,139000\n", "\"B\" is 322 km"},
            {"lat,lon\n51.15,-2.59\n51.15,-2.59\n", "all 2 poles are within 1 m"},
+           {"wkt,id\nunknown,A\nPOINT (0 0),B\n", "line 2: \"unknown\" is not a number"},
            {"wkt\nPOINT (0 0)\nPOINT EMPTY\n", "line 3: \"POINT EMPTY\" is not a number"},
            {"<gpx>\n<wpt lat='1'/></gpx>", "line 2: a coordinate is missing"},
            {"<gpx>\n<wpt></gpx>", "line 2: invalid XML"},

@@ -4,7 +4,9 @@
 #include <boost/beast/http/message.hpp>
 #include <boost/beast/http/string_body.hpp>
 
+#include "gateway/http/client_stream.hpp"
 #include "gateway/http/server.hpp"
+#include "gateway/http/tls_certificates.hpp"
 #include "runtime/event_loop.hpp"
 
 namespace ridgecast::http {
@@ -20,6 +22,7 @@ struct ServerContext {
   Counters& counters;
   ServerLimits limits;
   Server::Handler handler;
+  std::shared_ptr<const TlsCertificates> certificates;
   std::map<std::shared_ptr<Connection>, boost::asio::ip::address> open_connections;
 };
 
@@ -61,7 +64,7 @@ using RequestMessage = boost::beast::http::request<boost::beast::http::string_bo
 
 void start_http_connection(ServerContext& context, tcp::socket socket,
                            const boost::asio::ip::address& peer);
-void start_websocket_connection(ServerContext& context, tcp::socket socket,
+void start_websocket_connection(ServerContext& context, ClientStream stream,
                                 const boost::asio::ip::address& peer, const RequestMessage& upgrade,
                                 std::size_t max_message_size,
                                 const WebSocketFactory& create_session);

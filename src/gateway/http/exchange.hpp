@@ -13,9 +13,11 @@ struct Request {
   std::string method;  ///< A HEAD request appears as "GET".
   std::string path;    ///< Percent-encoded, as the client sent it.
   Query query;
+  std::string host;  ///< The Host header, which may have a port.
   std::string authorization;
   bool accepts_gzip = false;
   bool is_from_loopback = false;
+  bool is_encrypted = false;
   std::string body;
 };
 

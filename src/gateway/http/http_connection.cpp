@@ -1,5 +1,4 @@
 #include <boost/beast/core/flat_buffer.hpp>
-#include <boost/beast/core/tcp_stream.hpp>
 #include <boost/beast/http/parser.hpp>
 #include <boost/beast/http/read.hpp>
 #include <boost/beast/http/span_body.hpp>
@@ -20,6 +19,7 @@ std::optional<Request> convert_request(const RequestMessage& message) {
   Request request{
       .method = message.method() == beast::http::verb::head ? "GET" : message.method_string(),
       .path = std::string(url->encoded_path()),
+      .host = message[field::host],
       .authorization = message[field::authorization],
       .accepts_gzip = beast::http::ext_list(message[field::accept_encoding]).exists("gzip"),
       .body = message.body()};
@@ -36,12 +36,27 @@ class HttpConnection final : public Connection, public Exchange {
         peer_(std::move(peer)),
         input_(2 * (context.limits.max_header_bytes + context.limits.max_body_bytes)) {}
 
+  /// Every port serves both protocols: no HTTP request starts with the byte of a TLS handshake.
+  void detect_protocol() {
+    if (!certificates_) return read_request();
+    ServerContext& context = get_context();
+    context.loop.call_node([&] {
+      first_byte_timer_.emplace(context.loop.get_scheduler(), [this] { stream_.close_socket(); })
+          .start_after(context.limits.request_timeout);
+    });
+    peek_byte([this](const error_code& error) {
+      first_byte_timer_.reset();
+      if (error) return close_connection();
+      peeked_byte_[0] == SSL3_RT_HANDSHAKE ? accept_tls() : read_request();
+    });
+  }
+
   void read_request() {
     const ServerLimits& limits = get_context().limits;
     parser_.emplace();
     parser_->header_limit(limits.max_header_bytes);
     parser_->body_limit(limits.max_body_bytes);
-    stream_.expires_after(limits.request_timeout);
+    stream_.next_layer().expires_after(limits.request_timeout);
     beast::http::async_read(stream_, input_, *parser_,
                             bind_handler([this](const error_code& error) { on_read(error); }));
   }
@@ -56,20 +71,35 @@ class HttpConnection final : public Connection, public Exchange {
     if (!is_open()) return;
     is_response_pending_ = false;
     error_code ignored_error;
-    stream_.socket().cancel(ignored_error);
+    stream_.next_layer().socket().cancel(ignored_error);
     build_response_message(std::move(response));
-    stream_.expires_after(get_context().limits.response_timeout);
+    stream_.next_layer().expires_after(get_context().limits.response_timeout);
     beast::http::async_write(stream_, response_,
                              bind_handler([this](const error_code& error) { on_written(error); }));
   }
 
   void accept_websocket(std::size_t max_message_size, WebSocketFactory create_session) override {
-    start_websocket_connection(get_context(), stream_.release_socket(), peer_, request_message_,
+    start_websocket_connection(get_context(), std::move(stream_), peer_, request_message_,
                                max_message_size, create_session);
     close_connection();
   }
 
  private:
+  void peek_byte(const std::function<void(const error_code&)>& on_peeked) {
+    stream_.next_layer().socket().async_receive(boost::asio::buffer(peeked_byte_),
+                                                tcp::socket::message_peek, bind_handler(on_peeked));
+  }
+
+  void accept_tls() {
+    const auto on_handshake = [this](const error_code& error) {
+      if (!error) return read_request();
+      get_context().counters.increment("drop.gateway_tls_handshake");
+      close_connection();
+    };
+    stream_.next_layer().expires_after(get_context().limits.request_timeout);
+    stream_.start_tls(certificates_->create_session(), bind_handler(on_handshake));
+  }
+
   void on_read(const error_code& error) {
     using Error = beast::http::error;
     if (error == Error::header_limit) return reject_request(431, "the header is too large");
@@ -84,6 +114,7 @@ class HttpConnection final : public Connection, public Exchange {
     if (!request) return reject_request(400, "malformed request target");
     request_ = std::move(*request);
     request_.is_from_loopback = peer_.is_loopback();
+    request_.is_encrypted = stream_.is_encrypted();
     is_response_pending_ = true;
     ServerContext& context = get_context();
     context.loop.call_node([&] { context.handler(*this); });
@@ -99,13 +130,11 @@ class HttpConnection final : public Connection, public Exchange {
 
   /// A player that seeks abandons its request; its operations must not wait for their timeouts.
   void watch_for_disconnect() {
-    const auto on_peeked = [this](const error_code& error) {
+    peek_byte([this](const error_code& error) {
       if (error && error != boost::asio::error::operation_aborted && is_response_pending_) {
         close_connection();
       }
-    };
-    stream_.socket().async_receive(boost::asio::buffer(peeked_byte_), tcp::socket::message_peek,
-                                   bind_handler(on_peeked));
+    });
   }
 
   void build_response_message(Response response) {
@@ -133,10 +162,14 @@ class HttpConnection final : public Connection, public Exchange {
 
   void release_resources() override {
     operations_.clear();
-    stream_.close();
+    first_byte_timer_.reset();
+    stream_.close_socket();
   }
 
-  beast::tcp_stream stream_;
+  /// A handshake that outlives the server still selects a certificate.
+  std::shared_ptr<const TlsCertificates> certificates_ = get_context().certificates;
+  ClientStream stream_;
+  std::optional<Timer> first_byte_timer_;
   boost::asio::ip::address peer_;
   beast::flat_buffer input_;
   boost::optional<beast::http::request_parser<beast::http::string_body>> parser_;
@@ -155,7 +188,7 @@ void start_http_connection(ServerContext& context, tcp::socket socket,
                            const boost::asio::ip::address& peer) {
   const auto connection = std::make_shared<HttpConnection>(context, std::move(socket), peer);
   context.open_connections.emplace(connection, peer);
-  connection->read_request();
+  connection->detect_protocol();
 }
 
 }  // namespace ridgecast::http

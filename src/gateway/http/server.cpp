@@ -10,6 +10,8 @@ namespace {
 
 /// The pause after a failed accept, such as when the process is out of file descriptors.
 constexpr Duration kAcceptRetryDelay = 100ms;
+constexpr std::uint16_t kHttpPort = 80;
+constexpr std::uint16_t kHttpsPort = 443;
 
 tcp::acceptor open_acceptor(boost::asio::io_context& io_context, const std::string& host,
                             std::uint16_t port) {
@@ -25,18 +27,12 @@ tcp::acceptor open_acceptor(boost::asio::io_context& io_context, const std::stri
 
 class Server::Listener : public std::enable_shared_from_this<Listener> {
  public:
-  Listener(ServerContext context, tcp::acceptor acceptor)
-      : context_(std::move(context)),
+  Listener(ServerContext& context, tcp::acceptor acceptor)
+      : context_(context),
         acceptor_(std::move(acceptor)),
         retry_timer_(context_.loop.get_scheduler(), [this] { accept_connection(); }) {}
 
-  ~Listener() {
-    auto& connections = context_.open_connections;
-    while (!connections.empty()) connections.begin()->first->close_connection();
-  }
-
   tcp::endpoint get_endpoint() const { return acceptor_.local_endpoint(); }
-  std::size_t get_connection_count() const { return context_.open_connections.size(); }
 
   void accept_connection() {
     acceptor_.async_accept([this, self = weak_from_this()](error_code error, tcp::socket socket) {
@@ -59,7 +55,7 @@ class Server::Listener : public std::enable_shared_from_this<Listener> {
     }
     const std::size_t peer_connection_count = std::ranges::count_if(
         context_.open_connections, [&](const auto& entry) { return entry.second == peer; });
-    if (get_connection_count() >= context_.limits.max_connections) {
+    if (context_.open_connections.size() >= context_.limits.max_connections) {
       context_.counters.increment("drop.gateway_connection_limit");
     } else if (!peer.is_loopback() &&
                peer_connection_count >= context_.limits.max_connections_per_address) {
@@ -69,25 +65,34 @@ class Server::Listener : public std::enable_shared_from_this<Listener> {
     }
   }
 
-  ServerContext context_;
+  ServerContext& context_;
   tcp::acceptor acceptor_;
   Timer retry_timer_;
 };
 
 Server::Server(EventLoop& loop, Counters& counters, const std::string& host, std::uint16_t port,
-               const ServerLimits& limits, Handler handler)
-    : listener_(
-          std::make_shared<Listener>(ServerContext{loop, counters, limits, std::move(handler)},
-                                     open_acceptor(loop.get_io_context(), host, port))) {
-  listener_->accept_connection();
+               const ServerLimits& limits, Handler handler,
+               std::shared_ptr<const TlsCertificates> certificates)
+    : context_(std::make_unique<ServerContext>(
+          ServerContext{loop, counters, limits, std::move(handler), std::move(certificates)})) {
+  const auto add_listener = [&](std::uint16_t listener_port) {
+    listeners_.push_back(std::make_shared<Listener>(
+        *context_, open_acceptor(loop.get_io_context(), host, listener_port)));
+    listeners_.back()->accept_connection();
+  };
+  add_listener(port);
+  if (context_->certificates && port == kHttpPort) add_listener(kHttpsPort);
 }
 
-Server::~Server() = default;
+Server::~Server() {
+  auto& connections = context_->open_connections;
+  while (!connections.empty()) connections.begin()->first->close_connection();
+}
 
 std::string Server::get_url() const {
-  return fmt::format("http://{}/", fmt::streamed(listener_->get_endpoint()));
+  return fmt::format("http://{}/", fmt::streamed(listeners_.front()->get_endpoint()));
 }
 
-std::size_t Server::get_connection_count() const { return listener_->get_connection_count(); }
+std::size_t Server::get_connection_count() const { return context_->open_connections.size(); }
 
 }  // namespace ridgecast::http

@@ -9,6 +9,9 @@ class EventLoop;
 
 namespace ridgecast::http {
 
+class TlsCertificates;
+struct ServerContext;
+
 struct ServerLimits {
   std::size_t max_connections = 1024;
   /// Loopback addresses are exempt.
@@ -27,9 +30,11 @@ class Server {
   /// Runs inside EventLoop::call_node().
   using Handler = std::function<void(Exchange&)>;
 
+  /// With `certificates`, `port` accepts TLS too, and a server on port 80 also listens on 443.
   /// Throws Failure if `host` and `port` cannot be bound.
   Server(EventLoop& loop, Counters& counters, const std::string& host, std::uint16_t port,
-         const ServerLimits& limits, Handler handler);
+         const ServerLimits& limits, Handler handler,
+         std::shared_ptr<const TlsCertificates> certificates = nullptr);
   /// Closes every connection and destroys its operations.
   ~Server();
 
@@ -39,7 +44,8 @@ class Server {
 
  private:
   class Listener;
-  std::shared_ptr<Listener> listener_;
+  std::unique_ptr<ServerContext> context_;
+  std::vector<std::shared_ptr<Listener>> listeners_;
 };
 
 }  // namespace ridgecast::http

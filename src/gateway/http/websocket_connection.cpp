@@ -11,8 +11,9 @@ namespace websocket = boost::beast::websocket;
 
 class WebSocketConnection final : public Connection {
  public:
-  WebSocketConnection(ServerContext& context, tcp::socket socket, std::size_t max_message_size)
-      : Connection(context), stream_(std::move(socket)) {
+  WebSocketConnection(ServerContext& context, ClientStream stream, std::size_t max_message_size)
+      : Connection(context), stream_(std::move(stream)) {
+    boost::beast::get_lowest_layer(stream_).expires_never();
     stream_.binary(true);
     stream_.auto_fragment(false);
     stream_.read_message_max(max_message_size);
@@ -66,11 +67,10 @@ class WebSocketConnection final : public Connection {
 
   void release_resources() override {
     session_.reset();
-    error_code ignored_error;
-    stream_.next_layer().close(ignored_error);
+    stream_.next_layer().close_socket();
   }
 
-  websocket::stream<tcp::socket, /*deflateSupported=*/false> stream_;
+  websocket::stream<ClientStream, /*deflateSupported=*/false> stream_;
   boost::beast::flat_buffer input_;
   std::deque<Bytes> output_queue_;
   std::size_t queued_byte_count_ = 0;
@@ -79,12 +79,12 @@ class WebSocketConnection final : public Connection {
 
 }  // namespace
 
-void start_websocket_connection(ServerContext& context, tcp::socket socket,
+void start_websocket_connection(ServerContext& context, ClientStream stream,
                                 const boost::asio::ip::address& peer, const RequestMessage& upgrade,
                                 std::size_t max_message_size,
                                 const WebSocketFactory& create_session) {
   const auto connection =
-      std::make_shared<WebSocketConnection>(context, std::move(socket), max_message_size);
+      std::make_shared<WebSocketConnection>(context, std::move(stream), max_message_size);
   context.open_connections.emplace(connection, peer);
   connection->accept_upgrade(upgrade, create_session);
 }

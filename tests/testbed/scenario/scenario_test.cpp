@@ -96,6 +96,7 @@ TEST(Scenario, NamesTheKeyAndLineOfEachError) {
            {"relays.grid = { columns = 5000, rows = 5000 }", "has 25000000 poles"},
            {"[relays]\ngrid = {}\npositions = [[0, 0]]", "cannot be used with 'grid'"},
            {"relays.positions = [[0]]", "must be an array of two numbers"},
+           {"relays.positions = [[51.15, -2.5], [51.151, -2.5]]", "all poles within 1 m"},
            {"relays.csv = \"absent.csv\"", "absent.csv: No such file"},
            {"radio.backbone.loss.min = 0.5", "has min = 0.5 above max = 0.4"},
            {"media.layer_kbps = [20000, 20000]", "at most 35000 kbps in total"},

@@ -80,4 +80,9 @@ function signIn(token: string): void {
 // A link can carry the token in its fragment, which a browser never sends.
 const linkedToken = new URLSearchParams(location.hash.slice(1)).get("token");
 history.replaceState(null, "", location.pathname);
-signIn(linkedToken ?? sessionStorage.getItem(TOKEN_KEY) ?? "");
+if (isSecureContext) {
+  signIn(linkedToken ?? sessionStorage.getItem(TOKEN_KEY) ?? "");
+} else {
+  // The gateway serves this page only over TLS or loopback, but a proxy may relay it in plain HTTP.
+  render(<p class="notice">The valley map needs HTTPS.</p>, document.body);
+}

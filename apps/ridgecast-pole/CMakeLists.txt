@@ -1,0 +1,7 @@
+set(shared_sources command.cpp ls.cpp status.cpp text_format.cpp trace.cpp)
+list(TRANSFORM shared_sources PREPEND ../ridgecast/)
+add_executable(ridgecast-pole main.cpp ${shared_sources})
+target_include_directories(ridgecast-pole PRIVATE ../ridgecast)
+target_compile_definitions(ridgecast-pole PRIVATE RIDGECAST_VERSION="${PROJECT_VERSION}")
+target_link_libraries(ridgecast-pole PRIVATE ridgecast_control)
+install(TARGETS ridgecast-pole)

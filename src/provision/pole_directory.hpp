@@ -1,0 +1,33 @@
+#pragma once
+
+#include <filesystem>
+#include <map>
+
+#include "security/certificate.hpp"
+#include "survey/survey.hpp"
+
+/// The directory that becomes /etc/ridgecast on one pole. The functions throw Failure.
+namespace ridgecast::provision {
+
+/// What the directories of all poles share.
+struct SharedSettings {
+  Identity site;
+  SiteTime now;
+  Digest operator_token_digest;
+  /// If empty, a new pole gets the packaged template and an existing pole keeps its settings.
+  std::filesystem::path template_path;
+};
+
+enum class DirectoryChange { created, updated, unchanged };
+
+/// Returns the position in the configuration in `directory`, if there is one. Throws if the
+/// directory belongs to another site than `site`.
+std::optional<SurveyPoint> read_provisioned_position(const std::filesystem::path& directory,
+                                                     const Identity& site);
+
+/// Creates `directory`, or brings it up to date and keeps its key.
+DirectoryChange write_pole_directory(const std::filesystem::path& directory,
+                                     const SurveyedPole& pole, const SharedSettings& settings,
+                                     Random& random);
+
+}  // namespace ridgecast::provision

@@ -1,0 +1,79 @@
+#include "provision/provision.hpp"
+
+#include "control/key_files.hpp"
+#include "provision/x509.hpp"
+#include "runtime/failure.hpp"
+#include "runtime/files.hpp"
+#include "runtime/system_random.hpp"
+#include "runtime/wall_clock.hpp"
+
+namespace ridgecast::provision {
+namespace {
+
+using std::filesystem::path;
+
+std::string load_or_create_token(const path& token_path, Random& random) {
+  if (!exists(token_path)) {
+    create_file(token_path, fmt::format("{:016x}{:016x}\n", random.draw_bits(), random.draw_bits()),
+                FileAccess::owner_only);
+  }
+  std::string token = read_small_file(token_path);
+  token.erase(token.find_last_not_of(" \r\n") + 1);
+  if (token.empty()) throw_invalid_input("{} is empty", token_path.string());
+  return token;
+}
+
+/// A new pole can move the origin of a projected survey. Translates its poles to the coordinates of
+/// those that are already provisioned, so that their files stay as they are.
+void align_with_provisioned_poles(Survey& survey, const path& output_directory,
+                                  const Identity& site) {
+  constexpr double kRoundingToleranceMetres = 0.25;
+  std::vector<std::pair<SurveyPoint*, SurveyPoint>> provisioned_positions;
+  std::vector<SurveyPoint> offsets;
+  for (auto& [label, position] : survey.poles) {
+    if (const auto provisioned = read_provisioned_position(output_directory / label, site)) {
+      provisioned_positions.emplace_back(&position, *provisioned);
+      offsets.push_back({provisioned->x - position.x, provisioned->y - position.y});
+    }
+  }
+  if (!survey.projection || offsets.empty()) return;
+  const SurveyPoint offset = compute_median_point(offsets);
+  for (auto& [label, position] : survey.poles) {
+    position = {position.x + offset.x, position.y + offset.y};
+  }
+  for (const auto& [position, provisioned] : provisioned_positions) {
+    if (compute_distance(*position, provisioned) < kRoundingToleranceMetres)
+      *position = provisioned;
+  }
+}
+
+}  // namespace
+
+ProvisionedSite provision_site(const SiteRequest& request, const Identity& site,
+                               const path& key_directory, const ProgressHandler& on_progress) {
+  Survey survey = get_or_throw(load_survey(request.survey_path));
+  for (const SurveyedPole& pole : survey.poles) check_label(pole.label);
+  align_with_provisioned_poles(survey, request.output_directory, site);
+
+  SystemRandom random;
+  ProvisionedSite result{key_directory / "operator.token", key_directory / "authority.crt"};
+  const SharedSettings settings{
+      site, read_wall_clock(),
+      compute_sha256(to_bytes(load_or_create_token(result.operator_token_path, random))),
+      request.template_path};
+  if (!exists(result.authority_path) ||
+      !is_certificate_current(read_small_file(result.authority_path), site, settings.now)) {
+    update_file(result.authority_path, create_authority_certificate(site, random),
+                FileAccess::world_readable);
+  }
+  for (const SurveyedPole& pole : survey.poles) {
+    on_progress(result.poles.size(), survey.poles.size());
+    const path directory = request.output_directory / pole.label;
+    const DirectoryChange change = write_pole_directory(directory, pole, settings, random);
+    const NodeId id = load_certificate(directory / "pole.cert")->public_key.get_id();
+    result.poles.push_back({pole, id, directory, change});
+  }
+  return result;
+}
+
+}  // namespace ridgecast::provision

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <functional>
+
+#include "provision/pole_directory.hpp"
+
+namespace ridgecast::provision {
+
+struct SiteRequest {
+  std::filesystem::path survey_path;
+  std::filesystem::path output_directory;
+  std::filesystem::path template_path;  ///< See SharedSettings.
+};
+
+struct ProvisionedPole : SurveyedPole {
+  NodeId id{};
+  std::filesystem::path directory;
+  DirectoryChange change = DirectoryChange::unchanged;
+};
+
+struct ProvisionedSite {
+  std::filesystem::path operator_token_path;
+  std::filesystem::path authority_path;
+  std::vector<ProvisionedPole> poles;
+};
+
+using ProgressHandler = std::function<void(std::size_t completed_count, std::size_t pole_count)>;
+
+/// Creates or updates one directory for each surveyed pole, and the operator's token and the
+/// authority's certificate in `key_directory`. Throws Failure.
+ProvisionedSite provision_site(const SiteRequest& request, const Identity& site,
+                               const std::filesystem::path& key_directory,
+                               const ProgressHandler& on_progress);
+
+}  // namespace ridgecast::provision

@@ -1,0 +1,21 @@
+#pragma once
+
+#include <filesystem>
+
+#include "security/certificate.hpp"
+
+/// The gateways' X.509 certificates, as PEM text. The functions throw Failure.
+namespace ridgecast::provision {
+
+/// Returns the site key's certificate as an authority. Its name constraints permit only the poles'
+/// name and address, so trusting it exposes no other website.
+std::string create_authority_certificate(const Identity& site, Random& random);
+
+/// Returns a new private key and its server certificate, issued by the site's authority.
+std::string issue_server_certificate(const Identity& site, const std::string& label, SiteTime now,
+                                     Random& random);
+
+/// Returns true if the key of `site` signed the certificate in `pem`, and it expires after `time`.
+bool is_certificate_current(std::string_view pem, const Identity& site, SiteTime time);
+
+}  // namespace ridgecast::provision
