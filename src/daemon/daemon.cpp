@@ -21,8 +21,7 @@ struct Daemon::Parts {
         environment{loop.get_scheduler(), overrides.random ? *overrides.random : random, storage,
                     overrides.observer ? *overrides.observer : observer,
                     overrides.read_wall_clock ? overrides.read_wall_clock : read_wall_clock},
-        node(config.node, environment, open_devices(loop, config, overrides.devices),
-             overrides.strategy) {
+        node(config.node, environment, open_devices(loop, config, overrides), overrides.strategy) {
     if (!config.battery_path.empty()) {
       battery_monitor.emplace(loop.get_scheduler(), config.battery_path,
                               std::bind_front(&Node::set_battery_level, &node));
@@ -39,18 +38,21 @@ struct Daemon::Parts {
     }
   }
 
-  /// Returns `faces` followed by the configured devices.
+  /// Returns the devices of `overrides`, followed by the configured ones.
   std::vector<LinkDevice*> open_devices(EventLoop& loop, const DaemonConfig& config,
-                                        std::vector<LinkDevice*> faces) {
-    const auto add_face = [&](auto create_device, const auto& device_config) {
+                                        const DaemonOverrides& overrides) {
+    std::vector<LinkDevice*> faces;
+    const auto add_face = [&](const auto& create_device, const auto&... device_config) {
       const auto face = static_cast<FaceId>(faces.size());
       const DeviceContext context{loop, environment.counters,
                                   [this, face](LinkAddress sender, ByteSpan wire) {
                                     node.on_bytes_received({face, sender}, wire);
                                   },
-                                  [this, face] { node.on_queue_drained(face); }};
-      faces.push_back(devices.emplace_back(create_device(context, device_config)).get());
+                                  [this, face] { node.on_queue_drained(face); },
+                                  [this, face] { node.on_retune(face); }};
+      faces.push_back(devices.emplace_back(create_device(context, device_config...)).get());
     };
+    for (const auto& create_device : overrides.device_factories) add_face(create_device);
     for (const InterfaceConfig& interface : config.interfaces) {
       add_face(create_interface_device, interface);
     }

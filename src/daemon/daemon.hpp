@@ -1,15 +1,14 @@
 #pragma once
 
 #include "runtime/config.hpp"
-#include "runtime/event_loop.hpp"
+#include "runtime/host_device.hpp"
 
 namespace ridgecast {
 
 /// What the emulator changes in a daemon. The objects outlive the Daemon.
 struct DaemonOverrides {
-  /// These become faces 0, 1, ..., before the configured ones. Their owner reports their events to
-  /// Daemon::get_node() inside EventLoop::call_node().
-  std::vector<LinkDevice*> devices;
+  /// These create faces 0, 1, ..., before the configured ones.
+  std::vector<std::function<std::unique_ptr<LinkDevice>(const DeviceContext&)>> device_factories;
   Strategy strategy;
   NodeObserver* observer = nullptr;
   Random* random = nullptr;

@@ -43,7 +43,8 @@ void DtimBatch::record_drain(TimePoint now) {
 
 void DtimBatch::submit_frames(LinkDevice& device, Random& random, TimePoint now) {
   skip_missed_beacons(now);
-  if (frames_.empty() || now < beacon_at_ - pause_lead_ || device.get_queue_depth() > 0) return;
+  if (frames_.empty() || now < beacon_at_ - pause_lead_ || device.get_unicast_queue_depth() > 0)
+    return;
   // Hidden poles whose beacons coincide would otherwise collide in every period.
   if (is_colliding_ && !is_full() && random.draw_index(2) == 0) {
     beacon_at_ += kPeriod;
@@ -58,7 +59,7 @@ void DtimBatch::submit_frames(LinkDevice& device, Random& random, TimePoint now)
     const double megabits = static_cast<double>(frames_.back().get_wire_size()) * 8e-6;
     submitted_airtime_ +=
         kMinFrameOverhead + from_seconds(megabits / device.get_properties().broadcast_mbps);
-    device.send_frame(kBroadcastAddress, std::move(frames_.back()));
+    device.send_frame(kBroadcastAddress, std::move(frames_.back()), AccessCategory::best_effort);
   }
   // A pause that outlasted the batch would hide a wrong estimate.
   paused_until_ = beacon_at_ + std::min(kPauseLag, submitted_airtime_ / 2);

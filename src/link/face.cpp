@@ -49,9 +49,14 @@ double Face::get_frame_seconds(bool is_broadcast) const {
                                             static_cast<double>(link.aggregation_frames);
 }
 
+std::size_t Face::get_queue_depth() const {
+  return device_.get_unicast_queue_depth() +
+         (are_broadcasts_held() ? 0 : device_.get_broadcast_queue_depth());
+}
+
 std::size_t Face::get_free_frame_count() const {
   const std::size_t capacity = get_properties().queue_frames;
-  return capacity - std::min(capacity, device_.get_queue_depth());
+  return capacity - std::min(capacity, get_queue_depth());
 }
 
 void Face::send_message(LinkAddress destination, MessageType type, ByteSpan body) {
@@ -94,16 +99,15 @@ void Face::transmit_frame(LinkAddress destination, Frame frame) {
     return;
   }
   const bool is_broadcast = destination == kBroadcastAddress;
-  if (is_broadcast && are_broadcasts_held_ && !frame.fragment.empty()) {
+  if (is_broadcast && are_broadcasts_held() && !frame.fragment.empty()) {
     dtim_batch_.add_frame(std::move(frame), environment_.now());
     return schedule_poll();
   }
   const double size_ratio = (static_cast<double>(frame.get_wire_size()) + kFrameHeaderBytes) /
                             (static_cast<double>(mtu) + kFrameHeaderBytes);
-  const std::size_t previous_depth = device_.get_queue_depth();
-  device_.send_frame(address, std::move(frame));
-  const bool is_queued = device_.get_queue_depth() > previous_depth;
-  if (is_broadcast) are_broadcasts_held_ = !is_queued;
+  const std::size_t previous_depth = get_queue_depth();
+  device_.send_frame(address, std::move(frame), AccessCategory::best_effort);
+  const bool is_queued = get_queue_depth() > previous_depth;
   if (is_queued) {
     const double seconds = get_frame_seconds(is_broadcast) * std::max(size_ratio, kMinSizeRatio);
     window_.record_frame(seconds + lossy_outbox_.get_retry_seconds(destination, seconds),
@@ -117,7 +121,7 @@ void Face::record_reply(LinkAddress sender) {
 
 void Face::fill_driver_queue() {
   const double queued_seconds = window_.get_queued_seconds();
-  window_.record_depth(device_.get_queue_depth(), environment_.now());
+  window_.record_depth(get_queue_depth(), environment_.now());
   if (window_.get_queued_seconds() < queued_seconds) dtim_batch_.record_drain(environment_.now());
   if (pause_for_beacon()) return;
   control_outbox_.flush_frames();

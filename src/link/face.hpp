@@ -25,11 +25,11 @@ class Face {
   double get_frame_seconds(bool is_broadcast) const;
   std::size_t get_free_frame_count() const;
   /// Returns true if the driver holds broadcasts for the DTIM beacon, outside its queue.
-  bool are_broadcasts_held() const { return are_broadcasts_held_; }
+  bool are_broadcasts_held() const { return device_.get_beacon_schedule().has_value(); }
   LossyOutbox& get_lossy_outbox() { return lossy_outbox_; }
   /// Returns true if other poles may send long bursts that this node cannot sense.
   bool has_hidden_senders() const {
-    return are_broadcasts_held_ || get_properties().is_backbone_radio();
+    return are_broadcasts_held() || get_properties().is_backbone_radio();
   }
   DtimBatch& get_dtim_batch() { return dtim_batch_; }
 
@@ -84,6 +84,8 @@ class Face {
     FrameQueue queue;
   };
 
+  /// Leaves out the broadcasts that wait for the DTIM beacon.
+  std::size_t get_queue_depth() const;
   void fill_driver_queue();
   /// Returns true while unicasts wait for a DTIM beacon.
   bool pause_for_beacon();
@@ -103,7 +105,6 @@ class Face {
   TransmitWindow window_;
   DtimBatch dtim_batch_;
   std::uint64_t next_piece_sequence_;
-  bool are_broadcasts_held_ = false;
 
   Timer poll_timer_;
 };

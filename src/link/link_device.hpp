@@ -2,6 +2,7 @@
 
 #include "base/identifiers.hpp"
 #include "base/time.hpp"
+#include "link/access_category.hpp"
 #include "link/frame.hpp"
 
 namespace ridgecast {
@@ -38,24 +39,45 @@ struct LinkStatistics {
     LinkAddress address{};
     std::uint64_t attempt_count = 0;  ///< Unicast frame transmissions, retries included.
     std::uint64_t failure_count = 0;  ///< The attempts that were not acknowledged.
+    double link_mbps = 0;             ///< The rate of the latest unicast to it, or 0 if unknown.
   };
   TimePoint sampled_at;
   Duration busy_time{};  ///< This radio's own transmissions included.
   std::vector<Station> stations;
 };
 
-/// A radio or tunnel, implemented by the driver. Its functions never call back into the node.
+/// When an access point releases the broadcasts that it holds for sleeping stations.
+struct BeaconSchedule {
+  Duration period{};
+  /// The latest beacon up to now. It is when the first held frame is seen to leave, which is 1 to
+  /// 3 ms after the beacon itself.
+  TimePoint last_beacon;
+};
+
+/// A radio or tunnel. Its functions never call back into the node. A depth rises only inside
+/// send_frame(), and each time one falls the driver calls Node::on_queue_drained().
 class LinkDevice {
  public:
   virtual ~LinkDevice() = default;
+  /// The values can change when a network interface appears or is reconfigured.
   virtual const LinkProperties& get_properties() const = 0;
   /// Queues `frame`, or drops it if the queue is full.
-  virtual void send_frame(LinkAddress destination, Frame frame) = 0;
-  /// Returns the number of frames not yet known to have left the queue. It rises inside
-  /// send_frame(), except for a broadcast that is held for the next DTIM beacon. Each time it
-  /// falls, the driver calls Node::on_queue_drained().
-  virtual std::size_t get_queue_depth() const = 0;
+  virtual void send_frame(LinkAddress destination, Frame frame, AccessCategory category) = 0;
+  /// Returns the number of unicast frames of `category` that the kernel still holds, apart from
+  /// those that seem to wait for a sleeping or absent station.
+  virtual std::size_t get_queue_depth(AccessCategory category) const = 0;
+  /// Returns the number of outstanding broadcasts, those held for the DTIM beacon included.
+  virtual std::size_t get_broadcast_queue_depth() const { return 0; }
+  /// Returns a value while broadcasts are seen to wait for the DTIM beacon.
+  virtual std::optional<BeaconSchedule> get_beacon_schedule() const { return std::nullopt; }
   virtual const LinkStatistics& get_statistics() = 0;
+  /// Asks `station` to move to another access point (802.11v). It may refuse.
+  virtual void request_station_move(LinkAddress /*station*/) {}
+
+  std::size_t get_unicast_queue_depth() const {
+    return get_queue_depth(AccessCategory::video) + get_queue_depth(AccessCategory::best_effort) +
+           get_queue_depth(AccessCategory::background);
+  }
 };
 
 }  // namespace ridgecast

@@ -1,5 +1,7 @@
 #include "runtime/datagram_socket.hpp"
 
+#include <linux/errqueue.h>
+#include <linux/sockios.h>
 #include <netinet/udp.h>
 
 namespace ridgecast {
@@ -13,12 +15,12 @@ constexpr std::size_t kMaxRunSize = 65000;
 /// The kernel caps this at net.core.rmem_max and net.core.wmem_max.
 constexpr int kSocketBufferSize = 2 << 20;
 
-/// The storage that one mmsghdr points to, with one control message that carries a `Value`.
-template <typename Value>
+/// The storage that one mmsghdr points to, with one control message for each of `Values`.
+template <typename... Values>
 struct MessageParts {
   iovec data;
   struct {
-    alignas(cmsghdr) std::uint8_t bytes[CMSG_SPACE(sizeof(Value))];
+    alignas(cmsghdr) std::uint8_t bytes[(CMSG_SPACE(sizeof(Values)) + ...)];
   } control;
 
   msghdr make_header(Udp::endpoint& address, std::size_t address_size) {
@@ -31,18 +33,21 @@ struct MessageParts {
   }
 };
 
-void set_segment_size(msghdr& header, std::uint16_t size) {
-  cmsghdr* control = CMSG_FIRSTHDR(&header);
-  *control = {.cmsg_len = CMSG_LEN(sizeof size), .cmsg_level = SOL_UDP, .cmsg_type = UDP_SEGMENT};
-  std::memcpy(CMSG_DATA(control), &size, sizeof size);
+template <typename Value>
+void write_control(cmsghdr* control, int level, int type, Value value) {
+  *control = {.cmsg_len = CMSG_LEN(sizeof value), .cmsg_level = level, .cmsg_type = type};
+  std::memcpy(CMSG_DATA(control), &value, sizeof value);
 }
 
-/// Returns the size of the datagrams that the kernel has joined into one received message.
-std::size_t get_segment_size(const mmsghdr& message) {
-  int size = static_cast<int>(message.msg_len);
-  const cmsghdr* control = CMSG_FIRSTHDR(&message.msg_hdr);
-  if (control != nullptr) std::memcpy(&size, CMSG_DATA(control), sizeof size);
-  return size;
+std::optional<int> find_control(msghdr& header, int level, int type) {
+  for (cmsghdr* control = CMSG_FIRSTHDR(&header); control != nullptr;
+       control = CMSG_NXTHDR(&header, control)) {
+    if (control->cmsg_level != level || control->cmsg_type != type) continue;
+    int value = 0;
+    std::memcpy(&value, CMSG_DATA(control), sizeof value);
+    return value;
+  }
+  return std::nullopt;
 }
 
 }  // namespace
@@ -66,14 +71,15 @@ bool DatagramSocket::connect_peer(const Udp::endpoint& peer) {
   return !error;
 }
 
-void DatagramSocket::write_frame(const Udp::endpoint& destination, const Frame& frame) {
+void DatagramSocket::write_frame(const Udp::endpoint& destination, const Frame& frame,
+                                 int traffic_class) {
   const std::size_t offset = output_.size();
   encode_frame(frame, output_);
   const std::size_t size = output_.size() - offset;
-  if (can_extend_run(destination, size)) {
+  if (can_extend_run(destination, size) && runs_.back().traffic_class == traffic_class) {
     runs_.back().size += size;
   } else {
-    runs_.push_back({destination, offset, size, size});
+    runs_.push_back({destination, offset, size, size, traffic_class});
   }
 }
 
@@ -93,7 +99,7 @@ bool DatagramSocket::can_extend_run(const Udp::endpoint& destination,
 }
 
 int DatagramSocket::send_runs(std::span<Run> runs) {
-  std::array<MessageParts<std::uint16_t>, kMessagesPerCall> parts;
+  std::array<MessageParts<std::uint16_t, int>, kMessagesPerCall> parts;
   std::array<mmsghdr, kMessagesPerCall> messages;
   const std::size_t count = std::min(runs.size(), kMessagesPerCall);
   for (std::size_t index = 0; index < count; ++index) {
@@ -102,7 +108,10 @@ int DatagramSocket::send_runs(std::span<Run> runs) {
     msghdr& header = messages[index].msg_hdr;
     header = parts[index].make_header(run.destination, run.destination.size());
     // A segment size of 0 sends one ordinary datagram.
-    set_segment_size(header, run.size > run.datagram_size ? run.datagram_size : 0);
+    cmsghdr* control = CMSG_FIRSTHDR(&header);
+    write_control<std::uint16_t>(control, SOL_UDP, UDP_SEGMENT,
+                                 run.size > run.datagram_size ? run.datagram_size : 0);
+    write_control(CMSG_NXTHDR(&header, control), SOL_IPV6, IPV6_TCLASS, run.traffic_class);
   }
   return sendmmsg(socket_.native_handle(), messages.data(), count, MSG_DONTWAIT);
 }
@@ -129,7 +138,7 @@ void DatagramSocket::send_without_offload(const Run& run) {
   std::vector<Run> datagrams;
   for (std::size_t offset = 0; offset < run.size; offset += run.datagram_size) {
     const std::size_t size = std::min(run.datagram_size, run.size - offset);
-    datagrams.push_back({run.destination, run.offset + offset, size, size});
+    datagrams.push_back({run.destination, run.offset + offset, size, size, run.traffic_class});
   }
   send_or_drop_runs(datagrams);
 }
@@ -153,13 +162,61 @@ void DatagramSocket::receive_datagrams() {
   const int count =
       recvmmsg(socket_.native_handle(), messages.data(), kMessagesPerCall, MSG_DONTWAIT, nullptr);
   for (int index = 0; index < count; ++index) {
-    const std::size_t datagram_size = get_segment_size(messages[index]);
+    // The kernel joins datagrams of one size into one message.
+    const std::size_t datagram_size =
+        find_control(messages[index].msg_hdr, SOL_UDP, UDP_GRO).value_or(messages[index].msg_len);
     ByteReader reader({&input_[index * kReceiveSlotSize], messages[index].msg_len});
     while (reader.has_more()) {
       on_received_(senders[index],
                    reader.read_bytes(std::min(datagram_size, reader.get_remaining().size())));
     }
   }
+}
+
+std::size_t DatagramSocket::read_outstanding_bytes() {
+  int byte_count = 0;
+  ioctl(socket_.native_handle(), SIOCOUTQ, &byte_count);
+  return byte_count;
+}
+
+void DatagramSocket::enable_transmit_status(std::function<void()> on_status) {
+  if (std::exchange(on_status_, std::move(on_status))) return;
+  const int enabled = 1;
+  setsockopt(socket_.native_handle(), SOL_SOCKET, SO_WIFI_STATUS, &enabled, sizeof enabled);
+  wait_for_transmit_status();
+}
+
+void DatagramSocket::wait_for_transmit_status() {
+  const auto on_error_queued = [this](const boost::system::error_code&) {
+    if (read_transmit_status()) on_status_();
+    wait_for_transmit_status();
+  };
+  socket_.async_wait(Udp::socket::wait_error,
+                     context_.loop.bind_handler(lifetime_, on_error_queued));
+}
+
+bool DatagramSocket::read_transmit_status() {
+  struct ExtendedError {
+    sock_extended_err error;
+    sockaddr_in6 offender;
+  };
+  std::array<MessageParts<int, ExtendedError>, kMessagesPerCall> parts{};
+  std::array<mmsghdr, kMessagesPerCall> messages;
+  Udp::endpoint destination;
+  std::size_t report_count = 0;
+  std::size_t acknowledged_count = 0;
+  for (int count = kMessagesPerCall; count == kMessagesPerCall;) {
+    for (std::size_t index = 0; index < kMessagesPerCall; ++index)
+      messages[index].msg_hdr = parts[index].make_header(destination, destination.capacity());
+    count = recvmmsg(socket_.native_handle(), messages.data(), kMessagesPerCall,
+                     MSG_ERRQUEUE | MSG_DONTWAIT, nullptr);
+    for (int index = 0; index < count; ++index, ++report_count)
+      acknowledged_count +=
+          find_control(messages[index].msg_hdr, SOL_SOCKET, SCM_WIFI_STATUS).value_or(0);
+  }
+  context_.counters.increment("device.acknowledged_frames", acknowledged_count);
+  context_.counters.increment("device.unacknowledged_frames", report_count - acknowledged_count);
+  return report_count > 0;
 }
 
 }  // namespace ridgecast

@@ -2,7 +2,7 @@
 
 #include <boost/asio/ip/udp.hpp>
 
-#include "runtime/paced_device.hpp"
+#include "runtime/host_device.hpp"
 
 namespace ridgecast {
 
@@ -22,9 +22,14 @@ class DatagramSocket {
 
   /// Receives from `peer` alone. Returns false if the host has no route to it.
   bool connect_peer(const Udp::endpoint& peer);
-  void write_frame(const Udp::endpoint& destination, const Frame& frame);
+  /// `traffic_class` applies to IPv6 only.
+  void write_frame(const Udp::endpoint& destination, const Frame& frame, int traffic_class = 0);
   /// Sends the frames written so far. Those that the kernel refuses are dropped and counted.
   void flush_frames();
+  /// Returns SIOCOUTQ.
+  std::size_t read_outstanding_bytes();
+  /// Turns SO_WIFI_STATUS on. `on_status` runs after each batch of reports, which are counted.
+  void enable_transmit_status(std::function<void()> on_status);
 
  private:
   /// Consecutive datagrams in `output_` for one destination. All but the last have one size.
@@ -33,6 +38,7 @@ class DatagramSocket {
     std::size_t offset = 0;
     std::size_t size = 0;
     std::size_t datagram_size = 0;
+    int traffic_class = 0;
   };
 
   bool can_extend_run(const Udp::endpoint& destination, std::size_t datagram_size) const;
@@ -42,10 +48,14 @@ class DatagramSocket {
   void send_without_offload(const Run& run);
   void wait_for_input();
   void receive_datagrams();
+  void wait_for_transmit_status();
+  /// Empties the error queue. Returns true if it held a report.
+  bool read_transmit_status();
 
   const DeviceContext& context_;
   Udp::socket socket_;
   ReceiveHandler on_received_;
+  std::function<void()> on_status_;
   /// Uninitialised, so only the pages that datagrams have filled take memory.
   std::unique_ptr<std::uint8_t[]> input_;
   Bytes output_;

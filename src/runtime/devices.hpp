@@ -1,7 +1,7 @@
 #pragma once
 
 #include "runtime/config.hpp"
-#include "runtime/paced_device.hpp"
+#include "runtime/host_device.hpp"
 
 /// The link devices of a real node. A tunnel throws Failure if it cannot open its socket.
 namespace ridgecast {

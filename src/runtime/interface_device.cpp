@@ -8,6 +8,7 @@
 #include "runtime/datagram_socket.hpp"
 #include "runtime/devices.hpp"
 #include "runtime/wireless_monitor.hpp"
+#include "runtime/wireless_statistics.hpp"
 
 namespace ridgecast {
 namespace {
@@ -16,6 +17,9 @@ namespace ip = boost::asio::ip;
 
 constexpr Duration kInterfacePollInterval = 2s;
 constexpr std::uint64_t kLinkLocalPrefix = 0xfe80ULL << 48;
+/// By AccessCategory: DSCP CS5, the default and CS1, which Linux maps to user priorities 5, 0
+/// and 1.
+constexpr std::array<int, kAccessCategoryCount> kTrafficClasses{0xa0, 0, 0x20};
 
 ip::address_v6 make_address(std::uint64_t prefix, std::uint64_t identifier,
                             unsigned interface_index) {
@@ -71,14 +75,20 @@ InterfaceState read_interface_state(boost::asio::io_context& io_context, const s
           static_cast<std::size_t>(request.ifr_mtu)};
 }
 
-Udp::socket open_socket(boost::asio::io_context& io_context, unsigned interface_index,
-                        std::uint16_t port) {
+Udp::socket open_unicast_socket(boost::asio::io_context& io_context, unsigned interface_index) {
   Udp::socket socket(io_context, Udp::v6());
   if (setsockopt(socket.native_handle(), SOL_SOCKET, SO_BINDTOIFINDEX, &interface_index,
                  sizeof interface_index) != 0) {
     throw std::system_error(errno, std::generic_category(), "SO_BINDTOIFINDEX");
   }
   socket.set_option(ip::v6_only(true));
+  return socket;
+}
+
+/// This socket also receives every frame.
+Udp::socket open_multicast_socket(boost::asio::io_context& io_context, unsigned interface_index,
+                                  std::uint16_t port) {
+  Udp::socket socket = open_unicast_socket(io_context, interface_index);
   socket.set_option(ip::multicast::enable_loopback(false));
   socket.set_option(ip::multicast::join_group(to_ip_address(kBroadcastAddress, interface_index),
                                               interface_index));
@@ -86,21 +96,20 @@ Udp::socket open_socket(boost::asio::io_context& io_context, unsigned interface_
   return socket;
 }
 
-class InterfaceDevice final : public PacedDevice {
+class InterfaceDevice final : public HostDevice {
  public:
   InterfaceDevice(const DeviceContext& context, const InterfaceConfig& config)
-      : PacedDevice(context, config.properties),
+      : HostDevice(context, config.properties),
         config_(config),
-        monitor_(context.loop.get_scheduler()),
-        poll_timer_(context.loop.get_scheduler(), [this] { poll_interface(); }) {
+        monitor_(context.loop, {std::bind_front(&InterfaceDevice::on_sample, this),
+                                std::bind_front(&InterfaceDevice::on_association_changed, this)}),
+        interface_timer_(context.loop.get_scheduler(), [this] { poll_interface(); }) {
     poll_interface();
   }
 
-  const LinkStatistics& get_statistics() override { return monitor_.get_statistics(); }
-
  private:
   void poll_interface() {
-    poll_timer_.start_after(kInterfacePollInterval);
+    interface_timer_.start_after(kInterfacePollInterval);
     try {
       const auto state = read_interface_state(get_context().loop.get_io_context(), config_.name);
       if (state != state_) open_interface(state);
@@ -109,16 +118,22 @@ class InterfaceDevice final : public PacedDevice {
         spdlog::warn("waiting for interface {}: {}", config_.name, error.what());
       }
       state_.emplace();
-      socket_.reset();
+      sockets_.clear();
     }
   }
 
   void open_interface(const InterfaceState& state) {
-    socket_.reset();
-    socket_.emplace(get_context(),
-                    open_socket(get_context().loop.get_io_context(), state.index, config_.port),
-                    std::bind_front(&InterfaceDevice::on_datagram_received, this));
-    monitor_.set_source(open_nl80211(state.index));
+    sockets_.clear();
+    boost::asio::io_context& io_context = get_context().loop.get_io_context();
+    while (sockets_.size() < kAccessCategoryCount) {
+      sockets_.push_back(std::make_unique<DatagramSocket>(
+          get_context(), open_unicast_socket(io_context, state.index),
+          [](const Udp::endpoint&, ByteSpan) {}));
+    }
+    sockets_.push_back(std::make_unique<DatagramSocket>(
+        get_context(), open_multicast_socket(io_context, state.index, config_.port),
+        std::bind_front(&InterfaceDevice::on_datagram_received, this)));
+    monitor_.watch_interface(state.index);
     LinkProperties properties = config_.properties;
     properties.local_address = state.address;
     properties.mtu = std::min(state.mtu - kUdpOverhead, properties.mtu);
@@ -127,17 +142,51 @@ class InterfaceDevice final : public PacedDevice {
     spdlog::info("interface {} is up", config_.name);
   }
 
-  void write_frame(LinkAddress destination, const Frame& frame) override {
-    if (!socket_) return get_context().counters.increment("drop.interface_down");
-    socket_->write_frame({to_ip_address(destination, state_->index), config_.port}, frame);
+  void on_sample(WirelessSample sample) {
+    LinkProperties properties = get_properties();
+    properties.has_access_categories = sample.is_wireless;
+    properties.rts_threshold = sample.rts_threshold.value_or(properties.rts_threshold);
+    set_properties(properties);
+    if (sample.is_wireless && !sockets_.empty()) {
+      for (const auto& socket : std::span(sockets_).first(kAccessCategoryCount))
+        socket->enable_transmit_status([this] { on_transmit_status(); });
+    }
+    statistics_.add_sample(std::move(sample));
+  }
+
+  void on_association_changed() {
+    get_context().counters.increment("device.association_changes");
+    get_context().on_association_changed();
+  }
+
+  void write_frame(LinkAddress destination, Frame&& frame, AccessCategory category) override {
+    if (sockets_.empty()) return get_context().counters.increment("drop.interface_down");
+    sockets_[select_socket(destination, category)]->write_frame(
+        {to_ip_address(destination, state_->index), config_.port}, frame,
+        kTrafficClasses[static_cast<std::size_t>(category)]);
   }
 
   bool flush_frames() override {
-    if (socket_) socket_->flush_frames();
+    for (const auto& socket : sockets_) socket->flush_frames();
     return true;
   }
 
-  double get_slowdown(bool is_broadcast) override { return monitor_.get_slowdown(is_broadcast); }
+  /// Ethernet may lead to a slower link, so there the configured rate applies and not the backlog.
+  std::size_t read_outstanding_bytes(SocketIndex socket) override {
+    if (sockets_.empty() || !statistics_.get_last_sample().is_wireless) return 0;
+    return sockets_[socket]->read_outstanding_bytes();
+  }
+
+  const LinkStatistics& get_radio_sample() const override { return statistics_.get_statistics(); }
+
+  Duration get_dtim_period() const override {
+    const WirelessSample& sample = statistics_.get_last_sample();
+    return sample.is_access_point ? sample.dtim_period : 0s;
+  }
+
+  double get_slowdown(bool is_broadcast) const override {
+    return statistics_.get_slowdown(is_broadcast);
+  }
 
   void on_datagram_received(const Udp::endpoint& sender, ByteSpan datagram) {
     const auto address = to_link_address(sender.data());
@@ -148,9 +197,11 @@ class InterfaceDevice final : public PacedDevice {
   InterfaceConfig config_;
   /// Absent before the first poll, and zero while the interface is unusable.
   std::optional<InterfaceState> state_;
-  std::optional<DatagramSocket> socket_;
+  /// By SocketIndex; empty while the interface is unusable.
+  std::vector<std::unique_ptr<DatagramSocket>> sockets_;
+  WirelessStatistics statistics_;
   WirelessMonitor monitor_;
-  Timer poll_timer_;
+  Timer interface_timer_;
 };
 
 }  // namespace

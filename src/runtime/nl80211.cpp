@@ -5,21 +5,29 @@
 #include <netlink/genl/ctrl.h>
 #include <netlink/genl/genl.h>
 
-#include <memory>
-
 namespace ridgecast {
 namespace {
 
+const nlattr* find_attribute(nl_msg& message, int type) {
+  return nlmsg_find_attr(nlmsg_hdr(&message), GENL_HDRLEN, type);
+}
+
+/// `parent` may be null.
+const nlattr* find_attribute(const nlattr* parent, int type) {
+  if (parent == nullptr) return nullptr;
+  return nla_find(static_cast<nlattr*>(nla_data(parent)), nla_len(parent), type);
+}
+
 template <typename Integer>
-std::optional<std::uint64_t> find_integer(const nlattr* parent, int type) {
-  const nlattr* attribute = nla_find(static_cast<nlattr*>(nla_data(parent)), nla_len(parent), type);
+std::optional<Integer> find_integer(auto&& parent, int type) {
+  const nlattr* attribute = find_attribute(parent, type);
   if (attribute == nullptr) return std::nullopt;
   Integer value = 0;
   nla_memcpy(&value, attribute, sizeof value);
   return value;
 }
 
-LinkStatistics::Station parse_station(const nlattr* mac_attribute, const nlattr* info) {
+WirelessSample::Station parse_station(const nlattr* mac_attribute, const nlattr* info) {
   std::uint8_t mac[ETH_ALEN] = {};
   nla_memcpy(mac, mac_attribute, sizeof mac);
   mac[0] ^= 0x02;
@@ -27,64 +35,105 @@ LinkStatistics::Station parse_station(const nlattr* mac_attribute, const nlattr*
   const auto get_count = [&](int type) {
     return find_integer<std::uint32_t>(info, type).value_or(0);
   };
-  const std::uint64_t retry_count = get_count(NL80211_STA_INFO_TX_RETRIES);
+  const auto rate_100_kbps = find_integer<std::uint32_t>(
+      find_attribute(info, NL80211_STA_INFO_TX_BITRATE), NL80211_RATE_INFO_BITRATE32);
   return {ByteReader(identifier).read_integer<LinkAddress>(),
-          retry_count + get_count(NL80211_STA_INFO_TX_PACKETS),
-          retry_count + get_count(NL80211_STA_INFO_TX_FAILED)};
+          get_count(NL80211_STA_INFO_TX_PACKETS), get_count(NL80211_STA_INFO_TX_RETRIES),
+          get_count(NL80211_STA_INFO_TX_FAILED), rate_100_kbps.value_or(0) / 10.0};
 }
 
-void parse_survey(const nlattr* survey, WirelessCounters& counters) {
+Duration parse_dtim_period(const nlattr* bss) {
+  constexpr Duration kTimeUnit = 1024us;
+  return kTimeUnit *
+         find_integer<std::uint16_t>(bss, NL80211_STA_BSS_PARAM_BEACON_INTERVAL).value_or(0) *
+         find_integer<std::uint8_t>(bss, NL80211_STA_BSS_PARAM_DTIM_PERIOD).value_or(0);
+}
+
+void parse_survey(const nlattr* survey, WirelessSample& sample) {
   const auto busy_ms = find_integer<std::uint64_t>(survey, NL80211_SURVEY_INFO_TIME_BUSY);
   const auto transmit_ms = find_integer<std::uint64_t>(survey, NL80211_SURVEY_INFO_TIME_TX);
   if (!busy_ms || !find_integer<std::uint8_t>(survey, NL80211_SURVEY_INFO_IN_USE)) return;
-  counters.statistics.busy_time = std::chrono::milliseconds(*busy_ms);
-  if (transmit_ms) counters.foreign_busy_time = std::chrono::milliseconds(*busy_ms - *transmit_ms);
-}
-
-/// Runs one dump command, and returns false if the kernel refuses it.
-bool run_dump(nl_sock* socket, int family, nl80211_commands command, unsigned interface_index,
-              WirelessCounters& counters) {
-  const std::unique_ptr<nl_msg, decltype(&nlmsg_free)> request(nlmsg_alloc(), &nlmsg_free);
-  genlmsg_put(request.get(), NL_AUTO_PORT, NL_AUTO_SEQ, family, 0, NLM_F_DUMP, command, 0);
-  nla_put_u32(request.get(), NL80211_ATTR_IFINDEX, interface_index);
-  const auto on_message = [](nl_msg* message, void* output) -> int {
-    parse_nl80211_message(*message, *static_cast<WirelessCounters*>(output));
-    return NL_OK;
-  };
-  nl_socket_modify_cb(socket, NL_CB_VALID, NL_CB_CUSTOM, on_message, &counters);
-  return nl_send_auto(socket, request.get()) >= 0 && nl_recvmsgs_default(socket) >= 0;
+  sample.busy_time = std::chrono::milliseconds(*busy_ms);
+  if (transmit_ms) sample.foreign_busy_time = std::chrono::milliseconds(*busy_ms - *transmit_ms);
 }
 
 }  // namespace
 
-WirelessCounterSource open_nl80211(unsigned interface_index) {
-  const std::shared_ptr<nl_sock> socket(nl_socket_alloc(), &nl_socket_free);
-  if (genl_connect(socket.get()) != 0) return {};
-  const int family = genl_ctrl_resolve(socket.get(), NL80211_GENL_NAME);
-  WirelessCounters probed_counters;
-  if (family < 0 ||
-      !run_dump(socket.get(), family, NL80211_CMD_GET_STATION, interface_index, probed_counters)) {
-    return {};
+void parse_nl80211_message(nl_msg& message, WirelessSample& sample) {
+  if (const auto type = find_integer<std::uint32_t>(message, NL80211_ATTR_IFTYPE)) {
+    sample.is_wireless = true;
+    sample.is_access_point = *type == NL80211_IFTYPE_AP;
   }
-  return [=] {
-    WirelessCounters counters;
-    for (const auto command : {NL80211_CMD_GET_STATION, NL80211_CMD_GET_SURVEY}) {
-      run_dump(socket.get(), family, command, interface_index, counters);
-    }
-    return counters;
-  };
+  if (const auto size = find_integer<std::uint32_t>(message, NL80211_ATTR_WIPHY_RTS_THRESHOLD)) {
+    sample.rts_threshold = *size == UINT32_MAX ? 0 : std::max(*size, 1U);
+  }
+  if (const nlattr* info = find_attribute(message, NL80211_ATTR_STA_INFO)) {
+    sample.stations.push_back(parse_station(find_attribute(message, NL80211_ATTR_MAC), info));
+    sample.dtim_period = parse_dtim_period(find_attribute(info, NL80211_STA_INFO_BSS_PARAM));
+  }
+  parse_survey(find_attribute(message, NL80211_ATTR_SURVEY_INFO), sample);
 }
 
-void parse_nl80211_message(nl_msg& message, WirelessCounters& counters) {
-  const auto find_attribute = [&](int type) {
-    return nlmsg_find_attr(nlmsg_hdr(&message), GENL_HDRLEN, type);
+Nl80211Socket::Nl80211Socket(unsigned interface_index)
+    : interface_index_(interface_index), socket_(nl_socket_alloc(), &nl_socket_free) {
+  if (genl_connect(socket_.get()) == 0)
+    family_ = genl_ctrl_resolve(socket_.get(), NL80211_GENL_NAME);
+}
+
+WirelessSample Nl80211Socket::read_sample(bool is_rts_threshold_read) {
+  WirelessSample sample;
+  if (family_ >= 0) run_dump(NL80211_CMD_GET_INTERFACE, sample);
+  if (!sample.is_wireless) return sample;
+  if (is_rts_threshold_read) run_dump(NL80211_CMD_GET_WIPHY, sample);
+  run_dump(NL80211_CMD_GET_STATION, sample);
+  run_dump(NL80211_CMD_GET_SURVEY, sample);
+  return sample;
+}
+
+int Nl80211Socket::subscribe_to_associations() {
+  nl_socket_add_membership(socket_.get(), genl_ctrl_resolve_grp(socket_.get(), NL80211_GENL_NAME,
+                                                                NL80211_MULTICAST_GROUP_MLME));
+  nl_socket_disable_seq_check(socket_.get());
+  nl_socket_set_nonblocking(socket_.get());
+  return nl_socket_get_fd(socket_.get());
+}
+
+bool Nl80211Socket::read_association_events() {
+  bool has_changed = false;
+  const auto handle_event = [&](nl_msg& message) {
+    const std::uint8_t command = genlmsg_hdr(nlmsg_hdr(&message))->cmd;
+    has_changed |= command == NL80211_CMD_ROAM || command == NL80211_CMD_DISCONNECT ||
+                   (command == NL80211_CMD_CONNECT &&
+                    find_integer<std::uint16_t>(message, NL80211_ATTR_STATUS_CODE) == 0);
   };
-  if (const nlattr* info = find_attribute(NL80211_ATTR_STA_INFO)) {
-    counters.statistics.stations.push_back(parse_station(find_attribute(NL80211_ATTR_MAC), info));
+  while (receive_messages(handle_event) > 0) {
   }
-  if (const nlattr* survey = find_attribute(NL80211_ATTR_SURVEY_INFO)) {
-    parse_survey(survey, counters);
-  }
+  return has_changed;
+}
+
+int Nl80211Socket::receive_messages(const MessageHandler& handler) {
+  MessageHandler filter = [&](nl_msg& message) {
+    if (find_integer<std::uint32_t>(message, NL80211_ATTR_IFINDEX).value_or(interface_index_) ==
+        interface_index_)
+      handler(message);
+  };
+  const auto on_message = [](nl_msg* message, void* argument) -> int {
+    (*static_cast<MessageHandler*>(argument))(*message);
+    return NL_OK;
+  };
+  const std::unique_ptr<nl_cb, decltype(&nl_cb_put)> callbacks(nl_socket_get_cb(socket_.get()),
+                                                               &nl_cb_put);
+  nl_cb_set(callbacks.get(), NL_CB_VALID, NL_CB_CUSTOM, on_message, &filter);
+  return nl_recvmsgs_report(socket_.get(), callbacks.get());
+}
+
+void Nl80211Socket::run_dump(std::uint8_t command, WirelessSample& sample) {
+  const std::unique_ptr<nl_msg, decltype(&nlmsg_free)> request(nlmsg_alloc(), &nlmsg_free);
+  genlmsg_put(request.get(), NL_AUTO_PORT, NL_AUTO_SEQ, family_, 0, NLM_F_DUMP, command, 0);
+  nla_put_u32(request.get(), NL80211_ATTR_IFINDEX, interface_index_);
+  if (command == NL80211_CMD_GET_WIPHY) nla_put_flag(request.get(), NL80211_ATTR_SPLIT_WIPHY_DUMP);
+  if (nl_send_auto(socket_.get(), request.get()) < 0) return;
+  receive_messages([&](nl_msg& message) { parse_nl80211_message(message, sample); });
 }
 
 }  // namespace ridgecast

@@ -1,26 +1,63 @@
 #pragma once
 
 #include <functional>
+#include <memory>
 
 #include "link/link_device.hpp"
 
 struct nl_msg;
+struct nl_sock;
 
 namespace ridgecast {
 
-/// A Wi-Fi driver's cumulative counters. Those that the driver lacks are zero.
-struct WirelessCounters {
-  LinkStatistics statistics;
+/// One reading of a Wi-Fi driver. The values that the driver lacks are zero.
+struct WirelessSample {
+  /// The driver's own cumulative counters, which wrap.
+  struct Station {
+    LinkAddress address{};  ///< The modified EUI-64 form of its MAC address.
+    std::uint32_t packet_count = 0;
+    std::uint32_t retry_count = 0;
+    std::uint32_t failed_count = 0;
+    double link_mbps = 0;
+  };
+
+  bool is_wireless = false;
+  bool is_access_point = false;
+  TimePoint sampled_at;
+  Duration busy_time{};
   /// The part of the busy time in which this radio was not transmitting.
   Duration foreign_busy_time{};
+  /// Zero until a station has associated.
+  Duration dtim_period{};
+  std::optional<std::size_t> rts_threshold;  ///< Absent if it was not read; 0 means never.
+  std::vector<Station> stations;
 };
-using WirelessCounterSource = std::function<WirelessCounters()>;
 
-/// Returns an empty function if the interface is not a Wi-Fi interface.
-WirelessCounterSource open_nl80211(unsigned interface_index);
+/// Adds one message of an interface, wiphy, station or survey dump to `sample`.
+void parse_nl80211_message(nl_msg& message, WirelessSample& sample);
 
-/// Adds one message of a station dump or survey dump to `counters`. A station's address is the
-/// modified EUI-64 form of its MAC address.
-void parse_nl80211_message(nl_msg& message, WirelessCounters& counters);
+/// A generic netlink socket for one network interface.
+class Nl80211Socket {
+ public:
+  explicit Nl80211Socket(unsigned interface_index);
+
+  /// Blocks for as long as the driver waits for its firmware, which can be seconds.
+  WirelessSample read_sample(bool is_rts_threshold_read);
+  /// Subscribes to association events. Returns a descriptor that is readable when some are queued.
+  int subscribe_to_associations();
+  /// Reads the queued events without blocking. Returns true if the association has changed.
+  bool read_association_events();
+
+ private:
+  using MessageHandler = std::function<void(nl_msg&)>;
+
+  /// Returns libnl's count of messages, or its negative error code.
+  int receive_messages(const MessageHandler& handler);
+  void run_dump(std::uint8_t command, WirelessSample& sample);
+
+  unsigned interface_index_;
+  std::unique_ptr<nl_sock, void (*)(nl_sock*)> socket_;
+  int family_ = -1;
+};
 
 }  // namespace ridgecast

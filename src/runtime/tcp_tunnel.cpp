@@ -33,10 +33,10 @@ void configure_socket(StreamSocket& socket) {
   socket.set_option(StreamSocket::keep_alive(true));
 }
 
-class TcpTunnel final : public PacedDevice {
+class TcpTunnel final : public HostDevice {
  public:
   TcpTunnel(const DeviceContext& context, const TunnelConfig& config)
-      : PacedDevice(context, config.properties),
+      : HostDevice(context, config.properties),
         address_(config.remote ? *config.remote : *config.listen),
         resolver_(context.loop.get_io_context()),
         connecting_socket_(context.loop.get_io_context()),
@@ -50,7 +50,8 @@ class TcpTunnel final : public PacedDevice {
   }
 
  private:
-  void write_frame(LinkAddress /*destination*/, const Frame& frame) override {
+  void write_frame(LinkAddress /*destination*/, Frame&& frame,
+                   AccessCategory /*category*/) override {
     if (!stream_) return get_context().counters.increment("drop.tunnel_down");
     encode_frame(frame, stream_->prepare_output());
   }

@@ -16,10 +16,10 @@ Udp::socket open_socket(boost::asio::io_context& io_context, const Udp::endpoint
   return socket;
 }
 
-class UdpTunnel final : public PacedDevice {
+class UdpTunnel final : public HostDevice {
  public:
   UdpTunnel(const DeviceContext& context, const TunnelConfig& config)
-      : PacedDevice(context, config.properties),
+      : HostDevice(context, config.properties),
         remote_(config.remote->to_endpoint<Udp>()),
         socket_(get_context(), open_socket(context.loop.get_io_context(), remote_, config.listen),
                 std::bind_front(&UdpTunnel::on_datagram_received, this)),
@@ -33,7 +33,8 @@ class UdpTunnel final : public PacedDevice {
     if (!socket_.connect_peer(remote_)) connect_timer_.start_after(kConnectRetryInterval);
   }
 
-  void write_frame(LinkAddress /*destination*/, const Frame& frame) override {
+  void write_frame(LinkAddress /*destination*/, Frame&& frame,
+                   AccessCategory /*category*/) override {
     socket_.write_frame(remote_, frame);
   }
 

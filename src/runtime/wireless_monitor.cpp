@@ -1,54 +1,60 @@
 #include "runtime/wireless_monitor.hpp"
 
-#include <cmath>
-#include <utility>
+#include <boost/asio/post.hpp>
 
 namespace ridgecast {
 namespace {
 
 constexpr Duration kSampleInterval = 100ms;
-constexpr double kSampleWeight = 0.25;
-/// Contention gives each radio a share of even a saturated channel.
-constexpr double kMaxRatio = 0.8;
-
-double sum_stations(const WirelessCounters& counters,
-                    std::uint64_t LinkStatistics::Station::*member) {
-  double sum = 0;
-  for (const auto& station : counters.statistics.stations) sum += station.*member;
-  return sum;
-}
-
-/// Ignores a sample that is not a ratio, which results when a counter wraps or a station leaves.
-void update_ratio(double& ratio, double part, double whole) {
-  if (whole <= 0 || part < 0) return;
-  ratio = std::lerp(ratio, std::min(part / whole, kMaxRatio), kSampleWeight);
-}
+/// The wiphy dump that holds the RTS threshold has about a hundred messages.
+constexpr unsigned kSamplesPerWiphyDump = 50;
 
 }  // namespace
 
-const LinkStatistics& WirelessMonitor::get_statistics() {
-  refresh_counters();
-  return counters_.statistics;
+WirelessMonitor::WirelessMonitor(EventLoop& loop, Handlers handlers)
+    : loop_(loop),
+      handlers_(std::move(handlers)),
+      sample_timer_(loop.get_scheduler(), [this] { request_sample(); }) {}
+
+void WirelessMonitor::watch_interface(unsigned interface_index) {
+  watch_ = std::make_unique<Watch>();
+  watch_->interface_index = interface_index;
+  watch_->sample_socket = std::make_shared<Nl80211Socket>(interface_index);
+  sample_timer_.start_after(0s);
 }
 
-double WirelessMonitor::get_slowdown(bool is_broadcast) {
-  refresh_counters();
-  return 1 / ((1 - foreign_busy_ratio_) * (is_broadcast ? 1 : 1 - failure_ratio_));
+void WirelessMonitor::request_sample() {
+  const auto handler = loop_.bind_handler(
+      watch_->lifetime,
+      std::bind_front(&WirelessMonitor::handle_sample, this, loop_.get_scheduler().now()));
+  const bool is_wiphy_due = watch_->sample_count++ % kSamplesPerWiphyDump == 0;
+  boost::asio::post(thread_, [this, socket = watch_->sample_socket, is_wiphy_due, handler] {
+    WirelessSample sample = socket->read_sample(is_wiphy_due);
+    sample.sampled_at = EventLoop::read_clock();
+    boost::asio::post(loop_.get_io_context(), std::bind_front(handler, std::move(sample)));
+  });
 }
 
-void WirelessMonitor::refresh_counters() {
-  const Duration elapsed = scheduler_.now() - counters_.statistics.sampled_at;
-  if (!read_counters_ || elapsed < kSampleInterval) return;
-  const WirelessCounters previous = std::exchange(counters_, read_counters_());
-  counters_.statistics.sampled_at = scheduler_.now();
-  const auto get_increase = [&](std::uint64_t LinkStatistics::Station::*member) {
-    return sum_stations(counters_, member) - sum_stations(previous, member);
-  };
-  update_ratio(failure_ratio_, get_increase(&LinkStatistics::Station::failure_count),
-               get_increase(&LinkStatistics::Station::attempt_count));
-  update_ratio(foreign_busy_ratio_,
-               to_seconds(counters_.foreign_busy_time - previous.foreign_busy_time),
-               to_seconds(elapsed));
+void WirelessMonitor::handle_sample(TimePoint requested_at, WirelessSample sample) {
+  if (sample.is_wireless && !watch_->event_socket) {
+    const int descriptor =
+        watch_->event_socket.emplace(watch_->interface_index).subscribe_to_associations();
+    if (const int copy = dup(descriptor); copy >= 0) {
+      watch_->event_descriptor.emplace(loop_.get_io_context(), copy);
+      wait_for_association();
+    }
+  }
+  if (watch_->event_socket) sample_timer_.start_at(requested_at + kSampleInterval);
+  handlers_.on_sample(std::move(sample));
+}
+
+void WirelessMonitor::wait_for_association() {
+  watch_->event_descriptor->async_wait(
+      boost::asio::posix::stream_descriptor::wait_read,
+      loop_.bind_handler(watch_->lifetime, [this](const boost::system::error_code&) {
+        if (watch_->event_socket->read_association_events()) handlers_.on_association_changed();
+        wait_for_association();
+      }));
 }
 
 }  // namespace ridgecast

@@ -20,8 +20,8 @@ class WireTimingTest : public testing::Test, LinkDevice {
  private:
   const LinkProperties& get_properties() const override { return properties_; }
   const LinkStatistics& get_statistics() override { return statistics_; }
-  std::size_t get_queue_depth() const override { return 0; }
-  void send_frame(LinkAddress /*destination*/, Frame /*frame*/) override {}
+  std::size_t get_queue_depth(AccessCategory) const override { return 0; }
+  void send_frame(LinkAddress /*destination*/, Frame /*frame*/, AccessCategory) override {}
 
   LinkProperties properties_{.is_backbone = true, .is_point_to_point = true};
   LinkStatistics statistics_;

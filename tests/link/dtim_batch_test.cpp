@@ -7,8 +7,10 @@ namespace {
 
 struct HoldingDevice final : LinkDevice {
   const LinkProperties& get_properties() const override { return properties; }
-  void send_frame(LinkAddress /*destination*/, Frame /*frame*/) override { ++held_count; }
-  std::size_t get_queue_depth() const override { return queue_depth; }
+  void send_frame(LinkAddress /*destination*/, Frame /*frame*/, AccessCategory) override {
+    ++held_count;
+  }
+  std::size_t get_queue_depth(AccessCategory) const override { return queue_depth; }
   const LinkStatistics& get_statistics() override { return statistics; }
 
   LinkProperties properties{.broadcast_mbps = 24};

@@ -13,8 +13,12 @@ constexpr LinkAddress kLossyNeighbor{2};
 class LossyOutboxTest : public testing::Test, public LinkDevice {
  protected:
   const LinkProperties& get_properties() const override { return properties; }
-  void send_frame(LinkAddress destination, Frame) override { driver_queue.push_back(destination); }
-  std::size_t get_queue_depth() const override { return driver_queue.size(); }
+  void send_frame(LinkAddress destination, Frame, AccessCategory) override {
+    driver_queue.push_back(destination);
+  }
+  std::size_t get_queue_depth(AccessCategory category) const override {
+    return category == AccessCategory::best_effort ? driver_queue.size() : 0;
+  }
   const LinkStatistics& get_statistics() override { return statistics; }
 
   void send_full_frames(LinkAddress destination, int count) {

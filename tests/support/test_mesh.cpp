@@ -1,5 +1,7 @@
 #include "support/test_mesh.hpp"
 
+#include "link/send_socket.hpp"
+
 namespace ridgecast::test {
 
 std::vector<Bytes> make_payloads(std::uint64_t seed, const std::vector<std::size_t>& sizes) {
@@ -24,18 +26,21 @@ class TestMesh::Device final : public LinkDevice {
                     .aggregation_frames = 32,
                     .mtu = mesh.mtu},
         drain_timer_(mesh.scheduler, [this] {
-          queue_depth_ = 0;
+          queue_depths_ = {};
           if (on_drained) on_drained();
         }) {}
 
   const LinkProperties& get_properties() const override { return properties_; }
-  void send_frame(LinkAddress destination, Frame frame) override {
-    ++queue_depth_;
+  void send_frame(LinkAddress destination, Frame frame, AccessCategory category) override {
+    ++queue_depths_[select_socket(destination, category)];
     drain_timer_.start_no_later_than(mesh_.scheduler.now() + 500us);
     mesh_.transmit_frame(static_cast<std::size_t>(properties_.local_address), properties_.is_access,
                          destination, frame);
   }
-  std::size_t get_queue_depth() const override { return queue_depth_; }
+  std::size_t get_queue_depth(AccessCategory category) const override {
+    return queue_depths_[static_cast<SocketIndex>(category)];
+  }
+  std::size_t get_broadcast_queue_depth() const override { return queue_depths_[kMulticastSocket]; }
   const LinkStatistics& get_statistics() override { return statistics_; }
 
   std::function<void()> on_drained;
@@ -44,7 +49,7 @@ class TestMesh::Device final : public LinkDevice {
   TestMesh& mesh_;
   LinkProperties properties_;
   LinkStatistics statistics_;
-  std::size_t queue_depth_ = 0;
+  std::array<std::size_t, kSocketCount> queue_depths_{};
   Timer drain_timer_;
 };
 

@@ -1,1 +1,1 @@
-ridgecast_add_module(driver ridgecast_radio ridgecast_workload ridgecast_baselines)
+ridgecast_add_module(driver ridgecast_device ridgecast_radio ridgecast_workload ridgecast_baselines)

@@ -79,8 +79,9 @@ void SiteRun::finish_run(RunOutcome outcome) {
 }
 
 ModelFrame create_audited_frame(TrafficAuditor& auditor, const Port& sender, Duration time,
-                                NodeIndex destination, Frame&& frame, EventSink& sink) {
-  ModelFrame created = create_model_frame(destination, std::move(frame));
+                                NodeIndex destination, Frame&& frame, AccessCategory category,
+                                EventSink& sink) {
+  ModelFrame created = create_model_frame(destination, std::move(frame), category);
   if (created.kind.first_message == MessageType{}) {
     created.kind.layer = find_packet_layer(*created.contents);
   }

@@ -51,7 +51,8 @@ class SiteRun : public SiteControl {
 /// Converts a frame that `sender` queues, and shows it to `auditor`: now, or at its first
 /// transmission if that time matters. Calls for different nodes may run concurrently.
 ModelFrame create_audited_frame(TrafficAuditor& auditor, const Port& sender, Duration time,
-                                NodeIndex destination, Frame&& frame, EventSink& sink);
+                                NodeIndex destination, Frame&& frame, AccessCategory category,
+                                EventSink& sink);
 
 /// Shows the frames of `notification` to `auditor`. Calls for different nodes may run concurrently.
 void audit_reception(TrafficAuditor& auditor, const Notification& notification, EventSink& sink);

@@ -4,7 +4,6 @@
 
 #include <boost/asio/read.hpp>
 #include <boost/asio/write.hpp>
-#include <deque>
 #include <fstream>
 
 #include "baselines/baselines.hpp"
@@ -41,7 +40,7 @@ class EmulatedDaemon final : EventSink {
                  [&loop](bool /*is_malformed*/) { loop.get_io_context().stop(); }}),
         recorder_(settings.workload.node, loop.get_scheduler(), run_start, *this),
         daemon_(loop, config,
-                {.devices = create_devices(settings),
+                {.device_factories = create_device_factories(settings),
                  .strategy = get_or_throw(create_strategy(settings.strategy)),
                  .observer = &recorder_,
                  .read_wall_clock = [this] { return recorder_.read_wall_clock(); }}),
@@ -53,12 +52,17 @@ class EmulatedDaemon final : EventSink {
 
  private:
   struct Device final : ModelDevice {
-    Device(EmulatedDaemon& daemon, FaceId face_id, const DeviceSettings& settings)
-        : ModelDevice(settings), owner(daemon), face(face_id) {}
-    const LinkStatistics& get_statistics() override { return statistics; }
-    void submit_frame(NodeIndex destination, Frame&& frame) override {
-      write_frame({owner.recorder_.get_run_time(), face, destination, std::move(frame)},
-                  owner.stream_.prepare_output());
+    Device(EmulatedDaemon& daemon, FaceId face_id, const DeviceSettings& settings,
+           const DeviceContext& context)
+        : ModelDevice(settings, context.loop.get_scheduler(), context.counters,
+                      context.on_queue_drained),
+          owner(daemon),
+          face(face_id) {}
+    const LinkStatistics& get_radio_sample() const override { return statistics; }
+    void submit_frame(NodeIndex destination, Frame&& frame, AccessCategory category) override {
+      testbed::write_frame(
+          {owner.recorder_.get_run_time(), face, destination, category, std::move(frame)},
+          owner.stream_.prepare_output());
     }
 
     EmulatedDaemon& owner;
@@ -66,12 +70,15 @@ class EmulatedDaemon final : EventSink {
     LinkStatistics statistics;
   };
 
-  std::vector<LinkDevice*> create_devices(const EmulationSettings& settings) {
-    std::vector<LinkDevice*> pointers;
-    for (const DeviceSettings& device : settings.devices) {
-      pointers.push_back(&devices_.emplace_back(*this, devices_.size(), device));
-    }
-    return pointers;
+  decltype(DaemonOverrides::device_factories) create_device_factories(
+      const EmulationSettings& settings) {
+    const auto create_device = [this, &settings](const DeviceContext& context) {
+      const std::size_t face = devices_.size();
+      auto device = std::make_unique<Device>(*this, face, settings.devices[face], context);
+      devices_.push_back(device.get());
+      return device;
+    };
+    return {settings.devices.size(), create_device};
   }
 
   void record_event(Event event) override {
@@ -84,7 +91,7 @@ class EmulatedDaemon final : EventSink {
     } else if (record.type == RecordType::statistics) {
       auto [face, statistics] = read_statistics(record.body);
       statistics.sampled_at = recorder_.to_time_point(statistics.sampled_at.time_since_epoch());
-      devices_.at(face).statistics = std::move(statistics);
+      devices_.at(face)->statistics = std::move(statistics);
     } else {
       workload_.handle_command(decode_workload_command(to_string_view(record.body)));
     }
@@ -94,7 +101,7 @@ class EmulatedDaemon final : EventSink {
     const Notification& notification = record.notification;
     lag_.add_sample(EventLoop::read_clock() - recorder_.to_time_point(notification.time));
     Node& node = daemon_.get_node();
-    devices_.at(notification.face).report_device_event(notification, node);
+    devices_.at(notification.face)->report_device_event(notification, node);
     for (ByteReader frames(record.frames); frames.has_more();) {
       node.on_bytes_received({notification.face, to_link_address(notification.sender)},
                              frames.read_element().value);
@@ -111,7 +118,7 @@ class EmulatedDaemon final : EventSink {
   }
 
   ElementStream stream_;
-  std::deque<Device> devices_;
+  std::vector<Device*> devices_;  ///< Owned by `daemon_`.
   NodeRecorder recorder_;
   Daemon daemon_;
   PayloadDigestCache digest_cache_;

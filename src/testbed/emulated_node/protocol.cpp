@@ -5,12 +5,14 @@
 namespace ridgecast {
 
 BOOST_DESCRIBE_STRUCT(LinkProperties, (),
-                      (is_backbone, is_access, is_point_to_point, unicast_mbps, broadcast_mbps,
-                       aggregation_frames, queue_frames, mtu))
+                      (is_backbone, is_access, is_point_to_point, has_access_categories,
+                       rts_threshold, unicast_mbps, broadcast_mbps, aggregation_frames,
+                       queue_frames, mtu))
 
 namespace testbed {
 
-BOOST_DESCRIBE_STRUCT(DeviceSettings, (), (properties, are_broadcasts_held))
+BOOST_DESCRIBE_STRUCT(DeviceSettings, (),
+                      (properties, has_transmit_status, dtim_period, is_wireless, associated_pole))
 BOOST_DESCRIBE_STRUCT(EmulationSettings, (),
                       (strategy, devices, workload, cache_bytes, custody_bytes, pending_limit,
                        fault_socket))
@@ -99,6 +101,7 @@ void write_statistics(const Port& port, Bytes& output) {
       writer.write_integer(station.address);
       writer.write_var_number(station.attempt_count);
       writer.write_var_number(station.failure_count);
+      writer.write_integer(std::bit_cast<std::uint64_t>(station.link_mbps));
     }
   });
 }
@@ -108,8 +111,9 @@ std::pair<FaceId, LinkStatistics> read_statistics(ByteSpan body) {
   const auto face = reader.read_integer<FaceId>();
   LinkStatistics statistics{TimePoint(read_duration(reader)), read_duration(reader)};
   while (reader.has_more()) {
-    statistics.stations.push_back(
-        {reader.read_integer<LinkAddress>(), reader.read_var_number(), reader.read_var_number()});
+    statistics.stations.push_back({reader.read_integer<LinkAddress>(), reader.read_var_number(),
+                                   reader.read_var_number(),
+                                   std::bit_cast<double>(reader.read_integer<std::uint64_t>())});
   }
   return {face, std::move(statistics)};
 }
@@ -119,6 +123,7 @@ void write_frame(const FrameRecord& record, Bytes& output) {
     writer.write_integer(record.time.count());
     writer.write_integer(record.face);
     writer.write_integer(record.destination);
+    writer.write_integer(record.category);
     encode_frame(record.frame, output);
   });
 }
@@ -126,7 +131,7 @@ void write_frame(const FrameRecord& record, Bytes& output) {
 FrameRecord read_frame(ByteSpan body) {
   ByteReader reader(body);
   return {read_duration(reader), reader.read_integer<FaceId>(), reader.read_integer<NodeIndex>(),
-          decode_frame(reader.get_remaining()).value()};
+          reader.read_integer<AccessCategory>(), decode_frame(reader.get_remaining()).value()};
 }
 
 }  // namespace testbed

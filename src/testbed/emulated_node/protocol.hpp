@@ -59,6 +59,7 @@ struct FrameRecord {
   Duration time{};
   FaceId face = 0;
   NodeIndex destination = kAllNodes;
+  AccessCategory category{};
   Frame frame;
 };
 void write_frame(const FrameRecord& record, Bytes& output);

@@ -112,7 +112,7 @@ void SocketWorker::handle_frame(const Connection& connection, FrameRecord record
   const Port& port = *network_.get_ports(connection.node).at(record.face);
   append_submission(output.submissions, port, record.time,
                     create_audited_frame(auditor_, port, record.time, record.destination,
-                                         std::move(record.frame), output.history));
+                                         std::move(record.frame), record.category, output.history));
 }
 
 }  // namespace ridgecast::testbed

@@ -6,17 +6,19 @@ namespace ridgecast::testbed {
 
 class SimulatedNode::Device final : public ModelDevice {
  public:
-  Device(SimulatedNode& owner, const Port& port)
-      : ModelDevice(port.device), owner_(owner), port_(port) {}
-
-  const LinkStatistics& get_statistics() override { return port_.statistics; }
+  Device(SimulatedNode& owner, const Port& port, Counters& counters,
+         std::function<void()> on_queue_drained)
+      : ModelDevice(port.device, owner.scheduler_, counters, std::move(on_queue_drained)),
+        owner_(owner),
+        port_(port) {}
 
  private:
-  void submit_frame(NodeIndex destination, Frame&& frame) override {
+  const LinkStatistics& get_radio_sample() const override { return port_.statistics; }
+  void submit_frame(NodeIndex destination, Frame&& frame, AccessCategory category) override {
     const Duration now = owner_.scheduler_.now().time_since_epoch();
     append_submission(owner_.output_.submissions[port_.medium_index], port_, now,
                       create_audited_frame(owner_.services_.auditor, port_, now, destination,
-                                           std::move(frame), owner_.output_.history));
+                                           std::move(frame), category, owner_.output_.history));
   }
 
   SimulatedNode& owner_;
@@ -37,12 +39,16 @@ struct SimulatedNode::PoweredState {
 
   std::vector<LinkDevice*> create_devices(SimulatedNode& owner) {
     std::vector<LinkDevice*> pointers;
-    devices.reserve(owner.ports_.size());
-    for (const Port* port : owner.ports_) pointers.push_back(&devices.emplace_back(owner, *port));
+    for (const Port* port : owner.ports_) {
+      devices.push_back(
+          std::make_unique<Device>(owner, *port, environment.counters,
+                                   [this, face = port->face] { node.on_queue_drained(face); }));
+      pointers.push_back(devices.back().get());
+    }
     return pointers;
   }
 
-  std::vector<Device> devices;
+  std::vector<std::unique_ptr<Device>> devices;
   NodeRecorder recorder;
   Environment environment;
   Node node;
@@ -120,7 +126,7 @@ void SimulatedNode::run_until(Duration end) {
 void SimulatedNode::deliver_notification(const Notification& notification) {
   Node& node = powered_->node;
   if (!notification.frames) {
-    return powered_->devices[notification.face].report_device_event(notification, node);
+    return powered_->devices[notification.face]->report_device_event(notification, node);
   }
   for (const ModelFrame& frame : *notification.frames) __builtin_prefetch(frame.contents.get());
   audit_reception(services_.auditor, notification, output_.history);

@@ -14,8 +14,8 @@ namespace {
 class AccessBudgetTest : public ::testing::Test, public LinkDevice {
  protected:
   const LinkProperties& get_properties() const override { return properties; }
-  void send_frame(LinkAddress, Frame) override {}
-  std::size_t get_queue_depth() const override { return 0; }
+  void send_frame(LinkAddress, Frame, AccessCategory) override {}
+  std::size_t get_queue_depth(AccessCategory) const override { return 0; }
   const LinkStatistics& get_statistics() override { return statistics; }
 
   /// Serves `viewer_count` browsers for two minutes, and returns the limits of the second minute.

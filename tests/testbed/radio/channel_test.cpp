@@ -89,7 +89,8 @@ TEST(Channel, StatisticsShowRetriesAndBusyTimeOnlyAfterRefresh) {
   const LinkStatistics& statistics = site.get_port(0).statistics;
   EXPECT_TRUE(statistics.stations.empty());
   site.run_for(1ms);
-  EXPECT_THAT(statistics.stations, ElementsAre(testing::FieldsAre(to_link_address(1), 8, 8)));
+  EXPECT_THAT(statistics.stations,
+              ElementsAre(testing::FieldsAre(to_link_address(1), 8, 8, testing::_)));
   EXPECT_EQ(statistics.busy_time, 874us);
   EXPECT_EQ(site.get_port(1).statistics.busy_time, 874us);
 }

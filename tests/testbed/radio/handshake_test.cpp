@@ -41,7 +41,7 @@ TEST(Handshake, SevenFailuresUseOneAttempt) {
   EXPECT_EQ(site.get_base_costs(0).failed_handshakes, 8 * 7 * 102us);
   EXPECT_EQ(site.get_port(1).statistics.busy_time, 8 * 7 * 102us);
   EXPECT_THAT(site.get_port(0).statistics.stations,
-              ElementsAre(testing::FieldsAre(to_link_address(1), 24, 24)));
+              ElementsAre(testing::FieldsAre(to_link_address(1), 24, 24, testing::_)));
 }
 
 TEST(Handshake, FailuresDoubleTheWindowUntilTheSeventh) {

@@ -1,0 +1,181 @@
+#include "device/socket_device.hpp"
+
+#include <cmath>
+#include <utility>
+
+namespace ridgecast {
+namespace {
+
+/// An idle link may send this much transmission time at once. It also absorbs late timers.
+constexpr Duration kBurstAllowance = 1ms;
+constexpr Duration kMinPollInterval = 1ms;
+constexpr Duration kMaxPollInterval = 5ms;
+
+/// IPv6 and TCP headers, the most that a tunnel adds. UDP and 802.11 headers add about the same.
+constexpr std::size_t kHeaderSize = 72;
+/// The preamble and mean contention time of one 802.11 transmission, and its acknowledgement.
+constexpr double kChannelAccessSeconds = 122e-6;
+constexpr double kAcknowledgementSeconds = 60e-6;
+
+/// A socket is stalled after this much idle channel time, plus kStallAttemptCount transmissions of
+/// its frames. Phones often sleep; on a backbone only neighbour discovery holds frames back.
+constexpr Duration kAccessStallTimeout = 20ms;
+constexpr Duration kBackboneStallTimeout = 150ms;
+constexpr double kStallAttemptCount = 4;
+/// The timeout doubles this many times as parked frames fill half of the queue, so that the queue
+/// of a blocked radio grows slowly.
+constexpr unsigned kMaxStallExponent = 4;
+/// Frames stay parked for this many times as long as their stall took to detect.
+constexpr int kParkingTimeFactor = 8;
+/// Contention gives each radio a share of even a saturated channel.
+constexpr double kMinIdleRatio = 0.1;
+
+}  // namespace
+
+SocketDevice::SocketDevice(DeviceKernel& kernel, const LinkProperties& properties,
+                           Scheduler& scheduler, Counters& counters,
+                           std::function<void()> on_queue_drained)
+    : kernel_(kernel),
+      properties_(properties),
+      scheduler_(scheduler),
+      counters_(counters),
+      on_queue_drained_(std::move(on_queue_drained)),
+      poll_timer_(scheduler, [this] { poll_kernel(); }) {}
+
+void SocketDevice::send_frame(LinkAddress destination, Frame frame, AccessCategory category) {
+  const SocketIndex socket = select_socket(destination, category);
+  const std::size_t depth =
+      socket == kMulticastSocket ? get_broadcast_queue_depth() : get_unicast_queue_depth();
+  if (depth >= properties_.queue_frames) return counters_.increment("drop.device_queue_full");
+  SocketBacklog& backlog = backlogs_[socket];
+  if (backlog.get_frame_count() == 0 && backlog.get_parked_bytes() > 0) {
+    // Nothing polls parked frames, so they may have left.
+    std::vector<SocketBacklog::WireSize> no_sizes;
+    backlog.record_reading(kernel_.read_outstanding_bytes(socket), scheduler_.now(), 0, no_sizes);
+  }
+  backlog.add_frame(frame.get_wire_size(), scheduler_.now());
+  kernel_.write_frame(destination, std::move(frame), category);
+  poll_timer_.start_no_later_than(scheduler_.now());
+}
+
+void SocketDevice::on_transmit_status() {
+  has_transmit_status_ = true;
+  poll_timer_.start_no_later_than(scheduler_.now());
+}
+
+void SocketDevice::poll_kernel() {
+  if (!kernel_.flush_frames()) return poll_timer_.start_after(kMaxPollInterval);
+  update_idle_ratio();
+  bool has_drained = false;
+  for (SocketIndex socket = 0; socket < kSocketCount; ++socket) {
+    if (backlogs_[socket].get_frame_count() > 0) has_drained |= poll_socket(socket);
+  }
+  is_multicast_draining_ &= backlogs_[kMulticastSocket].get_frame_count() > 0;
+  if (release_paced_frames() || has_drained) on_queue_drained_();
+}
+
+void SocketDevice::update_idle_ratio() {
+  const LinkStatistics& sample = kernel_.get_radio_sample();
+  if (sample.sampled_at <= sampled_at_) return;
+  const Duration elapsed = sample.sampled_at - std::exchange(sampled_at_, sample.sampled_at);
+  const Duration busy_time = sample.busy_time - std::exchange(sampled_busy_time_, sample.busy_time);
+  idle_ratio_ = std::clamp(1 - to_seconds(busy_time) / to_seconds(elapsed), kMinIdleRatio, 1.0);
+}
+
+bool SocketDevice::poll_socket(SocketIndex socket) {
+  SocketBacklog& backlog = backlogs_[socket];
+  const std::size_t previous_depth = get_socket_depth(socket);
+  const TimePoint wait_start = backlog.get_wait_start();
+  std::vector<SocketBacklog::WireSize> unobserved_sizes;
+  if (backlog.record_reading(kernel_.read_outstanding_bytes(socket), scheduler_.now(), idle_ratio_,
+                             unobserved_sizes)) {
+    for (const std::size_t wire_size : unobserved_sizes) pace_frame(socket, wire_size);
+    if (socket == kMulticastSocket) record_multicast_wait(wait_start);
+  } else {
+    park_stalled_frames(socket);
+  }
+  if (backlog.get_frame_count() > 0)
+    poll_timer_.start_no_later_than(scheduler_.now() + get_poll_interval(socket));
+  return get_socket_depth(socket) < previous_depth;
+}
+
+void SocketDevice::record_multicast_wait(TimePoint start) {
+  const Duration period = kernel_.get_dtim_period();
+  // A short gap within a burst is contention. A long one precedes the next beacon's burst.
+  const bool is_within_burst =
+      std::exchange(is_multicast_draining_, true) && scheduler_.now() - start < period / 4;
+  if (period == 0s) {
+    beacon_detector_ = {};
+  } else if (!is_within_burst) {
+    beacon_detector_.record_wait(start, scheduler_.now(), period);
+  }
+}
+
+void SocketDevice::park_stalled_frames(SocketIndex socket) {
+  SocketBacklog& backlog = backlogs_[socket];
+  Duration timeout = properties_.is_backbone ? kBackboneStallTimeout : kAccessStallTimeout;
+  if (socket == kMulticastSocket) timeout = kBackboneStallTimeout + 2 * kernel_.get_dtim_period();
+  if (backlog.get_stall_time() < timeout) return;
+  for (const std::size_t wire_size : backlog.get_wire_sizes())
+    timeout += from_seconds(kStallAttemptCount * estimate_frame_seconds(socket, wire_size));
+  const std::size_t queue_bytes = properties_.queue_frames * estimate_buffer_size(properties_.mtu);
+  timeout *= 1 << (kMaxStallExponent * std::min(backlog.get_parked_bytes(), queue_bytes / 2) /
+                   (queue_bytes / 2));
+  if (backlog.get_stall_time() < timeout) return;
+  counters_.increment("device.parked_frames", backlog.get_frame_count());
+  const TimePoint now = scheduler_.now();
+  backlog.park_frames(now + kParkingTimeFactor * from_seconds(to_seconds(timeout) / idle_ratio_));
+}
+
+Duration SocketDevice::get_poll_interval(SocketIndex socket) const {
+  // A driver queues a frame's report just before it releases the buffer, or drops it unreported.
+  if (socket != kMulticastSocket && has_transmit_status_) return kMaxPollInterval;
+  const TimePoint now = scheduler_.now();
+  const Duration wait = now - backlogs_[socket].get_wait_start();
+  if (socket != kMulticastSocket || kernel_.get_dtim_period() == 0s)
+    return std::clamp(wait / 4, kMinPollInterval, kMaxPollInterval);
+  // The polls around a beacon measure its phase.
+  const std::optional<BeaconSchedule> schedule = get_beacon_schedule();
+  if (!schedule) return kMinPollInterval;
+  const Duration phase = now - schedule->last_beacon;
+  return std::clamp(std::min(phase, schedule->period - phase) / 2, kMinPollInterval,
+                    kMaxPollInterval);
+}
+
+double SocketDevice::estimate_frame_seconds(SocketIndex socket, std::size_t wire_size) const {
+  const double megabits = static_cast<double>(wire_size + kHeaderSize) * 8e-6;
+  if (properties_.is_point_to_point) return megabits / properties_.unicast_mbps;
+  if (socket == kMulticastSocket)
+    return megabits / properties_.broadcast_mbps + kChannelAccessSeconds;
+  return megabits / properties_.unicast_mbps +
+         (kChannelAccessSeconds + kAcknowledgementSeconds) /
+             static_cast<double>(properties_.aggregation_frames);
+}
+
+void SocketDevice::pace_frame(SocketIndex socket, std::size_t wire_size) {
+  const double seconds =
+      estimate_frame_seconds(socket, wire_size) * kernel_.get_slowdown(socket == kMulticastSocket);
+  last_departure_ =
+      std::max<decltype(last_departure_)>(last_departure_, scheduler_.now() - kBurstAllowance) +
+      std::chrono::nanoseconds(std::llrint(seconds * 1e9));
+  paced_frames_.push_back({last_departure_, socket});
+  ++paced_counts_[socket];
+}
+
+bool SocketDevice::release_paced_frames() {
+  const decltype(last_departure_) now = scheduler_.now();
+  auto next = paced_frames_.begin();
+  for (; next != paced_frames_.end() && next->departure <= now; ++next)
+    --paced_counts_[next->socket];
+  const bool has_released = next != paced_frames_.begin();
+  paced_frames_.erase(paced_frames_.begin(), next);
+  if (!paced_frames_.empty()) {
+    // One wake-up for each refill of the queue, shortly before the link would go idle.
+    poll_timer_.start_no_later_than(std::chrono::ceil<Duration>(
+        std::max({last_departure_ - kBurstAllowance, now + kBurstAllowance,
+                  paced_frames_.front().departure})));
+  }
+  return has_released;
+}
+
+}  // namespace ridgecast

@@ -1,0 +1,76 @@
+#pragma once
+
+#include "base/environment.hpp"
+#include "device/beacon_detector.hpp"
+#include "device/device_kernel.hpp"
+#include "device/socket_backlog.hpp"
+
+namespace ridgecast {
+
+/// The LinkDevice of the daemon, the simulator and the emulator. See docs/devices.md.
+///
+/// A frame counts as queued while SIOCOUTQ includes it. A frame that SIOCOUTQ never includes (on a
+/// wire, in a tunnel, or with a driver that releases buffers early) counts until its nominal
+/// transmission time has passed.
+class SocketDevice : public LinkDevice {
+ public:
+  /// `kernel` and `counters` outlive the device. `on_queue_drained` runs when any depth falls.
+  SocketDevice(DeviceKernel& kernel, const LinkProperties& properties, Scheduler& scheduler,
+               Counters& counters, std::function<void()> on_queue_drained);
+
+  const LinkProperties& get_properties() const final { return properties_; }
+  void send_frame(LinkAddress destination, Frame frame, AccessCategory category) final;
+  std::size_t get_queue_depth(AccessCategory category) const final {
+    return get_socket_depth(static_cast<SocketIndex>(category));
+  }
+  std::size_t get_broadcast_queue_depth() const final { return get_socket_depth(kMulticastSocket); }
+  std::optional<BeaconSchedule> get_beacon_schedule() const final {
+    return beacon_detector_.get_schedule(scheduler_.now());
+  }
+  const LinkStatistics& get_statistics() final { return kernel_.get_radio_sample(); }
+  void request_station_move(LinkAddress station) final { kernel_.send_transition_request(station); }
+
+  void set_properties(const LinkProperties& properties) { properties_ = properties; }
+  /// The kernel has queued SO_WIFI_STATUS reports. Until the first call, the device only polls.
+  void on_transmit_status();
+
+ private:
+  struct PacedFrame {
+    std::chrono::steady_clock::time_point departure;
+    SocketIndex socket = 0;
+  };
+
+  std::size_t get_socket_depth(SocketIndex socket) const {
+    return backlogs_[socket].get_frame_count() + paced_counts_[socket];
+  }
+  void poll_kernel();
+  void update_idle_ratio();
+  /// Both return true if a depth has fallen, and start `poll_timer_` if frames remain.
+  bool poll_socket(SocketIndex socket);
+  bool release_paced_frames();
+  void pace_frame(SocketIndex socket, std::size_t wire_size);
+  void record_multicast_wait(TimePoint start);
+  void park_stalled_frames(SocketIndex socket);
+  Duration get_poll_interval(SocketIndex socket) const;
+  double estimate_frame_seconds(SocketIndex socket, std::size_t wire_size) const;
+
+  DeviceKernel& kernel_;
+  LinkProperties properties_;
+  Scheduler& scheduler_;
+  Counters& counters_;
+  std::function<void()> on_queue_drained_;
+  std::array<SocketBacklog, kSocketCount> backlogs_;
+  std::array<std::uint32_t, kSocketCount> paced_counts_{};
+  std::vector<PacedFrame> paced_frames_;  ///< By departure.
+  std::chrono::steady_clock::time_point last_departure_;
+  BeaconDetector beacon_detector_;
+  /// Frames have left the multicast socket since it was last empty.
+  bool is_multicast_draining_ = false;
+  bool has_transmit_status_ = false;
+  double idle_ratio_ = 1;
+  TimePoint sampled_at_;
+  Duration sampled_busy_time_{};
+  Timer poll_timer_;
+};
+
+}  // namespace ridgecast
