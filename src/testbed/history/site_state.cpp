@@ -52,11 +52,17 @@ double SiteState::get_worst_loss(NodeIndex first, NodeIndex second, Interval per
 std::optional<NodeIndex> SiteState::find_serving_pole(NodeIndex phone, Duration time) const {
   const std::vector<PoleChange>& changes = pole_changes_[phone];
   const auto next = std::ranges::upper_bound(changes, time, {}, &PoleChange::time);
-  if (next != changes.begin()) return std::prev(next)->pole;
+  const auto is_usable = [&](NodeIndex pole) {
+    return is_running(pole, {time, time}) && !is_partitioned(phone, pole, {time, time});
+  };
+  if (next != changes.begin()) {
+    const std::optional<NodeIndex> pole = std::prev(next)->pole;
+    return pole && is_usable(*pole) ? pole : std::nullopt;
+  }
   const PlannedNode& node = plan_.nodes[phone];
   for (const NodeIndex pole : node.is_offsite ? std::vector{plan_.pole_count}
                                               : access_index_.find_poles(node.get_position(time))) {
-    if (is_running(pole, {time, time}) && !is_partitioned(phone, pole, {time, time})) return pole;
+    if (is_usable(pole)) return pole;
   }
   return std::nullopt;
 }

@@ -30,8 +30,8 @@ class SiteState {
   /// Returns true if `node` is not killed, wiped or paused at any time in `period`.
   bool is_running(NodeIndex node, Interval period) const;
 
-  /// Returns the pole that `phone` had selected or, if none is recorded (a site with one channel),
-  /// the nearest one in range that is running and not partitioned from it.
+  /// Returns the pole that `phone` had selected, if it is running and not partitioned from it. With
+  /// no recorded selection (a site with one channel), returns the nearest such pole in range.
   std::optional<NodeIndex> find_serving_pole(NodeIndex phone, Duration time) const;
   /// Returns the relays, ascending, that the relay or publisher `origin` can reach throughout
   /// `period` over links whose loss is at most `max_loss`. A running relay reaches itself.
