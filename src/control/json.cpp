@@ -24,14 +24,16 @@ BOOST_DESCRIBE_STRUCT(PublicationStatus, (),
                        min_copy_count, backlog_bytes, is_safe_to_leave, storage_warning, error))
 BOOST_DESCRIBE_STRUCT(LinkProperties, (),
                       (local_address, is_backbone, is_access, is_point_to_point, unicast_mbps,
-                       broadcast_mbps, mtu))
+                       broadcast_mbps, mtu, has_access_categories, rts_threshold))
 BOOST_DESCRIBE_STRUCT(Neighbor, (), (face, address))
 BOOST_DESCRIBE_STRUCT(NeighborInfo, (), (neighbor, id, loss_ratio, link_cost))
 BOOST_DESCRIBE_STRUCT(RouteInfo, (), (destination, is_pole, next_hop, cost))
 BOOST_DESCRIBE_STRUCT(TransportUsage, (),
                       (pending_count, pending_bytes, pending_peak_count, pending_peak_bytes,
                        cache_bytes, requested_bytes, hit_bytes, viewer_count))
-BOOST_DESCRIBE_STRUCT(NodeStatus::Face, (), (properties, busy_time, attempt_count, failure_count))
+BOOST_DESCRIBE_STRUCT(NodeStatus::Face, (),
+                      (properties, busy_time, attempt_count, failure_count, min_link_mbps,
+                       dtim_period, last_beacon_time))
 BOOST_DESCRIBE_STRUCT(NodeStatus, (),
                       (role, id, label, site_prefix, site_time, is_ready, battery_level, faces,
                        neighbors, routes, usage, pending_limit, cache_limit_bytes,

@@ -5,12 +5,19 @@
 namespace ridgecast {
 namespace {
 
-NodeStatus::Face collect_face_status(MessageLink& link, FaceId face) {
+NodeStatus::Face collect_face_status(LinkLayer& link, FaceId face) {
   const LinkStatistics& statistics = link.get_statistics(face);
   NodeStatus::Face status{link.get_properties(face), statistics.busy_time};
   for (const LinkStatistics::Station& station : statistics.stations) {
     status.attempt_count += station.attempt_count;
     status.failure_count += station.failure_count;
+    if (station.link_mbps > 0)
+      status.min_link_mbps =
+          std::min(station.link_mbps, status.min_link_mbps.value_or(station.link_mbps));
+  }
+  if (const auto schedule = link.get_face(face).get_device().get_beacon_schedule()) {
+    status.dtim_period = schedule->period;
+    status.last_beacon_time = schedule->last_beacon.time_since_epoch();
   }
   return status;
 }
@@ -37,7 +44,7 @@ NodeStatus collect_status(Node& node) {
     status.id = config.identity->get_id();
     status.label = config.identity->certificate->label;
   }
-  MessageLink& link = node.get_link_layer();
+  LinkLayer& link = node.get_link_layer();
   for (std::size_t face = 0; face < link.get_face_count(); ++face) {
     status.faces.push_back(collect_face_status(link, face));
   }

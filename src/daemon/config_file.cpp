@@ -1,5 +1,7 @@
 #include "daemon/config_file.hpp"
 
+#include <netinet/ether.h>
+
 #include <boost/algorithm/hex.hpp>
 #include <boost/url/parse.hpp>
 #include <charconv>
@@ -89,9 +91,18 @@ LinkProperties parse_link_kind(const TomlValue& value, NodeRole role) {
   return {.is_backbone = kind != access, .is_access = kind != backbone};
 }
 
+AccessPoint parse_access_point(const TomlValue& table) {
+  table.check_keys({"bssid", "channel"});
+  ether_addr address{};
+  if (ether_aton_r(table["bssid"].get_string().c_str(), &address) == nullptr)
+    table["bssid"].throw_error(R"(must be a MAC address such as "02:00:00:00:00:01")");
+  return {std::to_array(address.ether_addr_octet),
+          static_cast<unsigned>(table["channel"].get_integer({1, 177}))};
+}
+
 InterfaceConfig parse_interface(const TomlValue& table, NodeRole role) {
-  table.check_keys(
-      {"name", "link", "port", "unicast_mbps", "broadcast_mbps", "aggregation_frames"});
+  table.check_keys({"name", "link", "port", "unicast_mbps", "broadcast_mbps", "aggregation_frames",
+                    "neighbor_access_points"});
   InterfaceConfig interface {
     .name = table["name"].get_string(), .properties = parse_link_kind(table["link"], role)
   };
@@ -104,6 +115,11 @@ InterfaceConfig parse_interface(const TomlValue& table, NodeRole role) {
   table["unicast_mbps"].read_number(link.unicast_mbps, kRateRange);
   table["broadcast_mbps"].read_number(link.broadcast_mbps, kRateRange);
   table["aggregation_frames"].read_integer(link.aggregation_frames, {1, 256});
+  for (const TomlValue& element : table["neighbor_access_points"].get_elements()) {
+    if (interface.neighbor_access_points.size() == 16)
+      element.throw_error("exceeds the limit of 16 access points");
+    interface.neighbor_access_points.push_back(parse_access_point(element));
+  }
   return interface;
 }
 

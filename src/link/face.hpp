@@ -16,6 +16,7 @@ class Face {
   Face(FaceId id, LinkDevice& device, Environment& environment, NodeRole role);
 
   FaceId get_id() const { return id_; }
+  LinkDevice& get_device() { return device_; }
   const LinkProperties& get_properties() const { return device_.get_properties(); }
   const LinkStatistics& get_statistics() { return device_.get_statistics(); }
   /// Returns false on a wire, and on a radio whose driver reports nothing.

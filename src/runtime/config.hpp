@@ -21,11 +21,20 @@ struct HostPort {
   }
 };
 
+using MacAddress = std::array<std::uint8_t, 6>;
+
+struct AccessPoint {
+  MacAddress bssid{};
+  unsigned channel = 0;
+};
+
 /// A network interface on which the node finds its neighbours by link-local multicast.
 struct InterfaceConfig {
   std::string name;
   std::uint16_t port = 56363;
   LinkProperties properties;  ///< The driver sets `local_address` and lowers `mtu`.
+  /// Where a phone may be asked to move, best first.
+  std::vector<AccessPoint> neighbor_access_points;
 };
 
 /// A configured UDP or TCP face to one peer.

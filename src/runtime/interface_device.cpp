@@ -7,6 +7,7 @@
 
 #include "runtime/datagram_socket.hpp"
 #include "runtime/devices.hpp"
+#include "runtime/hostapd_client.hpp"
 #include "runtime/wireless_monitor.hpp"
 #include "runtime/wireless_statistics.hpp"
 
@@ -188,6 +189,12 @@ class InterfaceDevice final : public HostDevice {
     return statistics_.get_slowdown(is_broadcast);
   }
 
+  void send_transition_request(LinkAddress station) override {
+    if (!statistics_.get_last_sample().is_access_point) return;
+    if (!hostapd_) hostapd_.emplace(get_context(), config_.name);
+    hostapd_->send_command(format_transition_request(station, config_.neighbor_access_points));
+  }
+
   void on_datagram_received(const Udp::endpoint& sender, ByteSpan datagram) {
     const auto address = to_link_address(sender.data());
     if (!address) return get_context().counters.increment("drop.sender_not_link_local");
@@ -201,6 +208,7 @@ class InterfaceDevice final : public HostDevice {
   std::vector<std::unique_ptr<DatagramSocket>> sockets_;
   WirelessStatistics statistics_;
   WirelessMonitor monitor_;
+  std::optional<HostapdClient> hostapd_;
   Timer interface_timer_;
 };
 

@@ -1,6 +1,5 @@
 """A site of real ridgecastd processes, joined by tunnels on the loopback interface."""
 
-import hashlib
 import json
 import signal
 import socket
@@ -11,7 +10,14 @@ from itertools import pairwise
 from pathlib import Path
 from typing import Any
 
-from programs import BIN, SAMPLE_VIDEO, run_ridgecast, run_ridgecast_json, wait_until
+from programs import (
+    BIN,
+    SAMPLE_VIDEO,
+    list_layer_digests,
+    run_ridgecast,
+    run_ridgecast_json,
+    wait_until,
+)
 
 SITE_PREFIX = "/hartwell"
 
@@ -126,10 +132,7 @@ class Node:
         """Fetches every layer of `name`, and returns the same listing as publish_clip()."""
         directory = Path(tempfile.mkdtemp(dir=self.directory)) / "layers"
         self.run_command("get", name, "--raw", directory)
-        return "".join(
-            f"{hashlib.sha256(path.read_bytes()).hexdigest()}  {path.name}\n"
-            for path in sorted(directory.glob("*.layer?"))
-        )
+        return list_layer_digests(directory)
 
 
 class Site(ExitStack):

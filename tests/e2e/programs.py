@@ -1,5 +1,6 @@
 """Runs the built programs, which are in $RIDGECAST_BIN or build/bin."""
 
+import hashlib
 import json
 import os
 import subprocess
@@ -48,6 +49,14 @@ def wait_until(get_value: Callable[[], Value], description: str, timeout: float 
         assert time.monotonic() < deadline, f"timed out after {timeout} s waiting for {description}"
         time.sleep(0.1)
     return value
+
+
+def list_layer_digests(directory: Path) -> str:
+    """Returns the SHA-256 listing of the files that `ridgecast get --raw` wrote to `directory`."""
+    return "".join(
+        f"{hashlib.sha256(path.read_bytes()).hexdigest()}  {path.name}\n"
+        for path in sorted(directory.glob("*.layer?"))
+    )
 
 
 def count_video_frames(path: Path) -> int:

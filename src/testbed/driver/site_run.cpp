@@ -39,6 +39,12 @@ Duration SiteRun::get_next_control_time() const {
   return std::min(network_.get_next_refresh_time(), director_.get_next_action_time());
 }
 
+void SiteRun::apply_station_moves(std::vector<StationMove>& moves) {
+  std::ranges::sort(moves);  // Their order depends on the number of threads.
+  for (const auto& [pole, phone] : std::exchange(moves, {}))
+    network_.request_station_move(pole, phone);
+}
+
 void SiteRun::run_control_step(std::vector<Event> events, NotificationSink& notifications) {
   const Duration time = get_next_control_time();
   for (Event& event : events) {

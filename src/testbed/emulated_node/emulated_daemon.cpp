@@ -59,6 +59,11 @@ class EmulatedDaemon final : EventSink {
           owner(daemon),
           face(face_id) {}
     const LinkStatistics& get_radio_sample() const override { return statistics; }
+    void send_transition_request(LinkAddress station) override {
+      Bytes body;
+      ByteWriter(body).write_integer(station);
+      write_record({RecordType::station_move, body}, owner.stream_.prepare_output());
+    }
     void submit_frame(NodeIndex destination, Frame&& frame, AccessCategory category) override {
       testbed::write_frame(
           {owner.recorder_.get_run_time(), face, destination, category, std::move(frame)},

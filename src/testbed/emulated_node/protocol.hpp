@@ -33,8 +33,9 @@ enum class RecordType : std::uint8_t {
   // To the emulator.
   ready,
   frame,
-  event,  ///< encode_event()
-  lag,    ///< LagHistogram::encode_counts()
+  event,         ///< encode_event()
+  lag,           ///< LagHistogram::encode_counts()
+  station_move,  ///< The station's LinkAddress.
 };
 
 struct Record {

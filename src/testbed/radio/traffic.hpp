@@ -69,6 +69,14 @@ struct Submission {
   FrameBatch frames;
 };
 
+/// An 802.11v request.
+struct StationMove {
+  NodeIndex pole = 0;
+  NodeIndex phone = 0;
+
+  auto operator<=>(const StationMove&) const = default;
+};
+
 /// The frames that have left a port, whether delivered or dropped.
 struct DrainedFrames {
   /// `frame` may have lost its `contents`.
