@@ -1,16 +1,19 @@
 #include "runtime/disk_storage.hpp"
 
 #include <spdlog/spdlog.h>
-#include <sys/file.h>
 
 #include <boost/asio/post.hpp>
+#include <fstream>
 
 #include "runtime/failure.hpp"
+#include "runtime/files.hpp"
 
 namespace ridgecast {
 namespace {
 
 constexpr const char* kDatabaseName = "store.db";
+/// Holds the database's commit count. It is written after each commit, so it is never ahead.
+constexpr const char* kCommitCountName = "commit-count";
 
 /// Returns the space that must remain free after a batch of `batch_bytes`. SQLite needs room for
 /// its log even to erase, and small records such as withdrawals must fit when video does not.
@@ -18,26 +21,22 @@ std::uint64_t get_reserved_bytes(std::uint64_t batch_bytes) {
   return batch_bytes < (16 << 10) ? 8 << 20 : 24 << 20;
 }
 
-int lock_directory(const std::filesystem::path& directory) {
-  std::error_code error;
-  if (std::filesystem::create_directories(directory, error)) {
-    std::filesystem::permissions(directory, std::filesystem::perms::owner_all, error);
+void try_repair_index(SqliteDatabase& database) {
+  try {
+    if (const auto fault = database.repair_index()) {
+      spdlog::error("the index of {} is damaged ({}); rebuilt it from its readable entries",
+                    kDatabaseName, *fault);
+    }
+  } catch (const std::runtime_error& error) {
+    spdlog::error("cannot rebuild the damaged index: {}", error.what());
   }
-  const int descriptor = error ? -1 : open(directory.c_str(), O_DIRECTORY | O_CLOEXEC);
-  if (descriptor < 0) {
-    throw Failure(ErrorCode::storage_failure,
-                  fmt::format("cannot open data directory {}: {}", directory.string(),
-                              error ? error.message() : std::strerror(errno)));
-  }
-  if (flock(descriptor, LOCK_EX | LOCK_NB) == 0) return descriptor;
-  close(descriptor);
-  throw Failure(ErrorCode::storage_failure,
-                fmt::format("data directory {} is in use by another node", directory.string()));
 }
 
 SqliteDatabase open_or_replace_database(const std::filesystem::path& path) {
   try {
-    return SqliteDatabase(path);
+    SqliteDatabase database(path);
+    database.select_insertion_end();
+    return database;
   } catch (const CorruptDatabase& error) {
     const auto kept_path = fmt::format("{}.corrupt-{}", path.string(),
                                        std::chrono::system_clock::now().time_since_epoch().count());
@@ -57,9 +56,30 @@ SqliteDatabase open_or_replace_database(const std::filesystem::path& path) {
 DiskStorage::DiskStorage(EventLoop& loop, const std::filesystem::path& directory)
     : loop_(loop),
       directory_(directory),
-      directory_lock_(loop.get_io_context(), lock_directory(directory)),
+      directory_lock_(loop.get_io_context(), lock_directory(directory, "node")),
       writer_(open_or_replace_database(directory / kDatabaseName)),
-      reader_(directory / kDatabaseName) {}
+      reader_(directory / kDatabaseName) {
+  try_repair_index(writer_);
+  report_lost_commits();
+}
+
+void DiskStorage::report_lost_commits() {
+  // SQLite silently discards its write-ahead log from the first damaged frame on.
+  std::uint32_t expected_count = 0;
+  if (std::ifstream(directory_ / kCommitCountName) >> expected_count) {
+    const auto lost_count = static_cast<std::int32_t>(expected_count - writer_.get_commit_count());
+    if (lost_count > 0) {
+      spdlog::error("{} lost its last {} synced transactions: it is damaged or is an older copy",
+                    (directory_ / kDatabaseName).string(), lost_count);
+    }
+  }
+  commit_count_file_.open(directory_ / kCommitCountName);
+  save_commit_count();
+}
+
+void DiskStorage::save_commit_count() {
+  commit_count_file_.seekp(0) << fmt::format("{:10}\n", writer_.get_commit_count()) << std::flush;
+}
 
 DiskStorage::~DiskStorage() {
   writer_thread_.join();
@@ -158,8 +178,11 @@ void DiskStorage::commit_batches(const std::vector<Batch*>& batches) {
       std::uint64_t transaction_bytes = 0;
       for (Batch* batch : batches) batch->result = apply_changes(batch->changes, transaction_bytes);
     });
+    save_commit_count();
   } catch (const std::runtime_error& error) {
     spdlog::error("write failed: {}", error.what());
+    // Callers repeat failed writes, which then find an intact index.
+    if (dynamic_cast<const CorruptDatabase*>(&error)) try_repair_index(writer_);
     for (Batch* batch : batches) {
       batch->result = make_error(ErrorCode::storage_failure, error.what());
     }

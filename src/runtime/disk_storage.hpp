@@ -2,6 +2,7 @@
 
 #include <boost/asio/posix/stream_descriptor.hpp>
 #include <boost/asio/thread_pool.hpp>
+#include <fstream>
 #include <list>
 #include <map>
 
@@ -15,7 +16,8 @@ namespace ridgecast {
 class DiskStorage final : public Storage {
  public:
   /// Throws Failure if `directory` is in use, unwritable or of another format version. A database
-  /// too damaged to open is renamed and kept, and the node starts with an empty one.
+  /// too damaged to open is renamed and kept, and the node starts with an empty one. A damaged
+  /// index is rebuilt. Each such loss is logged as an error.
   DiskStorage(EventLoop& loop, const std::filesystem::path& directory);
   /// Commits the remaining writes without running their callbacks.
   ~DiskStorage() override;
@@ -38,6 +40,8 @@ class DiskStorage final : public Storage {
     Result<> result;  ///< Set by the writer thread.
   };
 
+  void report_lost_commits();
+  void save_commit_count();
   Changes collect_uncommitted_changes(std::string_view prefix) const;
   std::vector<Batch*> list_closed_batches();
   void start_commit();
@@ -50,6 +54,7 @@ class DiskStorage final : public Storage {
   boost::asio::posix::stream_descriptor directory_lock_;
   SqliteDatabase writer_;
   SqliteDatabase reader_;
+  std::ofstream commit_count_file_;
   std::optional<DiskPrefetcher> prefetcher_;  ///< Started on first use.
   /// Oldest first. The last one is open for writes.
   std::list<Batch> batches_{1};

@@ -1,6 +1,8 @@
 #include "runtime/files.hpp"
 
 #include <fcntl.h>
+#include <sys/file.h>
+#include <unistd.h>
 
 #include <cstdio>
 #include <cstring>
@@ -32,6 +34,23 @@ std::string read_small_file(const std::filesystem::path& path) {
   }
   if (contents.starts_with(kByteOrderMark)) contents.erase(0, kByteOrderMark.size());
   return contents;
+}
+
+int lock_directory(const std::filesystem::path& directory, std::string_view user_name) {
+  std::error_code error;
+  if (std::filesystem::create_directories(directory, error)) {
+    std::filesystem::permissions(directory, std::filesystem::perms::owner_all, error);
+  }
+  const int descriptor = error ? -1 : open(directory.c_str(), O_DIRECTORY | O_CLOEXEC);
+  if (descriptor < 0) {
+    throw Failure(ErrorCode::storage_failure,
+                  fmt::format("cannot open directory {}: {}", directory.string(),
+                              error ? error.message() : std::strerror(errno)));
+  }
+  if (flock(descriptor, LOCK_EX | LOCK_NB) == 0) return descriptor;
+  close(descriptor);
+  throw Failure(ErrorCode::storage_failure,
+                fmt::format("directory {} is in use by another {}", directory.string(), user_name));
 }
 
 void create_file(const std::filesystem::path& path, std::string_view contents, FileAccess access) {

@@ -11,6 +11,10 @@ enum class FileAccess { owner_only = 0600, world_readable = 0644 };
 /// than 1 MiB.
 std::string read_small_file(const std::filesystem::path& path);
 
+/// Creates `directory` if need be, and returns a descriptor that holds an exclusive lock on it.
+/// Throws Failure (storage_failure) if another process, which it calls `user_name`, has the lock.
+int lock_directory(const std::filesystem::path& directory, std::string_view user_name);
+
 /// Creates `path` and its parent directories. Throws Failure (invalid_input) if `path` exists.
 void create_file(const std::filesystem::path& path, std::string_view contents, FileAccess access);
 

@@ -11,6 +11,8 @@ namespace {
 constexpr std::uint64_t kPageSize = 8192;
 /// Larger values go in a table of their own, so that a scan reads consecutive small rows.
 constexpr std::size_t kMaxIndexedValueSize = 1800;
+constexpr const char* kCreateIndexSql =
+    "CREATE TABLE entries(key BLOB PRIMARY KEY, value BLOB, large_id INTEGER) WITHOUT ROWID";
 
 Bytes encode_value(const Storage::Value& value) {
   Bytes encoded;
@@ -35,7 +37,7 @@ std::optional<Storage::Value> decode_value(ByteSpan encoded) {
 
 }  // namespace
 
-/// One execution of a cached statement whose parameters are all blobs.
+/// One execution of a cached statement. `parameters` are its leading parameters, all blobs.
 class SqliteDatabase::Query {
  public:
   Query(SqliteDatabase& database, std::string_view sql,
@@ -58,6 +60,9 @@ class SqliteDatabase::Query {
   Query(const Query&) = delete;
   ~Query() { sqlite3_reset(statement_); }
 
+  void bind_integer(int index, std::int64_t value) {
+    database_.check_status(sqlite3_bind_int64(statement_, index, value));
+  }
   /// Runs the statement up to its next row, and returns false if there is none.
   bool step() { return database_.check_status(sqlite3_step(statement_)) == SQLITE_ROW; }
   std::int64_t get_integer(int column) { return sqlite3_column_int64(statement_, column); }
@@ -94,15 +99,16 @@ SqliteDatabase::SqliteDatabase(std::filesystem::path path) : path_(std::move(pat
       PRAGMA synchronous = FULL;
       PRAGMA secure_delete = OFF;
       PRAGMA cell_size_check = ON;
+      PRAGMA busy_timeout = 2000;
       PRAGMA cache_size = 64;)",
                              kPageSize));
   if (version == kFormatVersion) return;
   run_transaction([this] {
     execute_script(fmt::format(R"(
-        CREATE TABLE entries(key BLOB PRIMARY KEY, value BLOB, large_id INTEGER) WITHOUT ROWID;
+        {};
         CREATE TABLE large_values(id INTEGER PRIMARY KEY, value BLOB);
         PRAGMA user_version = {};)",
-                               kFormatVersion));
+                               kCreateIndexSql, kFormatVersion));
   });
 }
 
@@ -132,12 +138,24 @@ void SqliteDatabase::scan_index(
 void SqliteDatabase::write_value(std::string_view key, const Storage::Value& value) {
   erase_value(key);
   const Bytes encoded = encode_value(value);
-  if (encoded.size() <= kMaxIndexedValueSize) {
-    Query(*this, "INSERT INTO entries VALUES (?, ?, NULL)", {to_bytes(key), encoded}).step();
+  if (encoded.size() <= kMaxIndexedValueSize) return insert_row({to_bytes(key), encoded});
+  Query(*this,
+        is_last_page_damaged_
+            ? "INSERT INTO large_values VALUES ((SELECT min(id) - 1 FROM large_values), ?)"
+            : "INSERT INTO large_values VALUES (NULL, ?)",
+        {encoded})
+      .step();
+  insert_row({.key = to_bytes(key), .large_id = sqlite3_last_insert_rowid(connection_.get())});
+}
+
+void SqliteDatabase::insert_row(const IndexRow& row) {
+  if (!row.large_id) {
+    Query(*this, "INSERT OR IGNORE INTO entries VALUES (?, ?, NULL)", {row.key, row.value}).step();
     return;
   }
-  Query(*this, "INSERT INTO large_values VALUES (NULL, ?)", {encoded}).step();
-  Query(*this, "INSERT INTO entries VALUES (?, NULL, last_insert_rowid())", {to_bytes(key)}).step();
+  Query query(*this, "INSERT OR IGNORE INTO entries VALUES (?, NULL, ?)", {row.key});
+  query.bind_integer(2, *row.large_id);
+  query.step();
 }
 
 void SqliteDatabase::erase_value(std::string_view key) {
@@ -162,6 +180,9 @@ void SqliteDatabase::run_transaction(const std::function<void()>& write) {
     try {
       execute_script("BEGIN IMMEDIATE");
       write();
+      // The count is in the file's header, which nearly every transaction writes anyway.
+      execute_script(fmt::format("PRAGMA application_id = {}",
+                                 static_cast<std::int32_t>(get_commit_count() + 1)));
       return execute_script("COMMIT");
     } catch (...) {
       // After some errors SQLite has rolled back already, and this statement fails harmlessly.
@@ -173,6 +194,61 @@ void SqliteDatabase::run_transaction(const std::function<void()>& write) {
 
 std::uint64_t SqliteDatabase::get_reusable_bytes() {
   return read_integer("PRAGMA freelist_count") * kPageSize;
+}
+
+std::uint32_t SqliteDatabase::get_commit_count() { return read_integer("PRAGMA application_id"); }
+
+std::optional<std::string> SqliteDatabase::find_index_fault() {
+  try {
+    Query query(*this, "PRAGMA integrity_check(entries)");
+    query.step();
+    const std::string_view report = to_string_view(query.get_blob(0));
+    if (report == "ok") return std::nullopt;
+    return std::string(report.substr(report.rfind('\n') + 1));
+  } catch (const CorruptDatabase&) {
+    return sqlite3_errstr(SQLITE_CORRUPT);
+  }
+}
+
+std::optional<std::string> SqliteDatabase::repair_index() {
+  std::optional<std::string> fault = find_index_fault();
+  if (!fault) return fault;
+  if (read_integer("PRAGMA wal_checkpoint(FULL)") != 0) check_status(SQLITE_BUSY);
+  const PageFile file{static_cast<std::uint32_t>(read_integer("PRAGMA page_count")),
+                      std::bind_front(&SqliteDatabase::read_page, this)};
+  const auto root_page = read_integer("SELECT rootpage FROM sqlite_schema WHERE name = 'entries'");
+  run_transaction([&] {
+    // DROP TABLE fails on a damaged b-tree, so its pages are abandoned.
+    execute_script(R"(
+        PRAGMA writable_schema = ON;
+        DELETE FROM sqlite_schema WHERE name = 'entries';
+        PRAGMA writable_schema = RESET;)");
+    execute_script(kCreateIndexSql);
+    std::set<std::int64_t> used_ids;
+    salvage_index_rows(file, root_page, [&](const IndexRow& row) {
+      if (!row.large_id || used_ids.insert(*row.large_id).second) insert_row(row);
+    });
+  });
+  return fault;
+}
+
+Bytes SqliteDatabase::read_page(std::uint32_t page_number) {
+  // Closing a second descriptor of the file would release SQLite's POSIX locks.
+  sqlite3_file* file = nullptr;
+  check_status(sqlite3_file_control(connection_.get(), "main", SQLITE_FCNTL_FILE_POINTER, &file));
+  Bytes page(kPageSize);
+  const int status =
+      file->pMethods->xRead(file, page.data(), kPageSize, (page_number - 1) * kPageSize);
+  return status == SQLITE_OK ? page : Bytes();
+}
+
+void SqliteDatabase::select_insertion_end() {
+  try {
+    read_integer("SELECT max(id) FROM large_values");
+  } catch (const CorruptDatabase&) {
+    read_integer("SELECT min(id) FROM large_values");
+    is_last_page_damaged_ = true;
+  }
 }
 
 int SqliteDatabase::check_status(int status) const {

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "base/storage.hpp"
+#include "runtime/index_salvage.hpp"
 
 struct sqlite3;
 struct sqlite3_stmt;
@@ -37,6 +38,13 @@ class SqliteDatabase {
   void run_transaction(const std::function<void()>& write);
   /// Returns the size of the free pages, which writes use before the file grows.
   std::uint64_t get_reusable_bytes();
+  /// Returns the number of transactions that the database has committed, modulo 2^32.
+  std::uint32_t get_commit_count();
+  /// Checks the key index, and rebuilds a damaged one from its well-formed rows. Returns the first
+  /// fault that it found, if any.
+  std::optional<std::string> repair_index();
+  /// Selects an undamaged end of the table of large values, at which to insert rows.
+  void select_insertion_end();
 
  private:
   class Query;
@@ -48,6 +56,9 @@ class SqliteDatabase {
   int check_status(int status) const;
   void execute_script(const std::string& sql);
   std::int64_t read_integer(std::string_view sql);
+  std::optional<std::string> find_index_fault();
+  Bytes read_page(std::uint32_t page_number);
+  void insert_row(const IndexRow& row);
 
   std::filesystem::path path_;
   std::unique_ptr<sqlite3, Deleter> connection_;
@@ -56,6 +67,7 @@ class SqliteDatabase {
   /// SQLite cannot delete a row whose chain of pages is damaged, so the current transaction only
   /// unlinks the large values of these keys.
   std::set<std::string, std::less<>> damaged_keys_;
+  bool is_last_page_damaged_ = false;
 };
 
 }  // namespace ridgecast

@@ -154,6 +154,110 @@ TEST_F(DiskStorageTest, DamagedPageLosesOnlyTheValueThatUsesIt) {
   EXPECT_EQ(list_entries(*storage, "").size(), 20);
 }
 
+/// A store whose index has three levels, and free pages that hold erased entries.
+class DamagedIndexTest : public DiskStorageTest {
+ protected:
+  static constexpr std::size_t kPageSize = 8192;
+  static constexpr std::size_t kEntryCount = 1500;
+
+  struct Page {
+    std::size_t offset = 0;
+    std::size_t entry_count = 0;
+  };
+
+  void SetUp() override {
+    write_entries("key/");
+    expected_entries = list_entries(*storage, "");
+    write_entries("old/");
+    for (const auto& entry : list_entries(*storage, "old/")) storage->erase_value(entry.first);
+    reopen_storage();
+  }
+
+  Result<> write_entries(const std::string& prefix) {
+    for (std::size_t index = 0; index < kEntryCount; ++index) {
+      storage->write_value(prefix + std::to_string(index),
+                           make_value(index % 5 == 0 ? 2000 : 400, index));
+    }
+    return sync_writes();
+  }
+
+  /// Returns the page that `selection`, the end of a query of the dbstat table, selects.
+  Page find_page(const std::string& selection) {
+    storage.reset();
+    sqlite3* connection = nullptr;
+    sqlite3_open((directory / "store.db").c_str(), &connection);
+    Page page;
+    sqlite3_exec(
+        connection, ("SELECT pgoffset, ncell FROM dbstat WHERE " + selection).c_str(),
+        [](void* result, int, char** columns, char**) {
+          *static_cast<Page*>(result) = {std::stoul(columns[0]), std::stoul(columns[1])};
+          return 0;
+        },
+        &page, nullptr);
+    sqlite3_close(connection);
+    EXPECT_GT(page.entry_count, 0) << selection;
+    return page;
+  }
+
+  Page find_index_page(const std::string& path) {
+    return find_page("name = 'entries' AND path = '" + path + "'");
+  }
+
+  /// Checks that `lost_count` entries are unreadable, and that they can be written again.
+  void expect_recovery(std::size_t lost_count) {
+    reopen_storage();
+    const auto entries = list_entries(*storage, "key/");
+    EXPECT_EQ(entries.size(), kEntryCount - lost_count);
+    EXPECT_TRUE(std::ranges::includes(expected_entries, entries));
+    EXPECT_EQ(list_entries(*storage, "old/").size(), 0);
+    EXPECT_TRUE(write_entries("key/"));
+    reopen_storage();
+    EXPECT_TRUE(list_entries(*storage, "key/") == expected_entries);
+  }
+
+  std::vector<std::pair<std::string, Strings>> expected_entries;
+};
+
+/// The parameter is the dbstat path of the root, an interior page or a leaf.
+class DamagedIndexPageTest : public DamagedIndexTest,
+                             public ::testing::WithParamInterface<const char*> {};
+INSTANTIATE_TEST_SUITE_P(Levels, DamagedIndexPageTest,
+                         ::testing::Values("/", "/001/", "/001/002/"));
+
+TEST_P(DamagedIndexPageTest, WrongPageTypeLosesNothing) {
+  overwrite_database(find_index_page(GetParam()).offset, 1);
+  expect_recovery(0);
+}
+
+TEST_P(DamagedIndexPageTest, DestroyedPageLosesOnlyItsOwnEntries) {
+  const Page page = find_index_page(GetParam());
+  overwrite_database(page.offset, kPageSize);
+  expect_recovery(page.entry_count);
+}
+
+TEST_P(DamagedIndexPageTest, KeyOutOfOrderLosesOnlyItsEntry) {
+  const Page page = find_index_page(GetParam());
+  std::string bytes(kPageSize, '\0');
+  std::ifstream(directory / "store.db").seekg(page.offset).read(bytes.data(), kPageSize);
+  overwrite_database(page.offset + bytes.rfind("key/"), 1);
+  expect_recovery(1);
+}
+
+TEST_F(DamagedIndexTest, DamageWhileOpenIsRepairedAfterOneFailedWrite) {
+  const Page page = find_index_page("/000/001/");
+  reopen_storage();
+  std::fstream(directory / "store.db").seekp(page.offset) << std::string(kPageSize, '\0');
+  EXPECT_FALSE(write_entries("key/"));
+  EXPECT_TRUE(write_entries("key/"));
+  EXPECT_TRUE(list_entries(*storage, "") == expected_entries);
+}
+
+TEST_F(DamagedIndexTest, DamagedLastPageOfLargeValuesDoesNotBlockWrites) {
+  const Page page = find_page("name = 'large_values' ORDER BY path DESC LIMIT 1");
+  overwrite_database(page.offset, kPageSize);
+  expect_recovery(page.entry_count);
+}
+
 TEST_F(DiskStorageTest, UnreadableDatabaseIsKeptAndReplaced) {
   storage->write_value("key", make_value(100'000));
   overwrite_database(0, 100);
