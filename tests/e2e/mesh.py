@@ -120,6 +120,17 @@ class Node:
             f"{name} in the catalogue of {self.label}",
         )
 
+    def wait_for_custody(self, name: str) -> None:
+        """Waits until it is safe to leave this node's newest publication of `name`."""
+        wait_until(lambda: self.get_publication(name).get("is_safe_to_leave"), f"custody of {name}")
+
+    def get_publication(self, name: str) -> Any:
+        """Returns the status of this node's newest publication of `name`, or {}."""
+        publications = reversed(self.get_status()["publications"])
+        return next(
+            (item for item in publications if (item["stream"] or {}).get("name") == name), {}
+        )
+
     def publish_clip(self, name: str, *arguments: object) -> str:
         """Publishes SAMPLE_VIDEO into custody, and returns its layers' SHA-256 listing."""
         path = self.directory / "published.sha256"

@@ -1,0 +1,113 @@
+"""Opens the stores, keys and configurations that released versions wrote.
+
+create_stored_site.py writes each fixture. The daemons' clock is set to the fixture's date.
+"""
+
+import json
+import os
+import tarfile
+import time
+import tomllib
+from pathlib import Path
+
+import pytest
+
+from mesh import Node, Site
+from programs import run_ridgecast_json
+
+ENDED_NAMES = ["expired", "withdrawn", "withdrawn-cut", "removed", "revoked"]
+FIXTURES = sorted((Path(__file__).parent / "fixtures").glob("site-*.tar.xz"))
+
+
+class StoredSite:
+    def __init__(self, site: Site, archive_path: Path) -> None:
+        self.site = site
+        self.crew = Node(site, "publisher-0", "publisher", {})
+        self.poles = [Node(site, f"pole-{index}", "pole", {}) for index in (1, 2, 3)]
+        site.nodes += [self.crew, *self.poles]
+        with tarfile.open(archive_path) as archive:
+            archive.extractall(site.directory)
+        self.expected = json.loads((site.directory / "expected.json").read_text())
+        library = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"))
+        self.command_prefix = [
+            *("env", f"LD_PRELOAD={library}", "FAKETIME_DONT_FAKE_MONOTONIC=1"),
+            f"FAKETIME={self.expected['site_time'] + 60 - time.time():+.0f}",
+        ]
+        for node in site.nodes:
+            node.command_prefix = self.command_prefix
+            node.config = tomllib.loads((node.directory / "ridgecastd.toml").read_text())
+            for tunnel in node.config["tunnels"]:
+                site.address_count += 1
+                for key in ("listen", "remote"):
+                    tunnel[key] = f"{tunnel[key].split(':')[0]}:{site.port}"
+
+    def check_content(self, node: Node) -> None:
+        for name, digests in self.expected["digests"].items():
+            assert node.fetch_digests(name) == digests
+        for name in ENDED_NAMES:
+            options = ["--raw", node.directory / name]
+            result = node.run_json("get", f"/hartwell/{name}", *options, expected_status=1)
+            assert result["error"]["code"] in ("withdrawn", "not_found"), name
+
+
+@pytest.fixture(params=FIXTURES, ids=os.path.basename)
+def stored(site: Site, request: pytest.FixtureRequest) -> StoredSite:
+    return StoredSite(site, request.param)
+
+
+@pytest.mark.parametrize("pole_index", [0, 1], ids=["killed", "stopped"])
+def test_a_lone_pole_serves_exactly_what_it_served(stored: StoredSite, pole_index: int) -> None:
+    pole = stored.poles[pole_index]
+    pole.start()
+    stored.site.wait_for_routes()
+    catalog = {stream["name"]: stream for stream in pole.run_json("ls")["streams"]}
+    assert len(catalog) == len(stored.expected["catalog"])
+    for expected in stored.expected["catalog"]:
+        assert {key: catalog[expected["name"]][key] for key in expected} == expected
+    stored.check_content(pole)
+    export = pole.run_json("export", "/hartwell/feed", "-o", pole.directory / "feed.mkv")
+    assert (len(export["streams"]), export["segment_count"]) == (2, 4)
+    status = pole.get_status()
+    assert status["id"] == stored.expected["node_ids"][pole.label]
+    assert 0 <= status["site_time"] - stored.expected["site_time"] < 3600
+    assert "[error]" not in pole.log_path.read_text()
+
+
+def test_the_site_continues_with_its_backlog_and_keys(stored: StoredSite) -> None:
+    site, crew, pole = stored.site, stored.crew, stored.poles[2]
+    site.start()
+    digests = crew.publish_clip("/hartwell/new", "--key", site.key_directory / "week.key")
+    crew.wait_for_custody("/hartwell/backlog")
+    site.stop()
+    pole.start()
+    assert pole.fetch_digests("/hartwell/new") == digests
+    backlog_digests = (site.directory / "backlog.sha256").read_text()
+    assert pole.fetch_digests("/hartwell/backlog") == backlog_digests
+    stored.check_content(pole)
+    pole.run_command("withdraw", "/hartwell/feed", "--key", site.key_directory / "site.key")
+    names = {stream["name"] for stream in pole.run_json("ls")["streams"]}
+    assert "/hartwell/clip" in names and not names & {"/hartwell/feed", "/hartwell/cut"}
+
+
+def test_a_provisioned_directory_starts_a_pole(stored: StoredSite) -> None:
+    site = stored.site
+    directory = site.directory / "provisioned/A01"
+    config = tomllib.loads((directory / "ridgecastd.toml").read_text())
+    # Only the values that name the pole's own paths, interfaces and port are replaced.
+    for key in ("data_directory", "control_socket", "ndn_socket"):
+        del config[key]
+    for key in ("site_certificate", "key"):
+        config[key] = directory / config[key]
+    config["gateway"]["listen"] = site.allocate_address()
+    config["gateway"]["web_root"] = Path(__file__).parents[2] / "web"
+    config["interfaces"] = []
+    site.nodes.append(pole := Node(site, "A01", "pole", config))
+    pole.command_prefix = stored.command_prefix
+    site.link_nodes(pole, stored.poles[1])
+    stored.poles[1].start()
+    pole.start()
+    site.wait_for_routes()
+    certificate = run_ridgecast_json("key", "show", directory / "pole.cert")
+    assert (pole.get_status()["id"], "A01") == (certificate["id"], certificate["label"])
+    for name, digests in stored.expected["digests"].items():
+        assert pole.fetch_digests(name) == digests
