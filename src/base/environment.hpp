@@ -34,6 +34,8 @@ class NodeObserver {
   /// This publisher verified the acknowledgement of one layer by `custodian`.
   virtual void on_custody_acknowledged(SegmentKey /*key*/, unsigned /*layer*/,
                                        NodeId /*custodian*/) {}
+  /// This pole found that it lacks layers of `segment_count` segments that it had acknowledged.
+  virtual void on_custody_lost(std::size_t /*segment_count*/) {}
 };
 
 /// Named event counts, for paths that do not run for every chunk. Names are string literals;

@@ -15,6 +15,12 @@ constexpr Duration kReplyTimeout = 4 * kMaxRequestLifetime;
 
 Bytes copy_bytes(ByteSpan bytes) { return {bytes.begin(), bytes.end()}; }
 
+std::vector<Bytes> encode_identity(const std::optional<Identity>& identity) {
+  if (!identity) return {};
+  return {copy_bytes(to_bytes(identity->key.encode_pem())),
+          copy_bytes(identity->certificate->packet)};
+}
+
 }  // namespace
 
 class Client::Connection {
@@ -137,13 +143,9 @@ void Client::play_session(const ndn::Name& name, const SessionHandlers& handlers
 void Client::start_publication(const StreamDescription& description,
                                const std::optional<Identity>& publisher,
                                std::optional<std::chrono::seconds> retention) {
-  std::vector<Bytes> attachments;
-  if (publisher) {
-    attachments = {copy_bytes(to_bytes(publisher->key.encode_pem())),
-                   copy_bytes(publisher->certificate->packet)};
-  }
   connection_->call_method("start_publication",
-                           {{"description", description}, {"retention", retention}}, attachments);
+                           {{"description", description}, {"retention", retention}},
+                           encode_identity(publisher));
 }
 
 void Client::append_segment(const LayerPayloads& payloads) {
@@ -156,6 +158,11 @@ void Client::finish_publication(Duration duration) {
 
 PublicationStatus Client::get_publication_status() {
   return connection_->call_for_result("get_publication_status");
+}
+
+bool Client::confirm_publication(StreamId id, const std::optional<Identity>& publisher) {
+  return connection_->call_method("confirm_publication", {{"id", id}}, encode_identity(publisher))
+      .header.at("result");
 }
 
 std::vector<PublicationStatus> Client::list_publications() {

@@ -52,6 +52,8 @@ class Client {
   void append_segment(const LayerPayloads& payloads);
   void finish_publication(Duration duration);
   PublicationStatus get_publication_status();
+  /// See Producer::confirm_publication(); `publisher` is as for start_publication().
+  bool confirm_publication(StreamId id, const std::optional<Identity>& publisher);
   /// See Producer::list_publications().
   std::vector<PublicationStatus> list_publications();
 

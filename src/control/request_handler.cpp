@@ -52,6 +52,7 @@ void RequestHandler::dispatch_request(Message& request) {
       {"append_segment", &RequestHandler::append_segment},
       {"finish_publication", &RequestHandler::finish_publication},
       {"get_publication_status", &RequestHandler::get_publication_status},
+      {"confirm_publication", &RequestHandler::confirm_publication},
       {"publish_record", &RequestHandler::publish_record},
       {"get_highest_version", &RequestHandler::get_highest_version},
       {"get_status", &RequestHandler::get_status},
@@ -139,6 +140,13 @@ void RequestHandler::finish_publication(Message& request) {
 
 void RequestHandler::get_publication_status(Message& /*request*/) {
   send_result(get_publication().get_status());
+}
+
+void RequestHandler::confirm_publication(Message& request) {
+  Producer* producer = node_.get_producer();
+  send_result(producer != nullptr &&
+              producer->confirm_publication(request.header.at("id").get<StreamId>(),
+                                            *get_publisher(request).certificate));
 }
 
 void RequestHandler::publish_record(Message& request) {

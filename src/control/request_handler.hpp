@@ -28,6 +28,7 @@ class RequestHandler final : private SessionObserver {
   void append_segment(Message& request);
   void finish_publication(Message& request);
   void get_publication_status(Message& request);
+  void confirm_publication(Message& request);
   void publish_record(Message& request);
   void get_highest_version(Message& request);
   void get_status(Message& request);

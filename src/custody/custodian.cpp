@@ -63,8 +63,14 @@ class PoleCustodian final : public Custodian {
     receipts_.queue_receipt(offerer, delay);
     for (const Offer::Item& item : offer->items) {
       receipts_.queue_receipt(offerer, delay, item.key);
+      if (offer->is_audit && is_copy_lost(item)) scrubber_.record_loss(item.key);
       on_segment_offered(offerer, item, offer->receipt_delay);
     }
+  }
+
+  bool is_copy_lost(const Offer::Item& item) const {
+    return receipts_.count_held_layers(item.key) < item.layer_count &&
+           !context_.directory.is_custody_ended(item.key.stream);
   }
 
   void on_segment_offered(const Offerer& offerer, const Offer::Item& item,
@@ -126,7 +132,7 @@ class PoleCustodian final : public Custodian {
   FetchQueue fetch_queue_{context_};
   ReceiptSender receipts_{context_, ledger_, fetch_queue_};
   Replicator replicator_{context_, ledger_, /*is_custodian=*/true};
-  Scrubber scrubber_{context_, ledger_, fetch_queue_};
+  Scrubber scrubber_{context_, ledger_, fetch_queue_, [this] { receipts_.advance_epoch(); }};
   /// The obligations that grew in the current grace period, and in the one before.
   std::set<SegmentKey> newer_keys_;
   std::set<SegmentKey> older_keys_;

@@ -7,6 +7,8 @@
 namespace ridgecast {
 
 inline constexpr unsigned kCustodyCopyCount = 3;
+/// Counts the acknowledged segments that a pole has found damaged or missing on its disk.
+inline constexpr std::string_view kLostSegmentCounter = "custody.segments_lost";
 
 /// The parts of a pole or publisher on which custody and publishing are built.
 struct CustodyContext {

@@ -83,8 +83,15 @@ void Ledger::mark_changed(SegmentKey key) {
   commit_timer_.start_no_later_than(context_.environment.now() + kCommitDelay);
 }
 
+void Ledger::set_handed_over(Obligation& obligation, bool is_handed_over) {
+  if (std::exchange(obligation.is_handed_over, is_handed_over) == is_handed_over) return;
+  is_handed_over ? context_.store.unpin_segment(obligation.stored_key)
+                 : context_.store.pin_segment(obligation.stored_key);
+}
+
 void Ledger::erase_obligation(SegmentKey key) {
   mark_changed(key);
+  set_handed_over(*find_obligation(key), false);
   context_.store.unpin_segment(find_obligation(key)->stored_key);
   obligations_.erase(key);
 }

@@ -24,6 +24,8 @@ struct Obligation {
   SegmentKey stored_key;
   std::uint8_t layer_count = 0;
   boost::container::static_vector<Copy, 6> copies;
+  /// A publisher has handed the segment over and no longer pins it. This is not persisted.
+  bool is_handed_over = false;
 
   Copy* find_copy(NodeId pole);
   /// Returns the copy of `pole`, which it creates if need be, or null if the list is full.
@@ -43,6 +45,7 @@ class Ledger {
   /// Returns the obligation of `key`, which it creates if need be, and marks it changed.
   Obligation& add_obligation(SegmentKey key, SegmentKey stored_key);
   void mark_changed(SegmentKey key);
+  void set_handed_over(Obligation& obligation, bool is_handed_over);
   void erase_obligation(SegmentKey key);
   /// Erases the obligations of `stream`, and the segments that nothing else pins.
   void release_stream(StreamId stream);

@@ -7,10 +7,10 @@
 namespace ridgecast::custody {
 namespace {
 
-/// "RCO2" and "RCR2". They also separate a receipt's signature from all others made by a pole's
+/// "RCO3" and "RCR3". They also separate a receipt's signature from all others made by a pole's
 /// key.
-constexpr std::uint32_t kOfferTag = 0x52434f32;
-constexpr std::uint32_t kReceiptTag = 0x52435232;
+constexpr std::uint32_t kOfferTag = 0x52434f33;
+constexpr std::uint32_t kReceiptTag = 0x52435233;
 
 // An item's first byte has its layer count, and a flag for each field that the previous item does
 // not imply. Consecutive segments therefore take one byte each.
@@ -147,6 +147,7 @@ Bytes encode_offer(const Offer& offer) {
   write_items(writer, offer.items);
   writer.write_integer<std::uint8_t>(offer.has_certificate);
   writer.write_integer(offer.receipt_delay.count());
+  writer.write_integer<std::uint8_t>(offer.is_audit);
   return body;
 }
 
@@ -157,6 +158,7 @@ std::optional<Offer> decode_offer(ByteSpan body) {
   read_items(reader, offer.items);
   offer.has_certificate = read_flag(reader);
   offer.receipt_delay = 1ms * reader.read_integer<std::uint16_t>();
+  offer.is_audit = read_flag(reader);
   if (!reader.is_valid() || !std::ranges::equal(encode_offer(offer), body)) return std::nullopt;
   return offer;
 }
@@ -169,6 +171,7 @@ Bytes sign_receipt(const Receipt& receipt, const Identity& pole) {
   writer.write_integer(receipt.disk_id);
   writer.write_integer<std::uint8_t>(receipt.is_refusing);
   writer.write_integer<std::uint8_t>(receipt.is_battery_low);
+  writer.write_integer(receipt.epoch);
   write_items(writer, receipt.items);
   const Buffer certificate = receipt.omits_certificate ? Buffer() : pole.certificate->packet;
   writer.write_var_number(certificate.size());
@@ -182,6 +185,7 @@ std::optional<Receipt> verify_receipt(ByteSpan body, NodeId signer, TrustStore& 
   if (reader.read_integer<std::uint32_t>() != kReceiptTag) return std::nullopt;
   Receipt receipt{reader.read_integer<std::uint64_t>(), reader.read_integer<std::uint32_t>(),
                   read_flag(reader), read_flag(reader)};
+  receipt.epoch = reader.read_integer<std::uint32_t>();
   read_items(reader, receipt.items);
   const ByteSpan certificate_packet = reader.read_bytes(reader.read_var_number());
   receipt.omits_certificate = certificate_packet.empty();

@@ -29,6 +29,8 @@ struct Offer {
   bool has_certificate = false;
   /// The pole collects acknowledgements for at least this long before it sends a receipt.
   Milliseconds receipt_delay{};
+  /// The pole has acknowledged all these layers before, so it has lost any that it lacks.
+  bool is_audit = false;
 };
 
 /// A pole's signed statement of the layers that it has verified and synced to its disk.
@@ -46,6 +48,8 @@ struct Receipt {
   bool is_battery_low = false;
   std::vector<Item> items;
   bool omits_certificate = false;
+  /// Changes whenever the pole may have lost a copy: at each start, and when it finds damage.
+  std::uint32_t epoch = 0;
 };
 
 /// Each returns copies of its argument, at least one, that divide its items so as to fit datagrams.

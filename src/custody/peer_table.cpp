@@ -18,6 +18,8 @@ constexpr Duration kStallTimeout = 30s;
 constexpr Duration kRefusalBackoff = 30s;
 /// A holder is not probed for this long after a receipt.
 constexpr Duration kReceiptLifetime = 12s;
+/// With two offer intervals, the greatest age of the receipts that complete a hand-over.
+constexpr Duration kRecentReceiptAge = 3s;
 /// A pole whose next offer is overdue by this time has nothing outstanding.
 constexpr Duration kIdleTimeout = 10s;
 
@@ -54,6 +56,7 @@ void PeerTable::record_offer(NodeId pole, const Offer& offer, Duration interval)
   const TimePoint now = context_.environment.now();
   Peer& peer = get_or_add_peer(pole);
   record_unanswered_offer(peer, interval);
+  peer.offer_interval = interval;
   peer.next_offer_at = now + apply_backoff(interval, ++peer.unproductive_count);
   if (offer.items.empty()) return;
 
@@ -104,7 +107,14 @@ void PeerTable::record_progress(NodeId pole) {
 unsigned PeerTable::count_valid_layers(const Copy& copy) const {
   const Peer& peer = get_peer(copy.pole);
   const bool is_wiped = peer.disk_id.value_or(copy.disk_id) != copy.disk_id;
-  return peer.is_lost || is_wiped || (is_custodian_ && peer.is_battery_low) ? 0 : copy.layer_count;
+  const bool is_unreliable = is_custodian_ && (peer.is_lost || peer.is_battery_low);
+  return is_wiped || is_unreliable ? 0 : copy.layer_count;
+}
+
+bool PeerTable::has_recent_receipt(NodeId pole) const {
+  const Peer& peer = get_peer(pole);
+  return context_.environment.now() <
+         peer.last_receipt_at + kRecentReceiptAge + 2 * peer.offer_interval;
 }
 
 bool PeerTable::is_available(NodeId pole) const {

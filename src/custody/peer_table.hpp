@@ -14,7 +14,8 @@ inline constexpr Duration kMaxOfferInterval = 4s;
 /// which pole should take the next one, and when each may get another offer.
 class PeerTable {
  public:
-  /// A custodian does not count the copies on a pole whose battery is low; a publisher does.
+  /// A custodian does not count the copies on a pole that is lost or whose battery is low. A
+  /// publisher does: it may be the one that has left.
   PeerTable(const CustodyContext& context, bool is_custodian)
       : context_(context), is_custodian_(is_custodian) {}
 
@@ -33,6 +34,8 @@ class PeerTable {
   unsigned count_valid_layers(const Copy& copy) const;
   /// Returns true if count_valid_layers() may have changed since the previous call.
   bool take_validity_change() { return std::exchange(has_validity_changed_, false); }
+  /// Returns true if `pole` has sent a receipt about as recently as a pole in use does.
+  bool has_recent_receipt(NodeId pole) const;
   /// Returns false while `pole` is silent, refuses or makes no progress.
   bool is_available(NodeId pole) const;
   /// Returns the nearest available pole that is not among the copies of `obligation`.
@@ -49,6 +52,7 @@ class PeerTable {
     unsigned unanswered_count = 0;
     /// Offers since the pole last acknowledged a further layer or answered a probe.
     unsigned unproductive_count = 0;
+    Duration offer_interval{};
     TimePoint next_offer_at = TimePoint::min();
     TimePoint first_unanswered_at;
     TimePoint last_receipt_at = TimePoint::min();

@@ -32,6 +32,7 @@ ReceiptSender::ReceiptSender(const CustodyContext& context, Ledger& ledger,
       ledger_(ledger),
       fetch_queue_(fetch_queue),
       disk_id_(load_or_create_disk_id(context.environment)),
+      epoch_(context.environment.random.draw_bits()),
       timer_(context.environment.scheduler, [this] { send_due_receipts(); }) {}
 
 void ReceiptSender::queue_receipt(const Offerer& offerer, Duration max_delay,
@@ -61,6 +62,7 @@ Receipt ReceiptSender::make_receipt(const Offerer& offerer,
                                     const std::set<SegmentKey>& keys) const {
   Receipt receipt{offerer.nonce, disk_id_, is_refusing(offerer), is_battery_low_};
   receipt.omits_certificate = offerer.has_certificate;
+  receipt.epoch = epoch_;
   for (const SegmentKey key : keys) {
     receipt.items.push_back({key, static_cast<std::uint8_t>(count_held_layers(key))});
   }

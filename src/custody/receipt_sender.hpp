@@ -31,6 +31,8 @@ class ReceiptSender {
     return fetch_queue_.has_storage_failed() || (is_battery_low_ && offerer.is_custodian);
   }
   void set_battery_low(bool is_low) { is_battery_low_ = is_low; }
+  /// Makes the nodes that count copies on this pole audit them.
+  void advance_epoch() { ++epoch_; }
 
  private:
   struct Batch {
@@ -46,6 +48,7 @@ class ReceiptSender {
   Ledger& ledger_;
   const FetchQueue& fetch_queue_;
   std::uint32_t disk_id_;
+  std::uint32_t epoch_;
   bool is_battery_low_ = false;
   std::map<Offerer, Batch> queue_;
   Timer timer_;

@@ -60,29 +60,38 @@ Replicator::Replicator(const CustodyContext& context, Ledger& ledger, bool is_cu
       is_custodian_(is_custodian),
       nonce_(context.environment.random.draw_bits()),
       peers_(context, is_custodian),
+      auditor_(context, ledger, peers_, std::bind_front(&Replicator::send_audit, this)),
       offer_timer_(context.environment.scheduler, [this] { run_offer_round(); }),
       probe_timer_(context.environment.scheduler, [this] { send_probes(); }) {
   for (const auto& [key, obligation] : ledger.get_obligations()) {
     for (const Copy& copy : obligation.copies) {
       if (copy.layer_count > 0) peers_.record_progress(copy.pole);
     }
+    if (!is_custodian && count_copies(obligation, obligation.layer_count) >= kCustodyCopyCount) {
+      ledger.set_handed_over(*ledger.find_obligation(key), true);
+    }
   }
   review_all_obligations();
-  if (is_custodian) probe_timer_.start_after(kProbeInterval);
+  probe_timer_.start_after(kProbeInterval);
 }
 
 void Replicator::review_obligation(SegmentKey key) {
   unsettled_keys_.erase(key);
   unsettled_base_keys_.erase(key);
-  const Obligation* obligation = ledger_.find_obligation(key);
-  if (!obligation) return;
-  if (is_settled(*obligation)) {
-    if (!is_custodian_) ledger_.erase_obligation(key);
-    return;
-  }
+  Obligation* obligation = ledger_.find_obligation(key);
+  if (!obligation || is_evicted(key, *obligation)) return;
+  const bool needs_offers = !is_settled(*obligation);
+  if (!is_custodian_) ledger_.set_handed_over(*obligation, !needs_offers);
+  if (!needs_offers) return;
   unsettled_keys_.insert(key);
   if (count_copies(*obligation, 1) < get_required_copy_count()) unsettled_base_keys_.insert(key);
   if (!offer_timer_.is_running()) offer_timer_.start_after(kFirstOfferDelay);
+}
+
+void Replicator::discard_receipts(SegmentKey key) {
+  for (Copy& copy : ledger_.find_obligation(key)->copies) copy.layer_count = 0;
+  ledger_.mark_changed(key);
+  review_obligation(key);
 }
 
 void Replicator::record_live_edge(SegmentKey key) {
@@ -111,7 +120,10 @@ unsigned Replicator::get_required_copy_count() const {
 }
 
 bool Replicator::is_complete(const Obligation& obligation, const Copy& copy) const {
-  return peers_.count_valid_layers(copy) >= obligation.layer_count;
+  if (peers_.count_valid_layers(copy) < obligation.layer_count) return false;
+  return is_custodian_ || obligation.is_handed_over ||
+         (peers_.has_recent_receipt(copy.pole) && !auditor_.is_auditing(copy.pole)) ||
+         count_copies(obligation, obligation.layer_count) < kCustodyCopyCount;
 }
 
 bool Replicator::has_precedence(const Copy& copy) const {
@@ -119,7 +131,9 @@ bool Replicator::has_precedence(const Copy& copy) const {
 }
 
 bool Replicator::is_settled(const Obligation& obligation) const {
-  return count_copies(obligation, obligation.layer_count) >= get_required_copy_count() ||
+  const unsigned complete_count = std::ranges::count_if(
+      obligation.copies, [&](const Copy& copy) { return is_complete(obligation, copy); });
+  return complete_count >= get_required_copy_count() ||
          std::ranges::any_of(obligation.copies, [&](const Copy& copy) {
            return has_precedence(copy) && is_complete(obligation, copy);
          });
@@ -131,6 +145,7 @@ void Replicator::on_receipt_received(NodeId source, ByteSpan body) {
     return context_.environment.counters.increment("drop.custody_receipt_invalid");
   }
   peers_.record_receipt(source, *receipt);
+  auditor_.on_receipt_received(source, *receipt);
   for (const Receipt::Item& item : receipt->items) apply_acknowledgement(source, *receipt, item);
   if (peers_.take_validity_change()) review_all_obligations();
 }
@@ -148,16 +163,21 @@ void Replicator::apply_acknowledgement(NodeId pole, const Receipt& receipt,
   Obligation* obligation = ledger_.find_obligation(key);
   Copy* copy = obligation ? obligation->add_copy(pole) : nullptr;
   if (!copy) return;
-  reoffer_times_[{pole, key}] = get_reoffer_time(context_.environment.now(), item.layer_count);
+  const bool is_whole = item.layer_count >= obligation->layer_count;
+  if (is_whole) {
+    reoffer_times_.erase({pole, key});
+  } else {
+    reoffer_times_[{pole, key}] = get_reoffer_time(context_.environment.now(), item.layer_count);
+  }
   const unsigned previous_count = copy->disk_id == receipt.disk_id ? copy->layer_count : 0;
-  if (item.layer_count <= previous_count) return;
+  if (item.layer_count != previous_count) ledger_.mark_changed(key);
   *copy = {pole, receipt.disk_id, item.layer_count};
   for (unsigned layer = previous_count; layer < item.layer_count && !is_custodian_; ++layer) {
     context_.environment.observer.on_custody_acknowledged(obligation->stored_key, layer, pole);
   }
-  peers_.record_progress(pole);
-  ledger_.mark_changed(key);
-  review_obligation(key);
+  const bool is_confirmation = is_whole && unsettled_keys_.contains(key);
+  if (item.layer_count > previous_count || is_confirmation) peers_.record_progress(pole);
+  if (item.layer_count != previous_count || is_confirmation) review_obligation(key);
 }
 
 void Replicator::run_offer_round() {
@@ -201,8 +221,11 @@ void Replicator::collect_due_items(StreamId stream, ItemsByPole& items) {
   const bool is_servable = record && !context_.directory.is_record_held((*record)->packet);
   for (const SegmentKey key : window) {
     Obligation* obligation = ledger_.find_obligation(key);
-    if (!obligation) review_obligation(key);
-    if (!obligation || !is_servable) continue;
+    if (!obligation || is_settled(*obligation)) {
+      review_obligation(key);
+      continue;
+    }
+    if (!is_servable) continue;
     const std::span<const Copy> assigned = assign_poles(*obligation);
     for (const Copy& copy : assigned) {
       if (is_complete(*obligation, copy) || reoffer_times_.contains({copy.pole, key}) ||
@@ -265,25 +288,52 @@ void Replicator::send_offer(NodeId pole, std::vector<Offer::Item> items) {
   const Duration interval = peers_.get_offer_interval(pole, get_min_offer_interval(items));
   // Otherwise the pole would fetch several base layers at once, and late.
   if (interval > kOfferInterval) add_upcoming_items(pole, interval + kOfferInterval, items);
-  const Offer offer{.nonce = nonce_,
-                    .is_from_custodian = is_custodian_,
-                    .items = std::move(items),
-                    .has_certificate = context_.trust.find_certificate(pole) != nullptr,
-                    // The receipt arrives just before the next offer is due.
-                    .receipt_delay = std::chrono::floor<Milliseconds>(interval * 3 / 4)};
+  Offer offer{.items = std::move(items),
+              // The receipt arrives just before the next offer is due.
+              .receipt_delay = std::chrono::floor<Milliseconds>(interval * 3 / 4)};
   peers_.record_offer(pole, offer, interval);
-  for (const Offer& part : split_offer(offer)) {
-    context_.environment.counters.increment(part.items.empty() ? "custody.probes"
-                                                               : "custody.offers");
+  transmit_offer(pole, std::move(offer));
+}
+
+void Replicator::send_audit(NodeId pole, std::vector<Offer::Item> items) {
+  transmit_offer(pole, {.items = std::move(items), .is_audit = true});
+}
+
+void Replicator::transmit_offer(NodeId pole, Offer offer) {
+  offer.nonce = nonce_;
+  offer.is_from_custodian = is_custodian_;
+  offer.has_certificate = context_.trust.find_certificate(pole) != nullptr;
+  const std::string_view counter = offer.is_audit        ? "custody.audits"
+                                   : offer.items.empty() ? "custody.probes"
+                                                         : "custody.offers";
+  for (const Offer& part : split_offer(std::move(offer))) {
+    context_.environment.counters.increment(counter);
     context_.router.send_datagram(pole, DatagramPort::custodian, encode_offer(part));
   }
 }
 
 void Replicator::send_probes() {
   probe_timer_.start_after(routing::add_jitter(context_.environment.random, kProbeInterval));
+  if (!is_custodian_) erase_evicted_obligations();
   if (ledger_.get_obligations().empty()) return;
-  for (const NodeId pole : peers_.list_due_holders()) send_offer(pole, {});
+  for (const NodeId pole : peers_.list_due_holders()) {
+    // A publisher that is out of range must not conclude that its poles are silent.
+    if (is_custodian_ || context_.router.find_route(pole)) send_offer(pole, {});
+  }
   if (peers_.take_validity_change()) review_all_obligations();
+}
+
+bool Replicator::is_evicted(SegmentKey key, const Obligation& obligation) const {
+  return obligation.is_handed_over && obligation.stored_key == key &&
+         context_.store.get_layer_count(key) < obligation.layer_count;
+}
+
+void Replicator::erase_evicted_obligations() {
+  const auto& obligations = ledger_.get_obligations();
+  for (auto next = obligations.begin(); next != obligations.end();) {
+    const auto& [key, obligation] = *next++;
+    if (is_evicted(key, obligation)) ledger_.erase_obligation(key);
+  }
 }
 
 }  // namespace ridgecast::custody

@@ -1,13 +1,14 @@
 #pragma once
 
-#include "custody/peer_table.hpp"
+#include "custody/auditor.hpp"
 
 namespace ridgecast::custody {
 
 /// Offers the segments of a ledger to poles until each has enough acknowledged copies.
 ///
-/// A publisher's obligation ends there. A custodian's goes on: it probes the other holders, and the
-/// healthy holder with the lowest identifier replaces the copies that are lost.
+/// It then probes and audits the holders. The healthy custodian with the lowest identifier replaces
+/// the copies that are lost. A publisher unpins the segment, and offers it again only if a holder
+/// reports that it lacks its copy.
 class Replicator {
  public:
   Replicator(const CustodyContext& context, Ledger& ledger, bool is_custodian);
@@ -16,6 +17,8 @@ class Replicator {
   void review_obligation(SegmentKey key);
   /// Records that a running feed has just published `key`, which predicts its next segments.
   void record_live_edge(SegmentKey key);
+  /// Forgets the receipts for `key`, so that poles must acknowledge it again.
+  void discard_receipts(SegmentKey key);
   void on_receipt_received(NodeId source, ByteSpan body);
   /// While `is_low` is true, this node's own copy does not count.
   void set_battery_low(bool is_low);
@@ -31,6 +34,8 @@ class Replicator {
   };
 
   unsigned get_required_copy_count() const;
+  /// Returns true if `copy` needs no offer. The copies that would complete a hand-over must all
+  /// have recent receipts.
   bool is_complete(const Obligation& obligation, const Copy& copy) const;
   /// Returns true if restoring copies would be the task of `copy`'s pole rather than this one's.
   bool has_precedence(const Copy& copy) const;
@@ -51,7 +56,12 @@ class Replicator {
   void add_upcoming_items(NodeId pole, Duration period, std::vector<Offer::Item>& items);
   Duration get_min_offer_interval(std::span<const Offer::Item> items) const;
   void send_offer(NodeId pole, std::vector<Offer::Item> items);
+  void send_audit(NodeId pole, std::vector<Offer::Item> items);
+  void transmit_offer(NodeId pole, Offer offer);
   void send_probes();
+  /// Erases the handed-over obligations whose segments the store has evicted.
+  void erase_evicted_obligations();
+  bool is_evicted(SegmentKey key, const Obligation& obligation) const;
 
   const CustodyContext& context_;
   Ledger& ledger_;
@@ -59,6 +69,7 @@ class Replicator {
   bool is_battery_low_ = false;
   std::uint64_t nonce_;
   PeerTable peers_;
+  Auditor auditor_;
   /// The obligations with too few copies, and those of them whose base layer has too few.
   std::set<SegmentKey> unsettled_keys_;
   std::set<SegmentKey> unsettled_base_keys_;

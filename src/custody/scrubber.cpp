@@ -5,18 +5,29 @@ namespace {
 
 /// One pass over a full 32 GB store takes about a day.
 constexpr Duration kScrubInterval = 2s;
+constexpr std::size_t kMaxLostKeyCount = 1 << 16;
+constexpr Duration kLostKeyLifetime = 10min;
 
 }  // namespace
 
-Scrubber::Scrubber(const CustodyContext& context, Ledger& ledger, FetchQueue& fetch_queue)
+Scrubber::Scrubber(const CustodyContext& context, Ledger& ledger, FetchQueue& fetch_queue,
+                   std::function<void()> on_damage)
     : context_(context),
       ledger_(ledger),
       fetch_queue_(fetch_queue),
+      on_damage_(std::move(on_damage)),
       timer_(context.environment.scheduler, [this] { on_tick(); }) {
   // A random start covers the whole store even if the pole restarts every day.
   if (const auto& obligations = ledger.get_obligations(); !obligations.empty()) {
     const std::size_t index = context.environment.random.draw_index(obligations.size());
     cursor_ = std::next(obligations.begin(), index)->first;
+  }
+  for (const auto& [key, obligation] : ledger.get_obligations()) {
+    if (context.store.get_layer_count(obligation.stored_key) >= obligation.layer_count) continue;
+    context.store.reindex_segment(obligation.stored_key);
+    if (context.store.get_layer_count(obligation.stored_key) < obligation.layer_count) {
+      mark_damaged(key);
+    }
   }
   context.store.set_corruption_listener(std::bind_front(&Scrubber::on_corruption, this));
   timer_.start_after(kScrubInterval);
@@ -24,13 +35,33 @@ Scrubber::Scrubber(const CustodyContext& context, Ledger& ledger, FetchQueue& fe
 
 void Scrubber::on_corruption(SegmentKey stored_key) {
   for (const auto& [key, obligation] : ledger_.get_obligations()) {
-    if (obligation.stored_key == stored_key) damaged_keys_.insert(key);
+    if (obligation.stored_key == stored_key) mark_damaged(key);
   }
+}
+
+void Scrubber::mark_damaged(SegmentKey key) {
+  if (!damaged_keys_.insert(key).second) return;
+  record_loss(key);
+  on_damage_();
+}
+
+void Scrubber::record_loss(SegmentKey key) {
+  if (lost_keys_.size() == kMaxLostKeyCount || !lost_keys_.insert(key).second) return;
+  last_loss_at_ = context_.environment.now();
+  ++unreported_count_;
+}
+
+void Scrubber::report_losses() {
+  if (context_.environment.now() > last_loss_at_ + kLostKeyLifetime) lost_keys_.clear();
+  if (unreported_count_ == 0) return;
+  context_.environment.counters.increment(kLostSegmentCounter, unreported_count_);
+  context_.environment.observer.on_custody_lost(std::exchange(unreported_count_, 0));
 }
 
 void Scrubber::on_tick() {
   timer_.start_after(kScrubInterval);
   verify_next_segment();
+  report_losses();
   if (fetch_queue_.has_storage_failed()) return;
   std::erase_if(damaged_keys_, [&](SegmentKey key) { return !request_repair(key); });
 }
@@ -53,7 +84,7 @@ void Scrubber::verify_current_segment() {
   const auto stream = context_.directory.find_stream(obligation->stored_key.stream);
   if (stream && !context_.store.verify_segment(**stream, obligation->stored_key.segment,
                                                obligation->layer_count)) {
-    damaged_keys_.insert(cursor_);
+    mark_damaged(cursor_);
   }
 }
 

@@ -5,14 +5,22 @@
 
 namespace ridgecast::custody {
 
-/// Slowly reads and verifies every segment in custody, and fetches the corrupt parts again.
+/// Slowly reads and verifies every segment in custody, and fetches the corrupt parts again. It
+/// reports each lost segment once.
 class Scrubber {
  public:
-  Scrubber(const CustodyContext& context, Ledger& ledger, FetchQueue& fetch_queue);
+  /// `on_damage` runs each time that a stored segment turns out to be damaged.
+  Scrubber(const CustodyContext& context, Ledger& ledger, FetchQueue& fetch_queue,
+           std::function<void()> on_damage);
+
+  /// Records that this pole lacks layers of `key` that it has acknowledged.
+  void record_loss(SegmentKey key);
 
  private:
   void on_corruption(SegmentKey stored_key);
+  void mark_damaged(SegmentKey key);
   void on_tick();
+  void report_losses();
   void verify_next_segment();
   void verify_current_segment();
   /// Returns false if `key` needs no repair.
@@ -21,8 +29,13 @@ class Scrubber {
   const CustodyContext& context_;
   Ledger& ledger_;
   FetchQueue& fetch_queue_;
+  std::function<void()> on_damage_;
   SegmentKey cursor_;
   std::set<SegmentKey> damaged_keys_;
+  /// The recent losses. Several nodes' audits reveal the same ones.
+  std::set<SegmentKey> lost_keys_;
+  TimePoint last_loss_at_;
+  std::size_t unreported_count_ = 0;
   OperationHandle prefetch_;
   Timer timer_;
 };

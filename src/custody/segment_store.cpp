@@ -59,18 +59,16 @@ void SegmentStore::load_index() {
     });
     if (!reader.is_complete()) corrupt_keys.push_back(key);
   });
-  for (const SegmentKey key : corrupt_keys) {
-    update_entry(key, [&](Entry& entry) { entry.part_sizes = measure_parts(key); });
-  }
+  for (const SegmentKey key : corrupt_keys) reindex_segment(key);
 }
 
-SegmentStore::PartSizes SegmentStore::measure_parts(SegmentKey key) {
+void SegmentStore::reindex_segment(SegmentKey key) {
   PartSizes sizes{};
   for (unsigned part = 0; part < kPartCount; ++part) {
     const auto value = environment_.storage.read_value(make_part_key(key, part));
     if (value) sizes[part] = measure_value(*value);
   }
-  return sizes;
+  update_entry(key, [&](Entry& entry) { entry.part_sizes = sizes; });
 }
 
 SegmentStore::PartSizes SegmentStore::get_part_sizes(SegmentKey key) const {

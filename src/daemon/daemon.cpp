@@ -1,5 +1,7 @@
 #include "daemon/daemon.hpp"
 
+#include <spdlog/spdlog.h>
+
 #include <boost/asio/signal_set.hpp>
 
 #include "control/request_handler.hpp"
@@ -12,6 +14,13 @@
 #include "runtime/wall_clock.hpp"
 
 namespace ridgecast {
+
+class LoggingObserver final : public NodeObserver {
+ public:
+  void on_custody_lost(std::size_t segment_count) override {
+    spdlog::error("the disk has lost {} segments in custody; fetching them again", segment_count);
+  }
+};
 
 /// The members are in order of dependency, so the services end before the node, and the node
 /// before its devices and disk.
@@ -64,7 +73,7 @@ struct Daemon::Parts {
   }
 
   SystemRandom random;
-  NodeObserver observer;
+  LoggingObserver observer;
   DiskStorage storage;
   Environment environment;
   std::vector<std::unique_ptr<LinkDevice>> devices;

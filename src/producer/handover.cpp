@@ -62,6 +62,32 @@ void Handover::save_publication(const StreamPtr& stream,
   });
 }
 
+bool Handover::confirm_publication(StreamId id, const Certificate& publisher) {
+  const auto found = std::ranges::find(saved_streams_, id, &Stream::id);
+  if (found == saved_streams_.end() || !is_playable(id)) return false;
+  const Stream& stream = **found;
+  if (!stream.segment_count || !std::ranges::equal(stream.publisher->packet, publisher.packet)) {
+    return false;
+  }
+  for (SegmentNumber segment = 0; segment < *stream.segment_count && !stream.cut; ++segment) {
+    if (context_.store.get_layer_count({id, segment}) < stream.layer_kbps.size()) return false;
+  }
+  add_segments(stream, 0, *stream.segment_count);
+  for (const auto& item : custody::get_stream_range(ledger_.get_obligations(), id)) {
+    replicator_.discard_receipts(item.first);
+  }
+  return true;
+}
+
+bool Handover::has_backlog(StreamId stream) const {
+  return std::ranges::any_of(custody::get_stream_range(ledger_.get_obligations(), stream),
+                             [](const auto& item) { return !item.second.is_handed_over; });
+}
+
+bool Handover::is_playable(StreamId stream) const {
+  return context_.directory.find_stream(stream) && !context_.directory.is_custody_ended(stream);
+}
+
 void Handover::write_publication(const StreamPtr& stream) {
   Storage& storage = context_.environment.storage;
   std::erase_if(saved_streams_, [&](const StreamPtr& saved) { return saved->id == stream->id; });
@@ -69,9 +95,11 @@ void Handover::write_publication(const StreamPtr& stream) {
   std::erase_if(saved_streams_, [&](const StreamPtr& saved) {
     const bool may_grow = !saved->segment_count &&
                           saved->version == context_.directory.get_highest_version(saved->name);
-    if (saved_count < kRememberedPublicationCount || may_grow ||
-        custody::get_stream_range(ledger_.get_obligations(), saved->id)) {
+    if (saved_count < kRememberedPublicationCount || may_grow || has_backlog(saved->id)) {
       return false;
+    }
+    while (const auto remaining = custody::get_stream_range(ledger_.get_obligations(), saved->id)) {
+      ledger_.erase_obligation(remaining.front().first);
     }
     storage.erase_value(make_storage_key(kPublicationPrefix, saved->id));
     --saved_count;
@@ -85,7 +113,9 @@ void Handover::write_publication(const StreamPtr& stream) {
 PublicationStatus Handover::get_status(const StreamPtr& stream, SegmentNumber segment_count,
                                        bool is_finished) const {
   PublicationStatus status{.stream = stream, .segment_count = segment_count};
-  if (context_.directory.is_custody_ended(stream->id) ||
+  const auto record = context_.directory.find_stream(stream->id);
+  if ((!record && record.error().code == ErrorCode::withdrawn) ||
+      context_.directory.is_custody_ended(stream->id) ||
       context_.trust.is_revoked(stream->publisher->public_key.get_id())) {
     status.error = {ErrorCode::withdrawn,
                     stream->name.to_uri() + " was withdrawn, has expired or has a revoked key"};
@@ -95,6 +125,7 @@ PublicationStatus Handover::get_status(const StreamPtr& stream, SegmentNumber se
   status.min_copy_count = segment_count > 0 ? kCustodyCopyCount : 0;
   for (const auto& [key, obligation] :
        custody::get_stream_range(ledger_.get_obligations(), stream->id)) {
+    if (obligation.is_handed_over) continue;
     --status.fully_acknowledged_count;
     if (replicator_.count_copies(obligation, 1) < kCustodyCopyCount) {
       --status.base_acknowledged_count;
@@ -103,7 +134,8 @@ PublicationStatus Handover::get_status(const StreamPtr& stream, SegmentNumber se
                                      replicator_.count_copies(obligation, obligation.layer_count));
     status.backlog_bytes += context_.store.get_segment_bytes(obligation.stored_key);
   }
-  status.is_safe_to_leave = is_finished && status.fully_acknowledged_count == segment_count;
+  status.is_safe_to_leave =
+      is_finished && status.fully_acknowledged_count == segment_count && is_playable(stream->id);
   return status;
 }
 

@@ -15,6 +15,8 @@ class Handover {
   void add_segments(const Stream& stream, SegmentNumber first, SegmentNumber count);
   /// Makes `stream` and the segments added so far durable. A restart announces it again.
   void save_publication(const StreamPtr& stream, std::function<void(const Result<>&)> on_saved);
+  /// See Producer::confirm_publication().
+  bool confirm_publication(StreamId id, const Certificate& publisher);
   void discard_segments(StreamId stream) { ledger_.release_stream(stream); }
 
   /// `is_finished` tells whether all the segments of `stream`, `segment_count`, have been added.
@@ -25,6 +27,8 @@ class Handover {
 
  private:
   void load_publications();
+  bool has_backlog(StreamId stream) const;
+  bool is_playable(StreamId stream) const;
   void write_publication(const StreamPtr& stream);
 
   const CustodyContext& context_;

@@ -55,6 +55,10 @@ class NodeProducer final : public Producer {
     return std::make_unique<PublicationHandle>(writer);
   }
 
+  bool confirm_publication(StreamId id, const Certificate& publisher) override {
+    return handover_.confirm_publication(id, publisher);
+  }
+
   std::vector<PublicationStatus> list_publications() const override {
     std::vector<PublicationStatus> statuses = handover_.list_saved_publications();
     for (const auto& writer : lock_writers()) {

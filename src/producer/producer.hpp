@@ -14,7 +14,7 @@ struct PublicationStatus {
   /// The fewest acknowledged copies of any layer of any segment.
   unsigned min_copy_count = 0;
   std::uint64_t backlog_bytes = 0;
-  /// The publication is finished and fully acknowledged.
+  /// The publication is finished, playable and fully acknowledged.
   bool is_safe_to_leave = false;
   /// Why the publication has ended without success.
   std::optional<Error> error;
@@ -50,6 +50,9 @@ class Producer {
  public:
   virtual ~Producer() = default;
   virtual Result<std::unique_ptr<Publication>> start_publication(PublishRequest request) = 0;
+  /// Makes poles acknowledge the finished publication `id` again. Returns false unless it is
+  /// playable, `publisher` signed it and this node still has its segments.
+  virtual bool confirm_publication(StreamId id, const Certificate& publisher) = 0;
   /// Returns the publications of this node, those recovered from its disk included.
   virtual std::vector<PublicationStatus> list_publications() const = 0;
 };

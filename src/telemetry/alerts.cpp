@@ -23,6 +23,11 @@ void append_alerts(std::vector<Alert>& alerts, NodeId pole, const PoleReport& re
       alerts.push_back({pole, false, fmt::format("Custody store {}% full. Add storage.", used)});
     }
   }
+  if (report.lost_segment_count > 0) {
+    alerts.push_back(
+        {pole, false,
+         fmt::format("Disk lost {} segments. Check the SD card.", report.lost_segment_count)});
+  }
   if (report.loss_percent >= kHighLossPercent) {
     alerts.push_back(
         {pole, false,

@@ -55,6 +55,7 @@ struct PoleReport {
   std::uint64_t cache_limit_bytes = 0;
   std::uint64_t custody_used_bytes = 0;
   std::uint64_t custody_limit_bytes = 0;
+  std::uint32_t lost_segment_count = 0;  ///< Since the pole started.
   std::vector<LinkReport> links;
   std::vector<LostPole> lost_poles;
 
@@ -64,7 +65,7 @@ BOOST_DESCRIBE_STRUCT(PoleReport, (),
                       (position, battery_percent, backbone_busy_percent, access_busy_percent,
                        loss_percent, viewer_count, min_layer_count, max_layer_count,
                        cache_used_bytes, cache_limit_bytes, custody_used_bytes, custody_limit_bytes,
-                       links, lost_poles))
+                       lost_segment_count, links, lost_poles))
 
 /// The content of a report's Data packet. Carrying the signer's certificate costs less airtime than
 /// fetching it would.

@@ -31,6 +31,7 @@ PoleReport PoleSampler::sample_pole(const std::vector<StreamPtr>& live_streams) 
                     .custody_limit_bytes = node_.get_config().custody_bytes,
                     .lost_poles = roster_.list_lost_poles(node_.get_router().list_routes())};
   report.viewer_count = usage.viewer_count + details_.count_browser_viewers();
+  report.lost_segment_count = node_.get_environment().counters.get_value(kLostSegmentCounter);
   if (const auto level = node_.get_battery_level()) report.battery_percent = to_percent(*level);
   sample_radios(report);
   sample_links(report);

@@ -1,5 +1,7 @@
 #include "media/transfer/clip_publisher.hpp"
 
+#include <nlohmann/json.hpp>
+
 namespace ridgecast::media {
 namespace {
 
@@ -30,17 +32,26 @@ std::optional<PublicationStatus> find_publication(control::Client& client,
 
 PublicationStatus publish_clip(PublisherConnection& connection,
                                const StreamDescription& description, ClipSpool* spool) {
+  std::optional<StreamId> awaited_id;
   return connection.wait_for_custody([&](control::Client& client) {
     if (!connection.has_publication()) {
+      // Until then the daemon cannot tell whether an earlier version is still playable.
+      if (client.get_status().at("is_ready") == false) return PublicationStatus{};
       const auto existing = find_publication(client, description, connection.has_retention());
-      if (existing) return *existing;
+      if (existing && (!existing->stream || existing->stream->id == awaited_id)) return *existing;
+      if (existing && connection.confirm_publication(existing->stream->id)) {
+        awaited_id = existing->stream->id;
+        return PublicationStatus{.segment_count = existing->segment_count};
+      }
       connection.start_publication(description);
       if (spool != nullptr) {
         spool->read_segments(std::bind_front(&control::Client::append_segment, &client));
       }
       client.finish_publication(description.duration);
     }
-    return client.get_publication_status();
+    PublicationStatus status = client.get_publication_status();
+    if (status.stream) awaited_id = status.stream->id;
+    return status;
   });
 }
 

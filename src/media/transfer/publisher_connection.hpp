@@ -27,6 +27,10 @@ class PublisherConnection {
   bool has_retention() const { return settings_.retention.has_value(); }
   /// Must be called inside try_calls().
   void start_publication(const StreamDescription& description);
+  /// Must be called inside try_calls(); see Producer::confirm_publication().
+  bool confirm_publication(StreamId id) {
+    return client_->confirm_publication(id, settings_.identity);
+  }
   /// Passes `status` to PublishSettings::on_status, or throws its error.
   void report_status(const PublicationStatus& status) const;
 
