@@ -1,3 +1,4 @@
+import { createHash } from "node:crypto";
 import { readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { fileURLToPath } from "node:url";
@@ -24,6 +25,22 @@ const bundleLicenses = {
   },
 };
 
+const emitServiceWorker = {
+  name: "emit-service-worker",
+  enforce: "post",
+  generateBundle(_, bundle) {
+    const assets = Object.keys(bundle).filter((file) => file.startsWith("assets/"));
+    const paths = JSON.stringify(["/", ...assets.map((file) => `/${file}`)]);
+    const hash = createHash("sha256").update(paths).update(bundle["index.html"].source);
+    const source = [
+      `const CACHE_NAME = "${hash.digest("hex")}";`,
+      `const CACHED_PATHS = ${paths};`,
+      readFileSync(resolvePath("src/attendee/service_worker.js")),
+    ].join("\n");
+    this.emitFile({ type: "asset", fileName: "service_worker.js", source });
+  },
+};
+
 /** The gateway serves NAME.gz in place of NAME, so a pole never compresses anything. */
 const precompressFiles = {
   name: "precompress-files",
@@ -35,9 +52,11 @@ const precompressFiles = {
 };
 
 export default {
-  plugins: [bundleLicenses, precompressFiles],
+  plugins: [bundleLicenses, emitServiceWorker, precompressFiles],
   build: {
     assetsInlineLimit: 0,
-    rollupOptions: { input: ["index.html", "operator.html", "poster.html"].map(resolvePath) },
+    rollupOptions: {
+      input: ["index.html", "operator.html", "poster.html", "404.html"].map(resolvePath),
+    },
   },
 };

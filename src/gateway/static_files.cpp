@@ -12,12 +12,14 @@ constexpr const char* kContentSecurityPolicy =
     "frame-ancestors 'none'";
 
 std::string get_content_type(std::string_view path) {
-  constexpr std::array<std::pair<std::string_view, const char*>, 7> kTypesByExtension{{
+  constexpr std::array<std::pair<std::string_view, const char*>, 9> kTypesByExtension{{
       {".html", "text/html; charset=utf-8"},
       {".txt", "text/plain; charset=utf-8"},
       {".js", "text/javascript"},
       {".css", "text/css"},
       {".svg", "image/svg+xml"},
+      {".png", "image/png"},
+      {".webmanifest", "application/manifest+json"},
       {".mp4", "video/mp4"},
       {".wasm", "application/wasm"},
   }};
@@ -44,14 +46,17 @@ StaticFiles::StaticFiles(const std::filesystem::path& root) {
 void StaticFiles::serve_path(http::Exchange& exchange, std::string_view path) {
   std::string file_path(path == "/" ? "/index" : path);
   if (!files_by_path_.contains(file_path)) file_path += ".html";
+  const bool is_missing = !files_by_path_.contains(file_path);
+  if (is_missing && !path.starts_with("/api/")) file_path = "/404.html";
   auto file = files_by_path_.find(file_path);
   if (file == files_by_path_.end()) {
     return send_error(exchange, {ErrorCode::not_found, fmt::format("no page at {}", path)});
   }
   // The file names under /assets/ contain a hash or a version.
   http::Response response{
+      .status = is_missing ? 404U : 200U,
       .content_type = get_content_type(file_path),
-      .cache_control = path.starts_with("/assets/") ? kImmutableCacheControl : "no-cache",
+      .cache_control = file_path.starts_with("/assets/") ? kImmutableCacheControl : "no-cache",
       .headers = {{"Content-Security-Policy", kContentSecurityPolicy},
                   {"Vary", "Accept-Encoding"}}};
   const auto compressed_file = files_by_path_.find(file_path + ".gz");

@@ -1,12 +1,15 @@
 """scripts/demo: real footage over the emulated radio, in a browser and in ffmpeg."""
 
+import time
 from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
 
 from browser import DESKTOP, open_page
-from gateway_site import FEED, decode_hls, run_demo
+from gateway_site import FEED, decode_hls, fetch_url, run_demo
+
+DEMO_DURATION_SECONDS = 1200
 
 
 @pytest.fixture(scope="module")
@@ -51,3 +54,18 @@ def test_video_continues_while_the_map_kills_a_pole(
         page.wait_for_playback(8)
         page.save_screenshot(tmp_path / "map.png")
         assert page.get_recording()["stallCount"] == 0
+
+
+def test_replays_are_dated_by_the_host_clock(demo_urls: dict[str, str]) -> None:
+    clips = fetch_url(f"{demo_urls['Watch']}api/catalog?kind=clip").parse_json()["streams"]
+    assert 0 <= time.time() - clips[0]["published_at"] < DEMO_DURATION_SECONDS
+
+
+def test_a_killed_gateway_returns_at_the_same_url(demo_urls: dict[str, str]) -> None:
+    with open_page(viewport=DESKTOP) as map_page, open_page() as page:
+        page.load_url(f"{demo_urls['Watch']}#{FEED}")
+        map_page.load_url(demo_urls["Valley map"])
+        map_page.click_element("[aria-label=pole-11]")
+        map_page.click_element("::-p-text(Kill pole)")
+        page.wait_for_text("No signal right now")
+        page.wait_for_element("[data-phase=playing]")

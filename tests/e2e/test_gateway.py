@@ -86,7 +86,7 @@ def test_the_catalogue_is_filtered_and_paged(festival: GatewaySite) -> None:
         ("/api/catalog?limit=100000", 400, "limit must be"),
         ("/api/catalog?kind=%FF", 400, "kind must be"),
         ("/api/streams/v=x", 400, "invalid component"),
-        ("/../package.json", 404, "no page"),
+        ("/api/../../package.json", 404, "no page"),
         ("/api/operator/site", 403, "operator token"),
     ],
 )

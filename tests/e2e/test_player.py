@@ -5,7 +5,7 @@ from pathlib import Path
 import pytest
 
 from browser import DESKTOP, PHONE, Page, open_page
-from gateway_site import CLIP, CLIP_TITLE, GatewaySite
+from gateway_site import CLIP, CLIP_TITLE, GatewaySite, fetch_url
 from programs import run_program
 
 
@@ -71,13 +71,33 @@ def test_unknown_name_gets_a_message(festival: GatewaySite) -> None:
         page.wait_for_text("Nothing is published under this name")
 
 
-def test_poster_codes_can_be_scanned(festival: GatewaySite, tmp_path: Path) -> None:
+def test_unknown_path_gets_a_page_that_links_to_the_player(festival: GatewaySite) -> None:
+    assert fetch_url(f"{festival.url}/../package.json").status == 404
+    with open_page() as page:
+        page.load_url(f"{festival.url}/stages/main")
+        page.wait_for_text("There is no page at this address")
+        page.click_element("a")
+        page.wait_for_text(CLIP_TITLE)
+
+
+@pytest.mark.parametrize(
+    "password, wifi_code",
+    [
+        ("", r"WIFI:T:nopass;S:Ridge\; north;;"),
+        ("mud:boots", r"WIFI:T:WPA;S:Ridge\; north;P:mud\:boots;;"),
+    ],
+)
+def test_poster_codes_can_be_scanned(
+    festival: GatewaySite, password: str, wifi_code: str, tmp_path: Path
+) -> None:
     with open_page(viewport=DESKTOP) as page:
         page.load_url(f"{festival.url}/poster")
-        page.call_method("type", "label:last-child input", "Ridge; north")
+        page.wait_for_text("is a loopback address")
+        page.call_method("type", "label:nth-child(2) input", "Ridge; north")
+        page.call_method("type", "label:nth-child(3) input", password)
         page.save_screenshot(tmp_path / "poster.png")
     codes = run_program("zbarimg", "--nodbus", "--quiet", "--raw", tmp_path / "poster.png").stdout
-    assert set(codes.splitlines()) == {f"{festival.url}/", r"WIFI:T:nopass;S:Ridge\; north;;"}
+    assert set(codes.splitlines()) == {f"{festival.url}/", wifi_code}
 
 
 def test_a_weak_wifi_link_gets_the_layers_that_fit_it(festival: GatewaySite) -> None:

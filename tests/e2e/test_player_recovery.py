@@ -3,16 +3,18 @@
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from browser import open_page
+from browser import Page, open_page
 from gateway_site import FEED, OPERATOR_TOKEN, GatewaySite, decode_hls
 from mesh import Site
-from programs import ROOT
+from programs import ROOT, wait_until
 
 START_HLS_JS = f"""const video = Object.assign(document.createElement("video"), {{muted: true}});
 const hls = new Hls({{enableWorker: false}});
 hls.loadSource("/hls{FEED}/index.m3u8");
 hls.attachMedia(document.body.appendChild(video));
 video.play()"""
+LAST_REQUESTED_SEGMENT = r"""Math.max(...performance.getEntriesByType("resource")
+  .map(entry => /(\d+)\.m4s/.exec(entry.name)?.[1] ?? 0))"""
 
 
 def test_every_player_follows_a_restarted_camera(site: Site) -> None:
@@ -35,6 +37,7 @@ def test_every_player_follows_a_restarted_camera(site: Site) -> None:
 
         page.wait_for_script("recording.position < 8")
         page.wait_for_playback(2)
+        page.wait_for_text("4 of 4 layers")
         stock_page.wait_for_script(f"recording.position > {old_end_position + 4}")
         assert ffmpeg.result() == (720, 1200)
 
@@ -48,10 +51,46 @@ def test_an_outage_shows_a_message_and_ends_by_itself(site: Site, tmp_path: Path
         for pole in festival.poles[1:]:
             pole.kill()
             page.wait_for_text("No signal right now")
+            assert page.evaluate_script("!document.querySelector('.controls .live')")
             page.save_screenshot(tmp_path / "outage.png")
             pole.start()
             page.wait_for_playback(2)
             page.wait_for_element("[data-phase=playing]")
+            wait_until(lambda: measure_live_delay(festival, page) < 8, "a live delay below 8 s")
+
+
+def measure_live_delay(festival: GatewaySite, page: Page) -> float:
+    """Waits for the next publication, when the end of the published video is the present."""
+    segment_count: int = festival.describe_stream(FEED)["published_segment_count"] + 1
+    festival.wait_for_segments(segment_count)
+    return 2 * segment_count - float(page.get_recording()["position"])
+
+
+def test_a_paused_viewer_keeps_the_position_while_the_feed_restarts_and_ends(site: Site) -> None:
+    festival = GatewaySite(site)
+    camera = festival.start_camera()
+    with open_page() as page:
+        page.load_url(f"{festival.url}/#{FEED}")
+        page.wait_for_playback(2)
+        # This is what a lock screen or a headset does.
+        page.evaluate_script("window.video = document.querySelector('video'); video.pause()")
+        page.wait_for_element("[aria-label='Return to live']")
+        position = page.evaluate_script("video.currentTime")
+        festival.wait_for_segments(int(position / 2) + 8)
+        assert page.evaluate_script(LAST_REQUESTED_SEGMENT) <= position / 2 + 4
+
+        camera.kill()
+        camera = festival.start_camera()
+        page.wait_for_script("/^\\d/.test(document.querySelector('.position-label').textContent)")
+        page.wait_for_script(f"Math.abs(video.currentTime - {position}) < 0.1")
+        page.click_element("[aria-label=Play]")
+        page.wait_for_script(f"recording.position > {position + 1}")
+
+        page.click_element("[aria-label='Return to live']")
+        page.wait_for_element(".controls .live")
+        camera.terminate()
+        page.wait_for_text("This live feed has ended")
+        page.wait_for_text("No stage is live right now")
 
 
 def test_the_map_needs_the_token_and_names_the_pole_to_visit(site: Site, tmp_path: Path) -> None:

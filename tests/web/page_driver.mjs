@@ -1,5 +1,6 @@
 // Drives one page for tests/e2e/browser.py. Each input line is a JSON array: the name of a method
-// of Puppeteer's Page, then its arguments. Each output line has its result or its error.
+// of Puppeteer's Page, such as "goto" or "mouse.move", then its arguments. Each output line has its
+// result or its error.
 import { createInterface } from "node:readline";
 import { launchBrowser } from "./browser.mjs";
 
@@ -10,8 +11,9 @@ try {
   const pageErrors = [];
   page.on("pageerror", (error) => pageErrors.push(`uncaught in the page: ${error.message}`));
   for await (const line of createInterface({ input: process.stdin })) {
-    const [method, ...parameters] = JSON.parse(line);
-    const reply = await page[method](...parameters).then(
+    const [path, ...parameters] = JSON.parse(line);
+    const [method, member] = path.split(".").reverse();
+    const reply = await (member ? page[member] : page)[method](...parameters).then(
       (result) => ({ result: method === "evaluate" ? result : null, error: pageErrors.shift() }),
       (error) => ({ error: error.message }),
     );

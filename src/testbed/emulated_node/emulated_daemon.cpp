@@ -43,7 +43,10 @@ class EmulatedDaemon final : EventSink {
                 {.device_factories = create_device_factories(settings),
                  .strategy = get_or_throw(create_strategy(settings.strategy)),
                  .observer = &recorder_,
-                 .read_wall_clock = [this] { return recorder_.read_wall_clock(); }}),
+                 .read_wall_clock =
+                     [this, start = settings.workload.wall_clock_start] {
+                       return recorder_.read_wall_clock(start);
+                     }}),
         workload_(settings.workload, daemon_.get_node(), recorder_, digest_cache_),
         report_timer_(loop.get_scheduler(), [this] { send_reports(); }) {
     report_timer_.start_after(

@@ -2,6 +2,7 @@
 
 #include <boost/asio/signal_set.hpp>
 
+#include "runtime/wall_clock.hpp"
 #include "testbed/emulated_node/lag_histogram.hpp"
 #include "testbed/emulator/fault_listener.hpp"
 #include "testbed/emulator/host_limits.hpp"
@@ -241,7 +242,10 @@ void run_emulation(const SitePlan& plan, const RunOptions& options,
                    const EmulatorOptions& emulator_options) {
   check_gateway_labels(plan, emulator_options);
   reserve_host_resources(plan.nodes.size());
-  Emulation(plan, options, emulator_options).run_to_end();
+  // Real browsers compare publication times with their own clocks.
+  SitePlan dated_plan = plan;
+  dated_plan.wall_clock_start = read_wall_clock();
+  Emulation(dated_plan, options, emulator_options).run_to_end();
 }
 
 }  // namespace ridgecast::testbed

@@ -94,6 +94,8 @@ struct SitePlan {
   std::vector<NodeIndex> probe_relays;
   /// Filled by encode_footage(), and not part of a history.
   std::map<VideoInput, Footage> footage;
+  /// The Unix time at which the run starts. It is not part of a history.
+  Duration wall_clock_start = std::chrono::seconds(1'800'000'000);
 
   const PlannedGroup& get_group(const PlannedNode& phone) const {
     return *std::ranges::find(groups, phone.group, &PlannedGroup::name);

@@ -35,7 +35,10 @@ struct SimulatedNode::PoweredState {
                     .random = owner.random_,
                     .storage = owner.storage_,
                     .observer = recorder,
-                    .read_wall_clock = [this] { return recorder.read_wall_clock(); },
+                    .read_wall_clock =
+                        [this, start = owner.workload_spec_.wall_clock_start] {
+                          return recorder.read_wall_clock(start);
+                        },
                     .interner = &owner.services_.interner},
         node(owner.config_, environment, create_devices(owner), owner.services_.strategy),
         workload(owner.workload_spec_, node, recorder, owner.services_.digest_cache) {}

@@ -4,8 +4,9 @@
 
 namespace ridgecast::testbed {
 
-std::chrono::seconds NodeRecorder::read_wall_clock() const {
-  return kWallClockStart + std::chrono::floor<std::chrono::seconds>(get_run_time() + clock_offset_);
+std::chrono::seconds NodeRecorder::read_wall_clock(Duration wall_clock_start) const {
+  return std::chrono::floor<std::chrono::seconds>(wall_clock_start + get_run_time() +
+                                                  clock_offset_);
 }
 
 void NodeRecorder::on_request_started(std::uint64_t request_id, TimePoint deadline) {

@@ -24,7 +24,7 @@ class NodeRecorder final : public NodeObserver {
   }
 
   /// For Environment::read_wall_clock. It includes the offset of `skew` faults.
-  std::chrono::seconds read_wall_clock() const;
+  std::chrono::seconds read_wall_clock(Duration wall_clock_start) const;
   void set_clock_offset(Duration offset) { clock_offset_ = offset; }
 
   void on_request_started(std::uint64_t request_id, TimePoint deadline) override;
@@ -32,9 +32,6 @@ class NodeRecorder final : public NodeObserver {
   void on_layers_requested(SegmentKey key, unsigned layer_count) override;
   void on_base_layer_dropped(const BaseLayerDrop& drop) override;
   void on_custody_acknowledged(SegmentKey key, unsigned layer, NodeId custodian) override;
-
-  /// The Unix time at which every run starts.
-  static constexpr std::chrono::seconds kWallClockStart{1'800'000'000};
 
  private:
   NodeIndex node_;

@@ -73,6 +73,7 @@ WorkloadSpec create_workload_spec(const SitePlan& plan, NodeIndex node) {
       spec.power_loss_times.push_back(fault.period.start);
     }
   }
+  spec.wall_clock_start = plan.wall_clock_start;
   std::ranges::sort(spec.power_loss_times);
   return spec;
 }
@@ -84,8 +85,8 @@ std::optional<Duration> WorkloadSpec::find_last_power_loss(Duration time) const 
 
 std::vector<NodeConfig> create_node_configs(const SitePlan& plan) {
   SeededRandom random(derive_seed(plan.settings.seed, "site key"));
-  const Identity site =
-      create_site_identity(choose_site_prefix(plan), NodeRecorder::kWallClockStart, random);
+  const Identity site = create_site_identity(
+      choose_site_prefix(plan), std::chrono::floor<SiteTime>(plan.wall_clock_start), random);
   std::vector<NodeConfig> configs;
   configs.reserve(plan.nodes.size());
   for (NodeIndex node = 0; node < plan.nodes.size(); ++node) {

@@ -23,13 +23,15 @@ struct WorkloadSpec {
   std::optional<PlannedGroup> viewer;
   bool is_clip_probe = false;
   bool is_browser_gateway = false;
+  Duration wall_clock_start{};
 
   /// Returns the latest of `power_loss_times` before `time`.
   std::optional<Duration> find_last_power_loss(Duration time) const;
 };
 BOOST_DESCRIBE_STRUCT(WorkloadSpec, (),
                       (node, seed, duration, layer_kbps, size_jitter, publications,
-                       power_loss_times, viewer, is_clip_probe, is_browser_gateway))
+                       power_loss_times, viewer, is_clip_probe, is_browser_gateway,
+                       wall_clock_start))
 
 /// An instruction from the RunDirector to one node's workload. Absent members change nothing.
 struct WorkloadCommand {

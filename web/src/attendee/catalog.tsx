@@ -6,7 +6,7 @@ import { Thumbnail } from "./thumbnail";
 
 const BROWSING_REFRESH_MS = 3000;
 const WATCHING_REFRESH_MS = 15_000;
-const MAX_STAGE_COUNT = 32;
+const MAX_STAGE_COUNT = 100;
 const REPLAY_PAGE_SIZE = 12;
 
 function StreamCard({ stream, selectedName }: { stream: Stream; selectedName?: string }) {
@@ -70,18 +70,22 @@ export function Catalog({ selectedName }: { selectedName?: string }) {
   const renderCard = (stream: Stream) => (
     <StreamCard key={stream.name} stream={stream} selectedName={selectedName} />
   );
+  const liveStages = stages.value?.streams.filter(isLive);
+  const endedStages = stages.value?.streams.filter((stream) => !isLive(stream)) ?? [];
   return (
     <nav class="catalog">
       {stages.error !== undefined && (
         <p class="notice">The festival network is out of reach. Reconnecting…</p>
       )}
       <h2>Live now</h2>
-      <div class="stages">{stages.value?.streams.map(renderCard)}</div>
-      {stages.value?.total_count === 0 && <p class="secondary">No stage is live yet.</p>}
+      <div class="stages">{liveStages?.map(renderCard)}</div>
+      {liveStages?.length === 0 && <p class="secondary">No stage is live right now.</p>}
       <h2>Newest replays</h2>
       <div class="replays">{replays.value?.streams.map(renderCard)}</div>
       {replays.value?.total_count === 0 && <p class="secondary">No replays yet.</p>}
       <Pager offset={offset} totalCount={replays.value?.total_count ?? 0} onChange={setOffset} />
+      {endedStages.length > 0 && <h2>Earlier on stage</h2>}
+      <div class="replays">{endedStages.map(renderCard)}</div>
     </nav>
   );
 }

@@ -8,13 +8,13 @@ import "./attendee.css";
 
 function AttendeePage({ name }: { name?: string }) {
   return (
-    <>
+    <div class={name && "watching"}>
       <Header>
         <span class="secondary">No internet needed</span>
       </Header>
-      <main class={name && "watching"}>
+      <main>
         {name ? (
-          <Player name={name} />
+          <Player key={name} name={name} />
         ) : (
           <section class="hero">
             <h1>Every stage, wherever you stand.</h1>
@@ -23,7 +23,7 @@ function AttendeePage({ name }: { name?: string }) {
         )}
         <Catalog selectedName={name} />
       </main>
-    </>
+    </div>
   );
 }
 
@@ -37,3 +37,5 @@ addEventListener("hashchange", renderPage);
 renderPage();
 // The probe has finished by the time of the first tap.
 void canDecodeNatively();
+// Browsers offer service workers only under HTTPS. A failed registration is repeated at the next visit.
+navigator.serviceWorker?.register("/service_worker.js").catch(console.warn);

@@ -17,6 +17,8 @@ export interface Stream {
 
 export interface ResolvedStream extends Stream {
   published_segment_count: number;
+  /** How many seconds the camera of a running feed has captured. */
+  live_position?: number;
 }
 
 export interface CatalogPage {
@@ -29,6 +31,8 @@ export class GatewayError extends Error {
   constructor(
     readonly code: string,
     message: string,
+    /** From the Retry-After header; 0 without one. */
+    readonly retryAfterMs: number,
   ) {
     super(message);
   }
@@ -44,31 +48,59 @@ function parseJson<Value>(body: ArrayBuffer): Value {
 
 export interface Timeouts {
   headerMs?: number;
+  /** The longest silence within the body. */
+  idleMs?: number;
   totalMs?: number;
+}
+
+/** Calls `onProgress` before each wait for more of the body. */
+async function readBody(response: Response, onProgress: () => void): Promise<ArrayBuffer> {
+  const reader = response.body!.getReader();
+  const chunks = [];
+  for (;;) {
+    onProgress();
+    const { value } = await reader.read();
+    if (!value) return joinBytes(chunks).buffer;
+    chunks.push(value);
+  }
+}
+
+export function joinBytes(parts: Uint8Array[]): Uint8Array<ArrayBuffer> {
+  const bytes = new Uint8Array(parts.reduce((size, part) => size + part.length, 0));
+  let offset = 0;
+  for (const part of parts) {
+    bytes.set(part, offset);
+    offset += part.length;
+  }
+  return bytes;
 }
 
 export async function fetchBytes(
   url: string,
   options: RequestInit = {},
-  { headerMs = REQUEST_TIMEOUT_MS, totalMs = REQUEST_TIMEOUT_MS }: Timeouts = {},
+  { headerMs = REQUEST_TIMEOUT_MS, totalMs = REQUEST_TIMEOUT_MS, idleMs = totalMs }: Timeouts = {},
 ) {
   // AbortSignal.any() would do this, but Safari has it only from 17.4.
   const request = new AbortController();
   const abortRequest = () => request.abort();
-  const headerTimer = setTimeout(abortRequest, headerMs);
+  let idleTimer = setTimeout(abortRequest, headerMs);
   const totalTimer = setTimeout(abortRequest, totalMs);
   options.signal?.addEventListener("abort", abortRequest);
   try {
     const response = await fetch(url, { ...options, signal: request.signal });
-    clearTimeout(headerTimer);
     const headersReceivedAt = performance.now();
-    const body = await response.arrayBuffer();
+    const body = await readBody(response, () => {
+      clearTimeout(idleTimer);
+      idleTimer = setTimeout(abortRequest, idleMs);
+    });
     options.signal?.throwIfAborted();
     const transferMs = performance.now() - headersReceivedAt;
     if (response.ok) return { body, headers: response.headers, transferMs };
     const { error } = parseJson<{ error: { code: string; message: string } }>(body);
-    throw new GatewayError(error.code, error.message);
+    const retryAfterMs = 1000 * Number(response.headers.get("Retry-After"));
+    throw new GatewayError(error.code, error.message, retryAfterMs);
   } finally {
+    clearTimeout(idleTimer);
     clearTimeout(totalTimer);
     options.signal?.removeEventListener("abort", abortRequest);
   }
@@ -88,4 +120,14 @@ export function getMediaUrl(stream: Stream, fileName: string): string {
 
 export function isLive(stream: Stream): boolean {
   return stream.segment_count === null;
+}
+
+export function getLivePosition(stream: ResolvedStream): number {
+  return stream.live_position ?? (stream.published_segment_count + 0.5) * SEGMENT_SECONDS;
+}
+
+/** Returns the live `stream` as if it had ended after its published segments. */
+export function toEndedStream(stream: ResolvedStream): ResolvedStream {
+  const duration = stream.published_segment_count * SEGMENT_SECONDS;
+  return { ...stream, segment_count: stream.published_segment_count, duration };
 }

@@ -1,5 +1,7 @@
 import type { Stream } from "./api";
 
+const MAX_CLOCK_SKEW_MINUTES = 2;
+
 /** Returns the title of `stream` or, if it has none, the last component of its name. */
 export function formatTitle(stream: Stream): string {
   // Unlike decodeURIComponent(), URLSearchParams accepts bytes that are not UTF-8.
@@ -14,9 +16,11 @@ export function formatDuration(seconds: number): string {
   return hours > 0 ? `${hours}:${minutesAndSeconds}` : minutesAndSeconds.replace(/^0/, "");
 }
 
+/** Returns "" for a time that is unset or in the future, which means a wrong clock. */
 export function formatAge(unixSeconds: number): string {
   const minutes = Math.floor((Date.now() / 1000 - unixSeconds) / 60);
   const format = new Intl.RelativeTimeFormat("en");
+  if (unixSeconds === 0 || minutes < -MAX_CLOCK_SKEW_MINUTES) return "";
   if (minutes < 1) return "Just now";
   if (minutes < 60) return format.format(-minutes, "minute");
   if (minutes < 24 * 60) return format.format(-Math.floor(minutes / 60), "hour");

@@ -11,7 +11,8 @@ const PROBE_POSITION = 0.15;
 /** Resolves to true if `sink` shows the top layer of an inter frame, in the right colour. */
 async function decodeProbe(sink: MseSink, probe: ArrayBuffer): Promise<boolean> {
   const video = sink.element;
-  await Promise.all([waitForEvent(video, "loadedmetadata"), sink.openStream(probe)]);
+  // WebKitGTK fails a seek that precedes the first decoded frame.
+  await Promise.all([waitForEvent(video, "loadeddata"), sink.openStream(probe, "video")]);
   sink.endStream();
   video.currentTime = PROBE_POSITION;
   await waitForEvent(video, "seeked");

@@ -1,3 +1,6 @@
+/** "video" includes the sound. */
+export type MediaType = "video" | "audio";
+
 /**
  * Decodes and presents fMP4 segments. Positions are seconds on the timeline of the stream. Calls of
  * the asynchronous methods must not overlap.
@@ -7,7 +10,7 @@ export interface MediaSink {
   /** The most layers that this sink can decode in real time. */
   readonly maxLayerCount: number;
   /** Starts a new timeline. */
-  openStream(initSegment: ArrayBuffer): Promise<void>;
+  openStream(initSegment: ArrayBuffer, mediaType: MediaType): Promise<void>;
   /** Discards all media. The next appended segment contains `position`. */
   seekTo(position: number): Promise<void>;
   /** Rejects if the media cannot be decoded. */

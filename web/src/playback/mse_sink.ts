@@ -1,13 +1,20 @@
 import { MAX_LAYER_COUNT } from "../common/api";
 import { waitForEvent } from "../common/async";
-import type { MediaSink, SinkStatus } from "./media_sink";
+import type { MediaSink, MediaType, SinkStatus } from "./media_sink";
 
-const MIME_TYPE = 'video/mp4; codecs="vp09.00.31.08,opus"';
 const BACK_BUFFER_SECONDS = 10;
 
 type MediaSourceClasses = Partial<Record<"MediaSource" | "ManagedMediaSource", typeof MediaSource>>;
 const classes: MediaSourceClasses = window;
 const MediaSourceClass = classes.MediaSource ?? classes.ManagedMediaSource;
+
+function findMimeType(mediaType: MediaType): string | undefined {
+  const videoCodec = mediaType === "video" ? "vp09.00.31.08," : "";
+  // Safari accepts only the name of the MP4 sample entry, "Opus", and WebKitGTK only "opus".
+  return ["Opus", "opus"]
+    .map((audioCodec) => `${mediaType}/mp4; codecs="${videoCodec}${audioCodec}"`)
+    .find((type) => MediaSourceClass?.isTypeSupported(type));
+}
 
 /** Plays through the browser's own decoders, with Media Source Extensions. */
 export class MseSink implements MediaSink {
@@ -20,11 +27,12 @@ export class MseSink implements MediaSink {
   #isPaused = false;
 
   static isSupported(): boolean {
-    return MediaSourceClass?.isTypeSupported(MIME_TYPE) ?? false;
+    return findMimeType("video") !== undefined;
   }
 
   constructor() {
     this.element.playsInline = true;
+    this.element.preload = "auto";
     // Safari opens a ManagedMediaSource only if AirPlay is disabled.
     this.element.disableRemotePlayback = true;
     // The operating system pauses and resumes too, such as for a phone call.
@@ -33,13 +41,13 @@ export class MseSink implements MediaSink {
     };
   }
 
-  async openStream(initSegment: ArrayBuffer): Promise<void> {
+  async openStream(initSegment: ArrayBuffer, mediaType: MediaType): Promise<void> {
     this.#source = new MediaSourceClass!();
     this.element.src = URL.createObjectURL(this.#source);
     await waitForEvent(this.#source, "sourceopen");
     URL.revokeObjectURL(this.element.src);
     this.#source.duration = Infinity;
-    this.#buffer = this.#source.addSourceBuffer(MIME_TYPE);
+    this.#buffer = this.#source.addSourceBuffer(findMimeType(mediaType)!);
     await this.#appendBytes(initSegment);
   }
 
@@ -51,7 +59,10 @@ export class MseSink implements MediaSink {
   async appendSegment(segment: ArrayBuffer): Promise<void> {
     await this.#appendBytes(segment);
     if (this.#pendingPosition !== undefined) {
-      this.element.currentTime = this.#pendingPosition;
+      // WebKitGTK can hang in a seek that arrives while it decodes its first frame.
+      if (this.element.currentTime !== this.#pendingPosition) {
+        this.element.currentTime = this.#pendingPosition;
+      }
       this.#pendingPosition = undefined;
       this.setPaused(this.#isPaused);
     } else if (this.element.currentTime > BACK_BUFFER_SECONDS) {

@@ -1,117 +1,125 @@
-import {
-  fetchBytes,
-  getMediaUrl,
-  hasErrorCode,
-  SEGMENT_SECONDS,
-  type Stream,
-  type Timeouts,
-} from "../common/api";
+import { SEGMENT_SECONDS, type Stream } from "../common/api";
 import { sleep } from "../common/async";
-import { LinkEstimator } from "./link_estimator";
 import type { MediaSink } from "./media_sink";
+import { SegmentFetcher } from "./segment_fetcher";
 
 const MAX_BUFFER_SECONDS = 8;
-/** The gateway stops waiting for enhancement layers when this much video remains buffered. */
-const MIN_BUFFER_SECONDS = 1.2;
-/** With this much left, an unfinished request is replaced by one for the base layer alone. */
-const FALLBACK_BUFFER_SECONDS = 0.7;
-/** Short, because a connection ends without notice when the phone moves to another pole. */
-const BASE_TIMEOUTS: Timeouts = { headerMs: 4000 };
-const RETRY_INTERVAL_MS = 400;
 const IDLE_DELAY_MS = 100;
+
+export interface LoaderCallbacks {
+  /** Returns the newest description. */
+  getStream(): Stream;
+  onLivePosition(livePosition: number): void;
+  /** Gets errors that no retry can fix. */
+  onFailure(error: unknown): void;
+}
 
 /** Keeps the buffer of a sink filled with the segments of one version of a stream. */
 export class SegmentLoader {
-  maxLayerCount: number;
   /** The layer count of each buffered segment, by segment number. */
   readonly #layerCounts = new Map<number, number>();
-  readonly #link = new LinkEstimator();
-  #openVersion?: string;
+  readonly #videoFetcher: SegmentFetcher;
+  #fetcher: SegmentFetcher;
+  #openTimeline?: string;
   #currentRun = new AbortController();
   #runQueue = Promise.resolve();
 
-  /** `getStream` returns the newest description. `onFailure` gets errors that no retry can fix. */
   constructor(
     private readonly sink: MediaSink,
-    private readonly getStream: () => Stream,
-    private readonly onFailure: (error: unknown) => void,
+    private readonly callbacks: LoaderCallbacks,
   ) {
-    this.maxLayerCount = sink.maxLayerCount;
+    this.#fetcher = this.#videoFetcher = new SegmentFetcher("video", sink.maxLayerCount);
   }
 
   loadFrom(position: number): void {
     this.stopLoading();
     const { signal } = (this.#currentRun = new AbortController());
     this.#runQueue = this.#runQueue
-      .then(() => this.#loadSegments(position, signal))
+      .then(() => this.#loadSegments(this.#fetcher, position, signal))
       .catch((error: unknown) => {
-        if (!signal.aborted) this.onFailure(error);
+        if (!signal.aborted) this.callbacks.onFailure(error);
       });
+  }
+
+  /** Makes the next loadFrom() play sound only, until the pole accepts a request for video. */
+  selectSoundOnly(): void {
+    this.#fetcher = new SegmentFetcher("audio");
+  }
+
+  isSoundOnly(): boolean {
+    return this.#fetcher !== this.#videoFetcher;
+  }
+
+  isRefused(): boolean {
+    return this.#fetcher.isRefused;
   }
 
   stopLoading(): void {
     this.#currentRun.abort();
   }
 
-  /** Returns 0 if no segment is buffered at `position`. */
-  getLayerCount(position: number): number {
-    return this.#layerCounts.get(Math.floor(position / SEGMENT_SECONDS)) ?? 0;
+  /** Returns undefined if no segment is buffered at `position`. */
+  getLayerCount(position: number): number | undefined {
+    return this.#layerCounts.get(Math.floor(position / SEGMENT_SECONDS));
   }
 
-  async #loadSegments(position: number, signal: AbortSignal): Promise<void> {
-    const version = this.getStream().versioned_name;
-    while (version !== this.#openVersion) {
-      const response = await this.#fetchFile("init.mp4", signal);
-      if (!response) continue;
-      await this.sink.openStream(response.body);
-      this.#openVersion = version;
+  async #openStream(fetcher: SegmentFetcher, signal: AbortSignal): Promise<void> {
+    const stream = this.callbacks.getStream();
+    const timeline = `${fetcher.mediaType} ${stream.versioned_name}`;
+    while (timeline !== this.#openTimeline) {
+      signal.throwIfAborted();
+      const initSegment =
+        fetcher.canSendRequest() && (await fetcher.fetchInitSegment(stream, signal));
+      if (initSegment) {
+        await this.sink.openStream(initSegment, fetcher.mediaType);
+        this.#openTimeline = timeline;
+      } else {
+        await sleep(IDLE_DELAY_MS);
+      }
     }
+  }
+
+  async #loadSegments(fetcher: SegmentFetcher, position: number, signal: AbortSignal) {
+    await this.#openStream(fetcher, signal);
     this.#layerCounts.clear();
     await this.sink.seekTo(position);
     let segment = Math.floor(position / SEGMENT_SECONDS);
-    while (segment < (this.getStream().segment_count ?? Infinity)) {
+    while (segment < (this.callbacks.getStream().segment_count ?? Infinity)) {
       signal.throwIfAborted();
-      const bufferedSeconds = segment * SEGMENT_SECONDS - this.sink.getStatus().position;
-      if (bufferedSeconds > MAX_BUFFER_SECONDS) {
+      if (this.#getBufferMs(segment) > 1000 * MAX_BUFFER_SECONDS || !fetcher.canSendRequest()) {
         await sleep(IDLE_DELAY_MS);
-      } else if (await this.#loadSegment(segment, bufferedSeconds, signal)) {
+      } else if (await this.#loadSegment(fetcher, segment, signal)) {
         segment++;
       }
+      if (fetcher !== this.#videoFetcher) await this.#retryVideo(signal);
     }
     this.sink.endStream();
   }
 
-  async #loadSegment(segment: number, bufferedSeconds: number, signal: AbortSignal) {
-    const waitMs = Math.round(1000 * Math.max(0, bufferedSeconds - MIN_BUFFER_SECONDS));
-    const fittingLayerCount = this.#link.countFittingLayers(this.getStream().layer_kbps);
-    const layerCount = waitMs === 0 ? 1 : Math.min(this.maxLayerCount, fittingLayerCount);
-    const response = await this.#fetchFile(
-      `${segment}.m4s?layers=${layerCount}&wait_ms=${waitMs}`,
-      signal,
-      layerCount === 1
-        ? BASE_TIMEOUTS
-        : { totalMs: 1000 * (bufferedSeconds - FALLBACK_BUFFER_SECONDS) },
-    );
-    if (!response) {
-      if (layerCount > 1) this.#link.recordFailure();
-      return false;
-    }
-    this.#link.recordTransfer(response.body.byteLength, response.transferMs);
-    this.#layerCounts.set(segment, Number(response.headers.get("Ridgecast-Layers")));
+  #getBufferMs(segment: number): number {
+    const bufferedSeconds = segment * SEGMENT_SECONDS - this.sink.getStatus().position;
+    return Math.round(1000 * Math.max(0, bufferedSeconds));
+  }
+
+  async #loadSegment(fetcher: SegmentFetcher, segment: number, signal: AbortSignal) {
+    const stream = this.callbacks.getStream();
+    const fetched = await fetcher.fetchSegment(stream, segment, this.#getBufferMs(segment), signal);
+    if (!fetched) return false;
+    this.#layerCounts.set(segment, fetched.layerCount);
     this.#layerCounts.delete(segment - (2 * MAX_BUFFER_SECONDS) / SEGMENT_SECONDS);
-    await this.sink.appendSegment(response.body);
+    await this.sink.appendSegment(fetched.body);
+    signal.throwIfAborted();
+    this.callbacks.onLivePosition(fetched.livePosition);
     return true;
   }
 
-  /** Resolves to undefined if the request failed and it is time to repeat it. */
-  async #fetchFile(fileName: string, signal: AbortSignal, timeouts = BASE_TIMEOUTS) {
-    signal.throwIfAborted();
-    const retryInterval = sleep(RETRY_INTERVAL_MS);
-    try {
-      return await fetchBytes(getMediaUrl(this.getStream(), fileName), { signal }, timeouts);
-    } catch (error) {
-      if (signal.aborted || hasErrorCode(error, "withdrawn", "invalid_input")) throw error;
-      await retryInterval;
+  async #retryVideo(signal: AbortSignal): Promise<void> {
+    const { position, isPaused } = this.sink.getStatus();
+    if (isPaused || !this.#videoFetcher.canSendRequest()) return;
+    const segment = Math.floor(position / SEGMENT_SECONDS);
+    if (await this.#videoFetcher.fetchSegment(this.callbacks.getStream(), segment, 0, signal)) {
+      this.#fetcher = this.#videoFetcher;
+      this.loadFrom(this.sink.getStatus().position);
     }
   }
 }

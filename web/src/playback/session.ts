@@ -1,8 +1,10 @@
 import {
   fetchJson,
+  getLivePosition,
   hasErrorCode,
   isLive,
   SEGMENT_SECONDS,
+  toEndedStream,
   type ResolvedStream,
 } from "../common/api";
 import { sleep } from "../common/async";
@@ -10,16 +12,18 @@ import type { MediaSink, SinkStatus } from "./media_sink";
 import { SegmentLoader } from "./segment_loader";
 
 const RESOLVE_INTERVAL_MS = 2000;
-/** Live playback starts this far before the end of the published video. */
-const LIVE_OFFSET_SECONDS = 2 * SEGMENT_SECONDS;
+/** While a live viewer gets segments this often, the name is not resolved again. */
+const LIVE_POSITION_LIFETIME_MS = 3500;
+/** With less delay, the buffer would be too short ever to wait for enhancement layers. */
+const MIN_LIVE_DELAY_SECONDS = 4.7;
 /** A live viewer who falls this far behind, as in an outage, skips forward. */
-const MAX_LIVE_LAG_SECONDS = 5;
+const MAX_LIVE_DELAY_SECONDS = 8;
 /** A picture that is frozen for this long is reported as an outage. */
 const OUTAGE_THRESHOLD_MS = 3000;
 const STALL_THRESHOLD_MS = 500;
 
 export type Failure = "not_found" | "withdrawn" | "undecodable";
-export type Phase = "loading" | "playing" | "paused" | "ended" | "outage" | Failure;
+export type Phase = "loading" | "playing" | "paused" | "ended" | "outage" | "refused" | Failure;
 
 export interface SessionStatus extends SinkStatus {
   phase: Phase;
@@ -27,16 +31,21 @@ export interface SessionStatus extends SinkStatus {
   /** The last position to which the viewer can seek. */
   endPosition: number;
   isFollowingLive: boolean;
+  /** The feed has restarted, and the viewer is still at a position in its previous version. */
+  hasNewerVersion: boolean;
+  isSoundOnly: boolean;
   layerCount: number;
 }
 
 /** One viewer watching one name. It follows a live name to each new version. */
 export class Session {
-  readonly loader: SegmentLoader;
+  readonly #loader: SegmentLoader;
   readonly #lifetime = new AbortController();
   #stream?: ResolvedStream;
+  #newerVersion?: ResolvedStream;
   #failure?: Failure;
   #isFollowingLive = true;
+  #livePositionExpiresAt = 0;
   #lastPosition = 0;
   #progressedAt = performance.now();
 
@@ -44,11 +53,12 @@ export class Session {
     name: string,
     readonly sink: MediaSink,
   ) {
-    this.loader = new SegmentLoader(
-      sink,
-      () => this.#stream!,
-      (error) => this.#failSession(hasErrorCode(error, "withdrawn") ? "withdrawn" : "undecodable"),
-    );
+    this.#loader = new SegmentLoader(sink, {
+      getStream: () => this.#stream!,
+      onLivePosition: (livePosition) => this.#updateLivePosition(livePosition),
+      onFailure: (error) =>
+        this.#failSession(hasErrorCode(error, "withdrawn") ? "withdrawn" : "undecodable"),
+    });
     void this.#followName(name);
   }
 
@@ -58,17 +68,23 @@ export class Session {
     this.#isFollowingLive = isLive(this.#stream) && position > endPosition - SEGMENT_SECONDS;
     // The very end of a clip has no frame.
     const clampedPosition = Math.max(0, Math.min(position, endPosition - 0.1));
-    this.loader.loadFrom(this.#isFollowingLive ? endPosition : clampedPosition);
+    this.#loader.loadFrom(this.#isFollowingLive ? endPosition : clampedPosition);
   }
 
   returnToLive(): void {
+    this.#openNewerVersion();
     this.seekTo(Infinity);
     this.sink.setPaused(false);
   }
 
+  playSoundOnly(): void {
+    this.#loader.selectSoundOnly();
+    this.#progressedAt = performance.now();
+    this.seekTo(this.#isFollowingLive ? Infinity : this.sink.getStatus().position);
+  }
+
   setPaused(isPaused: boolean): void {
-    if (isPaused) this.#isFollowingLive = false;
-    else if (this.sink.getStatus().hasEnded) this.seekTo(0);
+    if (!isPaused && this.sink.getStatus().hasEnded) this.seekTo(0);
     this.sink.setPaused(isPaused);
   }
 
@@ -76,24 +92,29 @@ export class Session {
   pollStatus(): SessionStatus {
     const status = this.sink.getStatus();
     if (status.hasDecodeError) this.#failSession("undecodable");
+    // The lock screen, a headset or a phone call can pause the sink too.
+    if (status.isPaused) this.#isFollowingLive = false;
+    if (status.hasEnded && this.#openNewerVersion()) this.seekTo(0);
     if (status.position !== this.#lastPosition || status.isPaused || status.hasEnded) {
       this.#lastPosition = status.position;
       this.#progressedAt = performance.now();
     }
-    const layerCount = this.loader.getLayerCount(status.position);
+    const layerCount = this.#loader.getLayerCount(status.position);
     return {
       ...status,
-      phase: this.#failure ?? this.#getPhase(status, layerCount),
+      phase: this.#failure ?? this.#getPhase(status, layerCount !== undefined),
       stream: this.#stream,
       endPosition: this.#getEndPosition(),
       isFollowingLive: this.#isFollowingLive,
-      layerCount,
+      hasNewerVersion: this.#newerVersion !== undefined,
+      isSoundOnly: this.#loader.isSoundOnly(),
+      layerCount: layerCount ?? 0,
     };
   }
 
   close(): void {
     this.#lifetime.abort();
-    this.loader.stopLoading();
+    this.#loader.stopLoading();
     this.sink.close();
   }
 
@@ -102,51 +123,92 @@ export class Session {
     this.close();
   }
 
-  #getPhase(status: SinkStatus, layerCount: number): Phase {
+  #getPhase(status: SinkStatus, isBuffered: boolean): Phase {
     const frozenMs = performance.now() - this.#progressedAt;
     if (status.hasEnded) return "ended";
     if (status.isPaused) return "paused";
+    if (isBuffered && frozenMs <= STALL_THRESHOLD_MS) return "playing";
+    if (this.#loader.isRefused()) return "refused";
     if (frozenMs > OUTAGE_THRESHOLD_MS) return "outage";
-    return frozenMs > STALL_THRESHOLD_MS || layerCount === 0 ? "loading" : "playing";
+    return "loading";
   }
 
   #getEndPosition(): number {
     if (!this.#stream) return 0;
     if (!isLive(this.#stream)) return this.#stream.duration;
-    return Math.max(
-      0,
-      this.#stream.published_segment_count * SEGMENT_SECONDS - LIVE_OFFSET_SECONDS,
+    const segment = Math.min(
+      Math.floor((getLivePosition(this.#stream) - MIN_LIVE_DELAY_SECONDS) / SEGMENT_SECONDS),
+      this.#stream.published_segment_count - 1,
     );
+    return Math.max(0, segment * SEGMENT_SECONDS);
   }
 
   /** Resolves a clip once, so that it keeps its version, and a live name repeatedly. */
   async #followName(name: string): Promise<void> {
     const { signal } = this.#lifetime;
     while (!signal.aborted && this.#stream?.kind !== "clip") {
-      try {
-        this.#updateStream(await fetchJson(`/api/streams${name}`, { signal }));
-      } catch (error) {
-        if (hasErrorCode(error, "withdrawn")) return this.#failSession("withdrawn");
-        const isUnknown = hasErrorCode(error, "not_found", "invalid_input");
-        if (isUnknown && !this.#stream) this.#failure = "not_found";
-      }
+      const isIdle = document.hidden && this.sink.getStatus().isPaused;
+      if (!isIdle && performance.now() >= this.#livePositionExpiresAt)
+        await this.#resolveName(name, signal);
       await sleep(RESOLVE_INTERVAL_MS);
     }
   }
 
+  async #resolveName(name: string, signal: AbortSignal): Promise<void> {
+    try {
+      this.#updateStream(await fetchJson(`/api/streams${name}`, { signal }));
+    } catch (error) {
+      if (hasErrorCode(error, "withdrawn")) return this.#failSession("withdrawn");
+      const isUnknown = hasErrorCode(error, "not_found", "invalid_input");
+      if (isUnknown && !this.#stream) this.#failure = "not_found";
+    }
+  }
+
+  #updateLivePosition(livePosition: number): void {
+    if (!this.#isFollowingLive || livePosition === 0) return;
+    this.#livePositionExpiresAt = performance.now() + LIVE_POSITION_LIFETIME_MS;
+    this.#updateStream({
+      ...this.#stream!,
+      live_position: livePosition,
+      published_segment_count: Math.floor(livePosition / SEGMENT_SECONDS),
+    });
+  }
+
+  /** Returns false if there is no newer version. */
+  #openNewerVersion(): boolean {
+    if (!this.#newerVersion) return false;
+    this.#stream = this.#newerVersion;
+    this.#newerVersion = undefined;
+    return true;
+  }
+
   #updateStream(stream: ResolvedStream): void {
-    const isNewVersion = stream.versioned_name !== this.#stream?.versioned_name;
-    const hasFeedEnded = stream.segment_count !== this.#stream?.segment_count;
-    this.#stream = stream;
     this.#failure = undefined;
-    const lagSeconds = this.#getEndPosition() - this.sink.getStatus().position;
-    if (isNewVersion) {
-      this.seekTo(isLive(stream) ? Infinity : 0);
-    } else if (hasFeedEnded) {
+    if (stream.versioned_name !== this.#stream?.versioned_name) return this.#addVersion(stream);
+    const hasFeedEnded = stream.segment_count !== this.#stream.segment_count;
+    this.#stream = stream;
+    const { position } = this.sink.getStatus();
+    if (hasFeedEnded) {
       // The pending request is for a segment that will never exist.
-      this.seekTo(this.sink.getStatus().position);
-    } else if (this.#isFollowingLive && isLive(stream) && lagSeconds > MAX_LIVE_LAG_SECONDS) {
+      this.seekTo(position);
+    } else if (
+      this.#isFollowingLive &&
+      getLivePosition(stream) - position > MAX_LIVE_DELAY_SECONDS &&
+      this.#getEndPosition() > position
+    ) {
       this.seekTo(Infinity);
+    }
+  }
+
+  #addVersion(stream: ResolvedStream): void {
+    if (isLive(stream) && getLivePosition(stream) < MIN_LIVE_DELAY_SECONDS) return;
+    this.#newerVersion = stream;
+    if (!this.#stream || this.#isFollowingLive || this.sink.getStatus().hasEnded) {
+      this.#openNewerVersion();
+      this.seekTo(isLive(stream) ? Infinity : 0);
+    } else if (isLive(this.#stream)) {
+      // A camera that lost power has published no final record.
+      this.#updateStream(toEndedStream(this.#stream));
     }
   }
 }

@@ -1,55 +1,50 @@
 import { useState } from "preact/hooks";
 import { isLive } from "../common/api";
 import { formatDuration } from "../common/format";
+import { updateSettings } from "../common/settings";
 import { IconButton } from "./icon_button";
+import { SeekBar } from "./seek_bar";
 import type { Playback } from "./use_session";
 
 const REWIND_SECONDS = 10;
 
-function SeekBar({ session, status }: Playback) {
-  const [dragPosition, setDragPosition] = useState<number>();
-  const position = dragPosition ?? (status.isFollowingLive ? status.endPosition : status.position);
-  return (
-    <input
-      class="seek-bar"
-      type="range"
-      aria-label="Position"
-      step="any"
-      max={status.endPosition}
-      value={position}
-      style={{ "--progress": `${(100 * position) / (status.endPosition || 1)}%` }}
-      onInput={(event) => setDragPosition(event.currentTarget.valueAsNumber)}
-      onChange={(event) => {
-        session.seekTo(event.currentTarget.valueAsNumber);
-        setDragPosition(undefined);
-      }}
-    />
-  );
-}
-
-function PositionLabel({ session, status }: Playback) {
-  const { stream, position, endPosition } = status;
-  if (!stream || !isLive(stream)) {
+function PositionLabel({ session, status, dragPosition }: Playback & { dragPosition?: number }) {
+  const { stream, endPosition } = status;
+  const position = dragPosition ?? status.position;
+  const isLiveStream = stream && isLive(stream);
+  const time = isLiveStream
+    ? `−${formatDuration(endPosition - position)}`
+    : formatDuration(position);
+  if (!isLiveStream && !status.hasNewerVersion) {
     return (
       <span>
-        {formatDuration(position)} / {formatDuration(endPosition)}
+        {time} / {formatDuration(endPosition)}
       </span>
     );
   }
-  if (status.isFollowingLive) return <span class="badge live">LIVE</span>;
+  if (dragPosition !== undefined) return <span>{time}</span>;
+  if (status.isFollowingLive) {
+    return status.phase === "playing" ? <span class="badge live">LIVE</span> : null;
+  }
   return (
     <button class="button" aria-label="Return to live" onClick={() => session.returnToLive()}>
-      −{formatDuration(endPosition - position)} · Go live
+      {time} · Go live
     </button>
   );
 }
 
 export function Controls(props: Playback & { onToggleFullscreen: () => void }) {
   const { session, status } = props;
+  const [dragPosition, setDragPosition] = useState<number>();
   const isStopped = status.isPaused || status.hasEnded;
   return (
     <div class="controls">
-      <SeekBar {...props} />
+      <SeekBar
+        position={dragPosition ?? (status.isFollowingLive ? status.endPosition : status.position)}
+        endPosition={status.endPosition}
+        onDrag={setDragPosition}
+        onSeek={(position) => session.seekTo(position)}
+      />
       <IconButton
         icon={isStopped ? "play" : "pause"}
         label={isStopped ? "Play" : "Pause"}
@@ -61,12 +56,12 @@ export function Controls(props: Playback & { onToggleFullscreen: () => void }) {
         onClick={() => session.seekTo(status.position - REWIND_SECONDS)}
       />
       <div class="position-label">
-        <PositionLabel {...props} />
+        <PositionLabel {...props} dragPosition={dragPosition} />
       </div>
       <IconButton
         icon={status.isMuted ? "muted" : "sound"}
         label={status.isMuted ? "Unmute" : "Mute"}
-        onClick={() => session.sink.setMuted(!status.isMuted)}
+        onClick={() => updateSettings({ isMuted: !status.isMuted })}
       />
       {document.fullscreenEnabled && (
         <IconButton icon="fullscreen" label="Full screen" onClick={props.onToggleFullscreen} />

@@ -1,27 +1,26 @@
 import { useLayoutEffect, useRef } from "preact/hooks";
 import { formatTitle } from "../common/format";
-import type { Phase } from "../playback/session";
+import { useObservable } from "../common/observable";
+import { settings, updateSettings } from "../common/settings";
 import { Controls } from "./controls";
 import { LayerMeter } from "./layer_meter";
+import { Overlay } from "./overlay";
 import { useSession, type Playback } from "./use_session";
+import { useWakeLock } from "./use_wake_lock";
 import "./player.css";
 
-const MESSAGES: Partial<Record<Phase, string>> = {
-  outage: "No signal right now. The video will come back by itself.",
-  not_found: "Nothing is published under this name yet.",
-  withdrawn: "This video has been withdrawn.",
-  undecodable: "This video cannot be played on this device.",
-};
+const ACTIVE_PHASES = ["loading", "playing", "outage", "refused"];
 
-function Caption({ session, status }: Playback) {
-  const isBaseOnly = session.loader.maxLayerCount === 1;
-  const toggleBaseOnly = () => {
-    session.loader.maxLayerCount = isBaseOnly ? session.sink.maxLayerCount : 1;
-  };
+function Caption({ status }: Playback) {
+  const { isBatterySaverOn } = useObservable(settings);
   return (
     <>
       <h1>{status.stream && formatTitle(status.stream)}</h1>
-      <button class="button" aria-pressed={isBaseOnly} onClick={toggleBaseOnly}>
+      <button
+        class="button"
+        aria-pressed={isBatterySaverOn}
+        onClick={() => updateSettings({ isBatterySaverOn: !isBatterySaverOn })}
+      >
         Battery saver
       </button>
       <LayerMeter status={status} />
@@ -41,14 +40,13 @@ export function Player({ name }: { name: string }) {
       ? document.exitFullscreen()
       : viewport.current?.requestFullscreen());
   const phase = playback?.status.phase ?? "loading";
+  // The browser releases the lock of a hidden page.
+  useWakeLock(ACTIVE_PHASES.includes(phase) && !document.hidden);
   return (
     <section class="player" data-phase={phase}>
       <div class="viewport" ref={viewport}>
         <div class="surface" ref={surface} />
-        <div class="overlay" role="status">
-          {(phase === "loading" || phase === "outage") && <i class="spinner" />}
-          {MESSAGES[phase]}
-        </div>
+        <Overlay playback={playback} />
         {playback && <Controls {...playback} onToggleFullscreen={toggleFullscreen} />}
       </div>
       <div class="caption">{playback && <Caption {...playback} />}</div>

@@ -1,4 +1,5 @@
 import { useEffect, useState } from "preact/hooks";
+import { settings } from "../common/settings";
 import { canDecodeNatively } from "../playback/decoder_probe";
 import { MseSink } from "../playback/mse_sink";
 import { Session, type SessionStatus } from "../playback/session";
@@ -24,11 +25,13 @@ export function useSession(name: string): Playback | undefined {
         if (status.phase === "undecodable") setNativeDecoderFailed(true);
         setPlayback({ session, status });
       };
+      const removeListener = settings.addListener(({ isMuted }) => sink.setMuted(isMuted));
       publishStatus();
-      return { session, timer: setInterval(publishStatus, STATUS_INTERVAL_MS) };
+      return { session, removeListener, timer: setInterval(publishStatus, STATUS_INTERVAL_MS) };
     });
     return () =>
-      void started.then(({ session, timer }) => {
+      void started.then(({ session, removeListener, timer }) => {
+        removeListener();
         clearInterval(timer);
         session.close();
       });

@@ -2,11 +2,13 @@ import "../common/base.css";
 import { render } from "preact";
 import { useState } from "preact/hooks";
 import { encode } from "uqr";
+import { fetchJson } from "../common/api";
 import { Header } from "../common/header";
 import "./poster.css";
 
-/** In UTF-8, this many characters always fit a QR code. */
+/** In UTF-8, two fields of this many characters always fit a QR code. */
 const MAX_TEXT_LENGTH = 300;
+const LOOPBACK_HOST_PATTERN = /^((.+\.)?localhost\.?|127\.[\d.]+|0\.0\.0\.0|\[::1?\])$/;
 
 function QrCode({ text, caption, detail }: Record<"text" | "caption" | "detail", string>) {
   const { data, size } = encode(text, { ecc: "M", border: 4 });
@@ -40,10 +42,45 @@ function TextField(props: { label: string; value: string; onInput: (value: strin
   );
 }
 
-function PosterPage() {
-  const [url, setUrl] = useState(`${location.origin}/`);
-  const [ssid, setSsid] = useState("");
-  const wifiText = `WIFI:T:nopass;S:${ssid.replace(/[\\;,:"]/g, "\\$&")};;`;
+/** Returns the text of a QR code that joins a network, which is open if `password` is empty. */
+function formatWifiCode(ssid: string, password: string): string {
+  const escapeField = (text: string) => text.replace(/[\\;,:"]/g, "\\$&");
+  return password
+    ? `WIFI:T:WPA;S:${escapeField(ssid)};P:${escapeField(password)};;`
+    : `WIFI:T:nopass;S:${escapeField(ssid)};;`;
+}
+
+/** Returns the reason why a phone cannot open `url`, if there is one. */
+function findUrlProblem(url: string): string | undefined {
+  const { hostname } = Object.assign(document.createElement("a"), { href: url });
+  if (!/^https?:\/\//i.test(url) || !hostname) {
+    return "The address must start with http:// or https:// and a host name.";
+  }
+  if (LOOPBACK_HOST_PATTERN.test(hostname)) {
+    return `${hostname} is a loopback address, which no phone can reach. Enter the address that the poles have on the Wi-Fi network.`;
+  }
+}
+
+type SiteDetails = Partial<Record<"player_url" | "wifi_ssid", string | null>>;
+
+function JoiningHints() {
+  return (
+    <dl>
+      <dt>Android says “no internet” or “limited connectivity”?</dt>
+      <dd>Tap the notice, then “Don’t ask again” and “Yes” or “Connect anyway”.</dd>
+      <dt>Your iPhone asks about the network?</dt>
+      <dd>Tap “Use Without Internet” or “Keep Trying Wi-Fi”.</dd>
+      <dt>The page does not open?</dt>
+      <dd>Turn off VPN, Private DNS and mobile data.</dd>
+    </dl>
+  );
+}
+
+function PosterPage({ site }: { site: SiteDetails }) {
+  const [url, setUrl] = useState(site.player_url ?? `${location.origin}/`);
+  const [ssid, setSsid] = useState(site.wifi_ssid ?? "");
+  const [password, setPassword] = useState("");
+  const urlProblem = findUrlProblem(url);
   return (
     <>
       <Header>
@@ -53,18 +90,33 @@ function PosterPage() {
       </Header>
       <div class="settings">
         <TextField label="Address of the player" value={url} onInput={setUrl} />
-        <TextField label="Open Wi-Fi network (optional)" value={ssid} onInput={setSsid} />
+        <TextField label="Wi-Fi network (optional)" value={ssid} onInput={setSsid} />
+        <TextField label="Wi-Fi password (optional)" value={password} onInput={setPassword} />
       </div>
+      {urlProblem && (
+        <p class="notice" role="alert">
+          {urlProblem}
+        </p>
+      )}
       <main class="poster">
         <h1>Watch every stage, live</h1>
         <p>And replay what you missed. No app and no mobile data.</p>
         <div class="codes">
-          {ssid && <QrCode text={wifiText} caption="First, join the Wi-Fi" detail={ssid} />}
+          {ssid && (
+            <QrCode
+              text={formatWifiCode(ssid, password)}
+              caption="First, join the Wi-Fi"
+              detail={password ? `${ssid}\nPassword: ${password}` : ssid}
+            />
+          )}
           <QrCode text={url} caption="Scan to watch" detail={url} />
         </div>
+        <JoiningHints />
       </main>
     </>
   );
 }
 
-render(<PosterPage />, document.body);
+void fetchJson<SiteDetails>("/api/site")
+  .catch(() => ({}))
+  .then((site) => render(<PosterPage site={site} />, document.body));

@@ -21,6 +21,9 @@ export class AudioClock {
   #advancedAt = performance.now();
 
   constructor() {
+    // An iPhone's silent switch mutes Web Audio in any other type of audio session.
+    const { audioSession } = navigator as { audioSession?: { type: string } };
+    if (audioSession) audioSession.type = "playback";
     this.#volume.connect(this.#context.destination);
   }
 

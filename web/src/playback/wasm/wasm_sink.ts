@@ -1,10 +1,11 @@
 import { sleep } from "../../common/async";
-import type { MediaSink, SinkStatus } from "../media_sink";
+import type { MediaSink, MediaType, SinkStatus } from "../media_sink";
 import { AudioClock } from "./audio_clock";
 import { demuxFragment } from "./mp4_demuxer";
 import { drawImage, WasmDecoder } from "./wasm_decoder";
 
 const FRAME_RATE = 30;
+const AUDIO_PACKET_RATE = 50;
 const IDLE_DELAY_MS = 8;
 
 interface Frame {
@@ -20,6 +21,7 @@ export class WasmSink implements MediaSink {
   readonly maxLayerCount = 2;
   readonly #decoder = new WasmDecoder();
   readonly #clock = new AudioClock();
+  #mediaType: MediaType = "video";
   #frames: Frame[] = [];
   /** The decoded frame that is shown next. */
   #nextPicture?: { position: number; image: Promise<ImageData> };
@@ -33,7 +35,8 @@ export class WasmSink implements MediaSink {
     this.#presentFrames().catch(() => (this.#hasDecodeError = true));
   }
 
-  openStream(): Promise<void> {
+  openStream(_: ArrayBuffer, mediaType: MediaType): Promise<void> {
+    this.#mediaType = mediaType;
     return this.seekTo(0);
   }
 
@@ -47,14 +50,18 @@ export class WasmSink implements MediaSink {
   }
 
   async appendSegment(segment: ArrayBuffer): Promise<void> {
-    const [video, audio] = demuxFragment(segment);
-    if (!video) throw new Error("the segment has no video track");
-    const start = video.decodeTime / video.sampleDuration / FRAME_RATE;
-    video.samples.forEach((data, index) =>
+    const tracks = demuxFragment(segment);
+    const video = this.#mediaType === "video" ? tracks.shift() : undefined;
+    const [audio] = tracks;
+    const mainTrack = video ?? audio;
+    if (!mainTrack) throw new Error("the segment has no track");
+    const samplesPerSecond = video ? FRAME_RATE : AUDIO_PACKET_RATE;
+    const start = mainTrack.decodeTime / mainTrack.sampleDuration / samplesPerSecond;
+    video?.samples.forEach((data, index) =>
       this.#frames.push({ position: start + index / FRAME_RATE, isKeyFrame: index === 0, data }),
     );
     if (audio) this.#clock.addChunk(start, await this.#decoder.decodeAudio(audio.samples));
-    this.#bufferEnd = start + video.samples.length / FRAME_RATE;
+    this.#bufferEnd = start + mainTrack.samples.length / samplesPerSecond;
   }
 
   endStream(): void {

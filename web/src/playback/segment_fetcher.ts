@@ -1,0 +1,97 @@
+import { fetchBytes, getMediaUrl, hasErrorCode, type Stream, type Timeouts } from "../common/api";
+import { settings } from "../common/settings";
+import { LinkEstimator } from "./link_estimator";
+import type { MediaType } from "./media_sink";
+
+/** The gateway stops waiting for enhancement layers when this much video remains buffered. */
+const MIN_BUFFER_MS = 1200;
+/** With this much left, an unfinished request is replaced by one for the base layer alone. */
+const FALLBACK_BUFFER_MS = 700;
+/** The timeouts are short, because a connection goes silent when the phone moves to another pole. */
+const MIN_HEADER_TIMEOUT_MS = 4000;
+const IDLE_TIMEOUT_MS = 1000;
+const RETRY_INTERVAL_MS = 400;
+
+export interface FetchedSegment {
+  body: ArrayBuffer;
+  /** 0 for sound only. */
+  layerCount: number;
+  /** 0 unless the response tells how far a live feed has got. */
+  livePosition: number;
+}
+
+/**
+ * Fetches the files of one media type. A method resolves to undefined after a failure that a retry
+ * may fix, and rejects after any other.
+ */
+export class SegmentFetcher {
+  /** The pole's last answer was that it has no capacity for this viewer. */
+  isRefused = false;
+  readonly #link = new LinkEstimator();
+  #retryAt = 0;
+
+  constructor(
+    readonly mediaType: MediaType,
+    private readonly maxLayerCount = 1,
+  ) {}
+
+  canSendRequest(): boolean {
+    return performance.now() >= this.#retryAt;
+  }
+
+  async fetchInitSegment(stream: Stream, signal: AbortSignal): Promise<ArrayBuffer | undefined> {
+    const url = getMediaUrl(stream, this.mediaType === "video" ? "init.mp4" : "init.m4a");
+    return (await this.#fetchFile(url, signal, { headerMs: MIN_HEADER_TIMEOUT_MS }))?.body;
+  }
+
+  /** `bufferMs` is how long the player can go on without `segment`. */
+  async fetchSegment(
+    stream: Stream,
+    segment: number,
+    bufferMs: number,
+    signal: AbortSignal,
+  ): Promise<FetchedSegment | undefined> {
+    const waitMs = Math.max(0, bufferMs - MIN_BUFFER_MS);
+    const layerCount = waitMs === 0 ? 1 : this.#chooseLayerCount(stream);
+    const fileName =
+      this.mediaType === "video"
+        ? `${segment}.m4s?layers=${layerCount}&wait_ms=${waitMs}&buffer_ms=${bufferMs}`
+        : `${segment}.m4a?buffer_ms=${bufferMs}`;
+    const response = await this.#fetchFile(getMediaUrl(stream, fileName), signal, {
+      headerMs: Math.max(bufferMs + IDLE_TIMEOUT_MS, MIN_HEADER_TIMEOUT_MS),
+      idleMs: IDLE_TIMEOUT_MS,
+      totalMs: layerCount > 1 ? bufferMs - FALLBACK_BUFFER_MS : undefined,
+    });
+    if (!response) {
+      if (layerCount > 1) this.#link.recordFailure();
+      return;
+    }
+    this.isRefused = false;
+    this.#link.recordTransfer(response.body.byteLength, response.transferMs);
+    return {
+      body: response.body,
+      layerCount: Number(response.headers.get("Ridgecast-Layers")),
+      livePosition: Number(response.headers.get("Ridgecast-Live-Position")),
+    };
+  }
+
+  #chooseLayerCount(stream: Stream): number {
+    if (settings.value.isBatterySaverOn || document.hidden) return 1;
+    return Math.min(this.maxLayerCount, this.#link.countFittingLayers(stream.layer_kbps));
+  }
+
+  async #fetchFile(url: string, signal: AbortSignal, timeouts: Timeouts) {
+    const startedAt = performance.now();
+    try {
+      return await fetchBytes(url, { signal }, timeouts);
+    } catch (error) {
+      if (signal.aborted || hasErrorCode(error, "withdrawn", "invalid_input")) throw error;
+      this.#retryAt = startedAt + RETRY_INTERVAL_MS;
+      this.isRefused = false;
+      if (hasErrorCode(error, "over_capacity")) {
+        this.isRefused = true;
+        this.#retryAt = Math.max(this.#retryAt, performance.now() + error.retryAfterMs);
+      }
+    }
+  }
+}

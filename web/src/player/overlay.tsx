@@ -1,0 +1,49 @@
+import { settings, updateSettings } from "../common/settings";
+import type { Phase, SessionStatus } from "../playback/session";
+import type { Playback } from "./use_session";
+
+const MESSAGES: Partial<Record<Phase, string>> = {
+  outage: "No signal right now. The video will come back by itself.",
+  refused: "Too many people are watching here. The video will start by itself when there is room.",
+  not_found: "Nothing is published under this name yet.",
+  withdrawn: "This video has been withdrawn.",
+  undecodable: "This video cannot be played on this device.",
+};
+
+function getMessage({ phase, stream, isSoundOnly }: SessionStatus): string | undefined {
+  if (phase === "ended" && stream?.kind === "live") {
+    return "This live feed has ended. Press play to watch it again.";
+  }
+  if (phase === "playing" && isSoundOnly) {
+    return "Sound only. The picture will come back by itself when there is room.";
+  }
+  return MESSAGES[phase];
+}
+
+/** The messages and prompts that lie over the picture. */
+export function Overlay({ playback }: { playback?: Playback }) {
+  const status = playback?.status;
+  const phase = status?.phase ?? "loading";
+  const isSoundBlocked = phase === "playing" && status?.isMuted && !settings.value.isMuted;
+  return (
+    <>
+      <div class="overlay" role="status">
+        {(phase === "loading" || phase === "outage") && <i class="spinner" />}
+        {status && getMessage(status)}
+        {phase === "refused" && !status?.isSoundOnly && (
+          <button class="button primary" onClick={() => playback?.session.playSoundOnly()}>
+            Play sound only
+          </button>
+        )}
+      </div>
+      {isSoundBlocked && (
+        <button
+          class="button primary sound-prompt"
+          onClick={() => updateSettings({ isMuted: false })}
+        >
+          Tap for sound
+        </button>
+      )}
+    </>
+  );
+}

@@ -1,0 +1,11 @@
+import { useEffect } from "preact/hooks";
+
+/** Keeps the screen on while `isActive`. Browsers offer the wake lock only under HTTPS. */
+export function useWakeLock(isActive: boolean): void {
+  useEffect(() => {
+    if (!isActive || !("wakeLock" in navigator)) return;
+    // The request is rejected when the battery is low.
+    const lock = navigator.wakeLock.request("screen").catch(() => undefined);
+    return () => void lock.then((sentinel) => sentinel?.release());
+  }, [isActive]);
+}
