@@ -49,7 +49,7 @@ TEST(Scenario, TakesDefaultsFromTheProfileUnlessAKeyIsSet) {
   EXPECT_THAT(get_profile_settings(settings.backbone),
               FieldsAre(500, true, true, 0ms, _, _, _, _, _));
   EXPECT_THAT(get_profile_settings(settings.access),
-              FieldsAre(0, true, false, 102'400us, 128, 9, PhoneLinks::pole, 1s, 500ms));
+              FieldsAre(500, true, false, 102'400us, 128, 9, PhoneLinks::pole, 1s, 500ms));
 }
 
 TEST(Scenario, LimitsLayersAndRenditionsTogether) {
