@@ -55,7 +55,7 @@ void Channel::release_obsolete_state(Radio& radio) const {
   if (!radio.links.empty()) return;
   radio.links.rehash(0);
   radio.sensing_radios = std::vector<Radio*>();
-  radio.receivers = std::vector<Radio*>();
+  radio.receivers = std::vector<BroadcastReceiver>();
   radio.topology_version = 0;
 }
 
@@ -247,7 +247,7 @@ void Channel::update_neighbors(Radio& radio) {
     }
     if (is_within_range(radio.position, position, settings_.range_m) && !other->is_jammer() &&
         can_exchange_frames(radio, *other)) {
-      radio.receivers.push_back(other);
+      radio.receivers.push_back({{other->node, other->face}, is_partitioned(radio, *other), other});
     }
   }
 }

@@ -14,7 +14,7 @@ class Channel final : public Medium {
   /// `radio` is inactive when it is added, and after it is removed.
   void add_radio(Radio& radio);
   void remove_radio(Radio& radio);
-  /// Call after radios have moved.
+  /// Call after radios have moved, or their poles or partitions have changed.
   void invalidate_topology();
   /// Frees the neighbour lists and link states of `radio` that are no longer needed.
   void release_obsolete_state(Radio& radio) const;
@@ -88,7 +88,9 @@ class Channel final : public Medium {
   Radio* find_receiver(const Radio& sender, NodeIndex destination) const;
   bool has_collision(const Radio& sender, const Radio& receiver, RadioTime start,
                      RadioTime end) const;
-  FrameOutcome draw_outcome(Radio& sender, const Radio& receiver, RadioTime start, RadioTime end);
+  /// Most calls read nothing of `receiver`, which is seldom in the CPU's cache.
+  FrameOutcome draw_outcome(Radio& sender, const Radio& receiver, NodeIndex receiver_node,
+                            RadioTime start, RadioTime end);
   /// Sets `outcomes_` for the selected frames of `sender`. `receiver` is null if unreachable.
   void draw_aggregate_outcomes(Radio& sender, const Radio* receiver);
   void record_aggregate(Radio& sender);
@@ -103,6 +105,7 @@ class Channel final : public Medium {
   std::vector<ChannelEvent> events_;
   std::vector<Radio*> transmitters_;
   std::vector<FrameOutcome> outcomes_;
+  std::vector<Recipient> recipients_;
   /// All radios; sorted by x unless `is_index_stale_`.
   std::vector<LocatedRadio> radios_;
   bool is_index_stale_ = true;

@@ -13,7 +13,7 @@ void Channel::decide_handshake(Radio& sender) {
   const RadioTime start = sender.emission.start;
   Radio* receiver = find_receiver(sender, sender.queue.get_selected_frame(0).destination);
   if (receiver == nullptr || receiver->access.is_silenced(start) ||
-      draw_outcome(sender, *receiver, start, now()) != FrameOutcome::delivered) {
+      draw_outcome(sender, *receiver, receiver->node, start, now()) != FrameOutcome::delivered) {
     return schedule_event(sender.emission.end, sender, EventType::transmission_end);
   }
   sender.handshake = Handshake::succeeded;

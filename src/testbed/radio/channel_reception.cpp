@@ -39,10 +39,10 @@ Radio* Channel::find_receiver(const Radio& sender, NodeIndex destination) const 
   return is_reachable ? receiver : nullptr;
 }
 
-FrameOutcome Channel::draw_outcome(Radio& sender, const Radio& receiver, RadioTime start,
-                                   RadioTime end) {
+FrameOutcome Channel::draw_outcome(Radio& sender, const Radio& receiver, NodeIndex receiver_node,
+                                   RadioTime start, RadioTime end) {
   if (has_collision(sender, receiver, start, end)) return FrameOutcome::collision;
-  return loss_.draw_outcome(sender.links[receiver.node], sender, receiver, start, get_random());
+  return loss_.draw_outcome(sender.links[receiver_node], sender, receiver, start, get_random());
 }
 
 void Channel::finish_broadcast(Radio& sender) {
@@ -53,15 +53,15 @@ void Channel::finish_broadcast(Radio& sender) {
   AirtimeUsage usage{.transmission_count = 1};
   add_attempt(usage, frame, end - start);
   update_neighbors(sender);
-  for (const Radio* receiver : sender.receivers) {
-    const FrameOutcome outcome = is_partitioned(sender, *receiver)
-                                     ? FrameOutcome::unreachable
-                                     : draw_outcome(sender, *receiver, start, end);
+  recipients_.clear();
+  for (const BroadcastReceiver& receiver : sender.receivers) {
+    const FrameOutcome outcome =
+        receiver.is_partitioned ? FrameOutcome::unreachable
+                                : draw_outcome(sender, *receiver.radio, receiver.node, start, end);
     usage.add_outcome(outcome);
-    if (outcome == FrameOutcome::delivered) {
-      notify_received(*receiver, settings_.delay, sender.node, frames);
-    }
+    if (outcome == FrameOutcome::delivered) recipients_.push_back(receiver);
   }
+  notify_broadcast(recipients_, settings_.delay, sender.node, frames);
   record_usage(sender, kAllNodes, frame.kind, usage);
 }
 
@@ -101,7 +101,7 @@ void Channel::draw_aggregate_outcomes(Radio& sender, const Radio* receiver) {
   for (std::size_t index = 0; index < outcomes_.size(); ++index, start = end) {
     end += compute_frame_time(sender.queue.get_selected_frame(index).wire_size,
                               settings_.unicast_mbps);
-    outcomes_[index] = draw_outcome(sender, *receiver, start, end);
+    outcomes_[index] = draw_outcome(sender, *receiver, receiver->node, start, end);
   }
 }
 

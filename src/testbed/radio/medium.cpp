@@ -63,6 +63,12 @@ void Medium::notify_received(const Port& receiver, Duration delay, NodeIndex sen
                            .frames = std::move(frames)});
 }
 
+void Medium::notify_broadcast(std::span<const Recipient> recipients, Duration delay,
+                              NodeIndex sender, std::shared_ptr<const FrameBatch> frames) {
+  sink_->add_broadcast(
+      {.time = round_up(now_) + delay, .sender = sender, .frames = std::move(frames)}, recipients);
+}
+
 void Medium::notify_drained(const Port& sender, Duration delay, const DrainedFrames& drained) {
   if (drained.count == 0) return;
   sink_->add_notification({.time = round_up(now_) + delay,

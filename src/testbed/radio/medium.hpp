@@ -46,6 +46,8 @@ class Medium {
   void begin_attempt(const Port& sender, ModelFrame& frame);
   void notify_received(const Port& receiver, Duration delay, NodeIndex sender,
                        std::shared_ptr<const FrameBatch> frames);
+  void notify_broadcast(std::span<const Recipient> recipients, Duration delay, NodeIndex sender,
+                        std::shared_ptr<const FrameBatch> frames);
   void notify_drained(const Port& sender, Duration delay, const DrainedFrames& drained);
 
  private:

@@ -26,9 +26,16 @@ inline bool is_within_range(Position from, Position to, double range_m) {
 /// Rule 9. An RTS that is `unanswered` when its transmission ends has failed.
 enum class Handshake : std::uint8_t { none, unanswered, succeeded };
 
+/// A radio in range of a sender, with copies of what each broadcast needs to know about it.
+struct BroadcastReceiver : Recipient {
+  bool is_partitioned = false;
+  const Radio* radio = nullptr;
+};
+
 /// The state of one radio, which moves with it from channel to channel.
 struct Radio : Port {
-  ChannelAccess access;
+  /// Aligned so that sensing a transmission touches one cache line of a phone.
+  alignas(64) ChannelAccess access;
   Position position;
   /// Rule 11: the radio exchanges frames only with `device.associated_pole`.
   bool is_limited_to_pole = false;
@@ -55,7 +62,7 @@ struct Radio : Port {
 
   /// The other radios within interference range and within range, as of `topology_version`.
   std::vector<Radio*> sensing_radios;
-  std::vector<Radio*> receivers;
+  std::vector<BroadcastReceiver> receivers;
   std::uint64_t topology_version = 0;
   /// By receiver.
   boost::unordered_flat_map<NodeIndex, LinkState> links;

@@ -83,6 +83,7 @@ void SiteNetwork::apply_link_faults() {
   for (NodeIndex node = 0; node < nodes_.size(); ++node) {
     for (Port* port : nodes_[node].ports) port->faults = node_faults[node];
   }
+  for (Channel* channel : channels_) channel->invalidate_topology();
   stations_.invalidate_selections();
 }
 

@@ -4,6 +4,16 @@
 
 namespace ridgecast::testbed {
 
+void NotificationSink::add_broadcast(const Notification& notification,
+                                     std::span<const Recipient> recipients) {
+  for (const auto [node, face] : recipients) {
+    Notification copy = notification;
+    copy.node = node;
+    copy.face = face;
+    add_notification(std::move(copy));
+  }
+}
+
 ModelFrame create_model_frame(NodeIndex destination, Frame frame, AccessCategory category) {
   FrameKind kind{classify_frame(frame)};
   visit_messages(frame, [&](MessageType type, ByteSpan body) {

@@ -102,10 +102,18 @@ struct Notification {
   std::shared_ptr<const FrameBatch> frames;
 };
 
+struct Recipient {
+  NodeIndex node = 0;
+  FaceId face = 0;
+};
+
 class NotificationSink {
  public:
   virtual ~NotificationSink() = default;
   virtual void add_notification(Notification&& notification) = 0;
+  /// Adds `notification` for each of `recipients`, with that one's `node` and `face`.
+  virtual void add_broadcast(const Notification& notification,
+                             std::span<const Recipient> recipients);
 };
 
 }  // namespace ridgecast::testbed

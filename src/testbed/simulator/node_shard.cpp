@@ -12,21 +12,50 @@ std::uint32_t NodeShard::add_node(std::unique_ptr<SimulatedNode> node) {
   return nodes_.size() - 1;
 }
 
-void NodeShard::run_until(Duration end) {
-  for (Mailbox& mailbox : mailboxes_) {
-    if (mailbox.entries.empty()) continue;
-    for (auto& entry : mailbox.entries) {
-      update_node(entry.first,
-                  [&](SimulatedNode& node) { node.add_notification(std::move(entry.second)); });
-    }
-    mailbox.entries.clear();
+void NodeShard::sort_deliveries(Duration end) {
+  delivery_ends_.assign(nodes_.size(), 0);
+  for (const Mailbox& mailbox : mailboxes_) {
+    for (const Mailbox::Entry& entry : mailbox.entries) ++delivery_ends_[entry.slot];
   }
-  if (next_event_time_ >= end) return;
-  next_event_time_ = kNever;
+  active_slots_.clear();
+  Duration next_idle_time = kNever;
+  std::uint32_t total_count = 0;
   for (std::uint32_t slot = 0; slot < nodes_.size(); ++slot) {
-    if (event_times_[slot] < end)
-      update_node(slot, [&](SimulatedNode& node) { node.run_until(end); });
-    next_event_time_ = std::min(next_event_time_, event_times_[slot]);
+    if (delivery_ends_[slot] == 0 && event_times_[slot] >= end) {
+      next_idle_time = std::min(next_idle_time, event_times_[slot]);
+      continue;
+    }
+    active_slots_.push_back(slot);
+    total_count += std::exchange(delivery_ends_[slot], total_count);
+  }
+  next_event_time_ = next_idle_time;
+  deliveries_.resize(total_count);
+  for (Mailbox& mailbox : mailboxes_) {
+    for (const auto [slot, notification_index, face] : mailbox.entries) {
+      deliveries_[delivery_ends_[slot]++] = {&mailbox.notifications[notification_index], face};
+    }
+  }
+}
+
+void NodeShard::run_until(Duration end) {
+  const auto is_empty = [](const Mailbox& mailbox) { return mailbox.entries.empty(); };
+  if (next_event_time_ >= end && std::ranges::all_of(mailboxes_, is_empty)) return;
+  sort_deliveries(end);
+  auto first = deliveries_.cbegin();
+  for (std::size_t index = 0; index < active_slots_.size(); ++index) {
+    // In a large site, no node's state is still in the CPU's cache from the previous window.
+    if (index + 2 < active_slots_.size()) {
+      nodes_[active_slots_[index + 2]]->prefetch_members();
+      nodes_[active_slots_[index + 1]]->prefetch_node();
+    }
+    const std::uint32_t slot = active_slots_[index];
+    const auto last = deliveries_.cbegin() + delivery_ends_[slot];
+    update_node(slot, [&](SimulatedNode& node) { node.run_until(end, {first, last}); });
+    first = last;
+  }
+  for (Mailbox& mailbox : mailboxes_) {
+    mailbox.notifications.clear();
+    mailbox.entries.clear();
   }
 }
 

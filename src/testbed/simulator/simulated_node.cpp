@@ -65,7 +65,8 @@ struct SimulatedNode::PoweredState {
 SimulatedNode::SimulatedNode(const SitePlan& plan, NodeConfig config,
                              const std::vector<Port*>& ports, SharedServices& services,
                              NodeOutput& output)
-    : services_(services),
+    : index_(ports.front()->node),
+      services_(services),
       output_(output),
       ports_(ports),
       workload_spec_(create_workload_spec(plan, ports.front()->node)),
@@ -106,11 +107,10 @@ void SimulatedNode::handle_command(Duration time, const WorkloadCommand& command
   powered_->workload.handle_command(command);
 }
 
-void SimulatedNode::add_notification(Notification&& notification) {
-  if (!powered_) return;
+void SimulatedNode::add_to_inbox(const Notification& notification) {
   auto position = inbox_.end();
   while (position != inbox_.begin() && std::prev(position)->time > notification.time) --position;
-  inbox_.insert(position, std::move(notification));
+  inbox_.insert(position, notification);
 }
 
 Duration SimulatedNode::get_next_event_time() const {
@@ -119,17 +119,35 @@ Duration SimulatedNode::get_next_event_time() const {
                   inbox_.empty() ? kNever : inbox_.front().time);
 }
 
-void SimulatedNode::run_until(Duration end) {
-  auto next = inbox_.begin();
-  for (; next != inbox_.end() && next->time < end; ++next) {
-    scheduler_.run_until(TimePoint(next->time));
-    deliver_notification(*next);
+void SimulatedNode::prefetch_node() const {
+  if (powered_) __builtin_prefetch(&powered_->node);
+}
+
+const Notification& SimulatedNode::address_notification(Delivery delivery) const {
+  delivery.notification->node = index_;
+  delivery.notification->face = delivery.face;
+  return *delivery.notification;
+}
+
+void SimulatedNode::run_until(Duration end, std::span<const Delivery> deliveries) {
+  if (!powered_) return;
+  const auto get_time = [](Delivery delivery) { return delivery.notification->time; };
+  const bool can_skip_inbox = !is_paused_ && inbox_.empty() && !deliveries.empty() &&
+                              get_time(deliveries.back()) < end &&
+                              std::ranges::is_sorted(deliveries, {}, get_time);
+  for (const Delivery delivery : deliveries) {
+    const Notification& notification = address_notification(delivery);
+    can_skip_inbox ? deliver_notification(notification) : add_to_inbox(notification);
   }
+  if (is_paused_) return;
+  auto next = inbox_.begin();
+  for (; next != inbox_.end() && next->time < end; ++next) deliver_notification(*next);
   inbox_.erase(inbox_.begin(), next);
   scheduler_.run_until(TimePoint(end - 1us));
 }
 
 void SimulatedNode::deliver_notification(const Notification& notification) {
+  scheduler_.run_until(TimePoint(notification.time));
   Node& node = powered_->node;
   if (!notification.frames) {
     return powered_->devices[notification.face]->report_device_event(notification, node);

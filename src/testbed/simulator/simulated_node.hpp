@@ -23,6 +23,12 @@ struct NodeOutput {
   EventBuffer history;
 };
 
+/// A notification for one face of a node. Other nodes of its shard may share the object.
+struct Delivery {
+  Notification* notification = nullptr;
+  FaceId face = 0;
+};
+
 /// One device in virtual time: its disk and, while it has power, a Node with its workload.
 class SimulatedNode {
  public:
@@ -37,12 +43,17 @@ class SimulatedNode {
   void resume_execution(Duration time);
   void handle_command(Duration time, const WorkloadCommand& command);
 
-  /// A node with no power discards it.
-  void add_notification(Notification&& notification);
   /// Returns kNever if the node has nothing to do or cannot run.
   Duration get_next_event_time() const;
-  /// Runs the timers and notifications before `end`.
-  void run_until(Duration end);
+  /// Runs the timers and notifications before `end`, and keeps the rest of `deliveries` for later.
+  /// A node with no power discards them.
+  void run_until(Duration end, std::span<const Delivery> deliveries);
+  /// The first starts to load what the second reads, and the second what run_until() reads first.
+  void prefetch_members() const {
+    __builtin_prefetch(&powered_);
+    __builtin_prefetch(&services_);
+  }
+  void prefetch_node() const;
 
   /// Returns the sum of the node's counters over its periods of power that have ended.
   const Counters& get_counters() const { return counters_; }
@@ -51,9 +62,12 @@ class SimulatedNode {
   class Device;
   struct PoweredState;
 
+  const Notification& address_notification(Delivery delivery) const;
+  void add_to_inbox(const Notification& notification);
   void deliver_notification(const Notification& notification);
 
   std::unique_ptr<PoweredState> powered_;
+  NodeIndex index_;
   bool is_paused_ = false;
   /// By time, then by order of arrival.
   std::vector<Notification> inbox_;

@@ -43,6 +43,13 @@ class Simulation final : SiteRun {
       const auto [shard, slot] = locations[notification.node];
       shard->post_notification(medium_index, slot, std::move(notification));
     }
+    void add_broadcast(const Notification& notification,
+                       std::span<const Recipient> recipients) override {
+      for (const auto [node, face] : recipients) {
+        locations[node].shard->post_broadcast(medium_index, locations[node].slot, face,
+                                              notification);
+      }
+    }
 
     const std::vector<NodeLocation>& locations;
     std::size_t medium_index;

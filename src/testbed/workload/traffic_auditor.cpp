@@ -1,5 +1,6 @@
 #include "testbed/workload/traffic_auditor.hpp"
 
+#include <atomic>
 #include <bitset>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <boost/unordered/unordered_flat_set.hpp>
@@ -14,11 +15,15 @@ namespace ridgecast::testbed {
 class PacketRegistry {
  public:
   bool matches_first_packet(ByteSpan name, const Buffer& packet) {
-    const std::size_t name_hash = std::hash<std::string_view>()(to_string_view(name));
     const std::uint64_t digest = truncate_digest(packet.get_digest());
+    std::atomic<std::uint64_t>& recent = recent_matches_[digest % recent_matches_.size()];
+    if (recent.load(std::memory_order_relaxed) == digest) return true;
+    const std::size_t name_hash = std::hash<std::string_view>()(to_string_view(name));
     Shard& shard = shards_[name_hash % shards_.size()];
     const std::lock_guard lock(shard.mutex);
-    return shard.digests.try_emplace(name_hash, digest).first->second == digest;
+    if (shard.digests.try_emplace(name_hash, digest).first->second != digest) return false;
+    recent.store(digest, std::memory_order_relaxed);
+    return true;
   }
 
  private:
@@ -27,6 +32,8 @@ class PacketRegistry {
     boost::unordered_flat_map<std::size_t, std::uint64_t> digests;
   };
   std::array<Shard, 256> shards_;
+  /// A direct-mapped cache of the digests of matching packets, which needs no lock.
+  std::array<std::atomic<std::uint64_t>, 1 << 15> recent_matches_{};
 };
 
 class UplinkMeter {
