@@ -1,12 +1,11 @@
 #include "testbed/simulator/simulator.hpp"
 
-#include <tbb/info.h>
+#include <tbb/parallel_for.h>
 
 #include "baselines/baselines.hpp"
 #include "testbed/history/text_file.hpp"
 #include "testbed/simulator/node_shard.hpp"
 #include "testbed/simulator/shared_buffer_pool.hpp"
-#include "testbed/simulator/worker_pool.hpp"
 
 namespace ridgecast::testbed {
 namespace {
@@ -16,10 +15,6 @@ constexpr Duration kMinWindow = 50us;
 constexpr Duration kBufferReleasePeriod = 30s;
 constexpr std::size_t kMinNodesPerThread = 100;
 constexpr std::size_t kShardsPerThread = 4;
-
-std::size_t count_shards(std::size_t thread_count) {
-  return thread_count == 1 ? 1 : thread_count * kShardsPerThread;
-}
 
 /// A conservative parallel discrete-event simulation. Nothing that a medium does reaches a node
 /// within the network's lookahead, so all nodes run one window of that length independently, and
@@ -83,6 +78,7 @@ class Simulation final : SiteRun {
   }
 
   void update_all_nodes(const std::function<void(SimulatedNode&)>& update);
+  void run_tasks(std::size_t count, tbb::affinity_partitioner& partitioner, const auto& run_task);
   void run_media();
   std::vector<Event> take_events();
   std::string format_counters();
@@ -95,9 +91,8 @@ class Simulation final : SiteRun {
   std::deque<NodeShard> shards_;
   std::vector<NodeLocation> locations_;
   std::vector<MediumConnector> connectors_;
-  WorkerPool workers_;
-  WorkerPool::Loop& shard_loop_;
-  WorkerPool::Loop& medium_loop_;
+  tbb::affinity_partitioner shard_partitioner_;
+  tbb::affinity_partitioner medium_partitioner_;
 };
 
 Simulation::Simulation(const SitePlan& plan, const RunOptions& options, std::size_t thread_count,
@@ -107,13 +102,11 @@ Simulation::Simulation(const SitePlan& plan, const RunOptions& options, std::siz
       output_directory_(options.output_directory),
       services_{get_or_throw(create_strategy(options.strategy)), start_service, get_auditor(),
                 buffer_pool_},
-      locations_(plan.nodes.size()),
-      workers_(thread_count),
-      shard_loop_(workers_.add_loop(count_shards(thread_count))),
-      medium_loop_(workers_.add_loop(get_network().get_medium_count())) {
+      locations_(plan.nodes.size()) {
   const SiteNetwork& network = get_network();
   std::vector<NodeConfig> configs = create_node_configs(plan);
-  for (const std::vector<NodeIndex>& members : partition_nodes(plan, count_shards(thread_count))) {
+  for (const std::vector<NodeIndex>& members :
+       partition_nodes(plan, thread_count == 1 ? 1 : thread_count * kShardsPerThread)) {
     NodeShard& shard = shards_.emplace_back(network.get_medium_count());
     for (const NodeIndex index : members) {
       auto node = std::make_unique<SimulatedNode>(
@@ -126,8 +119,14 @@ Simulation::Simulation(const SitePlan& plan, const RunOptions& options, std::siz
   }
 }
 
+void Simulation::run_tasks(std::size_t count, tbb::affinity_partitioner& partitioner,
+                           const auto& run_task) {
+  if (shards_.size() > 1) return tbb::parallel_for(std::size_t{0}, count, run_task, partitioner);
+  for (std::size_t index = 0; index < count; ++index) run_task(index);
+}
+
 void Simulation::update_all_nodes(const std::function<void(SimulatedNode&)>& update) {
-  workers_.run_loop(shard_loop_, [&](std::size_t index) {
+  run_tasks(shards_.size(), shard_partitioner_, [&](std::size_t index) {
     for (std::uint32_t slot = 0; slot < shards_[index].get_node_count(); ++slot) {
       shards_[index].update_node(slot, update);
     }
@@ -135,7 +134,7 @@ void Simulation::update_all_nodes(const std::function<void(SimulatedNode&)>& upd
 }
 
 void Simulation::run_media() {
-  workers_.run_loop(medium_loop_, [&](std::size_t index) {
+  run_tasks(connectors_.size(), medium_partitioner_, [&](std::size_t index) {
     MediumConnector& connector = connectors_[index];
     for (NodeShard& shard : shards_) {
       move_elements(shard.get_output().submissions[index], connector.submissions);
@@ -160,7 +159,8 @@ void Simulation::run_to_end() {
     const Duration control_time = get_next_control_time();
     while (now_ < control_time) {
       now_ = std::min(now_ + window, control_time);
-      workers_.run_loop(shard_loop_, [&](std::size_t index) { shards_[index].run_until(now_); });
+      run_tasks(shards_.size(), shard_partitioner_,
+                [&](std::size_t index) { shards_[index].run_until(now_); });
       run_media();
     }
     std::vector<StationMove> moves;
@@ -202,7 +202,10 @@ std::size_t select_thread_count(const SitePlan& plan, const RunOptions& options)
 void run_simulation(const SitePlan& plan, const RunOptions& options,
                     const ServiceFactory& start_service) {
   enable_signature_memoisation();
-  Simulation(plan, options, select_thread_count(plan, options), start_service).run_to_end();
+  const std::size_t thread_count = select_thread_count(plan, options);
+  tbb::task_arena(static_cast<int>(thread_count)).execute([&] {
+    Simulation(plan, options, thread_count, start_service).run_to_end();
+  });
 }
 
 }  // namespace ridgecast::testbed
