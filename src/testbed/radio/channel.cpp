@@ -6,6 +6,7 @@ namespace {
 constexpr RadioTime kJamBurstTime = 2ms;
 /// A jammer makes up for the bursts that it deferred, unless they are older than this.
 constexpr RadioTime kMaxJamBacklog = 100ms;
+constexpr std::size_t kPrefetchDistance = 16;
 
 bool needs_handshake(Radio& radio) {
   const std::size_t threshold = radio.device.properties.rts_threshold;
@@ -211,7 +212,12 @@ void Channel::occupy_channel(Radio& radio) {
   const RadioTime end = radio.emission.end;
   update_neighbors(radio);
   radio.access.sense_transmission(start, end);
-  for (Radio* other : radio.sensing_radios) other->access.sense_transmission(start, end);
+  const std::vector<Radio*>& others = radio.sensing_radios;
+  for (std::size_t index = 0; index < others.size() + kPrefetchDistance; ++index) {
+    if (index < others.size()) __builtin_prefetch(&others[index]->access, 1);
+    if (index >= kPrefetchDistance)
+      others[index - kPrefetchDistance]->access.sense_transmission(start, end);
+  }
 }
 
 RadioTime Channel::begin_attempts(Radio& radio) {

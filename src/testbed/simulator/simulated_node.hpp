@@ -51,7 +51,7 @@ class SimulatedNode {
   /// The first starts to load what the second reads, and the second what run_until() reads first.
   void prefetch_members() const {
     __builtin_prefetch(&powered_);
-    __builtin_prefetch(&services_);
+    __builtin_prefetch(&scheduler_ + 1);
   }
   void prefetch_node() const;
 
