@@ -31,6 +31,20 @@ std::optional<std::string_view> strip_directory(std::string_view path, std::stri
   return path.substr(directory.size());
 }
 
+/// Returns true for video and its catalogue, which need no credential.
+bool is_public_path(std::string_view path) {
+  return strip_directory(path, kHlsPathPrefix) || strip_directory(path, "/api/streams") ||
+         path == "/api/catalog";
+}
+
+void send_preflight_response(http::Exchange& exchange) {
+  exchange.send_response({.content_type = "text/plain",
+                          .body = http::create_body(""),
+                          .headers = {{"Access-Control-Allow-Methods", "GET, HEAD"},
+                                      {"Access-Control-Allow-Headers", "Range, If-Range, *"},
+                                      {"Access-Control-Max-Age", "86400"}}});
+}
+
 /// A phone's or publisher's players run on the same device, so they use no airtime.
 Face* find_player_face(Node& node) {
   const bool is_pole = node.get_config().role == NodeRole::relay;
@@ -68,6 +82,10 @@ std::size_t Gateway::estimate_viewer_count() {
 
 void Gateway::route_request(http::Exchange& exchange) {
   const std::string_view path = exchange.get_request().path;
+  if (is_public_path(path)) {
+    exchange.allow_any_origin();
+    if (exchange.get_request().method == "OPTIONS") return send_preflight_response(exchange);
+  }
   if (const std::string method = path == kFaultsPath ? "POST" : "GET";
       exchange.get_request().method != method) {
     return exchange.send_response({.status = 405,

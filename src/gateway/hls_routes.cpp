@@ -2,6 +2,9 @@
 
 #include <fmt/format.h>
 
+#include <boost/lexical_cast/try_lexical_convert.hpp>
+
+#include "content/naming.hpp"
 #include "gateway/responses.hpp"
 #include "media/format/fragmented_mp4.hpp"
 
@@ -9,7 +12,6 @@ namespace ridgecast::gateway {
 namespace {
 
 constexpr std::size_t kFragmentCacheBytes = 16 << 20;
-constexpr std::uint32_t kDefaultRewindSeconds = 120;
 constexpr std::uint32_t kMaxRewindSeconds = 6 * 3600;
 constexpr SegmentNumber kMaxSegmentNumber = 1'000'000'000;
 /// Four days. It bounds the size of a playlist.
@@ -51,6 +53,41 @@ http::Response create_playlist_response(std::string_view playlist) {
   return {.content_type = "application/vnd.apple.mpegurl", .body = http::create_body(playlist)};
 }
 
+Result<PlaylistOptions> parse_playlist_query(const http::Request& request) {
+  QueryReader reader(request);
+  PlaylistOptions options{reader.read_number("layers", 1, kMaxLayerCount).value_or(kMaxLayerCount)};
+  if (const auto seconds = reader.read_number("rewind_s", 6, kMaxRewindSeconds)) {
+    options.window_size = *seconds * 1s / kSegmentDuration;
+  }
+  return reader.check_result(options);
+}
+
+/// VLC reopens its video output for each decoded frame of another size, hidden or not, and then
+/// displays nothing. It would choose any higher variant, so it is offered none.
+unsigned count_playable_layers(std::string_view user_agent,
+                               const media::MediaParameters& parameters) {
+  if (user_agent.find("VLC/") == std::string_view::npos) return kMaxLayerCount;
+  return std::ranges::count(parameters.layer_sizes, parameters.layer_sizes.front());
+}
+
+void serve_multivariant_playlist(http::Exchange& exchange, const ndn::Name& name,
+                                 const Stream& stream, const media::MediaParameters& parameters) {
+  const http::Request& request = exchange.get_request();
+  const auto options = parse_playlist_query(request);
+  if (!options) return send_error(exchange, options.error());
+  const unsigned layer_count = request.query.contains("layers")
+                                   ? options->max_layer_count
+                                   : count_playable_layers(request.user_agent, parameters);
+  std::string uri = format_hls_path(stream.segment_count ? stream.versioned_name : name,
+                                    fmt::format("media.m3u8?layers={}", layer_count));
+  if (!stream.segment_count) {
+    uri += fmt::format("&rewind_s={}&from={}", options->window_size * kSegmentDuration / 1s,
+                       stream.version);
+  }
+  exchange.send_response(
+      create_playlist_response(build_multivariant_playlist(stream, parameters, layer_count, uri)));
+}
+
 }  // namespace
 
 HlsRoutes::HlsRoutes(Environment& environment, Consumer& consumer, PlayoutService& playout)
@@ -80,15 +117,17 @@ void HlsRoutes::serve_file(http::Exchange& exchange, const ndn::Name& name, cons
   if (!parameters) {
     return send_error(exchange, {ErrorCode::invalid_input, name.to_uri() + " is not video"});
   }
-  if (file_name == "index.m3u8") return serve_playlist(exchange, name, stream);
-  if (name != stream->versioned_name) {
-    return send_not_found("has no version, so its only file is index.m3u8");
+  if (file_name == "index.m3u8") {
+    return serve_multivariant_playlist(exchange, name, *stream, *parameters);
   }
-  if (file_name == "thumbnail.mp4") return serve_thumbnail(exchange, stream, *parameters);
+  if (file_name == "media.m3u8") return serve_media_playlist(exchange, name, stream);
+  const bool has_version = name == stream->versioned_name;
   if (file_name == "init.mp4") {
-    return exchange.send_response(
-        create_mp4_response(media::build_init_segment(*parameters), kImmutableCacheControl));
+    return exchange.send_response(create_mp4_response(
+        media::build_init_segment(*parameters), has_version ? kImmutableCacheControl : "no-store"));
   }
+  if (!has_version) return send_not_found("has no version, so it has only playlists and init.mp4");
+  if (file_name == "thumbnail.mp4") return serve_thumbnail(exchange, stream, *parameters);
   if (!file_name.ends_with(kSegmentExtension)) {
     return send_not_found(fmt::format("has no file '{}'", file_name));
   }
@@ -96,29 +135,44 @@ void HlsRoutes::serve_file(http::Exchange& exchange, const ndn::Name& name, cons
   serve_segment(exchange, stream, file_name);
 }
 
-void HlsRoutes::serve_playlist(http::Exchange& exchange, const ndn::Name& name,
-                               const StreamPtr& stream) {
+void HlsRoutes::serve_media_playlist(http::Exchange& exchange, const ndn::Name& name,
+                                     const StreamPtr& stream) {
+  const auto options = parse_playlist_query(exchange.get_request());
+  if (!options) return send_error(exchange, options.error());
+  const auto from = QueryReader(exchange.get_request()).read_text("from");
+  std::uint64_t first_version = stream->version;
+  if (from && !boost::conversion::try_lexical_convert(*from, first_version)) {
+    return send_error(exchange, {ErrorCode::invalid_input,
+                                 fmt::format("from must be a version number, not '{}'", *from)});
+  }
+  if (from || !stream->segment_count) {
+    return serve_live_playlist(exchange, {name, first_version}, stream, *options);
+  }
   if (stream->segment_count > kMaxPlaylistSegmentCount) {
     return send_error(exchange, {ErrorCode::quota_exceeded,
                                  fmt::format("a playlist has at most {} segments; cut a replay",
                                              kMaxPlaylistSegmentCount)});
   }
-  if (stream->segment_count &&
-      (stream->kind != StreamKind::live || !live_playlists_.is_in_use(name, environment_.now()))) {
-    return exchange.send_response(create_playlist_response(build_vod_playlist(stream)));
-  }
-  QueryReader reader(exchange.get_request());
-  const auto rewind_seconds = reader.check_result(
-      reader.read_number("rewind_s", 6, kMaxRewindSeconds).value_or(kDefaultRewindSeconds));
-  if (!rewind_seconds) return send_error(exchange, rewind_seconds.error());
+  exchange.send_response(create_playlist_response(build_vod_playlist(stream, *options)));
+}
 
-  const SegmentNumber window_size = *rewind_seconds * 1s / kSegmentDuration;
-  const auto send_playlist = [=, this, &exchange](SegmentNumber last_segment) {
-    exchange.send_response(create_playlist_response(live_playlists_.build_playlist(
-        name, stream, last_segment + 1, window_size, environment_.now())));
+void HlsRoutes::serve_live_playlist(http::Exchange& exchange, const LivePlaylists::TimelineKey& key,
+                                    const StreamPtr& stream, const PlaylistOptions& options) {
+  const auto extend_timeline = [=, this, &exchange](const StreamPtr& version) {
+    const auto send_playlist = [=, this, &exchange](SegmentNumber last_segment) {
+      exchange.send_response(create_playlist_response(
+          live_playlists_.build_playlist(key, version, last_segment + 1, options)));
+    };
+    if (version->segment_count) return send_playlist(*version->segment_count - 1);
+    exchange.hold_operation(playout_.find_live_edge(version, on_success(exchange, send_playlist)));
   };
-  if (stream->segment_count) return send_playlist(*stream->segment_count - 1);
-  exchange.hold_operation(playout_.find_live_edge(stream, on_success(exchange, send_playlist)));
+  if (key.second == stream->version || live_playlists_.has_timeline(key)) {
+    return extend_timeline(stream);
+  }
+  // The player began at another gateway, and its first version may have ended there.
+  exchange.hold_operation(consumer_.resolve_name(make_versioned_name(stream->name, key.second),
+                                                 kDirectoryTimeout,
+                                                 on_success(exchange, extend_timeline)));
 }
 
 void HlsRoutes::serve_segment(http::Exchange& exchange, const StreamPtr& stream,
@@ -133,10 +187,10 @@ void HlsRoutes::serve_segment(http::Exchange& exchange, const StreamPtr& stream,
     const auto fragment = fragments_.get_fragment(segment, index);
     if (!fragment) return send_error(exchange, fragment.error());
     environment_.counters.increment(kSegmentCounterNames[fragment->layer_count - 1]);
-    exchange.send_response(
-        {.content_type = "video/mp4",
-         .body = fragment->body,
-         .headers = {{"Ridgecast-Layers", std::to_string(fragment->layer_count)}}});
+    exchange.send_response({.content_type = "video/mp4",
+                            .body = fragment->body,
+                            .headers = {{"Ridgecast-Layers", std::to_string(fragment->layer_count)},
+                                        {"ETag", fmt::format("\"{}\"", fragment->layer_count)}}});
   };
   exchange.hold_operation(playout_.fetch_segment(*query, on_success(exchange, send_segment)));
 }

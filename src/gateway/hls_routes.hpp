@@ -7,7 +7,7 @@
 
 namespace ridgecast::gateway {
 
-/// Serves NAME/index.m3u8, and init.mp4, thumbnail.mp4 and NUMBER.m4s under a versioned name.
+/// Serves the playlists and init.mp4 of a name, and thumbnail.mp4 and NUMBER.m4s of a version.
 class HlsRoutes {
  public:
   HlsRoutes(Environment& environment, Consumer& consumer, PlayoutService& playout);
@@ -18,7 +18,10 @@ class HlsRoutes {
  private:
   void serve_file(http::Exchange& exchange, const ndn::Name& name, const StreamPtr& stream,
                   std::string_view file_name);
-  void serve_playlist(http::Exchange& exchange, const ndn::Name& name, const StreamPtr& stream);
+  void serve_live_playlist(http::Exchange& exchange, const LivePlaylists::TimelineKey& key,
+                           const StreamPtr& stream, const PlaylistOptions& options);
+  void serve_media_playlist(http::Exchange& exchange, const ndn::Name& name,
+                            const StreamPtr& stream);
   void serve_segment(http::Exchange& exchange, const StreamPtr& stream, std::string_view number);
   void serve_thumbnail(http::Exchange& exchange, const StreamPtr& stream,
                        const media::MediaParameters& parameters);

@@ -2,14 +2,19 @@
 
 #include <fmt/format.h>
 
+#include <numeric>
+
+#include "media/format/fragmented_mp4.hpp"
+
 namespace ridgecast::gateway {
 namespace {
 
 using Period = LivePlaylists::Period;
 
+constexpr std::string_view kPlaylistHeader =
+    "#EXTM3U\n#EXT-X-VERSION:7\n#EXT-X-INDEPENDENT-SEGMENTS\n";
 constexpr std::size_t kMaxTimelineCount = 256;
 constexpr std::size_t kMaxPeriodCount = 8;
-constexpr Duration kTimelineIdleTimeout = 60s;
 /// Players join a new version this many segments before its end, however long it has run.
 constexpr SegmentNumber kJoinSegmentCount = 3;
 
@@ -20,79 +25,92 @@ Duration get_segment_duration(const Stream& stream, SegmentNumber segment) {
 }
 
 /// Appends the segments of `period` from media sequence number `first_sequence` on.
-void append_period(std::string& playlist, const Period& period, SegmentNumber first_sequence) {
-  const std::string directory =
-      fmt::format("{}{}", kHlsPathPrefix, period.stream->versioned_name.to_uri());
-  playlist += fmt::format("#EXT-X-MAP:URI=\"{}/init.mp4\"\n", directory);
+void append_period(std::string& playlist, const Period& period, SegmentNumber first_sequence,
+                   unsigned max_layer_count) {
+  const std::string directory = format_hls_path(period.stream->versioned_name, "");
   for (SegmentNumber sequence = std::max(first_sequence, period.first_sequence);
        sequence < period.get_end_sequence(); ++sequence) {
     const SegmentNumber segment = period.first_segment + sequence - period.first_sequence;
-    playlist += fmt::format("#EXTINF:{:.4g},\n{}/{}.m4s{}\n",
+    std::string query;
+    if (sequence != segment) query += fmt::format("&at={}", sequence);
+    if (max_layer_count < kMaxLayerCount) query += fmt::format("&layers={}", max_layer_count);
+    if (!query.empty()) query.front() = '?';
+    playlist += fmt::format("#EXTINF:{:.4g},\n{}{}.m4s{}\n",
                             to_seconds(get_segment_duration(*period.stream, segment)), directory,
-                            segment, sequence == segment ? "" : fmt::format("?at={}", sequence));
+                            segment, query);
   }
 }
 
-std::string format_playlist(const std::deque<Period>& periods, SegmentNumber first_sequence,
+/// Periods need no EXT-X-DISCONTINUITY or EXT-X-MAP of their own, at which VLC 3 stops: their
+/// timestamps are continuous, and each VP9 key frame declares its picture size.
+std::string format_playlist(const ndn::Name& name, const std::deque<Period>& periods,
+                            SegmentNumber first_sequence, unsigned max_layer_count,
                             std::string_view type_tag) {
-  const auto first_period = std::ranges::find_if(periods, [&](const Period& period) {
-    return period.get_end_sequence() > first_sequence || &period == &periods.back();
-  });
   std::string playlist = fmt::format(
-      "#EXTM3U\n#EXT-X-VERSION:7\n#EXT-X-TARGETDURATION:{}\n#EXT-X-INDEPENDENT-SEGMENTS\n{}"
-      "#EXT-X-MEDIA-SEQUENCE:{}\n#EXT-X-DISCONTINUITY-SEQUENCE:{}\n",
-      kSegmentDuration / 1s, type_tag, std::max(first_sequence, first_period->first_sequence),
-      first_period->discontinuity_sequence);
-  for (auto period = first_period; period != periods.end(); ++period) {
-    if (period != first_period) playlist += "#EXT-X-DISCONTINUITY\n";
-    append_period(playlist, *period, first_sequence);
-  }
+      "{}#EXT-X-TARGETDURATION:{}\n{}#EXT-X-MEDIA-SEQUENCE:{}\n#EXT-X-MAP:URI=\"{}\"\n",
+      kPlaylistHeader, kSegmentDuration / 1s, type_tag,
+      std::max(first_sequence, periods.front().first_sequence), format_hls_path(name, "init.mp4"));
+  for (const Period& period : periods)
+    append_period(playlist, period, first_sequence, max_layer_count);
   if (periods.back().stream->segment_count) playlist += "#EXT-X-ENDLIST\n";
   return playlist;
 }
 
 }  // namespace
 
-std::string build_vod_playlist(const StreamPtr& stream) {
-  return format_playlist({{.stream = stream, .end_segment = stream->segment_count.value_or(0)}}, 0,
-                         "#EXT-X-PLAYLIST-TYPE:VOD\n");
+std::string format_hls_path(const ndn::Name& name, std::string_view file_name) {
+  return fmt::format("{}{}/{}", kHlsPathPrefix, name.to_uri(), file_name);
 }
 
-bool LivePlaylists::is_in_use(const ndn::Name& name, TimePoint now) const {
-  const auto found = timelines_.find(name);
-  return found != timelines_.end() && now < found->second.used_at + kTimelineIdleTimeout;
+std::string build_multivariant_playlist(const Stream& stream,
+                                        const media::MediaParameters& parameters,
+                                        unsigned layer_count, std::string_view media_uri) {
+  const auto take_layers = [&](const auto& layers) {
+    return std::span(layers).first(std::min<std::size_t>(layer_count, layers.size()));
+  };
+  const auto rates = take_layers(stream.layer_kbps);
+  const media::FrameSize size = take_layers(parameters.layer_sizes).back();
+  return fmt::format(
+      "{}#EXT-X-STREAM-INF:BANDWIDTH={},CODECS=\"{}\",RESOLUTION={}x{},FRAME-RATE={}\n{}\n",
+      kPlaylistHeader, 1000 * std::accumulate(rates.begin(), rates.end(), std::uint64_t{0}),
+      media::kMp4Codecs, size.width, size.height, media::kFrameRate, media_uri);
 }
 
-std::string LivePlaylists::build_playlist(const ndn::Name& name, const StreamPtr& stream,
-                                          SegmentNumber end_segment, SegmentNumber window_size,
-                                          TimePoint now) {
-  Timeline& timeline = get_timeline(name, now);
-  // The timeline of a feed that has ended expires, and the feed then plays from its start.
-  if (!stream->segment_count) timeline.used_at = now;
-  std::deque<Period>& periods = timeline.periods;
+std::string build_vod_playlist(const StreamPtr& stream, const PlaylistOptions& options) {
+  return format_playlist(stream->versioned_name,
+                         {{.stream = stream, .end_segment = stream->segment_count.value_or(0)}}, 0,
+                         options.max_layer_count, "#EXT-X-PLAYLIST-TYPE:VOD\n");
+}
+
+std::string LivePlaylists::build_playlist(const TimelineKey& key, const StreamPtr& stream,
+                                          SegmentNumber end_segment,
+                                          const PlaylistOptions& options) {
+  std::deque<Period>& periods = get_timeline(key).periods;
   if (periods.empty()) {
-    periods.emplace_back();
-  } else if (periods.back().stream->id != stream->id) {
-    periods.push_back({.first_segment = end_segment - std::min(end_segment, kJoinSegmentCount),
-                       .first_sequence = periods.back().get_end_sequence(),
-                       .discontinuity_sequence = periods.back().discontinuity_sequence + 1});
-    if (periods.size() > kMaxPeriodCount) periods.pop_front();
+    periods.push_back({.stream = stream, .end_segment = end_segment});
+  } else if (!periods.back().stream->segment_count) {
+    if (periods.back().stream->id != stream->id) {
+      periods.push_back({.first_segment = end_segment - std::min(end_segment, kJoinSegmentCount),
+                         .first_sequence = periods.back().get_end_sequence()});
+      if (periods.size() > kMaxPeriodCount) periods.pop_front();
+    }
+    periods.back().stream = stream;
+    periods.back().end_segment = std::max(periods.back().end_segment, end_segment);
   }
-  periods.back().stream = stream;
-  periods.back().end_segment = std::max(periods.back().end_segment, end_segment);
   const SegmentNumber end_sequence = periods.back().get_end_sequence();
-  return format_playlist(periods, end_sequence - std::min(end_sequence, window_size), "");
+  return format_playlist(key.first, periods,
+                         end_sequence - std::min(end_sequence, options.window_size),
+                         options.max_layer_count, "");
 }
 
-LivePlaylists::Timeline& LivePlaylists::get_timeline(const ndn::Name& name, TimePoint now) {
-  if (!is_in_use(name, now)) {
-    timelines_.erase(name);
-    if (timelines_.size() >= kMaxTimelineCount) {
-      timelines_.erase(std::ranges::min_element(
-          timelines_, {}, [](const auto& entry) { return entry.second.used_at; }));
-    }
+LivePlaylists::Timeline& LivePlaylists::get_timeline(const TimelineKey& key) {
+  if (!has_timeline(key) && timelines_.size() >= kMaxTimelineCount) {
+    timelines_.erase(std::ranges::min_element(
+        timelines_, {}, [](const auto& entry) { return entry.second.last_request_index; }));
   }
-  return timelines_[name];
+  Timeline& timeline = timelines_[key];
+  timeline.last_request_index = request_count_++;
+  return timeline;
 }
 
 }  // namespace ridgecast::gateway

@@ -4,17 +4,34 @@
 #include <map>
 
 #include "content/stream.hpp"
+#include "media/format/media_parameters.hpp"
 
 namespace ridgecast::gateway {
 
 /// Every HLS path starts with this prefix, followed by an NDN name in URI form.
 inline constexpr std::string_view kHlsPathPrefix = "/hls";
 
-/// Returns the media playlist of a stream that has a `segment_count`.
-std::string build_vod_playlist(const StreamPtr& stream);
+/// Returns the URL path of `file_name` under `name`.
+std::string format_hls_path(const ndn::Name& name, std::string_view file_name);
 
-/// Builds the media playlists of live names. A name's media sequence numbers and timestamps go on
-/// rising when its camera restarts with a new version, so that stock players follow it.
+/// Returns a multivariant playlist whose one variant, at `media_uri`, has up to `layer_count`
+/// layers. The gateway adapts the layer count of each segment, so the player need not switch.
+std::string build_multivariant_playlist(const Stream& stream,
+                                        const media::MediaParameters& parameters,
+                                        unsigned layer_count, std::string_view media_uri);
+
+struct PlaylistOptions {
+  unsigned max_layer_count = kMaxLayerCount;
+  /// A live playlist lists this many of the newest segments.
+  SegmentNumber window_size = 60;
+};
+
+/// Returns the media playlist of a stream that has a `segment_count`.
+std::string build_vod_playlist(const StreamPtr& stream, const PlaylistOptions& options = {});
+
+/// Builds the media playlists of live feeds. A timeline begins with one version of a name, by which
+/// it is identified. Its sequence numbers and timestamps go on rising when the camera restarts with
+/// a new version, and it never changes after EXT-X-ENDLIST.
 class LivePlaylists {
  public:
   /// Consecutive segments of one version.
@@ -23,26 +40,26 @@ class LivePlaylists {
     SegmentNumber first_segment = 0;
     SegmentNumber end_segment = 0;
     SegmentNumber first_sequence = 0;
-    unsigned discontinuity_sequence = 0;
 
     SegmentNumber get_end_sequence() const { return first_sequence + end_segment - first_segment; }
   };
+  /// The requested name, and the version to which it resolved when the player began.
+  using TimelineKey = std::pair<ndn::Name, std::uint64_t>;
 
-  /// Returns true if a player has recently loaded the live playlist of `name`.
-  bool is_in_use(const ndn::Name& name, TimePoint now) const;
-  /// Lists the newest `window_size` segments of `name`, which now resolves to `stream`. The
-  /// segments of `stream` below `end_segment` have been published.
-  std::string build_playlist(const ndn::Name& name, const StreamPtr& stream,
-                             SegmentNumber end_segment, SegmentNumber window_size, TimePoint now);
+  bool has_timeline(const TimelineKey& key) const { return timelines_.contains(key); }
+  /// The name in `key` now resolves to `stream`, whose segments below `end_segment` are published.
+  std::string build_playlist(const TimelineKey& key, const StreamPtr& stream,
+                             SegmentNumber end_segment, const PlaylistOptions& options);
 
  private:
   struct Timeline {
     std::deque<Period> periods;
-    TimePoint used_at;
+    std::uint64_t last_request_index = 0;
   };
-  Timeline& get_timeline(const ndn::Name& name, TimePoint now);
+  Timeline& get_timeline(const TimelineKey& key);
 
-  std::map<ndn::Name, Timeline> timelines_;
+  std::map<TimelineKey, Timeline> timelines_;
+  std::uint64_t request_count_ = 0;
 };
 
 }  // namespace ridgecast::gateway

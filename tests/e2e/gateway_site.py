@@ -5,6 +5,7 @@ import json
 import os
 import re
 import subprocess
+import urllib.parse
 import urllib.request
 from collections.abc import Iterator
 from contextlib import contextmanager
@@ -44,6 +45,14 @@ def fetch_url(url: str, token: str = "", **options: Any) -> Response:
         response = error
     with response:
         return Response(response.status, response.headers, response.read())
+
+
+def fetch_media_playlist(url: str) -> Response:
+    """Fetches the variant of the multivariant playlist at `url`, or returns that URL's error."""
+    response = fetch_url(url)
+    if response.status != 200:
+        return response
+    return fetch_url(urllib.parse.urljoin(url, response.body.decode().split()[-1]))
 
 
 def decode_hls(url: str, *output_options: object) -> tuple[int, int]:

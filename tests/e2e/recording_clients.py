@@ -10,7 +10,7 @@ from dataclasses import dataclass, field
 from http.client import HTTPException
 from pathlib import Path
 
-from gateway_site import fetch_url
+from gateway_site import fetch_media_playlist, fetch_url
 from mesh import Node
 from session import encode_request, send_request
 
@@ -103,7 +103,7 @@ class RecordingClients:
         """Fetches the playlist and its last two segments."""
         url = f"http://{node.config['gateway']['listen']}"
         with self.record_request("hls", node, name) as request:
-            response = fetch_url(f"{url}/hls{name}/index.m3u8")
+            response = fetch_media_playlist(f"{url}/hls{name}/index.m3u8")
             entries = re.findall(r"^(/.*/(\d+)\.m4s.*)$", response.body.decode(), re.MULTILINE)
             for path, segment in entries[-2:]:
                 if (response := fetch_url(url + path)).status != 200:

@@ -15,6 +15,7 @@ from gateway_site import (
     OPERATOR_TOKEN,
     GatewaySite,
     decode_hls,
+    fetch_media_playlist,
     fetch_url,
 )
 from mesh import Site
@@ -58,11 +59,30 @@ def test_a_header_gives_the_layers_served(festival: GatewaySite) -> None:
     assert sizes == sorted(set(sizes))
 
 
+def test_a_range_never_mixes_layer_counts(festival: GatewaySite) -> None:
+    url = f"{get_version_url(festival, CLIP)}/1.m4s?layers=1"
+    whole = fetch_url(url)
+    part = fetch_url(url, headers={"Range": "bytes=100-", "If-Range": whole.headers["ETag"]})
+    assert (part.status, part.body) == (206, whole.body[100:])
+    assert fetch_url(url, headers={"Range": "bytes=100-", "If-Range": '"4"'}).body == whole.body
+
+
+def test_only_public_routes_allow_other_origins(festival: GatewaySite) -> None:
+    for method, path, expected in [
+        ("GET", f"/hls{CLIP}/index.m3u8", (200, "*")),
+        ("OPTIONS", f"/hls{CLIP}/index.m3u8", (200, "*")),
+        ("GET", "/hls/hartwell/missing/index.m3u8", (404, "*")),
+        ("GET", "/metrics", (200, None)),
+    ]:
+        response = fetch_url(festival.url + path, method=method)
+        assert (response.status, response.headers["Access-Control-Allow-Origin"]) == expected
+
+
 def test_the_rewind_window_is_selectable(festival: GatewaySite) -> None:
     festival.wait_for_segments(4)
     url = f"{festival.url}/hls{FEED}/index.m3u8"
-    assert fetch_url(f"{url}?rewind_s=6").body.count(b".m4s") == 3
-    assert b"/0.m4s" in fetch_url(f"{url}?rewind_s=3600").body
+    assert fetch_media_playlist(f"{url}?rewind_s=6").body.count(b".m4s") == 3
+    assert b"/0.m4s" in fetch_media_playlist(f"{url}?rewind_s=3600").body
 
 
 def test_the_catalogue_is_filtered_and_paged(festival: GatewaySite) -> None:

@@ -5,7 +5,7 @@ from pathlib import Path
 import pytest
 
 from browser import open_page
-from gateway_site import FEED, GatewaySite, fetch_url
+from gateway_site import FEED, GatewaySite, fetch_media_playlist
 from mesh import Site
 
 RECORD_AUDIO_PEAK = """const start = AudioBufferSourceNode.prototype.start;
@@ -64,4 +64,5 @@ def test_webassembly_plays_a_live_feed_to_its_end_and_replays_it(site: Site) -> 
         page.wait_for_element("[data-phase=ended]")
         page.click_element("[aria-label=Play]")
         page.wait_for_text("0:02 /")
-    assert fetch_url(f"{festival.url}/hls{FEED}/index.m3u8").body.endswith(b"#EXT-X-ENDLIST\n")
+    playlist = fetch_media_playlist(f"{festival.url}/hls{FEED}/index.m3u8")
+    assert playlist.body.endswith(b"#EXT-X-ENDLIST\n")

@@ -17,11 +17,14 @@ std::shared_ptr<Stream> create_stream(std::uint64_t version) {
 
 class LivePlaylistsTest : public ::testing::Test {
  protected:
-  std::string build_playlist(std::uint64_t version, SegmentNumber end_segment, Duration time = 0s) {
-    return playlists.build_playlist(parse_name("/a"), create_stream(version), end_segment,
-                                    /*window_size=*/2, TimePoint(time));
+  std::string build_playlist(std::uint64_t version, SegmentNumber end_segment,
+                             bool has_ended = false) {
+    const auto stream = create_stream(version);
+    if (has_ended) stream->segment_count = end_segment;
+    return playlists.build_playlist({parse_name("/a"), 5}, stream, end_segment, options);
   }
 
+  PlaylistOptions options{.window_size = 2};
   LivePlaylists playlists;
 };
 
@@ -38,25 +41,24 @@ TEST(VodPlaylistTest, TheLastSegmentHasTheRemainingDuration) {
 )"));
 }
 
+TEST(MultivariantPlaylistTest, DescribesTheSelectedLayers) {
+  const auto stream = create_stream(5);
+  stream->layer_kbps = {300, 450, 750};
+  EXPECT_THAT(
+      build_multivariant_playlist(*stream, {{{320, 180}, {640, 360}, {1280, 720}}}, 2, "/b"),
+      EndsWith("#EXT-X-STREAM-INF:BANDWIDTH=750000,CODECS=\"vp09.00.31.08,opus\","
+               "RESOLUTION=640x360,FRAME-RATE=30\n/b\n"));
+}
+
 TEST_F(LivePlaylistsTest, ANewVersionContinuesTheTimeline) {
+  options.max_layer_count = 1;
   build_playlist(5, 100);
   EXPECT_THAT(build_playlist(6, 1), EndsWith(R"(#EXT-X-MEDIA-SEQUENCE:99
-#EXT-X-DISCONTINUITY-SEQUENCE:0
-#EXT-X-MAP:URI="/hls/a/v=5/init.mp4"
+#EXT-X-MAP:URI="/hls/a/init.mp4"
 #EXTINF:2,
-/hls/a/v=5/99.m4s
-#EXT-X-DISCONTINUITY
-#EXT-X-MAP:URI="/hls/a/v=6/init.mp4"
+/hls/a/v=5/99.m4s?layers=1
 #EXTINF:2,
-/hls/a/v=6/0.m4s?at=100
-)"));
-  EXPECT_THAT(build_playlist(6, 2), EndsWith(R"(#EXT-X-MEDIA-SEQUENCE:100
-#EXT-X-DISCONTINUITY-SEQUENCE:1
-#EXT-X-MAP:URI="/hls/a/v=6/init.mp4"
-#EXTINF:2,
-/hls/a/v=6/0.m4s?at=100
-#EXTINF:2,
-/hls/a/v=6/1.m4s?at=101
+/hls/a/v=6/0.m4s?at=100&layers=1
 )"));
 }
 
@@ -70,9 +72,11 @@ TEST_F(LivePlaylistsTest, AVersionThatHasRunForLongIsJoinedNearItsEnd) {
   EXPECT_THAT(build_playlist(6, 500), EndsWith("/v=6/499.m4s?at=102\n"));
 }
 
-TEST_F(LivePlaylistsTest, AnUnusedTimelineIsForgotten) {
+TEST_F(LivePlaylistsTest, NothingChangesAfterEndlist) {
   build_playlist(5, 100);
-  EXPECT_THAT(build_playlist(6, 10, 2min), EndsWith("/v=6/9.m4s\n"));
+  const std::string playlist = build_playlist(5, 101, /*has_ended=*/true);
+  EXPECT_THAT(playlist, EndsWith("/v=5/100.m4s\n#EXT-X-ENDLIST\n"));
+  EXPECT_EQ(build_playlist(6, 10), playlist);
 }
 
 }  // namespace

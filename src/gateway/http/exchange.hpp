@@ -15,6 +15,7 @@ struct Request {
   Query query;
   std::string host;  ///< The Host header, which may have a port.
   std::string authorization;
+  std::string user_agent;
   bool accepts_gzip = false;
   bool is_from_loopback = false;
   bool is_encrypted = false;
@@ -53,6 +54,8 @@ class Exchange {
   virtual const Request& get_request() const = 0;
   /// Keeps `operation` until the response has been sent or the client has disconnected.
   virtual void hold_operation(OperationHandle operation) = 0;
+  /// Lets a page of any origin read the response, whatever its status.
+  virtual void allow_any_origin() = 0;
   /// A handler calls exactly one of these two functions, once.
   virtual void send_response(Response response) = 0;
   virtual void accept_websocket(std::size_t max_message_size, WebSocketFactory create_session) = 0;

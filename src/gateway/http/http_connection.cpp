@@ -5,6 +5,7 @@
 #include <boost/beast/http/write.hpp>
 #include <boost/url/parse.hpp>
 
+#include "gateway/http/byte_range.hpp"
 #include "gateway/http/connection.hpp"
 
 namespace ridgecast::http {
@@ -21,6 +22,7 @@ std::optional<Request> convert_request(const RequestMessage& message) {
       .path = std::string(url->encoded_path()),
       .host = message[field::host],
       .authorization = message[field::authorization],
+      .user_agent = message[field::user_agent],
       .accepts_gzip = beast::http::ext_list(message[field::accept_encoding]).exists("gzip"),
       .body = message.body()};
   for (const auto& parameter : url->params()) request.query[parameter.key] = parameter.value;
@@ -66,6 +68,8 @@ class HttpConnection final : public Connection, public Exchange {
   void hold_operation(OperationHandle operation) override {
     operations_.push_back(std::move(operation));
   }
+
+  void allow_any_origin() override { is_any_origin_allowed_ = true; }
 
   void send_response(Response response) override {
     if (!is_open()) return;
@@ -138,6 +142,9 @@ class HttpConnection final : public Connection, public Exchange {
   }
 
   void build_response_message(Response response) {
+    const bool is_get = request_message_.method() == beast::http::verb::get;
+    const ByteSpan body = select_byte_range(response, is_get ? request_message_[field::range] : "",
+                                            request_message_[field::if_range]);
     response_body_ = std::move(response.body);
     response_ = {};
     response_.version(request_message_.version());
@@ -147,9 +154,13 @@ class HttpConnection final : public Connection, public Exchange {
     response_.set(field::cache_control, response.cache_control);
     response_.set("X-Content-Type-Options", "nosniff");
     for (const auto& [name, value] : response.headers) response_.set(name, value);
-    response_.content_length(response_body_->size());
+    if (std::exchange(is_any_origin_allowed_, false)) {
+      response_.set(field::access_control_allow_origin, "*");
+      response_.set(field::access_control_expose_headers, "*");
+    }
+    response_.content_length(body.size());
     if (request_message_.method() != beast::http::verb::head) {
-      response_.body() = {response_body_->data(), response_body_->size()};
+      response_.body() = {body.data(), body.size()};
     }
   }
 
@@ -176,6 +187,7 @@ class HttpConnection final : public Connection, public Exchange {
   RequestMessage request_message_;
   Request request_;
   bool is_response_pending_ = false;
+  bool is_any_origin_allowed_ = false;
   std::array<std::uint8_t, 1> peeked_byte_{};
   std::vector<OperationHandle> operations_;
   Body response_body_;

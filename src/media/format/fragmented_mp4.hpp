@@ -5,6 +5,9 @@
 
 namespace ridgecast::media {
 
+/// The RFC 6381 names of the two tracks' codecs.
+inline constexpr std::string_view kMp4Codecs = "vp09.00.31.08,opus";
+
 /// Returns the fMP4 initialisation segment, which serves every layer count of the stream.
 Bytes build_init_segment(const MediaParameters& parameters);
 
