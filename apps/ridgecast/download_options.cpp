@@ -16,7 +16,8 @@ Outputs create_outputs(const DownloadOptions& options, const Stream& stream, uns
     if (!options.should_replace && std::filesystem::exists(options.video_path)) {
       throw_invalid_input("{} exists; pass --force to replace it", options.video_path.string());
     }
-    outputs.push_back(media::create_video_output(options.video_path, stream, layer_count));
+    outputs.push_back(
+        media::create_video_output(options.video_path, stream, layer_count, options.encoding));
   }
   if (!options.raw_directory.empty()) {
     outputs.push_back(media::create_raw_output(options.raw_directory));
@@ -31,6 +32,9 @@ void DownloadOptions::add_download_options(CLI::App& command) {
   command.add_option("-o,--output", video_path, "File to create: .mp4, .mkv or .webm")
       ->type_name("FILE");
   command.add_flag("--force", should_replace, "Replace an existing FILE");
+  command.add_flag_callback(
+      "--copy", [this] { encoding = media::VideoEncoding::stored; },
+      "Write the stored VP9 and Opus without re-encoding; VLC cannot play them");
   command.add_option("--layers", layer_count, "Number of layers, from the base up")
       ->check(CLI::Range(1U, kMaxLayerCount))
       ->capture_default_str();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "media/codec/video_file_writer.hpp"
 #include "media/transfer/selection.hpp"
 #include "media_options.hpp"
 
@@ -11,6 +12,7 @@ struct DownloadOptions : CommonOptions {
   std::string name;
   std::filesystem::path video_path;
   bool should_replace = false;
+  media::VideoEncoding encoding = media::VideoEncoding::compatible;
   std::filesystem::path raw_directory;
   unsigned layer_count = kMaxLayerCount;
   Duration timeout = 30s;

@@ -22,15 +22,15 @@ struct PublishOptions : PublicationOptions {
 };
 
 media::Input resolve_input(const PublishOptions& options) {
-  media::Input input = media::resolve_input(options.input);
+  std::map<std::string, std::string> input_options;
   for (const std::string& option : options.input_options) {
     const std::size_t separator = option.find('=');
     if (separator == std::string::npos) {
       throw_invalid_input("--input-option '{}' is not KEY=VALUE", option);
     }
-    input.options[option.substr(0, separator)] = option.substr(separator + 1);
+    input_options[option.substr(0, separator)] = option.substr(separator + 1);
   }
-  return input;
+  return media::resolve_input(options.input, input_options);
 }
 
 class PublishCommand {

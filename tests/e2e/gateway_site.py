@@ -113,7 +113,8 @@ def run_demo(directory: Path) -> Iterator[dict[str, str]]:
                 assert demo.stdout and (line := demo.stdout.readline()), "the demo has exited"
                 urls.update(re.findall(r"^  (.+?)  .*?(http\S+)", line))
             wait_until(
-                lambda: fetch_url(urls["Stock player"]).body.count(b".m4s") >= 4, "4 live segments"
+                lambda: fetch_media_playlist(urls["Stock player"]).body.count(b".m4s") >= 4,
+                "4 live segments",
             )
             yield urls
         finally:

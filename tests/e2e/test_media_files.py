@@ -1,5 +1,6 @@
 """Ordinary files are published and come back right; unusable ones publish nothing."""
 
+import random
 import shutil
 import subprocess
 from pathlib import Path
@@ -27,7 +28,7 @@ def publisher(module_site: Site) -> Node:
 
 
 def fetch_video(node: Node, directory: Path, name: str = NAME) -> DecodedVideo:
-    node.run_command("get", name, "-o", directory / "output.mp4", "--force")
+    node.run_command("get", name, "-o", directory / "output.mp4", "--force", "--copy")
     return DecodedVideo(directory / "output.mp4")
 
 
@@ -89,6 +90,80 @@ def test_rotation(publisher: Node, tmp_path: Path, angle: int, stored_as: str) -
     path = tmp_path / "rotated.mp4"
     run_program("ffmpeg", "-i", stored, "-c", "copy", "-metadata:s:v", f"rotate={angle}", path)
     check_pattern(publish_and_fetch(publisher, path), (180, 320))
+
+
+@pytest.mark.parametrize(
+    ("size", "conversion", "tags"),
+    [
+        ("320x180", "p=2020:m=2020_ncl,format=yuv420p10le", "auto"),
+        ("320x180", "p=smpte432:m=709:r=full,format=yuv420p", "auto"),
+        ("1920x1080", "p=smpte432:m=709:r=full,format=yuv420p10le", "auto"),
+        ("1920x1080", "p=2020:m=gbr:r=full,format=bgr0", "auto"),
+        ("320x180", "p=smpte432:m=709:t=smpte2084:npl=203,format=yuv420p10le", "auto"),
+        ("320x180", "m=709:r=full,format=yuv420p", "auto"),
+        ("320x180", "m=ycgco,format=yuv444p", "auto"),
+        ("1280x720", "m=170m,format=yuv420p", "auto"),
+        ("1280x536", "m=709,format=yuv420p", "unknown"),
+        ("720x576", "m=170m,format=yuv420p", "unknown"),
+    ],
+)
+def test_colour(publisher: Node, tmp_path: Path, size: str, conversion: str, tags: str) -> None:
+    source = (
+        f"color=0x40A060:{size}:30:0.1,format=gbrp,"
+        f"zscale=pin=709:tin=709:min=gbr:rin=full:p=709:t=709:r=limited:{conversion},"
+        f"setparams=colorspace={tags}"
+    )
+    run_program("ffmpeg", "-f", "lavfi", "-i", source, "-c:v", "ffv1", tmp_path / "input.mkv")
+    video = publish_and_fetch(publisher, tmp_path / "input.mkv")
+    assert video.corner_colors[0] == pytest.approx((0x40, 0xA0, 0x60), abs=6)
+
+
+@pytest.mark.parametrize(
+    ("first_options", "second_options"),
+    [
+        ("-an", "-output_ts_offset 8"),
+        ("-vn -streamid 0:257", "-output_ts_offset 8"),
+        ("", "-output_ts_offset 8 -mpegts_start_pid 512"),
+        ("", "-mpegts_start_pid 512 -mpegts_service_id 7"),
+    ],
+)
+def test_tracks_that_appear_or_change_their_pid(
+    publisher: Node, tmp_path: Path, first_options: str, second_options: str
+) -> None:
+    first = create_pattern(tmp_path / "1.ts", first_options, duration=8, marker_time=9)
+    second = create_pattern(tmp_path / "2.ts", f"-tables_version 1 -c:a mp2 {second_options}")
+    first.write_bytes(first.read_bytes() + second.read_bytes())
+    video = publish_and_fetch(publisher, first)
+    assert video.frame_count == pytest.approx(312, abs=2)
+    assert video.find_marker_times() == pytest.approx((9, 9), abs=0.05)
+    assert all(max(video.samples[i : i + 480]) > 2000 for i in range(440_000, 495_000, 480))
+
+
+@pytest.mark.parametrize("size", ["64x64", "1280x720"])
+def test_noise_after_a_still(publisher: Node, tmp_path: Path, size: str) -> None:
+    width, height = map(int, size.split("x"))
+    generator, byte_count = random.Random(1), width * height * 3 // 2
+    frames = [bytes(byte_count)] * 10 + [generator.randbytes(byte_count) for _ in range(50)]
+    header = f"YUV4MPEG2 W{width} H{height} F30:1 C420\n".encode()
+    (tmp_path / "noise.y4m").write_bytes(b"FRAME\n".join([header, *frames]))
+    assert publish_and_fetch(publisher, tmp_path / "noise.y4m").frame_count == 60
+
+
+@pytest.mark.parametrize(
+    ("extension", "expected_codecs"),
+    [("mp4", ["h264", "aac"]), ("mkv", ["h264", "opus"]), ("webm", ["vp9", "opus"])],
+)
+def test_default_output_is_reencoded(
+    publisher: Node, tmp_path: Path, extension: str, expected_codecs: list[str]
+) -> None:
+    publisher.run_command("publish", NAME, create_pattern(tmp_path / "input.mp4"))
+    publisher.run_command("get", NAME, "-o", tmp_path / f"output.{extension}")
+    video = DecodedVideo(tmp_path / f"output.{extension}")
+    assert video.codecs == expected_codecs
+    # AAC pads its last frame of 1,024 samples.
+    assert len(video.samples) - 115_200 in range(1024)
+    del video.samples[115_200:]
+    check_pattern(video)
 
 
 def test_interlaced_video_has_no_combing(publisher: Node, tmp_path: Path) -> None:
@@ -176,6 +251,18 @@ def test_incomplete_file(publisher: Node, tmp_path: Path, extension: str, option
     run_program("ffmpeg", "-i", SAMPLE_VIDEO, "-c", "copy", *options.split(), path)
     path.write_bytes(path.read_bytes()[:3_000_000])
     check_refusal(publisher, path, "truncated")
+
+
+def test_an_unsupported_codec_is_named(publisher: Node, tmp_path: Path) -> None:
+    path = create_pattern(tmp_path / "input.avi")
+    path.write_bytes(path.read_bytes().replace(b"FMP4", b"QQ17"))
+    check_refusal(publisher, path, "codec 'QQ17'")
+
+    body = b"\x93hvc1" + bytes(40)
+    tag = b"\x09" + len(body).to_bytes(3, "big") + bytes(7) + body
+    path = tmp_path / "input.flv"
+    path.write_bytes(b"FLV\1\1\0\0\0\x09" + bytes(4) + (tag + len(tag).to_bytes(4, "big")) * 9)
+    check_refusal(publisher, path, "codec HEVC")
 
 
 def test_damaged_sound(publisher: Node) -> None:

@@ -53,6 +53,7 @@ class DecodedVideo:
         probe = run_program("ffprobe", "-show_streams", "-show_format", "-of", "json", path)
         report = json.loads(probe.stdout)
         self.size = (report["streams"][0]["width"], report["streams"][0]["height"])
+        self.codecs = [stream["codec_name"] for stream in report["streams"]]
         self.duration = float(report["format"]["duration"])
         scale = f"scale={GRID_SIZE}:{GRID_SIZE}:flags=area+accurate_rnd+full_chroma_int"
         pixels = decode_track(path, f"-vsync passthrough -vf {scale} -pix_fmt rgb24 -f rawvideo")

@@ -2,6 +2,10 @@
 
 #include <cstring>
 
+extern "C" {
+#include <libavutil/pixdesc.h>
+}
+
 namespace ridgecast::media {
 namespace {
 
@@ -27,22 +31,64 @@ std::string describe_video_source(const AVFrame& frame) {
                      frame.format, kFrameRate);
 }
 
+std::string describe_audio_source(const AVFrame& frame) {
+  std::array<char, 256> layout{};
+  av_channel_layout_describe(&frame.ch_layout, layout.data(), layout.size());
+  return fmt::format("abuffer=sample_rate={}:sample_fmt={}:channel_layout={}:time_base=1/{}",
+                     frame.sample_rate, frame.format, layout.data(), kMicroseconds.den);
+}
+
+bool is_high_dynamic_range(const AVFrame& frame) {
+  return frame.color_trc == AVCOL_TRC_SMPTE2084 || frame.color_trc == AVCOL_TRC_ARIB_STD_B67;
+}
+
+/// Players display the primaries of standard-definition video as those of BT.709.
+bool has_wide_gamut(const AVFrame& frame) {
+  return frame.color_primaries >= AVCOL_PRI_FILM && frame.color_primaries <= AVCOL_PRI_SMPTE432;
+}
+
 std::string describe_scaling(const AVFrame& frame, FrameSize size) {
-  if (frame.color_trc == AVCOL_TRC_SMPTE2084 || frame.color_trc == AVCOL_TRC_ARIB_STD_B67) {
-    // 203 cd/m2 is HDR reference white. Scaling comes first because tone mapping is slow.
-    return fmt::format(
-        "scale={}:{},zscale=min=2020_ncl:pin=2020:t=linear:npl=203,format=gbrpf32le,zscale=p=709,"
-        "tonemap=mobius:desat=0,zscale=t=709:m=709:r=limited",
-        size.width, size.height);
+  // Scaling comes first because zscale and tone mapping are slow.
+  const std::string scale = fmt::format("scale={}:{}", size.width, size.height);
+  const bool is_full_range = frame.color_range == AVCOL_RANGE_JPEG;
+  const std::string zscale =
+      fmt::format("{}:out_range={},zscale", scale, is_full_range ? "full" : "auto");
+  if (is_high_dynamic_range(frame)) {
+    // 203 cd/m2 is HDR reference white.
+    return zscale +
+           "=t=linear:npl=203,format=gbrpf32le,zscale=p=709,"
+           "tonemap=mobius:desat=0,zscale=t=709:m=709:r=limited";
   }
-  // Players assume BT.709 for untagged high-definition video; libswscale assumes BT.601.
-  const bool is_untagged_hd =
-      frame.colorspace == AVCOL_SPC_UNSPECIFIED && std::min(frame.width, frame.height) > 576;
-  return fmt::format("scale={}:{}:in_color_matrix={}:out_color_matrix=bt709:out_range=limited",
-                     size.width, size.height, is_untagged_hd ? "bt709" : "auto");
+  const bool is_linear = frame.color_trc == AVCOL_TRC_LINEAR;
+  if (has_wide_gamut(frame) || is_linear || frame.colorspace == AVCOL_SPC_YCGCO) {
+    // Players display every gamma-like transfer function, such as sRGB's, as that of BT.709.
+    return fmt::format("{}=pin={}:tin={}:p=709:t=709:m=709:r=limited", zscale,
+                       has_wide_gamut(frame) ? "input" : "709", is_linear ? "linear" : "709");
+  }
+  return fmt::format("{}:in_range={}:out_color_matrix=bt709:out_range=limited", scale,
+                     is_full_range ? "full" : "auto");
 }
 
 }  // namespace
+
+void complete_color_tags(AVFrame& frame) {
+  const bool has_primaries =
+      frame.color_primaries == AVCOL_PRI_BT709 || frame.color_primaries > AVCOL_PRI_RESERVED;
+  if (!has_primaries) {
+    const bool is_bt2020 = is_high_dynamic_range(frame) ||
+                           frame.colorspace == AVCOL_SPC_BT2020_NCL ||
+                           frame.colorspace == AVCOL_SPC_BT2020_CL;
+    frame.color_primaries = is_bt2020 ? AVCOL_PRI_BT2020 : AVCOL_PRI_BT709;
+  }
+  const AVPixFmtDescriptor* format = av_pix_fmt_desc_get(static_cast<AVPixelFormat>(frame.format));
+  if ((format->flags & AV_PIX_FMT_FLAG_RGB) != 0) {
+    frame.colorspace = AVCOL_SPC_RGB;
+  } else if (frame.colorspace == AVCOL_SPC_UNSPECIFIED || frame.colorspace == AVCOL_SPC_RESERVED) {
+    const bool is_high_definition = frame.width >= 1280 || frame.height > 576;
+    frame.colorspace = is_high_definition ? AVCOL_SPC_BT709 : AVCOL_SPC_SMPTE170M;
+    if (frame.color_primaries == AVCOL_PRI_BT2020) frame.colorspace = AVCOL_SPC_BT2020_NCL;
+  }
+}
 
 DisplaySize get_display_size(const AVFrame& frame) {
   const AVRational pixel_aspect = frame.sample_aspect_ratio;
@@ -75,14 +121,23 @@ std::string describe_video_conversion(const AVFrame& frame, const Ladder& ladder
 }
 
 std::string describe_audio_conversion(const AVFrame& frame) {
-  std::array<char, 256> layout{};
-  av_channel_layout_describe(&frame.ch_layout, layout.data(), layout.size());
   // A timestamp error over 5 ms is resampled away at up to 0.5%; one over 40 ms is cut or padded.
   return fmt::format(
-      "abuffer=sample_rate={}:sample_fmt={}:channel_layout={}:time_base=1/{},"
-      "aresample={}:async=240:min_comp=0.005:min_hard_comp=0.04,"
+      "{},aresample={}:async=240:min_comp=0.005:min_hard_comp=0.04,"
       "aformat=sample_fmts=s16:channel_layouts=stereo,abuffersink",
-      frame.sample_rate, frame.format, layout.data(), kMicroseconds.den, kAudioSampleRate);
+      describe_audio_source(frame), kAudioSampleRate);
+}
+
+std::string describe_resizing(const AVFrame& picture, int width, int height) {
+  return fmt::format(
+      "{0},scale={1}:{2}:force_original_aspect_ratio=decrease:force_divisible_by=2,"
+      "pad={1}:{2}:-1:-1,buffersink",
+      describe_video_source(picture), width, height);
+}
+
+std::string describe_audio_framing(const AVFrame& frame, int sample_count) {
+  return fmt::format("{},aformat=sample_fmts=fltp,asetnsamples=n={}:pad=0,abuffersink",
+                     describe_audio_source(frame), sample_count);
 }
 
 std::string describe_slate(const AVFrame& picture) {

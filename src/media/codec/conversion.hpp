@@ -5,6 +5,9 @@
 
 namespace ridgecast::media {
 
+/// Replaces the missing colour tags of `frame` with what players assume.
+void complete_color_tags(AVFrame& frame);
+
 /// Returns the size of `frame` after its pixel aspect ratio and rotation are applied.
 DisplaySize get_display_size(const AVFrame& frame);
 
@@ -16,6 +19,13 @@ std::string describe_video_conversion(const AVFrame& frame, const Ladder& ladder
 /// Returns the FilterChain description that makes `frame` 16-bit stereo at kAudioSampleRate,
 /// stretched to follow its timestamps, which are in kMicroseconds.
 std::string describe_audio_conversion(const AVFrame& frame);
+
+/// Returns the FilterChain description that fits a stored picture to `width` x `height`.
+std::string describe_resizing(const AVFrame& picture, int width, int height);
+
+/// Returns the FilterChain description that regroups audio into planar floating-point frames of
+/// `sample_count` samples.
+std::string describe_audio_framing(const AVFrame& frame, int sample_count);
 
 /// Returns the FilterChain description that turns a converted picture into the outage slate.
 std::string describe_slate(const AVFrame& picture);

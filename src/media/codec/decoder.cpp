@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "media/codec/codec_names.hpp"
+
 namespace ridgecast::media {
 
 Decoder::Decoder(const AVStream& stream, unsigned thread_count, FrameHandler on_frame)
@@ -14,7 +16,7 @@ Decoder::Decoder(const AVStream& stream, unsigned thread_count, FrameHandler on_
   if (avcodec_open2(context_.get(), codec, nullptr) < 0) {
     throw_invalid_input("the input's {} codec '{}' cannot be decoded",
                         av_get_media_type_string(stream.codecpar->codec_type),
-                        avcodec_get_name(stream.codecpar->codec_id));
+                        describe_codec(*stream.codecpar));
   }
 }
 
@@ -37,6 +39,10 @@ bool Decoder::decode_packet(const AVPacket* packet) {
 void Decoder::complete_frame(AVFrame& frame) {
   const bool has_timestamp = frame.best_effort_timestamp != AV_NOPTS_VALUE;
   frame.pts = has_timestamp ? frame.best_effort_timestamp : next_pts_;
+  // libavformat knows no durations for a track that appeared after its probe.
+  if (frame.nb_samples > 0) {
+    frame.pkt_duration = av_rescale(frame.nb_samples, AV_TIME_BASE, frame.sample_rate);
+  }
   next_pts_ = frame.pts + frame.pkt_duration;
   if (stream_.sample_aspect_ratio.num > 0) frame.sample_aspect_ratio = stream_.sample_aspect_ratio;
 

@@ -12,8 +12,10 @@ class Decoder {
  public:
   Decoder(const AVStream& stream, unsigned thread_count, FrameHandler on_frame);
 
-  int get_stream_index() const { return stream_.index; }
-  bool has_decoded_frame() const { return has_decoded_frame_; }
+  /// MPEG-TS can change the codec of a stream.
+  bool can_decode(const AVStream& stream) const {
+    return &stream == &stream_ && stream.codecpar->codec_id == context_->codec_id;
+  }
   /// A null `packet` drains the decoder. Returns false for damaged data, except before the first
   /// frame, because a capture can begin between key frames.
   bool decode_packet(const AVPacket* packet);

@@ -2,6 +2,8 @@
 
 #include <span>
 
+#include "media/codec/codec_names.hpp"
+
 extern "C" {
 #include <libavdevice/avdevice.h>
 #include <libavutil/opt.h>
@@ -10,27 +12,10 @@ extern "C" {
 namespace ridgecast::media {
 namespace {
 
-/// Larger timestamp steps are clock resets, not gaps in the recording.
-constexpr Duration kMaxRealTimeStep = 1500ms;
-constexpr Duration kMaxRecordedStep = 10s;
-constexpr Duration kMaxBackwardStep = 500ms;
 constexpr Duration kRealTimeProbeDuration = 500ms;
 constexpr Duration kDeclaredDurationTolerance = 200ms;
-
-/// Returns the default stream of `type`, else the first; decodable streams take precedence.
-AVStream* find_stream(const AVFormatContext& context, AVMediaType type) {
-  const auto get_rank = [](const AVStream* stream) {
-    return std::pair(avcodec_find_decoder(stream->codecpar->codec_id) != nullptr,
-                     stream->disposition & AV_DISPOSITION_DEFAULT);
-  };
-  AVStream* best = nullptr;
-  for (AVStream* stream : std::span(context.streams, context.nb_streams)) {
-    const bool is_cover_art = (stream->disposition & AV_DISPOSITION_ATTACHED_PIC) != 0;
-    if (stream->codecpar->codec_type != type || is_cover_art) continue;
-    if (best == nullptr || get_rank(stream) > get_rank(best)) best = stream;
-  }
-  return best;
-}
+/// Five seconds of video.
+constexpr std::uint64_t kStartPacketCount = 150;
 
 PacketPtr copy_packet(const AVPacket& packet) {
   PacketPtr copy(av_packet_clone(&packet));
@@ -40,24 +25,35 @@ PacketPtr copy_packet(const AVPacket& packet) {
 
 }  // namespace
 
-Demuxer::Demuxer(const Input& input, bool is_live, std::function<bool()> is_stop_requested)
+Demuxer::Demuxer(const Input& input, bool is_live, std::function<bool()> is_stop_requested,
+                 NoticeHandler on_notice)
     : input_(input),
       is_real_time_(is_live && input.kind != InputKind::file),
-      is_stop_requested_(std::move(is_stop_requested)) {
+      is_stop_requested_(std::move(is_stop_requested)),
+      on_notice_(std::move(on_notice)),
+      context_(open_input()),
+      video_(*context_, AVMEDIA_TYPE_VIDEO),
+      audio_(*context_, AVMEDIA_TYPE_AUDIO),
+      corrector_([this](Duration step) {
+        on_notice_(fmt::format("The timestamps of {} jump by {:+.1f} s: removed as a clock reset",
+                               input_.display_name, to_seconds(step)));
+      }) {
+  check_format();
+  if (is_real_time_ && video_.get_stream() == nullptr) {
+    on_notice_("Waiting for video: " + describe_missing_video());
+  }
+}
+
+bool Demuxer::should_interrupt() {
+  is_interrupted_ = is_interrupted_ || is_stop_requested_() ||
+                    (read_deadline_ && std::chrono::steady_clock::now() > *read_deadline_ &&
+                     should_disconnect_());
+  return is_interrupted_;
+}
+
+Demuxer::ContextPtr Demuxer::open_input() {
   av_log_set_level(AV_LOG_QUIET);
   avdevice_register_all();
-  open_input();
-  // Parameters that this call cannot find are taken from the decoded frames.
-  avformat_find_stream_info(context_.get(), nullptr);
-  select_streams();
-}
-
-bool Demuxer::should_interrupt() const {
-  return is_stop_requested_() ||
-         (read_deadline_ && std::chrono::steady_clock::now() > *read_deadline_);
-}
-
-void Demuxer::open_input() {
   AVFormatContext* context = avformat_alloc_context();
   context->interrupt_callback = {
       [](void* self) { return static_cast<Demuxer*>(self)->should_interrupt() ? 1 : 0; }, this};
@@ -69,7 +65,7 @@ void Demuxer::open_input() {
   const int status =
       avformat_open_input(&context, input_.url.c_str(),
                           input_.is_device ? av_find_input_format("v4l2") : nullptr, &options);
-  context_.reset(context);
+  ContextPtr owner(context);
   const FfmpegPtr<AVDictionary, av_dict_free> unused_options(options);
 
   const std::string& name = input_.display_name;
@@ -86,58 +82,110 @@ void Demuxer::open_input() {
   if (const auto* unused = av_dict_get(options, "", nullptr, AV_DICT_IGNORE_SUFFIX)) {
     throw_invalid_input("{} has no input option '{}'", name, unused->key);
   }
+  // Parameters that this call cannot find are taken from the decoded frames.
+  avformat_find_stream_info(context, nullptr);
+  return owner;
 }
 
-void Demuxer::select_streams() {
+void Demuxer::check_format() const {
   const std::string& name = input_.display_name;
   const std::string_view format = context_->iformat->name;
   if (format == "tty") throw_invalid_input("{} is text, not a video file", name);
   if (input_.kind == InputKind::file && (format == "image2" || format.ends_with("_pipe"))) {
     throw_invalid_input("{} is a still image, not a video file", name);
   }
-  video_stream_ = find_stream(*context_, AVMEDIA_TYPE_VIDEO);
-  audio_stream_ = find_stream(*context_, AVMEDIA_TYPE_AUDIO);
-  if (video_stream_ == nullptr) throw_invalid_input("{} has no video track", name);
 }
 
-PacketPtr Demuxer::read_packet() {
+std::string Demuxer::describe_missing_video() const {
+  std::string message = input_.display_name + " has no video track";
+  for (const AVStream* stream : std::span(context_->streams, context_->nb_streams)) {
+    const AVMediaType type = stream->codecpar->codec_type;
+    if (type != AVMEDIA_TYPE_UNKNOWN && type != AVMEDIA_TYPE_DATA) continue;
+    message += fmt::format("; track {} has the unsupported codec '{}'", stream->index,
+                           describe_codec(*stream->codecpar));
+  }
+  return message;
+}
+
+PacketPtr Demuxer::read_packet(std::function<bool()> should_disconnect) {
+  should_disconnect_ = std::move(should_disconnect);
+  while (packets_.empty() && read_status_ >= 0) select_next_packets();
+  read_deadline_.reset();
+  if (packets_.empty()) return nullptr;
+  PacketPtr packet = std::move(packets_.front());
+  packets_.pop_front();
+  return packet;
+}
+
+bool Demuxer::is_audio_expected() const {
+  const auto is_starting = [](const auto& entry) { return entry.second < kStartPacketCount; };
+  return audio_.get_stream() != nullptr || ((context_->ctx_flags & AVFMTCTX_NOHEADER) != 0 &&
+                                            std::ranges::all_of(packet_counts_, is_starting));
+}
+
+bool Demuxer::is_open() const {
+  return read_status_ >= 0 && !is_interrupted_ &&
+         (context_->pb == nullptr || context_->pb->eof_reached == 0);
+}
+
+void Demuxer::check_end() const {
+  if (read_status_ == AVERROR_EXIT) throw_invalid_input("{} stopped sending", input_.display_name);
+  if (read_status_ != AVERROR_EOF) {
+    throw_invalid_input("cannot read {}: {}", input_.display_name, describe_status(read_status_));
+  }
+  if (TrackSelector(*context_, AVMEDIA_TYPE_VIDEO).get_stream() == nullptr) {
+    throw_invalid_input("{}", describe_missing_video());
+  }
+}
+
+PacketPtr Demuxer::read_container_packet() {
   PacketPtr packet(av_packet_alloc());
   // A demuxer can repeat a read that timed out, so the protocol's own timeout is not a bound.
   if (input_.can_reconnect()) read_deadline_ = std::chrono::steady_clock::now() + kReadTimeout;
-  const int status = av_read_frame(context_.get(), packet.get());
-  if (status == AVERROR_EOF) return nullptr;
-  if (status == AVERROR_EXIT) throw_invalid_input("{} stopped sending", input_.display_name);
-  if (status < 0) {
-    throw_invalid_input("cannot read {}: {}", input_.display_name, describe_status(status));
-  }
+  read_status_ = av_read_frame(context_.get(), packet.get());
+  if (read_status_ < 0) return nullptr;
   if (input_.is_device) {
     // The packet is in the driver's memory, which is unmapped before its frame is last used.
     packet = copy_packet(*packet);
   }
-  const AVStream* stream = context_->streams[packet->stream_index];
-  av_packet_rescale_ts(packet.get(), stream->time_base, kMicroseconds);
-  const bool can_reset_clock = is_real_time_ || (context_->iformat->flags & AVFMT_TS_DISCONT) != 0;
-  if (can_reset_clock && (stream == video_stream_ || stream == audio_stream_)) {
-    remove_discontinuity(*packet);
-  }
+  av_packet_rescale_ts(packet.get(), get_stream(*packet).time_base, kMicroseconds);
   return packet;
 }
 
-/// Both tracks share one offset, so a correction never changes their synchronisation.
-void Demuxer::remove_discontinuity(AVPacket& packet) {
-  if (packet.dts != AV_NOPTS_VALUE) {
-    const Duration timestamp = Duration(packet.dts) + timestamp_offset_;
-    Duration& expected = next_timestamps_.try_emplace(packet.stream_index, timestamp).first->second;
-    Duration latest = expected;
-    for (const auto& entry : next_timestamps_) latest = std::max(latest, entry.second);
-    if (timestamp < expected - kMaxBackwardStep ||
-        timestamp > latest + (is_real_time_ ? kMaxRealTimeStep : kMaxRecordedStep)) {
-      timestamp_offset_ += expected - timestamp;
-    }
-    packet.dts += timestamp_offset_.count();
-    expected = Duration(packet.dts) + std::min(Duration(packet.duration), kMaxBackwardStep);
+void Demuxer::select_next_packets() {
+  PacketPtr packet = read_container_packet();
+  if (!packet) {
+    queue_packets(video_.flush_packets());
+    queue_packets(audio_.flush_packets());
+    return;
   }
-  if (packet.pts != AV_NOPTS_VALUE) packet.pts += timestamp_offset_.count();
+  const AVStream& stream = get_stream(*packet);
+  TrackSelector& track = audio_.is_candidate(stream) ? audio_ : video_;
+  if (!track.is_candidate(stream)) return;
+  if (++packet_counts_[stream.index] == 1 && context_->iformat == av_find_input_format("flv")) {
+    reject_enhanced_rtmp(*packet);
+  }
+  const AVStream* previous_stream = track.get_stream();
+  queue_packets(track.select_packets(std::move(packet)));
+  if (previous_stream != nullptr && track.get_stream() != previous_stream) {
+    on_notice_(fmt::format("The {} track moved from PID {} to PID {}",
+                           av_get_media_type_string(stream.codecpar->codec_type),
+                           previous_stream->id, stream.id));
+  }
+}
+
+void Demuxer::queue_packets(std::deque<PacketPtr> packets) {
+  std::optional<Duration> arrival_time;
+  if (is_real_time_) {
+    arrival_time = duration_cast<Duration>(std::chrono::steady_clock::now().time_since_epoch());
+  }
+  const bool can_reset_clock = is_real_time_ || (context_->iformat->flags & AVFMT_TS_DISCONT) != 0;
+  for (PacketPtr& packet : packets) {
+    if (can_reset_clock) {
+      corrector_.correct_packet(*packet, audio_.is_candidate(get_stream(*packet)), arrival_time);
+    }
+    packets_.push_back(std::move(packet));
+  }
 }
 
 /// Returns true if the index lists a sample past the end of the file, or if an MPEG-TS file, which
@@ -162,13 +210,16 @@ Duration Demuxer::verify_file() {
   Duration end = start;
   std::int64_t picture_count = 0;
   bool is_last_packet_partial = false;
-  while (const PacketPtr packet = read_packet()) {
+  while (const PacketPtr packet = read_container_packet()) {
     end = std::max(end, Duration(std::max(packet->pts, packet->dts) + packet->duration));
-    if (packet->stream_index == video_stream_->index) ++picture_count;
+    if (video_.is_candidate(get_stream(*packet))) ++picture_count;
     is_last_packet_partial = (packet->flags & AV_PKT_FLAG_CORRUPT) != 0;
   }
+  check_end();
   if (is_last_packet_partial) throw_invalid_input("{} is truncated inside a frame", name);
-  if (picture_count > 0 && picture_count == video_stream_->nb_frames) return end - start;
+  const AVStream* video = video_.get_stream();
+  if (video != nullptr && picture_count > 0 && picture_count == video->nb_frames)
+    return end - start;
   // Containers differ in whether their declared duration includes the start time.
   const Duration present = std::max(end, end - start);
   const Duration declared(context_->duration);

@@ -2,8 +2,9 @@
 
 #include <optional>
 
-#include "media/codec/ffmpeg.hpp"
 #include "media/codec/input.hpp"
+#include "media/codec/timestamp_corrector.hpp"
+#include "media/codec/track_selector.hpp"
 
 namespace ridgecast::media {
 
@@ -12,33 +13,52 @@ namespace ridgecast::media {
 class Demuxer {
  public:
   /// Blocking calls poll `is_stop_requested` and fail once it returns true.
-  Demuxer(const Input& input, bool is_live, std::function<bool()> is_stop_requested);
+  Demuxer(const Input& input, bool is_live, std::function<bool()> is_stop_requested,
+          NoticeHandler on_notice);
   Demuxer(const Demuxer&) = delete;
 
-  const AVStream& get_video_stream() const { return *video_stream_; }
-  /// Returns null if the input has no audio.
-  const AVStream* get_audio_stream() const { return audio_stream_; }
-  /// Returns the next packet, with timestamps in kMicroseconds, or null at the end of the input.
-  PacketPtr read_packet();
+  const AVStream& get_stream(const AVPacket& packet) const {
+    return *context_->streams[packet.stream_index];
+  }
+  /// Returns true if there is an audio track, or if a format that declares no tracks has only just
+  /// begun. A track can still appear after this returns false.
+  bool is_audio_expected() const;
+  /// Returns the next packet of either track, with timestamps in kMicroseconds, or null at the end
+  /// of the input. After kReadTimeout without data, it polls `should_disconnect`.
+  PacketPtr read_packet(std::function<bool()> should_disconnect);
+  /// Returns false once a read has failed or met the end, although packets may remain.
+  bool is_open() const;
+  /// After the last packet, throws if a read error ended the input or if it had no video.
+  void check_end() const;
   /// Reads a whole file without decoding it and returns its duration. Throws if it is truncated.
   Duration verify_file();
 
  private:
-  bool should_interrupt() const;
-  void open_input();
-  void select_streams();
-  void remove_discontinuity(AVPacket& packet);
+  bool should_interrupt();
+  using ContextPtr = FfmpegPtr<AVFormatContext, avformat_close_input>;
+  ContextPtr open_input();
+  void check_format() const;
+  std::string describe_missing_video() const;
+  PacketPtr read_container_packet();
+  void select_next_packets();
+  void queue_packets(std::deque<PacketPtr> packets);
   bool ends_inside_packet() const;
 
   const Input& input_;
   bool is_real_time_;
   std::function<bool()> is_stop_requested_;
   std::optional<std::chrono::steady_clock::time_point> read_deadline_;
-  FfmpegPtr<AVFormatContext, avformat_close_input> context_;
-  AVStream* video_stream_ = nullptr;
-  AVStream* audio_stream_ = nullptr;
-  Duration timestamp_offset_{};
-  std::map<int, Duration> next_timestamps_;  ///< By stream index.
+  std::function<bool()> should_disconnect_;
+  bool is_interrupted_ = false;
+  NoticeHandler on_notice_;
+  ContextPtr context_;
+  TrackSelector video_;
+  TrackSelector audio_;
+  TimestampCorrector corrector_;
+  std::deque<PacketPtr> packets_;
+  std::map<int, std::uint64_t> packet_counts_;  ///< By stream index.
+  /// Of the last read. An error is thrown once `packets_` is empty.
+  int read_status_ = 0;
 };
 
 /// A listener's address cannot be bound, so waiting for another sender is useless.

@@ -5,32 +5,36 @@
 
 #include <cstring>
 #include <filesystem>
+#include <regex>
 
 #include "media/codec/ffmpeg.hpp"
-
-extern "C" {
-#include <libavutil/parseutils.h>
-}
 
 namespace ridgecast::media {
 namespace {
 
 namespace fs = std::filesystem;
 
+/// A listener keeps a silent connection this long, unless another sender connects.
+constexpr Duration kListenerIdleTimeout = 15s;
+
 /// libavformat reports an invalid length as an I/O error, which a listener would retry for ever.
-void check_srt_passphrase(const std::string& url) {
+void check_srt_passphrase(const Input& input) {
   constexpr std::size_t kMinLength = 10;
   constexpr std::size_t kMaxLength = 79;
-  std::array<char, kMaxLength + 2> passphrase{};
-  const char* query = std::strchr(url.c_str(), '?');
-  if (query == nullptr ||
-      av_find_info_tag(passphrase.data(), passphrase.size(), "passphrase", query) == 0) {
-    return;
-  }
-  const std::size_t length = std::strlen(passphrase.data());
-  if (length < kMinLength || length > kMaxLength) {
+  const auto found = input.options.find("passphrase");
+  if (found == input.options.end()) return;
+  if (found->second.size() < kMinLength || found->second.size() > kMaxLength) {
     throw_invalid_input("the SRT passphrase must have {} to {} characters", kMinLength, kMaxLength);
   }
+}
+
+/// In a URL, libavformat would turn a '+' into a space and end the passphrase at any '&'.
+void move_passphrase_to_options(Input& input) {
+  std::smatch match;
+  if (!std::regex_search(input.url, match, std::regex("([?&])passphrase=(.*?)(&(?=[a-z_]+=)|$)")))
+    return;
+  input.options["passphrase"] = match[2];
+  input.url = match.format("$`$1$'");
 }
 
 Input resolve_url(const std::string& url) {
@@ -47,15 +51,16 @@ Input resolve_url(const std::string& url) {
     input.options = {{"rtsp_flags", "prefer_tcp"}, {"timeout", timeout}};
     return input;
   }
-  if (scheme == "srt") check_srt_passphrase(url);
-  input.options = {{"rw_timeout", timeout}};
+  if (scheme == "srt") move_passphrase_to_options(input);
   if (scheme == "rtmp") {
     input.kind = InputKind::listener;
     input.options["listen"] = "1";
-  } else if (scheme == "srt" && url.find("mode=caller") == std::string::npos) {
+  } else if (scheme == "srt" && input.url.find("mode=caller") == std::string::npos) {
     input.kind = InputKind::listener;
     input.options["mode"] = "listener";
   }
+  input.options["rw_timeout"] =
+      input.kind == InputKind::listener ? std::to_string(kListenerIdleTimeout.count()) : timeout;
   return input;
 }
 
@@ -79,9 +84,7 @@ Input resolve_standard_input() {
   return resolve_pipe(STDIN_FILENO, "standard input");
 }
 
-}  // namespace
-
-Input resolve_input(const std::string& location) {
+Input resolve_location(const std::string& location) {
   if (location == "-") return resolve_standard_input();
   if (location.find("://") != std::string::npos) return resolve_url(location);
   std::error_code error;
@@ -96,6 +99,16 @@ Input resolve_input(const std::string& location) {
           .url = location,
           .is_device = true,
           .options = {{"video_size", "1280x720"}, {"framerate", "30"}}};
+}
+
+}  // namespace
+
+Input resolve_input(const std::string& location,
+                    const std::map<std::string, std::string>& options) {
+  Input input = resolve_location(location);
+  for (const auto& [key, value] : options) input.options[key] = value;
+  check_srt_passphrase(input);
+  return input;
 }
 
 }  // namespace ridgecast::media

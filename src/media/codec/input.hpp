@@ -7,8 +7,10 @@
 
 namespace ridgecast::media {
 
-/// A connection that is silent for this long is closed and opened again.
+/// After this much silence a camera is opened again, and a listener accepts another sender.
 inline constexpr Duration kReadTimeout = 3s;
+/// A live source may run this much faster than real time, because it has its own clock.
+inline constexpr double kMaxSourceSpeed = 1.002;
 
 enum class InputKind {
   file,      ///< A regular file.
@@ -29,7 +31,9 @@ struct Input {
   bool can_reconnect() const { return kind == InputKind::listener || kind == InputKind::camera; }
 };
 
-/// `location` is a path, a URL, or "-" for standard input. Throws Failure if a path is unusable.
-Input resolve_input(const std::string& location);
+/// `location` is a path, a URL, or "-" for standard input. `options` override the defaults. Throws
+/// Failure if a path or a passphrase is unusable.
+Input resolve_input(const std::string& location,
+                    const std::map<std::string, std::string>& options = {});
 
 }  // namespace ridgecast::media

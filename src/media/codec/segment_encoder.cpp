@@ -66,9 +66,9 @@ void SegmentEncoder::run_worker(Worker& worker, const Ladder& ladder) const {
   Layers layers;
   while (const auto picture = worker.pictures.pop()) {
     if (!encoder) encoder.emplace(ladder, preset_, thread_count);
-    const std::vector<ByteSpan> frames = encoder->encode_picture(**picture);
+    std::vector<Bytes> frames = encoder->encode_picture(**picture);
     for (std::size_t layer = 0; layer < layers.size(); ++layer) {
-      layers[layer].video_frames.emplace_back(frames[layer].begin(), frames[layer].end());
+      layers[layer].video_frames.push_back(std::move(frames[layer]));
     }
     if (layers.front().video_frames.size() < kFramesPerSegment) continue;
     worker.segments.push(std::exchange(layers, {}));

@@ -1,16 +1,24 @@
 #include "media/codec/source.hpp"
 
+#include <bit>
 #include <utility>
 
+#include "media/codec/codec_names.hpp"
 #include "media/codec/decoder.hpp"
 
 namespace ridgecast::media {
 namespace {
 
 constexpr Duration kReconnectInterval = 200ms;
+/// More video packets than this without a picture exceed any usual key frame interval.
+constexpr unsigned kMaxUndecodedPacketCount = 300;
+
 /// Each decoder thread delays the pictures by one frame.
-constexpr unsigned kLiveDecoderThreads = 2;
-constexpr unsigned kAutomaticThreadCount = 0;
+unsigned get_decoder_thread_count(AVMediaType type, bool is_live) {
+  constexpr unsigned kAutomaticThreadCount = 0;
+  if (type == AVMEDIA_TYPE_AUDIO) return 1;
+  return is_live ? 2 : kAutomaticThreadCount;
+}
 
 }  // namespace
 
@@ -34,6 +42,7 @@ void Source::read_runs() {
       read_run();
       if (input.can_reconnect()) throw_invalid_input("{} disconnected", input.display_name);
     } catch (const Failure& failure) {
+      is_connected_ = false;
       if (should_stop()) return;
       // A camera that never opened is probably misconfigured; a listener outlasts bad senders.
       const bool is_listening = input.kind == InputKind::listener &&
@@ -51,36 +60,85 @@ void Source::recover_from(const Failure& failure) {
   std::this_thread::sleep_for(kReconnectInterval);
 }
 
-void Source::read_run() {
-  const std::string& name = options_.input.display_name;
-  Demuxer demuxer(options_.input, options_.is_live, [this] { return should_stop(); });
-  ++run_count_;
-  last_failure_.clear();
-  if (options_.input.can_reconnect()) options_.on_notice("Receiving from " + name);
+std::unique_ptr<Demuxer> Source::open_demuxer(std::function<bool()> is_stop_requested) const {
+  return std::make_unique<Demuxer>(options_.input, options_.is_live, std::move(is_stop_requested),
+                                   options_.on_notice);
+}
 
-  const AVStream* audio_stream = demuxer.get_audio_stream();
-  const auto push_frame = [&](FramePtr frame) {
-    frames_.push({std::move(frame), run_count_, audio_stream != nullptr});
-  };
-  std::vector<Decoder> decoders;
-  decoders.emplace_back(demuxer.get_video_stream(),
-                        options_.is_live ? kLiveDecoderThreads : kAutomaticThreadCount, push_frame);
-  if (audio_stream != nullptr) decoders.emplace_back(*audio_stream, 1, push_frame);
-
-  PacketPtr packet;
-  do {
-    packet = demuxer.read_packet();
-    for (Decoder& decoder : decoders) {
-      if (packet && packet->stream_index != decoder.get_stream_index()) continue;
-      if (!decoder.decode_packet(packet.get()) && !options_.is_live) {
-        throw_invalid_input("{} is damaged or truncated: track {} cannot be decoded to its end",
-                            name, decoder.get_stream_index());
-      }
-    }
-  } while (packet && !should_stop());
-  if (!decoders.front().has_decoded_frame()) {
-    throw_invalid_input("{} has no decodable video frame", name);
+/// A stalled sender still holds its frames, so a listener gives it up only for another sender.
+bool Source::should_disconnect() {
+  if (options_.input.kind != InputKind::listener) return true;
+  if (!standby_) {
+    standby_ = std::make_unique<Standby>();
+    standby_->demuxer = std::async(
+        std::launch::async, &Source::open_demuxer, this,
+        [this, is_cancelled = standby_->is_cancelled] { return *is_cancelled || should_stop(); });
   }
+  return standby_->demuxer.wait_for(0s) == std::future_status::ready;
+}
+
+void Source::read_run() {
+  const auto standby = std::move(standby_);
+  const auto demuxer =
+      standby ? standby->demuxer.get() : open_demuxer([this] { return should_stop(); });
+  ++run_count_;
+  is_connected_ = true;
+  last_failure_.clear();
+  if (options_.input.can_reconnect())
+    options_.on_notice("Receiving from " + options_.input.display_name);
+  decode_run(*demuxer);
+}
+
+void Source::decode_run(Demuxer& demuxer) {
+  const std::string& name = options_.input.display_name;
+  bool has_picture = false;
+  const auto push_frame = [&](FramePtr frame) {
+    has_picture = has_picture || frame->nb_samples == 0;
+    frames_.push({std::move(frame), run_count_, demuxer.is_audio_expected()});
+  };
+  std::map<AVMediaType, Decoder> decoders;
+  std::uint64_t damaged_count = 0;
+  const auto decode_packet = [&](AVMediaType type, const AVPacket* packet) {
+    if (decoders.at(type).decode_packet(packet)) return;
+    const char* track_name = av_get_media_type_string(type);
+    if (!options_.is_live) {
+      throw_invalid_input("{} is damaged or truncated: its {} cannot be decoded to its end", name,
+                          track_name);
+    }
+    if (std::has_single_bit(++damaged_count)) {
+      options_.on_notice(
+          fmt::format("Skipping {} that is damaged or has changed its codec ({} packets so far)",
+                      track_name, damaged_count));
+    }
+  };
+  std::string no_picture_message = name + " has no decodable video frame";
+  unsigned undecoded_count = 0;
+  while (const PacketPtr packet = should_stop() ? nullptr : read_packet(demuxer)) {
+    const AVStream& stream = demuxer.get_stream(*packet);
+    const AVMediaType type = stream.codecpar->codec_type;
+    if (decoders.contains(type) && !decoders.at(type).can_decode(stream)) {
+      decode_packet(type, nullptr);
+      decoders.erase(type);
+    }
+    decoders.try_emplace(type, stream, get_decoder_thread_count(type, options_.is_live),
+                         push_frame);
+    decode_packet(type, packet.get());
+    if (type != AVMEDIA_TYPE_VIDEO || has_picture) continue;
+    if (++undecoded_count == 1)
+      no_picture_message += fmt::format(" (codec '{}')", describe_codec(*stream.codecpar));
+    if (undecoded_count == kMaxUndecodedPacketCount)
+      options_.on_notice("Waiting for video: " + no_picture_message);
+  }
+  for (const auto& entry : decoders) decode_packet(entry.first, nullptr);
+  if (!should_stop()) demuxer.check_end();
+  if (!has_picture) throw_invalid_input("{}", no_picture_message);
+}
+
+PacketPtr Source::read_packet(Demuxer& demuxer) {
+  PacketPtr packet = demuxer.read_packet([this] { return should_disconnect(); });
+  // A closed connection also returns packets: those that libavformat's parsers held.
+  if (demuxer.is_open()) standby_.reset();
+  return packet;
 }
 
 }  // namespace ridgecast::media

@@ -16,21 +16,27 @@ constexpr double kMaxPictureDelay = 0.45;
 constexpr double kMaxPictureAdvance = 0.7;
 /// Smaller differences between an audio timestamp and the output position are rounding errors.
 constexpr std::int64_t kAudioToleranceSamples = 48;
-/// Audio that outlasts the video by no more than this is codec padding.
+/// Audio that precedes or outlasts the video by no more than this is codec padding.
 constexpr std::int64_t kAudioPaddingFrames = 3;
-constexpr std::size_t kMaxEarlyAudioFrames = 500;
+constexpr Duration kAudioPadding = get_frames_duration(kAudioPaddingFrames);
 
 double to_frames(Duration time) { return to_seconds(time) * kFrameRate; }
 
+Duration get_samples_duration(std::int64_t sample_count) {
+  return Duration(1s) * sample_count / std::int64_t{kAudioSampleRate};
+}
+
 }  // namespace
 
-Timeline::Timeline(FrameSize max_size, Duration max_track_lag, TimelineHandlers handlers)
+Timeline::Timeline(FrameSize max_size, TrackLagLimits lag_limits, TimelineHandlers handlers)
     : max_size_(max_size),
-      max_lag_frames_(std::llround(to_frames(max_track_lag))),
+      lag_limits_(lag_limits),
       handlers_(std::move(handlers)),
       video_filters_(kFrameTimeBase,
                      [this](FramePtr picture) { output_picture(std::move(picture)); }),
-      audio_filters_({1, kAudioSampleRate}, [this](FramePtr audio) { output_audio(*audio); }) {}
+      audio_filters_({1, kAudioSampleRate}, [this](FramePtr audio) { output_audio(*audio); }),
+      video_lag_("video", lag_limits, handlers_.on_notice),
+      audio_lag_("audio", lag_limits, handlers_.on_notice) {}
 
 void Timeline::add_frame(SourceFrame source_frame) {
   if (std::exchange(run_index_, source_frame.run_index) != source_frame.run_index) {
@@ -42,37 +48,79 @@ void Timeline::add_frame(SourceFrame source_frame) {
   } else {
     add_picture(std::move(source_frame.frame));
   }
-  pad_lagging_track(source_frame.has_audio_track);
+  pad_lagging_track(source_frame.is_audio_expected);
 }
 
 void Timeline::begin_run(const AVFrame& first_picture) {
   if (!ladder_) handlers_.on_ladder(ladder_.emplace(get_display_size(first_picture), max_size_));
-  run_offset_ = get_frames_duration(frame_count_) - Duration(first_picture.pts);
+  Duration start(first_picture.pts);
+  if (!early_audio_.empty() && Duration(early_audio_.front()->pts) < start - kAudioPadding) {
+    start = Duration(early_audio_.front()->pts);
+    handlers_.on_notice(fmt::format("The audio starts {:.1f} s before the video, which is padded{}",
+                                    to_seconds(Duration(first_picture.pts) - start),
+                                    has_dropped_early_audio_ ? "; earlier audio is dropped" : ""));
+  }
+  const Duration output_time = get_frames_duration(frame_count_);
+  run_offset_ = output_time - start;
   next_input_index_ = frame_count_;
+  video_lag_.begin_run(output_time);
+  audio_lag_.begin_run(output_time);
+  has_dropped_early_audio_ = false;
+  slate_frame_count_ = 0;
+  slate_delay_ = {};
   is_interlaced_ = false;
-  is_slate_shown_ = false;
   for (FramePtr& audio : std::exchange(early_audio_, {})) add_audio(std::move(audio));
+}
+
+void Timeline::flush_filters() {
+  video_filters_.flush_frames();
+  audio_filters_.flush_frames();
+  repeat_picture_until(video_end_index_);
 }
 
 void Timeline::end_run() {
   if (!std::exchange(run_offset_, std::nullopt)) return;
-  video_filters_.flush_frames();
-  audio_filters_.flush_frames();
-  repeat_picture_until(video_end_index_);
+  flush_filters();
   const std::int64_t audio_end_index = sample_count_ / kSamplesPerFrame;
   if (audio_end_index > frame_count_ + kAudioPaddingFrames) repeat_picture_until(audio_end_index);
   output_silence_until(frame_count_ * kSamplesPerFrame);
 }
 
 void Timeline::fill_outage(std::int64_t frame_count) {
-  end_run();
+  flush_filters();
   if (!std::exchange(is_slate_shown_, true)) {
+    handlers_.on_notice(fmt::format("No picture at {:.1f} s: showing the slate",
+                                    to_seconds(get_frames_duration(frame_count_))));
     FilterChain(kFrameTimeBase, [this](FramePtr slate) {
       last_picture_ = std::move(slate);
     }).filter_frame(describe_slate(*last_picture_), FramePtr(av_frame_clone(last_picture_.get())));
   }
   repeat_picture_until(frame_count_ + frame_count);
-  output_silence_until(frame_count_ * kSamplesPerFrame);
+  output_silence_until(sample_count_ + frame_count * kSamplesPerFrame);
+  slate_frame_count_ += frame_count;
+}
+
+void Timeline::resume_after_slate(Duration timestamp, Duration track_end) {
+  if (!run_offset_) return;
+  const Duration time = timestamp + *run_offset_;
+  if (slate_frame_count_ > 0) {
+    const Duration slate = get_frames_duration(std::exchange(slate_frame_count_, 0));
+    slate_delay_ = std::clamp(track_end - time, Duration{}, slate);
+    slate_end_index_ = get_leading_frame_count();
+    *run_offset_ += slate_delay_;
+    video_lag_.skip_outage(slate);
+    audio_lag_.skip_outage(slate);
+    handlers_.on_notice(
+        fmt::format("The source resumed after {:.1f} s of slate", to_seconds(slate)));
+  } else if (get_leading_frame_count() < slate_end_index_ + kFrameRate) {
+    // A gap in the timestamps shows only after the frames that the decoder held.
+    const Duration gap = time - get_frames_duration(get_leading_frame_count());
+    if (gap > slate_delay_ + kAudioPadding) *run_offset_ -= std::exchange(slate_delay_, {});
+  }
+}
+
+std::int64_t Timeline::get_leading_frame_count() const {
+  return std::max(frame_count_, sample_count_ / kSamplesPerFrame);
 }
 
 std::int64_t Timeline::get_complete_frame_count() const {
@@ -81,13 +129,17 @@ std::int64_t Timeline::get_complete_frame_count() const {
 
 void Timeline::add_picture(FramePtr picture) {
   if (!run_offset_) begin_run(*picture);
-  const double position = to_frames(Duration(picture->pts) + *run_offset_);
+  resume_after_slate(Duration(picture->pts), get_frames_duration(frame_count_));
+  const Duration time = Duration(picture->pts) + *run_offset_;
+  video_lag_.record_frame(time, get_frames_duration(get_leading_frame_count()));
+  const double position = to_frames(time);
   video_end_index_ = std::llround(position + to_frames(Duration(picture->pkt_duration)));
   if (position + kMaxPictureDelay < static_cast<double>(next_input_index_)) return;
   picture->pts =
       std::max<std::int64_t>(next_input_index_, std::ceil(position - kMaxPictureAdvance));
   next_input_index_ = picture->pts + 1;
   is_interlaced_ = is_interlaced_ || picture->interlaced_frame != 0;
+  complete_color_tags(*picture);
   const std::string description = describe_video_conversion(*picture, *ladder_, is_interlaced_);
   video_filters_.filter_frame(description, std::move(picture));
 }
@@ -95,10 +147,19 @@ void Timeline::add_picture(FramePtr picture) {
 void Timeline::add_audio(FramePtr audio) {
   if (!run_offset_) {
     early_audio_.push_back(std::move(audio));
-    if (early_audio_.size() > kMaxEarlyAudioFrames) early_audio_.pop_front();
+    while (Duration(early_audio_.back()->pts - early_audio_.front()->pts) > lag_limits_.maximum) {
+      early_audio_.pop_front();
+      has_dropped_early_audio_ = true;
+    }
     return;
   }
+  resume_after_slate(Duration(audio->pts), get_samples_duration(sample_count_));
   audio->pts += run_offset_->count();
+  const Duration time(audio->pts);
+  audio_lag_.record_frame(time, get_frames_duration(get_leading_frame_count()));
+  // The resampler would buffer a long gap as silence, and release it slowly.
+  if (time > audio_end_time_ + kAudioPadding) audio_filters_.flush_frames();
+  audio_end_time_ = time + Duration(audio->pkt_duration);
   const std::string description = describe_audio_conversion(*audio);
   audio_filters_.filter_frame(description, std::move(audio));
 }
@@ -107,6 +168,7 @@ void Timeline::output_picture(FramePtr picture) {
   const std::int64_t frame_index = picture->pts;
   repeat_picture_until(frame_index);
   last_picture_ = std::move(picture);
+  is_slate_shown_ = false;
   repeat_picture_until(frame_index + 1);
 }
 
@@ -135,9 +197,19 @@ void Timeline::output_silence_until(std::int64_t sample_index) {
   }
 }
 
-void Timeline::pad_lagging_track(bool has_audio_track) {
-  repeat_picture_until(sample_count_ / kSamplesPerFrame - max_lag_frames_);
-  output_silence_until((frame_count_ - (has_audio_track ? max_lag_frames_ : 0)) * kSamplesPerFrame);
+void Timeline::pad_lagging_track(bool is_audio_expected) {
+  if (!run_offset_) return;
+  const Duration leading_time = get_frames_duration(get_leading_frame_count());
+  repeat_picture_until(std::llround(to_frames(video_lag_.advance_padding(leading_time))));
+  if (is_audio_expected) {
+    output_silence_until(std::llround(to_frames(audio_lag_.advance_padding(leading_time))) *
+                         kSamplesPerFrame);
+  } else if (frame_count_ > kFramesPerSegment) {
+    // A track may still appear, so only whole segments get silence, and the encoder's look-ahead.
+    const std::int64_t end_index = (frame_count_ - 1) / kFramesPerSegment * kFramesPerSegment + 1;
+    output_silence_until(end_index * kSamplesPerFrame);
+    audio_lag_.begin_run(get_samples_duration(sample_count_));
+  }
 }
 
 }  // namespace ridgecast::media

@@ -3,6 +3,7 @@
 #include "media/codec/audio_encoder.hpp"
 #include "media/codec/filter_chain.hpp"
 #include "media/codec/source.hpp"
+#include "media/codec/track_lag.hpp"
 
 namespace ridgecast::media {
 
@@ -12,50 +13,66 @@ struct TimelineHandlers {
   std::function<void(const Ladder&)> on_ladder;
   std::function<void(const AVFrame&, std::int64_t frame_index)> on_picture;
   std::function<void(std::span<const StereoSample>)> on_samples;
+  /// Runs when a track is padded, or its frames are dropped or delayed.
+  NoticeHandler on_notice;
 };
 
 /// Converts source frames of any format and rate to the stream's. Each frame's output position
 /// comes from its timestamp, never from a count of frames, so the tracks cannot drift apart.
 class Timeline {
  public:
-  /// A track that falls more than `max_track_lag` behind the other is padded.
-  Timeline(FrameSize max_size, Duration max_track_lag, TimelineHandlers handlers);
+  Timeline(FrameSize max_size, TrackLagLimits lag_limits, TimelineHandlers handlers);
 
   void add_frame(SourceFrame source_frame);
   /// Outputs all that is buffered and pads the shorter track. The next picture, whatever its
   /// timestamp, continues from there.
   void end_run();
-  /// Ends the run and outputs `frame_count` frames of a slate, with silence. At least one picture
-  /// must have been output.
+  /// Inserts `frame_count` frames of a slate, with silence. If the run continues, the slate
+  /// replaces a gap in its timestamps, or else delays it. At least one picture must have been
+  /// output.
   void fill_outage(std::int64_t frame_count);
   /// Returns the number of frames for which both tracks have been output.
   std::int64_t get_complete_frame_count() const;
-  bool is_slate_shown() const { return is_slate_shown_; }
+  /// Returns the number of frames for which either track has been output.
+  std::int64_t get_leading_frame_count() const;
+  bool is_in_run() const { return run_offset_.has_value(); }
 
  private:
   void begin_run(const AVFrame& first_picture);
+  void flush_filters();
+  void resume_after_slate(Duration timestamp, Duration track_end);
   void add_picture(FramePtr picture);
   void add_audio(FramePtr audio);
   void output_picture(FramePtr picture);
   void output_audio(const AVFrame& audio);
   void repeat_picture_until(std::int64_t frame_index);
   void output_silence_until(std::int64_t sample_index);
-  void pad_lagging_track(bool has_audio_track);
+  void pad_lagging_track(bool is_audio_expected);
 
   FrameSize max_size_;
-  std::int64_t max_lag_frames_;
+  TrackLagLimits lag_limits_;
   TimelineHandlers handlers_;
   std::optional<Ladder> ladder_;
   FilterChain video_filters_;
   FilterChain audio_filters_;
+  TrackLag video_lag_;
+  TrackLag audio_lag_;
 
   unsigned run_index_ = 0;
   /// Maps source timestamps to output time. Absent until the run's first picture.
   std::optional<Duration> run_offset_;
   /// Audio that was decoded before the run's first picture.
   std::deque<FramePtr> early_audio_;
+  bool has_dropped_early_audio_ = false;
   bool is_interlaced_ = false;
   bool is_slate_shown_ = false;
+  /// The slate that was inserted since the run's last frame.
+  std::int64_t slate_frame_count_ = 0;
+  /// The delay that the last slate caused, and the frame index at which that slate ended.
+  Duration slate_delay_{};
+  std::int64_t slate_end_index_ = 0;
+  /// The output time at which the newest source audio ends.
+  Duration audio_end_time_{};
   std::int64_t next_input_index_ = 0;
   /// The frame index at which the newest source picture stops being displayed.
   std::int64_t video_end_index_ = 0;

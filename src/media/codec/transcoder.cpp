@@ -1,5 +1,6 @@
 #include "media/codec/transcoder.hpp"
 
+#include "media/codec/outage_timer.hpp"
 #include "media/codec/segment_encoder.hpp"
 #include "media/codec/timeline.hpp"
 
@@ -8,12 +9,11 @@ namespace {
 
 using Clock = std::chrono::steady_clock;
 
-constexpr Duration kMaxLiveTrackLag = 1200ms;
-constexpr Duration kMaxClipTrackLag = 30s;
-/// A live source that produces no output for this long is replaced by the slate.
-constexpr Duration kOutageTimeout = 1500ms;
-/// A live pipe may run this much faster than real time, because its writer has its own clock.
-constexpr double kMaxPipeSpeed = 1.002;
+constexpr TrackLagLimits kLiveLagLimits{.initial = 6s, .maximum = 30s};
+/// The encoded video that waits for its audio takes 23 MB a minute.
+constexpr TrackLagLimits kClipLagLimits{.initial = 10min, .maximum = 10min};
+constexpr Duration kOutagePollInterval = 100ms;
+constexpr unsigned kMaxBurstSegmentCount = 4;
 
 void check_options(const TranscodeOptions& options) {
   const std::string& name = options.input.display_name;
@@ -54,16 +54,18 @@ class Transcoder::Pipeline {
 
  private:
   void run_conversion() try {
-    Timeline timeline(options_.preset.max_size,
-                      options_.is_live ? kMaxLiveTrackLag : kMaxClipTrackLag,
-                      {std::bind_front(&Pipeline::start_stream, this),
-                       std::bind_front(&Pipeline::write_picture, this),
-                       std::bind_front(&SegmentEncoder::write_samples, &encoder_)});
+    Timeline timeline(
+        options_.preset.max_size, options_.is_live ? kLiveLagLimits : kClipLagLimits,
+        {std::bind_front(&Pipeline::start_stream, this),
+         std::bind_front(&Pipeline::write_picture, this),
+         std::bind_front(&SegmentEncoder::write_samples, &encoder_), options_.on_notice});
     while (!is_past_end(timeline.get_complete_frame_count())) {
       if (fill_outage(timeline)) continue;
       auto frame = source_.get_frames().pop();
       if (!frame) break;
       timeline.add_frame(std::move(*frame));
+      if (!timeline.is_in_run()) continue;
+      outage_timer_.record_progress(timeline.get_leading_frame_count(), get_elapsed_time());
     }
     timeline.end_run();
     encoder_.finish_stream();
@@ -72,20 +74,23 @@ class Transcoder::Pipeline {
     throw;
   }
 
-  /// Waits for a live source. If it times out, outputs the slate for the time since the last
-  /// picture and returns true.
+  /// Waits briefly for a live source and outputs any slate that is due. Returns true if the source
+  /// has no frame yet.
   bool fill_outage(Timeline& timeline) {
-    if (!options_.is_live || options_.input.kind == InputKind::file || !last_picture_time_) {
-      return false;
+    if (!options_.is_live || options_.input.kind == InputKind::file || !has_picture_) return false;
+    const bool has_frame = source_.get_frames().wait_until(Clock::now() + kOutagePollInterval);
+    // Audio that precedes a run's first picture does not advance the feed.
+    if (has_frame && timeline.is_in_run()) return false;
+    const bool is_connected = source_.is_connected() && timeline.is_in_run();
+    if (const auto frame_count =
+            outage_timer_.take_slate_frames(is_connected, get_elapsed_time())) {
+      if (!is_connected) timeline.end_run();
+      timeline.fill_outage(frame_count);
     }
-    const Clock::time_point outage_start = *last_picture_time_;
-    const Duration timeout = timeline.is_slate_shown() ? get_frames_duration(3) : kOutageTimeout;
-    if (source_.get_frames().wait_until(outage_start + timeout)) return false;
-    const std::int64_t frame_count = (Clock::now() - outage_start) / get_frames_duration(1);
-    timeline.fill_outage(frame_count);
-    last_picture_time_ = outage_start + get_frames_duration(frame_count);
-    return true;
+    return !has_frame;
   }
+
+  Duration get_elapsed_time() const { return duration_cast<Duration>(Clock::now() - start_time_); }
 
   void start_stream(const Ladder& ladder) {
     encoder_.start_stream(ladder);
@@ -95,15 +100,19 @@ class Transcoder::Pipeline {
   void write_picture(const AVFrame& picture, std::int64_t frame_index) {
     if (is_past_end(frame_index)) return;
     if (options_.is_live && !options_.input.can_reconnect()) {
-      const double speed = options_.input.kind == InputKind::pipe ? kMaxPipeSpeed : 1;
+      const double speed = options_.input.kind == InputKind::pipe ? kMaxSourceSpeed : 1;
       std::this_thread::sleep_until(start_time_ + get_frames_duration(frame_index) / speed);
     }
-    if (!has_reported_overload_ && encoder_.is_overloaded()) {
-      has_reported_overload_ = true;
-      options_.on_notice("The encoder is slower than real time: try --preset light");
-    }
+    if (frame_index % kFramesPerSegment == 0) check_overload();
     encoder_.write_picture(picture);
-    last_picture_time_ = Clock::now();
+    has_picture_ = true;
+  }
+
+  /// A burst of input also occupies every worker, but only briefly.
+  void check_overload() {
+    overloaded_segment_count_ = encoder_.is_overloaded() ? overloaded_segment_count_ + 1 : 0;
+    if (overloaded_segment_count_ != kMaxBurstSegmentCount) return;
+    options_.on_notice("The encoder is slower than real time: try --preset light");
   }
 
   bool is_past_end(std::int64_t frame_index) const {
@@ -112,8 +121,9 @@ class Transcoder::Pipeline {
 
   TranscodeOptions options_;
   Clock::time_point start_time_ = Clock::now();
-  std::optional<Clock::time_point> last_picture_time_;
-  bool has_reported_overload_ = false;
+  OutageTimer outage_timer_;
+  bool has_picture_ = false;
+  unsigned overloaded_segment_count_ = 0;
   Source source_;
   SegmentEncoder encoder_;
   /// Carries the one ladder, and then the outcome of the conversion, to the reading thread.
@@ -125,7 +135,10 @@ class Transcoder::Pipeline {
 Transcoder::Transcoder(TranscodeOptions options) {
   check_options(options);
   if (options.input.kind == InputKind::file) {
-    const Duration length = Demuxer(options.input, false, [] { return false; }).verify_file();
+    const Duration length =
+        Demuxer(
+            options.input, false, [] { return false; }, [](const std::string&) {})
+            .verify_file();
     const Duration limit = options.max_duration.value_or(options.is_looped ? 0s : length);
     expected_duration_ = options.is_looped ? limit : std::min(length, limit);
   }

@@ -10,6 +10,19 @@ constexpr int kAudioStream = 1;
 constexpr std::array<AVRational, 2> kSampleDurations{
     {{1, kFrameRate}, {kSamplesPerAudioPacket, kAudioSampleRate}}};
 
+constexpr EncoderSettings kH264Encoder{"libx264", "preset=veryfast:crf=17:g=60:threads=8"};
+constexpr EncoderSettings kVp9Encoder{
+    "libvpx-vp9", "deadline=realtime:cpu-used=7:row-mt=1:crf=18:b=0:g=60:threads=8"};
+constexpr EncoderSettings kAacEncoder{"aac", "b=160k:aac_coder=fast"};
+
+/// Returns the settings by stream index. A track whose settings have no `name` is copied.
+std::array<EncoderSettings, 2> choose_encoders(std::string_view container_name,
+                                               VideoEncoding encoding) {
+  if (encoding == VideoEncoding::stored) return {};
+  if (container_name == "mp4") return {kH264Encoder, kAacEncoder};
+  return {container_name == "webm" ? kVp9Encoder : kH264Encoder, {}};
+}
+
 void configure_video_stream(AVStream& stream, FrameSize size) {
   stream.time_base = kSampleDurations[kVideoStream];
   stream.avg_frame_rate = {kFrameRate, 1};
@@ -63,7 +76,7 @@ const char* get_container_name(const std::filesystem::path& path) {
 }
 
 VideoFileWriter::VideoFileWriter(const std::filesystem::path& path, const char* container_name,
-                                 FrameSize size)
+                                 FrameSize size, VideoEncoding encoding)
     : action_("write " + path.string()) {
   av_log_set_level(AV_LOG_QUIET);
   const std::string url = "file:" + path.string();
@@ -71,10 +84,25 @@ VideoFileWriter::VideoFileWriter(const std::filesystem::path& path, const char* 
   check_status(avformat_alloc_output_context2(&context, nullptr, container_name, url.c_str()),
                action_);
   context_.reset(context);
-  configure_video_stream(*avformat_new_stream(context, nullptr), size);
-  configure_audio_stream(*avformat_new_stream(context, nullptr));
+  configure_video_stream(*avformat_new_stream(stored_context_.get(), nullptr), size);
+  configure_audio_stream(*avformat_new_stream(stored_context_.get(), nullptr));
+  for (const int index : {kVideoStream, kAudioStream}) {
+    add_track(*stored_context_->streams[index], choose_encoders(container_name, encoding)[index]);
+  }
   check_status(avio_open(&context->pb, url.c_str(), AVIO_FLAG_WRITE), action_);
   check_status(avformat_write_header(context, nullptr), action_);
+}
+
+void VideoFileWriter::add_track(const AVStream& stored, const EncoderSettings& settings) {
+  AVStream& stream = *avformat_new_stream(context_.get(), nullptr);
+  stream.time_base = stored.time_base;
+  stream.avg_frame_rate = stored.avg_frame_rate;
+  if (settings.name == nullptr) {
+    check_status(avcodec_parameters_copy(stream.codecpar, stored.codecpar), action_);
+  } else {
+    reencoders_.try_emplace(stream.index, stored, settings, stream,
+                            std::bind_front(&VideoFileWriter::write_packet, this, stream.index));
+  }
 }
 
 void VideoFileWriter::free_context(AVFormatContext** context) {
@@ -100,16 +128,27 @@ void VideoFileWriter::write_sample(int stream_index, const Bytes& sample, std::i
   const PacketPtr packet(av_packet_alloc());
   check_status(av_new_packet(packet.get(), sample.size()), action_);
   std::ranges::copy(sample, packet->data);
-  packet->stream_index = stream_index;
   packet->pts = packet->dts = sample_index;
   packet->duration = 1;
   packet->flags = is_key_frame ? AV_PKT_FLAG_KEY : 0;
   av_packet_rescale_ts(packet.get(), kSampleDurations[stream_index],
+                       stored_context_->streams[stream_index]->time_base);
+  if (const auto found = reencoders_.find(stream_index); found != reencoders_.end()) {
+    found->second.add_packet(*packet);
+  } else {
+    write_packet(stream_index, *packet);
+  }
+}
+
+void VideoFileWriter::write_packet(int stream_index, AVPacket& packet) {
+  packet.stream_index = stream_index;
+  av_packet_rescale_ts(&packet, stored_context_->streams[stream_index]->time_base,
                        context_->streams[stream_index]->time_base);
-  check_status(av_interleaved_write_frame(context_.get(), packet.get()), action_);
+  check_status(av_interleaved_write_frame(context_.get(), &packet), action_);
 }
 
 void VideoFileWriter::finish_file() {
+  for (auto& entry : reencoders_) entry.second.flush_packets();
   check_status(av_write_trailer(context_.get()), action_);
   check_status(avio_closep(&context_->pb), action_);
 }

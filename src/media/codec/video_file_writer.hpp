@@ -1,8 +1,9 @@
 #pragma once
 
 #include <filesystem>
+#include <map>
 
-#include "media/codec/ffmpeg.hpp"
+#include "media/codec/track_reencoder.hpp"
 #include "media/format/layer_payload.hpp"
 
 namespace ridgecast::media {
@@ -11,10 +12,20 @@ namespace ridgecast::media {
 /// (invalid_input) for any other.
 const char* get_container_name(const std::filesystem::path& path);
 
-/// Writes segments to an ordinary, seekable video file without re-encoding them.
+enum class VideoEncoding {
+  /// Re-encoded to one layer: H.264 and AAC in MP4, H.264 and Opus in Matroska, VP9 and Opus in
+  /// WebM.
+  compatible,
+  /// The stored layered VP9 and Opus, which VLC and some hardware decoders cannot play.
+  stored,
+};
+
+/// Writes segments to an ordinary, seekable video file.
 class VideoFileWriter {
  public:
-  VideoFileWriter(const std::filesystem::path& path, const char* container_name, FrameSize size);
+  VideoFileWriter(const std::filesystem::path& path, const char* container_name, FrameSize size,
+                  VideoEncoding encoding);
+  VideoFileWriter(const VideoFileWriter&) = delete;
 
   /// Appends the segment that consists of the layers in `payloads`.
   void write_segment(std::span<const Bytes> payloads);
@@ -23,11 +34,16 @@ class VideoFileWriter {
 
  private:
   static void free_context(AVFormatContext** context);
+  void add_track(const AVStream& stored, const EncoderSettings& settings);
+  void write_packet(int stream_index, AVPacket& packet);
   void write_sample(int stream_index, const Bytes& sample, std::int64_t sample_index,
                     bool is_key_frame);
 
   std::string action_;
   FfmpegPtr<AVFormatContext, free_context> context_;
+  /// Owns the streams that describe the stored tracks.
+  FfmpegPtr<AVFormatContext, free_context> stored_context_{avformat_alloc_context()};
+  std::map<int, TrackReencoder> reencoders_;  ///< By stream index.
   std::int64_t frame_count_ = 0;
   std::int64_t packet_count_ = 0;
 };

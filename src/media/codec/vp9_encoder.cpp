@@ -2,7 +2,7 @@
 
 #include <vpx/vp8cx.h>
 
-#include "media/format/vp9_superframe.hpp"
+#include <utility>
 
 namespace ridgecast::media {
 namespace {
@@ -93,11 +93,18 @@ Vp9Encoder::Vp9Encoder(const Ladder& ladder, const Preset& preset, unsigned thre
   check_result(vpx_codec_control(&codec_, VP9E_SET_SVC_GF_TEMPORAL_REF, 0));
   check_result(vpx_codec_control(&codec_, VP9E_SET_COLOR_SPACE, VPX_CS_BT_709));
   check_result(vpx_codec_control(&codec_, VP9E_SET_ROW_MT, 1));
+  vpx_codec_priv_output_cx_pkt_cb_pair_t callback{store_frame, this};
+  check_result(vpx_codec_control(&codec_, VP9E_REGISTER_CX_CALLBACK, &callback));
+}
+
+void Vp9Encoder::store_frame(vpx_codec_cx_pkt_t* packet, void* self) {
+  const auto* data = static_cast<const std::uint8_t*>(packet->data.frame.buf);
+  static_cast<Vp9Encoder*>(self)->frames_.emplace_back(data, data + packet->data.frame.sz);
 }
 
 Vp9Encoder::~Vp9Encoder() { vpx_codec_destroy(&codec_); }
 
-std::vector<ByteSpan> Vp9Encoder::encode_picture(const AVFrame& picture) {
+std::vector<Bytes> Vp9Encoder::encode_picture(const AVFrame& picture) {
   const bool is_key_picture = frame_index_ % kFramesPerSegment == 0;
   vpx_svc_layer_id_t first_layer{};
   auto references = build_references(is_key_picture);
@@ -106,17 +113,16 @@ std::vector<ByteSpan> Vp9Encoder::encode_picture(const AVFrame& picture) {
   check_result(vpx_codec_control(&codec_, VP9E_SET_SVC_REF_FRAME_CONFIG, &references));
   check_result(vpx_codec_encode(&codec_, &image, frame_index_++, 1,
                                 is_key_picture ? VPX_EFLAG_FORCE_KF : 0, VPX_DL_REALTIME));
-  std::vector<ByteSpan> frames;
-  vpx_codec_iter_t iterator = nullptr;
-  if (const vpx_codec_cx_pkt_t* packet = vpx_codec_get_cx_data(&codec_, &iterator)) {
-    frames = split_superframe(
-        {static_cast<const std::uint8_t*>(packet->data.frame.buf), packet->data.frame.sz});
+  // libvpx returns between two layers once their frames are larger than the raw picture, as those
+  // of noise are. A call without a picture encodes at least one more layer.
+  for (int call_count = 1; frames_.size() < kLayerCount && call_count < kLayerCount; ++call_count) {
+    check_result(vpx_codec_encode(&codec_, nullptr, frame_index_, 1, 0, VPX_DL_REALTIME));
   }
-  if (frames.size() != kLayerCount) {
+  if (frames_.size() != kLayerCount) {
     throw std::runtime_error(
-        fmt::format("libvpx returned {} layers instead of {}", frames.size(), kLayerCount));
+        fmt::format("libvpx returned {} layers instead of {}", frames_.size(), kLayerCount));
   }
-  return frames;
+  return std::exchange(frames_, {});
 }
 
 void Vp9Encoder::check_result(vpx_codec_err_t result) {

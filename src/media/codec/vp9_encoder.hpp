@@ -15,14 +15,16 @@ class Vp9Encoder {
   Vp9Encoder(const Vp9Encoder&) = delete;
   ~Vp9Encoder();
 
-  /// Returns one frame for each layer, valid until the next call. `picture` is 8-bit 4:2:0 at the
+  /// Returns one frame for each layer. `picture` is 8-bit 4:2:0 at the
   /// top layer's size. Every kFramesPerSegment-th picture, from the first, is a key picture.
-  std::vector<ByteSpan> encode_picture(const AVFrame& picture);
+  std::vector<Bytes> encode_picture(const AVFrame& picture);
 
  private:
+  static void store_frame(vpx_codec_cx_pkt_t* packet, void* self);
   void check_result(vpx_codec_err_t result);
 
   vpx_codec_ctx_t codec_{};
+  std::vector<Bytes> frames_;
   std::int64_t frame_index_ = 0;
 };
 

@@ -1,6 +1,5 @@
 #include "media/transfer/download_output.hpp"
 
-#include "media/codec/video_file_writer.hpp"
 #include "media/transfer/digest_list.hpp"
 #include "media/transfer/partial_output.hpp"
 #include "runtime/files.hpp"
@@ -12,8 +11,8 @@ namespace fs = std::filesystem;
 
 class VideoOutput final : public DownloadOutput {
  public:
-  VideoOutput(const fs::path& path, FrameSize size)
-      : file_(path), writer_(file_.get_path(), get_container_name(path), size) {}
+  VideoOutput(const fs::path& path, FrameSize size, VideoEncoding encoding)
+      : file_(path), writer_(file_.get_path(), get_container_name(path), size, encoding) {}
 
   void add_segment(SegmentNumber /*number*/, std::span<const Bytes> payloads) override {
     writer_.write_segment(payloads);
@@ -54,12 +53,12 @@ class RawOutput final : public DownloadOutput {
 }  // namespace
 
 std::unique_ptr<DownloadOutput> create_video_output(const fs::path& path, const Stream& stream,
-                                                    unsigned layer_count) {
+                                                    unsigned layer_count, VideoEncoding encoding) {
   if (fs::exists(path) && !fs::is_regular_file(path)) {
     throw_invalid_input("{} exists and is not a regular file", path.string());
   }
   const MediaParameters parameters = get_or_throw(decode_media_parameters(stream.media_parameters));
-  return std::make_unique<VideoOutput>(path, parameters.layer_sizes.at(layer_count - 1));
+  return std::make_unique<VideoOutput>(path, parameters.layer_sizes.at(layer_count - 1), encoding);
 }
 
 std::unique_ptr<DownloadOutput> create_raw_output(const fs::path& directory) {

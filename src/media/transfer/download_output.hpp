@@ -3,6 +3,7 @@
 #include <filesystem>
 
 #include "content/stream.hpp"
+#include "media/codec/video_file_writer.hpp"
 
 namespace ridgecast::media {
 
@@ -16,7 +17,8 @@ class DownloadOutput {
 
 /// A video file of `layer_count` layers, in the container that the extension of `path` names.
 std::unique_ptr<DownloadOutput> create_video_output(const std::filesystem::path& path,
-                                                    const Stream& stream, unsigned layer_count);
+                                                    const Stream& stream, unsigned layer_count,
+                                                    VideoEncoding encoding);
 /// A directory with each layer payload as a file, and their DigestList as SHA256SUMS.
 std::unique_ptr<DownloadOutput> create_raw_output(const std::filesystem::path& directory);
 

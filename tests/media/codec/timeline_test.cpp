@@ -32,6 +32,7 @@ class TimelineTest : public testing::Test {
     FramePtr frame(av_frame_alloc());
     frame->format = AV_SAMPLE_FMT_S16;
     frame->sample_rate = kSourceSampleRate;
+    frame->pkt_duration = 1'000'000 * kBlockSamples / kSourceSampleRate;
     frame->nb_samples = kBlockSamples;
     av_channel_layout_default(&frame->ch_layout, 1);
     av_frame_get_buffer(frame.get(), 0);
@@ -47,14 +48,28 @@ class TimelineTest : public testing::Test {
     }
   }
 
+  /// Adds both tracks from `start_s` to `end_s`. The audio is loud from `loud_s` on.
+  void add_tracks(double start_s, double end_s, double audio_lag_s, double loud_s) {
+    for (int index = start_s * 30; index < end_s * 30; ++index) {
+      add_picture(index / 30.0, 200);
+      for (; audio_time_s < index / 30.0 - audio_lag_s;
+           audio_time_s += 1.0 * kBlockSamples / kSourceSampleRate) {
+        add_audio(audio_time_s, audio_time_s >= loud_s ? kLoudLevel : 0);
+      }
+    }
+  }
+
+  double audio_time_s = 0;
+  std::vector<std::string> notices;
   std::vector<int> lumas;
   std::int64_t sample_count = 0;
   std::optional<double> loud_time_s;
   Timeline timeline{kStandardPreset.max_size,
-                    1s,
+                    {.initial = 1s, .maximum = 30s},
                     {[](const Ladder&) {},
                      [this](const AVFrame& picture, auto) { lumas.push_back(picture.data[0][0]); },
-                     [this](auto samples) { record_samples(samples); }}};
+                     [this](auto samples) { record_samples(samples); },
+                     [this](const std::string& notice) { notices.push_back(notice); }}};
 };
 
 TEST_F(TimelineTest, KeepsEverySecondPictureOf60Fps) {
@@ -78,13 +93,38 @@ TEST_F(TimelineTest, DropsNoPictureOfAJittery2997FpsSource) {
   EXPECT_EQ(std::unique(lumas.begin(), lumas.end()) - lumas.begin(), kPictureCount);
 }
 
-TEST_F(TimelineTest, PositionsAudioThatIsDecodedBeforeTheFirstPicture) {
-  add_audio(4.5, kLoudLevel);
+TEST_F(TimelineTest, KeepsAudioThatPrecedesTheFirstPicture) {
+  add_audio(4.5, 0);
   add_audio(4.5 + 1.0 * kBlockSamples / kSourceSampleRate, 0);
   add_audio(5.25, kLoudLevel);
   add_picture(5, 20);
   timeline.end_run();
-  EXPECT_NEAR(loud_time_s.value(), 0.25, 0.002);
+  EXPECT_NEAR(loud_time_s.value(), 0.75, 0.002);
+  EXPECT_THAT(notices, ElementsAre("The audio starts 0.5 s before the video, which is padded"));
+}
+
+TEST_F(TimelineTest, WaitsForAudioThatKeepsArrivingLateAndReportsTheLoss) {
+  add_tracks(0, 10, /*audio_lag_s=*/3, /*loud_s=*/2.5);
+  EXPECT_NEAR(loud_time_s.value(), 2.5, 0.025);
+  EXPECT_THAT(notices,
+              ElementsAre("No audio since 0.0 s: padding that track",
+                          "The audio arrives 3.0 s late: it is dropped from 0.0 s to 2.1 s"));
+}
+
+TEST_F(TimelineTest, KeepsEveryFrameOfABurstAfterTheSlate) {
+  add_tracks(0, 1, 0, /*loud_s=*/1.5);
+  timeline.fill_outage(60);
+  add_tracks(1, 2, 0, /*loud_s=*/1.5);
+  EXPECT_EQ(std::ranges::count(lumas, 200), 60);
+  EXPECT_NEAR(loud_time_s.value(), 3.5, 0.025);
+}
+
+TEST_F(TimelineTest, TheSlateReplacesAGapInTheTimestamps) {
+  add_picture(0, 200);
+  timeline.fill_outage(60);
+  add_picture(1 / 30.0, 201);
+  add_picture(5, 202);
+  EXPECT_EQ(lumas.size(), 151);
 }
 
 TEST_F(TimelineTest, ContinuesWhenEitherTrackStops) {

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "media/codec/ffmpeg.hpp"
+
+namespace ridgecast::media {
+
+/// Selects the packets of the main video or audio track. The track can appear at any time, and in
+/// MPEG-TS it can move to another PID, which libavformat reports as another stream.
+class TrackSelector {
+ public:
+  TrackSelector(AVFormatContext& context, AVMediaType type);
+
+  /// Returns null until the track appears.
+  const AVStream* get_stream() const { return stream_; }
+  bool is_candidate(const AVStream& stream) const;
+  /// `packet` belongs to a candidate and has timestamps in kMicroseconds. Returns the packets that
+  /// continue the track, in order.
+  std::deque<PacketPtr> select_packets(PacketPtr packet);
+  /// Returns the packets that continue the track at the end of the input.
+  std::deque<PacketPtr> flush_packets();
+
+ private:
+  struct OtherStream {
+    /// What has arrived since the last packet of the selected stream.
+    std::deque<PacketPtr> packets;
+    /// True if it was interleaved with the selected stream, as a second language is.
+    bool is_concurrent = false;
+  };
+  bool is_successor(const OtherStream& other) const;
+  std::deque<PacketPtr> switch_stream(int stream_index);
+
+  AVFormatContext& context_;
+  AVMediaType type_;
+  const AVStream* stream_ = nullptr;
+  std::int64_t last_byte_offset_ = -1;
+  std::map<int, OtherStream> other_streams_;  ///< By stream index.
+};
+
+}  // namespace ridgecast::media
