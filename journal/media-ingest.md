@@ -22,6 +22,33 @@ large host.
 latest. Each live version therefore records the one that it replaced. A camera that starts with an
 empty disk and no neighbour cannot know it; its earlier versions need `get` with a versioned name.
 
+## Late tracks and stalls
+
+The first design padded any track that was 1.2 s behind, chose its tracks once, and showed the slate
+after 1.5 s. Each of these lost or shifted media without a message.
+
+**A late track cannot be told from a stopped one** until it arrives. The feed now waits 6 s, which
+costs viewers one freeze when a microphone is unplugged. With RTMP audio delayed by 2, 5 and 8 s,
+it kept 12 of 12, 20 of 20 and 18 of 20 beeps, and reported the two seconds that it dropped.
+
+**A stall had three possible treatments.** Slate plus all delayed frames made the feed outrun the
+clock by every stall. Dropping the frames that the slate covered loses footage, and needs a burst
+to be told from a paused sender. The feed now keeps all frames and deducts its lead from later
+slates: 24 s with three stalls of 2.5 s gives 720 frames, and with three of 5 s, 764. The 5 s
+stalls also needed the connection to survive, so a second listener runs beside a silent one.
+
+**Two wrong guesses.** I blamed SRT when late audio kept 5 of 9 beeps, but a file did the same:
+libavformat gives no packet durations to a track that appears after its probe. And noise did not
+fail in rate control: libvpx stops between layers when half of its output buffer is used.
+
+## Stock players
+
+VLC 3 reopens its video output for every frame of another size, hidden ones included, and displayed
+0 pictures of a saved file. Its adaptation logic takes the highest variant that the link allows, so a
+second variant would not help; the gateway selects by `User-Agent`. VLC also stopped at the
+discontinuity after a camera restart (13 of 32 s played). Timestamps were already continuous, so the
+tag was removed (31 s).
+
 ## What testing found
 
 | Symptom | Cause | Fix |

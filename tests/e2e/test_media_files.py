@@ -93,27 +93,34 @@ def test_rotation(publisher: Node, tmp_path: Path, angle: int, stored_as: str) -
 
 
 @pytest.mark.parametrize(
-    ("size", "conversion", "tags"),
+    ("size", "pixel_format", "colour", "is_tagged"),
     [
-        ("320x180", "p=2020:m=2020_ncl,format=yuv420p10le", "auto"),
-        ("320x180", "p=smpte432:m=709:r=full,format=yuv420p", "auto"),
-        ("1920x1080", "p=smpte432:m=709:r=full,format=yuv420p10le", "auto"),
-        ("1920x1080", "p=2020:m=gbr:r=full,format=bgr0", "auto"),
-        ("320x180", "p=smpte432:m=709:t=smpte2084:npl=203,format=yuv420p10le", "auto"),
-        ("320x180", "m=709:r=full,format=yuv420p", "auto"),
-        ("320x180", "m=ycgco,format=yuv444p", "auto"),
-        ("1280x720", "m=170m,format=yuv420p", "auto"),
-        ("1280x536", "m=709,format=yuv420p", "unknown"),
-        ("720x576", "m=170m,format=yuv420p", "unknown"),
+        ("320x180", "yuv420p10le", "bt2020 bt709 bt2020nc tv", True),
+        ("320x180", "yuv420p", "smpte432 bt709 bt709 pc", True),
+        ("1920x1080", "yuv420p10le", "smpte432 bt709 bt709 pc", True),
+        ("1920x1080", "bgr0", "bt2020 bt709 0 pc", True),
+        ("320x180", "yuv420p10le", "smpte432 smpte2084 bt709 tv", True),
+        ("320x180", "yuv420p", "bt709 bt709 bt709 pc", True),
+        ("320x180", "yuv444p10le", "bt709 linear bt709 tv", True),
+        ("320x180", "yuv444p", "bt709 bt709 ycgco tv", True),
+        ("1280x720", "yuv420p", "bt709 bt709 smpte170m tv", True),
+        ("1280x536", "yuv420p", "bt709 bt709 bt709 tv", False),
+        ("720x576", "yuv420p", "bt709 bt709 smpte170m tv", False),
     ],
 )
-def test_colour(publisher: Node, tmp_path: Path, size: str, conversion: str, tags: str) -> None:
+def test_colour(
+    publisher: Node, tmp_path: Path, size: str, pixel_format: str, colour: str, is_tagged: bool
+) -> None:
     source = (
-        f"color=0x40A060:{size}:30:0.1,format=gbrp,"
-        f"zscale=pin=709:tin=709:min=gbr:rin=full:p=709:t=709:r=limited:{conversion},"
-        f"setparams=colorspace={tags}"
+        f"color=0x40A060:{size}:30:0.1,format=gbrp,zscale=pin=709:tin=709:min=gbr:rin=pc:"
+        "p={}:t={}:m={}:r={}:npl=203,format={}".format(*colour.split(), pixel_format)
     )
-    run_program("ffmpeg", "-f", "lavfi", "-i", source, "-c:v", "ffv1", tmp_path / "input.mkv")
+    tags = "-color_primaries {} -color_trc {} -colorspace {} -color_range {}".format(
+        *(colour.split() if is_tagged else ["unknown"] * 4)
+    )
+    run_program(
+        "ffmpeg", "-f", "lavfi", "-i", source, *tags.split(), "-c:v", "ffv1", tmp_path / "input.mkv"
+    )
     video = publish_and_fetch(publisher, tmp_path / "input.mkv")
     assert video.corner_colors[0] == pytest.approx((0x40, 0xA0, 0x60), abs=6)
 

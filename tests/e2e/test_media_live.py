@@ -77,6 +77,29 @@ def test_source_drops_and_returns(publisher: Node, tmp_path: Path, template: str
         assert sound_time == pytest.approx(picture_time, abs=0.045)
 
 
+@pytest.mark.parametrize("template", ["srt://{}", "rtmp://{}/live/key"])
+def test_a_frozen_sender_is_replaced(publisher: Node, tmp_path: Path, template: str) -> None:
+    site, name = publisher.site, f"/hartwell/live/{tmp_path.name}"
+    location, log_path = template.format(site.allocate_address()), tmp_path / "log"
+    with log_path.open("w") as log:
+        command = publisher.start_command("publish", name, location, "--live", stderr=log)
+    senders: list[subprocess.Popen[bytes]] = []
+
+    def connect_sender(connection_count: int) -> bool:
+        if len(senders) < connection_count or senders[-1].poll() is not None:
+            sender = site.start_process(*get_sender_command(location, "320x180"))
+            senders[connection_count - 1 :] = [sender]
+        return log_path.read_text().count("Receiving from") >= connection_count
+
+    wait_until(lambda: connect_sender(1), "the first connection")
+    senders[0].send_signal(signal.SIGSTOP)
+    wait_until(lambda: connect_sender(2), "the second connection")
+    senders[0].kill()
+    assert senders[1].wait(timeout=60) == 0
+    command.send_signal(signal.SIGINT)
+    assert command.wait(timeout=60) == 0
+
+
 def test_v4l2_camera_is_reopened_after_it_is_unplugged(publisher: Node, tmp_path: Path) -> None:
     name = "/hartwell/live/webcam"
     command = publisher.start_command(

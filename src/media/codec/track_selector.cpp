@@ -35,7 +35,9 @@ std::deque<PacketPtr> TrackSelector::select_packets(PacketPtr packet) {
   if (stream_ == nullptr) stream_ = context_.streams[stream_index];
   if (stream_index == stream_->index) {
     for (auto& [index, other] : other_streams_) {
-      other.is_concurrent = other.is_concurrent || !other.packets.empty();
+      // The last packets of a PID are output only at the end of the input, so compare byte offsets.
+      if (other.packets.empty() || packet->pos < other.first_byte_offset) continue;
+      other.is_concurrent = true;
       other.packets.clear();
     }
     last_byte_offset_ = std::max(last_byte_offset_, packet->pos);
@@ -45,7 +47,10 @@ std::deque<PacketPtr> TrackSelector::select_packets(PacketPtr packet) {
   }
   OtherStream& other = other_streams_[stream_index];
   // When a PID returns, libavformat first outputs the packets that it held when the PID ended.
-  if (other.packets.empty() && packet->pos < last_byte_offset_) return {};
+  if (other.packets.empty()) {
+    if (packet->pos < last_byte_offset_) return {};
+    other.first_byte_offset = packet->pos;
+  }
   other.packets.push_back(std::move(packet));
   if (other.packets.size() < kTakeoverPacketCount) return {};
   if (is_successor(other)) return switch_stream(stream_index);

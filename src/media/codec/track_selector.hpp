@@ -26,6 +26,7 @@ class TrackSelector {
   struct OtherStream {
     /// What has arrived since the last packet of the selected stream.
     std::deque<PacketPtr> packets;
+    std::int64_t first_byte_offset = 0;
     /// True if it was interleaved with the selected stream, as a second language is.
     bool is_concurrent = false;
   };
