@@ -20,8 +20,8 @@ bool is_video_name(control::Client& client, const ndn::Name& name) {
 
 void announce_prefix(const AnnounceOptions& options) {
   const ndn::Name prefix = get_or_throw(ndn::Name::parse_uri(options.prefix));
-  const Identity signer = load_identity(options.key_path);
-  control::Client client(options.socket_path);
+  RecordSession session(options);
+  control::Client& client = session.client;
   const nlohmann::json status = client.get_status();
   if (status.at("id").is_null()) {
     throw Failure(ErrorCode::unauthorized, "a phone cannot announce a prefix");
@@ -34,8 +34,8 @@ void announce_prefix(const AnnounceOptions& options) {
                                       .version = client.get_highest_version(prefix) + 1,
                                       .kind = StreamKind::prefix,
                                       .origin = status.at("id").get<NodeId>()};
-  options.publish_record(get_or_throw(sign_stream(description, signer))->packet, signer);
-  options.print_result({{"name", prefix}, {"version", description.version}},
+  session.publish_record(get_or_throw(sign_stream(description, session.signer))->packet);
+  session.print_result({{"name", prefix}, {"version", description.version}},
                        fmt::format("Interests under {} are routed to this node", prefix.to_uri()));
 }
 

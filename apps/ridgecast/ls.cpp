@@ -1,3 +1,4 @@
+#include "content/naming.hpp"
 #include "control/client.hpp"
 #include "control/json.hpp"
 #include "subcommands.hpp"
@@ -12,6 +13,7 @@ struct ListOptions : CommonOptions {
   std::filesystem::path socket_path;
   std::string prefix = "/";
   std::size_t limit = SIZE_MAX;
+  bool has_all_versions = false;
 };
 
 CatalogPage read_catalog(const ListOptions& options) {
@@ -38,7 +40,31 @@ std::string format_length(const Stream& stream) {
   return stream.segment_count ? fmt::format("{:.1f} s", to_seconds(stream.duration)) : "running";
 }
 
+void list_all_versions(const ListOptions& options) {
+  const ndn::Name prefix = get_or_throw(ndn::Name::parse_uri(options.prefix));
+  TableRows rows = {{"NAME", "STATE", "RECEIVED", "KEY"}};
+  Json versions = Json::array();
+  control::Client(options.socket_path)
+      .visit_history(prefix, [&](const NameHistory& history, Duration now) {
+        for (const VersionHistory& version : history.versions) {
+          if (versions.size() == options.limit) return;
+          const RecordHistory& record = version.revisions.front();
+          const auto received_at =
+              std::chrono::ceil<std::chrono::seconds>(estimate_arrival_time(record, now));
+          versions.push_back({{"name", history.name},
+                              {"version", version.version},
+                              {"state", version.state},
+                              {"received_at", received_at},
+                              {"key", record.signer}});
+          rows.push_back({make_versioned_name(history.name, version.version).to_uri(),
+                          Json(version.state), format_time(received_at), format_id(record.signer)});
+        }
+      });
+  options.print_result({{"versions", versions}}, format_table(rows));
+}
+
 void list_streams(const ListOptions& options) {
+  if (options.has_all_versions) return list_all_versions(options);
   const CatalogPage catalog = read_catalog(options);
   TableRows rows = {{"NAME", "KIND", "LENGTH", "PUBLISHED", "TITLE"}};
   for (const StreamPtr& stream : catalog.streams) {
@@ -62,6 +88,8 @@ void add_ls_command(CLI::App& app) {
   command.add_option("PREFIX", options.prefix, "List only the names under this prefix");
   command.add_option("--limit", options.limit, "List at most this many names")
       ->check(CLI::PositiveNumber);
+  command.add_flag("--all", options.has_all_versions,
+                   "List every version with its state, ended ones included");
   add_socket_option(command, options.socket_path);
 }
 

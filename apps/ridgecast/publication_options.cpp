@@ -29,7 +29,8 @@ void PublicationOptions::add_publication_options(CLI::App& command) {
   command.add_option("--key", key_path, "Publisher's private key (default: the daemon's own)")
       ->type_name("FILE");
   add_duration_option(command, "--retention", retention,
-                      "End custody after this long, such as 3d (default: only on withdrawal)");
+                      "Keep each segment for this long after its publication, such as 3d (default: "
+                      "until withdrawn)");
   add_duration_option(command, "--timeout", custody_timeout,
                       "Exit with status 1 if custody takes longer (default: wait)");
   add_socket_option(command, socket_path);

@@ -6,25 +6,28 @@
 
 namespace ridgecast::cli {
 
-/// The options of a subcommand that signs a directory record and hands it to the local node.
+/// The options of a subcommand that signs directory records and hands them to the local node.
 struct RecordOptions : CommonOptions {
   std::filesystem::path socket_path;
   std::filesystem::path key_path = KeyDirectoryOptions().get_site_key_path();
 
-  void add_record_options(CLI::App& command, const std::string& key_help) {
-    command.add_option("--key", key_path, key_help)->type_name("FILE")->default_str(key_path);
-    add_socket_option(command, socket_path);
-  }
+  void add_record_options(CLI::App& command, const std::string& key_help);
+};
 
-  void publish_record(const Result<Buffer>& record, const Identity& signer) const {
-    const Buffer packet = get_or_throw(record);
-    control::Client client(socket_path);
-    client.publish_record(packet, signer.certificate->packet);
-    if (client.get_status().at("neighbors").empty()) {
-      fmt::print(stderr,
-                 "warning: the node has no neighbour; the record spreads once it has one\n");
-    }
-  }
+/// The key and the connection of such a subcommand.
+struct RecordSession {
+  explicit RecordSession(const RecordOptions& record_options);
+
+  void publish_record(const Result<Buffer>& record);
+  /// `versions` is in ascending order.
+  void withdraw_versions(const ndn::Name& name, std::span<const std::uint64_t> versions,
+                         bool is_reversible);
+  /// As CommonOptions::print_result(), with a warning if the records cannot spread.
+  void print_result(const Json& json, std::string_view text);
+
+  const RecordOptions& options;
+  Identity signer;
+  control::Client client;
 };
 
 }  // namespace ridgecast::cli

@@ -1,33 +1,145 @@
-#include "directory/records.hpp"
+#include "content/naming.hpp"
+#include "media_options.hpp"
 #include "record_options.hpp"
+#include "runtime/wall_clock.hpp"
 #include "subcommands.hpp"
+#include "text_format.hpp"
+
+extern "C" {
+#include <libavutil/parseutils.h>
+}
 
 namespace ridgecast::cli {
 namespace {
 
+/// Keeps a record within one frame.
+constexpr std::size_t kMaxKeptPerRevocation = 64;
+
 struct RevokeOptions : RecordOptions {
   std::string target;
+  std::optional<std::string> keep_before;
+  bool should_erase = false;
 };
+
+struct RevocationPlan {
+  std::vector<KeptRecord> kept_records;
+  std::vector<ndn::Name> kept_versions;
+  std::vector<ndn::Name> voided_versions;
+  std::size_t voided_withdrawal_count = 0;
+};
+
+Duration parse_cutoff(const std::string& text) {
+  const Duration now = read_unix_time();
+  const auto replace_suffix = [&](const char* replacement) {
+    return text.substr(0, text.rfind(' ')) + replacement;
+  };
+  if (text == "now") return now;
+  if (text.ends_with(" ago")) return now - parse_duration("--keep-before", replace_suffix(""));
+  std::int64_t microseconds = 0;
+  if (av_parse_time(&microseconds, (text.ends_with(" UTC") ? replace_suffix("Z") : text).c_str(),
+                    0) < 0) {
+    throw_invalid_input(
+        "--keep-before '{}' is not a time such as '2027-06-19 21:30:00' (local), "
+        "'2027-06-19 20:30:00 UTC', '90m ago' or 'now'",
+        text);
+  }
+  const Duration cutoff(microseconds);
+  if (cutoff > now) {
+    throw_invalid_input("--keep-before '{}' is {}, which is ahead of this host's clock", text,
+                        format_time(std::chrono::floor<std::chrono::seconds>(cutoff)));
+  }
+  return cutoff;
+}
+
+RevocationPlan plan_revocation(control::Client& client, NodeId key_id, Duration cutoff) {
+  RevocationPlan plan;
+  client.visit_history({}, [&](const NameHistory& history, Duration now) {
+    for (const VersionHistory& version : history.versions) {
+      const auto kept_records = select_kept_records(version, key_id, cutoff, now);
+      std::ranges::copy(kept_records, std::back_inserter(plan.kept_records));
+      if (std::ranges::count(version.revisions, key_id, &RecordHistory::signer) ==
+          std::ssize(version.revisions)) {
+        (kept_records.empty() ? plan.voided_versions : plan.kept_versions)
+            .push_back(make_versioned_name(history.name, version.version));
+      }
+    }
+    for (const RecordHistory& withdrawal : history.withdrawals) {
+      if (withdrawal.signer != key_id) continue;
+      if (estimate_arrival_time(withdrawal, now) <= cutoff) {
+        plan.kept_records.push_back({withdrawal.fingerprint});
+      } else {
+        ++plan.voided_withdrawal_count;
+      }
+    }
+  });
+  return plan;
+}
+
+void publish_revocation(RecordSession& session, NodeId key_id,
+                        std::span<const KeptRecord> kept_records) {
+  const std::uint32_t generation = session.client.get_generations().revocation + 1;
+  do {
+    const auto part = kept_records.first(std::min(kept_records.size(), kMaxKeptPerRevocation));
+    session.publish_record(
+        sign_revocation({key_id, generation, {part.begin(), part.end()}}, session.signer));
+    kept_records = kept_records.subspan(part.size());
+  } while (!kept_records.empty());
+}
+
+std::string format_revocation(const RevokeOptions& options, NodeId key_id,
+                              const RevocationPlan& plan) {
+  std::string text = fmt::format(
+      "Revoked key {}. Versions kept: {}; {}: {}. Withdrawals cancelled: {}.", format_id(key_id),
+      plan.kept_versions.size(), options.should_erase ? "erased" : "no longer served",
+      plan.voided_versions.size(), plan.voided_withdrawal_count);
+  if (!options.should_erase && !plan.voided_versions.empty()) {
+    text +=
+        "\nNothing is erased: 'ridgecast ls --all' lists the versions, and a new --keep-before "
+        "serves them again.";
+  }
+  return text;
+}
 
 void revoke_key(const RevokeOptions& options) {
   const bool is_path = options.target.find_first_of("./") != std::string::npos;
   const NodeId id = is_path ? load_certificate(options.target)->public_key.get_id()
                             : Json(options.target).get<NodeId>();
-  const Identity site = load_identity(options.key_path);
-  options.publish_record(sign_revocation(id, site), site);
-  options.print_result({{"id", id}}, fmt::format("Revoked key {}", format_id(id)));
+  const Duration cutoff = options.keep_before ? parse_cutoff(*options.keep_before) : -kMaxRetention;
+  RecordSession session(options);
+  const RevocationPlan plan = plan_revocation(session.client, id, cutoff);
+  publish_revocation(session, id, plan.kept_records);
+  if (options.should_erase) {
+    for (const ndn::Name& name : plan.voided_versions) {
+      session.withdraw_versions(get_content_name(name), std::array{*parse_version(name)},
+                                /*is_reversible=*/false);
+    }
+  }
+  session.print_result({{"id", id},
+                        {"kept_versions", plan.kept_versions},
+                        {"voided_versions", plan.voided_versions},
+                        {"voided_withdrawal_count", plan.voided_withdrawal_count}},
+                       format_revocation(options, id, plan));
 }
 
 }  // namespace
 
 void add_revoke_command(CLI::App& app) {
-  auto [command, options] = add_command(
-      app,
-      {"revoke",
-       "Revoke a pole's or publisher's key, and delete all that it has published",
-       {"ridgecast revoke poles/pole-17/pole.cert", "ridgecast revoke 5f1c9e02a7b34d68"}},
-      revoke_key);
+  auto [command, options] =
+      add_command(app,
+                  {"revoke",
+                   "Revoke a key: its video stops being served, but stays stored, and its "
+                   "withdrawals are cancelled",
+                   {"ridgecast revoke keys/crew.cert --keep-before '2027-06-19 21:30:00'",
+                    "ridgecast revoke 5f1c9e02a7b34d68 --keep-before '2h ago' --erase",
+                    "ridgecast revoke poles/pole-17/pole.cert"}},
+                  revoke_key);
   command.add_option("KEY", options.target, "Certificate file or key identifier")->required();
+  command
+      .add_option("--keep-before", options.keep_before,
+                  "Keep what had reached the poles by this time, or by 'now' (default: nothing). A "
+                  "later run replaces the time")
+      ->type_name("TIME");
+  command.add_flag("--erase", options.should_erase, "Erase the versions that are not kept");
   options.add_record_options(command, "The site key");
 }
 

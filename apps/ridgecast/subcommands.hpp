@@ -10,6 +10,7 @@ void add_status_command(CLI::App& app);
 void add_trace_command(CLI::App& app);
 void add_announce_command(CLI::App& app);
 void add_withdraw_command(CLI::App& app);
+void add_restore_command(CLI::App& app);
 void add_revoke_command(CLI::App& app);
 void add_set_time_command(CLI::App& app);
 void add_key_command(CLI::App& app);

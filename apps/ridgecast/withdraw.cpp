@@ -1,4 +1,4 @@
-#include "directory/records.hpp"
+#include "content/naming.hpp"
 #include "record_options.hpp"
 #include "subcommands.hpp"
 
@@ -7,30 +7,59 @@ namespace {
 
 struct WithdrawOptions : RecordOptions {
   std::string name;
+  bool is_reversible = false;
 };
 
-void withdraw_name(const WithdrawOptions& options) {
-  const ndn::Name name = get_or_throw(ndn::Name::parse_uri(options.name));
-  const Identity signer = load_identity(options.key_path);
-  const std::uint64_t version = control::Client(options.socket_path).get_highest_version(name);
-  if (version == 0) {
+/// Returns the known versions of `name` in ascending order: for a versioned name, up to its own.
+std::vector<std::uint64_t> list_known_versions(control::Client& client, const ndn::Name& name) {
+  std::vector<std::uint64_t> versions;
+  const auto last_version = parse_version(name);
+  if (last_version || name == get_content_name(name)) {
+    for (const VersionHistory& known : client.get_history(get_content_name(name)).versions) {
+      if (known.version <= last_version.value_or(UINT64_MAX)) versions.push_back(known.version);
+    }
+  }
+  if (versions.empty() || (last_version && versions.back() != last_version)) {
     throw Failure(ErrorCode::not_found, fmt::format("{} was never published", name.to_uri()));
   }
-  options.publish_record(sign_withdrawal({name, version}, signer), signer);
-  options.print_result({{"name", name}, {"version", version}},
-                       fmt::format("Withdrew {} up to version {}", name.to_uri(), version));
+  return versions;
+}
+
+void withdraw_name(const WithdrawOptions& options) {
+  const ndn::Name argument = get_or_throw(ndn::Name::parse_uri(options.name));
+  const ndn::Name name = get_content_name(argument);
+  RecordSession session(options);
+  const std::vector<std::uint64_t> versions = list_known_versions(session.client, argument);
+  const bool is_erased =
+      !options.is_reversible && session.signer.certificate->role == KeyRole::site;
+  session.withdraw_versions(name, versions, !is_erased);
+  session.print_result(
+      {{"name", name},
+       {"version", versions.back()},
+       {"versions", versions},
+       {"is_erased", is_erased}},
+      fmt::format("Withdrew {} up to version {}. {}", name.to_uri(), versions.back(),
+                  is_erased ? "Poles erase it now."
+                            : "Until poles need its space, 'ridgecast restore' undoes this."));
 }
 
 }  // namespace
 
 void add_withdraw_command(CLI::App& app) {
-  auto [command, options] =
-      add_command(app,
-                  {"withdraw",
-                   "Delete every version of a name, and its cuts, from the whole site",
-                   {"ridgecast withdraw /hartwell/replay/goal --key keys/crew.key"}},
-                  withdraw_name);
-  command.add_option("NAME", options.name, "Name of a live feed or clip")->required();
+  auto [command, options] = add_command(
+      app,
+      {"withdraw",
+       "Stop serving a name's known versions and their cuts; the site key also erases them",
+       {"ridgecast withdraw /hartwell/replay/goal --key keys/crew.key",
+        "ridgecast withdraw /hartwell/replay/goal --no-erase"}},
+      withdraw_name);
+  command
+      .add_option("NAME", options.name,
+                  "Name of a live feed or clip; NAME/v=VERSION keeps the later versions")
+      ->required();
+  command.add_flag(
+      "--no-erase", options.is_reversible,
+      "With the site key: keep the video until its space is needed, so that 'restore' works");
   options.add_record_options(command, "The site key, or a publisher's key that covers NAME");
 }
 

@@ -115,6 +115,10 @@ class MeshConsumer final : public Consumer {
     }
     Result<StreamPtr> found = context_.directory.find_stream(stream->id);
     if (!found && found.error().code == ErrorCode::withdrawn) return tl::unexpected(found.error());
+    if (context_.directory.is_segment_expired({stream->id, fetch.segment})) {
+      return make_error(ErrorCode::withdrawn, "segment " + std::to_string(fetch.segment) + " of " +
+                                                  stream->name.to_uri() + " has expired");
+    }
     if (!stream->cut) return {};
     found = context_.directory.find_stream(stream->cut->source);
     if (!found) return tl::unexpected(found.error());

@@ -94,7 +94,8 @@ void Session::on_stream_resolved(const Result<StreamPtr>& stream) {
     playout_.reset();
     first_undelivered_number_ = 0;
     observer_.on_stream_resolved(stream_);
-  } else if ((*stream)->id == stream_->id && (*stream)->revision > stream_->revision) {
+  } else if ((*stream)->id == stream_->id &&
+             ((*stream)->revision > stream_->revision || !(*stream)->is_running_feed())) {
     stream_ = *stream;
     if (playout_) playout_->set_stream(stream_);
   }

@@ -67,6 +67,11 @@ ndn::Name make_metadata_name(ndn::Name name) {
   return name;
 }
 
+std::optional<std::uint64_t> parse_version(const ndn::Name& name) {
+  if (name.size() != get_content_name(name).size() + 1) return std::nullopt;
+  return name.get_component(name.size() - 1).to_number(ndn::component_type::kVersion);
+}
+
 ndn::Name make_record_name(ndn::Name name, std::uint64_t version, std::uint32_t revision) {
   return make_versioned_name(make_metadata_name(std::move(name)), version)
       .append_number(type::kSegment, revision);

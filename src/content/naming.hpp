@@ -14,6 +14,8 @@ namespace ridgecast {
 ndn::Name make_versioned_name(ndn::Name name, std::uint64_t version);
 /// Returns `<name>/32=metadata`, the name of an RDR discovery Interest.
 ndn::Name make_metadata_name(ndn::Name name);
+/// Returns the version of a name that make_versioned_name() could return.
+std::optional<std::uint64_t> parse_version(const ndn::Name& name);
 ndn::Name make_record_name(ndn::Name name, std::uint64_t version, std::uint32_t revision);
 /// Returns `<versioned_name>/32=source`, whose Content is the record of a cut's source.
 ndn::Name make_source_name(ndn::Name versioned_name);

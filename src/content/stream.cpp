@@ -79,6 +79,14 @@ Result<> validate_description(const StreamDescription& description) {
       (layer_count == 0 && description.kind != StreamKind::prefix)) {
     return reject_input("layer_kbps has {} layers; expected 1 to {}", layer_count, kMaxLayerCount);
   }
+  if (description.cut && description.cut->parents.size() > kMaxCutParentCount) {
+    return reject_input("the cut is made through {} other cuts; the limit is {}",
+                        description.cut->parents.size(), kMaxCutParentCount);
+  }
+  if (description.retention > kMaxRetention) {
+    return reject_input("retention is {} s; the limit is {} s", description.retention->count(),
+                        kMaxRetention.count());
+  }
   return validate_name(description.name);
 }
 

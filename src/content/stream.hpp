@@ -10,6 +10,8 @@ inline constexpr Duration kSegmentDuration = 2s;
 inline constexpr std::size_t kMaxStreamNameSize = 240;
 inline constexpr std::size_t kMaxTitleSize = 240;
 inline constexpr std::size_t kMaxMediaParametersSize = 128;
+inline constexpr std::size_t kMaxCutParentCount = 32;
+inline constexpr std::chrono::seconds kMaxRetention = std::chrono::years(100);
 
 enum class StreamKind : std::uint8_t {
   live,
@@ -34,7 +36,8 @@ struct StreamDescription {
   Duration duration{};
   /// The publisher's wall clock. It sorts the catalogue and decides nothing else.
   std::chrono::seconds published_at{};
-  /// Custody ends when site time passes this value. Absent: only a withdrawal ends it.
+  /// With `retention`, the publisher's estimate of when segment 0 expires, which decides nothing.
+  /// Without it, the whole stream expires when site time passes this value.
   std::optional<SiteTime> retain_until;
   /// Codec parameters, opaque to the network.
   Bytes media_parameters;
@@ -42,11 +45,18 @@ struct StreamDescription {
   struct Cut {
     StreamId source{};
     SegmentNumber first_segment = 0;
+    /// The cuts through which this one was made. The withdrawal of any of them ends it.
+    std::vector<StreamId> parents;
 
     bool operator==(const Cut&) const = default;
   };
   /// If present, segment n is segment `first_segment + n` of `source`, which is not itself a cut.
   std::optional<Cut> cut;
+  /// Each segment expires this long after its publication.
+  std::optional<std::chrono::seconds> retention;
+  /// The segment that a running feed was about to publish when it signed this revision. Later ones
+  /// follow at intervals of kSegmentDuration, within get_schedule_tolerance().
+  SegmentNumber next_segment = 0;
 
   bool is_running_feed() const { return !segment_count; }
   /// Returns true if `segment` exists or, in a running feed, may come to exist.
@@ -64,6 +74,12 @@ struct Stream : StreamDescription {
   CertificatePtr publisher;
 };
 using StreamPtr = std::shared_ptr<const Stream>;
+
+/// A feed that is further off the schedule of `revision` signs another. The tolerance grows, so
+/// that an encoder that is always too slow signs few.
+constexpr Duration get_schedule_tolerance(std::uint32_t revision) {
+  return 2 * kSegmentDuration * (std::int64_t{revision} + 1);
+}
 
 StreamId compute_stream_id(const ndn::Name& name, std::uint64_t version);
 /// Checks the name, the title and the other limits that sign_stream() enforces.

@@ -17,6 +17,9 @@ constexpr std::uint64_t kRetainUntil = 142;
 constexpr std::uint64_t kMediaParameters = 144;
 constexpr std::uint64_t kCutSource = 146;
 constexpr std::uint64_t kCutFirstSegment = 148;
+constexpr std::uint64_t kCutParents = 150;
+constexpr std::uint64_t kRetention = 152;
+constexpr std::uint64_t kNextSegment = 154;
 
 /// Sets the name, version and revision from the record's name.
 bool decode_record_name(const ndn::Name& name, StreamDescription& description) {
@@ -49,7 +52,13 @@ ndn::Encoder encode_record_content(const StreamDescription& description) {
   if (description.cut) {
     content.add_number(kCutSource, static_cast<std::uint64_t>(description.cut->source))
         .add_number(kCutFirstSegment, description.cut->first_segment);
+    Bytes parents;
+    for (const StreamId parent : description.cut->parents)
+      ByteWriter(parents).write_integer(parent);
+    if (!parents.empty()) content.add_bytes(kCutParents, parents);
   }
+  if (description.retention) content.add_number(kRetention, description.retention->count());
+  if (description.next_segment > 0) content.add_number(kNextSegment, description.next_segment);
   return content;
 }
 
@@ -57,11 +66,12 @@ std::optional<StreamDescription> decode_stream_record(const ndn::Data& data) {
   const auto fields =
       ndn::decode_fields<ndn::tlv::kName, kKind, kTitle, kOrigin, kLayerRates, kSegmentCount,
                          kDuration, kPublishedAt, kRetainUntil, kMediaParameters, kCutSource,
-                         kCutFirstSegment>(data.content);
+                         kCutFirstSegment, kCutParents, kRetention, kNextSegment>(data.content);
   StreamDescription description;
   if (!fields || !decode_record_name(data.name, description)) return std::nullopt;
   const auto& [versioned_name, kind, title, origin, layer_rates, segment_count, duration,
-               published_at, retain_until, media_parameters, cut_source, cut_first] = *fields;
+               published_at, retain_until, media_parameters, cut_source, cut_first, cut_parents,
+               retention, next_segment] = *fields;
   if (!versioned_name || !title || !layer_rates || !media_parameters) return std::nullopt;
 
   bool is_valid = ndn::Name::decode_value(*versioned_name) ==
@@ -82,7 +92,12 @@ std::optional<StreamDescription> decode_stream_record(const ndn::Data& data) {
   if (cut_source) {
     description.cut = {StreamId(read_number(cut_source)),
                        SegmentNumber(read_number(cut_first, UINT32_MAX))};
+    ByteReader parents(cut_parents.value_or(ByteSpan()));
+    while (parents.has_more()) description.cut->parents.push_back(parents.read_integer<StreamId>());
+    is_valid = is_valid && parents.is_valid();
   }
+  if (retention) description.retention = std::chrono::seconds(read_number(retention, INT64_MAX));
+  if (next_segment) description.next_segment = read_number(next_segment, UINT32_MAX);
   ByteReader rates(*layer_rates);
   while (rates.has_more()) description.layer_kbps.push_back(rates.read_integer<std::uint32_t>());
   if (!is_valid || !rates.is_valid()) return std::nullopt;

@@ -6,6 +6,7 @@
 
 #include "control/message.hpp"
 #include "runtime/element_stream.hpp"
+#include "runtime/wall_clock.hpp"
 
 namespace ridgecast::control {
 namespace {
@@ -176,6 +177,29 @@ void Client::publish_record(const Buffer& record, const Buffer& certificate) {
 
 std::uint64_t Client::get_highest_version(const ndn::Name& name) {
   return connection_->call_for_result("get_highest_version", {{"name", name}});
+}
+
+void Client::visit_history(const ndn::Name& prefix,
+                           const std::function<void(const NameHistory&, Duration)>& visit) {
+  for (HistoryQuery query{prefix};;) {
+    const std::vector<NameHistory> page = connection_->call_for_result("list_history", query);
+    if (page.empty()) return;
+    const Duration now = read_unix_time();
+    for (const NameHistory& history : page) visit(history, now);
+    query.after = page.back().name;
+  }
+}
+
+NameHistory Client::get_history(const ndn::Name& name) {
+  const Json page = connection_->call_for_result("list_history", HistoryQuery{name});
+  if (page.empty() || page[0].at("name").get<ndn::Name>() != name) return {name};
+  return page[0];
+}
+
+Generations Client::get_generations() { return connection_->call_for_result("get_generations"); }
+
+SegmentNumber Client::get_first_segment(const Stream& stream) {
+  return connection_->call_for_result("get_first_segment", {{"stream", stream.id}});
 }
 
 Json Client::get_status() { return connection_->call_for_result("get_status"); }

@@ -61,6 +61,14 @@ class Client {
   void publish_record(const Buffer& record, const Buffer& certificate);
   /// See Directory::get_highest_version().
   std::uint64_t get_highest_version(const ndn::Name& name);
+  /// Visits each name under `prefix`, with the Unix time at which its ages were read.
+  void visit_history(const ndn::Name& prefix,
+                     const std::function<void(const NameHistory&, Duration)>& visit);
+  /// The result has no versions if `name` is unknown.
+  NameHistory get_history(const ndn::Name& name);
+  Generations get_generations();
+  /// See Directory::get_first_segment().
+  SegmentNumber get_first_segment(const Stream& stream);
   /// Returns the daemon's NodeStatus.
   nlohmann::json get_status();
   /// Returns each step that the daemon takes to resolve and fetch `name`, with its outcome.

@@ -12,11 +12,19 @@ namespace ridgecast {
 
 BOOST_DESCRIBE_ENUM(StreamKind, live, clip, prefix)
 BOOST_DESCRIBE_ENUM(NodeRole, relay, phone, publisher)
-BOOST_DESCRIBE_STRUCT(StreamDescription::Cut, (), (source, first_segment))
+BOOST_DESCRIBE_STRUCT(StreamDescription::Cut, (), (source, first_segment, parents))
 BOOST_DESCRIBE_STRUCT(StreamDescription, (),
                       (name, version, revision, kind, title, origin, layer_kbps, segment_count,
-                       duration, published_at, retain_until, media_parameters, cut))
+                       duration, published_at, retain_until, media_parameters, cut, retention))
 BOOST_DESCRIBE_STRUCT(Stream, (StreamDescription), (id, versioned_name))
+BOOST_DESCRIBE_ENUM(VersionState, active, cut_source, untrusted, expired, withdrawn, erased)
+BOOST_DESCRIBE_STRUCT(HistoryQuery, (), (prefix, after))
+BOOST_DESCRIBE_STRUCT(RecordHistory, (),
+                      (fingerprint, signer, age, wall_clock_age, published_at, next_segment,
+                       segment_count))
+BOOST_DESCRIBE_STRUCT(VersionHistory, (), (version, state, revisions))
+BOOST_DESCRIBE_STRUCT(NameHistory, (), (name, versions, withdrawals))
+BOOST_DESCRIBE_STRUCT(Generations, (), (site_time, revocation))
 BOOST_DESCRIBE_STRUCT(CatalogQuery, (), (prefix, kind, offset, limit))
 BOOST_DESCRIBE_STRUCT(CatalogPage, (), (streams, total_count))
 BOOST_DESCRIBE_STRUCT(PublicationStatus, (),
@@ -51,10 +59,13 @@ void write_members(Json& json, const Struct& value) {
       [&](auto member) { json[member.name] = value.*member.pointer; });
 }
 
+/// `json` may omit `optional_member`.
 template <typename Struct>
-void read_members(const Json& json, Struct& value) {
-  boost::mp11::mp_for_each<Members<Struct>>(
-      [&](auto member) { json.at(member.name).get_to(value.*member.pointer); });
+void read_members(const Json& json, Struct& value, std::string_view optional_member = {}) {
+  boost::mp11::mp_for_each<Members<Struct>>([&](auto member) {
+    if (member.name == optional_member && !json.contains(member.name)) return;
+    json.at(member.name).get_to(value.*member.pointer);
+  });
 }
 
 std::string format_hex_id(std::uint64_t id) { return fmt::format("{:016x}", id); }
@@ -104,11 +115,16 @@ void to_json(Json& json, const Error& error) {
 }
 void from_json(const Json& json, Error& error) { error = {json.at("number"), json.at("message")}; }
 
-void to_json(Json& json, const StreamDescription::Cut& cut) { write_members(json, cut); }
-void from_json(const Json& json, StreamDescription::Cut& cut) { read_members(json, cut); }
+void to_json(Json& json, const StreamDescription::Cut& cut) {
+  write_members(json, cut);
+  if (cut.parents.empty()) json.erase("parents");
+}
+void from_json(const Json& json, StreamDescription::Cut& cut) {
+  read_members(json, cut, "parents");
+}
 void to_json(Json& json, const StreamDescription& description) { write_members(json, description); }
 void from_json(const Json& json, StreamDescription& description) {
-  read_members(json, description);
+  read_members(json, description, "retention");
 }
 
 void to_json(Json& json, const StreamPtr& stream) {
@@ -127,6 +143,23 @@ void to_json(Json& json, const CatalogPage& page) { write_members(json, page); }
 void from_json(const Json& json, CatalogPage& page) { read_members(json, page); }
 void to_json(Json& json, const PublicationStatus& status) { write_members(json, status); }
 void from_json(const Json& json, PublicationStatus& status) { read_members(json, status); }
+
+void to_json(Json& json, VersionState state) { json = boost::describe::enum_to_string(state, ""); }
+void from_json(const Json& json, VersionState& state) {
+  if (!boost::describe::enum_from_string(json.get<std::string>().c_str(), state)) {
+    throw_invalid_input("{} is not the state of a version", format_json(json));
+  }
+}
+void to_json(Json& json, const HistoryQuery& query) { write_members(json, query); }
+void from_json(const Json& json, HistoryQuery& query) { read_members(json, query); }
+void to_json(Json& json, const RecordHistory& history) { write_members(json, history); }
+void from_json(const Json& json, RecordHistory& history) { read_members(json, history); }
+void to_json(Json& json, const VersionHistory& history) { write_members(json, history); }
+void from_json(const Json& json, VersionHistory& history) { read_members(json, history); }
+void to_json(Json& json, const NameHistory& history) { write_members(json, history); }
+void from_json(const Json& json, NameHistory& history) { read_members(json, history); }
+void to_json(Json& json, const Generations& generations) { write_members(json, generations); }
+void from_json(const Json& json, Generations& generations) { read_members(json, generations); }
 
 void to_json(Json& json, const LinkProperties& properties) { write_members(json, properties); }
 void to_json(Json& json, const Neighbor& neighbor) { write_members(json, neighbor); }

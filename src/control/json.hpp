@@ -41,6 +41,13 @@ void to_json(Json& json, const CatalogPage& page);
 void from_json(const Json& json, CatalogPage& page);
 void to_json(Json& json, const PublicationStatus& status);
 void from_json(const Json& json, PublicationStatus& status);
+void to_json(Json& json, VersionState state);
+void to_json(Json& json, const HistoryQuery& query);
+void from_json(const Json& json, HistoryQuery& query);
+void to_json(Json& json, const NameHistory& history);
+void from_json(const Json& json, NameHistory& history);
+void to_json(Json& json, const Generations& generations);
+void from_json(const Json& json, Generations& generations);
 void to_json(Json& json, const NodeStatus& status);
 
 }  // namespace ridgecast

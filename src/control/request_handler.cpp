@@ -55,6 +55,9 @@ void RequestHandler::dispatch_request(Message& request) {
       {"confirm_publication", &RequestHandler::confirm_publication},
       {"publish_record", &RequestHandler::publish_record},
       {"get_highest_version", &RequestHandler::get_highest_version},
+      {"list_history", &RequestHandler::list_history},
+      {"get_generations", &RequestHandler::get_generations},
+      {"get_first_segment", &RequestHandler::get_first_segment},
       {"get_status", &RequestHandler::get_status},
       {"trace_name", &RequestHandler::trace_name},
   };
@@ -158,10 +161,24 @@ void RequestHandler::publish_record(Message& request) {
 }
 
 void RequestHandler::get_highest_version(Message& request) {
-  if (!node_.get_directory().is_ready()) {
-    throw Failure(ErrorCode::not_ready, "the node is still catching up with its neighbours");
+  send_result(get_ready_directory().get_highest_version(get_name(request)));
+}
+
+void RequestHandler::list_history(Message& request) {
+  if (node_.get_config().role == NodeRole::phone) {
+    throw Failure(ErrorCode::unauthorized,
+                  "a phone holds only part of the directory and cannot publish records; connect to "
+                  "a relay or a publisher");
   }
-  send_result(node_.get_directory().get_highest_version(get_name(request)));
+  send_result(get_ready_directory().list_history(request.header));
+}
+
+void RequestHandler::get_generations(Message& /*request*/) {
+  send_result(get_ready_directory().get_generations());
+}
+
+void RequestHandler::get_first_segment(Message& request) {
+  send_result(node_.get_directory().get_first_segment(request.header.at("stream")));
 }
 
 void RequestHandler::get_status(Message& /*request*/) { send_result(collect_status(node_)); }
@@ -206,6 +223,13 @@ void RequestHandler::resolve_requested_stream(
         // `proceed` replaces operation_, which may own this lambda.
         std::exchange(proceed, {})(resolved_stream_, deadline - node_.get_environment().now());
       });
+}
+
+Directory& RequestHandler::get_ready_directory() {
+  if (!node_.get_directory().is_ready()) {
+    throw Failure(ErrorCode::not_ready, "the node is still catching up with its neighbours");
+  }
+  return node_.get_directory();
 }
 
 Identity RequestHandler::get_publisher(const Message& request) const {

@@ -31,6 +31,9 @@ class RequestHandler final : private SessionObserver {
   void confirm_publication(Message& request);
   void publish_record(Message& request);
   void get_highest_version(Message& request);
+  void list_history(Message& request);
+  void get_generations(Message& request);
+  void get_first_segment(Message& request);
   void get_status(Message& request);
   void trace_name(Message& request);
 
@@ -42,6 +45,8 @@ class RequestHandler final : private SessionObserver {
   /// Resolves the request's name, then calls `proceed` with the rest of the request's timeout.
   void resolve_requested_stream(const Message& request,
                                 std::function<void(const StreamPtr&, Duration)> proceed);
+  /// Throws Failure while the node catches up.
+  Directory& get_ready_directory();
   Identity get_publisher(const Message& request) const;
   Publication& get_publication();
   void send_message(const Json& header, std::span<const Bytes> attachments = {});

@@ -70,7 +70,7 @@ class PoleCustodian final : public Custodian {
 
   bool is_copy_lost(const Offer::Item& item) const {
     return receipts_.count_held_layers(item.key) < item.layer_count &&
-           !context_.directory.is_custody_ended(item.key.stream);
+           context_.directory.get_custody_state(item.key) == CustodyState::required;
   }
 
   void on_segment_offered(const Offerer& offerer, const Offer::Item& item,
@@ -93,7 +93,7 @@ class PoleCustodian final : public Custodian {
   void on_layers_stored(const Offerer& offerer, const Offer::Item& item, Duration min_receipt_delay,
                         SegmentKey stored_key, unsigned layer_count) {
     const SegmentKey key = item.key;
-    if (context_.directory.is_custody_ended(key.stream)) return;
+    if (context_.directory.get_custody_state(key) != CustodyState::required) return;
     Obligation& obligation = ledger_.add_obligation(key, stored_key);
     obligation.layer_count = std::max<unsigned>(obligation.layer_count, layer_count);
     add_other_custodians(obligation, offerer, item);

@@ -39,12 +39,13 @@ Ledger::Ledger(const CustodyContext& context, std::string_view key_prefix)
     : context_(context),
       key_prefix_(key_prefix),
       commit_timer_(context.environment.scheduler, [this] { commit_changes(); }),
-      release_timer_(context.environment.scheduler, [this] { release_ended_streams(); }) {
+      review_timer_(context.environment.scheduler, [this] { review_all_streams(); }),
+      prune_timer_(context.environment.scheduler, [this] { prune_suspended_obligations(); }) {
   context.environment.storage.scan_prefix(key_prefix,
                                           std::bind_front(&Ledger::load_obligation, this));
-  context.directory.add_custody_end_listener(std::bind_front(&Ledger::release_stream, this));
+  context.directory.add_custody_listener(std::bind_front(&Ledger::review_stream, this));
   // Deferred, because the node's other ledger may have yet to pin its segments.
-  release_timer_.start_after(0s);
+  review_timer_.start_after(0s);
 }
 
 void Ledger::load_obligation(std::string_view storage_key, const Storage::Value& value) {
@@ -78,8 +79,10 @@ Obligation& Ledger::add_obligation(SegmentKey key, SegmentKey stored_key) {
   return entry->second;
 }
 
-void Ledger::mark_changed(SegmentKey key) {
-  changed_keys_[key] = find_obligation(key)->stored_key;
+void Ledger::mark_changed(SegmentKey key) { schedule_write(key, find_obligation(key)->stored_key); }
+
+void Ledger::schedule_write(SegmentKey key, SegmentKey stored_key) {
+  changed_keys_[key] = stored_key;
   commit_timer_.start_no_later_than(context_.environment.now() + kCommitDelay);
 }
 
@@ -102,6 +105,9 @@ void Ledger::release_stream(StreamId stream) {
     stored_stream = remaining.front().second.stored_key.stream;
     erase_obligation(remaining.front().first);
   }
+  while (const auto remaining = get_stream_range(suspended_obligations_, stream)) {
+    erase_suspended_obligation(remaining.front().first);
+  }
   if (!changed_keys_.empty()) commit_changes();
   context_.store.discard_stream(stored_stream);
 }
@@ -110,12 +116,6 @@ std::set<StreamId> Ledger::list_streams() const {
   std::set<StreamId> streams;
   for (const auto& item : obligations_) streams.insert(streams.end(), item.first.stream);
   return streams;
-}
-
-void Ledger::release_ended_streams() {
-  for (const StreamId stream : list_streams()) {
-    if (context_.directory.is_custody_ended(stream)) release_stream(stream);
-  }
 }
 
 void Ledger::commit_changes(std::function<void(const Result<>&)> on_durable) {
@@ -144,6 +144,9 @@ void Ledger::write_changes() {
                                                      stored_key.stream, stored_key.segment);
     if (const Obligation* obligation = find_obligation(key)) {
       context_.environment.storage.write_value(storage_key, encode_obligation(*obligation));
+    } else if (suspended_obligations_.contains(key)) {
+      context_.environment.storage.write_value(storage_key,
+                                               encode_obligation(suspended_obligations_[key]));
     } else {
       context_.environment.storage.erase_value(storage_key);
     }

@@ -33,7 +33,9 @@ struct Obligation {
 };
 
 /// A node's durable obligations, each of which pins its segment in the store. They end by
-/// erase_obligation(), or when the directory reports that the custody of their stream has ended.
+/// erase_obligation(), or by the site key's order. Those of expired or withdrawn video are
+/// suspended: they are hidden and only retain their segments, until those are evicted or the video
+/// is restored.
 class Ledger {
  public:
   Ledger(const CustodyContext& context, std::string_view key_prefix);
@@ -49,24 +51,39 @@ class Ledger {
   void erase_obligation(SegmentKey key);
   /// Erases the obligations of `stream`, and the segments that nothing else pins.
   void release_stream(StreamId stream);
+  /// `listener` runs for each obligation that is no longer suspended.
+  void set_resume_listener(std::function<void(SegmentKey)> listener) {
+    resume_listener_ = std::move(listener);
+  }
 
   /// Makes all changes durable. `on_durable` runs inside the call if they already are.
   void commit_changes(std::function<void(const Result<>&)> on_durable = [](const Result<>&) {});
 
  private:
   void load_obligation(std::string_view storage_key, const Storage::Value& value);
-  void release_ended_streams();
+  void schedule_write(SegmentKey key, SegmentKey stored_key);
   void write_changes();
+
+  // In ledger_suspension.cpp.
+  void review_all_streams();
+  void review_stream(StreamId stream);
+  void suspend_obligation(SegmentKey key);
+  void resume_obligation(SegmentKey key);
+  void erase_suspended_obligation(SegmentKey key);
+  void prune_suspended_obligations();
 
   const CustodyContext& context_;
   std::string_view key_prefix_;
   std::map<SegmentKey, Obligation> obligations_;
+  std::map<SegmentKey, Obligation> suspended_obligations_;
+  std::function<void(SegmentKey)> resume_listener_ = [](SegmentKey) {};
   /// Each key, with its stored key.
   std::map<SegmentKey, SegmentKey> changed_keys_;
   unsigned pending_commit_count_ = 0;
   unsigned failed_commit_count_ = 0;
   Timer commit_timer_;
-  Timer release_timer_;
+  Timer review_timer_;
+  Timer prune_timer_;
 };
 
 }  // namespace ridgecast::custody

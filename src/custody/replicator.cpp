@@ -71,6 +71,7 @@ Replicator::Replicator(const CustodyContext& context, Ledger& ledger, bool is_cu
       ledger.set_handed_over(*ledger.find_obligation(key), true);
     }
   }
+  ledger.set_resume_listener(std::bind_front(&Replicator::review_obligation, this));
   review_all_obligations();
   probe_timer_.start_after(kProbeInterval);
 }

@@ -16,6 +16,8 @@ constexpr std::string_view kIndexPrefix = "segment-index/1/";
 constexpr std::string_view kPartPrefix = "segment/1/";
 /// About 45 minutes of a live feed.
 constexpr std::uint64_t kMaxUnpinnedBytes = std::uint64_t{1} << 30;
+/// A disk can fill before the store reaches its capacity, so a failed write evicts this much.
+constexpr std::uint64_t kBytesEvictedOnFailure = 64 << 20;
 
 std::string make_index_key(SegmentKey key) {
   return make_storage_key(kIndexPrefix, key.stream, key.segment);
@@ -176,6 +178,7 @@ void SegmentStore::undo_parts(SegmentKey key, const PartSizes& new_sizes) {
   for (unsigned part = 0; part < kPartCount; ++part) {
     if (new_sizes[part] > 0) set_part_size(key, part, 0);
   }
+  trim_queue(retained_, retained_.bytes - std::min(retained_.bytes, kBytesEvictedOnFailure));
 }
 
 void SegmentStore::pin_segment(SegmentKey key) {
@@ -189,11 +192,22 @@ void SegmentStore::unpin_segment(SegmentKey key) {
   eviction_timer_.start_after(0s);
 }
 
+void SegmentStore::retain_segment(SegmentKey key) {
+  update_entry(key, [](Entry& entry) { ++entry.retain_count; });
+}
+
+void SegmentStore::release_segment(SegmentKey key) {
+  // The pin applies a pending discard_stream() when it ends.
+  pin_segment(key);
+  --entries_[key].retain_count;
+  unpin_segment(key);
+}
+
 void SegmentStore::discard_stream(StreamId stream) {
   std::vector<SegmentKey> unpinned_keys;
   for (auto& [key, entry] : custody::get_stream_range(entries_, stream)) {
     entry.is_discarded = true;
-    if (entry.pin_count == 0) unpinned_keys.push_back(key);
+    if (entry.pin_count + entry.retain_count == 0) unpinned_keys.push_back(key);
   }
   erase_segments(unpinned_keys);
 }
@@ -204,16 +218,19 @@ void SegmentStore::set_corruption_listener(std::function<void(SegmentKey)> liste
 
 void SegmentStore::update_entry(SegmentKey key, const std::function<void(Entry&)>& modify) {
   Entry& entry = entries_[key];
-  (entry.pin_count > 0 ? pinned_bytes_ : unpinned_bytes_) -= sum_sizes(entry.part_sizes);
-  eviction_order_.erase(entry.unpin_sequence);
+  const auto get_queue = [&]() -> EvictionQueue& {
+    return entry.retain_count > 0 ? retained_ : unpinned_;
+  };
+  (entry.pin_count > 0 ? pinned_bytes_ : get_queue().bytes) -= sum_sizes(entry.part_sizes);
+  get_queue().keys.erase(entry.unpin_sequence);
   modify(entry);
   const std::uint64_t size = sum_sizes(entry.part_sizes);
   if (entry.pin_count > 0) {
     pinned_bytes_ += size;
   } else if (size > 0) {
-    unpinned_bytes_ += size;
+    get_queue().bytes += size;
     entry.unpin_sequence = ++last_unpin_sequence_;
-    eviction_order_[entry.unpin_sequence] = key;
+    get_queue().keys[entry.unpin_sequence] = key;
   } else {
     entries_.erase(key);
   }
@@ -238,12 +255,18 @@ void SegmentStore::evict_segments(std::uint64_t required_bytes) {
   // More than the usual limit at start means that part of a ledger was unreadable. Its segments may
   // be in custody, so only a lack of space evicts them.
   if (!max_unpinned_bytes_)
-    max_unpinned_bytes_ = unpinned_bytes_ > kMaxUnpinnedBytes ? capacity_bytes_ : kMaxUnpinnedBytes;
-  const std::uint64_t reserved_bytes = std::min(pinned_bytes_ + required_bytes, capacity_bytes_);
-  const std::uint64_t budget = std::min(*max_unpinned_bytes_, capacity_bytes_ - reserved_bytes);
+    max_unpinned_bytes_ = unpinned_.bytes > kMaxUnpinnedBytes ? capacity_bytes_ : kMaxUnpinnedBytes;
+  const std::uint64_t spare_bytes =
+      capacity_bytes_ - std::min(pinned_bytes_ + required_bytes, capacity_bytes_);
+  trim_queue(unpinned_,
+             std::min(*max_unpinned_bytes_, spare_bytes - std::min(spare_bytes, retained_.bytes)));
+  trim_queue(retained_, spare_bytes);
+}
+
+void SegmentStore::trim_queue(const EvictionQueue& queue, std::uint64_t max_bytes) {
   std::vector<SegmentKey> victims;
-  std::uint64_t remaining_bytes = unpinned_bytes_;
-  for (auto oldest = eviction_order_.begin(); remaining_bytes > budget; ++oldest) {
+  std::uint64_t remaining_bytes = queue.bytes;
+  for (auto oldest = queue.keys.begin(); remaining_bytes > max_bytes; ++oldest) {
     victims.push_back(oldest->second);
     remaining_bytes -= get_segment_bytes(oldest->second);
   }

@@ -7,8 +7,9 @@
 
 namespace ridgecast {
 
-/// The segments on a node's disk. A pinned segment is never erased; unpinned ones are kept as space
-/// allows, and the longest unpinned goes first. Construction reads only a small index.
+/// The segments on a node's disk. A pinned segment is never erased, and a retained one only when
+/// its space is needed. Up to 1 GiB of others are kept, and the longest unpinned goes first.
+/// Construction reads only a small index.
 class SegmentStore final : public SegmentArchive {
  public:
   SegmentStore(Environment& environment, std::uint64_t capacity_bytes);
@@ -30,14 +31,17 @@ class SegmentStore final : public SegmentArchive {
   /// Pins are counted, and are not persisted. `key` need not be stored yet.
   void pin_segment(SegmentKey key);
   void unpin_segment(SegmentKey key);
-  /// Erases the segments of `stream`: a pinned one once it is unpinned.
+  /// As pins, but store_segment() evicts the segment when nothing else makes room.
+  void retain_segment(SegmentKey key);
+  void release_segment(SegmentKey key);
+  /// Erases the segments of `stream`, each once it is neither pinned nor retained.
   void discard_stream(StreamId stream);
 
   /// `listener` runs when a load finds a part of a segment corrupt. The part then counts as absent.
   void set_corruption_listener(std::function<void(SegmentKey)> listener);
 
   std::uint64_t get_segment_bytes(SegmentKey key) const;
-  std::uint64_t get_used_bytes() const { return pinned_bytes_ + unpinned_bytes_; }
+  std::uint64_t get_used_bytes() const { return pinned_bytes_ + retained_.bytes + unpinned_.bytes; }
   std::uint64_t get_pinned_bytes() const { return pinned_bytes_; }
 
  private:
@@ -48,8 +52,14 @@ class SegmentStore final : public SegmentArchive {
   struct Entry {
     PartSizes part_sizes{};
     std::uint32_t pin_count = 0;
+    std::uint32_t retain_count = 0;
     bool is_discarded = false;
     std::uint64_t unpin_sequence = 0;
+  };
+  /// Segments with no pin, by `unpin_sequence`.
+  struct EvictionQueue {
+    std::map<std::uint64_t, SegmentKey> keys;
+    std::uint64_t bytes = 0;
   };
 
   void load_index();
@@ -62,16 +72,17 @@ class SegmentStore final : public SegmentArchive {
   void mark_corrupt(SegmentKey key, unsigned part);
   void reclaim_space();
   void evict_segments(std::uint64_t required_bytes);
+  void trim_queue(const EvictionQueue& queue, std::uint64_t max_bytes);
   void erase_segments(std::span<const SegmentKey> keys);
 
   Environment& environment_;
   std::uint64_t capacity_bytes_;
   std::uint64_t pinned_bytes_ = 0;
-  std::uint64_t unpinned_bytes_ = 0;
+  EvictionQueue retained_;
+  EvictionQueue unpinned_;
   std::optional<std::uint64_t> max_unpinned_bytes_;
   std::uint64_t last_unpin_sequence_ = 0;
   std::map<SegmentKey, Entry> entries_;
-  std::map<std::uint64_t, SegmentKey> eviction_order_;
   std::set<StreamId> streams_to_discard_;
   std::function<void(SegmentKey)> corruption_listener_;
   Timer eviction_timer_;

@@ -49,6 +49,11 @@ struct Context {
     return router.get_neighbor_role(neighbor) == KeyRole::pole;
   }
 
+  /// Adds the records that `sender` has sent, and returns the new ones.
+  Bundle add_records(Neighbor sender, const Bundle& records) const {
+    return store.add_records(records, router.get_neighbor_role(sender));
+  }
+
   std::vector<Neighbor> list_pole_neighbors() const {
     std::vector<Neighbor> poles;
     for (const NeighborInfo& info : router.list_neighbors()) {

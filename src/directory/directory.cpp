@@ -14,8 +14,9 @@ namespace {
 class DirectoryBase : public Directory {
  public:
   DirectoryBase(Environment& environment, MessageLink& link, Router& router, TrustStore& trust,
-                NodeRole role)
-      : store_(environment, trust, role), context_{environment, link, router, store_} {}
+                NodeRole role, SiteTime node_not_after)
+      : store_(environment, trust, role, node_not_after),
+        context_{environment, link, router, store_} {}
 
   OperationHandle resolve_name(const ndn::Name& name, Duration timeout,
                                Callback<StreamPtr> on_done) override {
@@ -48,9 +49,39 @@ class DirectoryBase : public Directory {
     return store_.get_index().get_highest_version(name);
   }
 
-  bool is_custody_ended(StreamId id) const override {
+  std::optional<HeadVersion> find_head(const ndn::Name& name) const override {
+    const StreamEntry* head = store_.get_index().find_head(name);
+    if (!head) return std::nullopt;
+    const Revision& revision = head->get_revision();
+    return HeadVersion{head->version,
+                       store_.get_ages().get_age(head->revisions.front().provenance.fingerprint),
+                       head->status.state != VersionState::active ||
+                           (revision.kind == StreamKind::live &&
+                            (revision.segment_count || head->status.segment_limit != kAnySegment))};
+  }
+
+  std::vector<NameHistory> list_history(const HistoryQuery& query) const override {
+    return store_.get_index().list_history(query);
+  }
+
+  Generations get_generations() const override { return store_.get_index().get_generations(); }
+
+  SegmentNumber get_first_segment(StreamId id) const override {
     const StreamEntry* entry = store_.get_index().find_stream(id);
-    return entry && entry->is_custody_ended();
+    return entry ? entry->status.first_segment : 0;
+  }
+
+  bool is_segment_expired(SegmentKey key) const override {
+    return store_.get_index().is_segment_expired(key);
+  }
+
+  CustodyState get_custody_state(SegmentKey key) const override {
+    const StreamEntry* entry = store_.get_index().find_stream(key.stream);
+    const StreamStatus status = entry ? entry->status : StreamStatus{};
+    if (status.state == VersionState::erased) return CustodyState::erased;
+    return status.state >= VersionState::expired || key.segment < status.first_segment
+               ? CustodyState::suspended
+               : CustodyState::required;
   }
 
   OperationHandle sync_records(Callback<> on_synced) override {
@@ -65,8 +96,8 @@ class DirectoryBase : public Directory {
     store_.get_listeners().on_stream.push_back(std::move(listener));
   }
 
-  void add_custody_end_listener(std::function<void(StreamId)> listener) override {
-    store_.get_listeners().on_custody_end.push_back(std::move(listener));
+  void add_custody_listener(std::function<void(StreamId)> listener) override {
+    store_.get_listeners().on_custody_change.push_back(std::move(listener));
   }
 
  protected:
@@ -89,8 +120,8 @@ class DirectoryBase : public Directory {
 class ReplicaDirectory final : public DirectoryBase {
  public:
   ReplicaDirectory(Environment& environment, MessageLink& link, Router& router, TrustStore& trust,
-                   NodeRole role)
-      : DirectoryBase(environment, link, router, trust, role) {
+                   NodeRole role, SiteTime node_not_after)
+      : DirectoryBase(environment, link, router, trust, role, node_not_after) {
     get_context().set_handler<QueryReply>(std::bind_front(&Resolver::on_reply, &resolver_));
   }
 
@@ -123,7 +154,7 @@ class PhoneDirectory final : public DirectoryBase {
  public:
   PhoneDirectory(Environment& environment, MessageLink& link, Router& router, TrustStore& trust,
                  bool is_sharing)
-      : DirectoryBase(environment, link, router, trust, NodeRole::phone) {
+      : DirectoryBase(environment, link, router, trust, NodeRole::phone, SiteTime::max()) {
     if (is_sharing) responder_.emplace(get_context(), resolver_);
     get_context().set_handler<QueryReply>([this](Neighbor sender, const QueryReply& reply) {
       if (responder_) responder_->on_reply_overheard(sender, reply.nonce);
@@ -150,12 +181,13 @@ class PhoneDirectory final : public DirectoryBase {
 
 std::unique_ptr<Directory> create_directory(Environment& environment, MessageLink& link,
                                             Router& router, TrustStore& trust, NodeRole role,
-                                            bool is_sharing) {
+                                            bool is_sharing, SiteTime node_not_after) {
   if (role == NodeRole::phone) {
     return std::make_unique<directory::PhoneDirectory>(environment, link, router, trust,
                                                        is_sharing);
   }
-  return std::make_unique<directory::ReplicaDirectory>(environment, link, router, trust, role);
+  return std::make_unique<directory::ReplicaDirectory>(environment, link, router, trust, role,
+                                                       node_not_after);
 }
 
 }  // namespace ridgecast

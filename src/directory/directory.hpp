@@ -1,6 +1,6 @@
 #pragma once
 
-#include "content/stream.hpp"
+#include "directory/history.hpp"
 #include "routing/router.hpp"
 
 namespace ridgecast {
@@ -18,6 +18,21 @@ struct CatalogQuery {
 struct CatalogPage {
   std::vector<StreamPtr> streams;
   std::size_t total_count = 0;
+};
+
+enum class CustodyState : std::uint8_t {
+  required,
+  suspended,  ///< Expired or withdrawn: the bytes stay until their space is needed.
+  erased,     ///< The site key has ordered the bytes erased.
+};
+
+/// The highest version of a name that is neither withdrawn nor voided by a revocation.
+struct HeadVersion {
+  std::uint64_t version = 0;
+  /// A lower bound on the time since it was first announced.
+  Duration age{};
+  /// It is a feed that has ended, or it cannot be played.
+  bool has_ended = false;
 };
 
 /// The site's signed records: stream descriptions, withdrawals, revocations and site time. Poles
@@ -42,6 +57,14 @@ class Directory {
   virtual Result<StreamPtr> find_longest_prefix(const ndn::Name& name) const = 0;
   /// Returns the highest version of `name` ever seen, withdrawn ones included; 0 if none.
   virtual std::uint64_t get_highest_version(const ndn::Name& name) const = 0;
+  virtual std::optional<HeadVersion> find_head(const ndn::Name& name) const = 0;
+  /// Returns a page of names with all their versions, ended ones included; empty after the last.
+  virtual std::vector<NameHistory> list_history(const HistoryQuery& query) const = 0;
+  virtual Generations get_generations() const = 0;
+  /// Returns the first segment of `id` whose retention period has not ended.
+  virtual SegmentNumber get_first_segment(StreamId id) const = 0;
+  /// Returns true if the retention period of `key` has ended and no active cut includes it.
+  virtual bool is_segment_expired(SegmentKey key) const = 0;
   /// Returns true once this node has caught up with a neighbour, or has found that it has none.
   virtual bool is_ready() const = 0;
 
@@ -57,15 +80,19 @@ class Directory {
   /// `listener` runs for each new stream or revision that this node learns.
   virtual void add_stream_listener(std::function<void(const StreamPtr&)> listener) = 0;
 
-  /// Returns true if a withdrawal or the retention period has ended the custody of `id`.
-  virtual bool is_custody_ended(StreamId id) const = 0;
-  /// `listener` runs when is_custody_ended() becomes true for a stream.
-  virtual void add_custody_end_listener(std::function<void(StreamId)> listener) = 0;
+  virtual CustodyState get_custody_state(SegmentKey key) const = 0;
+  /// Returns true if no segment of `id` requires custody.
+  bool is_custody_ended(StreamId id) const {
+    return get_custody_state({id, kAnySegment - 1}) != CustodyState::required;
+  }
+  /// `listener` runs when get_custody_state() may have changed for segments of a stream.
+  virtual void add_custody_listener(std::function<void(StreamId)> listener) = 0;
 };
 
-/// A phone answers the queries of other phones only if `is_sharing` is true.
+/// A phone answers the queries of other phones only if `is_sharing` is true. `node_not_after` is
+/// the end of the node's own certificate.
 std::unique_ptr<Directory> create_directory(Environment& environment, MessageLink& link,
                                             Router& router, TrustStore& trust, NodeRole role,
-                                            bool is_sharing);
+                                            bool is_sharing, SiteTime node_not_after);
 
 }  // namespace ridgecast

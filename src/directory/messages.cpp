@@ -9,6 +9,7 @@ using Writer = ByteWriter<>;
 
 constexpr std::uint64_t kCertificateElement = 1;
 constexpr std::uint64_t kRecordElement = 2;
+constexpr std::uint64_t kAgeElement = 3;
 constexpr std::uint8_t kAnyKind = 0xff;
 
 enum class QueryType : std::uint8_t { name, stream, catalog, versions };
@@ -36,6 +37,11 @@ void visit_elements(const Bundle& bundle, const Visitor& visit) {
       visit(kCertificateElement, certificate);
     }
     visit(kRecordElement, record.packet);
+    if (record.age > 0s) {
+      Bytes age;
+      Writer(age).write_integer<std::int64_t>(record.age.count());
+      visit(kAgeElement, age);
+    }
   }
 }
 
@@ -49,6 +55,8 @@ void read_fields(ByteReader& reader, Bundle& bundle) {
     const auto [type, value] = reader.read_element();
     if (type == kCertificateElement) certificate = Buffer(value);
     if (type == kRecordElement) bundle.push_back({Buffer(value), certificate});
+    if (type == kAgeElement && !bundle.empty())
+      bundle.back().age = Age(ByteReader(value).read_integer<std::int64_t>());
   }
 }
 
@@ -56,11 +64,12 @@ void write_fields(Writer& writer, const Summary& summary) {
   writer.write_integer(summary.root_hash);
   writer.write_integer<std::uint8_t>(summary.is_ready);
   writer.write_integer(summary.record_count);
+  writer.write_var_number(summary.mean_age.count());
 }
 
 void read_fields(ByteReader& reader, Summary& summary) {
   summary = {reader.read_integer<std::uint64_t>(), reader.read_integer<std::uint8_t>() != 0,
-             reader.read_integer<std::uint32_t>()};
+             reader.read_integer<std::uint32_t>(), Age(reader.read_var_number())};
 }
 
 void write_fields(Writer& writer, const SyncRequest& request) {
@@ -69,6 +78,7 @@ void write_fields(Writer& writer, const SyncRequest& request) {
   writer.write_integer(request.range.first);
   writer.write_integer(request.range.last);
   write_list(writer, request.fingerprints);
+  writer.write_integer<std::uint8_t>(request.is_for_ages);
 }
 
 void read_fields(ByteReader& reader, SyncRequest& request) {
@@ -76,6 +86,7 @@ void read_fields(ByteReader& reader, SyncRequest& request) {
   request.root_hash = reader.read_integer<std::uint64_t>();
   request.range = {reader.read_integer<Fingerprint>(), reader.read_integer<Fingerprint>()};
   read_list(reader, request.fingerprints);
+  request.is_for_ages = reader.read_integer<std::uint8_t>() != 0;
 }
 
 void write_fields(Writer& writer, const SyncReply& reply) {
@@ -83,6 +94,7 @@ void write_fields(Writer& writer, const SyncReply& reply) {
   write_fields(writer, reply.summary);
   write_list(writer, reply.child_hashes);
   write_list(writer, reply.fingerprints);
+  write_list(writer, reply.ages);
   write_fields(writer, reply.records);
 }
 
@@ -91,6 +103,8 @@ void read_fields(ByteReader& reader, SyncReply& reply) {
   read_fields(reader, reply.summary);
   read_list(reader, reply.child_hashes);
   read_list(reader, reply.fingerprints);
+  read_list(reader, reply.ages);
+  if (reply.ages.size() > reply.fingerprints.size()) reader.invalidate();
   read_fields(reader, reply.records);
   if (reply.child_hashes.size() > FingerprintRange::kChildCount) reader.invalidate();
 }

@@ -3,7 +3,7 @@
 #include <variant>
 
 #include "directory/directory.hpp"
-#include "directory/fingerprint_set.hpp"
+#include "directory/record_ages.hpp"
 
 // The directory's one-hop messages. docs/directory.md gives their encoding.
 namespace ridgecast::directory {
@@ -21,6 +21,8 @@ struct SignedRecord {
   Buffer packet;
   /// The signer's certificate; it may be empty for the site key.
   Buffer certificate;
+  /// See RecordAges. It is not signed, and only a pole's report of it counts.
+  Age age{};
 };
 
 /// Records on the wire. Consecutive ones from one signer share a copy of its certificate.
@@ -36,6 +38,7 @@ struct Summary {
   std::uint64_t root_hash = 0;
   bool is_ready = false;
   std::uint32_t record_count = 0;
+  Age mean_age{};
 };
 
 /// Asks for the records with `fingerprints` or, if there are none, for the contents of `range`.
@@ -46,6 +49,8 @@ struct SyncRequest {
   std::uint64_t root_hash = 0;
   FingerprintRange range;
   std::vector<Fingerprint> fingerprints;
+  /// Asks instead for the first fingerprints in `range`, with their ages.
+  bool is_for_ages = false;
 };
 
 struct SyncReply {
@@ -58,6 +63,8 @@ struct SyncReply {
   /// hashes, the newest records.
   std::vector<Fingerprint> fingerprints;
   Bundle records;
+  /// Empty, or the age of each of `fingerprints` in milliseconds.
+  std::vector<std::int64_t> ages;
 };
 
 /// A broadcast of new records. It is compressed, because one publisher's records differ in little

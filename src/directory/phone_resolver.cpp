@@ -14,18 +14,14 @@ constexpr unsigned kMinBroadcastCount = 3;
 
 /// Returns false for a record about a name that `index` does not know.
 bool is_relevant(const RecordIndex& index, const DecodedRecord& record) {
-  if (const auto* stream = std::get_if<StreamDescription>(&record.body)) {
-    return index.count_versions(stream->name) > 0;
-  }
-  const auto* withdrawal = std::get_if<Withdrawal>(&record.body);
-  return !withdrawal || index.count_versions(withdrawal->name) > 0;
+  const ndn::Name* name = record.find_name();
+  return !name || index.count_versions(*name) > 0;
 }
 
 }  // namespace
 
 PhoneResolver::PhoneResolver(const Context& context) : Resolver(context) {
-  context.set_backbone_handler<RecordPush>(
-      [this](Neighbor, const RecordPush& push) { on_push(push); });
+  context.set_backbone_handler<RecordPush>(std::bind_front(&PhoneResolver::on_push, this));
 }
 
 bool PhoneResolver::try_admit_broadcast() {
@@ -72,7 +68,7 @@ void PhoneResolver::ask_phones(Lookup& lookup, bool is_expired) {
 
 void PhoneResolver::handle_reply(Lookup& lookup, Neighbor sender, const QueryReply& reply) {
   const bool is_from_pole = get_context().router.find_pole() == sender;
-  const auto page = verify_reply(lookup.query, reply);
+  const auto page = verify_reply(lookup.query, sender, reply);
   if (is_from_pole && reply.error) return handle_refusal(lookup, *reply.error);
   if (!page) return;
   if (is_from_pole || std::holds_alternative<CatalogQuery>(lookup.query)) {
@@ -93,12 +89,13 @@ void PhoneResolver::handle_refusal(Lookup& lookup, ErrorCode reason) {
   lookup.fail_lookup(reason);
 }
 
-void PhoneResolver::on_push(const RecordPush& push) {
-  RecordStore& store = get_context().store;
+void PhoneResolver::on_push(Neighbor sender, const RecordPush& push) {
+  const RecordStore& store = get_context().store;
   if (store.get_index().get_used_bytes() == 0) return;
   for (const SignedRecord& record : push.records) {
     const auto decoded = decode_record(record.packet);
-    if (decoded && is_relevant(store.get_index(), *decoded)) store.add_records({record});
+    if (decoded && is_relevant(store.get_index(), *decoded))
+      get_context().add_records(sender, {record});
   }
 }
 

@@ -20,7 +20,7 @@ class PhoneResolver final : public Resolver {
   void handle_reply(Lookup& lookup, Neighbor sender, const QueryReply& reply) override;
   void handle_refusal(Lookup& lookup, ErrorCode reason);
   void ask_phones(Lookup& lookup, bool is_expired);
-  void on_push(const RecordPush& push);
+  void on_push(Neighbor sender, const RecordPush& push);
 
   std::optional<TimePoint> pole_absent_since_;
   /// Until then, the pole's quota refuses names that this phone does not know.

@@ -5,7 +5,24 @@ namespace {
 
 constexpr std::size_t kMaxStreamsPerReply = 20;
 
-SignedRecord get_record(const Stream& stream) { return {stream.packet, stream.publisher->packet}; }
+SignedRecord get_record(const RecordStore& store, const Stream& stream) {
+  return {stream.packet, stream.publisher->packet,
+          store.get_ages().get_age(get_fingerprint(stream.packet))};
+}
+
+/// Returns the corrections for `id` that `sent` lacks. A phone may have missed their broadcast.
+Bundle load_corrections(RecordStore& store, StreamId id, const Bundle& sent) {
+  const StreamEntry* entry = store.get_index().find_stream(id);
+  if (!entry) return {};
+  Bundle records;
+  for (const Fingerprint fingerprint : store.get_index().list_corrections(*entry)) {
+    const auto record = store.load_record(fingerprint);
+    if (record && !contains_packet(sent, record->packet)) {
+      try_append_records(records, {{record->packet}}, kMaxRecordSize);
+    }
+  }
+  return records;
+}
 
 }  // namespace
 
@@ -26,10 +43,11 @@ QueryReply make_query_reply(RecordStore& store, const QueryRequest& request,
   }
   reply.total_count = result->total_count;
   for (const StreamPtr& stream : result->streams) {
-    Bundle records{get_record(*stream)};
+    Bundle records = load_corrections(store, stream->id, reply.records);
+    records.push_back(get_record(store, *stream));
     if (stream->cut) {
       const auto source = store.find_stream(stream->cut->source);
-      if (source) records.push_back(get_record(**source));
+      if (source) records.push_back(get_record(store, **source));
     }
     if (!try_append_records(reply.records, records, max_bundle_size)) break;
     reply.streams.push_back(stream->id);

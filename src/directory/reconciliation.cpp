@@ -1,5 +1,7 @@
 #include "directory/reconciliation.hpp"
 
+#include "directory/age_puller.hpp"
+
 namespace ridgecast::directory {
 namespace {
 
@@ -97,7 +99,9 @@ void Reconciliation::report_outcome() {
 SyncReply answer_sync_request(RecordStore& store, const SyncRequest& request) {
   SyncReply reply{.nonce = request.nonce};
   const FingerprintSet& fingerprints = store.get_index().get_fingerprints();
-  if (request.fingerprints.empty() && request.root_hash != fingerprints.get_root_hash()) {
+  if (request.is_for_ages) {
+    describe_ages(store, request.range, reply);
+  } else if (request.fingerprints.empty() && request.root_hash != fingerprints.get_root_hash()) {
     describe_range(fingerprints, request.range, reply);
   }
   const std::size_t count = std::min(request.fingerprints.size(), kRecordsPerRequest);

@@ -1,41 +1,46 @@
 #include "directory/record_index.hpp"
 
+#include <boost/range/adaptor/reversed.hpp>
+
 namespace ridgecast::directory {
 namespace {
 
-/// The memory that one stream or withdrawal takes, allocator overhead included.
-std::size_t get_entry_bytes(const ndn::Name& name) { return 320 + name.get_value().size(); }
+/// A page of history ends with the name that brings it to this many versions and withdrawals.
+constexpr std::size_t kHistoryPageSize = 1000;
 
-bool is_before_in_catalog(const StreamEntry* left, const StreamEntry* right) {
-  if (left->kind != right->kind) return left->kind < right->kind;
-  if (left->kind == StreamKind::clip && left->published_at != right->published_at) {
-    return left->published_at > right->published_at;
-  }
-  return *left->name < *right->name;
+/// The memory that a record with `list_size` identifiers takes, allocator overhead included.
+std::size_t get_entry_bytes(const ndn::Name& name, std::size_t list_size) {
+  return 480 + name.get_value().size() + 64 * list_size;
 }
 
-bool is_trusted(const Provenance& provenance, const TrustStore& trust) {
-  return !trust.is_revoked(provenance.signer) &&
-         provenance.signer_not_after >= trust.get_site_time();
+std::size_t get_entry_bytes(const Withdrawal& withdrawal) {
+  return get_entry_bytes(withdrawal.name,
+                         withdrawal.other_versions ? withdrawal.other_versions->size() : 0);
+}
+
+bool is_before_in_catalog(const StreamEntry* left_entry, const StreamEntry* right_entry) {
+  const Revision& left = left_entry->get_revision();
+  const Revision& right = right_entry->get_revision();
+  if (left.kind != right.kind) return left.kind < right.kind;
+  if (left.kind == StreamKind::clip && left.published_at != right.published_at) {
+    return left.published_at > right.published_at;
+  }
+  return *left_entry->name < *right_entry->name;
 }
 
 }  // namespace
 
-RecordIndex::RecordIndex(TrustStore& trust, Events events)
-    : trust_(trust), events_(std::move(events)) {}
+RecordIndex::RecordIndex(Scheduler& scheduler, TrustStore& trust, const RecordAges& ages,
+                         Events events)
+    : scheduler_(scheduler),
+      trust_(trust),
+      ages_(ages),
+      events_(std::move(events)),
+      refresh_timer_(scheduler, [this] { refresh_streams(); }) {}
 
-bool RecordIndex::is_current(const DecodedRecord& record, Fingerprint fingerprint) const {
-  if (const auto* time = std::get_if<SiteTime>(&record.body)) {
-    return site_time_record_ <= std::pair(*time, fingerprint);
-  }
-  const auto* description = std::get_if<StreamDescription>(&record.body);
-  if (!description) return !trust_.is_revoked(record.signer);
-  const auto* known = find_stream(compute_stream_id(description->name, description->version));
-  // An expired stream can return as the source of a cut that arrived after it.
-  if (!known || known->state == StreamState::expired) return true;
-  return known->state != StreamState::withdrawn &&
-         std::pair(known->revision, known->provenance.fingerprint) <=
-             std::pair(description->revision, fingerprint);
+bool RecordIndex::is_superseded(const DecodedRecord& record, Fingerprint fingerprint) const {
+  const auto* setting = std::get_if<TimeSetting>(&record.body);
+  return setting && site_time_record_ > std::pair(*setting, fingerprint);
 }
 
 void RecordIndex::insert_record(const DecodedRecord& record, const Provenance& provenance) {
@@ -46,75 +51,100 @@ void RecordIndex::insert_record(const DecodedRecord& record, const Provenance& p
 void RecordIndex::insert_body(const StreamDescription& description, const Provenance& provenance) {
   const StreamId id = compute_stream_id(description.name, description.version);
   auto& [name, name_entry] = *names_.try_emplace(description.name).first;
-  StreamEntry& entry = streams_[id];
-  if (entry.name) {
-    const Fingerprint previous = entry.provenance.fingerprint;
-    if (previous != provenance.fingerprint) drop_record(previous);
-    if (entry.source) cuts_by_source_.erase({*entry.source, id});
-  } else {
+  const auto [position, is_new] =
+      streams_.try_emplace(id, StreamEntry{id, &name, description.version});
+  StreamEntry& entry = position->second;
+  if (is_new) {
     name_entry.versions.insert(std::ranges::lower_bound(name_entry.versions, description.version,
                                                         std::greater(), &StreamEntry::version),
                                &entry);
-    used_bytes_ += get_entry_bytes(name);
   }
-  entry = {.id = id,
-           .name = &name,
-           .version = description.version,
-           .provenance = provenance,
-           .published_at = description.published_at,
-           .retain_until = description.retain_until.value_or(SiteTime::max()),
-           .revision = description.revision,
-           .kind = description.kind};
-  if (description.cut) {
-    entry.source = description.cut->source;
-    cuts_by_source_.emplace(*entry.source, id);
-  }
-  refresh_with_cuts(entry);
+  Revision revision(description, provenance);
+  const auto next =
+      std::ranges::lower_bound(entry.revisions, revision.get_rank(), {}, &Revision::get_rank);
+  if (next != entry.revisions.end() && next->get_rank() == revision.get_rank()) return;
+  used_bytes_ += get_entry_bytes(name, revision.ancestors.size());
+  for (const StreamId ancestor : revision.ancestors) cuts_by_ancestor_.emplace(ancestor, id);
+  entry.revisions.insert(next, std::move(revision));
+  mark_stale(entry);
 }
 
 void RecordIndex::insert_body(const Withdrawal& withdrawal, const Provenance& provenance) {
   NameEntry& name = names_[withdrawal.name];
+  if (std::ranges::any_of(name.withdrawals, [&](const WithdrawalEntry& other) {
+        return other.provenance.fingerprint == provenance.fingerprint;
+      })) {
+    return;
+  }
+  const bool is_from_site = provenance.signer == trust_.get_site_certificate()->public_key.get_id();
   name.withdrawals.insert(std::ranges::lower_bound(name.withdrawals, withdrawal.version,
-                                                   std::greater(), &WithdrawalEntry::version),
-                          {withdrawal.version, provenance});
-  used_bytes_ += get_entry_bytes(withdrawal.name);
-  for (StreamEntry* entry : name.versions) refresh_with_cuts(*entry);
+                                                   std::greater(), &Withdrawal::version),
+                          {withdrawal, provenance, is_from_site && !withdrawal.is_reversible});
+  used_bytes_ += get_entry_bytes(withdrawal);
+  for (const StreamEntry* entry : name.versions) mark_stale(*entry);
 }
 
-void RecordIndex::insert_body(const Revocation& revocation, const Provenance& /*provenance*/) {
+void RecordIndex::insert_body(const Restoration& restoration, const Provenance& provenance) {
+  restorations_[restoration.withdrawal] = provenance.fingerprint;
+  for (const StreamEntry* entry : get_name_entry(restoration.name).versions) mark_stale(*entry);
+}
+
+void RecordIndex::insert_body(const Revocation& revocation, const Provenance& provenance) {
   trust_.revoke_key(revocation.key_id);
-  evict_withdrawals([&](const Provenance& other) { return other.signer == revocation.key_id; });
-  refresh_all_states();
+  revocations_.add_revocation(revocation, provenance.fingerprint);
+  are_all_streams_stale_ = true;
 }
 
-void RecordIndex::insert_body(SiteTime time, const Provenance& provenance) {
+void RecordIndex::insert_body(const TimeSetting& setting, const Provenance& provenance) {
   if (site_time_record_ && site_time_record_->second != provenance.fingerprint) {
     drop_record(site_time_record_->second);
   }
-  site_time_record_ = {time, provenance.fingerprint};
-  trust_.advance_site_time(time);
-  refresh_all_states();
+  site_time_record_ = {setting, provenance.fingerprint};
+  trust_.set_site_time(setting.time);
+  are_all_streams_stale_ = true;
 }
 
 void RecordIndex::evict_streams(const std::function<bool(const StreamEntry&)>& should_evict) {
   std::erase_if(streams_, [&](const auto& item) {
     const StreamEntry& entry = item.second;
     if (!should_evict(entry)) return false;
-    if (!entry.is_tombstone()) drop_record(entry.provenance.fingerprint);
-    if (entry.source) cuts_by_source_.erase({*entry.source, entry.id});
+    for (const Revision& revision : entry.revisions) {
+      drop_record(revision.provenance.fingerprint);
+      for (const StreamId ancestor : revision.ancestors)
+        cuts_by_ancestor_.erase({ancestor, entry.id});
+      used_bytes_ -= get_entry_bytes(*entry.name, revision.ancestors.size());
+    }
+    expiry_queue_.erase({entry.next_expiry, entry.id});
     std::erase(names_[*entry.name].versions, &entry);
-    used_bytes_ -= get_entry_bytes(*entry.name);
     return true;
   });
   erase_unused_names();
 }
 
-void RecordIndex::evict_withdrawals(const std::function<bool(const Provenance&)>& should_evict) {
+void RecordIndex::evict_ended_records() {
+  erase_withdrawals(
+      [&](const WithdrawalEntry& withdrawal) { return is_void(withdrawal.provenance); });
+  evict_streams([&](const StreamEntry& entry) {
+    // Without its head, a name would resolve to a version that was replaced.
+    const bool replaces_others =
+        count_versions(*entry.name) > 1 && find_head(*entry.name) == &entry;
+    return !entry.status.is_servable() && !replaces_others;
+  });
+}
+
+void RecordIndex::evict_withdrawals() {
+  erase_withdrawals([](const WithdrawalEntry&) { return true; });
+  for (const auto& [withdrawal, restoration] : restorations_) drop_record(restoration);
+  restorations_.clear();
+}
+
+void RecordIndex::erase_withdrawals(
+    const std::function<bool(const WithdrawalEntry&)>& should_erase) {
   for (auto& item : names_) {
     std::erase_if(item.second.withdrawals, [&](const WithdrawalEntry& withdrawal) {
-      if (!should_evict(withdrawal.provenance)) return false;
+      if (!should_erase(withdrawal)) return false;
       drop_record(withdrawal.provenance.fingerprint);
-      used_bytes_ -= get_entry_bytes(item.first);
+      used_bytes_ -= get_entry_bytes(withdrawal);
       return true;
     });
   }
@@ -137,24 +167,30 @@ const StreamEntry* RecordIndex::find_stream(StreamId id) const {
   return found == streams_.end() ? nullptr : &found->second;
 }
 
+const StreamEntry* RecordIndex::find_head(const ndn::Name& name) const {
+  return find_head(get_name_entry(name));
+}
+
 const StreamEntry* RecordIndex::find_latest(const ndn::Name& name) const {
-  return find_playable(get_name_entry(name));
+  const StreamEntry* head = find_head(name);
+  return is_playable(head) ? head : nullptr;
 }
 
 std::vector<const StreamEntry*> RecordIndex::list_catalog(const CatalogQuery& query) const {
   std::vector<const StreamEntry*> matches;
-  if (query.is_version_list) {
-    for (const StreamEntry* entry : get_name_entry(query.prefix).versions) {
-      if (entry->state == StreamState::active && entry->kind == query.kind.value_or(entry->kind))
-        matches.push_back(entry);
+  const auto add_if_match = [&](const StreamEntry* entry) {
+    if (is_playable(entry) && (!query.kind || entry->get_revision().kind == query.kind)) {
+      matches.push_back(entry);
     }
+  };
+  if (query.is_version_list) {
+    std::ranges::for_each(get_name_entry(query.prefix).versions, add_if_match);
     std::ranges::reverse(matches);
     return matches;
   }
   for (auto name = names_.lower_bound(query.prefix);
        name != names_.end() && query.prefix.is_prefix_of(name->first); ++name) {
-    const StreamEntry* entry = find_playable(name->second);
-    if (entry && entry->kind == query.kind.value_or(entry->kind)) matches.push_back(entry);
+    add_if_match(find_head(name->second));
   }
   const std::size_t offset = std::min(query.offset, matches.size());
   const std::size_t sorted_count = offset + std::min(query.limit, matches.size() - offset);
@@ -162,17 +198,76 @@ std::vector<const StreamEntry*> RecordIndex::list_catalog(const CatalogQuery& qu
   return matches;
 }
 
+std::vector<NameHistory> RecordIndex::list_history(const HistoryQuery& query) const {
+  const auto describe_record = [&](const Provenance& record) {
+    return RecordHistory{record.fingerprint, record.signer, ages_.get_age(record.fingerprint),
+                         ages_.get_wall_clock_age(record.fingerprint)};
+  };
+  std::vector<NameHistory> page;
+  std::size_t item_count = 0;
+  for (auto name = query.after ? names_.upper_bound(*query.after)
+                               : names_.lower_bound(query.prefix);
+       name != names_.end() && query.prefix.is_prefix_of(name->first) &&
+       item_count < kHistoryPageSize;
+       ++name) {
+    NameHistory& history = page.emplace_back(NameHistory{name->first});
+    for (const StreamEntry* entry : boost::adaptors::reverse(name->second.versions)) {
+      auto& revisions =
+          history.versions.emplace_back(VersionHistory{entry->version, entry->status.state})
+              .revisions;
+      for (const Revision& revision : entry->revisions) {
+        RecordHistory& record = revisions.emplace_back(describe_record(revision.provenance));
+        record.published_at = revision.published_at;
+        record.next_segment = revision.segment_count.value_or(revision.start_segment);
+        record.segment_count = revision.segment_count;
+      }
+    }
+    for (const WithdrawalEntry& withdrawal : name->second.withdrawals) {
+      if (withdrawal.is_erasure || restorations_.contains(withdrawal.provenance.fingerprint))
+        continue;
+      history.withdrawals.push_back(describe_record(withdrawal.provenance));
+    }
+    item_count += history.versions.size() + name->second.withdrawals.size();
+  }
+  return page;
+}
+
 std::optional<Fingerprint> RecordIndex::find_withdrawal(const ndn::Name& name) const {
-  const auto& withdrawals = get_name_entry(name).withdrawals;
-  if (withdrawals.empty()) return std::nullopt;
-  return withdrawals.front().provenance.fingerprint;
+  for (const WithdrawalEntry& withdrawal : get_name_entry(name).withdrawals) {
+    if (is_in_force(withdrawal)) return withdrawal.provenance.fingerprint;
+  }
+  return std::nullopt;
+}
+
+std::set<Fingerprint> RecordIndex::list_corrections(const StreamEntry& entry) const {
+  std::set<Fingerprint> corrections;
+  if (get_generations().site_time > 0) corrections.insert(site_time_record_->second);
+  const auto add_revocation = [&](const Provenance& record) {
+    if (const auto revocation = revocations_.get_effect(record).revocation)
+      corrections.insert(*revocation);
+  };
+  std::vector<StreamId> ids = entry.get_revision().ancestors;
+  ids.push_back(entry.id);
+  for (const StreamId id : ids) {
+    const StreamEntry* stream = find_stream(id);
+    if (!stream) continue;
+    for (const Revision& revision : std::span(stream->revisions).subspan(stream->current_index)) {
+      add_revocation(revision.provenance);
+    }
+    for (const WithdrawalEntry& withdrawal : get_name_entry(*stream->name).withdrawals) {
+      if (!withdrawal.covers_version(stream->version)) continue;
+      add_revocation(withdrawal.provenance);
+      const auto restoration = restorations_.find(withdrawal.provenance.fingerprint);
+      if (restoration != restorations_.end()) corrections.insert(restoration->second);
+    }
+  }
+  return corrections;
 }
 
 bool RecordIndex::has_ended_version(const ndn::Name& name) const {
-  const NameEntry& entry = get_name_entry(name);
-  return !entry.withdrawals.empty() ||
-         std::ranges::any_of(entry.versions, [](const StreamEntry* stream) {
-           return stream->state != StreamState::active;
+  return find_withdrawal(name) ||
+         std::ranges::any_of(get_name_entry(name).versions, [](const StreamEntry* stream) {
+           return stream->status.state != VersionState::active;
          });
 }
 
@@ -182,12 +277,20 @@ std::size_t RecordIndex::count_versions(const ndn::Name& name) const {
 
 std::uint64_t RecordIndex::get_highest_version(const ndn::Name& name) const {
   const NameEntry& entry = get_name_entry(name);
-  const std::uint64_t withdrawn = entry.withdrawals.empty() ? 0 : entry.withdrawals.front().version;
-  // A stolen key must not be able to exhaust the versions of a name.
-  for (const StreamEntry* stream : entry.versions) {
-    if (!trust_.is_revoked(stream->provenance.signer)) return std::max(withdrawn, stream->version);
-  }
-  return withdrawn;
+  const StreamEntry* head = find_head(entry);
+  std::uint64_t highest = head ? head->version : 0;
+  // An ended version counts, because it may be restored; but it must not exhaust the versions.
+  const auto add_version = [&](std::uint64_t version) {
+    if (version < kMinImplausibleVersion) highest = std::max(highest, version);
+  };
+  for (const StreamEntry* stream : entry.versions) add_version(stream->version);
+  for (const WithdrawalEntry& withdrawal : entry.withdrawals) add_version(withdrawal.version);
+  return highest;
+}
+
+Generations RecordIndex::get_generations() const {
+  return {site_time_record_ ? site_time_record_->first.generation : 0,
+          revocations_.get_highest_generation()};
 }
 
 const RecordIndex::NameEntry& RecordIndex::get_name_entry(const ndn::Name& name) const {
@@ -196,66 +299,13 @@ const RecordIndex::NameEntry& RecordIndex::get_name_entry(const ndn::Name& name)
   return found == names_.end() ? kUnknownName : found->second;
 }
 
-const StreamEntry* RecordIndex::find_playable(const NameEntry& name) const {
-  for (const StreamEntry* entry : name.versions) {
-    if (entry->state != StreamState::active) continue;
-    const StreamEntry* source = entry->source ? find_stream(*entry->source) : entry;
-    if (source && source->is_servable()) return entry;
-  }
-  return nullptr;
-}
-
-std::vector<StreamId> RecordIndex::list_cuts(StreamId source) const {
-  std::vector<StreamId> cuts;
-  for (auto cut = cuts_by_source_.lower_bound({source, {}});
-       cut != cuts_by_source_.end() && cut->first == source; ++cut) {
-    cuts.push_back(cut->second);
+std::vector<const StreamEntry*> RecordIndex::list_descendants(StreamId ancestor) const {
+  std::vector<const StreamEntry*> cuts;
+  for (auto cut = cuts_by_ancestor_.lower_bound({ancestor, {}});
+       cut != cuts_by_ancestor_.end() && cut->first == ancestor; ++cut) {
+    cuts.push_back(find_stream(cut->second));
   }
   return cuts;
-}
-
-StreamState RecordIndex::evaluate_own_state(const StreamEntry& entry) const {
-  const auto& withdrawals = get_name_entry(*entry.name).withdrawals;
-  if (!withdrawals.empty() && withdrawals.front().version >= entry.version) {
-    return StreamState::withdrawn;
-  }
-  if (entry.is_tombstone()) return entry.state;
-  if (entry.retain_until < trust_.get_site_time()) return StreamState::expired;
-  return is_trusted(entry.provenance, trust_) ? StreamState::active : StreamState::untrusted;
-}
-
-StreamState RecordIndex::evaluate_state(const StreamEntry& entry) const {
-  const StreamState state = evaluate_own_state(entry);
-  if (const StreamEntry* source = entry.source ? find_stream(*entry.source) : nullptr) {
-    if (evaluate_own_state(*source) == StreamState::withdrawn) return StreamState::withdrawn;
-    return is_trusted(source->provenance, trust_) ? state : std::max(state, StreamState::untrusted);
-  }
-  if (state != StreamState::expired || entry.is_tombstone()) return state;
-  const bool has_active_cut = std::ranges::any_of(list_cuts(entry.id), [&](StreamId cut) {
-    return evaluate_own_state(*find_stream(cut)) == StreamState::active;
-  });
-  if (!has_active_cut) return state;
-  return is_trusted(entry.provenance, trust_) ? StreamState::cut_source : StreamState::untrusted;
-}
-
-void RecordIndex::refresh_state(StreamEntry& entry) {
-  if (entry.is_tombstone()) return;
-  const StreamState state = evaluate_state(entry);
-  if (state == entry.state) return;
-  entry.state = state;
-  if (!entry.is_servable()) fingerprints_.erase(entry.provenance.fingerprint);
-  events_.on_state_changed(entry);
-  if (entry.is_tombstone()) drop_record(entry.provenance.fingerprint);
-}
-
-void RecordIndex::refresh_with_cuts(StreamEntry& entry) {
-  refresh_state(entry);
-  for (const StreamId cut : list_cuts(entry.id)) refresh_state(streams_[cut]);
-  if (entry.source && streams_.contains(*entry.source)) refresh_state(streams_[*entry.source]);
-}
-
-void RecordIndex::refresh_all_states() {
-  for (auto& [id, entry] : streams_) refresh_state(entry);
 }
 
 }  // namespace ridgecast::directory

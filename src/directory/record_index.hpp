@@ -4,116 +4,122 @@
 #include <set>
 
 #include "directory/directory.hpp"
-#include "directory/fingerprint_set.hpp"
-#include "directory/records.hpp"
+#include "directory/revocation_table.hpp"
 
 namespace ridgecast::directory {
 
-enum class StreamState : std::uint8_t {
-  active,
-  cut_source,  ///< Its retention period has ended, but an active cut still refers to it.
-  untrusted,   ///< Its publisher's key is revoked or has expired.
-  expired,
-  withdrawn,
-};
-
-/// What the index keeps of a record's signature.
-struct Provenance {
-  Fingerprint fingerprint = 0;
-  NodeId signer{};
-  SiteTime signer_not_after{};
-};
-
-struct StreamEntry {
-  StreamId id{};
-  const ndn::Name* name = nullptr;
-  std::uint64_t version = 0;
-  Provenance provenance;
-  std::chrono::seconds published_at{};
-  SiteTime retain_until{};
-  std::optional<StreamId> source;
-  std::uint32_t revision = 0;
-  StreamKind kind = StreamKind::clip;
-  StreamState state = StreamState::active;
-
-  bool is_servable() const { return state <= StreamState::cut_source; }
-  /// The record is gone for good, and only this entry remembers it.
-  bool is_tombstone() const { return state >= StreamState::expired; }
-  bool is_custody_ended() const { return is_tombstone() || state == StreamState::cut_source; }
-};
-
-/// A compact, in-memory index of verified records, and the rules by which they end one another.
+/// A compact, in-memory index of verified records. No record deletes a stream's records, and the
+/// status of each stream is a function of the set of records and their ages. The order of arrival
+/// therefore does not matter, and a later record can reverse the effect of an earlier one.
 class RecordIndex {
  public:
   struct Events {
-    std::function<void(const StreamEntry&)> on_state_changed;
+    std::function<void(const StreamEntry&, const StreamStatus& previous)> on_status_changed;
     /// The index will never refer to this record again.
     std::function<void(Fingerprint)> on_record_dropped;
   };
 
-  RecordIndex(TrustStore& trust, Events events);
+  RecordIndex(Scheduler& scheduler, TrustStore& trust, const RecordAges& ages, Events events);
 
-  /// Returns false if the index holds a record that supersedes `record`.
-  bool is_current(const DecodedRecord& record, Fingerprint fingerprint) const;
-  /// `record` must be current.
+  /// Returns true for a site time that a greater one has replaced.
+  bool is_superseded(const DecodedRecord& record, Fingerprint fingerprint) const;
+  /// `record` must not be superseded. Call refresh_streams() before the next query.
   void insert_record(const DecodedRecord& record, const Provenance& provenance);
+  /// Evaluates the streams that inserted records or the passage of time may have changed.
+  void refresh_streams();
+  /// Schedules the evaluation of all streams.
+  void on_ages_raised();
   /// Forgets the streams that `should_evict` selects.
   void evict_streams(const std::function<bool(const StreamEntry&)>& should_evict);
-  /// Forgets the withdrawals that `should_evict` selects.
-  void evict_withdrawals(const std::function<bool(const Provenance&)>& should_evict);
+  /// Forgets the streams and withdrawals that have no effect on the catalogue.
+  void evict_ended_records();
+  /// Forgets all withdrawals and restorations.
+  void evict_withdrawals();
   /// Stops replicating a record, without undoing its effects. It may be inserted again.
   void drop_record(Fingerprint fingerprint);
 
   const StreamEntry* find_stream(StreamId id) const;
-  /// Returns the highest version of `name` that can be played, or null.
+  /// Returns the highest version of `name` that is neither withdrawn nor void, or null. It replaces
+  /// all lower ones, even if it cannot be played.
+  const StreamEntry* find_head(const ndn::Name& name) const;
+  /// Returns the head of `name` if it can be played, or null.
   const StreamEntry* find_latest(const ndn::Name& name) const;
   /// Returns the matches up to the end of the page in catalogue order, then the others.
   std::vector<const StreamEntry*> list_catalog(const CatalogQuery& query) const;
-  /// Returns the withdrawal of `name` that covers the most versions.
+  /// See Directory::list_history().
+  std::vector<NameHistory> list_history(const HistoryQuery& query) const;
+  /// Returns true if the retention period of `key` has ended and no active cut includes it.
+  bool is_segment_expired(SegmentKey key) const;
+  /// Returns the withdrawal in force that covers the highest version of `name`.
   std::optional<Fingerprint> find_withdrawal(const ndn::Name& name) const;
+  /// Returns the site key's records without which a node might misjudge `entry`.
+  std::set<Fingerprint> list_corrections(const StreamEntry& entry) const;
   /// Returns true if a withdrawal, a revocation or a retention period has ended a version.
   bool has_ended_version(const ndn::Name& name) const;
   std::size_t count_versions(const ndn::Name& name) const;
   std::uint64_t get_highest_version(const ndn::Name& name) const;
+  Generations get_generations() const;
 
   const FingerprintSet& get_fingerprints() const { return fingerprints_; }
   std::size_t get_used_bytes() const { return used_bytes_; }
 
  private:
-  struct WithdrawalEntry {
-    std::uint64_t version = 0;
+  struct WithdrawalEntry : Withdrawal {
     Provenance provenance;
+    bool is_erasure = false;
   };
-  /// Both lists are in descending order of version.
   struct NameEntry {
+    /// In descending order of version.
     std::vector<StreamEntry*> versions;
     std::vector<WithdrawalEntry> withdrawals;
   };
 
   void insert_body(const StreamDescription& description, const Provenance& provenance);
   void insert_body(const Withdrawal& withdrawal, const Provenance& provenance);
+  void insert_body(const Restoration& restoration, const Provenance& provenance);
   void insert_body(const Revocation& revocation, const Provenance& provenance);
-  void insert_body(SiteTime time, const Provenance& provenance);
+  void insert_body(const TimeSetting& setting, const Provenance& provenance);
+  void erase_withdrawals(const std::function<bool(const WithdrawalEntry&)>& should_erase);
   void erase_unused_names();
 
   const NameEntry& get_name_entry(const ndn::Name& name) const;
-  const StreamEntry* find_playable(const NameEntry& name) const;
-  std::vector<StreamId> list_cuts(StreamId source) const;
-  /// Evaluates the rules for `entry` alone, without those between a cut and its source.
-  StreamState evaluate_own_state(const StreamEntry& entry) const;
-  StreamState evaluate_state(const StreamEntry& entry) const;
-  void refresh_state(StreamEntry& entry);
-  void refresh_with_cuts(StreamEntry& entry);
-  void refresh_all_states();
+  const StreamEntry* find_head(const NameEntry& name) const;
+  bool is_playable(const StreamEntry* entry) const;
+  /// Returns the streams of which any revision has `ancestor`.
+  std::vector<const StreamEntry*> list_descendants(StreamId ancestor) const;
+  /// Returns the revisions in force of the active cuts of `source`.
+  std::vector<const Revision*> list_active_cuts(StreamId source) const;
 
+  // The rules, in stream_rules.cpp.
+  bool is_void(const Provenance& provenance) const;
+  bool is_trusted(const StreamEntry& entry) const;
+  bool is_in_force(const WithdrawalEntry& withdrawal) const;
+  std::size_t select_revision(const StreamEntry& entry) const;
+  /// Returns erased, withdrawn or active, by the withdrawals that cover `entry` itself.
+  VersionState evaluate_withdrawals(const StreamEntry& entry) const;
+  /// Never returns cut_source.
+  VersionState evaluate_state(const StreamEntry& entry) const;
+  void refresh_stream(StreamEntry& entry);
+  /// Marks `entry`, its descendants and their sources for refresh_streams().
+  void mark_stale(const StreamEntry& entry);
+
+  Scheduler& scheduler_;
   TrustStore& trust_;
+  const RecordAges& ages_;
   Events events_;
   std::map<StreamId, StreamEntry> streams_;
   std::map<ndn::Name, NameEntry> names_;
-  std::set<std::pair<StreamId, StreamId>> cuts_by_source_;
-  std::optional<std::pair<SiteTime, Fingerprint>> site_time_record_;
+  std::set<std::pair<StreamId, StreamId>> cuts_by_ancestor_;
+  /// Maps each cancelled withdrawal to its restoration.
+  std::map<Fingerprint, Fingerprint> restorations_;
+  RevocationTable revocations_;
+  std::optional<std::pair<TimeSetting, Fingerprint>> site_time_record_;
   FingerprintSet fingerprints_;
   std::size_t used_bytes_ = 0;
+  std::set<StreamId> stale_streams_;
+  bool are_all_streams_stale_ = false;
+  std::set<std::pair<TimePoint, StreamId>> expiry_queue_;
+  Timer refresh_timer_;
 };
 
 }  // namespace ridgecast::directory

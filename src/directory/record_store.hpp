@@ -12,18 +12,24 @@ class RecordStore {
   struct Listeners {
     std::vector<std::function<void(const StreamPtr&)>> on_stream;
     std::vector<std::function<void(StreamId)>> on_removal;
-    std::vector<std::function<void(StreamId)>> on_custody_end;
+    std::vector<std::function<void(StreamId)>> on_custody_change;
     /// A record was found corrupt on the disk and has been forgotten.
     std::function<void()> on_record_lost = [] {};
   };
 
-  /// A phone keeps a few recent records, in memory only.
-  RecordStore(Environment& environment, TrustStore& trust, NodeRole role);
+  /// A phone keeps a few recent records, in memory only. `node_not_after` is the end of the node's
+  /// own certificate.
+  RecordStore(Environment& environment, TrustStore& trust, NodeRole role,
+              SiteTime node_not_after = SiteTime::max());
 
-  /// Returns true if `record` is new and other nodes should learn it.
+  /// Adds the record of a local client, whose key must be valid now. Returns true if it is new.
   Result<bool> add_record(const SignedRecord& record);
-  /// Adds records from the network and returns the new ones. It counts the rejected ones.
-  Bundle add_records(const Bundle& records);
+  /// Adds records from a neighbour and returns the new ones. It counts the rejected ones.
+  /// `sender_role` is absent for a phone, which counts as a local client. From other senders, the
+  /// records of expired and revoked keys are accepted too, and the index decides their effect.
+  Bundle add_records(const Bundle& records, std::optional<KeyRole> sender_role);
+  /// Applies a pole's report of the age of a record, if this node has it.
+  void raise_age(Fingerprint fingerprint, Age age);
 
   /// Returns a record that this node replicates.
   std::optional<SignedRecord> load_record(Fingerprint fingerprint);
@@ -34,18 +40,22 @@ class RecordStore {
   std::optional<SignedRecord> find_withdrawal(const Query& query);
 
   const RecordIndex& get_index() const { return index_; }
+  const RecordAges& get_ages() const { return ages_; }
   RecordArchive& get_archive() { return archive_; }
   Listeners& get_listeners() { return listeners_; }
 
  private:
   void load_index();
   void index_record(const DecodedRecord& decoded, const ArchivedRecord& record);
+  Result<bool> verify_and_add(const SignedRecord& record, bool is_replicated);
+  Result<> check_limits(const DecodedRecord& decoded, const Certificate& signer,
+                        bool is_replicated) const;
+  /// The result may be revoked or expired.
   Result<CertificatePtr> find_signer(const DecodedRecord& decoded, const Buffer& certificate);
-  /// The result is null for a record that is not a stream's.
-  Result<StreamPtr> verify_signature(const DecodedRecord& decoded, const Buffer& packet);
   void evict_records();
   void cache_stream(const StreamPtr& stream);
-  void on_state_changed(const StreamEntry& entry);
+  void on_status_changed(const StreamEntry& entry, const StreamStatus& previous);
+  void on_record_dropped(Fingerprint fingerprint);
 
   Result<CatalogPage> find_matches(const ndn::Name& name);
   Result<CatalogPage> find_matches(StreamId id);
@@ -53,9 +63,12 @@ class RecordStore {
 
   Environment& environment_;
   TrustStore& trust_;
+  NodeRole role_;
   bool is_replica_;
+  SiteTime node_not_after_;
   Listeners listeners_;
   RecordArchive archive_;
+  RecordAges ages_;
   RecordIndex index_;
   std::map<StreamId, StreamPtr> verified_streams_;
   /// How many of them were in use at the last sweep.

@@ -12,11 +12,12 @@ namespace {
 namespace type = ndn::component_type;
 
 constexpr std::string_view kWithdrawalKeyword = "withdrawal";
+constexpr std::string_view kRestorationKeyword = "restoration";
 constexpr std::string_view kRevocationKeyword = "revocation";
 constexpr std::string_view kTimeKeyword = "time";
 
-Result<Buffer> sign_record(const ndn::Name& name, const Identity& signer) {
-  Buffer packet = sign_data({.name = name}, signer);
+Result<Buffer> sign_record(const ndn::Name& name, ByteSpan content, const Identity& signer) {
+  Buffer packet = sign_data({.name = name, .content = content}, signer);
   const auto record = decode_record(packet);
   if (!record) {
     return make_error(ErrorCode::invalid_input,
@@ -25,27 +26,105 @@ Result<Buffer> sign_record(const ndn::Name& name, const Identity& signer) {
   return check_authority(*record, *signer.certificate).map([&] { return packet; });
 }
 
-ndn::Name make_site_record_name(const Identity& site, std::string_view keyword,
-                                std::uint64_t number) {
-  ndn::Name name = site.certificate->prefix;
-  return name.append_text(keyword, type::kKeyword).append_number(type::kSequenceNumber, number);
+ndn::Name make_numbered_name(ndn::Name subject, std::string_view keyword, std::uint64_t number) {
+  return subject.append_text(keyword, type::kKeyword).append_number(type::kSequenceNumber, number);
+}
+
+Withdrawal read_withdrawal(const ndn::Name& name, std::uint64_t version, ByteReader& content) {
+  Withdrawal withdrawal{name, version};
+  if (!content.has_more()) return withdrawal;
+  withdrawal.nonce = content.read_integer<std::uint64_t>();
+  withdrawal.is_reversible = content.read_integer<std::uint8_t>() != 0;
+  auto& versions = withdrawal.other_versions.emplace();
+  while (content.has_more()) versions.push_back(content.read_integer<std::uint64_t>());
+  return withdrawal;
+}
+
+std::uint32_t read_generation(ByteReader& content) {
+  return content.has_more() ? content.read_integer<std::uint32_t>() : 0;
+}
+
+Revocation read_revocation(NodeId key_id, ByteReader& content) {
+  Revocation revocation{key_id, read_generation(content)};
+  while (content.has_more()) {
+    revocation.kept_records.push_back(
+        {content.read_integer<directory::Fingerprint>(), content.read_integer<SegmentNumber>()});
+  }
+  return revocation;
+}
+
+std::optional<DecodedRecord::Body> read_body(const ndn::Name& name, ByteReader& content) {
+  const ndn::Name subject = get_content_name(name);
+  if (subject.empty() || name.size() != subject.size() + 2) return std::nullopt;
+  const auto has_keyword = [&](std::string_view keyword) {
+    return name.get_component(subject.size()).has_text(keyword, type::kKeyword);
+  };
+  const bool is_withdrawal = has_keyword(kWithdrawalKeyword);
+  const auto number = name.get_component(subject.size() + 1)
+                          .to_number(is_withdrawal ? type::kVersion : type::kSequenceNumber);
+  if (!number) return std::nullopt;
+  if (is_withdrawal) return read_withdrawal(subject, *number, content);
+  if (has_keyword(kRestorationKeyword)) return Restoration{subject, *number};
+  if (has_keyword(kRevocationKeyword)) return read_revocation(NodeId{*number}, content);
+  if (has_keyword(kTimeKeyword)) return TimeSetting{read_generation(content), SiteTime(*number)};
+  return std::nullopt;
 }
 
 }  // namespace
 
+bool Withdrawal::covers_version(std::uint64_t candidate) const {
+  if (candidate >= version) return candidate == version;
+  // An open range below an implausible version would block the name.
+  if (!other_versions) return version < kMinImplausibleVersion;
+  return std::ranges::count(*other_versions, candidate) > 0;
+}
+
+const ndn::Name* DecodedRecord::find_name() const {
+  return std::visit(
+      [](const auto& value) -> const ndn::Name* {
+        if constexpr (requires { value.name; }) return &value.name;
+        return nullptr;
+      },
+      body);
+}
+
 Result<Buffer> sign_withdrawal(const Withdrawal& withdrawal, const Identity& signer) {
+  Bytes content;
+  if (withdrawal.other_versions) {
+    ByteWriter writer(content);
+    writer.write_integer(withdrawal.nonce);
+    writer.write_integer<std::uint8_t>(withdrawal.is_reversible);
+    for (const std::uint64_t version : *withdrawal.other_versions) writer.write_integer(version);
+  }
   ndn::Name name = withdrawal.name;
   name.append_text(kWithdrawalKeyword, type::kKeyword);
-  return sign_record(name.append_number(type::kVersion, withdrawal.version), signer);
+  return sign_record(name.append_number(type::kVersion, withdrawal.version), content, signer);
 }
 
-Result<Buffer> sign_revocation(NodeId key_id, const Identity& site) {
+Result<Buffer> sign_restoration(const Restoration& restoration, const Identity& site) {
   return sign_record(
-      make_site_record_name(site, kRevocationKeyword, static_cast<std::uint64_t>(key_id)), site);
+      make_numbered_name(restoration.name, kRestorationKeyword, restoration.withdrawal), {}, site);
 }
 
-Result<Buffer> sign_site_time(SiteTime time, const Identity& site) {
-  return sign_record(make_site_record_name(site, kTimeKeyword, time.count()), site);
+Result<Buffer> sign_revocation(const Revocation& revocation, const Identity& site) {
+  Bytes content;
+  ByteWriter writer(content);
+  writer.write_integer(revocation.generation);
+  for (const KeptRecord& record : revocation.kept_records) {
+    writer.write_integer(record.fingerprint);
+    writer.write_integer(record.segment_limit);
+  }
+  return sign_record(make_numbered_name(site.certificate->prefix, kRevocationKeyword,
+                                        static_cast<std::uint64_t>(revocation.key_id)),
+                     content, site);
+}
+
+Result<Buffer> sign_site_time(const TimeSetting& setting, const Identity& site) {
+  Bytes content;
+  ByteWriter(content).write_integer(setting.generation);
+  return sign_record(
+      make_numbered_name(site.certificate->prefix, kTimeKeyword, setting.time.count()), content,
+      site);
 }
 
 std::optional<DecodedRecord> decode_record(const Buffer& packet) {
@@ -55,24 +134,10 @@ std::optional<DecodedRecord> decode_record(const Buffer& packet) {
   if (auto description = decode_stream_record(*data)) {
     return DecodedRecord{std::move(*description), *signer};
   }
-  ndn::Name subject = get_content_name(data->name);
-  const std::size_t subject_size = subject.size();
-  if (subject.empty() || data->name.size() != subject_size + 2) return std::nullopt;
-  const ndn::Component keyword = data->name.get_component(subject_size);
-  const ndn::Component argument = data->name.get_component(subject_size + 1);
-
-  const auto version = argument.to_number(type::kVersion);
-  if (version && keyword.has_text(kWithdrawalKeyword, type::kKeyword)) {
-    return DecodedRecord{Withdrawal{std::move(subject), *version}, *signer};
-  }
-  const auto number = argument.to_number(type::kSequenceNumber);
-  if (number && keyword.has_text(kRevocationKeyword, type::kKeyword)) {
-    return DecodedRecord{Revocation{NodeId{*number}}, *signer};
-  }
-  if (number && keyword.has_text(kTimeKeyword, type::kKeyword)) {
-    return DecodedRecord{SiteTime(*number), *signer};
-  }
-  return std::nullopt;
+  ByteReader content(data->content);
+  auto body = read_body(data->name, content);
+  if (!body || !content.is_complete()) return std::nullopt;
+  return DecodedRecord{std::move(*body), *signer};
 }
 
 Result<> check_authority(const DecodedRecord& record, const Certificate& signer) {
@@ -83,15 +148,20 @@ Result<> check_authority(const DecodedRecord& record, const Certificate& signer)
   };
   if (const auto* stream = std::get_if<StreamDescription>(&record.body)) {
     if (!signer.can_publish(stream->name)) return refuse("publish " + stream->name.to_uri());
-    return {};
+    return validate_description(*stream);
   }
   if (const auto* withdrawal = std::get_if<Withdrawal>(&record.body)) {
     if (signer.can_publish(withdrawal->name)) return {};
     return refuse("withdraw " + withdrawal->name.to_uri());
   }
-  if (signer.role != KeyRole::site) return refuse("revoke keys or set the site time");
+  if (signer.role != KeyRole::site)
+    return refuse("revoke keys or set the site time or restore video");
   const auto* revocation = std::get_if<Revocation>(&record.body);
   if (revocation && revocation->key_id == record.signer) return refuse("revoke itself");
+  const auto* setting = std::get_if<TimeSetting>(&record.body);
+  if (setting && (setting->time < 0s || setting->time > signer.not_after)) {
+    return refuse("set a site time before 1970 or after its own certificate expires");
+  }
   return {};
 }
 

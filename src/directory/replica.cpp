@@ -11,7 +11,8 @@ constexpr Duration kCatchUpSummaryInterval = 300ms;
 constexpr Duration kPropagationTime = 2s;
 /// And for this long, what a neighbour has beyond this node is probably still being pushed.
 constexpr Duration kPushGap = 150ms;
-/// Changes may never stop, and a withdrawal or a revocation can lower the record count.
+/// Changes may never stop, and a neighbour with fewer records may still hold one that this node
+/// lacks.
 constexpr Duration kMaxDeferral = 8s;
 constexpr std::size_t kKnownHashCount = 32;
 
@@ -57,6 +58,7 @@ void Replica::on_summary(Neighbor sender, const Summary& summary) {
     return;
   }
   remember_hash(get_summary().root_hash);
+  age_puller_.on_summary(sender, summary);
   if (!reconciliation_ && should_reconcile(sender, summary)) start_reconciliation(sender);
 }
 
@@ -89,8 +91,9 @@ void Replica::on_request(Neighbor sender, const SyncRequest& request) {
 }
 
 void Replica::on_reply(Neighbor sender, const SyncReply& reply) {
+  if (age_puller_.try_handle_reply(sender, reply)) return;
   if (!reconciliation_) return on_push(sender, {reply.records});
-  const Bundle new_records = context_.store.add_records(reply.records);
+  const Bundle new_records = context_.add_records(sender, reply.records);
   if (!new_records.empty()) {
     remember_records(new_records);
     readiness_.on_records_pulled();
@@ -100,9 +103,9 @@ void Replica::on_reply(Neighbor sender, const SyncReply& reply) {
   reconciliation_->on_reply(sender, reply, new_records.size());
 }
 
-void Replica::on_push(Neighbor /*sender*/, const RecordPush& push) {
+void Replica::on_push(Neighbor sender, const RecordPush& push) {
   pusher_.on_push_overheard(push.records);
-  const Bundle new_records = context_.store.add_records(push.records);
+  const Bundle new_records = context_.add_records(sender, push.records);
   if (new_records.empty()) return;
   remember_records(new_records);
   pusher_.push_records(new_records);
@@ -125,7 +128,8 @@ void Replica::on_reconciliation_done(const Reconciliation::Outcome& outcome) {
 Summary Replica::get_summary() const {
   const FingerprintSet& fingerprints = context_.get_fingerprints();
   return {fingerprints.get_root_hash(), readiness_.is_ready(),
-          static_cast<std::uint32_t>(fingerprints.list_range({}).size())};
+          static_cast<std::uint32_t>(fingerprints.list_range({}).size()),
+          context_.store.get_ages().get_mean_age()};
 }
 
 bool Replica::is_known_hash(std::uint64_t root_hash) const {

@@ -3,6 +3,7 @@
 #include <boost/circular_buffer.hpp>
 
 #include "base/token_bucket.hpp"
+#include "directory/age_puller.hpp"
 #include "directory/announcement_batcher.hpp"
 #include "directory/readiness.hpp"
 #include "directory/record_pusher.hpp"
@@ -45,6 +46,7 @@ class Replica {
   const Context& context_;
   RecordPusher pusher_;
   AnnouncementBatcher batcher_;
+  AgePuller age_puller_{context_};
   /// Broadcast in place of the current summary while records are held, so that nobody pulls them.
   Summary released_summary_;
   /// A neighbour that has missed a push finds its records here, without descending the hash tree.

@@ -31,7 +31,7 @@ bool ReplicaResolver::should_search_neighbors(const Lookup& lookup) {
 
 void ReplicaResolver::handle_reply(Lookup& lookup, Neighbor sender, const QueryReply& reply) {
   if (!get_context().is_pole(sender)) return;
-  if (const auto page = verify_reply(lookup.query, reply)) {
+  if (const auto page = verify_reply(lookup.query, sender, reply)) {
     for (const StreamPtr& stream : page->streams) {
       readiness_.confirm_stream(stream->id);
       if (stream->cut) readiness_.confirm_stream(stream->cut->source);

@@ -108,8 +108,9 @@ void Resolver::on_reply(Neighbor sender, const QueryReply& reply) {
   if (found != lookups_.end()) handle_reply(*found->second, sender, reply);
 }
 
-std::optional<CatalogPage> Resolver::verify_reply(const Query& query, const QueryReply& reply) {
-  context_.store.add_records(reply.records);
+std::optional<CatalogPage> Resolver::verify_reply(const Query& query, Neighbor sender,
+                                                  const QueryReply& reply) {
+  context_.add_records(sender, reply.records);
   if (reply.error) return std::nullopt;
   CatalogPage page{.total_count = reply.total_count};
   for (const StreamId id : reply.streams) {

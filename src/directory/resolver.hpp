@@ -58,7 +58,8 @@ class Resolver {
   virtual void handle_reply(Lookup& lookup, Neighbor sender, const QueryReply& reply) = 0;
 
   /// Stores the records of `reply`, and returns its streams if they are a valid answer to `query`.
-  std::optional<CatalogPage> verify_reply(const Query& query, const QueryReply& reply);
+  std::optional<CatalogPage> verify_reply(const Query& query, Neighbor sender,
+                                          const QueryReply& reply);
   void finish_locally(Lookup& lookup);
   const Context& get_context() const { return context_; }
 

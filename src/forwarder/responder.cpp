@@ -212,6 +212,7 @@ tl::expected<StreamPtr, ErrorCode> Responder::find_requested_stream(SegmentKey k
     return tl::unexpected(ErrorCode::not_ready);
   }
   if (key.segment == kAnySegment) return *stream;
+  if (context_.directory.is_segment_expired(key)) return tl::unexpected(ErrorCode::withdrawn);
   const StreamState* state = context_.streams.find_state(key.stream);
   const bool is_far_ahead = state != nullptr && state->estimate_publication_time(key.segment) >
                                                     context_.now() + 6 * kMaxRequestLifetime;

@@ -23,8 +23,9 @@ struct Node::Parts {
         link(environment, devices, config.role),
         trust(config.site_certificate),
         router(create_router(environment, link, trust, config.identity)),
-        directory(create_directory(environment, link, *router, trust, config.role,
-                                   config.sharing_kbps > 0)),
+        directory(create_directory(
+            environment, link, *router, trust, config.role, config.sharing_kbps > 0,
+            config.identity ? config.identity->certificate->not_after : SiteTime::max())),
         segment_store(environment, config.custody_bytes) {
     link.set_authenticator(router->get_message_authenticator());
     const TransportContext transport_context{config,  environment, link,

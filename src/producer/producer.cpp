@@ -1,5 +1,7 @@
 #include "producer/producer.hpp"
 
+#include <deque>
+
 #include "producer/stream_writer.hpp"
 #include "producer/version.hpp"
 
@@ -8,6 +10,8 @@ namespace producer {
 namespace {
 
 constexpr Duration kReadinessPollInterval = 50ms;
+/// A feed ends this long after its client has gone. Players follow a restart within that time.
+constexpr Duration kAbandonedFeedTimeout = 30s;
 
 std::size_t choose_packet_size(const MessageLink& link) {
   std::size_t packet_size = kDefaultPacketSize;
@@ -16,22 +20,6 @@ std::size_t choose_packet_size(const MessageLink& link) {
   }
   return packet_size;
 }
-
-/// A client's handle. The writer outlives it for as long as it has work left.
-class PublicationHandle final : public Publication {
- public:
-  explicit PublicationHandle(std::shared_ptr<StreamWriter> writer) : writer_(std::move(writer)) {}
-  ~PublicationHandle() override { writer_->close_writer(); }
-
-  Result<> append_segment(std::vector<Bytes> payloads) override {
-    return writer_->append_segment(std::move(payloads));
-  }
-  Result<> finish_stream(Duration duration) override { return writer_->finish_stream(duration); }
-  PublicationStatus get_status() const override { return writer_->get_status(); }
-
- private:
-  std::shared_ptr<StreamWriter> writer_;
-};
 
 class NodeProducer final : public Producer {
  public:
@@ -45,14 +33,9 @@ class NodeProducer final : public Producer {
                                   });
     if (!trial_stream) return tl::unexpected(trial_stream.error());
 
-    const auto writer = std::make_shared<StreamWriter>(context_, handover_, std::move(request),
-                                                       choose_packet_size(link_));
-    std::erase_if(writers_, [](const auto& other) { return other.expired(); });
-    writers_.push_back(writer);
-    unopened_writers_.push_back(writer);
-    open_writers();
+    const auto writer = create_writer(std::move(request));
     if (const auto error = writer->get_status().error) return tl::unexpected(*error);
-    return std::make_unique<PublicationHandle>(writer);
+    return std::make_unique<PublicationHandle>(*this, writer);
   }
 
   bool confirm_publication(StreamId id, const Certificate& publisher) override {
@@ -72,6 +55,72 @@ class NodeProducer final : public Producer {
   }
 
  private:
+  /// A client's handle. The writer outlives it for as long as it has work left.
+  class PublicationHandle final : public Publication {
+   public:
+    PublicationHandle(NodeProducer& producer, std::shared_ptr<StreamWriter> writer)
+        : producer_(producer.self_), writer_(std::move(writer)) {}
+    ~PublicationHandle() override {
+      if (const auto producer = producer_.lock()) (*producer)->close_writer(writer_);
+    }
+
+    Result<> append_segment(std::vector<Bytes> payloads) override {
+      if (writer_->check_shadowed()) {
+        const auto previous =
+            std::exchange(writer_, (*producer_.lock())->create_writer(writer_->get_request()));
+        earlier_duration_ += previous->get_nominal_duration();
+        previous->finish_stream(previous->get_nominal_duration());
+        earlier_writers_.push_back(previous);
+      }
+      return writer_->append_segment(std::move(payloads));
+    }
+
+    Result<> finish_stream(Duration duration) override {
+      return writer_->finish_stream(duration - std::min(duration, earlier_duration_));
+    }
+
+    PublicationStatus get_status() const override {
+      PublicationStatus status = writer_->get_status();
+      for (const auto& writer : earlier_writers_) {
+        if (!status.is_safe_to_leave) break;
+        PublicationStatus earlier = writer->get_status();
+        if (!earlier.is_safe_to_leave && !earlier.error) status = std::move(earlier);
+      }
+      return status;
+    }
+
+   private:
+    std::weak_ptr<NodeProducer*> producer_;
+    std::shared_ptr<StreamWriter> writer_;
+    /// The feed's earlier versions, and their total length.
+    std::vector<std::shared_ptr<StreamWriter>> earlier_writers_;
+    Duration earlier_duration_{};
+  };
+
+  std::shared_ptr<StreamWriter> create_writer(PublishRequest request) {
+    auto writer = std::make_shared<StreamWriter>(context_, handover_, std::move(request),
+                                                 choose_packet_size(link_));
+    std::erase_if(writers_, [](const auto& other) { return other.expired(); });
+    writers_.push_back(writer);
+    unopened_writers_.push_back(writer);
+    open_writers();
+    return writer;
+  }
+
+  void close_writer(const std::shared_ptr<StreamWriter>& writer) {
+    writer->close_writer();
+    if (!writer->is_open_feed()) return;
+    abandoned_feeds_.emplace_back(context_.environment.now() + kAbandonedFeedTimeout, writer);
+    abandoned_feed_timer_.start_at(abandoned_feeds_.front().first);
+  }
+
+  void finish_abandoned_feed() {
+    const auto writer = abandoned_feeds_.front().second;
+    abandoned_feeds_.pop_front();
+    if (!abandoned_feeds_.empty()) abandoned_feed_timer_.start_at(abandoned_feeds_.front().first);
+    writer->finish_stream(writer->get_nominal_duration());
+  }
+
   std::vector<std::shared_ptr<StreamWriter>> lock_writers() const {
     std::vector<std::shared_ptr<StreamWriter>> writers;
     for (const auto& writer : writers_) {
@@ -95,10 +144,7 @@ class NodeProducer final : public Producer {
       const StreamDescription& unannounced = writer->get_description();
       if (unannounced.name == name) highest = std::max(highest, unannounced.version);
     }
-    const bool is_isolated = std::ranges::none_of(
-        context_.router.list_neighbors(),
-        [](const NeighborInfo& info) { return info.certificate->role == KeyRole::pole; });
-    return choose_version(highest, is_isolated, context_.environment.random);
+    return choose_version(highest, is_isolated(context_.router), context_.environment.random);
   }
 
   CustodyContext context_;
@@ -107,6 +153,11 @@ class NodeProducer final : public Producer {
   std::vector<std::weak_ptr<StreamWriter>> writers_;
   std::vector<std::shared_ptr<StreamWriter>> unopened_writers_;
   Timer readiness_timer_{context_.environment.scheduler, [this] { open_writers(); }};
+  /// Each with the time at which it ends.
+  std::deque<std::pair<TimePoint, std::shared_ptr<StreamWriter>>> abandoned_feeds_;
+  Timer abandoned_feed_timer_{context_.environment.scheduler, [this] { finish_abandoned_feed(); }};
+  /// A handle may be destroyed after its node.
+  std::shared_ptr<NodeProducer*> self_ = std::make_shared<NodeProducer*>(this);
 };
 
 }  // namespace

@@ -24,7 +24,9 @@ struct PublicationStatus {
 };
 
 /// One version of a name while it is published. Custody hand-over continues after destruction,
-/// and after a restart of the node. Destroying an unfinished clip discards it.
+/// and after a restart of the node. Destroying an unfinished clip discards it; an unfinished feed
+/// ends 30 s later. A feed continues under a new version when a higher one that has ended, or that
+/// began earlier, hides it.
 class Publication {
  public:
   virtual ~Publication() = default;
@@ -36,8 +38,8 @@ class Publication {
 };
 
 struct PublishRequest {
-  /// The producer sets `version`, `revision`, `origin`, `published_at` and `retain_until`. A cut
-  /// needs `segment_count` and takes no segments: call finish_stream() alone.
+  /// The producer sets `version`, `revision`, `origin`, `published_at`, `retention` and
+  /// `retain_until`. A cut needs `segment_count` and takes no segments: call finish_stream() alone.
   StreamDescription description;
   Identity publisher;
   std::optional<std::chrono::seconds> retention;

@@ -10,8 +10,16 @@ namespace {
 constexpr std::size_t kMaxWaitingBytes = 256 << 20;
 /// A day of video. It bounds the obligations that one cut creates.
 constexpr SegmentNumber kMaxCutSegmentCount = 43'200;
+/// 30 s.
+constexpr SegmentNumber kMaxUnreachableCount = 15;
 
 }  // namespace
+
+bool is_isolated(const Router& router) {
+  return std::ranges::none_of(router.list_neighbors(), [](const NeighborInfo& info) {
+    return info.certificate->role == KeyRole::pole;
+  });
+}
 
 StreamWriter::StreamWriter(const CustodyContext& context, Handover& handover,
                            PublishRequest request, std::size_t packet_size)
@@ -26,11 +34,10 @@ void StreamWriter::open_stream(const Result<std::uint64_t>& version) {
   description.origin = context_.identity.get_id();
   description.published_at = std::max(context_.environment.read_wall_clock(), 0s);
   description.retain_until.reset();
-  if (request_.retention) {
-    // Site time lags, so the wall clock may lengthen the retention period but never shorten it.
-    description.retain_until =
-        std::max(context_.trust.get_site_time(), description.published_at) + *request_.retention;
-  }
+  description.retention = request_.retention;
+  if (request_.retention) description.retain_until = description.published_at + *request_.retention;
+  description.next_segment = 0;
+  started_at_ = context_.environment.now();
   if (!description.cut) description.segment_count.reset();
   fail_on_error(version.map([&](std::uint64_t value) { description.version = value; })
                     .and_then([&] { return description.cut ? resolve_cut() : Result<>(); })
@@ -54,7 +61,14 @@ Result<> StreamWriter::resolve_cut() {
                                   count, first, (*source)->name.to_uri(), kMaxCutSegmentCount));
   }
   const SegmentKey start = custody::get_stored_key(**source, first);
-  description.cut = {start.stream, start.segment};
+  for (SegmentNumber segment = start.segment; segment < start.segment + count; ++segment) {
+    if (!context_.directory.is_segment_expired({start.stream, segment})) continue;
+    return make_error(ErrorCode::withdrawn, fmt::format("segment {} of {} has expired", segment,
+                                                        (*source)->name.to_uri()));
+  }
+  std::vector<StreamId> parents = ((*source)->cut ? (*source)->cut : description.cut)->parents;
+  if ((*source)->cut) parents.push_back((*source)->id);
+  description.cut = {start.stream, start.segment, std::move(parents)};
   description.kind = StreamKind::clip;
   description.layer_kbps = (*source)->layer_kbps;
   written_count_ = count;
@@ -68,9 +82,42 @@ Result<> StreamWriter::sign_description() {
 }
 
 Result<> StreamWriter::start_feed() {
+  revised_at_ = context_.environment.now();
+  was_revised_in_isolation_ = is_isolated(context_.router);
   handover_.save_publication(stream_,
                              std::bind_front(&StreamWriter::on_storage_result, shared_from_this()));
   return announce_stream();
+}
+
+Result<> StreamWriter::update_schedule() {
+  StreamDescription& description = request_.description;
+  const TimePoint due_at =
+      revised_at_ + (written_count_ - description.next_segment) * kSegmentDuration;
+  // Poles time a revision from when it reaches them.
+  if (std::chrono::abs(context_.environment.now() - due_at) <=
+          get_schedule_tolerance(description.revision) &&
+      (!was_revised_in_isolation_ || is_isolated(context_.router))) {
+    return {};
+  }
+  ++description.revision;
+  description.next_segment = written_count_;
+  return fail_on_error(sign_description().and_then([&] { return start_feed(); }));
+}
+
+bool StreamWriter::check_shadowed() {
+  const Directory& directory = context_.directory;
+  if (!stream_ || !is_open_feed() || !directory.find_stream(stream_->id)) return false;
+  const auto head = directory.find_head(stream_->name);
+  if (!head || head->version <= stream_->version || head->version >= kMinImplausibleVersion)
+    return false;
+  const auto other = directory.find_stream(compute_stream_id(stream_->name, head->version));
+  const bool is_unreachable =
+      other && (*other)->is_running_feed() && (*other)->origin != stream_->origin &&
+      !is_isolated(context_.router) && !context_.router.find_route((*other)->origin);
+  unreachable_count_ = is_unreachable ? unreachable_count_ + 1 : 0;
+  // The margin keeps two cameras from each taking the other to be the earlier.
+  return head->has_ended || unreachable_count_ > kMaxUnreachableCount ||
+         head->age > context_.environment.now() - started_at_ + kSegmentDuration;
 }
 
 Result<> StreamWriter::write_waiting_segments() {
@@ -95,7 +142,11 @@ Result<> StreamWriter::append_segment(std::vector<Bytes> payloads) {
                       fmt::format("the segment has {} layers; expected {}", payloads.size(),
                                   description.layer_kbps.size()));
   }
-  if (stream_) return write_segment(payloads);
+  if (stream_) {
+    return (is_clip() ? Result<>() : update_schedule()).and_then([&] {
+      return write_segment(payloads);
+    });
+  }
   if (waiting_bytes_ > kMaxWaitingBytes) {
     return make_error(ErrorCode::not_ready, "the node is still catching up with the directory");
   }
@@ -164,7 +215,8 @@ void StreamWriter::try_commit_stream() {
 
 Result<> StreamWriter::announce_stream() {
   return context_.directory.publish_record(stream_->packet, stream_->publisher->packet).map([&] {
-    if (const auto on_announced = std::exchange(request_.on_announced, {})) on_announced(stream_);
+    const auto on_announced = request_.on_announced;
+    if (!std::exchange(is_announced_, true) && on_announced) on_announced(stream_);
   });
 }
 

@@ -21,6 +21,16 @@ class StreamWriter : public std::enable_shared_from_this<StreamWriter> {
   PublicationStatus get_status() const;
   const StreamDescription& get_description() const { return request_.description; }
   bool needs_version() const { return !stream_ && !error_; }
+  /// Returns true for a feed that is neither finished nor failed.
+  bool is_open_feed() const { return !is_clip() && check_writable(); }
+  /// Returns true for a running feed whose name resolves to a version that has ended, began earlier
+  /// or has lost its camera. Call it before each segment.
+  bool check_shadowed();
+  const PublishRequest& get_request() const { return request_; }
+  /// Returns the length of the segments appended so far, if all are whole.
+  Duration get_nominal_duration() const {
+    return (written_count_ + std::ssize(waiting_segments_)) * kSegmentDuration;
+  }
 
  private:
   bool is_clip() const { return request_.description.kind == StreamKind::clip; }
@@ -28,6 +38,8 @@ class StreamWriter : public std::enable_shared_from_this<StreamWriter> {
   Result<> resolve_cut();
   Result<> sign_description();
   Result<> start_feed();
+  /// Signs a new revision if poles would misjudge the time of the next segment.
+  Result<> update_schedule();
   Result<> write_waiting_segments();
   Result<> write_segment(std::span<const Bytes> payloads);
   void on_segment_synced(const Result<unsigned>& layer_count);
@@ -50,10 +62,19 @@ class StreamWriter : public std::enable_shared_from_this<StreamWriter> {
   SegmentNumber pinned_count_ = 0;
   SegmentNumber unsynced_count_ = 0;
   SegmentNumber handed_over_count_ = 0;
+  TimePoint started_at_;
+  TimePoint revised_at_;
+  /// The consecutive segments for which the camera of a higher version had no route.
+  SegmentNumber unreachable_count_ = 0;
+  bool was_revised_in_isolation_ = false;
+  bool is_announced_ = false;
   bool is_finished_ = false;
   bool is_committed_ = false;
   std::string storage_warning_;
   std::optional<Error> error_;
 };
+
+/// Returns true if no neighbour of `router` is a pole.
+bool is_isolated(const Router& router);
 
 }  // namespace ridgecast::producer

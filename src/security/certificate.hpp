@@ -5,7 +5,7 @@
 
 namespace ridgecast {
 
-/// Unix time as the site key attests it: a lower bound that only moves forward.
+/// Unix time as the site key attests it: a lower bound, which only the site key moves.
 using SiteTime = std::chrono::seconds;
 
 enum class KeyRole : std::uint8_t { site, pole, publisher };

@@ -14,6 +14,11 @@ namespace {
 /// About 12,000 certificates. Only the site key can create one that counts against the cap.
 constexpr std::size_t kMaxCertificateBytes = 4 << 20;
 
+tl::unexpected<Error> reject_certificate(const Certificate& certificate, std::string_view reason) {
+  return make_error(ErrorCode::unauthorized,
+                    fmt::format("certificate {} {}", certificate.name.to_uri(), reason));
+}
+
 }  // namespace
 
 struct TrustStore::State {
@@ -44,6 +49,17 @@ struct TrustStore::State {
     const auto found = certificates.find(key_id);
     return found == certificates.end() ? nullptr : found->second;
   }
+
+  Result<CertificatePtr> verify_and_store(const CertificatePtr& certificate) {
+    CertificatePtr stored = find_stored(certificate->public_key.get_id());
+    if (stored && std::ranges::equal(stored->packet, certificate->packet)) return stored;
+    if (certificate->role == KeyRole::site ||
+        !is_signed_by(*ndn::decode_data(certificate->packet), *site_certificate)) {
+      return reject_certificate(*certificate, "was not issued by this site's key");
+    }
+    store_certificate(certificate);
+    return certificate;
+  }
 };
 
 TrustStore::TrustStore(CertificatePtr site_certificate) : state_(std::make_unique<State>()) {
@@ -59,23 +75,17 @@ Result<CertificatePtr> TrustStore::add_certificate(const Buffer& packet) {
   auto decoded = decode_certificate(packet);
   if (!decoded) return decoded;
   const Certificate& certificate = **decoded;
-  const auto reject = [&](std::string_view reason) {
-    return make_error(ErrorCode::unauthorized,
-                      fmt::format("certificate {} {}", certificate.name.to_uri(), reason));
-  };
-  const NodeId key_id = certificate.public_key.get_id();
-  if (is_revoked(key_id)) return reject("is revoked");
+  if (is_revoked(certificate.public_key.get_id()))
+    return reject_certificate(certificate, "is revoked");
   // Site time is a lower bound, so it cannot show that not_before lies in the future.
-  if (certificate.not_after < state_->site_time) return reject("has expired");
+  if (certificate.not_after < state_->site_time)
+    return reject_certificate(certificate, "has expired");
+  return state_->verify_and_store(*decoded);
+}
 
-  CertificatePtr stored = state_->find_stored(key_id);
-  if (stored && std::ranges::equal(stored->packet, packet)) return stored;
-  if (certificate.role == KeyRole::site ||
-      !is_signed_by(*ndn::decode_data(packet), *state_->site_certificate)) {
-    return reject("was not issued by this site's key");
-  }
-  state_->store_certificate(*decoded);
-  return decoded;
+Result<CertificatePtr> TrustStore::verify_issuer(const Buffer& packet) {
+  return decode_certificate(packet).and_then(
+      [&](const CertificatePtr& certificate) { return state_->verify_and_store(certificate); });
 }
 
 CertificatePtr TrustStore::find_certificate(NodeId key_id) const {
@@ -90,8 +100,6 @@ bool TrustStore::is_revoked(NodeId key_id) const { return state_->revoked_keys.c
 
 SiteTime TrustStore::get_site_time() const { return state_->site_time; }
 
-void TrustStore::advance_site_time(SiteTime time) {
-  state_->site_time = std::max(state_->site_time, time);
-}
+void TrustStore::set_site_time(SiteTime time) { state_->site_time = time; }
 
 }  // namespace ridgecast

@@ -13,13 +13,15 @@ class TrustStore {
   const CertificatePtr& get_site_certificate() const;
   /// Verifies `packet` against the site key, the revocations and site time, and keeps it.
   Result<CertificatePtr> add_certificate(const Buffer& packet);
+  /// As add_certificate(), but it also succeeds for a key that is revoked or has expired.
+  Result<CertificatePtr> verify_issuer(const Buffer& packet);
   /// Returns null if `key_id` is unknown, evicted, expired or revoked.
   CertificatePtr find_certificate(NodeId key_id) const;
 
   void revoke_key(NodeId key_id);
   bool is_revoked(NodeId key_id) const;
   SiteTime get_site_time() const;
-  void advance_site_time(SiteTime time);
+  void set_site_time(SiteTime time);
 
  private:
   struct State;

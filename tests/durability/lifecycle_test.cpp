@@ -169,7 +169,7 @@ TEST_F(LifecycleTest, RevocationStopsServiceEverywhereButKeepsTheBytes) {
   const StreamPtr clip = hand_over_clip("/site/goal");
   const std::vector<std::size_t> custodians = list_custodians();
   stop_node(1);
-  publish_record(pole_count, sign_revocation(clip->publisher->public_key.get_id(), site));
+  publish_record(pole_count, sign_revocation({clip->publisher->public_key.get_id()}, site));
   run_for(2s);
   restart_node(1);
   expect_never_served(1, *clip);
@@ -184,14 +184,14 @@ TEST_F(LifecycleTest, RevocationStopsServiceEverywhereButKeepsTheBytes) {
 TEST_F(LifecycleTest, RevokedCustodianIsReplaced) {
   hand_over_clip("/site/goal");
   run_for(30s);
-  publish_record(pole_count, sign_revocation(get_node(1).get_config().identity->get_id(), site));
+  publish_record(pole_count, sign_revocation({get_node(1).get_config().identity->get_id()}, site));
   run_for(100s);
   stop_node(1);
   EXPECT_GE(list_custodians().size(), kCustodyCopyCount);
 }
 
-TEST_F(LifecycleTest, RetentionEndsBySiteTimeOnlyAndSparesWhatACutPins) {
-  const PublishRequest request{SampleSite::describe_clip(), create_publisher(), 1h};
+TEST_F(LifecycleTest, RetentionEndsByElapsedTimeOnlyAndSparesWhatACutPins) {
+  const PublishRequest request{SampleSite::describe_clip(), create_publisher(), 60s};
   write_clip(*get_node(kPublisher).get_producer()->start_publication(request).value());
   const StreamPtr source = wait_until_safe();
   hand_over_cut(*source, 1, 2);
@@ -201,14 +201,36 @@ TEST_F(LifecycleTest, RetentionEndsBySiteTimeOnlyAndSparesWhatACutPins) {
     restart_node(pole);
   }
   run_for(10s);
-  EXPECT_GE(count_stored_parts(), part_count);
-
-  publish_record(1, sign_site_time(site.certificate->not_before + 2h, site));
+  publish_record(1, sign_site_time({.time = site.certificate->not_before + 48h}, site));
   run_for(2s);
-  EXPECT_EQ(count_stored_parts(), 2 * list_custodians().size() * (kMaxLayerCount + 1));
+  expect_retrievable(1, source);
+
+  run_for(60s);
+  EXPECT_GE(count_stored_parts(), part_count);
+  EXPECT_EQ(get_error(fetch_segment(1, {.stream = source, .segment = 0})), ErrorCode::withdrawn);
   EXPECT_EQ(get_error(resolve_name(1, "/site/live/main")), ErrorCode::withdrawn);
   EXPECT_TRUE(resolve_name(1, "/site/cut"));
   expect_retrievable(1, source, 0, 1, 2);
+}
+
+TEST_F(LifecycleTest, CorrectionOfAWrongSiteTimeReconnectsThePoleThatItExpired) {
+  const SiteTime now = site.certificate->not_before;
+  const std::size_t pole = add_node(
+      NodeRole::relay, {.identity = issue_identity(site, {.not_after = now + 48h}, random)});
+  set_link(pole, pole_count);
+  const StreamPtr clip = hand_over_clip("/site/goal");
+  const Result<Buffer> wrong_time = sign_site_time({0, now + 100h}, site);
+  EXPECT_EQ(get_error(get_directory(pole).publish_record(*wrong_time, {})),
+            ErrorCode::invalid_input);
+  publish_record(1, wrong_time);
+  run_for(30s);
+  const NodeId id = get_node(pole).get_config().identity->get_id();
+  EXPECT_FALSE(get_node(pole_count).get_router().find_route(id));
+
+  publish_record(1, sign_site_time({1, now + 1h}, site));
+  run_for(30s);
+  EXPECT_EQ(get_node(pole).get_trust_store().get_site_time(), now + 1h);
+  expect_retrievable(pole, clip);
 }
 
 TEST_F(LifecycleTest, CutOfACutRefersToTheSourceAndMustLieWithinIt) {
@@ -218,6 +240,7 @@ TEST_F(LifecycleTest, CutOfACutRefersToTheSourceAndMustLieWithinIt) {
   const StreamPtr inner = hand_over_cut(*cut, 2, 1);
   EXPECT_EQ(inner->cut->source, clip->id);
   EXPECT_EQ(inner->cut->first_segment, 3);
+  EXPECT_THAT(inner->cut->parents, testing::ElementsAre(cut->id));
 }
 
 }  // namespace

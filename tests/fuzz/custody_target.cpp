@@ -37,11 +37,11 @@ void check_message(ByteSpan body) {
 std::vector<Buffer> create_seed_inputs() {
   const Fixture& fixture = get_fixture();
   const ndn::Name name = parse_name("/site/live/main");
-  const Buffer withdrawal = sign_withdrawal({name, 1}, fixture.site).value();
+  const Buffer withdrawal = sign_withdrawal({name, 2, {{1}}}, fixture.site).value();
   const Bundle bundle{{withdrawal, fixture.site.certificate->packet}};
   return {
       withdrawal,
-      sign_revocation(NodeId{1}, fixture.site).value(),
+      sign_revocation({NodeId{1}, 1, {{2, 3}}}, fixture.site).value(),
       encode_without_checksum(SyncRequest{.fingerprints = {1, 2}}),
       encode_without_checksum(SyncReply{.child_hashes = {1}, .records = bundle}),
       encode_without_checksum(RecordPush{bundle}),

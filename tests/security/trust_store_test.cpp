@@ -41,13 +41,15 @@ TEST_F(TrustStoreTest, PoleCannotPublish) {
   EXPECT_FALSE(pole->can_publish(pole->prefix));
 }
 
-TEST_F(TrustStoreTest, SiteTimeExpiresCertificatesAndNeverMovesBack) {
+TEST_F(TrustStoreTest, SiteTimeExpiresCertificatesUntilItIsCorrected) {
   const Identity pole = issue_identity(site, {.not_after = 1'700'000'100s}, random);
   ASSERT_TRUE(trust.add_certificate(pole.certificate->packet));
-  trust.advance_site_time(1'700'000'101s);
-  trust.advance_site_time(0s);
+  trust.set_site_time(1'700'000'101s);
   EXPECT_FALSE(trust.find_certificate(pole.get_id()));
   EXPECT_FALSE(trust.add_certificate(pole.certificate->packet));
+  EXPECT_TRUE(trust.verify_issuer(pole.certificate->packet));
+  trust.set_site_time(1'700'000'100s);
+  EXPECT_TRUE(trust.find_certificate(pole.get_id()));
 }
 
 TEST_F(TrustStoreTest, EvictsTheOldestCertificateAtItsCap) {

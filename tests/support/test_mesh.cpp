@@ -84,7 +84,7 @@ std::size_t TestMesh::add_node(NodeRole role, NodeConfig config, Strategy strate
   const std::size_t index = hosts_.size();
   config.role = role;
   config.site_certificate = site.certificate;
-  if (role == NodeRole::relay)
+  if (role == NodeRole::relay && !config.identity)
     config.identity = issue_identity(site, {.label = "pole-" + std::to_string(index)}, random);
   if (role == NodeRole::publisher) config.identity = create_publisher();
   Host& host = *hosts_.emplace_back(std::make_unique<Host>(*this, index));

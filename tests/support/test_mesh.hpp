@@ -22,7 +22,8 @@ class TestMesh {
   explicit TestMesh(std::uint64_t seed = 1);
   ~TestMesh();
 
-  /// Starts a node and returns its index. The mesh sets the role, site certificate and identity.
+  /// Starts a node and returns its index. The mesh sets the role, the site certificate and, unless
+  /// a relay has one, the identity.
   std::size_t add_node(NodeRole role, NodeConfig config = {}, Strategy strategy = {});
   /// Adds a publisher and `relay_count` relays, each linked to the one before.
   std::vector<std::size_t> add_chain(std::size_t relay_count, double loss_ratio = 0);

@@ -10,17 +10,17 @@ auto get_content_key(const StreamDescription& description) {
   const auto cut = description.cut.value_or(StreamDescription::Cut{});
   return std::tuple(description.name, description.kind, description.title,
                     description.media_parameters, description.segment_count, cut.source,
-                    cut.first_segment);
+                    cut.first_segment, cut.parents);
 }
 
 std::optional<PublicationStatus> find_publication(control::Client& client,
                                                   const StreamDescription& description,
-                                                  bool has_retention) {
+                                                  std::optional<std::chrono::seconds> retention) {
   for (const PublicationStatus& status : client.list_publications()) {
     // An upload that still awaits its version may be this clip; the next poll decides.
     if (!status.stream && !status.error && status.segment_count > 0) return PublicationStatus{};
     if (status.stream && get_content_key(*status.stream) == get_content_key(description) &&
-        status.stream->retain_until.has_value() == has_retention &&
+        status.stream->retention == retention &&
         status.stream->version >= client.get_highest_version(description.name)) {
       return status;
     }
@@ -37,7 +37,7 @@ PublicationStatus publish_clip(PublisherConnection& connection,
     if (!connection.has_publication()) {
       // Until then the daemon cannot tell whether an earlier version is still playable.
       if (client.get_status().at("is_ready") == false) return PublicationStatus{};
-      const auto existing = find_publication(client, description, connection.has_retention());
+      const auto existing = find_publication(client, description, connection.get_retention());
       if (existing && (!existing->stream || existing->stream->id == awaited_id)) return *existing;
       if (existing && connection.confirm_publication(existing->stream->id)) {
         awaited_id = existing->stream->id;

@@ -24,7 +24,7 @@ class PublisherConnection {
   void try_calls(const std::function<void(control::Client&)>& make_calls);
   /// Returns true if start_publication() was called since the last disconnection.
   bool has_publication() const { return has_publication_; }
-  bool has_retention() const { return settings_.retention.has_value(); }
+  std::optional<std::chrono::seconds> get_retention() const { return settings_.retention; }
   /// Must be called inside try_calls().
   void start_publication(const StreamDescription& description);
   /// Must be called inside try_calls(); see Producer::confirm_publication().

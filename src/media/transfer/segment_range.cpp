@@ -23,6 +23,7 @@ SegmentRange select_segments(const StreamDescription& stream, SegmentNumber avai
 StreamDescription describe_cut(const Stream& source, const SegmentRange& range) {
   StreamDescription::Cut cut = source.cut.value_or(StreamDescription::Cut{source.id, 0});
   cut.first_segment += range.first;
+  if (source.cut) cut.parents.push_back(source.id);
   return {.layer_kbps = source.layer_kbps,
           .segment_count = range.count,
           .duration = range.duration,

@@ -112,6 +112,9 @@ void ContentPublisher::record_segments(const StreamPtr& stream) {
   if (std::exchange(recorded_stream_, stream->id) != stream->id) {
     recorder_.record_event(
         StreamPublished{id, planned_.name, stream->version, planned_.is_live, publish_time_});
+    // A feed that continues under a new version restarts its numbering.
+    segment_count_ = 0;
+    for (SegmentPublished& segment : unrecorded_segments_) segment.segment = segment_count_++;
   }
   for (SegmentPublished& segment : std::exchange(unrecorded_segments_, {})) {
     segment.stream = id;

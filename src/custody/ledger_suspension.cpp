@@ -1,0 +1,67 @@
+// The part of Ledger that follows the directory's CustodyState.
+#include "custody/ledger.hpp"
+#include "custody/segment_keys.hpp"
+
+namespace ridgecast::custody {
+namespace {
+
+constexpr Duration kPruneInterval = 60s;
+
+}  // namespace
+
+void Ledger::review_all_streams() {
+  for (const StreamId stream : list_streams()) review_stream(stream);
+}
+
+void Ledger::review_stream(StreamId stream) {
+  const Directory& directory = context_.directory;
+  if (directory.get_custody_state({stream, 0}) == CustodyState::erased)
+    return release_stream(stream);
+  // The suspended segments of a stream always precede the others.
+  while (const auto active = get_stream_range(obligations_, stream)) {
+    if (directory.get_custody_state(active.front().first) == CustodyState::required) break;
+    suspend_obligation(active.front().first);
+  }
+  while (const auto suspended = get_stream_range(suspended_obligations_, stream)) {
+    if (directory.get_custody_state(suspended.back().first) != CustodyState::required) break;
+    resume_obligation(suspended.back().first);
+  }
+}
+
+void Ledger::suspend_obligation(SegmentKey key) {
+  if (find_obligation(key)->is_handed_over) return erase_obligation(key);
+  const SegmentKey stored_key = find_obligation(key)->stored_key;
+  if (suspended_obligations_.insert(obligations_.extract(key)).inserted) {
+    context_.store.retain_segment(stored_key);
+  }
+  context_.store.unpin_segment(stored_key);
+  prune_timer_.start_no_later_than(context_.environment.now() + kPruneInterval);
+}
+
+void Ledger::resume_obligation(SegmentKey key) {
+  Obligation obligation = suspended_obligations_[key];
+  const bool is_stored = context_.store.get_segment_bytes(obligation.stored_key) > 0;
+  erase_suspended_obligation(key);
+  if (!is_stored) return;
+  // The other custodians may have needed the space.
+  for (Copy& copy : obligation.copies) copy.layer_count = 0;
+  add_obligation(key, obligation.stored_key) = obligation;
+  resume_listener_(key);
+}
+
+void Ledger::erase_suspended_obligation(SegmentKey key) {
+  const SegmentKey stored_key = suspended_obligations_.extract(key).mapped().stored_key;
+  context_.store.release_segment(stored_key);
+  schedule_write(key, stored_key);
+}
+
+void Ledger::prune_suspended_obligations() {
+  for (auto next = suspended_obligations_.begin(); next != suspended_obligations_.end();) {
+    const auto& [key, obligation] = *next++;
+    if (context_.store.get_segment_bytes(obligation.stored_key) == 0)
+      erase_suspended_obligation(key);
+  }
+  if (!suspended_obligations_.empty()) prune_timer_.start_after(kPruneInterval);
+}
+
+}  // namespace ridgecast::custody

@@ -1,0 +1,117 @@
+#include "directory/record_ages.hpp"
+
+#include <utility>
+
+#include "base/storage_codec.hpp"
+
+namespace ridgecast::directory {
+namespace {
+
+/// The number is the format version.
+constexpr std::string_view kTimestampPrefix = "record-time/1/";
+constexpr std::string_view kRunningTimeKey = "running-time/1";
+/// A restart loses at most this much running time.
+constexpr Duration kCheckpointInterval = 30s;
+/// Keeps sums of ages from the network far from overflow.
+constexpr Age kMaxAge = std::chrono::years(100);
+
+template <typename... Durations>
+Storage::Value encode_durations(Durations... durations) {
+  Bytes body;
+  (ByteWriter(body).write_integer(std::int64_t{durations.count()}), ...);
+  return encode_checked_value(std::move(body));
+}
+
+}  // namespace
+
+RecordAges::RecordAges(Environment& environment, bool is_persistent)
+    : environment_(environment),
+      is_persistent_(is_persistent),
+      running_time_origin_(environment.now()),
+      flush_timer_(environment.scheduler, [this] { flush_changes(); }) {
+  if (is_persistent) load_timestamps();
+}
+
+void RecordAges::load_timestamps() {
+  const auto checkpoint = environment_.storage.read_value(kRunningTimeKey);
+  Age running_time(checkpoint ? decode_checked_value(*checkpoint).read_integer<std::int64_t>() : 0);
+  environment_.storage.scan_prefix(kTimestampPrefix, [&](std::string_view key, const auto& value) {
+    ByteReader key_reader(to_bytes(key.substr(kTimestampPrefix.size())));
+    ByteReader reader = decode_checked_value(value);
+    const Timestamp timestamp{Age(reader.read_integer<std::int64_t>()),
+                              std::chrono::seconds(reader.read_integer<std::int64_t>())};
+    if (!reader.is_complete()) return;
+    timestamps_[key_reader.read_integer<Fingerprint>()] = timestamp;
+    running_time_sum_ += timestamp.running_time;
+    running_time = std::max(running_time, timestamp.running_time);
+  });
+  running_time_origin_ -= running_time;
+  if (!timestamps_.empty()) flush_timer_.start_after(kCheckpointInterval);
+}
+
+Age RecordAges::get_running_time() const {
+  return std::chrono::floor<Age>(environment_.now() - running_time_origin_);
+}
+
+void RecordAges::raise_age(Fingerprint fingerprint, Age age) {
+  age = std::clamp(age, 0ms, kMaxAge);
+  const Timestamp reported{
+      get_running_time() - age,
+      environment_.read_wall_clock() - std::chrono::floor<std::chrono::seconds>(age)};
+  const auto [entry, is_new] = timestamps_.try_emplace(fingerprint, reported);
+  Age& known_time = entry->second.running_time;
+  if (!is_new && known_time <= reported.running_time) return;
+  running_time_sum_ += reported.running_time - (is_new ? 0ms : known_time);
+  known_time = reported.running_time;
+  mark_dirty(fingerprint);
+}
+
+void RecordAges::erase_age(Fingerprint fingerprint) {
+  const auto found = timestamps_.find(fingerprint);
+  if (found == timestamps_.end()) return;
+  running_time_sum_ -= found->second.running_time;
+  timestamps_.erase(found);
+  mark_dirty(fingerprint);
+}
+
+Age RecordAges::get_age(Fingerprint fingerprint) const {
+  const auto found = timestamps_.find(fingerprint);
+  return found == timestamps_.end() ? 0ms : get_running_time() - found->second.running_time;
+}
+
+std::chrono::seconds RecordAges::get_wall_clock_age(Fingerprint fingerprint) const {
+  const auto found = timestamps_.find(fingerprint);
+  return found == timestamps_.end() ? 0s : environment_.read_wall_clock() - found->second.wall_time;
+}
+
+Age RecordAges::get_mean_age() const {
+  return timestamps_.empty() ? 0ms
+                             : get_running_time() - running_time_sum_ / std::ssize(timestamps_);
+}
+
+void RecordAges::mark_dirty(Fingerprint fingerprint) {
+  if (!is_persistent_) return;
+  dirty_fingerprints_.insert(fingerprint);
+  flush_timer_.start_no_later_than(environment_.now());
+}
+
+void RecordAges::flush_changes() {
+  flush_timer_.start_after(kCheckpointInterval);
+  Storage& storage = environment_.storage;
+  storage.write_value(kRunningTimeKey, encode_durations(get_running_time()));
+  for (const Fingerprint fingerprint : dirty_fingerprints_) {
+    const std::string key = make_storage_key(kTimestampPrefix, fingerprint);
+    if (const auto found = timestamps_.find(fingerprint); found != timestamps_.end()) {
+      storage.write_value(key,
+                          encode_durations(found->second.running_time, found->second.wall_time));
+    } else {
+      storage.erase_value(key);
+    }
+  }
+  storage.sync_writes(
+      [this, flushed = std::exchange(dirty_fingerprints_, {})](const Result<>& result) {
+        if (!result) dirty_fingerprints_.insert(flushed.begin(), flushed.end());
+      });
+}
+
+}  // namespace ridgecast::directory

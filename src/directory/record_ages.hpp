@@ -1,0 +1,52 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <set>
+
+#include "base/environment.hpp"
+#include "directory/fingerprint_set.hpp"
+
+namespace ridgecast::directory {
+
+using Age = std::chrono::milliseconds;
+
+/// Holds a lower bound on the time since each record was published. It adds up readings of
+/// monotonic clocks, so no wrong wall clock can raise it. The time for which this node is off does
+/// not count, unless a pole that was running reports it.
+class RecordAges {
+ public:
+  /// Unless `is_persistent` is true, it never touches the disk.
+  RecordAges(Environment& environment, bool is_persistent);
+
+  /// Records that the age of a record, which may be new, is at least `age`.
+  void raise_age(Fingerprint fingerprint, Age age);
+  void erase_age(Fingerprint fingerprint);
+
+  Age get_age(Fingerprint fingerprint) const;
+  /// Returns the age by this node's wall clock, which is wrong if that has been stepped.
+  std::chrono::seconds get_wall_clock_age(Fingerprint fingerprint) const;
+  Age get_mean_age() const;
+
+ private:
+  /// When a record's age was 0.
+  struct Timestamp {
+    Age running_time{};
+    std::chrono::seconds wall_time{};
+  };
+
+  /// Returns the time for which this node has run, over all its starts.
+  Age get_running_time() const;
+  void load_timestamps();
+  void mark_dirty(Fingerprint fingerprint);
+  void flush_changes();
+
+  Environment& environment_;
+  bool is_persistent_;
+  TimePoint running_time_origin_;
+  boost::unordered_flat_map<Fingerprint, Timestamp> timestamps_;
+  Age running_time_sum_{};
+  std::set<Fingerprint> dirty_fingerprints_;
+  Timer flush_timer_;
+};
+
+}  // namespace ridgecast::directory

@@ -1,0 +1,54 @@
+#include "directory/stream_entry.hpp"
+
+namespace ridgecast::directory {
+
+Revision::Revision(const StreamDescription& description, const Provenance& record_provenance)
+    : provenance(record_provenance),
+      published_at(description.published_at),
+      retention(description.retention),
+      retain_until(retention ? SiteTime::max()
+                             : description.retain_until.value_or(SiteTime::max())),
+      start_segment(description.cut ? description.cut->first_segment : description.next_segment),
+      segment_count(description.segment_count),
+      number(description.revision),
+      kind(description.kind) {
+  if (!description.cut) return;
+  ancestors = description.cut->parents;
+  ancestors.insert(ancestors.begin(), description.cut->source);
+}
+
+Expiry evaluate_expiry(const StreamEntry& entry, const RecordAges& ages, SiteTime site_time) {
+  const Revision& current = entry.get_revision();
+  if (current.retain_until < site_time) return {kAnySegment};
+  if (!current.retention) return {};
+
+  // Finds the last revision that is older than the retention period.
+  Duration next_change = Duration::max();
+  const Revision* successor = nullptr;
+  for (std::size_t index = entry.current_index + 1; index-- > 0;) {
+    const Revision& revision = entry.revisions[index];
+    const Duration excess_age = ages.get_age(revision.provenance.fingerprint) - *current.retention;
+    if (excess_age < 0s) {
+      next_change = std::min(next_change, -excess_age);
+      successor = &revision;
+      continue;
+    }
+    if (revision.segment_count) return successor ? Expiry{0, next_change} : Expiry{kAnySegment};
+    // A missing revision may report a stall.
+    if (successor && successor->number != revision.number + 1) {
+      return {revision.start_segment, next_change};
+    }
+    const Duration elapsed = excess_age - get_schedule_tolerance(revision.number);
+    const std::int64_t count = elapsed < 0s ? 0 : elapsed / kSegmentDuration + 1;
+    const SegmentNumber end =
+        successor ? successor->segment_count.value_or(successor->start_segment) : kAnySegment - 1;
+    if (revision.start_segment + count >= end) {
+      return {end, successor ? std::optional(next_change) : std::nullopt};
+    }
+    return {static_cast<SegmentNumber>(revision.start_segment + count),
+            std::min(next_change, count * kSegmentDuration - elapsed)};
+  }
+  return {0, next_change};
+}
+
+}  // namespace ridgecast::directory

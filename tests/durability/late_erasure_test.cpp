@@ -1,0 +1,99 @@
+#include "content/sample_site.hpp"
+#include "durability/site_fixture.hpp"
+
+namespace ridgecast::test {
+namespace {
+
+class LateErasureTest : public SiteFixture {
+ protected:
+  /// Each pole has room for two clips, or 12 segments.
+  LateErasureTest() { build_site(3, 0.1, std::vector<std::uint64_t>(3, 1'600'000)); }
+
+  /// Withdraws `stream` with a publisher's key, and returns the record that would undo it.
+  Result<Buffer> withdraw_reversibly(const Stream& stream) {
+    const Identity thief = create_publisher();
+    const Buffer packet = sign_withdrawal({stream.name, stream.version}, thief).value();
+    EXPECT_TRUE(get_directory(1).publish_record(packet, thief.certificate->packet));
+    run_for(2s);
+    return sign_restoration({stream.name, directory::get_fingerprint(packet)}, site);
+  }
+
+  std::unique_ptr<Publication> start_with_retention(StreamKind kind,
+                                                    std::chrono::seconds retention) {
+    PublishRequest request{SampleSite::describe_clip(), create_publisher(), retention};
+    request.description.kind = kind;
+    return get_node(kPublisher).get_producer()->start_publication(request).value();
+  }
+};
+
+TEST_F(LateErasureTest, RestorationUndoesAWithdrawalAfterARestartAndForAPhoneThatMissedIt) {
+  const std::size_t phone = add_phone(2);
+  const StreamPtr clip = hand_over_clip("/site/goal");
+  expect_retrievable(phone, clip);
+  const Result<Buffer> restoration = withdraw_reversibly(*clip);
+  EXPECT_EQ(get_error(resolve_name(phone, "/site/goal")), ErrorCode::withdrawn);
+  EXPECT_THAT(list_custodians(), testing::IsEmpty());
+  hand_over_clip("/site/other");
+  stop_node(kPublisher);
+  for (std::size_t pole = 1; pole <= pole_count; ++pole) restart_node(pole);
+  set_link(phone, 2, 1);
+  run_for(90s);
+
+  publish_record(3, restoration);
+  run_for(2s);
+  set_link(phone, 2);
+  run_for(5s);
+  expect_retrievable(phone, clip);
+  const std::uint64_t expected_bytes = get_node(1).get_custody_used_bytes();
+  wipe_node(1);
+  run_for(60s);
+  EXPECT_EQ(get_node(1).get_custody_used_bytes(), expected_bytes);
+}
+
+TEST_F(LateErasureTest, NewVideoEvictsTheVideoThatWasWithdrawnFirst) {
+  const StreamPtr first = hand_over_clip("/site/first");
+  const StreamPtr second = hand_over_clip("/site/second");
+  const std::array restorations{withdraw_reversibly(*first), withdraw_reversibly(*second)};
+  const StreamPtr third = hand_over_clip("/site/third");
+  stop_node(kPublisher);
+  for (const Result<Buffer>& restoration : restorations) publish_record(1, restoration);
+  run_for(20s);
+  expect_retrievable(1, second);
+  expect_retrievable(1, third);
+  EXPECT_FALSE(fetch_segment(1, {.stream = first, .segment = 0}));
+}
+
+TEST_F(LateErasureTest, FeedOutrunsTheStoresAndKeepsItsRetentionPeriod) {
+  constexpr SegmentNumber kSegmentCount = 60;
+  const auto feed = start_with_retention(StreamKind::live, 12s);
+  for (SegmentNumber segment = 0; segment < kSegmentCount; ++segment) {
+    ASSERT_TRUE(feed->append_segment(make_payloads(segment)));
+    run_for(segment == 56 ? 60s : kSegmentDuration);
+  }
+  run_for(2s);
+  const PublicationStatus status = feed->get_status();
+  EXPECT_EQ(status.error, std::nullopt);
+  EXPECT_EQ(get_counter(1, "drop.segment_store_full"), 0);
+  expect_retrievable(3, status.stream, 0, 57, 3);
+  EXPECT_EQ(get_error(fetch_segment(3, {.stream = status.stream, .segment = 56})),
+            ErrorCode::withdrawn);
+}
+
+TEST_F(LateErasureTest, PolesThatWereOffOrWipedLearnTheAgeOfAClip) {
+  write_clip(*start_with_retention(StreamKind::clip, 300s));
+  const StreamPtr clip = wait_until_safe();
+  stop_node(1);
+  run_for(250s);
+  restart_node(1);
+  wipe_node(2);
+  run_for(40s);
+  for (std::size_t pole = 1; pole <= pole_count; ++pole)
+    EXPECT_TRUE(get_directory(pole).find_stream(clip->id));
+  run_for(12s);
+  for (std::size_t pole = 1; pole <= pole_count; ++pole) {
+    EXPECT_EQ(get_error(get_directory(pole).find_stream(clip->id)), ErrorCode::withdrawn);
+  }
+}
+
+}  // namespace
+}  // namespace ridgecast::test

@@ -1,0 +1,64 @@
+"""Withdrawal, restoration and revocation on real daemons."""
+
+from datetime import datetime, timezone
+
+import pytest
+
+from mesh import Node, Site
+from programs import SAMPLE_VIDEO, wait_until
+
+
+@pytest.fixture(scope="module")
+def chain(module_site: Site) -> list[Node]:
+    nodes = module_site.add_chain()
+    module_site.start()
+    return nodes
+
+
+def wait_for_states(node: Node, name: str, *expected_states: str) -> None:
+    def list_states() -> tuple[str, ...]:
+        return tuple(entry["state"] for entry in node.run_json("ls", "--all", name)["versions"])
+
+    wait_until(lambda: list_states() == expected_states, f"{expected_states} for {name}")
+
+
+def test_site_key_restores_a_withdrawn_clip_until_it_orders_erasure(chain: list[Node]) -> None:
+    name, publisher, pole = "/hartwell/replay/goal", chain[0], chain[-1]
+    site_key = ("--key", pole.site.key_directory / "site.key")
+    crew_key = ("--key", publisher.config["key"])
+    digests = publisher.publish_clip(name, "--duration", "2s")
+    publisher.run_command("withdraw", name, *crew_key)
+    wait_for_states(pole, name, "withdrawn")
+    pole.run_command("restore", name, *crew_key, expected_status=1)
+    pole.run_command("restore", name, *site_key)
+    assert pole.fetch_digests(name) == digests
+
+    assert pole.run_json("withdraw", name, *site_key)["is_erased"]
+    assert "erased" in pole.run_command("restore", name, *site_key, expected_status=2).stderr
+
+
+def test_revocation_keeps_the_recording_and_undoes_the_theft(chain: list[Node]) -> None:
+    clip, feed, publisher, pole = "/hartwell/crew/clip", "/hartwell/crew/feed", chain[0], chain[-1]
+    key = pole.site.issue_key("publisher", "crew", "/hartwell/crew")
+    revoke = ("revoke", key.with_suffix(".cert"), "--key", pole.site.key_directory / "site.key")
+    camera = publisher.start_command(
+        "publish", feed, SAMPLE_VIDEO, "--preset", "light", "--live", "--loop", "--key", key
+    )
+    digests = publisher.publish_clip(clip, "--duration", "2s", "--key", key)
+    for name in (clip, feed):
+        pole.wait_for_name(name)
+    theft_time = datetime.now(timezone.utc).isoformat()
+    publisher.run_command("withdraw", clip, "--key", key)
+    publisher.publish_clip(clip, "--duration", "4s", "--key", key)
+    wait_for_states(pole, clip, "withdrawn", "active")
+
+    pole.run_command(*revoke, "--keep-before", "2999-01-01 00:00:00", expected_status=2)
+    pole.run_command(*revoke)
+    wait_for_states(chain[1], clip, "untrusted", "untrusted")
+    camera.kill()
+    result = pole.run_json(*revoke, "--keep-before", theft_time, "--erase")
+    assert (len(result["kept_versions"]), result["voided_withdrawal_count"]) == (2, 1)
+    wait_for_states(chain[1], clip, "active", "erased")
+    assert chain[1].fetch_digests(clip) == digests
+    segment_count = pole.run_json("ls", feed)["streams"][0]["segment_count"]
+    assert pole.fetch_digests(feed).count(".layer0") == segment_count > 0
