@@ -2,10 +2,11 @@
 
 #include <fmt/format.h>
 
+#include <numeric>
+
 #include "baselines/ablation.hpp"
 #include "baselines/chunk_transport.hpp"
 #include "baselines/player_policy.hpp"
-#include "forwarder/forwarder.hpp"
 
 // journal/baseline-tuning.md has the sweeps behind these parameters.
 namespace ridgecast {
@@ -28,37 +29,32 @@ Strategy create_ndn_strategy() {
                    .max_retransmissions = 1, .ack_delay = 40ms, .ack_timeout_margin = 150ms}}};
   const PlayerOptions player{
       .live_buffer = 3s, .clip_buffer = 10s, .reservoir = 500ms, .safety_factor = 0.09};
-  return {
-      [=](const TransportContext& context) { return create_chunk_transport(context, options); },
-      [=](Environment&, const StreamPtr& stream) { return create_player_policy(stream, player); }};
-}
-
-/// A caching proxy on each pole is the block transport without Ridgecast's mechanisms: one request
-/// for each object, collapsed, and answered by reliable unicast in which connections take turns.
-Strategy create_cdn_strategy() {
-  const ForwarderOptions options{.use_broadcast = false,
-                                 .use_suppression = false,
-                                 .use_overhearing = false,
-                                 .use_admission = false,
-                                 .use_probing = false,
-                                 .use_priorities = false,
-                                 .use_batching = false,
-                                 .cache_policy = rank_by_recency};
-  const PlayerOptions player{
-      .live_buffer = 3s, .clip_buffer = 6s, .reservoir = 500ms, .safety_factor = 0.17};
-  return {
-      [=](const TransportContext& context) { return create_forwarder(context, options); },
-      [=](Environment&, const StreamPtr& stream) { return create_player_policy(stream, player); }};
+  return {[=](const TransportContext& context) { return create_chunk_transport(context, options); },
+          [=](Environment&, const StreamPtr& stream) {
+            std::vector<std::uint32_t> total_kbps = stream->layer_kbps;
+            std::partial_sum(total_kbps.begin(), total_kbps.end(), total_kbps.begin());
+            return create_player_policy(*stream, std::move(total_kbps), player);
+          }};
 }
 
 }  // namespace
 
+std::unique_ptr<LayerPolicy> create_rendition_policy(const StreamPtr& stream,
+                                                     std::vector<std::uint32_t> rendition_kbps) {
+  return create_player_policy(*stream, std::move(rendition_kbps),
+                              {.live_buffer = 4500ms,
+                               .clip_buffer = 6s,
+                               .reservoir = 500ms,
+                               .safety_factor = 0.3,
+                               .throughput_sample_count = 8,
+                               .uses_lowest_throughput = true});
+}
+
 Result<Strategy> create_strategy(std::string_view name) {
-  if (name == "ridgecast") return Strategy{};
+  if (name == "ridgecast" || name == kCdnStrategy) return Strategy{};
   if (const std::string_view prefix = "ridgecast-"; name.starts_with(prefix))
     return create_ablated_strategy(name.substr(prefix.size()));
   if (name == "ndn") return create_ndn_strategy();
-  if (name == "cdn") return create_cdn_strategy();
   return make_error(ErrorCode::invalid_input,
                     fmt::format("unknown strategy '{}'; expected ridgecast, ndn or cdn", name));
 }

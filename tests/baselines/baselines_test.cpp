@@ -8,7 +8,7 @@ namespace ridgecast {
 namespace {
 
 /// A publisher and five poles in a chain. No pole takes custody, so each fetch crosses every hop.
-class BaselineTest : public testing::TestWithParam<const char*> {
+class BaselineTest : public testing::Test {
  protected:
   static constexpr std::size_t kLastPole = 5;
 
@@ -23,7 +23,7 @@ class BaselineTest : public testing::TestWithParam<const char*> {
   std::size_t add_node(NodeRole role) {
     NodeConfig config;
     if (role == NodeRole::relay) config.custody_bytes = 0;
-    return mesh.add_node(role, config, create_strategy(GetParam()).value());
+    return mesh.add_node(role, config, create_strategy("ndn").value());
   }
   void set_loss(double loss_ratio) {
     for (std::size_t index = 0; index < kLastPole; ++index)
@@ -33,7 +33,7 @@ class BaselineTest : public testing::TestWithParam<const char*> {
   test::TestMesh mesh;
 };
 
-TEST_P(BaselineTest, IsNoSlowerThanNfdOverFiveHops) {
+TEST_F(BaselineTest, IsNoSlowerThanNfdOverFiveHops) {
   constexpr SegmentNumber kTrialCount = 5;
   const auto payloads = test::make_payloads(1, {250'000, 1, 1, 1});
   const StreamPtr stream = mesh.publish_clip(0, "/site/clip", {3 * kTrialCount, payloads});
@@ -52,7 +52,7 @@ TEST_P(BaselineTest, IsNoSlowerThanNfdOverFiveHops) {
   }
 }
 
-TEST_P(BaselineTest, PoleMergesTheRequestsOfPhonesForALiveSegment) {
+TEST_F(BaselineTest, PoleMergesTheRequestsOfPhonesForALiveSegment) {
   const auto camera = mesh.start_publication(0, "/site/live", StreamKind::live);
   ASSERT_TRUE(camera->append_segment(test::make_payloads(1)));
   mesh.run_for(2s);
@@ -75,7 +75,7 @@ TEST_P(BaselineTest, PoleMergesTheRequestsOfPhonesForALiveSegment) {
   EXPECT_LT(backbone_bytes, 150'000);
 }
 
-TEST_P(BaselineTest, RecoversFromAlteredPackets) {
+TEST_F(BaselineTest, RecoversFromAlteredPackets) {
   const auto payloads = test::make_payloads(1);
   const StreamPtr stream = mesh.publish_clip(0, "/site/clip", {payloads});
   mesh.frame_filter = [&](std::size_t sender, std::size_t, Bytes& wire) {
@@ -87,8 +87,6 @@ TEST_P(BaselineTest, RecoversFromAlteredPackets) {
   EXPECT_EQ(assemble_layer(segment, 3), payloads[3]);
   EXPECT_GT(mesh.get_counter(3, "drop.verification_failed"), 0);
 }
-
-INSTANTIATE_TEST_SUITE_P(Strategies, BaselineTest, testing::Values("ndn", "cdn"));
 
 TEST(StrategyTest, UnknownNameListsTheChoices) {
   EXPECT_THAT(create_strategy("tcp").error().message, testing::HasSubstr("ridgecast, ndn or cdn"));

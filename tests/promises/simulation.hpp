@@ -10,11 +10,15 @@ namespace ridgecast::testbed {
 
 /// Simulates `plan` without the custody audit, and checks its history.
 inline CheckResult simulate_and_check(const SitePlan& plan,
-                                      const ServiceFactory& start_service = {}) {
+                                      const ServiceFactory& start_service = {},
+                                      const std::string& strategy = "ridgecast") {
   const std::filesystem::path directory =
       testing::TempDir() + "ridgecast-promises-" + std::to_string(getpid());
   run_simulation(plan,
-                 {.output_directory = directory, .is_audit_enabled = false, .thread_count = 1},
+                 {.output_directory = directory,
+                  .strategy = strategy,
+                  .is_audit_enabled = false,
+                  .thread_count = 1},
                  start_service);
   const History history = load_history(directory);
   CheckResult result = check_run(RunIndex(history));

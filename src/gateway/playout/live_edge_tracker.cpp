@@ -12,6 +12,9 @@ constexpr Duration kQueryTimeout = 4s;
 /// An edge that was confirmed this recently is answered without waiting for a query.
 constexpr Duration kFreshnessPeriod = kSegmentDuration;
 constexpr Duration kIdleTimeout = 30s;
+/// The live position stops this long after the newest segment, so that the players of a camera that
+/// has stopped do not skip past its last segment.
+constexpr Duration kMaxEdgeAge = 4s;
 
 }  // namespace
 
@@ -39,7 +42,7 @@ struct LiveEdgeTracker::Feed {
 
   std::optional<SegmentNumber> edge;
   TimePoint fresh_until;
-  TimePoint next_query_at;
+  TimePoint queried_at;
   OperationHandle query;
   WaiterList<Waiter> waiters;
   Timer idle_timer;
@@ -52,15 +55,9 @@ LiveEdgeTracker::~LiveEdgeTracker() = default;
 
 OperationHandle LiveEdgeTracker::find_live_edge(const StreamPtr& stream,
                                                 Callback<SegmentNumber> on_done) {
-  if (!feeds_.contains(stream->id)) {
-    if (feeds_.size() >= kMaxFeedCount) {
-      return consumer_.find_live_edge(stream, kQueryTimeout, std::move(on_done));
-    }
-    feeds_[stream->id] = std::make_unique<Feed>(environment_.scheduler,
-                                                [this, id = stream->id] { feeds_.erase(id); });
-  }
-  Feed& feed = *feeds_[stream->id];
-  feed.idle_timer.start_after(kIdleTimeout);
+  Feed* const found = acquire_feed(stream->id);
+  if (found == nullptr) return consumer_.find_live_edge(stream, kQueryTimeout, std::move(on_done));
+  Feed& feed = *found;
   auto waiter = std::make_unique<Waiter>(environment_.scheduler, std::move(on_done));
   if (feed.edge && environment_.now() < feed.fresh_until) {
     waiter->set_result(*feed.edge);
@@ -68,7 +65,8 @@ OperationHandle LiveEdgeTracker::find_live_edge(const StreamPtr& stream,
     feed.waiters.push_back(*waiter);
   }
   // Arrivals alone can lag behind the camera after an outage, so a fresh edge is queried too.
-  if (!feed.query && (!feed.waiters.empty() || environment_.now() >= feed.next_query_at)) {
+  if (!feed.query &&
+      (!feed.waiters.empty() || environment_.now() >= feed.queried_at + 3 * kFreshnessPeriod)) {
     query_live_edge(stream, feed);
   }
   return waiter;
@@ -83,8 +81,36 @@ void LiveEdgeTracker::record_arrival(SegmentKey key) {
   feed.fresh_until = environment_.now() + kFreshnessPeriod;
 }
 
+Duration LiveEdgeTracker::estimate_live_position(const StreamPtr& stream, SegmentNumber segment,
+                                                 std::optional<TimePoint> published_at) {
+  if (!stream->is_running_feed()) return 0s;
+  const TimePoint now = environment_.now();
+  const Duration position =
+      (segment + 1) * kSegmentDuration + std::max(now - published_at.value_or(now), 0us);
+  Feed* feed = acquire_feed(stream->id);
+  const SegmentNumber newest = std::max(segment, feed != nullptr ? feed->edge.value_or(0) : 0);
+  const Duration max_position = (newest + 1) * kSegmentDuration + kMaxEdgeAge;
+  // After an outage, the camera is ahead of every segment that has arrived.
+  if (position > max_position && feed != nullptr && !feed->query &&
+      now >= feed->queried_at + kFreshnessPeriod) {
+    query_live_edge(stream, *feed);
+  }
+  return std::min(position, max_position);
+}
+
+LiveEdgeTracker::Feed* LiveEdgeTracker::acquire_feed(StreamId stream) {
+  if (!feeds_.contains(stream)) {
+    if (feeds_.size() >= kMaxFeedCount) return nullptr;
+    feeds_[stream] =
+        std::make_unique<Feed>(environment_.scheduler, [this, stream] { feeds_.erase(stream); });
+  }
+  Feed& feed = *feeds_[stream];
+  feed.idle_timer.start_after(kIdleTimeout);
+  return &feed;
+}
+
 void LiveEdgeTracker::query_live_edge(const StreamPtr& stream, Feed& feed) {
-  feed.next_query_at = environment_.now() + 3 * kSegmentDuration;
+  feed.queried_at = environment_.now();
   feed.query =
       consumer_.find_live_edge(stream, kQueryTimeout, [this, &feed](Result<SegmentNumber> result) {
         if (result) {

@@ -17,11 +17,17 @@ class LiveEdgeTracker {
                                                Callback<SegmentNumber> on_done);
   /// Reports that the base layer of `key` has arrived.
   void record_arrival(SegmentKey key);
+  /// Returns the stream time up to which the camera has captured by now, or zero unless `stream` is
+  /// a running feed. `segment` exists. A player's live delay is the result minus its position.
+  Duration estimate_live_position(const StreamPtr& stream, SegmentNumber segment,
+                                  std::optional<TimePoint> published_at);
 
  private:
   class Waiter;
   struct Feed;
 
+  /// Returns null if the table is full.
+  Feed* acquire_feed(StreamId stream);
   void query_live_edge(const StreamPtr& stream, Feed& feed);
 
   Environment& environment_;

@@ -33,6 +33,7 @@ class PlayoutService {
                                                Callback<SegmentNumber> on_done) {
     return live_edges_.find_live_edge(stream, std::move(on_done));
   }
+  LiveEdgeTracker& get_live_edges() { return live_edges_; }
   AccessBudget& get_budget() { return budget_; }
 
  private:

@@ -1,1 +1,1 @@
-ridgecast_add_module(browser ridgecast_node ridgecast_playout)
+ridgecast_add_module(browser ridgecast_baselines ridgecast_node ridgecast_playout ridgecast_tcp)

@@ -1,42 +1,40 @@
 #pragma once
 
-#include "node/node.hpp"
+#include "testbed/browser/http_host.hpp"
 #include "testbed/browser/messages.hpp"
 
 namespace ridgecast::testbed {
 
-struct BrowserResponse {
-  ResponseStatus status;
-  std::span<const Buffer> packets;
-};
-
-/// A browser's connection to the gateway of its pole. Of the phone's node it uses only the radio
-/// and the pole's address, which stands for the Wi-Fi association.
+/// A browser's persistent HTTP/1.1 connection to its pole. A cancelled request closes it, and a
+/// change of pole costs a new connection and request.
 class BrowserConnection {
  public:
-  explicit BrowserConnection(Node& node);
+  using ResponseHandler = std::function<void(const HttpResponse&)>;
 
-  /// Replaces the request in progress. A change of pole starts the request again from nothing.
-  void start_request(BrowserQuery query, std::function<void(const BrowserResponse&)> on_response);
+  explicit BrowserConnection(HttpHost& host);
+
+  /// Replaces the request in progress.
+  void start_request(HttpQuery query, ResponseHandler on_response);
   void cancel_request();
-  bool is_receiving() const { return !packets_.empty(); }
+  bool is_receiving() const { return exchange_ && exchange_->get_response_start(); }
+  /// Returns the time from the first to the last frame of the latest response.
+  Duration get_transfer_time() const { return transfer_time_; }
 
  private:
-  void reset_exchange();
-  void send_request(bool is_retry);
-  void on_response_frame(Neighbor sender, ByteSpan body, const Buffer& packet);
-  void on_timer();
+  std::optional<Neighbor> find_pole() const;
+  void follow_association();
+  void send_request(Neighbor pole);
+  void on_exchange_ended(const Result<Slices>& slices);
 
-  Node& node_;
-  BrowserRequest request_;
-  TimePoint enhancement_deadline_;
-  std::function<void(const BrowserResponse&)> on_response_;
-  std::optional<Neighbor> pole_;
-  std::vector<Buffer> packets_;
-  std::size_t received_count_ = 0;
-  TimePoint heard_at_;
-  TimePoint retry_at_;
-  Timer timer_;
+  HttpHost& host_;
+  HttpQuery query_;
+  TimePoint requested_at_;
+  ResponseHandler on_response_;
+  /// The server of the open connection, while it is idle.
+  std::optional<Neighbor> idle_server_;
+  std::unique_ptr<ClientExchange> exchange_;
+  Duration transfer_time_{};
+  Timer association_timer_;
 };
 
 }  // namespace ridgecast::testbed

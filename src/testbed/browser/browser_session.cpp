@@ -1,81 +1,143 @@
 #include "testbed/browser/browser_session.hpp"
 
+#include "baselines/baselines.hpp"
 #include "runtime/failure.hpp"
+#include "testbed/browser/page_policy.hpp"
 
 namespace ridgecast::testbed {
 namespace {
 
-constexpr Duration kMaxBufferedTime = 8s;
 /// The part of the buffer that is never spent waiting for enhancement layers.
 constexpr Duration kTransferReserve = 1200ms;
 /// With this much left in the buffer, an unfinished request is repeated for the base layer alone.
 constexpr Duration kFallbackBufferedTime = 700ms;
+constexpr Duration kMinHeaderTimeout = 4s;
+constexpr Duration kBodyPollPeriod = 1s;
 constexpr Duration kRetryDelay = 400ms;
-/// A live player that has been frozen this long looks for a new version or a later segment.
-constexpr Duration kLiveStallTimeout = 1500ms;
+/// A live player that gets no segment for this long looks for a new version, again and again.
+constexpr Duration kLiveSilenceTimeout = 3500ms;
+constexpr Duration kResolvePeriod = 2400ms;
+constexpr Duration kMinLiveDelay = 4700ms;
+constexpr Duration kMaxLiveDelay = 7900ms;
+
+SegmentNumber choose_live_segment(Duration live_position) {
+  return std::max(live_position - kMinLiveDelay, 0us) / kSegmentDuration;
+}
 
 }  // namespace
 
-BrowserSession::BrowserSession(Node& node, BrowserConnection& connection, ndn::Name name,
-                               SessionObserver& observer)
-    : node_(node),
-      connection_(connection),
+BrowserSession::BrowserSession(Browser& browser, ndn::Name name, BrowserObserver& observer)
+    : browser_(browser),
+      host_(browser.host),
       name_(std::move(name)),
       observer_(observer),
-      resolve_timer_(node.get_environment().scheduler, [this] { request_stream(); }),
-      segment_timer_(node.get_environment().scheduler, [this] { request_segment(); }) {
+      resolve_timer_(host_.get_scheduler(), [this] { request_stream(); }),
+      request_timer_(host_.get_scheduler(), [this] { request_segment(); }),
+      timeout_timer_(host_.get_scheduler(), [this] { on_segment_timeout(); }) {
   request_stream();
 }
 
-void BrowserSession::request_stream() {
-  if (connection_.is_receiving()) return resolve_timer_.start_after(kRetryDelay);
-  segment_timer_.cancel();
-  connection_.start_request({Bytes(name_.get_value().begin(), name_.get_value().end())},
-                            std::bind_front(&BrowserSession::on_stream_response, this));
+BrowserSession::~BrowserSession() {
+  browser_.media_connection.cancel_request();
+  browser_.spare_connection.cancel_request();
 }
 
-void BrowserSession::on_stream_response(const BrowserResponse& response) {
-  if (response.status.error) return resolve_timer_.start_after(kRetryDelay);
-  TrustStore& trust = node_.get_trust_store();
-  get_or_throw(trust.add_certificate(response.packets[0]));
-  const StreamPtr stream = get_or_throw(verify_stream(response.packets[1], trust));
+void BrowserSession::request_stream() {
+  resolve_timer_.start_after(kMinHeaderTimeout);
+  BrowserConnection& connection = stream_ ? browser_.spare_connection : browser_.media_connection;
+  connection.start_request({Bytes(name_.get_value().begin(), name_.get_value().end())},
+                           std::bind_front(&BrowserSession::on_stream_response, this));
+}
+
+void BrowserSession::on_stream_response(const HttpResponse& response) {
+  resolve_timer_.start_after(response.error ? kRetryDelay : kResolvePeriod);
+  if (response.error) return;
+  TrustStore& trust = host_.node.get_trust_store();
+  get_or_throw(trust.add_certificate(Buffer(join_slices(response.parts.at(0)))));
+  const StreamPtr stream =
+      get_or_throw(verify_stream(Buffer(join_slices(response.parts.at(1))), trust));
+  if (stream->kind == StreamKind::clip) resolve_timer_.cancel();
+  if (stream->is_running_feed() && response.live_edge == 0)
+    return resolve_timer_.start_after(kRetryDelay);
+
+  const SegmentNumber start =
+      std::min(response.live_edge, choose_live_segment(response.live_position));
   if (!stream_ || stream->version > stream_->version) {
     stream_ = stream;
-    next_segment_ = 0;
-    observer_.on_stream_resolved(stream);
+    policy_ = is_cdn() ? create_rendition_policy(stream, browser_.rendition_kbps)
+                       : create_page_policy(stream);
+  } else if (stream->id != stream_->id || start <= next_segment_ ||
+             !is_far_behind(response.live_position)) {
+    return;
   }
-  if (stream->id == stream_->id && response.status.live_edge > next_segment_) {
-    next_segment_ = response.status.live_edge - 1;
-  }
+  next_segment_ = start;
   request_segment();
 }
 
+bool BrowserSession::is_far_behind(Duration live_position) const {
+  return live_position + get_buffered_time() - next_segment_ * kSegmentDuration > kMaxLiveDelay;
+}
+
 void BrowserSession::request_segment() {
-  const TimePoint now = node_.get_environment().now();
-  const Duration buffered_time = std::max(buffer_end_, now) - now;
-  if (buffered_time > kTransferReserve)
-    segment_timer_.start_at(buffer_end_ - kFallbackBufferedTime);
-  if (!is_clip()) resolve_timer_.start_no_later_than(now + buffered_time + kLiveStallTimeout);
-  connection_.start_request(
-      {{}, {stream_->id, next_segment_}, std::max(buffered_time - kTransferReserve, 0us)},
+  const Duration buffered_time = get_buffered_time();
+  const Duration enhancement_timeout = std::max(buffered_time - kTransferReserve, 0us);
+  requested_at_ = host_.now();
+  requested_layer_count_ =
+      enhancement_timeout == 0s ? 1 : policy_->choose_layer_count(kMaxLayerCount, buffered_time);
+  request_timer_.cancel();
+  timeout_timer_.start_after(requested_layer_count_ > 1
+                                 ? buffered_time - kFallbackBufferedTime
+                                 : std::max<Duration>(buffered_time + 1s, kMinHeaderTimeout));
+  browser_.media_connection.start_request(
+      {{},
+       {stream_->id, next_segment_},
+       requested_layer_count_,
+       enhancement_timeout,
+       buffered_time},
       std::bind_front(&BrowserSession::on_segment_response, this));
 }
 
-void BrowserSession::on_segment_response(const BrowserResponse& response) {
-  if (response.status.error) return segment_timer_.start_after(kRetryDelay);
-  Segment segment{get_or_throw(verify_manifest(*stream_, response.packets[0]))};
-  auto first_packet = response.packets.begin() + 1;
-  for (const std::uint16_t packet_count : response.status.layer_packet_counts) {
-    segment.layers.emplace_back(first_packet, first_packet + packet_count);
-    first_packet += packet_count;
+void BrowserSession::on_segment_timeout() {
+  if (requested_layer_count_ == 1 && browser_.media_connection.is_receiving() &&
+      host_.now() < requested_at_ + kMaxRequestLifetime) {
+    return timeout_timer_.start_after(kBodyPollPeriod);
   }
-  const TimePoint now = node_.get_environment().now();
-  buffer_end_ = std::max(buffer_end_, now) + kSegmentDuration;
-  resolve_timer_.cancel();
-  segment_timer_.cancel();
-  observer_.on_segment_ready(next_segment_++, segment);
-  if (next_segment_ == stream_->segment_count) return observer_.on_session_ended({});
-  segment_timer_.start_at(std::max(now, buffer_end_ - kMaxBufferedTime));
+  report_fetch({ErrorCode::timeout});
+  request_segment();
+}
+
+void BrowserSession::on_segment_response(const HttpResponse& response) {
+  timeout_timer_.cancel();
+  report_fetch(response);
+  if (response.error) {
+    return request_timer_.start_at(
+        std::max(requested_at_ + kRetryDelay, host_.now() + response.retry_after));
+  }
+  if (stream_->is_running_feed()) resolve_timer_.start_after(kLiveSilenceTimeout);
+  if (is_far_behind(response.live_position)) {
+    next_segment_ = std::max(next_segment_ + 1, choose_live_segment(response.live_position));
+    return request_segment();
+  }
+  buffer_end_ = std::max(buffer_end_, host_.now()) + kSegmentDuration;
+  observer_.on_segment_loaded(stream_, next_segment_++, response);
+  if (next_segment_ == stream_->segment_count) return;
+  request_timer_.start_at(std::max(host_.now(), buffer_end_ - policy_->get_request_lead()));
+}
+
+void BrowserSession::report_fetch(const HttpResponse& response) {
+  FetchReport report;
+  report.requested_layer_count = requested_layer_count_;
+  report.received_layer_count = response.layer_count;
+  for (const Slices& part : response.parts) report.received_bytes += count_bytes(part);
+  report.has_timed_out = response.error.has_value();
+  // The page times the body alone, because its gateway accounts for the rest of the path.
+  // A `cdn` player times all but the wait for the segment's publication.
+  report.elapsed = browser_.media_connection.get_transfer_time();
+  if (is_cdn()) {
+    report.elapsed = std::min(host_.now() - requested_at_,
+                              response.error ? Duration::max() : response.age + report.elapsed);
+  }
+  policy_->record_fetch(report);
 }
 
 }  // namespace ridgecast::testbed

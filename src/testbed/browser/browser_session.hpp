@@ -4,30 +4,58 @@
 
 namespace ridgecast::testbed {
 
-/// Requests segments as the web player does: one at a time, from one segment behind the live edge,
-/// with a bounded buffer.
+/// One phone's open page.
+struct Browser {
+  Browser(HttpHost& phone, std::vector<std::uint32_t> playlist_kbps)
+      : host(phone), rendition_kbps(std::move(playlist_kbps)) {}
+
+  HttpHost& host;
+  /// The rates in a `cdn` playlist; empty on Ridgecast's page.
+  std::vector<std::uint32_t> rendition_kbps;
+  BrowserConnection media_connection{host};
+  /// Resolves a name while `media_connection` is busy.
+  BrowserConnection spare_connection{host};
+};
+
+class BrowserObserver {
+ public:
+  virtual ~BrowserObserver() = default;
+  /// As SessionObserver::on_segment_ready(). `response` has the layers, or one rendition.
+  virtual void on_segment_loaded(const StreamPtr& stream, SegmentNumber number,
+                                 const HttpResponse& response) = 0;
+};
+
+/// Requests segments as web/src/playback does: one at a time, with a bounded buffer.
 class BrowserSession final : public Operation {
  public:
-  BrowserSession(Node& node, BrowserConnection& connection, ndn::Name name,
-                 SessionObserver& observer);
-  ~BrowserSession() override { connection_.cancel_request(); }
+  BrowserSession(Browser& browser, ndn::Name name, BrowserObserver& observer);
+  ~BrowserSession() override;
 
  private:
   void request_stream();
   void request_segment();
-  void on_stream_response(const BrowserResponse& response);
-  void on_segment_response(const BrowserResponse& response);
-  bool is_clip() const { return stream_ && stream_->kind == StreamKind::clip; }
+  void on_stream_response(const HttpResponse& response);
+  void on_segment_response(const HttpResponse& response);
+  void on_segment_timeout();
+  void report_fetch(const HttpResponse& response);
+  Duration get_buffered_time() const { return std::max(buffer_end_, host_.now()) - host_.now(); }
+  /// Returns true if `next_segment_` would play too far behind `live_position`.
+  bool is_far_behind(Duration live_position) const;
+  bool is_cdn() const { return !browser_.rendition_kbps.empty(); }
 
-  Node& node_;
-  BrowserConnection& connection_;
+  Browser& browser_;
+  HttpHost& host_;
   ndn::Name name_;
-  SessionObserver& observer_;
+  BrowserObserver& observer_;
   StreamPtr stream_;
+  std::unique_ptr<LayerPolicy> policy_;
   SegmentNumber next_segment_ = 0;
   TimePoint buffer_end_;
+  TimePoint requested_at_;
+  std::uint8_t requested_layer_count_ = 0;
   Timer resolve_timer_;
-  Timer segment_timer_;
+  Timer request_timer_;
+  Timer timeout_timer_;
 };
 
 }  // namespace ridgecast::testbed

@@ -120,6 +120,9 @@ unsigned verify_arrival(const RunIndex& run, const Event& event, SegmentReferenc
   const PublishedSegment* published = run.log.find_segment(reference);
   for (unsigned layer = 0; layer < digests.size(); ++layer) {
     if (digests[layer] == 0) {
+      const bool is_below_rendition = layer + 1 < digests.size() && published != nullptr &&
+                                      run.log.find_stream(reference.stream)->has_renditions;
+      if (is_below_rendition) continue;
       violations.add_violation(Promise::layer_order, event, "got {} without layer {}",
                                describe_segment(run, reference), layer);
       return layer;

@@ -15,14 +15,25 @@ class ModelDevice : protected ModelKernel, public SocketDevice {
         SocketDevice(*this, settings.properties, scheduler, counters, std::move(on_queue_drained)) {
   }
 
+  KernelPort& get_kernel_port() { return *this; }
+
   /// Handles an association or drained frames. Each driver delivers frames in its own form.
   void report_device_event(const Notification& notification, Node& node) {
     if (notification.type == Notification::Type::retuned) {
+      set_access_point(notification.sender);
       node.on_retune(notification.face);
     } else if (release_buffers(notification.drained)) {
       on_transmit_status();
     }
   }
 };
+
+/// `devices` holds pointers to ModelDevices.
+std::vector<KernelPort*> list_kernel_ports(const auto& devices) {
+  std::vector<KernelPort*> ports;
+  ports.reserve(devices.size());
+  for (const auto& device : devices) ports.push_back(&device->get_kernel_port());
+  return ports;
+}
 
 }  // namespace ridgecast::testbed

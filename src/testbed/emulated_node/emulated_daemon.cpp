@@ -47,7 +47,8 @@ class EmulatedDaemon final : EventSink {
                      [this, start = settings.workload.wall_clock_start] {
                        return recorder_.read_wall_clock(start);
                      }}),
-        workload_(settings.workload, daemon_.get_node(), recorder_, digest_cache_),
+        workload_(settings.workload, daemon_.get_node(), list_kernel_ports(devices_), recorder_,
+                  digest_cache_),
         report_timer_(loop.get_scheduler(), [this] { send_reports(); }) {
     report_timer_.start_after(
         daemon_.get_node().get_environment().random.draw_duration(0s, kReportPeriod));

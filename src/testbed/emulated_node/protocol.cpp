@@ -39,6 +39,7 @@ DrainedFrames read_drained_frames(ByteReader& reader) {
   DrainedFrames drained;
   drained.count = reader.read_var_number();
   for (std::uint32_t& size : drained.buffer_bytes) size = reader.read_var_number();
+  for (std::uint16_t& count : drained.tcp_counts) count = reader.read_var_number();
   return drained;
 }
 
@@ -72,6 +73,8 @@ void write_notification(const Notification& notification, Bytes& output) {
     writer.write_var_number(notification.drained.count);
     for (const std::uint32_t size : notification.drained.buffer_bytes)
       writer.write_var_number(size);
+    for (const std::uint16_t count : notification.drained.tcp_counts)
+      writer.write_var_number(count);
     if (!notification.frames) return;
     for (const ModelFrame& frame : *notification.frames) {
       write_element(RecordType::frame, output, [&](ByteWriter<>&) {

@@ -70,12 +70,13 @@ void write_config(const path& directory, const PlannedNode& planned, const NodeC
 
 EmulationSettings create_settings(const SitePlan& plan, const std::vector<Port*>& ports,
                                   const NodeConfig& node, const RunOptions& options) {
-  EmulationSettings settings{.strategy = options.strategy,
-                             .workload = create_workload_spec(plan, ports.front()->node),
-                             .cache_bytes = node.cache_bytes,
-                             .custody_bytes = node.custody_bytes,
-                             .pending_limit = node.pending_limit,
-                             .fault_socket = path("../..") / kFaultSocketFile};
+  EmulationSettings settings{
+      .strategy = options.strategy,
+      .workload = create_workload_spec(plan, ports.front()->node, options.strategy),
+      .cache_bytes = node.cache_bytes,
+      .custody_bytes = node.custody_bytes,
+      .pending_limit = node.pending_limit,
+      .fault_socket = path("../..") / kFaultSocketFile};
   for (const Port* port : ports) settings.devices.push_back(port->device);
   return settings;
 }

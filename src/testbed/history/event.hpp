@@ -32,8 +32,11 @@ struct StreamPublished {
   std::uint64_t version = 0;
   bool is_live = false;
   Duration submitted_at{};
+  /// The "layers" of its segments are independent renditions, so a client gets just one.
+  bool has_renditions = false;
 };
-BOOST_DESCRIBE_STRUCT(StreamPublished, (), (stream, name, version, is_live, submitted_at))
+BOOST_DESCRIBE_STRUCT(StreamPublished, (),
+                      (stream, name, version, is_live, submitted_at, has_renditions))
 
 struct SegmentPublished : SegmentReference {
   Duration submitted_at{};

@@ -54,6 +54,7 @@ struct ModelFrame {
   bool is_traced : 1 = false;
   /// A `corrupt` fault altered it: the fragment of `contents` holds the whole wire form.
   bool is_altered : 1 = false;
+  /// One of the daemon's or, for TCP, kSocketCount plus the category.
   SocketIndex socket = 0;
 };
 using FrameBatch = std::vector<ModelFrame>;
@@ -82,11 +83,16 @@ struct DrainedFrames {
   /// `frame` may have lost its `contents`.
   void add_frame(const ModelFrame& frame) {
     ++count;
-    buffer_bytes[frame.socket] += estimate_buffer_size(frame.wire_size);
+    if (frame.socket < kSocketCount) {
+      buffer_bytes[frame.socket] += estimate_buffer_size(frame.wire_size);
+    } else {
+      ++tcp_counts[frame.socket - kSocketCount];
+    }
   }
 
   std::uint32_t count = 0;
   std::array<std::uint32_t, kSocketCount> buffer_bytes{};
+  std::array<std::uint16_t, kAccessCategoryCount> tcp_counts{};
 };
 
 /// An event that a device reports to its node at `time`.

@@ -41,7 +41,8 @@ struct SimulatedNode::PoweredState {
                         },
                     .interner = &owner.services_.interner},
         node(owner.config_, environment, create_devices(owner), owner.services_.strategy),
-        workload(owner.workload_spec_, node, recorder, owner.services_.digest_cache) {}
+        workload(owner.workload_spec_, node, list_kernel_ports(devices), recorder,
+                 owner.services_.digest_cache) {}
 
   std::vector<LinkDevice*> create_devices(SimulatedNode& owner) {
     std::vector<LinkDevice*> pointers;
@@ -69,7 +70,7 @@ SimulatedNode::SimulatedNode(const SitePlan& plan, NodeConfig config,
       services_(services),
       output_(output),
       ports_(ports),
-      workload_spec_(create_workload_spec(plan, ports.front()->node)),
+      workload_spec_(create_workload_spec(plan, ports.front()->node, services.strategy_name)),
       random_(derive_seed(plan.settings.seed, "node", workload_spec_.node)),
       config_(std::move(config)) {}
 

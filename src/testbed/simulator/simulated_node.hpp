@@ -9,6 +9,7 @@ namespace ridgecast::testbed {
 
 /// What all simulated nodes share. Each member is thread-safe.
 struct SharedServices {
+  std::string strategy_name;
   Strategy strategy;
   ServiceFactory start_service;
   TrafficAuditor& auditor;

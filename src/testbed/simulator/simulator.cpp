@@ -100,8 +100,8 @@ Simulation::Simulation(const SitePlan& plan, const RunOptions& options, std::siz
     : SiteRun(plan, options),
       plan_(plan),
       output_directory_(options.output_directory),
-      services_{get_or_throw(create_strategy(options.strategy)), start_service, get_auditor(),
-                buffer_pool_},
+      services_{options.strategy, get_or_throw(create_strategy(options.strategy)), start_service,
+                get_auditor(), buffer_pool_},
       locations_(plan.nodes.size()) {
   const SiteNetwork& network = get_network();
   std::vector<NodeConfig> configs = create_node_configs(plan);

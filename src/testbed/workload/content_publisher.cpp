@@ -31,11 +31,12 @@ void check_publication_step(const auto& result, const std::string& name) {
 }  // namespace
 
 ContentPublisher::ContentPublisher(const PublicationSpec& planned, const WorkloadSpec& spec,
-                                   Node& node, NodeRecorder& recorder)
+                                   Node& node, NodeRecorder& recorder, CachingProxy* origin)
     : planned_(planned),
       spec_(spec),
       node_(node),
       recorder_(recorder),
+      origin_(origin),
       publish_time_(planned.publish_at),
       timer_(recorder.get_scheduler(), [this] { on_timer(); }) {
   if (planned.is_live) {
@@ -54,7 +55,8 @@ void ContentPublisher::start_publication() {
   request.description.kind = planned_.is_live ? StreamKind::live : StreamKind::clip;
   request.description.title = planned_.title;
   request.description.media_parameters = planned_.footage.media_parameters;
-  request.description.layer_kbps = spec_.layer_kbps;
+  request.description.layer_kbps =
+      spec_.is_cdn() ? std::vector{spec_.rendition_kbps[0]} : spec_.layer_kbps;
   request.on_announced = [this](const StreamPtr& stream) { record_segments(stream); };
   auto publication = node_.get_producer()->start_publication(std::move(request));
   check_publication_step(publication, planned_.name);
@@ -83,11 +85,11 @@ void ContentPublisher::publish_live_segment() {
 
 std::vector<Bytes> ContentPublisher::generate_payloads(Duration length) const {
   const auto& footage = planned_.footage.segments;
-  if (!footage.empty()) return footage[segment_count_ % footage.size()];
+  if (!footage.empty() && !spec_.is_cdn()) return footage[segment_count_ % footage.size()];
   const std::uint64_t version_seed = derive_seed(spec_.seed, planned_.name, publish_time_.count());
   SeededRandom random(derive_seed(version_seed, "segment", segment_count_));
   std::vector<Bytes> payloads;
-  for (const std::uint32_t kbps : spec_.layer_kbps) {
+  for (const std::uint32_t kbps : spec_.is_cdn() ? spec_.rendition_kbps : spec_.layer_kbps) {
     const double nominal_size = kbps * 125.0 * to_seconds(length);
     const long size = std::lround(nominal_size * (1 + draw_jitter(spec_.size_jitter, random)));
     payloads.push_back(generate_bytes(std::max(size, 1L), random.draw_bits()));
@@ -101,7 +103,14 @@ void ContentPublisher::append_segment(Duration length) {
   for (const Bytes& payload : payloads) {
     segment.digests.push_back(compute_payload_digest(payload));
     segment.sizes.push_back(payload.size());
+    if (!spec_.is_cdn()) continue;
+    Rendition rendition{static_cast<std::uint8_t>(segment.sizes.size()),
+                        split_into_slices(payload, spec_.path_mtu - kTcpHeaderSize),
+                        node_.get_environment().now()};
+    unstored_renditions_.emplace_back(unrecorded_segments_.size(),
+                                      std::make_shared<Rendition>(std::move(rendition)));
   }
+  if (spec_.is_cdn()) payloads.resize(1);
   unrecorded_segments_.push_back(std::move(segment));
   check_publication_step(publication_->append_segment(std::move(payloads)), planned_.name);
 }
@@ -110,11 +119,15 @@ void ContentPublisher::record_segments(const StreamPtr& stream) {
   if (!stream) return;
   const auto id = static_cast<std::uint64_t>(stream->id);
   if (std::exchange(recorded_stream_, stream->id) != stream->id) {
-    recorder_.record_event(
-        StreamPublished{id, planned_.name, stream->version, planned_.is_live, publish_time_});
+    recorder_.record_event(StreamPublished{id, planned_.name, stream->version, planned_.is_live,
+                                           publish_time_, spec_.is_cdn()});
     // A feed that continues under a new version restarts its numbering.
     segment_count_ = 0;
     for (SegmentPublished& segment : unrecorded_segments_) segment.segment = segment_count_++;
+  }
+  for (const auto& [index, rendition] : std::exchange(unstored_renditions_, {})) {
+    const SegmentKey key{stream->id, unrecorded_segments_[index].segment};
+    origin_->store_rendition({key, rendition->rendition}, rendition);
   }
   for (SegmentPublished& segment : std::exchange(unrecorded_segments_, {})) {
     segment.stream = id;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "testbed/cdn/caching_proxy.hpp"
 #include "testbed/workload/node_recorder.hpp"
 #include "testbed/workload/workload_spec.hpp"
 
@@ -8,9 +9,10 @@ namespace ridgecast::testbed {
 /// Publishes one live feed or one clip on schedule, and records what it published.
 class ContentPublisher {
  public:
-  /// All arguments outlive the publisher.
+  /// All arguments outlive the publisher. With a `cdn` origin server, that gets every rendition
+  /// and the node only the lowest.
   ContentPublisher(const PublicationSpec& planned, const WorkloadSpec& spec, Node& node,
-                   NodeRecorder& recorder);
+                   NodeRecorder& recorder, CachingProxy* origin);
 
  private:
   void on_timer();
@@ -26,11 +28,14 @@ class ContentPublisher {
   const WorkloadSpec& spec_;
   Node& node_;
   NodeRecorder& recorder_;
+  CachingProxy* origin_;
   Duration publish_time_;
   SegmentNumber segment_count_ = 0;
   std::unique_ptr<Publication> publication_;
   std::optional<StreamId> recorded_stream_;
   std::vector<SegmentPublished> unrecorded_segments_;
+  /// Each with the index of its segment in `unrecorded_segments_`.
+  std::vector<std::pair<std::size_t, RenditionPtr>> unstored_renditions_;
   Timer timer_;
 };
 

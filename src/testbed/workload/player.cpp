@@ -19,14 +19,30 @@ Player::Player(ndn::Name name, const Context& context, std::function<void(Durati
 void Player::start_session() { session_ = context_.start_session(name_, *this); }
 
 void Player::on_segment_ready(SegmentNumber number, const Segment& segment) {
+  buffer_segment({segment.manifest->key.stream, number},
+                 context_.digest_cache.compute_digests(segment));
+}
+
+void Player::on_segment_loaded(const StreamPtr& stream, SegmentNumber number,
+                               const HttpResponse& response) {
+  stream_ = stream;
+  // A rendition comes without those below it.
+  LayerDigests digests(response.layer_count - response.parts.size());
+  for (const Slices& payload : response.parts)
+    digests.push_back(context_.digest_cache.compute_digest(payload));
+  buffer_segment({stream->id, number}, digests);
+}
+
+void Player::buffer_segment(SegmentKey key, const LayerDigests& digests) {
   NodeRecorder& recorder = context_.recorder;
-  const SegmentReference reference = to_reference({segment.manifest->key.stream, number});
-  recorder.record_event(SegmentReceived{reference, context_.digest_cache.compute_digests(segment)});
+  const SegmentNumber number = key.segment;
+  const SegmentReference reference = to_reference(key);
+  recorder.record_event(SegmentReceived{reference, digests});
 
   const bool is_last = stream_->kind == StreamKind::clip && stream_->segment_count == number + 1;
   const Duration start = std::max(recorder.get_run_time(), buffer_end_.value_or(0s));
   buffer_end_ = start + (is_last ? stream_->duration - number * kSegmentLength : kSegmentLength);
-  buffer_.push_back({{reference, static_cast<unsigned>(segment.layers.size()), start}, is_last});
+  buffer_.push_back({{reference, static_cast<unsigned>(digests.size()), start}, is_last});
   play_timer_.start_no_later_than(recorder.to_time_point(start));
 }
 

@@ -1,16 +1,19 @@
 #pragma once
 
 #include "consumer/consumer.hpp"
+#include "testbed/browser/browser_session.hpp"
 #include "testbed/workload/node_recorder.hpp"
 #include "testbed/workload/payload_digest_cache.hpp"
 
 namespace ridgecast::testbed {
 
+class Player;
+
 /// Starts a session through the phone's own node or, for a browser, through a pole's gateway.
-using SessionStarter = std::function<OperationHandle(const ndn::Name&, SessionObserver&)>;
+using SessionStarter = std::function<OperationHandle(const ndn::Name&, Player&)>;
 
 /// Plays one session's segments in order of arrival, in real time, starting with the first.
-class Player final : public SessionObserver {
+class Player final : public SessionObserver, public BrowserObserver {
  public:
   struct Context {
     SessionStarter start_session;
@@ -24,6 +27,8 @@ class Player final : public SessionObserver {
   void on_stream_resolved(const StreamPtr& stream) override { stream_ = stream; }
   void on_segment_ready(SegmentNumber number, const Segment& segment) override;
   void on_session_ended(const Result<>& result) override;
+  void on_segment_loaded(const StreamPtr& stream, SegmentNumber number,
+                         const HttpResponse& response) override;
 
  private:
   struct BufferedSegment {
@@ -31,6 +36,7 @@ class Player final : public SessionObserver {
     bool is_last = false;
   };
   void start_session();
+  void buffer_segment(SegmentKey key, const LayerDigests& digests);
   void play_next_segment();
 
   ndn::Name name_;

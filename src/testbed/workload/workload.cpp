@@ -4,6 +4,7 @@
 
 #include "testbed/browser/browser_gateway.hpp"
 #include "testbed/browser/browser_session.hpp"
+#include "testbed/cdn/caching_proxy.hpp"
 #include "testbed/workload/content_publisher.hpp"
 #include "testbed/workload/probes.hpp"
 #include "testbed/workload/request_flood.hpp"
@@ -28,37 +29,49 @@ struct Workload::Parts {
   UsageProbe usage_probe{node, recorder, list_stop_times(spec)};
   AuditProbe audit_probe{node, recorder, digest_cache};
   std::unique_ptr<ClipProbe> clip_probe;
-  std::list<ContentPublisher> publishers;
+  std::unique_ptr<HttpHost> http_host;
   std::unique_ptr<BrowserGateway> browser_gateway;
-  std::unique_ptr<BrowserConnection> browser_connection;
+  std::unique_ptr<CachingProxy> proxy;
+  std::unique_ptr<Browser> browser;
+  std::list<ContentPublisher> publishers;
   std::unique_ptr<Viewer> viewer;
   std::unique_ptr<RequestFlood> flood;
 
-  void start_viewer() {
-    SessionStarter starter = std::bind_front(&Consumer::start_session, &node.get_consumer());
-    if (spec.viewer->is_browser) {
-      browser_connection = std::make_unique<BrowserConnection>(node);
-      starter = [this](const ndn::Name& name, SessionObserver& observer) {
-        return std::make_unique<BrowserSession>(node, *browser_connection, name, observer);
-      };
+  void start_http(const std::vector<KernelPort*>& ports) {
+    http_host = std::make_unique<HttpHost>(node, ports, spec.path_mtu - kTcpHeaderSize);
+    if (!spec.is_http_server) {
+      browser = std::make_unique<Browser>(*http_host, spec.rendition_kbps);
+    } else if (spec.is_cdn()) {
+      proxy = std::make_unique<CachingProxy>(*http_host);
+    } else {
+      browser_gateway = std::make_unique<BrowserGateway>(
+          *http_host, std::bind_front(&PayloadDigestCache::slice_layer, &digest_cache));
     }
+  }
+
+  void start_viewer() {
+    const auto starter = [this](const ndn::Name& name, Player& player) -> OperationHandle {
+      if (browser) return std::make_unique<BrowserSession>(*browser, name, player);
+      return node.get_consumer().start_session(name, player);
+    };
     viewer = std::make_unique<Viewer>(spec, Player::Context{starter, recorder, digest_cache});
   }
 };
 
-Workload::Workload(const WorkloadSpec& spec, Node& node, NodeRecorder& recorder,
-                   PayloadDigestCache& digest_cache)
+Workload::Workload(const WorkloadSpec& spec, Node& node, const std::vector<KernelPort*>& ports,
+                   NodeRecorder& recorder, PayloadDigestCache& digest_cache)
     : parts_(new Parts{spec, node, recorder, digest_cache}) {
   if (const std::optional<Identity>& identity = node.get_config().identity) {
     recorder.record_event(NodeStarted{static_cast<std::uint64_t>(identity->get_id())});
   }
   if (spec.is_clip_probe) parts_->clip_probe = std::make_unique<ClipProbe>(node, recorder);
+  if (spec.is_http_server || (spec.viewer && (spec.viewer->is_browser || spec.is_cdn())))
+    parts_->start_http(ports);
   const std::optional<Duration> power_lost_at = spec.find_last_power_loss(recorder.get_run_time());
   for (const PublicationSpec& publication : parts_->spec.publications) {
     if (!publication.is_live && publication.publish_at < power_lost_at) continue;
-    parts_->publishers.emplace_back(publication, parts_->spec, node, recorder);
+    parts_->publishers.emplace_back(publication, parts_->spec, node, recorder, parts_->proxy.get());
   }
-  if (spec.is_browser_gateway) parts_->browser_gateway = std::make_unique<BrowserGateway>(node);
   if (spec.viewer) parts_->start_viewer();
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "testbed/tcp/kernel_port.hpp"
 #include "testbed/workload/node_recorder.hpp"
 #include "testbed/workload/payload_digest_cache.hpp"
 #include "testbed/workload/workload_spec.hpp"
@@ -11,8 +12,9 @@ namespace ridgecast::testbed {
 /// Environment, a Node and a Workload in this order, and destroys them in reverse.
 class Workload {
  public:
-  Workload(const WorkloadSpec& spec, Node& node, NodeRecorder& recorder,
-           PayloadDigestCache& digest_cache);
+  /// `ports[i]` is the network interface of face i.
+  Workload(const WorkloadSpec& spec, Node& node, const std::vector<KernelPort*>& ports,
+           NodeRecorder& recorder, PayloadDigestCache& digest_cache);
   ~Workload();
 
   void handle_command(const WorkloadCommand& command);

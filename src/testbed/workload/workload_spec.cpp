@@ -1,5 +1,6 @@
 #include "testbed/workload/workload_spec.hpp"
 
+#include "baselines/baselines.hpp"
 #include "testbed/history/json.hpp"
 #include "testbed/workload/node_recorder.hpp"
 
@@ -50,15 +51,18 @@ ndn::Name parse_content_name(const std::string& uri) {
   return std::move(*name);
 }
 
-WorkloadSpec create_workload_spec(const SitePlan& plan, NodeIndex node) {
+WorkloadSpec create_workload_spec(const SitePlan& plan, NodeIndex node, std::string_view strategy) {
   const SiteSettings& settings = plan.settings;
   const PlannedNode& planned = plan.nodes[node];
   WorkloadSpec spec{node, derive_seed(settings.seed, "workload/" + planned.label),
                     settings.duration, settings.layer_kbps, settings.size_jitter};
+  if (strategy == kCdnStrategy) spec.rendition_kbps = settings.rendition_kbps;
+  spec.path_mtu = std::min({settings.backbone.mtu, settings.access.mtu, LinkProperties().mtu});
   if (planned.role == DeviceRole::phone) {
     if (!plan.get_group(planned).choices.empty()) spec.viewer = plan.get_group(planned);
     if (spec.viewer) spec.viewer->is_browser = planned.is_browser;
   } else if (planned.role == DeviceRole::publisher) {
+    spec.is_http_server = spec.is_cdn();
     for (const PlannedPublication& publication : plan.publications) {
       if (publication.publisher != node) continue;
       spec.publications.push_back(
@@ -66,7 +70,8 @@ WorkloadSpec create_workload_spec(const SitePlan& plan, NodeIndex node) {
     }
   } else {
     spec.is_clip_probe = std::ranges::binary_search(plan.probe_relays, node);
-    spec.is_browser_gateway = std::ranges::any_of(plan.groups, &PlannedGroup::is_browser);
+    spec.is_http_server =
+        spec.is_cdn() || std::ranges::any_of(plan.groups, &PlannedGroup::is_browser);
   }
   for (const PlannedFault& fault : plan.faults) {
     if (is_power_loss(fault.action) && fault.has_target(node)) {

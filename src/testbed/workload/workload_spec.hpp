@@ -22,16 +22,21 @@ struct WorkloadSpec {
   std::vector<Duration> power_loss_times;
   std::optional<PlannedGroup> viewer;
   bool is_clip_probe = false;
-  bool is_browser_gateway = false;
   Duration wall_clock_start{};
+  bool is_http_server = false;
+  /// Not empty if the strategy is `cdn`.
+  std::vector<std::uint32_t> rendition_kbps;
+  /// The smallest MTU of the site's links.
+  std::size_t path_mtu = 0;
 
+  bool is_cdn() const { return !rendition_kbps.empty(); }
   /// Returns the latest of `power_loss_times` before `time`.
   std::optional<Duration> find_last_power_loss(Duration time) const;
 };
 BOOST_DESCRIBE_STRUCT(WorkloadSpec, (),
                       (node, seed, duration, layer_kbps, size_jitter, publications,
-                       power_loss_times, viewer, is_clip_probe, is_browser_gateway,
-                       wall_clock_start))
+                       power_loss_times, viewer, is_clip_probe, is_http_server, rendition_kbps,
+                       path_mtu, wall_clock_start))
 
 /// An instruction from the RunDirector to one node's workload. Absent members change nothing.
 struct WorkloadCommand {
@@ -45,7 +50,8 @@ BOOST_DESCRIBE_STRUCT(WorkloadCommand, (),
 
 /// Throws Failure if `uri` is not an NDN name.
 ndn::Name parse_content_name(const std::string& uri);
-WorkloadSpec create_workload_spec(const SitePlan& plan, NodeIndex node);
+WorkloadSpec create_workload_spec(const SitePlan& plan, NodeIndex node,
+                                  std::string_view strategy = "ridgecast");
 /// Returns the configuration of each node of `plan`, with keys derived from the seed.
 std::vector<NodeConfig> create_node_configs(const SitePlan& plan);
 

@@ -54,8 +54,6 @@ class Workloads : public testing::Test {
     return names;
   }
 
-  TransportUsage get_phone_usage() { return mesh_.get_node(kPhone).get_transport().get_usage(); }
-
   History history;
 
  private:
@@ -63,7 +61,8 @@ class Workloads : public testing::Test {
     const WorkloadSpec spec =
         decode_workload_spec(encode_workload_spec(create_workload_spec(history.plan, node)));
     NodeRecorder& recorder = recorders_.emplace_back(node, mesh_.scheduler, run_start_, sink_);
-    workloads_.try_emplace(node, spec, mesh_.get_node(node), recorder, digest_cache_);
+    workloads_.try_emplace(node, spec, mesh_.get_node(node), std::vector<KernelPort*>(), recorder,
+                           digest_cache_);
   }
 
   test::TestMesh mesh_;
@@ -82,16 +81,6 @@ TEST_F(Workloads, EndsASessionWithItsClipAndPicksAgain) {
   EXPECT_TRUE(sessions[0].is_good());
   EXPECT_EQ(sessions[0].period.get_length(), sessions[0].get_startup() + 9s);
   EXPECT_EQ(sessions[1].period.start, sessions[0].period.end);
-}
-
-TEST_F(Workloads, ServesABrowserThroughItsPoleOverALossyLink) {
-  start_site(R"(cameras = [{ name = "/site/live", position = [0, 0] }]
-                audience = [{ count = 1, watch = ["/site/*"], start_s = 20, client = "browser" }])");
-  const std::vector<Session> sessions = finish_run();
-  ASSERT_EQ(sessions.size(), 1);
-  EXPECT_TRUE(sessions[0].is_good());
-  EXPECT_EQ(sessions[0].playbacks.back().layer_count, 2);
-  EXPECT_EQ(get_phone_usage().pending_peak_count, 0);
 }
 
 TEST_F(Workloads, PublishesEachClipOnceAcrossARestart) {

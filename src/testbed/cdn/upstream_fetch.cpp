@@ -1,0 +1,87 @@
+#include "testbed/cdn/upstream_fetch.hpp"
+
+#include <utility>
+
+#include "testbed/browser/messages.hpp"
+
+// journal/baseline-tuning.md has the sweeps behind these constants.
+namespace ridgecast::testbed {
+namespace {
+
+constexpr Duration kUpstreamCheckPeriod = 100ms;
+constexpr Duration kUpstreamKeepalivePeriod = 700ms;
+/// A neighbour that leaves a request or keepalive unanswered for this long is reported as silent.
+constexpr Duration kUpstreamTimeout = 700ms;
+
+}  // namespace
+
+UpstreamFetch::UpstreamFetch(HttpHost& host, StreamPtr stream, RenditionKey key,
+                             Callback<RenditionPtr> on_done)
+    : host_(host),
+      router_(host.node.get_router()),
+      stream_(std::move(stream)),
+      key_(key),
+      on_done_(std::move(on_done)),
+      deadline_(host.now() + kMaxRequestLifetime),
+      timer_(host.get_scheduler(), [this] { check_upstream(); }) {
+  timer_.start_after(0s);
+}
+
+void UpstreamFetch::check_upstream() {
+  if (host_.now() >= deadline_)
+    return finish_fetch(make_error(ErrorCode::timeout, "the upstream proxy did not respond"));
+  timer_.start_after(kUpstreamCheckPeriod);
+  const std::optional<Identity>& identity = host_.node.get_config().identity;
+  if (identity && identity->get_id() == stream_->origin) return fetch_from_custody();
+  if (exchange_) {
+    if (exchange_->get_unanswered_time() >= kUpstreamTimeout) {
+      router_.report_silence(exchange_->get_server());
+    } else if (exchange_->get_response_start() ||
+               router_.is_successor(stream_->origin, exchange_->get_server())) {
+      return;
+    }
+  }
+  const auto next_hop = router_.select_next_hop(stream_->origin, stream_->id, {});
+  if (!next_hop) return fetch_from_custody();
+  if (!exchange_ || exchange_->get_server() != next_hop) return send_request(*next_hop);
+  timer_.start_after(kUpstreamTimeout);
+}
+
+void UpstreamFetch::send_request(Neighbor next_hop) {
+  const HttpQuery query{.key = key_.segment, .layer_count = key_.rendition};
+  exchange_ = host_.tcp.send_request({.server = next_hop,
+                                      .payload = encode_http_query(query, host_.slice_size),
+                                      .keepalive_period = kUpstreamKeepalivePeriod},
+                                     std::bind_front(&UpstreamFetch::on_response, this));
+}
+
+void UpstreamFetch::on_response(const Result<Slices>& slices) {
+  const TimePoint written_at = exchange_->get_response_start().value_or(host_.now());
+  router_.report_reply(exchange_->get_server());
+  exchange_.reset();
+  if (!slices) return;
+  HttpResponse response = decode_http_response(*slices);
+  if (response.error) return;
+  router_.mark_stream_carried(stream_->id, stream_->origin);
+  finish_fetch(std::make_shared<Rendition>(
+      Rendition{response.layer_count, std::move(response.parts.at(0)), written_at - response.age}));
+}
+
+void UpstreamFetch::fetch_from_custody() {
+  if (custody_fetch_) return;
+  const auto to_rendition = [this](const Segment& segment) -> RenditionPtr {
+    const auto published_at = host_.node.get_transport().estimate_publication_time(key_.segment);
+    return std::make_shared<Rendition>(
+        Rendition{1, split_into_slices(assemble_layer(segment, 0), host_.slice_size),
+                  published_at.value_or(host_.now())});
+  };
+  custody_fetch_ = host_.node.get_consumer().fetch_segment(
+      {.stream = stream_, .segment = key_.segment.segment, .layer_count = 1},
+      [=, this](const Result<Segment>& segment) { finish_fetch(segment.map(to_rendition)); });
+}
+
+void UpstreamFetch::finish_fetch(Result<RenditionPtr> result) {
+  std::exchange(on_done_, {})(std::move(result));
+}
+
+}  // namespace ridgecast::testbed

@@ -1,0 +1,1 @@
+ridgecast_add_module(tcp ridgecast_link)

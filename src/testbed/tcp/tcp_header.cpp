@@ -1,0 +1,97 @@
+#include "testbed/tcp/tcp_header.hpp"
+
+#include "base/checksum.hpp"
+#include "ndn/lp.hpp"
+
+namespace ridgecast::testbed {
+namespace {
+
+using Mask = std::bitset<kTcpWindowFrames>;
+using Checksum = std::uint32_t;
+constexpr std::size_t kMaskWordBits = 64;
+/// A message field's type, length and protocol version.
+constexpr std::size_t kMessageOverhead = 5;
+
+Checksum compute_tcp_checksum(ByteSpan fields, const Buffer& payload) {
+  return std::hash<std::string_view>()(to_string_view(fields)) ^
+         (payload.empty() ? 0 : truncate_digest(payload.get_digest()));
+}
+
+/// Returns the size of the message body with which the frame's overhead is kTcpHeaderSize.
+std::size_t compute_body_size(std::size_t payload_size) {
+  const auto get_overhead = [](std::uint64_t type, std::size_t size) {
+    return size == 0 ? 0 : get_element_size(type, size) - size;
+  };
+  return kTcpHeaderSize - kMessageOverhead - get_overhead(ndn::lp::kFragment, payload_size) -
+         get_overhead(ndn::lp::kLpPacket, payload_size + kTcpHeaderSize - 4);
+}
+
+}  // namespace
+
+Slices split_into_slices(ByteSpan bytes, std::size_t slice_size) {
+  Slices slices;
+  for (std::size_t offset = 0; offset < bytes.size(); offset += slice_size)
+    slices.emplace_back(bytes.subspan(offset, std::min(slice_size, bytes.size() - offset)));
+  return slices;
+}
+
+Bytes join_slices(const Slices& slices) {
+  Bytes bytes;
+  for (const Buffer& slice : slices) ByteWriter(bytes).write_bytes(slice);
+  return bytes;
+}
+
+std::size_t count_bytes(const Slices& slices) {
+  std::size_t byte_count = 0;
+  for (const Buffer& slice : slices) byte_count += slice.size();
+  return byte_count;
+}
+
+Frame build_tcp_frame(const TcpHeader& header, const Buffer& payload) {
+  boost::container::small_vector<std::uint8_t, kTcpHeaderSize> body;
+  ByteWriter writer(body);
+  writer.write_integer(header.type);
+  writer.write_integer(header.exchange_id);
+  writer.write_integer(header.index);
+  writer.write_integer(header.transmission_number);
+  const bool is_data = header.type == TcpHeader::Type::data;
+  if (is_data) {
+    writer.write_integer(header.frame_count);
+    writer.write_integer<std::uint8_t>(header.is_retransmission);
+    writer.write_integer(header.layer);
+  } else if (header.type == TcpHeader::Type::data_ack) {
+    for (std::size_t shift = 0; shift < kTcpWindowFrames; shift += kMaskWordBits)
+      writer.write_integer<std::uint64_t>(
+          (header.received_mask >> shift & Mask(~0ULL)).to_ullong());
+  }
+  body.resize(compute_body_size(payload.size()) - sizeof(Checksum));
+  writer.write_integer(compute_tcp_checksum({body.data(), body.size()}, payload));
+  Frame frame{.fragment = payload};
+  frame.add_message(is_data ? MessageType::gateway_data : MessageType::gateway_request,
+                    {body.data(), body.size()});
+  return frame;
+}
+
+TcpHeader decode_tcp_header(ByteSpan body) {
+  ByteReader reader(body);
+  TcpHeader header{reader.read_integer<TcpHeader::Type>(), reader.read_integer<std::uint32_t>(),
+                   reader.read_integer<std::uint32_t>(), reader.read_integer<std::uint32_t>()};
+  if (header.type == TcpHeader::Type::data) {
+    header.frame_count = reader.read_integer<std::uint32_t>();
+    header.is_retransmission = reader.read_integer<std::uint8_t>() != 0;
+    header.layer = reader.read_integer<std::uint8_t>();
+  } else if (header.type == TcpHeader::Type::data_ack) {
+    for (std::size_t shift = 0; shift < kTcpWindowFrames; shift += kMaskWordBits)
+      header.received_mask |= Mask(reader.read_integer<std::uint64_t>()) << shift;
+  }
+  return header;
+}
+
+bool verify_tcp_checksum(ByteSpan body, const Buffer& payload) {
+  ByteReader reader(body);
+  const ByteSpan fields = reader.read_bytes(body.size() - sizeof(Checksum));
+  return reader.read_integer<Checksum>() == compute_tcp_checksum(fields, payload) &&
+         reader.is_complete();
+}
+
+}  // namespace ridgecast::testbed
