@@ -74,5 +74,8 @@ def test_report_names_the_failed_pole_in_a_browser(output_directory: Path) -> No
         page.save_screenshot(output_directory / "report.png")
         assert page.evaluate_script("performance.getEntriesByType('resource').length") == 0
         text = page.evaluate_script("document.body.innerText")
+        assert page.evaluate_script("document.getElementById('verdict').className") == "failed"
+    assert "0% good sessions · no violation" in text
+    assert "Access channel around Café" in text
     assert GROUP_NAME in text
     assert re.search(r"Café\t.*\tfault\t3\t36\n", text)

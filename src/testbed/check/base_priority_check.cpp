@@ -19,15 +19,16 @@ class AirtimeLog {
     });
   }
 
-  /// Returns true if enhancement frames took over kMaxEnhancementShare of the channel around
-  /// `face` of the node of `drop`, in each whole sample period of the kPrecedingPeriod before it.
-  bool was_enhancement_sustained(const Event& drop, unsigned face) {
+  /// Returns true if enhancement frames took over kMaxEnhancementShare of the channel of `face`
+  /// around node `center`, in each whole sample period of the kPrecedingPeriod before `drop`.
+  bool was_enhancement_sustained(const Event& drop, unsigned face, NodeIndex center) {
+    if (center >= run_.plan.nodes.size()) return false;
     const std::map<Duration, unsigned>& channels = channels_[{drop.node, face}];
     if (channels.empty()) return false;
     const auto next = channels.lower_bound(drop.time);
     const unsigned channel = (next == channels.end() ? std::prev(next) : next)->second;
     for (Duration age = 0s; age < kPrecedingPeriod; age += kAirtimeSamplePeriod) {
-      const Duration airtime = sum_enhancement_airtime(drop.node, channel, drop.time - age);
+      const Duration airtime = sum_enhancement_airtime(center, channel, drop.time - age);
       if (airtime <= kMaxEnhancementShare * kAirtimeSamplePeriod) return false;
     }
     return true;
@@ -94,7 +95,10 @@ void check_base_priority(const RunIndex& run, const std::vector<Session>& sessio
   run.history.visit_events<BaseLayerDropped>([&](const Event& event, const BaseLayerDropped& drop) {
     if (was_receiver_down(run.site, drop, event.time)) return;
     if (!airtime) airtime.emplace(run);
-    if (airtime->was_enhancement_sustained(event, drop.face)) drops.emplace(drop, &event);
+    if (airtime->was_enhancement_sustained(event, drop.face, event.node) ||
+        (drop.receiver && airtime->was_enhancement_sustained(event, drop.face, *drop.receiver))) {
+      drops.emplace(drop, &event);
+    }
   });
   for (const Session& session : sessions) {
     if (drops.empty() || !run.site.is_running(session.node, session.period)) continue;

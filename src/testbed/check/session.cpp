@@ -71,8 +71,12 @@ unsigned Session::get_layer_count(Duration time) const {
 }
 
 std::vector<std::string_view> Session::list_defects() const {
-  if (playbacks.empty()) return {"never_started"};
   std::vector<std::string_view> defects;
+  if (was_refused) defects.emplace_back("refused");
+  if (playbacks.empty()) {
+    defects.emplace_back("never_started");
+    return defects;
+  }
   if (get_startup() > kMaxGoodStartup) defects.emplace_back("startup");
   if (compute_stall_ratio() > kMaxGoodStallRatio) defects.emplace_back("stall");
   if (compute_max_live_delay() > kMaxGoodLiveDelay) defects.emplace_back("delay");

@@ -26,6 +26,8 @@ struct Session {
   Interval period;
   std::vector<Playback> playbacks;
   std::string last_error;
+  /// The network refused it for lack of capacity at some time.
+  bool was_refused = false;
   /// False if it began in the last 10 s, or its phone was killed, wiped or paused during it.
   bool is_counted = true;
 
@@ -41,7 +43,8 @@ struct Session {
   Metric compute_switches_per_minute() const;
   /// Returns 0 while nothing plays.
   unsigned get_layer_count(Duration time) const;
-  /// Returns why the session is not good: "never_started", or any of "startup", "stall", "delay".
+  /// Returns why the session is not good: "refused", and "never_started" or any of "startup",
+  /// "stall" and "delay".
   std::vector<std::string_view> list_defects() const;
   bool is_good() const { return list_defects().empty(); }
 };

@@ -58,7 +58,7 @@ std::vector<double> collect_live_delays(const SessionList& sessions) {
 
 boost::json::value count_defects(const SessionList& sessions) {
   std::map<std::string_view, std::size_t> counts{
-      {"never_started", 0}, {"startup", 0}, {"stall", 0}, {"delay", 0}};
+      {"refused", 0}, {"never_started", 0}, {"startup", 0}, {"stall", 0}, {"delay", 0}};
   for (const Session* session : sessions) {
     for (const std::string_view defect : session->list_defects()) ++counts[defect];
   }

@@ -20,6 +20,7 @@ class SessionBuilder {
       add_playback(event, *played);
     } else if (const auto* failed = std::get_if<SessionFailed>(&event.data)) {
       session_.last_error = failed->error;
+      session_.was_refused |= failed->error == to_string(ErrorCode::congestion);
     } else if (const auto* ended = std::get_if<SessionEnded>(&event.data)) {
       end_no_later_than(ended->scheduled_at);
     }

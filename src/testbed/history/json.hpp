@@ -47,7 +47,8 @@ void write_json(const Value& value, boost::json::value& output) {
   }
 }
 
-/// Throws std::exception for a missing member or a value of the wrong type.
+/// Throws std::exception for a value of the wrong type or a missing member, except that a missing
+/// flag keeps its default.
 template <typename Value>
 void read_json(const boost::json::value& input, Value& value) {
   if constexpr (std::is_same_v<Value, Duration>) {
@@ -62,6 +63,7 @@ void read_json(const boost::json::value& input, Value& value) {
   } else if constexpr (detail::Record<Value>) {
     detail::visit_members<Value>([&](auto member) {
       const boost::json::value* field = input.as_object().if_contains(member.name);
+      if (field == nullptr && std::is_same_v<decltype(value.*member.pointer), bool&>) return;
       if (field == nullptr) throw std::runtime_error(std::string("missing key ") + member.name);
       read_json(*field, value.*member.pointer);
     });

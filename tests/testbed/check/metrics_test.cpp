@@ -149,6 +149,15 @@ TEST_F(Metrics, SumsTheAirtimeAccountsOfTheSiteAndAroundTheBusiestPole) {
   EXPECT_DOUBLE_EQ(get_metric("/airtime_account/access/busiest_share/all/collided"), 0.3);
 }
 
+TEST_F(Metrics, RefusedSessionIsNotGoodEvenIfItsRetryStartsInTime) {
+  add_session({10s, 15s});
+  play_segments(11s, {kLive, 4}, "11");
+  EXPECT_EQ(get_metric("/good_session_ratio"), 1);
+  add_event(10100ms, kPhone, SessionFailed{"congestion"});
+  EXPECT_EQ(get_metric("/good_session_ratio"), 0);
+  EXPECT_EQ(get_metric("/bad_session_counts/refused"), 1);
+}
+
 TEST_F(Metrics, ReportsTheShareThatJammersAchieved) {
   add_fault(FaultAction::jam, {500ms, 2s}, 1, 0.8);
   add_event(1s, 1, JamSample{0, 0, 500ms, 400ms});

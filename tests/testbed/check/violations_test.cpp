@@ -138,7 +138,7 @@ TEST_F(Limits, DetectsPendingEntriesOrBytesAboveTheCap) {
 /// The viewer stalls on segment 7.
 class BasePriority : public HistoryFixture {
  protected:
-  static constexpr NodeIndex kReceiver = 2;
+  static constexpr NodeIndex kReceiver = 1;
 
   BasePriority() {
     add_session({10s, 17s});
@@ -163,6 +163,11 @@ TEST_F(BasePriority, DetectsAMissedBaseLayerBesideEnhancementTraffic) {
 TEST_F(BasePriority, NeedsEnhancementTrafficThroughoutFourSeconds) {
   add_drop(7, 1, 100ms);
   EXPECT_THAT(list_broken_promises(), IsEmpty());
+}
+
+TEST_F(BasePriority, DetectsTrafficThatOnlyTheReceiverSenses) {
+  add_drop(7, 2, 500ms);
+  EXPECT_THAT(list_broken_promises(), ElementsAre(Promise::base_priority));
 }
 
 TEST_F(BasePriority, IgnoresTrafficBeyondInterferenceRange) {

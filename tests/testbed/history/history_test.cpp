@@ -41,6 +41,20 @@ TEST_F(HistoryFiles, MergesEventFilesInTimeOrder) {
   EXPECT_EQ(encode_json(history.plan.groups), encode_json(plan.groups));
 }
 
+TEST_F(HistoryFiles, ReadsAFormat1PlanAsTheLabProfile) {
+  plan.groups.back().is_browser = true;
+  boost::json::value document = to_json_value(plan);
+  document.as_object()["format"] = 1;
+  document.at("settings").as_object().erase("profile");
+  document.at_pointer("/settings/access").as_object().erase("retune");
+  write_text_file(directory / "plan.json", boost::json::serialize(document));
+  const SitePlan loaded = load_plan(output_directory);
+  EXPECT_EQ(loaded.settings.profile, Profile::lab);
+  EXPECT_EQ(loaded.settings.access.retune, 200ms);
+  EXPECT_TRUE(loaded.nodes.back().is_browser);
+  EXPECT_FALSE(loaded.nodes.front().is_browser);
+}
+
 TEST_F(HistoryFiles, RefusesAnUnfinishedRunInAReusedDirectory) {
   write_outcome(output_directory, {"simulate"});
   create_history(output_directory, plan);

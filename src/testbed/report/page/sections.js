@@ -46,8 +46,8 @@ function showHeader() {
     const counts = summary.bad_session_counts;
     problems.unshift(
       `Fewer than ${formatPercent(TARGET_GOOD_RATIO)} of the sessions were good: ` +
-        `${counts.never_started} never started, ${counts.startup} started late, ` +
-        `${counts.stall} froze and ${counts.delay} fell behind live.`,
+        `${counts.refused} were refused, ${counts.never_started} never started, ` +
+        `${counts.startup} started late, ${counts.stall} froze and ${counts.delay} fell behind live.`,
     );
   }
   if (!summary.valid) {
