@@ -1,5 +1,7 @@
 #include "record_options.hpp"
 
+#include <thread>
+
 #include "runtime/system_random.hpp"
 
 namespace ridgecast::cli {
@@ -12,7 +14,10 @@ void RecordOptions::add_record_options(CLI::App& command, const std::string& key
 RecordSession::RecordSession(const RecordOptions& record_options)
     : options(record_options),
       signer(load_identity(options.key_path)),
-      client(options.socket_path) {}
+      client(options.socket_path) {
+  // A record depends on what the node knows. Catching up ends even with no neighbour.
+  while (client.get_status().at("is_ready") == false) std::this_thread::sleep_for(100ms);
+}
 
 void RecordSession::publish_record(const Result<Buffer>& record) {
   client.publish_record(get_or_throw(record), signer.certificate->packet);

@@ -1,3 +1,5 @@
+#include <regex>
+
 #include "content/naming.hpp"
 #include "media_options.hpp"
 #include "record_options.hpp"
@@ -30,14 +32,15 @@ struct RevocationPlan {
 
 Duration parse_cutoff(const std::string& text) {
   const Duration now = read_unix_time();
-  const auto replace_suffix = [&](const char* replacement) {
-    return text.substr(0, text.rfind(' ')) + replacement;
-  };
   if (text == "now") return now;
-  if (text.ends_with(" ago")) return now - parse_duration("--keep-before", replace_suffix(""));
+  if (text.ends_with(" ago"))
+    return now - parse_duration("--keep-before", text.substr(0, text.rfind(' ')));
+  // av_parse_time() requires the seconds, and Z for UTC.
+  const std::string normalized =
+      std::regex_replace(std::regex_replace(text, std::regex(" UTC$"), "Z"),
+                         std::regex(R"(^([^:]*:\d\d)(?!:))"), "$1:00");
   std::int64_t microseconds = 0;
-  if (av_parse_time(&microseconds, (text.ends_with(" UTC") ? replace_suffix("Z") : text).c_str(),
-                    0) < 0) {
+  if (av_parse_time(&microseconds, normalized.c_str(), 0) < 0) {
     throw_invalid_input(
         "--keep-before '{}' is not a time such as '2027-06-19 21:30:00' (local), "
         "'2027-06-19 20:30:00 UTC', '90m ago' or 'now'",

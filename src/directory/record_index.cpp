@@ -121,15 +121,31 @@ void RecordIndex::evict_streams(const std::function<bool(const StreamEntry&)>& s
   erase_unused_names();
 }
 
-void RecordIndex::evict_ended_records() {
+void RecordIndex::evict_ended_records(std::size_t max_bytes) {
   erase_withdrawals(
       [&](const WithdrawalEntry& withdrawal) { return is_void(withdrawal.provenance); });
-  evict_streams([&](const StreamEntry& entry) {
+  std::vector<const StreamEntry*> candidates;
+  for (const auto& [id, entry] : streams_) {
+    if (entry.status.is_servable() || !list_descendants(id).empty()) continue;
     // Without its head, a name would resolve to a version that was replaced.
-    const bool replaces_others =
-        count_versions(*entry.name) > 1 && find_head(*entry.name) == &entry;
-    return !entry.status.is_servable() && !replaces_others;
+    if (count_versions(*entry.name) == 1 || find_head(*entry.name) != &entry)
+      candidates.push_back(&entry);
+  }
+  // Of the streams that can return, the newest go first: a thief's flood is newer than the
+  // recording.
+  std::ranges::stable_sort(candidates, {}, [&](const StreamEntry* entry) {
+    const VersionState state = entry->status.state;
+    return std::pair(state == VersionState::untrusted || state == VersionState::withdrawn,
+                     ages_.get_age(entry->revisions.front().provenance.fingerprint));
   });
+  std::set<StreamId> victims;
+  std::size_t remaining_bytes = used_bytes_;
+  for (const StreamEntry* entry : candidates) {
+    if (remaining_bytes <= max_bytes) break;
+    victims.insert(entry->id);
+    remaining_bytes -= entry->revisions.size() * get_entry_bytes(*entry->name, 0);
+  }
+  evict_streams([&](const StreamEntry& entry) { return victims.contains(entry.id); });
 }
 
 void RecordIndex::evict_withdrawals() {

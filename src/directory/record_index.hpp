@@ -31,8 +31,8 @@ class RecordIndex {
   void on_ages_raised();
   /// Forgets the streams that `should_evict` selects.
   void evict_streams(const std::function<bool(const StreamEntry&)>& should_evict);
-  /// Forgets the streams and withdrawals that have no effect on the catalogue.
-  void evict_ended_records();
+  /// Forgets records that have no effect on the catalogue, until at most `max_bytes` are in use.
+  void evict_ended_records(std::size_t max_bytes);
   /// Forgets all withdrawals and restorations.
   void evict_withdrawals();
   /// Stops replicating a record, without undoing its effects. It may be inserted again.

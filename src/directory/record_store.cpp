@@ -168,7 +168,7 @@ Result<CertificatePtr> RecordStore::find_signer(const DecodedRecord& decoded,
 }
 
 void RecordStore::evict_records() {
-  if (is_replica_) return index_.evict_ended_records();
+  if (is_replica_) return index_.evict_ended_records(kMaxIndexBytes / 2);
   erase_unused_streams(verified_streams_);
   index_.evict_streams([&](const auto& entry) { return !verified_streams_.contains(entry.id); });
   index_.evict_withdrawals();

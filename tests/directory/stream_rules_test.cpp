@@ -160,6 +160,23 @@ TEST_F(StreamRulesTest, RevocationKeepsWhatArrivedBeforeTheCutoffDespiteBackdati
   EXPECT_EQ(host.store->get_index().get_highest_version(parse_name("/site/live/goal")), 2);
 }
 
+TEST_F(StreamRulesTest, FullIndexEvictsTheNewestVersionsOfARevokedKeyFirst) {
+  RecordAges ages(host.environment, /*is_persistent=*/false);
+  RecordIndex index(host.scheduler, *host.trust, ages,
+                    {[](const auto&, const auto&) {}, [](auto) {}});
+  for (std::uint64_t version = 1; version <= 10; ++version) {
+    ages.raise_age(version, {});
+    index.insert_record({describe_version(kName, version)},
+                        {version, publisher.get_id(), SiteTime::max()});
+    run_for(1s);
+  }
+  index.insert_record({Revocation{publisher.get_id()}}, {});
+  index.refresh_streams();
+  index.evict_ended_records(index.get_used_bytes() / 2);
+  EXPECT_EQ(index.count_versions(parse_name(kName)), 5);
+  EXPECT_EQ(index.get_highest_version(parse_name(kName)), 5);
+}
+
 TEST_F(StreamRulesTest, TwoWallClocksTogetherAccountForTheTimeThatTheSiteWasOff) {
   const SiteTime now = start_time + 24h;
   RecordHistory record{.age = 1h, .wall_clock_age = 10h, .published_at = now - 10h};
