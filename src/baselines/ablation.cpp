@@ -51,13 +51,9 @@ Result<Strategy> create_ablated_strategy(std::string_view mechanism_names) {
   bool use_ranking = true;
   bool use_damping = true;
   const std::map<std::string, bool*> flags{{"admission", &options.use_admission},
-                                           {"batching", &options.use_batching},
                                            {"broadcast", &options.use_broadcast},
                                            {"damping", &use_damping},
                                            {"overhearing", &options.use_overhearing},
-                                           {"pacing", &options.use_transfer_pacing},
-                                           {"priorities", &options.use_priorities},
-                                           {"probing", &options.use_probing},
                                            {"ranking", &use_ranking},
                                            {"suppression", &options.use_suppression}};
   std::vector<std::string> names;

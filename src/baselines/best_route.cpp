@@ -9,9 +9,9 @@ std::optional<BestRoute::Route> BestRoute::select_route(const Stream& stream, Se
   const auto to_route = [&](std::optional<Neighbor> next_hop) {
     return next_hop ? std::optional(Route{*next_hop, holder}) : std::nullopt;
   };
-  if (!context_.config.identity) return to_route(router.find_pole());
+  if (!context_.config.local_id) return to_route(router.find_pole());
   if (!holder) {
-    if (context_.config.identity->get_id() == stream.origin) {
+    if (context_.config.local_id == stream.origin) {
       if (!stream.segment_count && context_.archive.find_last_segment(stream.id) < segment)
         return std::nullopt;
     } else if (const auto next_hop = router.select_next_hop(stream.origin, stream.id, {})) {

@@ -11,6 +11,8 @@ constexpr Duration kStartupFetchInterval = 900ms;
 /// the excess, and no longer than kMaxStartupWait in all.
 constexpr unsigned kStartupWaitFactor = 3;
 constexpr Duration kMaxStartupWait = 3100ms;
+/// With a segment's own duration, the delay from the camera is at most 8 s.
+constexpr Duration kMaxPlaybackLag = 6s;
 constexpr Duration kRetryInterval = 100ms;
 constexpr Duration kMaxRetryInterval = 1s;
 
@@ -60,7 +62,17 @@ std::optional<Segment> PlayoutBuffer::take_segment() {
   return segment;
 }
 
+void PlayoutBuffer::limit_live_lag() {
+  // While fetches are outstanding, the path may have no room to catch up.
+  if (!has_started_ || !slots_.empty() || !stream_->is_running_feed()) return;
+  const auto published_at =
+      context_.transport.estimate_publication_time({stream_->id, next_number_});
+  const Duration excess = next_due_at_ - published_at.value_or(next_due_at_) - kMaxPlaybackLag;
+  if (excess > 0s) next_number_ += 1 + excess / kSegmentDuration;
+}
+
 TimePoint PlayoutBuffer::start_fetches() {
+  limit_live_lag();
   const TimePoint now = context_.environment.now();
   TimePoint next_call_at = get_start_time() > now ? get_start_time() : TimePoint::max();
   unsigned fetch_count = 0;
@@ -143,6 +155,7 @@ void PlayoutBuffer::start_fetch(Slot& slot, SegmentNumber number, Duration time_
           slot.arrived_at = now;
           last_arrival_at_ = now;
         } else if (result.error().code != ErrorCode::timeout) {
+          is_refused_ = !has_started_ && result.error().code == ErrorCode::congestion;
           slot.retry_at = now + std::min(++slot.failure_count * kRetryInterval, kMaxRetryInterval);
         }
         on_change_();

@@ -23,6 +23,8 @@ class PlayoutBuffer {
   void set_stream(StreamPtr stream) { stream_ = std::move(stream); }
   SegmentNumber get_next_number() const { return next_number_; }
   bool is_finished() const { return !stream_->can_have_segment(next_number_); }
+  /// Returns true if the network has no capacity for the first segment.
+  bool is_refused() const { return is_refused_ && !has_started_; }
   bool is_stalled() const { return context_.environment.now() > next_due_at_; }
   /// Returns when the base layer of a new segment last arrived.
   TimePoint get_last_arrival_time() const;
@@ -41,6 +43,8 @@ class PlayoutBuffer {
     unsigned failure_count = 0;
   };
 
+  /// Skips the live segments by which a stall has left the playout clock too far behind.
+  void limit_live_lag();
   /// Returns the time before which the first segment is held back.
   TimePoint get_start_time() const;
   TimePoint get_request_time(SegmentNumber number, TimePoint due_at) const;
@@ -53,6 +57,7 @@ class PlayoutBuffer {
   std::function<void()> on_change_;
   SegmentNumber next_number_;
   bool has_started_ = false;
+  bool is_refused_ = false;
   TimePoint created_at_;
   TimePoint next_due_at_;
   TimePoint latest_start_at_;

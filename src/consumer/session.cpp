@@ -64,6 +64,9 @@ void Session::advance_playout() {
   }
   if (playout_->is_finished()) {
     result_.emplace();
+  } else if (playout_->is_refused() && first_undelivered_number_ == 0) {
+    result_ =
+        make_error(ErrorCode::congestion, "no capacity for a new viewer of " + name_.to_uri());
   } else {
     timer_.start_no_later_than(playout_->start_fetches());
   }

@@ -56,6 +56,12 @@ class SegmentTransport {
   virtual void insert_segment(const StreamPtr& stream, const Segment& segment) = 0;
   /// Returns how many layers of `stream` the network admits for playback at this node.
   virtual unsigned get_layer_ceiling(const Stream& stream) const = 0;
+  /// Counts one segment request by the browser `viewer` as a demand on the access radio, and
+  /// returns how many of the `max_layer_count` layers that it accepts it may get.
+  virtual unsigned admit_viewer(std::uint64_t /*viewer*/, const StreamPtr& /*stream*/,
+                                unsigned max_layer_count) {
+    return max_layer_count;
+  }
   /// Returns when a live segment was or will be published, if the transport can tell.
   virtual std::optional<TimePoint> estimate_publication_time(SegmentKey /*key*/) const {
     return std::nullopt;

@@ -1,1 +1,1 @@
-ridgecast_add_module(forwarder ridgecast_cache ridgecast_link)
+ridgecast_add_module(forwarder ridgecast_cache ridgecast_directory ridgecast_link ridgecast_routing)

@@ -1,3 +1,4 @@
+#include "forwarder/segment_rate.hpp"
 #include "forwarder/upstream_selector.hpp"
 
 namespace ridgecast {
@@ -7,7 +8,7 @@ namespace {
 constexpr Duration kRouteTimeout = 800ms;
 constexpr Duration kHolderLifetime = 10s;
 
-bool is_for_viewers(const PendingEntry& entry, const DemandTerms& terms) {
+bool is_for_viewers(const PendingEntry& entry, const RequestTerms& terms) {
   return terms.playback_layer_count > 0 || entry.segment_number == kAnySegment;
 }
 
@@ -18,7 +19,7 @@ void pin_target(PendingEntry& entry, NodeId target, unsigned layer_count = kMaxL
   upstream.target = target;
   upstream.target_layer_count = layer_count;
   upstream.is_target_found = true;
-  upstream.next_poll_at = {};
+  upstream.retry_at = {};
   entry.table.schedule_service(entry);
 }
 
@@ -30,9 +31,11 @@ void pin_holder(PendingEntry& entry, const HolderQuery& query, const FoundHolder
 
 class BackboneSelector final : public UpstreamSelector {
  public:
-  explicit BackboneSelector(ForwarderContext& context) : context_(context) {}
+  BackboneSelector(Environment& environment, Router& router, SegmentArchive& archive,
+                   NodeId local_id)
+      : environment_(environment), router_(router), archive_(archive), local_id_(local_id) {}
 
-  Choice select_upstream(PendingEntry& entry, const DemandTerms& terms) override {
+  Choice select_upstream(PendingEntry& entry, const RequestTerms& terms) override {
     if (blocks_better_target(entry, terms)) return tl::unexpected(ErrorCode::no_route);
     UpstreamRequest& upstream = entry.upstream;
     const bool is_target_given = terms.target != NodeId{};
@@ -42,7 +45,7 @@ class BackboneSelector final : public UpstreamSelector {
       pin_target(entry, upstream.target);
     }
     if (upstream.target != upstream.failed_target && !is_target_exhausted(entry)) {
-      if (context_.is_local_node(upstream.target)) {
+      if (upstream.target == local_id_) {
         if (can_serve_locally(entry, terms)) return std::nullopt;
       } else if (const auto next_hop = select_next_hop(entry, terms)) {
         if (!upstream.is_target_found) upstream.holder_search.reset();
@@ -54,8 +57,8 @@ class BackboneSelector final : public UpstreamSelector {
     // The node where a request entered the backbone searches, so that each hop after it routes
     // towards one target and no request can loop.
     if (is_target_given || upstream.has_search_failed) {
-      return tl::unexpected(context_.is_local_node(upstream.target) ? ErrorCode::not_found
-                                                                    : ErrorCode::no_route);
+      return tl::unexpected(upstream.target == local_id_ ? ErrorCode::not_found
+                                                         : ErrorCode::no_route);
     }
     if (!upstream.holder_search || upstream.target != upstream.failed_target)
       start_holder_search(entry);
@@ -63,7 +66,11 @@ class BackboneSelector final : public UpstreamSelector {
   }
 
   void avoid_neighbor(Neighbor neighbor, Duration duration) override {
-    avoided_.push_back({neighbor, context_.now() + duration});
+    avoided_.push_back({neighbor, environment_.now() + duration});
+  }
+
+  void report_liveness(Neighbor neighbor, bool has_replied) override {
+    has_replied ? router_.report_reply(neighbor) : router_.report_silence(neighbor);
   }
 
  private:
@@ -77,23 +84,22 @@ class BackboneSelector final : public UpstreamSelector {
     const StreamState& state = entry.state;
     // Only its origin has the next segments of a running feed, so that is always tried first.
     const bool may_use_holder = !state.stream->is_running_feed() || entry.upstream.failed_target;
-    const bool has_holder = context_.now() < state.holder_expiry;
+    const bool has_holder = environment_.now() < state.holder_expiry;
     return may_use_holder && has_holder ? state.holder : state.stream->origin;
   }
 
   /// Returns true if this node, the target, will publish the segment or holds enough of it.
-  bool can_serve_locally(PendingEntry& entry, const DemandTerms& terms) const {
+  bool can_serve_locally(PendingEntry& entry, const RequestTerms& terms) const {
     const StreamState& state = entry.state;
     if (entry.segment == nullptr) {
-      return state.stream->is_running_feed() && context_.is_local_node(state.stream->origin) &&
-             context_.archive.find_last_segment(state.stream->id) < entry.segment_number;
+      return state.stream->is_running_feed() && state.stream->origin == local_id_ &&
+             archive_.find_last_segment(state.stream->id) < entry.segment_number;
     }
     entry.upstream.ceiling = std::max(1U, entry.segment->get_complete_layer_count());
-    entry.notify_demands();
     return entry.is_satisfied(terms);
   }
 
-  std::optional<Neighbor> select_next_hop(const PendingEntry& entry, const DemandTerms& terms) {
+  std::optional<Neighbor> select_next_hop(const PendingEntry& entry, const RequestTerms& terms) {
     const Stream& stream = *entry.state.stream;
     const NodeId target = entry.upstream.target;
     std::optional<StreamId> tree;
@@ -101,47 +107,50 @@ class BackboneSelector final : public UpstreamSelector {
 
     std::vector<Neighbor> excluded;
     for (const auto& [neighbor, expiry] : avoided_) {
-      if (context_.now() < expiry) excluded.push_back(neighbor);
+      if (environment_.now() < expiry) excluded.push_back(neighbor);
     }
-    auto next_hop = context_.router.select_next_hop(target, tree, excluded);
-    if (!next_hop && !excluded.empty())
-      next_hop = context_.router.select_next_hop(target, tree, {});
+    auto next_hop = router_.select_next_hop(target, tree, excluded);
+    if (!next_hop && !excluded.empty()) next_hop = router_.select_next_hop(target, tree, {});
     const bool has_own_viewer = std::ranges::any_of(
-        entry.demands, [](const Demand& demand) { return demand.terms.target == NodeId{}; });
-    if (tree)
-      context_.router.set_stream_viewer_count(stream.id, stream.origin,
-                                              entry.state.bids.sum_bids(context_.now())[0]);
-    if (tree && has_own_viewer) context_.router.mark_stream_watched(stream.id, stream.origin);
+        entry.waiters, [](const Waiter& waiter) { return waiter.terms.target == NodeId{}; });
+    if (tree) router_.set_stream_viewer_count(stream.id, stream.origin, entry.state.bids[0]);
+    if (tree && has_own_viewer) router_.mark_stream_watched(stream.id, stream.origin);
+    // Each hop passes on a whole base layer, so the route shows a slow path before it is used.
+    if (stream.is_running_feed()) {
+      const double frame_seconds = to_seconds(router_.estimate_path_airtime(stream.origin));
+      entry.state.record_request(
+          entry.segment_number, compute_base_burst_time(stream, frame_seconds), environment_.now());
+    }
     // Moving a request that a neighbour has accepted would fetch its segment along two paths.
     const std::optional<Neighbor>& current = entry.upstream.neighbor;
     const bool can_stay = current && current != next_hop &&
                           std::ranges::count(excluded, *current) == 0 &&
-                          context_.router.is_successor(target, *current);
+                          router_.is_successor(target, *current);
     return can_stay ? current : next_hop;
   }
 
   /// Returns true if a transfer's first target lies behind a lossy link, where a custodian may not.
-  bool needs_better_target(const PendingEntry& entry, const DemandTerms& terms) const {
+  bool needs_better_target(const PendingEntry& entry, const RequestTerms& terms) const {
     const UpstreamRequest& upstream = entry.upstream;
     return terms.target == NodeId{} && !is_for_viewers(entry, terms) && !upstream.is_target_found &&
-           !upstream.failed_target && context_.router.is_route_lossy(upstream.target);
+           !upstream.failed_target && router_.is_route_lossy(upstream.target);
   }
 
   /// Returns true if a transfer from a custodian behind a lossy link would hold up a merged one
   /// that has no need of that link.
-  bool blocks_better_target(const PendingEntry& entry, const DemandTerms& terms) const {
+  bool blocks_better_target(const PendingEntry& entry, const RequestTerms& terms) const {
     return terms.target != entry.state.stream->origin && !is_for_viewers(entry, terms) &&
-           context_.router.is_route_lossy(terms.target) &&
-           std::ranges::any_of(entry.demands, [&](const Demand& demand) {
-             return !entry.is_satisfied(demand.terms) &&
-                    !context_.router.is_route_lossy(demand.terms.target);
+           router_.is_route_lossy(terms.target) &&
+           std::ranges::any_of(entry.waiters, [&](const Waiter& waiter) {
+             return !entry.is_satisfied(waiter.terms) &&
+                    !router_.is_route_lossy(waiter.terms.target);
            });
   }
 
-  bool should_wait_for_route(const PendingEntry& entry, const DemandTerms& terms) const {
+  bool should_wait_for_route(const PendingEntry& entry, const RequestTerms& terms) const {
     const bool had_route = terms.target != NodeId{} || entry.state.stream->is_running_feed();
     return had_route && (entry.upstream.neighbor ||
-                         context_.now() - entry.upstream.waiting_since < kRouteTimeout);
+                         environment_.now() - entry.upstream.waiting_since < kRouteTimeout);
   }
 
   void start_holder_search(PendingEntry& entry) {
@@ -152,15 +161,18 @@ class BackboneSelector final : public UpstreamSelector {
       entry.upstream.has_search_failed = !holder;
       if (holder && !holder->is_degraded) {
         entry.state.holder = holder->id;
-        entry.state.holder_expiry = context_.now() + kHolderLifetime;
+        entry.state.holder_expiry = environment_.now() + kHolderLifetime;
       }
       entry.upstream.holder_search.reset();
     };
-    entry.upstream.holder_search = context_.router.find_holder(
-        query, on_done, std::bind_front(pin_holder, std::ref(entry), query));
+    entry.upstream.holder_search =
+        router_.find_holder(query, on_done, std::bind_front(pin_holder, std::ref(entry), query));
   }
 
-  ForwarderContext& context_;
+  Environment& environment_;
+  Router& router_;
+  SegmentArchive& archive_;
+  NodeId local_id_;
   boost::circular_buffer<AvoidedNeighbor> avoided_{16};
 };
 
@@ -171,8 +183,10 @@ bool is_target_exhausted(const PendingEntry& entry) {
          entry.get_complete_layer_count() >= entry.upstream.target_layer_count;
 }
 
-std::unique_ptr<UpstreamSelector> create_backbone_selector(ForwarderContext& context) {
-  return std::make_unique<BackboneSelector>(context);
+std::unique_ptr<UpstreamSelector> create_backbone_selector(Environment& environment, Router& router,
+                                                           SegmentArchive& archive,
+                                                           NodeId local_id) {
+  return std::make_unique<BackboneSelector>(environment, router, archive, local_id);
 }
 
 }  // namespace ridgecast

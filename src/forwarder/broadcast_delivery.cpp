@@ -1,6 +1,6 @@
 #include "forwarder/broadcast_delivery.hpp"
 
-#include "forwarder/broadcast_sender.hpp"
+#include "forwarder/broadcast_queue.hpp"
 #include "link/erasure_code.hpp"
 
 namespace ridgecast {
@@ -11,21 +11,21 @@ constexpr Duration kLingerTime = 2s;
 /// Time that a receiver needs before its deadline to ask for what it lost.
 constexpr Duration kRepairAllowance = 800ms;
 /// The code does not protect the manifest, and a phone without it needs two round trips.
-constexpr unsigned kManifestCopyCount = 10;
+constexpr unsigned kManifestCopyCount = 8;
 constexpr unsigned kEncodingBatchSize = 6;
 
 }  // namespace
 
-void BroadcastDelivery::on_entry_updated() { sender_.on_delivery_updated(*this); }
+void BroadcastDelivery::on_entry_updated() { queue_.on_delivery_updated(*this); }
 
-void BroadcastDelivery::on_demand_failed(ErrorCode reason) {
-  sender_.on_delivery_failed(*this, reason);
+void BroadcastDelivery::on_request_failed(ErrorCode reason) {
+  queue_.on_delivery_failed(*this, reason);
 }
 
 void BroadcastDelivery::merge_terms(std::span<UnicastDelivery* const> deliveries, TimePoint now) {
   if (is_finished() || deadline < now) deadline = TimePoint::max();
   for (const UnicastDelivery* delivery : deliveries) {
-    const DemandTerms& merged = delivery->terms;
+    const RequestTerms& merged = delivery->terms;
     terms.expiry =
         std::max(terms.expiry, std::min(merged.expiry + kLingerTime, now + kMaxRequestLifetime));
     terms.viewer_count = std::max(terms.viewer_count, merged.viewer_count);
@@ -35,7 +35,8 @@ void BroadcastDelivery::merge_terms(std::span<UnicastDelivery* const> deliveries
     terms.is_urgent |= merged.is_urgent;
     deadline = std::min(deadline, merged.expiry);
     admitted_layer_count = std::max(admitted_layer_count, delivery->admitted_layer_count);
-    if (delivery->is_catch_up) repeat_layer_count = delivery->admitted_layer_count;
+    if (delivery->flow_kind == FlowKind::latecomers)
+      repeat_layer_count = delivery->admitted_layer_count;
     if (delivery->is_for_phone && delivery->needs_manifest()) manifest_count_ = kManifestCopyCount;
   }
 }
@@ -46,6 +47,8 @@ void BroadcastDelivery::plan_symbols(unsigned block, unsigned count) {
   count = std::min(count, kSymbolCount - 1);
   if (count <= blocks_[block].planned_count) return;
   LayerState& layer = layers_[manifest.blocks[block].layer];
+  if (!layer.due_at && layer.next_block == 0)
+    layer.first_copy_count += count - blocks_[block].planned_count;
   layer.planned_count += count - std::exchange(blocks_[block].planned_count, count);
   layer.has_new_symbols = true;
 }
@@ -66,11 +69,12 @@ std::optional<TimePoint> BroadcastDelivery::get_due_time(unsigned layer, TimePoi
     // A top-up of a few symbols takes a proportionally shorter time.
     const double full_count =
         kMaxBlockPackets * get_entry().segment->get_manifest()->layers[layer].block_count;
-    const Duration max_span = from_seconds(to_seconds(sender_.get_layer_span()) *
-                                           std::min(1.0, state.planned_count / full_count));
-    const Duration spare_time =
-        layer == 0 && terms.is_urgent ? Duration{} : deadline - kRepairAllowance - now;
-    state.finish_at = now + std::clamp(spare_time, max_span / 2, max_span);
+    const Duration max_span =
+        from_seconds(to_seconds(max_span_) * std::min(1.0, state.planned_count / full_count));
+    Duration span = std::min(deadline - kRepairAllowance - now, max_span);
+    // A base layer leaves time for more than one repair.
+    if (layer == 0) span = terms.is_urgent ? 0s : span / 2;
+    state.finish_at = now + std::max(span, max_span / 8);
     state.due_at = std::min(state.due_at.value_or(now), now);
   }
   return state.due_at;
@@ -79,7 +83,7 @@ std::optional<TimePoint> BroadcastDelivery::get_due_time(unsigned layer, TimePoi
 Frame BroadcastDelivery::build_next_frame(unsigned layer, TimePoint now) {
   if (manifest_count_ > 0 && now >= next_manifest_at_) {
     --manifest_count_;
-    next_manifest_at_ = now + sender_.get_layer_span() / (kManifestCopyCount + 1);
+    next_manifest_at_ = now + max_span_ / (2 * kManifestCopyCount);
     return build_manifest_reply(get_entry(), now);
   }
   const CachedSegment& segment = *get_entry().segment;

@@ -4,17 +4,19 @@
 
 namespace ridgecast {
 
-class BroadcastSender;
+class BroadcastQueue;
 
-/// The merged demand of any number of phones for a segment, and the symbols still to broadcast.
+/// The merged requests of any number of phones for a segment, and the symbols still to broadcast.
 /// Each layer's blocks are interleaved and paced over a time span much longer than a fade, so that
 /// every receiver loses about the same share of every block.
-class BroadcastDelivery final : public Demand {
+class BroadcastDelivery final : public Waiter {
  public:
-  explicit BroadcastDelivery(BroadcastSender& sender) : sender_(sender) {}
+  /// `max_span` is the longest time over which the symbols of one layer are spread.
+  BroadcastDelivery(BroadcastQueue& queue, Duration max_span)
+      : queue_(queue), max_span_(max_span) {}
 
   void on_entry_updated() override;
-  void on_demand_failed(ErrorCode reason) override;
+  void on_request_failed(ErrorCode reason) override;
 
   unsigned get_ceiling() const {
     return std::min<unsigned>(admitted_layer_count, get_entry().get_ceiling());
@@ -37,23 +39,25 @@ class BroadcastDelivery final : public Demand {
   std::optional<TimePoint> get_due_time(unsigned layer, TimePoint now);
   Frame build_next_frame(unsigned layer, TimePoint now);
   bool is_finished() const;
-  bool is_under_way(TimePoint now) const { return !needs_plan && !is_finished() && now < deadline; }
+  /// Returns true once the first copy of `layer` has been sent.
+  bool is_repeating(unsigned layer) const { return layers_[layer].first_copy_count < 0; }
 
-  FlowKey flow;
+  /// The first copy is part of its flow's Demand.
+  bool is_allocated = false;
   /// The earliest time by which a phone needs the symbols now planned.
   TimePoint deadline = TimePoint::max();
   /// True until the manifest arrives and the first full copy can be planned.
   bool needs_plan = false;
-  /// Only phones need announcements; a pole gets its own statuses.
+  /// Only phones need notices; a pole gets its own statuses.
   bool has_phones = false;
   /// How many phones lacked the average block after its broadcast.
   double shortfall = 0;
   std::uint8_t admitted_layer_count = 1;
   /// The ceiling for phones that asked after the first broadcast began.
   std::optional<std::uint8_t> repeat_layer_count;
-  std::uint8_t announced_ceiling = 0;
-  /// How many more times the announcement is broadcast.
-  std::uint8_t announcement_count = 0;
+  std::uint8_t notified_ceiling = 0;
+  /// How many more times the notice is broadcast.
+  std::uint8_t notice_count = 0;
 
  private:
   struct BlockState {
@@ -66,13 +70,16 @@ class BroadcastDelivery final : public Demand {
     std::optional<TimePoint> due_at;
     TimePoint finish_at;
     unsigned planned_count = 0;
+    /// How many symbols of the first copy are left.
+    int first_copy_count = 0;
     unsigned next_block = 0;
     bool has_new_symbols = false;
   };
 
   Frame build_next_symbol(unsigned block);
 
-  BroadcastSender& sender_;
+  BroadcastQueue& queue_;
+  Duration max_span_;
   std::vector<BlockState> blocks_;
   std::array<LayerState, kMaxLayerCount> layers_;
   unsigned manifest_count_ = 0;

@@ -5,29 +5,23 @@
 namespace ridgecast {
 namespace {
 
-/// One suppressed request in this many is sent all the same.
-constexpr std::uint16_t kCensusInterval = 16;
+/// At most this many viewers of a cell send a request for each segment although it is broadcast.
+constexpr double kSampledViewerCount = 80;
 /// An enhancement layer that lacks more than one packet in this many is not repaired.
 constexpr int kRepairableLossDivisor = 3;
 
 }  // namespace
 
-void record_announcement(ForwarderContext& context, Neighbor sender, const BlockStatus& status) {
-  if (!status.is_broadcast || status.is_repeat || status.refusal) return;
-  StreamState* state = context.streams.find_state(status.key.stream);
-  if (state == nullptr || !context.is_phone() || !context.options.use_suppression ||
-      context.router.get_neighbor_role(sender) != KeyRole::pole) {
-    return;
-  }
-  state->record_ceiling(status.key.segment, status.ceiling, context.now());
-  if (StreamState::Announcement* known = state->find_announcement(status.key.segment)) {
+void record_notice(StreamState& state, const BlockStatus& status, TimePoint now) {
+  state.record_ceiling(status.key.segment, status.ceiling, now);
+  if (StreamState::BroadcastNotice* known = state.find_notice(status.key.segment)) {
     known->ceiling = status.ceiling;
   } else {
-    state->announcements.push_back({status.key.segment, status.ceiling});
+    state.notices.push_back({status.key.segment, status.ceiling});
   }
 }
 
-bool is_unrelated_announcement(const PendingEntry& entry, const BlockStatus& status) {
+bool is_unrelated_notice(const PendingEntry& entry, const BlockStatus& status) {
   const UpstreamRequest& upstream = entry.upstream;
   if (!status.is_broadcast) return false;
   if (upstream.corrupt_count > 0) return true;
@@ -37,16 +31,20 @@ bool is_unrelated_announcement(const PendingEntry& entry, const BlockStatus& sta
          (upstream.is_broadcast && lacks_base && status.ceiling == upstream.ceiling);
 }
 
-bool join_announced_broadcast(PendingEntry& entry, DemandTerms& terms, Random& random) {
-  const StreamState::Announcement* announcement =
-      entry.state.find_announcement(entry.segment_number);
-  if (announcement == nullptr || terms.is_urgent || terms.transfer_layer_count > 0) return false;
-  if (random.draw_index(kCensusInterval) == 0) {
-    terms.viewer_count *= kCensusInterval;
+bool join_broadcast(PendingEntry& entry, RequestTerms& terms, double crowd_size, Random& random) {
+  const StreamState::BroadcastNotice* notice = entry.state.find_notice(entry.segment_number);
+  if (notice == nullptr || terms.is_urgent || terms.transfer_layer_count > 0) return false;
+  const unsigned sample_interval = std::bit_ceil(static_cast<unsigned>(
+      std::clamp<double>(crowd_size / kSampledViewerCount, 4, kMaxPhoneViewerCount)));
+  // A fixed period makes the pole's count exact over that many segments.
+  std::optional<std::uint8_t>& phase = entry.state.sample_phase;
+  if (!phase) phase = random.draw_index(kMaxPhoneViewerCount);
+  if ((entry.segment_number + *phase) % sample_interval == 0) {
+    terms.viewer_count *= sample_interval;
     return false;
   }
   entry.upstream.is_broadcast = true;
-  entry.upstream.ceiling = announcement->ceiling;
+  entry.upstream.ceiling = notice->ceiling;
   return true;
 }
 
@@ -65,7 +63,7 @@ unsigned count_repairable_layers(const PendingEntry& entry,
          spare_counts.begin();
 }
 
-bool is_repair_futile(const PendingEntry& entry, const DemandTerms& terms,
+bool is_beyond_repair(const PendingEntry& entry, const RequestTerms& terms,
                       const BlockAssembler& assembler) {
   const unsigned layer_count = entry.get_complete_layer_count();
   if (!entry.upstream.is_broadcast || entry.upstream.corrupt_count > 0 || layer_count == 0 ||

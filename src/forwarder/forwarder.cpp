@@ -1,47 +1,62 @@
 #include "forwarder/forwarder.hpp"
 
-#include <cmath>
-
-#include "forwarder/data_receiver.hpp"
-#include "forwarder/deadline_monitor.hpp"
+#include "forwarder/broadcast_listener.hpp"
+#include "forwarder/local_content.hpp"
 #include "forwarder/local_fetch.hpp"
-#include "forwarder/responder.hpp"
+#include "forwarder/overheard_frames.hpp"
+#include "forwarder/request_pipeline.hpp"
+#include "forwarder/upstream_requester.hpp"
 
 namespace ridgecast {
 namespace {
 
 constexpr unsigned kLowBatteryLayerCount = 2;
+constexpr std::size_t kMaxOverheardBytes = std::size_t{16} << 20;
+/// A playing session makes a request at least this often.
+constexpr Duration kStreamIdleTime = kSegmentDuration + 500ms;
 
+/// Tells each waiter of `entry` what a pipeline has changed.
+void notify_waiters(PendingEntry& entry) {
+  for (auto next = entry.waiters.begin(); next != entry.waiters.end();) {
+    Waiter& waiter = *next++;
+    const std::optional<ErrorCode> failure = std::exchange(waiter.failure, std::nullopt);
+    failure ? waiter.on_request_failed(*failure) : waiter.on_entry_updated();
+  }
+}
+
+/// Owns the tables, and passes each event through the pipelines.
 class Forwarder final : public SegmentTransport {
  public:
-  Forwarder(const TransportContext& context, const ForwarderOptions& options)
-      : context_{context, options},
-        assembler_(context_.store, context.environment.interner),
-        requester_(context_, assembler_),
-        receiver_(context_, assembler_, requester_),
-        admission_timer_(context.environment.scheduler, [this] { update_admission(); }) {
-    for (std::size_t face = 0; face < context.link.get_face_count(); ++face) {
-      responders_.push_back(
-          std::make_unique<Responder>(context_, table_, context.link.get_face(face), distress_));
-    }
-    context.link.set_handler(MessageType::block_request,
-                             std::bind_front(&Forwarder::on_request, this));
-    if (context_.is_phone()) return;
-    context.router.set_announcement_handler([this](Neighbor sender, ByteSpan bytes) {
-      if (const auto report = decode_airtime_report(bytes);
-          report && context_.link.get_properties(sender.face).is_backbone_radio()) {
-        responders_[sender.face]->on_airtime_report(sender.address, *report);
-      }
+  Forwarder(const TransportContext& node, const ForwarderOptions& options)
+      : node_(node), options_(options) {
+    for (std::size_t face = 0; face < node.link.get_face_count(); ++face)
+      faces_.push_back(std::make_unique<FaceParts>(*this, face));
+    node.link.set_verification_filter(std::bind_front(&Forwarder::should_verify, this));
+    node.link.set_handler(MessageType::block_request,
+                          std::bind_front(&Forwarder::on_request, this));
+    node.link.set_handler(MessageType::block_status, std::bind_front(&Forwarder::on_status, this));
+    node.link.set_data_handler(MessageType::manifest,
+                               std::bind_front(&Forwarder::on_manifest, this));
+    node.link.set_data_handler(MessageType::block_symbol,
+                               [this](Neighbor sender, ByteSpan body, const Buffer& symbol) {
+                                 on_symbol(sender, body, symbol);
+                               });
+    if (is_phone_) return;
+    for (const auto& face : faces_) face->scheduler.start_updates();
+    node.router.set_airtime_report_handler([this](Neighbor sender, ByteSpan bytes) {
+      const auto report = decode_airtime_report(bytes);
+      if (!report) return environment_.counters.increment("drop.malformed_airtime_report");
+      faces_[sender.face]->scheduler.on_report(sender.address, *report);
     });
-    admission_timer_.start_after(
-        context.environment.random.draw_duration(0s, LayerAdmission::kUpdateInterval));
   }
 
   OperationHandle fetch_segment(FetchRequest request, Callback<Segment> on_done) override {
-    if (request.purpose == Purpose::playback) receiver_.prepare_playback(request.stream);
-    // A phone has nothing to pause until a peer sends it a request.
-    if (!context_.is_phone()) monitor_.start_checks();
-    return std::make_unique<LocalFetch>(context_, table_, std::move(request), std::move(on_done));
+    if (request.purpose == Purpose::playback && find_active_stream(request.stream->id) == nullptr) {
+      streams_.acquire_state(request.stream, environment_.now());
+      overheard_.replay_messages(request.stream->id);
+    }
+    return std::make_unique<LocalFetch>(environment_, table_, std::move(request),
+                                        std::move(on_done));
   }
 
   OperationHandle find_live_edge(StreamPtr stream, Duration timeout,
@@ -58,108 +73,291 @@ class Forwarder final : public SegmentTransport {
   }
 
   void insert_segment(const StreamPtr& stream, const Segment& segment) override {
+    const TimePoint now = environment_.now();
     const SegmentKey key = segment.manifest->key;
-    CachedSegment& cached = context_.store.insert_manifest(*stream, segment.manifest);
+    CachedSegment& cached = store_.insert_manifest(*stream, segment.manifest);
     for (unsigned layer = 0; layer < segment.layers.size(); ++layer)
-      context_.store.insert_layer(cached, layer, segment.layers[layer]);
+      store_.insert_layer(cached, layer, segment.layers[layer]);
     if (cached.is_live()) {
-      cached.published_at = context_.now();
-      context_.streams.acquire_state(stream, context_.now())
-          .advance_edge(key.segment, context_.now());
-      context_.router.mark_stream_carried(stream->id, stream->origin);
+      cached.published_at = now;
+      streams_.acquire_state(stream, now).advance_edge(key.segment, now);
+      node_.router.mark_stream_carried(stream->id, stream->origin);
     }
     for (const SegmentNumber number : {key.segment, kAnySegment}) {
       PendingEntry* entry = table_.find_entry({key.stream, number});
       if (entry == nullptr) continue;
       if (entry->segment == nullptr) table_.set_segment(*entry, cached);
-      entry->notify_demands();
+      notify_waiters(*entry);
     }
-    context_.store.evict_to_budget();
+    store_.evict_to_budget();
   }
 
   unsigned get_layer_ceiling(const Stream& stream) const override {
-    const StreamState* state = context_.streams.find_state(stream.id);
-    return state != nullptr ? state->get_ceiling(context_.now()) : kMaxLayerCount;
+    const StreamState* state = streams_.find_state(stream.id);
+    return state != nullptr ? state->get_ceiling(environment_.now()) : kMaxLayerCount;
+  }
+
+  unsigned admit_viewer(std::uint64_t viewer, const StreamPtr& stream,
+                        unsigned max_layer_count) override {
+    FlowRequest request{.copy_count = 1};
+    std::fill_n(request.bids.begin(), max_layer_count, 1);
+    for (const auto& face : faces_) {
+      const LinkProperties& link = face->scheduler.get_face().get_properties();
+      if (link.is_access && !link.is_point_to_point && !is_phone_) {
+        const FlowKey key{stream->id, FlowKind::browser, viewer};
+        return std::min(face->flows.admit_request(key, stream, request).ceiling, max_layer_count);
+      }
+    }
+    return max_layer_count;
   }
 
   std::optional<TimePoint> estimate_publication_time(SegmentKey key) const override {
-    const StreamState* state = context_.streams.find_state(key.stream);
+    const StreamState* state = streams_.find_state(key.stream);
     return state != nullptr ? state->estimate_publication_time(key.segment) : std::nullopt;
   }
 
   LivePath get_live_path(StreamId stream) const override {
-    const StreamState* state = context_.streams.find_state(stream);
-    return state != nullptr ? (context_.is_phone() ? state->pole_path : state->path) : LivePath{};
+    const StreamState* state = streams_.find_state(stream);
+    return state != nullptr ? (is_phone_ ? state->pole_path : state->path) : LivePath{};
   }
 
   unsigned get_cached_layer_count(SegmentKey key) const override {
-    const CachedSegment* segment = context_.store.find_segment(key);
+    const CachedSegment* segment = store_.find_segment(key);
     return segment != nullptr ? segment->get_complete_layer_count() : 0;
   }
 
   void purge_stream(StreamId stream) override {
-    table_.visit_entries([&](PendingEntry& entry) {
-      if (entry.get_key().stream != stream) return;
-      entry.fail_demands(ErrorCode::withdrawn, [](const Demand&) { return true; });
-      table_.release_segment(entry);
-    });
-    context_.store.erase_stream(stream);
+    for (const auto& [key, entry] : table_.get_entries()) {
+      if (key.stream != stream) continue;
+      for (Waiter& waiter : entry->waiters) waiter.failure = ErrorCode::withdrawn;
+      notify_waiters(*entry);
+      table_.release_segment(*entry);
+    }
+    store_.erase_stream(stream);
   }
 
-  void clear_cache() override { context_.store.erase_all(); }
+  void clear_cache() override { store_.erase_all(); }
 
   void set_battery_low(bool is_low) override {
-    context_.max_layer_count = is_low ? kLowBatteryLayerCount : kMaxLayerCount;
+    for (const auto& face : faces_)
+      face->flows.set_max_layer_count(is_low ? kLowBatteryLayerCount : kMaxLayerCount);
   }
 
   TransportUsage get_usage() const override {
-    TransportUsage usage{.cache_bytes = context_.store.get_byte_count(),
-                         .requested_bytes = context_.requested_bytes,
-                         .hit_bytes = context_.hit_bytes};
-    table_.fill_usage(usage);
-    for (const auto& responder : responders_)
-      usage.viewer_count += std::lround(responder->get_viewer_count());
+    TransportUsage usage = table_.get_usage();
+    usage.cache_bytes = store_.get_byte_count();
+    for (const auto& face : faces_) {
+      face->scheduler.get_unicast_queue().add_usage(usage);
+      usage.viewer_count += std::lround(face->flows.count_viewers());
+    }
     return usage;
   }
 
  private:
+  struct FaceParts {
+    FaceParts(Forwarder& owner, FaceId face)
+        : scheduler(owner.environment_, owner.table_, owner.streams_,
+                    owner.node_.link.get_face(face), owner.options_,
+                    owner.is_phone_ ? owner.node_.config.sharing_kbps : HUGE_VAL,
+                    std::bind_front(&Forwarder::publish_report, &owner, face)),
+          requests(owner.environment_, owner.node_.config, owner.table_, owner.streams_, scheduler,
+                   std::bind_front(&Forwarder::find_requested_stream, &owner)) {}
+
+    FaceScheduler scheduler;
+    FlowTable& flows = scheduler.get_flows();
+    RequestPipeline requests;
+  };
+
   void on_request(Neighbor sender, ByteSpan body) {
-    auto request = decode_block_request(body);
+    const auto request = decode_block_request(body);
     const unsigned max_layer_count =
         request && request->key.segment != kAnySegment ? kMaxLayerCount : 0;
     if (!request ||
         std::max(request->playback_layer_count, request->transfer_layer_count) > max_layer_count ||
-        request->missing.size() > kMaxSegmentBlocks) {
-      return context_.environment.counters.increment("drop.malformed_request");
-    }
-    responders_[sender.face]->on_request(sender.address, std::move(*request));
-    monitor_.start_checks();
-    if (!admission_timer_.is_running())
-      admission_timer_.start_after(LayerAdmission::kUpdateInterval);
+        request->missing.size() > kMaxSegmentBlocks)
+      return environment_.counters.increment("drop.malformed_request");
+    const LinkProperties& link = node_.link.get_properties(sender.face);
+    // Otherwise a request sent by broadcast would draw a reply from every phone in range.
+    if (is_phone_ && request->target != to_peer_target(link.local_address))
+      return environment_.counters.increment("drop.unsolicited_request");
+    // The route has reversed, so the two nodes would otherwise wait for each other.
+    if (PendingEntry* entry = table_.find_entry(request->key);
+        entry != nullptr && entry->upstream.neighbor == sender)
+      entry->upstream.retry_at = std::min(entry->upstream.retry_at, environment_.now() + 50ms);
+
+    faces_[sender.face]->scheduler.start_updates();
+    const std::optional<ErrorCode> refusal = faces_[sender.face]->requests.on_request(
+        sender.address, !node_.router.get_neighbor_role(sender), *request);
+    // A pole needs every refusal to fail over, unless it asks for streams that do not exist.
+    const bool is_unknown = refusal == ErrorCode::not_ready && node_.directory.is_ready();
+    if (!refusal || ((link.is_access || is_unknown) && !node_.link.try_admit_refusal(sender)))
+      return;
+    node_.link.send_message(sender, MessageType::block_status,
+                            encode_block_status({request->key, request->sequence, refusal}));
   }
 
-  void update_admission() {
-    bool has_playback = false;
-    for (std::size_t face = 0; face < responders_.size(); ++face) {
-      const AirtimeReport report = responders_[face]->update_admission();
-      has_playback |= report.load.airtime > 0;
-      if (context_.link.get_properties(face).is_backbone_radio() && !context_.is_phone())
-        context_.router.set_backbone_announcement(encode_airtime_report(report));
-    }
-    context_.router.set_viewer_count(get_usage().viewer_count);
-    if (has_playback || !context_.is_phone())
-      admission_timer_.start_after(LayerAdmission::kUpdateInterval);
+  /// Returns false, and may retain `message` unverified, if it is about an inactive stream.
+  bool should_verify(const UnverifiedMessage& message) {
+    if ((message.type != MessageType::block_status && message.type != MessageType::manifest) ||
+        find_active_stream(ByteReader(message.body).read_integer<StreamId>()) != nullptr)
+      return true;
+    overheard_.retain_signed_message(message);
+    return false;
   }
 
-  ForwarderContext context_;
-  BlockAssembler assembler_;
-  Requester requester_;
-  PendingTable& table_ = requester_.get_table();
-  DataReceiver receiver_;
-  BaseDistress distress_{context_};
-  DeadlineMonitor monitor_{context_, table_, distress_};
-  std::vector<std::unique_ptr<Responder>> responders_;  ///< By face.
-  Timer admission_timer_;
+  void on_status(Neighbor sender, ByteSpan body) {
+    const auto status = decode_block_status(body);
+    if (!status || status->ceiling > kMaxLayerCount)
+      return environment_.counters.increment("drop.malformed_status");
+    StreamState* state = streams_.find_state(status->key.stream);
+    if (state != nullptr && status->is_broadcast && !status->is_repeat && !status->refusal &&
+        is_phone_ && options_.use_suppression &&
+        node_.router.get_neighbor_role(sender) == KeyRole::pole)
+      record_notice(*state, *status, environment_.now());
+    if (PendingEntry* entry = table_.find_entry(status->key))
+      requester_.on_status(*entry, sender, *status);
+  }
+
+  void on_manifest(Neighbor sender, ByteSpan body, const Buffer& packet) {
+    const auto header = decode_manifest_header(body);
+    if (!header) return environment_.counters.increment("drop.malformed_manifest");
+    if (StreamState* state = find_active_stream(header->key.stream))
+      on_reception(sender, data_.on_manifest(sender, *state, *header, packet));
+  }
+
+  void on_symbol(Neighbor sender, ByteSpan body, const Buffer& symbol) {
+    const auto header = decode_symbol_header(body);
+    if (!header) return environment_.counters.increment("drop.malformed_symbol");
+    if (find_active_stream(header->key.stream) != nullptr)
+      return on_reception(sender, data_.on_symbol(sender, *header, symbol));
+    overheard_.retain_message(header->key.stream, sender, MessageType::block_symbol, body, symbol);
+  }
+
+  void on_reception(Neighbor sender, const Reception& reception) {
+    if (reception.entry == nullptr) return;
+    requester_.on_reception(sender, reception);
+    if (reception.outcome >= BlockAssembler::Outcome::stored) notify_waiters(*reception.entry);
+  }
+
+  void on_upstream_changed() {
+    streams_.clear_notices();
+    for (const auto& [key, entry] : table_.get_entries()) {
+      entry->upstream.retry_at = {};
+      table_.schedule_service(*entry);
+    }
+  }
+
+  /// It alone erases entries, so no other call invalidates one.
+  void service_entry(PendingEntry& entry) {
+    requester_.expire_waiters(entry);
+    notify_waiters(entry);
+    if (entry.waiters.empty()) {
+      requester_.cancel_request(entry);
+      if (entry.get_complete_layer_count() > 0) assembler_.discard_symbols(entry.get_key());
+      return table_.erase_entry(entry);
+    }
+    if (const RequestTerms terms = entry.merge_terms(); !entry.is_satisfied(terms)) {
+      const bool had_manifest = entry.segment != nullptr;
+      local_content_.load_segment(entry, terms);
+      if (!had_manifest && entry.segment != nullptr) assembler_.verify_held_symbols(*entry.segment);
+      if (!entry.is_satisfied(terms) && !entry.prefetch) {
+        if (!is_phone_) entry.state.bids = sum_bids(entry);
+        requester_.update_request(entry, terms);
+      }
+      notify_waiters(entry);
+    }
+    for (const Waiter& waiter : entry.waiters) table_.schedule_service(entry, waiter.terms.expiry);
+  }
+
+  /// The first waiter for a segment triggers the request, so the bids come from whole flows.
+  LayerBids sum_bids(const PendingEntry& entry) const {
+    LayerBids bids{};
+    for (const auto& face : faces_) {
+      const bool is_last_hop = !face->scheduler.get_face().get_properties().is_backbone;
+      std::ranges::transform(bids,
+                             face->flows.compute_upstream_bids(entry.get_key().stream, is_last_hop),
+                             bids.begin(), std::plus());
+    }
+    for (const Waiter& waiter : entry.waiters) {
+      if (waiter.terms.is_local)
+        for (float& bid : bids) bid = std::max<float>(bid, waiter.terms.viewer_count);
+    }
+    return bids;
+  }
+
+  tl::expected<StreamPtr, ErrorCode> find_requested_stream(SegmentKey key) {
+    const Result<StreamPtr> stream = node_.directory.find_stream(key.stream);
+    if (!stream) {
+      if (stream.error().code == ErrorCode::withdrawn) return tl::unexpected(ErrorCode::withdrawn);
+      if (!stream_lookup_) {
+        stream_lookup_ = node_.directory.resolve_stream(
+            key.stream, 300ms, [this](const auto&) { stream_lookup_.reset(); });
+      }
+      return tl::unexpected(ErrorCode::not_ready);
+    }
+    if (key.segment == kAnySegment) return *stream;
+    if (node_.directory.is_segment_expired(key)) return tl::unexpected(ErrorCode::withdrawn);
+    const bool is_far_ahead =
+        estimate_publication_time(key) > environment_.now() + 6 * kMaxRequestLifetime;
+    if (is_far_ahead || !(*stream)->can_have_segment(key.segment))
+      return tl::unexpected(ErrorCode::not_found);
+    return *stream;
+  }
+
+  StreamState* find_active_stream(StreamId id) {
+    StreamState* state = streams_.find_state(id);
+    const bool is_active =
+        state != nullptr &&
+        (state->pending_count > 0 || environment_.now() - state->last_used_at < kStreamIdleTime);
+    return is_active ? state : nullptr;
+  }
+
+  void publish_report(FaceId face, const AirtimeReport& report, bool is_urgent) {
+    if (node_.link.get_properties(face).is_backbone_radio())
+      node_.router.set_airtime_report(face, encode_airtime_report(report), is_urgent);
+    node_.router.set_viewer_count(get_usage().viewer_count);
+  }
+
+  std::unique_ptr<UpstreamSelector> create_selector() {
+    if (!is_phone_) {
+      return create_backbone_selector(environment_, node_.router, node_.archive,
+                                      *node_.config.local_id);
+    }
+    node_.router.add_neighbor_listener([this](const NeighborInfo&) { on_upstream_changed(); });
+    return create_phone_selector(environment_, node_.link, node_.router,
+                                 node_.config.sharing_kbps > 0 ? &store_ : nullptr,
+                                 [this] { on_upstream_changed(); });
+  }
+
+  TransportContext node_;
+  ForwarderOptions options_;
+  Environment& environment_ = node_.environment;
+  bool is_phone_ = node_.config.is_phone();
+  Timer service_timer_{environment_.scheduler, [this] {
+                         while (PendingEntry* entry = table_.take_due_entry())
+                           service_entry(*entry);
+                       }};
+  ContentStore store_{node_.config.cache_bytes, options_.cache_policy};
+  StreamTable streams_;
+  BlockAssembler assembler_{store_, environment_.interner};
+  std::unique_ptr<UpstreamSelector> selector_ = create_selector();
+  PendingTable table_{environment_.scheduler, service_timer_, store_, streams_,
+                      node_.config.pending_limit};
+  OverheardFrames overheard_{environment_.scheduler, node_.link,
+                             is_phone_&& options_.use_overhearing
+                                 ? std::min(kMaxOverheardBytes, node_.config.cache_bytes / 4)
+                                 : 0};
+  LocalContent local_content_{environment_.scheduler, store_, node_.archive, node_.config.local_id};
+  DataPipeline data_{
+      environment_,
+      table_,
+      store_,
+      assembler_,
+      [this](Neighbor sender) { return node_.router.get_neighbor_role(sender).has_value(); },
+      is_phone_};
+  UpstreamRequester requester_{environment_, node_.link, store_, assembler_, *selector_, is_phone_};
+  std::vector<std::unique_ptr<FaceParts>> faces_;
+  OperationHandle stream_lookup_;
 };
 
 }  // namespace

@@ -1,7 +1,8 @@
 #pragma once
 
+#include "content/segment_transport.hpp"
 #include "forwarder/options.hpp"
-#include "node/node.hpp"
+#include "forwarder/transport_context.hpp"
 
 namespace ridgecast {
 

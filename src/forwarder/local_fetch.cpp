@@ -4,12 +4,12 @@
 
 namespace ridgecast {
 
-LocalFetch::LocalFetch(ForwarderContext& context, PendingTable& table, FetchRequest request,
+LocalFetch::LocalFetch(Environment& environment, PendingTable& table, FetchRequest request,
                        Callback<Segment> on_done)
     : on_progress_(std::move(request.on_progress)),
       on_done_(std::move(on_done)),
-      callback_timer_(context.environment.scheduler, [this] { run_callbacks(); }) {
-  terms = {.expiry = context.now() + std::min(request.timeout, kMaxRequestLifetime),
+      callback_timer_(environment.scheduler, [this] { run_callbacks(); }) {
+  terms = {.expiry = environment.now() + std::min(request.timeout, kMaxRequestLifetime),
            .target = request.holder.value_or(NodeId{}),
            .is_urgent = request.is_urgent,
            .is_local = true};
@@ -20,8 +20,8 @@ LocalFetch::LocalFetch(ForwarderContext& context, PendingTable& table, FetchRequ
   } else {
     terms.transfer_layer_count = layer_count;
   }
-  if (!table.attach_demand(*this, request.stream, request.segment, sizeof(*this))) {
-    context.environment.counters.increment("drop.pending_table_full");
+  if (!table.attach_waiter(*this, request.stream, request.segment, sizeof(*this))) {
+    environment.counters.increment("drop.pending_table_full");
     result_ = make_error(ErrorCode::congestion, "the pending table is full");
   }
   callback_timer_.start_after(0s);
@@ -36,7 +36,7 @@ void LocalFetch::on_entry_updated() {
   }
 }
 
-void LocalFetch::on_demand_failed(ErrorCode reason) {
+void LocalFetch::on_request_failed(ErrorCode reason) {
   result_ = get_result(reason);
   detach_from_entry();
   callback_timer_.start_after(0s);

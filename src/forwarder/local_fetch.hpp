@@ -1,17 +1,18 @@
 #pragma once
 
+#include "base/environment.hpp"
 #include "forwarder/pending_table.hpp"
 
 namespace ridgecast {
 
-/// The demand of a client on this node. Its callbacks run from its own timer, outside the pipeline.
-class LocalFetch final : public Demand, public Operation {
+/// A client on this node. Its callbacks run from its own timer, outside the pipeline.
+class LocalFetch final : public Waiter, public Operation {
  public:
-  LocalFetch(ForwarderContext& context, PendingTable& table, FetchRequest request,
+  LocalFetch(Environment& environment, PendingTable& table, FetchRequest request,
              Callback<Segment> on_done);
 
   void on_entry_updated() override;
-  void on_demand_failed(ErrorCode reason) override;
+  void on_request_failed(ErrorCode reason) override;
 
  private:
   void run_callbacks();

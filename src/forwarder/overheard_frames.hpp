@@ -2,25 +2,24 @@
 
 #include <boost/container/deque.hpp>
 
-#include "forwarder/context.hpp"
+#include "link/link_layer.hpp"
 #include "link/messages.hpp"
 
 namespace ridgecast {
 
-/// The last few seconds of the broadcasts that a phone did not ask for, undecoded and unverified:
-/// base layers, and all layers while it is watching. The radio receives those frames anyway. A
+/// The last few seconds of the broadcasts that a phone did not ask for, undecoded and unverified.
+/// The radio receives those frames anyway. A
 /// viewer who picks one of the streams then starts at once, and the pole sends no catch-up copy.
 class OverheardFrames {
  public:
-  explicit OverheardFrames(ForwarderContext& context) : context_(context) {}
+  /// With `max_bytes` 0 it retains nothing.
+  OverheardFrames(const Scheduler& scheduler, LinkLayer& link, std::size_t max_bytes)
+      : scheduler_(scheduler), link_(link), max_bytes_(max_bytes) {}
 
-  bool should_retain(unsigned layer) const;
   void retain_message(StreamId stream, Neighbor sender, MessageType type, ByteSpan body,
                       const Buffer& fragment, Buffer section = {});
-  /// Retains a manifest or an announcement with its credential, unless it repeats a recent one.
+  /// Retains a manifest or a broadcast notice with its credential, unless it repeats a recent one.
   void retain_signed_message(const UnverifiedMessage& message);
-  /// Records that a client on this phone is playing video.
-  void extend_listening();
   /// Verifies and delivers the retained messages of `stream`.
   void replay_messages(StreamId stream);
 
@@ -38,9 +37,9 @@ class OverheardFrames {
 
   void replay_message(const Message& message);
 
-  ForwarderContext& context_;
-  TimePoint listening_until_;
-
+  const Scheduler& scheduler_;
+  LinkLayer& link_;
+  std::size_t max_bytes_;
   boost::container::deque<Message> messages_;
   /// The hashes of the latest signed messages.
   boost::circular_buffer_space_optimized<std::size_t> recent_hashes_{16};

@@ -16,30 +16,30 @@ void broadcast_message(LinkLayer& link, MessageType type, ByteSpan body) {
 
 }  // namespace
 
-PeerDiscovery::PeerDiscovery(ForwarderContext& context, std::function<void()> on_peer_found)
-    : context_(context),
+PeerDiscovery::PeerDiscovery(Environment& environment, LinkLayer& link, Router& router,
+                             const ContentStore* shared_store, std::function<void()> on_peer_found)
+    : environment_(environment),
+      link_(link),
+      router_(router),
+      shared_store_(shared_store),
       on_peer_found_(std::move(on_peer_found)),
-      offer_timer_(context.environment.scheduler, [this] {
-        broadcast_message(context_.link, MessageType::peer_offer,
-                          encode_peer_message({offered_key_}));
+      offer_timer_(environment.scheduler, [this] {
+        broadcast_message(link_, MessageType::peer_offer, encode_peer_message({offered_key_}));
       }) {
-  context.link.set_handler(MessageType::peer_query,
-                           std::bind_front(&PeerDiscovery::on_query, this));
-  context.link.set_handler(MessageType::peer_offer,
-                           std::bind_front(&PeerDiscovery::on_offer, this));
+  link.set_handler(MessageType::peer_query, std::bind_front(&PeerDiscovery::on_query, this));
+  link.set_handler(MessageType::peer_offer, std::bind_front(&PeerDiscovery::on_offer, this));
 }
 
 std::optional<Neighbor> PeerDiscovery::find_peer(SegmentKey key, bool accepts_forwarder) {
-  const TimePoint now = context_.now();
+  const TimePoint now = environment_.now();
   if (!peer_ && now >= next_query_at_) {
-    next_query_at_ =
-        now + context_.environment.random.draw_duration(kQueryInterval, 2 * kQueryInterval);
+    next_query_at_ = now + environment_.random.draw_duration(kQueryInterval, 2 * kQueryInterval);
     queried_key_ = key;
     PeerMessage query{key, accepts_forwarder};
     for (const Rejection& rejection : rejections_) {
       if (now < rejection.expiry) query.rejected_peers.push_back(rejection.address);
     }
-    broadcast_message(context_.link, MessageType::peer_query, encode_peer_message(query));
+    broadcast_message(link_, MessageType::peer_query, encode_peer_message(query));
   }
   return peer_;
 }
@@ -47,21 +47,21 @@ std::optional<Neighbor> PeerDiscovery::find_peer(SegmentKey key, bool accepts_fo
 void PeerDiscovery::reject_peer(Neighbor peer, Duration duration) {
   if (peer_ != peer) return;
   peer_.reset();
-  rejections_.push_back({peer.address, context_.now() + duration});
+  rejections_.push_back({peer.address, environment_.now() + duration});
 }
 
 void PeerDiscovery::on_query(Neighbor sender, ByteSpan body) {
   const auto query = decode_peer_message(body);
-  if (!query || context_.config.sharing_kbps == 0 || offer_timer_.is_running() ||
-      std::ranges::count(query->rejected_peers,
-                         context_.link.get_properties(sender.face).local_address) > 0) {
+  if (!query || shared_store_ == nullptr || offer_timer_.is_running() ||
+      std::ranges::count(query->rejected_peers, link_.get_properties(sender.face).local_address) >
+          0) {
     return;
   }
-  Random& random = context_.environment.random;
+  Random& random = environment_.random;
   offered_key_ = query->key;
   if (holds_segment(query->key)) {
     offer_timer_.start_after(random.draw_duration(0ms, kHolderOfferDelay));
-  } else if (query->accepts_forwarder && context_.router.find_pole()) {
+  } else if (query->accepts_forwarder && router_.find_pole()) {
     offer_timer_.start_after(random.draw_duration(kHolderOfferDelay, kForwarderOfferDelay));
   }
 }
@@ -70,10 +70,9 @@ void PeerDiscovery::on_offer(Neighbor sender, ByteSpan body) {
   const auto offer = decode_peer_message(body);
   if (!offer) return;
   // A rare offer survives suppression, so that a rejected phone cannot silence all the others.
-  if (offer->key == offered_key_ && context_.environment.random.draw_index(8) != 0)
-    offer_timer_.cancel();
+  if (offer->key == offered_key_ && environment_.random.draw_index(8) != 0) offer_timer_.cancel();
   const bool is_rejected = std::ranges::any_of(rejections_, [&](const Rejection& rejection) {
-    return rejection.address == sender.address && context_.now() < rejection.expiry;
+    return rejection.address == sender.address && environment_.now() < rejection.expiry;
   });
   if (offer->key != queried_key_ || is_rejected) return;
   peer_ = sender;
@@ -82,7 +81,7 @@ void PeerDiscovery::on_offer(Neighbor sender, ByteSpan body) {
 }
 
 bool PeerDiscovery::holds_segment(SegmentKey key) const {
-  const CachedSegment* segment = context_.store.find_segment(key);
+  const CachedSegment* segment = shared_store_->find_segment(key);
   return segment != nullptr && segment->get_complete_layer_count() > 0;
 }
 

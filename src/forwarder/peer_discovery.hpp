@@ -1,6 +1,8 @@
 #pragma once
 
-#include "forwarder/context.hpp"
+#include "cache/content_store.hpp"
+#include "link/link_layer.hpp"
+#include "routing/router.hpp"
 
 namespace ridgecast {
 
@@ -10,7 +12,8 @@ namespace ridgecast {
 class PeerDiscovery {
  public:
   /// `on_peer_found` runs when a phone answers this phone's query.
-  PeerDiscovery(ForwarderContext& context, std::function<void()> on_peer_found);
+  PeerDiscovery(Environment& environment, LinkLayer& link, Router& router,
+                const ContentStore* shared_store, std::function<void()> on_peer_found);
 
   /// Returns the phone that last offered. With none, it broadcasts a query, at a limited rate.
   std::optional<Neighbor> find_peer(SegmentKey key, bool accepts_forwarder);
@@ -28,7 +31,10 @@ class PeerDiscovery {
   void on_offer(Neighbor sender, ByteSpan body);
   bool holds_segment(SegmentKey key) const;
 
-  ForwarderContext& context_;
+  Environment& environment_;
+  LinkLayer& link_;
+  Router& router_;
+  const ContentStore* shared_store_;
   std::function<void()> on_peer_found_;
   std::optional<Neighbor> peer_;
   std::optional<SegmentKey> queried_key_;

@@ -11,12 +11,15 @@ constexpr Duration kPeerTimeout = 700ms;
 
 class PhoneSelector final : public UpstreamSelector {
  public:
-  PhoneSelector(ForwarderContext& context, std::function<void()> on_peer_found)
-      : context_(context), peers_(context, std::move(on_peer_found)) {}
+  PhoneSelector(Environment& environment, LinkLayer& link, Router& router,
+                const ContentStore* shared_store, std::function<void()> on_peer_found)
+      : environment_(environment),
+        router_(router),
+        peers_(environment, link, router, shared_store, std::move(on_peer_found)) {}
 
-  Choice select_upstream(PendingEntry& entry, const DemandTerms& /*terms*/) override {
-    const std::optional<Neighbor> pole = context_.router.find_pole();
-    const Duration waited = context_.now() - entry.upstream.waiting_since;
+  Choice select_upstream(PendingEntry& entry, const RequestTerms& /*terms*/) override {
+    const std::optional<Neighbor> pole = router_.find_pole();
+    const Duration waited = environment_.now() - entry.upstream.waiting_since;
     if (pole && !entry.upstream.failed_target) return pole;
     if (pole && waited > kPeerTimeout && !entry.upstream.neighbor)
       return tl::unexpected(ErrorCode::no_route);
@@ -31,16 +34,24 @@ class PhoneSelector final : public UpstreamSelector {
     peers_.reject_peer(neighbor, duration);
   }
 
+  void report_liveness(Neighbor neighbor, bool has_replied) override {
+    has_replied ? router_.report_reply(neighbor) : router_.report_silence(neighbor);
+  }
+
  private:
-  ForwarderContext& context_;
+  Environment& environment_;
+  Router& router_;
   PeerDiscovery peers_;
 };
 
 }  // namespace
 
-std::unique_ptr<UpstreamSelector> create_phone_selector(ForwarderContext& context,
+std::unique_ptr<UpstreamSelector> create_phone_selector(Environment& environment, LinkLayer& link,
+                                                        Router& router,
+                                                        const ContentStore* shared_store,
                                                         std::function<void()> on_peer_found) {
-  return std::make_unique<PhoneSelector>(context, std::move(on_peer_found));
+  return std::make_unique<PhoneSelector>(environment, link, router, shared_store,
+                                         std::move(on_peer_found));
 }
 
 }  // namespace ridgecast

@@ -33,9 +33,9 @@ void StreamState::record_arrival(SegmentNumber segment, TimePoint needed_at, Tim
                                  path.transit_time * 3 / 4, LivePath::kMaxTransitTime);
 }
 
-StreamState::Announcement* StreamState::find_announcement(SegmentNumber segment) {
-  const auto found = std::ranges::find(announcements, segment, &Announcement::segment);
-  return found == announcements.end() ? nullptr : &*found;
+StreamState::BroadcastNotice* StreamState::find_notice(SegmentNumber segment) {
+  const auto found = std::ranges::find(notices, segment, &BroadcastNotice::segment);
+  return found == notices.end() ? nullptr : &*found;
 }
 
 void StreamState::record_ceiling(SegmentNumber segment, std::uint8_t layer_count, TimePoint now) {
@@ -64,8 +64,8 @@ void StreamTable::erase_idle_states() {
   next_sweep_size_ = states_.size() + kMaxIdleStreams;
 }
 
-void StreamTable::clear_announcements() {
-  for (const auto& [id, state] : states_) state->announcements.clear();
+void StreamTable::clear_notices() {
+  for (const auto& [id, state] : states_) state->notices.clear();
 }
 
 }  // namespace ridgecast

@@ -5,7 +5,7 @@
 
 #include "base/live_path.hpp"
 #include "content/stream.hpp"
-#include "forwarder/bid_table.hpp"
+#include "link/messages.hpp"
 
 namespace ridgecast {
 
@@ -17,7 +17,7 @@ struct StreamState {
     SegmentNumber segment = 0;
     TimePoint published_at;
   };
-  struct Announcement {
+  struct BroadcastNotice {
     SegmentNumber segment = 0;
     std::uint8_t ceiling = 0;
   };
@@ -30,7 +30,7 @@ struct StreamState {
   void record_request(SegmentNumber segment, Duration expected_time, TimePoint now);
   /// Records that `segment`, which was first needed at `needed_at`, has begun to arrive.
   void record_arrival(SegmentNumber segment, TimePoint needed_at, TimePoint now);
-  Announcement* find_announcement(SegmentNumber segment);
+  BroadcastNotice* find_notice(SegmentNumber segment);
   /// Keeps the ceiling of the highest recent segment, since catch-up copies have a lower one.
   void record_ceiling(SegmentNumber segment, std::uint8_t layer_count, TimePoint now);
   unsigned get_ceiling(TimePoint now) const {
@@ -49,14 +49,17 @@ struct StreamState {
   std::uint8_t ceiling = kMaxLayerCount;
   SegmentNumber ceiling_segment = 0;
   TimePoint ceiling_expiry;
-  BidTable bids;
+  /// What the viewers here and downstream have left to bid upstream.
+  LayerBids bids{};
   /// The pole that a search last found, to be asked in place of the origin.
   NodeId holder{};
   TimePoint holder_expiry;
   /// Symbols broadcast for each packet; it follows the loss of this stream's audience.
   double broadcast_redundancy = kInitialRedundancy;
-  /// On a phone, the segments whose broadcast its pole has announced.
-  boost::circular_buffer<Announcement> announcements{8};
+  /// On a phone, selects the broadcast segments that it requests all the same.
+  std::optional<std::uint8_t> sample_phase;
+  /// On a phone, the segments that its pole is going to broadcast.
+  boost::circular_buffer<BroadcastNotice> notices{8};
 };
 
 /// The state of the streams in use. It is bounded by the pending table plus kMaxIdleStreams.
@@ -67,7 +70,7 @@ class StreamTable {
   StreamState* find_state(StreamId id) const;
   /// Returns the state of `stream`, creating it if necessary, and marks it as used at `now`.
   StreamState& acquire_state(const StreamPtr& stream, TimePoint now);
-  void clear_announcements();
+  void clear_notices();
 
  private:
   /// Erases the streams with no pending request.

@@ -2,7 +2,7 @@
 
 #include <bit>
 
-#include "forwarder/unicast_sender.hpp"
+#include "forwarder/unicast_queue.hpp"
 
 namespace ridgecast {
 
@@ -26,6 +26,8 @@ std::size_t UnicastDelivery::get_byte_count(const BlockRequest& request) {
 }
 
 void UnicastDelivery::apply_request(const BlockRequest& request, TimePoint now) {
+  // A repair of the base layer has not waited as long as the enhancement layers.
+  if (is_active && find_unsent_layer() != 0U) ready_at = now;
   terms = {
       .expiry = now + request.lifetime,
       .target = request.target,
@@ -36,7 +38,7 @@ void UnicastDelivery::apply_request(const BlockRequest& request, TimePoint now) 
       .is_urgent = request.is_urgent};
   bid = is_for_phone ? request.viewer_count : request.bids[0];
   is_overdue_ = false;
-  requested_at = now;
+  not_before = now;
   requested_layer_count = request.playback_layer_count;
   sequence = request.sequence;
   is_unicast_only = request.is_unicast_only;
@@ -66,14 +68,10 @@ bool UnicastDelivery::try_extend_for_base(TimePoint now) {
   return true;
 }
 
-void UnicastDelivery::on_entry_updated() { sender_.on_delivery_updated(*this); }
+void UnicastDelivery::on_entry_updated() { queue_.on_delivery_updated(*this); }
 
-void UnicastDelivery::on_demand_failed(ErrorCode reason) {
-  sender_.on_delivery_failed(*this, reason);
-}
-
-Face* UnicastDelivery::find_unsent_base_face() const {
-  return find_unsent_layer() == 0U && !sender_.is_over_quota(*this) ? &sender_.get_face() : nullptr;
+void UnicastDelivery::on_request_failed(ErrorCode reason) {
+  queue_.on_delivery_failed(*this, reason);
 }
 
 PacketMask UnicastDelivery::get_unsent_mask(unsigned block) const {
@@ -131,7 +129,7 @@ unsigned UnicastDelivery::send_frames(Face& face, unsigned layer, std::size_t ma
     if (rest == sendable) continue;
     mark_sent(block, sendable & ~rest);
     first_in_flight_block_ = std::max(segment.get_block_count(layer), block - std::min(block, 3U));
-    in_flight_until_ = face.has_radio_statistics() ? now + 40ms : now;
+    in_flight_until_ = now + face.get_retry_time();
   }
   return count;
 }

@@ -1,20 +1,20 @@
 #pragma once
 
-#include "forwarder/layer_admission.hpp"
+#include "forwarder/flow_table.hpp"
 #include "forwarder/pending_table.hpp"
+#include "link/face.hpp"
 
 namespace ridgecast {
 
-class UnicastSender;
+class UnicastQueue;
 
 Frame build_manifest_reply(const PendingEntry& entry, TimePoint now);
 Frame build_symbol_reply(const Manifest& manifest, unsigned block, unsigned symbol, Buffer bytes);
 
-/// One neighbour's demand for a segment, and the packets that it has yet to be sent.
-class UnicastDelivery final : public Demand {
+/// One neighbour's request for a segment, and the packets that it has yet to be sent.
+class UnicastDelivery final : public Waiter {
  public:
-  UnicastDelivery(UnicastSender& sender, LinkAddress address)
-      : receiver(address), sender_(sender) {}
+  UnicastDelivery(UnicastQueue& queue, LinkAddress address) : receiver(address), queue_(queue) {}
 
   /// Returns the memory that a delivery needs for `request`.
   static std::size_t get_byte_count(const BlockRequest& request);
@@ -23,16 +23,15 @@ class UnicastDelivery final : public Demand {
   /// Keeps an expired delivery for its base layer alone. Returns false if it was already extended.
   bool try_extend_for_base(TimePoint now);
   void on_entry_updated() override;
-  void on_demand_failed(ErrorCode reason) override;
-  Face* find_unsent_base_face() const override;
+  void on_request_failed(ErrorCode reason) override;
 
   unsigned get_ceiling() const {
     return std::clamp<unsigned>(admitted_layer_count, 1, get_entry().get_ceiling());
   }
-  bool is_sent_by(const UnicastSender& sender) const { return &sender == &sender_; }
+  bool is_sent_by(const UnicastQueue& queue) const { return &queue == &queue_; }
   FlowKey get_flow_key() const {
-    return {get_entry().get_key().stream, is_on_access_face ? kBroadcastAddress : receiver,
-            is_catch_up};
+    return {get_entry().get_key().stream, flow_kind,
+            flow_kind == FlowKind::pole ? static_cast<std::uint64_t>(receiver) : 0};
   }
   bool needs_manifest() const { return needs_manifest_; }
   /// Leaves only the statuses and the manifest to send, since a broadcast carries the symbols.
@@ -53,8 +52,9 @@ class UnicastDelivery final : public Demand {
   unsigned send_frames(Face& face, unsigned layer, std::size_t max_frame_count, TimePoint now);
 
   LinkAddress receiver;
-  TimePoint requested_at;
-  /// Nothing is sent earlier. Once the data is here, it is also the start of the queueing delay.
+  /// Since when the delivery has had something to send.
+  TimePoint ready_at;
+  /// The time of the latest request, or the end of a pause for an unreachable receiver.
   TimePoint not_before;
   /// The receiver's bid for the first enhancement layer.
   float bid = 0;
@@ -66,11 +66,10 @@ class UnicastDelivery final : public Demand {
   std::uint8_t hit_layer_count = 0;
   std::uint8_t reported_ceiling = 0;
   bool is_for_phone = false;
-  bool is_on_access_face = false;
-  bool is_catch_up = false;
+  FlowKind flow_kind = FlowKind::pole;
   bool is_unicast_only = false;
-  /// True until the admission control has been told about this copy.
-  bool is_uncounted = false;
+  /// The copy is part of its flow's Demand, unlike a repair or a viewer's first segment.
+  bool is_allocated = false;
   bool is_active = false;
 
  private:
@@ -83,7 +82,7 @@ class UnicastDelivery final : public Demand {
   /// A request cannot know about the frames that are still in a radio's queue.
   std::uint8_t first_in_flight_block_ = 0;
   TimePoint in_flight_until_;
-  UnicastSender& sender_;
+  UnicastQueue& queue_;
   std::vector<BlockRequest::MissingPackets> partial_blocks_;
 };
 

@@ -1,29 +1,37 @@
 #pragma once
 
 #include "forwarder/pending_table.hpp"
+#include "forwarder/transport_context.hpp"
 
 namespace ridgecast {
 
 /// The forwarding strategy: which neighbour to ask for a segment.
 class UpstreamSelector {
  public:
-  /// A neighbour, nothing if the entry has to wait, or the reason to refuse its demands.
+  /// A neighbour, nothing if the entry has to wait, or the reason to refuse its waiters.
   using Choice = tl::expected<std::optional<Neighbor>, ErrorCode>;
 
   virtual ~UpstreamSelector() = default;
-  /// `terms` are the merged terms of the entry's demands. It may lower the entry's ceiling.
-  virtual Choice select_upstream(PendingEntry& entry, const DemandTerms& terms) = 0;
+  /// `terms` are the merged terms of the entry's waiters. It may lower the entry's ceiling.
+  virtual Choice select_upstream(PendingEntry& entry, const RequestTerms& terms) = 0;
   /// Prefers other neighbours to `neighbor` for `duration`.
   virtual void avoid_neighbor(Neighbor neighbor, Duration duration) = 0;
+  /// Reports that `neighbor` has answered a request, or has left several unanswered.
+  virtual void report_liveness(Neighbor neighbor, bool has_replied) = 0;
 };
 
 /// Returns true if a transfer has all the layers that its target holds, and wants more.
 bool is_target_exhausted(const PendingEntry& entry);
 
 /// Routes towards the stream's origin or, failing that, a holder that a search finds.
-std::unique_ptr<UpstreamSelector> create_backbone_selector(ForwarderContext& context);
-/// Asks the phone's pole or, failing that, a neighbouring phone.
-std::unique_ptr<UpstreamSelector> create_phone_selector(ForwarderContext& context,
+std::unique_ptr<UpstreamSelector> create_backbone_selector(Environment& environment, Router& router,
+                                                           SegmentArchive& archive,
+                                                           NodeId local_id);
+/// Asks the phone's pole or, failing that, a neighbouring phone. `shared_store` is null if this
+/// phone shares nothing.
+std::unique_ptr<UpstreamSelector> create_phone_selector(Environment& environment, LinkLayer& link,
+                                                        Router& router,
+                                                        const ContentStore* shared_store,
                                                         std::function<void()> on_peer_found);
 
 }  // namespace ridgecast

@@ -15,16 +15,14 @@ constexpr Duration kGatedFrameLifetime = 600ms;
 constexpr std::size_t kAddresseeSize = 5 + sizeof(LinkAddress);
 constexpr Duration kUnicastReplyInterval = 14ms;
 constexpr unsigned kUnicastReplyBurst = 20;
-/// The driver's queue has to drain before each DTIM beacon.
-constexpr unsigned kMaxQueuedReplyCount = 6;
 
 /// Returns true if a backbone radio gets too little of its channel for its control frames. They
 /// then wait here, where they merge and expire, so that new ones are not seconds late.
 bool is_driver_backlogged(const Face& face) {
   constexpr std::size_t kMaxQueuedControlCount = 24;
   const LinkProperties& link = face.get_properties();
-  return link.is_backbone_radio() && link.queue_frames - face.get_free_frame_count() >=
-                                         3 * link.aggregation_frames + kMaxQueuedControlCount;
+  return link.is_backbone_radio() &&
+         face.get_queue_depth() >= 3 * link.aggregation_frames + kMaxQueuedControlCount;
 }
 
 }  // namespace
@@ -66,17 +64,13 @@ void ControlOutbox::reset_gate() {
 std::optional<Priority> ControlOutbox::select_batch() {
   if (!budget_ || queue_.empty() || queue_.front().destination == kBroadcastAddress)
     return std::nullopt;
-  if (face_.get_dtim_batch().is_in_use(environment_.now()) &&
-      face_.get_free_frame_count() + kMaxQueuedReplyCount <= face_.get_properties().queue_frames)
-    return std::nullopt;
   return Priority::base_layer;
 }
 
 void ControlOutbox::send_batch(std::size_t /*max_frame_count*/) {
   drop_oldest_frames(kMaxPoleBacklog);
   // A held reply would come after several retries, and unicasts cannot starve held video.
-  if (face_.get_dtim_batch().is_in_use(environment_.now()) ||
-      budget_->try_consume(environment_.now()))
+  if (face_.are_broadcasts_held() || budget_->try_consume(environment_.now()))
     return transmit_front();
 
   Frame packed;
@@ -103,8 +97,8 @@ bool ControlOutbox::try_pass_gate() {
     face_.schedule_poll(gate_->get_open_time());
     return false;
   }
-  if (face_.get_free_frame_count() < face_.get_properties().queue_frames) return false;
-  gate_->record_transmission(environment_.now(), face_.get_monitor().get_busy_ratio(),
+  if (face_.get_queue_depth() > 0) return false;
+  gate_->record_transmission(environment_.now(), face_.get_channel().recent_busy_ratio,
                              environment_.random);
   return true;
 }

@@ -1,5 +1,6 @@
 #include "link/face.hpp"
 
+#include "link/airtime.hpp"
 #include "link/fragmentation.hpp"
 #include "link/frame_section.hpp"
 
@@ -10,23 +11,18 @@ constexpr std::size_t kPacketQueueBytes = std::size_t{4} << 20;
 /// Enough queued channel time to keep the radio busy until the node hears that the queue drained.
 constexpr double kQueueTargetSeconds = 3.5e-3;
 constexpr double kQueueTargetAggregateCount = 1.1;
+constexpr double kSaturatedBusyRatio = 0.85;
 
-constexpr std::size_t kMinProbedFrameCount = 4;
-/// With no aggregation, a probe costs much less than a failed frame only on a very slow link.
-constexpr double kMinProbedFrameSeconds = 2e-3;
-/// A small frame counts as this much of a full one, which allows for its retries on a slow link.
-constexpr double kMinSizeRatio = 0.3;
-
-// 802.11 costs: the header of a frame; the preamble and mean contention of a transmission; its
-// acknowledgement.
-constexpr double kFrameHeaderBytes = 64;
-constexpr double kChannelAccessSeconds = 122e-6;
-constexpr double kAcknowledgementSeconds = 60e-6;
+auto find_addressee(auto& addressees, LinkAddress address) {
+  return std::find_if(addressees.begin(), addressees.end(),
+                      [&](const auto& item) { return item.first == address; });
+}
 
 }  // namespace
 
 Face::Face(FaceId id, LinkDevice& device, Environment& environment, NodeRole role)
-    : id_(id),
+    : is_wire_(device.get_properties().is_point_to_point),
+      id_(id),
       device_(device),
       environment_(environment),
       control_outbox_(*this, environment, role),
@@ -35,18 +31,14 @@ Face::Face(FaceId id, LinkDevice& device, Environment& environment, NodeRole rol
       next_piece_sequence_(environment.random.draw_bits()),
       poll_timer_(environment.scheduler, [this] { fill_driver_queue(); }) {}
 
-const ChannelMonitor& Face::get_monitor() {
-  monitor_.add_sample(device_.get_statistics());
-  return monitor_;
+const ChannelState& Face::get_channel() {
+  estimator_.add_statistics(device_.get_statistics());
+  return estimator_.get_state(get_properties(), environment_.now());
 }
 
-double Face::get_frame_seconds(bool is_broadcast) const {
-  const LinkProperties& link = get_properties();
-  const double megabits = (static_cast<double>(link.mtu) + kFrameHeaderBytes) * 8e-6;
-  if (link.is_point_to_point) return megabits / link.unicast_mbps;
-  if (is_broadcast) return megabits / link.broadcast_mbps + kChannelAccessSeconds;
-  return megabits / link.unicast_mbps + (kChannelAccessSeconds + kAcknowledgementSeconds) /
-                                            static_cast<double>(link.aggregation_frames);
+bool Face::has_failed_since(LinkAddress neighbor, TimePoint time) {
+  estimator_.add_statistics(device_.get_statistics());
+  return estimator_.get_stations().has_failed_since(get_link_address(neighbor), time);
 }
 
 std::size_t Face::get_queue_depth() const {
@@ -66,9 +58,10 @@ void Face::send_message(LinkAddress destination, MessageType type, ByteSpan body
 }
 
 void Face::send_control_frame(LinkAddress destination, Frame frame) {
-  if (destination != kBroadcastAddress &&
-      std::exchange(last_addressee_, destination) != destination) {
-    last_addressee_heard_at_ = {};
+  if (destination != kBroadcastAddress && addressees_.front().first != destination) {
+    auto found = find_addressee(addressees_, destination);
+    if (found == addressees_.end()) *--found = {destination, {}};
+    std::rotate(addressees_.begin(), found, found + 1);
     control_outbox_.reset_gate();
   }
   if (!lossy_outbox_.try_defer_frame(destination, frame))
@@ -98,78 +91,96 @@ void Face::transmit_frame(LinkAddress destination, Frame frame) {
     }
     return;
   }
-  const bool is_broadcast = destination == kBroadcastAddress;
-  if (is_broadcast && are_broadcasts_held() && !frame.fragment.empty()) {
-    dtim_batch_.add_frame(std::move(frame), environment_.now());
-    return schedule_poll();
-  }
-  const double size_ratio = (static_cast<double>(frame.get_wire_size()) + kFrameHeaderBytes) /
-                            (static_cast<double>(mtu) + kFrameHeaderBytes);
-  const std::size_t previous_depth = get_queue_depth();
-  device_.send_frame(address, std::move(frame), AccessCategory::best_effort);
-  const bool is_queued = get_queue_depth() > previous_depth;
-  if (is_queued) {
-    const double seconds = get_frame_seconds(is_broadcast) * std::max(size_ratio, kMinSizeRatio);
-    window_.record_frame(seconds + lossy_outbox_.get_retry_seconds(destination, seconds),
-                         environment_.now());
-  }
+  if (address != kBroadcastAddress && std::exchange(last_destination_, address) != address)
+    estimator_.record_burst(get_properties());
+  device_.send_frame(address, std::move(frame), category_);
 }
 
 void Face::record_reply(LinkAddress sender) {
-  if (sender == last_addressee_) control_outbox_.reset_gate();
+  if (sender == addressees_.front().first) control_outbox_.reset_gate();
+}
+
+void Face::record_reception(LinkAddress sender, const Frame& frame) {
+  const auto found = find_addressee(addressees_, sender);
+  if (found != addressees_.end()) found->second = environment_.now();
+  if (is_wire_)
+    estimator_.record_reception_time(
+        compute_unicast_seconds(get_properties(), frame.get_wire_size()));
+}
+
+bool Face::was_heard_since(LinkAddress neighbor, TimePoint time) const {
+  const auto found = find_addressee(addressees_, neighbor);
+  return found != addressees_.end() && found->second > time;
 }
 
 void Face::fill_driver_queue() {
-  const double queued_seconds = window_.get_queued_seconds();
-  window_.record_depth(get_queue_depth(), environment_.now());
-  if (window_.get_queued_seconds() < queued_seconds) dtim_batch_.record_drain(environment_.now());
-  if (pause_for_beacon()) return;
+  record_depths();
+  if (!control_outbox_.is_empty()) category_ = choose_control_category();
   control_outbox_.flush_frames();
-  const double target_seconds =
-      std::max(kQueueTargetSeconds, kQueueTargetAggregateCount *
-                                        static_cast<double>(get_properties().aggregation_frames) *
-                                        get_frame_seconds(false));
-  while (get_free_frame_count() > 0 && window_.get_queued_seconds() < target_seconds) {
+  while (get_free_frame_count() > 0) {
     TrafficSource* source = select_source();
-    if (source == nullptr) return;
+    if (source == nullptr) break;
     source->send_batch(std::min(get_properties().aggregation_frames, get_free_frame_count()));
   }
+  record_depths();
 }
 
-bool Face::pause_for_beacon() {
-  const TimePoint now = environment_.now();
-  dtim_batch_.submit_frames(device_, environment_.random, now);
-  if (const auto time = dtim_batch_.get_next_event_time(now)) schedule_poll(*time);
-  return dtim_batch_.are_unicasts_paused(now);
+void Face::record_depths() {
+  estimator_.record_depths({device_.get_unicast_queue_depth(), device_.get_broadcast_queue_depth(),
+                            device_.get_beacon_schedule().value_or(BeaconSchedule{}).period},
+                           environment_.now());
+}
+
+bool Face::has_room(AccessCategory category, bool is_broadcast) const {
+  const LinkProperties& link = get_properties();
+  if (is_broadcast) {
+    const std::size_t depth = device_.get_broadcast_queue_depth();
+    return are_broadcasts_held()
+               ? depth < ChannelEstimator::kMaxHeldFrameCount
+               : static_cast<double>(depth) * compute_broadcast_seconds(link) < kQueueTargetSeconds;
+  }
+  const auto depth =
+      static_cast<double>(link.has_access_categories ? device_.get_queue_depth(category)
+                                                     : device_.get_unicast_queue_depth());
+  return depth < kQueueTargetAggregateCount * static_cast<double>(link.aggregation_frames) ||
+         depth * compute_unicast_seconds(link) < kQueueTargetSeconds;
+}
+
+AccessCategory Face::choose_category(Priority priority) const {
+  const bool is_base = priority <= Priority::base_transfer;
+  return is_base ? AccessCategory::best_effort : AccessCategory::background;
+}
+
+AccessCategory Face::choose_control_category() {
+  // In the video category a frame never waits behind data or for a fade, but its retries end within
+  // a hidden sender's aggregate. That loss is the lesser cost on a channel that is never idle.
+  const bool is_saturated = get_channel().recent_busy_ratio > kSaturatedBusyRatio;
+  return is_saturated || !get_properties().is_backbone ? AccessCategory::video
+                                                       : AccessCategory::best_effort;
 }
 
 TrafficSource* Face::select_source() {
   auto best = sources_.end();
   Priority best_priority{};
+  // No unicast enters the driver while one of a higher priority waits for room.
+  std::optional<Priority> blocked_priority;
   for (auto source = sources_.begin(); source != sources_.end(); ++source) {
     const std::optional<Priority> priority = (*source)->select_batch();
-    if (priority && (best == sources_.end() || *priority < best_priority)) {
+    if (!priority) continue;
+    if (!has_room(choose_category(*priority), (*source)->is_broadcast())) {
+      if (!(*source)->is_broadcast())
+        blocked_priority = std::min(*priority, blocked_priority.value_or(*priority));
+    } else if (best == sources_.end() || *priority < best_priority) {
       best = source;
       best_priority = *priority;
     }
   }
-  if (best == sources_.end()) return nullptr;
+  if (best == sources_.end() ||
+      (blocked_priority && blocked_priority < best_priority && !(*best)->is_broadcast()))
+    return nullptr;
+  category_ = choose_category(best_priority);
   std::rotate(best, best + 1, sources_.end());
   return sources_.back();
-}
-
-bool Face::try_start_burst(LinkAddress destination, std::size_t frame_count) {
-  const Duration burst_time =
-      from_seconds(static_cast<double>(frame_count) * get_frame_seconds(false));
-  const bool is_worth_a_probe = frame_count >= kMinProbedFrameCount &&
-                                (get_properties().aggregation_frames >= kMinProbedFrameCount ||
-                                 get_frame_seconds(false) >= kMinProbedFrameSeconds);
-  if (!is_worth_a_probe || get_monitor().get_failure_ratio() == 0 ||
-      window_.is_confirmed(destination, environment_.now()))
-    return true;
-  transmit_frame(destination, {});
-  window_.start_probe(destination, burst_time, environment_.now());
-  return false;
 }
 
 Face::PacketSource::PacketSource(Face& owner) : face(owner), queue(kPacketQueueBytes) {}

@@ -1,11 +1,9 @@
 #pragma once
 
-#include "link/channel_monitor.hpp"
+#include "link/channel_estimator.hpp"
 #include "link/control_outbox.hpp"
-#include "link/dtim_batch.hpp"
 #include "link/lossy_outbox.hpp"
 #include "link/message_authenticator.hpp"
-#include "link/transmit_window.hpp"
 
 namespace ridgecast {
 
@@ -21,18 +19,18 @@ class Face {
   const LinkStatistics& get_statistics() { return device_.get_statistics(); }
   /// Returns false on a wire, and on a radio whose driver reports nothing.
   bool has_radio_statistics() { return get_statistics().busy_time > 0s; }
-  const ChannelMonitor& get_monitor();
-  /// Returns the channel time of one attempt to send a full frame, in a full aggregate if unicast.
-  double get_frame_seconds(bool is_broadcast) const;
+  /// Returns for about how long the radio goes on retrying a frame.
+  Duration get_retry_time() { return has_radio_statistics() ? 40ms : 0ms; }
+  const ChannelState& get_channel();
+  ChannelEstimator& get_estimator() { return estimator_; }
+  /// See StationMonitor::has_failed_since().
+  bool has_failed_since(LinkAddress neighbor, TimePoint time);
+  /// Leaves out the broadcasts that wait for the DTIM beacon.
+  std::size_t get_queue_depth() const;
   std::size_t get_free_frame_count() const;
   /// Returns true if the driver holds broadcasts for the DTIM beacon, outside its queue.
   bool are_broadcasts_held() const { return device_.get_beacon_schedule().has_value(); }
   LossyOutbox& get_lossy_outbox() { return lossy_outbox_; }
-  /// Returns true if other poles may send long bursts that this node cannot sense.
-  bool has_hidden_senders() const {
-    return are_broadcasts_held() || get_properties().is_backbone_radio();
-  }
-  DtimBatch& get_dtim_batch() { return dtim_batch_; }
 
   void set_authenticator(MessageAuthenticator& authenticator) { authenticator_ = &authenticator; }
   /// Adds the credential that `frame` needs, if any. transmit_frame() does so itself.
@@ -57,23 +55,15 @@ class Face {
   }
   /// Hands `frame` to the driver. Call it only while the face is filling the driver's queue.
   void transmit_frame(LinkAddress destination, Frame frame);
-  /// Returns true if a source may send `frame_count` frames to `destination` now. Otherwise it has
-  /// sent a probe, and the source waits for the window. See TransmitWindow.
-  bool try_start_burst(LinkAddress destination, std::size_t frame_count);
-  const TransmitWindow& get_window() const { return window_; }
 
   FeedbackGate* get_gate() { return control_outbox_.get_gate(); }
   void on_retune() { control_outbox_.reset_gate(); }
   /// Reports that `sender` answered a message.
   void record_reply(LinkAddress sender);
-  void record_reception(LinkAddress sender) {
-    if (sender == last_addressee_) last_addressee_heard_at_ = environment_.now();
-  }
-  /// Returns true if `neighbor` got this face's last unicast message and has been heard since
-  /// `time`.
-  bool was_heard_since(LinkAddress neighbor, TimePoint time) const {
-    return neighbor == last_addressee_ && last_addressee_heard_at_ > time;
-  }
+  void record_reception(LinkAddress sender, const Frame& frame);
+  /// Returns true if `neighbor`, to which this face has recently sent a message, has been heard
+  /// since `time`.
+  bool was_heard_since(LinkAddress neighbor, TimePoint time) const;
 
  private:
   struct PacketSource final : TrafficSource {
@@ -85,26 +75,29 @@ class Face {
     FrameQueue queue;
   };
 
-  /// Leaves out the broadcasts that wait for the DTIM beacon.
-  std::size_t get_queue_depth() const;
   void fill_driver_queue();
-  /// Returns true while unicasts wait for a DTIM beacon.
-  bool pause_for_beacon();
+  void record_depths();
+  /// Returns true if the driver needs more frames of `category` to stay busy.
+  bool has_room(AccessCategory category, bool is_broadcast) const;
+  AccessCategory choose_category(Priority priority) const;
+  AccessCategory choose_control_category();
   TrafficSource* select_source();
 
-  LinkAddress last_addressee_ = kBroadcastAddress;
-  TimePoint last_addressee_heard_at_;
+  /// The latest destinations of unicast messages, newest first, and when each was last heard.
+  std::array<std::pair<LinkAddress, TimePoint>, 8> addressees_{};
+  bool is_wire_;
   FaceId id_;
   LinkDevice& device_;
   Environment& environment_;
   MessageAuthenticator* authenticator_ = nullptr;
-  ChannelMonitor monitor_;
+  ChannelEstimator estimator_;
   ControlOutbox control_outbox_;
   LossyOutbox lossy_outbox_{*this, environment_};
   PacketSource packet_source_;
   std::vector<TrafficSource*> sources_;
-  TransmitWindow window_;
-  DtimBatch dtim_batch_;
+  /// The category of the frames that are being transmitted.
+  AccessCategory category_ = AccessCategory::best_effort;
+  LinkAddress last_destination_ = kBroadcastAddress;
   std::uint64_t next_piece_sequence_;
 
   Timer poll_timer_;

@@ -17,6 +17,7 @@ class FeedbackGate {
   TimePoint get_share_time() const { return share_available_at_; }
   /// Returns the time in which each phone of the cell may transmit once.
   Duration get_share_interval() const;
+  double get_crowd_size() const { return crowd_size_; }
   /// Takes the pole's count of its viewers from a beacon.
   void record_crowd_size(double viewer_count);
   void record_transmission(TimePoint now, double busy_ratio, Random& random);

@@ -19,7 +19,7 @@ bool LinkLayer::try_admit_refusal(Neighbor requester) {
 }
 
 bool LinkLayer::has_failed_since(Neighbor neighbor, TimePoint time) {
-  return get_face(neighbor.face).get_monitor().has_failed_since(neighbor.address, time);
+  return get_face(neighbor.face).has_failed_since(neighbor.address, time);
 }
 
 void LinkLayer::record_crowd_size(FaceId face, double viewer_count) {
@@ -57,7 +57,7 @@ void LinkLayer::deliver_message(Neighbor sender, MessageType type, ByteSpan body
 
 void LinkLayer::on_frame_received(Neighbor sender, const Frame& frame) {
   if (is_alias(sender.address)) return environment_.counters.increment("drop.reserved_address");
-  get_face(sender.face).record_reception(sender.address);
+  get_face(sender.face).record_reception(sender.address, frame);
   if (!is_frame_piece(frame)) {
     dispatch_frame(sender, frame);
   } else if (const auto whole = reassemblers_[sender.face].add_piece(sender.address, frame)) {

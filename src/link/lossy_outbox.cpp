@@ -8,9 +8,6 @@ namespace {
 constexpr std::size_t kLossyQueueBytes = std::size_t{16} << 10;
 constexpr Duration kDeferredFrameLifetime = 300ms;
 constexpr Duration kFailureLifetime = 1s;
-/// For one frame at 85% loss.
-constexpr double kMeanRetryCount = 4;
-constexpr double kMeanBackoffSeconds = 5e-3;
 
 }  // namespace
 
@@ -23,18 +20,11 @@ void LossyOutbox::set_lossy(LinkAddress neighbor, bool is_lossy) {
   }
 }
 
-double LossyOutbox::get_retry_seconds(LinkAddress neighbor, double frame_seconds) const {
-  return needs_retries(neighbor) ? kMeanBackoffSeconds + kMeanRetryCount * frame_seconds : 0;
-}
-
 bool LossyOutbox::needs_retries(LinkAddress neighbor) const {
   if (is_lossy(neighbor)) return true;
-  // There one hidden burst causes the same run of failures.
-  if (face_.get_properties().is_slow_backbone()) return false;
   // A phone's feedback gate already limits its unanswered frames.
   return face_.get_properties().is_backbone_radio() && face_.get_gate() == nullptr &&
-         face_.get_monitor().has_failed_since(face_.get_link_address(neighbor),
-                                              environment_.now() - kFailureLifetime);
+         face_.has_failed_since(neighbor, environment_.now() - kFailureLifetime);
 }
 
 bool LossyOutbox::try_defer_frame(LinkAddress destination, Frame& frame) {
@@ -59,7 +49,8 @@ std::optional<Priority> LossyOutbox::select_batch() {
         (!selected_queue_ || queue.front().expiry < selected_queue_->front().expiry))
       selected_queue_ = &queue;
   }
-  return selected_queue_ ? std::optional(Priority::layer_3) : std::nullopt;
+  return selected_queue_ && face_.get_queue_depth() == 0 ? std::optional(Priority::layer_3)
+                                                         : std::nullopt;
 }
 
 void LossyOutbox::send_batch(std::size_t /*max_frame_count*/) {

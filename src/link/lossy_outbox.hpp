@@ -20,8 +20,6 @@ class LossyOutbox final : public TrafficSource {
 
   void set_lossy(LinkAddress neighbor, bool is_lossy);
   bool is_lossy(LinkAddress neighbor) const { return lossy_neighbors_.contains(neighbor); }
-  /// Returns the time that retries add to a frame of `frame_seconds`; 0 for a healthy `neighbor`.
-  double get_retry_seconds(LinkAddress neighbor, double frame_seconds) const;
   /// Returns false, and leaves `frame` alone, if it may go ahead of other traffic.
   bool try_defer_frame(LinkAddress destination, Frame& frame);
 

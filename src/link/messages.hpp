@@ -13,6 +13,9 @@ namespace ridgecast {
 /// The largest encoded SymbolHeader, ManifestHeader or BlockStatus.
 inline constexpr std::size_t kMaxHeaderSize = 21;
 
+/// The most viewers that one phone's request may stand for.
+inline constexpr std::uint16_t kMaxPhoneViewerCount = 16;
+
 /// Bit i stands for packet i of a block.
 using PacketMask = std::uint64_t;
 
@@ -78,7 +81,7 @@ struct BlockRequest {
 
 constexpr NodeId to_peer_target(LinkAddress peer) { return static_cast<NodeId>(peer); }
 
-/// Accepts or refuses a request. Broadcast, it announces that the segment will be broadcast.
+/// Accepts or refuses a request. Broadcast, it is a notice that the segment will be broadcast.
 struct BlockStatus {
   SegmentKey key;
   std::uint8_t sequence = 0;

@@ -26,6 +26,7 @@ constexpr Priority get_playback_priority(unsigned layer) {
 class TrafficSource {
  public:
   virtual ~TrafficSource() = default;
+  virtual bool is_broadcast() const { return false; }
   /// Returns the priority of what send_batch() would send now, if anything.
   virtual std::optional<Priority> select_batch() = 0;
   /// Passes up to `max_frame_count` frames for one destination to Face::transmit_frame(). It is

@@ -28,8 +28,11 @@ struct Node::Parts {
             config.identity ? config.identity->certificate->not_after : SiteTime::max())),
         segment_store(environment, config.custody_bytes) {
     link.set_authenticator(router->get_message_authenticator());
-    const TransportContext transport_context{config,  environment, link,
-                                             *router, *directory,  segment_store};
+    const TransportConfig transport_config{
+        config.role, config.identity ? std::optional(config.identity->get_id()) : std::nullopt,
+        config.cache_bytes, config.pending_limit, config.sharing_kbps};
+    const TransportContext transport_context{transport_config, environment, link,
+                                             *router,          *directory,  segment_store};
     transport = strategy.create_transport ? strategy.create_transport(transport_context)
                                           : create_forwarder(transport_context);
     directory->add_removal_listener([this](StreamId stream) { transport->purge_stream(stream); });

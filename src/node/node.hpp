@@ -4,12 +4,11 @@
 #include "consumer/layer_policy.hpp"
 #include "content/segment_archive.hpp"
 #include "directory/directory.hpp"
+#include "forwarder/transport_context.hpp"
 #include "interest/interest_plane.hpp"
 #include "producer/producer.hpp"
 
 namespace ridgecast {
-
-class LinkLayer;
 
 struct NodeConfig {
   NodeRole role = NodeRole::phone;
@@ -21,16 +20,6 @@ struct NodeConfig {
   std::size_t pending_limit = 4096;
   /// The most that a phone sends to other phones; 0 turns sharing off.
   std::uint32_t sharing_kbps = 8000;
-};
-
-/// The parts of a node on which a transport is built.
-struct TransportContext {
-  const NodeConfig& config;
-  Environment& environment;
-  LinkLayer& link;
-  Router& router;
-  Directory& directory;
-  SegmentArchive& archive;
 };
 
 /// The policies that a baseline replaces. An empty function selects Ridgecast's own.

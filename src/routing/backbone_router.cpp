@@ -15,7 +15,8 @@ BackboneRouter::BackboneRouter(Environment& environment, MessageLink& link, Trus
               identity.certificate->role == KeyRole::pole),
       authenticator_(environment, link, trust, identity, neighbors_),
       link_(environment, link, neighbors_, authenticator_, routes_.is_pole()),
-      hellos_(environment, link, link_, neighbors_, [this] { return encode_hello(); }),
+      hellos_(environment, link, link_, neighbors_,
+              [this](FaceId face) { return encode_hello(face); }),
       monitor_(environment, link, trust, link_, neighbors_, hellos_),
       lossy_links_(environment, link, neighbors_),
       exchange_(environment, link_, neighbors_, routes_),
@@ -28,11 +29,8 @@ BackboneRouter::BackboneRouter(Environment& environment, MessageLink& link, Trus
   neighbors_.add_observer([this](AdjacencyEvent event, const Adjacency& adjacency) {
     if (event == AdjacencyEvent::reachable) get_listeners().notify_neighbor(adjacency.get_info());
   });
-  link_.set_handler(RecordType::announcement, [this](Adjacency& sender, ByteReader& value) {
-    get_listeners().announcement_handler(sender.neighbor, value.get_remaining());
-  });
-  link_.set_handler(RecordType::alert, [this](Adjacency& sender, ByteReader& value) {
-    get_listeners().alert_handler(sender.neighbor, value.get_remaining());
+  link_.set_handler(RecordType::airtime_report, [this](Adjacency& sender, ByteReader& value) {
+    get_listeners().airtime_report_handler(sender.neighbor, value.get_remaining());
   });
   start_beacons(environment, link, identity);
 }
@@ -95,11 +93,12 @@ void BackboneRouter::start_beacons(Environment& environment, MessageLink& link,
   link.set_handler(MessageType::beacon, [](Neighbor, ByteSpan) {});
 }
 
-Bytes BackboneRouter::encode_hello() {
+Bytes BackboneRouter::encode_hello(FaceId face) {
   Bytes records;
   exchange_.append_summary(records);
   trees_.append_offers(records);
-  if (announcement_) append_record(records, RecordType::announcement, *announcement_);
+  if (const auto report = airtime_reports_.find(face); report != airtime_reports_.end())
+    append_record(records, RecordType::airtime_report, report->second);
   return records;
 }
 

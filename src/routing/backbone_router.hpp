@@ -58,11 +58,9 @@ class BackboneRouter final : public RouterBase {
     search_.set_prefetcher(prefetch);
   }
 
-  void set_backbone_announcement(Bytes announcement) override {
-    announcement_ = std::move(announcement);
-  }
-  void broadcast_alert(FaceId face, ByteSpan alert) override {
-    link_.broadcast_on_face(face, encode_record(RecordType::alert, alert));
+  void set_airtime_report(FaceId face, Bytes report, bool is_urgent) override {
+    if (is_urgent) link_.broadcast_on_face(face, encode_record(RecordType::airtime_report, report));
+    airtime_reports_[face] = std::move(report);
   }
 
   void send_datagram(NodeId destination, DatagramPort port, ByteSpan body) override {
@@ -74,7 +72,7 @@ class BackboneRouter final : public RouterBase {
 
  private:
   void start_beacons(Environment& environment, MessageLink& link, const Identity& identity);
-  Bytes encode_hello();
+  Bytes encode_hello(FaceId face);
 
   NeighborTable neighbors_;
   RouteTable routes_;
@@ -91,7 +89,7 @@ class BackboneRouter final : public RouterBase {
   HolderSearch search_;
   std::map<FaceId, BeaconSender> beacon_senders_;
   BackboneCredentials credentials_;
-  std::optional<Bytes> announcement_;
+  std::map<FaceId, Bytes> airtime_reports_;
 };
 
 }  // namespace ridgecast::routing

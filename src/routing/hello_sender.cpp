@@ -21,7 +21,7 @@ constexpr double kInterferersPerNeighbor = 2;
 }  // namespace
 
 HelloSender::HelloSender(Environment& environment, MessageLink& link, SecureLink& secure_link,
-                         NeighborTable& neighbors, std::function<Bytes()> encode_hello)
+                         NeighborTable& neighbors, std::function<Bytes(FaceId)> encode_hello)
     : environment_(environment),
       link_(link),
       secure_link_(secure_link),
@@ -46,14 +46,14 @@ Duration HelloSender::get_interval(FaceId face) const {
 
 void HelloSender::send_unicast_hello(Neighbor neighbor, RecordType type) {
   Bytes records = encode_record(type, {});
-  ByteWriter(records).write_bytes(encode_hello_());
+  ByteWriter(records).write_bytes(encode_hello_(neighbor.face));
   secure_link_.send_records(neighbor, records);
 }
 
 void HelloSender::broadcast_hello(FaceId face) {
   const bool has_receivers = neighbors_.count_adjacencies(face) > 0;
   const std::size_t message_size =
-      secure_link_.broadcast_on_face(face, has_receivers ? encode_hello_() : Bytes{});
+      secure_link_.broadcast_on_face(face, has_receivers ? encode_hello_(face) : Bytes{});
   steady_intervals_[face] = compute_interval(face, message_size);
   intervals_[face] = std::min(intervals_[face] * 3 / 2, steady_intervals_[face]);
   timers_[face].start_after(add_jitter(environment_.random, intervals_[face]));

@@ -10,7 +10,7 @@ namespace ridgecast::routing {
 class HelloSender {
  public:
   HelloSender(Environment& environment, MessageLink& link, SecureLink& secure_link,
-              NeighborTable& neighbors, std::function<Bytes()> encode_hello);
+              NeighborTable& neighbors, std::function<Bytes(FaceId)> encode_hello);
 
   /// Returns the steady-state mean time between this node's hellos on `face`.
   Duration get_interval(FaceId face) const;
@@ -25,7 +25,7 @@ class HelloSender {
   MessageLink& link_;
   SecureLink& secure_link_;
   NeighborTable& neighbors_;
-  std::function<Bytes()> encode_hello_;
+  std::function<Bytes(FaceId)> encode_hello_;
   std::vector<Duration> intervals_;
   std::vector<Duration> steady_intervals_;
   std::deque<Timer> timers_;

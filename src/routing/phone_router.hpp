@@ -39,8 +39,7 @@ class PhoneRouter final : public RouterBase {
   void set_viewer_count(std::size_t) override {}
   void set_battery_low(bool) override {}
   void set_held_layer_counter(HeldLayerCounter) override {}
-  void set_backbone_announcement(Bytes) override {}
-  void broadcast_alert(FaceId, ByteSpan) override {}
+  void set_airtime_report(FaceId, Bytes, bool) override {}
   void send_datagram(NodeId, DatagramPort, ByteSpan) override {}
   void set_datagram_handler(DatagramPort, std::function<void(NodeId, ByteSpan)>) override {}
 

@@ -106,14 +106,11 @@ class Router {
   virtual void set_held_layer_counter(HeldLayerCounter count_layers) = 0;
   virtual void set_holder_prefetcher(const HolderPrefetcher& /*prefetch*/) {}
 
-  /// Sets the opaque bytes (at most 600) that this node's authenticated hellos carry to backbone
-  /// neighbours.
-  virtual void set_backbone_announcement(Bytes announcement) = 0;
-  /// `handler` gets each fresh announcement of a backbone neighbour.
-  virtual void set_announcement_handler(MessageLink::Handler handler) = 0;
-  /// Sends opaque bytes to the neighbours on backbone `face`, in one authenticated broadcast.
-  virtual void broadcast_alert(FaceId face, ByteSpan alert) = 0;
-  virtual void set_alert_handler(MessageLink::Handler handler) = 0;
+  /// Sets the opaque bytes that this node's authenticated hellos carry on backbone `face`. An
+  /// urgent report is also broadcast at once.
+  virtual void set_airtime_report(FaceId face, Bytes report, bool is_urgent) = 0;
+  /// `handler` gets each fresh report of a backbone neighbour.
+  virtual void set_airtime_report_handler(MessageLink::Handler handler) = 0;
 
   /// Sends up to 1,200 bytes to a pole or publisher over any number of hops, unreliably. Only
   /// authenticated neighbours are relayed; `source` is not authenticated end to end.

@@ -7,8 +7,7 @@ namespace ridgecast::routing {
 /// The callbacks that a Router's users have registered.
 struct RouterListeners {
   std::vector<std::function<void(const NeighborInfo&)>> neighbor_listeners;
-  MessageLink::Handler announcement_handler = [](Neighbor, ByteSpan) {};
-  MessageLink::Handler alert_handler = [](Neighbor, ByteSpan) {};
+  MessageLink::Handler airtime_report_handler = [](Neighbor, ByteSpan) {};
 
   void notify_neighbor(const NeighborInfo& info) const {
     for (const auto& listener : neighbor_listeners) listener(info);
@@ -21,11 +20,8 @@ class RouterBase : public Router {
   void add_neighbor_listener(std::function<void(const NeighborInfo&)> listener) final {
     listeners_.neighbor_listeners.push_back(std::move(listener));
   }
-  void set_announcement_handler(MessageLink::Handler handler) final {
-    listeners_.announcement_handler = std::move(handler);
-  }
-  void set_alert_handler(MessageLink::Handler handler) final {
-    listeners_.alert_handler = std::move(handler);
+  void set_airtime_report_handler(MessageLink::Handler handler) final {
+    listeners_.airtime_report_handler = std::move(handler);
   }
 
  protected:

@@ -9,7 +9,7 @@ enum class RecordType : std::uint8_t {
   acknowledgement = 1,
   probe = 2,
   probe_reply = 3,
-  announcement = 4,
+  airtime_report = 4,
   route_update = 5,
   repair_request = 6,
   seqno_request = 7,
@@ -17,7 +17,6 @@ enum class RecordType : std::uint8_t {
   holder_query = 9,
   holder_answer = 10,
   datagram = 11,
-  alert = 12,
 };
 
 inline void append_record(Bytes& records, RecordType type, ByteSpan value) {

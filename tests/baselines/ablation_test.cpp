@@ -7,7 +7,7 @@ namespace {
 
 TEST(AblationTest, UnknownMechanismIsNamedWithTheChoices) {
   EXPECT_THAT(create_strategy("ridgecast-broadcast-fec").error().message,
-              testing::HasSubstr("'fec'; expected one of: admission batching"));
+              testing::HasSubstr("'fec'; expected one of: admission broadcast"));
   EXPECT_FALSE(create_strategy("ridgecast-").has_value());
 }
 

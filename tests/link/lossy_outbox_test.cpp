@@ -52,7 +52,7 @@ TEST_F(LossyOutboxTest, DriverFailuresDeferFramesBeforeRoutingReportsTheLink) {
   for (int sample = 0; sample < 4; ++sample) {
     scheduler.run_until(statistics.sampled_at = scheduler.now() + 100ms);
     statistics.stations[0].failure_count = statistics.stations[0].attempt_count += 16;
-    link.get_face(0).get_monitor();
+    link.get_face(0).get_channel();
   }
   send_full_frames(kLossyNeighbor, 100);
   EXPECT_LE(driver_queue.size(), 3);

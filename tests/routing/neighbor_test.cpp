@@ -15,15 +15,14 @@ class NeighborTest : public testing::Test {
       return true;
     };
     register_listeners();
-    peer.get_router().set_backbone_announcement({1, 2, 3});
+    peer.get_router().set_airtime_report(0, {1, 2, 3}, false);
     mesh.run_for(2s);
   }
 
   void register_listeners() {
     pole.get_router().add_neighbor_listener([this](const NeighborInfo&) { ++appearance_count; });
-    pole.get_router().set_announcement_handler([this](Neighbor, ByteSpan announcement) {
-      announcements.emplace_back(announcement.begin(), announcement.end());
-    });
+    pole.get_router().set_airtime_report_handler(
+        [this](Neighbor, ByteSpan report) { reports.emplace_back(report.begin(), report.end()); });
   }
   std::size_t count_neighbors() { return pole.get_router().list_neighbors().size(); }
 
@@ -31,7 +30,7 @@ class NeighborTest : public testing::Test {
   RouterNode& pole = mesh.add_pole({0, 0});
   RouterNode& peer = mesh.add_pole({50, 0});
   std::vector<SentMessage> recorded;
-  std::vector<Bytes> announcements;
+  std::vector<Bytes> reports;
   int appearance_count = 0;
 };
 
@@ -44,8 +43,8 @@ TEST_F(NeighborTest, AuthenticatesWithoutConfiguration) {
   EXPECT_EQ(pole.get_router().get_neighbor_role(publisher.to_neighbor()), KeyRole::publisher);
   EXPECT_EQ(pole.get_router().get_neighbor_role(phone.to_neighbor()), std::nullopt);
   EXPECT_EQ(appearance_count, 2);
-  ASSERT_FALSE(announcements.empty());
-  EXPECT_EQ(announcements.back(), (Bytes{1, 2, 3}));
+  ASSERT_FALSE(reports.empty());
+  EXPECT_EQ(reports.back(), (Bytes{1, 2, 3}));
 }
 
 TEST_F(NeighborTest, RejectsPoleOfAnotherSiteWithBackoff) {
@@ -66,12 +65,12 @@ TEST_F(NeighborTest, RejectsCertificateWithoutItsPrivateKey) {
 }
 
 TEST_F(NeighborTest, IgnoresReplayWithinSession) {
-  announcements.clear();
+  reports.clear();
   for (const SentMessage& message : recorded) pole.receive_message(message);
-  EXPECT_TRUE(announcements.empty());
+  EXPECT_TRUE(reports.empty());
   EXPECT_GT(pole.get_counter("drop.routing_duplicate"), 0);
   mesh.run_for(2s);
-  EXPECT_FALSE(announcements.empty());
+  EXPECT_FALSE(reports.empty());
   EXPECT_EQ(appearance_count, 1);
 }
 
@@ -79,10 +78,10 @@ TEST_F(NeighborTest, IgnoresReplayAfterRestart) {
   peer.kill_router();
   pole.start_router();
   register_listeners();
-  announcements.clear();
+  reports.clear();
   for (const SentMessage& message : recorded) pole.receive_message(message);
   EXPECT_EQ(count_neighbors(), 0);
-  EXPECT_TRUE(announcements.empty());
+  EXPECT_TRUE(reports.empty());
 }
 
 TEST_F(NeighborTest, RejectsHandshakeRelayedThroughAnotherAddress) {
@@ -100,7 +99,7 @@ TEST_F(NeighborTest, RejectsHandshakeRelayedThroughAnotherAddress) {
   EXPECT_GT(pole.get_counter("drop.handshake_unauthenticated"), 0);
 }
 
-TEST_F(NeighborTest, CorruptionNeverAltersAnnouncementsOrRoutes) {
+TEST_F(NeighborTest, CorruptionNeverAltersReportsOrRoutes) {
   mesh.filter_message = [&](SentMessage& message) {
     if (mesh.random.draw_fraction() < 0.2) {
       message.body[mesh.random.draw_index(message.body.size())] ^= 1 + mesh.random.draw_index(255);
@@ -108,8 +107,8 @@ TEST_F(NeighborTest, CorruptionNeverAltersAnnouncementsOrRoutes) {
     return true;
   };
   mesh.run_for(300s);
-  EXPECT_GT(announcements.size(), 400);
-  EXPECT_EQ(std::ranges::count(announcements, Bytes{1, 2, 3}), announcements.size());
+  EXPECT_GT(reports.size(), 400);
+  EXPECT_EQ(std::ranges::count(reports, Bytes{1, 2, 3}), reports.size());
   EXPECT_EQ(appearance_count, 1);
   EXPECT_TRUE(mesh.has_converged());
 }
@@ -145,10 +144,10 @@ TEST_F(NeighborTest, RevocationEndsAdjacency) {
 
 TEST_F(NeighborTest, KeepsNeighborWhenEveryBroadcastIsLost) {
   mesh.options.broadcast_loss = 1;
-  announcements.clear();
+  reports.clear();
   mesh.run_for(60s);
   EXPECT_EQ(mesh.sum_counter("routing.neighbors_lost"), 0);
-  EXPECT_GT(announcements.size(), 20);
+  EXPECT_GT(reports.size(), 20);
 }
 
 TEST_F(NeighborTest, FalseSilenceReportKeepsNeighbor) {

@@ -20,8 +20,7 @@ constexpr double kTransportEfficiency = 0.7;
 
 double estimate_byte_capacity(Face& face) {
   return kTransportEfficiency * static_cast<double>(face.get_properties().mtu) /
-         face.get_frame_seconds(/*is_broadcast=*/false) *
-         (1 - face.get_monitor().get_failure_ratio());
+         face.get_channel().unicast.frame_seconds;
 }
 
 }  // namespace
@@ -92,7 +91,7 @@ void AccessBudget::advance_averages() {
   sent_byte_rate_ *= decay;
   for (double& byte_rate : demand_byte_rates_) byte_rate *= decay;
   if (access_face_ != nullptr) {
-    busy_ratio_ = std::lerp(access_face_->get_monitor().get_busy_ratio(), busy_ratio_, decay);
+    busy_ratio_ = std::lerp(access_face_->get_channel().recent_busy_ratio, busy_ratio_, decay);
     // Base layers may exceed the budget, and leave no debt beyond one segment duration.
     const double budget = compute_byte_budget();
     backlog_bytes_ = std::clamp(backlog_bytes_ - elapsed_seconds * budget, 0.0,

@@ -1,0 +1,198 @@
+#include "forwarder/airtime_controller.hpp"
+
+#include <cmath>
+#include <numeric>
+
+namespace ridgecast {
+namespace {
+
+double get_copy_count(const Demand& demand, bool is_broadcast) {
+  return is_broadcast ? *demand.broadcast_copy_count : demand.unicast_copy_count;
+}
+
+double sum_frame_rates(const Demand& demand, unsigned first_layer, unsigned end_layer) {
+  return std::accumulate(demand.frame_rates.begin() + first_layer,
+                         demand.frame_rates.begin() + end_layer, 0.0);
+}
+
+auto add_layers(auto rates, const Demand& demand, unsigned first_layer, unsigned end_layer,
+                bool is_broadcast) {
+  rates[is_broadcast ? 1 : 0] +=
+      sum_frame_rates(demand, first_layer, end_layer) * get_copy_count(demand, is_broadcast);
+  return rates;
+}
+
+const QueueState& get_queue(const ChannelState& channel, bool is_broadcast) {
+  return is_broadcast ? channel.broadcast : channel.unicast;
+}
+
+/// Returns the airtime that playback and transfers took, which the next allocation replaces.
+double compute_replaced_airtime(const ChannelState& channel) {
+  return (channel.unicast.allocated_rate + channel.unicast.transfer_rate) *
+             channel.unicast.frame_seconds +
+         channel.broadcast.allocated_rate * channel.broadcast.frame_seconds;
+}
+
+}  // namespace
+
+Allocation AirtimeController::compute_allocation(const ChannelState& channel,
+                                                 std::span<const Demand> demands,
+                                                 const Tuning& tuning) {
+  return AirtimeController(channel, demands, tuning).allocate_airtime();
+}
+
+Allocation AirtimeController::allocate_airtime() {
+  Allocation allocation;
+  std::vector<std::size_t> broadcast_indices = list_broadcast_candidates();
+  set_prices(allocation.report);
+  // DTIM beacons carry few frames, so the smallest audiences may do better to leave them to others.
+  Plan plan = plan_layers(broadcast_indices);
+  while (!broadcast_indices.empty()) {
+    broadcast_indices.pop_back();
+    Plan other = plan_layers(broadcast_indices);
+    if (compute_utilization(other.base_rates, false) > tuning_.max_utilization / 2) break;
+    if (other.value > plan.value) plan = std::move(other);
+  }
+
+  const double price = compute_price(plan.rates);
+  for (std::size_t index = 0; index < demands_.size(); ++index) {
+    Grant& grant = plan.grants[index];
+    for (unsigned layer = 1; layer < kMaxLayerCount; ++layer)
+      grant.charges[layer] +=
+          price * compute_unit_charge(demands_[index], layer, grant.is_broadcast);
+  }
+  const double airtime = compute_airtime(plan.rates);
+  const double free_airtime = tuning_.transfer_load - channel_.busy_ratio +
+                              channel_.unicast.transfer_rate * channel_.unicast.frame_seconds;
+  allocation.transfer_share =
+      tuning_.min_transfer_share + std::max(free_airtime, 0.0) / sender_count_;
+  allocation.spare_frame_rate =
+      (tuning_.max_utilization - compute_utilization(plan.base_rates, false)) /
+      channel_.unicast.service_seconds;
+  allocation.report.airtime_change = airtime - compute_replaced_airtime(channel_);
+  allocation.grants = std::move(plan.grants);
+  return allocation;
+}
+
+std::vector<std::size_t> AirtimeController::list_broadcast_candidates() const {
+  const auto compute_cost_ratio = [&](std::size_t index) {
+    const Demand& demand = demands_[index];
+    return demand.broadcast_copy_count.value_or(HUGE_VAL) * channel_.broadcast.frame_seconds /
+           (demand.unicast_copy_count * channel_.unicast.frame_seconds);
+  };
+  std::vector<std::size_t> indices;
+  for (std::size_t index = 0; index < demands_.size(); ++index) {
+    if (compute_cost_ratio(index) < 1) indices.push_back(index);
+  }
+  std::ranges::stable_sort(indices, {}, compute_cost_ratio);
+  return indices;
+}
+
+void AirtimeController::set_prices(AirtimeReport& report) {
+  FrameRates rates{};
+  for (const Demand& demand : demands_) {
+    report.viewer_count += demand.bids[0];
+    rates = add_layers(rates, demand, 0, demand.used_layer_count, demand.is_broadcast);
+  }
+  used_airtime_ = compute_airtime(rates);
+  // Measurements lag by seconds, so the changes that they do not show yet are added.
+  const double busy_ratio = channel_.busy_ratio + 1 * channel_.neighbor_total.airtime_change +
+                            used_airtime_ - compute_replaced_airtime(channel_);
+  // A sender that starves between hidden neighbours finds the channel less busy than its queue.
+  load_ = std::max(busy_ratio, 1 * std::min(compute_utilization(rates, false), 1.0)) +
+          0.2 * channel_.pause_ratio;
+  // The price is proportional to the viewers nearby, so the load settles at the same point for any
+  // audience. It has no state that could wind up.
+  report.price = tuning_.hop_budget * (report.viewer_count + channel_.neighbor_total.viewer_count) *
+                 std::exp((std::min(load_, 2.0) - tuning_.target_load) / tuning_.price_scale);
+  price_ = (report.price + channel_.neighbor_total.price) /
+           static_cast<double>(1 + channel_.neighbor_count);
+  const double foreign_load = std::clamp(busy_ratio - used_airtime_, 0.0, 1.0);
+  add_factor_ =
+      std::exp((tuning_.add_margin + tuning_.foreign_margin * foreign_load) / tuning_.price_scale);
+}
+
+AirtimeController::Plan AirtimeController::plan_layers(
+    std::span<const std::size_t> broadcast_indices) const {
+  Plan plan{.grants = std::vector<Grant>(demands_.size())};
+  for (const std::size_t index : broadcast_indices) plan.grants[index].is_broadcast = true;
+
+  struct Candidate {
+    /// The highest price that the layer and those below it can pay.
+    double max_price;
+    std::size_t index;
+    unsigned layer;
+  };
+  std::vector<Candidate> candidates;
+  for (std::size_t index = 0; index < demands_.size(); ++index) {
+    const Demand& demand = demands_[index];
+    const bool is_broadcast = plan.grants[index].is_broadcast;
+    plan.base_rates = add_layers(plan.base_rates, demand, 0, 1, is_broadcast);
+    double max_price = HUGE_VAL;
+    for (unsigned layer = 1; layer < kMaxLayerCount; ++layer) {
+      max_price = std::min(max_price,
+                           demand.bids[layer] / compute_unit_charge(demand, layer, is_broadcast));
+      candidates.push_back({max_price, index, layer});
+    }
+  }
+  std::ranges::stable_sort(candidates, std::greater(), &Candidate::max_price);
+
+  // The queues also keep room for layers that have been offered and are expected to arrive.
+  FrameRates reserved_rates = plan.rates = plan.base_rates;
+  for (const auto& [max_price, index, layer] : candidates) {
+    const Demand& demand = demands_[index];
+    Grant& grant = plan.grants[index];
+    const FrameRates rates =
+        add_layers(plan.rates, demand, std::min(layer, demand.supplied_layer_count), layer + 1,
+                   grant.is_broadcast);
+    const FrameRates reserved =
+        add_layers(reserved_rates, demand, std::min(grant.ceiling, demand.expected_layer_count),
+                   layer + 1, grant.is_broadcast);
+    const double excess = compute_utilization(reserved, grant.is_broadcast) +
+                          0.5 * channel_.pause_ratio + (layer < demand.used_layer_count ? 0 : 0.1) -
+                          tuning_.max_utilization;
+    // A layer that does not fit costs more than its bid, the more the less it fits.
+    if (excess > 0)
+      grant.charges[layer] =
+          demand.bids[layer] * std::exp(std::min(excess, 1.0) / tuning_.price_scale);
+    if (layer >= demand.max_ceiling) grant.charges[layer] = HUGE_VAL;
+    if (layer != grant.ceiling || layer >= demand.max_ceiling ||
+        (layer >= demand.min_ceiling && (excess > 0 || max_price <= compute_price(rates))))
+      continue;
+    ++grant.ceiling;
+    if (layer < demand.supplied_layer_count) plan.rates = rates;
+    if (layer >= demand.expected_layer_count) continue;
+    if (excess <= 0)
+      plan.value += (max_price - compute_price(rates)) *
+                    (compute_airtime(reserved) - compute_airtime(reserved_rates));
+    reserved_rates = reserved;
+  }
+  plan.value -= compute_price(plan.base_rates) * compute_airtime(plan.base_rates);
+  return plan;
+}
+
+double AirtimeController::compute_airtime(const FrameRates& rates) const {
+  return rates[0] * channel_.unicast.frame_seconds + rates[1] * channel_.broadcast.frame_seconds;
+}
+
+double AirtimeController::compute_utilization(const FrameRates& rates, bool is_broadcast) const {
+  const QueueState& queue = get_queue(channel_, is_broadcast);
+  return (rates[is_broadcast ? 1 : 0] + queue.other_rate) * queue.service_seconds;
+}
+
+double AirtimeController::compute_price(const FrameRates& rates) const {
+  const double load_change = sender_count_ * (compute_airtime(rates) - used_airtime_);
+  return price_ * std::exp(std::min(load_change, 2.0) / tuning_.price_scale);
+}
+
+double AirtimeController::compute_unit_charge(const Demand& demand, unsigned layer,
+                                              bool is_broadcast) const {
+  const double frame_rate = sum_frame_rates(demand, 0, layer + 1);
+  const double charged_rate =
+      tuning_.reference_frame_rate *
+      std::pow(frame_rate / tuning_.reference_frame_rate, tuning_.charge_exponent);
+  return (layer < demand.used_layer_count ? 1 : add_factor_) * charged_rate *
+         get_copy_count(demand, is_broadcast) * get_queue(channel_, is_broadcast).frame_seconds;
+}
+
+}  // namespace ridgecast

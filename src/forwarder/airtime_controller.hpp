@@ -1,0 +1,95 @@
+#pragma once
+
+#include <cmath>
+
+#include "content/stream.hpp"
+#include "forwarder/tuning.hpp"
+#include "link/channel_state.hpp"
+
+namespace ridgecast {
+
+using LayerValues = std::array<double, kMaxLayerCount>;
+
+/// One stream that a face sends to a pole, to a browser, or to the phones that share its broadcast.
+struct Demand {
+  /// By layer, the frames a second of one copy; 0 for a layer that the stream lacks.
+  LayerValues frame_rates{};
+  /// By layer, what the receivers offer, in viewers.
+  LayerValues bids{};
+  /// How many frames each frame of the stream takes by unicast, and by broadcast if that can serve.
+  double unicast_copy_count = 1;
+  std::optional<double> broadcast_copy_count;
+  /// How many layers the path upstream supplies. Higher ones take no airtime here.
+  unsigned supplied_layer_count = kMaxLayerCount;
+  /// How many it would probably supply if they were granted.
+  unsigned expected_layer_count = kMaxLayerCount;
+  /// How many layers are being sent, and how.
+  unsigned used_layer_count = 1;
+  bool is_broadcast = false;
+  /// The range within which the price may move the ceiling.
+  unsigned min_ceiling = 1;
+  unsigned max_ceiling = kMaxLayerCount;
+};
+
+struct Grant {
+  unsigned ceiling = 1;
+  bool is_broadcast = false;
+  /// By layer, the part of the bid that this hop takes; above the bid if the layer does not fit.
+  LayerValues charges{};
+};
+
+struct Allocation {
+  std::vector<Grant> grants;  ///< One for each demand.
+  /// The share of the channel for the enhancement layers of custody and downloads.
+  double transfer_share = 1;
+  /// The unicast frames a second that the base layers leave. New viewers are refused beyond it.
+  double spare_frame_rate = HUGE_VAL;
+  AirtimeReport report;
+};
+
+/// Divides one face's airtime. Base layers come first and are free. An enhancement layer passes if
+/// the driver's queue has room for it and its bid covers the price of its airtime.
+class AirtimeController {
+ public:
+  static Allocation compute_allocation(const ChannelState& channel, std::span<const Demand> demands,
+                                       const Tuning& tuning);
+
+ private:
+  /// Frames a second by unicast (index 0) and by broadcast.
+  using FrameRates = std::array<double, 2>;
+  struct Plan {
+    std::vector<Grant> grants;
+    FrameRates base_rates{};
+    FrameRates rates{};
+    double value = 0;
+  };
+
+  AirtimeController(const ChannelState& channel, std::span<const Demand> demands,
+                    const Tuning& tuning)
+      : channel_(channel), demands_(demands), tuning_(tuning) {}
+
+  Allocation allocate_airtime();
+  /// Returns the demands that take less airtime by broadcast, from the largest saving down.
+  std::vector<std::size_t> list_broadcast_candidates() const;
+  void set_prices(AirtimeReport& report);
+  Plan plan_layers(std::span<const std::size_t> broadcast_indices) const;
+  double compute_airtime(const FrameRates& rates) const;
+  double compute_utilization(const FrameRates& rates, bool is_broadcast) const;
+  double compute_price(const FrameRates& rates) const;
+  /// Returns the charge for a layer at a price of 1.
+  double compute_unit_charge(const Demand& demand, unsigned layer, bool is_broadcast) const;
+
+  const ChannelState& channel_;
+  std::span<const Demand> demands_;
+  const Tuning& tuning_;
+  double sender_count_ =
+      std::min(1 + static_cast<double>(channel_.neighbor_count), tuning_.max_sender_count);
+  /// The airtime of the layers in use, the channel's load with them, and the price at that load.
+  double used_airtime_ = 0;
+  double load_ = 0;
+  double price_ = 0;
+  /// How many times more a new layer pays than one in use.
+  double add_factor_ = 1;
+};
+
+}  // namespace ridgecast

@@ -1,0 +1,51 @@
+#include "forwarder/data_pipeline.hpp"
+
+namespace ridgecast {
+
+Reception DataPipeline::on_manifest(Neighbor sender, StreamState& state,
+                                    const ManifestHeader& header, const Buffer& packet) {
+  PendingEntry* entry = table_.find_entry(header.key);
+  if (!is_acceptable(sender, entry) || (entry != nullptr && entry->segment != nullptr)) return {};
+  CachedSegment* segment = verify_and_store(state, header.key, packet);
+  if (segment == nullptr) return finish_reception({entry, BlockAssembler::Outcome::corrupt});
+  if (is_phone_) state.pole_path = header.path;
+  if (header.age && !segment->published_at) {
+    segment->published_at = environment_.now() - *header.age;
+    state.advance_edge(segment->get_manifest()->key.segment, *segment->published_at);
+  }
+  if (entry != nullptr) table_.set_segment(*entry, *segment);
+  return finish_reception({entry, assembler_.verify_held_symbols(*segment)});
+}
+
+Reception DataPipeline::on_symbol(Neighbor sender, const SymbolHeader& header,
+                                  const Buffer& symbol) {
+  PendingEntry* entry = table_.find_entry(header.key);
+  if (!is_acceptable(sender, entry)) return {};
+  // One polluted repair symbol spoils a whole decoding, so after the first only packets are used.
+  if (entry != nullptr && entry->upstream.corrupt_count > 0 && header.symbol >= header.packet_count)
+    return {};
+  CachedSegment* segment = entry != nullptr ? entry->segment : store_.find_segment(header.key);
+  return finish_reception({entry, assembler_.add_symbol(segment, header, symbol), header.layer});
+}
+
+bool DataPipeline::is_acceptable(Neighbor sender, const PendingEntry* entry) const {
+  if (entry != nullptr && entry->upstream.neighbor == sender) return true;
+  return (entry != nullptr || is_phone_) && is_trusted_(sender);
+}
+
+CachedSegment* DataPipeline::verify_and_store(const StreamState& state, SegmentKey key,
+                                              const Buffer& packet) {
+  if (CachedSegment* cached = store_.find_segment(key)) return cached;
+  auto manifest = verify_manifest(*state.stream, packet);
+  if (!manifest || (key.segment != kAnySegment && (*manifest)->key != key)) return nullptr;
+  return &store_.insert_manifest(*state.stream, std::move(*manifest));
+}
+
+Reception DataPipeline::finish_reception(const Reception& reception) {
+  if (reception.outcome == BlockAssembler::Outcome::corrupt)
+    environment_.counters.increment("drop.verification_failed");
+  if (reception.outcome >= BlockAssembler::Outcome::stored) store_.evict_to_budget();
+  return reception;
+}
+
+}  // namespace ridgecast

@@ -1,0 +1,166 @@
+#include "forwarder/face_scheduler.hpp"
+
+#include "forwarder/broadcast_listener.hpp"
+
+namespace ridgecast {
+namespace {
+
+constexpr Duration kLatenessCheckInterval = 100ms;
+/// Each urgent report can destroy a hidden sender's frame, so at least this many lie between two.
+constexpr double kMinFramesPerReport = 100;
+/// About the time that the broadcast of a base layer takes.
+constexpr Duration kRequestCountWindow = 500ms;
+
+/// Counts a request, and returns how many arrive within kRequestCountWindow.
+double count_request(CachedSegment& segment, TimePoint now) {
+  const double elapsed = to_seconds(now - std::exchange(segment.last_requested_at, now));
+  const double decay = std::exp(-elapsed / to_seconds(kRequestCountWindow));
+  return segment.recent_request_count = 1 + segment.recent_request_count * decay;
+}
+
+bool can_broadcast(const UnicastDelivery& delivery) {
+  const RequestTerms& terms = delivery.terms;
+  if (delivery.is_unicast_only || terms.playback_layer_count == 0 || terms.transfer_layer_count > 0)
+    return false;
+  return delivery.is_for_phone || terms.target == delivery.get_entry().state.stream->origin;
+}
+
+}  // namespace
+
+FaceScheduler::FaceScheduler(Environment& environment, PendingTable& table,
+                             const StreamTable& streams, Face& face,
+                             const ForwarderOptions& options, double max_kbps,
+                             ReportSink publish_report)
+    : environment_(environment),
+      table_(table),
+      face_(face),
+      options_(options),
+      publish_report_(std::move(publish_report)),
+      flows_(environment, streams, options, std::bind_front(&Face::get_channel, &face)),
+      broadcasts_(environment, table, face),
+      unicasts_(environment, table, face, max_kbps),
+      timer_(environment.scheduler, [this] { update_allocation(); }) {}
+
+void FaceScheduler::start_updates() {
+  if (timer_.is_running()) return;
+  next_allocation_at_ =
+      environment_.now() + environment_.random.draw_duration(0s, SegmentRate::kInterval);
+  timer_.start_at(next_allocation_at_);
+}
+
+void FaceScheduler::on_report(LinkAddress sender, const AirtimeReport& report) {
+  const TimePoint now = environment_.now();
+  face_.get_estimator().add_report(sender, report, now);
+  spread_pause(now + report.pause - options_.tuning.pause_decrement);
+}
+
+bool FaceScheduler::has_room_for_viewer(const Stream& stream) {
+  const Flow* audience = flows_.find_flow({stream.id, FlowKind::audience});
+  return flows_.get_allocation().spare_frame_rate > 0 ||
+         (audience != nullptr && audience->get_grant().is_broadcast) || measure_lateness() == 0s;
+}
+
+bool FaceScheduler::has_broadcast_begun(const PendingEntry& entry) const {
+  if (entry.get_complete_layer_count() == 0) return false;
+  const auto& edge = entry.state.edge;
+  return broadcasts_.find_delivery(entry.get_key()) != nullptr ||
+         (edge && entry.segment_number < edge->segment);
+}
+
+unsigned FaceScheduler::count_shared_layers(const PendingEntry& entry,
+                                            const BlockRequest& request) const {
+  if (!request.has_manifest) return 1;
+  std::vector<BlockRequest::MissingPackets> missing = request.missing;
+  if (const BroadcastDelivery* broadcast = broadcasts_.find_delivery(request.key)) {
+    std::erase_if(missing, [&](const BlockRequest::MissingPackets& packets) {
+      return std::cmp_greater_equal(broadcast->get_planned_count(packets.block),
+                                    std::popcount(packets.mask));
+    });
+  }
+  return count_repairable_layers(entry, missing);
+}
+
+bool FaceScheduler::try_broadcast(UnicastDelivery& delivery) {
+  if (!options_.use_broadcast || !face_.get_properties().is_access || !can_broadcast(delivery))
+    return false;
+  PendingEntry& entry = delivery.get_entry();
+  std::vector<UnicastDelivery*> deliveries = unicasts_.list_deliveries(entry);
+  std::erase_if(deliveries, [&](const UnicastDelivery* other) {
+    return other != &delivery && (other->are_symbols_skipped() || !can_broadcast(*other));
+  });
+  const bool is_for_phone = delivery.is_for_phone;
+  const Flow* flow = flows_.find_flow(delivery.get_flow_key());
+  const bool is_allocated = delivery.is_allocated && flow != nullptr &&
+                            flow->get_grant().is_broadcast && !has_broadcast_begun(entry);
+  double expected_count = is_allocated ? HUGE_VAL : 0;
+  if (!is_allocated && entry.segment != nullptr && is_for_phone &&
+      (delivery.is_allocated || delivery.terms.is_urgent))
+    expected_count = count_request(*entry.segment, environment_.now());
+  BroadcastDelivery* broadcast = broadcasts_.merge_deliveries(deliveries, expected_count);
+  if (broadcast == nullptr) return false;
+  if (is_allocated && !std::exchange(broadcast->is_allocated, true))
+    flows_.record_broadcast(entry.get_key().stream, entry.state.broadcast_redundancy);
+  for (UnicastDelivery* merged : deliveries)
+    merged->is_for_phone ? unicasts_.erase_delivery(*merged) : merged->skip_symbols();
+  return is_for_phone;
+}
+
+Duration FaceScheduler::measure_lateness() {
+  std::vector<BaseWait> waits = unicasts_.list_base_waits();
+  // A sender cannot tell that its frames were dropped, or that a request did not reach it.
+  for (const auto& [key, entry] : table_.get_entries()) {
+    const UpstreamRequest& upstream = entry->upstream;
+    if (upstream.neighbor && upstream.neighbor->face == face_.get_id() &&
+        upstream.playback_layer_count > 0 && entry->get_complete_layer_count() == 0 &&
+        (upstream.first_symbol_at || upstream.unanswered_count > 0))
+      waits.push_back({upstream.first_symbol_at.value_or(upstream.waiting_since), upstream.expiry});
+  }
+  const TimePoint now = environment_.now();
+  // A hidden sender gets only the idle time, so on a fuller channel the same wait lasts longer yet.
+  const double slack_share = std::clamp(1 * (1 - face_.get_channel().recent_busy_ratio), 0.05,
+                                        options_.tuning.hop_slack_share);
+  Duration lateness{};
+  for (const auto& [start, deadline] : waits) {
+    const Duration slack = std::clamp(deadline - now, kSegmentDuration / 2, Duration(3000ms));
+    lateness = std::max(lateness, now - start - from_seconds(slack_share * to_seconds(slack)));
+  }
+  return lateness;
+}
+
+void FaceScheduler::update_allocation() {
+  const TimePoint now = environment_.now();
+  const Tuning& tuning = options_.tuning;
+  timer_.start_after(kLatenessCheckInterval);
+  const Duration lateness = measure_lateness();
+  if (lateness > 0s && options_.use_admission) {
+    const Duration pause = from_seconds(tuning.pause_gain * to_seconds(lateness));
+    spread_pause(now + std::min(kLatenessCheckInterval + pause, tuning.max_pause));
+  }
+  if (now < next_allocation_at_) return;
+  next_allocation_at_ = now + SegmentRate::kInterval;
+  flows_.advance_interval();
+  unicasts_.apply_allocation(flows_);
+  publish_report(std::abs(flows_.get_allocation().report.airtime_change - reported_change_) > 0.02);
+}
+
+void FaceScheduler::spread_pause(TimePoint end) {
+  const TimePoint now = environment_.now();
+  if (end <= std::max(neighbor_pause_end_, now)) return;
+  if (std::exchange(neighbor_pause_end_, end) <= now)
+    environment_.counters.increment("forwarder.enhancement_pauses");
+  face_.get_estimator().extend_pause(end, now);
+  if (now < next_urgent_report_at_) return;
+  next_urgent_report_at_ =
+      now + std::max(kLatenessCheckInterval,
+                     from_seconds(kMinFramesPerReport * face_.get_channel().unicast.frame_seconds));
+  publish_report(true);
+}
+
+void FaceScheduler::publish_report(bool is_urgent) {
+  AirtimeReport report = flows_.get_allocation().report;
+  report.pause = neighbor_pause_end_ - environment_.now();
+  reported_change_ = report.airtime_change;
+  publish_report_(report, is_urgent);
+}
+
+}  // namespace ridgecast

@@ -1,0 +1,62 @@
+#pragma once
+
+#include "forwarder/broadcast_queue.hpp"
+#include "forwarder/unicast_queue.hpp"
+
+namespace ridgecast {
+
+/// Applies the airtime controller to one face. It owns the face's flows and queues, chooses between
+/// unicast and broadcast, and pauses enhancement layers while a base layer is late.
+class FaceScheduler {
+ public:
+  /// Gets the face's report for its neighbours. An urgent one cannot wait for the next hello.
+  using ReportSink = std::function<void(const AirtimeReport& report, bool is_urgent)>;
+
+  FaceScheduler(Environment& environment, PendingTable& table, const StreamTable& streams,
+                Face& face, const ForwarderOptions& options, double max_kbps,
+                ReportSink publish_report);
+
+  Face& get_face() { return face_; }
+  FlowTable& get_flows() { return flows_; }
+  UnicastQueue& get_unicast_queue() { return unicasts_; }
+  BroadcastQueue& get_broadcast_queue() { return broadcasts_; }
+
+  /// Runs the controller from now on. A phone has no need of it until a peer asks it for data.
+  void start_updates();
+  void on_report(LinkAddress sender, const AirtimeReport& report);
+  /// Returns false if base layers alone fill the face, and one more viewer of `stream` would add to
+  /// them.
+  bool has_room_for_viewer(const Stream& stream);
+  /// Returns true if a request for `entry` is too late for the start of its broadcast.
+  bool has_broadcast_begun(const PendingEntry& entry) const;
+  /// Returns how many layers the sender of `request` gets from that broadcast and a small repair.
+  unsigned count_shared_layers(const PendingEntry& entry, const BlockRequest& request) const;
+  /// Serves `delivery`, and the others of its entry, by a broadcast if that is cheaper. Returns
+  /// true if it has erased `delivery`; a pole's remains for its statuses and manifest.
+  bool try_broadcast(UnicastDelivery& delivery);
+
+ private:
+  /// Returns the most by which a base layer has waited too long to cross this face, either way.
+  Duration measure_lateness();
+  void update_allocation();
+  /// Pauses enhancement layers here and at the neighbours until `end`.
+  void spread_pause(TimePoint end);
+  void publish_report(bool is_urgent);
+
+  Environment& environment_;
+  const PendingTable& table_;
+  Face& face_;
+  const ForwarderOptions& options_;
+  ReportSink publish_report_;
+  FlowTable flows_;
+  BroadcastQueue broadcasts_;
+  UnicastQueue unicasts_;
+  TimePoint next_allocation_at_;
+  /// Until when the neighbours have to pause.
+  TimePoint neighbor_pause_end_;
+  TimePoint next_urgent_report_at_;
+  double reported_change_ = 0;
+  Timer timer_;
+};
+
+}  // namespace ridgecast

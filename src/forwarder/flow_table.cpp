@@ -1,0 +1,87 @@
+#include "forwarder/flow_table.hpp"
+
+namespace ridgecast {
+namespace {
+
+/// A flow with no request for this long has ended.
+constexpr Duration kFlowLifetime = 2 * kSegmentDuration;
+
+}  // namespace
+
+Grant FlowTable::admit_request(FlowKey key, const StreamPtr& stream, const FlowRequest& request) {
+  if (flows_.size() >= kMaxFlowCount && !flows_.contains(key)) return {};
+  Flow& flow = flows_.try_emplace(key, stream, key.kind).first->second;
+  if (flow.record_request(request, environment_.now())) update_allocation();
+  return flow.get_grant();
+}
+
+void FlowTable::record_broadcast(StreamId stream, double redundancy) {
+  const auto found = flows_.find({stream, FlowKind::audience});
+  if (found != flows_.end()) found->second.record_broadcast(redundancy);
+}
+
+void FlowTable::advance_interval() {
+  std::erase_if(flows_, [&](const auto& item) {
+    return environment_.now() - item.second.get_request_time() > kFlowLifetime;
+  });
+  for (auto& [key, flow] : flows_) flow.advance_interval();
+  update_allocation();
+}
+
+const Flow* FlowTable::find_flow(FlowKey key) const {
+  const auto found = flows_.find(key);
+  return found == flows_.end() ? nullptr : &found->second;
+}
+
+double FlowTable::count_viewers() const {
+  double count = 0;
+  for (const auto& [key, flow] : flows_) {
+    if (key.kind == FlowKind::audience) count += flow.get_copy_count();
+    if (key.kind == FlowKind::browser) ++count;
+  }
+  return count;
+}
+
+LayerValues FlowTable::compute_upstream_bids(StreamId stream, bool is_last_hop) const {
+  LayerValues sum{};
+  bool is_live = false;
+  for (auto item = flows_.lower_bound({stream, FlowKind{}});
+       item != flows_.end() && item->first.stream == stream; ++item) {
+    const auto& [key, flow] = *item;
+    if (key.kind == FlowKind::latecomers) continue;
+    is_live = flow.get_stream().is_running_feed();
+    const LayerValues bids = flow.get_bids();
+    for (unsigned layer = 0; layer < kMaxLayerCount; ++layer)
+      sum[layer] += std::max(bids[layer] - flow.get_grant().charges[layer], 0.0);
+  }
+  if (!is_last_hop || sum[0] == 0) return sum;
+  const Tuning& tuning = options_.tuning;
+  const double typical_count =
+      std::max(allocation_.report.viewer_count * tuning.typical_audience_share, 1.0);
+  const double weight = is_live ? std::pow(sum[0] / typical_count, tuning.audience_exponent - 1)
+                                : std::min(sum[0], tuning.max_clip_bid);
+  for (double& bid : sum) bid *= weight;
+  return sum;
+}
+
+void FlowTable::update_allocation() {
+  const TimePoint now = environment_.now();
+  std::vector<Demand> demands;
+  for (const auto& [key, flow] : flows_) {
+    const StreamState* state = streams_.find_state(key.stream);
+    Demand& demand = demands.emplace_back(
+        state != nullptr
+            ? flow.compute_demand(state->get_ceiling(now), state->broadcast_redundancy, now)
+            : flow.compute_demand(kMaxLayerCount, StreamState::kInitialRedundancy, now));
+    demand.max_ceiling = std::min(demand.max_ceiling, max_layer_count_);
+    if (!options_.use_broadcast) demand.broadcast_copy_count.reset();
+  }
+  allocation_ = AirtimeController::compute_allocation(get_channel_(), demands, options_.tuning);
+  for (std::size_t index = 0; auto& [key, flow] : flows_) {
+    Grant& grant = allocation_.grants[index];
+    if (!options_.use_admission) grant.ceiling = max_layer_count_;
+    flow.apply_grant(demands[index++], grant, options_.tuning, environment_.random, now);
+  }
+}
+
+}  // namespace ridgecast

@@ -1,0 +1,61 @@
+#pragma once
+
+#include "base/environment.hpp"
+#include "forwarder/flow.hpp"
+#include "forwarder/options.hpp"
+#include "forwarder/stream_table.hpp"
+
+namespace ridgecast {
+
+struct FlowKey {
+  StreamId stream{};
+  FlowKind kind = FlowKind::audience;
+  /// The link address of a pole, or the identifier of a browser.
+  std::uint64_t receiver = 0;
+
+  auto operator<=>(const FlowKey&) const = default;
+};
+
+/// The flows of one face, and the latest allocation of its airtime.
+class FlowTable {
+ public:
+  static constexpr std::size_t kMaxFlowCount = 2048;
+  using ChannelSource = std::function<const ChannelState&()>;
+
+  FlowTable(Environment& environment, const StreamTable& streams, const ForwarderOptions& options,
+            ChannelSource get_channel)
+      : environment_(environment),
+        streams_(streams),
+        options_(options),
+        get_channel_(std::move(get_channel)) {}
+
+  /// Counts one segment request, and returns its flow's grant.
+  Grant admit_request(FlowKey key, const StreamPtr& stream, const FlowRequest& request);
+  void record_broadcast(StreamId stream, double redundancy);
+  /// Ages the flows and allocates again. Call it once every SegmentRate::kInterval.
+  void advance_interval();
+  /// Sets the most layers that any flow gets.
+  void set_max_layer_count(unsigned layer_count) { max_layer_count_ = layer_count; }
+
+  bool is_empty() const { return flows_.empty(); }
+  const Flow* find_flow(FlowKey key) const;
+  const Allocation& get_allocation() const { return allocation_; }
+  /// Returns how many phones and browsers watch through this face.
+  double count_viewers() const;
+  /// Returns what is left of the bids for `stream` once this hop is paid. `is_last_hop` weights
+  /// them by the stream's share of the audience.
+  LayerValues compute_upstream_bids(StreamId stream, bool is_last_hop) const;
+
+ private:
+  void update_allocation();
+
+  Environment& environment_;
+  const StreamTable& streams_;
+  const ForwarderOptions& options_;
+  ChannelSource get_channel_;
+  std::map<FlowKey, Flow> flows_;
+  unsigned max_layer_count_ = kMaxLayerCount;
+  Allocation allocation_;
+};
+
+}  // namespace ridgecast

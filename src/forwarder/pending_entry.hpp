@@ -1,0 +1,139 @@
+#pragma once
+
+#include <boost/intrusive/list.hpp>
+#include <boost/intrusive/set.hpp>
+
+#include "cache/cached_segment.hpp"
+#include "forwarder/stream_table.hpp"
+#include "link/message_link.hpp"
+
+namespace ridgecast {
+
+struct PendingEntry;
+class PendingTable;
+
+/// What one requester needs of a segment.
+struct RequestTerms {
+  TimePoint expiry;
+  /// The node to route towards; zero lets this node choose.
+  NodeId target{};
+  std::uint16_t viewer_count = 0;
+  std::uint8_t playback_layer_count = 0;
+  std::uint8_t transfer_layer_count = 0;
+  /// See BlockRequest.
+  std::uint8_t established_layer_count = 0;
+  bool is_urgent = false;
+  /// The requester is a client on this node.
+  bool is_local = false;
+};
+
+/// A local client or a downstream neighbour that waits for a segment. Pipelines only change its
+/// fields; the forwarder calls its functions afterwards.
+class Waiter : public boost::intrusive::list_base_hook<> {
+ public:
+  Waiter() = default;
+  Waiter(const Waiter&) = delete;
+  Waiter& operator=(const Waiter&) = delete;
+  virtual ~Waiter() { detach_from_entry(); }
+
+  /// The entry may have more data or another ceiling. This function must not detach any waiter.
+  virtual void on_entry_updated() = 0;
+  /// The request has expired or was refused. This function must detach, destroy or extend it.
+  virtual void on_request_failed(ErrorCode reason) = 0;
+
+  PendingEntry& get_entry() const { return *entry_; }
+  /// Returns how many layers the waiter gets, under the entry's ceiling.
+  unsigned get_granted_layer_count() const;
+  /// Returns true if the expiry is so long ago that the node cannot have been running then.
+  bool has_expired_in_suspension(TimePoint now) const { return now - terms.expiry > 100ms; }
+
+  RequestTerms terms;
+  /// The reason that on_request_failed() has yet to get.
+  std::optional<ErrorCode> failure;
+
+ protected:
+  void detach_from_entry();
+
+ private:
+  friend class PendingTable;
+  std::uint32_t byte_count_ = 0;
+  PendingEntry* entry_ = nullptr;
+};
+
+/// The one request that a node has outstanding for all the waiters of an entry.
+struct UpstreamRequest {
+  std::optional<Neighbor> neighbor;
+  NodeId target{};
+  /// The target that last could not be reached or did not have the segment.
+  std::optional<NodeId> failed_target;
+  OperationHandle holder_search;
+  TimePoint created_at;
+  TimePoint sent_at;
+  TimePoint expiry;
+  /// Since when the request has had no reply, or no neighbour to send it to.
+  TimePoint waiting_since;
+  TimePoint retry_at;
+  /// When the first base-layer symbol arrived, even if its manifest has not.
+  std::optional<TimePoint> first_symbol_at;
+  std::uint8_t sequence = 0;
+  std::uint8_t playback_layer_count = 0;
+  std::uint8_t transfer_layer_count = 0;
+  std::uint8_t ceiling = kMaxLayerCount;
+  /// How many layers the target is known to hold; a transfer asks it for no more.
+  std::uint8_t target_layer_count = kMaxLayerCount;
+  std::uint8_t unanswered_count = 0;
+  /// Answered requests since data last arrived.
+  std::uint8_t idle_retry_count = 0;
+  std::uint8_t refusal_count = 0;
+  std::uint8_t corrupt_count = 0;
+  bool is_urgent = false;
+  bool is_broadcast = false;
+  /// `target` is the result of a search for this entry.
+  bool is_target_found = false;
+  bool has_search_failed = false;
+};
+
+/// One requested segment or, with segment kAnySegment, the newest manifest of a live stream.
+struct PendingEntry
+    : boost::intrusive::set_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
+  PendingEntry(PendingTable& owner, StreamState& stream_state, SegmentNumber number)
+      : table(owner), state(stream_state), segment_number(number) {}
+
+  SegmentKey get_key() const { return {state.stream->id, segment_number}; }
+  unsigned get_complete_layer_count() const {
+    return segment != nullptr ? segment->get_complete_layer_count() : 0;
+  }
+  /// Returns true if some packets of the lowest incomplete layer are here.
+  bool has_partial_layer() const;
+  /// Returns true if its last packet is, so that the others must be lost.
+  bool has_end_of_partial_layer() const;
+  /// Returns the most layers that playback can get through this node.
+  unsigned get_ceiling() const {
+    return std::max<unsigned>(upstream.ceiling, get_complete_layer_count());
+  }
+  unsigned get_granted_layer_count(const RequestTerms& terms) const;
+  bool is_satisfied(const RequestTerms& terms) const {
+    return segment != nullptr && get_complete_layer_count() >= get_granted_layer_count(terms);
+  }
+  /// Returns the terms of one request that serves all the waiters.
+  RequestTerms merge_terms() const;
+
+  PendingTable& table;
+  StreamState& state;
+  SegmentNumber segment_number;
+  std::uint8_t prefetched_layer_count = 0;
+  /// Set while this node reads the segment from its disk.
+  OperationHandle prefetch;
+  /// Pinned in the content store; null until the manifest is known.
+  CachedSegment* segment = nullptr;
+  boost::intrusive::list<Waiter, boost::intrusive::constant_time_size<false>> waiters;
+  UpstreamRequest upstream;
+  /// See PendingTable::schedule_service().
+  TimePoint service_at;
+
+  friend bool operator<(const PendingEntry& left, const PendingEntry& right) {
+    return left.service_at < right.service_at;
+  }
+};
+
+}  // namespace ridgecast

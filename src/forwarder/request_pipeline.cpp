@@ -1,0 +1,177 @@
+#include "forwarder/request_pipeline.hpp"
+
+#include "forwarder/broadcast_listener.hpp"
+
+namespace ridgecast {
+namespace {
+
+/// A neighbour may hold this fraction of the free pending entries, so quotas shrink as the table
+/// fills and some room always remains for a newcomer.
+constexpr std::size_t kPhoneQuotaDivisor = 16;
+constexpr std::size_t kPoleQuotaDivisor = 2;
+constexpr std::size_t kMaxPhoneQuota = 24;
+/// A phone's requests for its peers count against its own quota, of which it must keep a part.
+constexpr std::size_t kMaxSharedEntryCount = 16;
+/// The last part of the pending table is reserved for playback.
+constexpr std::size_t kPlaybackReserveDivisor = 8;
+/// An honest phone averages one viewer in each segment duration, but claims many in a sample.
+constexpr Duration kViewerTokenInterval = kSegmentDuration / 2;
+constexpr std::size_t kQuotaBucketCount = 4093;
+
+/// Returns true if the data can go out at once and a status would tell the phone nothing new. Each
+/// small unicast costs a pole about a millisecond, because one in a fade holds up the queue.
+bool is_answered_by_data(const UnicastDelivery& delivery, const BlockRequest& request) {
+  return delivery.is_for_phone && !delivery.is_active && request.transfer_layer_count == 0 &&
+         !request.is_initial() && !request.missing.empty() &&
+         delivery.get_ceiling() >= request.playback_layer_count &&
+         delivery.get_entry().is_satisfied(delivery.terms);
+}
+
+}  // namespace
+
+RequestPipeline::RequestPipeline(Environment& environment, const TransportConfig& config,
+                                 PendingTable& table, const StreamTable& streams,
+                                 FaceScheduler& scheduler, StreamLookup find_stream)
+    : environment_(environment),
+      config_(config),
+      table_(table),
+      streams_(streams),
+      scheduler_(scheduler),
+      find_stream_(std::move(find_stream)),
+      viewer_quotas_(kQuotaBucketCount, {kViewerTokenInterval, 2 * kMaxPhoneViewerCount}) {}
+
+std::optional<ErrorCode> RequestPipeline::on_request(LinkAddress sender, bool is_phone,
+                                                     BlockRequest request) {
+  if (request.lifetime == 0s) {
+    if (UnicastDelivery* delivery = unicasts_.find_delivery(sender, request.key))
+      unicasts_.erase_delivery(*delivery);
+    return std::nullopt;
+  }
+  if (is_phone) {
+    request.target = {};
+    limit_viewer_count(sender, request);
+  }
+  if (scheduler_.get_broadcast_queue().absorb_request(sender, is_phone, request))
+    return std::nullopt;
+  const auto accepted = accept_request(sender, is_phone, request);
+  if (!accepted) return accepted.error();
+
+  UnicastDelivery& delivery = **accepted;
+  admit_layers(delivery, request);
+  delivery.apply_request(request, environment_.now());
+  table_.schedule_service(delivery.get_entry());
+  if (scheduler_.try_broadcast(delivery)) return std::nullopt;
+  if (is_answered_by_data(delivery, request)) {
+    delivery.reported_ceiling = delivery.get_ceiling();
+  } else {
+    unicasts_.send_status(delivery);
+  }
+  unicasts_.on_delivery_updated(delivery);
+  return std::nullopt;
+}
+
+void RequestPipeline::limit_viewer_count(LinkAddress phone, BlockRequest& request) {
+  TokenBucket& quota = viewer_quotas_.get_bucket(static_cast<std::size_t>(phone));
+  const bool is_counted = request.is_initial() && !request.is_urgent && !request.is_after_broadcast;
+  request.viewer_count =
+      std::min<double>(std::min(request.viewer_count, kMaxPhoneViewerCount),
+                       is_counted ? quota.get_token_count(environment_.now()) : 0);
+  quota.consume_tokens(request.viewer_count, environment_.now());
+}
+
+tl::expected<UnicastDelivery*, ErrorCode> RequestPipeline::accept_request(
+    LinkAddress sender, bool is_phone, const BlockRequest& request) {
+  UnicastDelivery* delivery = unicasts_.find_delivery(sender, request.key);
+  if (delivery != nullptr) {
+    if (table_.resize_waiter(*delivery, UnicastDelivery::get_byte_count(request))) return delivery;
+    unicasts_.erase_delivery(*delivery);
+  }
+  const auto stream = find_stream_(request.key);
+  if (!stream) {
+    environment_.counters.increment("drop.unknown_segment");
+    return tl::unexpected(stream.error());
+  }
+  if (!is_within_quota(sender, is_phone, request.key)) {
+    environment_.counters.increment("drop.neighbor_quota");
+    return tl::unexpected(ErrorCode::quota_exceeded);
+  }
+  const bool is_new_viewer =
+      request.playback_layer_count > 0 && request.is_urgent && request.established_layer_count == 0;
+  const bool is_refused = is_new_viewer && !scheduler_.has_room_for_viewer(**stream);
+  delivery = is_refused ? nullptr : create_delivery(sender, *stream, request);
+  if (delivery == nullptr) {
+    environment_.counters.increment(is_refused ? "drop.over_capacity" : "drop.pending_table_full");
+    if (request.playback_layer_count > 0 || request.transfer_layer_count == 0)
+      environment_.observer.on_base_layer_dropped({request.key, scheduler_.get_face().get_id()});
+    return tl::unexpected(ErrorCode::congestion);
+  }
+  delivery->is_for_phone = is_phone;
+  if (is_phone || scheduler_.get_face().get_properties().is_access)
+    delivery->flow_kind = FlowKind::audience;
+  delivery->hit_layer_count = delivery->get_entry().get_complete_layer_count();
+  return delivery;
+}
+
+bool RequestPipeline::is_within_quota(LinkAddress sender, bool is_phone, SegmentKey key) const {
+  const bool is_sharing_full =
+      table_.find_entry(key) == nullptr && table_.get_entries().size() >= kMaxSharedEntryCount;
+  if (config_.is_phone() && (is_sharing_full || config_.sharing_kbps == 0)) return false;
+  const std::size_t free_count = table_.get_free_count();
+  const std::size_t used_count = unicasts_.get_delivery_count(sender);
+  if (is_phone) return used_count <= std::min(free_count / kPhoneQuotaDivisor, kMaxPhoneQuota);
+  // Phones can use up their pole's quota, so a feed whose segments are arriving has a larger one.
+  const StreamState* state = streams_.find_state(key.stream);
+  const bool is_arriving = state != nullptr && state->edge &&
+                           environment_.now() - state->edge->published_at < kMaxRequestLifetime;
+  return used_count <= free_count / (is_arriving ? 1 : kPoleQuotaDivisor);
+}
+
+UnicastDelivery* RequestPipeline::create_delivery(LinkAddress sender, const StreamPtr& stream,
+                                                  const BlockRequest& request) {
+  if (request.transfer_layer_count > 0 && request.playback_layer_count == 0) {
+    const bool has_room = table_.get_free_count() > config_.pending_limit / kPlaybackReserveDivisor;
+    return has_room ? unicasts_.create_delivery(sender, stream, request) : nullptr;
+  }
+  UnicastDelivery* delivery = unicasts_.create_delivery(sender, stream, request);
+  // Shedding frees bytes at once, but no entry.
+  while (delivery == nullptr && table_.get_entries().size() < config_.pending_limit &&
+         unicasts_.try_shed_enhancement())
+    delivery = unicasts_.create_delivery(sender, stream, request);
+  return delivery;
+}
+
+void RequestPipeline::admit_layers(UnicastDelivery& delivery, const BlockRequest& request) {
+  if (request.playback_layer_count == 0 || delivery.admitted_layer_count > 0) return;
+  const PendingEntry& entry = delivery.get_entry();
+  FlowRequest flow_request{.established_layer_count = std::min(request.established_layer_count,
+                                                               request.playback_layer_count),
+                           .cached_layer_count = entry.get_complete_layer_count()};
+  if (delivery.is_for_phone) {
+    flow_request.copy_count = request.viewer_count;
+    flow_request.bids.fill(1);
+  } else {
+    flow_request.copy_count = request.is_initial() && !request.is_urgent ? 1 : 0;
+    std::ranges::copy(request.bids, flow_request.bids.begin());
+  }
+  FlowTable& flows = scheduler_.get_flows();
+  const Grant grant =
+      flows.admit_request(delivery.get_flow_key(), entry.state.stream, flow_request);
+  delivery.admitted_layer_count = grant.ceiling;
+  delivery.is_allocated = flow_request.copy_count > 0;
+  if (!delivery.is_for_phone || !grant.is_broadcast || !scheduler_.has_broadcast_begun(entry))
+    return;
+
+  // The flow pays for one broadcast and its repair. A phone that missed it needs a copy of its own.
+  const unsigned shared_count = scheduler_.count_shared_layers(entry, request);
+  if (shared_count >= grant.ceiling || request.is_unicast_only) return;
+  delivery.admitted_layer_count = shared_count;
+  if (!delivery.is_allocated) return;
+  delivery.flow_kind = FlowKind::latecomers;
+  flow_request.copy_count = 1;
+  flow_request.established_layer_count = 0;
+  delivery.admitted_layer_count = std::clamp(
+      flows.admit_request(delivery.get_flow_key(), entry.state.stream, flow_request).ceiling,
+      shared_count, grant.ceiling);
+}
+
+}  // namespace ridgecast

@@ -1,0 +1,21 @@
+#pragma once
+
+#include "content/segment_archive.hpp"
+#include "directory/directory.hpp"
+#include "forwarder/transport_config.hpp"
+
+namespace ridgecast {
+
+class LinkLayer;
+
+/// The parts of a node on which a transport is built.
+struct TransportContext {
+  TransportConfig config;
+  Environment& environment;
+  LinkLayer& link;
+  Router& router;
+  Directory& directory;
+  SegmentArchive& archive;
+};
+
+}  // namespace ridgecast

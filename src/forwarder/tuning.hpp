@@ -1,0 +1,60 @@
+#pragma once
+
+#include "base/time.hpp"
+
+namespace ridgecast {
+
+/// The constants of airtime allocation, the same on every site and link. A load or a utilization is
+/// a share of the time, from 0 to 1. journal/airtime-controller.md has the measurements.
+struct Tuning {
+  /// The load at which a layer of average value is just kept. Beyond it, backoffs hardly advance.
+  double target_load = 0.9;
+  /// The rise of the load that multiplies the price by e. A steeper curve oscillates, and a flatter
+  /// one leaves airtime unused.
+  double price_scale = 0.18;
+  /// The share of its bid that an average viewer pays for one hop at the target load.
+  double hop_budget = 0.3;
+  /// A new layer must be worth its price at a load that is higher by `add_margin`, and by
+  /// `foreign_margin` times the load that this face does not control. The margin is the room for a
+  /// burst of new viewers, and keeps the picture steady.
+  double add_margin = 0.05;
+  double foreign_margin = 0.5;
+  /// How many senders nearby, this one included, relay a layer or decide alike at the same time.
+  double max_sender_count = 4;
+  /// The most utilization of a driver queue with the layers that are kept. New ones need
+  /// `add_margin` more room.
+  double max_utilization = 0.95;
+  /// A layer's charge grows with this power of the rate up to it. At 1, each doubling of a viewer's
+  /// rate would be worth the same; more favours the lower layers.
+  double charge_exponent = 1;
+  /// Frames a second at which the exponent has no effect: about 1,500 kbps.
+  double reference_frame_rate = 141;
+  /// A feed's bid at a pole grows with this power of its viewers there, so that popular feeds do
+  /// not keep the others at the base layer. It equals their number at `typical_audience_share`.
+  double audience_exponent = 0.6;
+  double typical_audience_share = 0.25;
+  /// The most that one viewer of a clip bids, because later viewers find its segments in the cache.
+  double max_clip_bid = 3;
+  /// The share of the channel that transfers get under any load, so that custody keeps up with a
+  /// camera.
+  double min_transfer_share = 0.03;
+  /// Transfers take more while the load is below this value, where they delay nothing.
+  double transfer_load = 0.7;
+
+  /// A layer is dropped once it has been unpaid for one to two times this long. Viewers' buffers
+  /// absorb the excess, and the neighbours that drop first lower the price for the others.
+  Duration drop_delay = 1500ms;
+  /// A dropped layer is not added again for one to two times this long.
+  Duration raise_delay = 4000ms;
+
+  /// A base layer is late once it has waited at one hop for this share of the time that it has
+  /// left.
+  double hop_slack_share = 0.3;
+  /// Enhancement layers pause for this many times the lateness, and for at most `max_pause`.
+  double pause_gain = 2;
+  Duration max_pause = 1000ms;
+  /// Each hop passes a pause on shortened by this time, so a longer one reaches further.
+  Duration pause_decrement = 400ms;
+};
+
+}  // namespace ridgecast

@@ -1,0 +1,256 @@
+#include "forwarder/unicast_queue.hpp"
+
+namespace ridgecast {
+namespace {
+
+/// On a channel that is less busy than this, packets are passed on as they arrive. Otherwise a
+/// layer waits until it is complete, which fills aggregates and keeps successive hops apart.
+constexpr double kCutThroughBusyRatio = 0.02;
+/// A base layer that expires after a shorter wait came too late, whatever the capacity.
+constexpr Duration kMinCapacityWait = 100ms;
+/// A paced sender may run this far ahead of its average rate.
+constexpr Duration kPacingBurst = 200ms;
+/// A phone that takes more base layers than this many viewers would is served after all others.
+constexpr unsigned kMaxPlaybackSpeed = 4;
+constexpr std::size_t kBaseQuotaBucketCount = 4093;
+constexpr Duration kUnreachablePause = 80ms;
+
+/// Returns the time by which base layers are ordered.
+TimePoint get_due_time(const UnicastDelivery& delivery) {
+  // Deadlines and urgency change as a pole renews its request, which would interleave bursts.
+  const std::optional<TimePoint> published_at = delivery.get_entry().segment->published_at;
+  if (published_at && !delivery.is_for_phone) return *published_at + kSegmentDuration;
+  return delivery.terms.expiry - (delivery.terms.is_urgent ? kSegmentDuration : 0s);
+}
+
+}  // namespace
+
+UnicastQueue::UnicastQueue(Environment& environment, PendingTable& table, Face& face,
+                           double max_kbps)
+    : environment_(environment),
+      table_(table),
+      face_(face),
+      max_kbps_(max_kbps),
+      base_quotas_(kBaseQuotaBucketCount,
+                   {kSegmentDuration / kMaxPlaybackSpeed, 4 * kMaxPlaybackSpeed}) {
+  face.add_source(*this);
+}
+
+UnicastDelivery* UnicastQueue::find_delivery(LinkAddress receiver, SegmentKey key) const {
+  const auto deliveries = deliveries_by_receiver_.find(receiver);
+  if (deliveries == deliveries_by_receiver_.end()) return nullptr;
+  const auto found = deliveries->second.find(key);
+  return found == deliveries->second.end() ? nullptr : found->second.get();
+}
+
+std::size_t UnicastQueue::get_delivery_count(LinkAddress receiver) const {
+  const auto deliveries = deliveries_by_receiver_.find(receiver);
+  return deliveries == deliveries_by_receiver_.end() ? 0 : deliveries->second.size();
+}
+
+std::vector<UnicastDelivery*> UnicastQueue::list_deliveries(PendingEntry& entry) const {
+  std::vector<UnicastDelivery*> deliveries;
+  for (Waiter& waiter : entry.waiters) {
+    auto* delivery = dynamic_cast<UnicastDelivery*>(&waiter);
+    if (delivery != nullptr && delivery->is_sent_by(*this)) deliveries.push_back(delivery);
+  }
+  return deliveries;
+}
+
+UnicastDelivery* UnicastQueue::create_delivery(LinkAddress receiver, const StreamPtr& stream,
+                                               const BlockRequest& request) {
+  auto delivery = std::make_unique<UnicastDelivery>(*this, receiver);
+  if (!table_.attach_waiter(*delivery, stream, request.key.segment,
+                            UnicastDelivery::get_byte_count(request)))
+    return nullptr;
+  return (deliveries_by_receiver_[receiver][request.key] = std::move(delivery)).get();
+}
+
+void UnicastQueue::erase_delivery(UnicastDelivery& delivery) {
+  if (delivery.is_active) std::erase(active_deliveries_, &delivery);
+  const auto deliveries = deliveries_by_receiver_.find(delivery.receiver);
+  deliveries->second.erase(delivery.get_entry().get_key());
+  if (deliveries->second.empty()) deliveries_by_receiver_.erase(deliveries);
+}
+
+bool UnicastQueue::try_shed_enhancement() {
+  const auto found = std::ranges::find_if(active_deliveries_, [](const UnicastDelivery* delivery) {
+    return delivery->find_unsent_layer() > 0U;
+  });
+  if (found == active_deliveries_.end()) return false;
+  environment_.counters.increment("drop.enhancement_shed");
+  erase_delivery(**found);
+  return true;
+}
+
+void UnicastQueue::send_status(UnicastDelivery& delivery) {
+  delivery.reported_ceiling = delivery.get_ceiling();
+  face_.send_message(delivery.receiver, MessageType::block_status,
+                     encode_block_status({.key = delivery.get_entry().get_key(),
+                                          .sequence = delivery.sequence,
+                                          .ceiling = delivery.reported_ceiling}));
+}
+
+void UnicastQueue::apply_allocation(const FlowTable& flows) {
+  transfer_share_ = flows.get_allocation().transfer_share;
+  for (const auto& [receiver, deliveries] : deliveries_by_receiver_) {
+    for (const auto& [key, delivery] : deliveries) {
+      const Flow* flow = flows.find_flow(delivery->get_flow_key());
+      if (flow == nullptr || flow->get_grant().ceiling >= delivery->admitted_layer_count) continue;
+      delivery->admitted_layer_count = flow->get_grant().ceiling;
+      delivery->terms.playback_layer_count =
+          std::min(delivery->terms.playback_layer_count, delivery->admitted_layer_count);
+      on_delivery_updated(*delivery);
+    }
+  }
+}
+
+std::vector<BaseWait> UnicastQueue::list_base_waits() {
+  std::vector<BaseWait> waits;
+  for (const UnicastDelivery* delivery : active_deliveries_) {
+    if (delivery->terms.playback_layer_count > 0 && delivery->find_unsent_layer() == 0U &&
+        delivery->get_entry().get_complete_layer_count() > 0 && !is_over_quota(*delivery))
+      waits.push_back({delivery->ready_at, delivery->terms.expiry});
+  }
+  return waits;
+}
+
+void UnicastQueue::add_usage(TransportUsage& usage) const {
+  usage.requested_bytes += requested_frame_count_ * kDefaultPacketSize;
+  usage.hit_bytes += hit_frame_count_ * kDefaultPacketSize;
+}
+
+std::optional<Priority> UnicastQueue::select_batch() {
+  selected_.reset();
+  std::vector<UnicastDelivery*> finished;
+  std::erase_if(active_deliveries_, [&](UnicastDelivery* delivery) {
+    const std::optional<unsigned> layer = delivery->find_unsent_layer();
+    const bool is_unreachable = face_.has_failed_since(delivery->receiver, delivery->not_before);
+    if (!layer || (is_unreachable && (delivery->is_for_phone || *layer > 0))) {
+      finished.push_back(delivery);
+      return false;
+    }
+    // A phone has walked away, but a pole may only be hearing a hidden sender. It keeps its base
+    // layer, and has to request enhancement layers again.
+    if (is_unreachable) delivery->not_before = environment_.now() + kUnreachablePause;
+    delivery->is_active = is_layer_ready(*delivery, *layer);
+    if (!delivery->is_active) return true;
+    const std::optional<Batch> batch = plan_batch(*delivery, *layer);
+    if (batch && (!selected_ || std::tie(batch->priority, batch->rank) <
+                                    std::tie(selected_->priority, selected_->rank)))
+      selected_ = batch;
+    return false;
+  });
+  for (UnicastDelivery* delivery : finished) erase_delivery(*delivery);
+  if (!selected_) return std::nullopt;
+  return selected_->priority;
+}
+
+bool UnicastQueue::is_layer_ready(const UnicastDelivery& delivery, unsigned layer) const {
+  const PendingEntry& entry = delivery.get_entry();
+  if (entry.get_complete_layer_count() >= std::min(layer + 1, delivery.get_granted_layer_count()))
+    return true;
+  if (face_.get_channel().recent_busy_ratio < kCutThroughBusyRatio &&
+      !entry.state.path.has_long_bursts)
+    return delivery.get_sendable_count(layer) > 0;
+  const bool is_paced = layer >= std::max<unsigned>(delivery.terms.playback_layer_count, 1);
+  return is_paced && delivery.get_sendable_count(layer) >= kMaxBlockPackets;
+}
+
+std::optional<UnicastQueue::Batch> UnicastQueue::plan_batch(UnicastDelivery& delivery,
+                                                            unsigned layer) {
+  const TimePoint now = environment_.now();
+  const RequestTerms& terms = delivery.terms;
+  const bool is_playback =
+      terms.transfer_layer_count == 0 ||
+      layer < std::min<unsigned>(terms.playback_layer_count, delivery.get_ceiling());
+  TimePoint start = std::max(delivery.not_before, next_batch_at_);
+  if (layer > 0) start = std::max(start, face_.get_estimator().get_pause_end());
+  if (layer > 0 && !is_playback) start = std::max(start, get_next_transfer_time());
+  if (start > now) {
+    face_.schedule_poll(start);
+    return std::nullopt;
+  }
+  Batch batch{get_playback_priority(layer), {0, terms.expiry}, &delivery, layer};
+  if (is_over_quota(delivery) ||
+      (!is_playback && face_.get_lossy_outbox().is_lossy(delivery.receiver))) {
+    batch.priority = Priority::layer_3;
+  } else if (!is_playback) {
+    batch.priority = layer == 0 ? Priority::base_transfer : Priority::paced_transfer;
+  } else if (layer == 0) {
+    batch.rank.second = get_due_time(delivery);
+  } else {
+    // Part of a layer is worthless, so one that cannot finish in time is not sent at all.
+    const double seconds =
+        delivery.get_sendable_count(layer) * face_.get_channel().unicast.frame_seconds;
+    if (now + from_seconds(seconds) > terms.expiry) return std::nullopt;
+    batch.rank.first = -delivery.bid;
+  }
+  return batch;
+}
+
+bool UnicastQueue::is_over_quota(const UnicastDelivery& delivery) {
+  return delivery.is_for_phone &&
+         get_base_quota(delivery.receiver).get_token_count(environment_.now()) < 0;
+}
+
+void UnicastQueue::send_batch(std::size_t max_frame_count) {
+  const TimePoint now = environment_.now();
+  const auto [priority, rank, delivery, layer] = *selected_;
+  const unsigned frame_count = delivery->send_frames(face_, layer, max_frame_count, now);
+  if (delivery->is_for_phone) {
+    requested_frame_count_ += frame_count;
+    if (layer < delivery->hit_layer_count) hit_frame_count_ += frame_count;
+  }
+  if (delivery->is_for_phone && priority <= Priority::base_transfer) {
+    const Manifest& manifest = *delivery->get_entry().segment->get_manifest();
+    get_base_quota(delivery->receiver)
+        .consume_tokens(frame_count / static_cast<double>(manifest.get_packet_count(0)), now);
+  }
+  // These frames take only the airtime that playback leaves, so they must not lower its ceilings.
+  if (priority != get_playback_priority(layer) && priority != Priority::base_transfer) {
+    face_.get_estimator().record_use(TransmitMode::unicast, FrameUse::transfer, frame_count);
+  } else if (delivery->is_allocated) {
+    face_.get_estimator().record_use(TransmitMode::unicast, FrameUse::allocated, frame_count);
+  }
+  if (priority == Priority::paced_transfer) {
+    last_transfer_at_ = std::max(get_next_transfer_time(), now - kPacingBurst);
+    last_transfer_seconds_ = frame_count * face_.get_channel().unicast.frame_seconds;
+  }
+  const double kilobits = static_cast<double>(frame_count * face_.get_properties().mtu) * 8e-3;
+  next_batch_at_ =
+      std::max(next_batch_at_, now - kPacingBurst) + from_seconds(kilobits / max_kbps_);
+}
+
+void UnicastQueue::on_delivery_updated(UnicastDelivery& delivery) {
+  if (delivery.requested_layer_count > 0 && delivery.get_ceiling() != delivery.reported_ceiling)
+    send_status(delivery);
+  if (delivery.get_entry().segment == nullptr) return;
+  face_.schedule_poll();
+  if (std::exchange(delivery.is_active, true)) return;
+  delivery.ready_at = environment_.now();
+  active_deliveries_.push_back(&delivery);
+}
+
+void UnicastQueue::on_delivery_failed(UnicastDelivery& delivery, ErrorCode reason) {
+  const SegmentKey key = delivery.get_entry().get_key();
+  if (reason != ErrorCode::timeout) {
+    face_.send_message(delivery.receiver, MessageType::block_status,
+                       encode_block_status({key, delivery.sequence, reason}));
+  } else if (delivery.is_active) {
+    const bool is_base_unsent =
+        delivery.terms.playback_layer_count > 0 && delivery.find_unsent_layer() == 0U;
+    environment_.counters.increment("drop.deadline_passed");
+    if (is_base_unsent && !delivery.has_expired_in_suspension(environment_.now()) &&
+        environment_.now() - delivery.ready_at > kMinCapacityWait) {
+      environment_.observer.on_base_layer_dropped({key, face_.get_id(),
+                                                   face_.get_link_address(delivery.receiver),
+                                                   environment_.now() - delivery.ready_at});
+    }
+    // The frozen player would only request it again.
+    if (is_base_unsent && delivery.try_extend_for_base(environment_.now())) return;
+  }
+  erase_delivery(delivery);
+}
+
+}  // namespace ridgecast

@@ -1,0 +1,86 @@
+#pragma once
+
+#include "forwarder/unicast_delivery.hpp"
+
+namespace ridgecast {
+
+/// A viewer's base layer that has yet to cross one hop.
+struct BaseWait {
+  TimePoint start;
+  TimePoint deadline;
+};
+
+/// Owns the unicast deliveries of one face and orders them: by layer, the base layer by deadline,
+/// and each enhancement layer by viewers.
+class UnicastQueue final : public TrafficSource {
+ public:
+  /// `max_kbps` limits what a phone shares.
+  UnicastQueue(Environment& environment, PendingTable& table, Face& face, double max_kbps);
+  ~UnicastQueue() override { face_.remove_source(*this); }
+
+  UnicastDelivery* find_delivery(LinkAddress receiver, SegmentKey key) const;
+  std::size_t get_delivery_count(LinkAddress receiver) const;
+  /// Returns this face's deliveries of `entry`.
+  std::vector<UnicastDelivery*> list_deliveries(PendingEntry& entry) const;
+  /// Returns null if the pending table is full.
+  UnicastDelivery* create_delivery(LinkAddress receiver, const StreamPtr& stream,
+                                   const BlockRequest& request);
+  /// Erases one delivery that has only enhancement layers left. Returns false if there is none.
+  bool try_shed_enhancement();
+  void erase_delivery(UnicastDelivery& delivery);
+  void send_status(UnicastDelivery& delivery);
+
+  /// Applies the transfer share, and lowered ceilings, to the requests that were already made.
+  void apply_allocation(const FlowTable& flows);
+  std::vector<BaseWait> list_base_waits();
+  /// Adds the bytes that phones have asked for, and the hits among them.
+  void add_usage(TransportUsage& usage) const;
+
+  std::optional<Priority> select_batch() override;
+  void send_batch(std::size_t max_frame_count) override;
+
+  void on_delivery_updated(UnicastDelivery& delivery);
+  void on_delivery_failed(UnicastDelivery& delivery, ErrorCode reason);
+
+ private:
+  struct Batch {
+    Priority priority{};
+    /// Orders the batches of one priority, lowest first.
+    std::pair<float, TimePoint> rank;
+    UnicastDelivery* delivery = nullptr;
+    unsigned layer = 0;
+  };
+
+  bool is_layer_ready(const UnicastDelivery& delivery, unsigned layer) const;
+  std::optional<Batch> plan_batch(UnicastDelivery& delivery, unsigned layer);
+  TimePoint get_next_transfer_time() const {
+    return last_transfer_at_ + from_seconds(last_transfer_seconds_ / transfer_share_);
+  }
+  /// Returns true if the receiver is a phone that takes base layers too fast.
+  bool is_over_quota(const UnicastDelivery& delivery);
+  TokenBucket& get_base_quota(LinkAddress phone) {
+    return base_quotas_.get_bucket(static_cast<std::size_t>(phone));
+  }
+
+  Environment& environment_;
+  PendingTable& table_;
+  Face& face_;
+  double max_kbps_;
+  using Deliveries = boost::unordered_flat_map<SegmentKey, std::unique_ptr<UnicastDelivery>>;
+  boost::unordered_flat_map<LinkAddress, Deliveries> deliveries_by_receiver_;
+  /// The deliveries that may have something to send.
+  std::vector<UnicastDelivery*> active_deliveries_;
+  std::optional<Batch> selected_;
+
+  /// A token stands for the base layer of one segment.
+  TokenBucketTable base_quotas_;
+  double transfer_share_ = 1;
+  /// The paced start and the airtime of the latest batch of a transfer.
+  TimePoint last_transfer_at_;
+  double last_transfer_seconds_ = 0;
+  TimePoint next_batch_at_;
+  std::uint64_t requested_frame_count_ = 0;
+  std::uint64_t hit_frame_count_ = 0;
+};
+
+}  // namespace ridgecast

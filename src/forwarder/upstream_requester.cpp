@@ -1,0 +1,264 @@
+#include "forwarder/upstream_requester.hpp"
+
+#include "forwarder/broadcast_listener.hpp"
+#include "forwarder/segment_rate.hpp"
+#include "link/airtime.hpp"
+
+namespace ridgecast {
+namespace {
+
+constexpr Duration kSelectionInterval = 50ms;
+/// The radio's retries let later frames overtake earlier ones by up to this time.
+constexpr Duration kReorderTime = 25ms;
+/// A request that a later waiter outlives is renewed this long before it expires.
+constexpr Duration kRenewalLead = 500ms;
+/// A base layer that takes this long on one hop makes neighbouring hops take turns.
+constexpr Duration kMinLongBurstTime = 50ms;
+constexpr unsigned kMaxSegmentsInFlight = 3;
+constexpr unsigned kMaxRefusalCount = 6;
+/// After this many corrupt frames of one segment, the node prefers another neighbour.
+constexpr unsigned kMaxCorruptCount = 4;
+constexpr Duration kPolluterPenalty = 20s;
+constexpr Duration kFailurePenalty = 500ms;
+
+void increment_saturating(std::uint8_t& count) { count += count < 255 ? 1 : 0; }
+
+bool exceeds_request(const RequestTerms& terms, const UpstreamRequest& upstream) {
+  const unsigned certain_layer_count =
+      std::max<unsigned>(upstream.transfer_layer_count, upstream.playback_layer_count > 0 ? 1 : 0);
+  return terms.playback_layer_count > upstream.playback_layer_count ||
+         terms.transfer_layer_count > certain_layer_count ||
+         (terms.is_urgent && !upstream.is_urgent);
+}
+
+}  // namespace
+
+UpstreamRequester::UpstreamRequester(Environment& environment, LinkLayer& link,
+                                     const ContentStore& store, const BlockAssembler& assembler,
+                                     UpstreamSelector& selector, bool is_phone)
+    : environment_(environment),
+      link_(link),
+      store_(store),
+      assembler_(assembler),
+      selector_(selector),
+      is_phone_(is_phone) {
+  for (std::size_t face = 0; face < link.get_face_count(); ++face)
+    timers_.emplace_back(link.get_face(face), environment);
+}
+
+void UpstreamRequester::update_request(PendingEntry& entry, const RequestTerms& terms) {
+  UpstreamRequest& upstream = entry.upstream;
+  if (!is_phone_ && upstream.neighbor && terms.expiry > upstream.expiry) {
+    upstream.retry_at = std::min(upstream.retry_at, std::max(upstream.expiry - kRenewalLead,
+                                                             upstream.sent_at + kRenewalLead / 2));
+  }
+  if (environment_.now() >= upstream.retry_at || exceeds_request(terms, upstream))
+    advance_request(entry, terms);
+  entry.table.schedule_service(entry, upstream.retry_at);
+}
+
+void UpstreamRequester::expire_waiters(PendingEntry& entry) {
+  for (Waiter& waiter : entry.waiters) {
+    if (waiter.terms.expiry > environment_.now()) continue;
+    waiter.failure = ErrorCode::timeout;
+    // A peer that has lost its own pole goes on accepting requests, so it is never silent.
+    if (is_phone_ && entry.upstream.neighbor && entry.get_complete_layer_count() == 0)
+      selector_.avoid_neighbor(*entry.upstream.neighbor, kFailurePenalty);
+  }
+}
+
+void UpstreamRequester::advance_request(PendingEntry& entry, const RequestTerms& terms) {
+  UpstreamRequest& upstream = entry.upstream;
+  upstream.playback_layer_count = terms.playback_layer_count;
+  upstream.transfer_layer_count = terms.transfer_layer_count;
+  upstream.is_urgent = terms.is_urgent;
+  upstream.retry_at = environment_.now() + kSelectionInterval;
+
+  if (upstream.neighbor && get_timer(entry).is_neighbor_silent(entry)) {
+    environment_.counters.increment("forwarder.upstream_silent");
+    selector_.report_liveness(*upstream.neighbor, false);
+    selector_.avoid_neighbor(*upstream.neighbor, kFailurePenalty);
+    entry.state.holder_expiry = {};
+    change_neighbor(entry, std::nullopt);
+  }
+
+  const UpstreamSelector::Choice choice = selector_.select_upstream(entry, terms);
+  if (!choice) {
+    // A waiter with another target, or none, gets its turn at the next selection.
+    for (Waiter& waiter : entry.waiters) {
+      if (waiter.terms.target == terms.target && !entry.is_satisfied(waiter.terms))
+        waiter.failure = choice.error();
+    }
+    return;
+  }
+  const bool is_new_neighbor = *choice != upstream.neighbor;
+  if (is_new_neighbor) {
+    cancel_request(entry);
+    change_neighbor(entry, *choice);
+  }
+  if (!upstream.neighbor) return;
+  RequestTerms sent_terms = terms;
+  const FeedbackGate* gate = link_.get_face(upstream.neighbor->face).get_gate();
+  const bool is_suppressed =
+      is_new_neighbor ? gate != nullptr && join_broadcast(entry, sent_terms, gate->get_crowd_size(),
+                                                          environment_.random)
+                      : is_beyond_repair(entry, terms, assembler_);
+  if (!is_suppressed) return send_request(entry, sent_terms);
+  upstream.retry_at = get_timer(entry).get_repair_time(entry);
+}
+
+void UpstreamRequester::send_request(PendingEntry& entry, const RequestTerms& terms) {
+  const TimePoint now = environment_.now();
+  UpstreamRequest& upstream = entry.upstream;
+  BlockRequest request{
+      .key = entry.get_key(),
+      .sequence = ++upstream.sequence,
+      .playback_layer_count = upstream.is_broadcast
+                                  ? std::min(terms.playback_layer_count, upstream.ceiling)
+                                  : terms.playback_layer_count,
+      .transfer_layer_count = std::min(terms.transfer_layer_count, upstream.target_layer_count),
+      .established_layer_count =
+          std::max(terms.established_layer_count, count_established_layers(entry)),
+      .is_urgent = terms.is_urgent,
+      .is_unicast_only = upstream.corrupt_count > 0,
+      .is_after_broadcast = upstream.is_broadcast,
+      .has_manifest = entry.segment != nullptr,
+      .lifetime = terms.expiry - now,
+      .viewer_count = terms.viewer_count,
+      .bids = entry.state.bids,
+      .target = upstream.target};
+  if (entry.segment != nullptr) {
+    request.missing = assembler_.list_missing_packets(
+        *entry.segment, std::max(request.playback_layer_count, terms.transfer_layer_count));
+  }
+  link_.send_message(*upstream.neighbor, MessageType::block_request, encode_block_request(request));
+  const LinkProperties& link = link_.get_properties(upstream.neighbor->face);
+  entry.state.path.has_long_bursts =
+      !is_phone_ && link.is_backbone_radio() &&
+      compute_base_burst_time(*entry.state.stream, compute_unicast_seconds(link)) >=
+          kMinLongBurstTime;
+  if (request.is_unicast_only) upstream.is_broadcast = false;
+  if (upstream.unanswered_count == 0) upstream.waiting_since = now;
+  increment_saturating(upstream.unanswered_count);
+  upstream.sent_at = now;
+  upstream.expiry = terms.expiry;
+  upstream.retry_at = get_timer(entry).get_retry_time(upstream);
+}
+
+void UpstreamRequester::change_neighbor(PendingEntry& entry, std::optional<Neighbor> neighbor) {
+  UpstreamRequest& upstream = entry.upstream;
+  upstream.neighbor = neighbor;
+  upstream.waiting_since = environment_.now();
+  upstream.unanswered_count = 0;
+  upstream.idle_retry_count = 0;
+  upstream.is_broadcast = false;
+}
+
+std::uint8_t UpstreamRequester::count_established_layers(const PendingEntry& entry) const {
+  if (environment_.now() >= entry.state.ceiling_expiry) return 0;
+  unsigned layer_count = 1;
+  for (SegmentNumber distance = 1; distance <= kMaxSegmentsInFlight; ++distance) {
+    if (const CachedSegment* segment =
+            store_.find_segment({entry.get_key().stream, entry.segment_number - distance}))
+      layer_count = std::max(layer_count, segment->get_complete_layer_count());
+  }
+  return std::min<unsigned>(layer_count, entry.state.ceiling);
+}
+
+void UpstreamRequester::cancel_request(const PendingEntry& entry) {
+  const UpstreamRequest& upstream = entry.upstream;
+  const RequestTerms requested{.playback_layer_count = upstream.playback_layer_count,
+                               .transfer_layer_count = upstream.transfer_layer_count};
+  if (!upstream.neighbor || upstream.is_broadcast || entry.is_satisfied(requested)) return;
+  link_.send_message(*upstream.neighbor, MessageType::block_request,
+                     encode_block_request({.key = entry.get_key()}));
+}
+
+void UpstreamRequester::on_status(PendingEntry& entry, Neighbor sender, const BlockStatus& status) {
+  UpstreamRequest& upstream = entry.upstream;
+  if (upstream.neighbor != sender || is_unrelated_notice(entry, status)) return;
+  const TimePoint now = environment_.now();
+  const bool is_for_others = status.is_repeat && upstream.is_broadcast;
+  if (upstream.unanswered_count > 0) {
+    if (status.sequence == upstream.sequence)
+      get_timer(entry).record_round_trip(now - upstream.sent_at);
+    increment_saturating(upstream.idle_retry_count);
+  }
+  upstream.is_broadcast |= status.is_broadcast;
+  record_reply(entry);
+  entry.table.schedule_service(entry);
+  if (status.refusal) return on_refusal(entry, *status.refusal);
+  if (upstream.playback_layer_count == 0 || is_for_others) return;
+  upstream.ceiling = status.ceiling;
+  // A phone that joins after a broadcast gets fewer layers than the stream's ceiling.
+  const auto published_at = entry.state.estimate_publication_time(entry.segment_number);
+  if (!is_phone_ || published_at.value_or(now) >= now)
+    entry.state.record_ceiling(entry.segment_number, status.ceiling, now);
+}
+
+void UpstreamRequester::on_refusal(PendingEntry& entry, ErrorCode reason) {
+  UpstreamRequest& upstream = entry.upstream;
+  const bool is_absent = reason == ErrorCode::not_found || reason == ErrorCode::no_route;
+  if (is_absent) upstream.failed_target = upstream.target;
+  // Another neighbour may be able to answer, so one refusal ends nothing.
+  if (!is_absent || is_phone_) selector_.avoid_neighbor(*upstream.neighbor, kFailurePenalty);
+  change_neighbor(entry, std::nullopt);
+  increment_saturating(upstream.refusal_count);
+  upstream.retry_at =
+      environment_.now() + (is_absent ? 0 : upstream.refusal_count) * kSelectionInterval;
+  if (upstream.refusal_count < kMaxRefusalCount) return;
+  for (Waiter& waiter : entry.waiters) {
+    if (!entry.is_satisfied(waiter.terms)) waiter.failure = reason;
+  }
+}
+
+void UpstreamRequester::on_reception(Neighbor sender, const Reception& reception) {
+  PendingEntry& entry = *reception.entry;
+  UpstreamRequest& upstream = entry.upstream;
+  if (upstream.neighbor != sender) return;
+  if (reception.outcome == BlockAssembler::Outcome::corrupt) {
+    increment_saturating(upstream.corrupt_count);
+    if (upstream.corrupt_count % kMaxCorruptCount == 0)
+      selector_.avoid_neighbor(sender, kPolluterPenalty);
+    return;
+  }
+  if (reception.symbol_layer > entry.get_complete_layer_count()) {
+    // The enhancement layers of a broadcast take longer, and must not postpone the base's repair.
+    if (upstream.is_broadcast && entry.get_complete_layer_count() == 0) return;
+    // A unicast sender finishes each layer before it starts the next.
+    if (!link_.get_properties(sender.face).is_access) return on_gap_detected(entry);
+  }
+  if (reception.outcome == BlockAssembler::Outcome::duplicate) return;
+  upstream.idle_retry_count = 0;
+  if (reception.symbol_layer == 0U && !upstream.first_symbol_at) {
+    upstream.first_symbol_at = environment_.now();
+    entry.state.record_arrival(entry.segment_number, upstream.created_at, environment_.now());
+  }
+  // The manifest that the phone has just asked for lets it say which packets it lacks.
+  const bool can_list_losses =
+      upstream.is_broadcast && upstream.unanswered_count > 0 && !reception.symbol_layer;
+  record_reply(entry);
+  if (can_list_losses || is_target_exhausted(entry)) upstream.retry_at = environment_.now();
+  if (!is_phone_ && (entry.segment == nullptr || entry.has_end_of_partial_layer()))
+    on_gap_detected(entry);
+  entry.table.schedule_service(entry, upstream.retry_at);
+}
+
+void UpstreamRequester::on_gap_detected(PendingEntry& entry) {
+  UpstreamRequest& upstream = entry.upstream;
+  if (upstream.unanswered_count > 0) return;
+  upstream.retry_at = std::min(upstream.retry_at, std::max(environment_.now() + Duration(25ms),
+                                                           upstream.sent_at + 4 * kReorderTime));
+  entry.table.schedule_service(entry, upstream.retry_at);
+}
+
+void UpstreamRequester::record_reply(PendingEntry& entry) {
+  UpstreamRequest& upstream = entry.upstream;
+  if (std::exchange(upstream.unanswered_count, 0) > 0) {
+    selector_.report_liveness(*upstream.neighbor, true);
+    link_.get_face(upstream.neighbor->face).record_reply(upstream.neighbor->address);
+  }
+  upstream.retry_at = get_timer(entry).get_repair_time(entry);
+}
+
+}  // namespace ridgecast

@@ -1,0 +1,48 @@
+#pragma once
+
+#include "forwarder/data_pipeline.hpp"
+#include "forwarder/request_timer.hpp"
+#include "forwarder/upstream_selector.hpp"
+#include "link/link_layer.hpp"
+
+namespace ridgecast {
+
+/// Keeps one request outstanding for each pending entry, repeats it for what is lost, and moves it
+/// when a neighbour fails.
+class UpstreamRequester {
+ public:
+  UpstreamRequester(Environment& environment, LinkLayer& link, const ContentStore& store,
+                    const BlockAssembler& assembler, UpstreamSelector& selector, bool is_phone);
+
+  /// Sends the request for `terms`, the merged terms of an unsatisfied `entry`, if it is due.
+  void update_request(PendingEntry& entry, const RequestTerms& terms);
+  /// Marks the waiters of `entry` whose deadline has passed as failed.
+  void expire_waiters(PendingEntry& entry);
+  void cancel_request(const PendingEntry& entry);
+  void on_status(PendingEntry& entry, Neighbor sender, const BlockStatus& status);
+  void on_reception(Neighbor sender, const Reception& reception);
+
+ private:
+  void advance_request(PendingEntry& entry, const RequestTerms& terms);
+  void send_request(PendingEntry& entry, const RequestTerms& terms);
+  void change_neighbor(PendingEntry& entry, std::optional<Neighbor> neighbor);
+  /// Returns how many layers of the segments before `entry` have arrived and are still admitted.
+  std::uint8_t count_established_layers(const PendingEntry& entry) const;
+  /// Records a symbol of a layer above an incomplete one, which must therefore have lost packets.
+  void on_gap_detected(PendingEntry& entry);
+  void on_refusal(PendingEntry& entry, ErrorCode reason);
+  void record_reply(PendingEntry& entry);
+  RequestTimer& get_timer(const PendingEntry& entry) {
+    return timers_[entry.upstream.neighbor->face];
+  }
+
+  Environment& environment_;
+  LinkLayer& link_;
+  const ContentStore& store_;
+  const BlockAssembler& assembler_;
+  UpstreamSelector& selector_;
+  bool is_phone_;
+  std::vector<RequestTimer> timers_;  ///< By face.
+};
+
+}  // namespace ridgecast

@@ -1,0 +1,32 @@
+#include "link/airtime.hpp"
+
+namespace ridgecast {
+namespace {
+
+constexpr std::size_t kFrameHeaderSize = 64;
+constexpr double kPreambleSeconds = 20e-6;
+constexpr double kAcknowledgementSeconds = 60e-6;
+constexpr double kHandshakeSeconds = 128e-6;
+
+double compute_serialization_seconds(std::size_t wire_size, double mbps) {
+  return static_cast<double>(wire_size + kFrameHeaderSize) * 8e-6 / mbps;
+}
+
+}  // namespace
+
+double compute_unicast_seconds(const LinkProperties& link, std::optional<std::size_t> wire_size) {
+  const double seconds =
+      compute_serialization_seconds(wire_size.value_or(link.mtu), link.unicast_mbps);
+  if (link.is_point_to_point) return seconds;
+  const double overhead = kMeanBackoffSeconds + kPreambleSeconds + kAcknowledgementSeconds +
+                          (link.rts_threshold > 0 ? kHandshakeSeconds : 0);
+  return seconds + overhead / static_cast<double>(link.aggregation_frames);
+}
+
+double compute_broadcast_seconds(const LinkProperties& link, std::optional<std::size_t> wire_size) {
+  if (link.is_point_to_point) return compute_unicast_seconds(link, wire_size);
+  return kMeanBackoffSeconds + kPreambleSeconds +
+         compute_serialization_seconds(wire_size.value_or(link.mtu), link.broadcast_mbps);
+}
+
+}  // namespace ridgecast

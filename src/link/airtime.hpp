@@ -1,0 +1,19 @@
+#pragma once
+
+#include "link/link_device.hpp"
+
+// The node's one model of what a transmission costs on 802.11.
+
+namespace ridgecast {
+
+/// The idle time before a transmission: the interframe space and the mean backoff.
+inline constexpr double kMeanBackoffSeconds = 102e-6;
+
+/// Returns the channel time of one attempt to send a frame of `wire_size` bytes, by default a full
+/// one, in a full aggregate.
+double compute_unicast_seconds(const LinkProperties& link,
+                               std::optional<std::size_t> wire_size = {});
+double compute_broadcast_seconds(const LinkProperties& link,
+                                 std::optional<std::size_t> wire_size = {});
+
+}  // namespace ridgecast

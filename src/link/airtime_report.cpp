@@ -1,0 +1,35 @@
+#include "link/airtime_report.hpp"
+
+#include "base/wire.hpp"
+#include "link/magnitude.hpp"
+
+namespace ridgecast {
+namespace {
+
+constexpr double kUnitsPerChannel = 10000;
+constexpr Duration kPauseUnit = 10ms;
+
+}  // namespace
+
+Bytes encode_airtime_report(const AirtimeReport& report) {
+  Bytes bytes;
+  ByteWriter writer(bytes);
+  writer.write_integer(encode_magnitude(report.price));
+  writer.write_integer(encode_magnitude(report.viewer_count));
+  writer.write_integer<std::uint16_t>(
+      std::lround((1 + std::clamp(report.airtime_change, -1.0, 1.0)) * kUnitsPerChannel));
+  writer.write_integer<std::uint8_t>(std::clamp<Duration::rep>(report.pause / kPauseUnit, 0, 255));
+  return bytes;
+}
+
+std::optional<AirtimeReport> decode_airtime_report(ByteSpan bytes) {
+  ByteReader reader(bytes);
+  const AirtimeReport report{decode_magnitude(reader.read_integer<std::uint8_t>()),
+                             decode_magnitude(reader.read_integer<std::uint8_t>()),
+                             reader.read_integer<std::uint16_t>() / kUnitsPerChannel - 1,
+                             reader.read_integer<std::uint8_t>() * kPauseUnit};
+  if (!reader.is_complete()) return std::nullopt;
+  return report;
+}
+
+}  // namespace ridgecast

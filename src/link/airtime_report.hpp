@@ -1,0 +1,25 @@
+#pragma once
+
+#include <optional>
+
+#include "base/buffer.hpp"
+#include "base/time.hpp"
+
+namespace ridgecast {
+
+/// What a node tells its neighbours on one backbone radio about their shared channel.
+struct AirtimeReport {
+  /// What the whole channel costs, in viewers.
+  double price = 0;
+  /// Summed over the sender's flows.
+  double viewer_count = 0;
+  /// The share of the channel that the sender has allocated, less the share that it has been using.
+  double airtime_change = 0;
+  /// How long the neighbours must pause enhancement layers, because a base layer is late.
+  Duration pause{};
+};
+
+Bytes encode_airtime_report(const AirtimeReport& report);
+std::optional<AirtimeReport> decode_airtime_report(ByteSpan bytes);
+
+}  // namespace ridgecast

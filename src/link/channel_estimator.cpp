@@ -1,0 +1,146 @@
+#include "link/channel_estimator.hpp"
+
+#include <cmath>
+#include <utility>
+
+#include "link/airtime.hpp"
+
+namespace ridgecast {
+namespace {
+
+constexpr Duration kStateLifetime = 100ms;
+/// Video arrives in bursts with a period of 2 s, so the window is a multiple of that.
+constexpr Duration kWindowTime = 4s;
+constexpr Duration kWindowStep = kWindowTime / 8;
+constexpr Duration kRecentTimeConstant = 400ms;
+constexpr Duration kReportLifetime = 10s;
+/// A service time starts from this many frames at the nominal rate, so that one small frame in a
+/// fade does not decide it.
+constexpr double kPriorFrameCount = 200;
+constexpr double kBeaconCapacityGain = 0.3;
+/// An estimate that is too low causes no backlog that could correct it, so it drifts upwards.
+constexpr double kBeaconCapacityDrift = 0.003;
+
+}  // namespace
+
+void ChannelEstimator::add_statistics(const LinkStatistics& statistics) {
+  if (statistics.sampled_at <= sampled_at_) return;
+  stations_.add_sample(statistics.stations, statistics.sampled_at);
+  sampled_at_ = statistics.sampled_at;
+  const Duration previous = std::exchange(driver_busy_time_, statistics.busy_time);
+  totals_.busy_seconds += to_seconds(std::max(statistics.busy_time - previous, Duration{}));
+}
+
+void ChannelEstimator::record_depths(const QueueDepths& depths, TimePoint now) {
+  const double elapsed = to_seconds(now - std::exchange(totals_.time, now));
+  const auto update_queue = [&](QueueTotals& queue, std::size_t previous, std::size_t current) {
+    if (previous > 0) queue.backlog_seconds += elapsed;
+    if (current > previous) queue.frame_count += static_cast<double>(current - previous);
+  };
+  update_queue(totals_.queues[0], depths_.unicast_count, depths.unicast_count);
+  update_queue(totals_.queues[1], depths_.broadcast_count, depths.broadcast_count);
+  min_broadcast_depth_ = std::min(min_broadcast_depth_, depths.broadcast_count);
+  depths_ = depths;
+}
+
+void ChannelEstimator::record_use(TransmitMode mode, FrameUse use, double frame_count) {
+  totals_.queues[static_cast<std::size_t>(mode)].use_counts[static_cast<std::size_t>(use)] +=
+      frame_count;
+}
+
+void ChannelEstimator::add_report(LinkAddress neighbor, const AirtimeReport& report,
+                                  TimePoint now) {
+  reports_[neighbor] = {report, now + kReportLifetime};
+  extend_pause(now + report.pause, now);
+}
+
+void ChannelEstimator::extend_pause(TimePoint end, TimePoint now) {
+  const TimePoint start = std::max(pause_end_, now);
+  if (end <= start) return;
+  totals_.pause_seconds += to_seconds(end - start);
+  pause_end_ = end;
+}
+
+const ChannelState& ChannelEstimator::get_state(const LinkProperties& link, TimePoint now) {
+  if (previous_totals_ && now < previous_totals_->time + kStateLifetime) return state_;
+  record_depths(depths_, now);
+  Totals totals = totals_;
+  totals.pause_seconds -= to_seconds(std::max(pause_end_, now) - now);
+  if (const std::optional<Totals> previous = std::exchange(previous_totals_, totals)) {
+    const double interval = to_seconds(now - previous->time);
+    const double busy_seconds = totals.busy_seconds + totals.reception_seconds -
+                                previous->busy_seconds - previous->reception_seconds;
+    state_.recent_busy_ratio =
+        std::lerp(std::clamp(busy_seconds / interval, 0.0, 1.0), state_.recent_busy_ratio,
+                  std::exp(-interval / to_seconds(kRecentTimeConstant)));
+  }
+  sum_reports(now);
+  if (!window_.empty() && now < window_.back().time + kWindowStep) return state_;
+
+  advance_window(totals);
+  const Totals& start = window_.front();
+  const double elapsed = to_seconds(std::max(now - start.time, kWindowTime / 2));
+  state_.unicast = compute_queue_state(
+      TransmitMode::unicast, compute_unicast_seconds(link) / (1 - stations_.get_failure_ratio()),
+      elapsed);
+  state_.broadcast =
+      compute_queue_state(TransmitMode::broadcast, compute_broadcast_seconds(link), elapsed);
+  if (depths_.beacon_period > 0s) {
+    state_.broadcast.service_seconds = std::max(
+        to_seconds(depths_.beacon_period) / frames_per_beacon_, state_.broadcast.frame_seconds);
+  }
+  // A driver counts no backoff as busy, and broadcasts spend a third of their time in it.
+  const double backoff_seconds = (totals.queues[1].frame_count - start.queues[1].frame_count) *
+                                 (link.is_point_to_point ? 0 : kMeanBackoffSeconds);
+  state_.busy_ratio =
+      std::min((totals.busy_seconds - start.busy_seconds + backoff_seconds) / elapsed, 1.0);
+  state_.pause_ratio = (totals.pause_seconds - start.pause_seconds) / elapsed;
+  return state_;
+}
+
+void ChannelEstimator::advance_window(const Totals& totals) {
+  // While the backlog stands, frames enter the queue as fast as the beacons release them.
+  if (std::exchange(min_broadcast_depth_, depths_.broadcast_count) > kMaxHeldFrameCount / 2 &&
+      depths_.beacon_period > 0s) {
+    const double beacon_count =
+        to_seconds(totals.time - window_.back().time) / to_seconds(depths_.beacon_period);
+    const double frame_count = totals.queues[1].frame_count - window_.back().queues[1].frame_count;
+    frames_per_beacon_ =
+        std::lerp(frames_per_beacon_, frame_count / beacon_count, kBeaconCapacityGain);
+  } else {
+    frames_per_beacon_ = std::lerp(frames_per_beacon_, kMaxHeldFrameCount, kBeaconCapacityDrift);
+  }
+  window_.push_back(totals);
+  while (window_.size() > 2 && totals.time - window_[1].time >= kWindowTime) window_.pop_front();
+}
+
+QueueState ChannelEstimator::compute_queue_state(TransmitMode mode, double frame_seconds,
+                                                 double elapsed) const {
+  const QueueTotals& start = window_.front().queues[static_cast<std::size_t>(mode)];
+  const QueueTotals& end = window_.back().queues[static_cast<std::size_t>(mode)];
+  const double frame_count = end.frame_count - start.frame_count;
+  const double service_seconds =
+      (end.backlog_seconds - start.backlog_seconds + kPriorFrameCount * frame_seconds) /
+      (frame_count + kPriorFrameCount);
+  QueueState state{.frame_seconds = frame_seconds,
+                   .service_seconds = service_seconds,
+                   .allocated_rate = (end.use_counts[0] - start.use_counts[0]) / elapsed,
+                   .transfer_rate = (end.use_counts[1] - start.use_counts[1]) / elapsed};
+  state.other_rate =
+      std::max(frame_count / elapsed - state.allocated_rate - state.transfer_rate, 0.0);
+  return state;
+}
+
+void ChannelEstimator::sum_reports(TimePoint now) {
+  const auto is_expired = [&](const auto& item) { return item.second.second <= now; };
+  reports_.erase(std::remove_if(reports_.begin(), reports_.end(), is_expired), reports_.end());
+  state_.neighbor_count = reports_.size();
+  AirtimeReport& total = state_.neighbor_total = {};
+  for (const auto& [neighbor, item] : reports_) {
+    total.price += item.first.price;
+    total.viewer_count += item.first.viewer_count;
+    total.airtime_change += item.first.airtime_change;
+  }
+}
+
+}  // namespace ridgecast

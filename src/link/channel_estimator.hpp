@@ -1,0 +1,84 @@
+#pragma once
+
+#include <boost/circular_buffer.hpp>
+#include <boost/container/flat_map.hpp>
+
+#include "link/channel_state.hpp"
+#include "link/station_monitor.hpp"
+
+namespace ridgecast {
+
+enum class TransmitMode : std::uint8_t { unicast, broadcast };
+/// See QueueState.
+enum class FrameUse : std::uint8_t { allocated, transfer };
+
+/// What is outstanding in a driver.
+struct QueueDepths {
+  std::size_t unicast_count = 0;
+  std::size_t broadcast_count = 0;
+  /// Zero unless broadcasts wait for DTIM beacons.
+  Duration beacon_period{};
+};
+
+/// Turns a driver's samples, a face's transmissions and the neighbours' reports into a
+/// ChannelState.
+class ChannelEstimator {
+ public:
+  /// mac80211 holds 128 broadcasts for a DTIM beacon, and control frames need a few of them.
+  static constexpr std::size_t kMaxHeldFrameCount = 124;
+
+  void add_statistics(const LinkStatistics& statistics);
+  /// Call it whenever a depth may have changed. A rise counts as frames sent.
+  void record_depths(const QueueDepths& depths, TimePoint now);
+  /// Counts the start of unicasts to another receiver. Their last aggregate and its retries are
+  /// partial, so small bursts would otherwise make each further frame seem slow.
+  void record_burst(const LinkProperties& link) {
+    totals_.queues[0].frame_count += static_cast<double>(link.aggregation_frames) / 2;
+  }
+  /// Classifies `frame_count` of the frames that were sent.
+  void record_use(TransmitMode mode, FrameUse use, double frame_count);
+  /// Counts the time for which a wire has been receiving. It has no busy time.
+  void record_reception_time(double seconds) { totals_.reception_seconds += seconds; }
+  void add_report(LinkAddress neighbor, const AirtimeReport& report, TimePoint now);
+  /// Pauses enhancement layers until `end` at least.
+  void extend_pause(TimePoint end, TimePoint now);
+
+  TimePoint get_pause_end() const { return pause_end_; }
+  const StationMonitor& get_stations() const { return stations_; }
+  /// The result can be 100 ms old.
+  const ChannelState& get_state(const LinkProperties& link, TimePoint now);
+
+ private:
+  struct QueueTotals {
+    double frame_count = 0;
+    std::array<double, 2> use_counts{};  ///< By FrameUse.
+    double backlog_seconds = 0;
+  };
+  struct Totals {
+    TimePoint time;
+    double busy_seconds = 0;
+    double reception_seconds = 0;
+    double pause_seconds = 0;
+    std::array<QueueTotals, 2> queues;  ///< By TransmitMode.
+  };
+
+  void advance_window(const Totals& totals);
+  QueueState compute_queue_state(TransmitMode mode, double frame_seconds, double elapsed) const;
+  void sum_reports(TimePoint now);
+
+  StationMonitor stations_;
+  TimePoint sampled_at_;
+  Duration driver_busy_time_{};
+  QueueDepths depths_;
+  /// The least broadcast depth since the newest item of `window_`.
+  std::size_t min_broadcast_depth_ = 0;
+  double frames_per_beacon_ = kMaxHeldFrameCount;
+  TimePoint pause_end_;
+  Totals totals_;
+  boost::circular_buffer_space_optimized<Totals> window_{9};
+  boost::container::flat_map<LinkAddress, std::pair<AirtimeReport, TimePoint>> reports_;
+  std::optional<Totals> previous_totals_;
+  ChannelState state_;
+};
+
+}  // namespace ridgecast

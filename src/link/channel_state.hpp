@@ -1,0 +1,37 @@
+#pragma once
+
+#include "link/airtime_report.hpp"
+
+namespace ridgecast {
+
+/// What a face has measured of its unicasts, or of its broadcasts. Rates are frames a second.
+struct QueueState {
+  /// The channel time of delivering one full frame, retries included.
+  double frame_seconds = 0;
+  /// The time for which one frame occupies the driver's queue while it has a backlog. It includes
+  /// the waits for other senders, fades and DTIM beacons, so its inverse is the queue's capacity.
+  double service_seconds = 0;
+  /// The copies that the airtime controller has allocated for playback.
+  double allocated_rate = 0;
+  /// The enhancement layers of custody and downloads.
+  double transfer_rate = 0;
+  /// Everything else: control, repair, the first segments of new viewers, and base-layer custody.
+  double other_rate = 0;
+};
+
+/// One face's view of its channel over the last few seconds.
+struct ChannelState {
+  QueueState unicast;
+  QueueState broadcast;
+  /// The share of the time in which any radio in range, this one included, occupied the channel.
+  double busy_ratio = 0;
+  /// The same over the last few hundred milliseconds; on a wire, for the incoming direction.
+  double recent_busy_ratio = 0;
+  /// The share of the time in which enhancement layers were paused.
+  double pause_ratio = 0;
+  /// How many neighbours have sent a report, and the sum of their reports.
+  std::size_t neighbor_count = 0;
+  AirtimeReport neighbor_total;
+};
+
+}  // namespace ridgecast

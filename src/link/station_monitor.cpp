@@ -1,0 +1,50 @@
+#include "link/station_monitor.hpp"
+
+#include <cmath>
+#include <utility>
+
+namespace ridgecast {
+namespace {
+
+constexpr Duration kFailureTimeConstant = 8s;
+/// Three samples span at least 100 ms, which few fades outlast.
+constexpr unsigned kUnreachableSampleCount = 3;
+constexpr std::uint64_t kUnreachableAttemptCount = 32;
+
+}  // namespace
+
+void StationMonitor::add_sample(std::span<const LinkStatistics::Station> stations,
+                                TimePoint sampled_at) {
+  const Duration elapsed = sampled_at - std::exchange(sampled_at_, sampled_at);
+  const double decay = std::exp(-to_seconds(elapsed) / to_seconds(kFailureTimeConstant));
+  attempt_count_ *= decay;
+  failure_count_ *= decay;
+  // The driver bounds its station list; following it bounds this one.
+  if (stations_.size() > 2 * stations.size()) stations_.clear();
+  for (const LinkStatistics::Station& totals : stations) {
+    Station& station = stations_.try_emplace(totals.address, Station{totals}).first->second;
+    const LinkStatistics::Station previous = std::exchange(station.totals, totals);
+    if (totals.attempt_count <= previous.attempt_count) continue;
+    const std::uint64_t attempts = totals.attempt_count - previous.attempt_count;
+    const std::uint64_t failures = totals.failure_count - previous.failure_count;
+    if (failures < attempts) {
+      attempt_count_ += static_cast<double>(attempts);
+      failure_count_ += static_cast<double>(failures);
+      station = {totals};
+    } else {
+      ++station.failed_sample_count;
+      station.failed_attempt_count += attempts;
+      station.last_failed_at = sampled_at_;
+    }
+  }
+}
+
+bool StationMonitor::has_failed_since(LinkAddress address, TimePoint time) const {
+  const auto found = stations_.find(address);
+  if (found == stations_.end()) return false;
+  const Station& station = found->second;
+  return station.failed_sample_count >= kUnreachableSampleCount &&
+         station.failed_attempt_count >= kUnreachableAttemptCount && station.last_failed_at > time;
+}
+
+}  // namespace ridgecast
