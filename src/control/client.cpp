@@ -128,6 +128,11 @@ SegmentNumber Client::find_live_edge(const Stream& stream, Duration timeout) {
                                       {{"name", stream.versioned_name}, {"timeout", timeout}});
 }
 
+Inventory Client::take_inventory(const Stream& stream) {
+  return connection_->call_for_result(
+      "take_inventory", {{"name", stream.versioned_name}, {"timeout", kMaxRequestLifetime}});
+}
+
 void Client::play_session(const ndn::Name& name, const SessionHandlers& handlers) {
   for (Message message = connection_->call_method("play_session", {{"name", name}});
        !message.header.contains("result"); message = connection_->receive_message()) {

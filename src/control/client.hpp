@@ -40,6 +40,8 @@ class Client {
                               Purpose purpose = Purpose::transfer,
                               Duration timeout = kMaxRequestLifetime);
   SegmentNumber find_live_edge(const Stream& stream, Duration timeout = kMaxRequestLifetime);
+  /// See InventoryService::take_inventory().
+  Inventory take_inventory(const Stream& stream);
   /// Runs Consumer::start_session() until the stream ends or `handlers` ends it. This is the last
   /// call on the connection.
   void play_session(const ndn::Name& name, const SessionHandlers& handlers);

@@ -30,6 +30,8 @@ BOOST_DESCRIBE_STRUCT(CatalogPage, (), (streams, total_count))
 BOOST_DESCRIBE_STRUCT(PublicationStatus, (),
                       (stream, segment_count, base_acknowledged_count, fully_acknowledged_count,
                        min_copy_count, backlog_bytes, is_safe_to_leave, storage_warning, error))
+BOOST_DESCRIBE_STRUCT(Inventory::Run, (), (first, count, layer_count))
+BOOST_DESCRIBE_STRUCT(Inventory, (), (runs, unreachable_pole_count, has_origin))
 BOOST_DESCRIBE_STRUCT(LinkProperties, (),
                       (local_address, is_backbone, is_access, is_point_to_point, unicast_mbps,
                        broadcast_mbps, mtu, has_access_categories, rts_threshold))
@@ -143,6 +145,10 @@ void to_json(Json& json, const CatalogPage& page) { write_members(json, page); }
 void from_json(const Json& json, CatalogPage& page) { read_members(json, page); }
 void to_json(Json& json, const PublicationStatus& status) { write_members(json, status); }
 void from_json(const Json& json, PublicationStatus& status) { read_members(json, status); }
+void to_json(Json& json, const Inventory::Run& run) { write_members(json, run); }
+void from_json(const Json& json, Inventory::Run& run) { read_members(json, run); }
+void to_json(Json& json, const Inventory& inventory) { write_members(json, inventory); }
+void from_json(const Json& json, Inventory& inventory) { read_members(json, inventory); }
 
 void to_json(Json& json, VersionState state) { json = boost::describe::enum_to_string(state, ""); }
 void from_json(const Json& json, VersionState& state) {

@@ -47,6 +47,7 @@ void RequestHandler::dispatch_request(Message& request) {
       {"list_catalog", &RequestHandler::list_catalog},
       {"fetch_segment", &RequestHandler::fetch_segment},
       {"find_live_edge", &RequestHandler::find_live_edge},
+      {"take_inventory", &RequestHandler::take_inventory},
       {"play_session", &RequestHandler::play_session},
       {"start_publication", &RequestHandler::start_publication},
       {"append_segment", &RequestHandler::append_segment},
@@ -111,6 +112,13 @@ void RequestHandler::find_live_edge(Message& request) {
   resolve_requested_stream(request, [this](const StreamPtr& stream, Duration timeout) {
     operation_ =
         node_.get_consumer().find_live_edge(stream, timeout, make_reply_callback<SegmentNumber>());
+  });
+}
+
+void RequestHandler::take_inventory(Message& request) {
+  resolve_requested_stream(request, [this](const StreamPtr& stream, Duration) {
+    operation_ =
+        node_.get_inventory_service().take_inventory(*stream, make_reply_callback<Inventory>());
   });
 }
 

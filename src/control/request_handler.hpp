@@ -23,6 +23,7 @@ class RequestHandler final : private SessionObserver {
   void list_catalog(Message& request);
   void fetch_segment(Message& request);
   void find_live_edge(Message& request);
+  void take_inventory(Message& request);
   void play_session(Message& request);
   void start_publication(Message& request);
   void append_segment(Message& request);

@@ -95,6 +95,14 @@ std::optional<SegmentNumber> SegmentStore::find_last_segment(StreamId stream) co
   return std::nullopt;
 }
 
+std::optional<SegmentNumber> SegmentStore::find_next_segment(SegmentKey key) const {
+  for (auto next = entries_.lower_bound(key);
+       next != entries_.end() && next->first < SegmentKey{key.stream, kAnySegment}; ++next) {
+    if (get_layer_count(next->first) > 0) return next->first.segment;
+  }
+  return std::nullopt;
+}
+
 OperationHandle SegmentStore::prefetch_segment(SegmentKey key, unsigned layer_count,
                                                const std::function<void()>& on_ready) {
   if (get_layer_count(key) == 0) return nullptr;

@@ -21,6 +21,8 @@ class SegmentStore final : public SegmentArchive {
   ManifestPtr load_manifest(const Stream& stream, SegmentNumber number) override;
   std::optional<LayerPackets> load_layer(const Manifest& manifest, unsigned layer) override;
 
+  /// Returns the first segment from `key` on whose base layer is stored.
+  std::optional<SegmentNumber> find_next_segment(SegmentKey key) const;
   /// Reads the lowest `layer_count` layers of a segment, and returns true if they are intact.
   bool verify_segment(const Stream& stream, SegmentNumber number, unsigned layer_count);
   /// Looks on the disk for parts of `key` that the index does not list.

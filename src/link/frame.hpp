@@ -39,6 +39,7 @@ enum class MessageType : std::uint16_t {
   directory_request = 936,
   credential = 940,  ///< Authenticates the messages after it, up to the next addressee.
   directory_push = 944,
+  inventory = 956,
 };
 
 /// One NDNLPv2 LpPacket. The fragment is a shared buffer, so forwarding never copies a chunk.

@@ -47,6 +47,8 @@ struct Node::Parts {
           std::bind_front(&InterestPlane::on_frame_received, interest_plane.get()));
     }
 
+    inventory_service = create_inventory_service(
+        {environment, config.identity, trust, link, *router, *directory, segment_store});
     if (!config.identity) return;
 
     const CustodyContext custody_context{environment, *config.identity, trust,        *router,
@@ -65,6 +67,7 @@ struct Node::Parts {
   std::unique_ptr<SegmentTransport> transport;
   std::unique_ptr<Consumer> consumer;
   std::unique_ptr<InterestPlane> interest_plane;
+  std::unique_ptr<InventoryService> inventory_service;
   std::unique_ptr<Custodian> custodian;
   std::unique_ptr<Producer> producer;
   std::optional<double> battery_level;
@@ -111,6 +114,7 @@ Environment& Node::get_environment() { return parts_->environment; }
 Consumer& Node::get_consumer() { return *parts_->consumer; }
 Producer* Node::get_producer() { return parts_->producer.get(); }
 Directory& Node::get_directory() { return *parts_->directory; }
+InventoryService& Node::get_inventory_service() { return *parts_->inventory_service; }
 Router& Node::get_router() { return *parts_->router; }
 TrustStore& Node::get_trust_store() { return parts_->trust; }
 SegmentTransport& Node::get_transport() { return *parts_->transport; }

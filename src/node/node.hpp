@@ -3,6 +3,7 @@
 #include "consumer/consumer.hpp"
 #include "consumer/layer_policy.hpp"
 #include "content/segment_archive.hpp"
+#include "custody/inventory.hpp"
 #include "directory/directory.hpp"
 #include "forwarder/transport_context.hpp"
 #include "interest/interest_plane.hpp"
@@ -52,6 +53,7 @@ class Node {
   /// Returns null on a phone.
   Producer* get_producer();
   Directory& get_directory();
+  InventoryService& get_inventory_service();
   Router& get_router();
   TrustStore& get_trust_store();
   SegmentTransport& get_transport();

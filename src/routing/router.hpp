@@ -45,7 +45,7 @@ using HeldLayerCounter = std::function<unsigned(const HolderQuery&)>;
 using HolderPrefetcher =
     std::function<OperationHandle(const HolderQuery&, const std::function<void()>& on_ready)>;
 
-enum class DatagramPort : std::uint8_t { custodian, publisher, telemetry };
+enum class DatagramPort : std::uint8_t { custodian, publisher, telemetry, inventory };
 
 /// Who is nearby, and which neighbour leads to a node. Poles and publishers run a distance vector
 /// over node identifiers (publishers carry no transit traffic); a phone only tracks its pole.

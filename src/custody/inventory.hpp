@@ -1,0 +1,59 @@
+#pragma once
+
+#include "custody/custody_context.hpp"
+
+namespace ridgecast {
+
+/// The segments of one stream that its origin and the reachable poles store.
+struct Inventory {
+  /// Consecutive segments whose best copies have the same number of layers.
+  struct Run {
+    SegmentNumber first = 0;
+    SegmentNumber count = 0;
+    unsigned layer_count = 0;
+
+    SegmentNumber get_end() const { return first + count; }
+    bool operator==(const Run&) const = default;
+  };
+
+  /// In ascending order. A segment that is in no run is stored nowhere.
+  std::vector<Run> runs;
+  /// The poles that the site has had, that are not revoked, and that did not answer.
+  unsigned unreachable_pole_count = 0;
+  /// The stream's origin answered and has segments of it, so it has the last one.
+  bool has_origin = false;
+
+  /// Returns true if every segment that kCustodyCopyCount poles store is in a run.
+  bool is_complete() const { return unreachable_pole_count < kCustodyCopyCount; }
+  /// Returns the number that follows the last stored segment.
+  SegmentNumber get_segment_count() const { return runs.empty() ? 0 : runs.back().get_end(); }
+  unsigned get_layer_count(SegmentNumber segment) const {
+    const auto run = std::ranges::upper_bound(runs, segment, {}, &Run::get_end);
+    return run != runs.end() && run->first <= segment ? run->layer_count : 0;
+  }
+};
+
+/// Takes inventories, and answers those of other nodes. A phone has its pole take them.
+class InventoryService {
+ public:
+  struct Context {
+    Environment& environment;
+    const std::optional<Identity>& identity;  ///< Absent on a phone.
+    const TrustStore& trust;
+    MessageLink& link;
+    Router& router;
+    const Directory& directory;
+    SegmentStore& store;
+  };
+
+  virtual ~InventoryService() = default;
+  /// Asks every pole, and ends within kMaxRequestLifetime. For a cut, it lists the segments of the
+  /// source, under the source's numbers.
+  [[nodiscard]] virtual OperationHandle take_inventory(const Stream& stream,
+                                                       Callback<Inventory> on_done) = 0;
+};
+
+std::unique_ptr<InventoryService> create_inventory_service(
+    const InventoryService::Context& context);
+
+}  // namespace ridgecast

@@ -1,0 +1,70 @@
+#include "custody/inventory_collector.hpp"
+
+namespace ridgecast::custody {
+namespace {
+
+/// 400 queries a second, whose answers take a few percent of a backbone channel.
+constexpr Duration kQueryRoundInterval = 20ms;
+constexpr std::size_t kMaxQueriesPerRound = 8;
+constexpr Duration kQueryRetryInterval = 400ms;
+
+}  // namespace
+
+InventoryCollector::InventoryCollector(Environment& environment, Request request)
+    : environment_(environment),
+      request_(std::move(request)),
+      nonce_(environment.random.draw_bits()),
+      deadline_(environment.now() + kMaxRequestLifetime),
+      timer_(environment.scheduler, [this] { send_due_queries(); }) {
+  for (const NodeId node : request_.nodes) targets_[node].next_query_at = environment.now();
+  timer_.start_after(0s);
+}
+
+void InventoryCollector::send_due_queries() {
+  const TimePoint now = environment_.now();
+  bool is_waiting = false;
+  std::size_t query_count = 0;
+  for (auto& [node, target] : targets_) {
+    if (target.is_finished || now >= std::min(target.expires_at, deadline_)) continue;
+    is_waiting = true;
+    if (now < target.next_query_at || query_count++ >= kMaxQueriesPerRound) continue;
+    target.next_query_at = now + kQueryRetryInterval;
+    target.expires_at = std::min(target.expires_at, now + request_.answer_timeout);
+    request_.send_query(node, {nonce_, {request_.stream, target.next_segment}});
+  }
+  if (is_waiting) return timer_.start_after(kQueryRoundInterval);
+  std::exchange(request_.on_done, {})(*this);
+}
+
+void InventoryCollector::on_page_received(NodeId source, const InventoryPage& page) {
+  const auto found = targets_.find(source);
+  if (found == targets_.end() || page.query.nonce != nonce_) return;
+  Target& target = found->second;
+  if (page.query.first != SegmentKey{request_.stream, target.next_segment}) return;
+  for (const Inventory::Run& run : page.inventory.runs) {
+    layer_counts_.add({boost::icl::interval<SegmentNumber>::right_open(run.first, run.get_end()),
+                       run.layer_count});
+  }
+  target = {.next_segment = page.inventory.get_segment_count(),
+            .next_query_at = environment_.now(),
+            .first_page = target.next_segment == 0 ? page : target.first_page,
+            .is_finished = page.inventory.runs.size() < kMaxRunsPerPage};
+}
+
+std::vector<Inventory::Run> InventoryCollector::list_runs() const {
+  std::vector<Inventory::Run> runs;
+  for (const auto& [segments, layer_count] : layer_counts_) {
+    runs.push_back({boost::icl::first(segments), boost::icl::length(segments), layer_count});
+  }
+  return runs;
+}
+
+std::map<NodeId, InventoryPage> InventoryCollector::list_answers() const {
+  std::map<NodeId, InventoryPage> answers;
+  for (const auto& [node, target] : targets_) {
+    if (target.is_finished) answers[node] = target.first_page;
+  }
+  return answers;
+}
+
+}  // namespace ridgecast::custody

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <boost/icl/interval_map.hpp>
+
+#include "custody/inventory_messages.hpp"
+
+namespace ridgecast::custody {
+
+/// Queries a set of nodes, page by page, and merges their runs.
+class InventoryCollector {
+ public:
+  struct Request {
+    StreamId stream{};
+    std::set<NodeId> nodes;
+    /// A node that leaves a query unanswered for this long is given up.
+    Duration answer_timeout{};
+    std::function<void(NodeId, const InventoryQuery&)> send_query;
+    /// Runs once, from a timer, and may destroy the collector.
+    std::function<void(const InventoryCollector&)> on_done;
+  };
+
+  InventoryCollector(Environment& environment, Request request);
+
+  void on_page_received(NodeId source, const InventoryPage& page);
+  std::vector<Inventory::Run> list_runs() const;
+  /// Returns the first page of each node that has sent all of its pages.
+  std::map<NodeId, InventoryPage> list_answers() const;
+
+ private:
+  struct Target {
+    SegmentNumber next_segment = 0;
+    TimePoint next_query_at;
+    TimePoint expires_at = TimePoint::max();
+    InventoryPage first_page;
+    bool is_finished = false;
+  };
+
+  void send_due_queries();
+
+  Environment& environment_;
+  Request request_;
+  std::uint32_t nonce_;
+  TimePoint deadline_;
+  std::map<NodeId, Target> targets_;
+  boost::icl::interval_map<SegmentNumber, unsigned, boost::icl::partial_absorber, std::less,
+                           boost::icl::inplace_max>
+      layer_counts_;
+  Timer timer_;
+};
+
+}  // namespace ridgecast::custody

@@ -1,0 +1,219 @@
+#include "base/token_bucket.hpp"
+#include "custody/inventory_collector.hpp"
+#include "custody/pole_roster.hpp"
+#include "custody/segment_keys.hpp"
+
+namespace ridgecast {
+namespace custody {
+namespace {
+
+constexpr Duration kPoleAnswerTimeout = 3s;
+/// How long a pole answers its phones from one inventory.
+constexpr Duration kSharedInventoryLifetime = 1s;
+/// On a phone, this identifier stands for its pole.
+constexpr NodeId kOwnPole{};
+
+struct CollectorHandle final : Operation {
+  std::shared_ptr<InventoryCollector> collector;
+};
+
+Inventory select_page(Inventory inventory, SegmentNumber first) {
+  auto& runs = inventory.runs;
+  std::erase_if(runs, [&](const Inventory::Run& run) { return run.get_end() <= first; });
+  runs.resize(std::min(runs.size(), kMaxRunsPerPage));
+  if (!runs.empty() && runs[0].first < first) {
+    runs[0] = {first, runs[0].get_end() - first, runs[0].layer_count};
+  }
+  return inventory;
+}
+
+class InventoryServiceBase : public InventoryService {
+ protected:
+  explicit InventoryServiceBase(const Context& node_context) : context(node_context) {}
+
+  OperationHandle start_collector(InventoryCollector::Request request) {
+    auto handle = std::make_unique<CollectorHandle>();
+    handle->collector =
+        std::make_shared<InventoryCollector>(context.environment, std::move(request));
+    std::erase_if(collectors_, [](const auto& collector) { return collector.expired(); });
+    collectors_.push_back(handle->collector);
+    return handle;
+  }
+
+  void deliver_page(NodeId source, ByteSpan body) {
+    const auto page = decode_inventory_page(body);
+    if (!page) return context.environment.counters.increment("drop.inventory_malformed");
+    for (const auto& collector : collectors_) {
+      if (!collector.expired()) collector.lock()->on_page_received(source, *page);
+    }
+  }
+
+  Context context;
+
+ private:
+  std::vector<std::weak_ptr<InventoryCollector>> collectors_;
+};
+
+class PhoneInventoryService final : public InventoryServiceBase {
+ public:
+  explicit PhoneInventoryService(const Context& node_context) : InventoryServiceBase(node_context) {
+    context.link.set_handler(MessageType::inventory, [this](Neighbor sender, ByteSpan body) {
+      if (context.router.get_neighbor_role(sender) == KeyRole::pole) deliver_page(kOwnPole, body);
+    });
+  }
+
+  OperationHandle take_inventory(const Stream& stream, Callback<Inventory> on_done) override {
+    return start_collector({get_stored_key(stream, 0).stream,
+                            {kOwnPole},
+                            kMaxRequestLifetime,
+                            [this](NodeId, const InventoryQuery& query) { send_query(query); },
+                            [on_done](const auto& collector) { on_done(get_result(collector)); }});
+  }
+
+ private:
+  void send_query(const InventoryQuery& query) {
+    if (const auto pole = context.router.find_pole()) {
+      context.link.send_message(*pole, MessageType::inventory, encode_inventory_query(query));
+    }
+  }
+
+  static Result<Inventory> get_result(const InventoryCollector& collector) {
+    const auto answers = collector.list_answers();
+    if (answers.empty())
+      return make_error(ErrorCode::timeout, "no pole answered the inventory query");
+    Inventory inventory = answers.at(kOwnPole).inventory;
+    inventory.runs = collector.list_runs();
+    return inventory;
+  }
+};
+
+class BackboneInventoryService final : public InventoryServiceBase {
+ public:
+  explicit BackboneInventoryService(const Context& node_context)
+      : InventoryServiceBase(node_context) {
+    context.router.set_datagram_handler(
+        DatagramPort::inventory, std::bind_front(&BackboneInventoryService::on_datagram, this));
+    context.link.set_handler(MessageType::inventory,
+                             std::bind_front(&BackboneInventoryService::on_phone_query, this));
+  }
+
+  OperationHandle take_inventory(const Stream& stream, Callback<Inventory> on_done) override {
+    const StreamId id = get_stored_key(stream, 0).stream;
+    const auto source = context.directory.find_stream(id);
+    const NodeId origin = source ? (*source)->origin : stream.origin;
+    const std::set<NodeId> poles = roster_.list_reachable_poles();
+    std::set<NodeId> nodes = poles;
+    if (origin == context.identity->get_id() || context.router.find_route(origin)) {
+      nodes.insert(origin);
+    }
+    const auto send_query = [this](NodeId node, const InventoryQuery& query) {
+      context.environment.counters.increment("custody.inventory_queries");
+      context.router.send_datagram(node, DatagramPort::inventory, encode_inventory_query(query));
+    };
+    return start_collector({id, std::move(nodes), kPoleAnswerTimeout, send_query,
+                            [=, this](const InventoryCollector& collector) {
+                              on_done(get_result(collector, poles, origin));
+                            }});
+  }
+
+ private:
+  struct SharedInventory {
+    OperationHandle operation;
+    std::optional<Inventory> result;
+    TimePoint expires_at = TimePoint::max();
+  };
+
+  Inventory get_result(const InventoryCollector& collector, const std::set<NodeId>& poles,
+                       NodeId origin) const {
+    Inventory inventory{collector.list_runs()};
+    unsigned pole_count =
+        std::max({roster_.count_poles(), static_cast<unsigned>(poles.size()), kCustodyCopyCount});
+    unsigned answer_count = 0;
+    for (const auto& [node, page] : collector.list_answers()) {
+      pole_count = std::max(pole_count, page.known_pole_count);
+      answer_count += poles.count(node);
+      inventory.has_origin |= node == origin && !page.inventory.runs.empty();
+    }
+    inventory.unreachable_pole_count = pole_count - answer_count;
+    return inventory;
+  }
+
+  void on_datagram(NodeId source, ByteSpan body) {
+    const auto query = decode_inventory_query(body);
+    if (!query) return deliver_page(source, body);
+    context.router.send_datagram(
+        source, DatagramPort::inventory,
+        encode_inventory_page({*query, roster_.count_poles(), {list_stored_runs(query->first)}}));
+  }
+
+  std::vector<Inventory::Run> list_stored_runs(SegmentKey key) {
+    verify_last_segment(key.stream);
+    std::vector<Inventory::Run> runs;
+    for (; const auto segment = context.store.find_next_segment(key); ++key.segment) {
+      key.segment = *segment;
+      const unsigned layer_count = context.store.get_layer_count(key);
+      if (runs.empty() || runs.back().get_end() != *segment ||
+          runs.back().layer_count != layer_count) {
+        if (runs.size() == kMaxRunsPerPage) break;
+        runs.push_back({*segment, 0, layer_count});
+      }
+      ++runs.back().count;
+    }
+    return runs;
+  }
+
+  /// Bit rot in a key must not lengthen a feed. The store drops a segment whose manifest fails.
+  void verify_last_segment(StreamId id) {
+    const auto stream = context.directory.find_stream(id);
+    while (const auto last = context.store.find_last_segment(id)) {
+      if (!stream || context.store.load_manifest(**stream, *last)) return;
+    }
+  }
+
+  /// The phone repeats its query, so the pole keeps no state for it.
+  void on_phone_query(Neighbor phone, ByteSpan body) {
+    const TimePoint now = context.environment.now();
+    const auto query = decode_inventory_query(body);
+    if (!query || !phone_query_budgets_.get_bucket(hash_value(phone)).try_consume(now) ||
+        !total_query_budget_.try_consume(now)) {
+      return context.environment.counters.increment("drop.inventory_query");
+    }
+    std::erase_if(shared_, [&](const auto& item) { return item.second.expires_at <= now; });
+    const auto found = shared_.find(query->first.stream);
+    if (found == shared_.end()) return start_shared_inventory(query->first.stream);
+    if (const auto& result = found->second.result) {
+      context.link.send_message(
+          phone, MessageType::inventory,
+          encode_inventory_page({*query, 0, select_page(*result, query->first.segment)}));
+    }
+  }
+
+  void start_shared_inventory(StreamId id) {
+    const TimePoint now = context.environment.now();
+    const auto stream = context.directory.find_stream(id);
+    if (!stream || datagram_budget_.get_token_count(now) <= 0) return;
+    datagram_budget_.consume_tokens(roster_.count_poles() + 1, now);
+    shared_[id].operation = take_inventory(**stream, [this, id](const Result<Inventory>& result) {
+      shared_[id] = {nullptr, *result, context.environment.now() + kSharedInventoryLifetime};
+    });
+  }
+
+  PoleRoster roster_{context};
+  /// The inventories that this node takes for phones. `datagram_budget_` bounds their number.
+  std::map<StreamId, SharedInventory> shared_;
+  /// Phones are untrusted. Together they cause at most 20 backbone queries a second.
+  TokenBucket datagram_budget_{50ms, 1000};
+  TokenBucket total_query_budget_{20ms, 100};
+  TokenBucketTable phone_query_budgets_{64, {100ms, 40}};
+};
+
+}  // namespace
+}  // namespace custody
+
+std::unique_ptr<InventoryService> create_inventory_service(
+    const InventoryService::Context& context) {
+  if (!context.identity) return std::make_unique<custody::PhoneInventoryService>(context);
+  return std::make_unique<custody::BackboneInventoryService>(context);
+}
+
+}  // namespace ridgecast
