@@ -1,3 +1,4 @@
+#include "control/json.hpp"
 #include "media/transfer/clip_publisher.hpp"
 #include "media/transfer/selection.hpp"
 #include "publication_options.hpp"
@@ -11,17 +12,12 @@ struct CutOptions : PublicationOptions {
   media::TimeRange range;
 };
 
-PublicationStatus publish_cut(const CutOptions& options) {
-  if (options.range.start == 0s && !options.range.last && !options.range.duration) {
-    throw_invalid_input("--last, --duration or a --start above 0 is required");
-  }
-  const ndn::Name name = get_or_throw(ndn::Name::parse_uri(options.name));
-  const auto [source, segments] = media::select_range(
-      options.socket_path, get_or_throw(ndn::Name::parse_uri(options.source)), options.range);
-  if (name == source->name && !source->segment_count) {
+PublicationStatus publish_cut(const CutOptions& options, const ndn::Name& name,
+                              const media::Selection& source) {
+  if (name == source.stream->name && !source.stream->segment_count) {
     throw_invalid_input("NAME {} would replace the running feed; choose another", name.to_uri());
   }
-  StreamDescription description = media::describe_cut(*source, segments);
+  StreamDescription description = media::describe_cut(*source.stream, source.segments);
   description.name = name;
   description.title = options.title;
   Progress progress;
@@ -29,7 +25,42 @@ PublicationStatus publish_cut(const CutOptions& options) {
   return media::publish_clip(connection, description, nullptr);
 }
 
-void run_cut(const CutOptions& options) { options.print_publication(publish_cut(options)); }
+Duration get_requested_duration(const media::TimeRange& range,
+                                const media::SegmentRange& selected) {
+  if (range.last) return std::min(*range.last, range.duration.value_or(*range.last));
+  return range.duration.value_or(kSegmentDuration * selected.first + selected.duration -
+                                 range.start);
+}
+
+void run_cut(const CutOptions& options) {
+  if (options.range.start == 0s && !options.range.last && !options.range.duration) {
+    throw_invalid_input("--last, --duration or a --start above 0 is required");
+  }
+  const ndn::Name name = get_or_throw(ndn::Name::parse_uri(options.name));
+  const ndn::Name source_name = get_or_throw(ndn::Name::parse_uri(options.source));
+  control::Client client(options.socket_path);
+  media::Selection source =
+      media::select_range(client, client.resolve_name(source_name), options.range);
+  const Duration requested_duration = get_requested_duration(options.range, source.segments);
+  // Poles could never take custody of a segment that no node has.
+  if (const Inventory inventory = client.take_inventory(*source.stream); inventory.is_complete()) {
+    source = trim_to_stored_segments(source, inventory);
+  }
+  const bool is_shortened = source.segments.duration < requested_duration;
+  if (is_shortened) {
+    print_notice(fmt::format(
+        "warning: the cut is {:.1f} s long, shorter than the {:.1f} s requested: {} has no more "
+        "in that range",
+        to_seconds(source.segments.duration), to_seconds(requested_duration),
+        source.stream->versioned_name.to_uri()));
+  }
+  if (source.is_end_unknown) {
+    print_notice("warning: unreachable poles may have later segments of " + options.source);
+  }
+  options.print_publication(
+      publish_cut(options, name, source),
+      {{"requested_duration", requested_duration}, {"is_shortened", is_shortened}});
+}
 
 }  // namespace
 

@@ -1,7 +1,6 @@
 #include "download_options.hpp"
 
 #include "control/json.hpp"
-#include "media/transfer/download.hpp"
 #include "media/transfer/download_output.hpp"
 #include "progress.hpp"
 
@@ -13,9 +12,6 @@ using Outputs = std::vector<std::unique_ptr<media::DownloadOutput>>;
 Outputs create_outputs(const DownloadOptions& options, const Stream& stream, unsigned layer_count) {
   Outputs outputs;
   if (!options.video_path.empty()) {
-    if (!options.should_replace && std::filesystem::exists(options.video_path)) {
-      throw_invalid_input("{} exists; pass --force to replace it", options.video_path.string());
-    }
     outputs.push_back(
         media::create_video_output(options.video_path, stream, layer_count, options.encoding));
   }
@@ -23,6 +19,19 @@ Outputs create_outputs(const DownloadOptions& options, const Stream& stream, uns
     outputs.push_back(media::create_raw_output(options.raw_directory));
   }
   return outputs;
+}
+
+/// Returns null with --raw. Throws Failure if the download must not replace an existing file.
+std::unique_ptr<media::DownloadSpool> open_spool(const std::vector<media::Selection>& selections,
+                                                 const DownloadOptions& options) {
+  std::unique_ptr<media::DownloadSpool> spool;
+  if (options.raw_directory.empty())
+    spool = std::make_unique<media::DownloadSpool>(options.video_path);
+  if (!options.should_replace && exists(options.video_path) &&
+      !(spool && spool->can_replace_output(selections))) {
+    throw_invalid_input("{} exists; pass --force to replace it", options.video_path.string());
+  }
+  return spool;
 }
 
 }  // namespace
@@ -39,40 +48,55 @@ void DownloadOptions::add_download_options(CLI::App& command) {
       ->check(CLI::Range(1U, kMaxLayerCount))
       ->capture_default_str();
   add_duration_option(command, "--timeout", timeout,
-                      "Fail when nothing has arrived for this long (default: 30s)");
+                      "Stop waiting when nothing has arrived for this long (default: 30s)");
   add_socket_option(command, socket_path);
+  command.footer(
+      command.get_footer() +
+      "\nStatus 3: the output has gaps, which are listed. Repeat the command to resume.");
+}
+
+media::DownloadReport write_selections(const std::vector<media::Selection>& selections,
+                                       const DownloadOptions& options,
+                                       media::Downloader& downloader) {
+  unsigned layer_count = options.layer_count;
+  SegmentNumber total_count = 0;
+  for (const media::Selection& selection : selections) {
+    layer_count = std::min<unsigned>(layer_count, selection.stream->layer_kbps.size());
+    total_count += selection.segments.count;
+  }
+  const Stream& stream = *selections.front().stream;
+  const Outputs outputs = create_outputs(options, stream, layer_count);
+  const auto spool = open_spool(selections, options);
+
+  media::DownloadReport report(layer_count);
+  SegmentNumber visited_count = 0;
+  for (Progress progress; const media::Selection& selection : selections) {
+    const auto on_segment = [&](SegmentNumber number, const control::LayerPayloads& payloads) {
+      report.add_segment(selection, number, payloads.size());
+      progress.show_fraction("Fetching", ++visited_count, total_count);
+      if (payloads.empty()) return;
+      for (const auto& output : outputs) output->add_segment(number, payloads);
+    };
+    downloader.download_segments({selection, layer_count, spool.get(), on_segment});
+    report.finish_selection(selection);
+  }
+  if (report.get_segment_count() == 0) {
+    throw Failure(ErrorCode::not_found,
+                  fmt::format("cannot fetch segment {} or any later one of {}",
+                              selections.front().segments.first, stream.name.to_uri()));
+  }
+  for (const auto& output : outputs) output->commit_output();
+  if (spool) report.is_complete() ? spool->remove_contents() : spool->record_output();
+  return report;
 }
 
 void save_selections(const std::vector<media::Selection>& selections,
                      const DownloadOptions& options) {
-  media::DownloadSettings settings{options.socket_path, options.layer_count, options.timeout,
-                                   catch_stop_signals()};
-  media::SegmentRange total;
-  std::vector<StreamPtr> streams;
-  for (const auto& [stream, segments] : selections) {
-    settings.layer_count = std::min<unsigned>(settings.layer_count, stream->layer_kbps.size());
-    total.count += segments.count;
-    total.duration += segments.duration;
-    streams.push_back(stream);
-  }
-
-  const Outputs outputs = create_outputs(options, *streams.front(), settings.layer_count);
-  SegmentNumber saved_count = 0;
-  for (Progress progress; const media::Selection& selection : selections) {
-    download_segments(selection, settings, [&](SegmentNumber number, const auto& payloads) {
-      for (const auto& output : outputs) output->add_segment(number, payloads);
-      progress.show_fraction("Fetching", ++saved_count, total.count);
-    });
-  }
-  for (const auto& output : outputs) output->commit_output();
-
+  media::Downloader downloader(options.make_download_settings());
+  const media::DownloadReport report = write_selections(selections, options, downloader);
   const auto& path = options.video_path.empty() ? options.raw_directory : options.video_path;
-  options.print_result({{"streams", streams},
-                        {"segment_count", total.count},
-                        {"duration", total.duration},
-                        {"layer_count", settings.layer_count}},
-                       fmt::format("Wrote {} ({:.1f} s; layers: {})", path.string(),
-                                   to_seconds(total.duration), settings.layer_count));
+  options.print_result(report.to_json(), report.format_text(path));
+  if (!report.is_complete()) throw CLI::RuntimeError(kExitIncomplete);
 }
 
 }  // namespace ridgecast::cli

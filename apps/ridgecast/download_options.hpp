@@ -1,7 +1,8 @@
 #pragma once
 
 #include "media/codec/video_file_writer.hpp"
-#include "media/transfer/selection.hpp"
+#include "media/transfer/download.hpp"
+#include "media/transfer/download_report.hpp"
 #include "media_options.hpp"
 
 namespace ridgecast::cli {
@@ -19,9 +20,18 @@ struct DownloadOptions : CommonOptions {
 
   /// Adds every option but --raw.
   void add_download_options(CLI::App& command);
+  media::DownloadSettings make_download_settings() const {
+    return {socket_path, timeout, catch_stop_signals()};
+  }
 };
 
-/// Writes `selections`, one after another, to the outputs in `options` and prints the result.
+/// Writes `selections`, one after another, to the outputs in `options`. Throws Failure if it can
+/// fetch no segment or, with --raw, not all of them.
+media::DownloadReport write_selections(const std::vector<media::Selection>& selections,
+                                       const DownloadOptions& options,
+                                       media::Downloader& downloader);
+
+/// Runs write_selections() and prints its report. Gaps end the command with kExitIncomplete.
 void save_selections(const std::vector<media::Selection>& selections,
                      const DownloadOptions& options);
 

@@ -1,23 +1,35 @@
-#include "download_options.hpp"
+#include "site_archive.hpp"
 #include "subcommands.hpp"
 
 namespace ridgecast::cli {
 namespace {
 
-void run_export(const DownloadOptions& options) {
+struct ExportOptions : DownloadOptions {
+  bool is_whole_site = false;
+};
+
+void run_export(const ExportOptions& options) {
+  if (options.is_whole_site) return archive_site(options);
+  if (options.name.empty()) throw_invalid_input("NAME or --all is required");
   const ndn::Name name = get_or_throw(ndn::Name::parse_uri(options.name));
-  save_selections(media::select_whole_feed(options.socket_path, name), options);
+  control::Client client(options.socket_path);
+  save_selections(media::select_across_versions(client, name, {}), options);
 }
 
 }  // namespace
 
 void add_export_command(CLI::App& app) {
-  const CommandHelp help{"export",
-                         "Save a whole feed so far, across camera restarts, as one video file",
-                         {"ridgecast export /hartwell/live/main -o main-stage.mkv"}};
+  const CommandHelp help{
+      "export",
+      "Save a whole feed, across camera restarts, or archive the site",
+      {"ridgecast export /hartwell/live/main -o main-stage.mkv",
+       "ridgecast export --all -o archive", "ridgecast export --all /hartwell/replay -o replays"}};
   auto [command, options] = add_command(app, help, run_export);
   options.add_download_options(command);
   command.get_option("--output")->required();
+  command.get_option("NAME")->required(false);
+  command.add_flag("--all", options.is_whole_site,
+                   "Save all video, or that under the prefix NAME, in the directory --output");
 }
 
 }  // namespace ridgecast::cli

@@ -13,7 +13,15 @@ void run_get(const GetOptions& options) {
     throw_invalid_input("--output FILE or --raw DIRECTORY is required");
   }
   const ndn::Name name = get_or_throw(ndn::Name::parse_uri(options.name));
-  save_selections({media::select_range(options.socket_path, name, options.range)}, options);
+  control::Client client(options.socket_path);
+  const StreamPtr stream = client.resolve_name(name);
+  const media::TimeRange& range = options.range;
+  // Segment numbers and times from the start refer to one version.
+  const bool is_one_version = stream->name != name || !options.raw_directory.empty() ||
+                              (!range.last && (range.start > 0s || range.duration));
+  save_selections(is_one_version ? std::vector{media::select_range(client, stream, range)}
+                                 : media::select_across_versions(client, name, range),
+                  options);
 }
 
 }  // namespace

@@ -48,8 +48,9 @@ media::PublishSettings PublicationOptions::load_settings(Progress& progress) con
   return settings;
 }
 
-void PublicationOptions::print_publication(const PublicationStatus& status) const {
-  print_result(status, fmt::format("Published {} ({:.1f} s). {} poles hold it: safe to leave.",
+void PublicationOptions::print_publication(const PublicationStatus& status, Json result) const {
+  result.update(status);
+  print_result(result, fmt::format("Published {} ({:.1f} s). {} poles hold it: safe to leave.",
                                    status.stream->versioned_name.to_uri(),
                                    to_seconds(status.stream->duration), kCustodyCopyCount));
 }

@@ -22,7 +22,8 @@ struct PublicationOptions : CommonOptions {
   void add_publication_options(CLI::App& command);
   /// The result shows the custody status on `progress`.
   media::PublishSettings load_settings(Progress& progress) const;
-  void print_publication(const PublicationStatus& status) const;
+  /// The JSON result has the fields of `status` and those of `result`.
+  void print_publication(const PublicationStatus& status, nlohmann::json result = {}) const;
 };
 
 }  // namespace ridgecast::cli

@@ -4,6 +4,7 @@
 #include <nlohmann/json_fwd.hpp>
 
 #include "content/segment_transport.hpp"
+#include "custody/inventory.hpp"
 #include "directory/directory.hpp"
 #include "producer/producer.hpp"
 #include "runtime/failure.hpp"

@@ -10,6 +10,8 @@ namespace ridgecast {
 
 inline constexpr int kExitFailure = 1;
 inline constexpr int kExitBadInput = 2;
+/// The output was written, but it has gaps.
+inline constexpr int kExitIncomplete = 3;
 
 /// An Error as an exception, for code outside the core.
 class Failure : public std::runtime_error {

@@ -70,12 +70,16 @@ void create_file(const std::filesystem::path& path, std::string_view contents, F
   }
 }
 
-bool update_file(const std::filesystem::path& path, std::string_view contents, FileAccess access) {
-  if (exists(path) && read_small_file(path) == contents) return false;
+void replace_file(const std::filesystem::path& path, std::string_view contents, FileAccess access) {
   const auto temporary_path = std::filesystem::path(path) += ".partial";
   remove(temporary_path);
   create_file(temporary_path, contents, access);
   rename(temporary_path, path);
+}
+
+bool update_file(const std::filesystem::path& path, std::string_view contents, FileAccess access) {
+  if (exists(path) && read_small_file(path) == contents) return false;
+  replace_file(path, contents, access);
   return true;
 }
 

@@ -18,7 +18,10 @@ int lock_directory(const std::filesystem::path& directory, std::string_view user
 /// Creates `path` and its parent directories. Throws Failure (invalid_input) if `path` exists.
 void create_file(const std::filesystem::path& path, std::string_view contents, FileAccess access);
 
-/// Creates or atomically replaces `path`. Returns false, and writes nothing, if it has `contents`.
+/// Creates or atomically replaces `path`.
+void replace_file(const std::filesystem::path& path, std::string_view contents, FileAccess access);
+
+/// As replace_file(). Returns false, and writes nothing, if it has `contents`.
 bool update_file(const std::filesystem::path& path, std::string_view contents, FileAccess access);
 
 }  // namespace ridgecast

@@ -65,14 +65,18 @@ TEST_F(InventoryTest, UnreachablePolesAreCountedAfterARestartAndOnAnEmptyPole) {
 TEST_F(InventoryTest, FragmentedStoresAreMergedAcrossPages) {
   build_site(3);
   const Identity camera = create_publisher();
-  feed = sign_stream({.name = ndn::Name::parse_uri("/site/live").value(), .version = 1, .kind = StreamKind::live, .layer_kbps = {1, 1, 1, 1}}, camera).value();
+  feed = sign_stream({.name = ndn::Name::parse_uri("/site/live").value(),
+                      .version = 1,
+                      .kind = StreamKind::live,
+                      .layer_kbps = {1, 1, 1, 1}},
+                     camera)
+             .value();
   ASSERT_TRUE(get_directory(3).publish_record(feed->packet, camera.certificate->packet));
   std::vector<unsigned> expected_counts(600);
   std::map<std::size_t, std::vector<Segment>> segments_by_pole;
   for (SegmentNumber number = 0; number < expected_counts.size(); ++number) {
     const Segment whole =
-        package_segment(*feed, number, make_payloads(0, {9, 9, 9, 9}),
-                        camera, kDefaultPacketSize)
+        package_segment(*feed, number, make_payloads(0, {9, 9, 9, 9}), camera, kDefaultPacketSize)
             .value();
     for (std::size_t pole = 1; pole <= 2; ++pole) {
       Segment segment = whole;

@@ -3,90 +3,117 @@
 #include <deque>
 #include <future>
 
+#include "custody/segment_keys.hpp"
+
 namespace ridgecast::media {
 namespace {
 
-using Clock = std::chrono::steady_clock;
-
 constexpr std::size_t kMaxConcurrentFetches = 4;
 constexpr Duration kRetryInterval = 250ms;
+constexpr Duration kInventoryLifetime = 30s;
+/// After this many timeouts in a row, the rest of a version comes from the spool alone.
+constexpr unsigned kMaxTimeoutCount = 3 * kMaxConcurrentFetches;
 
 bool is_transient(ErrorCode code) {
   return code != ErrorCode::withdrawn && code != ErrorCode::unauthorized &&
          code != ErrorCode::invalid_input;
 }
 
-/// The fetches in progress, oldest first. Each has its own thread and control connection.
-class FetchWindow {
- public:
-  FetchWindow(const Stream& stream, const DownloadSettings& settings)
-      : stream_(stream), settings_(settings) {}
-  ~FetchWindow() { is_cancelled_ = true; }
-
-  bool is_full() const { return fetches_.size() == kMaxConcurrentFetches; }
-
-  void start_fetch(SegmentNumber number) {
-    last_progress_time_ = Clock::now();
-    fetches_.push_back(std::async(std::launch::async, &FetchWindow::fetch_layers, this, number));
+Failure describe_failure(SegmentNumber number, std::size_t received_count, unsigned expected_count,
+                         Error error) {
+  if (received_count > 0) {
+    error.message = fmt::format("only {0} of {1} layers arrived; --layers {0} accepts that",
+                                received_count, expected_count);
   }
-
-  control::LayerPayloads take_oldest() {
-    control::LayerPayloads payloads = fetches_.front().get();
-    fetches_.pop_front();
-    return payloads;
-  }
-
- private:
-  /// The daemon caches what has arrived, so a repeated request moves only the missing layers.
-  control::LayerPayloads fetch_layers(SegmentNumber number) {
-    control::Client client(settings_.socket_path);
-    std::size_t received_count = 0;
-    Error error{ErrorCode::timeout, "timeout"};
-    do {
-      if (is_cancelled_ || settings_.is_stop_requested()) throw std::runtime_error("interrupted");
-      try {
-        auto payloads = client.fetch_segment(stream_, number, settings_.layer_count,
-                                             Purpose::transfer, settings_.timeout);
-        if (payloads.size() > received_count) last_progress_time_ = Clock::now();
-        received_count = std::max(received_count, payloads.size());
-        if (payloads.size() >= settings_.layer_count) {
-          payloads.resize(settings_.layer_count);
-          return payloads;
-        }
-      } catch (const Failure& failure) {
-        if (!is_transient(failure.get_code())) throw;
-        error = {failure.get_code(), failure.what()};
-      }
-      std::this_thread::sleep_for(kRetryInterval);
-    } while (Clock::now() < last_progress_time_.load() + settings_.timeout);
-    if (received_count > 0) {
-      error.message = fmt::format("only {0} of {1} layers arrived; --layers {0} accepts that",
-                                  received_count, settings_.layer_count);
-    }
-    throw Failure(error.code, fmt::format("cannot fetch segment {} (at {} s): {}", number,
-                                          kSegmentDuration * number / 1s, error.message));
-  }
-
-  const Stream& stream_;
-  const DownloadSettings& settings_;
-  std::atomic<bool> is_cancelled_ = false;
-  std::atomic<Clock::time_point> last_progress_time_;
-  std::deque<std::future<control::LayerPayloads>> fetches_;
-};
+  return {error.code, fmt::format("cannot fetch segment {} (at {} s): {}", number,
+                                  kSegmentDuration * number / 1s, error.message)};
+}
 
 }  // namespace
 
-void download_segments(
-    const Selection& selection, const DownloadSettings& settings,
-    const std::function<void(SegmentNumber, const control::LayerPayloads&)>& on_segment) {
-  const SegmentRange& range = selection.segments;
-  const SegmentNumber end = range.first + range.count;
-  FetchWindow window(*selection.stream, settings);
-  SegmentNumber next_to_request = range.first;
-  for (SegmentNumber number = range.first; number < end; ++number) {
-    while (next_to_request < end && !window.is_full()) window.start_fetch(next_to_request++);
-    on_segment(number, window.take_oldest());
+void Downloader::download_segments(const Request& request) {
+  is_cancelled_ = needs_inventory_ = false;
+  timeout_count_ = 0;
+  inventory_expiry_ = {};
+  const SegmentRange& range = request.selection.segments;
+  std::deque<std::future<control::LayerPayloads>> fetches;
+  try {
+    for (SegmentNumber number = range.first; number < range.get_end(); ++number) {
+      while (fetches.size() < kMaxConcurrentFetches && number + fetches.size() < range.get_end()) {
+        fetches.push_back(std::async(std::launch::async, &Downloader::fetch_layers, this,
+                                     std::cref(request), number + fetches.size()));
+      }
+      request.on_segment(number, fetches.front().get());
+      fetches.pop_front();
+    }
+  } catch (...) {
+    is_cancelled_ = true;
+    throw;
   }
+}
+
+// The daemon caches what has arrived, so a repeated request moves only the missing layers.
+control::LayerPayloads Downloader::fetch_layers(const Request& request, SegmentNumber number) {
+  const Stream& stream = *request.selection.stream;
+  const Clock::time_point start_time = Clock::now();
+  control::LayerPayloads payloads;
+  if (request.spool) payloads = request.spool->load_segment({stream.id, number});
+  Error error{ErrorCode::timeout, "timeout"};
+  for (bool has_timed_out = false; !has_timed_out && is_transient(error.code);) {
+    if (is_cancelled_ || settings_.is_stop_requested()) throw std::runtime_error("interrupted");
+    const unsigned layer_count = count_available_layers(request, number);
+    if (payloads.size() >= layer_count) break;
+    control::Client client(settings_.socket_path);
+    control::LayerPayloads received;
+    try {
+      received =
+          client.fetch_segment(stream, number, layer_count, Purpose::transfer, settings_.timeout);
+    } catch (const Failure& failure) {
+      error = {failure.get_code(), failure.what()};
+    }
+    if (received.size() > payloads.size()) {
+      payloads = std::move(received);
+      if (request.spool) request.spool->save_segment({stream.id, number}, payloads);
+      last_progress_time_ = Clock::now();
+      timeout_count_ = 0;
+    }
+    if (payloads.size() >= layer_count) break;
+    std::this_thread::sleep_for(kRetryInterval);
+    has_timed_out =
+        Clock::now() >= std::max(start_time, last_progress_time_.load()) + settings_.timeout;
+    if (request.spool) record_failure(has_timed_out);
+  }
+  if (!request.spool && payloads.size() < request.layer_count) {
+    throw describe_failure(number, payloads.size(), request.layer_count, error);
+  }
+  payloads.resize(std::min<std::size_t>(payloads.size(), request.layer_count));
+  return payloads;
+}
+
+void Downloader::record_failure(bool has_timed_out) {
+  if (has_timed_out) {
+    has_timed_out_ = true;
+    ++timeout_count_;
+  }
+  if (has_timed_out_) needs_inventory_ = true;
+}
+
+unsigned Downloader::count_available_layers(const Request& request, SegmentNumber number) {
+  if (timeout_count_ >= kMaxTimeoutCount) return 0;
+  if (!needs_inventory_) return request.layer_count;
+  const Stream& stream = *request.selection.stream;
+  const std::lock_guard lock(inventory_mutex_);
+  if (Clock::now() >= inventory_expiry_) {
+    try {
+      inventory_ = control::Client(settings_.socket_path).take_inventory(stream);
+    } catch (const Failure&) {
+      inventory_.reset();  // A phone has lost its pole. The timeouts then end the download.
+    }
+    inventory_expiry_ = Clock::now() + kInventoryLifetime;
+  }
+  if (!inventory_) return request.layer_count;
+  return std::min(request.layer_count,
+                  inventory_->get_layer_count(custody::get_stored_key(stream, number).segment));
 }
 
 }  // namespace ridgecast::media

@@ -4,20 +4,36 @@
 
 namespace ridgecast::media {
 
-SegmentRange select_segments(const StreamDescription& stream, SegmentNumber available_count,
-                             const TimeRange& range) {
-  const Duration length = stream.segment_count && stream.duration > 0s
-                              ? stream.duration
-                              : kSegmentDuration * available_count;
-  const Duration start = range.last ? length - std::min(*range.last, length) : range.start;
+SegmentRange SegmentRange::select_subrange(SegmentNumber from_segment,
+                                           SegmentNumber end_segment) const {
+  from_segment = std::clamp(from_segment, first, get_end());
+  end_segment = std::clamp(end_segment, from_segment, get_end());
+  const auto get_time = [&](SegmentNumber number) {
+    return std::min(kSegmentDuration * (number - first), duration);
+  };
+  return {from_segment, end_segment - from_segment, get_time(end_segment) - get_time(from_segment)};
+}
+
+SegmentRange SegmentRange::select_interval(Duration start, Duration end) const {
+  start = std::clamp<Duration>(start, 0s, duration);
+  end = std::clamp(end, start, duration);
+  const SegmentNumber end_segment =
+      end == duration ? get_end() : first + (end + kSegmentDuration - 1us) / kSegmentDuration;
+  return select_subrange(start == end ? end_segment : first + start / kSegmentDuration,
+                         end_segment);
+}
+
+std::pair<Duration, Duration> resolve_time_range(const StreamDescription& stream, Duration min_time,
+                                                 Duration length, const TimeRange& range) {
+  const Duration start = range.last ? std::max(length - *range.last, min_time) : range.start;
   const Duration end = std::min(start + range.duration.value_or(length), length);
-  if (start >= end) {
-    throw_invalid_input("the range that starts at {:.1f} s is empty: {} is {:.1f} s long",
-                        to_seconds(start), stream.name.to_uri(), to_seconds(length));
+  if (std::max(start, min_time) >= end) {
+    throw_invalid_input(
+        "the range that starts at {:.1f} s is empty: {} is {:.1f} s long{}", to_seconds(start),
+        stream.name.to_uri(), to_seconds(length),
+        min_time > 0s ? fmt::format(", and its first {} s have expired", min_time / 1s) : "");
   }
-  const SegmentNumber first = start / kSegmentDuration;
-  const SegmentNumber count = (end - 1us) / kSegmentDuration + 1 - first;
-  return {first, count, std::min(kSegmentDuration * count, length - kSegmentDuration * first)};
+  return {std::max(start, min_time), end};
 }
 
 StreamDescription describe_cut(const Stream& source, const SegmentRange& range) {

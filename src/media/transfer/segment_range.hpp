@@ -17,13 +17,18 @@ struct SegmentRange {
   SegmentNumber count = 0;
   Duration duration{};
 
+  SegmentNumber get_end() const { return first + count; }
+  /// Returns the segments of this range from `from_segment` up to, but excluding, `end_segment`.
+  SegmentRange select_subrange(SegmentNumber from_segment, SegmentNumber end_segment) const;
+  /// Returns the segments of this range that overlap an interval, measured from the range's start.
+  SegmentRange select_interval(Duration start, Duration end) const;
   bool operator==(const SegmentRange&) const = default;
 };
 
-/// Returns the whole segments that cover `range`, among the first `available_count` of `stream`.
-/// Throws Failure (invalid_input) if there are none.
-SegmentRange select_segments(const StreamDescription& stream, SegmentNumber available_count,
-                             const TimeRange& range);
+/// Returns the start and end of `range` within the part of `stream` from `min_time` to `length`.
+/// Throws Failure (invalid_input) if that is empty.
+std::pair<Duration, Duration> resolve_time_range(const StreamDescription& stream, Duration min_time,
+                                                 Duration length, const TimeRange& range);
 
 /// Returns the description, without name and title, of a replay that refers to `range` of `source`.
 StreamDescription describe_cut(const Stream& source, const SegmentRange& range);

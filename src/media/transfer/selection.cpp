@@ -1,52 +1,100 @@
 #include "media/transfer/selection.hpp"
 
-#include "content/naming.hpp"
-#include "control/client.hpp"
-#include "media/format/media_parameters.hpp"
+#include "custody/segment_keys.hpp"
 
 namespace ridgecast::media {
 namespace {
 
-SegmentNumber count_segments(control::Client& client, const Stream& stream) {
-  if (stream.kind == StreamKind::prefix) {
-    throw_invalid_input("{} is not video", stream.name.to_uri());
-  }
-  return stream.segment_count ? *stream.segment_count : client.find_live_edge(stream) + 1;
+Duration sum_durations(const std::vector<Selection>& selections) {
+  Duration total{};
+  for (const Selection& selection : selections) total += selection.segments.duration;
+  return total;
 }
 
-/// Returns null if the feed begins with `stream`.
-StreamPtr resolve_previous_version(control::Client& client, const Stream& stream) {
-  const std::uint64_t version =
-      get_or_throw(decode_media_parameters(stream.media_parameters)).previous_version;
-  if (version == 0 || version >= stream.version || stream.kind != StreamKind::live) return nullptr;
-  try {
-    const StreamPtr previous = client.resolve_name(make_versioned_name(stream.name, version));
-    return previous->kind == StreamKind::live ? previous : nullptr;
-  } catch (const Failure& failure) {
-    if (failure.get_code() != ErrorCode::withdrawn) throw;
-    return nullptr;
-  }
+std::vector<StreamPtr> list_feed_versions(control::Client& client, const ndn::Name& name) {
+  const StreamPtr latest = client.resolve_name(name);
+  if (latest->kind != StreamKind::live) return {latest};
+  std::vector<StreamPtr> versions = client.list_versions(latest->name);
+  std::erase_if(versions, [&](const StreamPtr& version) {
+    return version->kind != StreamKind::live ||
+           (name != latest->name && version->version > latest->version);
+  });
+  return versions.empty() ? std::vector{latest} : versions;
 }
 
 }  // namespace
 
-Selection select_range(const std::filesystem::path& socket_path, const ndn::Name& name,
-                       const TimeRange& range) {
-  control::Client client(socket_path);
-  const StreamPtr stream = client.resolve_name(name);
-  return {stream, select_segments(*stream, count_segments(client, *stream), range)};
+Selection select_version(control::Client& client, const StreamPtr& stream) {
+  if (stream->kind == StreamKind::prefix) {
+    throw_invalid_input("{} is not video", stream->name.to_uri());
+  }
+  Selection selection{stream, {0, stream->segment_count.value_or(0), stream->duration}};
+  SegmentRange& segments = selection.segments;
+  if (!stream->segment_count) {
+    const Inventory inventory = client.take_inventory(*stream);
+    segments.count = inventory.get_segment_count();
+    selection.is_end_unknown = !inventory.has_origin && !inventory.is_complete();
+  }
+  if (!stream->segment_count || stream->duration == 0s) {
+    segments.duration = kSegmentDuration * segments.count;
+  }
+  return selection;
 }
 
-std::vector<Selection> select_whole_feed(const std::filesystem::path& socket_path,
-                                         const ndn::Name& name) {
-  control::Client client(socket_path);
-  std::vector<Selection> selections;
-  for (StreamPtr stream = client.resolve_name(name); stream;
-       stream = resolve_previous_version(client, *stream)) {
-    selections.push_back({stream, select_segments(*stream, count_segments(client, *stream), {})});
+std::vector<Selection> apply_range(const std::vector<Selection>& versions, const TimeRange& range) {
+  const Stream& latest = *versions.back().stream;
+  if (sum_durations(versions) == 0s) {
+    throw Failure(ErrorCode::not_found,
+                  fmt::format("no reachable node has a segment of {}", latest.name.to_uri()));
   }
-  std::ranges::reverse(selections);
-  return selections;
+  // Times count from the start of the first version, even if that has expired.
+  Duration offset = kSegmentDuration * versions.front().segments.first;
+  const auto [start, end] =
+      resolve_time_range(latest, offset, offset + sum_durations(versions), range);
+  const Duration requested_end = range.duration ? start + *range.duration : Duration::max();
+  std::vector<Selection> parts;
+  for (Selection part : versions) {
+    const Duration part_start = std::exchange(offset, offset + part.segments.duration);
+    part.segments = part.segments.select_interval(start - part_start, end - part_start);
+    part.is_end_unknown &= start <= offset && offset < requested_end;
+    if (part.segments.count > 0 || part.is_end_unknown) parts.push_back(std::move(part));
+  }
+  return parts;
+}
+
+Selection select_range(control::Client& client, const StreamPtr& stream, const TimeRange& range) {
+  return apply_range({select_version(client, stream)}, range).front();
+}
+
+std::vector<Selection> select_across_versions(control::Client& client, const ndn::Name& name,
+                                              const TimeRange& range) {
+  std::vector<StreamPtr> streams = list_feed_versions(client, name);
+  std::vector<Selection> versions;
+  do {
+    versions.insert(versions.begin(), select_version(client, streams.back()));
+    streams.pop_back();
+  } while (!streams.empty() && sum_durations(versions) < range.last.value_or(Duration::max()));
+  return apply_range(versions, range);
+}
+
+Selection trim_to_stored_segments(Selection selection, const Inventory& inventory) {
+  const Stream& stream = *selection.stream;
+  const auto is_stored = [&](SegmentNumber number) {
+    return inventory.get_layer_count(custody::get_stored_key(stream, number).segment) >=
+           stream.layer_kbps.size();
+  };
+  SegmentNumber first = selection.segments.first;
+  SegmentNumber end = selection.segments.get_end();
+  while (first + 1 < end && !is_stored(end - 1)) --end;
+  while (first + 1 < end && !is_stored(first)) ++first;
+  for (SegmentNumber number = first; number < end; ++number) {
+    if (is_stored(number)) continue;
+    throw Failure(ErrorCode::not_found,
+                  fmt::format("no node has all layers of segment {} (at {} s) of {}", number,
+                              kSegmentDuration * number / 1s, stream.name.to_uri()));
+  }
+  selection.segments = selection.segments.select_subrange(first, end);
+  return selection;
 }
 
 }  // namespace ridgecast::media

@@ -1,0 +1,147 @@
+#include "site_archive.hpp"
+
+#include <fstream>
+
+#include "control/json.hpp"
+#include "runtime/files.hpp"
+
+namespace ridgecast::cli {
+namespace {
+
+constexpr std::size_t kCatalogPageSize = 500;
+/// Leaves room for the version and the suffixes within a file name of 255 bytes.
+constexpr std::size_t kMaxStemSize = 160;
+
+/// Returns the latest version of each name. Pages shift when the catalogue changes, so each one
+/// starts at the last entry of the one before, or farther back if that entry has moved out of it.
+std::map<ndn::Name, StreamPtr> list_names(control::Client& client, const ndn::Name& prefix) {
+  std::map<ndn::Name, StreamPtr> streams;
+  for (CatalogQuery query{.prefix = prefix, .limit = kCatalogPageSize};;) {
+    const CatalogPage page = client.list_catalog(query);
+    if (query.offset > 0 && (page.streams.empty() || !streams.contains(page.streams[0]->name))) {
+      --query.offset;
+      continue;
+    }
+    for (const StreamPtr& stream : page.streams) streams[stream->name] = stream;
+    if (query.offset + page.streams.size() >= page.total_count) return streams;
+    if (page.streams.size() < 2) {
+      throw Failure(ErrorCode::not_ready, "cannot list the whole catalogue from this node");
+    }
+    query.offset += page.streams.size() - 1;
+  }
+}
+
+std::vector<StreamPtr> list_archived_streams(control::Client& client, const ndn::Name& prefix) {
+  std::vector<StreamPtr> streams;
+  for (const auto& [name, latest] : list_names(client, prefix)) {
+    if (latest->kind == StreamKind::clip) streams.push_back(latest);
+    std::ranges::copy_if(client.list_versions(name), std::back_inserter(streams),
+                         [](const StreamPtr& stream) { return stream->kind == StreamKind::live; });
+  }
+  if (streams.empty()) {
+    throw Failure(ErrorCode::not_found,
+                  fmt::format("the catalogue has no video under {}", prefix.to_uri()));
+  }
+  return streams;
+}
+
+/// Returns a file name that is valid on FAT and NTFS. The version's random bits make it unique.
+std::string make_file_name(const media::Selection& selection) {
+  std::string stem = selection.stream->name.to_uri().substr(1, kMaxStemSize);
+  std::ranges::replace_if(
+      stem,
+      [](unsigned char byte) { return std::isalnum(byte) == 0 && byte != '-' && byte != '%'; },
+      '_');
+  return fmt::format("{}.{}.{:06}.mkv", stem, selection.stream->version, selection.segments.first);
+}
+
+/// The video files in a directory, each with a JSON file that describes it.
+class Archive {
+ public:
+  explicit Archive(const DownloadOptions& options)
+      : options_(options), downloader_(options.make_download_settings()) {
+    if (exists(options.video_path) && !is_directory(options.video_path)) {
+      throw_invalid_input("with --all, {} must be a directory", options.video_path.string());
+    }
+    create_directory(options.video_path);
+    for (const auto& entry : std::filesystem::directory_iterator(options.video_path)) {
+      if (entry.path().extension() == ".mkv") load_description(entry.path());
+    }
+  }
+
+  /// Saves the parts of `selection` that no complete file has, and adds all its files to `files`.
+  void save_version(media::Selection selection, Json& files) {
+    media::SegmentRange& remaining = selection.segments;
+    const bool is_end_unknown = std::exchange(selection.is_end_unknown, false);
+    for (const auto& [first, description] : complete_files_[selection.stream->id]) {
+      save_part({selection.stream, remaining.select_subrange(0, first)}, files);
+      files.push_back(description);
+      remaining = remaining.select_subrange(
+          first + description.at("segment_count").get<SegmentNumber>(), kAnySegment);
+    }
+    save_part({selection.stream, remaining, is_end_unknown}, files);
+  }
+
+ private:
+  void load_description(const std::filesystem::path& video_path) {
+    const Json description = Json::parse(std::ifstream(video_path.string() + ".json"), nullptr,
+                                         /*allow_exceptions=*/false);
+    if (description.is_object() && description.value("is_complete", false) &&
+        description.value("size", Json()) == file_size(video_path)) {
+      complete_files_[description.at("streams").at(0).at("id").get<StreamId>()]
+                     [description.at("first_segment")] = description;
+    }
+  }
+
+  void save_part(const media::Selection& part, Json& files) {
+    if (part.segments.count == 0 && !part.is_end_unknown) return;
+    DownloadOptions options = options_;
+    options.video_path /= make_file_name(part);
+    // A crash can leave a video file without its description.
+    const std::filesystem::path description_path = options.video_path.string() + ".json";
+    options.should_replace |= !exists(description_path);
+    const media::DownloadReport report = write_selections({part}, options, downloader_);
+    Json description = report.to_json();
+    description["file"] = options.video_path.filename();
+    description["first_segment"] = part.segments.first;
+    description["size"] = file_size(options.video_path);
+    replace_file(description_path, format_json(description, 2), FileAccess::world_readable);
+    files.push_back(std::move(description));
+    fmt::print(stderr, "{}\n", report.format_text(options.video_path));
+  }
+
+  const DownloadOptions& options_;
+  media::Downloader downloader_;
+  /// The descriptions, by stream and first segment.
+  std::map<StreamId, std::map<SegmentNumber, Json>> complete_files_;
+};
+
+}  // namespace
+
+void archive_site(const DownloadOptions& options) {
+  control::Client client(options.socket_path);
+  const std::vector<StreamPtr> streams = list_archived_streams(
+      client, get_or_throw(ndn::Name::parse_uri(options.name.empty() ? "/" : options.name)));
+  Archive archive(options);
+  Json files = Json::array();
+  Json failures = Json::array();
+  for (const StreamPtr& stream : streams) {
+    try {
+      archive.save_version(media::select_version(client, stream), files);
+    } catch (const Failure& failure) {
+      if (failure.get_code() == ErrorCode::storage_failure) throw;
+      failures.push_back({{"name", stream->versioned_name}, {"message", failure.what()}});
+      fmt::print(stderr, "Skipped {}: {}\n", stream->versioned_name.to_uri(), failure.what());
+    }
+  }
+  const auto incomplete_count = std::count_if(
+      files.begin(), files.end(), [](const Json& file) { return file.at("is_complete") == false; });
+  const bool is_complete = incomplete_count == 0 && failures.empty();
+  options.print_result(
+      {{"files", files}, {"failures", failures}, {"is_complete", is_complete}},
+      fmt::format("{} has {} video files, {} of them with gaps; {} versions were skipped.",
+                  options.video_path.string(), files.size(), incomplete_count, failures.size()));
+  if (!is_complete) throw CLI::RuntimeError(kExitIncomplete);
+}
+
+}  // namespace ridgecast::cli
