@@ -37,5 +37,6 @@ def destroy_index_page(node: Node) -> None:
 
 
 def damage_log(node: Node) -> None:
-    """Damages the first frame of the write-ahead log of a node that was killed."""
-    overwrite_bytes(get_store_path(node).with_suffix(".db-wal"), PAGE_SIZE // 2, 16)
+    """Damages the middle of the write-ahead log of a node that was killed."""
+    path = get_store_path(node).with_suffix(".db-wal")
+    overwrite_bytes(path, path.stat().st_size // 2, 16)

@@ -116,7 +116,7 @@ def test_get_selects_versions(recorded: RecordedSite, tmp_path: Path) -> None:
         ([FEED, "--last", 10.5], 11),
         ([FEED, "--last", 4], 4),
         ([FEED, "--start", 4], 6),
-        ([self.feed["versioned_name"]], 10),
+        ([recorded.feed["versioned_name"]], 10),
     ]:
         result = pole.run_json("get", *arguments, "-o", tmp_path / "feed.mkv", "--force")
         assert result["duration"] == expected_duration
@@ -132,7 +132,9 @@ def test_a_short_cut_says_so(recorded: RecordedSite) -> None:
     assert "segment 1 " in pole.run_command(*arguments, "--last", 10, expected_status=1).stderr
 
 
-def test_export_all_adds_only_what_the_archive_lacks(recorded: RecordedSite, tmp_path: Path) -> None:
+def test_export_all_adds_only_what_the_archive_lacks(
+    recorded: RecordedSite, tmp_path: Path
+) -> None:
     pole = recorded.start_poles([4, 0, 4, 0, 0])
     arguments = ["export", "--all", "-o", tmp_path, "--timeout", 3]
     files = pole.run_json(*arguments, expected_status=3)["files"]

@@ -60,7 +60,10 @@ control::LayerPayloads Downloader::fetch_layers(const Request& request, SegmentN
   if (request.spool) payloads = request.spool->load_segment({stream.id, number});
   Error error{ErrorCode::timeout, "timeout"};
   for (bool has_timed_out = false; !has_timed_out && is_transient(error.code);) {
-    if (is_cancelled_ || settings_.is_stop_requested()) throw std::runtime_error("interrupted");
+    if (is_cancelled_ || settings_.is_stop_requested()) {
+      throw std::runtime_error(request.spool ? "interrupted; repeat the command to resume"
+                                             : "interrupted");
+    }
     const unsigned layer_count = count_available_layers(request, number);
     if (payloads.size() >= layer_count) break;
     control::Client client(settings_.socket_path);

@@ -5,6 +5,7 @@
 #include <fstream>
 
 #include "base/checksum.hpp"
+#include "media/transfer/partial_output.hpp"
 #include "runtime/files.hpp"
 
 namespace ridgecast::media {
@@ -18,7 +19,9 @@ constexpr const char* kOutputRecordName = "output";
 DownloadSpool::DownloadSpool(const std::filesystem::path& output_path)
     : output_path_(output_path),
       directory_(output_path.string() + ".partial"),
-      lock_descriptor_(lock_directory(directory_, "download")) {}
+      lock_descriptor_(lock_directory(directory_, "download")) {
+  if (!is_empty(directory_)) PartialOutput::remove_abandoned_files(output_path);
+}
 
 DownloadSpool::~DownloadSpool() {
   rmdir(directory_.c_str());

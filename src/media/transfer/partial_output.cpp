@@ -38,6 +38,17 @@ PartialOutput::~PartialOutput() {
   fs::remove_all(partial_path_, ignored);
 }
 
+void PartialOutput::remove_abandoned_files(const fs::path& destination) {
+  for (const auto& entry : fs::directory_iterator(fs::absolute(destination).parent_path())) {
+    const fs::path stem = entry.path().stem();
+    const std::string suffix = stem.extension();
+    if (entry.path().extension() == ".partial" && stem.stem() == destination.filename() &&
+        suffix.find_last_not_of("0123456789") == 0 && suffix != fmt::format(".{}", getpid())) {
+      fs::remove(entry);
+    }
+  }
+}
+
 void PartialOutput::commit_output() {
   sync_path(partial_path_);
   fs::rename(partial_path_, destination_);

@@ -12,6 +12,9 @@ class PartialOutput {
   PartialOutput(const PartialOutput&) = delete;
   ~PartialOutput();
 
+  /// Removes the partial files of `destination` that other processes have left.
+  static void remove_abandoned_files(const std::filesystem::path& destination);
+
   const std::filesystem::path& get_path() const { return partial_path_; }
   /// Syncs the output to disk, then renames it.
   void commit_output();
