@@ -10,10 +10,11 @@ constexpr Duration kMinAuditInterval = 500ms;
 }  // namespace
 
 Auditor::Auditor(const CustodyContext& context, const Ledger& ledger, const PeerTable& peers,
-                 AuditSender send_audit)
+                 SettledPredicate is_settled, AuditSender send_audit)
     : context_(context),
       ledger_(ledger),
       peers_(peers),
+      is_settled_(std::move(is_settled)),
       send_audit_(std::move(send_audit)),
       timer_(context.environment.scheduler, [this] { send_due_batches(); }) {}
 
@@ -25,7 +26,7 @@ void Auditor::on_receipt_received(NodeId pole, const Receipt& receipt) {
   }
   // A pass ends before the next begins, so frequent restarts cannot starve the last keys.
   if (audit.batch.empty() && audit.epoch != receipt.epoch) {
-    audit = {.epoch = receipt.epoch};
+    audit = {.epoch = receipt.epoch, .next_send_at = context_.environment.now()};
     fill_batch(pole, audit);
   }
   if (audit.batch.empty()) return;
@@ -47,7 +48,8 @@ void Auditor::fill_batch(NodeId pole, Audit& audit) const {
     for (const Copy& copy : next->second.copies) {
       const unsigned layer_count = peers_.count_valid_layers(copy);
       if (copy.pole == pole) {
-        item.layer_count = layer_count;
+        // A copy that no longer counts, and has been replaced, need not be restored.
+        item.layer_count = layer_count > 0 || !is_settled_(next->second) ? copy.layer_count : 0;
       } else if (layer_count > 0 && item.other_custodians.size() < kMaxOtherCustodianCount) {
         item.other_custodians.push_back(copy.pole);
       }

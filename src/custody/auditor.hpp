@@ -9,9 +9,10 @@ namespace ridgecast::custody {
 class Auditor {
  public:
   using AuditSender = std::function<void(NodeId pole, std::vector<Offer::Item>)>;
+  using SettledPredicate = std::function<bool(const Obligation&)>;
 
   Auditor(const CustodyContext& context, const Ledger& ledger, const PeerTable& peers,
-          AuditSender send_audit);
+          SettledPredicate is_settled, AuditSender send_audit);
 
   /// Each receipt advances its pole's audit, so the answer to a probe resumes one after a loss.
   /// Must be called before the items of `receipt` are entered in the ledger.
@@ -35,6 +36,7 @@ class Auditor {
   const CustodyContext& context_;
   const Ledger& ledger_;
   const PeerTable& peers_;
+  SettledPredicate is_settled_;
   AuditSender send_audit_;
   /// Only certified poles sign receipts, so the site key bounds the size.
   std::map<NodeId, Audit> audits_;

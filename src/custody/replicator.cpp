@@ -60,7 +60,8 @@ Replicator::Replicator(const CustodyContext& context, Ledger& ledger, bool is_cu
       is_custodian_(is_custodian),
       nonce_(context.environment.random.draw_bits()),
       peers_(context, is_custodian),
-      auditor_(context, ledger, peers_, std::bind_front(&Replicator::send_audit, this)),
+      auditor_(context, ledger, peers_, std::bind_front(&Replicator::is_settled, this),
+               std::bind_front(&Replicator::send_audit, this)),
       offer_timer_(context.environment.scheduler, [this] { run_offer_round(); }),
       probe_timer_(context.environment.scheduler, [this] { send_probes(); }) {
   for (const auto& [key, obligation] : ledger.get_obligations()) {

@@ -59,7 +59,7 @@ control::LayerPayloads Downloader::fetch_layers(const Request& request, SegmentN
   control::LayerPayloads payloads;
   if (request.spool) payloads = request.spool->load_segment({stream.id, number});
   Error error{ErrorCode::timeout, "timeout"};
-  for (bool has_timed_out = false; !has_timed_out && is_transient(error.code);) {
+  for (bool has_timed_out = false; !has_timed_out;) {
     if (is_cancelled_ || settings_.is_stop_requested()) {
       throw std::runtime_error(request.spool ? "interrupted; repeat the command to resume"
                                              : "interrupted");
@@ -80,7 +80,7 @@ control::LayerPayloads Downloader::fetch_layers(const Request& request, SegmentN
       last_progress_time_ = Clock::now();
       timeout_count_ = 0;
     }
-    if (payloads.size() >= layer_count) break;
+    if (payloads.size() >= layer_count || !is_transient(error.code)) break;
     std::this_thread::sleep_for(kRetryInterval);
     has_timed_out =
         Clock::now() >= std::max(start_time, last_progress_time_.load()) + settings_.timeout;

@@ -38,6 +38,7 @@ Selection select_version(control::Client& client, const StreamPtr& stream) {
   if (!stream->segment_count || stream->duration == 0s) {
     segments.duration = kSegmentDuration * segments.count;
   }
+  segments = segments.select_subrange(client.get_first_segment(*stream), kAnySegment);
   return selection;
 }
 
