@@ -35,3 +35,32 @@ the CPU time of a 50 s run from 29.4 and 34.8 s to 27.5 and 30.8 s, which is wit
 
 **What is left.** festival-1000 runs at 4.9x real time on 10 threads and festival-full in 182 s on 32. On
 a busy host, a third of festival-full's CPU time was the kernel's and oneTBB's, waiting between phases.
+
+## CPU time in the field profile
+
+The first 50 s of festival-full took 265 CPU-seconds on four threads: 26% in the testbed, about 12% spinning, under 1% for the history's
+JSON, and most of the rest in the nodes. It made 110 million broadcast deliveries, and the top entries were all first reads of a
+phone's state. The trials below ran on a host whose 32 cores were all busy, where one binary varied by up to 30%. "Quarter" is
+100 poles and 7,500 phones for 32 s. Every history stayed byte-identical.
+
+| change | quarter, one thread, CPU-seconds in three rounds side by side |
+| --- | --- |
+| before | 41.8, 42.3, 41.4 |
+| one notification for a shard's receivers, no inbox copy, and a cache of checked digests (dd5083c) | 35.7, 43.8, 36.6 |
+| and prefetching of the radios that sense a transmission (2704fac) | 37.0, 39.7, 36.3 |
+
+Together they save about 10%. The second step is within the noise here; in the profile it took carrier sense from 3.8% to 1.7%. It
+also fixed a prefetch of the first step that took the address of a reference member, and so loaded the line that it was meant to prefetch.
+
+**Threads that sleep (0986410, reverted).** A pool that woke only as many threads as the previous phase had work for, against oneTBB, on four threads:
+
+| | oneTBB, CPU / wall s | sleeping pool |
+| --- | --- | --- |
+| festival-1000, 55 s | 48 / 15, 40 / 11, 50 / 21 | 40 / 24, 34 / 18, 42 / 24 |
+| quarter | 57 / 18, 71 / 29 | 48 / 21, 54 / 25 |
+
+It saved a sixth to a quarter of the CPU time but was usually slower, and one thread needs only 26 s for the first row. So the bench scripts
+use one thread for each run, and a single run keeps oneTBB.
+
+**What is left.** With nodes, the testbed is 21% of the profile and none of its functions exceeds 2%. With browsers, carrier sense and
+neighbour lists are 9%.
