@@ -35,6 +35,21 @@ loses power leaves a running record for ever, which would then beat every later 
 
 **A withdrawal lists versions, and a restoration names a withdrawal.** With sequence numbers, a thief would sign the highest.
 
+## Measurements
+
+A publisher and three poles on loopback, with 10,000 clips of one key; one run on a loaded 32-core machine.
+
+| command | exits after | another pole's catalogue agrees after |
+| --- | --- | --- |
+| `ls --all` | 0.3 s | |
+| `withdraw`, `set-time` | 0.1 s | 0.4 s |
+| `revoke` | 0.2 s | 0.5 s |
+| `revoke --keep-before now` (157 records) | 1.9 s | 3.0 s |
+| `revoke --erase` (10,000 records, each synced) | 15 s | 15 s |
+
+The first `revoke --keep-before` ended a feed by the clock alone. A camera that had died 6 s before the cutoff got three
+segments that never existed, and `export` failed on them. The command now lowers the limit to what the poles store.
+
 ## What the property tests found
 
 | guess | counter-example | change |

@@ -25,6 +25,8 @@ struct RevokeOptions : RecordOptions {
 
 struct RevocationPlan {
   std::vector<KeptRecord> kept_records;
+  /// The feeds that were running at the cutoff, each with its last kept revision.
+  std::map<ndn::Name, KeptRecord> running_feeds;
   std::vector<ndn::Name> kept_versions;
   std::vector<ndn::Name> voided_versions;
   std::size_t voided_withdrawal_count = 0;
@@ -60,10 +62,12 @@ RevocationPlan plan_revocation(control::Client& client, NodeId key_id, Duration 
     for (const VersionHistory& version : history.versions) {
       const auto kept_records = select_kept_records(version, key_id, cutoff, now);
       std::ranges::copy(kept_records, std::back_inserter(plan.kept_records));
+      const ndn::Name name = make_versioned_name(history.name, version.version);
+      if (!kept_records.empty() && kept_records.back().segment_limit != kAnySegment)
+        plan.running_feeds[name] = kept_records.back();
       if (std::ranges::count(version.revisions, key_id, &RecordHistory::signer) ==
           std::ssize(version.revisions)) {
-        (kept_records.empty() ? plan.voided_versions : plan.kept_versions)
-            .push_back(make_versioned_name(history.name, version.version));
+        (kept_records.empty() ? plan.voided_versions : plan.kept_versions).push_back(name);
       }
     }
     for (const RecordHistory& withdrawal : history.withdrawals) {
@@ -78,9 +82,24 @@ RevocationPlan plan_revocation(control::Client& client, NodeId key_id, Duration 
   return plan;
 }
 
-void publish_revocation(RecordSession& session, NodeId key_id,
+/// Returns lower limits for the feeds whose cameras had stopped before the cutoff.
+std::vector<KeptRecord> measure_feeds(control::Client& client, const RevocationPlan& plan) {
+  std::vector<KeptRecord> records;
+  for (const auto& [name, record] : plan.running_feeds) {
+    try {
+      const Inventory inventory = client.take_inventory(*client.resolve_name(name));
+      if (inventory.is_complete() && inventory.get_segment_count() < record.segment_limit) {
+        records.push_back({record.fingerprint, inventory.get_segment_count()});
+      }
+    } catch (const Failure& failure) {
+      if (failure.get_code() != ErrorCode::withdrawn) throw;
+    }
+  }
+  return records;
+}
+
+void publish_revocation(RecordSession& session, NodeId key_id, std::uint32_t generation,
                         std::span<const KeptRecord> kept_records) {
-  const std::uint32_t generation = session.client.get_generations().revocation + 1;
   do {
     const auto part = kept_records.first(std::min(kept_records.size(), kMaxKeptPerRevocation));
     session.publish_record(
@@ -110,7 +129,10 @@ void revoke_key(const RevokeOptions& options) {
   const Duration cutoff = options.keep_before ? parse_cutoff(*options.keep_before) : -kMaxRetention;
   RecordSession session(options);
   const RevocationPlan plan = plan_revocation(session.client, id, cutoff);
-  publish_revocation(session, id, plan.kept_records);
+  const std::uint32_t generation = session.client.get_generations().revocation + 1;
+  publish_revocation(session, id, generation, plan.kept_records);
+  if (const auto limits = measure_feeds(session.client, plan); !limits.empty())
+    publish_revocation(session, id, generation, limits);
   if (options.should_erase) {
     for (const ndn::Name& name : plan.voided_versions) {
       session.withdraw_versions(get_content_name(name), std::array{*parse_version(name)},

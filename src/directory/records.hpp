@@ -44,7 +44,8 @@ struct KeptRecord {
 /// Voids everything that a key has signed, except `kept_records`.
 struct Revocation {
   NodeId key_id{};
-  /// Only a key's revocations of the highest generation count. Their lists are united.
+  /// Only a key's revocations of the highest generation count. Their lists are united, and the
+  /// lowest limit of a record holds.
   std::uint32_t generation = 0;
   std::vector<KeptRecord> kept_records;
 };

@@ -54,7 +54,7 @@ struct Node::Parts {
     const CustodyContext custody_context{environment, *config.identity, trust,        *router,
                                          *directory,  *transport,       segment_store};
     if (config.role == NodeRole::relay) custodian = create_custodian(custody_context);
-    producer = create_producer(custody_context, link);
+    producer = create_producer(custody_context, link, *inventory_service);
   }
 
   NodeConfig config;

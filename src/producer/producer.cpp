@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "producer/feed_recovery.hpp"
 #include "producer/stream_writer.hpp"
 #include "producer/version.hpp"
 
@@ -10,8 +11,6 @@ namespace producer {
 namespace {
 
 constexpr Duration kReadinessPollInterval = 50ms;
-/// A feed ends this long after its client has gone. Players follow a restart within that time.
-constexpr Duration kAbandonedFeedTimeout = 30s;
 
 std::size_t choose_packet_size(const MessageLink& link) {
   std::size_t packet_size = kDefaultPacketSize;
@@ -23,8 +22,9 @@ std::size_t choose_packet_size(const MessageLink& link) {
 
 class NodeProducer final : public Producer {
  public:
-  NodeProducer(const CustodyContext& context, const MessageLink& link)
-      : context_(context), link_(link) {}
+  NodeProducer(const CustodyContext& context, const MessageLink& link,
+               InventoryService& inventory_service)
+      : context_(context), link_(link), feed_recovery_(context_, handover_, inventory_service) {}
 
   Result<std::unique_ptr<Publication>> start_publication(PublishRequest request) override {
     const auto trial_stream = context_.trust.add_certificate(request.publisher.certificate->packet)
@@ -150,6 +150,7 @@ class NodeProducer final : public Producer {
   CustodyContext context_;
   const MessageLink& link_;
   Handover handover_{context_};
+  FeedRecovery feed_recovery_;
   std::vector<std::weak_ptr<StreamWriter>> writers_;
   std::vector<std::shared_ptr<StreamWriter>> unopened_writers_;
   Timer readiness_timer_{context_.environment.scheduler, [this] { open_writers(); }};
@@ -163,8 +164,9 @@ class NodeProducer final : public Producer {
 }  // namespace
 }  // namespace producer
 
-std::unique_ptr<Producer> create_producer(const CustodyContext& context, const MessageLink& link) {
-  return std::make_unique<producer::NodeProducer>(context, link);
+std::unique_ptr<Producer> create_producer(const CustodyContext& context, const MessageLink& link,
+                                          InventoryService& inventory_service) {
+  return std::make_unique<producer::NodeProducer>(context, link, inventory_service);
 }
 
 }  // namespace ridgecast

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "custody/custody_context.hpp"
+#include "custody/inventory.hpp"
 
 namespace ridgecast {
 
@@ -60,6 +61,7 @@ class Producer {
 };
 
 /// The producer sizes its packets to the smallest MTU of `link`.
-std::unique_ptr<Producer> create_producer(const CustodyContext& context, const MessageLink& link);
+std::unique_ptr<Producer> create_producer(const CustodyContext& context, const MessageLink& link,
+                                          InventoryService& inventory_service);
 
 }  // namespace ridgecast

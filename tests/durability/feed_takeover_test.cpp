@@ -1,3 +1,4 @@
+#include "content/sample_site.hpp"
 #include "durability/site_fixture.hpp"
 #include "support/camera.hpp"
 
@@ -34,6 +35,25 @@ TEST_F(FeedTakeoverTest, FeedEndsAfterItsClientHasGone) {
   run_for(3s);
   EXPECT_EQ(resolve_feed()->segment_count, 5);
   EXPECT_EQ(resolve_feed()->duration, 10s);
+}
+
+TEST_F(FeedTakeoverTest, RestartedCameraEndsItsFeedAtTheLastSegmentThatPolesStore) {
+  PublishRequest request{SampleSite::describe_clip("/site/video"),
+                         *get_node(kPublisher).get_config().identity};
+  request.description.kind = StreamKind::live;
+  auto feed = get_node(kPublisher).get_producer()->start_publication(request).value();
+  for (SegmentNumber segment = 0; segment < 6; ++segment) {
+    get_storage(kPublisher).set_failing(segment >= 3);
+    ASSERT_TRUE(feed->append_segment(make_payloads(segment)));
+    run_for(kSegmentDuration);
+  }
+  run_for(5s);
+  feed.reset();
+  stop_node(kPublisher);
+  get_storage(kPublisher).set_failing(false);
+  restart_node(kPublisher);
+  run_for(40s);
+  EXPECT_EQ(resolve_feed()->segment_count, 6);
 }
 
 TEST_F(FeedTakeoverTest, FirstCameraTakesTheNameBackWhenTheSpareEnds) {

@@ -1,5 +1,6 @@
 """Withdrawal, restoration and revocation on real daemons."""
 
+import time
 from datetime import datetime, timezone
 
 import pytest
@@ -47,6 +48,9 @@ def test_revocation_keeps_the_recording_and_undoes_the_theft(chain: list[Node]) 
     digests = publisher.publish_clip(clip, "--duration", "2s", "--key", key)
     for name in (clip, feed):
         pole.wait_for_name(name)
+    camera.kill()
+    # By the clock alone, the feed would have two more segments than the camera published.
+    time.sleep(5)
     theft_time = datetime.now(timezone.utc).isoformat()
     publisher.run_command("withdraw", clip, "--key", key)
     publisher.publish_clip(clip, "--duration", "4s", "--key", key)
@@ -55,7 +59,6 @@ def test_revocation_keeps_the_recording_and_undoes_the_theft(chain: list[Node]) 
     pole.run_command(*revoke, "--keep-before", "2999-01-01 00:00:00", expected_status=2)
     pole.run_command(*revoke)
     wait_for_states(chain[1], clip, "untrusted", "untrusted")
-    camera.kill()
     result = pole.run_json(*revoke, "--keep-before", theft_time, "--erase")
     assert (len(result["kept_versions"]), result["voided_withdrawal_count"]) == (2, 1)
     wait_for_states(chain[1], clip, "active", "erased")
