@@ -29,9 +29,9 @@ ReliableFace::Peer::Peer(ReliableFace& face, LinkAddress peer_address)
     : address(peer_address),
       timer(face.environment_.scheduler, [this, &face] { face.on_peer_timer(*this); }) {}
 
-ReliableFace::ReliableFace(Face& face, Environment& environment, Router& router,
+ReliableFace::ReliableFace(Face& face, Environment& environment, LivenessObserver& liveness,
                            const ReliabilityOptions& options)
-    : face_(face), environment_(environment), router_(router), options_(options) {
+    : face_(face), environment_(environment), liveness_(liveness), options_(options) {
   face.add_source(*this);
 }
 
@@ -51,7 +51,7 @@ void ReliableFace::on_frame_received(LinkAddress sender, const Frame& frame) {
   const TimePoint now = environment_.now();
   Peer& peer = get_peer(sender);
   if (std::exchange(peer.unanswered_since, std::nullopt))
-    router_.report_reply({face_.get_id(), sender});
+    liveness_.report_reply({face_.get_id(), sender});
   for (ByteReader reader({frame.fields.data(), frame.fields.size()}); reader.has_more();) {
     const auto [type, value] = reader.read_element();
     const auto sequence = ByteReader(value).read_integer<std::uint64_t>();
@@ -159,7 +159,7 @@ void ReliableFace::retransmit_lost_packets(Peer& peer) {
     if (expiry > now) return peer.timer.start_no_later_than(expiry);
     if (peer.unanswered_since && now - *peer.unanswered_since >= kSilenceTimeout) {
       peer.unanswered_since = now;
-      router_.report_silence({face_.get_id(), peer.address});
+      liveness_.report_silence({face_.get_id(), peer.address});
     }
     if (packet.retransmission_count++ < get_ack_options().max_retransmissions)
       peer.queue.push_front(std::move(packet));

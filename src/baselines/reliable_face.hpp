@@ -27,7 +27,7 @@ struct ReliabilityOptions {
 /// to send one aggregate, as in the Linux Wi-Fi stack.
 class ReliableFace final : public TrafficSource {
  public:
-  ReliableFace(Face& face, Environment& environment, Router& router,
+  ReliableFace(Face& face, Environment& environment, LivenessObserver& liveness,
                const ReliabilityOptions& options);
   ~ReliableFace() override { face_.remove_source(*this); }
 
@@ -74,7 +74,7 @@ class ReliableFace final : public TrafficSource {
 
   Face& face_;
   Environment& environment_;
-  Router& router_;
+  LivenessObserver& liveness_;
   ReliabilityOptions options_;
   std::map<LinkAddress, Peer> peers_;
   boost::container::deque<Peer*> schedule_;

@@ -1,1 +1,1 @@
-ridgecast_add_module(cache ridgecast_content)
+ridgecast_add_module(cache ridgecast_content ridgecast_link)

@@ -1,1 +1,1 @@
-ridgecast_add_module(consumer ridgecast_content)
+ridgecast_add_module(consumer ridgecast_base ridgecast_content ridgecast_directory)

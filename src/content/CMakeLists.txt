@@ -1,1 +1,1 @@
-ridgecast_add_module(content ridgecast_security)
+ridgecast_add_module(content ridgecast_base ridgecast_ndn ridgecast_security)

@@ -1,1 +1,2 @@
-ridgecast_add_module(control ridgecast_runtime ridgecast_node)
+ridgecast_add_module(control ridgecast_content ridgecast_custody ridgecast_directory ridgecast_link
+                     ridgecast_node ridgecast_producer ridgecast_runtime ridgecast_security)

@@ -1,1 +1,1 @@
-ridgecast_add_module(custody ridgecast_directory)
+ridgecast_add_module(custody ridgecast_base ridgecast_content ridgecast_directory ridgecast_routing)

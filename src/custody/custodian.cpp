@@ -20,10 +20,11 @@ constexpr Duration kEnhancementReceiptDelay = 2s;
 class PoleCustodian final : public Custodian {
  public:
   explicit PoleCustodian(const CustodyContext& context) : context_(context) {
-    context.router.set_datagram_handler(DatagramPort::custodian,
-                                        std::bind_front(&PoleCustodian::on_datagram, this));
-    context.router.set_held_layer_counter(std::bind_front(&PoleCustodian::count_held_layers, this));
-    context.router.set_holder_prefetcher(std::bind_front(&PoleCustodian::prefetch_segment, this));
+    context.datagrams.set_datagram_handler(DatagramPort::custodian,
+                                           std::bind_front(&PoleCustodian::on_datagram, this));
+    context.holders.set_held_layer_counter(
+        std::bind_front(&PoleCustodian::count_held_layers, this));
+    context.holders.set_holder_prefetcher(std::bind_front(&PoleCustodian::prefetch_segment, this));
   }
 
   void set_battery_low(bool is_low) override {

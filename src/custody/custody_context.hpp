@@ -15,7 +15,10 @@ struct CustodyContext {
   Environment& environment;
   const Identity& identity;
   TrustStore& trust;
-  Router& router;
+  NeighborView& neighbors;
+  RouteView& routes;
+  HolderLocator& holders;
+  DatagramTransport& datagrams;
   Directory& directory;
   SegmentTransport& transport;
   SegmentStore& store;

@@ -41,7 +41,9 @@ class InventoryService {
     const std::optional<Identity>& identity;  ///< Absent on a phone.
     const TrustStore& trust;
     MessageLink& link;
-    Router& router;
+    NeighborView& neighbors;
+    RouteView& routes;
+    DatagramTransport& datagrams;
     const Directory& directory;
     SegmentStore& store;
   };

@@ -58,7 +58,8 @@ class PhoneInventoryService final : public InventoryServiceBase {
  public:
   explicit PhoneInventoryService(const Context& node_context) : InventoryServiceBase(node_context) {
     context.link.set_handler(MessageType::inventory, [this](Neighbor sender, ByteSpan body) {
-      if (context.router.get_neighbor_role(sender) == KeyRole::pole) deliver_page(kOwnPole, body);
+      if (context.neighbors.get_neighbor_role(sender) == KeyRole::pole)
+        deliver_page(kOwnPole, body);
     });
   }
 
@@ -72,7 +73,7 @@ class PhoneInventoryService final : public InventoryServiceBase {
 
  private:
   void send_query(const InventoryQuery& query) {
-    if (const auto pole = context.router.find_pole()) {
+    if (const auto pole = context.neighbors.find_pole()) {
       context.link.send_message(*pole, MessageType::inventory, encode_inventory_query(query));
     }
   }
@@ -91,7 +92,7 @@ class BackboneInventoryService final : public InventoryServiceBase {
  public:
   explicit BackboneInventoryService(const Context& node_context)
       : InventoryServiceBase(node_context) {
-    context.router.set_datagram_handler(
+    context.datagrams.set_datagram_handler(
         DatagramPort::inventory, std::bind_front(&BackboneInventoryService::on_datagram, this));
     context.link.set_handler(MessageType::inventory,
                              std::bind_front(&BackboneInventoryService::on_phone_query, this));
@@ -103,12 +104,12 @@ class BackboneInventoryService final : public InventoryServiceBase {
     const NodeId origin = source ? (*source)->origin : stream.origin;
     const std::set<NodeId> poles = roster_.list_reachable_poles();
     std::set<NodeId> nodes = poles;
-    if (origin == context.identity->get_id() || context.router.find_route(origin)) {
+    if (origin == context.identity->get_id() || context.routes.find_route(origin)) {
       nodes.insert(origin);
     }
     const auto send_query = [this](NodeId node, const InventoryQuery& query) {
       context.environment.counters.increment("custody.inventory_queries");
-      context.router.send_datagram(node, DatagramPort::inventory, encode_inventory_query(query));
+      context.datagrams.send_datagram(node, DatagramPort::inventory, encode_inventory_query(query));
     };
     return start_collector({id, std::move(nodes), kPoleAnswerTimeout, send_query,
                             [=, this](const InventoryCollector& collector) {
@@ -141,7 +142,7 @@ class BackboneInventoryService final : public InventoryServiceBase {
   void on_datagram(NodeId source, ByteSpan body) {
     const auto query = decode_inventory_query(body);
     if (!query) return deliver_page(source, body);
-    context.router.send_datagram(
+    context.datagrams.send_datagram(
         source, DatagramPort::inventory,
         encode_inventory_page({*query, roster_.count_poles(), {list_stored_runs(query->first)}}));
   }

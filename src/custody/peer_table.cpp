@@ -45,7 +45,7 @@ bool PeerTable::is_offer_due(NodeId pole) const {
 }
 
 Duration PeerTable::get_offer_interval(NodeId pole, Duration min_interval) const {
-  const std::optional<RouteInfo> route = context_.router.find_route(pole);
+  const std::optional<RouteInfo> route = context_.routes.find_route(pole);
   if (!route) return 0s;
   const Duration interval =
       std::max<Duration>(min_interval, 1us * route->cost * kIntervalFrameCount);
@@ -138,7 +138,7 @@ void PeerTable::rank_poles() {
   if (!is_custodian_ && context_.identity.certificate->role == KeyRole::pole) {
     ranking_.emplace_back(0, local_id);
   }
-  for (const RouteInfo& route : context_.router.list_routes()) {
+  for (const RouteInfo& route : context_.routes.list_routes()) {
     if (!route.is_pole || route.destination == local_id) continue;
     // Hysteresis keeps a feed on the same poles while link costs drift.
     const bool is_in_use = ranked_at_ < get_peer(route.destination).in_use_until;

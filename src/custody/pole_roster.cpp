@@ -28,7 +28,7 @@ std::set<NodeId> PoleRoster::list_reachable_poles() const {
   if (context_.identity->certificate->role == KeyRole::pole) {
     poles.insert(context_.identity->get_id());
   }
-  for (const RouteInfo& route : context_.router.list_routes()) {
+  for (const RouteInfo& route : context_.routes.list_routes()) {
     if (route.is_pole) poles.insert(route.destination);
   }
   return poles;
@@ -42,7 +42,7 @@ unsigned PoleRoster::count_poles() const {
 void PoleRoster::add_reachable_poles() {
   timer_.start_after(kRosterUpdateInterval);
   const TimePoint now = context_.environment.now();
-  const std::size_t count = context_.router.get_destination_count();
+  const std::size_t count = context_.routes.get_destination_count();
   if (std::exchange(destination_count_, count) == count && now < next_full_update_at_) return;
   next_full_update_at_ = now + kFullRosterUpdateInterval;
 

@@ -91,7 +91,7 @@ void ReceiptSender::on_ledger_committed(const Offerer& offerer, Receipt receipt,
   const auto port = offerer.is_custodian ? DatagramPort::custodian : DatagramPort::publisher;
   for (const Receipt& part : split_receipt(std::move(receipt))) {
     context_.environment.counters.increment("custody.receipts");
-    context_.router.send_datagram(offerer.node, port, sign_receipt(part, context_.identity));
+    context_.datagrams.send_datagram(offerer.node, port, sign_receipt(part, context_.identity));
   }
 }
 

@@ -310,7 +310,7 @@ void Replicator::transmit_offer(NodeId pole, Offer offer) {
                                                          : "custody.offers";
   for (const Offer& part : split_offer(std::move(offer))) {
     context_.environment.counters.increment(counter);
-    context_.router.send_datagram(pole, DatagramPort::custodian, encode_offer(part));
+    context_.datagrams.send_datagram(pole, DatagramPort::custodian, encode_offer(part));
   }
 }
 
@@ -320,7 +320,7 @@ void Replicator::send_probes() {
   if (ledger_.get_obligations().empty()) return;
   for (const NodeId pole : peers_.list_due_holders()) {
     // A publisher that is out of range must not conclude that its poles are silent.
-    if (is_custodian_ || context_.router.find_route(pole)) send_offer(pole, {});
+    if (is_custodian_ || context_.routes.find_route(pole)) send_offer(pole, {});
   }
   if (peers_.take_validity_change()) review_all_obligations();
 }

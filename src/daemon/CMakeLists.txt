@@ -1,1 +1,2 @@
-ridgecast_add_module(daemon ridgecast_control ridgecast_gateway ridgecast_toml)
+ridgecast_add_module(daemon ridgecast_control ridgecast_gateway ridgecast_interest ridgecast_runtime
+                     ridgecast_toml)

@@ -1,1 +1,1 @@
-ridgecast_add_module(device ridgecast_link)
+ridgecast_add_module(device ridgecast_base ridgecast_link)

@@ -3,6 +3,8 @@
 #include <cmath>
 #include <utility>
 
+#include "link/airtime.hpp"
+
 namespace ridgecast {
 namespace {
 
@@ -10,12 +12,6 @@ namespace {
 constexpr Duration kBurstAllowance = 1ms;
 constexpr Duration kMinPollInterval = 1ms;
 constexpr Duration kMaxPollInterval = 5ms;
-
-/// IPv6 and TCP headers, the most that a tunnel adds. UDP and 802.11 headers add about the same.
-constexpr std::size_t kHeaderSize = 72;
-/// The preamble and mean contention time of one 802.11 transmission, and its acknowledgement.
-constexpr double kChannelAccessSeconds = 122e-6;
-constexpr double kAcknowledgementSeconds = 60e-6;
 
 /// A socket is stalled after this much idle channel time, plus kStallAttemptCount transmissions of
 /// its frames. Phones often sleep; on a backbone only neighbour discovery holds frames back.
@@ -143,13 +139,8 @@ Duration SocketDevice::get_poll_interval(SocketIndex socket) const {
 }
 
 double SocketDevice::estimate_frame_seconds(SocketIndex socket, std::size_t wire_size) const {
-  const double megabits = static_cast<double>(wire_size + kHeaderSize) * 8e-6;
-  if (properties_.is_point_to_point) return megabits / properties_.unicast_mbps;
-  if (socket == kMulticastSocket)
-    return megabits / properties_.broadcast_mbps + kChannelAccessSeconds;
-  return megabits / properties_.unicast_mbps +
-         (kChannelAccessSeconds + kAcknowledgementSeconds) /
-             static_cast<double>(properties_.aggregation_frames);
+  return socket == kMulticastSocket ? compute_broadcast_seconds(properties_, wire_size)
+                                    : compute_unicast_seconds(properties_, wire_size);
 }
 
 void SocketDevice::pace_frame(SocketIndex socket, std::size_t wire_size) {

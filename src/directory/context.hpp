@@ -8,7 +8,7 @@ namespace ridgecast::directory {
 struct Context {
   Environment& environment;
   MessageLink& link;
-  Router& router;
+  NeighborView& neighbors;
   RecordStore& store;
 
   template <typename Message>
@@ -40,23 +40,23 @@ struct Context {
   template <typename Message, typename Handler>
   void set_backbone_handler(Handler handler) const {
     set_handler<Message>([this, handler](Neighbor sender, const Message& message) {
-      if (router.get_neighbor_role(sender)) return handler(sender, message);
+      if (neighbors.get_neighbor_role(sender)) return handler(sender, message);
       environment.counters.increment("drop.directory_sender_unauthenticated");
     });
   }
 
   bool is_pole(Neighbor neighbor) const {
-    return router.get_neighbor_role(neighbor) == KeyRole::pole;
+    return neighbors.get_neighbor_role(neighbor) == KeyRole::pole;
   }
 
   /// Adds the records that `sender` has sent, and returns the new ones.
   Bundle add_records(Neighbor sender, const Bundle& records) const {
-    return store.add_records(records, router.get_neighbor_role(sender));
+    return store.add_records(records, neighbors.get_neighbor_role(sender));
   }
 
   std::vector<Neighbor> list_pole_neighbors() const {
     std::vector<Neighbor> poles;
-    for (const NeighborInfo& info : router.list_neighbors()) {
+    for (const NeighborInfo& info : neighbors.list_neighbors()) {
       if (is_pole(info.neighbor)) poles.push_back(info.neighbor);
     }
     return poles;

@@ -13,10 +13,10 @@ namespace {
 /// The part of the interface that is the same on every role.
 class DirectoryBase : public Directory {
  public:
-  DirectoryBase(Environment& environment, MessageLink& link, Router& router, TrustStore& trust,
-                NodeRole role, SiteTime node_not_after)
+  DirectoryBase(Environment& environment, MessageLink& link, NeighborView& neighbors,
+                TrustStore& trust, NodeRole role, SiteTime node_not_after)
       : store_(environment, trust, role, node_not_after),
-        context_{environment, link, router, store_} {}
+        context_{environment, link, neighbors, store_} {}
 
   OperationHandle resolve_name(const ndn::Name& name, Duration timeout,
                                Callback<StreamPtr> on_done) override {
@@ -119,9 +119,9 @@ class DirectoryBase : public Directory {
 
 class ReplicaDirectory final : public DirectoryBase {
  public:
-  ReplicaDirectory(Environment& environment, MessageLink& link, Router& router, TrustStore& trust,
-                   NodeRole role, SiteTime node_not_after)
-      : DirectoryBase(environment, link, router, trust, role, node_not_after) {
+  ReplicaDirectory(Environment& environment, MessageLink& link, NeighborView& neighbors,
+                   TrustStore& trust, NodeRole role, SiteTime node_not_after)
+      : DirectoryBase(environment, link, neighbors, trust, role, node_not_after) {
     get_context().set_handler<QueryReply>(std::bind_front(&Resolver::on_reply, &resolver_));
   }
 
@@ -152,9 +152,9 @@ class ReplicaDirectory final : public DirectoryBase {
 
 class PhoneDirectory final : public DirectoryBase {
  public:
-  PhoneDirectory(Environment& environment, MessageLink& link, Router& router, TrustStore& trust,
-                 bool is_sharing)
-      : DirectoryBase(environment, link, router, trust, NodeRole::phone, SiteTime::max()) {
+  PhoneDirectory(Environment& environment, MessageLink& link, NeighborView& neighbors,
+                 TrustStore& trust, bool is_sharing)
+      : DirectoryBase(environment, link, neighbors, trust, NodeRole::phone, SiteTime::max()) {
     if (is_sharing) responder_.emplace(get_context(), resolver_);
     get_context().set_handler<QueryReply>([this](Neighbor sender, const QueryReply& reply) {
       if (responder_) responder_->on_reply_overheard(sender, reply.nonce);
@@ -180,13 +180,14 @@ class PhoneDirectory final : public DirectoryBase {
 }  // namespace directory
 
 std::unique_ptr<Directory> create_directory(Environment& environment, MessageLink& link,
-                                            Router& router, TrustStore& trust, NodeRole role,
-                                            bool is_sharing, SiteTime node_not_after) {
+                                            NeighborView& neighbors, TrustStore& trust,
+                                            NodeRole role, bool is_sharing,
+                                            SiteTime node_not_after) {
   if (role == NodeRole::phone) {
-    return std::make_unique<directory::PhoneDirectory>(environment, link, router, trust,
+    return std::make_unique<directory::PhoneDirectory>(environment, link, neighbors, trust,
                                                        is_sharing);
   }
-  return std::make_unique<directory::ReplicaDirectory>(environment, link, router, trust, role,
+  return std::make_unique<directory::ReplicaDirectory>(environment, link, neighbors, trust, role,
                                                        node_not_after);
 }
 

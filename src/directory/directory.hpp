@@ -92,7 +92,8 @@ class Directory {
 /// A phone answers the queries of other phones only if `is_sharing` is true. `node_not_after` is
 /// the end of the node's own certificate.
 std::unique_ptr<Directory> create_directory(Environment& environment, MessageLink& link,
-                                            Router& router, TrustStore& trust, NodeRole role,
-                                            bool is_sharing, SiteTime node_not_after);
+                                            NeighborView& neighbors, TrustStore& trust,
+                                            NodeRole role, bool is_sharing,
+                                            SiteTime node_not_after);
 
 }  // namespace ridgecast

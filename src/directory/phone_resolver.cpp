@@ -35,7 +35,7 @@ void PhoneResolver::advance_lookup(Lookup& lookup, bool is_expired) {
     return lookup.fail_lookup(ErrorCode::quota_exceeded);
   }
   if (lookup.is_missing_on_pole) return ask_phones(lookup, is_expired);
-  if (const auto pole = context.router.find_pole()) {
+  if (const auto pole = context.neighbors.find_pole()) {
     pole_absent_since_.reset();
     return is_expired ? lookup.fail_lookup(ErrorCode::timeout) : lookup.ask_pole(*pole);
   }
@@ -67,7 +67,7 @@ void PhoneResolver::ask_phones(Lookup& lookup, bool is_expired) {
 }
 
 void PhoneResolver::handle_reply(Lookup& lookup, Neighbor sender, const QueryReply& reply) {
-  const bool is_from_pole = get_context().router.find_pole() == sender;
+  const bool is_from_pole = get_context().neighbors.find_pole() == sender;
   const auto page = verify_reply(lookup.query, sender, reply);
   if (is_from_pole && reply.error) return handle_refusal(lookup, *reply.error);
   if (!page) return;

@@ -27,7 +27,7 @@ Readiness::Readiness(const Context& context, Events events)
       events_(std::move(events)),
       last_tick_at_(context.environment.now()),
       timer_(context.environment.scheduler, [this] { on_tick(); }) {
-  context.router.add_neighbor_listener([this](const NeighborInfo& info) {
+  context.neighbors.add_neighbor_listener([this](const NeighborInfo& info) {
     if (info.certificate->role != KeyRole::pole) return;
     if (std::exchange(is_isolated_, false) && is_ready()) start_catch_up();
   });

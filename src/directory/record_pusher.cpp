@@ -42,7 +42,7 @@ void RecordPusher::push_records(const Bundle& records, bool is_origin) {
     queued.is_bulk =
         !queued.is_for_phones &&
         (records.size() > 1 || !full_flood_limit_.try_consume(context_.environment.now()));
-    queued.remaining_count = choose_broadcast_count(context_.router.list_neighbors().size()) /
+    queued.remaining_count = choose_broadcast_count(context_.neighbors.list_neighbors().size()) /
                              (queued.is_bulk && !is_origin ? 2 : 1);
     if (!timer_.is_running()) schedule_broadcast(0s);
   }

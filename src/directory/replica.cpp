@@ -30,7 +30,8 @@ Replica::Replica(const Context& context)
   context.set_backbone_handler<SyncRequest>(std::bind_front(&Replica::on_request, this));
   context.set_backbone_handler<SyncReply>(std::bind_front(&Replica::on_reply, this));
   context.set_backbone_handler<RecordPush>(std::bind_front(&Replica::on_push, this));
-  context.router.add_neighbor_listener([this](const NeighborInfo&) { reset_summary_interval(); });
+  context.neighbors.add_neighbor_listener(
+      [this](const NeighborInfo&) { reset_summary_interval(); });
   context.store.get_listeners().on_record_lost = [this] { known_hashes_.clear(); };
   reset_summary_interval();
 }
@@ -53,7 +54,7 @@ void Replica::on_summary(Neighbor sender, const Summary& summary) {
   if (!context_.link.get_properties(sender.face).is_backbone) return;
   // A neighbour that is catching up needs to hear who is ready.
   if (!summary.is_ready && readiness_.is_ready()) reset_summary_interval();
-  if (!context_.router.get_neighbor_role(sender)) {
+  if (!context_.neighbors.get_neighbor_role(sender)) {
     if (summary.is_ready) readiness_.on_unauthenticated_neighbor_ready();
     return;
   }
@@ -73,8 +74,9 @@ bool Replica::should_reconcile(Neighbor neighbor, const Summary& summary) {
 
 bool Replica::is_difference_transient(Neighbor neighbor, const Summary& summary) {
   const TimePoint now = context_.environment.now();
-  std::erase_if(difference_start_times_,
-                [&](const auto& item) { return !context_.router.get_neighbor_role(item.first); });
+  std::erase_if(difference_start_times_, [&](const auto& item) {
+    return !context_.neighbors.get_neighbor_role(item.first);
+  });
   const TimePoint started_at = difference_start_times_.try_emplace(neighbor, now).first->second;
   const bool is_behind = summary.record_count < get_summary().record_count;
   return now < changed_at_ + (is_behind ? kPropagationTime : kPushGap) &&

@@ -1,6 +1,7 @@
 add_library(ridgecast_embed SHARED c_api.cpp embedded_node.cpp session_reader.cpp)
 target_include_directories(ridgecast_embed INTERFACE .)
-target_link_libraries(ridgecast_embed PRIVATE ridgecast_daemon ridgecast_media_format)
+target_link_libraries(ridgecast_embed PRIVATE ridgecast_control ridgecast_daemon
+                      ridgecast_media_format ridgecast_runtime)
 target_link_options(ridgecast_embed PRIVATE
                     LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
 set_target_properties(

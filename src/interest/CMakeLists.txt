@@ -1,1 +1,2 @@
-ridgecast_add_module(interest ridgecast_content ridgecast_link)
+ridgecast_add_module(interest ridgecast_base ridgecast_content ridgecast_directory ridgecast_link
+                     ridgecast_ndn ridgecast_security)

@@ -38,7 +38,8 @@ class InterestPlane {
 struct InterestContext {
   Environment& environment;
   LinkLayer& link;
-  Router& router;
+  NeighborView& neighbors;
+  NextHopPolicy& next_hops;
   Directory& directory;
   SegmentTransport& transport;
   TrustStore& trust;

@@ -125,13 +125,13 @@ std::optional<Neighbor> Pipeline::select_neighbor(const PendingEntry& entry,
   const auto previous_hop = requester.to_neighbor();
   if (!context_.identity) {
     // A phone has no directory of its own, so its pole is its default route.
-    return !previous_hop && entry.upstreams.empty() ? context_.router.find_pole() : std::nullopt;
+    return !previous_hop && entry.upstreams.empty() ? context_.neighbors.find_pole() : std::nullopt;
   }
   const StreamPtr stream = context_.directory.find_longest_prefix(entry.name).value_or(nullptr);
   if (!stream || stream->kind != StreamKind::prefix ||
       stream->origin == context_.identity->get_id())
     return std::nullopt;
-  return context_.router.select_next_hop(
+  return context_.next_hops.select_next_hop(
       stream->origin, std::nullopt,
       previous_hop ? std::span(&*previous_hop, 1) : std::span<const Neighbor>());
 }

@@ -1,2 +1,2 @@
 pkg_check_modules(ISAL REQUIRED IMPORTED_TARGET GLOBAL libisal)
-ridgecast_add_module(link ridgecast_base PkgConfig::ISAL)
+ridgecast_add_module(link ridgecast_base ridgecast_ndn PkgConfig::ISAL)

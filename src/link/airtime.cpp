@@ -4,6 +4,8 @@ namespace ridgecast {
 namespace {
 
 constexpr std::size_t kFrameHeaderSize = 64;
+/// A tunnel's IPv6 and TCP headers are at most this much longer than those of UDP and 802.11.
+constexpr std::size_t kTunnelExtraHeaderSize = 8;
 constexpr double kPreambleSeconds = 20e-6;
 constexpr double kAcknowledgementSeconds = 60e-6;
 constexpr double kHandshakeSeconds = 128e-6;
@@ -15,9 +17,10 @@ double compute_serialization_seconds(std::size_t wire_size, double mbps) {
 }  // namespace
 
 double compute_unicast_seconds(const LinkProperties& link, std::optional<std::size_t> wire_size) {
-  const double seconds =
-      compute_serialization_seconds(wire_size.value_or(link.mtu), link.unicast_mbps);
-  if (link.is_point_to_point) return seconds;
+  const std::size_t size = wire_size.value_or(link.mtu);
+  if (link.is_point_to_point)
+    return compute_serialization_seconds(size + kTunnelExtraHeaderSize, link.unicast_mbps);
+  const double seconds = compute_serialization_seconds(size, link.unicast_mbps);
   const double overhead = kMeanBackoffSeconds + kPreambleSeconds + kAcknowledgementSeconds +
                           (link.rts_threshold > 0 ? kHandshakeSeconds : 0);
   return seconds + overhead / static_cast<double>(link.aggregation_frames);

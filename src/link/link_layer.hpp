@@ -36,6 +36,7 @@ class LinkLayer final : public MessageLink {
   const LinkStatistics& get_statistics(FaceId face) override {
     return faces_[face]->get_statistics();
   }
+  const ChannelState& get_channel(FaceId face) override { return faces_[face]->get_channel(); }
 
   void send_message(Neighbor destination, MessageType type, ByteSpan body) override {
     get_face(destination.face).send_message(destination.address, type, body);

@@ -2,6 +2,7 @@
 
 #include <functional>
 
+#include "link/channel_state.hpp"
 #include "link/link_device.hpp"
 
 namespace ridgecast {
@@ -31,6 +32,7 @@ class MessageLink {
   virtual std::size_t get_face_count() const = 0;
   virtual const LinkProperties& get_properties(FaceId face) const = 0;
   virtual const LinkStatistics& get_statistics(FaceId face) = 0;
+  virtual const ChannelState& get_channel(FaceId face) = 0;
   /// `body` has at most kMaxPacketSize bytes; up to `mtu - kMessageOverhead` fit one frame.
   virtual void send_message(Neighbor destination, MessageType type, ByteSpan body) = 0;
   virtual void set_handler(MessageType type, Handler handler) = 0;

@@ -39,20 +39,23 @@ struct Node::Parts {
     consumer = create_consumer({environment, *directory, *transport,
                                 strategy.create_layer_policy ? strategy.create_layer_policy
                                                              : create_residual_loss_policy});
-    interest_plane = create_interest_plane({environment, link, *router, *directory, *transport,
-                                            trust, config.identity, config.pending_limit});
+    interest_plane =
+        create_interest_plane({environment, link, *router, *router, *directory, *transport, trust,
+                               config.identity, config.pending_limit});
     // The ndn baseline has taken the plain frames for its own transport.
     if (!link.has_packet_handler()) {
       link.set_packet_handler(
           std::bind_front(&InterestPlane::on_frame_received, interest_plane.get()));
     }
 
-    inventory_service = create_inventory_service(
-        {environment, config.identity, trust, link, *router, *directory, segment_store});
+    inventory_service =
+        create_inventory_service({environment, config.identity, trust, link, *router, *router,
+                                  *router, *directory, segment_store});
     if (!config.identity) return;
 
-    const CustodyContext custody_context{environment, *config.identity, trust,        *router,
-                                         *directory,  *transport,       segment_store};
+    const CustodyContext custody_context{environment, *config.identity, trust,   *router,
+                                         *router,     *router,          *router, *directory,
+                                         *transport,  segment_store};
     if (config.role == NodeRole::relay) custodian = create_custodian(custody_context);
     producer = create_producer(custody_context, link, *inventory_service);
   }

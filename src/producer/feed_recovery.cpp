@@ -22,7 +22,7 @@ FeedRecovery::FeedRecovery(const CustodyContext& context, Handover& handover,
 void FeedRecovery::review_next_feed() {
   const Directory& directory = context_.directory;
   timer_.start_after(kAbandonedFeedTimeout);
-  if (!directory.is_ready() || is_isolated(context_.router)) return;
+  if (!directory.is_ready() || is_isolated(context_.neighbors)) return;
   for (; !feeds_.empty(); feeds_.pop_back()) {
     const StreamPtr latest = directory.find_longest_prefix(feeds_.back()->name).value_or(nullptr);
     if (!latest || latest->id != feeds_.back()->id || !latest->is_running_feed()) continue;

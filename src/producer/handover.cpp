@@ -17,7 +17,7 @@ Handover::Handover(const CustodyContext& context)
     : context_(context),
       ledger_(context, custody::kPublisherLedgerPrefix),
       replicator_(context, ledger_, /*is_custodian=*/false) {
-  context.router.set_datagram_handler(
+  context.datagrams.set_datagram_handler(
       DatagramPort::publisher,
       std::bind_front(&custody::Replicator::on_receipt_received, &replicator_));
   load_publications();

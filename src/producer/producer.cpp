@@ -144,7 +144,7 @@ class NodeProducer final : public Producer {
       const StreamDescription& unannounced = writer->get_description();
       if (unannounced.name == name) highest = std::max(highest, unannounced.version);
     }
-    return choose_version(highest, is_isolated(context_.router), context_.environment.random);
+    return choose_version(highest, is_isolated(context_.neighbors), context_.environment.random);
   }
 
   CustodyContext context_;

@@ -15,8 +15,8 @@ constexpr SegmentNumber kMaxUnreachableCount = 15;
 
 }  // namespace
 
-bool is_isolated(const Router& router) {
-  return std::ranges::none_of(router.list_neighbors(), [](const NeighborInfo& info) {
+bool is_isolated(const NeighborView& neighbors) {
+  return std::ranges::none_of(neighbors.list_neighbors(), [](const NeighborInfo& info) {
     return info.certificate->role == KeyRole::pole;
   });
 }
@@ -83,7 +83,7 @@ Result<> StreamWriter::sign_description() {
 
 Result<> StreamWriter::start_feed() {
   revised_at_ = context_.environment.now();
-  was_revised_in_isolation_ = is_isolated(context_.router);
+  was_revised_in_isolation_ = is_isolated(context_.neighbors);
   handover_.save_publication(stream_,
                              std::bind_front(&StreamWriter::on_storage_result, shared_from_this()));
   return announce_stream();
@@ -96,7 +96,7 @@ Result<> StreamWriter::update_schedule() {
   // Poles time a revision from when it reaches them.
   if (std::chrono::abs(context_.environment.now() - due_at) <=
           get_schedule_tolerance(description.revision) &&
-      (!was_revised_in_isolation_ || is_isolated(context_.router))) {
+      (!was_revised_in_isolation_ || is_isolated(context_.neighbors))) {
     return {};
   }
   ++description.revision;
@@ -113,7 +113,7 @@ bool StreamWriter::check_shadowed() {
   const auto other = directory.find_stream(compute_stream_id(stream_->name, head->version));
   const bool is_unreachable =
       other && (*other)->is_running_feed() && (*other)->origin != stream_->origin &&
-      !is_isolated(context_.router) && !context_.router.find_route((*other)->origin);
+      !is_isolated(context_.neighbors) && !context_.routes.find_route((*other)->origin);
   unreachable_count_ = is_unreachable ? unreachable_count_ + 1 : 0;
   // The margin keeps two cameras from each taking the other to be the earlier.
   return head->has_ended || unreachable_count_ > kMaxUnreachableCount ||

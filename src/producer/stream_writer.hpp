@@ -75,6 +75,6 @@ class StreamWriter : public std::enable_shared_from_this<StreamWriter> {
 };
 
 /// Returns true if no neighbour of `router` is a pole.
-bool is_isolated(const Router& router);
+bool is_isolated(const NeighborView& neighbors);
 
 }  // namespace ridgecast::producer

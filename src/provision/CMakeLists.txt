@@ -1,4 +1,5 @@
-ridgecast_add_module(provision ridgecast_daemon ridgecast_survey)
+ridgecast_add_module(provision ridgecast_control ridgecast_daemon ridgecast_runtime
+                     ridgecast_security ridgecast_survey ridgecast_toml)
 
 # Each template becomes a string literal in NAME.inc.
 foreach(template_path ${PROJECT_SOURCE_DIR}/packaging/ridgecastd.toml)

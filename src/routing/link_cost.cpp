@@ -3,14 +3,12 @@
 #include <cmath>
 #include <utility>
 
+#include "link/airtime.hpp"
+
 namespace ridgecast::routing {
 namespace {
 
 constexpr std::size_t kFullFrameSize = 1500;
-constexpr std::size_t kFrameHeaderSize = 64;
-constexpr double kPreambleUs = 20;
-/// Preamble, acknowledgement and mean contention of one unicast transmission.
-constexpr double kTransmissionOverheadUs = 180;
 
 constexpr double kNominalLossRatio = 0.3;
 /// The nominal loss counts as this many permanent samples, and this many that decay.
@@ -48,20 +46,15 @@ double to_transmission_count(double loss_ratio) { return 1 / (1 - loss_ratio); }
 
 double get_load_weight(double busy_ratio) { return 1 + kBusyWeight * busy_ratio * busy_ratio; }
 
-double get_serialization_us(std::size_t payload_size, double mbps) {
-  return 8.0 * (payload_size + kFrameHeaderSize) / std::max(mbps, 0.1);
-}
-
 }  // namespace
 
 Duration get_broadcast_airtime(const LinkProperties& properties, std::size_t payload_size) {
-  return from_seconds(
-      1e-6 * (kPreambleUs + get_serialization_us(payload_size, properties.broadcast_mbps)));
+  const double idle_seconds = properties.is_point_to_point ? 0 : kMeanBackoffSeconds;
+  return from_seconds(compute_broadcast_seconds(properties, payload_size) - idle_seconds);
 }
 
 LinkCostEstimator::LinkCostEstimator(const LinkProperties& properties)
-    : frame_airtime_us_(get_serialization_us(kFullFrameSize, properties.unicast_mbps) +
-                        kTransmissionOverheadUs / properties.aggregation_frames),
+    : frame_airtime_us_(1e6 * compute_unicast_seconds(properties, kFullFrameSize)),
       transmission_count_(to_transmission_count(kNominalLossRatio)),
       sample_weight_(kInitialWeight),
       loss_weight_(kInitialWeight * kNominalLossRatio) {}
@@ -84,13 +77,8 @@ void LinkCostEstimator::record_unicasts(const LinkStatistics::Station& station) 
   sample_weight_ += 1;
 }
 
-void LinkCostEstimator::record_busy_time(const LinkStatistics& statistics) {
-  const auto previous =
-      std::exchange(previous_busy_sample_, std::pair(statistics.sampled_at, statistics.busy_time));
-  if (!previous || statistics.sampled_at <= previous->first) return;
-  const double ratio = to_seconds(statistics.busy_time - previous->second) /
-                       to_seconds(statistics.sampled_at - previous->first);
-  busy_ratio_ = std::lerp(std::clamp(ratio, 0.0, 1.0), busy_ratio_, kBusyDecayPerSecond);
+void LinkCostEstimator::record_busy_ratio(double busy_ratio) {
+  busy_ratio_ = std::lerp(busy_ratio, busy_ratio_, kBusyDecayPerSecond);
 }
 
 void LinkCostEstimator::update_cost() {

@@ -15,6 +15,7 @@ inline Cost read_cost(ByteReader& reader) {
   return std::min<std::uint64_t>(reader.read_var_number(), kInfiniteCost);
 }
 
+/// Returns the time for which a broadcast keeps the channel busy.
 Duration get_broadcast_airtime(const LinkProperties& properties, std::size_t payload_size);
 
 /// Estimates one link's loss and cost. Loss in the usual range (drift, and collisions under load)
@@ -27,8 +28,8 @@ class LinkCostEstimator {
   void record_broadcast(std::uint64_t missed_count);
   /// Records the driver's cumulative unicast counters for the neighbour.
   void record_unicasts(const LinkStatistics::Station& station);
-  /// Records the driver's cumulative busy time for the channel.
-  void record_busy_time(const LinkStatistics& statistics);
+  /// Records ChannelState::busy_ratio. Call it once a second.
+  void record_busy_ratio(double busy_ratio);
   /// Records that the neighbour did not answer requests or probes.
   void record_outage() { damper_.record_outage(); }
   /// Ages the samples and recomputes the cost. Call it once a second.
@@ -65,7 +66,6 @@ class LinkCostEstimator {
   Cost loaded_cost_ = nominal_cost_;
   double load_factor_ = 1;
   double busy_ratio_ = 0;
-  std::optional<std::pair<TimePoint, Duration>> previous_busy_sample_;
   double sample_weight_;
   double loss_weight_;
   bool is_sending_reliably_ = false;

@@ -4,7 +4,7 @@
 
 namespace ridgecast::routing {
 
-/// A phone's router. It tracks one pole, has no routes and announces nothing.
+/// A phone's router. It tracks one pole, has no routes and advertises nothing.
 class PhoneRouter final : public RouterBase {
  public:
   PhoneRouter(Environment& environment, MessageLink& link, TrustStore& trust)

@@ -101,8 +101,8 @@ void RouteExchange::on_update(const Adjacency& sender, ByteReader& value) {
   if (replica.received.iterative_size() > kMaxRangeCount) {
     replica.received.erase(std::prev(replica.received.end()));
   }
-  replica.announced_version = std::max(replica.announced_version, range.upper());
-  if (!boost::icl::contains(replica.received, VersionRange(0, replica.announced_version))) {
+  replica.advertised_version = std::max(replica.advertised_version, range.upper());
+  if (!boost::icl::contains(replica.received, VersionRange(0, replica.advertised_version))) {
     repair_timer_.start_no_later_than(environment_.now() + kRepairInterval);
   }
 }
@@ -151,8 +151,8 @@ void RouteExchange::request_repairs() {
       environment_.counters.increment("routing.repair_requests");
       link_.send_records(neighbor, encode_record(RecordType::repair_request, request));
     }
-    if (replica.repairable_version == replica.announced_version) continue;
-    replica.repairable_version = replica.announced_version;
+    if (replica.repairable_version == replica.advertised_version) continue;
+    replica.repairable_version = replica.advertised_version;
     repair_timer_.start_after(kRepairInterval);
   }
 }

@@ -27,7 +27,7 @@ class RouteExchange {
   /// What this node has of one neighbour's table.
   struct Replica {
     VersionSet received;
-    TableVersion announced_version = 0;
+    TableVersion advertised_version = 0;
     /// The neighbour no longer repeats its broadcasts of the versions up to this one.
     TableVersion repairable_version = 0;
     /// An update has arrived since the last repair request. A dead neighbour gets no more requests.

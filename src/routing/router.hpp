@@ -47,11 +47,10 @@ using HolderPrefetcher =
 
 enum class DatagramPort : std::uint8_t { custodian, publisher, telemetry, inventory };
 
-/// Who is nearby, and which neighbour leads to a node. Poles and publishers run a distance vector
-/// over node identifiers (publishers carry no transit traffic); a phone only tracks its pole.
-class Router {
+/// The authenticated nodes one hop away.
+class NeighborView {
  public:
-  virtual ~Router() = default;
+  virtual ~NeighborView() = default;
 
   /// Returns the authenticated, reachable backbone neighbours.
   virtual std::vector<NeighborInfo> list_neighbors() const = 0;
@@ -59,15 +58,44 @@ class Router {
   virtual std::optional<KeyRole> get_neighbor_role(Neighbor neighbor) const = 0;
   /// `listener` runs when a backbone neighbour appears or restarts, or a phone's pole changes.
   virtual void add_neighbor_listener(std::function<void(const NeighborInfo&)> listener) = 0;
+  /// On a phone, returns its authenticated pole. With none, it solicits one at a limited rate;
+  /// a phone that never calls this function transmits and verifies nothing.
+  virtual std::optional<Neighbor> find_pole() = 0;
+};
+
+/// Takes the data plane's evidence of whether a neighbour is alive.
+class LivenessObserver {
+ public:
+  virtual ~LivenessObserver() = default;
+
+  /// Reports that repeated requests to `neighbor` got no reply. It is avoided until it answers
+  /// a probe or solicitation. Repeated reports raise the cost of its link.
+  virtual void report_silence(Neighbor neighbor) = 0;
+  /// Reports a valid reply from `neighbor`.
+  virtual void report_reply(Neighbor neighbor) = 0;
+};
+
+/// The routes to poles and publishers. A phone has none.
+class RouteView {
+ public:
+  virtual ~RouteView() = default;
+
   virtual std::vector<RouteInfo> list_routes() const = 0;
   virtual std::optional<RouteInfo> find_route(NodeId /*destination*/) const { return std::nullopt; }
   /// Returns the number of poles and publishers that this node has or recently had a route to.
   virtual std::size_t get_destination_count() const = 0;
-  virtual MessageAuthenticator& get_message_authenticator() = 0;
+  /// Returns true if the route to `destination` costs as much as a link that loses most frames.
+  virtual bool is_route_lossy(NodeId /*destination*/) const { return false; }
+  /// Returns the channel time that one full frame takes on all hops from `source` together; zero
+  /// with no route.
+  virtual Duration estimate_path_airtime(NodeId /*source*/) const { return {}; }
+};
 
-  /// On a phone, returns its authenticated pole. With none, it solicits one at a limited rate;
-  /// a phone that never calls this function transmits and verifies nothing.
-  virtual std::optional<Neighbor> find_pole() = 0;
+/// Chooses the neighbour for a request, along stream trees where it can.
+class NextHopPolicy {
+ public:
+  virtual ~NextHopPolicy() = default;
+
   /// Returns a loop-free next hop to `destination` that is not in `excluded`. With `stream`, the
   /// choice is stable and minimises the airtime added to that stream's distribution tree.
   virtual std::optional<Neighbor> select_next_hop(NodeId destination,
@@ -75,11 +103,6 @@ class Router {
                                                   std::span<const Neighbor> excluded) = 0;
   /// Returns true if `neighbor` is one of the next hops that select_next_hop() chooses among.
   virtual bool is_successor(NodeId destination, Neighbor neighbor) const = 0;
-  /// Returns true if the route to `destination` costs as much as a link that loses most frames.
-  virtual bool is_route_lossy(NodeId /*destination*/) const { return false; }
-  /// Returns the channel time that one full frame takes on all hops from `source` together; zero
-  /// with no route.
-  virtual Duration estimate_path_airtime(NodeId /*source*/) const { return {}; }
   /// Records that this node receives or originates `stream`. The record lasts a few seconds.
   virtual void mark_stream_carried(StreamId stream, NodeId origin) = 0;
   /// Records that phones or local clients watch `stream` here, so that this node stays in the tree
@@ -87,17 +110,12 @@ class Router {
   virtual void mark_stream_watched(StreamId stream, NodeId origin) = 0;
   /// Sets the number of viewers that get `stream` through this node.
   virtual void set_stream_viewer_count(StreamId stream, NodeId origin, double viewer_count) = 0;
-  /// Reports that repeated requests to `neighbor` got no reply. It is avoided until it answers
-  /// a probe or solicitation. Repeated reports raise the cost of its link.
-  virtual void report_silence(Neighbor neighbor) = 0;
-  /// Reports a valid reply from `neighbor`.
-  virtual void report_reply(Neighbor neighbor) = 0;
-  virtual void on_retune(FaceId face) = 0;
-  /// Sets the number of phones that watch through this pole. A phone prefers the pole in range with
-  /// the most viewers, because phones on one pole share its broadcasts.
-  virtual void set_viewer_count(std::size_t viewer_count) = 0;
-  /// While `is_low` is true, routes through this pole cost more.
-  virtual void set_battery_low(bool is_low) = 0;
+};
+
+/// Finds the poles that hold a segment, and answers their searches.
+class HolderLocator {
+ public:
+  virtual ~HolderLocator() = default;
 
   /// Finds another reachable pole that holds the data, by a merged, rate-limited expanding search.
   [[nodiscard]] virtual OperationHandle find_holder(HolderQuery query,
@@ -105,18 +123,50 @@ class Router {
                                                     DegradedHolderHandler on_degraded_holder) = 0;
   virtual void set_held_layer_counter(HeldLayerCounter count_layers) = 0;
   virtual void set_holder_prefetcher(const HolderPrefetcher& /*prefetch*/) {}
+};
 
+/// Advertises this node's load to its neighbours, and receives theirs.
+class LoadReportExchange {
+ public:
+  virtual ~LoadReportExchange() = default;
+
+  /// Sets the number of phones that watch through this pole. A phone prefers the pole in range with
+  /// the most viewers, because phones on one pole share its broadcasts.
+  virtual void set_viewer_count(std::size_t viewer_count) = 0;
   /// Sets the opaque bytes that this node's authenticated hellos carry on backbone `face`. An
   /// urgent report is also broadcast at once.
   virtual void set_airtime_report(FaceId face, Bytes report, bool is_urgent) = 0;
   /// `handler` gets each fresh report of a backbone neighbour.
   virtual void set_airtime_report_handler(MessageLink::Handler handler) = 0;
+};
+
+/// Small messages between any two poles or publishers.
+class DatagramTransport {
+ public:
+  virtual ~DatagramTransport() = default;
 
   /// Sends up to 1,200 bytes to a pole or publisher over any number of hops, unreliably. Only
   /// authenticated neighbours are relayed; `source` is not authenticated end to end.
   virtual void send_datagram(NodeId destination, DatagramPort port, ByteSpan body) = 0;
   virtual void set_datagram_handler(DatagramPort port,
                                     std::function<void(NodeId source, ByteSpan)> handler) = 0;
+};
+
+/// All of a node's routing, as its owner sees it; other clients take only the interfaces above that
+/// they use. Poles and publishers run a distance vector over node identifiers (publishers carry no
+/// transit traffic). A phone only tracks its pole.
+class Router : public NeighborView,
+               public LivenessObserver,
+               public RouteView,
+               public NextHopPolicy,
+               public HolderLocator,
+               public LoadReportExchange,
+               public DatagramTransport {
+ public:
+  virtual MessageAuthenticator& get_message_authenticator() = 0;
+  virtual void on_retune(FaceId face) = 0;
+  /// While `is_low` is true, routes through this pole cost more.
+  virtual void set_battery_low(bool is_low) = 0;
 };
 
 /// `identity` is absent on a phone.

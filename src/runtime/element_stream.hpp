@@ -23,7 +23,7 @@ class ElementStream {
  public:
   struct Handlers {
     std::function<void(ByteSpan element)> on_element;
-    /// `is_malformed`: the peer announced an element larger than `max_element_size`.
+    /// `is_malformed`: the peer declared an element larger than `max_element_size`.
     std::function<void(bool is_malformed)> on_closed;
   };
 

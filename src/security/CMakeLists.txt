@@ -1,1 +1,1 @@
-ridgecast_add_module(security ridgecast_ndn)
+ridgecast_add_module(security ridgecast_base ridgecast_ndn)

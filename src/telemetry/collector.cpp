@@ -17,9 +17,11 @@ constexpr unsigned kMaxUnansweredCount = 3;
 
 }  // namespace
 
-Collector::Collector(Environment& environment, Router& router, TrustStore& trust, NodeId local_id)
+Collector::Collector(Environment& environment, RouteView& routes, DatagramTransport& datagrams,
+                     TrustStore& trust, NodeId local_id)
     : environment_(environment),
-      router_(router),
+      routes_(routes),
+      datagrams_(datagrams),
       trust_(trust),
       local_id_(local_id),
       poll_timer_(environment.scheduler, [this] { poll_due_poles(); }) {}
@@ -62,7 +64,7 @@ void Collector::refresh_routes() {
   std::erase_if(entries_, [this](const auto& entry) { return trust_.is_revoked(entry.first); });
   find_or_add_entry(local_id_);
   for (auto& [id, entry] : entries_) entry.has_route = id == local_id_;
-  for (const RouteInfo& route : router_.list_routes()) {
+  for (const RouteInfo& route : routes_.list_routes()) {
     if (!route.is_pole) continue;
     if (Entry* entry = find_or_add_entry(route.destination)) entry->has_route = true;
   }
@@ -86,8 +88,8 @@ void Collector::send_interest(Entry& entry) {
   entry.pending_name =
       make_report_prefix(trust_.get_site_certificate()->prefix, entry.status.id)
           .append_number(ndn::component_type::kGeneric, environment_.random.draw_bits());
-  router_.send_datagram(entry.status.id, DatagramPort::telemetry,
-                        ndn::encode_interest({.name = entry.pending_name}));
+  datagrams_.send_datagram(entry.status.id, DatagramPort::telemetry,
+                           ndn::encode_interest({.name = entry.pending_name}));
 }
 
 void Collector::accept_report(Entry& entry, const ndn::Data& data) {

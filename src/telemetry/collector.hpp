@@ -20,7 +20,8 @@ struct PoleStatus {
 /// Fetches the reports of all poles in turn, at a fixed rate, while someone reads the result.
 class Collector {
  public:
-  Collector(Environment& environment, Router& router, TrustStore& trust, NodeId local_id);
+  Collector(Environment& environment, RouteView& routes, DatagramTransport& datagrams,
+            TrustStore& trust, NodeId local_id);
 
   /// Returns every known pole, and keeps the collection running for a few seconds.
   std::vector<PoleStatus> list_poles();
@@ -44,7 +45,8 @@ class Collector {
   void accept_report(Entry& entry, const ndn::Data& data);
 
   Environment& environment_;
-  Router& router_;
+  RouteView& routes_;
+  DatagramTransport& datagrams_;
   TrustStore& trust_;
   NodeId local_id_;
   std::map<NodeId, Entry> entries_;

@@ -16,10 +16,6 @@ PoleSampler::PoleSampler(Node& node, PoleDetails details)
       details_(std::move(details)),
       roster_(node.get_environment(), node.get_trust_store()) {
   node.get_router().add_neighbor_listener(std::bind_front(&NeighborRoster::add_neighbor, &roster_));
-  LinkLayer& link = node.get_link_layer();
-  for (std::size_t face = 0; face < link.get_face_count(); ++face) {
-    busy_meters_.push_back({node.get_environment().now(), link.get_statistics(face).busy_time});
-  }
 }
 
 PoleReport PoleSampler::sample_pole(const std::vector<StreamPtr>& live_streams) {
@@ -41,16 +37,8 @@ PoleReport PoleSampler::sample_pole(const std::vector<StreamPtr>& live_streams) 
 
 void PoleSampler::sample_radios(PoleReport& report) {
   LinkLayer& link = node_.get_link_layer();
-  for (std::size_t face = 0; face < busy_meters_.size(); ++face) {
-    const LinkStatistics& statistics = link.get_statistics(face);
-    BusyMeter& meter = busy_meters_[face];
-    // Video arrives in one burst for each segment, so a shorter interval would be misleading.
-    if (const Duration elapsed = statistics.sampled_at - meter.sampled_at;
-        elapsed >= kSegmentDuration) {
-      meter = {statistics.sampled_at, statistics.busy_time,
-               to_seconds(statistics.busy_time - meter.busy_time) / to_seconds(elapsed)};
-    }
-    const Percent busy_percent = to_percent(meter.busy_ratio);
+  for (std::size_t face = 0; face < link.get_face_count(); ++face) {
+    const Percent busy_percent = to_percent(link.get_channel(face).busy_ratio);
     if (link.get_properties(face).is_backbone) {
       report.backbone_busy_percent = std::max(report.backbone_busy_percent, busy_percent);
     }

@@ -19,12 +19,6 @@ class PoleSampler {
   PoleReport sample_pole(const std::vector<StreamPtr>& live_streams);
 
  private:
-  /// The mean busy ratio of one radio between two samples.
-  struct BusyMeter {
-    TimePoint sampled_at;
-    Duration busy_time{};
-    double busy_ratio = 0;
-  };
   void sample_radios(PoleReport& report);
   void sample_links(PoleReport& report);
   void sample_layers(PoleReport& report, const std::vector<StreamPtr>& live_streams);
@@ -32,7 +26,6 @@ class PoleSampler {
   Node& node_;
   PoleDetails details_;
   NeighborRoster roster_;
-  std::vector<BusyMeter> busy_meters_;
 };
 
 }  // namespace ridgecast::telemetry

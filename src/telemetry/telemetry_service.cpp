@@ -14,8 +14,8 @@ TelemetryService::TelemetryService(Node& node, PoleDetails details)
     : node_(node),
       identity_(*node.get_config().identity),
       sampler_(node, std::move(details)),
-      collector_(node.get_environment(), node.get_router(), node.get_trust_store(),
-                 identity_.get_id()) {
+      collector_(node.get_environment(), node.get_router(), node.get_router(),
+                 node.get_trust_store(), identity_.get_id()) {
   node.get_router().set_datagram_handler(
       DatagramPort::telemetry, std::bind_front(&TelemetryService::on_datagram_received, this));
 }

@@ -1,2 +1,2 @@
 find_package(tomlplusplus REQUIRED GLOBAL)
-ridgecast_add_module(toml ridgecast_survey)
+ridgecast_add_module(toml ridgecast_base ridgecast_runtime ridgecast_survey)

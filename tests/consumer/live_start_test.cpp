@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "support/test_seed.hpp"
+
 namespace ridgecast {
 namespace {
 
@@ -22,7 +24,7 @@ struct StartChoice {
 /// Returns the choices of viewers who tap at each phase of a segment.
 std::vector<StartChoice> list_start_choices(LivePath path) {
   const LiveStart start(0, TimePoint{}, path);
-  SeededRandom random(1);
+  SeededRandom random(get_test_seed());
   std::vector<StartChoice> choices;
   for (TimePoint now{100s}; now < TimePoint{102s}; now += 50ms) {
     const std::int64_t segment = start.choose_segment(now);

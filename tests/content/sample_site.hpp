@@ -1,6 +1,7 @@
 #pragma once
 
 #include "content/segment.hpp"
+#include "support/test_seed.hpp"
 
 namespace ridgecast {
 
@@ -8,7 +9,7 @@ inline ndn::Name parse_name(std::string_view uri) { return ndn::Name::parse_uri(
 
 /// A site with one publisher, certified for /site/live.
 struct SampleSite {
-  SeededRandom random{1};
+  SeededRandom random{get_test_seed()};
   Identity site = create_site_identity(parse_name("/site"), 1'700'000'000s, random);
   Identity publisher = issue_publisher("/site/live");
 

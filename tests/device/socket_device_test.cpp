@@ -4,6 +4,8 @@
 
 #include <deque>
 
+#include "support/test_seed.hpp"
+
 namespace ridgecast {
 namespace {
 
@@ -65,7 +67,7 @@ class SocketDeviceTest : public testing::Test, DeviceKernel {
   }
 
   Scheduler scheduler{TimePoint(1s)};
-  SeededRandom random{1};
+  SeededRandom random{get_test_seed()};
   Counters counters;
   Buffer payload{Bytes(kPayloadSize)};
   std::array<std::deque<HeldFrame>, kSocketCount> held;

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "content/sample_site.hpp"
+#include "support/test_seed.hpp"
 
 namespace ridgecast::directory {
 namespace {
@@ -35,7 +36,7 @@ TEST(DirectoryMessagesTest, RoundTripAndDetectCorruption) {
 }
 
 TEST(DirectoryMessagesTest, PushRoundTripsIncompressibleRecordsOfAnySize) {
-  SeededRandom random{1};
+  SeededRandom random{get_test_seed()};
   for (std::size_t size = 1; size <= kMaxRecordSize; size += 1 + size / 50) {
     Bytes packet(size);
     std::ranges::generate(packet, [&] { return random.draw_bits(); });

@@ -5,6 +5,7 @@
 #include "base/memory_storage.hpp"
 #include "content/sample_site.hpp"
 #include "directory/record_store.hpp"
+#include "support/test_seed.hpp"
 
 namespace ridgecast::directory {
 
@@ -30,7 +31,7 @@ struct StoreHost {
   CertificatePtr site_certificate;
   NodeRole role;
   Scheduler scheduler;
-  SeededRandom random{1};
+  SeededRandom random{get_test_seed()};
   MemoryStorage storage{scheduler};
   NodeObserver observer;
   Environment environment{scheduler, random, storage, observer};

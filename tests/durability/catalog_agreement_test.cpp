@@ -1,5 +1,6 @@
 #include "directory/random_records.hpp"
 #include "durability/site_fixture.hpp"
+#include "support/test_seed.hpp"
 
 namespace ridgecast::test {
 namespace {
@@ -15,7 +16,7 @@ class CatalogAgreementTest : public SiteFixture, public testing::WithParamInterf
 TEST_P(CatalogAgreementTest, PolesAgreeAfterPartitionsRestartsAndWipes) {
   build_site(6);
   // With the seed of the mesh, the first key drawn would be the site key.
-  SeededRandom choices(1000 + GetParam());
+  SeededRandom choices(get_test_seed(1000 + GetParam()));
   directory::RecordGenerator generator(site, choices);
   directory::Bundle records = generator.draw_records(50);
   generator.shuffle_records(records);

@@ -20,9 +20,6 @@ class SiteFixture : public testing::Test, public TestMesh {
   static constexpr std::size_t kPublisher = 0;
   static constexpr SegmentNumber kClipSegmentCount = 5;
 
-  /// The flag --gtest_random_seed selects another seed.
-  SiteFixture() : TestMesh(1 + testing::GTEST_FLAG(random_seed)) {}
-
   /// Adds poles 1 to `count`; `custody_bytes` gives the capacities of the first ones.
   void build_site(std::size_t count, double loss_ratio = 0.1,
                   const std::vector<std::uint64_t>& custody_bytes = {});

@@ -1,5 +1,6 @@
 #include "base/random.hpp"
 #include "fuzz/fuzz_target.hpp"
+#include "support/test_seed.hpp"
 
 using namespace ridgecast;
 
@@ -8,7 +9,7 @@ int main() {
   constexpr int kMutationCount = 5000;
   const std::vector<Buffer> seeds = fuzz::create_seed_inputs();
   for (const Buffer& seed : seeds) fuzz::run_input(seed);
-  SeededRandom random(1);
+  SeededRandom random(get_test_seed());
   for (int count = 0; count < kMutationCount; ++count) {
     const Buffer& seed = seeds[random.draw_index(seeds.size())];
     Bytes input(seed.begin(), seed.end());

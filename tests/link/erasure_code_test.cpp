@@ -7,6 +7,7 @@
 
 #include "base/wire.hpp"
 #include "support/test_mesh.hpp"
+#include "support/test_seed.hpp"
 
 namespace ridgecast {
 namespace {
@@ -47,7 +48,7 @@ TEST(ErasureCodeTest, AnyKDistinctSymbolsGiveTheBlock) {
 }
 
 TEST(ErasureCodeTest, RejectsTooFewRepeatedOrTruncatedSymbols) {
-  std::mt19937 random(1);
+  std::mt19937 random(get_test_seed());
   std::vector<Buffer> packets = make_block(random, 5);
   const RepairSymbol first{5, encode_repair_symbols(packets, 5, 1).front()};
   const RepairSymbol truncated{6, Buffer(ByteSpan(first.bytes).first(10))};

@@ -2,13 +2,15 @@
 
 #include <gtest/gtest.h>
 
+#include "support/test_seed.hpp"
+
 namespace ridgecast {
 namespace {
 
 /// Returns how many times a second an eager phone transmits on an idle channel.
 double measure_frame_rate(double crowd_size, bool gets_replies) {
   constexpr Duration kDuration = 600s;
-  SeededRandom random(1);
+  SeededRandom random(get_test_seed());
   FeedbackGate gate;
   gate.record_crowd_size(crowd_size);
   double frame_count = 0;
@@ -31,7 +33,7 @@ TEST(FeedbackGateTest, AnsweredTransmissionsAreNotLimitedToTheShare) {
 }
 
 TEST(FeedbackGateTest, BacksOffOnASaturatedChannelBeforeTheCrowdIsCounted) {
-  SeededRandom random(1);
+  SeededRandom random(get_test_seed());
   FeedbackGate gate;
   TimePoint now;
   for (int attempt = 0; attempt < 8; ++attempt) {

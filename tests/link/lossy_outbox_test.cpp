@@ -2,6 +2,7 @@
 
 #include "base/memory_storage.hpp"
 #include "link/link_layer.hpp"
+#include "support/test_seed.hpp"
 
 namespace ridgecast {
 namespace {
@@ -31,7 +32,7 @@ class LossyOutboxTest : public testing::Test, public LinkDevice {
   LinkStatistics statistics;
   std::vector<LinkAddress> driver_queue;
   Scheduler scheduler;
-  SeededRandom random{1};
+  SeededRandom random{get_test_seed()};
   MemoryStorage storage{scheduler};
   NodeObserver observer;
   Environment environment{scheduler, random, storage, observer};

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "base/random.hpp"
+#include "support/test_seed.hpp"
 
 namespace ridgecast::ndn {
 namespace {
@@ -32,7 +33,7 @@ TEST(NameTest, RejectsInvalidUris) {
 }
 
 TEST(NameTest, RandomNamesRoundTripThroughUriAndWire) {
-  SeededRandom random(1);
+  SeededRandom random(get_test_seed());
   constexpr std::array<std::uint16_t, 7> kTypes{8, 8, 32, 50, 54, 58, 65535};
   for (int trial = 0; trial < 5000; ++trial) {
     Name name;

@@ -23,7 +23,7 @@ class HttpViewerTest : public testing::TestWithParam<const char*> {
       start_s = [20, 22]
     )",
                                              faults, name);
-    return simulate_and_check(build_site_plan(parse_scenario(scenario)), {}, GetParam());
+    return simulate_and_check(build_test_plan(parse_scenario(scenario)), {}, GetParam());
   }
 };
 

@@ -66,7 +66,7 @@ class RequestLoop final : public Operation {
 };
 
 void expect_viewers_unaffected(const BlockRequest& request, bool is_broadcast = false) {
-  const SitePlan plan = build_site_plan(parse_scenario(kScenario));
+  const SitePlan plan = build_test_plan(parse_scenario(kScenario));
   const auto start_service = [&](NodeIndex index, Node& node) -> OperationHandle {
     if (plan.nodes[index].group != "faulty") return nullptr;
     return std::make_unique<RequestLoop>(node, request, is_broadcast);

@@ -120,7 +120,7 @@ TEST_P(ForgedReplyTest, CannotRefuseARequest) {
   expect_full_quality([](SegmentKey key) { return build_status({key, 1, ErrorCode::no_route}); });
 }
 
-TEST_P(ForgedAccessTest, CannotAnnounceABroadcast) {
+TEST_P(ForgedAccessTest, CannotForgeABroadcastNotice) {
   expect_full_quality([](SegmentKey key) {
     return build_status({.key = key, .ceiling = 4, .is_broadcast = true});
   });

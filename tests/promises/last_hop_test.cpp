@@ -4,7 +4,7 @@ namespace ridgecast::testbed {
 namespace {
 
 void expect_quality(std::string_view scenario, double min_kbps) {
-  const CheckResult result = simulate_and_check(build_site_plan(parse_scenario(scenario)));
+  const CheckResult result = simulate_and_check(build_test_plan(parse_scenario(scenario)));
   EXPECT_TRUE(result.has_passed());
   EXPECT_GE(result.summary.at("good_session_ratio").to_number<double>(), 0.98);
   EXPECT_GE(result.summary.at_pointer("/played_kbps/mean").to_number<double>(), min_kbps);
@@ -42,7 +42,7 @@ TEST(LastHopTest, OneRadioFeedsPolesAndPhonesWithOneBroadcast) {
 }
 
 TEST(LastHopTest, ViewersOfADeadCameraDoNotLowerOtherFeeds) {
-  const CheckResult result = simulate_and_check(build_site_plan(parse_scenario(R"(
+  const CheckResult result = simulate_and_check(build_test_plan(parse_scenario(R"(
     duration_s = 110
     relays.positions = [[0, 0], [80, 0], [160, 0], [240, 0]]
     cameras = [{ name = "/site/live/main", position = [-50, 0] },

@@ -15,7 +15,7 @@ History record_history(const Scenario& scenario, const std::string& strategy = "
       .strategy = strategy,
       .is_audit_enabled = false,
       .thread_count = 1};
-  run_simulation(build_site_plan(scenario), options, start_service);
+  run_simulation(build_test_plan(scenario), options, start_service);
   History history = load_history(options.output_directory);
   std::filesystem::remove_all(options.output_directory);
   return history;
@@ -181,7 +181,7 @@ TEST(ScaleFailureTest, PendingLimitBoundsTheTableOfAPoleWith200Neighbors) {
     area = { center = [80, 0], radius_m = 18 }
     watch = ["/site/main"]
   )");
-  const SitePlan plan = build_site_plan(scenario);
+  const SitePlan plan = build_test_plan(scenario);
   const auto start_service = [&](NodeIndex index, Node& node) -> OperationHandle {
     return plan.nodes[index].group == "prefetch" ? std::make_unique<PrefetchLoop>(node) : nullptr;
   };

@@ -3,10 +3,17 @@
 #include <gtest/gtest.h>
 #include <unistd.h>
 
+#include "support/test_seed.hpp"
 #include "testbed/check/check.hpp"
 #include "testbed/simulator/simulator.hpp"
 
 namespace ridgecast::testbed {
+
+/// As build_site_plan(), with the scenario's seed passed through get_test_seed().
+inline SitePlan build_test_plan(Scenario scenario) {
+  scenario.settings.seed = get_test_seed(scenario.settings.seed);
+  return build_site_plan(scenario);
+}
 
 /// Simulates `plan` without the custody audit, and checks its history.
 inline CheckResult simulate_and_check(const SitePlan& plan,

@@ -9,7 +9,7 @@ namespace {
 constexpr Duration kMaxStartup = 4s;
 
 SitePlan load_plan(const std::string& name) {
-  return build_site_plan(load_scenario(RIDGECAST_SOURCE_DIR "/scenarios/margin/" + name + ".toml"));
+  return build_test_plan(load_scenario(RIDGECAST_SOURCE_DIR "/scenarios/margin/" + name + ".toml"));
 }
 
 /// The custodians lie on the path, so base custody adds no bytes to those of the base layer.

@@ -63,7 +63,7 @@ TEST(DistanceVectorTest, LoadedGridConvergesAndThenUsesLittleAirtime) {
   EXPECT_LT(to_seconds(mesh.take_peak_airtime()) / 20, 0.015);
 }
 
-TEST(DistanceVectorTest, PublisherIsAnnouncedAndRetractedQuickly) {
+TEST(DistanceVectorTest, PublisherIsAdvertisedAndRetractedQuickly) {
   RouterMesh mesh(kLoadedMesh);
   mesh.add_grid(20, 4);
   mesh.run_for(6s);

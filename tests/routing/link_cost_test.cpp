@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/random.hpp"
+#include "support/test_seed.hpp"
 
 namespace ridgecast::routing {
 namespace {
@@ -32,7 +33,7 @@ class LinkCostTest : public testing::Test {
     return change_count;
   }
 
-  SeededRandom random{1};
+  SeededRandom random{get_test_seed()};
   LinkCostEstimator estimator{{.unicast_mbps = 400, .aggregation_frames = 64}};
   Cost nominal_cost = estimator.get_cost();
   LinkStatistics::Station station;
@@ -75,7 +76,7 @@ TEST_F(LinkCostTest, LoadedCostFollowsLossAndBusyTime) {
   const Cost lossy_cost = estimator.get_loaded_cost();
   EXPECT_GT(lossy_cost, 1.25 * clear_cost);
   for (int second = 0; second < 60; ++second) {
-    estimator.record_busy_time({TimePoint(1s * second), 500ms * second});
+    estimator.record_busy_ratio(0.5);
     apply_loss(0.45, 1);
   }
   EXPECT_GT(estimator.get_loaded_cost(), 2 * lossy_cost);

@@ -1,6 +1,7 @@
 #include "routing/router_mesh.hpp"
 
 #include "routing/link_cost.hpp"
+#include "support/test_seed.hpp"
 
 namespace ridgecast::routing::test {
 namespace {
@@ -96,7 +97,7 @@ void RouterNode::run_timers() {
 
 RouterMesh::RouterMesh(const MeshOptions& initial_options)
     : options(initial_options),
-      random(options.seed),
+      random(get_test_seed(options.seed)),
       site(create_site_identity(get_site_prefix(), 1'800'000'000s, random)) {}
 
 RouterNode& RouterMesh::add_node(Position position, std::optional<Identity> identity) {

@@ -69,12 +69,14 @@ class RouterNode : public MessageLink {
 
   Position position;
   Duration airtime{};
+  ChannelState channel;
   std::map<Neighbor, bool> lossy_flags;
 
  private:
   std::size_t get_face_count() const override { return 1; }
   const LinkProperties& get_properties(FaceId) const override { return properties_; }
   const LinkStatistics& get_statistics(FaceId) override { return statistics_; }
+  const ChannelState& get_channel(FaceId) override { return channel; }
   void send_message(Neighbor destination, MessageType type, ByteSpan body) override;
   void set_handler(MessageType type, Handler handler) override;
   void set_link_lossy(Neighbor neighbor, bool is_lossy) override {

@@ -1,6 +1,7 @@
 #include "runtime/datagram_socket.hpp"
 
 #include "runtime/loop_fixture.hpp"
+#include "support/test_seed.hpp"
 
 namespace ridgecast {
 namespace {
@@ -26,7 +27,7 @@ TEST_P(DatagramSocketTest, BatchesKeepFrameBoundariesAndOrder) {
                                 [&](const Udp::endpoint&, ByteSpan wire) {
                                   received.emplace_back(wire.begin(), wire.end());
                                 });
-  SeededRandom random(1);
+  SeededRandom random(get_test_seed());
   for (int batch = 0; batch < 40; ++batch) {
     for (int index = 0; index < 70; ++index) {
       const bool is_irregular = random.draw_fraction() < batch / 80.0;

@@ -11,6 +11,7 @@
 #include "base/random.hpp"
 #include "runtime/failure.hpp"
 #include "runtime/loop_fixture.hpp"
+#include "support/test_seed.hpp"
 
 namespace ridgecast {
 namespace {
@@ -79,7 +80,7 @@ TEST_F(DiskStorageTest, PrefetchCompletesLaterUnlessItIsCancelled) {
 TEST_F(DiskStorageTest, MatchesMemoryStorageWhileCommitsAreInFlight) {
   Scheduler scheduler;
   MemoryStorage expected(scheduler);
-  SeededRandom random(1);
+  SeededRandom random(get_test_seed());
   const auto draw_key = [&] {
     std::string key(random.draw_index(4), '\0');
     for (char& byte : key) byte = "\0a\xff"[random.draw_index(3)];

@@ -5,6 +5,7 @@
 
 #include "base/memory_storage.hpp"
 #include "node/node.hpp"
+#include "support/test_seed.hpp"
 
 namespace ridgecast::test {
 
@@ -19,7 +20,7 @@ class TestMesh {
   /// Sees each frame that crosses a link. It may alter `wire`, and returns false to drop it.
   using FrameFilter = std::function<bool(std::size_t sender, std::size_t receiver, Bytes& wire)>;
 
-  explicit TestMesh(std::uint64_t seed = 1);
+  explicit TestMesh(std::uint64_t seed = get_test_seed());
   ~TestMesh();
 
   /// Starts a node and returns its index. The mesh sets the role, the site certificate and, unless

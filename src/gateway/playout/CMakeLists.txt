@@ -1,1 +1,1 @@
-ridgecast_add_module(playout ridgecast_content ridgecast_link)
+ridgecast_add_module(playout ridgecast_base ridgecast_consumer ridgecast_content ridgecast_link)

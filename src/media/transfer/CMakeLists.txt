@@ -1,1 +1,2 @@
-ridgecast_add_module(media_transfer ridgecast_control ridgecast_media_codec)
+ridgecast_add_module(media_transfer ridgecast_base ridgecast_content ridgecast_control
+                     ridgecast_custody ridgecast_media_codec ridgecast_runtime)

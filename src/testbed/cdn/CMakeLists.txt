@@ -1,1 +1,1 @@
-ridgecast_add_module(cdn ridgecast_browser)
+ridgecast_add_module(cdn ridgecast_base ridgecast_browser ridgecast_playout ridgecast_tcp)

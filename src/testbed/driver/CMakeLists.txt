@@ -1,1 +1,2 @@
-ridgecast_add_module(driver ridgecast_device ridgecast_radio ridgecast_workload ridgecast_baselines)
+ridgecast_add_module(driver ridgecast_base ridgecast_baselines ridgecast_device ridgecast_history
+                     ridgecast_node ridgecast_radio ridgecast_tcp ridgecast_workload)

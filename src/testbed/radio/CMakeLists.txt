@@ -1,1 +1,1 @@
-ridgecast_add_module(radio ridgecast_history ridgecast_link ridgecast_tcp)
+ridgecast_add_module(radio ridgecast_history ridgecast_link ridgecast_scenario ridgecast_tcp)

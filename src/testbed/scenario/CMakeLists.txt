@@ -1,1 +1,1 @@
-ridgecast_add_module(scenario ridgecast_survey ridgecast_toml)
+ridgecast_add_module(scenario ridgecast_base ridgecast_runtime ridgecast_survey ridgecast_toml)

@@ -1,2 +1,3 @@
 find_package(TBB REQUIRED)
-ridgecast_add_module(simulator ridgecast_driver TBB::tbb)
+ridgecast_add_module(simulator ridgecast_base ridgecast_baselines ridgecast_driver ridgecast_history
+                     ridgecast_node ridgecast_scenario ridgecast_workload TBB::tbb)

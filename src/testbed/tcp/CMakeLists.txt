@@ -1,1 +1,1 @@
-ridgecast_add_module(tcp ridgecast_link)
+ridgecast_add_module(tcp ridgecast_base ridgecast_link ridgecast_ndn)

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "base/random.hpp"
+#include "support/test_seed.hpp"
 
 namespace ridgecast::media {
 namespace {
@@ -85,7 +86,7 @@ TEST_F(TimelineTest, HoldsAPictureUntilTheNextIsDue) {
 
 TEST_F(TimelineTest, DropsNoPictureOfAJittery2997FpsSource) {
   constexpr int kPictureCount = 3000;
-  SeededRandom random(1);
+  SeededRandom random(get_test_seed());
   for (int index = 0; index < kPictureCount; ++index) {
     add_picture(index * 1.001 / 30 + random.draw_fraction() * 0.004, 20 + index % 200);
   }

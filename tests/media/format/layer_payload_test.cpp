@@ -2,6 +2,7 @@
 
 #include "base/random.hpp"
 #include "media/format/sample_frames.hpp"
+#include "support/test_seed.hpp"
 
 namespace ridgecast::media {
 namespace {
@@ -38,7 +39,7 @@ TEST(LayerPayload, RejectsLayersOfDifferentLengths) {
 }
 
 TEST(LayerPayload, ReassemblesAlteredPayloadsWhollyOrNotAtAll) {
-  SeededRandom random(1);
+  SeededRandom random(get_test_seed());
   const std::vector<Bytes> original = build_payloads();
   unsigned rejected_count = 0;
   for (unsigned trial = 0; trial < 2000; ++trial) {

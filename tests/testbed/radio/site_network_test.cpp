@@ -29,7 +29,7 @@ TEST(ChannelSelection, PoleTakesChannelWhoseNearestUserIsFarthest) {
   EXPECT_THAT(assign_pole_channels(site.plan), ElementsAre(1, 2, 3, 3, 1));
 }
 
-TEST(ChannelSelection, WalkingPhoneRetunesToNearestPoleAndIsDeafMeanwhile) {
+TEST(ChannelSelection, WalkingPhoneRetunesToNearestPoleAndReceivesNothingMeanwhile) {
   TestSite site({0, 41});
   const NodeIndex phone = site.add_node(DeviceRole::phone, {{0s, {0, 0}}, {4s, {40, 0}}});
   site.start_network();
