@@ -122,7 +122,9 @@ class Node:
 
     def wait_for_custody(self, name: str) -> None:
         """Waits until it is safe to leave this node's newest publication of `name`."""
-        wait_until(lambda: self.get_publication(name).get("is_safe_to_leave"), f"custody of {name}")
+        wait_until(
+            lambda: bool(self.get_publication(name).get("is_safe_to_leave")), f"custody of {name}"
+        )
 
     def get_publication(self, name: str) -> Any:
         """Returns the status of this node's newest publication of `name`, or {}."""

@@ -1,6 +1,7 @@
 """Clients that record each request that they make and all that they get back."""
 
 import hashlib
+import json
 import re
 import tempfile
 import time
@@ -9,6 +10,7 @@ from contextlib import contextmanager
 from dataclasses import dataclass, field
 from http.client import HTTPException
 from pathlib import Path
+from typing import Any
 
 from gateway_site import fetch_media_playlist, fetch_url
 from mesh import Node
@@ -35,6 +37,7 @@ class Request:
     ended_at: float = float("inf")
     error: str = ""
     deliveries: list[Delivery] = field(default_factory=list)
+    gaps: list[Any] = field(default_factory=list)
 
     def add_layers(self, segment: int, layers: list[bytes]) -> None:
         digests = [hashlib.sha256(layer).hexdigest() for layer in layers]
@@ -98,6 +101,32 @@ class RecordingClients:
             request.error = result.get("error", {}).get("code", "")
             for segment, layers in read_raw_segments(output_directory).items():
                 request.add_layers(segment, layers)
+
+    def run_export(self, node: Node, name: str) -> None:
+        """Records the whole file as the fragment of each segment that is not in a listed gap."""
+        with (
+            self.record_request("export", node, name) as request,
+            tempfile.TemporaryDirectory(dir=node.directory) as directory,
+        ):
+            path = Path(directory) / "export.mkv"
+            options = ["-o", path, "--copy", "--layers", 1, "--timeout", FETCH_TIMEOUT, "--json"]
+            process = node.run_command("export", name, *options, expected_status=None)
+            result = json.loads(process.stdout)
+            request.error = result.get("error", {}).get("code", "")
+            request.gaps = result.get("gaps", [])
+            assert process.returncode == (1 if request.error else 3 if request.gaps else 0)
+            assert path.exists() != bool(request.error)
+            missing = {
+                gap["first_segment"] + offset
+                for gap in request.gaps
+                for offset in range(gap["segment_count"] or 0)
+            }
+            contents = b"" if request.error else path.read_bytes()
+            request.deliveries = [
+                Delivery(time.monotonic(), segment, 1, [], contents)
+                for segment in range(result.get("segment_count", 0) + len(missing))
+                if segment not in missing
+            ]
 
     def play_hls(self, node: Node, name: str) -> None:
         """Fetches the playlist and its last two segments."""

@@ -28,7 +28,9 @@ def test_poles_report_and_repair_a_damaged_log_and_index(site: Site) -> None:
         wait_until(lambda: "the disk has lost" in pole.log_path.read_text(), "the report of a loss")
         assert message in pole.log_path.read_text()
         assert pole.fetch_digests(CLIP) == digests
-        wait_until(lambda: pole.get_status()["custody_used_bytes"] == expected_bytes, "the repair")
+        wait_until(
+            lambda: bool(pole.get_status()["custody_used_bytes"] == expected_bytes), "the repair"
+        )
         assert pole.get_status()["counters"]["custody.segments_lost"] > 0
     for pole in messages:
         site.stop()

@@ -29,7 +29,9 @@ class RecordedSite:
         camera.run_command("publish", CLIP, video, "--title", "Goal")
         camera.run_command("publish", FEED, video, "--live", "--duration", 1)
         command = camera.start_command("publish", FEED, video, "--live", "--loop")
-        wait_until(lambda: camera.get_publication(FEED)["fully_acknowledged_count"] > 5, "custody")
+        wait_until(
+            lambda: int(camera.get_publication(FEED)["fully_acknowledged_count"]) > 5, "custody"
+        )
         self.feed = camera.get_publication(FEED)["stream"]
         self.key = camera.config["key"]
         camera.kill()

@@ -20,18 +20,27 @@ from dataclasses import dataclass
 
 import pytest
 
+from certificates import expire_certificate_now
 from faulty_link import FaultyLink
 from mesh import Node, Site
 from programs import ROOT, SAMPLE_VIDEO, run_program
 from recording_clients import FETCH_TIMEOUT, Delivery, RecordingClients, Request, read_raw_segments
 from session import read_number
+from video import create_pattern
 
 SEED = int(os.environ.get("RIDGECAST_FAULT_SEED", 1))
 ROUND_COUNT = int(os.environ.get("RIDGECAST_FAULT_ROUNDS", 2))
 FEED = "/hartwell/live/main"
 REPLACED_CLIP = "/hartwell/replay/replaced"
 WITHDRAWN_CLIP = "/hartwell/replay/withdrawn"
-FAULT_ACTIONS = ["kill", "wipe", "pause", "partition", "corrupt"]
+RETAINED_CLIP = "/hartwell/replay/retained"
+EXPIRED_KEY_CLIP = "/hartwell/replay/expired-key"
+INTERRUPTED_FEED = "/hartwell/live/interrupted"
+RETENTION_SECONDS = 40
+# The longest that a record or an expiry may take to reach a node that has no fault.
+SPREAD_SECONDS = 10
+RESTART_ACTIONS = ["kill", "wipe", "roll back"]
+FAULT_ACTIONS = [*RESTART_ACTIONS, "pause", "partition", "corrupt"]
 FAULT_SECONDS = 5
 # The sum of the timeouts of each client's steps; the gateway's steps have at most 10 s each.
 CLIENT_TIMEOUTS = {"fetch_segment": FETCH_TIMEOUT, "get": 30, "hls": 30}
@@ -80,7 +89,10 @@ def contains_layers(fragment: bytes, layers: list[bytes]) -> bool:
 
 
 class FaultRun:
-    """Six poles in a ladder. Both publishers and both phones have links to two poles."""
+    """Six poles in a ladder. The publishers and the phones each have links to two poles.
+
+    The stores of poles 1 and 2 fill during the run.
+    """
 
     def __init__(self, site: Site) -> None:
         self.site = site
@@ -92,9 +104,15 @@ class FaultRun:
         self.poles = [site.add_pole() for _ in range(6)]
         self.camera, self.crew = site.add_publisher(), site.add_publisher()
         self.phones = [site.add_phone(), site.add_phone()]
+        self.interrupted_camera = site.add_publisher()
+        self.poles[1].config["custody_mb"] = self.poles[2].config["custody_mb"] = 6
+        self.active_faults: dict[Node, str] = {}
+        self.acknowledged_counts: list[tuple[float, str, int]] = []
         self.links = [
-            FaultyLink(site.nodes[int(pair[0])], site.nodes[int(pair[1])], 0.05, SEED + int(pair))
-            for pair in "01 23 45 02 24 13 35 60 61 70 71 84 85 92 95".split()
+            FaultyLink(
+                site.nodes[int(pair[:-1])], site.nodes[int(pair[-1])], 0.05, SEED + int(pair)
+            )
+            for pair in "01 23 45 02 24 13 35 60 61 70 71 84 85 92 95 100 101".split()
         ]
         for pole in self.poles:
             pole.enable_gateway(web_root=ROOT / "web")
@@ -109,32 +127,54 @@ class FaultRun:
         digests = (publisher.directory / "digests").read_text()
         self.versions.append(Version(name, acknowledged_at, digests, read_raw_segments(directory)))
 
-    def publish_clip(self, name: str, video_filter: str) -> None:
+    def publish_clip(self, name: str, video_filter: str, *arguments: object) -> None:
         video = self.site.directory / f"{video_filter}.mp4"
         run_program("ffmpeg", "-i", self.video, "-t", 4, "-vf", video_filter, video)
         options = ["--preset", "light", "--digests", self.crew.directory / "digests"]
-        self.crew.run_command("publish", name, video, *options)
+        self.crew.run_command("publish", name, video, *options, *arguments)
         self.add_version(name, self.crew)
+
+    def set_active_fault(self, pole: Node, action: str) -> None:
+        self.active_faults[pole] = action
+        for link in self.links:
+            actions = [self.active_faults.get(node) for node in link.nodes]
+            link.is_blocked = "partition" in actions
+            link.corruption_ratio = 0.3 if "corrupt" in actions else 0
+
+    def sample_acknowledged_counts(self) -> None:
+        for camera, name in ((self.camera, FEED), (self.interrupted_camera, INTERRUPTED_FEED)):
+            if camera.process:
+                count = camera.get_publication(name)["fully_acknowledged_count"]
+                self.acknowledged_counts.append((time.monotonic(), name, count))
+
+    def get_acknowledged_count(self, name: str, end_time: float) -> int:
+        samples = self.acknowledged_counts
+        return max(
+            (item[2] for item in samples if item[0] < end_time and item[1] == name), default=0
+        )
+
+    def choose_pole(self, action: str) -> Node:
+        # Only the two nearest custodians lose their disks, so one of any three remains.
+        poles = self.poles[:2] if action in ("wipe", "roll back") else self.poles
+        return self.random.choice([pole for pole in poles if not self.active_faults.get(pole)])
 
     @contextmanager
     def apply_fault(self, action: str, pole: Node) -> Iterator[None]:
         started_at = time.monotonic()
         process = pole.process
         assert process
-        links = [link for link in self.links if pole in link.nodes]
-        for link in links:
-            link.is_blocked = action == "partition"
-            link.corruption_ratio = 0.3 if action == "corrupt" else 0
+        self.set_active_fault(pole, action)
         if action == "pause":
             process.send_signal(signal.SIGSTOP)
-        if action in ("kill", "wipe"):
+        if action in RESTART_ACTIONS:
             pole.kill()
-        if action == "wipe":
+        if action in ("wipe", "roll back"):
             shutil.rmtree(pole.config["data_directory"])
+        if action == "roll back":
+            shutil.copytree(pole.directory / "image", pole.config["data_directory"])
         yield
         time.sleep(max(0, started_at + FAULT_SECONDS - time.monotonic()))
-        for link in links:
-            link.is_blocked, link.corruption_ratio = False, 0
+        self.set_active_fault(pole, "")
         process.send_signal(signal.SIGCONT)
         if not pole.process:
             pole.start()
@@ -147,36 +187,76 @@ class FaultRun:
         self.clients.play_hls(self.poles[0], WITHDRAWN_CLIP)
         with self.apply_fault("partition", self.poles[3]):
             self.publish_clip(REPLACED_CLIP, "negate")
-        for _ in range(ROUND_COUNT):
-            for action in self.random.sample(FAULT_ACTIONS, len(FAULT_ACTIONS)):
-                # Only the two nearest custodians lose their disks, so one of any three remains.
-                pole = self.random.choice(self.poles[:2] if action == "wipe" else self.poles)
-                with self.apply_fault(action, pole):
-                    pass
+        started_at = time.monotonic()
+        self.crew.run_command("set-time", "--key", self.site.key_directory / "site.key")
+        self.expiry_intervals[EXPIRED_KEY_CLIP] = (started_at, time.monotonic())
+        for round_index in range(ROUND_COUNT):
+            actions = self.random.sample(FAULT_ACTIONS, len(FAULT_ACTIONS))
+            for index, action in enumerate(actions):
+                with self.apply_fault(action, self.choose_pole(action)):
+                    if round_index > 0:
+                        self.add_overlapping_fault(
+                            actions[index - 1], should_kill_camera=index == 2
+                        )
+                self.sample_acknowledged_counts()
                 time.sleep(1)
+
+    def add_overlapping_fault(self, action: str, should_kill_camera: bool) -> None:
+        with self.apply_fault(action, self.choose_pole(action)):
+            self.sample_acknowledged_counts()
+            if should_kill_camera:
+                self.interrupted_camera.kill()
+                self.interrupted_publishing.kill()
 
     def repeat_client(self, client: Callable[[Node, str], None], nodes: list[Node]) -> None:
         choices = random.Random(f"{SEED} {client.__name__}")
-        names = [REPLACED_CLIP, WITHDRAWN_CLIP]
+        names = [REPLACED_CLIP, WITHDRAWN_CLIP, RETAINED_CLIP, EXPIRED_KEY_CLIP]
         if client != self.clients.play_session:
             names += [FEED, FEED]
-        while not self.stop_event.wait(0.1):
+        is_export = client == self.clients.run_export
+        if is_export:
+            names = [FEED, INTERRUPTED_FEED]
+        while not self.stop_event.wait(1 if is_export else 0.1):
             client(choices.choice(nodes), choices.choice(names))
 
     def record_history(self) -> None:
         self.publish_clip(REPLACED_CLIP, "hflip")
+        for pole in self.poles[:2]:
+            pole.stop()
+            shutil.copytree(pole.config["data_directory"], pole.directory / "image")
+        self.site.start()
         self.publish_clip(WITHDRAWN_CLIP, "vflip")
+        key = self.site.issue_key("publisher", "expiring", EXPIRED_KEY_CLIP)
+        expire_certificate_now(key.with_suffix(".cert"), self.site.key_directory / "site.key")
+        self.publish_clip(EXPIRED_KEY_CLIP, "swapuv", "--key", key)
+        earliest_expiry = time.monotonic() + RETENTION_SECONDS
+        self.publish_clip(RETAINED_CLIP, "avgblur", "--retention", RETENTION_SECONDS)
+        self.expiry_intervals = {
+            RETAINED_CLIP: (earliest_expiry, time.monotonic() + RETENTION_SECONDS)
+        }
+        for name in (RETAINED_CLIP, EXPIRED_KEY_CLIP):
+            self.clients.run_get(self.poles[0], name)
+        pattern = create_pattern(self.site.directory / "pattern.mp4", size="64x64")
+        self.interrupted_publishing = self.interrupted_camera.start_command(
+            *("publish", INTERRUPTED_FEED, pattern, "--live", "--loop"),
+            *("--digests", self.interrupted_camera.directory / "digests"),
+        )
         publishing = self.camera.start_command(
             *("publish", FEED, self.video, "--live", "--loop", "--preset", "light"),
             *("--digests", self.camera.directory / "digests"),
         )
         clients, viewers = self.clients, self.poles + self.phones
-        executor = ThreadPoolExecutor(6)
+        executor = ThreadPoolExecutor(7)
         jobs = []
         for phone in self.phones:
             phone.wait_for_name(FEED)
             jobs.append(executor.submit(clients.play_session, phone, FEED))
-        for client in (clients.fetch_segment, clients.run_get, clients.play_session):
+        for client in (
+            clients.fetch_segment,
+            clients.run_get,
+            clients.run_export,
+            clients.play_session,
+        ):
             jobs.append(executor.submit(self.repeat_client, client, viewers))
         jobs.append(executor.submit(self.repeat_client, clients.play_hls, self.poles))
         try:
@@ -189,6 +269,18 @@ class FaultRun:
         for job in jobs:
             job.result(timeout=60)
         self.add_version(FEED, self.camera)
+        self.final_statuses = [pole.get_status() for pole in self.poles]
+        self.export_from_surviving_disks()
+        self.interrupted_camera.start()
+        self.add_version(INTERRUPTED_FEED, self.interrupted_camera)
+
+    def export_from_surviving_disks(self) -> None:
+        for node in self.site.nodes:
+            node.kill()
+        for pole in self.poles[2:]:
+            pole.start()
+        self.site.wait_for_routes()
+        self.clients.run_export(self.poles[2], INTERRUPTED_FEED)
 
     def write_history(self) -> None:
         path = self.site.directory / "history.jsonl"
@@ -201,6 +293,9 @@ class FaultRun:
             for request in self.clients.requests
         )
         print(path, *sorted(outcomes.items()), sep="\n")
+
+    def get_latest_version(self, name: str) -> Version:
+        return [version for version in self.versions if version.name == name][-1]
 
     def find_version(self, request: Request) -> Version | None:
         """Returns the one version to which all that `request` delivered belongs."""
@@ -232,15 +327,21 @@ def run(module_site: Site) -> FaultRun:
 
 def test_each_client_gets_the_published_bytes_of_one_version(run: FaultRun) -> None:
     served = [request for request in run.clients.requests if request.deliveries]
-    assert len({request.client for request in served}) == 4
+    assert len({request.client for request in served}) == 5
     assert sum(link.corrupted_count for link in run.links) > 0
     assert [request for request in served if not run.find_version(request)] == []
 
 
 def test_the_check_detects_an_altered_fragment_and_a_missing_base_layer(run: FaultRun) -> None:
-    feed = run.versions[-1]
+    feed = run.get_latest_version(FEED)
     deliveries = [item for request in run.list_requests(FEED) for item in request.deliveries]
-    hls = next(item for item in deliveries if item.hls_fragment)
+    hls = next(
+        item
+        for request in run.list_requests(FEED)
+        if request.client == "hls"
+        for item in request.deliveries
+    )
+    assert feed.matches_delivery(hls)
     altered = hls.hls_fragment[:-1] + bytes([hls.hls_fragment[-1] ^ 1])
     assert not feed.matches_delivery(Delivery(0, hls.segment, hls.layer_count, [], altered))
     raw = next(item for item in deliveries if len(item.digests) == 4)
@@ -258,7 +359,7 @@ def test_segments_are_in_order_and_get_saves_all_layers_or_nothing(run: FaultRun
 
 def test_live_sessions_play_to_the_end_of_the_feed(run: FaultRun) -> None:
     sessions = [item for item in run.list_requests(FEED) if item.client == "play_session"]
-    last_segment = max(run.versions[-1].segments)
+    last_segment = max(run.get_latest_version(FEED).segments)
     endings = [(session.error, session.deliveries[-1].segment) for session in sessions]
     assert endings == [("", last_segment)] * 2
 
@@ -285,17 +386,45 @@ def test_each_request_ends_by_its_deadline_in_data_or_a_reason(run: FaultRun) ->
     for request in run.clients.requests:
         assert request.deliveries or request.error, request
         if request.error.startswith("disconnected"):
-            assert run.overlaps_fault(request, "kill", "wipe"), request
+            assert run.overlaps_fault(request, *RESTART_ACTIONS), request
         if request.client in CLIENT_TIMEOUTS and not run.overlaps_fault(request, "pause"):
             timeout = CLIENT_TIMEOUTS[request.client] + SCHEDULING_ALLOWANCE
             assert request.ended_at - request.started_at < timeout, request
 
 
 def test_acknowledged_segments_survive_without_publishers_or_caches(run: FaultRun) -> None:
-    for node in run.site.nodes:
-        node.kill()
-    for pole in run.poles[2:]:
-        pole.start()
-    run.site.wait_for_routes()
-    for version in run.versions[-2:]:
-        assert run.poles[-1].fetch_digests(version.name) == version.published_digests
+    for name in (REPLACED_CLIP, FEED):
+        assert run.poles[-1].fetch_digests(name) == run.get_latest_version(name).published_digests
+    export = run.clients.requests[-1]
+    assert len(export.deliveries) >= run.get_acknowledged_count(export.name, export.started_at) > 0
+
+
+def test_full_stores_keep_their_limit_and_custody_moves_on(run: FaultRun) -> None:
+    used_ratios = [
+        item["custody_used_bytes"] / item["custody_limit_bytes"] for item in run.final_statuses
+    ]
+    assert 0.8 < used_ratios[2] and max(used_ratios) <= 1
+    assert used_ratios[4] + used_ratios[5] > 0
+
+
+def test_an_export_has_each_acknowledged_segment_or_lists_a_gap(run: FaultRun) -> None:
+    exports = [item for item in run.clients.requests if item.client == "export" and not item.error]
+    assert {export.name for export in exports} == {FEED, INTERRUPTED_FEED}
+    for export in exports:
+        gap_sizes = [gap["segment_count"] for gap in export.gaps]
+        expected_count = run.get_acknowledged_count(export.name, export.started_at)
+        assert None in gap_sizes or len(export.deliveries) + sum(gap_sizes) >= expected_count
+
+
+@pytest.mark.parametrize("name", [RETAINED_CLIP, EXPIRED_KEY_CLIP])
+def test_video_is_served_until_it_expires_and_no_longer(run: FaultRun, name: str) -> None:
+    earliest, latest = run.expiry_intervals[name]
+    early = [request for request in run.list_requests(name) if request.ended_at < earliest]
+    assert any(request.deliveries for request in early)
+    assert [request for request in early if request.error in ("withdrawn", "HTTP 410")] == []
+    late = [
+        request
+        for request in run.list_requests(name, latest + SPREAD_SECONDS)
+        if not run.overlaps_fault(request, "partition", recovery_time=5)
+    ]
+    assert late and [request for request in late if request.deliveries] == []
