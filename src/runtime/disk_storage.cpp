@@ -35,7 +35,7 @@ void try_repair_index(SqliteDatabase& database) {
 SqliteDatabase open_or_replace_database(const std::filesystem::path& path) {
   try {
     SqliteDatabase database(path);
-    database.select_insertion_end();
+    database.check_tables();
     return database;
   } catch (const CorruptDatabase& error) {
     const auto kept_path = fmt::format("{}.corrupt-{}", path.string(),
@@ -179,10 +179,13 @@ void DiskStorage::commit_batches(const std::vector<Batch*>& batches) {
       for (Batch* batch : batches) batch->result = apply_changes(batch->changes, transaction_bytes);
     });
     save_commit_count();
+    is_index_checked_ = false;
   } catch (const std::runtime_error& error) {
     spdlog::error("write failed: {}", error.what());
     // Callers repeat failed writes, which then find an intact index.
-    if (dynamic_cast<const CorruptDatabase*>(&error)) try_repair_index(writer_);
+    if (dynamic_cast<const CorruptDatabase*>(&error) && !std::exchange(is_index_checked_, true)) {
+      try_repair_index(writer_);
+    }
     for (Batch* batch : batches) {
       batch->result = make_error(ErrorCode::storage_failure, error.what());
     }

@@ -55,6 +55,7 @@ class DiskStorage final : public Storage {
   SqliteDatabase writer_;
   SqliteDatabase reader_;
   std::ofstream commit_count_file_;
+  bool is_index_checked_ = false;             ///< Since the last successful commit.
   std::optional<DiskPrefetcher> prefetcher_;  ///< Started on first use.
   /// Oldest first. The last one is open for writes.
   std::list<Batch> batches_{1};

@@ -242,7 +242,9 @@ Bytes SqliteDatabase::read_page(std::uint32_t page_number) {
   return status == SQLITE_OK ? page : Bytes();
 }
 
-void SqliteDatabase::select_insertion_end() {
+void SqliteDatabase::check_tables() {
+  execute_script(
+      "SELECT key, e.value, large_id, id, l.value FROM entries e, large_values l LIMIT 0");
   try {
     read_integer("SELECT max(id) FROM large_values");
   } catch (const CorruptDatabase&) {
@@ -254,7 +256,10 @@ void SqliteDatabase::select_insertion_end() {
 int SqliteDatabase::check_status(int status) const {
   if (status == SQLITE_OK || status == SQLITE_ROW || status == SQLITE_DONE) return status;
   const auto message = fmt::format("{}: {}", path_.string(), sqlite3_errmsg(connection_.get()));
-  if (status == SQLITE_CORRUPT || status == SQLITE_NOTADB) throw CorruptDatabase(message);
+  // All SQL is constant, so SQLITE_ERROR means that the stored schema is damaged.
+  if (status == SQLITE_CORRUPT || status == SQLITE_NOTADB || status == SQLITE_ERROR) {
+    throw CorruptDatabase(message);
+  }
   throw Failure(ErrorCode::storage_failure, message);
 }
 

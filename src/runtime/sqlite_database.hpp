@@ -43,8 +43,8 @@ class SqliteDatabase {
   /// Checks the key index, and rebuilds a damaged one from its well-formed rows. Returns the first
   /// fault that it found, if any.
   std::optional<std::string> repair_index();
-  /// Selects an undamaged end of the table of large values, at which to insert rows.
-  void select_insertion_end();
+  /// Checks the schema, and selects an undamaged end of the table of large values for new rows.
+  void check_tables();
 
  private:
   class Query;
