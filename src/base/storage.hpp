@@ -27,6 +27,11 @@ class Storage {
   /// Visits the entries whose key starts with `prefix`, in key order. `visit` must not write.
   virtual void scan_prefix(std::string_view prefix,
                            const std::function<void(std::string_view, const Value&)>& visit) = 0;
+  /// As scan_prefix(), but it need not read the values.
+  virtual void scan_keys(std::string_view prefix,
+                         const std::function<void(std::string_view)>& visit) {
+    scan_prefix(prefix, [&](std::string_view key, const Value&) { visit(key); });
+  }
   /// Makes all earlier writes durable. On failure (a full or failing disk) the writes since the
   /// previous call are undone. Callbacks run in call order, and never after the node is destroyed.
   virtual void sync_writes(Callback<> on_synced) = 0;

@@ -23,8 +23,6 @@ Scrubber::Scrubber(const CustodyContext& context, Ledger& ledger, FetchQueue& fe
     cursor_ = std::next(obligations.begin(), index)->first;
   }
   for (const auto& [key, obligation] : ledger.get_obligations()) {
-    if (context.store.get_layer_count(obligation.stored_key) >= obligation.layer_count) continue;
-    context.store.reindex_segment(obligation.stored_key);
     if (context.store.get_layer_count(obligation.stored_key) < obligation.layer_count) {
       mark_damaged(key);
     }

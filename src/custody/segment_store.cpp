@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <bitset>
 #include <numeric>
 #include <utility>
 
@@ -48,6 +49,7 @@ SegmentStore::SegmentStore(Environment& environment, std::uint64_t capacity_byte
       capacity_bytes_(capacity_bytes),
       eviction_timer_(environment.scheduler, [this] { reclaim_space(); }) {
   load_index();
+  reconcile_index();
 }
 
 void SegmentStore::load_index() {
@@ -62,6 +64,23 @@ void SegmentStore::load_index() {
     if (!reader.is_complete()) corrupt_keys.push_back(key);
   });
   for (const SegmentKey key : corrupt_keys) reindex_segment(key);
+}
+
+void SegmentStore::reconcile_index() {
+  std::map<SegmentKey, std::bitset<kPartCount>> differences;
+  for (const auto& [key, entry] : entries_) {
+    auto& parts = differences[key];
+    for (unsigned part = 0; part < kPartCount; ++part) parts[part] = entry.part_sizes[part] > 0;
+  }
+  environment_.storage.scan_keys(kPartPrefix, [&](std::string_view name) {
+    ByteReader reader(to_bytes(name.substr(kPartPrefix.size())));
+    const SegmentKey key = custody::read_segment_key(reader);
+    const auto part = reader.read_integer<std::uint8_t>();
+    if (reader.is_complete() && part < kPartCount) differences[key].flip(part);
+  });
+  for (const auto& [key, parts] : differences) {
+    if (parts.any()) reindex_segment(key);
+  }
 }
 
 void SegmentStore::reindex_segment(SegmentKey key) {

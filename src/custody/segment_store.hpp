@@ -25,8 +25,6 @@ class SegmentStore final : public SegmentArchive {
   std::optional<SegmentNumber> find_next_segment(SegmentKey key) const;
   /// Reads the lowest `layer_count` layers of a segment, and returns true if they are intact.
   bool verify_segment(const Stream& stream, SegmentNumber number, unsigned layer_count);
-  /// Looks on the disk for parts of `key` that the index does not list.
-  void reindex_segment(SegmentKey key);
   /// Writes the parts of `segment` that are not yet stored, or fails with storage_failure if they
   /// do not fit. `on_synced` gets the number of layers, from the base up, that are durable.
   Result<> store_segment(const Segment& segment, Callback<unsigned> on_synced);
@@ -65,6 +63,9 @@ class SegmentStore final : public SegmentArchive {
   };
 
   void load_index();
+  /// Reindexes the segments whose entries list other parts than the disk has.
+  void reconcile_index();
+  void reindex_segment(SegmentKey key);
   PartSizes get_part_sizes(SegmentKey key) const;
   /// Applies `modify` to the entry of `key`, and keeps the byte totals and the eviction order.
   void update_entry(SegmentKey key, const std::function<void(Entry&)>& modify);

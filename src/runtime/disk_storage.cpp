@@ -117,6 +117,20 @@ void DiskStorage::erase_value(std::string_view key) {
 
 void DiskStorage::scan_prefix(std::string_view prefix,
                               const std::function<void(std::string_view, const Value&)>& visit) {
+  scan_index(prefix, [&](std::string_view key, std::optional<Value> value) {
+    if (!value) value = read_value(key);
+    if (value) visit(key, *value);
+  });
+}
+
+void DiskStorage::scan_keys(std::string_view prefix,
+                            const std::function<void(std::string_view)>& visit) {
+  scan_index(prefix, [&](std::string_view key, const std::optional<Value>&) { visit(key); });
+}
+
+void DiskStorage::scan_index(
+    std::string_view prefix,
+    const std::function<void(std::string_view, std::optional<Value>)>& visit) {
   const Changes changes = collect_uncommitted_changes(prefix);
   auto next_change = changes.begin();
   const auto visit_changes_until = [&](Changes::const_iterator end) {
@@ -127,9 +141,7 @@ void DiskStorage::scan_prefix(std::string_view prefix,
   try {
     reader_.scan_index(prefix, [&](std::string_view key, std::optional<Value> value) {
       visit_changes_until(changes.upper_bound(key));
-      if (changes.contains(key)) return;
-      if (!value) value = read_value(key);
-      if (value) visit(key, *value);
+      if (!changes.contains(key)) visit(key, std::move(value));
     });
   } catch (const std::runtime_error& error) {
     spdlog::error("scan failed: {}", error.what());

@@ -29,6 +29,8 @@ class DiskStorage final : public Storage {
   void erase_value(std::string_view key) override;
   void scan_prefix(std::string_view prefix,
                    const std::function<void(std::string_view, const Value&)>& visit) override;
+  void scan_keys(std::string_view prefix,
+                 const std::function<void(std::string_view)>& visit) override;
   void sync_writes(Callback<> on_synced) override;
 
  private:
@@ -42,6 +44,9 @@ class DiskStorage final : public Storage {
 
   void report_lost_commits();
   void save_commit_count();
+  /// `visit` gets no value for a key whose value is outside the index.
+  void scan_index(std::string_view prefix,
+                  const std::function<void(std::string_view, std::optional<Value>)>& visit);
   Changes collect_uncommitted_changes(std::string_view prefix) const;
   std::vector<Batch*> list_closed_batches();
   void start_commit();

@@ -93,6 +93,18 @@ TEST_P(LostCopiesTest, LostIndexEntriesAreRebuiltFromTheSegments) {
   EXPECT_EQ(get_counter(GetParam(), kLostSegmentCounter), 0);
 }
 
+TEST_P(LostCopiesTest, LostPartsAreFoundAtTheStartWithoutTheScrub) {
+  build_site(3);
+  const StreamPtr clip = hand_over_clip("/site/goal");
+  stop_node(kPublisher);
+  restart_without_keys(GetParam(), "segment/");
+  run_for(3s);
+  EXPECT_EQ(get_counter(GetParam(), kLostSegmentCounter), kClipSegmentCount);
+  run_for(20s);
+  stop_all_but(GetParam());
+  expect_retrievable(GetParam(), clip);
+}
+
 using PresentReceiptsTest = LostCopiesTest;
 
 TEST_F(PresentReceiptsTest, PublisherHandsOverAgainAfterEveryCustodianIsWiped) {
