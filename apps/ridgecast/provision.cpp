@@ -6,6 +6,7 @@
 #include "key_options.hpp"
 #include "progress.hpp"
 #include "subcommands.hpp"
+#include "text_format.hpp"
 
 namespace ridgecast::cli {
 namespace {
@@ -23,10 +24,84 @@ Json describe_provisioned_site(const provision::ProvisionedSite& site) {
                      {"directory", pole.directory},
                      {"is_new", pole.change == DirectoryChange::created},
                      {"is_updated", pole.change == DirectoryChange::updated}});
+    if (site.wifi) {
+      poles.back()["access_channel"] =
+          site.wifi->access_points_by_label.at(pole.label).channel.number;
+    }
   }
-  return {{"poles", poles},
-          {"operator_token_path", site.operator_token_path},
-          {"authority_path", site.authority_path}};
+  Json result{{"poles", poles},
+              {"operator_token_path", site.operator_token_path},
+              {"authority_path", site.authority_path}};
+  if (const auto& wifi = site.wifi) {
+    result["wifi"] = {{"ssid", wifi->settings.ssid},
+                      {"player_url", wifi->player_url},
+                      {"backbone_channel", wifi->channels.backbone.number},
+                      {"backbone_width_mhz", wifi->settings.backbone_width_mhz},
+                      {"access_width_mhz", wifi->settings.access_width_mhz},
+                      {"sharing_pole_count", wifi->channels.count_sharing_poles()},
+                      {"scenario_path", site.scenario_path}};
+  }
+  return result;
+}
+
+std::string format_channels(const std::vector<provision::WifiChannel>& channels, int mbps) {
+  std::string text;
+  for (const provision::WifiChannel& channel : channels) {
+    text += fmt::format("{}{} ", channel.number, channel.needs_radar_detection ? "*" : "");
+  }
+  return fmt::format("{}({} MHz, {} Mbit/s)", text, channels[0].width_mhz, mbps);
+}
+
+std::string format_wifi_plan(const provision::WifiPlan& plan,
+                             const std::filesystem::path& scenario_path) {
+  const provision::ChannelPlan& channels = plan.channels;
+  return format_table(
+      {{"network", plan.settings.ssid},
+       {"player", plan.player_url},
+       {"backbone channel", format_channels({channels.backbone}, channels.get_backbone_mbps())},
+       {"access channels", format_channels(channels.access_channels, channels.get_access_mbps())},
+       {"", "* needs radar detection"},
+       {"shared airtime",
+        fmt::format("{} poles are within {} m of one on the same access channel",
+                    channels.count_sharing_poles(), provision::kInterferenceRangeMetres)},
+       {"scenario", scenario_path.string()},
+       {"on each pole", "systemctl enable --now /etc/ridgecast/*.service ridgecastd"}});
+}
+
+void add_wifi_options(CLI::App& command, provision::SiteRequest& request) {
+  provision::WifiSettings& wifi = request.wifi;
+  const auto add_option = [&](const char* name, auto& value, const char* type_name,
+                              const char* description) {
+    return command.add_option(name, value, description)
+        ->type_name(type_name)
+        ->group("Wi-Fi (later runs remember these)");
+  };
+  add_option("--country", wifi.country, "CC",
+             "Also configure Wi-Fi, on channels that are legal outdoors there");
+  add_option("--ssid", wifi.ssid, "NAME", "The network's name (default: Ridgecast)");
+  add_option("--host-name", wifi.host_name, "NAME",
+             "The player's name (default: the certificate's, or ridgecast.internal)");
+  CLI::Option* certificate = add_option("--certificate", wifi.certificate_path, "FILE",
+                                        "A PEM chain that phones trust, for HTTPS");
+  add_option("--certificate-key", wifi.certificate_key_path, "FILE", "Its private key")
+      ->needs(certificate);
+  add_option("--backbone-radio", wifi.backbone_radio, "NAME",
+             "A radio or its interface (default: phy0)");
+  add_option("--access-radio", wifi.access_radio, "NAME",
+             "A radio or its interface (default: phy1)");
+  add_option("--backbone-width", wifi.backbone_width_mhz, "MHZ", "Default: the widest that fits")
+      ->check(CLI::IsMember({20, 40, 80}));
+  add_option("--access-width", wifi.access_width_mhz, "MHZ", "Default: 40 if it fits, or else 20")
+      ->check(CLI::IsMember({20, 40, 80}));
+  add_option("--exclude-channels", wifi.excluded_channels, "N,...", "20 MHz channels to leave free")
+      ->delimiter(',')
+      ->allow_extra_args(false)
+      ->check(CLI::Range(36, 165));
+  command
+      .add_option("--regulatory-database", request.regulatory_database_path,
+                  "wireless-regdb's database")
+      ->type_name("FILE")
+      ->default_str(request.regulatory_database_path);
 }
 
 void provision_poles(const ProvisionOptions& options) {
@@ -46,19 +121,20 @@ void provision_poles(const ProvisionOptions& options) {
       count_poles(DirectoryChange::created), options.output_directory.string(),
       count_poles(DirectoryChange::updated), count_poles(DirectoryChange::unchanged),
       site.authority_path.string(), site.operator_token_path.string());
+  if (site.wifi) text += "\n\n" + format_wifi_plan(*site.wifi, site.scenario_path);
   options.print_result(describe_provisioned_site(site), text);
 }
 
 }  // namespace
 
 void add_provision_command(CLI::App& app) {
-  auto [command, options] =
-      add_command(app,
-                  {"provision",
-                   "Create a key and a configuration for each pole in a survey",
-                   {"ridgecast provision poles.csv --output poles",
-                    "ridgecast provision poles.csv --output poles --template single-radio.toml"}},
-                  provision_poles);
+  auto [command, options] = add_command(
+      app,
+      {"provision",
+       "Create a key and a configuration for each pole in a survey",
+       {"ridgecast provision poles.csv --output poles --country GB --ssid 'Hartwell Ridge'",
+        "ridgecast provision poles.csv --output poles --template single-radio.toml"}},
+      provision_poles);
   command.add_option("CSV", options.survey_path, "Pole positions: x, y or latitude, longitude")
       ->required();
   command
@@ -71,6 +147,7 @@ void add_provision_command(CLI::App& app) {
                   "The ridgecastd.toml of every pole, existing ones too")
       ->type_name("FILE");
   options.add_directory_option(command);
+  add_wifi_options(command, options);
 }
 
 }  // namespace ridgecast::cli

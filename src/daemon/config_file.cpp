@@ -100,7 +100,7 @@ AccessPoint parse_access_point(const TomlValue& table) {
           static_cast<unsigned>(table["channel"].get_integer({1, 177}))};
 }
 
-InterfaceConfig parse_interface(const TomlValue& table, NodeRole role) {
+InterfaceConfig parse_interface(const TomlValue& table, const TomlValue& root, NodeRole role) {
   table.check_keys({"name", "link", "port", "unicast_mbps", "broadcast_mbps", "aggregation_frames",
                     "neighbor_access_points"});
   InterfaceConfig interface {
@@ -112,10 +112,14 @@ InterfaceConfig parse_interface(const TomlValue& table, NodeRole role) {
   link.broadcast_mbps = 54;
   link.mtu -= kUdpOverhead;
   link.aggregation_frames = link.is_backbone ? 64 : 32;
+  root[link.is_backbone ? "backbone_mbps" : "access_mbps"].read_number(link.unicast_mbps,
+                                                                       kRateRange);
   table["unicast_mbps"].read_number(link.unicast_mbps, kRateRange);
   table["broadcast_mbps"].read_number(link.broadcast_mbps, kRateRange);
   table["aggregation_frames"].read_integer(link.aggregation_frames, {1, 256});
-  for (const TomlValue& element : table["neighbor_access_points"].get_elements()) {
+  const TomlValue& neighbor_table =
+      table["neighbor_access_points"] || !link.is_access ? table : root;
+  for (const TomlValue& element : neighbor_table["neighbor_access_points"].get_elements()) {
     if (interface.neighbor_access_points.size() == 16)
       element.throw_error("exceeds the limit of 16 access points");
     interface.neighbor_access_points.push_back(parse_access_point(element));
@@ -189,7 +193,7 @@ GatewayConfig parse_gateway(const TomlValue& root, const path& directory) {
 
 void parse_faces(const TomlValue& root, DaemonConfig& config) {
   for (const TomlValue& table : root["interfaces"].get_elements()) {
-    config.interfaces.push_back(parse_interface(table, config.node.role));
+    config.interfaces.push_back(parse_interface(table, root, config.node.role));
   }
   for (const TomlValue& table : root["tunnels"].get_elements()) {
     config.tunnels.push_back(parse_tunnel(table, config.node.role));
@@ -218,6 +222,9 @@ DaemonConfig parse_root(const TomlValue& root, const path& directory) {
                    "tls_certificates",
                    "player_url",
                    "wifi_ssid",
+                   "backbone_mbps",
+                   "access_mbps",
+                   "neighbor_access_points",
                    "interfaces",
                    "tunnels",
                    "gateway"});

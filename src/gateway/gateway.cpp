@@ -102,6 +102,9 @@ void Gateway::route_request(http::Exchange& exchange) {
   if (strip_directory(path, "/api/operator")) return route_operator_request(exchange, path);
   if (path == "/api/catalog") return catalog_routes_.serve_catalog(exchange);
   if (path == "/api/site") return serve_site_description(exchange);
+  if (path == "/api/captive-portal" && !config_.player_url.empty()) {
+    return exchange.send_response(describe_portal(config_.player_url));
+  }
   if (path == "/metrics") return serve_metrics(exchange);
   if (path == "/ndn") return open_ndn_face(exchange);
   serve_page(exchange);

@@ -2,6 +2,7 @@
 
 #include <boost/algorithm/string/predicate.hpp>
 #include <boost/url/authority_view.hpp>
+#include <nlohmann/json.hpp>
 
 #include "gateway/responses.hpp"
 
@@ -59,6 +60,13 @@ std::optional<http::Response> redirect_to_player(const http::Request& request,
   }
   const bool is_player_host = boost::iequals(player_url, "https://" + request.host + "/");
   return create_redirect(is_player_host ? player_url + request.path.substr(1) : player_url);
+}
+
+http::Response describe_portal(const std::string& player_url) {
+  http::Response response =
+      create_json_response({{"captive", false}, {"venue-info-url", player_url}});
+  response.content_type = "application/captive+json";
+  return response;
 }
 
 }  // namespace ridgecast::gateway

@@ -16,4 +16,7 @@ std::optional<http::Response> answer_connectivity_probe(const http::Request& req
 std::optional<http::Response> redirect_to_player(const http::Request& request,
                                                  const std::string& player_url);
 
+/// Returns the response of the Captive Portal API (RFC 8908): no sign-in, and a link to the player.
+http::Response describe_portal(const std::string& player_url);
+
 }  // namespace ridgecast::gateway

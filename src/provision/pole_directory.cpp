@@ -7,6 +7,8 @@
 
 #include "control/key_files.hpp"
 #include "daemon/config_file.hpp"
+#include "provision/templates.hpp"
+#include "provision/wifi_files.hpp"
 #include "provision/x509.hpp"
 #include "runtime/files.hpp"
 #include "toml/toml_value.hpp"
@@ -16,55 +18,77 @@ namespace {
 
 using std::filesystem::path;
 
-constexpr std::string_view kDefaultTemplate =
-#include "ridgecastd.toml.inc"
-    ;
 constexpr const char* kConfigFile = "ridgecastd.toml";
 constexpr const char* kServerCertificateFile = "tls.pem";
-constexpr std::array kGeneratedKeys{"position", "operator_token_sha256", "tls_certificates"};
+constexpr const char* kPublicCertificateFile = "public.pem";
 constexpr std::chrono::days kRenewalMargin{365};
 
-/// Returns the text of a configuration without its kGeneratedKeys. Comments are kept.
-std::string read_config_body(const path& config_path) {
+/// Returns the text of a configuration without the keys of `generated_keys`. Comments are kept.
+std::string read_config_body(const path& config_path, const toml::table& generated_keys) {
   const std::string text = read_small_file(config_path);
   const toml::table table = parse_toml(text, config_path);
   std::istringstream lines(text);
   std::string body;
   std::size_t line_number = 1;
   for (std::string line; std::getline(lines, line); ++line_number) {
-    const auto is_on_line = [&](const char* key) {
-      const toml::node* value = table.get(key);
+    const auto is_on_line = [&](const auto& entry) {
+      const toml::node* value = table.get(entry.first);
       return value != nullptr && value->source().begin.line <= line_number &&
              line_number <= value->source().end.line;
     };
-    if (std::ranges::none_of(kGeneratedKeys, is_on_line)) body += line + '\n';
+    if (std::none_of(generated_keys.begin(), generated_keys.end(), is_on_line)) body += line + '\n';
   }
   return boost::trim_left_copy(body);
 }
 
+toml::array describe_neighbors(const WifiPlan& plan, const std::string& label) {
+  toml::array neighbors;
+  for (const std::string& neighbor_label : plan.access_points_by_label.at(label).neighbor_labels) {
+    const PlannedAccessPoint& neighbor = plan.access_points_by_label.at(neighbor_label);
+    toml::table table{{"bssid", neighbor.bssid}, {"channel", neighbor.channel.number}};
+    table.is_inline(true);
+    neighbors.push_back(std::move(table));
+  }
+  return neighbors;
+}
+
 std::string format_generated_keys(const SurveyedPole& pole, const SharedSettings& settings) {
-  return fmt::format(
-      "position = [{:.1f}, {:.1f}]\noperator_token_sha256 = \"{:02x}\"\ntls_certificates = "
-      "[{:?}]\n",
-      pole.position.x, pole.position.y, fmt::join(settings.operator_token_digest, ""),
-      kServerCertificateFile);
+  toml::table keys{{"operator_token_sha256",
+                    fmt::format("{:02x}", fmt::join(settings.operator_token_digest, ""))}};
+  toml::array certificates{kServerCertificateFile};
+  if (const auto& wifi = settings.wifi) {
+    if (!wifi->public_pem.empty()) certificates.push_back(kPublicCertificateFile);
+    keys.insert("neighbor_access_points", describe_neighbors(*wifi, pole.label));
+    keys.insert("player_url", wifi->player_url);
+    keys.insert("wifi_ssid", wifi->settings.ssid);
+    keys.insert("backbone_mbps", wifi->channels.get_backbone_mbps());
+    keys.insert("access_mbps", wifi->channels.get_access_mbps());
+  }
+  keys.insert("tls_certificates", certificates);
+  std::ostringstream text;
+  text << toml::toml_formatter(keys, toml::format_flags::allow_unicode_strings);
+  return fmt::format("position = [{:.1f}, {:.1f}]\n{}\n", pole.position.x, pole.position.y,
+                     text.str());
 }
 
 bool update_config(const path& directory, const SurveyedPole& pole,
                    const SharedSettings& settings) {
   const path config_path = directory / kConfigFile;
-  std::string body(exists(config_path) ? read_config_body(config_path) : kDefaultTemplate);
+  const std::string header = format_generated_keys(pole, settings);
+  const toml::table generated_keys = parse_toml(header, config_path);
+  std::string body = exists(config_path) ? read_config_body(config_path, generated_keys)
+                                         : fill_template(kConfigFile);
   if (!settings.template_path.empty()) {
     // An error in the template is reported with its own path and line.
     load_config(settings.template_path, directory);
-    const std::string previous_body = std::exchange(body, read_config_body(settings.template_path));
+    const std::string previous_body =
+        std::exchange(body, read_config_body(settings.template_path, generated_keys));
     if (exists(config_path) && previous_body != body) {
       update_file(path(config_path) += ".previous", read_small_file(config_path),
                   FileAccess::world_readable);
     }
   }
-  return update_file(config_path, format_generated_keys(pole, settings) + '\n' + body,
-                     FileAccess::world_readable);
+  return update_file(config_path, header + '\n' + body, FileAccess::world_readable);
 }
 
 bool update_server_certificate(const path& directory, const SurveyedPole& pole,
@@ -79,11 +103,22 @@ bool update_server_certificate(const path& directory, const SurveyedPole& pole,
                      FileAccess::owner_only);
 }
 
+bool update_wifi_files(const path& directory, const SurveyedPole& pole, const WifiPlan& plan) {
+  bool has_changed =
+      !plan.public_pem.empty() &&
+      update_file(directory / kPublicCertificateFile, plan.public_pem, FileAccess::owner_only);
+  for (const auto& [name, text] : format_wifi_files(plan, pole.label)) {
+    has_changed |= update_file(directory / name, text, FileAccess::world_readable);
+  }
+  return has_changed;
+}
+
 /// Returns true if a file has changed.
 bool update_pole_files(const path& directory, const SurveyedPole& pole,
                        const SharedSettings& settings, Random& random) {
   bool has_changed = update_config(directory, pole, settings);
   has_changed |= update_server_certificate(directory, pole, settings, random);
+  if (settings.wifi) has_changed |= update_wifi_files(directory, pole, *settings.wifi);
   load_config(directory / kConfigFile);
   return has_changed;
 }

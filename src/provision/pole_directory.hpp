@@ -1,10 +1,8 @@
 #pragma once
 
 #include <filesystem>
-#include <map>
 
-#include "security/certificate.hpp"
-#include "survey/survey.hpp"
+#include "provision/wifi_plan.hpp"
 
 /// The directory that becomes /etc/ridgecast on one pole. The functions throw Failure.
 namespace ridgecast::provision {
@@ -16,6 +14,7 @@ struct SharedSettings {
   Digest operator_token_digest;
   /// If empty, a new pole gets the packaged template and an existing pole keeps its settings.
   std::filesystem::path template_path;
+  std::optional<WifiPlan> wifi;
 };
 
 enum class DirectoryChange { created, updated, unchanged };

@@ -10,6 +10,9 @@ struct SiteRequest {
   std::filesystem::path survey_path;
   std::filesystem::path output_directory;
   std::filesystem::path template_path;  ///< See SharedSettings.
+  /// Members that are not set keep their values from the previous run in `output_directory`.
+  WifiSettings wifi;
+  std::filesystem::path regulatory_database_path = "/lib/firmware/regulatory.db";
 };
 
 struct ProvisionedPole : SurveyedPole {
@@ -22,6 +25,9 @@ struct ProvisionedSite {
   std::filesystem::path operator_token_path;
   std::filesystem::path authority_path;
   std::vector<ProvisionedPole> poles;
+  /// Absent unless a country has been chosen.
+  std::optional<WifiPlan> wifi;
+  std::filesystem::path scenario_path;  ///< The scenario of `wifi`.
 };
 
 using ProgressHandler = std::function<void(std::size_t completed_count, std::size_t pole_count)>;

@@ -7,6 +7,7 @@
 
 #include "provision/access_network.hpp"
 #include "runtime/failure.hpp"
+#include "runtime/files.hpp"
 #include "security/openssl.hpp"
 
 namespace ridgecast::provision {
@@ -83,6 +84,20 @@ std::string sign_certificate(const Identity& site, const CertificateRequest& req
   return openssl::get_text(output);
 }
 
+/// Returns the first DNS name without a wildcard, or an empty string.
+std::string find_host_name(const X509* certificate) {
+  const openssl::Owned<GENERAL_NAMES, GENERAL_NAMES_free> names(static_cast<GENERAL_NAMES*>(
+      X509_get_ext_d2i(certificate, NID_subject_alt_name, nullptr, nullptr)));
+  for (int index = 0; index < sk_GENERAL_NAME_num(names.get()); ++index) {
+    const GENERAL_NAME* name = sk_GENERAL_NAME_value(names.get(), index);
+    if (name->type != GEN_DNS) continue;
+    std::string text(to_string_view(
+        ByteSpan(ASN1_STRING_get0_data(name->d.dNSName), ASN1_STRING_length(name->d.dNSName))));
+    if (!text.starts_with('*')) return text;
+  }
+  return {};
+}
+
 }  // namespace
 
 std::string create_authority_certificate(const Identity& site, Random& random) {
@@ -119,6 +134,34 @@ bool is_certificate_current(std::string_view pem, const Identity& site, SiteTime
   return certificate &&
          X509_verify(certificate.get(), decode_generic_key(site.key.encode_pem()).get()) == 1 &&
          ASN1_TIME_cmp_time_t(X509_get0_notAfter(certificate.get()), time.count()) > 0;
+}
+
+PublicCertificate load_public_certificate(const std::filesystem::path& chain_path,
+                                          const std::filesystem::path& key_path,
+                                          std::string host_name, SiteTime now) {
+  const auto check_condition = [&](bool is_met, std::string_view problem) {
+    if (!is_met) throw_invalid_input("{} {}", chain_path.string(), problem);
+  };
+  const std::string chain_pem = read_small_file(chain_path);
+  const std::string key_pem = read_small_file(key_path);
+  const X509Certificate certificate = decode_x509(chain_pem);
+  check_condition(certificate != nullptr, "has no certificate in PEM format");
+  const openssl::GenericKey key = decode_generic_key(key_pem);
+  if (!key) {
+    throw_invalid_input("{} has no unencrypted private key in PEM format; check --certificate-key",
+                        key_path.string());
+  }
+  check_condition(X509_check_private_key(certificate.get(), key.get()) == 1,
+                  "does not start with the certificate of " + key_path.string());
+  check_condition(ASN1_TIME_cmp_time_t(X509_get0_notAfter(certificate.get()), now.count()) > 0,
+                  "has expired");
+  if (host_name.empty()) host_name = find_host_name(certificate.get());
+  check_condition(!host_name.empty(), "has no DNS name without a wildcard; pass --host-name");
+  // Browsers ignore the subject's common name.
+  check_condition(X509_check_host(certificate.get(), host_name.c_str(), 0,
+                                  X509_CHECK_FLAG_NEVER_CHECK_SUBJECT, nullptr) == 1,
+                  "does not cover the host name " + host_name);
+  return {key_pem == chain_pem ? chain_pem : chain_pem + '\n' + key_pem, std::move(host_name)};
 }
 
 }  // namespace ridgecast::provision

@@ -18,4 +18,15 @@ std::string issue_server_certificate(const Identity& site, const std::string& la
 /// Returns true if the key of `site` signed the certificate in `pem`, and it expires after `time`.
 bool is_certificate_current(std::string_view pem, const Identity& site, SiteTime time);
 
+struct PublicCertificate {
+  std::string pem;  ///< The private key and the chain.
+  std::string host_name;
+};
+
+/// Loads a certificate from the operator, and checks that it matches its key, has not expired and
+/// covers `host_name`. An empty `host_name` selects the certificate's first name.
+PublicCertificate load_public_certificate(const std::filesystem::path& chain_path,
+                                          const std::filesystem::path& key_path,
+                                          std::string host_name, SiteTime now);
+
 }  // namespace ridgecast::provision

@@ -46,4 +46,9 @@ SurveyPoint SiteProjection::project_point(SurveyPoint degrees) const {
           (degrees.y - origin_degrees_.y) * metres_per_degree_.y};
 }
 
+SurveyPoint SiteProjection::unproject_point(SurveyPoint metres) const {
+  return {std::remainder(origin_degrees_.x + metres.x / metres_per_degree_.x, 360),
+          origin_degrees_.y + metres.y / metres_per_degree_.y};
+}
+
 }  // namespace ridgecast

@@ -28,6 +28,7 @@ class SiteProjection {
   explicit SiteProjection(std::span<const SurveyPoint> site_degrees);
 
   SurveyPoint project_point(SurveyPoint degrees) const;
+  SurveyPoint unproject_point(SurveyPoint metres) const;
   SurveyPoint get_origin_degrees() const { return origin_degrees_; }
 
  private:

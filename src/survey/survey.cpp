@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <boost/algorithm/string/trim.hpp>
+#include <boost/algorithm/string.hpp>
 #include <boost/locale/encoding_utf.hpp>
 #include <cmath>
 #include <map>
@@ -52,12 +52,6 @@ Result<SurveyedPole> parse_pole(const CsvRow& row, const SurveyLayout& layout, c
     value = *parsed;
   }
   return pole;
-}
-
-std::vector<SurveyPoint> list_positions(const std::vector<SurveyedPole>& poles) {
-  std::vector<SurveyPoint> positions(poles.size());
-  std::ranges::transform(poles, positions.begin(), &SurveyedPole::position);
-  return positions;
 }
 
 double find_nearest_distance(SurveyPoint from, const std::vector<SurveyPoint>& points) {
@@ -121,6 +115,12 @@ Result<Survey> parse_poles(const SurveyLayout& layout) {
 
 }  // namespace
 
+std::vector<SurveyPoint> list_positions(const std::vector<SurveyedPole>& poles) {
+  std::vector<SurveyPoint> positions(poles.size());
+  std::ranges::transform(poles, positions.begin(), &SurveyedPole::position);
+  return positions;
+}
+
 Result<Survey> parse_survey(std::string_view file_contents) {
   if (file_contents.starts_with("\ufeff")) file_contents.remove_prefix(3);
   const bool is_xml = boost::trim_left_copy(file_contents).starts_with('<');
@@ -140,6 +140,17 @@ Result<Survey> load_survey(const std::filesystem::path& path) {
   return read_input_file(path).and_then(parse_survey).map_error([&](const Error& cause) {
     return Error{cause.code, path.string() + ": " + cause.message};
   });
+}
+
+std::string format_survey(const Survey& survey) {
+  std::string text = survey.projection ? "longitude,latitude,label\n" : "x,y,label\n";
+  for (const auto& [label, position] : survey.poles) {
+    const SurveyPoint point =
+        survey.projection ? survey.projection->unproject_point(position) : position;
+    text += fmt::format("{:.9f},{:.9f},\"{}\"\n", point.x, point.y,
+                        boost::replace_all_copy(label, "\"", "\"\""));
+  }
+  return text;
 }
 
 Result<SurveyPoint> convert_site_position(const Survey& survey, double first, double second) {

@@ -18,6 +18,8 @@ struct SurveyedPole {
   SurveyPoint position;  ///< In metres.
 };
 
+std::vector<SurveyPoint> list_positions(const std::vector<SurveyedPole>& poles);
+
 struct Survey {
   std::vector<SurveyedPole> poles;
   /// Absent if the file is in metres.
@@ -27,6 +29,8 @@ struct Survey {
 /// Reads a surveyor's CSV, GPX or KML file. Errors name the line and the value.
 Result<Survey> parse_survey(std::string_view file_contents);
 Result<Survey> load_survey(const std::filesystem::path& path);
+/// Returns `survey` as CSV, in degrees if it has a projection.
+std::string format_survey(const Survey& survey);
 
 /// Converts a position that another file gives for the site to the metres of `survey`. The numbers
 /// are x and y or, if `survey` is in degrees, a latitude and a longitude in either order. An

@@ -79,7 +79,8 @@ def test_a_directory_without_tls_gains_it_and_keeps_its_edits(site: Site) -> Non
     (directory / "ridgecastd.toml").write_text(header + body)
 
     assert provision_site(site, TWO_POLES)["poles"][0]["id"] == first_id
-    assert (directory / "ridgecastd.toml").read_text().endswith(f'["tls.pem"]\n\n{body}')
+    assert (directory / "ridgecastd.toml").read_text().endswith(body)
+    assert read_pole_config(site, "gate")["tls_certificates"] == ["tls.pem"]
     assert (directory / "tls.pem").stat().st_mode & 0o777 == 0o600
 
 

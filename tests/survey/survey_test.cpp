@@ -88,6 +88,13 @@ TEST(Survey, ConvertsOtherPositionsOnTheSiteToItsMetres) {
               HasSubstr("500 km from the nearest pole"));
 }
 
+TEST(Survey, ReadsWhatItFormats) {
+  const Survey survey =
+      parse_survey("id,lat,lon\n\"A, \"\"1\"\"\",45,179.995\nB,45.01,-179.995").value();
+  EXPECT_THAT(parse_survey(format_survey(survey)).value().poles,
+              ElementsAre(is_pole("A, \"1\"", 0, 0), is_pole("B", 788.4, 1111.3, 0.2)));
+}
+
 TEST(Survey, NamesTheCauseOfEachError) {
   for (const auto& [text, expected] : std::vector<std::pair<const char*, const char*>>{
            {"", "no header row"},

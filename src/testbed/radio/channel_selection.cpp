@@ -1,19 +1,19 @@
 #include "testbed/radio/channel_selection.hpp"
 
+#include "survey/channel_assignment.hpp"
+
 namespace ridgecast::testbed {
 
 std::vector<std::uint16_t> assign_pole_channels(const SitePlan& plan) {
-  std::vector<std::uint16_t> channels;
-  std::vector<Position> positions;
+  std::vector<SurveyPoint> positions;
   for (NodeIndex pole = 0; pole < plan.pole_count; ++pole) {
-    positions.push_back(plan.nodes[pole].get_position());
-    std::vector<double> nearest_user_m(plan.settings.access_channel_count, HUGE_VAL);
-    for (NodeIndex earlier = 0; earlier < pole; ++earlier) {
-      double& distance = nearest_user_m[channels[earlier] - 1];
-      distance = std::min(distance, compute_distance(positions[pole], positions[earlier]));
-    }
-    channels.push_back(std::ranges::max_element(nearest_user_m) - nearest_user_m.begin() + 1);
+    const Position position = plan.nodes[pole].get_position();
+    positions.push_back({position.x, position.y});
   }
+  std::vector<std::uint16_t> channels(positions.size());
+  std::ranges::transform(
+      assign_channels(positions, plan.settings.access_channel_count), channels.begin(),
+      [](const AssignedChannel& assigned) { return assigned.channel_index + 1; });
   return channels;
 }
 

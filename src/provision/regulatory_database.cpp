@@ -1,0 +1,98 @@
+#include "provision/regulatory_database.hpp"
+
+#include "base/wire.hpp"
+#include "runtime/failure.hpp"
+
+namespace ridgecast::provision {
+namespace {
+
+// The format is that of Linux's net/wireless/reg.c.
+constexpr std::uint32_t kDatabaseMagic = 0x52474442;
+constexpr std::uint32_t kDatabaseVersion = 20;
+constexpr std::uint8_t kEtsiRegion = 2;
+enum RuleFlag : std::uint8_t { no_ofdm = 1, no_outdoor = 2, dfs = 4, no_initiation = 8 };
+
+/// 100 mW. This excludes Europe's 25 mW band for short-range devices, which cannot cover a cell.
+constexpr int kMinPowerMbm = 2000;
+/// ETSI requires a 10-minute radar check in the weather radars' band, but the database leaves
+/// Linux at its default of 60 s.
+constexpr WifiChannel kWeatherRadarBand{120, 60};
+/// The first and last 20 MHz channel of each band. Older radios and phones lack channel 144.
+constexpr std::pair<int, int> kChannelBands[] = {{36, 64}, {100, 140}, {149, 165}};
+
+struct RegulatoryRule {
+  std::uint8_t flags;
+  std::uint16_t max_power_mbm;
+  std::int64_t start_khz;
+  std::int64_t end_khz;
+  std::int64_t max_width_khz;
+
+  bool permits_outdoors(const WifiChannel& channel) const {
+    return (flags & (no_ofdm | no_outdoor | no_initiation)) == 0 && max_power_mbm >= kMinPowerMbm &&
+           start_khz <= 1000 * channel.get_start_mhz() && 1000 * channel.get_end_mhz() <= end_khz &&
+           1000 * channel.width_mhz <= max_width_khz;
+  }
+};
+
+struct RegulatoryDomain {
+  std::uint8_t radar_region = 0;
+  std::vector<RegulatoryRule> rules;
+};
+
+template <typename Integer>
+Integer read_field(ByteSpan database, std::size_t offset) {
+  if (offset + sizeof(Integer) > database.size()) {
+    throw_invalid_input("the regulatory database is truncated at byte {}", database.size());
+  }
+  return ByteReader(database.subspan(offset)).read_integer<Integer>();
+}
+
+RegulatoryDomain find_domain(ByteSpan database, std::string_view country) {
+  const auto read_u8 = std::bind_front(read_field<std::uint8_t>, database);
+  const auto read_u16 = std::bind_front(read_field<std::uint16_t>, database);
+  const auto read_u32 = std::bind_front(read_field<std::uint32_t>, database);
+  const auto read_pointer = [&](std::size_t offset) { return std::size_t{4} * read_u16(offset); };
+  if (read_u32(0) != kDatabaseMagic || read_u32(4) != kDatabaseVersion) {
+    throw_invalid_input("the regulatory database is not a regulatory.db of version {}",
+                        kDatabaseVersion);
+  }
+  for (std::size_t entry = 8; const std::size_t collection = read_pointer(entry + 2); entry += 4) {
+    if (to_string_view(database.subspan(entry, 2)) != country) continue;
+    RegulatoryDomain domain{read_u8(collection + 2)};
+    const std::size_t rule_pointers = collection + (read_u8(collection) + 1) / 2 * 2;
+    for (std::size_t index = 0; index < read_u8(collection + 1); ++index) {
+      const std::size_t rule = read_pointer(rule_pointers + 2 * index);
+      domain.rules.push_back({read_u8(rule + 1), read_u16(rule + 2), read_u32(rule + 4),
+                              read_u32(rule + 8), read_u32(rule + 12)});
+    }
+    return domain;
+  }
+  throw_invalid_input(
+      "country {:?} is not in the regulatory database; use an ISO 3166 code such as GB or US",
+      country);
+}
+
+}  // namespace
+
+std::vector<WifiChannel> list_outdoor_channels(ByteSpan database, std::string_view country) {
+  const RegulatoryDomain domain = find_domain(database, country);
+  std::vector<WifiChannel> channels;
+  for (const int width_mhz : {20, 40, 80}) {
+    for (const auto& [first_number, last_number] : kChannelBands) {
+      for (WifiChannel channel{first_number, width_mhz};
+           channel.get_end_mhz() <= WifiChannel{last_number}.get_end_mhz();
+           channel.number += width_mhz / 5) {
+        if (domain.radar_region == kEtsiRegion && channel.overlaps(kWeatherRadarBand)) continue;
+        const auto rule = std::ranges::find_if(domain.rules, [&](const RegulatoryRule& candidate) {
+          return candidate.permits_outdoors(channel);
+        });
+        if (rule == domain.rules.end()) continue;
+        channel.needs_radar_detection = (rule->flags & dfs) != 0;
+        channels.push_back(channel);
+      }
+    }
+  }
+  return channels;
+}
+
+}  // namespace ridgecast::provision

@@ -1,0 +1,112 @@
+#include "provision/wifi_plan.hpp"
+
+#include <fmt/format.h>
+
+#include "provision/access_network.hpp"
+#include "provision/x509.hpp"
+#include "runtime/failure.hpp"
+#include "runtime/files.hpp"
+
+namespace ridgecast::provision {
+namespace {
+
+void apply_defaults(WifiSettings& settings) {
+  if (settings.country.empty()) throw_invalid_input("the Wi-Fi options need --country");
+  if (settings.ssid.empty()) settings.ssid = "Ridgecast";
+  if (settings.backbone_radio.empty()) settings.backbone_radio = "phy0";
+  if (settings.access_radio.empty()) settings.access_radio = "phy1";
+  if (settings.backbone_radio == settings.access_radio) {
+    throw_invalid_input("--backbone-radio and --access-radio are both {}", settings.access_radio);
+  }
+}
+
+/// Appends the new poles to `numbered_labels`, and returns all in that order. New poles are sorted
+/// outwards from a corner, because a greedy assignment then needs the fewest channels.
+std::vector<SurveyedPole> number_poles(std::vector<SurveyedPole> poles,
+                                       std::vector<std::string>& numbered_labels) {
+  const std::vector<SurveyPoint> positions = list_positions(poles);
+  const SurveyPoint corner{std::ranges::min(positions, {}, &SurveyPoint::x).x,
+                           std::ranges::min(positions, {}, &SurveyPoint::y).y};
+  std::ranges::stable_sort(
+      poles, {}, [&](const SurveyedPole& pole) { return compute_distance(corner, pole.position); });
+  const auto find_label = [&](const SurveyedPole& pole) {
+    return std::ranges::find(numbered_labels, pole.label);
+  };
+  for (const SurveyedPole& pole : poles) {
+    if (find_label(pole) == numbered_labels.end()) numbered_labels.push_back(pole.label);
+    if (numbered_labels.size() > kAddressBlockCount) {
+      throw_invalid_input("the address plan does not fit: it has DHCP ranges for {} poles",
+                          kAddressBlockCount);
+    }
+  }
+  std::ranges::sort(poles, {}, find_label);
+  return poles;
+}
+
+std::vector<std::string> list_neighbor_labels(const std::vector<SurveyedPole>& poles,
+                                              const SurveyedPole& center) {
+  constexpr std::size_t kMaxNeighborCount = 8;
+  std::multimap<double, std::string> labels_by_distance;
+  for (const auto& [label, position] : poles) {
+    const double distance = compute_distance(center.position, position);
+    if (label != center.label && distance < 2 * kCellRadiusMetres)
+      labels_by_distance.emplace(distance, label);
+  }
+  std::vector<std::string> labels;
+  for (const auto& [distance, label] : labels_by_distance) {
+    if (labels.size() < kMaxNeighborCount) labels.push_back(label);
+  }
+  return labels;
+}
+
+PlannedAccessPoint plan_access_point(const WifiPlan& plan, std::size_t pole_index) {
+  const SurveyedPole& pole = plan.poles[pole_index];
+  const std::vector<std::string>& labels = plan.settings.numbered_labels;
+  const std::size_t block = std::ranges::find(labels, pole.label) - labels.begin() + 1;
+  return {block, fmt::format("{}:{:02x}:{:02x}", kBssidPrefix, block >> 8, block & 0xff),
+          plan.channels.get_access_channel(pole_index), list_neighbor_labels(plan.poles, pole)};
+}
+
+std::vector<WifiChannel> load_usable_channels(const WifiSettings& settings,
+                                              const std::filesystem::path& database_path) {
+  if (!exists(database_path)) {
+    throw_invalid_input("{} does not exist; install wireless-regdb or pass --regulatory-database",
+                        database_path.string());
+  }
+  auto channels = list_outdoor_channels(to_bytes(read_small_file(database_path)), settings.country);
+  for (const int number : settings.excluded_channels) {
+    std::erase_if(channels, std::bind_front(&WifiChannel::overlaps, WifiChannel{number}));
+  }
+  return channels;
+}
+
+}  // namespace
+
+WifiPlan plan_wifi(const WifiSettings& settings, const std::filesystem::path& database_path,
+                   const std::vector<SurveyedPole>& poles, const Certificate& site, SiteTime now) {
+  WifiPlan plan{settings};
+  apply_defaults(plan.settings);
+  plan.poles = number_poles(poles, plan.settings.numbered_labels);
+  plan.outdoor_channels = load_usable_channels(settings, database_path);
+  plan.channels = plan_channels(plan.outdoor_channels, plan.poles,
+                                {settings.backbone_width_mhz, settings.access_width_mhz});
+  for (std::size_t index = 0; index < plan.poles.size(); ++index) {
+    plan.access_points_by_label[plan.poles[index].label] = plan_access_point(plan, index);
+  }
+  // A later run keeps these widths, so that one more pole cannot retune the installed ones.
+  plan.settings.backbone_width_mhz = plan.channels.backbone.width_mhz;
+  plan.settings.access_width_mhz = plan.channels.access_channels[0].width_mhz;
+  plan.mesh_id = fmt::format("ridgecast-{:016x}", fmt::underlying(site.public_key.get_id()));
+  if (settings.certificate_path.empty()) {
+    plan.player_url =
+        fmt::format("http://{}/", settings.host_name.empty() ? kSiteHostName : settings.host_name);
+  } else {
+    const PublicCertificate certificate = load_public_certificate(
+        settings.certificate_path, settings.certificate_key_path, settings.host_name, now);
+    plan.player_url = fmt::format("https://{}/", certificate.host_name);
+    plan.public_pem = certificate.pem;
+  }
+  return plan;
+}
+
+}  // namespace ridgecast::provision

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+namespace ridgecast::provision {
+
+/// The operator's choices for the Wi-Fi network. An empty or zero member has not been chosen.
+struct WifiSettings {
+  std::string country;
+  std::string ssid;
+  std::string host_name;
+  /// PEM files of a certificate chain that phones trust, and of its private key.
+  std::string certificate_path;
+  std::string certificate_key_path;
+  /// A radio's name ("phy0"), or the name of its default interface ("wlp1s0").
+  std::string backbone_radio;
+  std::string access_radio;
+  int backbone_width_mhz = 0;
+  int access_width_mhz = 0;
+  std::vector<int> excluded_channels;
+  /// Every pole so far. Its index determines its DHCP range and its BSSID, and is never reused.
+  std::vector<std::string> numbered_labels;
+
+  bool operator==(const WifiSettings&) const = default;
+};
+
+/// Returns `requested`, completed with what save_wifi_settings() wrote to `path`, if that exists.
+/// Throws Failure for an invalid value.
+WifiSettings merge_wifi_settings(WifiSettings requested, const std::filesystem::path& path);
+void save_wifi_settings(const WifiSettings& settings, const std::filesystem::path& path);
+
+}  // namespace ridgecast::provision

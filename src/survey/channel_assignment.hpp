@@ -1,0 +1,21 @@
+#pragma once
+
+#include <vector>
+
+#include "survey/projection.hpp"
+
+namespace ridgecast {
+
+struct AssignedChannel {
+  std::size_t channel_index = 0;
+  /// The nearest earlier pole on this channel. The distance is infinite if there is none.
+  std::size_t nearest_user = 0;
+  double reuse_distance_m = HUGE_VAL;
+};
+
+/// Gives each pole in turn the access channel whose nearest earlier user is farthest away, so
+/// appending a pole changes no other pole's channel. `channel_count` is at least 1.
+std::vector<AssignedChannel> assign_channels(std::span<const SurveyPoint> poles,
+                                             std::size_t channel_count);
+
+}  // namespace ridgecast
