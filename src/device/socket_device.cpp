@@ -17,7 +17,7 @@ constexpr Duration kMaxPollInterval = 5ms;
 /// its frames. Phones often sleep; on a backbone only neighbour discovery holds frames back.
 constexpr Duration kAccessStallTimeout = 20ms;
 constexpr Duration kBackboneStallTimeout = 150ms;
-constexpr double kStallAttemptCount = 4;
+constexpr int kStallAttemptCount = 4;
 /// The timeout doubles this many times as parked frames fill half of the queue, so that the queue
 /// of a blocked radio grows slowly.
 constexpr unsigned kMaxStallExponent = 4;
@@ -112,8 +112,7 @@ void SocketDevice::park_stalled_frames(SocketIndex socket) {
   Duration timeout = properties_.is_backbone ? kBackboneStallTimeout : kAccessStallTimeout;
   if (socket == kMulticastSocket) timeout = kBackboneStallTimeout + 2 * kernel_.get_dtim_period();
   if (backlog.get_stall_time() < timeout) return;
-  for (const std::size_t wire_size : backlog.get_wire_sizes())
-    timeout += from_seconds(kStallAttemptCount * estimate_frame_seconds(socket, wire_size));
+  timeout += kStallAttemptCount * estimate_backlog_time(socket);
   const std::size_t queue_bytes = properties_.queue_frames * estimate_buffer_size(properties_.mtu);
   timeout *= 1 << (kMaxStallExponent * std::min(backlog.get_parked_bytes(), queue_bytes / 2) /
                    (queue_bytes / 2));
@@ -126,16 +125,33 @@ void SocketDevice::park_stalled_frames(SocketIndex socket) {
 Duration SocketDevice::get_poll_interval(SocketIndex socket) const {
   // A driver queues a frame's report just before it releases the buffer, or drops it unreported.
   if (socket != kMulticastSocket && has_transmit_status_) return kMaxPollInterval;
+  if (socket == kMulticastSocket && kernel_.get_dtim_period() > 0s) {
+    const std::optional<BeaconSchedule> schedule = get_beacon_schedule();
+    return schedule ? get_power_save_poll_interval(*schedule) : kMinPollInterval;
+  }
+  const Duration wait = scheduler_.now() - backlogs_[socket].get_wait_start();
+  return std::clamp(wait / 4, kMinPollInterval, kMaxPollInterval);
+}
+
+Duration SocketDevice::get_power_save_poll_interval(const BeaconSchedule& schedule) const {
   const TimePoint now = scheduler_.now();
-  const Duration wait = now - backlogs_[socket].get_wait_start();
-  if (socket != kMulticastSocket || kernel_.get_dtim_period() == 0s)
-    return std::clamp(wait / 4, kMinPollInterval, kMaxPollInterval);
-  // The polls around a beacon measure its phase.
-  const std::optional<BeaconSchedule> schedule = get_beacon_schedule();
-  if (!schedule) return kMinPollInterval;
-  const Duration phase = now - schedule->last_beacon;
-  return std::clamp(std::min(phase, schedule->period - phase) / 2, kMinPollInterval,
-                    kMaxPollInterval);
+  const TimePoint wait_start = backlogs_[kMulticastSocket].get_wait_start();
+  // A reading just before the beacon shows whether the phase has moved.
+  Duration interval = schedule.last_beacon + schedule.period - kMinPollInterval - now;
+  if (is_multicast_draining_ && wait_start == now) {
+    interval = std::min(interval, estimate_backlog_time(kMulticastSocket));
+  } else if (is_multicast_draining_ || wait_start <= schedule.last_beacon) {
+    interval = std::min(interval, (now - std::max(wait_start, schedule.last_beacon)) / 2);
+  }
+  // After a longer gap, a frame that left early would seem to have waited for the beacon.
+  return std::max(std::min(interval, schedule.period / 8), kMinPollInterval);
+}
+
+Duration SocketDevice::estimate_backlog_time(SocketIndex socket) const {
+  double seconds = 0;
+  for (const std::size_t wire_size : backlogs_[socket].get_wire_sizes())
+    seconds += estimate_frame_seconds(socket, wire_size);
+  return from_seconds(seconds);
 }
 
 double SocketDevice::estimate_frame_seconds(SocketIndex socket, std::size_t wire_size) const {

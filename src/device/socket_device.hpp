@@ -52,6 +52,8 @@ class SocketDevice : public LinkDevice {
   void record_multicast_wait(TimePoint start);
   void park_stalled_frames(SocketIndex socket);
   Duration get_poll_interval(SocketIndex socket) const;
+  Duration get_power_save_poll_interval(const BeaconSchedule& schedule) const;
+  Duration estimate_backlog_time(SocketIndex socket) const;
   double estimate_frame_seconds(SocketIndex socket, std::size_t wire_size) const;
 
   DeviceKernel& kernel_;

@@ -8,6 +8,8 @@ namespace ridgecast {
 namespace {
 
 constexpr unsigned kWakeupBurstCount = 16;
+/// TimePoint::max() would overflow the nanoseconds of Asio's clock.
+constexpr Duration kMaxWait = 1h;
 
 }  // namespace
 
@@ -15,23 +17,25 @@ EventLoop::EventLoop() : scheduler_(read_clock()) {}
 
 void EventLoop::run_until_stopped(Duration wakeup_interval) {
   TokenBucket wakeups(wakeup_interval, kWakeupBurstCount);
+  is_running_ = true;
   while (!io_context_.stopped()) {
     const TimePoint now = read_clock();
     const TimePoint next_turn =
         std::exchange(is_sleep_skipped_, false) ? now : wakeups.reserve_token(now);
     std::this_thread::sleep_for(next_turn - now);
     if (next_turn > now && poll_events()) continue;
-    arm_wakeup();
-    io_context_.run_one();
+    // Unlike `wakeup_timer_`, epoll's timeout causes no wake-up for a timer that was cancelled.
+    // It is rounded up to a millisecond, so timers that are close together share one wake-up.
+    io_context_.run_one_until(std::min(scheduler_.get_next_expiry(), now + kMaxWait));
     poll_events();
   }
+  is_running_ = false;
+  arm_wakeup();
 }
 
 bool EventLoop::poll_events() {
-  is_polling_ = true;
   const bool has_work = io_context_.poll() > 0 || scheduler_.get_next_expiry() <= read_clock();
   call_node([] {});
-  is_polling_ = false;
   return has_work;
 }
 
@@ -50,7 +54,7 @@ EventLoop::NodeScope::~NodeScope() {
 void EventLoop::arm_wakeup() {
   // An early wake-up is harmless and costs less than moving the kernel timer after each packet.
   const TimePoint expiry = scheduler_.get_next_expiry();
-  if (is_polling_ || expiry >= wakeup_time_) return;
+  if (is_running_ || expiry >= wakeup_time_) return;
   wakeup_time_ = expiry;
   wakeup_timer_.expires_at(expiry);
   wakeup_timer_.async_wait([this](const boost::system::error_code& error) {

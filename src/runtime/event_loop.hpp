@@ -75,8 +75,8 @@ class EventLoop {
   boost::asio::steady_timer wakeup_timer_{io_context_};
   TimePoint wakeup_time_ = TimePoint::max();
   unsigned call_depth_ = 0;
-  /// While it is set, run_until_stopped() arms `wakeup_timer_` itself, and only if it has to wait.
-  bool is_polling_ = false;
+  /// While it is set, run_until_stopped() waits for the next timer without `wakeup_timer_`.
+  bool is_running_ = false;
   bool is_sleep_skipped_ = false;
 };
 

@@ -63,7 +63,7 @@ class SocketDeviceTest : public testing::Test, DeviceKernel {
     send_frames(1, kBroadcastAddress);
     scheduler.run_until(get_release_time());
     held[kMulticastSocket].clear();
-    run_for(5ms);
+    run_for(15ms);
   }
 
   Scheduler scheduler{TimePoint(1s)};

@@ -20,7 +20,7 @@ class ModelKernel : public DeviceKernel, public KernelPort {
       outstanding_bytes_[select_socket(destination, category)] += estimate_buffer_size(wire_size);
     submit_frame(to_node_index(destination), std::move(frame), category);
   }
-  std::size_t read_outstanding_bytes(SocketIndex socket) final {
+  std::size_t read_outstanding_bytes(SocketIndex socket) override {
     return outstanding_bytes_[socket];
   }
   Duration get_dtim_period() const final { return settings_.dtim_period; }

@@ -12,6 +12,7 @@
 #include "runtime/element_stream.hpp"
 #include "testbed/driver/model_device.hpp"
 #include "testbed/emulated_node/lag_histogram.hpp"
+#include "testbed/emulated_node/multicast_releases.hpp"
 #include "testbed/emulated_node/protocol.hpp"
 #include "testbed/history/text_file.hpp"
 #include "testbed/workload/workload.hpp"
@@ -38,6 +39,8 @@ class EmulatedDaemon final : EventSink {
       : stream_(loop, std::move(socket), kMaxRecordSize,
                 {[this](ByteSpan element) { handle_record(read_record(element)); },
                  [&loop](bool /*is_malformed*/) { loop.get_io_context().stop(); }}),
+        node_index_(settings.workload.node),
+        multicast_releases_(settings.multicast_releases_path),
         recorder_(settings.workload.node, loop.get_scheduler(), run_start, *this),
         daemon_(loop, config,
                 {.device_factories = create_device_factories(settings),
@@ -61,7 +64,19 @@ class EmulatedDaemon final : EventSink {
         : ModelDevice(settings, context.loop.get_scheduler(), context.counters,
                       context.on_queue_drained),
           owner(daemon),
-          face(face_id) {}
+          face(face_id) {
+      release_multicast_buffers();  // Those of the node's previous process.
+    }
+    void release_multicast_buffers() {
+      DrainedFrames drained;
+      drained.buffer_bytes[kMulticastSocket] =
+          owner.multicast_releases_.take_bytes(owner.node_index_, face);
+      if (drained.buffer_bytes[kMulticastSocket] > 0) release_buffers(drained);
+    }
+    std::size_t read_outstanding_bytes(SocketIndex socket) override {
+      if (socket == kMulticastSocket) release_multicast_buffers();
+      return ModelDevice::read_outstanding_bytes(socket);
+    }
     const LinkStatistics& get_radio_sample() const override { return statistics; }
     void send_transition_request(LinkAddress station) override {
       Bytes body;
@@ -128,6 +143,8 @@ class EmulatedDaemon final : EventSink {
 
   ElementStream stream_;
   std::vector<Device*> devices_;  ///< Owned by `daemon_`.
+  NodeIndex node_index_;
+  MulticastReleases multicast_releases_;
   NodeRecorder recorder_;
   Daemon daemon_;
   PayloadDigestCache digest_cache_;

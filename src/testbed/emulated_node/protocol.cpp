@@ -15,7 +15,7 @@ BOOST_DESCRIBE_STRUCT(DeviceSettings, (),
                       (properties, has_transmit_status, dtim_period, is_wireless, associated_pole))
 BOOST_DESCRIBE_STRUCT(EmulationSettings, (),
                       (strategy, devices, workload, cache_bytes, custody_bytes, pending_limit,
-                       fault_socket))
+                       fault_socket, multicast_releases_path))
 
 namespace {
 

@@ -18,6 +18,7 @@ struct EmulationSettings {
   std::uint64_t custody_bytes = 0;
   std::size_t pending_limit = 0;
   std::string fault_socket;  ///< Relative to the node's directory.
+  std::string multicast_releases_path;
 };
 
 std::string encode_settings(const EmulationSettings& settings);

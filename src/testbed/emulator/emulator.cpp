@@ -4,6 +4,7 @@
 
 #include "runtime/wall_clock.hpp"
 #include "testbed/emulated_node/lag_histogram.hpp"
+#include "testbed/emulated_node/multicast_releases.hpp"
 #include "testbed/emulator/fault_listener.hpp"
 #include "testbed/emulator/host_limits.hpp"
 #include "testbed/emulator/process_supervisor.hpp"
@@ -68,9 +69,12 @@ class Emulation final : SiteRun, NotificationSink {
   void collect_output();
   void run_media(Duration end);
   void send_due_notifications();
+  /// Returns true if `notification` reports only broadcasts, and has gone to shared memory.
+  bool try_release_multicast(const Notification& notification);
   void send_statistics();
 
   const SitePlan& plan_;
+  MulticastReleases multicast_releases_;
   std::vector<std::filesystem::path> directories_;
   /// Polled at each control step, for signals and fault requests.
   EventLoop loop_;
@@ -107,7 +111,9 @@ Emulation::Emulation(const SitePlan& plan, const RunOptions& options,
                      const EmulatorOptions& emulator_options)
     : SiteRun(plan, options),
       plan_(plan),
-      directories_(create_site_directory(plan, get_network(), options, emulator_options)),
+      multicast_releases_(plan.nodes.size()),
+      directories_(create_site_directory(plan, get_network(), options, emulator_options,
+                                         multicast_releases_.get_path())),
       cores_(options.thread_count, plan.nodes.size()),
       supervisor_(emulator_options.daemon_program, directories_, cores_, output_),
       is_killed_(plan.nodes.size()),
@@ -185,8 +191,18 @@ void Emulation::send_due_notifications() {
   const Duration end = read_run_time() + 1us;
   for (std::size_t index = 0; index < workers_.size(); ++index) {
     std::vector<Notification> due = take_elements_before(notifications_[index], end);
+    std::erase_if(due, std::bind_front(&Emulation::try_release_multicast, this));
     if (!due.empty()) workers_[index].send_notifications(std::move(due));
   }
+}
+
+bool Emulation::try_release_multicast(const Notification& notification) {
+  const std::uint32_t size = notification.drained.buffer_bytes[kMulticastSocket];
+  DrainedFrames broadcasts{.count = notification.drained.count};
+  broadcasts.buffer_bytes[kMulticastSocket] = size;
+  if (size == 0 || notification.drained != broadcasts) return false;
+  multicast_releases_.add_bytes(notification.node, notification.face, size);
+  return true;
 }
 
 void Emulation::send_statistics() {

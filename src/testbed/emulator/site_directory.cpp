@@ -99,7 +99,8 @@ std::string format_node_list(const SitePlan& plan, const std::vector<path>& dire
 
 std::vector<path> create_site_directory(const SitePlan& plan, const SiteNetwork& network,
                                         const RunOptions& options,
-                                        const EmulatorOptions& emulator_options) {
+                                        const EmulatorOptions& emulator_options,
+                                        const std::string& multicast_releases_path) {
   const path root = absolute(options.output_directory) / "nodes";
   const path node_list = options.output_directory / "nodes.json";
   if (exists(root) && !exists(node_list)) {
@@ -115,9 +116,10 @@ std::vector<path> create_site_directory(const SitePlan& plan, const SiteNetwork&
   const std::vector<NodeConfig> configs = create_node_configs(plan);
   for (NodeIndex index = 0; index < plan.nodes.size(); ++index) {
     write_config(directories[index], plan.nodes[index], configs[index], emulator_options);
-    write_text_file(
-        directories[index] / kSettingsFile,
-        encode_settings(create_settings(plan, network.get_ports(index), configs[index], options)));
+    EmulationSettings settings =
+        create_settings(plan, network.get_ports(index), configs[index], options);
+    settings.multicast_releases_path = multicast_releases_path;
+    write_text_file(directories[index] / kSettingsFile, encode_settings(settings));
   }
   return directories;
 }

@@ -15,9 +15,8 @@ inline constexpr const char* kLogFile = "ridgecastd.log";
 inline constexpr const char* kProcessIdFile = "ridgecastd.pid";
 
 /// Replaces the files of an earlier run, and returns each node's directory.
-std::vector<std::filesystem::path> create_site_directory(const SitePlan& plan,
-                                                         const SiteNetwork& network,
-                                                         const RunOptions& options,
-                                                         const EmulatorOptions& emulator_options);
+std::vector<std::filesystem::path> create_site_directory(
+    const SitePlan& plan, const SiteNetwork& network, const RunOptions& options,
+    const EmulatorOptions& emulator_options, const std::string& multicast_releases_path);
 
 }  // namespace ridgecast::testbed

@@ -89,6 +89,7 @@ struct DrainedFrames {
       ++tcp_counts[frame.socket - kSocketCount];
     }
   }
+  bool operator==(const DrainedFrames&) const = default;
 
   std::uint32_t count = 0;
   std::array<std::uint32_t, kSocketCount> buffer_bytes{};
