@@ -41,6 +41,10 @@ class Emulation final : SiteRun, NotificationSink {
     get_network().set_power_state(node, PowerState::running);
     start_daemon(node);
     send_run_start(node);
+    if (plan_.nodes[node].role != DeviceRole::phone) return;
+    // Its settings file has the association of time 0.
+    add_notification({model_time_, node, 0, Notification::Type::retuned,
+                      get_network().get_ports(node).front()->device.associated_pole});
   }
   void pause_node(NodeIndex node) override {
     get_network().set_power_state(node, PowerState::paused);
