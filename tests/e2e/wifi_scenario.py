@@ -26,6 +26,7 @@ CLIP = "/hartwell/replay/goal"
 CUSTODIAN, POLE, PHONE, OTHER_POLE = "pole-1", "pole-4", "phone-5", "other"
 POLE_BSSID, OTHER_BSSID = "02:00:00:00:02:00", "02:00:00:00:04:00"
 PHONE_LINK_ADDRESS = "000000fffe000300"
+MESH_PORT = 56363
 RESULT_PREFIX = "observations: "
 
 
@@ -48,10 +49,11 @@ def wait_for_power_save(is_expected: bool) -> Any:
 
 
 def capture_frames(observations: dict[str, Any]) -> None:
-    """Records the pole's DTIM beacons and the probe's user priorities, as seen on the air."""
-    so_timestamp, all_protocols = 29, 3
+    """Records the pole's DTIM beacons and its frames' user priorities, as seen on the air."""
+    so_timestamp, so_rcvbufforce, all_protocols = 29, 33, 3
     monitor = socket.socket(socket.AF_PACKET, socket.SOCK_RAW)
     monitor.setsockopt(socket.SOL_SOCKET, so_timestamp, 1)
+    monitor.setsockopt(socket.SOL_SOCKET, so_rcvbufforce, 32 << 20)
     monitor.bind(("hwsim0", all_protocols))
     while True:
         packet, [(_, _, timestamp)], _, _ = monitor.recvmsg(300, 64)
@@ -64,6 +66,8 @@ def capture_frames(observations: dict[str, Any]) -> None:
             observations["beacon_times"].append(seconds + microseconds / 1e6)
         elif frame[0] == 0x88 and frame[:-1].endswith(b"category "):
             observations["user_priorities"][frame[-1:].decode()] = frame[24] & 7
+        elif frame[0] == 0x88 and MESH_PORT.to_bytes(2, "big") == frame[76:78]:
+            observations["daemon_priorities"].append(frame[24] & 7)
 
 
 def join_mesh(node: str, radio: int) -> None:
@@ -106,17 +110,17 @@ def wait_for_association(bssid: str) -> None:
 
 
 def main() -> None:
-    observations: dict[str, Any] = {"beacon_times": [], "user_priorities": {}}
+    observations: dict[str, Any] = {"beacon_times": [], "user_priorities": {}, "daemon_priorities": []}
     observations["clock_offset"] = time.time() - time.monotonic()
     start_network()
     time.sleep(4)
     observations["awake_face"] = get_status(POLE)["faces"][1]
 
     run_on_node(PHONE, "iw dev wlan3 set power_save on")
+    threading.Thread(target=capture_frames, args=[observations], daemon=True).start()
     wait_for_power_save(True)
     run_ridgecast("get", CLIP, "--raw", "layers", "--socket", f"{PHONE}/control.sock")
     observations["digests"] = list_layer_digests(Path("layers"))
-    threading.Thread(target=capture_frames, args=[observations], daemon=True).start()
     observations["sleeping_face"] = wait_for_power_save(True)
     run_on_node(PHONE, "iw dev wlan3 set power_save off")
     observations["woken_face"] = wait_for_power_save(False)
