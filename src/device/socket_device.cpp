@@ -62,9 +62,14 @@ void SocketDevice::on_transmit_status() {
 void SocketDevice::poll_kernel() {
   if (!kernel_.flush_frames()) return poll_timer_.start_after(kMaxPollInterval);
   update_idle_ratio();
-  bool has_drained = false;
-  for (SocketIndex socket = 0; socket < kSocketCount; ++socket) {
-    if (backlogs_[socket].get_frame_count() > 0) has_drained |= poll_socket(socket);
+  bool has_drained = backlogs_[kMulticastSocket].get_frame_count() > 0 &&
+                     poll_socket(kMulticastSocket, idle_ratio_);
+  // Waiting for this radio's own DTIM burst or higher categories is no stall.
+  bool is_preempted = has_drained;
+  for (SocketIndex socket = 0; socket < kAccessCategoryCount; ++socket) {
+    if (backlogs_[socket].get_frame_count() == 0) continue;
+    has_drained |=
+        poll_socket(socket, std::exchange(is_preempted, true) ? kMinIdleRatio : idle_ratio_);
   }
   is_multicast_draining_ &= backlogs_[kMulticastSocket].get_frame_count() > 0;
   if (release_paced_frames() || has_drained) on_queue_drained_();
@@ -78,12 +83,12 @@ void SocketDevice::update_idle_ratio() {
   idle_ratio_ = std::clamp(1 - to_seconds(busy_time) / to_seconds(elapsed), kMinIdleRatio, 1.0);
 }
 
-bool SocketDevice::poll_socket(SocketIndex socket) {
+bool SocketDevice::poll_socket(SocketIndex socket, double idle_ratio) {
   SocketBacklog& backlog = backlogs_[socket];
   const std::size_t previous_depth = get_socket_depth(socket);
   const TimePoint wait_start = backlog.get_wait_start();
   std::vector<SocketBacklog::WireSize> unobserved_sizes;
-  if (backlog.record_reading(kernel_.read_outstanding_bytes(socket), scheduler_.now(), idle_ratio_,
+  if (backlog.record_reading(kernel_.read_outstanding_bytes(socket), scheduler_.now(), idle_ratio,
                              unobserved_sizes)) {
     for (const std::size_t wire_size : unobserved_sizes) pace_frame(socket, wire_size);
     if (socket == kMulticastSocket) record_multicast_wait(wait_start);

@@ -46,7 +46,7 @@ class SocketDevice : public LinkDevice {
   void poll_kernel();
   void update_idle_ratio();
   /// Both return true if a depth has fallen, and start `poll_timer_` if frames remain.
-  bool poll_socket(SocketIndex socket);
+  bool poll_socket(SocketIndex socket, double idle_ratio);
   bool release_paced_frames();
   void pace_frame(SocketIndex socket, std::size_t wire_size);
   void record_multicast_wait(TimePoint start);

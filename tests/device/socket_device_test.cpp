@@ -169,6 +169,16 @@ TEST_F(SocketDeviceTest, WaitForABusyChannelIsNoStall) {
   EXPECT_EQ(held[0].size(), 32);
 }
 
+TEST_F(SocketDeviceTest, WaitForAHigherCategoryIsNoStall) {
+  send_frames(32, kStation, background);
+  for (int slot = 0; slot < 100; ++slot) {
+    held[0].clear();
+    send_frames(32, kStation, video);
+    run_for(2ms);
+  }
+  EXPECT_EQ(device.get_queue_depth(background), 32);
+}
+
 TEST_F(SocketDeviceTest, FollowsPowerSaveAndItsDriftingPhase) {
   constexpr Duration kTruePeriod = kDtimPeriod - 4us;
   const auto get_next_beacon = [&] {
