@@ -1,12 +1,13 @@
 # Links on real sockets
 
-**Problem.** The scheduler needs a queue depth, and a UDP socket has no useful one.
+**Problem.** The scheduler needs a queue depth, and a UDP socket has no useful one. device-path.md
+revises this choice for Wi-Fi.
 
 | option | verdict |
 | --- | --- |
 | `SIOCOUTQ` | Not built. It counts frames that wait for neighbour discovery or a sleeping phone, so one dead neighbour would block the whole face. |
 | nl80211 backlog | Not built. It depends on the driver, and buffered multicast bypasses it. |
-| A model of transmission time, slowed by nl80211's retries and busy time where they exist | Chosen. Without statistics it runs within 3% of ns-3's goodput for unicast and for broadcast (`paced_device_test.cpp`). |
+| A model of transmission time, slowed by nl80211's retries and busy time where they exist | Chosen. Without statistics it runs within 3% of ns-3's goodput for unicast and for broadcast (`socket_device_test.cpp`). |
 
 **Addresses.** A link address is the low 64 bits of the sender's IPv6 link-local address, so the device
 has no neighbour table to cap, and needs no DHCP. Behind NAT the ends of a tunnel see different

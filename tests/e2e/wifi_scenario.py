@@ -110,7 +110,11 @@ def wait_for_association(bssid: str) -> None:
 
 
 def main() -> None:
-    observations: dict[str, Any] = {"beacon_times": [], "user_priorities": {}, "daemon_priorities": []}
+    observations: dict[str, Any] = {
+        "beacon_times": [],
+        "user_priorities": {},
+        "daemon_priorities": [],
+    }
     observations["clock_offset"] = time.time() - time.monotonic()
     start_network()
     time.sleep(4)
