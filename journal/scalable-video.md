@@ -28,6 +28,8 @@ viewer airtime.
 
 ## Speed setting
 
+[layer-efficiency.md](layer-efficiency.md) replaced this choice, the ladder and the rate control.
+
 PSNR in dB at 720p for 1 to 4 layers, and CPU seconds, for 8 s at 30 fps. *Bird* is `cockatoo.mp4`
 from python3-imageio; *phone* is the 1080p clip from forensics-samples-files, looped.
 

@@ -53,7 +53,7 @@ def test_get_writes_each_layer_prefix(nodes: list[Node], footage: Path, tmp_path
     assert fetch_digests(nodes[-1], CLIP, tmp_path / "raw") == expected_digests
     for layers, extension, width in (
         (1, "mp4", 160),
-        (2, "mkv", 160),
+        (2, "mkv", 320),
         (3, "webm", 320),
         (4, "mp4", 320),
     ):

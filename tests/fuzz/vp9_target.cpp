@@ -23,8 +23,7 @@ void run_input(ByteSpan input) {
   if (const auto header = parse_vp9_header(input, widths)) {
     require_invariant(header->bit_count <= 8 * input.size(), "a header lies within its frame");
   }
-  if (const auto frames = split_superframe(input); !frames.empty())
-    SuperframeBuilder().build_superframe(frames);
+  SuperframeBuilder().build_superframe(std::array{input, input.subspan(input.size() / 2)});
   if (const auto parameters = decode_media_parameters(input)) build_init_segment(*parameters);
   const std::vector payloads(2, Bytes(input.begin(), input.end()));
   build_media_segment(payloads, 0);

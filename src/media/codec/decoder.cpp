@@ -6,9 +6,10 @@
 
 namespace ridgecast::media {
 
-Decoder::Decoder(const AVStream& stream, unsigned thread_count, FrameHandler on_frame)
+Decoder::Decoder(const AVStream& stream, unsigned thread_count, FrameHandler on_frame,
+                 const AVCodec* codec)
     : stream_(stream), on_frame_(std::move(on_frame)) {
-  const AVCodec* codec = avcodec_find_decoder(stream.codecpar->codec_id);
+  if (codec == nullptr) codec = avcodec_find_decoder(stream.codecpar->codec_id);
   context_.reset(avcodec_alloc_context3(codec));
   check_status(avcodec_parameters_to_context(context_.get(), stream.codecpar), "create a decoder");
   context_->pkt_timebase = kMicroseconds;

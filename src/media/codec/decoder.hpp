@@ -10,7 +10,9 @@ using FrameHandler = std::function<void(FramePtr)>;
 /// container's pixel aspect ratio and display matrix.
 class Decoder {
  public:
-  Decoder(const AVStream& stream, unsigned thread_count, FrameHandler on_frame);
+  /// A null `codec` selects libavcodec's default decoder for `stream`.
+  Decoder(const AVStream& stream, unsigned thread_count, FrameHandler on_frame,
+          const AVCodec* codec = nullptr);
 
   /// MPEG-TS can change the codec of a stream.
   bool can_decode(const AVStream& stream) const {

@@ -6,8 +6,8 @@ namespace ridgecast::media {
 namespace {
 
 using Divisors = std::array<unsigned, kMaxLayerCount>;
-constexpr Divisors kLargePictureDivisors{4, 2, 2, 1};
-constexpr Divisors kSmallPictureDivisors{2, 2, 1, 1};
+constexpr Divisors kLargePictureDivisors{4, 2, 1, 1};
+constexpr Divisors kSmallPictureDivisors{2, 1, 1, 1};
 constexpr double kMaxSmallPictureArea = 640 * 480;
 
 std::uint16_t round_to_multiple(double length, unsigned step) {

@@ -7,14 +7,23 @@ namespace ridgecast::media {
 
 inline constexpr std::uint32_t kAudioKbps = 48;
 
+/// libvpx's cpu-used for each layer: 9 is the fastest.
+using LayerSpeeds = std::array<int, kMaxLayerCount>;
+inline constexpr LayerSpeeds kFastestSpeeds{9, 9, 9, 9};
+
 struct Preset {
   FrameSize max_size;  ///< Of a landscape picture; a portrait one gets the transposed size.
-  int speed = 0;       ///< libvpx's cpu-used: 9 is the fastest.
+  LayerSpeeds live_speeds = kFastestSpeeds;
+  LayerSpeeds clip_speeds = kFastestSpeeds;
   /// The rate of each layer by itself. The base layer's includes kAudioKbps.
   std::array<std::uint32_t, kMaxLayerCount> layer_kbps{300, 450, 750, 1500};
+
+  std::uint32_t get_video_kbps(unsigned layer) const {
+    return layer_kbps[layer] - (layer == 0 ? kAudioKbps : 0);
+  }
 };
-inline constexpr Preset kStandardPreset{{1280, 720}, 8};
-inline constexpr Preset kLightPreset{{640, 360}, 9};
+inline constexpr Preset kStandardPreset{{1280, 720}, {5, 7, 7, 8}, {5, 5, 5, 7}};
+inline constexpr Preset kLightPreset{{640, 360}};
 
 /// The size of an upright picture in square pixels.
 struct DisplaySize {

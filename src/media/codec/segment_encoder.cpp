@@ -16,6 +16,8 @@ constexpr int kMaxClipWorkers = 16;
 /// Two threads keep up with a live source; on a busy host, the next worker starts on time anyway.
 constexpr int kLiveWorkers = 3;
 constexpr int kLiveThreadsPerWorker = 2;
+/// This many pictures of a clip's segment are first encoded quickly, to calibrate rate control.
+constexpr std::size_t kTrialPictureCount = 20;
 
 }  // namespace
 
@@ -26,6 +28,9 @@ SegmentEncoder::SegmentEncoder(const Preset& preset, bool is_live)
       workers_(is_live ? kLiveWorkers : std::min(av_cpu_count(), kMaxClipWorkers)) {}
 
 void SegmentEncoder::start_stream(const Ladder& ladder) {
+  for (unsigned layer = 0; layer < kMaxLayerCount; ++layer) {
+    controllers_.emplace_back(preset_.get_video_kbps(layer), ladder.get_layer_sizes()[layer]);
+  }
   for (Worker& worker : workers_) {
     worker.thread =
         start_producer(worker.segments, [this, &worker, ladder] { run_worker(worker, ladder); });
@@ -42,7 +47,8 @@ bool SegmentEncoder::is_overloaded() {
 }
 
 void SegmentEncoder::write_picture(const AVFrame& picture) {
-  get_next_worker().pictures.push(FramePtr(av_frame_clone(&picture)));
+  get_next_worker().pictures.push(
+      {FramePtr(av_frame_clone(&picture)), scene_detector_.detect_change(picture)});
   ++written_frame_count_;
 }
 
@@ -60,22 +66,47 @@ void SegmentEncoder::cancel_stream() {
   for (Worker& worker : workers_) worker.pictures.close();
 }
 
-void SegmentEncoder::run_worker(Worker& worker, const Ladder& ladder) const {
-  const unsigned thread_count = is_live_ ? kLiveThreadsPerWorker : 1;
-  std::optional<Vp9Encoder> encoder;
-  Layers layers;
-  while (const auto picture = worker.pictures.pop()) {
-    if (!encoder) encoder.emplace(ladder, preset_, thread_count);
-    std::vector<Bytes> frames = encoder->encode_picture(**picture);
-    for (std::size_t layer = 0; layer < layers.size(); ++layer) {
-      layers[layer].video_frames.push_back(std::move(frames[layer]));
-    }
-    if (layers.front().video_frames.size() < kFramesPerSegment) continue;
-    worker.segments.push(std::exchange(layers, {}));
-    // Rate control state would make a clip's bytes depend on the worker count.
-    if (!is_live_) encoder.reset();
+RateControllers SegmentEncoder::prepare_controllers(std::deque<Picture>& first_pictures,
+                                                    const Ladder& ladder) {
+  std::unique_lock lock(controllers_mutex_);
+  RateControllers controllers = controllers_;
+  lock.unlock();
+  if (is_live_) return controllers;
+  first_pictures.front().is_scene_change = false;
+  Vp9Encoder encoder(ladder, preset_, kFastestSpeeds, 1);
+  for (const auto& [frame, is_scene_change] : first_pictures) {
+    encoder.encode_picture(*frame, is_scene_change, controllers);
   }
-  if (!layers.front().video_frames.empty()) worker.segments.push(std::move(layers));
+  for (RateController& controller : controllers) controller.discard_frames();
+  return controllers;
+}
+
+void SegmentEncoder::run_worker(Worker& worker, const Ladder& ladder) {
+  std::deque<Picture> pictures;
+  const auto read_pictures = [&](std::size_t count) {
+    for (std::optional<Picture> picture;
+         pictures.size() < count && (picture = worker.pictures.pop());) {
+      pictures.push_back(std::move(*picture));
+    }
+    return !pictures.empty();
+  };
+  while (read_pictures(is_live_ ? 1 : kTrialPictureCount)) {
+    RateControllers controllers = prepare_controllers(pictures, ladder);
+    Vp9Encoder encoder(ladder, preset_, is_live_ ? preset_.live_speeds : preset_.clip_speeds,
+                       is_live_ ? kLiveThreadsPerWorker : 1);
+    Layers layers;
+    for (unsigned index = 0; index < kFramesPerSegment && read_pictures(1); ++index) {
+      auto frames = encoder.encode_picture(*pictures.front().frame,
+                                           pictures.front().is_scene_change, controllers);
+      pictures.pop_front();
+      for (std::size_t layer = 0; layer < layers.size(); ++layer) {
+        layers[layer].video_frames.push_back(std::move(frames[layer]));
+      }
+      const std::lock_guard lock(controllers_mutex_);
+      if (is_live_) controllers_ = controllers;
+    }
+    worker.segments.push(std::move(layers));
+  }
 }
 
 std::optional<EncodedSegment> SegmentEncoder::read_segment() {

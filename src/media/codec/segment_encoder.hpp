@@ -2,7 +2,8 @@
 
 #include "media/codec/audio_encoder.hpp"
 #include "media/codec/blocking_queue.hpp"
-#include "media/codec/ffmpeg.hpp"
+#include "media/codec/rate_controller.hpp"
+#include "media/codec/scene_detector.hpp"
 #include "media/codec/transcode_options.hpp"
 #include "media/format/layer_payload.hpp"
 
@@ -31,14 +32,19 @@ class SegmentEncoder {
 
  private:
   using Layers = std::array<SegmentSamples, kMaxLayerCount>;
+  struct Picture {
+    FramePtr frame;
+    bool is_scene_change = false;
+  };
   /// Worker w encodes the segments whose number is w modulo the worker count.
   struct Worker {
-    BlockingQueue<FramePtr> pictures{kFramesPerSegment};
+    BlockingQueue<Picture> pictures{kFramesPerSegment};
     BlockingQueue<Layers> segments;
     std::jthread thread;
   };
   Worker& get_next_worker();
-  void run_worker(Worker& worker, const Ladder& ladder) const;
+  void run_worker(Worker& worker, const Ladder& ladder);
+  RateControllers prepare_controllers(std::deque<Picture>& first_pictures, const Ladder& ladder);
 
   Preset preset_;
   bool is_live_;
@@ -46,6 +52,11 @@ class SegmentEncoder {
   AudioEncoder audio_encoder_;
   std::uint64_t written_frame_count_ = 0;
   std::uint64_t read_segment_count_ = 0;
+  std::mutex controllers_mutex_;
+  /// The state with which a segment starts: a feed's newest, or a clip's initial state, because a
+  /// clip's bytes must not depend on the worker count.
+  RateControllers controllers_;
+  SceneDetector scene_detector_;
   std::vector<Worker> workers_;
 };
 

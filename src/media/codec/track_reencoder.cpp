@@ -3,12 +3,23 @@
 #include "media/codec/conversion.hpp"
 
 namespace ridgecast::media {
+namespace {
+
+/// libavcodec's own VP9 decoder reallocates its state at each change of size: three times a
+/// picture.
+const AVCodec* find_stored_decoder(const AVStream& stored) {
+  return avcodec_find_decoder_by_name(stored.codecpar->codec_id == AV_CODEC_ID_VP9 ? "libvpx-vp9"
+                                                                                   : "opus");
+}
+
+}  // namespace
 
 TrackReencoder::TrackReencoder(const AVStream& stored, const EncoderSettings& settings,
                                AVStream& output, std::function<void(AVPacket&)> on_packet)
     : stored_(stored),
       on_packet_(std::move(on_packet)),
-      decoder_(stored, 1, std::bind_front(&TrackReencoder::convert_frame, this)),
+      decoder_(stored, 1, std::bind_front(&TrackReencoder::convert_frame, this),
+               find_stored_decoder(stored)),
       filters_(stored.time_base, [this](FramePtr frame) { encode_frame(frame.get()); }) {
   open_encoder(settings);
   check_status(avcodec_parameters_from_context(output.codecpar, encoder_.get()),

@@ -10,9 +10,9 @@ constexpr int kAudioStream = 1;
 constexpr std::array<AVRational, 2> kSampleDurations{
     {{1, kFrameRate}, {kSamplesPerAudioPacket, kAudioSampleRate}}};
 
-constexpr EncoderSettings kH264Encoder{"libx264", "preset=veryfast:crf=17:g=60:threads=8"};
+constexpr EncoderSettings kH264Encoder{"libx264", "preset=veryfast:crf=15:g=60:threads=8"};
 constexpr EncoderSettings kVp9Encoder{
-    "libvpx-vp9", "deadline=realtime:cpu-used=7:row-mt=1:crf=18:b=0:g=60:threads=8"};
+    "libvpx-vp9", "deadline=realtime:cpu-used=7:row-mt=1:crf=15:b=0:g=60:threads=8"};
 constexpr EncoderSettings kAacEncoder{"aac", "b=160k:aac_coder=fast"};
 
 /// Returns the settings by stream index. A track whose settings have no `name` is copied.

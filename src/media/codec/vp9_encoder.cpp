@@ -8,8 +8,6 @@ namespace ridgecast::media {
 namespace {
 
 constexpr int kLayerCount = kMaxLayerCount;
-constexpr int kMinQuantizer = 2;
-constexpr int kMaxQuantizer = 63;
 
 vpx_codec_enc_cfg_t build_configuration(FrameSize size, const Preset& preset,
                                         unsigned thread_count) {
@@ -23,34 +21,28 @@ vpx_codec_enc_cfg_t build_configuration(FrameSize size, const Preset& preset,
   // Without this, a frame's entropy coding depends on layers that a receiver may not have.
   config.g_error_resilient = VPX_ERROR_RESILIENT_DEFAULT;
   config.kf_mode = VPX_KF_DISABLED;
+  // Every frame gets its quantizer from a RateController. The mode still selects speed features.
   config.rc_end_usage = VPX_CBR;
   config.rc_dropframe_thresh = 0;
-  config.rc_min_quantizer = kMinQuantizer;
-  config.rc_max_quantizer = kMaxQuantizer;
-  config.rc_buf_initial_sz = 600;
-  config.rc_buf_optimal_sz = 600;
-  config.rc_buf_sz = 1000;
-  config.rc_undershoot_pct = config.rc_overshoot_pct = 50;
   config.ss_number_layers = kLayerCount;
   config.ts_number_layers = 1;
   config.ts_rate_decimator[0] = 1;
   config.temporal_layering_mode = VP9E_TEMPORAL_LAYERING_MODE_BYPASS;
   config.rc_target_bitrate = 0;
   for (int layer = 0; layer < kLayerCount; ++layer) {
-    config.layer_target_bitrate[layer] = preset.layer_kbps[layer] - (layer == 0 ? kAudioKbps : 0);
+    config.layer_target_bitrate[layer] = preset.get_video_kbps(layer);
     config.rc_target_bitrate += config.layer_target_bitrate[layer];
   }
   return config;
 }
 
-vpx_svc_extra_cfg_t build_layer_parameters(const std::vector<FrameSize>& sizes, int speed) {
+vpx_svc_extra_cfg_t build_layer_parameters(const std::vector<FrameSize>& sizes,
+                                           const LayerSpeeds& speeds) {
   vpx_svc_extra_cfg_t parameters{.temporal_layering_mode = VP9E_TEMPORAL_LAYERING_MODE_BYPASS};
   for (int layer = 0; layer < kLayerCount; ++layer) {
-    parameters.min_quantizers[layer] = kMinQuantizer;
-    parameters.max_quantizers[layer] = kMaxQuantizer;
     parameters.scaling_factor_num[layer] = 1;
     parameters.scaling_factor_den[layer] = sizes.back().width / sizes[layer].width;
-    parameters.speed_per_layer[layer] = speed;
+    parameters.speed_per_layer[layer] = speeds[layer];
   }
   return parameters;
 }
@@ -81,18 +73,21 @@ vpx_image_t wrap_picture(const AVFrame& picture) {
 
 }  // namespace
 
-Vp9Encoder::Vp9Encoder(const Ladder& ladder, const Preset& preset, unsigned thread_count) {
+Vp9Encoder::Vp9Encoder(const Ladder& ladder, const Preset& preset, const LayerSpeeds& speeds,
+                       unsigned thread_count)
+    : layer_parameters_(build_layer_parameters(ladder.get_layer_sizes(), speeds)) {
   constexpr unsigned kInterLayerPredictionOn = 0;
   const auto config = build_configuration(ladder.get_layer_sizes().back(), preset, thread_count);
-  auto layer_parameters = build_layer_parameters(ladder.get_layer_sizes(), preset.speed);
   check_result(vpx_codec_enc_init(&codec_, vpx_codec_vp9_cx(), &config, 0));
   check_result(vpx_codec_control(&codec_, VP9E_SET_SVC, 1));
-  check_result(vpx_codec_control(&codec_, VP9E_SET_SVC_PARAMETERS, &layer_parameters));
-  check_result(vpx_codec_control(&codec_, VP8E_SET_CPUUSED, preset.speed));
+  check_result(vpx_codec_control(&codec_, VP9E_SET_SVC_PARAMETERS, &layer_parameters_));
+  check_result(vpx_codec_control(&codec_, VP8E_SET_CPUUSED, speeds.back()));
   check_result(vpx_codec_control(&codec_, VP9E_SET_SVC_INTER_LAYER_PRED, kInterLayerPredictionOn));
   check_result(vpx_codec_control(&codec_, VP9E_SET_SVC_GF_TEMPORAL_REF, 0));
   check_result(vpx_codec_control(&codec_, VP9E_SET_COLOR_SPACE, VPX_CS_BT_709));
   check_result(vpx_codec_control(&codec_, VP9E_SET_ROW_MT, 1));
+  // Rows give enough parallelism, and tiles cost bits.
+  check_result(vpx_codec_control(&codec_, VP9E_SET_TILE_COLUMNS, 0));
   vpx_codec_priv_output_cx_pkt_cb_pair_t callback{store_frame, this};
   check_result(vpx_codec_control(&codec_, VP9E_REGISTER_CX_CALLBACK, &callback));
 }
@@ -104,8 +99,14 @@ void Vp9Encoder::store_frame(vpx_codec_cx_pkt_t* packet, void* self) {
 
 Vp9Encoder::~Vp9Encoder() { vpx_codec_destroy(&codec_); }
 
-std::vector<Bytes> Vp9Encoder::encode_picture(const AVFrame& picture) {
+std::vector<Bytes> Vp9Encoder::encode_picture(const AVFrame& picture, bool is_scene_change,
+                                              RateControllers& controllers) {
   const bool is_key_picture = frame_index_ % kFramesPerSegment == 0;
+  for (int layer = 0; layer < kLayerCount; ++layer) {
+    layer_parameters_.min_quantizers[layer] = layer_parameters_.max_quantizers[layer] =
+        controllers[layer].choose_quantizer(frame_index_ % kFramesPerSegment, is_scene_change);
+  }
+  check_result(vpx_codec_control(&codec_, VP9E_SET_SVC_PARAMETERS, &layer_parameters_));
   vpx_svc_layer_id_t first_layer{};
   auto references = build_references(is_key_picture);
   const vpx_image_t image = wrap_picture(picture);
@@ -121,6 +122,9 @@ std::vector<Bytes> Vp9Encoder::encode_picture(const AVFrame& picture) {
   if (frames_.size() != kLayerCount) {
     throw std::runtime_error(
         fmt::format("libvpx returned {} layers instead of {}", frames_.size(), kLayerCount));
+  }
+  for (int layer = 0; layer < kLayerCount; ++layer) {
+    controllers[layer].record_frame(frames_[layer].size());
   }
   return std::exchange(frames_, {});
 }

@@ -4,10 +4,6 @@
 
 namespace ridgecast::media {
 
-/// Returns the frames that the index of `superframe` lists, `superframe` itself if it has no
-/// index, or an empty vector if the index does not match the data.
-std::vector<ByteSpan> split_superframe(ByteSpan superframe);
-
 /// Joins the layers of successive pictures, starting at a key picture.
 class SuperframeBuilder {
  public:

@@ -65,7 +65,7 @@ Lines probe_file(std::string_view arguments, const Bytes& file) {
 
 TEST(StockDecoder, Outputs60FramesForEachSegmentAcrossEveryChangeOfLayerCount) {
   const std::vector<unsigned> layer_counts{1, 2, 1, 3, 1, 4, 2, 3, 2, 4, 3, 4, 1};
-  const Lines sizes{"320,180", "640,360", "640,360", "1280,720"};
+  const Lines sizes{"320,180", "640,360", "1280,720", "1280,720"};
   Lines expected;
   for (const unsigned count : layer_counts) expected.insert(expected.end(), 60, sizes[count - 1]);
   const Bytes file = build_file(encode_footage(2s, kStandardPreset), layer_counts);
@@ -98,6 +98,14 @@ TEST(StockDecoder, ReadsAThumbnailAsOneSmallKeyFrame) {
   EXPECT_LT(thumbnail.size(), 20'000);
   EXPECT_THAT(probe_file("-show_entries frame=key_frame,width,height", thumbnail),
               ElementsAre("1,320,180"));
+}
+
+TEST(Transcoder, EveryLayerOfAClipHasItsNominalRate) {
+  const Clip clip = encode_footage(2s, kStandardPreset);
+  for (unsigned layer = 0; layer < kMaxLayerCount; ++layer) {
+    const double kbps = clip.segments.front()[layer].size() * 8 / 2000.0;
+    EXPECT_NEAR(kbps / kStandardPreset.layer_kbps[layer], 1, 0.1) << layer;
+  }
 }
 
 TEST(Transcoder, EncodesAClipToTheSameBytesOnAnyNumberOfCores) {

@@ -9,18 +9,26 @@ namespace {
 
 using testing::ElementsAre;
 
-std::vector<Bytes> split_frames(const Bytes& superframe) {
+/// Returns the frames that the index lists. Their four-byte sizes must be below 256.
+std::vector<Bytes> split_frames(ByteSpan superframe, std::size_t frame_count) {
+  if (frame_count == 1) return {Bytes(superframe.begin(), superframe.end())};
+  const ByteSpan index = superframe.last(2 + 4 * frame_count);
+  EXPECT_EQ(index.front(), 0xd8 + frame_count - 1);
+  EXPECT_EQ(index.back(), index.front());
   std::vector<Bytes> frames;
-  for (const ByteSpan frame : split_superframe(superframe)) {
-    frames.emplace_back(frame.begin(), frame.end());
+  while (frames.size() < frame_count) {
+    frames.emplace_back(superframe.begin(), superframe.begin() + index[1 + 4 * frames.size()]);
+    superframe = superframe.subspan(frames.back().size());
   }
+  EXPECT_EQ(superframe.size(), index.size());
   return frames;
 }
 
 /// Returns the frames of the superframe built from `frames`, or none if they are rejected.
 std::vector<Bytes> rewrite_frames(const std::vector<Bytes>& frames) {
   const std::vector<ByteSpan> views(frames.begin(), frames.end());
-  return split_frames(SuperframeBuilder().build_superframe(views).value_or(Bytes{}));
+  const auto superframe = SuperframeBuilder().build_superframe(views);
+  return superframe ? split_frames(*superframe, frames.size()) : std::vector<Bytes>{};
 }
 
 TEST(Vp9Superframe, LeavesASingleLayerUnchanged) {
@@ -60,11 +68,6 @@ TEST(Vp9Superframe, RejectsFramesThatItCannotRewrite) {
   for (truncated.resize(truncated.size() - 2); !truncated.empty(); truncated.pop_back()) {
     EXPECT_THAT(rewrite_frames({truncated}), ElementsAre()) << truncated.size() << " bytes";
   }
-}
-
-TEST(Vp9Superframe, SplitsOnlyWhenTheIndexMatchesTheData) {
-  EXPECT_THAT(split_frames({7, 8, 9, 0xc1, 1, 2, 0xc1}), ElementsAre(Bytes{7}, Bytes{8, 9}));
-  EXPECT_THAT(split_frames({7, 8, 9, 0xc1, 1, 3, 0xc1}), ElementsAre());
 }
 
 }  // namespace

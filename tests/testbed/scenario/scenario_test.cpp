@@ -28,7 +28,7 @@ TEST(Scenario, HasTheSpecifiedDefaults) {
   EXPECT_THAT(scenario.grid, FieldsAre(20, 20, 50, 10));
   EXPECT_THAT(settings, FieldsAre(_, 1, 120s, Profile::lab, 256 << 20, 32768ULL << 20, 64 << 20,
                                   4096, ElementsAre(300, 450, 750, 1500),
-                                  ElementsAre(255, 570, 890, 1930), 0.15, _, _, 12, _));
+                                  ElementsAre(185, 450, 1150, 2430), 0.15, _, _, 12, _));
   EXPECT_THAT(get_link_settings(settings.backbone),
               FieldsAre(90, 130, 54, 400, 64, 7, 256, 1500, 1ms, loss));
   EXPECT_THAT(get_profile_settings(settings.backbone),
@@ -56,7 +56,7 @@ TEST(Scenario, LimitsLayersAndRenditionsTogether) {
   const SiteSettings settings =
       parse_scenario("media.layer_kbps = [600, 900, 100]", "", {.max_layer_count = 2}).settings;
   EXPECT_THAT(settings.layer_kbps, ElementsAre(600, 900));
-  EXPECT_THAT(settings.rendition_kbps, ElementsAre(510, 1140));
+  EXPECT_THAT(settings.rendition_kbps, ElementsAre(370, 900));
 }
 
 TEST(Scenario, AppliesTheDefaultClientToOnSiteGroupsThatNameNone) {

@@ -1,0 +1,97 @@
+#include "media/codec/rate_controller.hpp"
+
+#include <algorithm>
+#include <cmath>
+
+namespace ridgecast::media {
+namespace {
+
+constexpr double kMinQuantizer = 1;  // 0 is lossless.
+constexpr double kMaxQuantizer = 63;
+/// Raising the quantizer by this much roughly halves a frame.
+constexpr double kHalvingStep = 9;
+/// Of an inter frame of ordinary footage, in bytes.
+constexpr double kTypicalComplexityPerPixel = 0.1;
+/// All of a segment is predicted from its key frame, so that frame gets a lower quantizer.
+constexpr double kKeyQuantizerRatio = 0.6;
+constexpr double kMaxKeyFrameShare = 0.4;
+/// The inter complexity is a moving average over about this many frames.
+constexpr double kAveragedFrameCount = 12;
+/// Frames are small while the quantizer is above that of their reference, so it falls slowly.
+constexpr double kQuantizerDecreaseGain = 0.5;
+/// A surplus or deficit is spread over at least this many frames, into the next segment.
+constexpr double kMinHorizonFrames = 10;
+/// The shares of a segment's size that the next one can inherit.
+constexpr double kMaxDeficit = 0.2;
+constexpr double kMaxSurplus = 0.1;
+/// After any overshoot, a frame keeps this share of the mean frame size.
+constexpr double kMinFrameShare = 0.1;
+
+double solve_quantizer(double complexity, double byte_count) {
+  return std::clamp(kHalvingStep * std::log2(complexity / byte_count), kMinQuantizer,
+                    kMaxQuantizer);
+}
+
+double solve_complexity(double byte_count, double quantizer) {
+  return byte_count * std::exp2(quantizer / kHalvingStep);
+}
+
+}  // namespace
+
+RateController::RateController(std::uint32_t kbps, FrameSize size)
+    : segment_bytes_(kbps * 1000.0 / 8 * kFramesPerSegment / kFrameRate),
+      initial_quantizer_(solve_quantizer(kTypicalComplexityPerPixel * size.width * size.height,
+                                         segment_bytes_ / kFramesPerSegment)),
+      mean_quantizer_(initial_quantizer_) {
+  reset_model();
+}
+
+void RateController::reset_model() {
+  quantizer_ = std::max((quantizer_ + initial_quantizer_) / 2, initial_quantizer_);
+  mean_quantizer_ = std::max(mean_quantizer_, quantizer_);
+  inter_complexity_ = solve_complexity(segment_bytes_ / kFramesPerSegment, quantizer_);
+  sample_count_ = 1;
+}
+
+int RateController::choose_quantizer(unsigned frame_index, bool is_scene_change) {
+  is_key_frame_ = frame_index == 0;
+  is_scene_change_ = is_scene_change;
+  if (!is_key_frame_) update_quantizer(frame_index);
+  if (is_scene_change) reset_model();
+  double quantizer = quantizer_;
+  if (is_key_frame_) {
+    surplus_bytes_ =
+        std::clamp(surplus_bytes_, -kMaxDeficit * segment_bytes_, kMaxSurplus * segment_bytes_);
+    quantizer_ = mean_quantizer_;
+    quantizer = std::max(kKeyQuantizerRatio * quantizer_,
+                         solve_quantizer(key_complexity_, kMaxKeyFrameShare * segment_bytes_));
+  }
+  frame_quantizer_ = std::lround(quantizer);
+  return frame_quantizer_;
+}
+
+void RateController::update_quantizer(unsigned frame_index) {
+  const double mean_bytes = segment_bytes_ / kFramesPerSegment;
+  const double horizon = std::max<double>(kFramesPerSegment - frame_index, kMinHorizonFrames);
+  const double target_bytes = mean_bytes + surplus_bytes_ / horizon;
+  const double change =
+      solve_quantizer(inter_complexity_, std::max(target_bytes, kMinFrameShare * mean_bytes)) -
+      quantizer_;
+  quantizer_ += change > 0 ? change : kQuantizerDecreaseGain * change;
+  mean_quantizer_ += (quantizer_ - mean_quantizer_) / frame_index;
+}
+
+void RateController::record_frame(std::size_t byte_count) {
+  surplus_bytes_ += segment_bytes_ / kFramesPerSegment - byte_count;
+  const double complexity = solve_complexity(byte_count, frame_quantizer_);
+  if (is_key_frame_) {
+    key_complexity_ = complexity;
+  } else if (is_scene_change_) {
+    key_complexity_ = std::max(key_complexity_, complexity);
+  } else {
+    inter_complexity_ +=
+        (complexity - inter_complexity_) / std::min<double>(++sample_count_, kAveragedFrameCount);
+  }
+}
+
+}  // namespace ridgecast::media

@@ -1,0 +1,46 @@
+#pragma once
+
+#include "media/format/media_parameters.hpp"
+
+namespace ridgecast::media {
+
+/// Chooses the quantizer of each frame of one layer, so that quality is steady and each segment has
+/// the layer's nominal size. libvpx's own control evens out frames instead, and overshoots when
+/// pictures repeat; see journal/layer-efficiency.md.
+///
+/// The model is: frame size = complexity / 2^(quantizer / kHalvingStep).
+class RateController {
+ public:
+  RateController(std::uint32_t kbps, FrameSize size);
+
+  /// Returns 1 to 63. `frame_index` counts from the segment's key picture. At a scene change, past
+  /// frames do not predict the size.
+  int choose_quantizer(unsigned frame_index, bool is_scene_change);
+  /// Records the size of the frame whose quantizer was chosen last.
+  void record_frame(std::size_t byte_count);
+  /// Keeps what was learned from the frames so far, which will be encoded again.
+  void discard_frames() { surplus_bytes_ = 0; }
+
+ private:
+  void update_quantizer(unsigned frame_index);
+  void reset_model();
+
+  double segment_bytes_;
+  double initial_quantizer_;
+  /// The nominal size of the frames so far, less their real size.
+  double surplus_bytes_ = 0;
+  /// Of inter frames.
+  double quantizer_ = 0;
+  double inter_complexity_ = 0;
+  unsigned sample_count_ = 0;
+  double key_complexity_ = 0;
+  double mean_quantizer_;
+
+  int frame_quantizer_ = 0;
+  bool is_key_frame_ = false;
+  bool is_scene_change_ = false;
+};
+
+using RateControllers = std::vector<RateController>;  ///< One for each layer.
+
+}  // namespace ridgecast::media
