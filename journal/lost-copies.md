@@ -37,3 +37,11 @@ with its peers. The script lost the other two results, because it could not deco
 A publisher keeps its settled obligations, unpinned, for as long as it has the segments, and probes and audits like a custodian. Silence
 voids nothing there: a crew that walks away would otherwise see its clip become unsafe, and copy it to three more poles. Only the
 three receipts that complete a hand-over must be recent.
+
+## Costs
+
+A start now reads the whole key index: 13-18 MB with 2,000 clips and 27-30 MB with 4,000, where 10,000 clips took 16-22 MB before.
+A full 32 GB store was not measured again.
+
+Without faults, audits and the recency rule cost nothing: with both disabled, `slow-backbone` and `single-radio` gave the same
+`good_session_ratio` and `custody_ack_ratio` on seeds 101-103. The publishers' probes ran in both builds.
