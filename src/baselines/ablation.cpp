@@ -53,6 +53,7 @@ Result<Strategy> create_ablated_strategy(std::string_view mechanism_names) {
   const std::map<std::string, bool*> flags{{"admission", &options.use_admission},
                                            {"broadcast", &options.use_broadcast},
                                            {"damping", &use_damping},
+                                           {"copies", &options.use_nearby_copies},
                                            {"overhearing", &options.use_overhearing},
                                            {"ranking", &use_ranking},
                                            {"suppression", &options.use_suppression}};

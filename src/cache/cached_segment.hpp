@@ -33,6 +33,8 @@ class CachedSegment {
   /// Returns the complete layers, at most `max_layer_count`.
   Segment to_segment(unsigned max_layer_count) const;
 
+  /// How many layers a phone uploaded to this node.
+  std::uint8_t uploaded_layer_count = 0;
   /// When the segment was published, on this node's clock; known only for recent live segments.
   std::optional<TimePoint> published_at;
   /// A decaying count of the phones that asked for all of it, as of `last_requested_at`.

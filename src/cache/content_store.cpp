@@ -16,6 +16,15 @@ CachedSegment* ContentStore::find_segment(SegmentKey key) const {
   return found == entries_.end() ? nullptr : found->second.segment.get();
 }
 
+std::vector<SegmentKey> ContentStore::list_segments(StreamId stream) const {
+  std::vector<SegmentKey> keys;
+  for (const auto& [key, entry] : entries_) {
+    if (key.stream == stream) keys.push_back(key);
+  }
+  std::ranges::sort(keys);
+  return keys;
+}
+
 CachedSegment& ContentStore::insert_manifest(const Stream& stream, ManifestPtr manifest) {
   Entry& entry = entries_[manifest->key];
   if (!entry.segment) {

@@ -18,6 +18,8 @@ class ContentStore {
   /// Returns null if the manifest is not cached. The pointer of an unpinned segment is valid until
   /// the next call of evict_to_budget(), erase_stream() or erase_all().
   CachedSegment* find_segment(SegmentKey key) const;
+  /// Returns the keys of the cached segments of `stream`, ascending.
+  std::vector<SegmentKey> list_segments(StreamId stream) const;
   /// Returns the existing segment, if there is one.
   CachedSegment& insert_manifest(const Stream& stream, ManifestPtr manifest);
   /// Stores `bytes` as packet `packet` of `block`, if its digest is the expected one.

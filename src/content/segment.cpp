@@ -57,6 +57,22 @@ ndn::Encoder concatenate_digests(std::span<const Buffer> packets) {
   return digests;
 }
 
+LayerPackets encode_layer(const ndn::Name& manifest_name, unsigned layer, ByteSpan payload,
+                          std::size_t chunk_count, std::size_t block_count) {
+  const std::vector<Buffer> chunks = encode_chunks(manifest_name, layer, payload, chunk_count);
+  LayerPackets packets;
+  packets.reserve(block_count + chunk_count);
+  for (std::size_t block = 0; block < block_count; ++block) {
+    const std::span members(chunks.begin() + get_first_chunk(block, block_count, chunk_count),
+                            chunks.begin() + get_first_chunk(block + 1, block_count, chunk_count));
+    packets.push_back(
+        ndn::encode_unsigned_data({.name = make_index_name(manifest_name, layer, block),
+                                   .content = concatenate_digests(members).get_bytes()}));
+    packets.insert(packets.end(), members.begin(), members.end());
+  }
+  return packets;
+}
+
 /// Packages `payload` as the next layer of `manifest`. Fails if the segment has too many blocks.
 std::optional<LayerPackets> package_layer(Manifest& manifest, const ndn::Name& manifest_name,
                                           ByteSpan payload, PacketCapacity capacity) {
@@ -65,19 +81,12 @@ std::optional<LayerPackets> package_layer(Manifest& manifest, const ndn::Name& m
   const std::size_t block_count = divide_rounding_up(chunk_count, capacity.block_chunks);
   if (block_count > kMaxSegmentBlocks) return std::nullopt;
 
-  const unsigned layer = manifest.layers.size();
-  const std::vector<Buffer> chunks = encode_chunks(manifest_name, layer, payload, chunk_count);
-  LayerPackets packets;
-  packets.reserve(block_count + chunk_count);
+  LayerPackets packets =
+      encode_layer(manifest_name, manifest.layers.size(), payload, chunk_count, block_count);
   ndn::Encoder index_digests;
   for (std::size_t block = 0; block < block_count; ++block) {
-    const std::span members(chunks.begin() + get_first_chunk(block, block_count, chunk_count),
-                            chunks.begin() + get_first_chunk(block + 1, block_count, chunk_count));
-    packets.push_back(
-        ndn::encode_unsigned_data({.name = make_index_name(manifest_name, layer, block),
-                                   .content = concatenate_digests(members).get_bytes()}));
-    index_digests.add_encoded(packets.back().get_digest());
-    packets.insert(packets.end(), members.begin(), members.end());
+    index_digests.add_encoded(
+        packets[block + get_first_chunk(block, block_count, chunk_count)].get_digest());
   }
   if (!append_layer(manifest, payload.size(), chunk_count, index_digests.get_bytes())) {
     return std::nullopt;
@@ -139,6 +148,16 @@ bool verify_layer(const Manifest& manifest, unsigned layer, const LayerPackets& 
     remaining = remaining.subspan(block.packet_count);
   }
   return true;
+}
+
+std::optional<LayerPackets> rebuild_layer(const Stream& stream, const Manifest& manifest,
+                                          unsigned layer, ByteSpan payload) {
+  const std::size_t block_count = manifest.layers[layer].block_count;
+  LayerPackets packets =
+      encode_layer(make_manifest_name(stream.versioned_name, manifest.key.segment), layer, payload,
+                   manifest.get_packet_count(layer) - block_count, block_count);
+  if (!verify_layer(manifest, layer, packets)) return std::nullopt;
+  return packets;
 }
 
 Bytes assemble_layer(const Segment& segment, unsigned layer) {

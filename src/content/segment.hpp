@@ -63,6 +63,10 @@ ByteSpan get_chunk_digests(const Buffer& index_packet);
 /// Checks every packet of a layer against `manifest`.
 bool verify_layer(const Manifest& manifest, unsigned layer, const LayerPackets& packets);
 
+/// The inverse of assemble_layer(). Returns nothing unless `payload` is what `manifest` describes.
+std::optional<LayerPackets> rebuild_layer(const Stream& stream, const Manifest& manifest,
+                                          unsigned layer, ByteSpan payload);
+
 /// Returns the payload that was published as `layer`.
 Bytes assemble_layer(const Segment& segment, unsigned layer);
 

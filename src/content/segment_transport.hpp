@@ -5,6 +5,10 @@
 
 namespace ridgecast {
 
+namespace sharing {
+class PhoneCopies;
+}
+
 /// Decides a request's priority on each radio.
 enum class Purpose : std::uint8_t {
   playback,  ///< Enhancement layers are subject to the ceilings and may be refused.
@@ -36,6 +40,8 @@ struct TransportUsage {
   /// Bytes that phones asked this node for, and the part that it already held when asked.
   std::uint64_t requested_bytes = 0;
   std::uint64_t hit_bytes = 0;
+  /// The part that it then read from a phone in its cell.
+  std::uint64_t phone_hit_bytes = 0;
   /// Estimated number of phones that watch through this node.
   std::size_t viewer_count = 0;
 };
@@ -72,6 +78,8 @@ class SegmentTransport {
   virtual unsigned get_cached_layer_count(SegmentKey key) const = 0;
   /// Evicts a withdrawn stream and refuses its pending requests.
   virtual void purge_stream(StreamId stream) = 0;
+  /// Returns null if this node takes no uploads from phones.
+  virtual sharing::PhoneCopies* get_phone_copies() { return nullptr; }
   virtual void clear_cache() = 0;
   /// While `is_low` is true, the node passes on fewer layers.
   virtual void set_battery_low(bool /*is_low*/) {}

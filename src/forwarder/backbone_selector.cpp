@@ -179,6 +179,8 @@ class BackboneSelector final : public UpstreamSelector {
 }  // namespace
 
 bool is_target_exhausted(const PendingEntry& entry) {
+  if (entry.upstream.copy_layer_count > 0)
+    return entry.get_complete_layer_count() >= entry.upstream.copy_layer_count;
   return entry.upstream.transfer_layer_count > entry.upstream.target_layer_count &&
          entry.get_complete_layer_count() >= entry.upstream.target_layer_count;
 }

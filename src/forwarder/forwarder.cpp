@@ -6,6 +6,8 @@
 #include "forwarder/overheard_frames.hpp"
 #include "forwarder/request_pipeline.hpp"
 #include "forwarder/upstream_requester.hpp"
+#include "sharing/copy_locator.hpp"
+#include "sharing/phone_sharing.hpp"
 
 namespace ridgecast {
 namespace {
@@ -78,7 +80,7 @@ class Forwarder final : public SegmentTransport {
     CachedSegment& cached = store_.insert_manifest(*stream, segment.manifest);
     for (unsigned layer = 0; layer < segment.layers.size(); ++layer)
       store_.insert_layer(cached, layer, segment.layers[layer]);
-    if (cached.is_live()) {
+    if (cached.is_live() && cached.uploaded_layer_count == 0) {
       cached.published_at = now;
       streams_.acquire_state(stream, now).advance_edge(key.segment, now);
       node_.router.mark_stream_carried(stream->id, stream->origin);
@@ -136,9 +138,14 @@ class Forwarder final : public SegmentTransport {
     store_.erase_stream(stream);
   }
 
+  sharing::PhoneCopies* get_phone_copies() override {
+    return copy_locator_ ? &copy_locator_->get_phone_copies() : nullptr;
+  }
+
   void clear_cache() override { store_.erase_all(); }
 
   void set_battery_low(bool is_low) override {
+    if (phone_sharing_) phone_sharing_->set_battery_low(is_low);
     for (const auto& face : faces_)
       face->flows.set_max_layer_count(is_low ? kLowBatteryLayerCount : kMaxLayerCount);
   }
@@ -318,10 +325,36 @@ class Forwarder final : public SegmentTransport {
     node_.router.set_viewer_count(get_usage().viewer_count);
   }
 
+  void on_upload(const StreamPtr& stream, const Segment& segment) {
+    store_.insert_manifest(*stream, segment.manifest).uploaded_layer_count = segment.layers.size();
+    insert_segment(stream, segment);
+  }
+
+  unsigned count_own_layers(SegmentKey key) const {
+    return std::max(get_cached_layer_count(key), node_.archive.get_layer_count(key));
+  }
+
   std::unique_ptr<UpstreamSelector> create_selector() {
     if (!is_phone_) {
-      return create_backbone_selector(environment_, node_.router, node_.archive,
-                                      *node_.config.local_id);
+      auto selector = create_backbone_selector(environment_, node_.router, node_.archive,
+                                               *node_.config.local_id);
+      if (!options_.use_nearby_copies) return selector;
+      copy_locator_ = std::make_unique<sharing::CopyLocator>(
+          environment_, node_.link, node_.router, node_.directory,
+          std::bind_front(&Forwarder::count_own_layers, this),
+          std::bind_front(&Forwarder::on_upload, this));
+      node_.router.set_cached_layer_counter([this](const HolderQuery& query) {
+        const unsigned layer_count = get_cached_layer_count(query.key);
+        copy_locator_->get_phone_copies().start_upload(query.key, layer_count, query.layer_count);
+        return layer_count;
+      });
+      return create_nearby_selector(environment_.scheduler, node_.router, *copy_locator_,
+                                    *node_.config.local_id, std::move(selector));
+    }
+    if (options_.use_nearby_copies && node_.config.sharing_kbps > 0) {
+      phone_sharing_ = std::make_unique<sharing::PhoneSharing>(environment_, node_.link,
+                                                               node_.router, node_.directory,
+                                                               store_, node_.config.sharing_kbps);
     }
     node_.router.add_neighbor_listener([this](const NeighborInfo&) { on_upstream_changed(); });
     return create_phone_selector(environment_, node_.link, node_.router,
@@ -340,6 +373,8 @@ class Forwarder final : public SegmentTransport {
   ContentStore store_{node_.config.cache_bytes, options_.cache_policy};
   StreamTable streams_;
   BlockAssembler assembler_{store_, environment_.interner};
+  std::unique_ptr<sharing::CopyLocator> copy_locator_;
+  std::unique_ptr<sharing::PhoneSharing> phone_sharing_;
   std::unique_ptr<UpstreamSelector> selector_ = create_selector();
   PendingTable table_{environment_.scheduler, service_timer_, store_, streams_,
                       node_.config.pending_limit};

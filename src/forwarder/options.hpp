@@ -16,6 +16,8 @@ struct ForwarderOptions {
   bool use_overhearing = true;
   /// Apply the airtime controller's ceilings and pauses.
   bool use_admission = true;
+  /// Get segments from neighbouring poles' caches and from phones; see journal/nearby-copies.md.
+  bool use_nearby_copies = true;
   CachePolicy cache_policy = rank_by_benefit;
   Tuning tuning;
 };

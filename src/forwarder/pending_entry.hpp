@@ -75,6 +75,11 @@ struct UpstreamRequest {
   TimePoint retry_at;
   /// When the first base-layer symbol arrived, even if its manifest has not.
   std::optional<TimePoint> first_symbol_at;
+  /// While `copy_layer_count` is above 0, `neighbor` is `copy_holder`, and is asked for no more
+  /// layers than that, in place of `target`.
+  NodeId copy_holder{};
+  std::uint8_t copy_layer_count = 0;
+  std::uint8_t copy_request_count = 0;
   std::uint8_t sequence = 0;
   std::uint8_t playback_layer_count = 0;
   std::uint8_t transfer_layer_count = 0;

@@ -118,6 +118,7 @@ std::vector<BaseWait> UnicastQueue::list_base_waits() {
 void UnicastQueue::add_usage(TransportUsage& usage) const {
   usage.requested_bytes += requested_frame_count_ * kDefaultPacketSize;
   usage.hit_bytes += hit_frame_count_ * kDefaultPacketSize;
+  usage.phone_hit_bytes += phone_hit_frame_count_ * kDefaultPacketSize;
 }
 
 std::optional<Priority> UnicastQueue::select_batch() {
@@ -200,7 +201,11 @@ void UnicastQueue::send_batch(std::size_t max_frame_count) {
   const unsigned frame_count = delivery->send_frames(face_, layer, max_frame_count, now);
   if (delivery->is_for_phone) {
     requested_frame_count_ += frame_count;
-    if (layer < delivery->hit_layer_count) hit_frame_count_ += frame_count;
+    if (layer < delivery->hit_layer_count) {
+      hit_frame_count_ += frame_count;
+    } else if (layer < delivery->get_entry().segment->uploaded_layer_count) {
+      phone_hit_frame_count_ += frame_count;
+    }
   }
   if (delivery->is_for_phone && priority <= Priority::base_transfer) {
     const Manifest& manifest = *delivery->get_entry().segment->get_manifest();

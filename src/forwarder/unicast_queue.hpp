@@ -81,6 +81,7 @@ class UnicastQueue final : public TrafficSource {
   TimePoint next_batch_at_;
   std::uint64_t requested_frame_count_ = 0;
   std::uint64_t hit_frame_count_ = 0;
+  std::uint64_t phone_hit_frame_count_ = 0;
 };
 
 }  // namespace ridgecast

@@ -127,9 +127,15 @@ void UpstreamRequester::send_request(PendingEntry& entry, const RequestTerms& te
       .viewer_count = terms.viewer_count,
       .bids = entry.state.bids,
       .target = upstream.target};
+  std::uint8_t layer_count = std::max(request.playback_layer_count, terms.transfer_layer_count);
+  if (upstream.copy_layer_count > 0) {
+    request.target = upstream.copy_holder;
+    for (std::uint8_t* count :
+         {&layer_count, &request.playback_layer_count, &request.transfer_layer_count})
+      *count = std::min(*count, upstream.copy_layer_count);
+  }
   if (entry.segment != nullptr) {
-    request.missing = assembler_.list_missing_packets(
-        *entry.segment, std::max(request.playback_layer_count, terms.transfer_layer_count));
+    request.missing = assembler_.list_missing_packets(*entry.segment, layer_count);
   }
   link_.send_message(*upstream.neighbor, MessageType::block_request, encode_block_request(request));
   const LinkProperties& link = link_.get_properties(upstream.neighbor->face);
@@ -189,6 +195,12 @@ void UpstreamRequester::on_status(PendingEntry& entry, Neighbor sender, const Bl
   entry.table.schedule_service(entry);
   if (status.refusal) return on_refusal(entry, *status.refusal);
   if (upstream.playback_layer_count == 0 || is_for_others) return;
+  if (upstream.copy_layer_count > 0) {
+    upstream.copy_layer_count =
+        std::clamp<std::uint8_t>(status.ceiling, 1, upstream.copy_layer_count);
+    if (is_target_exhausted(entry)) upstream.retry_at = now;
+    return;
+  }
   upstream.ceiling = status.ceiling;
   // A phone that joins after a broadcast gets fewer layers than the stream's ceiling.
   const auto published_at = entry.state.estimate_publication_time(entry.segment_number);
@@ -199,7 +211,7 @@ void UpstreamRequester::on_status(PendingEntry& entry, Neighbor sender, const Bl
 void UpstreamRequester::on_refusal(PendingEntry& entry, ErrorCode reason) {
   UpstreamRequest& upstream = entry.upstream;
   const bool is_absent = reason == ErrorCode::not_found || reason == ErrorCode::no_route;
-  if (is_absent) upstream.failed_target = upstream.target;
+  if (is_absent && upstream.copy_layer_count == 0) upstream.failed_target = upstream.target;
   // Another neighbour may be able to answer, so one refusal ends nothing.
   if (!is_absent || is_phone_) selector_.avoid_neighbor(*upstream.neighbor, kFailurePenalty);
   change_neighbor(entry, std::nullopt);

@@ -5,6 +5,10 @@
 
 namespace ridgecast {
 
+namespace sharing {
+class CopyLocator;
+}
+
 /// The forwarding strategy: which neighbour to ask for a segment.
 class UpstreamSelector {
  public:
@@ -27,6 +31,11 @@ bool is_target_exhausted(const PendingEntry& entry);
 std::unique_ptr<UpstreamSelector> create_backbone_selector(Environment& environment, Router& router,
                                                            SegmentArchive& archive,
                                                            NodeId local_id);
+/// Uses a copy on a neighbouring pole or a phone where that is cheaper than the route, and
+/// otherwise `fallback`.
+std::unique_ptr<UpstreamSelector> create_nearby_selector(
+    const Scheduler& scheduler, Router& router, sharing::CopyLocator& locator, NodeId local_id,
+    std::unique_ptr<UpstreamSelector> fallback);
 /// Asks the phone's pole or, failing that, a neighbouring phone. `shared_store` is null if this
 /// phone shares nothing.
 std::unique_ptr<UpstreamSelector> create_phone_selector(Environment& environment, LinkLayer& link,

@@ -1,6 +1,7 @@
 #include "gateway/fragment_cache.hpp"
 
 #include "media/format/fragmented_mp4.hpp"
+#include "media/format/signed_mp4.hpp"
 
 namespace ridgecast::gateway {
 
@@ -15,6 +16,7 @@ Result<Fragment> FragmentCache::get_fragment(const Segment& segment, SegmentNumb
   while (payloads.size() < layer_count)
     payloads.push_back(assemble_layer(segment, payloads.size()));
   return media::build_media_segment(payloads, timeline_index).map([&](Bytes bytes) {
+    media::append_signed_packets(bytes, segment.manifest->packet);
     used_bytes_ += bytes.size();
     entries_.push_back(
         {key, timeline_index, {std::make_shared<const Bytes>(std::move(bytes)), layer_count}});

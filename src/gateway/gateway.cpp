@@ -71,7 +71,8 @@ Gateway::Gateway(EventLoop& loop, Node& node, GatewayConfig config, telemetry::C
       static_files_(config_.web_root),
       playout_(node.get_environment(), node.get_consumer(), find_player_face(node)),
       catalog_routes_(node.get_environment().scheduler, node.get_directory(), playout_),
-      hls_routes_(node.get_environment(), node.get_consumer(), playout_),
+      hls_routes_(node.get_environment(), node.get_directory(), node.get_consumer(), playout_),
+      copy_routes_(node.get_transport().get_phone_copies(), config_.max_connections / 4),
       server_(loop, node.get_environment().counters, config_.listen.host, config_.listen.port,
               {.max_connections = config_.max_connections},
               std::bind_front(&Gateway::route_request, this), load_certificates(config_)) {}
@@ -106,6 +107,7 @@ void Gateway::route_request(http::Exchange& exchange) {
     return exchange.send_response(describe_portal(config_.player_url));
   }
   if (path == "/metrics") return serve_metrics(exchange);
+  if (path == "/copies") return copy_routes_.open_session(exchange);
   if (path == "/ndn") return open_ndn_face(exchange);
   serve_page(exchange);
 }

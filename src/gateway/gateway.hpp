@@ -1,6 +1,7 @@
 #pragma once
 
 #include "gateway/catalog_routes.hpp"
+#include "gateway/copy_routes.hpp"
 #include "gateway/hls_routes.hpp"
 #include "gateway/http/server.hpp"
 #include "gateway/static_files.hpp"
@@ -36,6 +37,7 @@ class Gateway {
   PlayoutService playout_;
   CatalogRoutes catalog_routes_;
   HlsRoutes hls_routes_;
+  CopyRoutes copy_routes_;
   http::Server server_;  ///< Last: its connections hold operations of the members above.
 };
 

@@ -7,6 +7,8 @@
 #include "content/naming.hpp"
 #include "gateway/responses.hpp"
 #include "media/format/fragmented_mp4.hpp"
+#include "media/format/signed_mp4.hpp"
+#include "sharing/copy_format.hpp"
 
 namespace ridgecast::gateway {
 namespace {
@@ -90,8 +92,10 @@ void serve_multivariant_playlist(http::Exchange& exchange, const ndn::Name& name
 
 }  // namespace
 
-HlsRoutes::HlsRoutes(Environment& environment, Consumer& consumer, PlayoutService& playout)
+HlsRoutes::HlsRoutes(Environment& environment, const Directory& directory, Consumer& consumer,
+                     PlayoutService& playout)
     : environment_(environment),
+      directory_(directory),
       consumer_(consumer),
       playout_(playout),
       fragments_(kFragmentCacheBytes) {}
@@ -123,8 +127,10 @@ void HlsRoutes::serve_file(http::Exchange& exchange, const ndn::Name& name, cons
   if (file_name == "media.m3u8") return serve_media_playlist(exchange, name, stream);
   const bool has_version = name == stream->versioned_name;
   if (file_name == "init.mp4") {
+    Bytes init_segment = media::build_init_segment(*parameters);
+    media::append_signed_packets(init_segment, sharing::encode_record_copy(directory_, *stream));
     return exchange.send_response(create_mp4_response(
-        media::build_init_segment(*parameters), has_version ? kImmutableCacheControl : "no-store"));
+        std::move(init_segment), has_version ? kImmutableCacheControl : "no-store"));
   }
   if (!has_version) return send_not_found("has no version, so it has only playlists and init.mp4");
   if (file_name == "thumbnail.mp4") return serve_thumbnail(exchange, stream, *parameters);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "directory/directory.hpp"
 #include "gateway/fragment_cache.hpp"
 #include "gateway/playlist.hpp"
 #include "gateway/playout/playout_service.hpp"
@@ -10,7 +11,8 @@ namespace ridgecast::gateway {
 /// Serves the playlists and init.mp4 of a name, and thumbnail.mp4 and NUMBER.m4s of a version.
 class HlsRoutes {
  public:
-  HlsRoutes(Environment& environment, Consumer& consumer, PlayoutService& playout);
+  HlsRoutes(Environment& environment, const Directory& directory, Consumer& consumer,
+            PlayoutService& playout);
 
   /// `path` is the part after kHlsPathPrefix.
   void serve_path(http::Exchange& exchange, std::string_view path);
@@ -27,6 +29,7 @@ class HlsRoutes {
                        const media::MediaParameters& parameters);
 
   Environment& environment_;
+  const Directory& directory_;
   Consumer& consumer_;
   PlayoutService& playout_;
   LivePlaylists live_playlists_;

@@ -75,7 +75,8 @@ std::optional<MessageType> find_first_message_type(const Frame& frame) {
 
 TrafficClass classify_frame(const Frame& frame) {
   if (const auto first_type = find_first_message_type(frame)) {
-    if (*first_type < MessageType::block_request) return TrafficClass::data;
+    if (*first_type < MessageType::block_request || *first_type == MessageType::copy_chunk)
+      return TrafficClass::data;
     return *first_type < MessageType::name_reply ? TrafficClass::request : TrafficClass::control;
   }
   if (frame.fragment.empty()) return TrafficClass::control;

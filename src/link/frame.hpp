@@ -34,11 +34,14 @@ enum class MessageType : std::uint16_t {
   solicitation = 908,
   handshake = 912,
   routing = 916,
+  copy_discovery = 920,
+  copy_control = 924,
   directory_summary = 928,
   directory_records = 932,
   directory_request = 936,
   credential = 940,  ///< Authenticates the messages after it, up to the next addressee.
   directory_push = 944,
+  copy_chunk = 948,  ///< Counts as data.
   inventory = 956,
 };
 

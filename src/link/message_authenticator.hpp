@@ -16,6 +16,9 @@ constexpr bool needs_credential(MessageType type) {
     case MessageType::gateway_request:
     case MessageType::peer_query:
     case MessageType::peer_offer:
+    case MessageType::copy_discovery:
+    case MessageType::copy_control:
+    case MessageType::copy_chunk:
     case MessageType::addressee:
     case MessageType::beacon:
     case MessageType::solicitation:

@@ -54,6 +54,9 @@ class BackboneRouter final : public RouterBase {
   void set_held_layer_counter(HeldLayerCounter count_layers) override {
     search_.set_layer_counter(std::move(count_layers));
   }
+  void set_cached_layer_counter(const HeldLayerCounter& count_layers) override {
+    search_.set_cached_layer_counter(count_layers);
+  }
   void set_holder_prefetcher(const HolderPrefetcher& prefetch) override {
     search_.set_prefetcher(prefetch);
   }

@@ -132,9 +132,12 @@ void HolderSearch::on_query(const Adjacency& /*sender*/, ByteReader& value) {
 void HolderSearch::answer_or_forward(Entry& entry, Flood flood) {
   entry.prefetch.reset();
   const TimePoint now = environment_.now();
-  const FoundHolder local{table_.get_local_id(),
-                          static_cast<std::uint8_t>(count_layers_(flood.query))};
-  const bool is_held = local.layer_count > 0;
+  unsigned layer_count = count_layers_(flood.query);
+  // A cache often has only the lowest layers, so it must not hide a custodian farther away.
+  if (layer_count == 0 && flood.ring_index + 1U == kRings.size())
+    layer_count = count_cached_layers_(flood.query);
+  const FoundHolder local{table_.get_local_id(), static_cast<std::uint8_t>(layer_count)};
+  const bool is_held = layer_count >= std::max(flood.query.layer_count, 1U);
   if (is_held || (entry.answer.holder.id != flood.searcher && get_penalty(entry.answer) == 0)) {
     entry.next_answer_at = now + kAnswerSuppressionTime * kRings[flood.ring_index].copy_count;
     return send_answer(flood.query,

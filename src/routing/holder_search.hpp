@@ -20,6 +20,9 @@ class HolderSearch {
   OperationHandle find_holder(HolderQuery query, Callback<FoundHolder> on_done,
                               DegradedHolderHandler on_degraded_holder);
   void set_layer_counter(HeldLayerCounter count_layers) { count_layers_ = std::move(count_layers); }
+  void set_cached_layer_counter(const HeldLayerCounter& count_layers) {
+    count_cached_layers_ = count_layers;
+  }
   void set_prefetcher(const HolderPrefetcher& prefetch) { prefetch_ = prefetch; }
 
  private:
@@ -86,6 +89,7 @@ class HolderSearch {
   const RouteTable& table_;
   RepeatingBroadcaster broadcaster_;
   HeldLayerCounter count_layers_ = [](const HolderQuery&) { return 0; };
+  HeldLayerCounter count_cached_layers_ = count_layers_;
   HolderPrefetcher prefetch_;
   std::map<HolderQuery, Entry> entries_;
   boost::intrusive::list<Search, boost::intrusive::constant_time_size<false>> searches_;

@@ -122,6 +122,8 @@ class HolderLocator {
                                                     Callback<FoundHolder> on_done,
                                                     DegradedHolderHandler on_degraded_holder) = 0;
   virtual void set_held_layer_counter(HeldLayerCounter count_layers) = 0;
+  /// `count_layers` is consulted in the last ring of a search, which no custodian has answered.
+  virtual void set_cached_layer_counter(const HeldLayerCounter& /*count_layers*/) {}
   virtual void set_holder_prefetcher(const HolderPrefetcher& /*prefetch*/) {}
 };
 

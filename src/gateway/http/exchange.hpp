@@ -1,9 +1,11 @@
 #pragma once
 
 #include <map>
+#include <optional>
 
 #include "base/buffer.hpp"
 #include "base/result.hpp"
+#include "base/time.hpp"
 
 namespace ridgecast::http {
 
@@ -42,6 +44,8 @@ class WebSocketSession {
  public:
   virtual ~WebSocketSession() = default;
   virtual void on_message_received(ByteSpan message) = 0;
+  /// With a value, the server sends no pings, and closes the connection after that long a silence.
+  virtual std::optional<Duration> get_silence_timeout() const { return std::nullopt; }
 };
 /// Queues one binary message, or drops it if the connection's queue is full.
 using MessageSender = std::function<void(ByteSpan)>;

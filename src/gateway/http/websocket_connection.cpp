@@ -35,6 +35,12 @@ class WebSocketConnection final : public Connection {
 
  private:
   void read_message() {
+    if (const auto silence_timeout = session_ ? session_->get_silence_timeout() : std::nullopt) {
+      stream_.set_option(
+          websocket::stream_base::timeout{.handshake_timeout = get_context().limits.request_timeout,
+                                          .idle_timeout = *silence_timeout,
+                                          .keep_alive_pings = false});
+    }
     const auto on_read = [this](const error_code& error) {
       if (error) return close_connection();
       const ByteSpan message(static_cast<const std::uint8_t*>(input_.data().data()), input_.size());

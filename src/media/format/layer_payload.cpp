@@ -91,4 +91,22 @@ Result<SegmentSamples> reassemble_segment(std::span<const Bytes> payloads) {
   return segment;
 }
 
+std::optional<std::vector<Bytes>> split_segment(SegmentSamples segment) {
+  std::vector<SegmentSamples> layers(1);
+  layers.front().audio_packets = std::move(segment.audio_packets);
+  Vp9ReferenceWidths reference_widths{};
+  for (const Bytes& superframe : segment.video_frames) {
+    const std::vector<ByteSpan> frames = split_superframe(superframe);
+    layers.resize(std::max(layers.size(), frames.size()));
+    for (std::size_t layer = 0; layer < frames.size(); ++layer) {
+      std::optional<Bytes> frame = restore_shown_frame(frames[layer], reference_widths);
+      if (!frame) return std::nullopt;
+      layers[layer].video_frames.push_back(std::move(*frame));
+    }
+  }
+  std::vector<Bytes> payloads;
+  std::ranges::transform(layers, std::back_inserter(payloads), encode_layer_payload);
+  return payloads;
+}
+
 }  // namespace ridgecast::media

@@ -21,5 +21,7 @@ Result<SegmentSamples> decode_layer_payload(ByteSpan payload);
 /// Merges the lowest `payloads.size()` layers of one segment. Each resulting video frame is a VP9
 /// superframe that shows only its top layer, so any VP9 decoder outputs one picture for it.
 Result<SegmentSamples> reassemble_segment(std::span<const Bytes> payloads);
+/// The inverse of reassemble_segment().
+std::optional<std::vector<Bytes>> split_segment(SegmentSamples segment);
 
 }  // namespace ridgecast::media

@@ -4,6 +4,14 @@
 
 namespace ridgecast::media {
 
+/// Returns the frames that the index of `superframe` lists, `superframe` itself if it has no
+/// index, or an empty vector if the index does not match the data.
+std::vector<ByteSpan> split_superframe(ByteSpan superframe);
+
+/// Returns a frame of a built superframe as it was before SuperframeBuilder hid it. See
+/// parse_vp9_header() for `reference_widths`.
+std::optional<Bytes> restore_shown_frame(ByteSpan frame, Vp9ReferenceWidths& reference_widths);
+
 /// Joins the layers of successive pictures, starting at a key picture.
 class SuperframeBuilder {
  public:

@@ -25,17 +25,17 @@ void BrowserConnection::cancel_request() {
   association_timer_.cancel();
 }
 
-std::optional<Neighbor> BrowserConnection::find_pole() const {
+std::optional<Neighbor> find_pole(const HttpHost& host) {
   // A wire or an ad hoc network has no association.
-  if (host_.node.get_link_layer().get_properties(0).is_backbone)
-    return host_.node.get_router().find_pole();
-  const std::optional<LinkAddress> address = host_.ports[0]->get_access_point();
+  if (host.node.get_link_layer().get_properties(0).is_backbone)
+    return host.node.get_router().find_pole();
+  const std::optional<LinkAddress> address = host.ports[0]->get_access_point();
   return address ? std::optional(Neighbor{0, *address}) : std::nullopt;
 }
 
 void BrowserConnection::follow_association() {
   association_timer_.start_after(kAssociationPollPeriod);
-  const std::optional<Neighbor> pole = find_pole();
+  const std::optional<Neighbor> pole = find_pole(host_);
   if (pole && (!exchange_ || exchange_->get_server() != pole)) send_request(*pole);
 }
 

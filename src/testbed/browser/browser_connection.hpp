@@ -5,6 +5,8 @@
 
 namespace ridgecast::testbed {
 
+std::optional<Neighbor> find_pole(const HttpHost& host);
+
 /// A browser's persistent HTTP/1.1 connection to its pole. A cancelled request closes it, and a
 /// change of pole costs a new connection and request.
 class BrowserConnection {
@@ -21,7 +23,6 @@ class BrowserConnection {
   Duration get_transfer_time() const { return transfer_time_; }
 
  private:
-  std::optional<Neighbor> find_pole() const;
   void follow_association();
   void send_request(Neighbor pole);
   void on_exchange_ended(const Result<Slices>& slices);

@@ -20,6 +20,7 @@ void BrowserGateway::serve_segment(ServerExchange& exchange, const StreamPtr& st
     HttpResponse response;
     while (response.layer_count < segment->layers.size())
       response.parts.push_back(slice_layer_(*segment, response.layer_count++, host.slice_size));
+    response.manifest = split_into_slices(segment->manifest->packet, host.slice_size);
     response.live_position = estimate_live_position(stream, segment->manifest->key.segment);
     exchange.send_response(encode_http_response(response, AccessCategory::best_effort));
   };

@@ -56,7 +56,10 @@ void BrowserSession::on_stream_response(const HttpResponse& response) {
   get_or_throw(trust.add_certificate(Buffer(join_slices(response.parts.at(0)))));
   const StreamPtr stream =
       get_or_throw(verify_stream(Buffer(join_slices(response.parts.at(1))), trust));
-  if (stream->kind == StreamKind::clip) resolve_timer_.cancel();
+  if (stream->kind == StreamKind::clip) {
+    resolve_timer_.cancel();
+    browser_.store.save_response({stream->id, sharing::kRecordSegment}, response);
+  }
   if (stream->is_running_feed() && response.live_edge == 0)
     return resolve_timer_.start_after(kRetryDelay);
 
@@ -79,6 +82,11 @@ bool BrowserSession::is_far_behind(Duration live_position) const {
 }
 
 void BrowserSession::request_segment() {
+  if (const HttpResponse* stored = browser_.store.find_response({stream_->id, next_segment_})) {
+    browser_.media_connection.cancel_request();
+    timeout_timer_.cancel();
+    return buffer_segment(*stored);
+  }
   const Duration buffered_time = get_buffered_time();
   const Duration enhancement_timeout = std::max(buffered_time - kTransferReserve, 0us);
   requested_at_ = host_.now();
@@ -118,6 +126,12 @@ void BrowserSession::on_segment_response(const HttpResponse& response) {
     next_segment_ = std::max(next_segment_ + 1, choose_live_segment(response.live_position));
     return request_segment();
   }
+  browser_.store.save_response({stream_->id, next_segment_}, response);
+  if (!is_cdn()) browser_.copy_socket.start_offers();
+  buffer_segment(response);
+}
+
+void BrowserSession::buffer_segment(const HttpResponse& response) {
   buffer_end_ = std::max(buffer_end_, host_.now()) + kSegmentDuration;
   observer_.on_segment_loaded(stream_, next_segment_++, response);
   if (next_segment_ == stream_->segment_count) return;

@@ -1,6 +1,8 @@
 #pragma once
 
 #include "testbed/browser/browser_connection.hpp"
+#include "testbed/browser/copy_socket.hpp"
+#include "testbed/browser/page_store.hpp"
 
 namespace ridgecast::testbed {
 
@@ -15,6 +17,8 @@ struct Browser {
   BrowserConnection media_connection{host};
   /// Resolves a name while `media_connection` is busy.
   BrowserConnection spare_connection{host};
+  PageStore store{rendition_kbps.empty() ? host.node.get_config().cache_bytes : 0};
+  PageCopySocket copy_socket{host, store};
 };
 
 class BrowserObserver {
@@ -36,6 +40,7 @@ class BrowserSession final : public Operation {
   void request_segment();
   void on_stream_response(const HttpResponse& response);
   void on_segment_response(const HttpResponse& response);
+  void buffer_segment(const HttpResponse& response);
   void on_segment_timeout();
   void report_fetch(const HttpResponse& response);
   Duration get_buffered_time() const { return std::max(buffer_end_, host_.now()) - host_.now(); }

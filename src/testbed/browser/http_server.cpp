@@ -21,6 +21,7 @@ void HttpServer::send_error(ServerExchange& exchange, ErrorCode code, Duration r
 }
 
 void HttpServer::on_request(ServerExchange& exchange, const Buffer& request) {
+  if (copy_sockets_.try_serve_offer(exchange, request)) return;
   const HttpQuery query = decode_http_query(request);
   if (!query.name.empty()) {
     return exchange.hold_operation(host_.node.get_consumer().resolve_name(

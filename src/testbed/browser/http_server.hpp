@@ -1,7 +1,7 @@
 #pragma once
 
 #include "gateway/playout/live_edge_tracker.hpp"
-#include "testbed/browser/http_host.hpp"
+#include "testbed/browser/copy_socket.hpp"
 #include "testbed/browser/messages.hpp"
 
 namespace ridgecast::testbed {
@@ -29,6 +29,7 @@ class HttpServer {
                    const Result<SegmentNumber>& live_edge);
 
   HttpHost& host_;
+  PoleCopySockets copy_sockets_{host_};
 };
 
 }  // namespace ridgecast::testbed

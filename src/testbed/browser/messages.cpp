@@ -50,6 +50,7 @@ TcpResponse encode_http_response(const HttpResponse& response,
       encoded.layer_starts.push_back(encoded.slices.size());
     encoded.slices.insert(encoded.slices.end(), part.begin(), part.end());
   }
+  encoded.slices.insert(encoded.slices.end(), response.manifest.begin(), response.manifest.end());
   header.resize(kResponseHeaderSize);
   encoded.slices[0] = Buffer(header);
   // A rendition counts as the layer that it replaces.
@@ -73,6 +74,7 @@ HttpResponse decode_http_response(const Slices& slices) {
     part.assign(taken.begin(), taken.end());
     remaining = remaining.subspan(taken.size());
   }
+  response.manifest.assign(remaining.begin(), remaining.end());
   return response;
 }
 

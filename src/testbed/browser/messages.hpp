@@ -28,6 +28,8 @@ struct HttpResponse {
   std::uint8_t layer_count = 0;
   /// A certificate and a stream record, the payload of each layer, or that of one rendition.
   std::vector<Slices> parts;
+  /// The signed manifest of the layers.
+  Slices manifest;
 };
 
 /// `slice_size` is the largest payload of one frame.

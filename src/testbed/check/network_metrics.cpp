@@ -61,6 +61,7 @@ boost::json::object compute_cache_hit_ratios(const RunIndex& run) {
   run.history.visit_events<UsageSample>([&](const Event& event, const UsageSample& sample) {
     requested_bytes += sample.requested_bytes;
     (is_phone_event(run, event) ? phone_bytes : relay_bytes) += sample.hit_bytes;
+    phone_bytes += sample.phone_hit_bytes.value_or(0);
   });
   return {{"phone", to_json_value(compute_ratio(phone_bytes, requested_bytes))},
           {"relay", to_json_value(compute_ratio(relay_bytes, requested_bytes))}};

@@ -115,9 +115,12 @@ struct UsageSample {
   std::uint64_t pending_peak_bytes = 0;
   std::uint64_t requested_bytes = 0;
   std::uint64_t hit_bytes = 0;
+  /// Absent if it is 0.
+  std::optional<std::uint64_t> phone_hit_bytes;
 };
 BOOST_DESCRIBE_STRUCT(UsageSample, (),
-                      (pending_peak_count, pending_peak_bytes, requested_bytes, hit_bytes))
+                      (pending_peak_count, pending_peak_bytes, requested_bytes, hit_bytes,
+                       phone_hit_bytes))
 
 struct AuditFetchEnded : SegmentReference {
   LayerDigests digests;

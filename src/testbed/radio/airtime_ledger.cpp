@@ -8,7 +8,7 @@ BOOST_DESCRIBE_ENUM(TrafficClass, data, request, control)
 BOOST_DESCRIBE_ENUM(MessageType, block_symbol, manifest, gateway_data, block_request, block_status,
                     peer_query, peer_offer, name_query, gateway_request, name_reply, addressee,
                     beacon, solicitation, handshake, routing, directory_summary, directory_records,
-                    directory_push, directory_request)
+                    directory_push, directory_request, copy_discovery, copy_control, copy_chunk)
 
 namespace testbed {
 namespace {

@@ -22,9 +22,11 @@ void UsageProbe::record_sample() {
   if (usage.pending_peak_count != previous_.pending_peak_count ||
       usage.pending_peak_bytes != previous_.pending_peak_bytes ||
       usage.requested_bytes != previous_.requested_bytes) {
-    recorder_.record_event(UsageSample{usage.pending_peak_count, usage.pending_peak_bytes,
-                                       usage.requested_bytes - previous_.requested_bytes,
-                                       usage.hit_bytes - previous_.hit_bytes});
+    const std::uint64_t phone_hit_bytes = usage.phone_hit_bytes - previous_.phone_hit_bytes;
+    recorder_.record_event(UsageSample{
+        usage.pending_peak_count, usage.pending_peak_bytes,
+        usage.requested_bytes - previous_.requested_bytes, usage.hit_bytes - previous_.hit_bytes,
+        phone_hit_bytes > 0 ? std::optional(phone_hit_bytes) : std::nullopt});
     previous_ = usage;
   }
   const Duration now = recorder_.get_run_time();

@@ -1,7 +1,11 @@
 import { useState } from "preact/hooks";
 import { fetchCatalog, isLive, type Stream } from "../common/api";
 import { formatAge, formatDuration, formatTitle } from "../common/format";
+import { useObservable } from "../common/observable";
 import { usePolling } from "../common/use_polling";
+import { copies } from "../copies/copy_store";
+import { listSavedStreams } from "../copies/saved_streams";
+import { StorageNote } from "./saved_videos";
 import { Thumbnail } from "./thumbnail";
 
 const BROWSING_REFRESH_MS = 3000;
@@ -29,6 +33,20 @@ function StreamCard({ stream, selectedName }: { stream: Stream; selectedName?: s
         )}
       </div>
     </a>
+  );
+}
+
+function SavedStreams({ selectedName }: { selectedName?: string }) {
+  const savedStreams = listSavedStreams(useObservable(copies));
+  return (
+    <>
+      {savedStreams.length > 0 && <h2>Saved on this phone</h2>}
+      <div class="replays">
+        {savedStreams.map(({ stream }) => (
+          <StreamCard key={stream.id} stream={stream} selectedName={selectedName} />
+        ))}
+      </div>
+    </>
   );
 }
 
@@ -75,7 +93,10 @@ export function Catalog({ selectedName }: { selectedName?: string }) {
   return (
     <nav class="catalog">
       {stages.error !== undefined && (
-        <p class="notice">The festival network is out of reach. Reconnecting…</p>
+        <>
+          <p class="notice">The festival network is out of reach. Reconnecting…</p>
+          <SavedStreams selectedName={selectedName} />
+        </>
       )}
       <h2>Live now</h2>
       <div class="stages">{liveStages?.map(renderCard)}</div>
@@ -86,6 +107,7 @@ export function Catalog({ selectedName }: { selectedName?: string }) {
       <Pager offset={offset} totalCount={replays.value?.total_count ?? 0} onChange={setOffset} />
       {endedStages.length > 0 && <h2>Earlier on stage</h2>}
       <div class="replays">{endedStages.map(renderCard)}</div>
+      <StorageNote />
     </nav>
   );
 }

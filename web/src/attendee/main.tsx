@@ -1,16 +1,18 @@
 import "../common/base.css";
 import { render } from "preact";
 import { Header } from "../common/header";
+import { startSharing } from "../copies/copy_sharing";
 import { canDecodeNatively } from "../playback/decoder_probe";
 import { Player } from "../player/player";
 import { Catalog } from "./catalog";
+import { SharingSwitch } from "./saved_videos";
 import "./attendee.css";
 
 function AttendeePage({ name }: { name?: string }) {
   return (
     <div class={name && "watching"}>
       <Header>
-        <span class="secondary">No internet needed</span>
+        <SharingSwitch />
       </Header>
       <main>
         {name ? (
@@ -18,7 +20,7 @@ function AttendeePage({ name }: { name?: string }) {
         ) : (
           <section class="hero">
             <h1>Every stage, wherever you stand.</h1>
-            <p>Tap a stage or a replay to watch.</p>
+            <p>Tap a stage or a replay to watch. No internet needed.</p>
           </section>
         )}
         <Catalog selectedName={name} />
@@ -35,6 +37,7 @@ function renderPage(): void {
 
 addEventListener("hashchange", renderPage);
 renderPage();
+startSharing();
 // The probe has finished by the time of the first tap.
 void canDecodeNatively();
 // Browsers offer service workers only under HTTPS. A failed registration is repeated at the next visit.

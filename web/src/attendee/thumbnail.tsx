@@ -1,5 +1,5 @@
 import { useEffect, useRef } from "preact/hooks";
-import { fetchBytes, getMediaUrl, isLive, type Stream } from "../common/api";
+import { fetchBytes, getMediaUrl, isLive, waitForCapacity, type Stream } from "../common/api";
 import { demuxFragment } from "../playback/wasm/mp4_demuxer";
 import { drawImage, WasmDecoder } from "../playback/wasm/wasm_decoder";
 
@@ -10,6 +10,7 @@ let sharedDecoder: WasmDecoder | undefined;
 
 /** A pole has no decoder, so a thumbnail is one VP9 key frame. */
 async function fetchThumbnail(stream: Stream): Promise<ImageData> {
+  await waitForCapacity();
   const { body } = await fetchBytes(getMediaUrl(stream, "thumbnail.mp4"), { priority: "low" });
   return (sharedDecoder ??= new WasmDecoder()).decodeFrame(demuxFragment(body)[0]!.samples[0]!);
 }

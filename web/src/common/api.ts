@@ -1,9 +1,16 @@
+import { sleep } from "./async";
+
 export const SEGMENT_SECONDS = 2;
 export const MAX_LAYER_COUNT = 4;
 /** The gateway ends every request within 10 s. */
 const REQUEST_TIMEOUT_MS = 12_000;
+const QUIET_MARGIN_MS = 2000;
+
+/** After a refusal, optional requests wait until this time, which is after the retry. */
+let quietUntil = 0;
 
 export interface Stream {
+  id: string;
   name: string;
   versioned_name: string;
   kind: "live" | "clip";
@@ -13,6 +20,7 @@ export interface Stream {
   segment_count: number | null;
   duration: number;
   published_at: number;
+  cut: { source: string; first_segment: number } | null;
 }
 
 export interface ResolvedStream extends Stream {
@@ -98,6 +106,7 @@ export async function fetchBytes(
     if (response.ok) return { body, headers: response.headers, transferMs };
     const { error } = parseJson<{ error: { code: string; message: string } }>(body);
     const retryAfterMs = 1000 * Number(response.headers.get("Retry-After"));
+    if (retryAfterMs > 0) quietUntil = performance.now() + retryAfterMs + QUIET_MARGIN_MS;
     throw new GatewayError(error.code, error.message, retryAfterMs);
   } finally {
     clearTimeout(idleTimer);
@@ -106,11 +115,21 @@ export async function fetchBytes(
   }
 }
 
-export async function fetchJson<Value>(url: string, options?: RequestInit): Promise<Value> {
-  return parseJson((await fetchBytes(url, options)).body);
+export async function fetchJson<Value>(
+  url: string,
+  options?: RequestInit,
+  timeouts?: Timeouts,
+): Promise<Value> {
+  return parseJson((await fetchBytes(url, options, timeouts)).body);
 }
 
-export function fetchCatalog(kind: Stream["kind"], offset: number, limit: number) {
+/** Resolves once the pole no longer refuses this page, so that a full pole gets no optional requests. */
+export async function waitForCapacity(): Promise<void> {
+  while (performance.now() < quietUntil) await sleep(quietUntil - performance.now());
+}
+
+export async function fetchCatalog(kind: Stream["kind"], offset: number, limit: number) {
+  await waitForCapacity();
   return fetchJson<CatalogPage>(`/api/catalog?kind=${kind}&offset=${offset}&limit=${limit}`);
 }
 

@@ -1,7 +1,7 @@
 import { Observable } from "./observable";
 
 const STORAGE_KEY = "settings";
-const DEFAULT_SETTINGS = { isMuted: false, isBatterySaverOn: false };
+const DEFAULT_SETTINGS = { isMuted: false, isBatterySaverOn: false, isSharingAllowed: true };
 
 type Settings = typeof DEFAULT_SETTINGS;
 
@@ -15,6 +15,10 @@ function loadSettings(): Settings {
 
 /** The viewer's choices. They apply to every video, every tab and later visits. */
 export const settings = new Observable(loadSettings());
+
+export function isSharing({ isSharingAllowed, isBatterySaverOn }: Settings): boolean {
+  return isSharingAllowed && !isBatterySaverOn;
+}
 
 export function updateSettings(changes: Partial<Settings>): void {
   settings.value = { ...settings.value, ...changes };

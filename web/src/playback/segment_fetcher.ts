@@ -1,5 +1,13 @@
-import { fetchBytes, getMediaUrl, hasErrorCode, type Stream, type Timeouts } from "../common/api";
+import {
+  fetchBytes,
+  GatewayError,
+  getMediaUrl,
+  hasErrorCode,
+  type ResolvedStream,
+  type Timeouts,
+} from "../common/api";
 import { settings } from "../common/settings";
+import { findCopy, INIT_SEGMENT, readBody, saveCopy } from "../copies/copy_store";
 import { LinkEstimator } from "./link_estimator";
 import type { MediaType } from "./media_sink";
 
@@ -21,7 +29,8 @@ export interface FetchedSegment {
 }
 
 /**
- * Fetches the files of one media type. A method resolves to undefined after a failure that a retry
+ * Gets the files of one media type from the store or else the gateway.
+ * A method resolves to undefined after a failure that a retry
  * may fix, and rejects after any other.
  */
 export class SegmentFetcher {
@@ -35,22 +44,27 @@ export class SegmentFetcher {
     private readonly maxLayerCount = 1,
   ) {}
 
-  canSendRequest(): boolean {
-    return performance.now() >= this.#retryAt;
-  }
-
-  async fetchInitSegment(stream: Stream, signal: AbortSignal): Promise<ArrayBuffer | undefined> {
+  async fetchInitSegment(
+    stream: ResolvedStream,
+    signal: AbortSignal,
+  ): Promise<ArrayBuffer | undefined> {
+    const stored = await this.#readCopy(stream, INIT_SEGMENT);
+    if (stored || !this.#canSendRequest()) return stored?.body;
     const url = getMediaUrl(stream, this.mediaType === "video" ? "init.mp4" : "init.m4a");
-    return (await this.#fetchFile(url, signal, { headerMs: MIN_HEADER_TIMEOUT_MS }))?.body;
+    const response = await this.#fetchFile(url, signal, { headerMs: MIN_HEADER_TIMEOUT_MS });
+    if (response && this.mediaType === "video") saveCopy(stream, INIT_SEGMENT, 1, response.body);
+    return response?.body;
   }
 
   /** `bufferMs` is how long the player can go on without `segment`. */
   async fetchSegment(
-    stream: Stream,
+    stream: ResolvedStream,
     segment: number,
     bufferMs: number,
     signal: AbortSignal,
   ): Promise<FetchedSegment | undefined> {
+    const stored = await this.#readCopy(stream, segment);
+    if (stored || !this.#canSendRequest()) return stored;
     const waitMs = Math.max(0, bufferMs - MIN_BUFFER_MS);
     const layerCount = waitMs === 0 ? 1 : this.#chooseLayerCount(stream);
     const fileName =
@@ -62,20 +76,29 @@ export class SegmentFetcher {
       idleMs: IDLE_TIMEOUT_MS,
       totalMs: layerCount > 1 ? bufferMs - FALLBACK_BUFFER_MS : undefined,
     });
-    if (!response) {
-      if (layerCount > 1) this.#link.recordFailure();
-      return;
-    }
+    if (!response) return;
     this.isRefused = false;
     this.#link.recordTransfer(response.body.byteLength, response.transferMs);
-    return {
+    const fetched = {
       body: response.body,
       layerCount: Number(response.headers.get("Ridgecast-Layers")),
       livePosition: Number(response.headers.get("Ridgecast-Live-Position")),
     };
+    if (this.mediaType === "video") saveCopy(stream, segment, fetched.layerCount, fetched.body);
+    return fetched;
   }
 
-  #chooseLayerCount(stream: Stream): number {
+  #canSendRequest(): boolean {
+    return performance.now() >= this.#retryAt;
+  }
+
+  async #readCopy(stream: ResolvedStream, segment: number): Promise<FetchedSegment | undefined> {
+    const copy = this.mediaType === "video" ? findCopy(stream, segment) : undefined;
+    const body = copy && (await readBody(copy));
+    return body && { body, layerCount: copy.layerCount, livePosition: 0 };
+  }
+
+  #chooseLayerCount(stream: ResolvedStream): number {
     if (settings.value.isBatterySaverOn || document.hidden) return 1;
     return Math.min(this.maxLayerCount, this.#link.countFittingLayers(stream.layer_kbps));
   }
@@ -86,6 +109,7 @@ export class SegmentFetcher {
       return await fetchBytes(url, { signal }, timeouts);
     } catch (error) {
       if (signal.aborted || hasErrorCode(error, "withdrawn", "invalid_input")) throw error;
+      if (timeouts.totalMs && !(error instanceof GatewayError)) this.#link.recordFailure();
       this.#retryAt = startedAt + RETRY_INTERVAL_MS;
       this.isRefused = false;
       if (hasErrorCode(error, "over_capacity")) {

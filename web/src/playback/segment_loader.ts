@@ -1,4 +1,4 @@
-import { SEGMENT_SECONDS, type Stream } from "../common/api";
+import { SEGMENT_SECONDS, type ResolvedStream } from "../common/api";
 import { sleep } from "../common/async";
 import type { MediaSink } from "./media_sink";
 import { SegmentFetcher } from "./segment_fetcher";
@@ -8,7 +8,7 @@ const IDLE_DELAY_MS = 100;
 
 export interface LoaderCallbacks {
   /** Returns the newest description. */
-  getStream(): Stream;
+  getStream(): ResolvedStream;
   onLivePosition(livePosition: number): void;
   /** Gets errors that no retry can fix. */
   onFailure(error: unknown): void;
@@ -68,8 +68,7 @@ export class SegmentLoader {
     const timeline = `${fetcher.mediaType} ${stream.versioned_name}`;
     while (timeline !== this.#openTimeline) {
       signal.throwIfAborted();
-      const initSegment =
-        fetcher.canSendRequest() && (await fetcher.fetchInitSegment(stream, signal));
+      const initSegment = await fetcher.fetchInitSegment(stream, signal);
       if (initSegment) {
         await this.sink.openStream(initSegment, fetcher.mediaType);
         this.#openTimeline = timeline;
@@ -86,11 +85,9 @@ export class SegmentLoader {
     let segment = Math.floor(position / SEGMENT_SECONDS);
     while (segment < (this.callbacks.getStream().segment_count ?? Infinity)) {
       signal.throwIfAborted();
-      if (this.#getBufferMs(segment) > 1000 * MAX_BUFFER_SECONDS || !fetcher.canSendRequest()) {
-        await sleep(IDLE_DELAY_MS);
-      } else if (await this.#loadSegment(fetcher, segment, signal)) {
-        segment++;
-      }
+      const hasRoom = this.#getBufferMs(segment) <= 1000 * MAX_BUFFER_SECONDS;
+      if (hasRoom && (await this.#loadSegment(fetcher, segment, signal))) segment++;
+      else await sleep(IDLE_DELAY_MS);
       if (fetcher !== this.#videoFetcher) await this.#retryVideo(signal);
     }
     this.sink.endStream();
@@ -115,9 +112,16 @@ export class SegmentLoader {
 
   async #retryVideo(signal: AbortSignal): Promise<void> {
     const { position, isPaused } = this.sink.getStatus();
-    if (isPaused || !this.#videoFetcher.canSendRequest()) return;
     const segment = Math.floor(position / SEGMENT_SECONDS);
-    if (await this.#videoFetcher.fetchSegment(this.callbacks.getStream(), segment, 0, signal)) {
+    if (isPaused) return;
+    const fetched = await this.#videoFetcher.fetchSegment(
+      this.callbacks.getStream(),
+      segment,
+      0,
+      signal,
+    );
+    signal.throwIfAborted();
+    if (fetched && !this.#videoFetcher.isRefused) {
       this.#fetcher = this.#videoFetcher;
       this.loadFrom(this.sink.getStatus().position);
     }

@@ -8,10 +8,14 @@ import {
   type ResolvedStream,
 } from "../common/api";
 import { sleep } from "../common/async";
+import { deleteCopies, listCopies } from "../copies/copy_store";
+import { listSavedStreams } from "../copies/saved_streams";
 import type { MediaSink, SinkStatus } from "./media_sink";
 import { SegmentLoader } from "./segment_loader";
 
 const RESOLVE_INTERVAL_MS = 2000;
+/** A stored video plays if the pole takes longer to name its latest version. */
+const SAVED_RESOLVE_TIMEOUT_MS = 1500;
 /** While a live viewer gets segments this often, the name is not resolved again. */
 const LIVE_POSITION_LIFETIME_MS = 3500;
 /** With less delay, the buffer would be too short ever to wait for enhancement layers. */
@@ -46,11 +50,12 @@ export class Session {
   #failure?: Failure;
   #isFollowingLive = true;
   #livePositionExpiresAt = 0;
+  #streamUpdatedAt = 0;
   #lastPosition = 0;
   #progressedAt = performance.now();
 
   constructor(
-    name: string,
+    private readonly name: string,
     readonly sink: MediaSink,
   ) {
     this.#loader = new SegmentLoader(sink, {
@@ -120,6 +125,8 @@ export class Session {
 
   #failSession(failure: Failure): void {
     this.#failure = failure;
+    if (failure === "withdrawn")
+      deleteCopies(({ stream }) => [stream.name, stream.versioned_name].includes(this.name));
     this.close();
   }
 
@@ -148,19 +155,35 @@ export class Session {
     const { signal } = this.#lifetime;
     while (!signal.aborted && this.#stream?.kind !== "clip") {
       const isIdle = document.hidden && this.sink.getStatus().isPaused;
-      if (!isIdle && performance.now() >= this.#livePositionExpiresAt)
+      const now = performance.now();
+      if (this.#stream && this.#loader.isRefused()) {
+        // A full pole has no airtime for polls.
+        this.#updateLivePosition(
+          getLivePosition(this.#stream) + (now - this.#streamUpdatedAt) / 1000,
+        );
+      } else if (!isIdle && now >= this.#livePositionExpiresAt) {
         await this.#resolveName(name, signal);
+      }
       await sleep(RESOLVE_INTERVAL_MS);
     }
   }
 
   async #resolveName(name: string, signal: AbortSignal): Promise<void> {
+    const saved = this.#stream
+      ? undefined
+      : listSavedStreams(await listCopies()).find(({ stream }) => stream.name === name);
     try {
-      this.#updateStream(await fetchJson(`/api/streams${name}`, { signal }));
+      const timeouts = saved && { totalMs: SAVED_RESOLVE_TIMEOUT_MS };
+      this.#updateStream(await fetchJson(`/api/streams${name}`, { signal }, timeouts));
     } catch (error) {
-      if (hasErrorCode(error, "withdrawn")) return this.#failSession("withdrawn");
-      const isUnknown = hasErrorCode(error, "not_found", "invalid_input");
-      if (isUnknown && !this.#stream) this.#failure = "not_found";
+      if (hasErrorCode(error, "withdrawn")) {
+        this.#failSession("withdrawn");
+      } else if (saved && !signal.aborted) {
+        this.#stream = saved.stream;
+        this.seekTo(saved.startPosition);
+      } else if (hasErrorCode(error, "not_found", "invalid_input") && !this.#stream) {
+        this.#failure = "not_found";
+      }
     }
   }
 
@@ -184,6 +207,7 @@ export class Session {
 
   #updateStream(stream: ResolvedStream): void {
     this.#failure = undefined;
+    this.#streamUpdatedAt = performance.now();
     if (stream.versioned_name !== this.#stream?.versioned_name) return this.#addVersion(stream);
     const hasFeedEnded = stream.segment_count !== this.#stream.segment_count;
     this.#stream = stream;

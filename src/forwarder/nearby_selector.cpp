@@ -1,0 +1,101 @@
+#include "forwarder/upstream_selector.hpp"
+#include "sharing/copy_locator.hpp"
+
+namespace ridgecast {
+namespace {
+
+/// With no route, an entry asks this many neighbours in turn; with a route, one.
+constexpr unsigned kMaxCopyRequestCount = 3;
+
+class NearbySelector final : public UpstreamSelector {
+ public:
+  NearbySelector(const Scheduler& scheduler, Router& router, sharing::CopyLocator& locator,
+                 NodeId local_id, std::unique_ptr<UpstreamSelector> fallback)
+      : scheduler_(scheduler),
+        router_(router),
+        locator_(locator),
+        local_id_(local_id),
+        fallback_(std::move(fallback)) {}
+
+  Choice select_upstream(PendingEntry& entry, const RequestTerms& terms) override {
+    UpstreamRequest& upstream = entry.upstream;
+    if (upstream.copy_layer_count > 0) {
+      // A node that is itself a target waits for no neighbour, so no two wait for each other.
+      if (upstream.neighbor && upstream.corrupt_count == 0 && terms.target != local_id_ &&
+          entry.get_complete_layer_count() < upstream.copy_layer_count)
+        return upstream.neighbor;
+      if (!upstream.neighbor)
+        locator_.report_missing_copy(entry.get_key().stream, upstream.copy_holder);
+      upstream.neighbor.reset();
+      upstream.copy_layer_count = 0;
+      // The next hop counts only a first request as demand.
+      upstream.sequence = 0;
+    }
+    const auto source = upstream.neighbor ? std::nullopt : request_copy(entry, terms);
+    if (!source) return fallback_->select_upstream(entry, terms);
+    upstream.holder_search.reset();
+    if (!source->pole) return std::nullopt;
+    ++upstream.copy_request_count;
+    upstream.copy_holder = source->pole->id;
+    upstream.copy_layer_count = source->layer_count;
+    return source->pole->neighbor;
+  }
+
+  void avoid_neighbor(Neighbor neighbor, Duration duration) override {
+    fallback_->avoid_neighbor(neighbor, duration);
+  }
+  void report_liveness(Neighbor neighbor, bool has_replied) override {
+    fallback_->report_liveness(neighbor, has_replied);
+  }
+
+ private:
+  std::optional<sharing::CopySource> request_copy(const PendingEntry& entry,
+                                                  const RequestTerms& terms) {
+    const UpstreamRequest& upstream = entry.upstream;
+    const Stream& stream = *entry.state.stream;
+    const bool is_target_given = terms.target != NodeId{};
+    const unsigned layer_count = std::max(terms.playback_layer_count, terms.transfer_layer_count);
+    // New live segments follow the stream's tree, and new custody has no other copy yet.
+    const bool is_new = entry.state.estimate_publication_time(entry.segment_number) >
+                        scheduler_.now() - kMaxRequestLifetime;
+    const bool is_custody =
+        terms.playback_layer_count == 0 && is_target_given && terms.target != local_id_;
+    if (layer_count == 0 || is_new || is_custody) return std::nullopt;
+
+    NodeId target =
+        scheduler_.now() < entry.state.holder_expiry ? entry.state.holder : stream.origin;
+    if (upstream.is_target_found) target = upstream.target;
+    if (is_target_given) target = terms.target;
+    const auto route = target == upstream.failed_target ? std::nullopt : router_.find_route(target);
+    // A phone may have left, so it is not worth a frozen player's time while a route exists.
+    const bool has_time =
+        !terms.is_urgent &&
+        scheduler_.now() < upstream.created_at + (terms.expiry - upstream.created_at) / 4;
+    return locator_.request_copy(
+        {.stream = stream,
+         .segment = entry.segment_number,
+         .held_layer_count = entry.get_complete_layer_count(),
+         .layer_count = layer_count,
+         .route = route,
+         .may_ask_neighbors = target != local_id_ &&
+                              upstream.copy_request_count < (route ? 1 : kMaxCopyRequestCount),
+         .may_ask_phones = !route || has_time});
+  }
+
+  const Scheduler& scheduler_;
+  Router& router_;
+  sharing::CopyLocator& locator_;
+  NodeId local_id_;
+  std::unique_ptr<UpstreamSelector> fallback_;
+};
+
+}  // namespace
+
+std::unique_ptr<UpstreamSelector> create_nearby_selector(
+    const Scheduler& scheduler, Router& router, sharing::CopyLocator& locator, NodeId local_id,
+    std::unique_ptr<UpstreamSelector> fallback) {
+  return std::make_unique<NearbySelector>(scheduler, router, locator, local_id,
+                                          std::move(fallback));
+}
+
+}  // namespace ridgecast

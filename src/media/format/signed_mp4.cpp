@@ -1,0 +1,60 @@
+#include "media/format/signed_mp4.hpp"
+
+#include "media/format/layer_payload.hpp"
+#include "media/format/mp4_box.hpp"
+
+namespace ridgecast::media {
+namespace {
+
+/// Returns the body of each box of `type` in `boxes`.
+std::vector<ByteSpan> find_boxes(ByteSpan boxes, std::string_view type) {
+  std::vector<ByteSpan> bodies;
+  for (ByteReader reader(boxes); reader.has_more();) {
+    ByteReader box(reader.read_bytes(reader.read_integer<mp4::U32>() - sizeof(mp4::U32)));
+    if (to_string_view(box.read_bytes(type.size())) == type) bodies.push_back(box.get_remaining());
+  }
+  return bodies;
+}
+
+ByteSpan find_last_box(ByteSpan boxes, std::string_view type) {
+  const std::vector<ByteSpan> bodies = find_boxes(boxes, type);
+  return bodies.empty() ? ByteSpan() : bodies.back();
+}
+
+/// Takes from `data` the samples that `track_fragment` lists, at most `max_count`.
+std::vector<Bytes> read_track_samples(ByteSpan track_fragment, ByteReader& data,
+                                      std::size_t max_count) {
+  constexpr std::size_t kRunHeaderSize = 16;
+  ByteReader sizes(find_last_box(track_fragment, "trun"));
+  sizes.read_bytes(kRunHeaderSize);
+  std::vector<Bytes> samples;
+  while (sizes.has_more() && samples.size() < max_count) {
+    const ByteSpan sample = data.read_bytes(sizes.read_integer<mp4::U32>());
+    samples.emplace_back(sample.begin(), sample.end());
+  }
+  return samples;
+}
+
+}  // namespace
+
+void append_signed_packets(Bytes& file, ByteSpan packets) {
+  const Bytes box = mp4::build_box("free", packets);
+  file.reserve(file.size() + box.size());
+  ByteWriter(file).write_bytes(box);
+}
+
+Bytes extract_signed_content(ByteSpan file) {
+  Bytes content = mp4::join_fields(find_last_box(file, "free"));
+  std::vector<ByteSpan> tracks = find_boxes(find_last_box(file, "moof"), "traf");
+  if (tracks.empty()) return content;
+  tracks.resize(2);
+  ByteReader data(find_last_box(file, "mdat"));
+  const auto payloads =
+      split_segment({read_track_samples(tracks[0], data, kFramesPerSegment),
+                     read_track_samples(tracks[1], data, kAudioPacketsPerSegment)});
+  if (!payloads) return {};
+  for (const Bytes& payload : *payloads) ByteWriter(content).write_bytes(payload);
+  return content;
+}
+
+}  // namespace ridgecast::media

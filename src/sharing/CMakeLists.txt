@@ -1,0 +1,1 @@
+ridgecast_add_module(sharing ridgecast_cache ridgecast_directory ridgecast_link ridgecast_routing)
