@@ -9,7 +9,7 @@ constexpr unsigned kMaxCopyRequestCount = 3;
 
 class NearbySelector final : public UpstreamSelector {
  public:
-  NearbySelector(const Scheduler& scheduler, Router& router, sharing::CopyLocator& locator,
+  NearbySelector(const Scheduler& scheduler, RouteView& router, sharing::CopyLocator& locator,
                  NodeId local_id, std::unique_ptr<UpstreamSelector> fallback)
       : scheduler_(scheduler),
         router_(router),
@@ -83,7 +83,7 @@ class NearbySelector final : public UpstreamSelector {
   }
 
   const Scheduler& scheduler_;
-  Router& router_;
+  RouteView& router_;
   sharing::CopyLocator& locator_;
   NodeId local_id_;
   std::unique_ptr<UpstreamSelector> fallback_;
@@ -92,7 +92,7 @@ class NearbySelector final : public UpstreamSelector {
 }  // namespace
 
 std::unique_ptr<UpstreamSelector> create_nearby_selector(
-    const Scheduler& scheduler, Router& router, sharing::CopyLocator& locator, NodeId local_id,
+    const Scheduler& scheduler, RouteView& router, sharing::CopyLocator& locator, NodeId local_id,
     std::unique_ptr<UpstreamSelector> fallback) {
   return std::make_unique<NearbySelector>(scheduler, router, locator, local_id,
                                           std::move(fallback));

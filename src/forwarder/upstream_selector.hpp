@@ -34,7 +34,7 @@ std::unique_ptr<UpstreamSelector> create_backbone_selector(Environment& environm
 /// Uses a copy on a neighbouring pole or a phone where that is cheaper than the route, and
 /// otherwise `fallback`.
 std::unique_ptr<UpstreamSelector> create_nearby_selector(
-    const Scheduler& scheduler, Router& router, sharing::CopyLocator& locator, NodeId local_id,
+    const Scheduler& scheduler, RouteView& router, sharing::CopyLocator& locator, NodeId local_id,
     std::unique_ptr<UpstreamSelector> fallback);
 /// Asks the phone's pole or, failing that, a neighbouring phone. `shared_store` is null if this
 /// phone shares nothing.

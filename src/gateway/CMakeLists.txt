@@ -2,4 +2,4 @@ add_subdirectory(http)
 add_subdirectory(playout)
 ridgecast_add_module(gateway ridgecast_content ridgecast_control ridgecast_directory ridgecast_http
                      ridgecast_interest ridgecast_media_format ridgecast_playout ridgecast_runtime
-                     ridgecast_telemetry)
+                     ridgecast_sharing ridgecast_telemetry)

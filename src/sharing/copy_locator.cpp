@@ -22,7 +22,7 @@ double compute_upload_ratio(const CopyNeed& need, unsigned copy_layer_count) {
 
 }  // namespace
 
-CopyLocator::CopyLocator(Environment& environment, LinkLayer& link, Router& router,
+CopyLocator::CopyLocator(Environment& environment, LinkLayer& link, NeighborView& router,
                          Directory& directory, NeighborCopies::LayerCounter count_own_layers,
                          PhoneCopies::SegmentHandler on_upload)
     : link_(link),

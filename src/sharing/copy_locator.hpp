@@ -26,7 +26,7 @@ struct CopySource {
 /// Finds, for a pole or publisher, the nearby copy of a segment that costs the least airtime.
 class CopyLocator {
  public:
-  CopyLocator(Environment& environment, LinkLayer& link, Router& router, Directory& directory,
+  CopyLocator(Environment& environment, LinkLayer& link, NeighborView& router, Directory& directory,
               NeighborCopies::LayerCounter count_own_layers, PhoneCopies::SegmentHandler on_upload);
 
   /// Returns nothing if no known copy is cheaper than the route. If a phone in the cell is the

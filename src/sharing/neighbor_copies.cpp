@@ -11,7 +11,7 @@ constexpr SegmentNumber kSummarySegmentCount = 12;
 
 }  // namespace
 
-NeighborCopies::NeighborCopies(Environment& environment, MessageLink& link, Router& router,
+NeighborCopies::NeighborCopies(Environment& environment, MessageLink& link, NeighborView& router,
                                LayerCounter count_pole_layers, LayerCounter count_phone_layers)
     : environment_(environment),
       link_(link),

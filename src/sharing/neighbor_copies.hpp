@@ -22,7 +22,7 @@ class NeighborCopies {
   static constexpr std::size_t kMaxStreamCount = 256;
   using LayerCounter = std::function<unsigned(SegmentKey)>;
 
-  NeighborCopies(Environment& environment, MessageLink& link, Router& router,
+  NeighborCopies(Environment& environment, MessageLink& link, NeighborView& router,
                  LayerCounter count_pole_layers, LayerCounter count_phone_layers);
 
   /// Does nothing if the stream was queried recently.
@@ -45,7 +45,7 @@ class NeighborCopies {
 
   Environment& environment_;
   MessageLink& link_;
-  Router& router_;
+  NeighborView& router_;
   LayerCounter count_pole_layers_;
   LayerCounter count_phone_layers_;
   std::map<StreamId, QueriedStream> streams_;

@@ -12,7 +12,7 @@ constexpr Duration kPoleDiscoveryTime = 400ms;
 
 }  // namespace
 
-PhoneSharing::PhoneSharing(Environment& environment, LinkLayer& link, Router& router,
+PhoneSharing::PhoneSharing(Environment& environment, LinkLayer& link, NeighborView& router,
                            Directory& directory, const ContentStore& store, std::uint32_t max_kbps)
     : link_(link),
       router_(router),

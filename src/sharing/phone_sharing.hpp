@@ -12,8 +12,8 @@ namespace ridgecast::sharing {
 /// Offers the cache of a phone's node to its pole.
 class PhoneSharing final : CopyStore {
  public:
-  PhoneSharing(Environment& environment, LinkLayer& link, Router& router, Directory& directory,
-               const ContentStore& store, std::uint32_t max_kbps);
+  PhoneSharing(Environment& environment, LinkLayer& link, NeighborView& router,
+               Directory& directory, const ContentStore& store, std::uint32_t max_kbps);
 
   void set_battery_low(bool is_low) { is_battery_low_ = is_low; }
 
@@ -23,7 +23,7 @@ class PhoneSharing final : CopyStore {
   void send_to_pole(const Message& message);
 
   LinkLayer& link_;
-  Router& router_;
+  NeighborView& router_;
   const Directory& directory_;
   const ContentStore& store_;
   /// The streams that this phone has resolved, newest first.

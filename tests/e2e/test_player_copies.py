@@ -1,15 +1,30 @@
 """What a page has watched plays with no network, and reaches other viewers through a pole."""
 
+import json
 import shutil
 from pathlib import Path
 
+import pytest
+
 from browser import open_page
-from gateway_site import CLIP, GatewaySite
+from gateway_site import CLIP, FEED, GatewaySite, decode_hls
 from mesh import Site
+from programs import ROOT, run_ridgecast
 
 RECORD_SOCKETS = """window.sockets = [];
 window.WebSocket = class extends WebSocket { constructor(url) { sockets.push(super(url)); } };"""
 IS_CONNECTED = "sockets.some(socket => socket.readyState == WebSocket.OPEN)"
+INFLATE_STORED_SIZES = """new Promise(resolve => {
+  indexedDB.open("copies").onsuccess = ({target}) => {
+    const transaction = target.result.transaction("index", "readwrite");
+    transaction.oncomplete = () => resolve();
+    transaction.objectStore("index").openCursor().onsuccess = ({target: {result: cursor}}) => {
+      if (cursor?.value.segment < 4) cursor.update({...cursor.value, byteCount: 64 * 2 ** 20});
+      cursor?.continue();
+    };
+  };
+})"""
+STORED_MEGABYTES = "parseInt(document.querySelector('.storage-note button')?.textContent.slice(7))"
 
 
 def count_uploads(festival: GatewaySite) -> int:
@@ -48,3 +63,44 @@ def test_a_browser_plays_a_clip_whose_only_copy_is_in_another_browser(
         viewer.wait_for_text("4 of 4 layers")
         viewer.wait_for_element("[data-phase=ended]")
         assert count_uploads(festival) == festival.describe_stream(CLIP)["segment_count"]
+
+
+def test_a_browser_carries_a_cut_and_its_source_to_an_empty_pole(site: Site) -> None:
+    name = "/hartwell/cuts/last"
+    festival = GatewaySite(site)
+    camera = festival.start_camera()
+    festival.wait_for_segments(4)
+    festival.crew.run_command("cut", FEED, name, "--last", 4)
+    with open_page() as holder:
+        holder.load_url(f"{festival.url}/#{name}")
+        holder.wait_for_element("[data-phase=ended]")
+        camera.kill()
+        for node in [festival.crew, *festival.poles]:
+            node.kill()
+        shutil.rmtree(festival.gateway.directory / "data")
+        festival.gateway.start()
+        festival.gateway.wait_for_name(name)
+        assert decode_hls(f"{festival.url}/hls{name}/index.m3u8") == (120, 200)
+
+
+def test_the_store_evicts_at_its_limit_and_can_be_deleted(festival: GatewaySite) -> None:
+    with open_page() as page:
+        page.load_url(f"{festival.url}/#{CLIP}")
+        page.wait_for_element("[data-phase=ended]")
+        page.evaluate_script(INFLATE_STORED_SIZES)
+        page.load_url(f"{festival.url}/?reloaded")
+        page.wait_for_script(f"{STORED_MEGABYTES} == 256")
+        page.click_element(".stages .card")
+        page.wait_for_script(f"{STORED_MEGABYTES} > 192 && {STORED_MEGABYTES} < 256")
+        page.click_element(".brand")
+        page.click_element(".storage-note button")
+        page.wait_for_script(f"isNaN({STORED_MEGABYTES})")
+
+
+@pytest.mark.parametrize("client", ["node", "browser"])
+def test_simulated_phones_carry_a_replay_to_cut_off_poles(client: str, tmp_path: Path) -> None:
+    run_ridgecast(
+        "simulate", ROOT / "scenarios/carried-copies.toml", "--client", client, "--output", tmp_path
+    )
+    summary = json.loads((tmp_path / "summary.json").read_text())
+    assert summary["groups"]["campers"]["good_session_ratio"] >= 0.95
