@@ -23,7 +23,7 @@ Bytes encode_media_parameters(const MediaParameters& parameters) {
     writer.write_integer(size.width);
     writer.write_integer(size.height);
   }
-  writer.write_var_number(parameters.previous_version);
+  writer.write_var_number(0);  // Reserved.
   if (parameters.content_digest) writer.write_bytes(*parameters.content_digest);
   return bytes;
 }
@@ -42,7 +42,7 @@ Result<MediaParameters> decode_media_parameters(ByteSpan bytes) {
     if (size.width == 0 || size.height == 0) reader.invalidate();
     parameters.layer_sizes.push_back(size);
   }
-  parameters.previous_version = reader.read_var_number();
+  reader.read_var_number();  // Reserved. Stored records can have any value.
   if (reader.has_more()) {
     std::ranges::copy(reader.read_bytes(sizeof(Digest)),
                       parameters.content_digest.emplace().begin());

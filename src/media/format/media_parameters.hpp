@@ -32,8 +32,6 @@ struct FrameSize {
 struct MediaParameters {
   /// The picture size of each layer, base first; never empty. Pixels are square and upright.
   std::vector<FrameSize> layer_sizes;
-  /// The version of the name that this live feed replaced; 0 if none.
-  std::uint64_t previous_version = 0;
   /// Identifies the payloads of a whole clip, so that publishing them again can be recognised.
   std::optional<Digest> content_digest;
 

@@ -28,7 +28,6 @@ void LivePublisher::append_segment(EncodedSegment segment) {
 void LivePublisher::start_version(control::Client& client) {
   // A daemon knows the name's versions only after it has caught up with a neighbour.
   while (client.get_status().at("is_ready") == false) std::this_thread::sleep_for(50ms);
-  parameters_.previous_version = client.get_highest_version(description_.name);
   description_.media_parameters = encode_media_parameters(parameters_);
   connection_.start_publication(description_);
   version_frame_count_ = 0;
