@@ -1,4 +1,4 @@
-add_executable(ridgecastd main.cpp)
+add_executable(ridgecastd launcher.cpp main.cpp)
 target_compile_definitions(ridgecastd PRIVATE RIDGECAST_VERSION="${PROJECT_VERSION}")
 target_link_libraries(ridgecastd PRIVATE ridgecast_daemon ridgecast_emulated_node)
 # glibc refuses the packed relocations of mold 1.10. On arm64, GNU ld 2.40 ignores the option.

@@ -98,6 +98,11 @@ Client::Client(const std::filesystem::path& socket_path)
 
 Client::~Client() = default;
 
+Message Client::call_method(std::string_view method, Json parameters, ByteSpan attachment) {
+  return connection_->call_method(method, std::move(parameters),
+                                  std::array{copy_bytes(attachment)});
+}
+
 StreamPtr Client::resolve_name(const ndn::Name& name, Duration timeout) {
   return connection_->call_for_result("resolve_name", {{"name", name}, {"timeout", timeout}})
       .get<StreamPtr>();

@@ -11,6 +11,8 @@
 
 namespace ridgecast::control {
 
+struct Message;
+
 /// The verified payloads of one segment's lowest layers, base first.
 using LayerPayloads = std::vector<Bytes>;
 
@@ -76,6 +78,8 @@ class Client {
   nlohmann::json get_status();
   /// Returns each step that the daemon takes to resolve and fetch `name`, with its outcome.
   nlohmann::json trace_name(const ndn::Name& name);
+  /// Calls a method of the daemon's MethodTable, and returns the whole reply.
+  Message call_method(std::string_view method, nlohmann::json parameters, ByteSpan attachment);
 
  private:
   class Connection;

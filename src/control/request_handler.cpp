@@ -15,15 +15,16 @@ ndn::Name get_name(const Message& request) { return request.header.at("name"); }
 
 }  // namespace
 
-UnixServer::Protocol make_control_protocol(Node& node) {
-  return {kMaxMessageSize, [&node](ElementStream& stream) {
+UnixServer::Protocol make_control_protocol(Node& node, MethodTable extra_methods) {
+  return {kMaxMessageSize, [&node, methods = std::move(extra_methods)](ElementStream& stream) {
             return std::bind_front(&RequestHandler::handle_request,
-                                   std::make_shared<RequestHandler>(node, stream));
+                                   std::make_shared<RequestHandler>(node, methods, stream));
           }};
 }
 
-RequestHandler::RequestHandler(Node& node, ElementStream& stream)
+RequestHandler::RequestHandler(Node& node, MethodTable extra_methods, ElementStream& stream)
     : node_(node),
+      extra_methods_(std::move(extra_methods)),
       stream_(stream),
       session_timer_(node.get_environment().scheduler, [this] { check_session(); }) {}
 
@@ -67,9 +68,13 @@ void RequestHandler::dispatch_request(Message& request) {
                         format_json(request.header["protocol"]));
   }
   const std::string name = request.header.at("method");
+  if (operation_) throw_invalid_input("method '{}' was called before the previous reply", name);
+  if (const auto found = extra_methods_.find(name); found != extra_methods_.end()) {
+    const Message reply = found->second(request);
+    return send_result(reply.header, reply.attachments);
+  }
   const auto method = kMethods.find(name);
   if (method == kMethods.end()) throw_invalid_input("unknown method '{}'", name);
-  if (operation_) throw_invalid_input("method '{}' was called before the previous reply", name);
   (this->*method->second)(request);
 }
 

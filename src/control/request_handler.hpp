@@ -5,13 +5,16 @@
 
 namespace ridgecast::control {
 
+/// Further methods, by name. Each returns its result as the header of a Message, or throws.
+using MethodTable = std::map<std::string, std::function<Message(const Message& request)>>;
+
 /// Returns the server side of the control protocol.
-UnixServer::Protocol make_control_protocol(Node& node);
+UnixServer::Protocol make_control_protocol(Node& node, MethodTable extra_methods);
 
 /// Runs the requests of one control connection, one at a time, and owns what they start.
 class RequestHandler final : private SessionObserver {
  public:
-  RequestHandler(Node& node, ElementStream& stream);
+  RequestHandler(Node& node, MethodTable extra_methods, ElementStream& stream);
 
   void handle_request(ByteSpan wire);
 
@@ -57,6 +60,7 @@ class RequestHandler final : private SessionObserver {
   Callback<Value> make_reply_callback();
 
   Node& node_;
+  MethodTable extra_methods_;
   ElementStream& stream_;
   StreamPtr resolved_stream_;
   std::unique_ptr<Publication> publication_;

@@ -4,7 +4,7 @@
 
 #include <boost/asio/signal_set.hpp>
 
-#include "control/request_handler.hpp"
+#include "daemon/fleet_service.hpp"
 #include "daemon/ndn_socket.hpp"
 #include "gateway/web_services.hpp"
 #include "runtime/battery_monitor.hpp"
@@ -39,11 +39,15 @@ struct Daemon::Parts {
       ndn_server.emplace(loop, environment.counters, config.ndn_socket, config.ndn_socket_mode,
                          make_ndn_protocol(node.get_interest_plane(), environment.counters));
     }
-    web_services.emplace(loop, node, config);
+    if (config.node.identity) fleet.emplace(node, overrides.release_host);
+    web_services.emplace(loop, node, config, [this] { return fleet->get_report(); });
     // Last, so that a client that can connect finds every other service running.
     if (!config.control_socket.empty()) {
+      control::MethodTable methods;
+      if (fleet) methods = fleet->list_control_methods(web_services->get_collector());
       control_server.emplace(loop, environment.counters, config.control_socket,
-                             config.control_socket_mode, control::make_control_protocol(node));
+                             config.control_socket_mode,
+                             control::make_control_protocol(node, methods));
     }
   }
 
@@ -78,6 +82,7 @@ struct Daemon::Parts {
   Environment environment;
   std::vector<std::unique_ptr<LinkDevice>> devices;
   Node node;
+  std::optional<FleetService> fleet;
   std::optional<BatteryMonitor> battery_monitor;
   std::optional<UnixServer> ndn_server;
   std::optional<UnixServer> control_server;

@@ -1,11 +1,12 @@
 #pragma once
 
+#include "fleet/release_host.hpp"
 #include "runtime/config.hpp"
 #include "runtime/host_device.hpp"
 
 namespace ridgecast {
 
-/// What the emulator changes in a daemon. The objects outlive the Daemon.
+/// What the emulator or the launcher changes in a daemon. The objects outlive the Daemon.
 struct DaemonOverrides {
   /// These create faces 0, 1, ..., before the configured ones.
   std::vector<std::function<std::unique_ptr<LinkDevice>(const DeviceContext&)>> device_factories;
@@ -13,6 +14,8 @@ struct DaemonOverrides {
   NodeObserver* observer = nullptr;
   Random* random = nullptr;
   std::function<std::chrono::seconds()> read_wall_clock;
+  /// Without one, a pole passes fleet releases on and runs none.
+  fleet::ReleaseHost* release_host = nullptr;
 };
 
 /// A Node on real sockets and a real disk, with the services that `config` enables.

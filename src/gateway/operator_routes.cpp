@@ -1,25 +1,7 @@
 #include "gateway/operator_routes.hpp"
 
-#include <boost/describe/members.hpp>
-#include <boost/mp11/algorithm.hpp>
-
-#include "control/json.hpp"
+#include "gateway/pole_json.hpp"
 #include "gateway/responses.hpp"
-#include "telemetry/alerts.hpp"
-
-namespace ridgecast::telemetry {
-
-BOOST_DESCRIBE_STRUCT(PoleStatus, (), (id, label, is_local, is_silent, report, report_age))
-BOOST_DESCRIBE_STRUCT(Alert, (), (pole, is_critical, message))
-
-template <typename Struct,
-          typename Members = boost::describe::describe_members<Struct, boost::describe::mod_public>>
-void to_json(Json& json, const Struct& value) {
-  boost::mp11::mp_for_each<Members>(
-      [&](auto member) { json[member.name] = value.*member.pointer; });
-}
-
-}  // namespace ridgecast::telemetry
 
 namespace ridgecast::gateway {
 namespace {

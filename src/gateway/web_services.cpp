@@ -6,11 +6,13 @@
 
 namespace ridgecast::gateway {
 
-WebServices::WebServices(EventLoop& loop, Node& node, const DaemonConfig& config) {
-  if (config.node.role == NodeRole::relay) {
+WebServices::WebServices(EventLoop& loop, Node& node, const DaemonConfig& config,
+                         std::function<telemetry::ReleaseReport()> get_release_report) {
+  if (config.node.identity) {
     telemetry::PoleDetails details{.count_browser_viewers = [this] {
       return gateway_ ? gateway_->estimate_viewer_count() : 0;
     }};
+    details.get_release_report = std::move(get_release_report);
     if (config.position) {
       details.position = {static_cast<std::int32_t>(std::round(config.position->x)),
                           static_cast<std::int32_t>(std::round(config.position->y))};
@@ -19,7 +21,7 @@ WebServices::WebServices(EventLoop& loop, Node& node, const DaemonConfig& config
   }
   if (config.gateway) {
     gateway_.emplace(loop, node, *config.gateway,
-                     telemetry_ ? &telemetry_->get_collector() : nullptr);
+                     config.node.role == NodeRole::relay ? &get_collector() : nullptr);
     const std::filesystem::path url_path = config.data_directory / "gateway.url";
     remove(url_path);
     create_file(url_path, gateway_->get_url() + '\n', FileAccess::world_readable);

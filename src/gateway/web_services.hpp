@@ -5,11 +5,15 @@
 
 namespace ridgecast::gateway {
 
-/// A daemon's telemetry, if it is a pole, and its gateway, if one is configured. The gateway's URL
-/// is written to `gateway.url` in the data directory.
+/// A daemon's telemetry, unless it is a phone, and its gateway, if one is configured. The gateway's
+/// URL is written to `gateway.url` in the data directory.
 class WebServices {
  public:
-  WebServices(EventLoop& loop, Node& node, const DaemonConfig& config);
+  WebServices(EventLoop& loop, Node& node, const DaemonConfig& config,
+              std::function<telemetry::ReleaseReport()> get_release_report);
+
+  /// The node is not a phone.
+  telemetry::Collector& get_collector() { return telemetry_->get_collector(); }
 
  private:
   std::optional<telemetry::TelemetryService> telemetry_;

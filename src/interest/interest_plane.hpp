@@ -2,6 +2,7 @@
 
 #include "content/segment_transport.hpp"
 #include "directory/directory.hpp"
+#include "ndn/interest.hpp"
 
 namespace ridgecast {
 
@@ -21,6 +22,14 @@ class ApplicationFace {
   virtual void receive_packet(ByteSpan wire) = 0;
 };
 
+/// Consumes the Interests and Data under `prefix` that arrive on a backbone face. Nothing has
+/// verified them or their sender.
+struct NeighborService {
+  ndn::Name prefix;
+  std::function<void(Neighbor sender, const ndn::Interest&)> on_interest;
+  std::function<void(const ndn::Data&)> on_data;
+};
+
 /// Forwards plain Interests and Data, for stock NDN applications and forwarders.
 class InterestPlane {
  public:
@@ -32,6 +41,7 @@ class InterestPlane {
   virtual std::unique_ptr<ApplicationFace> open_face(FaceScope scope, PacketSender send_packet) = 0;
   /// Takes a frame from LinkLayer's packet handler.
   virtual void on_frame_received(Neighbor sender, const Frame& frame) = 0;
+  virtual void set_neighbor_service(NeighborService service) = 0;
 };
 
 /// The parts of a node on which the plane is built. They outlive it.

@@ -1,5 +1,7 @@
 #include "interest/pipeline.hpp"
 
+#include "link/link_layer.hpp"
+
 namespace ridgecast {
 namespace interest {
 namespace {
@@ -51,11 +53,19 @@ void Pipeline::on_incoming_frame(const Endpoint& source, const Frame& frame) {
   if (frame.fragment.empty()) return;  // A keepalive.
   if (auto interest = ndn::decode_interest(frame.fragment)) {
     if (header->nack) return on_incoming_nack(source, *interest, *header->nack);
+    if (is_for_service(source, interest->name))
+      return service_->on_interest(*source.to_neighbor(), *interest);
     return on_incoming_interest(source, std::move(*interest), header->pit_token);
   }
   const auto data = ndn::decode_data(frame.fragment);
   if (!data || header->nack) return count_drop("drop.malformed_packet");
-  on_incoming_data(source, *data);
+  is_for_service(source, data->name) ? service_->on_data(*data) : on_incoming_data(source, *data);
+}
+
+bool Pipeline::is_for_service(const Endpoint& source, const ndn::Name& name) const {
+  const auto neighbor = source.to_neighbor();
+  return neighbor && service_ && service_->prefix.is_prefix_of(name) &&
+         context_.link.get_properties(neighbor->face).is_backbone;
 }
 
 void Pipeline::on_face_closed(Application application) {

@@ -18,6 +18,7 @@ class Pipeline final : public InterestPlane {
   void on_frame_received(Neighbor sender, const Frame& frame) override {
     on_incoming_frame(sender, frame);
   }
+  void set_neighbor_service(NeighborService service) override { service_ = std::move(service); }
 
  private:
   using NackReason = ndn::lp::NackReason;
@@ -29,6 +30,7 @@ class Pipeline final : public InterestPlane {
 
   // pipeline.cpp
   void on_incoming_frame(const Endpoint& source, const Frame& frame);
+  bool is_for_service(const Endpoint& source, const ndn::Name& name) const;
   void on_face_closed(Application application);
   void count_drop(std::string_view counter) { context_.environment.counters.increment(counter); }
 
@@ -71,6 +73,7 @@ class Pipeline final : public InterestPlane {
   NonceTable nonces_;
   PendingTable pending_;
   std::vector<UnverifiedData> awaiting_certificate_;
+  std::optional<NeighborService> service_;
 };
 
 }  // namespace ridgecast::interest

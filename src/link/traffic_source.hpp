@@ -14,6 +14,8 @@ enum class Priority : std::uint8_t {
   layer_1,
   layer_2,
   layer_3,
+  /// Fleet releases.
+  background,
 };
 
 constexpr Priority get_playback_priority(unsigned layer) {

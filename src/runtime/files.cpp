@@ -12,21 +12,27 @@
 namespace ridgecast {
 namespace {
 
-constexpr std::size_t kMaxFileSize = 1 << 20;
 constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
 
 using File = std::unique_ptr<std::FILE, decltype(&std::fclose)>;
 
+void sync_file(const std::filesystem::path& path) {
+  const File file(std::fopen(path.c_str(), "re"), &std::fclose);
+  if (file && fsync(fileno(file.get())) == 0) return;
+  throw Failure(ErrorCode::storage_failure,
+                fmt::format("cannot sync {}: {}", path.string(), std::strerror(errno)));
+}
+
 }  // namespace
 
-std::string read_small_file(const std::filesystem::path& path) {
+std::string read_small_file(const std::filesystem::path& path, std::size_t max_size) {
   const File file(std::fopen(path.c_str(), "rbe"), &std::fclose);
   std::string contents;
   while (file && !std::feof(file.get()) && !std::ferror(file.get())) {
     char block[4096];
     contents.append(block, std::fread(block, 1, sizeof block, file.get()));
-    if (contents.size() > kMaxFileSize) {
-      throw_invalid_input("{} is larger than the limit of {} bytes", path.string(), kMaxFileSize);
+    if (contents.size() > max_size) {
+      throw_invalid_input("{} is larger than the limit of {} bytes", path.string(), max_size);
     }
   }
   if (!file || std::ferror(file.get())) {
@@ -81,6 +87,17 @@ bool update_file(const std::filesystem::path& path, std::string_view contents, F
   if (exists(path) && read_small_file(path) == contents) return false;
   replace_file(path, contents, access);
   return true;
+}
+
+void rename_durably(const std::filesystem::path& source, const std::filesystem::path& destination) {
+  if (is_directory(source)) {
+    for (const auto& entry : std::filesystem::recursive_directory_iterator(source)) {
+      if (!entry.is_symlink()) sync_file(entry);
+    }
+  }
+  sync_file(source);
+  rename(source, destination);
+  sync_file(destination.parent_path());
 }
 
 }  // namespace ridgecast

@@ -8,8 +8,8 @@ namespace ridgecast {
 enum class FileAccess { owner_only = 0600, world_readable = 0644 };
 
 /// Returns the text in `path`. Throws Failure (invalid_input) if it is unreadable or larger
-/// than 1 MiB.
-std::string read_small_file(const std::filesystem::path& path);
+/// than `max_size`.
+std::string read_small_file(const std::filesystem::path& path, std::size_t max_size = 1 << 20);
 
 /// Creates `directory` if need be, and returns a descriptor that holds an exclusive lock on it.
 /// Throws Failure (storage_failure) if another process, which it calls `user_name`, has the lock.
@@ -23,5 +23,9 @@ void replace_file(const std::filesystem::path& path, std::string_view contents, 
 
 /// As replace_file(). Returns false, and writes nothing, if it has `contents`.
 bool update_file(const std::filesystem::path& path, std::string_view contents, FileAccess access);
+
+/// Syncs the file or directory tree `source` and renames it. After a power loss, `destination` is
+/// either unchanged or complete; after the call it is complete.
+void rename_durably(const std::filesystem::path& source, const std::filesystem::path& destination);
 
 }  // namespace ridgecast

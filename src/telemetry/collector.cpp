@@ -18,7 +18,7 @@ constexpr unsigned kMaxUnansweredCount = 3;
 }  // namespace
 
 Collector::Collector(Environment& environment, RouteView& routes, DatagramTransport& datagrams,
-                     TrustStore& trust, NodeId local_id)
+                     TrustStore& trust, std::optional<NodeId> local_id)
     : environment_(environment),
       routes_(routes),
       datagrams_(datagrams),
@@ -62,7 +62,7 @@ Collector::Entry* Collector::find_or_add_entry(NodeId id) {
 
 void Collector::refresh_routes() {
   std::erase_if(entries_, [this](const auto& entry) { return trust_.is_revoked(entry.first); });
-  find_or_add_entry(local_id_);
+  if (local_id_) find_or_add_entry(*local_id_);
   for (auto& [id, entry] : entries_) entry.has_route = id == local_id_;
   for (const RouteInfo& route : routes_.list_routes()) {
     if (!route.is_pole) continue;
@@ -71,7 +71,7 @@ void Collector::refresh_routes() {
 }
 
 void Collector::poll_due_poles() {
-  if (environment_.now() >= active_until_) return;
+  if (environment_.now() >= active_until_ || entries_.empty()) return;
   poll_timer_.start_after(kBatchInterval);
   for (unsigned count = 0; count < kBatchSize; ++count) {
     const auto oldest = std::ranges::min_element(entries_, {}, [](const auto& candidate) {

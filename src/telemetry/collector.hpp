@@ -20,8 +20,9 @@ struct PoleStatus {
 /// Fetches the reports of all poles in turn, at a fixed rate, while someone reads the result.
 class Collector {
  public:
+  /// `local_id` is absent if this node is not a pole.
   Collector(Environment& environment, RouteView& routes, DatagramTransport& datagrams,
-            TrustStore& trust, NodeId local_id);
+            TrustStore& trust, std::optional<NodeId> local_id);
 
   /// Returns every known pole, and keeps the collection running for a few seconds.
   std::vector<PoleStatus> list_poles();
@@ -48,7 +49,7 @@ class Collector {
   RouteView& routes_;
   DatagramTransport& datagrams_;
   TrustStore& trust_;
-  NodeId local_id_;
+  std::optional<NodeId> local_id_;
   std::map<NodeId, Entry> entries_;
   TimePoint active_until_;
   Timer poll_timer_;

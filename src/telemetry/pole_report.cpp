@@ -8,7 +8,7 @@
 namespace ridgecast::telemetry {
 namespace {
 
-constexpr std::uint8_t kFormatVersion = 1;
+constexpr std::uint8_t kFormatVersion = 2;
 
 template <typename Struct>
 using Members = boost::describe::describe_members<Struct, boost::describe::mod_public>;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <boost/describe/class.hpp>
+#include <boost/describe/enum.hpp>
 
 #include "base/identifiers.hpp"
 #include "ndn/name.hpp"
@@ -11,6 +12,7 @@ namespace ridgecast::telemetry {
 inline constexpr std::size_t kMaxReportedLinks = 12;
 inline constexpr std::size_t kMaxReportedLostPoles = 4;
 inline constexpr std::size_t kMaxReportedLabelSize = 40;
+inline constexpr std::size_t kMaxReportedErrorSize = 160;
 
 using Percent = std::uint8_t;
 
@@ -40,6 +42,23 @@ struct LostPole {
 };
 BOOST_DESCRIBE_STRUCT(LostPole, (), (id, label))
 
+/// How far a pole is with the newest fleet release; see docs/fleet.md.
+BOOST_DEFINE_FIXED_ENUM_CLASS(ReleaseState, std::uint8_t, current, downloading, staged, refused,
+                              switching, trial_passed, rolled_back)
+
+struct ReleaseReport {
+  std::string version;                ///< Of the running program.
+  std::uint32_t running_release = 0;  ///< 0 is what was installed on the pole itself.
+  std::uint32_t order_sequence = 0;   ///< Of the order to which the members below refer.
+  ReleaseState state = ReleaseState::current;
+  Percent download_percent = 100;
+  std::string error;  ///< The reason for `refused` or `rolled_back`.
+
+  bool operator==(const ReleaseReport&) const = default;
+};
+BOOST_DESCRIBE_STRUCT(ReleaseReport, (),
+                      (version, running_release, order_sequence, state, download_percent, error))
+
 /// One pole's measurements. The order of the described members is the wire format.
 struct PoleReport {
   std::optional<MapPosition> position;
@@ -58,6 +77,7 @@ struct PoleReport {
   std::uint32_t lost_segment_count = 0;  ///< Since the pole started.
   std::vector<LinkReport> links;
   std::vector<LostPole> lost_poles;
+  ReleaseReport release;
 
   bool operator==(const PoleReport&) const = default;
 };
@@ -65,7 +85,7 @@ BOOST_DESCRIBE_STRUCT(PoleReport, (),
                       (position, battery_percent, backbone_busy_percent, access_busy_percent,
                        loss_percent, viewer_count, min_layer_count, max_layer_count,
                        cache_used_bytes, cache_limit_bytes, custody_used_bytes, custody_limit_bytes,
-                       lost_segment_count, links, lost_poles))
+                       lost_segment_count, links, lost_poles, release))
 
 /// The content of a report's Data packet. Carrying the signer's certificate costs less airtime than
 /// fetching it would.

@@ -29,6 +29,7 @@ PoleReport PoleSampler::sample_pole(const std::vector<StreamPtr>& live_streams) 
   report.viewer_count = usage.viewer_count + details_.count_browser_viewers();
   report.lost_segment_count = node_.get_environment().counters.get_value(kLostSegmentCounter);
   if (const auto level = node_.get_battery_level()) report.battery_percent = to_percent(*level);
+  report.release = details_.get_release_report();
   sample_radios(report);
   sample_links(report);
   sample_layers(report, live_streams);

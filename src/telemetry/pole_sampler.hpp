@@ -9,6 +9,7 @@ namespace ridgecast::telemetry {
 struct PoleDetails {
   std::optional<MapPosition> position;
   std::function<std::size_t()> count_browser_viewers = [] { return 0; };
+  std::function<ReleaseReport()> get_release_report = [] { return ReleaseReport(); };
 };
 
 /// Measures the local pole.

@@ -15,7 +15,9 @@ TelemetryService::TelemetryService(Node& node, PoleDetails details)
       identity_(*node.get_config().identity),
       sampler_(node, std::move(details)),
       collector_(node.get_environment(), node.get_router(), node.get_router(),
-                 node.get_trust_store(), identity_.get_id()) {
+                 node.get_trust_store(),
+                 node.get_config().role == NodeRole::relay ? std::optional(identity_.get_id())
+                                                           : std::nullopt) {
   node.get_router().set_datagram_handler(
       DatagramPort::telemetry, std::bind_front(&TelemetryService::on_datagram_received, this));
 }

@@ -10,7 +10,8 @@ namespace ridgecast::telemetry {
 /// of all poles. It does no I/O, and sends nothing unless an operator is looking.
 class TelemetryService {
  public:
-  /// `node` is a pole. It must get no further event once this service is destroyed.
+  /// `node` is a pole, or a publisher, which only collects. It must get no further event once this
+  /// service is destroyed.
   TelemetryService(Node& node, PoleDetails details);
 
   Collector& get_collector() { return collector_; }

@@ -17,7 +17,7 @@ mount --bind etc /etc
 # The unit's private /tmp and hidden /home may contain the build directory.
 mkdir -p /opt && mount --bind "$RIDGECAST_BIN" /opt
 mount --make-rshared /
-systemctl --root / enable /etc/ridgecast/*.service ridgecastd
+systemctl --root / enable $(find /etc/ridgecast -name '*.service') ridgecastd
 exec env container=test SYSTEMD_UNIT_PATH=/etc/systemd/system SYSTEMD_GENERATOR_PATH=/absent \
     /lib/systemd/systemd --unit=multi-user.target --log-target=console --show-status=no
 """

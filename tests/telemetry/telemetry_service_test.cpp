@@ -119,7 +119,8 @@ TEST_F(TelemetryServiceTest, TheLargestReportArrivesUnchanged) {
       .custody_limit_bytes = std::uint64_t{1} << 40,
       .links = std::vector<LinkReport>(kMaxReportedLinks),
       .lost_poles = std::vector(kMaxReportedLostPoles,
-                                LostPole{NodeId{1}, std::string(kMaxReportedLabelSize, 'x')})};
+                                LostPole{NodeId{1}, std::string(kMaxReportedLabelSize, 'x')}),
+      .release = {.version = "100.100.100", .error = std::string(kMaxReportedErrorSize, 'x')}};
   watch_pole(get_identity(3));
   replace_responder(
       [&](const ndn::Name& name) { return sign_report(name, report, get_identity(3)); });

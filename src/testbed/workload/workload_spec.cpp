@@ -88,10 +88,11 @@ std::optional<Duration> WorkloadSpec::find_last_power_loss(Duration time) const 
   return next == power_loss_times.begin() ? std::nullopt : std::optional(*std::prev(next));
 }
 
-std::vector<NodeConfig> create_node_configs(const SitePlan& plan) {
+std::vector<NodeConfig> create_node_configs(const SitePlan& plan, Identity* site_output) {
   SeededRandom random(derive_seed(plan.settings.seed, "site key"));
   const Identity site = create_site_identity(
       choose_site_prefix(plan), std::chrono::floor<SiteTime>(plan.wall_clock_start), random);
+  if (site_output != nullptr) *site_output = site;
   std::vector<NodeConfig> configs;
   configs.reserve(plan.nodes.size());
   for (NodeIndex node = 0; node < plan.nodes.size(); ++node) {

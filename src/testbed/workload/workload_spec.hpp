@@ -52,8 +52,9 @@ BOOST_DESCRIBE_STRUCT(WorkloadCommand, (),
 ndn::Name parse_content_name(const std::string& uri);
 WorkloadSpec create_workload_spec(const SitePlan& plan, NodeIndex node,
                                   std::string_view strategy = "ridgecast");
-/// Returns the configuration of each node of `plan`, with keys derived from the seed.
-std::vector<NodeConfig> create_node_configs(const SitePlan& plan);
+/// Returns the configuration of each node of `plan`, with keys derived from the seed. Copies the
+/// site key to `site_output`, if given.
+std::vector<NodeConfig> create_node_configs(const SitePlan& plan, Identity* site_output = nullptr);
 
 // One line of JSON each. The decoders throw std::exception for malformed input.
 std::string encode_workload_spec(const WorkloadSpec& spec);

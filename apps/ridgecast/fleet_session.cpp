@@ -1,0 +1,142 @@
+#include "fleet_session.hpp"
+
+#include <fmt/format.h>
+
+#include <thread>
+
+#include "control/message.hpp"
+#include "progress.hpp"
+#include "runtime/event_loop.hpp"
+#include "text_format.hpp"
+
+namespace ridgecast::cli {
+
+FleetSession::FleetSession(std::filesystem::path socket_path)
+    : socket_path_(std::move(socket_path)), started_at_(EventLoop::read_clock()) {
+  control::Client client(socket_path_);
+  if (client.get_status().at("id").is_null())
+    throw_invalid_input("this ridgecastd runs as a phone; connect to a pole or a publisher");
+  while (client.get_status().at("is_ready") == false) std::this_thread::sleep_for(100ms);
+  wait_for_poles("Collecting reports", [](const auto& pole) { return pole.state != "waiting"; });
+}
+
+std::size_t FleetSession::count_poles(std::string_view state) const {
+  return std::ranges::count(poles_, state, &FleetPole::state);
+}
+
+void FleetSession::submit_order(fleet::Order order, const Identity& site) {
+  order.sequence = order_.sequence + 1;
+  control::Client(socket_path_)
+      .call_method("submit_fleet_order", Json::object(), sign_order(order, site));
+  order_ = std::move(order);
+}
+
+void FleetSession::submit_file(ByteSpan contents, const Identity& site) {
+  control::Client client(socket_path_);
+  Progress progress;
+  const fleet::FileId file = fleet::compute_file_id(contents);
+  for (std::size_t block = 0; block < file.get_block_count(); ++block) {
+    progress.show_fraction("Signing", block, file.get_block_count());
+    Bytes packets;
+    for (const Buffer& packet : sign_block(contents, file, block, site))
+      ByteWriter(packets).write_bytes(packet);
+    client.call_method("submit_fleet_block",
+                       {{"digest", file.digest}, {"size", file.size}, {"block", block}}, packets);
+  }
+  has_submitted_file_ = true;
+}
+
+void FleetSession::wait_for_poles(std::string_view activity,
+                                  const std::function<bool(const FleetPole&)>& is_done,
+                                  Duration timeout) {
+  Progress progress;
+  for (const TimePoint start = EventLoop::read_clock();; std::this_thread::sleep_for(500ms)) {
+    const bool is_overdue = EventLoop::read_clock() - start > timeout;
+    try {
+      refresh_poles();
+    } catch (const std::runtime_error&) {
+      // Only the waits with a timeout restart poles.
+      if (is_overdue || timeout == Duration::max()) throw;
+      continue;
+    }
+    if (has_submitted_file_ && !write_error_.empty())
+      throw Failure(ErrorCode::storage_failure, "cannot store the release: " + write_error_);
+    const std::size_t done_count = std::ranges::count_if(poles_, is_done);
+    if (done_count == poles_.size() || is_overdue) return;
+    progress.show_text(fmt::format("{}: {} poles to go", activity, poles_.size() - done_count));
+  }
+}
+
+Json FleetSession::to_json() const {
+  Json poles = Json::array();
+  for (const FleetPole& pole : poles_) {
+    poles.push_back({{"id", pole.id},
+                     {"label", pole.label},
+                     {"state", pole.state},
+                     {"version", pole.version},
+                     {"running_release", pole.running_release},
+                     {"download_percent", pole.download_percent},
+                     {"error", pole.error}});
+  }
+  return {{"active_release", order_.active.number},
+          {"newest_release", order_.newest.number},
+          {"poles", poles}};
+}
+
+std::string FleetSession::format_poles(
+    const std::function<bool(const FleetPole&)>& is_listed) const {
+  TableRows rows{{"POLE", "VERSION", "RELEASE", "STATE", "DETAIL"}};
+  std::map<std::string, std::size_t> state_counts;
+  for (const FleetPole& pole : poles_) {
+    ++state_counts[pole.state];
+    if (!is_listed(pole)) continue;
+    rows.push_back(
+        {pole.label, pole.version,
+         pole.running_release ? std::to_string(*pole.running_release) : "", pole.state,
+         pole.state == "downloading" ? fmt::format("{}%", pole.download_percent) : pole.error});
+  }
+  std::string text = rows.size() > 1 ? format_table(rows) + "\n\n" : "";
+  text += fmt::format("Active release {}, newest release {}. {} poles", order_.active.number,
+                      order_.newest.number, poles_.size());
+  for (const auto& [state, count] : state_counts) text += fmt::format(", {} {}", count, state);
+  return text + '.';
+}
+
+void FleetSession::refresh_poles() {
+  const control::Message reply =
+      control::Client(socket_path_).call_method("get_fleet", Json::object(), {});
+  const auto order = fleet::decode_order(Buffer(reply.attachments.at(0)));
+  if (order && order->sequence >= order_.sequence) order_ = *order;
+  write_error_ = reply.header.at("result").at("write_error");
+  // A node that has restarted knows only the poles that it has heard from since.
+  for (FleetPole& pole : poles_) pole.state = "silent";
+  for (const Json& json : reply.header.at("result").at("poles")) {
+    FleetPole pole = parse_pole(json);
+    const auto known = std::ranges::find(poles_, pole.id, &FleetPole::id);
+    (known == poles_.end() ? poles_.emplace_back() : *known) = std::move(pole);
+  }
+  std::ranges::sort(poles_, [](const FleetPole& left, const FleetPole& right) {
+    return strverscmp(left.label.c_str(), right.label.c_str()) < 0;
+  });
+}
+
+FleetPole FleetSession::parse_pole(const Json& json) const {
+  FleetPole pole{json.at("id"), json.at("label"), json.at("is_silent") ? "silent" : "waiting"};
+  if (pole.label.empty()) pole.label = format_id(pole.id);
+  const Json& report = json.at("report");
+  if (report.is_null() || pole.state == "silent" ||
+      json.at("report_age").get<Duration>() > EventLoop::read_clock() - started_at_)
+    return pole;
+  const Json& release = report.at("release");
+  pole.version = release.at("version");
+  release.at("running_release").get_to(pole.running_release);
+  pole.viewer_count = report.at("viewer_count");
+  for (const Json& link : report.at("links")) pole.neighbors.push_back(link.at("neighbor"));
+  if (release.at("order_sequence") != order_.sequence) return pole;
+  pole.state = release.at("state");
+  pole.download_percent = release.at("download_percent");
+  pole.error = release.at("error");
+  return pole;
+}
+
+}  // namespace ridgecast::cli

@@ -1,0 +1,62 @@
+#pragma once
+
+#include "control/client.hpp"
+#include "control/json.hpp"
+#include "fleet/order.hpp"
+
+namespace ridgecast::cli {
+
+/// One line of `ridgecast fleet status`.
+struct FleetPole {
+  NodeId id{};
+  std::string label;
+  /// A telemetry::ReleaseState, "silent", or "waiting" until a report on the newest order arrives.
+  std::string state;
+  std::string version;
+  std::optional<std::uint32_t> running_release;
+  unsigned download_percent = 0;
+  std::string error;
+
+  std::size_t viewer_count = 0;
+  std::vector<NodeId> neighbors;
+
+  bool is_busy() const {
+    return state == "waiting" || state == "downloading" || state == "switching";
+  }
+};
+
+/// The operator's view of all poles through one node, which may itself restart meanwhile.
+class FleetSession {
+ public:
+  /// Waits for a report from each reachable pole, and for the newest order that any of them has.
+  explicit FleetSession(std::filesystem::path socket_path);
+
+  const fleet::Order& get_order() const { return order_; }
+  const std::vector<FleetPole>& get_poles() const { return poles_; }
+  std::size_t count_poles(std::string_view state) const;
+
+  /// Gives `order` the next sequence.
+  void submit_order(fleet::Order order, const Identity& site);
+  void submit_file(ByteSpan contents, const Identity& site);
+  /// Shows `activity` until `is_done` holds for every pole, or `timeout` passes.
+  void wait_for_poles(std::string_view activity,
+                      const std::function<bool(const FleetPole&)>& is_done,
+                      Duration timeout = Duration::max());
+
+  Json to_json() const;
+  /// Returns a table of the poles for which `is_listed` holds, and the count for each state.
+  std::string format_poles(const std::function<bool(const FleetPole&)>& is_listed) const;
+
+ private:
+  void refresh_poles();
+  FleetPole parse_pole(const Json& json) const;
+
+  std::filesystem::path socket_path_;
+  TimePoint started_at_;
+  fleet::Order order_;
+  std::vector<FleetPole> poles_;
+  std::string write_error_;
+  bool has_submitted_file_ = false;
+};
+
+}  // namespace ridgecast::cli

@@ -1,0 +1,143 @@
+#include "daemon/disk_release_host.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include <boost/algorithm/string/erase.hpp>
+#include <boost/asio/post.hpp>
+#include <thread>
+
+#include "control/json.hpp"
+#include "daemon/config_file.hpp"
+#include "runtime/failure.hpp"
+#include "runtime/files.hpp"
+#include "runtime/subprocess.hpp"
+
+namespace ridgecast {
+namespace fleet {
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Attempt, outcome, release, order_sequence, is_trial, route_count,
+                                   rejoin_timeout)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(BootState, confirmed, start_count, attempt)
+
+}  // namespace fleet
+namespace {
+
+constexpr const char* kBootStateFile = "boot.json";
+/// A release has this name while it is being unpacked or removed.
+constexpr const char* kPartialDirectory = "partial";
+
+struct StagingThread final : Operation {
+  Lifetime lifetime;
+  std::jthread thread;
+};
+
+Result<> catch_errors(const std::function<void()>& action) {
+  try {
+    action();
+    return {};
+  } catch (const std::exception& error) {
+    spdlog::error("fleet: {}", error.what());
+    const bool is_final = dynamic_cast<const std::invalid_argument*>(&error) != nullptr;
+    return make_error(is_final ? ErrorCode::invalid_input : ErrorCode::storage_failure,
+                      error.what());
+  }
+}
+
+}  // namespace
+
+DiskReleaseHost::DiskReleaseHost(EventLoop& loop, std::filesystem::path config_path,
+                                 const std::filesystem::path& data_directory)
+    : loop_(loop), config_path_(std::move(config_path)), directory_(data_directory / "releases") {}
+
+std::filesystem::path DiskReleaseHost::get_release_directory(fleet::ReleaseId release) const {
+  return directory_ / fmt::format("{:x}", static_cast<std::uint64_t>(release));
+}
+
+void DiskReleaseHost::set_running_release(const std::filesystem::path& release_directory) {
+  running_release_ = fleet::ReleaseId{std::stoull(release_directory.filename(), nullptr, 16)};
+}
+
+fleet::BootState DiskReleaseHost::load_boot_state() {
+  fleet::BootState state;
+  catch_errors([&] {
+    if (exists(directory_ / kBootStateFile))
+      state = Json::parse(read_small_file(directory_ / kBootStateFile));
+  });
+  return state;
+}
+
+Result<> DiskReleaseHost::save_boot_state(const fleet::BootState& state) {
+  return catch_errors([&] {
+    const std::filesystem::path temporary_path = directory_ / "boot.partial";
+    remove(temporary_path);
+    create_file(temporary_path, format_json(state), FileAccess::owner_only);
+    rename_durably(temporary_path, directory_ / kBootStateFile);
+  });
+}
+
+bool DiskReleaseHost::is_staged(fleet::ReleaseId release) {
+  std::error_code error;
+  return is_directory(get_release_directory(release), error);
+}
+
+OperationHandle DiskReleaseHost::stage_release(fleet::ReleaseId release, fleet::ReleaseFiles files,
+                                               std::vector<fleet::ReleaseId> retained,
+                                               Callback<> on_done) {
+  auto operation = std::make_unique<StagingThread>();
+  operation->thread =
+      std::jthread([this, release, files = std::move(files), retained = std::move(retained),
+                    handler = loop_.bind_handler(operation->lifetime, std::move(on_done))] {
+        const Result<> result = catch_errors([&] {
+          remove_releases(retained);
+          unpack_release(release, files);
+        });
+        boost::asio::post(loop_.get_io_context(), std::bind_front(handler, result));
+      });
+  return operation;
+}
+
+void DiskReleaseHost::request_restart() {
+  is_restart_requested_ = true;
+  loop_.get_io_context().stop();
+}
+
+void DiskReleaseHost::set_watchdog(std::chrono::seconds timeout) { alarm(timeout.count()); }
+
+void DiskReleaseHost::remove_releases(const std::vector<fleet::ReleaseId>& retained) const {
+  const std::filesystem::path partial_path = directory_ / kPartialDirectory;
+  create_directories(directory_);
+  remove_all(partial_path);
+  for (const auto& entry : std::filesystem::directory_iterator(directory_)) {
+    const auto is_entry = [&](fleet::ReleaseId id) { return get_release_directory(id) == entry; };
+    if (!is_directory(entry.path()) || std::ranges::any_of(retained, is_entry)) continue;
+    rename(entry, partial_path);
+    remove_all(partial_path);
+  }
+}
+
+void DiskReleaseHost::unpack_release(fleet::ReleaseId release,
+                                     const fleet::ReleaseFiles& files) const {
+  const std::filesystem::path partial_path = directory_ / kPartialDirectory;
+  create_file(partial_path / kReleaseConfig, to_string_view(files.config), FileAccess::owner_only);
+  std::filesystem::path program = fmt::format("/proc/{}/exe", getpid());
+  if (!files.package.empty()) {
+    const std::filesystem::path package_path = partial_path / "package.deb";
+    create_file(package_path, to_string_view(files.package), FileAccess::owner_only);
+    const ProgramResult extraction =
+        run_program({"nice", "dpkg-deb", "--extract", package_path, partial_path});
+    if (!extraction.has_succeeded) throw std::runtime_error(extraction.output);
+    remove(package_path);
+    program = partial_path / kReleaseProgram;
+  }
+  const ProgramResult check = run_program(
+      {"timeout", "60", program, "--check", "--config", config_path_, "--release", partial_path});
+  if (!check.has_succeeded) {
+    throw std::invalid_argument(
+        check.output.empty() ? "'ridgecastd --check' crashed or hung"
+                             : boost::erase_all_copy(check.output, partial_path.string() + '/'));
+  }
+  rename_durably(partial_path, get_release_directory(release));
+  spdlog::info("fleet: staged release {}", fleet::get_release_number(release));
+}
+
+}  // namespace ridgecast

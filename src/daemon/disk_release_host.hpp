@@ -1,0 +1,46 @@
+#pragma once
+
+#include <filesystem>
+
+#include "fleet/release_host.hpp"
+#include "runtime/event_loop.hpp"
+
+namespace ridgecast {
+
+/// The daemon in a release's directory, if the release has a package.
+inline constexpr const char* kReleaseProgram = "usr/bin/ridgecastd";
+
+/// Keeps each staged release in `<data_directory>/releases/<identifier>/`, beside `boot.json`.
+class DiskReleaseHost final : public fleet::ReleaseHost {
+ public:
+  /// `config_path` is the pole's own configuration. A restart stops `loop`.
+  DiskReleaseHost(EventLoop& loop, std::filesystem::path config_path,
+                  const std::filesystem::path& data_directory);
+
+  std::filesystem::path get_release_directory(fleet::ReleaseId release) const;
+  void set_running_release(const std::filesystem::path& release_directory);
+  bool is_restart_requested() const { return is_restart_requested_; }
+
+  fleet::ReleaseId get_running_release() const override { return running_release_; }
+  fleet::BootState load_boot_state() override;
+  Result<> save_boot_state(const fleet::BootState& state) override;
+  bool is_staged(fleet::ReleaseId release) override;
+  OperationHandle stage_release(fleet::ReleaseId release, fleet::ReleaseFiles files,
+                                std::vector<fleet::ReleaseId> retained,
+                                Callback<> on_done) override;
+  void request_restart() override;
+  void set_watchdog(std::chrono::seconds timeout) override;
+
+ private:
+  // These run on another thread, and throw.
+  void remove_releases(const std::vector<fleet::ReleaseId>& retained) const;
+  void unpack_release(fleet::ReleaseId release, const fleet::ReleaseFiles& files) const;
+
+  EventLoop& loop_;
+  std::filesystem::path config_path_;
+  std::filesystem::path directory_;
+  fleet::ReleaseId running_release_ = fleet::kInstalledRelease;
+  bool is_restart_requested_ = false;
+};
+
+}  // namespace ridgecast

@@ -1,0 +1,42 @@
+#pragma once
+
+#include "fleet/downloader.hpp"
+
+namespace ridgecast::fleet {
+
+/// Spreads the newest order and its files from neighbour to neighbour. It uses only plain Interests
+/// and Data, so it needs no route and works between different versions of the link protocol.
+class Distributor {
+ public:
+  /// `node` is a pole, or a publisher, which fetches no file. It must get no further event once
+  /// this object is destroyed.
+  explicit Distributor(Node& node);
+
+  FileStore& get_store() { return store_; }
+  /// See FileStore::accept_order().
+  Result<> submit_order(const Buffer& packet);
+  /// Stores one block of a file of the order, unless this node has it. Blocks come in order.
+  Result<> submit_block(FileId file, std::size_t block, FileStore::Block packets);
+
+ private:
+  /// The Interests that wait for one block to be read: each one's sender and offset in the block.
+  struct PendingRead {
+    std::vector<std::pair<Neighbor, std::size_t>> requests;
+    OperationHandle operation;
+  };
+
+  void on_interest_received(Neighbor sender, const ndn::Interest& interest);
+  void on_data_received(const ndn::Data& data);
+  void serve_chunk(Neighbor requester, FileId file, std::size_t chunk);
+
+  Counters& counters_;
+  CertificatePtr site_;
+  ndn::Name prefix_;
+  FileStore store_;
+  BackgroundQueue queue_;
+  Advertiser advertiser_;
+  std::optional<Downloader> downloader_;
+  std::map<std::pair<FileId, std::size_t>, PendingRead> pending_reads_;
+};
+
+}  // namespace ridgecast::fleet

@@ -1,0 +1,20 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+namespace ridgecast {
+
+struct ProgramResult {
+  bool has_succeeded = false;
+  /// Standard output and standard error, with no final white space.
+  std::string output;
+};
+
+/// Runs `arguments[0]`, which is looked up in PATH, to its end. Throws if it cannot be started.
+ProgramResult run_program(std::vector<std::string> arguments);
+
+/// Replaces this process with `arguments[0]`. Throws if it cannot be started.
+[[noreturn]] void execute_program(std::vector<std::string> arguments);
+
+}  // namespace ridgecast

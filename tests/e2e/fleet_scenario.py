@@ -1,0 +1,73 @@
+"""Runs in the guest of test_fleet.py: installs the package, and operates three systemd poles."""
+
+import shutil
+from pathlib import Path
+from typing import Any
+
+from programs import run_program, run_ridgecast_json, wait_until
+from systemd_pole import boot_pole
+
+LABELS = ["pole-0", "pole-1", "pole-2"]
+INSTALL_SCRIPT = """
+for path in /usr /etc/alternatives; do
+  mkdir -p /upper$path /overlay-work$path
+  mount -t overlay -o lowerdir=$path,upperdir=/upper$path,workdir=/overlay-work$path overlay $path
+done
+mkdir -p /var/lib/dpkg/info /var/lib/dpkg/updates /var/log
+dpkg --force-depends --install good.deb
+ip link add mesh up type bridge mcast_snooping 0
+"""
+
+
+def run_command(*arguments: object, label: str = LABELS[0], status: int | None = 0) -> Any:
+    socket = f"{label}/var/lib/private/ridgecast/socket"
+    return run_ridgecast_json(*arguments, "--socket", socket, expected_status=status)
+
+
+def deploy_release(*arguments: object, status: int) -> Any:
+    """Returns the poles as `fleet switch` reports them."""
+    run_command("fleet", "send", *arguments)
+    options = ["--rejoin-timeout", 8, "--trial-pole", *LABELS[1:]]
+    result = run_command("fleet", "switch", *options, status=status)
+    print(arguments, result)
+    return result["poles"]
+
+
+def expect_first_release() -> None:
+    """Checks that each unit's process is the program of release 1, with its configuration."""
+    for label in LABELS:
+        cgroup = Path(f"/sys/fs/cgroup/{label}/system.slice/ridgecastd.service/cgroup.procs")
+        program = Path(f"/proc/{int(cgroup.read_text())}/exe").readlink()
+        assert program.match("/var/lib/private/ridgecast/releases/1*/usr/bin/ridgecastd"), program
+        assert run_command("status", label=label)["cache_limit_bytes"] == 33 << 20
+
+
+def main() -> None:
+    print(run_program("sh", "-ec", INSTALL_SCRIPT).stdout)
+    for label in LABELS:
+        shutil.copy("/lib/systemd/system/ridgecastd.service", f"{label}/etc/systemd/system")
+        boot_pole(Path(label), {})
+        veth = f"link add {label} up master mesh type veth peer name mesh0 netns {label}"
+        run_program("ip", *veth.split())
+        run_program("ip", "-netns", label, "link", "set", "mesh0", "up")
+    wait_until(lambda: len(run_command("status", status=None).get("routes", [])) == 2, "routes")
+
+    Path("fleet.toml").write_text("cache_mb = 33")
+    poles = deploy_release("--package", "good.deb", "--config", "fleet.toml", status=0)
+    assert [pole["state"] for pole in poles] == ["current"] * 3
+    expect_first_release()
+
+    Path("fleet.toml").write_text('interfaces = [{name = "absent0"}]')
+    for arguments, reason in [
+        (["--config", "fleet.toml"], "did not rejoin"),
+        (["--package", "crash.deb"], "crashed"),
+        (["--package", "hang.deb"], "hung"),
+    ]:
+        poles = deploy_release(*arguments, status=1)
+        assert [pole["state"] for pole in poles] == ["staged", "rolled_back", "rolled_back"]
+        assert reason in poles[2]["error"]
+        expect_first_release()
+
+
+if __name__ == "__main__":
+    main()

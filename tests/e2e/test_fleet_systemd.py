@@ -1,0 +1,36 @@
+"""`ridgecast fleet` on poles that run the installed package under systemd."""
+
+import os
+import shutil
+from pathlib import Path
+
+from fleet_packages import build_package
+from mesh import Site
+from systemd_pole import install_pole
+from wifi_guest import run_guest
+
+
+def test_installed_package_switches_and_rolls_back_under_systemd(site: Site) -> None:
+    """$RIDGECAST_PACKAGE names a package from scripts/package to use instead of a small one."""
+    directory = site.directory / "guest"
+    directory.mkdir()
+    package = os.environ.get("RIDGECAST_PACKAGE") or build_package(site.directory / "a.deb", "9.0")
+    shutil.copy(package, directory / "good.deb")
+    for name, command in {"crash": "exit 2", "hang": "exec sleep 9999"}.items():
+        build_package(directory / f"{name}.deb", "9.1", f'[ "$1" = --check ] || {command}')
+    shutil.copytree(site.key_directory, directory / "keys")
+    for label in ["pole-0", "pole-1", "pole-2"]:
+        files = site.directory / label
+        files.mkdir()
+        key = site.issue_key("pole", label)
+        shutil.copy(key, files / "pole.key")
+        shutil.copy(key.with_suffix(".cert"), files / "pole.cert")
+        shutil.copy(site.key_directory / "site.cert", files)
+        (files / "ridgecastd.toml").write_text(
+            'site_certificate = "site.cert"\nkey = "pole.key"\ninterfaces = [{name = "mesh0"}]\n'
+            'data_directory = "/var/lib/ridgecast"\ncontrol_socket = "/var/lib/ridgecast/socket"\n'
+        )
+        install_pole(directory / label, files)
+
+    scenario = Path(__file__).with_name("fleet_scenario.py")
+    print(run_guest(directory, ["python3", scenario], radio_count=0))

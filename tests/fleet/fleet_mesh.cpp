@@ -1,0 +1,116 @@
+#include "fleet/fleet_mesh.hpp"
+
+namespace ridgecast::fleet {
+
+FleetMesh::FleetMesh(std::size_t pole_count) {
+  mesh_.frame_filter = std::bind_front(&FleetMesh::can_deliver, this);
+  for (std::size_t index = 0; index < pole_count; ++index) {
+    poles_.emplace_back(mesh_.scheduler);
+    mesh_.kill_node(mesh_.add_node(NodeRole::relay));
+    if (index > 0) mesh_.set_link(index - 1, index);
+  }
+  supervise_processes();
+  mesh_.run_for(10s);
+}
+
+void FleetMesh::send_release(const Bytes& package, std::string_view config) {
+  order_.trial_poles.clear();
+  order_.newest = {order_.newest.number + 1,
+                   package.empty() ? order_.active.package : compute_file_id(package),
+                   compute_file_id(to_bytes(config))};
+  submit_order();
+  submit_file(*poles_[0].distributor, package, mesh_.site);
+  submit_file(*poles_[0].distributor, to_bytes(config), mesh_.site);
+}
+
+void FleetMesh::order_trial(const std::vector<std::size_t>& indices) {
+  for (const std::size_t index : indices)
+    order_.trial_poles.push_back(mesh_.get_node(index).get_config().identity->get_id());
+  submit_order();
+}
+
+void FleetMesh::order_switch() {
+  order_.trial_poles.clear();
+  order_.active = order_.newest;
+  submit_order();
+}
+
+void FleetMesh::cut_power(std::size_t index) {
+  end_process(index);
+  poles_[index].has_power = false;
+}
+
+bool FleetMesh::wait_for_state(telemetry::ReleaseState state, std::vector<std::size_t> indices) {
+  if (indices.empty()) {
+    for (std::size_t index = 0; index < poles_.size(); ++index) {
+      if (poles_[index].has_power) indices.push_back(index);
+    }
+  }
+  const auto is_in_state = [&](std::size_t index) {
+    if (!poles_[index].updater) return false;
+    const telemetry::ReleaseReport report = poles_[index].updater->get_report();
+    return report.order_sequence == order_.sequence && report.state == state;
+  };
+  for (Duration elapsed{}; elapsed < 300s; elapsed += 100ms) {
+    if (std::ranges::all_of(indices, is_in_state)) return true;
+    mesh_.run_for(100ms);
+  }
+  return false;
+}
+
+std::vector<std::uint32_t> FleetMesh::list_running_releases() const {
+  std::vector<std::uint32_t> numbers;
+  numbers.reserve(poles_.size());
+  for (const Pole& pole : poles_) numbers.push_back(get_release_number(pole.host.running_release));
+  return numbers;
+}
+
+void FleetMesh::submit_order() {
+  ++order_.sequence;
+  ASSERT_TRUE(poles_[0].distributor->submit_order(sign_order(order_, mesh_.site)));
+}
+
+void FleetMesh::supervise_processes() {
+  supervisor_.start_after(100ms);
+  for (std::size_t index = 0; index < poles_.size(); ++index) {
+    Pole& pole = poles_[index];
+    if (pole.has_power && !pole.has_process) start_process(index);
+    if (pole.host.is_restart_requested || pole.host.watchdog_expiry <= mesh_.scheduler.now())
+      end_process(index);
+  }
+}
+
+void FleetMesh::start_process(std::size_t index) {
+  Pole& pole = poles_[index];
+  pole.start_times.push_back(mesh_.scheduler.now());
+  pole.host.running_release = select_release(pole.host);
+  const bool is_new_format = pole.get_config() == "new format";
+  pole.has_new_format |= is_new_format;
+  pole.has_process = pole.get_config() != "crash" && pole.has_new_format == is_new_format;
+  if (!pole.has_process || pole.get_config() == "hang") return;
+  mesh_.start_node(index);
+  pole.distributor.emplace(mesh_.get_node(index));
+  pole.updater.emplace(mesh_.get_node(index), pole.distributor->get_store(), pole.host);
+}
+
+void FleetMesh::end_process(std::size_t index) {
+  Pole& pole = poles_[index];
+  pole.updater.reset();
+  pole.distributor.reset();
+  mesh_.kill_node(index);
+  pole.has_process = pole.host.is_restart_requested = false;
+  pole.host.set_watchdog(0s);
+}
+
+bool FleetMesh::can_deliver(std::size_t sender, std::size_t receiver, Bytes& wire) {
+  if (std::max(sender, receiver) >= poles_.size()) return true;
+  const auto has_new_protocol = [&](std::size_t index) {
+    return poles_[index].get_config() == "new protocol";
+  };
+  return poles_[receiver].get_config() != "deaf" &&
+         (has_new_protocol(sender) == has_new_protocol(receiver) ||
+          is_plain_frame(*decode_frame(wire))) &&
+         (!extra_filter_ || extra_filter_(sender, receiver, wire));
+}
+
+}  // namespace ridgecast::fleet

@@ -1,0 +1,229 @@
+#include <gmock/gmock.h>
+
+#include "fleet/fleet_mesh.hpp"
+
+namespace ridgecast::fleet {
+namespace {
+
+using telemetry::ReleaseState;
+using testing::Each;
+using testing::ElementsAre;
+
+class SwitchTest : public FleetMesh {
+ protected:
+  explicit SwitchTest(std::size_t pole_count = 6) : FleetMesh(pole_count) {}
+
+  void stage_release(std::string_view config) {
+    send_release(package_, config);
+    ASSERT_TRUE(wait_for_state(ReleaseState::staged));
+  }
+  void deploy_release(std::string_view config) {
+    stage_release(config);
+    order_switch();
+    ASSERT_TRUE(wait_for_state(ReleaseState::current));
+  }
+};
+
+TEST_F(SwitchTest, TrialPolesReturnAndThenAllSwitchTogetherToANewProtocol) {
+  stage_release("new protocol");
+  order_trial({2, 3});
+  mesh_.run_for(6s);
+  EXPECT_THAT(list_running_releases(), ElementsAre(0, 0, 1, 1, 0, 0));
+  ASSERT_TRUE(wait_for_state(ReleaseState::trial_passed, {2, 3}));
+  EXPECT_THAT(list_running_releases(), Each(0));
+
+  order_switch();
+  ASSERT_TRUE(wait_for_state(ReleaseState::current));
+  mesh_.run_for(300s);
+  EXPECT_THAT(list_running_releases(), Each(1));
+  EXPECT_EQ(poles_[2].start_times.size(), 4);
+  for (const Pole& pole : poles_)
+    EXPECT_LE(abs(pole.start_times.back() - poles_[0].start_times.at(1)), 1s);
+}
+
+TEST_F(SwitchTest, AnInvalidConfigurationIsReportedAndNeverStarted) {
+  send_release(package_, "invalid");
+  order_switch();
+  ASSERT_TRUE(wait_for_state(ReleaseState::refused));
+  mesh_.run_for(120s);
+  EXPECT_EQ(poles_[3].updater->get_report().error, "unknown key");
+  EXPECT_EQ(poles_[3].start_times.size(), 1);
+}
+
+TEST_F(SwitchTest, EachKindOfBadReleaseRollsBackOnceToTheLastGoodOne) {
+  deploy_release("good");
+  for (const auto& [config, start_count] : {std::pair("deaf", 2), {"crash", 4}, {"hang", 4}}) {
+    SCOPED_TRACE(config);
+    poles_[3].start_times.clear();
+    stage_release(config);
+    order_switch();
+    ASSERT_TRUE(wait_for_state(ReleaseState::rolled_back));
+    mesh_.run_for(300s);
+    EXPECT_THAT(list_running_releases(), Each(1));
+    EXPECT_EQ(poles_[3].start_times.size(), start_count);
+  }
+  deploy_release("fixed");
+  EXPECT_THAT(list_running_releases(), Each(5));
+}
+
+TEST_F(SwitchTest, AFailedTrialTouchesNoOtherPole) {
+  stage_release("deaf");
+  order_trial({4, 5});
+  ASSERT_TRUE(wait_for_state(ReleaseState::rolled_back, {4, 5}));
+  EXPECT_EQ(poles_[4].updater->get_report().error, "the pole did not rejoin the mesh within 20 s");
+  EXPECT_EQ(poles_[3].start_times.size(), 1);
+}
+
+TEST_F(SwitchTest, PolesThatAReleaseCutsOffRollBackAlthoughTheyReachEachOther) {
+  extra_filter_ = [&](std::size_t sender, std::size_t receiver, Bytes&) {
+    return sender + receiver != 3 + 4 || poles_[4].get_config().empty();
+  };
+  stage_release("no tunnel");
+  order_switch();
+  ASSERT_TRUE(wait_for_state(ReleaseState::rolled_back, {4}));
+  EXPECT_TRUE(wait_for_state(ReleaseState::current, {0, 1, 2, 3}));
+  mesh_.run_for(20s);
+  EXPECT_EQ(mesh_.get_node(5).get_router().list_routes().size(), 5);
+}
+
+TEST_F(SwitchTest, APoleThatWasOffSkipsReleasesAndCatchesUpAcrossProtocols) {
+  cut_power(5);
+  deploy_release("first");
+  deploy_release("new protocol");
+  stage_release("untried");
+  poles_[5].has_power = true;
+  mesh_.run_for(60s);
+  EXPECT_THAT(list_running_releases(), Each(2));
+  EXPECT_TRUE(wait_for_state(ReleaseState::staged));
+  EXPECT_EQ(mesh_.get_node(5).get_router().list_routes().size(), 5);
+}
+
+TEST_F(SwitchTest, APoleThatItsRollbackLeavesAloneTriesAgain) {
+  stage_release("new protocol");
+  order_switch();
+  mesh_.run_for(2s);
+  mesh_.set_link(4, 5, 1);
+  ASSERT_TRUE(wait_for_state(ReleaseState::rolled_back, {5}));
+  mesh_.set_link(4, 5, 0);
+  EXPECT_TRUE(wait_for_state(ReleaseState::current));
+}
+
+TEST_F(SwitchTest, AReplayedOrderDoesNotDowngradeAPoleThatLostItsStore) {
+  deploy_release("first");
+  const Buffer old_packet = sign_order(order_, mesh_.site);
+  deploy_release("second");
+  cut_power(5);
+  mesh_.get_storage(5).erase_all();
+  mesh_.set_link(4, 5, 1);
+  poles_[5].has_power = true;
+  mesh_.run_for(1s);
+  ASSERT_TRUE(poles_[5].distributor->submit_order(old_packet));
+  ASSERT_EQ(poles_[5].host.staged_files.size(), 2);
+  mesh_.run_for(10s);
+  EXPECT_THAT(list_running_releases(), Each(2));
+}
+
+TEST_F(SwitchTest, AConfirmedReleaseThatStopsStartingGivesWayToTheInstalledOne) {
+  deploy_release("good");
+  cut_power(5);
+  poles_[5].host.staged_files.begin()->second.config = "crash";
+  poles_[5].has_power = true;
+  ASSERT_TRUE(wait_for_state(ReleaseState::rolled_back, {5}));
+  EXPECT_EQ(list_running_releases()[5], 0);
+  deploy_release("fixed");
+}
+
+TEST_F(SwitchTest, ATrialPoleKeepsAReleaseWhoseDataNoOtherCanOpen) {
+  stage_release("new format");
+  order_trial({5});
+  mesh_.run_for(300s);
+  EXPECT_TRUE(wait_for_state(ReleaseState::current, {5}));
+  EXPECT_EQ(poles_[5].start_times.size(), 2 + 9 + 1);
+}
+
+TEST_F(SwitchTest, APoleThatCannotRecordAnAttemptDoesNotMakeIt) {
+  stage_release("good");
+  poles_[5].host.is_read_only = true;
+  order_switch();
+  ASSERT_TRUE(wait_for_state(ReleaseState::refused, {5}));
+  EXPECT_EQ(poles_[5].start_times.size(), 1);
+  poles_[5].host.is_read_only = false;
+  EXPECT_TRUE(wait_for_state(ReleaseState::current));
+}
+
+/// One whole upgrade of three custodians. All but the operator's pole lose power after
+/// `loss_delay`.
+class InterruptedUpgrade final : public SwitchTest {
+ public:
+  InterruptedUpgrade(std::string config, Duration loss_delay)
+      : SwitchTest(3), config_(std::move(config)), loss_delay_(loss_delay) {
+    order_.rejoin_timeout = 8s;
+    package_.resize(kChunkSize * kChunksPerBlock + 1);
+  }
+
+  bool has_lost_power() const { return has_lost_power_; }
+
+  void TestBody() override {
+    const std::size_t publisher = mesh_.add_node(NodeRole::publisher);
+    mesh_.set_link(publisher, 1);
+    mesh_.run_for(5s);
+    const std::vector<Bytes> payloads = test::make_payloads(3, {900, 900, 900, 900});
+    const StreamPtr clip = mesh_.publish_clip(publisher, "/site/goal", {payloads});
+    mesh_.kill_node(publisher);
+
+    send_release(package_, config_);
+    loss_timer_.start_after(loss_delay_);
+    const bool is_good = config_ == "new protocol";
+    ASSERT_TRUE(wait_for_state(ReleaseState::staged));
+    if (is_good) {
+      order_trial({1, 2});
+      ASSERT_TRUE(wait_for_state(ReleaseState::trial_passed, {1, 2}));
+    }
+    order_switch();
+    ASSERT_TRUE(wait_for_state(is_good ? ReleaseState::current : ReleaseState::rolled_back));
+    EXPECT_THAT(list_running_releases(), Each(is_good ? 1 : 0));
+
+    mesh_.run_for(5s);
+    has_lost_power_ = !loss_timer_.is_running();
+    loss_timer_.cancel();
+    cut_power(0);
+    mesh_.run_for(10s);
+    const Result<Segment> segment = mesh_.fetch_segment(2, {.stream = clip, .layer_count = 4});
+    ASSERT_TRUE(segment);
+    ASSERT_EQ(segment->layers.size(), 4);
+    EXPECT_EQ(assemble_layer(*segment, 3), payloads[3]);
+  }
+
+ private:
+  void cycle_power() {
+    for (std::size_t index = 1; index < poles_.size(); ++index) {
+      cut_power(index);
+      poles_[index].has_power = true;
+    }
+  }
+
+  std::string config_;
+  Duration loss_delay_;
+  bool has_lost_power_ = false;
+  Timer loss_timer_{mesh_.scheduler, [this] { cycle_power(); }};
+};
+
+class PowerLossTest : public testing::TestWithParam<const char*> {};
+
+TEST_P(PowerLossTest, AtAnyStepChangesNoOutcomeAndLosesNoSegment) {
+  enable_signature_memoisation();
+  // Every step of an upgrade lasts at least the 100 ms between two rounds of the supervisor.
+  Duration delay{};
+  for (bool has_lost_power = true; has_lost_power && !HasFailure(); delay += 90ms) {
+    SCOPED_TRACE(to_seconds(delay));
+    InterruptedUpgrade upgrade(GetParam(), delay);
+    upgrade.TestBody();
+    has_lost_power = upgrade.has_lost_power();
+  }
+  EXPECT_GT(delay, 10s);
+}
+
+INSTANTIATE_TEST_SUITE_P(Releases, PowerLossTest, testing::Values("new protocol", "deaf", "crash"));
+
+}  // namespace
+}  // namespace ridgecast::fleet
