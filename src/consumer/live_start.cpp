@@ -20,10 +20,9 @@ constexpr Duration kMaxInitialLag = 3800ms;
 /// The first segment of a new feed waits only this long, since the viewer is waiting too.
 constexpr Duration kMinFirstSegmentLag = 1200ms;
 
-/// How long a viewer waits for the target lag: on a fast path, on any path that already carries the
-/// feed, and as the first viewer behind a slow path.
+/// How long a viewer waits for the target lag: on a fast path, and as the first viewer behind a
+/// slow path.
 constexpr Duration kFastStartDelay = 700ms;
-constexpr Duration kMaxStartDelay = 1850ms;
 constexpr Duration kMaxColdStartDelay = 3800ms;
 constexpr Duration kSlowTransitTime = 1200ms;
 
@@ -72,7 +71,8 @@ StartWindow LiveStart::choose_window(std::int64_t segment, TimePoint requested_a
       std::min(target_lag_ + random.draw_duration(0s, kFastStartDelay), kMaxTargetLag);
   return {
       std::clamp(requested_at + max_delay, published_at + kMinFirstSegmentLag, published_at + lag),
-      is_cold ? requested_at + kMaxColdStartDelay : TimePoint{}};
+      is_cold ? requested_at + kMaxColdStartDelay : TimePoint{},
+      is_fast_path(path_) ? requested_at + kMaxStartDelay : TimePoint{}};
 }
 
 }  // namespace ridgecast

@@ -10,10 +10,15 @@ bool is_fast_path(LivePath path);
 /// Returns true if `path` takes so long that it probably has no room for a backlog.
 bool is_slow_path(LivePath path);
 
+/// A viewer regards a slower start as a fault.
+inline constexpr Duration kMaxStartDelay = 1850ms;
+
 /// Playback starts within this window, as soon as the second segment has arrived too.
 struct StartWindow {
   TimePoint earliest;
   TimePoint latest;
+  /// A first segment that has arrived by this time waits no longer for the second.
+  TimePoint prompt_limit;
 };
 
 /// Chooses where and when a viewer starts a live feed. That fixes the lag between the publication

@@ -42,7 +42,7 @@ PlayoutBuffer::PlayoutBuffer(const ConsumerContext& context, Consumer& consumer,
       next_number_(first_segment),
       created_at_(context.environment.now()),
       next_due_at_(std::max(created_at_, start.earliest)),
-      latest_start_at_(start.latest),
+      start_(start),
       last_arrival_at_(created_at_) {}
 
 TimePoint PlayoutBuffer::get_last_arrival_time() const {
@@ -104,15 +104,17 @@ TimePoint PlayoutBuffer::start_fetches() {
 
 TimePoint PlayoutBuffer::get_start_time() const {
   if (has_started_) return {};
-  if (slots_.size() < 2) return std::max(next_due_at_, latest_start_at_);
+  if (slots_.size() < 2) return std::max(next_due_at_, start_.latest);
   if (!slots_[0].segment ||
       context_.transport.get_cached_layer_count({stream_->id, next_number_ + 1}) > 0 ||
       slots_[1].segment)
     return next_due_at_;
   const Duration lateness = slots_[0].arrived_at - created_at_ - kStartupFetchInterval;
-  return std::max({next_due_at_, latest_start_at_,
-                   std::min(slots_[0].arrived_at + kStartupWaitFactor * lateness,
-                            created_at_ + kMaxStartupWait)});
+  return std::max(
+      {next_due_at_, start_.latest,
+       std::min(slots_[0].arrived_at + kStartupWaitFactor * lateness,
+                slots_[0].arrived_at < start_.prompt_limit ? start_.prompt_limit
+                                                           : created_at_ + kMaxStartupWait)});
 }
 
 TimePoint PlayoutBuffer::get_request_time(SegmentNumber number, TimePoint due_at) const {

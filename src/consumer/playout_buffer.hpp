@@ -60,7 +60,7 @@ class PlayoutBuffer {
   bool is_refused_ = false;
   TimePoint created_at_;
   TimePoint next_due_at_;
-  TimePoint latest_start_at_;
+  StartWindow start_;
   TimePoint last_arrival_at_;
   /// From `next_number_` up.
   std::deque<Slot> slots_;

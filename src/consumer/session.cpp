@@ -105,7 +105,7 @@ void Session::on_stream_resolved(const Result<StreamPtr>& stream) {
   if (stream_->is_running_feed()) {
     find_live_edge();
   } else if (!playout_) {
-    start_playout(0, {});
+    start_playout(0, {.prompt_limit = started_at_ + kMaxStartDelay});
   }
 }
 

@@ -73,6 +73,7 @@ class AirtimeController {
   std::vector<std::size_t> list_broadcast_candidates() const;
   void set_prices(AirtimeReport& report);
   Plan plan_layers(std::span<const std::size_t> broadcast_indices) const;
+  double compute_transfer_share(const AirtimeReport& report) const;
   double compute_airtime(const FrameRates& rates) const;
   double compute_utilization(const FrameRates& rates, bool is_broadcast) const;
   double compute_price(const FrameRates& rates) const;
@@ -84,6 +85,9 @@ class AirtimeController {
   const Tuning& tuning_;
   double sender_count_ =
       std::min(1 + static_cast<double>(channel_.neighbor_count), tuning_.max_sender_count);
+  double transfer_airtime_ = channel_.unicast.transfer_rate * channel_.unicast.frame_seconds;
+  /// The measured airtime that the allocation replaces.
+  double replaced_airtime_ = 0;
   /// The airtime of the layers in use, the channel's load with them, and the price at that load.
   double used_airtime_ = 0;
   double load_ = 0;

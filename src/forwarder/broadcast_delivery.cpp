@@ -93,6 +93,7 @@ Frame BroadcastDelivery::build_next_frame(unsigned layer, TimePoint now) {
   do {
     block = layout.first_block + state.next_block++ % layout.block_count;
   } while (blocks_[block].planned_count == 0);
+  --state.first_copy_count;
   *state.due_at += (state.finish_at - *state.due_at) / state.planned_count--;
   // Otherwise a later top-up would seem to have waited since this time.
   if (state.planned_count == 0) state.due_at.reset();

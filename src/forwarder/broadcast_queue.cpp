@@ -14,18 +14,23 @@ constexpr Duration kPacingQuantum = 5ms;
 /// Each unicast burst costs a status, and now and then the wait for a fade to end.
 constexpr double kBurstOverheadSeconds = 1.5e-3;
 /// The redundancy settles where this many phones lack the average block after its broadcast.
-constexpr double kShortfallTarget = 1.5;
-constexpr double kRedundancyStep = 0.02;
-constexpr double kMinRedundancy = 1.2;
-constexpr double kMaxRedundancy = 2.4;
+const double kShortfallTarget = KNOB(SHORTFALL, 2);
+constexpr double kRedundancyStep = 0.008;
+constexpr double kMinRedundancy = 1.25;
+constexpr double kMaxRedundancy = 1.9;
 /// Whatever destroyed a broadcast may destroy its repair too. So up to this much more channel time
 /// is spent on unicasts, which the radio itself retries and which wait for no beacon.
-constexpr double kRepairPenaltySeconds = 0.03;
+const double kRepairPenaltySeconds = KNOB(PENALTY, 0.03);
 /// Where poles share the radio, they wait to relay a layer, so it is spread over no longer a time.
 constexpr Duration kRelayedLayerSpan = 100ms;
 
+/// While DTIM beacons are nearly full, a broadcast frame displaces more than its own airtime.
+double compute_symbol_cost(const QueueState& queue) {
+  return std::max(queue.frame_seconds, queue.service_seconds * std::min(queue.allocated_rate * queue.service_seconds, 1.0));
+}
+
 unsigned get_symbol_count(const PendingEntry& entry, unsigned packet_count) {
-  return static_cast<unsigned>(std::ceil(packet_count * entry.state.broadcast_redundancy));
+  return static_cast<unsigned>(std::ceil(packet_count * entry.state.get_redundancy()));
 }
 
 /// What it takes to serve some deliveries by unicast, and by broadcast.
@@ -63,18 +68,14 @@ MergePlan plan_merge(std::span<UnicastDelivery* const> deliveries,
 /// Records that a receiver still lacked `missing` when the broadcast of `delivery` had ended.
 void record_shortfall(BroadcastDelivery& delivery,
                       std::span<const BlockRequest::MissingPackets> missing) {
-  // More redundancy would not have helped a receiver that missed much of the broadcast.
-  if (std::ranges::any_of(missing,
-                          [](const auto& block) { return std::popcount(block.mask) > 10; }))
-    return;
   const PendingEntry& entry = delivery.get_entry();
   const double shortfall = static_cast<double>(missing.size()) /
                            entry.segment->get_block_count(delivery.get_granted_layer_count());
   // One disturbed broadcast, or one lying phone, moves the redundancy by a few steps at most.
   delivery.shortfall += shortfall;
-  if (delivery.shortfall > 12 * kShortfallTarget) return;
-  entry.state.broadcast_redundancy =
-      std::min(entry.state.broadcast_redundancy + kRedundancyStep * shortfall, kMaxRedundancy);
+  if (delivery.shortfall > 4 * kShortfallTarget) return;
+  entry.state.base_redundancy =
+      std::min<double>(entry.state.base_redundancy + kRedundancyStep * shortfall, kMaxRedundancy);
 }
 
 }  // namespace
@@ -107,13 +108,8 @@ BroadcastDelivery* BroadcastQueue::merge_deliveries(std::span<UnicastDelivery* c
   const ChannelState& channel = face_.get_channel();
   const double unicast_seconds = plan.unicast_frame_count * channel.unicast.frame_seconds +
                                  (delivery_count - 1) * kBurstOverheadSeconds;
-  // While DTIM beacons are nearly full, a broadcast frame displaces more than its own airtime.
-  const QueueState& queue = channel.broadcast;
-  const double frame_seconds =
-      std::max(queue.frame_seconds,
-               queue.service_seconds * std::min(queue.allocated_rate * queue.service_seconds, 1.0));
-  const double broadcast_seconds =
-      plan.added_symbol_count * frame_seconds + (broadcast != nullptr ? kRepairPenaltySeconds : 0);
+  const double broadcast_seconds = plan.added_symbol_count * compute_symbol_cost(channel.broadcast) +
+                                   (broadcast != nullptr ? kRepairPenaltySeconds : 0);
   if (plan.added_symbol_count > 0 &&
       broadcast_seconds >= unicast_seconds * std::max(expected_count / delivery_count, 1.0))
     return nullptr;
@@ -161,6 +157,14 @@ bool BroadcastQueue::absorb_request(LinkAddress sender, bool is_phone, BlockRequ
 std::optional<Priority> BroadcastQueue::select_batch() {
   const TimePoint now = environment_.now();
   std::erase_if(active_deliveries_, std::mem_fn(&BroadcastDelivery::is_finished));
+  // Hidden poles whose beacons coincide would otherwise destroy each other's base layers every time.
+  if (const auto beacons = face_.get_device().get_beacon_schedule(); KNOB(SKIP, 1) && beacons && now < face_.get_estimator().get_pause_end()) {
+    if (now >= next_beacon_at_) {
+      next_beacon_at_ = beacons->last_beacon + beacons->period;
+      is_beacon_skipped_ = environment_.random.draw_index(2) == 0;
+    }
+    if (is_beacon_skipped_) { face_.schedule_poll(next_beacon_at_); return std::nullopt; }
+  }
   std::optional<TimePoint> best_rank;
   for (BroadcastDelivery* delivery : active_deliveries_) {
     // The playout times of an audience spread over one segment duration.
@@ -198,8 +202,7 @@ void BroadcastQueue::on_delivery_updated(BroadcastDelivery& delivery) {
   const PendingEntry& entry = delivery.get_entry();
   if (entry.segment == nullptr) return;
   if (std::exchange(delivery.needs_plan, false)) {
-    entry.state.broadcast_redundancy = std::max(
-        entry.state.broadcast_redundancy - kRedundancyStep * kShortfallTarget, kMinRedundancy);
+    entry.state.base_redundancy = std::max<double>(entry.state.base_redundancy - kRedundancyStep * kShortfallTarget, kMinRedundancy);
     const std::vector<Manifest::Block>& blocks = entry.segment->get_manifest()->blocks;
     for (unsigned block = 0; block < blocks.size(); ++block)
       delivery.plan_symbols(block, get_symbol_count(entry, blocks[block].packet_count));
@@ -222,7 +225,7 @@ void BroadcastQueue::on_delivery_failed(BroadcastDelivery& delivery, ErrorCode r
 
 BroadcastDelivery* BroadcastQueue::create_delivery(const PendingEntry& entry) {
   auto delivery = std::make_unique<BroadcastDelivery>(
-      *this, face_.get_properties().is_backbone ? kRelayedLayerSpan : Duration(2000ms));
+      *this, face_.get_properties().is_backbone ? kRelayedLayerSpan : from_seconds(KNOB(SPAN, 2)));
   if (!table_.attach_waiter(*delivery, entry.state.stream, entry.segment_number,
                             sizeof(BroadcastDelivery) + 2 * kMaxSegmentBlocks))
     return nullptr;

@@ -49,15 +49,33 @@ void FaceScheduler::start_updates() {
 }
 
 void FaceScheduler::on_report(LinkAddress sender, const AirtimeReport& report) {
+  face_.get_estimator().add_report(sender, report, environment_.now());
+  on_pause(report.pause);
+}
+
+void FaceScheduler::on_pause(Duration pause) {
+  const TimePoint end = environment_.now() + std::min(pause, options_.tuning.max_pause);
+  face_.get_estimator().extend_pause(end, environment_.now());
+  spread_pause(end - options_.tuning.pause_decrement);
+}
+
+std::uint16_t FaceScheduler::get_congested_channel() {
+  const LinkProperties& link = face_.get_properties();
+  const bool is_late = face_.get_estimator().get_neighbor_pause_end() > environment_.now();
+  return is_late && !link.is_backbone ? link.channel_id : 0;
+}
+
+void FaceScheduler::on_congested_channel(std::uint16_t channel_id) {
   const TimePoint now = environment_.now();
-  face_.get_estimator().add_report(sender, report, now);
-  spread_pause(now + report.pause - options_.tuning.pause_decrement);
+  if (channel_id != 0 && channel_id == face_.get_properties().channel_id)
+    face_.get_estimator().extend_pause(now + options_.tuning.max_pause, now);
 }
 
 bool FaceScheduler::has_room_for_viewer(const Stream& stream) {
   const Flow* audience = flows_.find_flow({stream.id, FlowKind::audience});
   return flows_.get_allocation().spare_frame_rate > 0 ||
-         (audience != nullptr && audience->get_grant().is_broadcast) || measure_lateness() == 0s;
+         (audience != nullptr && audience->get_grant().is_broadcast) ||
+         measure_lateness() == 0s;
 }
 
 bool FaceScheduler::has_broadcast_begun(const PendingEntry& entry) const {
@@ -81,17 +99,18 @@ unsigned FaceScheduler::count_shared_layers(const PendingEntry& entry,
 }
 
 bool FaceScheduler::try_broadcast(UnicastDelivery& delivery) {
-  if (!options_.use_broadcast || !face_.get_properties().is_access || !can_broadcast(delivery))
+  if (!options_.use_broadcast || !face_.get_properties().is_access || !can_broadcast(delivery) || unicasts_.is_over_quota(delivery))
     return false;
   PendingEntry& entry = delivery.get_entry();
   std::vector<UnicastDelivery*> deliveries = unicasts_.list_deliveries(entry);
   std::erase_if(deliveries, [&](const UnicastDelivery* other) {
-    return other != &delivery && (other->are_symbols_skipped() || !can_broadcast(*other));
+    return other != &delivery && (other->are_symbols_skipped() || !can_broadcast(*other) || unicasts_.is_over_quota(*other));
   });
   const bool is_for_phone = delivery.is_for_phone;
   const Flow* flow = flows_.find_flow(delivery.get_flow_key());
   const bool is_allocated = delivery.is_allocated && flow != nullptr &&
                             flow->get_grant().is_broadcast && !has_broadcast_begun(entry);
+  if (is_allocated) entry.state.audience_size = std::max(flow->get_copy_count(), 1.0);
   double expected_count = is_allocated ? HUGE_VAL : 0;
   if (!is_allocated && entry.segment != nullptr && is_for_phone &&
       (delivery.is_allocated || delivery.terms.is_urgent))
@@ -99,7 +118,8 @@ bool FaceScheduler::try_broadcast(UnicastDelivery& delivery) {
   BroadcastDelivery* broadcast = broadcasts_.merge_deliveries(deliveries, expected_count);
   if (broadcast == nullptr) return false;
   if (is_allocated && !std::exchange(broadcast->is_allocated, true))
-    flows_.record_broadcast(entry.get_key().stream, entry.state.broadcast_redundancy);
+    flows_.record_broadcast(entry.get_key().stream, entry.state.get_redundancy());
+  unicasts_.charge_quota(delivery, 1);
   for (UnicastDelivery* merged : deliveries)
     merged->is_for_phone ? unicasts_.erase_delivery(*merged) : merged->skip_symbols();
   return is_for_phone;
@@ -107,21 +127,22 @@ bool FaceScheduler::try_broadcast(UnicastDelivery& delivery) {
 
 Duration FaceScheduler::measure_lateness() {
   std::vector<BaseWait> waits = unicasts_.list_base_waits();
+  const auto tx = waits.size();  // KNOB
   // A sender cannot tell that its frames were dropped, or that a request did not reach it.
   for (const auto& [key, entry] : table_.get_entries()) {
     const UpstreamRequest& upstream = entry->upstream;
     if (upstream.neighbor && upstream.neighbor->face == face_.get_id() &&
         upstream.playback_layer_count > 0 && entry->get_complete_layer_count() == 0 &&
-        (upstream.first_symbol_at || upstream.unanswered_count > 0))
-      waits.push_back({upstream.first_symbol_at.value_or(upstream.waiting_since), upstream.expiry});
+        (upstream.manifest_received_at || upstream.unanswered_count > 0))
+      waits.push_back({upstream.manifest_received_at.value_or(upstream.waiting_since), upstream.expiry});
   }
   const TimePoint now = environment_.now();
   // A hidden sender gets only the idle time, so on a fuller channel the same wait lasts longer yet.
-  const double slack_share = std::clamp(1 * (1 - face_.get_channel().recent_busy_ratio), 0.05,
-                                        options_.tuning.hop_slack_share);
+  const double slack_share = std::clamp(KNOB(IDLEK, 1) * (1 - face_.get_channel().recent_busy_ratio), KNOB(MINSHARE, 0.05), options_.tuning.hop_slack_share);
   Duration lateness{};
   for (const auto& [start, deadline] : waits) {
-    const Duration slack = std::clamp(deadline - now, kSegmentDuration / 2, Duration(3000ms));
+    const Duration slack = std::clamp(deadline - now, kSegmentDuration / 2, from_seconds(KNOB(MAXSLACK, 3)));
+    if (KNOB(TRACE, 0) && now - start > from_seconds(slack_share * to_seconds(slack))) std::fprintf(stderr, "L n%d f%d t%d %s wait %.2f slack %.2f share %.2f\n", (int)face_.get_properties().local_address - 1, face_.get_id(), (int)(environment_.read_wall_clock().count() % 1000), &start >= &waits.data()[tx].start ? "rx" : "tx", to_seconds(now - start), to_seconds(deadline - now), slack_share);  // KNOB
     lateness = std::max(lateness, now - start - from_seconds(slack_share * to_seconds(slack)));
   }
   return lateness;
@@ -140,16 +161,14 @@ void FaceScheduler::update_allocation() {
   next_allocation_at_ = now + SegmentRate::kInterval;
   flows_.advance_interval();
   unicasts_.apply_allocation(flows_);
-  publish_report(std::abs(flows_.get_allocation().report.airtime_change - reported_change_) > 0.02);
+  publish_report(std::abs(flows_.get_allocation().report.airtime_change - reported_change_) > KNOB(URGENT, 0.02));
+  if (KNOB(TRACE, 0) && !flows_.is_empty()) flows_.trace(static_cast<int>(face_.get_properties().local_address) - 1, face_.get_id());  // KNOB
 }
 
 void FaceScheduler::spread_pause(TimePoint end) {
   const TimePoint now = environment_.now();
-  if (end <= std::max(neighbor_pause_end_, now)) return;
-  if (std::exchange(neighbor_pause_end_, end) <= now)
-    environment_.counters.increment("forwarder.enhancement_pauses");
-  face_.get_estimator().extend_pause(end, now);
-  if (now < next_urgent_report_at_) return;
+  if (!face_.get_estimator().extend_neighbor_pause(end, now) || now < next_urgent_report_at_) return;
+  environment_.counters.increment("forwarder.enhancement_pauses");
   next_urgent_report_at_ =
       now + std::max(kLatenessCheckInterval,
                      from_seconds(kMinFramesPerReport * face_.get_channel().unicast.frame_seconds));
@@ -158,7 +177,7 @@ void FaceScheduler::spread_pause(TimePoint end) {
 
 void FaceScheduler::publish_report(bool is_urgent) {
   AirtimeReport report = flows_.get_allocation().report;
-  report.pause = neighbor_pause_end_ - environment_.now();
+  report.pause = face_.get_estimator().get_neighbor_pause_end() - environment_.now();
   reported_change_ = report.airtime_change;
   publish_report_(report, is_urgent);
 }

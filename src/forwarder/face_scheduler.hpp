@@ -24,6 +24,11 @@ class FaceScheduler {
   /// Runs the controller from now on. A phone has no need of it until a peer asks it for data.
   void start_updates();
   void on_report(LinkAddress sender, const AirtimeReport& report);
+  /// Obeys a pause of enhancement layers that a backbone neighbour asks for.
+  void on_pause(Duration pause);
+  /// See AirtimeReport::congested_channel_id.
+  std::uint16_t get_congested_channel();
+  void on_congested_channel(std::uint16_t channel_id);
   /// Returns false if base layers alone fill the face, and one more viewer of `stream` would add to
   /// them.
   bool has_room_for_viewer(const Stream& stream);
@@ -52,8 +57,6 @@ class FaceScheduler {
   BroadcastQueue broadcasts_;
   UnicastQueue unicasts_;
   TimePoint next_allocation_at_;
-  /// Until when the neighbours have to pause.
-  TimePoint neighbor_pause_end_;
   TimePoint next_urgent_report_at_;
   double reported_change_ = 0;
   Timer timer_;

@@ -62,6 +62,8 @@ class Flow {
   TimePoint drop_at_ = TimePoint::max();
   TimePoint raise_at_;
   TimePoint raised_at_;
+  /// Grows with each drop, so that a layer that does not fit is tried ever more rarely.
+  Duration raise_delay_{};
 };
 
 }  // namespace ridgecast

@@ -71,7 +71,7 @@ void FlowTable::update_allocation() {
     const StreamState* state = streams_.find_state(key.stream);
     Demand& demand = demands.emplace_back(
         state != nullptr
-            ? flow.compute_demand(state->get_ceiling(now), state->broadcast_redundancy, now)
+            ? flow.compute_demand(state->get_ceiling(now), state->get_redundancy(), now)
             : flow.compute_demand(kMaxLayerCount, StreamState::kInitialRedundancy, now));
     demand.max_ceiling = std::min(demand.max_ceiling, max_layer_count_);
     if (!options_.use_broadcast) demand.broadcast_copy_count.reset();

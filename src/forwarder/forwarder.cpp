@@ -49,6 +49,8 @@ class Forwarder final : public SegmentTransport {
       const auto report = decode_airtime_report(bytes);
       if (!report) return environment_.counters.increment("drop.malformed_airtime_report");
       faces_[sender.face]->scheduler.on_report(sender.address, *report);
+      for (const auto& face : faces_)
+        face->scheduler.on_congested_channel(report->congested_channel_id);
     });
   }
 
@@ -192,9 +194,11 @@ class Forwarder final : public SegmentTransport {
         entry != nullptr && entry->upstream.neighbor == sender)
       entry->upstream.retry_at = std::min(entry->upstream.retry_at, environment_.now() + 50ms);
 
+    const bool is_from_phone = !node_.router.get_neighbor_role(sender);
     faces_[sender.face]->scheduler.start_updates();
-    const std::optional<ErrorCode> refusal = faces_[sender.face]->requests.on_request(
-        sender.address, !node_.router.get_neighbor_role(sender), *request);
+    if (!is_from_phone) faces_[sender.face]->scheduler.on_pause(request->pause);
+    const std::optional<ErrorCode> refusal =
+        faces_[sender.face]->requests.on_request(sender.address, is_from_phone, *request);
     // A pole needs every refusal to fail over, unless it asks for streams that do not exist.
     const bool is_unknown = refusal == ErrorCode::not_ready && node_.directory.is_ready();
     if (!refusal || ((link.is_access || is_unknown) && !node_.link.try_admit_refusal(sender)))
@@ -319,7 +323,10 @@ class Forwarder final : public SegmentTransport {
     return is_active ? state : nullptr;
   }
 
-  void publish_report(FaceId face, const AirtimeReport& report, bool is_urgent) {
+  void publish_report(FaceId face, AirtimeReport report, bool is_urgent) {
+    for (const auto& parts : faces_)
+      report.congested_channel_id =
+          std::max(report.congested_channel_id, parts->scheduler.get_congested_channel());
     if (node_.link.get_properties(face).is_backbone_radio())
       node_.router.set_airtime_report(face, encode_airtime_report(report), is_urgent);
     node_.router.set_viewer_count(get_usage().viewer_count);

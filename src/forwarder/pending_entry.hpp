@@ -73,13 +73,12 @@ struct UpstreamRequest {
   /// Since when the request has had no reply, or no neighbour to send it to.
   TimePoint waiting_since;
   TimePoint retry_at;
-  /// When the first base-layer symbol arrived, even if its manifest has not.
-  std::optional<TimePoint> first_symbol_at;
   /// While `copy_layer_count` is above 0, `neighbor` is `copy_holder`, and is asked for no more
   /// layers than that, in place of `target`.
   NodeId copy_holder{};
   std::uint8_t copy_layer_count = 0;
   std::uint8_t copy_request_count = 0;
+  std::optional<TimePoint> manifest_received_at;
   std::uint8_t sequence = 0;
   std::uint8_t playback_layer_count = 0;
   std::uint8_t transfer_layer_count = 0;
@@ -93,6 +92,8 @@ struct UpstreamRequest {
   std::uint8_t corrupt_count = 0;
   bool is_urgent = false;
   bool is_broadcast = false;
+  /// Base-layer symbols have arrived, even if their manifest has not.
+  bool has_symbols = false;
   /// `target` is the result of a search for this entry.
   bool is_target_found = false;
   bool has_search_failed = false;
@@ -126,6 +127,7 @@ struct PendingEntry
   PendingTable& table;
   StreamState& state;
   SegmentNumber segment_number;
+  std::uint8_t dbg = 0;  // KNOB
   std::uint8_t prefetched_layer_count = 0;
   /// Set while this node reads the segment from its disk.
   OperationHandle prefetch;

@@ -38,7 +38,7 @@ RequestPipeline::RequestPipeline(Environment& environment, const TransportConfig
       streams_(streams),
       scheduler_(scheduler),
       find_stream_(std::move(find_stream)),
-      viewer_quotas_(kQuotaBucketCount, {kViewerTokenInterval, 2 * kMaxPhoneViewerCount}) {}
+      viewer_quotas_(kQuotaBucketCount, {kViewerTokenInterval, kMaxPhoneViewerCount + 4}) {}
 
 std::optional<ErrorCode> RequestPipeline::on_request(LinkAddress sender, bool is_phone,
                                                      BlockRequest request) {
@@ -73,9 +73,11 @@ std::optional<ErrorCode> RequestPipeline::on_request(LinkAddress sender, bool is
 void RequestPipeline::limit_viewer_count(LinkAddress phone, BlockRequest& request) {
   TokenBucket& quota = viewer_quotas_.get_bucket(static_cast<std::size_t>(phone));
   const bool is_counted = request.is_initial() && !request.is_urgent && !request.is_after_broadcast;
-  request.viewer_count =
-      std::min<double>(std::min(request.viewer_count, kMaxPhoneViewerCount),
-                       is_counted ? quota.get_token_count(environment_.now()) : 0);
+  // Only a sample of a broadcast's audience stands for more than the first segments of a session.
+  const bool is_sample = scheduler_.get_broadcast_queue().find_delivery(request.key) != nullptr;
+  const double token_count =
+      quota.get_token_count(environment_.now()) - (is_sample ? 0 : kMaxPhoneViewerCount);
+  request.viewer_count = std::clamp<double>(is_counted ? token_count : 0, 0, request.viewer_count);
   quota.consume_tokens(request.viewer_count, environment_.now());
 }
 
@@ -157,7 +159,7 @@ void RequestPipeline::admit_layers(UnicastDelivery& delivery, const BlockRequest
   const Grant grant =
       flows.admit_request(delivery.get_flow_key(), entry.state.stream, flow_request);
   delivery.admitted_layer_count = grant.ceiling;
-  delivery.is_allocated = flow_request.copy_count > 0;
+  delivery.is_allocated = delivery.is_for_phone ? flow_request.copy_count > 0 : !request.is_urgent;
   if (!delivery.is_for_phone || !grant.is_broadcast || !scheduler_.has_broadcast_begun(entry))
     return;
 

@@ -2,6 +2,7 @@
 
 #include <boost/circular_buffer.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <cmath>
 
 #include "base/live_path.hpp"
 #include "content/stream.hpp"
@@ -11,7 +12,7 @@ namespace ridgecast {
 
 /// What a node has recently learned about a stream that it requests or publishes.
 struct StreamState {
-  static constexpr double kInitialRedundancy = 1.6;
+  static constexpr double kInitialRedundancy = 1.4;
 
   struct LiveEdge {
     SegmentNumber segment = 0;
@@ -33,6 +34,8 @@ struct StreamState {
   BroadcastNotice* find_notice(SegmentNumber segment);
   /// Keeps the ceiling of the highest recent segment, since catch-up copies have a lower one.
   void record_ceiling(SegmentNumber segment, std::uint8_t layer_count, TimePoint now);
+  /// Returns the symbols to broadcast for each packet. A larger audience has a worse receiver.
+  double get_redundancy() const { return base_redundancy + 0.08 * std::log(audience_size); }
   unsigned get_ceiling(TimePoint now) const {
     return now < ceiling_expiry ? ceiling : kMaxLayerCount;
   }
@@ -54,8 +57,9 @@ struct StreamState {
   /// The pole that a search last found, to be asked in place of the origin.
   NodeId holder{};
   TimePoint holder_expiry;
-  /// Symbols broadcast for each packet; it follows the loss of this stream's audience.
-  double broadcast_redundancy = kInitialRedundancy;
+  /// The viewers of its broadcasts, and the redundancy that their loss would need for one viewer.
+  float audience_size = 1;
+  float base_redundancy = kInitialRedundancy;
   /// On a phone, selects the broadcast segments that it requests all the same.
   std::optional<std::uint8_t> sample_phase;
   /// On a phone, the segments that its pole is going to broadcast.

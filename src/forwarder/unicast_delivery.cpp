@@ -27,7 +27,7 @@ std::size_t UnicastDelivery::get_byte_count(const BlockRequest& request) {
 
 void UnicastDelivery::apply_request(const BlockRequest& request, TimePoint now) {
   // A repair of the base layer has not waited as long as the enhancement layers.
-  if (is_active && find_unsent_layer() != 0U) ready_at = now;
+  if (is_active && find_unsent_layer() != 0U && !is_base_in_flight()) ready_at = now;
   terms = {
       .expiry = now + request.lifetime,
       .target = request.target,
@@ -36,7 +36,7 @@ void UnicastDelivery::apply_request(const BlockRequest& request, TimePoint now) 
       .transfer_layer_count = request.transfer_layer_count,
       .established_layer_count = std::min(request.established_layer_count, admitted_layer_count),
       .is_urgent = request.is_urgent};
-  bid = is_for_phone ? request.viewer_count : request.bids[0];
+  bid = is_for_phone ? 1 : request.bids[0];
   is_overdue_ = false;
   not_before = now;
   requested_layer_count = request.playback_layer_count;
@@ -46,7 +46,7 @@ void UnicastDelivery::apply_request(const BlockRequest& request, TimePoint now) 
   needs_manifest_ = !request.has_manifest;
   if (needs_manifest_) return;
   std::vector<MissingPackets> missing = request.missing;
-  if (now < in_flight_until_) {
+  if (is_in_flight()) {
     for (auto& [block, mask] : missing) {
       if (block >= first_in_flight_block_ &&
           block < get_entry().segment->get_block_count(kMaxLayerCount))
@@ -72,6 +72,10 @@ void UnicastDelivery::on_entry_updated() { queue_.on_delivery_updated(*this); }
 
 void UnicastDelivery::on_request_failed(ErrorCode reason) {
   queue_.on_delivery_failed(*this, reason);
+}
+
+bool UnicastDelivery::is_in_flight() const {
+  return last_position_ && queue_.get_face().is_queued(*last_position_);
 }
 
 PacketMask UnicastDelivery::get_unsent_mask(unsigned block) const {
@@ -129,7 +133,7 @@ unsigned UnicastDelivery::send_frames(Face& face, unsigned layer, std::size_t ma
     if (rest == sendable) continue;
     mark_sent(block, sendable & ~rest);
     first_in_flight_block_ = std::max(segment.get_block_count(layer), block - std::min(block, 3U));
-    in_flight_until_ = now + face.get_retry_time();
+    last_position_ = face.get_queue_position();
   }
   return count;
 }

@@ -33,6 +33,11 @@ class UnicastDelivery final : public Waiter {
     return {get_entry().get_key().stream, flow_kind,
             flow_kind == FlowKind::pole ? static_cast<std::uint64_t>(receiver) : 0};
   }
+  /// Returns true while the last frame that was sent is still in the driver.
+  bool is_in_flight() const;
+  bool is_base_in_flight() const {
+    return first_in_flight_block_ < get_entry().segment->get_block_count(1) && is_in_flight();
+  }
   bool needs_manifest() const { return needs_manifest_; }
   /// Leaves only the statuses and the manifest to send, since a broadcast carries the symbols.
   void skip_symbols() {
@@ -81,7 +86,7 @@ class UnicastDelivery final : public Waiter {
   std::uint8_t first_whole_block_ = 0;
   /// A request cannot know about the frames that are still in a radio's queue.
   std::uint8_t first_in_flight_block_ = 0;
-  TimePoint in_flight_until_;
+  std::optional<QueuePosition> last_position_;
   UnicastQueue& queue_;
   std::vector<BlockRequest::MissingPackets> partial_blocks_;
 };

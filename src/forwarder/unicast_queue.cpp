@@ -10,9 +10,11 @@ constexpr double kCutThroughBusyRatio = 0.02;
 constexpr Duration kMinCapacityWait = 100ms;
 /// A paced sender may run this far ahead of its average rate.
 constexpr Duration kPacingBurst = 200ms;
-/// A phone that takes more base layers than this many viewers would is served after all others.
-constexpr unsigned kMaxPlaybackSpeed = 4;
-constexpr std::size_t kBaseQuotaBucketCount = 4093;
+/// Transfers save their share for this long, so that a clip reaches custody quickly.
+const Duration kTransferBurst = from_seconds(KNOB(TBURST, 10));
+/// A phone that takes more segments than this many viewers would is served after all others.
+constexpr unsigned kMaxPlaybackSpeed = 3;
+constexpr std::size_t kPhoneBucketCount = 4093;
 constexpr Duration kUnreachablePause = 80ms;
 
 /// Returns the time by which base layers are ordered.
@@ -31,7 +33,7 @@ UnicastQueue::UnicastQueue(Environment& environment, PendingTable& table, Face& 
       table_(table),
       face_(face),
       max_kbps_(max_kbps),
-      base_quotas_(kBaseQuotaBucketCount,
+      quotas_(kPhoneBucketCount,
                    {kSegmentDuration / kMaxPlaybackSpeed, 4 * kMaxPlaybackSpeed}) {
   face.add_source(*this);
 }
@@ -58,7 +60,7 @@ std::vector<UnicastDelivery*> UnicastQueue::list_deliveries(PendingEntry& entry)
 }
 
 UnicastDelivery* UnicastQueue::create_delivery(LinkAddress receiver, const StreamPtr& stream,
-                                               const BlockRequest& request) {
+                                                const BlockRequest& request) {
   auto delivery = std::make_unique<UnicastDelivery>(*this, receiver);
   if (!table_.attach_waiter(*delivery, stream, request.key.segment,
                             UnicastDelivery::get_byte_count(request)))
@@ -108,7 +110,7 @@ void UnicastQueue::apply_allocation(const FlowTable& flows) {
 std::vector<BaseWait> UnicastQueue::list_base_waits() {
   std::vector<BaseWait> waits;
   for (const UnicastDelivery* delivery : active_deliveries_) {
-    if (delivery->terms.playback_layer_count > 0 && delivery->find_unsent_layer() == 0U &&
+    if (delivery->terms.playback_layer_count > 0 && (delivery->find_unsent_layer() == 0U || delivery->is_base_in_flight()) &&
         delivery->get_entry().get_complete_layer_count() > 0 && !is_over_quota(*delivery))
       waits.push_back({delivery->ready_at, delivery->terms.expiry});
   }
@@ -126,6 +128,8 @@ std::optional<Priority> UnicastQueue::select_batch() {
   std::vector<UnicastDelivery*> finished;
   std::erase_if(active_deliveries_, [&](UnicastDelivery* delivery) {
     const std::optional<unsigned> layer = delivery->find_unsent_layer();
+    // Until then, a repeated request must not have its frames sent again.
+    if (!layer && delivery->is_in_flight()) return false;
     const bool is_unreachable = face_.has_failed_since(delivery->receiver, delivery->not_before);
     if (!layer || (is_unreachable && (delivery->is_for_phone || *layer > 0))) {
       finished.push_back(delivery);
@@ -154,8 +158,8 @@ bool UnicastQueue::is_layer_ready(const UnicastDelivery& delivery, unsigned laye
   if (face_.get_channel().recent_busy_ratio < kCutThroughBusyRatio &&
       !entry.state.path.has_long_bursts)
     return delivery.get_sendable_count(layer) > 0;
-  const bool is_paced = layer >= std::max<unsigned>(delivery.terms.playback_layer_count, 1);
-  return is_paced && delivery.get_sendable_count(layer) >= kMaxBlockPackets;
+  // A large layer would otherwise take its whole transmission time at each hop.
+  return layer > 0 && delivery.get_sendable_count(layer) >= KNOB(CHUNK, 2) * kMaxBlockPackets;
 }
 
 std::optional<UnicastQueue::Batch> UnicastQueue::plan_batch(UnicastDelivery& delivery,
@@ -166,7 +170,7 @@ std::optional<UnicastQueue::Batch> UnicastQueue::plan_batch(UnicastDelivery& del
       terms.transfer_layer_count == 0 ||
       layer < std::min<unsigned>(terms.playback_layer_count, delivery.get_ceiling());
   TimePoint start = std::max(delivery.not_before, next_batch_at_);
-  if (layer > 0) start = std::max(start, face_.get_estimator().get_pause_end());
+  if (layer > 0 || !is_playback) start = std::max(start, face_.get_estimator().get_pause_end());
   if (layer > 0 && !is_playback) start = std::max(start, get_next_transfer_time());
   if (start > now) {
     face_.schedule_poll(start);
@@ -192,7 +196,12 @@ std::optional<UnicastQueue::Batch> UnicastQueue::plan_batch(UnicastDelivery& del
 
 bool UnicastQueue::is_over_quota(const UnicastDelivery& delivery) {
   return delivery.is_for_phone &&
-         get_base_quota(delivery.receiver).get_token_count(environment_.now()) < 0;
+         get_quota(delivery.receiver).get_token_count(environment_.now()) < 0;
+}
+
+void UnicastQueue::charge_quota(const UnicastDelivery& delivery, double segment_count) {
+  if (delivery.is_for_phone)
+    get_quota(delivery.receiver).consume_tokens(segment_count, environment_.now());
 }
 
 void UnicastQueue::send_batch(std::size_t max_frame_count) {
@@ -207,24 +216,27 @@ void UnicastQueue::send_batch(std::size_t max_frame_count) {
       phone_hit_frame_count_ += frame_count;
     }
   }
-  if (delivery->is_for_phone && priority <= Priority::base_transfer) {
+  const bool is_spare = is_over_quota(*delivery) || priority == Priority::paced_transfer;
+  if (delivery->is_for_phone && !is_spare) {
     const Manifest& manifest = *delivery->get_entry().segment->get_manifest();
-    get_base_quota(delivery->receiver)
-        .consume_tokens(frame_count / static_cast<double>(manifest.get_packet_count(0)), now);
+    std::size_t packet_count = 1;
+    for (unsigned index = 0; index < std::max(delivery->get_granted_layer_count(), 1U); ++index)
+      packet_count += manifest.get_packet_count(index);
+    charge_quota(*delivery, frame_count / static_cast<double>(packet_count));
   }
+  if (layer == 0) face_.get_estimator().record_use(TransmitMode::unicast, FrameUse::base_layer, frame_count);
   // These frames take only the airtime that playback leaves, so they must not lower its ceilings.
-  if (priority != get_playback_priority(layer) && priority != Priority::base_transfer) {
+  if (is_spare) {
     face_.get_estimator().record_use(TransmitMode::unicast, FrameUse::transfer, frame_count);
   } else if (delivery->is_allocated) {
     face_.get_estimator().record_use(TransmitMode::unicast, FrameUse::allocated, frame_count);
   }
   if (priority == Priority::paced_transfer) {
-    last_transfer_at_ = std::max(get_next_transfer_time(), now - kPacingBurst);
+    last_transfer_at_ = std::max(get_next_transfer_time(), now - kTransferBurst);
     last_transfer_seconds_ = frame_count * face_.get_channel().unicast.frame_seconds;
   }
   const double kilobits = static_cast<double>(frame_count * face_.get_properties().mtu) * 8e-3;
-  next_batch_at_ =
-      std::max(next_batch_at_, now - kPacingBurst) + from_seconds(kilobits / max_kbps_);
+  next_batch_at_ = std::max(next_batch_at_, now - kPacingBurst) + from_seconds(kilobits / max_kbps_);
 }
 
 void UnicastQueue::on_delivery_updated(UnicastDelivery& delivery) {
@@ -248,12 +260,14 @@ void UnicastQueue::on_delivery_failed(UnicastDelivery& delivery, ErrorCode reaso
     environment_.counters.increment("drop.deadline_passed");
     if (is_base_unsent && !delivery.has_expired_in_suspension(environment_.now()) &&
         environment_.now() - delivery.ready_at > kMinCapacityWait) {
-      environment_.observer.on_base_layer_dropped({key, face_.get_id(),
-                                                   face_.get_link_address(delivery.receiver),
-                                                   environment_.now() - delivery.ready_at});
+      environment_.observer.on_base_layer_dropped(
+          {key, face_.get_id(), face_.get_link_address(delivery.receiver),
+           environment_.now() - delivery.ready_at});
     }
     // The frozen player would only request it again.
-    if (is_base_unsent && delivery.try_extend_for_base(environment_.now())) return;
+    if (is_base_unsent &&
+        delivery.try_extend_for_base(environment_.now()))
+      return;
   }
   erase_delivery(delivery);
 }

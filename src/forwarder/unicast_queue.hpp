@@ -18,6 +18,7 @@ class UnicastQueue final : public TrafficSource {
   UnicastQueue(Environment& environment, PendingTable& table, Face& face, double max_kbps);
   ~UnicastQueue() override { face_.remove_source(*this); }
 
+  const Face& get_face() const { return face_; }
   UnicastDelivery* find_delivery(LinkAddress receiver, SegmentKey key) const;
   std::size_t get_delivery_count(LinkAddress receiver) const;
   /// Returns this face's deliveries of `entry`.
@@ -29,6 +30,9 @@ class UnicastQueue final : public TrafficSource {
   bool try_shed_enhancement();
   void erase_delivery(UnicastDelivery& delivery);
   void send_status(UnicastDelivery& delivery);
+  /// Returns true if the receiver is a phone that takes video much faster than it could play it.
+  bool is_over_quota(const UnicastDelivery& delivery);
+  void charge_quota(const UnicastDelivery& delivery, double segment_count);
 
   /// Applies the transfer share, and lowered ceilings, to the requests that were already made.
   void apply_allocation(const FlowTable& flows);
@@ -56,10 +60,8 @@ class UnicastQueue final : public TrafficSource {
   TimePoint get_next_transfer_time() const {
     return last_transfer_at_ + from_seconds(last_transfer_seconds_ / transfer_share_);
   }
-  /// Returns true if the receiver is a phone that takes base layers too fast.
-  bool is_over_quota(const UnicastDelivery& delivery);
-  TokenBucket& get_base_quota(LinkAddress phone) {
-    return base_quotas_.get_bucket(static_cast<std::size_t>(phone));
+  TokenBucket& get_quota(LinkAddress phone) {
+    return quotas_.get_bucket(static_cast<std::size_t>(phone));
   }
 
   Environment& environment_;
@@ -72,8 +74,8 @@ class UnicastQueue final : public TrafficSource {
   std::vector<UnicastDelivery*> active_deliveries_;
   std::optional<Batch> selected_;
 
-  /// A token stands for the base layer of one segment.
-  TokenBucketTable base_quotas_;
+  /// A token stands for one segment.
+  TokenBucketTable quotas_;
   double transfer_share_ = 1;
   /// The paced start and the airtime of the latest batch of a transfer.
   TimePoint last_transfer_at_;

@@ -19,6 +19,10 @@ Bytes encode_airtime_report(const AirtimeReport& report) {
   writer.write_integer<std::uint16_t>(
       std::lround((1 + std::clamp(report.airtime_change, -1.0, 1.0)) * kUnitsPerChannel));
   writer.write_integer<std::uint8_t>(std::clamp<Duration::rep>(report.pause / kPauseUnit, 0, 255));
+  writer.write_integer<std::uint8_t>(std::lround(100 * report.busy_ratio));
+  writer.write_integer(encode_magnitude(100 * report.base_airtime));
+  writer.write_integer<std::uint8_t>(report.transfer_sender_count);
+  writer.write_integer(report.congested_channel_id);
   return bytes;
 }
 
@@ -27,7 +31,11 @@ std::optional<AirtimeReport> decode_airtime_report(ByteSpan bytes) {
   const AirtimeReport report{decode_magnitude(reader.read_integer<std::uint8_t>()),
                              decode_magnitude(reader.read_integer<std::uint8_t>()),
                              reader.read_integer<std::uint16_t>() / kUnitsPerChannel - 1,
-                             reader.read_integer<std::uint8_t>() * kPauseUnit};
+                             reader.read_integer<std::uint8_t>() * kPauseUnit,
+                             reader.read_integer<std::uint8_t>() / 100.0,
+                             decode_magnitude(reader.read_integer<std::uint8_t>()) / 100,
+                             reader.read_integer<std::uint8_t>(),
+                             reader.read_integer<std::uint16_t>()};
   if (!reader.is_complete()) return std::nullopt;
   return report;
 }

@@ -17,6 +17,13 @@ struct AirtimeReport {
   double airtime_change = 0;
   /// How long the neighbours must pause enhancement layers, because a base layer is late.
   Duration pause{};
+  double busy_ratio = 0;
+  /// The share of the channel that its base layers take.
+  double base_airtime = 0;
+  /// 1 if the sender has been sending transfers, and otherwise 0.
+  unsigned transfer_sender_count = 0;
+  /// The LinkProperties::channel_id of an access radio on which a base layer is late, or 0.
+  std::uint16_t congested_channel_id = 0;
 };
 
 Bytes encode_airtime_report(const AirtimeReport& report);

@@ -51,7 +51,6 @@ void ChannelEstimator::record_use(TransmitMode mode, FrameUse use, double frame_
 void ChannelEstimator::add_report(LinkAddress neighbor, const AirtimeReport& report,
                                   TimePoint now) {
   reports_[neighbor] = {report, now + kReportLifetime};
-  extend_pause(now + report.pause, now);
 }
 
 void ChannelEstimator::extend_pause(TimePoint end, TimePoint now) {
@@ -59,6 +58,13 @@ void ChannelEstimator::extend_pause(TimePoint end, TimePoint now) {
   if (end <= start) return;
   totals_.pause_seconds += to_seconds(end - start);
   pause_end_ = end;
+}
+
+bool ChannelEstimator::extend_neighbor_pause(TimePoint end, TimePoint now) {
+  if (end <= std::max(neighbor_pause_end_, now)) return false;
+  neighbor_pause_end_ = end;
+  extend_pause(end, now);
+  return true;
 }
 
 const ChannelState& ChannelEstimator::get_state(const LinkProperties& link, TimePoint now) {
@@ -125,7 +131,8 @@ QueueState ChannelEstimator::compute_queue_state(TransmitMode mode, double frame
   QueueState state{.frame_seconds = frame_seconds,
                    .service_seconds = service_seconds,
                    .allocated_rate = (end.use_counts[0] - start.use_counts[0]) / elapsed,
-                   .transfer_rate = (end.use_counts[1] - start.use_counts[1]) / elapsed};
+                   .transfer_rate = (end.use_counts[1] - start.use_counts[1]) / elapsed,
+                   .base_rate = (end.use_counts[2] - start.use_counts[2]) / elapsed};
   state.other_rate =
       std::max(frame_count / elapsed - state.allocated_rate - state.transfer_rate, 0.0);
   return state;
@@ -137,6 +144,9 @@ void ChannelEstimator::sum_reports(TimePoint now) {
   state_.neighbor_count = reports_.size();
   AirtimeReport& total = state_.neighbor_total = {};
   for (const auto& [neighbor, item] : reports_) {
+    total.busy_ratio = std::max(total.busy_ratio, item.first.busy_ratio);
+    total.base_airtime += item.first.base_airtime;
+    total.transfer_sender_count += item.first.transfer_sender_count;
     total.price += item.first.price;
     total.viewer_count += item.first.viewer_count;
     total.airtime_change += item.first.airtime_change;

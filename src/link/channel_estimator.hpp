@@ -10,7 +10,7 @@ namespace ridgecast {
 
 enum class TransmitMode : std::uint8_t { unicast, broadcast };
 /// See QueueState.
-enum class FrameUse : std::uint8_t { allocated, transfer };
+enum class FrameUse : std::uint8_t { allocated, transfer, base_layer };
 
 /// What is outstanding in a driver.
 struct QueueDepths {
@@ -42,7 +42,10 @@ class ChannelEstimator {
   void add_report(LinkAddress neighbor, const AirtimeReport& report, TimePoint now);
   /// Pauses enhancement layers until `end` at least.
   void extend_pause(TimePoint end, TimePoint now);
+  /// Does the same for the neighbours too. Returns false if they already had to pause for so long.
+  bool extend_neighbor_pause(TimePoint end, TimePoint now);
 
+  TimePoint get_neighbor_pause_end() const { return neighbor_pause_end_; }
   TimePoint get_pause_end() const { return pause_end_; }
   const StationMonitor& get_stations() const { return stations_; }
   /// The result can be 100 ms old.
@@ -51,7 +54,7 @@ class ChannelEstimator {
  private:
   struct QueueTotals {
     double frame_count = 0;
-    std::array<double, 2> use_counts{};  ///< By FrameUse.
+    std::array<double, 3> use_counts{};  ///< By FrameUse.
     double backlog_seconds = 0;
   };
   struct Totals {
@@ -74,6 +77,7 @@ class ChannelEstimator {
   std::size_t min_broadcast_depth_ = 0;
   double frames_per_beacon_ = kMaxHeldFrameCount;
   TimePoint pause_end_;
+  TimePoint neighbor_pause_end_;
   Totals totals_;
   boost::circular_buffer_space_optimized<Totals> window_{9};
   boost::container::flat_map<LinkAddress, std::pair<AirtimeReport, TimePoint>> reports_;

@@ -17,6 +17,11 @@ struct QueueState {
   double transfer_rate = 0;
   /// Everything else: control, repair, the first segments of new viewers, and base-layer custody.
   double other_rate = 0;
+  /// The part of all these that is base layers.
+  double base_rate = 0;
+
+  /// Returns the share of the queue's capacity that `rate` takes, with the other frames.
+  double compute_utilization(double rate) const { return (rate + other_rate) * service_seconds; }
 };
 
 /// One face's view of its channel over the last few seconds.
@@ -29,7 +34,8 @@ struct ChannelState {
   double recent_busy_ratio = 0;
   /// The share of the time in which enhancement layers were paused.
   double pause_ratio = 0;
-  /// How many neighbours have sent a report, and the sum of their reports.
+  /// How many neighbours have sent a report, and the sum of their reports, with the highest busy
+  /// ratio.
   std::size_t neighbor_count = 0;
   AirtimeReport neighbor_total;
 };

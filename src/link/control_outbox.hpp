@@ -17,7 +17,6 @@ class ControlOutbox final : public TrafficSource {
  public:
   ControlOutbox(Face& face, Environment& environment, NodeRole role);
 
-  bool is_empty() const { return queue_.empty(); }
   void push_frame(LinkAddress destination, Frame frame);
   /// Transmits the frames that may go ahead of all traffic sources now.
   void flush_frames();

@@ -1,5 +1,6 @@
 #include "link/face.hpp"
 
+#include "base/knob.hpp"
 #include "link/airtime.hpp"
 #include "link/fragmentation.hpp"
 #include "link/frame_section.hpp"
@@ -11,7 +12,6 @@ constexpr std::size_t kPacketQueueBytes = std::size_t{4} << 20;
 /// Enough queued channel time to keep the radio busy until the node hears that the queue drained.
 constexpr double kQueueTargetSeconds = 3.5e-3;
 constexpr double kQueueTargetAggregateCount = 1.1;
-constexpr double kSaturatedBusyRatio = 0.85;
 
 auto find_addressee(auto& addressees, LinkAddress address) {
   return std::find_if(addressees.begin(), addressees.end(),
@@ -91,8 +91,11 @@ void Face::transmit_frame(LinkAddress destination, Frame frame) {
     }
     return;
   }
-  if (address != kBroadcastAddress && std::exchange(last_destination_, address) != address)
-    estimator_.record_burst(get_properties());
+  if (address != kBroadcastAddress) {
+    ++unicast_counts_[static_cast<std::size_t>(category_)];
+    if (std::exchange(last_destination_, address) != address)
+      estimator_.record_burst(get_properties());
+  }
   device_.send_frame(address, std::move(frame), category_);
 }
 
@@ -115,7 +118,10 @@ bool Face::was_heard_since(LinkAddress neighbor, TimePoint time) const {
 
 void Face::fill_driver_queue() {
   record_depths();
-  if (!control_outbox_.is_empty()) category_ = choose_control_category();
+  // As video, a reply to a phone waits for no other phone's fade. On a backbone, all its retries
+  // would end within one aggregate of a hidden sender.
+  category_ = get_properties().is_backbone ? AccessCategory::best_effort : AccessCategory::video;
+  if (KNOB(CONTROL_VIDEO, 0)) category_ = AccessCategory::video;  // KNOB
   control_outbox_.flush_frames();
   while (get_free_frame_count() > 0) {
     TrafficSource* source = select_source();
@@ -147,16 +153,15 @@ bool Face::has_room(AccessCategory category, bool is_broadcast) const {
 }
 
 AccessCategory Face::choose_category(Priority priority) const {
-  const bool is_base = priority <= Priority::base_transfer;
-  return is_base ? AccessCategory::best_effort : AccessCategory::background;
-}
-
-AccessCategory Face::choose_control_category() {
-  // In the video category a frame never waits behind data or for a fade, but its retries end within
-  // a hidden sender's aggregate. That loss is the lesser cost on a channel that is never idle.
-  const bool is_saturated = get_channel().recent_busy_ratio > kSaturatedBusyRatio;
-  return is_saturated || !get_properties().is_backbone ? AccessCategory::video
-                                                       : AccessCategory::best_effort;
+  const bool is_paused = estimator_.get_pause_end() > environment_.now();  // KNOB
+  if (KNOB(LATE_VIDEO, 0) && priority == Priority::base_layer && is_paused) return AccessCategory::video;  // KNOB
+  if (KNOB(BASE_VIDEO, 0) && priority == Priority::base_layer) return AccessCategory::video;  // KNOB
+  if (KNOB(TWO_QUEUES, 0) && is_paused && device_.get_queue_depth(AccessCategory::background) < device_.get_queue_depth(AccessCategory::best_effort)) return AccessCategory::background;  // KNOB
+  if (KNOB(ONE_CATEGORY, 0)) return AccessCategory::best_effort;  // KNOB
+  // Poles take the channel from each other, but a pole's own scheduler orders its access traffic.
+  return priority > Priority::base_layer && get_properties().is_backbone
+             ? AccessCategory::background
+             : AccessCategory::best_effort;
 }
 
 TrafficSource* Face::select_source() {

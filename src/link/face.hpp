@@ -7,6 +7,12 @@
 
 namespace ridgecast {
 
+/// Identifies the last frame that a face has passed to its driver.
+struct QueuePosition {
+  AccessCategory category{};
+  std::uint32_t frame_count = 0;
+};
+
 /// The sending side of one link device, and its only scheduler. It keeps the driver's queue a few
 /// milliseconds long and fills it with control messages first, then by priority.
 class Face {
@@ -55,6 +61,14 @@ class Face {
   }
   /// Hands `frame` to the driver. Call it only while the face is filling the driver's queue.
   void transmit_frame(LinkAddress destination, Frame frame);
+  QueuePosition get_queue_position() const {
+    return {category_, unicast_counts_[static_cast<std::size_t>(category_)]};
+  }
+  /// Returns true if the unicast at `position` is probably still in the driver.
+  bool is_queued(QueuePosition position) const {
+    return unicast_counts_[static_cast<std::size_t>(position.category)] - position.frame_count <
+           device_.get_queue_depth(position.category);
+  }
 
   FeedbackGate* get_gate() { return control_outbox_.get_gate(); }
   void on_retune() { control_outbox_.reset_gate(); }
@@ -80,7 +94,6 @@ class Face {
   /// Returns true if the driver needs more frames of `category` to stay busy.
   bool has_room(AccessCategory category, bool is_broadcast) const;
   AccessCategory choose_category(Priority priority) const;
-  AccessCategory choose_control_category();
   TrafficSource* select_source();
 
   /// The latest destinations of unicast messages, newest first, and when each was last heard.
@@ -97,6 +110,7 @@ class Face {
   std::vector<TrafficSource*> sources_;
   /// The category of the frames that are being transmitted.
   AccessCategory category_ = AccessCategory::best_effort;
+  std::array<std::uint32_t, kAccessCategoryCount> unicast_counts_{};
   LinkAddress last_destination_ = kBroadcastAddress;
   std::uint64_t next_piece_sequence_;
 

@@ -25,6 +25,8 @@ struct LinkProperties {
   bool has_access_categories = false;
   /// A unicast transmission of more payload bytes than this starts with RTS/CTS; 0 means never.
   std::size_t rts_threshold = 0;
+  /// Equal for radios on one channel; on Linux, the frequency in MHz.
+  std::uint16_t channel_id = 0;
   double unicast_mbps = 0;
   double broadcast_mbps = 0;
   std::size_t aggregation_frames = 1;

@@ -107,6 +107,7 @@ Bytes encode_block_request(const BlockRequest& request) {
   write_milliseconds(writer, request.lifetime);
   writer.write_integer(request.viewer_count);
   for (const float bid : request.bids) writer.write_integer(encode_magnitude(bid));
+  write_milliseconds(writer, request.pause);
   writer.write_integer(request.target);
   for (const auto& [block, mask] : request.missing) {
     writer.write_integer(std::uint64_t{block} << 56 | mask);
@@ -129,6 +130,7 @@ std::optional<BlockRequest> decode_block_request(ByteSpan body) {
   request.lifetime = read_milliseconds(reader);
   request.viewer_count = reader.read_integer<std::uint16_t>();
   for (float& bid : request.bids) bid = decode_magnitude(reader.read_integer<std::uint8_t>());
+  request.pause = read_milliseconds(reader);
   request.target = reader.read_integer<NodeId>();
   while (reader.has_more()) {
     const auto word = reader.read_integer<std::uint64_t>();

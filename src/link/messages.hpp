@@ -71,6 +71,8 @@ struct BlockRequest {
   std::uint16_t viewer_count = 0;
   /// Phones leave them zero.
   LayerBids bids{};
+  /// The pause of the sender's AirtimeReport, whose broadcast a busy neighbour seldom receives.
+  Duration pause{};
   /// The node to route towards. A phone leaves it zero, or names its peer with to_peer_target().
   NodeId target{};
   std::vector<MissingPackets> missing;

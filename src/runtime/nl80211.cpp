@@ -62,6 +62,8 @@ void parse_survey(const nlattr* survey, WirelessSample& sample) {
 void parse_nl80211_message(nl_msg& message, WirelessSample& sample) {
   if (const auto type = find_integer<std::uint32_t>(message, NL80211_ATTR_IFTYPE)) {
     sample.is_wireless = true;
+    sample.frequency_mhz =
+        find_integer<std::uint32_t>(message, NL80211_ATTR_WIPHY_FREQ).value_or(0);
     sample.is_access_point = *type == NL80211_IFTYPE_AP;
   }
   if (const auto size = find_integer<std::uint32_t>(message, NL80211_ATTR_WIPHY_RTS_THRESHOLD)) {

@@ -29,6 +29,7 @@ struct WirelessSample {
   Duration foreign_busy_time{};
   /// Zero until a station has associated.
   Duration dtim_period{};
+  std::uint16_t frequency_mhz = 0;
   std::optional<std::size_t> rts_threshold;  ///< Absent if it was not read; 0 means never.
   std::vector<Station> stations;
 };

@@ -34,7 +34,7 @@ struct Fixture : BusyMesh {
 /// Returns the records of a handover, of a fetch, and of a search after the publisher has left.
 std::vector<Buffer> create_seed_inputs() {
   std::set<Bytes> records{
-      routing::encode_record(routing::RecordType::airtime_report, Bytes(5, 50))};
+      routing::encode_record(routing::RecordType::airtime_report, Bytes(10, 50))};
   test::TestMesh mesh;
   mesh.frame_filter = [&](std::size_t, std::size_t, Bytes& wire) {
     visit_messages(decode_frame(wire).value(), [&](MessageType type, ByteSpan body) {

@@ -45,7 +45,10 @@ TEST_F(LossyOutboxTest, BacklogForALossyLinkEntersTheDriverOneFrameAtATime) {
   EXPECT_LE(driver_queue.size(), 3);
   driver_queue.clear();
   send_full_frames(kGoodNeighbor, 2);
-  EXPECT_THAT(driver_queue, testing::ElementsAre(kGoodNeighbor, kGoodNeighbor, kLossyNeighbor));
+  EXPECT_THAT(driver_queue, testing::ElementsAre(kGoodNeighbor, kGoodNeighbor));
+  driver_queue.clear();
+  send_full_frames(kLossyNeighbor, 1);
+  EXPECT_THAT(driver_queue, testing::ElementsAre(kLossyNeighbor));
 }
 
 TEST_F(LossyOutboxTest, DriverFailuresDeferFramesBeforeRoutingReportsTheLink) {

@@ -6,7 +6,7 @@ namespace ridgecast {
 
 BOOST_DESCRIBE_STRUCT(LinkProperties, (),
                       (is_backbone, is_access, is_point_to_point, has_access_categories,
-                       rts_threshold, unicast_mbps, broadcast_mbps, aggregation_frames,
+                       rts_threshold, channel_id, unicast_mbps, broadcast_mbps, aggregation_frames,
                        queue_frames, mtu))
 
 namespace testbed {

@@ -61,6 +61,7 @@ Radio& SiteNetwork::add_radio(NodeIndex node, std::uint16_t channel) {
   if (plan_.nodes[node].role == DeviceRole::phone) {
     radio.is_limited_to_pole = settings.phone_links == PhoneLinks::pole;
   } else {
+    radio.device.properties.channel_id = channel;
     radio.device.properties.rts_threshold = settings.rts_threshold;
     radio.device.properties.has_access_categories = settings.has_access_categories;
   }
