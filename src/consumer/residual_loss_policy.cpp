@@ -1,4 +1,3 @@
-#include "base/knob.hpp"
 #include "consumer/consumer_context.hpp"
 
 namespace ridgecast {
@@ -10,8 +9,8 @@ constexpr Duration kRequestLead = 5500ms;
 constexpr Duration kSettlingTime = 10s;
 /// After a lower ceiling the receiver ignores higher ones for one to two times this long, so
 /// that the picture does not flicker.
-const Duration kMinHoldTime = from_seconds(KNOB(HOLD, 10));
-const Duration kMaxHoldTime = 2 * kMinHoldTime;
+constexpr Duration kMinHoldTime = 10000ms;
+constexpr Duration kMaxHoldTime = 2 * kMinHoldTime;
 /// One miss can be a handover or a long fade, so a layer is dropped on the second in a row.
 constexpr unsigned kMaxMissCount = 2;
 constexpr Duration kMinProbeDelay = 6s;

@@ -11,11 +11,14 @@ double get_copy_count(const Demand& demand, bool is_broadcast) {
 }
 
 double sum_frame_rates(const Demand& demand, unsigned first_layer, unsigned end_layer) {
-  return std::accumulate(demand.frame_rates.begin() + first_layer, demand.frame_rates.begin() + end_layer, 0.0);
+  return std::accumulate(demand.frame_rates.begin() + first_layer,
+                         demand.frame_rates.begin() + end_layer, 0.0);
 }
 
-auto add_layers(auto rates, const Demand& demand, unsigned first_layer, unsigned end_layer, bool is_broadcast) {
-  rates[is_broadcast ? 1 : 0] += sum_frame_rates(demand, first_layer, end_layer) * get_copy_count(demand, is_broadcast);
+auto add_layers(auto rates, const Demand& demand, unsigned first_layer, unsigned end_layer,
+                bool is_broadcast) {
+  rates[is_broadcast ? 1 : 0] +=
+      sum_frame_rates(demand, first_layer, end_layer) * get_copy_count(demand, is_broadcast);
   return rates;
 }
 
@@ -48,11 +51,14 @@ Allocation AirtimeController::allocate_airtime() {
   for (std::size_t index = 0; index < demands_.size(); ++index) {
     Grant& grant = plan.grants[index];
     for (unsigned layer = 1; layer < kMaxLayerCount; ++layer)
-      grant.charges[layer] += price * compute_unit_charge(demands_[index], layer, grant.is_broadcast);
+      grant.charges[layer] +=
+          price * compute_unit_charge(demands_[index], layer, grant.is_broadcast);
   }
   const double airtime = compute_airtime(plan.rates);
-  allocation.report.base_airtime = std::max(compute_airtime(plan.base_rates), compute_airtime({channel_.unicast.base_rate, 0}));
-  allocation.report.transfer_sender_count = transfer_airtime_ > tuning_.min_transfer_share / 10 ? 1 : 0;
+  allocation.report.base_airtime =
+      std::max(compute_airtime(plan.base_rates), compute_airtime({channel_.unicast.base_rate, 0}));
+  allocation.report.transfer_sender_count =
+      transfer_airtime_ > tuning_.min_transfer_share / 10 ? 1 : 0;
   allocation.transfer_share = compute_transfer_share(allocation.report);
   allocation.spare_frame_rate =
       (tuning_.max_utilization - compute_utilization(plan.base_rates, false)) /
@@ -76,30 +82,37 @@ std::vector<std::size_t> AirtimeController::list_broadcast_candidates() const {
   return indices;
 }
 
-void AirtimeController::set_prices(                                   AirtimeReport& report) {
+void AirtimeController::set_prices(AirtimeReport& report) {
   FrameRates rates{};
   for (const Demand& demand : demands_) {
     report.viewer_count += demand.bids[0];
     rates = add_layers(rates, demand, 0, demand.used_layer_count, demand.is_broadcast);
   }
   used_airtime_ = compute_airtime(rates);
-  replaced_airtime_ = compute_airtime({channel_.unicast.allocated_rate, channel_.broadcast.allocated_rate}) +
+  replaced_airtime_ =
+      compute_airtime({channel_.unicast.allocated_rate, channel_.broadcast.allocated_rate}) +
       std::max(transfer_airtime_ - tuning_.min_transfer_share, 0.0);
   report.busy_ratio = channel_.busy_ratio;
   // Measurements lag by seconds, so the changes that they do not show yet are added.
-  const double busy_ratio = channel_.busy_ratio + KNOB(NCHG, 1) * channel_.neighbor_total.airtime_change +
+  const double busy_ratio = channel_.busy_ratio + 1 * channel_.neighbor_total.airtime_change +
                             used_airtime_ - replaced_airtime_;
   // A sender that starves between hidden neighbours finds the channel less busy than its queue.
-  load_ = std::max(busy_ratio, compute_utilization(rates, false) * tuning_.target_load / tuning_.max_utilization) +
-          KNOB(PAUSELOAD, 0.5) * std::pow(channel_.pause_ratio, 2);
+  load_ = std::max(busy_ratio, compute_utilization(rates, false) * tuning_.target_load /
+                                   tuning_.max_utilization) +
+          0.5 * std::pow(channel_.pause_ratio, 2);
   // The price is proportional to the viewers nearby, so the load settles at the same point for any
   // audience. It has no state that could wind up.
   report.price = tuning_.hop_budget * (report.viewer_count + channel_.neighbor_total.viewer_count) *
                  std::exp((std::min(load_, 2.0) - tuning_.target_load) / tuning_.price_scale);
-  report.price /= std::pow(std::clamp((0.97 - channel_.busy_ratio + replaced_airtime_ - used_airtime_ - std::min(channel_.neighbor_total.airtime_change, 0.0)) / KNOB(BARRIER, 0.12), 0.2, 1.0), 2);
+  report.price /=
+      std::pow(std::clamp((0.97 - channel_.busy_ratio + replaced_airtime_ - used_airtime_ -
+                           std::min(channel_.neighbor_total.airtime_change, 0.0)) /
+                              0.12,
+                          0.2, 1.0),
+               2);
   price_ = (report.price + channel_.neighbor_total.price) /
            static_cast<double>(1 + channel_.neighbor_count);
-  if (KNOB(OWNMAX, 1)) price_ = std::max(price_, report.price);
+  if (1) price_ = std::max(price_, report.price);
   const double foreign_load = std::clamp(busy_ratio - used_airtime_, 0.0, 1.0);
   add_factor_ =
       std::exp((tuning_.add_margin + tuning_.foreign_margin * foreign_load) / tuning_.price_scale);
@@ -123,8 +136,8 @@ AirtimeController::Plan AirtimeController::plan_layers(
     plan.base_rates = add_layers(plan.base_rates, demand, 0, 1, is_broadcast);
     double max_price = HUGE_VAL;
     for (unsigned layer = 1; layer < kMaxLayerCount; ++layer) {
-      max_price =
-          std::min(max_price, demand.bids[layer] / compute_unit_charge(demand, layer, is_broadcast));
+      max_price = std::min(max_price,
+                           demand.bids[layer] / compute_unit_charge(demand, layer, is_broadcast));
       candidates.push_back({max_price, index, layer});
     }
   }
@@ -135,12 +148,19 @@ AirtimeController::Plan AirtimeController::plan_layers(
   for (const auto& [max_price, index, layer] : candidates) {
     const Demand& demand = demands_[index];
     Grant& grant = plan.grants[index];
-    const FrameRates rates = add_layers(plan.rates, demand, std::min(layer, demand.supplied_layer_count), layer + 1, grant.is_broadcast);
-    const FrameRates reserved = add_layers(reserved_rates, demand, std::min(grant.ceiling, demand.expected_layer_count), layer + 1, grant.is_broadcast);
-    const double excess = compute_utilization(reserved, grant.is_broadcast) + KNOB(PAUSEUTIL, 0.5) * std::pow(channel_.pause_ratio, 2) +
-        (layer < demand.used_layer_count ? 0 : KNOB(QMARGIN, 0.04)) - tuning_.max_utilization;
+    const FrameRates rates =
+        add_layers(plan.rates, demand, std::min(layer, demand.supplied_layer_count), layer + 1,
+                   grant.is_broadcast);
+    const FrameRates reserved =
+        add_layers(reserved_rates, demand, std::min(grant.ceiling, demand.expected_layer_count),
+                   layer + 1, grant.is_broadcast);
+    const double excess = compute_utilization(reserved, grant.is_broadcast) +
+                          0.5 * std::pow(channel_.pause_ratio, 2) +
+                          (layer < demand.used_layer_count ? 0 : 0.04) - tuning_.max_utilization;
     // A layer that does not fit costs more than its bid, the more the less it fits.
-    if (excess > 0) grant.charges[layer] = demand.bids[layer] * std::exp(std::min(excess, 1.0) / tuning_.price_scale);
+    if (excess > 0)
+      grant.charges[layer] =
+          demand.bids[layer] * std::exp(std::min(excess, 1.0) / tuning_.price_scale);
     if (layer >= demand.max_ceiling) grant.charges[layer] = HUGE_VAL;
     if (layer != grant.ceiling || layer >= demand.max_ceiling ||
         (layer >= demand.min_ceiling && (excess > 0 || max_price <= compute_price(rates))))
@@ -148,7 +168,9 @@ AirtimeController::Plan AirtimeController::plan_layers(
     ++grant.ceiling;
     if (layer < demand.supplied_layer_count) plan.rates = rates;
     if (layer >= demand.expected_layer_count) continue;
-    if (excess <= 0) plan.value += (max_price - compute_price(rates)) * (compute_airtime(reserved) - compute_airtime(reserved_rates));
+    if (excess <= 0)
+      plan.value += (max_price - compute_price(rates)) *
+                    (compute_airtime(reserved) - compute_airtime(reserved_rates));
     reserved_rates = reserved;
   }
   plan.value -= compute_price(plan.base_rates) * compute_airtime(plan.base_rates);
@@ -157,11 +179,18 @@ AirtimeController::Plan AirtimeController::plan_layers(
 
 double AirtimeController::compute_transfer_share(const AirtimeReport& report) const {
   const AirtimeReport& neighbors = channel_.neighbor_total;
-  const double max_load = price_ > 0 ? tuning_.transfer_load : channel_.neighbor_count > 0 ? tuning_.target_load : 1;
-  const double free_airtime = max_load - std::max(channel_.busy_ratio, neighbors.busy_ratio) + transfer_airtime_;
-  const double base_airtime = channel_.neighbor_count > 0 ? report.base_airtime + neighbors.base_airtime : 0;
-  const double slack_factor = std::clamp(std::min(2 - base_airtime / tuning_.heavy_base_airtime, 1 - 2 * channel_.pause_ratio), 0.01, 1.0);
-  return slack_factor * (tuning_.min_transfer_share + std::max(free_airtime, 0.0)) / (1 + neighbors.transfer_sender_count);
+  const double max_load = price_ > 0                    ? tuning_.transfer_load
+                          : channel_.neighbor_count > 0 ? tuning_.target_load
+                                                        : 1;
+  const double free_airtime =
+      max_load - std::max(channel_.busy_ratio, neighbors.busy_ratio) + transfer_airtime_;
+  const double base_airtime =
+      channel_.neighbor_count > 0 ? report.base_airtime + neighbors.base_airtime : 0;
+  const double slack_factor = std::clamp(
+      std::min(2 - base_airtime / tuning_.heavy_base_airtime, 1 - 2 * channel_.pause_ratio), 0.01,
+      1.0);
+  return slack_factor * (tuning_.min_transfer_share + std::max(free_airtime, 0.0)) /
+         (1 + neighbors.transfer_sender_count);
 }
 
 double AirtimeController::compute_airtime(const FrameRates& rates) const {
@@ -179,8 +208,7 @@ double AirtimeController::compute_price(const FrameRates& rates) const {
 
 double AirtimeController::compute_unit_charge(const Demand& demand, unsigned layer,
                                               bool is_broadcast) const {
-  const double frame_rate =
-      sum_frame_rates(demand, 0, layer + 1);
+  const double frame_rate = sum_frame_rates(demand, 0, layer + 1);
   const double charged_rate =
       tuning_.reference_frame_rate *
       std::pow(frame_rate / tuning_.reference_frame_rate, tuning_.charge_exponent);

@@ -14,19 +14,21 @@ constexpr Duration kPacingQuantum = 5ms;
 /// Each unicast burst costs a status, and now and then the wait for a fade to end.
 constexpr double kBurstOverheadSeconds = 1.5e-3;
 /// The redundancy settles where this many phones lack the average block after its broadcast.
-const double kShortfallTarget = KNOB(SHORTFALL, 2);
+constexpr double kShortfallTarget = 2;
 constexpr double kRedundancyStep = 0.008;
 constexpr double kMinRedundancy = 1.25;
 constexpr double kMaxRedundancy = 1.9;
 /// Whatever destroyed a broadcast may destroy its repair too. So up to this much more channel time
 /// is spent on unicasts, which the radio itself retries and which wait for no beacon.
-const double kRepairPenaltySeconds = KNOB(PENALTY, 0.03);
+constexpr double kRepairPenaltySeconds = 0.03;
 /// Where poles share the radio, they wait to relay a layer, so it is spread over no longer a time.
 constexpr Duration kRelayedLayerSpan = 100ms;
 
 /// While DTIM beacons are nearly full, a broadcast frame displaces more than its own airtime.
 double compute_symbol_cost(const QueueState& queue) {
-  return std::max(queue.frame_seconds, queue.service_seconds * std::min(queue.allocated_rate * queue.service_seconds, 1.0));
+  return std::max(
+      queue.frame_seconds,
+      queue.service_seconds * std::min(queue.allocated_rate * queue.service_seconds, 1.0));
 }
 
 unsigned get_symbol_count(const PendingEntry& entry, unsigned packet_count) {
@@ -108,8 +110,9 @@ BroadcastDelivery* BroadcastQueue::merge_deliveries(std::span<UnicastDelivery* c
   const ChannelState& channel = face_.get_channel();
   const double unicast_seconds = plan.unicast_frame_count * channel.unicast.frame_seconds +
                                  (delivery_count - 1) * kBurstOverheadSeconds;
-  const double broadcast_seconds = plan.added_symbol_count * compute_symbol_cost(channel.broadcast) +
-                                   (broadcast != nullptr ? kRepairPenaltySeconds : 0);
+  const double broadcast_seconds =
+      plan.added_symbol_count * compute_symbol_cost(channel.broadcast) +
+      (broadcast != nullptr ? kRepairPenaltySeconds : 0);
   if (plan.added_symbol_count > 0 &&
       broadcast_seconds >= unicast_seconds * std::max(expected_count / delivery_count, 1.0))
     return nullptr;
@@ -157,13 +160,18 @@ bool BroadcastQueue::absorb_request(LinkAddress sender, bool is_phone, BlockRequ
 std::optional<Priority> BroadcastQueue::select_batch() {
   const TimePoint now = environment_.now();
   std::erase_if(active_deliveries_, std::mem_fn(&BroadcastDelivery::is_finished));
-  // Hidden poles whose beacons coincide would otherwise destroy each other's base layers every time.
-  if (const auto beacons = face_.get_device().get_beacon_schedule(); KNOB(SKIP, 1) && beacons && now < face_.get_estimator().get_pause_end()) {
+  // Hidden poles whose beacons coincide would otherwise destroy each other's base layers every
+  // time.
+  if (const auto beacons = face_.get_device().get_beacon_schedule();
+      1 && beacons && now < face_.get_estimator().get_pause_end()) {
     if (now >= next_beacon_at_) {
       next_beacon_at_ = beacons->last_beacon + beacons->period;
       is_beacon_skipped_ = environment_.random.draw_index(2) == 0;
     }
-    if (is_beacon_skipped_) { face_.schedule_poll(next_beacon_at_); return std::nullopt; }
+    if (is_beacon_skipped_) {
+      face_.schedule_poll(next_beacon_at_);
+      return std::nullopt;
+    }
   }
   std::optional<TimePoint> best_rank;
   for (BroadcastDelivery* delivery : active_deliveries_) {
@@ -202,7 +210,8 @@ void BroadcastQueue::on_delivery_updated(BroadcastDelivery& delivery) {
   const PendingEntry& entry = delivery.get_entry();
   if (entry.segment == nullptr) return;
   if (std::exchange(delivery.needs_plan, false)) {
-    entry.state.base_redundancy = std::max<double>(entry.state.base_redundancy - kRedundancyStep * kShortfallTarget, kMinRedundancy);
+    entry.state.base_redundancy = std::max<double>(
+        entry.state.base_redundancy - kRedundancyStep * kShortfallTarget, kMinRedundancy);
     const std::vector<Manifest::Block>& blocks = entry.segment->get_manifest()->blocks;
     for (unsigned block = 0; block < blocks.size(); ++block)
       delivery.plan_symbols(block, get_symbol_count(entry, blocks[block].packet_count));
@@ -225,7 +234,7 @@ void BroadcastQueue::on_delivery_failed(BroadcastDelivery& delivery, ErrorCode r
 
 BroadcastDelivery* BroadcastQueue::create_delivery(const PendingEntry& entry) {
   auto delivery = std::make_unique<BroadcastDelivery>(
-      *this, face_.get_properties().is_backbone ? kRelayedLayerSpan : from_seconds(KNOB(SPAN, 2)));
+      *this, face_.get_properties().is_backbone ? kRelayedLayerSpan : Duration(2000ms));
   if (!table_.attach_waiter(*delivery, entry.state.stream, entry.segment_number,
                             sizeof(BroadcastDelivery) + 2 * kMaxSegmentBlocks))
     return nullptr;

@@ -74,8 +74,7 @@ void FaceScheduler::on_congested_channel(std::uint16_t channel_id) {
 bool FaceScheduler::has_room_for_viewer(const Stream& stream) {
   const Flow* audience = flows_.find_flow({stream.id, FlowKind::audience});
   return flows_.get_allocation().spare_frame_rate > 0 ||
-         (audience != nullptr && audience->get_grant().is_broadcast) ||
-         measure_lateness() == 0s;
+         (audience != nullptr && audience->get_grant().is_broadcast) || measure_lateness() == 0s;
 }
 
 bool FaceScheduler::has_broadcast_begun(const PendingEntry& entry) const {
@@ -99,12 +98,14 @@ unsigned FaceScheduler::count_shared_layers(const PendingEntry& entry,
 }
 
 bool FaceScheduler::try_broadcast(UnicastDelivery& delivery) {
-  if (!options_.use_broadcast || !face_.get_properties().is_access || !can_broadcast(delivery) || unicasts_.is_over_quota(delivery))
+  if (!options_.use_broadcast || !face_.get_properties().is_access || !can_broadcast(delivery) ||
+      unicasts_.is_over_quota(delivery))
     return false;
   PendingEntry& entry = delivery.get_entry();
   std::vector<UnicastDelivery*> deliveries = unicasts_.list_deliveries(entry);
   std::erase_if(deliveries, [&](const UnicastDelivery* other) {
-    return other != &delivery && (other->are_symbols_skipped() || !can_broadcast(*other) || unicasts_.is_over_quota(*other));
+    return other != &delivery && (other->are_symbols_skipped() || !can_broadcast(*other) ||
+                                  unicasts_.is_over_quota(*other));
   });
   const bool is_for_phone = delivery.is_for_phone;
   const Flow* flow = flows_.find_flow(delivery.get_flow_key());
@@ -127,22 +128,22 @@ bool FaceScheduler::try_broadcast(UnicastDelivery& delivery) {
 
 Duration FaceScheduler::measure_lateness() {
   std::vector<BaseWait> waits = unicasts_.list_base_waits();
-  const auto tx = waits.size();  // KNOB
   // A sender cannot tell that its frames were dropped, or that a request did not reach it.
   for (const auto& [key, entry] : table_.get_entries()) {
     const UpstreamRequest& upstream = entry->upstream;
     if (upstream.neighbor && upstream.neighbor->face == face_.get_id() &&
         upstream.playback_layer_count > 0 && entry->get_complete_layer_count() == 0 &&
         (upstream.manifest_received_at || upstream.unanswered_count > 0))
-      waits.push_back({upstream.manifest_received_at.value_or(upstream.waiting_since), upstream.expiry});
+      waits.push_back(
+          {upstream.manifest_received_at.value_or(upstream.waiting_since), upstream.expiry});
   }
   const TimePoint now = environment_.now();
   // A hidden sender gets only the idle time, so on a fuller channel the same wait lasts longer yet.
-  const double slack_share = std::clamp(KNOB(IDLEK, 1) * (1 - face_.get_channel().recent_busy_ratio), KNOB(MINSHARE, 0.05), options_.tuning.hop_slack_share);
+  const double slack_share = std::clamp(1 * (1 - face_.get_channel().recent_busy_ratio), 0.05,
+                                        options_.tuning.hop_slack_share);
   Duration lateness{};
   for (const auto& [start, deadline] : waits) {
-    const Duration slack = std::clamp(deadline - now, kSegmentDuration / 2, from_seconds(KNOB(MAXSLACK, 3)));
-    if (KNOB(TRACE, 0) && now - start > from_seconds(slack_share * to_seconds(slack))) std::fprintf(stderr, "L n%d f%d t%d %s wait %.2f slack %.2f share %.2f\n", (int)face_.get_properties().local_address - 1, face_.get_id(), (int)(environment_.read_wall_clock().count() % 1000), &start >= &waits.data()[tx].start ? "rx" : "tx", to_seconds(now - start), to_seconds(deadline - now), slack_share);  // KNOB
+    const Duration slack = std::clamp(deadline - now, kSegmentDuration / 2, Duration(3000ms));
     lateness = std::max(lateness, now - start - from_seconds(slack_share * to_seconds(slack)));
   }
   return lateness;
@@ -161,13 +162,13 @@ void FaceScheduler::update_allocation() {
   next_allocation_at_ = now + SegmentRate::kInterval;
   flows_.advance_interval();
   unicasts_.apply_allocation(flows_);
-  publish_report(std::abs(flows_.get_allocation().report.airtime_change - reported_change_) > KNOB(URGENT, 0.02));
-  if (KNOB(TRACE, 0) && !flows_.is_empty()) flows_.trace(static_cast<int>(face_.get_properties().local_address) - 1, face_.get_id());  // KNOB
+  publish_report(std::abs(flows_.get_allocation().report.airtime_change - reported_change_) > 0.02);
 }
 
 void FaceScheduler::spread_pause(TimePoint end) {
   const TimePoint now = environment_.now();
-  if (!face_.get_estimator().extend_neighbor_pause(end, now) || now < next_urgent_report_at_) return;
+  if (!face_.get_estimator().extend_neighbor_pause(end, now) || now < next_urgent_report_at_)
+    return;
   environment_.counters.increment("forwarder.enhancement_pauses");
   next_urgent_report_at_ =
       now + std::max(kLatenessCheckInterval,

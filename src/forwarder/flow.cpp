@@ -36,7 +36,7 @@ Demand Flow::compute_demand(unsigned upstream_ceiling, double redundancy, TimePo
     demand.frame_rates[layer] = compute_frame_rate(*stream_, layer);
   // A new branch catches up on a few live segments at once, but then takes one at a time.
   const bool is_live = stream_->is_running_feed();
-  if (kind_ == FlowKind::pole && (is_live || KNOB(CLIPONE, 1))) demand.unicast_copy_count = 1;
+  if (kind_ == FlowKind::pole && (is_live || 1)) demand.unicast_copy_count = 1;
   if (kind_ == FlowKind::audience)
     demand.broadcast_copy_count = std::max(is_live ? 0 : broadcast_copies_.get_rate(), redundancy);
   demand.used_layer_count = std::min(grant_.ceiling, demand.supplied_layer_count);
@@ -53,17 +53,19 @@ void Flow::apply_grant(const Demand& demand, const Grant& grant, const Tuning& t
   const bool is_dropped = grant.ceiling <= top_layer;
   if (is_dropped && granted_bid_ && demand.bids[grant.ceiling] > 0) {
     if (now >= raise_at_)
-      raise_delay_ = std::clamp(3 * raise_delay_ - (now - raise_at_) / 2, tuning.raise_delay, tuning.max_raise_delay);
+      raise_delay_ = std::clamp(3 * raise_delay_ - (now - raise_at_) / 2, tuning.raise_delay,
+                                tuning.max_raise_delay);
     raise_at_ = now + random.draw_duration(raise_delay_, 2 * raise_delay_);
   }
   if (is_dropped || demand.bids[top_layer] > grant.charges[top_layer]) {
     drop_at_ = TimePoint::max();
-  } else if (demand.bids[top_layer] > 0 && KNOB(GROSS, 4) * demand.bids[top_layer] < grant.charges[top_layer]) {
+  } else if (demand.bids[top_layer] > 0 && 4 * demand.bids[top_layer] < grant.charges[top_layer]) {
     drop_at_ = now;
   } else if (drop_at_ == TimePoint::max()) {
     drop_at_ = now + random.draw_duration(tuning.drop_delay, 2 * tuning.drop_delay);
   }
-  if (grant.ceiling > grant_.ceiling && demand.expected_layer_count == kMaxLayerCount) raised_at_ = now;
+  if (grant.ceiling > grant_.ceiling && demand.expected_layer_count == kMaxLayerCount)
+    raised_at_ = now;
   grant_ = grant;
   granted_bid_ = demand.bids[0];
 }

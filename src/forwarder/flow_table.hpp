@@ -37,14 +37,13 @@ class FlowTable {
   /// Sets the most layers that any flow gets.
   void set_max_layer_count(unsigned layer_count) { max_layer_count_ = layer_count; }
 
-  void trace(int node, int face);  // KNOB
   bool is_empty() const { return flows_.empty(); }
   const Flow* find_flow(FlowKey key) const;
   const Allocation& get_allocation() const { return allocation_; }
   /// Returns how many phones and browsers watch through this face.
   double count_viewers() const;
-  /// Returns what is left of the bids for `stream` once this hop is paid. `is_last_hop` weights them
-  /// by the stream's share of the audience.
+  /// Returns what is left of the bids for `stream` once this hop is paid. `is_last_hop` weights
+  /// them by the stream's share of the audience.
   LayerValues compute_upstream_bids(StreamId stream, bool is_last_hop) const;
 
  private:

@@ -127,7 +127,6 @@ struct PendingEntry
   PendingTable& table;
   StreamState& state;
   SegmentNumber segment_number;
-  std::uint8_t dbg = 0;  // KNOB
   std::uint8_t prefetched_layer_count = 0;
   /// Set while this node reads the segment from its disk.
   OperationHandle prefetch;

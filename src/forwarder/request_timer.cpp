@@ -2,7 +2,6 @@
 
 #include <cmath>
 
-#include "base/knob.hpp"
 #include "forwarder/segment_rate.hpp"
 
 namespace ridgecast {
@@ -14,7 +13,7 @@ constexpr Duration kMaxBackoffTime = 500ms;
 /// How long after its usual arrival a live segment is overdue.
 constexpr Duration kTransitAllowance = 450ms;
 /// On a saturated channel, the wait for a reply or for the rest of a burst, and the frames ahead.
-const Duration kReplyTimeout = from_seconds(KNOB(REPLY, 0.12));
+constexpr Duration kReplyTimeout = 120ms;
 constexpr double kReplyFrameCount = 20;
 /// How many times longer a layer can be queued upstream before it begins.
 constexpr unsigned kBaseQueueFactor = 3;
@@ -62,10 +61,14 @@ TimePoint RequestTimer::get_retry_time(const UpstreamRequest& upstream) const {
 TimePoint RequestTimer::get_repair_time(const PendingEntry& entry) const {
   const UpstreamRequest& upstream = entry.upstream;
   const TimePoint now = environment_.now();
-  const double factor = face_.has_radio_statistics() && (entry.get_complete_layer_count() > 0 || (entry.segment == nullptr && !upstream.is_urgent)) ? 1.5 : 1.15;
-  TimePoint time = std::max(
-      now + back_off(get_data_timeout(entry), factor, upstream.idle_retry_count),
-      get_overdue_time(entry));
+  const double factor =
+      face_.has_radio_statistics() && (entry.get_complete_layer_count() > 0 ||
+                                       (entry.segment == nullptr && !upstream.is_urgent))
+          ? 1.5
+          : 1.15;
+  TimePoint time =
+      std::max(now + back_off(get_data_timeout(entry), factor, upstream.idle_retry_count),
+               get_overdue_time(entry));
   if (entry.get_complete_layer_count() > 0)
     time = std::max(time, face_.get_estimator().get_pause_end());
   // The first requests of a crowd can then suppress the rest.
@@ -85,16 +88,17 @@ bool RequestTimer::is_neighbor_silent(const PendingEntry& entry) const {
   const Duration burst_time =
       compute_base_burst_time(*entry.state.stream, face_.get_channel().unicast.frame_seconds);
   const TimePoint start =
-      environment_.now() - kSilenceTimeout - scale_timeout(from_seconds(KNOB(SILENCE, 1)), 0) - 4 * burst_time;
+      environment_.now() - kSilenceTimeout - scale_timeout(Duration(1000ms), 0) - 4 * burst_time;
   // A neighbour that this node hears is merely busy, and looking for another would add to the load.
-  return upstream.waiting_since <= start && (upstream.unanswered_count >= 4 * kSilentRequestCount ||
-                                             !face_.was_heard_since(upstream.neighbor->address, start));
+  return upstream.waiting_since <= start &&
+         (upstream.unanswered_count >= 4 * kSilentRequestCount ||
+          !face_.was_heard_since(upstream.neighbor->address, start));
 }
 
 Duration RequestTimer::scale_timeout(Duration saturated_timeout, double frame_count) const {
   const ChannelState& channel = face_.get_channel();
   Duration round_trip_timeout = smoothed_round_trip_.value_or(kInitialRoundTrip) +
-                                      std::max(4 * round_trip_deviation_, kMinTimeoutMargin);
+                                std::max(4 * round_trip_deviation_, kMinTimeoutMargin);
   // On a radio, a long round trip was a wait for the channel, and says little about the next.
   if (face_.has_radio_statistics())
     round_trip_timeout = std::min(round_trip_timeout, saturated_timeout);
@@ -118,7 +122,8 @@ Duration RequestTimer::get_data_timeout(const PendingEntry& entry) const {
                           : layer == 0 ? kBaseQueueFactor
                                        : kEnhancementQueueFactor;
   const bool is_pressing = layer == 0 && (upstream.is_urgent || entry.has_partial_layer());
-  return scale_timeout((is_pressing ? 1 : factor) * kReplyTimeout, factor * factor * kReplyFrameCount);
+  return scale_timeout((is_pressing ? 1 : factor) * kReplyTimeout,
+                       factor * factor * kReplyFrameCount);
 }
 
 TimePoint RequestTimer::add_crowd_delay(TimePoint time, const UpstreamRequest& upstream) const {

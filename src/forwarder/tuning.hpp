@@ -1,6 +1,5 @@
 #pragma once
 
-#include "base/knob.hpp"
 #include "base/time.hpp"
 
 namespace ridgecast {
@@ -9,56 +8,58 @@ namespace ridgecast {
 /// a share of the time, from 0 to 1. journal/airtime-controller.md has the measurements.
 struct Tuning {
   /// The load at which a layer of average value is just kept. Beyond it, backoffs hardly advance.
-  double target_load = KNOB(LOAD, 0.8);
+  double target_load = 0.8;
   /// The rise of the load that multiplies the price by e. A steeper curve oscillates, and a flatter
   /// one leaves airtime unused.
-  double price_scale = KNOB(SCALE, 0.18);
+  double price_scale = 0.18;
   /// The share of its bid that an average viewer pays for one hop at the target load.
-  double hop_budget = KNOB(BUDGET, 0.3);
+  double hop_budget = 0.3;
   /// A new layer must be worth its price at a load that is higher by `add_margin`, and by
   /// `foreign_margin` times the load that this face does not control. The margin is the room for a
   /// burst of new viewers, and keeps the picture steady.
-  double add_margin = KNOB(ADD, 0.05);
-  double foreign_margin = KNOB(FOREIGN, 0.5);
+  double add_margin = 0.05;
+  double foreign_margin = 0.5;
   /// How many senders nearby, this one included, relay a layer or decide alike at the same time.
-  double max_sender_count = KNOB(SENDERS, 8);
+  double max_sender_count = 8;
   /// The most utilization of a driver queue with the layers that are kept. New ones need
   /// `add_margin` more room.
-  double max_utilization = KNOB(UTIL, 0.96);
+  double max_utilization = 0.96;
   /// A layer's charge grows with this power of the rate up to it. At 1, each doubling of a viewer's
   /// rate would be worth the same; more favours the lower layers.
-  double charge_exponent = KNOB(EXPONENT, 0.9);
+  double charge_exponent = 0.9;
   /// Frames a second at which the exponent has no effect: about 1,500 kbps.
   double reference_frame_rate = 141;
-  /// A feed's bid at a pole grows with this power of its viewers there, so that popular feeds do not
-  /// keep the others at the base layer. It equals their number at `typical_audience_share`.
-  double audience_exponent = KNOB(AUDIENCE, 0.5);
+  /// A feed's bid at a pole grows with this power of its viewers there, so that popular feeds do
+  /// not keep the others at the base layer. It equals their number at `typical_audience_share`.
+  double audience_exponent = 0.5;
   double typical_audience_share = 0.25;
   /// The most that one viewer of a clip bids, because later viewers find its segments in the cache.
-  double max_clip_bid = KNOB(CLIP, 3);
+  double max_clip_bid = 3;
   /// The share of the channel that transfers get under any load, so that custody keeps up with a
   /// camera.
-  double min_transfer_share = KNOB(TRANSFER, 0.05);
+  double min_transfer_share = 0.05;
   /// Transfers take more while the load is below this value, where they delay nothing.
-  double transfer_load = KNOB(TLOAD, 0.4);
-  /// Base layers that take more of a shared channel need its idle time to get past hidden senders. At
-  /// twice this airtime, transfers all but stop.
-  double heavy_base_airtime = KNOB(HEAVY, 0.15);
+  double transfer_load = 0.4;
+  /// Base layers that take more of a shared channel need its idle time to get past hidden senders.
+  /// At twice this airtime, transfers all but stop.
+  double heavy_base_airtime = 0.15;
 
   /// A layer is dropped once it has been unpaid for one to two times this long. Viewers' buffers
   /// absorb the excess, and the neighbours that drop first lower the price for the others.
-  Duration drop_delay = from_seconds(KNOB(DROP, 1.5));
-  /// A dropped layer is not added again for one to two times this long. Each further drop triples the delay.
-  Duration raise_delay = from_seconds(KNOB(RAISE, 4));
-  Duration max_raise_delay = from_seconds(KNOB(MAXRAISE, 30));
+  Duration drop_delay = 1500ms;
+  /// A dropped layer is not added again for one to two times this long. Each further drop triples
+  /// the delay.
+  Duration raise_delay = 4000ms;
+  Duration max_raise_delay = 30000ms;
 
-  /// A base layer is late once it has waited at one hop for this share of the time that it has left.
-  double hop_slack_share = KNOB(SLACK, 0.3);
+  /// A base layer is late once it has waited at one hop for this share of the time that it has
+  /// left.
+  double hop_slack_share = 0.3;
   /// Enhancement layers pause for this many times the lateness, and for at most `max_pause`.
-  double pause_gain = KNOB(GAIN, 2);
-  Duration max_pause = from_seconds(KNOB(MAXP, 1));
+  double pause_gain = 2;
+  Duration max_pause = 1000ms;
   /// Each hop passes a pause on shortened by this time, so a longer one reaches further.
-  Duration pause_decrement = from_seconds(KNOB(DEC, 0.4));
+  Duration pause_decrement = 400ms;
 };
 
 }  // namespace ridgecast

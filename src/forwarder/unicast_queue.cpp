@@ -11,7 +11,7 @@ constexpr Duration kMinCapacityWait = 100ms;
 /// A paced sender may run this far ahead of its average rate.
 constexpr Duration kPacingBurst = 200ms;
 /// Transfers save their share for this long, so that a clip reaches custody quickly.
-const Duration kTransferBurst = from_seconds(KNOB(TBURST, 10));
+constexpr Duration kTransferBurst = 10000ms;
 /// A phone that takes more segments than this many viewers would is served after all others.
 constexpr unsigned kMaxPlaybackSpeed = 3;
 constexpr std::size_t kPhoneBucketCount = 4093;
@@ -33,8 +33,7 @@ UnicastQueue::UnicastQueue(Environment& environment, PendingTable& table, Face& 
       table_(table),
       face_(face),
       max_kbps_(max_kbps),
-      quotas_(kPhoneBucketCount,
-                   {kSegmentDuration / kMaxPlaybackSpeed, 4 * kMaxPlaybackSpeed}) {
+      quotas_(kPhoneBucketCount, {kSegmentDuration / kMaxPlaybackSpeed, 4 * kMaxPlaybackSpeed}) {
   face.add_source(*this);
 }
 
@@ -60,7 +59,7 @@ std::vector<UnicastDelivery*> UnicastQueue::list_deliveries(PendingEntry& entry)
 }
 
 UnicastDelivery* UnicastQueue::create_delivery(LinkAddress receiver, const StreamPtr& stream,
-                                                const BlockRequest& request) {
+                                               const BlockRequest& request) {
   auto delivery = std::make_unique<UnicastDelivery>(*this, receiver);
   if (!table_.attach_waiter(*delivery, stream, request.key.segment,
                             UnicastDelivery::get_byte_count(request)))
@@ -110,7 +109,8 @@ void UnicastQueue::apply_allocation(const FlowTable& flows) {
 std::vector<BaseWait> UnicastQueue::list_base_waits() {
   std::vector<BaseWait> waits;
   for (const UnicastDelivery* delivery : active_deliveries_) {
-    if (delivery->terms.playback_layer_count > 0 && (delivery->find_unsent_layer() == 0U || delivery->is_base_in_flight()) &&
+    if (delivery->terms.playback_layer_count > 0 &&
+        (delivery->find_unsent_layer() == 0U || delivery->is_base_in_flight()) &&
         delivery->get_entry().get_complete_layer_count() > 0 && !is_over_quota(*delivery))
       waits.push_back({delivery->ready_at, delivery->terms.expiry});
   }
@@ -159,7 +159,7 @@ bool UnicastQueue::is_layer_ready(const UnicastDelivery& delivery, unsigned laye
       !entry.state.path.has_long_bursts)
     return delivery.get_sendable_count(layer) > 0;
   // A large layer would otherwise take its whole transmission time at each hop.
-  return layer > 0 && delivery.get_sendable_count(layer) >= KNOB(CHUNK, 2) * kMaxBlockPackets;
+  return layer > 0 && delivery.get_sendable_count(layer) >= 2 * kMaxBlockPackets;
 }
 
 std::optional<UnicastQueue::Batch> UnicastQueue::plan_batch(UnicastDelivery& delivery,
@@ -224,7 +224,8 @@ void UnicastQueue::send_batch(std::size_t max_frame_count) {
       packet_count += manifest.get_packet_count(index);
     charge_quota(*delivery, frame_count / static_cast<double>(packet_count));
   }
-  if (layer == 0) face_.get_estimator().record_use(TransmitMode::unicast, FrameUse::base_layer, frame_count);
+  if (layer == 0)
+    face_.get_estimator().record_use(TransmitMode::unicast, FrameUse::base_layer, frame_count);
   // These frames take only the airtime that playback leaves, so they must not lower its ceilings.
   if (is_spare) {
     face_.get_estimator().record_use(TransmitMode::unicast, FrameUse::transfer, frame_count);
@@ -236,7 +237,8 @@ void UnicastQueue::send_batch(std::size_t max_frame_count) {
     last_transfer_seconds_ = frame_count * face_.get_channel().unicast.frame_seconds;
   }
   const double kilobits = static_cast<double>(frame_count * face_.get_properties().mtu) * 8e-3;
-  next_batch_at_ = std::max(next_batch_at_, now - kPacingBurst) + from_seconds(kilobits / max_kbps_);
+  next_batch_at_ =
+      std::max(next_batch_at_, now - kPacingBurst) + from_seconds(kilobits / max_kbps_);
 }
 
 void UnicastQueue::on_delivery_updated(UnicastDelivery& delivery) {
@@ -260,14 +262,12 @@ void UnicastQueue::on_delivery_failed(UnicastDelivery& delivery, ErrorCode reaso
     environment_.counters.increment("drop.deadline_passed");
     if (is_base_unsent && !delivery.has_expired_in_suspension(environment_.now()) &&
         environment_.now() - delivery.ready_at > kMinCapacityWait) {
-      environment_.observer.on_base_layer_dropped(
-          {key, face_.get_id(), face_.get_link_address(delivery.receiver),
-           environment_.now() - delivery.ready_at});
+      environment_.observer.on_base_layer_dropped({key, face_.get_id(),
+                                                   face_.get_link_address(delivery.receiver),
+                                                   environment_.now() - delivery.ready_at});
     }
     // The frozen player would only request it again.
-    if (is_base_unsent &&
-        delivery.try_extend_for_base(environment_.now()))
-      return;
+    if (is_base_unsent && delivery.try_extend_for_base(environment_.now())) return;
   }
   erase_delivery(delivery);
 }

@@ -1,11 +1,9 @@
 #include "forwarder/upstream_requester.hpp"
 
-#include "base/knob.hpp"
 #include "forwarder/broadcast_listener.hpp"
 #include "forwarder/segment_rate.hpp"
 #include "link/airtime.hpp"
 
-#define EV(f, ...) if (KNOB(EV, 0) > is_phone_) std::fprintf(stderr, "E %.3f n%d %02x/%d " f "\n", to_seconds(environment_.now() - t0_), (int)link_.get_properties(0).local_address - 1, (int)((uint64_t)entry.get_key().stream & 255), (int)entry.segment_number, __VA_ARGS__)  // KNOB
 namespace ridgecast {
 namespace {
 
@@ -51,9 +49,8 @@ UpstreamRequester::UpstreamRequester(Environment& environment, LinkLayer& link,
 void UpstreamRequester::update_request(PendingEntry& entry, const RequestTerms& terms) {
   UpstreamRequest& upstream = entry.upstream;
   if (!is_phone_ && upstream.neighbor && terms.expiry > upstream.expiry) {
-    upstream.retry_at =
-        std::min(upstream.retry_at,
-                 std::max(upstream.expiry - kRenewalLead, upstream.sent_at + kRenewalLead / 2));
+    upstream.retry_at = std::min(upstream.retry_at, std::max(upstream.expiry - kRenewalLead,
+                                                             upstream.sent_at + kRenewalLead / 2));
   }
   if (environment_.now() >= upstream.retry_at || exceeds_request(terms, upstream))
     advance_request(entry, terms);
@@ -79,7 +76,6 @@ void UpstreamRequester::advance_request(PendingEntry& entry, const RequestTerms&
 
   if (upstream.neighbor && get_timer(entry).is_neighbor_silent(entry)) {
     environment_.counters.increment("forwarder.upstream_silent");
-    EV("SILENT %d", (int)upstream.neighbor->address - 1);  // KNOB
     selector_.report_liveness(*upstream.neighbor, false);
     selector_.avoid_neighbor(*upstream.neighbor, kFailurePenalty);
     entry.state.holder_expiry = {};
@@ -130,7 +126,8 @@ void UpstreamRequester::send_request(PendingEntry& entry, const RequestTerms& te
       .lifetime = terms.expiry - now,
       .viewer_count = terms.viewer_count,
       .bids = entry.state.bids,
-      .pause = link_.get_face(upstream.neighbor->face).get_estimator().get_neighbor_pause_end() - now,
+      .pause =
+          link_.get_face(upstream.neighbor->face).get_estimator().get_neighbor_pause_end() - now,
       .target = upstream.target};
   std::uint8_t layer_count = std::max(request.playback_layer_count, terms.transfer_layer_count);
   if (upstream.copy_layer_count > 0) {
@@ -143,7 +140,6 @@ void UpstreamRequester::send_request(PendingEntry& entry, const RequestTerms& te
     request.missing = assembler_.list_missing_packets(*entry.segment, layer_count);
   }
   link_.send_message(*upstream.neighbor, MessageType::block_request, encode_block_request(request));
-  EV("req>%d seq%d pl%d tr%d urg%d man%d have%d miss%d bc%d life%.1f", (int)upstream.neighbor->address - 1, request.sequence, request.playback_layer_count, request.transfer_layer_count, request.is_urgent, request.has_manifest, entry.get_complete_layer_count(), (int)request.missing.size(), request.is_after_broadcast, to_seconds(request.lifetime));  // KNOB
   const LinkProperties& link = link_.get_properties(upstream.neighbor->face);
   entry.state.path.has_long_bursts =
       !is_phone_ && link.is_backbone_radio() &&
@@ -190,7 +186,6 @@ void UpstreamRequester::on_status(PendingEntry& entry, Neighbor sender, const Bl
   UpstreamRequest& upstream = entry.upstream;
   if (upstream.neighbor != sender || is_unrelated_notice(entry, status)) return;
   const TimePoint now = environment_.now();
-  EV("status seq%d c%d bc%d ref%d", status.sequence, status.ceiling, status.is_broadcast + status.is_repeat, (int)status.refusal.value_or(ErrorCode{}));  // KNOB
   const bool is_for_others = status.is_repeat && upstream.is_broadcast;
   if (upstream.unanswered_count > 0) {
     if (status.sequence == upstream.sequence)
@@ -234,7 +229,6 @@ void UpstreamRequester::on_refusal(PendingEntry& entry, ErrorCode reason) {
 void UpstreamRequester::on_reception(Neighbor sender, const Reception& reception) {
   PendingEntry& entry = *reception.entry;
   UpstreamRequest& upstream = entry.upstream;
-  if (entry.get_complete_layer_count() > entry.dbg) { entry.dbg = entry.get_complete_layer_count(); EV("got L%d <%d age %.2f", entry.dbg, (int)sender.address - 1, to_seconds(environment_.now() - entry.segment->published_at.value_or(environment_.now()))); }  // KNOB
   if (upstream.neighbor != sender) return;
   if (reception.outcome == BlockAssembler::Outcome::corrupt) {
     increment_saturating(upstream.corrupt_count);
@@ -266,9 +260,8 @@ void UpstreamRequester::on_reception(Neighbor sender, const Reception& reception
 void UpstreamRequester::on_gap_detected(PendingEntry& entry) {
   UpstreamRequest& upstream = entry.upstream;
   if (upstream.unanswered_count > 0) return;
-  upstream.retry_at =
-      std::min(upstream.retry_at,
-               std::max(environment_.now() + from_seconds(KNOB(REORDER, 0.025)), upstream.sent_at + 4 * kReorderTime));
+  upstream.retry_at = std::min(upstream.retry_at, std::max(environment_.now() + Duration(25ms),
+                                                           upstream.sent_at + 4 * kReorderTime));
   entry.table.schedule_service(entry, upstream.retry_at);
 }
 

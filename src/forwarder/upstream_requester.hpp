@@ -42,7 +42,6 @@ class UpstreamRequester {
   const BlockAssembler& assembler_;
   UpstreamSelector& selector_;
   bool is_phone_;
-  TimePoint t0_ = environment_.now();  // KNOB
   std::vector<RequestTimer> timers_;  ///< By face.
 };
 

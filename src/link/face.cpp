@@ -1,6 +1,5 @@
 #include "link/face.hpp"
 
-#include "base/knob.hpp"
 #include "link/airtime.hpp"
 #include "link/fragmentation.hpp"
 #include "link/frame_section.hpp"
@@ -121,7 +120,6 @@ void Face::fill_driver_queue() {
   // As video, a reply to a phone waits for no other phone's fade. On a backbone, all its retries
   // would end within one aggregate of a hidden sender.
   category_ = get_properties().is_backbone ? AccessCategory::best_effort : AccessCategory::video;
-  if (KNOB(CONTROL_VIDEO, 0)) category_ = AccessCategory::video;  // KNOB
   control_outbox_.flush_frames();
   while (get_free_frame_count() > 0) {
     TrafficSource* source = select_source();
@@ -153,11 +151,6 @@ bool Face::has_room(AccessCategory category, bool is_broadcast) const {
 }
 
 AccessCategory Face::choose_category(Priority priority) const {
-  const bool is_paused = estimator_.get_pause_end() > environment_.now();  // KNOB
-  if (KNOB(LATE_VIDEO, 0) && priority == Priority::base_layer && is_paused) return AccessCategory::video;  // KNOB
-  if (KNOB(BASE_VIDEO, 0) && priority == Priority::base_layer) return AccessCategory::video;  // KNOB
-  if (KNOB(TWO_QUEUES, 0) && is_paused && device_.get_queue_depth(AccessCategory::background) < device_.get_queue_depth(AccessCategory::best_effort)) return AccessCategory::background;  // KNOB
-  if (KNOB(ONE_CATEGORY, 0)) return AccessCategory::best_effort;  // KNOB
   // Poles take the channel from each other, but a pole's own scheduler orders its access traffic.
   return priority > Priority::base_layer && get_properties().is_backbone
              ? AccessCategory::background
