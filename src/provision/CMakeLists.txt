@@ -1,4 +1,4 @@
-ridgecast_add_module(provision ridgecast_control ridgecast_daemon ridgecast_runtime
+ridgecast_add_module(provision ridgecast_base ridgecast_control ridgecast_daemon ridgecast_runtime
                      ridgecast_security ridgecast_survey ridgecast_toml)
 
 # templates.inc has one {name, text} pair for each template.

@@ -1,1 +1,2 @@
-ridgecast_add_module(radio ridgecast_history ridgecast_link ridgecast_scenario ridgecast_tcp)
+ridgecast_add_module(radio ridgecast_history ridgecast_link ridgecast_scenario ridgecast_survey
+                     ridgecast_tcp)
