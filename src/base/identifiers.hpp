@@ -16,6 +16,9 @@ enum class StreamId : std::uint64_t {};
 enum class LinkAddress : std::uint64_t {};
 inline constexpr LinkAddress kBroadcastAddress{~std::uint64_t{0}};
 
+/// One client of a gateway, which has no node of its own.
+enum class ViewerId : std::uint64_t {};
+
 using SegmentNumber = std::uint32_t;
 /// In a HolderQuery, any segment of the stream; in a block request, the newest of a live feed.
 inline constexpr SegmentNumber kAnySegment = ~SegmentNumber{0};

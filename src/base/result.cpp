@@ -24,6 +24,8 @@ std::string_view to_string(ErrorCode code) {
       return "invalid_input";
     case ErrorCode::storage_failure:
       return "storage_failure";
+    case ErrorCode::over_capacity:
+      return "over_capacity";
   }
   return "unknown";
 }

@@ -21,6 +21,7 @@ enum class ErrorCode : std::uint8_t {
   unauthorized = 8,
   invalid_input = 9,
   storage_failure = 10,
+  over_capacity = 11,
 };
 
 std::string_view to_string(ErrorCode code);

@@ -64,7 +64,7 @@ class SegmentTransport {
   virtual unsigned get_layer_ceiling(const Stream& stream) const = 0;
   /// Counts one segment request by the browser `viewer` as a demand on the access radio, and
   /// returns how many of the `max_layer_count` layers that it accepts it may get.
-  virtual unsigned admit_viewer(std::uint64_t /*viewer*/, const StreamPtr& /*stream*/,
+  virtual unsigned admit_viewer(ViewerId /*viewer*/, const StreamPtr& /*stream*/,
                                 unsigned max_layer_count) {
     return max_layer_count;
   }

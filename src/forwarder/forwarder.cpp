@@ -101,14 +101,14 @@ class Forwarder final : public SegmentTransport {
     return state != nullptr ? state->get_ceiling(environment_.now()) : kMaxLayerCount;
   }
 
-  unsigned admit_viewer(std::uint64_t viewer, const StreamPtr& stream,
+  unsigned admit_viewer(ViewerId viewer, const StreamPtr& stream,
                         unsigned max_layer_count) override {
     FlowRequest request{.copy_count = 1};
     std::fill_n(request.bids.begin(), max_layer_count, 1);
     for (const auto& face : faces_) {
       const LinkProperties& link = face->scheduler.get_face().get_properties();
       if (link.is_access && !link.is_point_to_point && !is_phone_) {
-        const FlowKey key{stream->id, FlowKind::browser, viewer};
+        const FlowKey key{stream->id, FlowKind::browser, static_cast<std::uint64_t>(viewer)};
         return std::min(face->flows.admit_request(key, stream, request).ceiling, max_layer_count);
       }
     }

@@ -2,6 +2,8 @@
 
 #include <numeric>
 
+#include "link/airtime.hpp"
+
 namespace ridgecast {
 
 void SegmentRate::advance_interval() {
@@ -20,7 +22,7 @@ double SegmentRate::get_rate() const {
 }
 
 double compute_frame_rate(const Stream& stream, unsigned layer) {
-  constexpr double kKilobitsPerFrame = 1330 * 8e-3;
+  constexpr double kKilobitsPerFrame = kVideoBytesPerFrame * 8e-3;
   return layer < stream.layer_kbps.size() ? (1.0 + stream.layer_kbps[layer]) / kKilobitsPerFrame
                                           : 0;
 }

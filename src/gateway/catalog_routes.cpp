@@ -55,9 +55,13 @@ void CatalogRoutes::serve_stream(http::Exchange& exchange, std::string_view name
   const auto name = ndn::Name::parse_uri(name_uri);
   if (!name) return send_error(exchange, name.error());
   const auto on_resolved = [this, &exchange](const StreamPtr& stream) {
-    const auto send_description = [&exchange, stream](SegmentNumber published_segment_count) {
+    const auto send_description = [this, &exchange, stream](SegmentNumber published_segment_count) {
       Json description = stream;
       description["published_segment_count"] = published_segment_count;
+      if (stream->kind == StreamKind::live && !stream->segment_count) {
+        description["live_position"] =
+            to_seconds(playout_.estimate_live_position(stream, published_segment_count - 1));
+      }
       exchange.send_response(create_json_response(description));
     };
     if (stream->kind != StreamKind::live || stream->segment_count) {

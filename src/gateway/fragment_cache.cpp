@@ -17,11 +17,25 @@ Result<Fragment> FragmentCache::get_fragment(const Segment& segment, SegmentNumb
     payloads.push_back(assemble_layer(segment, payloads.size()));
   return media::build_media_segment(payloads, timeline_index).map([&](Bytes bytes) {
     media::append_signed_packets(bytes, segment.manifest->packet);
-    used_bytes_ += bytes.size();
-    entries_.push_back(
-        {key, timeline_index, {std::make_shared<const Bytes>(std::move(bytes)), layer_count}});
-    return entries_.back().fragment;
+    return insert_fragment(key, timeline_index, layer_count, std::move(bytes));
   });
+}
+
+Result<Fragment> FragmentCache::get_sound_fragment(const Segment& segment,
+                                                   SegmentNumber timeline_index) {
+  const SegmentKey key = segment.manifest->key;
+  if (const auto* found = find_fragment(key, timeline_index, 0)) return *found;
+  evict_unused_entries();
+  return media::build_sound_segment(assemble_layer(segment, 0), timeline_index)
+      .map([&](Bytes bytes) { return insert_fragment(key, timeline_index, 0, std::move(bytes)); });
+}
+
+Fragment FragmentCache::insert_fragment(SegmentKey key, SegmentNumber timeline_index,
+                                        std::size_t layer_count, Bytes bytes) {
+  used_bytes_ += bytes.size();
+  entries_.push_back(
+      {key, timeline_index, {std::make_shared<const Bytes>(std::move(bytes)), layer_count}});
+  return entries_.back().fragment;
 }
 
 const Fragment* FragmentCache::find_fragment(SegmentKey key, SegmentNumber timeline_index,

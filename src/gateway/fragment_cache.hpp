@@ -22,6 +22,8 @@ class FragmentCache {
   /// hold the whole capacity, a new fragment has the base layer alone, which bounds the memory
   /// that slow clients can hold.
   Result<Fragment> get_fragment(const Segment& segment, SegmentNumber timeline_index);
+  /// Returns a fragment with no video, whose layer count is 0.
+  Result<Fragment> get_sound_fragment(const Segment& segment, SegmentNumber timeline_index);
 
  private:
   struct Entry {
@@ -31,6 +33,8 @@ class FragmentCache {
   };
   const Fragment* find_fragment(SegmentKey key, SegmentNumber timeline_index,
                                 std::size_t layer_count) const;
+  Fragment insert_fragment(SegmentKey key, SegmentNumber timeline_index, std::size_t layer_count,
+                           Bytes bytes);
   void evict_unused_entries();
 
   std::size_t capacity_bytes_;

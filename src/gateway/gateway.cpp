@@ -1,7 +1,5 @@
 #include "gateway/gateway.hpp"
 
-#include <cmath>
-
 #include "control/json.hpp"
 #include "gateway/fault_relay.hpp"
 #include "gateway/http/tls_certificates.hpp"
@@ -69,17 +67,18 @@ Gateway::Gateway(EventLoop& loop, Node& node, GatewayConfig config, telemetry::C
       config_(std::move(config)),
       collector_(collector),
       static_files_(config_.web_root),
-      playout_(node.get_environment(), node.get_consumer(), find_player_face(node)),
+      playout_(node.get_environment(), node.get_consumer(), node.get_transport()),
+      viewer_scheduler_(node.get_environment(), playout_, node.get_transport(),
+                        find_player_face(node)),
       catalog_routes_(node.get_environment().scheduler, node.get_directory(), playout_),
-      hls_routes_(node.get_environment(), node.get_directory(), node.get_consumer(), playout_),
+      hls_routes_(node.get_environment(), node.get_directory(), node.get_consumer(), playout_,
+                  viewer_scheduler_),
       copy_routes_(node.get_transport().get_phone_copies(), config_.max_connections / 4),
       server_(loop, node.get_environment().counters, config_.listen.host, config_.listen.port,
               {.max_connections = config_.max_connections},
               std::bind_front(&Gateway::route_request, this), load_certificates(config_)) {}
 
-std::size_t Gateway::estimate_viewer_count() {
-  return std::lround(playout_.get_budget().estimate_viewer_count());
-}
+std::size_t Gateway::estimate_viewer_count() { return viewer_scheduler_.count_viewers(); }
 
 void Gateway::route_request(http::Exchange& exchange) {
   const std::string_view path = exchange.get_request().path;
@@ -148,9 +147,9 @@ void Gateway::serve_metrics(http::Exchange& exchange) {
   if (!access && !exchange.get_request().is_from_loopback) {
     return send_error(exchange, access.error());
   }
-  AccessBudget& budget = playout_.get_budget();
-  const GatewayUsage usage{server_.get_connection_count(), budget.estimate_viewer_count(),
-                           budget.get_layer_limit()};
+  const GatewayUsage usage{server_.get_connection_count(), estimate_viewer_count(),
+                           viewer_scheduler_.get_layer_limit(),
+                           viewer_scheduler_.estimate_byte_capacity()};
   exchange.send_response({.content_type = "text/plain; version=0.0.4",
                           .body = http::create_body(format_metrics(collect_status(node_), usage))});
 }

@@ -35,6 +35,7 @@ class Gateway {
   telemetry::Collector* collector_;
   StaticFiles static_files_;
   PlayoutService playout_;
+  ViewerScheduler viewer_scheduler_;
   CatalogRoutes catalog_routes_;
   HlsRoutes hls_routes_;
   CopyRoutes copy_routes_;

@@ -13,37 +13,11 @@
 namespace ridgecast::gateway {
 namespace {
 
-constexpr std::size_t kFragmentCacheBytes = 16 << 20;
 constexpr std::uint32_t kMaxRewindSeconds = 6 * 3600;
-constexpr SegmentNumber kMaxSegmentNumber = 1'000'000'000;
 /// Four days. It bounds the size of a playlist.
 constexpr SegmentNumber kMaxPlaylistSegmentCount = 172'800;
 /// All gateways take a live thumbnail from a multiple of this number, so that caches share it.
 constexpr SegmentNumber kThumbnailInterval = 15;
-constexpr std::string_view kSegmentExtension = ".m4s";
-constexpr std::array<std::string_view, kMaxLayerCount> kSegmentCounterNames{
-    "gateway.segments_with_1_layer", "gateway.segments_with_2_layers",
-    "gateway.segments_with_3_layers", "gateway.segments_with_4_layers"};
-
-struct SegmentQuery : PlayerRequest {
-  SegmentNumber timeline_index = 0;
-};
-
-Result<SegmentQuery> parse_segment_query(const http::Request& request, const StreamPtr& stream,
-                                         SegmentNumber segment) {
-  if (stream->segment_count && segment >= *stream->segment_count) {
-    return make_error(ErrorCode::not_found, fmt::format("segment {} is past the end of {} segments",
-                                                        segment, *stream->segment_count));
-  }
-  QueryReader reader(request);
-  SegmentQuery query{{.stream = stream, .segment = segment}};
-  query.max_layer_count = reader.read_number("layers", 1, kMaxLayerCount).value_or(kMaxLayerCount);
-  query.timeline_index = reader.read_number("at", 0, kMaxSegmentNumber).value_or(segment);
-  if (const auto wait_ms = reader.read_number("wait_ms", 0, kMaxRequestLifetime / 1ms)) {
-    query.enhancement_timeout = *wait_ms * 1ms;
-  }
-  return reader.check_result(query);
-}
 
 http::Response create_mp4_response(Bytes bytes, std::string cache_control) {
   return {.content_type = "video/mp4",
@@ -93,12 +67,11 @@ void serve_multivariant_playlist(http::Exchange& exchange, const ndn::Name& name
 }  // namespace
 
 HlsRoutes::HlsRoutes(Environment& environment, const Directory& directory, Consumer& consumer,
-                     PlayoutService& playout)
-    : environment_(environment),
-      directory_(directory),
+                     PlayoutService& playout, ViewerScheduler& scheduler)
+    : directory_(directory),
       consumer_(consumer),
       playout_(playout),
-      fragments_(kFragmentCacheBytes) {}
+      segments_(environment.counters, playout, scheduler) {}
 
 void HlsRoutes::serve_path(http::Exchange& exchange, std::string_view path) {
   const std::string_view directory = path.substr(0, path.rfind('/') + 1);
@@ -133,12 +106,19 @@ void HlsRoutes::serve_file(http::Exchange& exchange, const ndn::Name& name, cons
         std::move(init_segment), has_version ? kImmutableCacheControl : "no-store"));
   }
   if (!has_version) return send_not_found("has no version, so it has only playlists and init.mp4");
+  if (file_name == "init.m4a") {
+    http::Response response =
+        create_mp4_response(media::build_sound_init_segment(), kImmutableCacheControl);
+    response.content_type = "audio/mp4";
+    return exchange.send_response(std::move(response));
+  }
   if (file_name == "thumbnail.mp4") return serve_thumbnail(exchange, stream, *parameters);
-  if (!file_name.ends_with(kSegmentExtension)) {
+  const bool is_sound_only = file_name.ends_with(".m4a");
+  if (!is_sound_only && !file_name.ends_with(".m4s")) {
     return send_not_found(fmt::format("has no file '{}'", file_name));
   }
-  file_name.remove_suffix(kSegmentExtension.size());
-  serve_segment(exchange, stream, file_name);
+  segments_.serve_segment(exchange, stream, file_name.substr(0, file_name.rfind('.')),
+                          is_sound_only);
 }
 
 void HlsRoutes::serve_media_playlist(http::Exchange& exchange, const ndn::Name& name,
@@ -179,26 +159,6 @@ void HlsRoutes::serve_live_playlist(http::Exchange& exchange, const LivePlaylist
   exchange.hold_operation(consumer_.resolve_name(make_versioned_name(stream->name, key.second),
                                                  kDirectoryTimeout,
                                                  on_success(exchange, extend_timeline)));
-}
-
-void HlsRoutes::serve_segment(http::Exchange& exchange, const StreamPtr& stream,
-                              std::string_view number) {
-  const auto query =
-      parse_number("the segment number", number, 0, kMaxSegmentNumber).and_then([&](auto segment) {
-        return parse_segment_query(exchange.get_request(), stream, segment);
-      });
-  if (!query) return send_error(exchange, query.error());
-  const auto send_segment = [this, &exchange,
-                             index = query->timeline_index](const Segment& segment) {
-    const auto fragment = fragments_.get_fragment(segment, index);
-    if (!fragment) return send_error(exchange, fragment.error());
-    environment_.counters.increment(kSegmentCounterNames[fragment->layer_count - 1]);
-    exchange.send_response({.content_type = "video/mp4",
-                            .body = fragment->body,
-                            .headers = {{"Ridgecast-Layers", std::to_string(fragment->layer_count)},
-                                        {"ETag", fmt::format("\"{}\"", fragment->layer_count)}}});
-  };
-  exchange.hold_operation(playout_.fetch_segment(*query, on_success(exchange, send_segment)));
 }
 
 void HlsRoutes::serve_thumbnail(http::Exchange& exchange, const StreamPtr& stream,

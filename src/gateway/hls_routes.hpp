@@ -1,18 +1,18 @@
 #pragma once
 
 #include "directory/directory.hpp"
-#include "gateway/fragment_cache.hpp"
 #include "gateway/playlist.hpp"
-#include "gateway/playout/playout_service.hpp"
+#include "gateway/segment_routes.hpp"
 #include "media/format/media_parameters.hpp"
 
 namespace ridgecast::gateway {
 
-/// Serves the playlists and init.mp4 of a name, and thumbnail.mp4 and NUMBER.m4s of a version.
+/// Serves the playlists and init.mp4 of a name, and the thumbnail, init.m4a and the segments of a
+/// version.
 class HlsRoutes {
  public:
   HlsRoutes(Environment& environment, const Directory& directory, Consumer& consumer,
-            PlayoutService& playout);
+            PlayoutService& playout, ViewerScheduler& scheduler);
 
   /// `path` is the part after kHlsPathPrefix.
   void serve_path(http::Exchange& exchange, std::string_view path);
@@ -24,16 +24,14 @@ class HlsRoutes {
                            const StreamPtr& stream, const PlaylistOptions& options);
   void serve_media_playlist(http::Exchange& exchange, const ndn::Name& name,
                             const StreamPtr& stream);
-  void serve_segment(http::Exchange& exchange, const StreamPtr& stream, std::string_view number);
   void serve_thumbnail(http::Exchange& exchange, const StreamPtr& stream,
                        const media::MediaParameters& parameters);
 
-  Environment& environment_;
   const Directory& directory_;
   Consumer& consumer_;
   PlayoutService& playout_;
   LivePlaylists live_playlists_;
-  FragmentCache fragments_;
+  SegmentRoutes segments_;
 };
 
 }  // namespace ridgecast::gateway

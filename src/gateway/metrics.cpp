@@ -82,6 +82,8 @@ std::string format_metrics(const NodeStatus& status, const GatewayUsage& gateway
   metrics.add_sample("gateway_viewers", "Estimated HTTP players", gateway.viewer_count);
   metrics.add_sample("gateway_layer_limit", "Layers that fit the access radio",
                      gateway.layer_limit);
+  metrics.add_sample("gateway_capacity_bytes_per_second", "TCP goodput of the access radio",
+                     gateway.byte_capacity);
   return metrics.to_text();
 }
 

@@ -39,9 +39,11 @@ http::Response create_redirect(const std::string& url) {
           .headers = {{"Location", url}}};
 }
 
-void send_error(http::Exchange& exchange, const Error& error) {
+void send_error(http::Exchange& exchange, const Error& error, std::chrono::seconds retry_after) {
   http::Response response = create_json_response({{"error", error}});
   response.status = get_http_status(error.code);
+  if (retry_after.count() > 0)
+    response.headers.emplace_back("Retry-After", std::to_string(retry_after.count()));
   exchange.send_response(std::move(response));
 }
 

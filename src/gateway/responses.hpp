@@ -16,7 +16,8 @@ http::Response create_json_response(const nlohmann::json& json);
 /// The redirect is temporary and uncacheable, because it holds only on this network.
 http::Response create_redirect(const std::string& url);
 /// The body is {"error": {"code": ..., "message": ...}}.
-void send_error(http::Exchange& exchange, const Error& error);
+void send_error(http::Exchange& exchange, const Error& error,
+                std::chrono::seconds retry_after = {});
 
 /// Returns a callback that passes a value to `on_value` and answers `exchange` with an error.
 template <typename Function>

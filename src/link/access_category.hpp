@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstddef>
 #include <cstdint>
 
@@ -9,5 +10,10 @@ namespace ridgecast {
 enum class AccessCategory : std::uint8_t { video, best_effort, background };
 
 inline constexpr std::size_t kAccessCategoryCount = 3;
+
+/// Returns DSCP CS5, the default or CS1, which Linux maps to user priorities 5, 0 and 1.
+constexpr int get_traffic_class(AccessCategory category) {
+  return std::array{0xa0, 0, 0x20}[static_cast<std::size_t>(category)];
+}
 
 }  // namespace ridgecast

@@ -9,6 +9,9 @@ namespace ridgecast {
 /// The idle time before a transmission: the interframe space and the mean backoff.
 inline constexpr double kMeanBackoffSeconds = 102e-6;
 
+/// The video in one frame of the block transport. Other traffic is counted in the same unit.
+inline constexpr double kVideoBytesPerFrame = 1330;
+
 /// Returns the channel time of one attempt to send a frame of `wire_size` bytes, by default a full
 /// one, in a full aggregate.
 double compute_unicast_seconds(const LinkProperties& link,

@@ -37,6 +37,12 @@ class ChannelEstimator {
   }
   /// Classifies `frame_count` of the frames that were sent.
   void record_use(TransmitMode mode, FrameUse use, double frame_count);
+  /// Counts playback that the gateway's TCP, which bypasses the face, delivered in `seconds`.
+  void record_tcp_delivery(double frame_count, double seconds) {
+    totals_.queues[0].frame_count += frame_count;
+    totals_.queues[0].backlog_seconds += seconds;
+    record_use(TransmitMode::unicast, FrameUse::allocated, frame_count);
+  }
   /// Counts the time for which a wire has been receiving. It has no busy time.
   void record_reception_time(double seconds) { totals_.reception_seconds += seconds; }
   void add_report(LinkAddress neighbor, const AirtimeReport& report, TimePoint now);

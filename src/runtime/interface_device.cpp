@@ -18,9 +18,6 @@ namespace ip = boost::asio::ip;
 
 constexpr Duration kInterfacePollInterval = 2s;
 constexpr std::uint64_t kLinkLocalPrefix = 0xfe80ULL << 48;
-/// By AccessCategory: DSCP CS5, the default and CS1, which Linux maps to user priorities 5, 0
-/// and 1.
-constexpr std::array<int, kAccessCategoryCount> kTrafficClasses{0xa0, 0, 0x20};
 
 ip::address_v6 make_address(std::uint64_t prefix, std::uint64_t identifier,
                             unsigned interface_index) {
@@ -165,7 +162,7 @@ class InterfaceDevice final : public HostDevice {
     if (sockets_.empty()) return get_context().counters.increment("drop.interface_down");
     sockets_[select_socket(destination, category)]->write_frame(
         {to_ip_address(destination, state_->index), config_.port}, frame,
-        kTrafficClasses[static_cast<std::size_t>(category)]);
+        get_traffic_class(category));
   }
 
   bool flush_frames() override {

@@ -5,6 +5,8 @@
 #include <netlink/genl/ctrl.h>
 #include <netlink/genl/genl.h>
 
+#include "runtime/station_address.hpp"
+
 namespace ridgecast {
 namespace {
 
@@ -28,18 +30,16 @@ std::optional<Integer> find_integer(auto&& parent, int type) {
 }
 
 WirelessSample::Station parse_station(const nlattr* mac_attribute, const nlattr* info) {
-  std::uint8_t mac[ETH_ALEN] = {};
-  nla_memcpy(mac, mac_attribute, sizeof mac);
-  mac[0] ^= 0x02;
-  const std::uint8_t identifier[] = {mac[0], mac[1], mac[2], 0xff, 0xfe, mac[3], mac[4], mac[5]};
+  MacAddress mac{};
+  nla_memcpy(mac.data(), mac_attribute, sizeof mac);
   const auto get_count = [&](int type) {
     return find_integer<std::uint32_t>(info, type).value_or(0);
   };
   const auto rate_100_kbps = find_integer<std::uint32_t>(
       find_attribute(info, NL80211_STA_INFO_TX_BITRATE), NL80211_RATE_INFO_BITRATE32);
-  return {ByteReader(identifier).read_integer<LinkAddress>(),
-          get_count(NL80211_STA_INFO_TX_PACKETS), get_count(NL80211_STA_INFO_TX_RETRIES),
-          get_count(NL80211_STA_INFO_TX_FAILED), rate_100_kbps.value_or(0) / 10.0};
+  return {to_station_address(mac), get_count(NL80211_STA_INFO_TX_PACKETS),
+          get_count(NL80211_STA_INFO_TX_RETRIES), get_count(NL80211_STA_INFO_TX_FAILED),
+          rate_100_kbps.value_or(0) / 10.0};
 }
 
 Duration parse_dtim_period(const nlattr* bss) {

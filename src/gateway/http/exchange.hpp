@@ -6,6 +6,7 @@
 #include "base/buffer.hpp"
 #include "base/result.hpp"
 #include "base/time.hpp"
+#include "link/access_category.hpp"
 
 namespace ridgecast::http {
 
@@ -18,8 +19,11 @@ struct Request {
   std::string host;  ///< The Host header, which may have a port.
   std::string authorization;
   std::string user_agent;
+  std::string client_address;
   bool accepts_gzip = false;
   bool is_from_loopback = false;
+  /// The client has the very address to which it connected.
+  bool is_from_own_host = false;
   bool is_encrypted = false;
   std::string body;
 };
@@ -37,6 +41,8 @@ struct Response {
   Body body;
   std::string cache_control = "no-store";
   std::vector<std::pair<std::string, std::string>> headers;
+  /// Absent: video for a short body, which then never waits behind segments, else best effort.
+  std::optional<AccessCategory> category;
 };
 
 /// Receives the messages of one WebSocket. It is destroyed when the connection closes.
@@ -56,8 +62,10 @@ class Exchange {
  public:
   virtual ~Exchange() = default;
   virtual const Request& get_request() const = 0;
-  /// Keeps `operation` until the response has been sent or the client has disconnected.
+  /// Keeps `operation` until the client's next request, or until it disconnects.
   virtual void hold_operation(OperationHandle operation) = 0;
+  /// Returns the bytes of the response that the client has not acknowledged.
+  virtual std::size_t get_outstanding_bytes() = 0;
   /// Lets a page of any origin read the response, whatever its status.
   virtual void allow_any_origin() = 0;
   /// A handler calls exactly one of these two functions, once.

@@ -7,12 +7,15 @@
 
 #include "gateway/http/byte_range.hpp"
 #include "gateway/http/connection.hpp"
+#include "gateway/http/socket_options.hpp"
 
 namespace ridgecast::http {
 namespace {
 
 namespace beast = boost::beast;
 using beast::http::field;
+
+constexpr std::size_t kMaxShortBodySize = 4096;
 
 std::optional<Request> convert_request(const RequestMessage& message) {
   const auto url = boost::urls::parse_origin_form(message.target());
@@ -69,6 +72,10 @@ class HttpConnection final : public Connection, public Exchange {
     operations_.push_back(std::move(operation));
   }
 
+  std::size_t get_outstanding_bytes() override {
+    return unwritten_bytes_ + read_unacknowledged_bytes(get_descriptor());
+  }
+
   void allow_any_origin() override { is_any_origin_allowed_ = true; }
 
   void send_response(Response response) override {
@@ -76,10 +83,13 @@ class HttpConnection final : public Connection, public Exchange {
     is_response_pending_ = false;
     error_code ignored_error;
     stream_.next_layer().socket().cancel(ignored_error);
+    const bool is_short = response.body->size() <= kMaxShortBodySize;
+    set_access_category(
+        get_descriptor(),
+        response.category.value_or(is_short ? AccessCategory::video : AccessCategory::best_effort));
     build_response_message(std::move(response));
     stream_.next_layer().expires_after(get_context().limits.response_timeout);
-    beast::http::async_write(stream_, response_,
-                             bind_handler([this](const error_code& error) { on_written(error); }));
+    write_response_part();
   }
 
   void accept_websocket(std::size_t max_message_size, WebSocketFactory create_session) override {
@@ -89,6 +99,8 @@ class HttpConnection final : public Connection, public Exchange {
   }
 
  private:
+  int get_descriptor() { return stream_.next_layer().socket().native_handle(); }
+
   void peek_byte(const std::function<void(const error_code&)>& on_peeked) {
     stream_.next_layer().socket().async_receive(boost::asio::buffer(peeked_byte_),
                                                 tcp::socket::message_peek, bind_handler(on_peeked));
@@ -105,6 +117,7 @@ class HttpConnection final : public Connection, public Exchange {
   }
 
   void on_read(const error_code& error) {
+    get_context().loop.call_node([this] { operations_.clear(); });
     using Error = beast::http::error;
     if (error == Error::header_limit) return reject_request(431, "the header is too large");
     if (error == Error::body_limit) return reject_request(413, "the body is too large");
@@ -118,6 +131,11 @@ class HttpConnection final : public Connection, public Exchange {
     if (!request) return reject_request(400, "malformed request target");
     request_ = std::move(*request);
     request_.is_from_loopback = peer_.is_loopback();
+    request_.client_address = peer_.to_string();
+    error_code ignored_error;
+    const tcp::socket& socket = stream_.next_layer().socket();
+    request_.is_from_own_host = socket.local_endpoint(ignored_error).address() ==
+                                socket.remote_endpoint(ignored_error).address();
     request_.is_encrypted = stream_.is_encrypted();
     is_response_pending_ = true;
     ServerContext& context = get_context();
@@ -162,12 +180,23 @@ class HttpConnection final : public Connection, public Exchange {
     if (request_message_.method() != beast::http::verb::head) {
       response_.body() = {body.data(), body.size()};
     }
+    unwritten_bytes_ = response_.body().size();
+    serializer_.emplace(response_);
+  }
+
+  void write_response_part() {
+    const auto on_part_written = [this, self = shared_from_this()](const error_code& error,
+                                                                   std::size_t size) {
+      unwritten_bytes_ -= std::min(unwritten_bytes_, size);
+      if (!is_open()) return;
+      error || serializer_->is_done() ? on_written(error) : write_response_part();
+    };
+    beast::http::async_write_some(stream_, *serializer_, on_part_written);
   }
 
   void on_written(const error_code& error) {
     if (error || !response_.keep_alive()) return close_connection();
     response_body_.reset();
-    get_context().loop.call_node([this] { operations_.clear(); });
     read_request();
   }
 
@@ -192,6 +221,8 @@ class HttpConnection final : public Connection, public Exchange {
   std::vector<OperationHandle> operations_;
   Body response_body_;
   beast::http::response<beast::http::span_body<const std::uint8_t>> response_;
+  boost::optional<beast::http::response_serializer<decltype(response_)::body_type>> serializer_;
+  std::size_t unwritten_bytes_ = 0;
 };
 
 }  // namespace

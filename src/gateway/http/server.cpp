@@ -3,6 +3,7 @@
 #include <fmt/ostream.h>
 
 #include "gateway/http/connection.hpp"
+#include "gateway/http/socket_options.hpp"
 #include "runtime/failure.hpp"
 
 namespace ridgecast::http {
@@ -30,7 +31,10 @@ class Server::Listener : public std::enable_shared_from_this<Listener> {
   Listener(ServerContext& context, tcp::acceptor acceptor)
       : context_(context),
         acceptor_(std::move(acceptor)),
-        retry_timer_(context_.loop.get_scheduler(), [this] { accept_connection(); }) {}
+        retry_timer_(context_.loop.get_scheduler(), [this] { accept_connection(); }) {
+    // A best-effort SYN-ACK would wait for seconds behind a burst of segments.
+    set_access_category(acceptor_.native_handle(), AccessCategory::video);
+  }
 
   tcp::endpoint get_endpoint() const { return acceptor_.local_endpoint(); }
 

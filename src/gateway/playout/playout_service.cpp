@@ -26,7 +26,6 @@ class PlayoutService::Waiter final : public Operation, public WaiterHook {
       : service_(service),
         request_(request),
         fetch_(std::move(fetch)),
-        layer_limit_(std::min(request.max_layer_count, service.budget_.get_layer_limit())),
         enhancement_deadline_(service.environment_.now() + enhancement_timeout),
         on_done_(std::move(on_done)),
         timer_(service.environment_.scheduler, [this] { finish_request(); }) {
@@ -41,7 +40,6 @@ class PlayoutService::Waiter final : public Operation, public WaiterHook {
   PlayoutService& service_;
   PlayerRequest request_;
   std::shared_ptr<SharedFetch> fetch_;
-  unsigned layer_limit_;
   TimePoint enhancement_deadline_;
   Callback<Segment> on_done_;
   Timer timer_;
@@ -112,7 +110,7 @@ class PlayoutService::SharedFetch {
 
 void PlayoutService::Waiter::on_fetch_changed() {
   const Result<Segment>& result = fetch_->get_result();
-  if (!fetch_->is_running() || (result && result->layers.size() >= layer_limit_)) {
+  if (!fetch_->is_running() || (result && result->layers.size() >= request_.max_layer_count)) {
     timer_.start_after(0s);
   } else if (result) {
     timer_.start_no_later_than(std::max(enhancement_deadline_, service_.environment_.now()));
@@ -123,25 +121,23 @@ void PlayoutService::Waiter::finish_request() {
   unlink();
   Result<Segment> result = std::exchange(fetch_, nullptr)->get_result();
   if (result) {
-    result->layers.resize(service_.budget_.admit_response(
-        *result->manifest, std::min<unsigned>(result->layers.size(), layer_limit_),
-        enhancement_deadline_ - service_.environment_.now()));
+    result->layers.resize(std::min<std::size_t>(result->layers.size(), request_.max_layer_count));
     service_.prefetch_after(request_);
   }
   std::exchange(on_done_, {})(std::move(result));
 }
 
-PlayoutService::PlayoutService(Environment& environment, Consumer& consumer, Face* access_face)
+PlayoutService::PlayoutService(Environment& environment, Consumer& consumer,
+                               const SegmentTransport& transport)
     : environment_(environment),
       consumer_(consumer),
-      budget_(environment.scheduler, access_face),
+      transport_(transport),
       live_edges_(environment, consumer) {}
 
 PlayoutService::~PlayoutService() = default;
 
 OperationHandle PlayoutService::fetch_segment(const PlayerRequest& request,
                                               Callback<Segment> on_done) {
-  budget_.record_request(*request.stream, request.max_layer_count);
   const std::shared_ptr<SharedFetch> fetch = get_fetch(request.stream, request.segment);
   const Duration enhancement_timeout = request.enhancement_timeout.value_or(
       fetch->is_running_or_complete() ? kDefaultEnhancementTimeout : 0s);
@@ -154,8 +150,7 @@ OperationHandle PlayoutService::fetch_segment(const PlayerRequest& request,
 }
 
 unsigned PlayoutService::choose_layer_count(const PlayerRequest& request) {
-  return std::min({request.max_layer_count, budget_.get_layer_limit(),
-                   consumer_.choose_layer_count(request.stream)});
+  return std::min(request.max_layer_count, consumer_.choose_layer_count(request.stream));
 }
 
 std::shared_ptr<PlayoutService::SharedFetch> PlayoutService::get_fetch(const StreamPtr& stream,
@@ -167,7 +162,8 @@ std::shared_ptr<PlayoutService::SharedFetch> PlayoutService::get_fetch(const Str
   return fetch;
 }
 
-void PlayoutService::prefetch_after(const PlayerRequest& request) {
+void PlayoutService::prefetch_after(PlayerRequest request) {
+  request.max_layer_count = request.prefetch_layer_count.value_or(request.max_layer_count);
   const SegmentNumber end = std::min(request.segment + 1 + kPrefetchCount,
                                      request.stream->segment_count.value_or(~SegmentNumber{0}));
   for (SegmentNumber segment = request.segment + 1; segment < end; ++segment) {

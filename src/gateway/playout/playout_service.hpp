@@ -1,7 +1,6 @@
 #pragma once
 
 #include "consumer/consumer.hpp"
-#include "gateway/playout/access_budget.hpp"
 #include "gateway/playout/live_edge_tracker.hpp"
 
 namespace ridgecast::gateway {
@@ -14,6 +13,14 @@ struct PlayerRequest {
   /// How long the player can wait for enhancement layers; 0 asks for the quickest answer. Absent:
   /// one second for a prefetched segment, and 0 for any other, which is a start or a seek.
   std::optional<Duration> enhancement_timeout;
+  /// How long the player can go on without the segment, if it says so.
+  std::optional<Duration> buffered_time;
+  /// How long the player has already been starting or frozen.
+  Duration stalled_time{};
+  /// The most layers to fetch ahead for the player's next requests, if not `max_layer_count`.
+  std::optional<unsigned> prefetch_layer_count;
+  /// The response will have only the sound of the base layer.
+  bool is_sound_only = false;
 };
 
 /// Serves segments to any number of players with one fetch for each segment. It chooses the
@@ -21,8 +28,7 @@ struct PlayerRequest {
 /// is published. It does no I/O and keeps no state for a player between requests.
 class PlayoutService {
  public:
-  /// `access_face` is the radio that carries the players' traffic, or null if none does.
-  PlayoutService(Environment& environment, Consumer& consumer, Face* access_face);
+  PlayoutService(Environment& environment, Consumer& consumer, const SegmentTransport& transport);
   ~PlayoutService();
 
   /// Ends within kMaxRequestLifetime. The handle must not outlive this service.
@@ -33,21 +39,26 @@ class PlayoutService {
                                                Callback<SegmentNumber> on_done) {
     return live_edges_.find_live_edge(stream, std::move(on_done));
   }
+  /// See LiveEdgeTracker::estimate_live_position().
+  Duration estimate_live_position(const StreamPtr& stream, SegmentNumber segment) {
+    return live_edges_.estimate_live_position(
+        stream, segment, transport_.estimate_publication_time({stream->id, segment}));
+  }
   LiveEdgeTracker& get_live_edges() { return live_edges_; }
-  AccessBudget& get_budget() { return budget_; }
+  /// Returns how many of the requested layers the mesh is expected to supply.
+  unsigned choose_layer_count(const PlayerRequest& request);
 
  private:
   class SharedFetch;
   class Waiter;
 
-  unsigned choose_layer_count(const PlayerRequest& request);
   /// Returns the fetch of a segment, new and idle if there is none.
   std::shared_ptr<SharedFetch> get_fetch(const StreamPtr& stream, SegmentNumber segment);
-  void prefetch_after(const PlayerRequest& request);
+  void prefetch_after(PlayerRequest request);
 
   Environment& environment_;
   Consumer& consumer_;
-  AccessBudget budget_;
+  const SegmentTransport& transport_;
   LiveEdgeTracker live_edges_;
   std::map<SegmentKey, std::shared_ptr<SharedFetch>> fetches_;
 };

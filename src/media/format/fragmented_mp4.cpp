@@ -59,6 +59,14 @@ Result<Bytes> build_media_segment(std::span<const Bytes> payloads, SegmentNumber
       [&](const SegmentSamples& samples) { return build_fragment(samples, segment_index); });
 }
 
+Bytes build_sound_init_segment() { return build_movie_header(std::nullopt, /*has_audio=*/true); }
+
+Result<Bytes> build_sound_segment(ByteSpan base_payload, SegmentNumber segment_index) {
+  return decode_layer_payload(base_payload).map([&](const SegmentSamples& base) {
+    return build_fragment({.audio_packets = base.audio_packets}, segment_index);
+  });
+}
+
 Result<Bytes> build_thumbnail(const MediaParameters& parameters, ByteSpan base_payload) {
   return decode_layer_payload(base_payload).map([&](const SegmentSamples& base) {
     return join_fields(build_movie_header(parameters.layer_sizes.front(), /*has_audio=*/false),

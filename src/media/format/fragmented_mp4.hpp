@@ -15,6 +15,10 @@ Bytes build_init_segment(const MediaParameters& parameters);
 /// Both tracks start at exactly `segment_index` x 2 s.
 Result<Bytes> build_media_segment(std::span<const Bytes> payloads, SegmentNumber segment_index);
 
+/// As the two functions above, but with the audio track alone.
+Bytes build_sound_init_segment();
+Result<Bytes> build_sound_segment(ByteSpan base_payload, SegmentNumber segment_index);
+
 /// Returns a complete MP4 file whose only sample is the key frame of `base_payload`.
 Result<Bytes> build_thumbnail(const MediaParameters& parameters, ByteSpan base_payload);
 

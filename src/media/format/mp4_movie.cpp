@@ -91,7 +91,7 @@ Bytes build_track_defaults(const Track& track) {
 
 }  // namespace
 
-Bytes build_movie_header(FrameSize size, bool has_audio) {
+Bytes build_movie_header(std::optional<FrameSize> size, bool has_audio) {
   constexpr U32 kMovieTimescale = 1000;
   constexpr U32 kNextTrackId = kAudioTrack.id + 1;
   return join_fields(
@@ -100,8 +100,9 @@ Bytes build_movie_header(FrameSize size, bool has_audio) {
                 build_full_box("mvhd", {}, kCreationAndModificationTimes, kMovieTimescale,
                                kUnknownDuration, to_fixed_point(1), kFullVolume, kZeros<10>,
                                build_identity_matrix(), kZeros<24>, kNextTrackId),
-                build_video_track(size), has_audio ? build_audio_track() : Bytes{},
-                build_box("mvex", build_track_defaults(kVideoTrack),
+                size ? build_video_track(*size) : Bytes{},
+                has_audio ? build_audio_track() : Bytes{},
+                build_box("mvex", size ? build_track_defaults(kVideoTrack) : Bytes{},
                           has_audio ? build_track_defaults(kAudioTrack) : Bytes{})));
 }
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <optional>
+
 #include "media/format/media_parameters.hpp"
 
 namespace ridgecast::media::mp4 {
@@ -17,7 +19,7 @@ inline constexpr std::uint32_t kDependentSampleFlags = 0x0101'0000;
 inline constexpr Track kVideoTrack{1, 90000, 90000 / kFrameRate, kDependentSampleFlags};
 inline constexpr Track kAudioTrack{2, kAudioSampleRate, kSamplesPerAudioPacket, kSyncSampleFlags};
 
-/// Returns the ftyp and moov boxes of a fragmented file.
-Bytes build_movie_header(FrameSize size, bool has_audio);
+/// Returns the ftyp and moov boxes of a fragmented file, which has video if `size` is given.
+Bytes build_movie_header(std::optional<FrameSize> size, bool has_audio);
 
 }  // namespace ridgecast::media::mp4

@@ -42,6 +42,7 @@ void BrowserConnection::follow_association() {
 void BrowserConnection::send_request(Neighbor pole) {
   const Duration elapsed = host_.now() - std::exchange(requested_at_, host_.now());
   query_.enhancement_timeout -= std::min(query_.enhancement_timeout, elapsed);
+  query_.stalled_time += std::max(elapsed - query_.buffered_time, 0us);
   query_.buffered_time -= std::min(query_.buffered_time, elapsed);
   exchange_ = host_.tcp.send_request(
       {.server = pole,

@@ -1,11 +1,11 @@
 #pragma once
 
-#include "gateway/playout/playout_service.hpp"
+#include "gateway/playout/viewer_scheduler.hpp"
 #include "testbed/browser/http_server.hpp"
 
 namespace ridgecast::testbed {
 
-/// Serves a pole's simulated browsers from the PlayoutService that its HTTP gateway also uses.
+/// Serves a pole's simulated browsers through the ViewerScheduler that its HTTP gateway also uses.
 class BrowserGateway final : public HttpServer {
  public:
   /// Returns the payload of one layer, in slices of the given size.
@@ -21,6 +21,7 @@ class BrowserGateway final : public HttpServer {
 
   LayerSlicer slice_layer_;
   gateway::PlayoutService playout_;
+  gateway::ViewerScheduler scheduler_;
 };
 
 }  // namespace ridgecast::testbed

@@ -16,9 +16,9 @@ constexpr Duration kBodyPollPeriod = 1s;
 constexpr Duration kRetryDelay = 400ms;
 /// A live player that gets no segment for this long looks for a new version, again and again.
 constexpr Duration kLiveSilenceTimeout = 3500ms;
-constexpr Duration kResolvePeriod = 2400ms;
+constexpr Duration kResolvePeriod = 2s;
 constexpr Duration kMinLiveDelay = 4700ms;
-constexpr Duration kMaxLiveDelay = 7900ms;
+constexpr Duration kMaxLiveDelay = 8s;
 
 SegmentNumber choose_live_segment(Duration live_position) {
   return std::max(live_position - kMinLiveDelay, 0us) / kSegmentDuration;
@@ -74,6 +74,7 @@ void BrowserSession::on_stream_response(const HttpResponse& response) {
     return;
   }
   next_segment_ = start;
+  live_origin_ = host_.now() - response.live_position;
   request_segment();
 }
 
@@ -101,7 +102,8 @@ void BrowserSession::request_segment() {
        {stream_->id, next_segment_},
        requested_layer_count_,
        enhancement_timeout,
-       buffered_time},
+       buffered_time,
+       std::max(host_.now() - buffer_end_, 0us)},
       std::bind_front(&BrowserSession::on_segment_response, this));
 }
 
@@ -116,11 +118,11 @@ void BrowserSession::on_segment_timeout() {
 
 void BrowserSession::on_segment_response(const HttpResponse& response) {
   timeout_timer_.cancel();
+  if (response.error == ErrorCode::over_capacity) return on_refusal(response.retry_after);
+  if (response.error)
+    return request_timer_.start_at(std::max(requested_at_ + kRetryDelay, host_.now()));
   report_fetch(response);
-  if (response.error) {
-    return request_timer_.start_at(
-        std::max(requested_at_ + kRetryDelay, host_.now() + response.retry_after));
-  }
+  live_origin_ = host_.now() - response.live_position;
   if (stream_->is_running_feed()) resolve_timer_.start_after(kLiveSilenceTimeout);
   if (is_far_behind(response.live_position)) {
     next_segment_ = std::max(next_segment_ + 1, choose_live_segment(response.live_position));
@@ -136,6 +138,17 @@ void BrowserSession::buffer_segment(const HttpResponse& response) {
   observer_.on_segment_loaded(stream_, next_segment_++, response);
   if (next_segment_ == stream_->segment_count) return;
   request_timer_.start_at(std::max(host_.now(), buffer_end_ - policy_->get_request_lead()));
+}
+
+void BrowserSession::on_refusal(Duration retry_after) {
+  observer_.on_viewer_refused();
+  request_timer_.start_after(retry_after);
+  if (!stream_->is_running_feed()) return;
+  browser_.spare_connection.cancel_request();
+  resolve_timer_.start_after(retry_after + kLiveSilenceTimeout);
+  const Duration live_position = host_.now() + retry_after - live_origin_;
+  if (retry_after > get_buffered_time())
+    next_segment_ = std::max(next_segment_, choose_live_segment(live_position));
 }
 
 void BrowserSession::report_fetch(const HttpResponse& response) {

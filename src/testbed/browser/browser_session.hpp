@@ -27,6 +27,8 @@ class BrowserObserver {
   /// As SessionObserver::on_segment_ready(). `response` has the layers, or one rendition.
   virtual void on_segment_loaded(const StreamPtr& stream, SegmentNumber number,
                                  const HttpResponse& response) = 0;
+  /// The pole has no room for this viewer. The session retries.
+  virtual void on_viewer_refused() = 0;
 };
 
 /// Requests segments as web/src/playback does: one at a time, with a bounded buffer.
@@ -42,6 +44,7 @@ class BrowserSession final : public Operation {
   void on_segment_response(const HttpResponse& response);
   void buffer_segment(const HttpResponse& response);
   void on_segment_timeout();
+  void on_refusal(Duration retry_after);
   void report_fetch(const HttpResponse& response);
   Duration get_buffered_time() const { return std::max(buffer_end_, host_.now()) - host_.now(); }
   /// Returns true if `next_segment_` would play too far behind `live_position`.
@@ -55,7 +58,9 @@ class BrowserSession final : public Operation {
   StreamPtr stream_;
   std::unique_ptr<LayerPolicy> policy_;
   SegmentNumber next_segment_ = 0;
-  TimePoint buffer_end_;
+  TimePoint buffer_end_ = host_.now();
+  /// When the live position was zero.
+  TimePoint live_origin_;
   TimePoint requested_at_;
   std::uint8_t requested_layer_count_ = 0;
   Timer resolve_timer_;

@@ -11,11 +11,6 @@ HttpServer::HttpServer(HttpHost& host, AccessCategory listener_category) : host_
   host.tcp.start_server(std::bind_front(&HttpServer::on_request, this), listener_category);
 }
 
-Duration HttpServer::estimate_live_position(const StreamPtr& stream, SegmentNumber segment) {
-  return get_live_edges().estimate_live_position(
-      stream, segment, host_.node.get_transport().estimate_publication_time({stream->id, segment}));
-}
-
 void HttpServer::send_error(ServerExchange& exchange, ErrorCode code, Duration retry_after) {
   exchange.send_response(encode_http_response({code, retry_after}));
 }
@@ -42,10 +37,13 @@ void HttpServer::serve_stream(ServerExchange& exchange, const Result<StreamPtr>&
 void HttpServer::send_stream(ServerExchange& exchange, const StreamPtr& stream,
                              const Result<SegmentNumber>& live_edge) {
   if (!live_edge) return send_error(exchange, live_edge.error().code);
-  HttpResponse response{.live_edge = *live_edge,
-                        .live_position = estimate_live_position(stream, *live_edge),
-                        .parts = {split_into_slices(stream->publisher->packet, host_.slice_size),
-                                  split_into_slices(stream->packet, host_.slice_size)}};
+  const auto published_at =
+      host_.node.get_transport().estimate_publication_time({stream->id, *live_edge});
+  const HttpResponse response{
+      .live_edge = *live_edge,
+      .live_position = get_live_edges().estimate_live_position(stream, *live_edge, published_at),
+      .parts = {split_into_slices(stream->publisher->packet, host_.slice_size),
+                split_into_slices(stream->packet, host_.slice_size)}};
   exchange.send_response(encode_http_response(response));
 }
 

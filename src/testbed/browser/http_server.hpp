@@ -15,7 +15,6 @@ class HttpServer {
 
  protected:
   HttpHost& get_host() const { return host_; }
-  Duration estimate_live_position(const StreamPtr& stream, SegmentNumber segment);
   static void send_error(ServerExchange& exchange, ErrorCode code, Duration retry_after = {});
 
  private:

@@ -18,6 +18,7 @@ Buffer encode_http_query(const HttpQuery& query, std::size_t slice_size) {
   writer.write_integer(query.layer_count);
   writer.write_var_number(query.enhancement_timeout.count());
   writer.write_var_number(query.buffered_time.count());
+  writer.write_var_number(query.stalled_time.count());
   bytes.resize(std::max(bytes.size(), std::min(kRequestHeaderSize, slice_size)));
   return Buffer(bytes);
 }
@@ -28,6 +29,7 @@ HttpQuery decode_http_query(const Buffer& request) {
   return {Bytes(name.begin(), name.end()),
           {reader.read_integer<StreamId>(), reader.read_integer<SegmentNumber>()},
           reader.read_integer<std::uint8_t>(),
+          Duration(reader.read_var_number()),
           Duration(reader.read_var_number()),
           Duration(reader.read_var_number())};
 }

@@ -15,6 +15,7 @@ struct HttpQuery {
   std::uint8_t layer_count = 1;
   Duration enhancement_timeout{};
   Duration buffered_time{};
+  Duration stalled_time{};
 };
 
 struct HttpResponse {

@@ -18,7 +18,7 @@ CachingProxy::CachingProxy(HttpHost& host)
     : HttpServer(host, AccessCategory::video),
       cache_(get_cache_size(host.node.get_config())),
       live_edges_(host.node.get_environment(), host.node.get_consumer()),
-      phone_responses_(host.get_scheduler()) {}
+      phone_responses_(host.get_scheduler(), /*category_count=*/1) {}
 
 CachingProxy::~CachingProxy() { get_host().tcp.stop_server(); }
 
@@ -71,21 +71,19 @@ void CachingProxy::store_rendition(RenditionKey key, const Result<RenditionPtr>&
 void CachingProxy::queue_response(ServerExchange& exchange, const StreamPtr& stream,
                                   SegmentNumber segment, const Result<RenditionPtr>& rendition) {
   if (!rendition) return send_error(exchange, rendition.error().code);
-  const bool is_for_phone = is_phone(exchange.get_client());
   const auto write_response = [=, this, &exchange, stored = *rendition,
-                               queued_at = get_host().now()] {
+                               queued_at = get_host().now()](AccessCategory category) {
     if (get_host().now() - queued_at >= kSteeringQueueDelay) steer_phone(exchange.get_client());
     const HttpResponse response{
         .live_position = live_edges_.estimate_live_position(stream, segment, stored->published_at),
         .age = std::max(get_host().now() - stored->published_at, 0us),
         .layer_count = stored->rendition,
         .parts = {stored->payload}};
-    // On the backbone, the video category's short contention window causes collisions.
-    const bool is_video = is_for_phone && stored->rendition == 1;
     exchange.send_response(encode_http_response(
-        response, is_video ? AccessCategory::video : AccessCategory::best_effort));
+        response, stored->rendition == 1 ? category : AccessCategory::best_effort));
   };
-  if (!is_for_phone) return write_response();
+  // On the backbone, the video category's short contention window causes collisions.
+  if (!is_phone(exchange.get_client())) return write_response(AccessCategory::best_effort);
   exchange.hold_operation(
       phone_responses_.add_response({get_host().now(), write_response,
                                      [&exchange] { return exchange.get_outstanding_bytes(); }}));

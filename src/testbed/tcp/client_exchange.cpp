@@ -5,8 +5,6 @@
 namespace ridgecast::testbed {
 namespace {
 
-/// Linux's minimum. It then doubles with each attempt after the second.
-constexpr Duration kMinRetransmissionTimeout = 200ms;
 constexpr unsigned kFramesPerAck = 2;
 
 }  // namespace

@@ -8,7 +8,6 @@ namespace {
 /// Linux's delayed acknowledgement: an earlier response acknowledges the request by itself.
 constexpr Duration kRequestAckDelay = 40ms;
 constexpr Duration kAckTimeout = 3s;
-constexpr unsigned kMaxProbeBackoffExponent = 3;
 
 }  // namespace
 
@@ -47,8 +46,11 @@ bool ServerExchange::send_frames(std::size_t max_frame_count) {
     if (!timed_transmission_) timed_transmission_ = {header.transmission_number, scheduler_.now()};
     if (!unacknowledged_since_) unacknowledged_since_ = scheduler_.now();
   }
-  timer_.start_after(interface_.get_probe_timeout() *
-                     (1 << std::min(timeout_count_, kMaxProbeBackoffExponent)));
+  // As in Linux, one tail loss probe precedes the retransmission timeouts.
+  timer_.start_after(timeout_count_ == 0
+                         ? interface_.get_probe_timeout()
+                         : std::max(kMinRetransmissionTimeout, 2 * interface_.get_probe_timeout()) *
+                               (1 << (timeout_count_ - 1)));
   return scoreboard_.can_send();
 }
 

@@ -7,6 +7,9 @@
 
 namespace ridgecast::testbed {
 
+/// Linux's minimum. It doubles with each further attempt.
+inline constexpr Duration kMinRetransmissionTimeout = 200ms;
+
 /// A socket that waits for its turn on a TcpInterface. Destruction ends the wait.
 class TcpFlow : public boost::intrusive::list_base_hook<
                     boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {

@@ -33,6 +33,10 @@ void Player::on_segment_loaded(const StreamPtr& stream, SegmentNumber number,
   buffer_segment({stream->id, number}, digests);
 }
 
+void Player::on_viewer_refused() {
+  context_.recorder.record_event(SessionFailed{std::string(to_string(ErrorCode::congestion))});
+}
+
 void Player::buffer_segment(SegmentKey key, const LayerDigests& digests) {
   NodeRecorder& recorder = context_.recorder;
   const SegmentNumber number = key.segment;

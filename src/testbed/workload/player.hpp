@@ -29,6 +29,7 @@ class Player final : public SessionObserver, public BrowserObserver {
   void on_session_ended(const Result<>& result) override;
   void on_segment_loaded(const StreamPtr& stream, SegmentNumber number,
                          const HttpResponse& response) override;
+  void on_viewer_refused() override;
 
  private:
   struct BufferedSegment {

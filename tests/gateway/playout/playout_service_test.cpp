@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "base/memory_storage.hpp"
+#include "support/test_mesh.hpp"
 
 namespace ridgecast::gateway {
 namespace {
@@ -68,7 +69,9 @@ class PlayoutServiceTest : public ::testing::Test {
   NodeObserver observer;
   Environment environment{scheduler, random, storage, observer};
   ScriptedConsumer consumer;
-  PlayoutService service{environment, consumer, nullptr};
+  test::TestMesh mesh;
+  PlayoutService service{environment, consumer,
+                         mesh.get_node(mesh.add_node(NodeRole::phone)).get_transport()};
   std::shared_ptr<Stream> stream = std::make_shared<Stream>();
   std::vector<OperationHandle> operations;
   std::vector<std::size_t> answers;

@@ -1,0 +1,69 @@
+#include "gateway/playout/request_limiter.hpp"
+
+#include <utility>
+
+#include "base/token_bucket.hpp"
+#include "gateway/playout/waiter_list.hpp"
+
+namespace ridgecast::gateway {
+namespace {
+
+/// A third faster than real time, so that a player can refill its buffer.
+constexpr Duration kRequestInterval = 1500ms;
+/// Three starts or seeks in a row.
+constexpr unsigned kStartRequestCount = 6;
+constexpr unsigned kBurstRequestCount = 3 * kStartRequestCount;
+constexpr std::size_t kMaxUnansweredCount = 3;
+
+}  // namespace
+
+struct RequestLimiter::Ticket final : Operation, WaiterHook {
+  /// Empty once the request has had its turn.
+  std::function<void(Duration)> on_turn;
+};
+
+struct RequestLimiter::Client {
+  Client(Scheduler& scheduler, std::function<void()> on_timer)
+      : timer(scheduler, std::move(on_timer)) {}
+
+  TokenBucket bucket{kRequestInterval, kBurstRequestCount};
+  WaiterList<Ticket> tickets;
+  Timer timer;
+};
+
+RequestLimiter::RequestLimiter(Scheduler& scheduler) : scheduler_(scheduler) {}
+
+RequestLimiter::~RequestLimiter() = default;
+
+OperationHandle RequestLimiter::wait_for_turn(ViewerId viewer,
+                                              std::function<void(Duration)> on_turn) {
+  std::unique_ptr<Client>& client = clients_[viewer];
+  if (!client) client = std::make_unique<Client>(scheduler_, [=, this] { serve_client(viewer); });
+  if (client->tickets.size() >= kMaxUnansweredCount) return nullptr;
+  auto ticket = std::make_unique<Ticket>();
+  ticket->on_turn = std::move(on_turn);
+  client->tickets.push_back(*ticket);
+  client->timer.start_after(0s);
+  return ticket;
+}
+
+void RequestLimiter::serve_client(ViewerId viewer) {
+  Client& client = *clients_.at(viewer);
+  const double token_count = client.bucket.get_token_count(scheduler_.now());
+  const auto ticket = std::ranges::find_if(
+      client.tickets, [](const Ticket& candidate) { return candidate.on_turn != nullptr; });
+  if (client.tickets.empty() && token_count >= kBurstRequestCount) {
+    clients_.erase(viewer);
+  } else if (ticket == client.tickets.end()) {
+    client.timer.start_after(kBurstRequestCount * kRequestInterval);
+  } else if (!client.bucket.try_consume(scheduler_.now())) {
+    client.timer.start_after(std::chrono::ceil<Duration>((1 - token_count) * kRequestInterval));
+  } else {
+    client.timer.start_after(0s);
+    const double excess_count = kBurstRequestCount - kStartRequestCount - token_count;
+    std::exchange(ticket->on_turn,
+                  {})(std::chrono::ceil<Duration>(std::max(excess_count, 0.0) * kRequestInterval));
+  }
+}
+
+}  // namespace ridgecast::gateway

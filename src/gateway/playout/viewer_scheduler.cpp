@@ -1,0 +1,187 @@
+#include "gateway/playout/viewer_scheduler.hpp"
+
+#include "link/airtime.hpp"
+
+// journal/browser-admission.md has the measurements behind these constants.
+namespace ridgecast::gateway {
+namespace {
+
+/// TCP takes this many times the nominal airtime at a festival's losses. The factor stands in for a
+/// measurement while no response waits.
+constexpr double kTcpAirtimeFactor = 1.7;
+/// A response is due this long before its segment plays. The page gives up on it at 700 ms.
+constexpr Duration kDeadlineMargin = 900ms;
+/// The deadline of a player that is starting or frozen.
+constexpr Duration kStartDeadline = 900ms;
+/// Enhancement layers leave this much slack, for the viewers that arrive meanwhile.
+constexpr Duration kReservedSlack = 1200ms;
+/// Opus at 48 kbit/s, whose short responses take twice the airtime that their size suggests.
+constexpr double kSoundByteRate = 12'000;
+constexpr double kBytesPerKilobit = 125;
+
+TimePoint compute_deadline(const PlayerRequest& request, TimePoint now) {
+  // A stock player buffers at least one segment.
+  const Duration buffered_time = request.buffered_time.value_or(
+      kSegmentDuration + request.enhancement_timeout.value_or(kSegmentDuration));
+  return now + (buffered_time == 0s ? std::max(kStartDeadline - request.stalled_time, 0us)
+                                    : buffered_time - kDeadlineMargin);
+}
+
+}  // namespace
+
+class ViewerScheduler::ScheduledRequest final : public Operation {
+ public:
+  ScheduledRequest(ViewerScheduler& owner, ViewerId viewer, PlayerRequest request,
+                   PlayerConnection connection)
+      : owner_(owner),
+        viewer_(viewer),
+        request_(std::move(request)),
+        connection_(std::move(connection)),
+        deadline_(compute_deadline(request_, owner.environment_.now())),
+        ticket_(owner.limiter_.wait_for_turn(
+            viewer, std::bind_front(&ScheduledRequest::admit_request, this))) {
+    if (ticket_) return;
+    owner.environment_.counters.increment("drop.gateway_client_quota");
+    send_error({ErrorCode::quota_exceeded, "this client has too many unanswered segment requests"},
+               2s);
+  }
+
+ private:
+  double get_min_byte_rate() const {
+    const double base_rate = request_.stream->layer_kbps.at(0) * kBytesPerKilobit;
+    return request_.is_sound_only ? std::min(kSoundByteRate, base_rate) : base_rate;
+  }
+
+  void admit_request(Duration lead) {
+    const double capacity = owner_.estimate_byte_capacity();
+    const Admission admission =
+        owner_.viewers_.admit_request({viewer_, get_min_byte_rate(), request_.is_sound_only,
+                                       request_.buffered_time, request_.stalled_time},
+                                      capacity, owner_.responses_.compute_slack(capacity));
+    if (admission.should_move) request_move();
+    if (admission.retry_after > 0s) {
+      owner_.environment_.counters.increment("drop.gateway_over_capacity");
+      return send_error(
+          {ErrorCode::over_capacity, "this pole's radio has no room for another viewer"},
+          admission.retry_after);
+    }
+    if (!admission.is_admitted)
+      return send_error({ErrorCode::not_ready, "this phone is being moved to another pole"});
+
+    deadline_ += lead;
+    limit_layers(capacity);
+    fetch_ = owner_.playout_.fetch_segment(
+        request_, std::bind_front(&ScheduledRequest::queue_response, this));
+  }
+
+  void request_move() const {
+    const std::optional<LinkAddress> station = connection_.find_station();
+    if (!station) return;
+    owner_.environment_.counters.increment("gateway.move_requests");
+    owner_.access_face_->get_device().request_station_move(*station);
+  }
+
+  void limit_layers(double capacity) {
+    if (!0) {
+      const unsigned ceiling = owner_.transport_.admit_viewer(
+          viewer_, request_.stream,
+          request_.enhancement_timeout == 0s ? kMaxLayerCount : request_.max_layer_count);
+      request_.prefetch_layer_count = ceiling;
+      request_.max_layer_count = std::min(request_.max_layer_count, ceiling);
+      return;
+    }
+    const unsigned supplied_count = owner_.playout_.choose_layer_count(request_);
+    const unsigned ceiling =
+        owner_.budget_.admit_viewer(viewer_, request_.stream, supplied_count, capacity);
+    const unsigned limit = ceiling < supplied_count ? ceiling : kMaxLayerCount;
+    if (supplied_count > 1) owner_.layer_limit_ = limit;
+    request_.max_layer_count = ceiling;
+  }
+
+  void queue_response(Result<Segment> segment) {
+    if (!segment) return send_error(segment.error());
+    segment_ = std::move(*segment);
+    response_ = owner_.responses_.add_response(
+        {deadline_, std::bind_front(&ScheduledRequest::send_segment, this),
+         connection_.get_outstanding_bytes,
+         static_cast<std::size_t>(get_min_byte_rate() * to_seconds(kSegmentDuration)),
+         requested_at_});
+  }
+
+  void send_segment(AccessCategory category) {
+    const double capacity = owner_.estimate_byte_capacity();
+    const Duration slack = std::min(owner_.responses_.compute_slack(capacity) - kReservedSlack,
+                                    deadline_ - owner_.environment_.now());
+    double spare_bytes = to_seconds(slack) * capacity;
+    const std::size_t fitting_count = std::ranges::count_if(
+        segment_.manifest->layers,
+        [&](const Manifest::Layer& layer) { return (spare_bytes -= layer.payload_size) >= 0; });
+    segment_.layers.resize(std::clamp<std::size_t>(fitting_count, 1, segment_.layers.size()));
+    ticket_.reset();
+    connection_.send_response({std::move(segment_), category});
+  }
+
+  void send_error(const Error& error, std::chrono::seconds retry_after = {}) {
+    ticket_.reset();
+    connection_.send_response({.segment = tl::unexpected(error), .retry_after = retry_after});
+  }
+
+  ViewerScheduler& owner_;
+  ViewerId viewer_;
+  PlayerRequest request_;
+  PlayerConnection connection_;
+  TimePoint requested_at_ = owner_.environment_.now();
+  TimePoint deadline_;
+  OperationHandle ticket_;
+  OperationHandle fetch_;
+  Segment segment_;
+  OperationHandle response_;
+};
+
+ViewerScheduler::ViewerScheduler(Environment& environment, PlayoutService& playout,
+                                 SegmentTransport& transport, Face* access_face)
+    : environment_(environment),
+      playout_(playout),
+      transport_(transport),
+      access_face_(access_face),
+      limiter_(environment.scheduler),
+      viewers_(environment),
+      budget_(environment.scheduler),
+      responses_(environment.scheduler, /*category_count=*/2,
+                 std::bind_front(&ViewerScheduler::record_delivery, this)) {}
+
+OperationHandle ViewerScheduler::serve_request(const PlayerRequest& request,
+                                               PlayerConnection connection) {
+  const std::optional<ViewerId> viewer = connection.viewer;
+  if (access_face_ != nullptr && viewer)
+    return std::make_unique<ScheduledRequest>(*this, *viewer, request, std::move(connection));
+  return playout_.fetch_segment(
+      request, [send_response = std::move(connection.send_response)](Result<Segment> segment) {
+        send_response({std::move(segment)});
+      });
+}
+
+double ViewerScheduler::estimate_byte_capacity() const {
+  if (access_face_ == nullptr) return 0;
+  const QueueState& queue = access_face_->get_channel().unicast;
+  return kVideoBytesPerFrame / queue.service_seconds;
+}
+
+void ViewerScheduler::record_delivery(std::size_t byte_count,
+                                      std::optional<Duration> backlog_time) {
+  const double frame_count = static_cast<double>(byte_count) / kVideoBytesPerFrame;
+  const double nominal_seconds =
+      frame_count * compute_unicast_seconds(access_face_->get_properties());
+  access_face_->get_estimator().record_tcp_delivery(
+      frame_count, backlog_time ? to_seconds(*backlog_time) : kTcpAirtimeFactor * nominal_seconds);
+}
+
+Face* find_access_face(LinkLayer& link) {
+  for (std::size_t index = 0; index < link.get_face_count(); ++index) {
+    const LinkProperties& properties = link.get_properties(index);
+    if (properties.is_access && !properties.is_point_to_point) return &link.get_face(index);
+  }
+  return nullptr;
+}
+
+}  // namespace ridgecast::gateway

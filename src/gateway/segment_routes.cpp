@@ -1,0 +1,109 @@
+#include "gateway/segment_routes.hpp"
+
+#include <fmt/format.h>
+
+#include <fstream>
+
+#include "gateway/responses.hpp"
+#include "runtime/station_address.hpp"
+
+namespace ridgecast::gateway {
+namespace {
+
+constexpr std::size_t kFragmentCacheBytes = 16 << 20;
+constexpr SegmentNumber kMaxSegmentNumber = 1'000'000'000;
+constexpr Duration kMaxReportedBuffer = 60s;
+constexpr std::array<std::string_view, kMaxLayerCount + 1> kSegmentCounterNames{
+    "gateway.segments_with_sound_only", "gateway.segments_with_1_layer",
+    "gateway.segments_with_2_layers", "gateway.segments_with_3_layers",
+    "gateway.segments_with_4_layers"};
+
+struct SegmentQuery : PlayerRequest {
+  SegmentNumber timeline_index = 0;
+};
+
+Result<SegmentQuery> parse_segment_query(const http::Request& request, const StreamPtr& stream,
+                                         SegmentNumber segment) {
+  if (stream->segment_count && segment >= *stream->segment_count) {
+    return make_error(ErrorCode::not_found, fmt::format("segment {} is past the end of {} segments",
+                                                        segment, *stream->segment_count));
+  }
+  QueryReader reader(request);
+  SegmentQuery query{{.stream = stream, .segment = segment}};
+  query.max_layer_count = reader.read_number("layers", 1, kMaxLayerCount).value_or(kMaxLayerCount);
+  query.timeline_index = reader.read_number("at", 0, kMaxSegmentNumber).value_or(segment);
+  if (const auto wait_ms = reader.read_number("wait_ms", 0, kMaxRequestLifetime / 1ms)) {
+    query.enhancement_timeout = *wait_ms * 1ms;
+  }
+  if (const auto buffer_ms = reader.read_number("buffer_ms", 0, kMaxReportedBuffer / 1ms)) {
+    query.buffered_time = *buffer_ms * 1ms;
+  }
+  query.stalled_time =
+      reader.read_number("stalled_ms", 0, kMaxReportedBuffer / 1ms).value_or(0) * 1ms;
+  return reader.check_result(query);
+}
+
+PlayerConnection describe_connection(http::Exchange& exchange) {
+  const http::Request& request = exchange.get_request();
+  PlayerConnection connection;
+  if (!request.is_from_own_host)
+    connection.viewer = ViewerId{std::hash<std::string>()(request.client_address)};
+  connection.get_outstanding_bytes = [&exchange] { return exchange.get_outstanding_bytes(); };
+  connection.find_station = [&request] {
+    std::ifstream arp_table(kArpTablePath);
+    return find_station_address(arp_table, request.client_address);
+  };
+  return connection;
+}
+
+}  // namespace
+
+SegmentRoutes::SegmentRoutes(Counters& counters, PlayoutService& playout,
+                             ViewerScheduler& scheduler)
+    : counters_(counters),
+      playout_(playout),
+      scheduler_(scheduler),
+      fragments_(kFragmentCacheBytes) {}
+
+void SegmentRoutes::serve_segment(http::Exchange& exchange, const StreamPtr& stream,
+                                  std::string_view number, bool is_sound_only) {
+  auto query =
+      parse_number("the segment number", number, 0, kMaxSegmentNumber).and_then([&](auto segment) {
+        return parse_segment_query(exchange.get_request(), stream, segment);
+      });
+  if (!query) return send_error(exchange, query.error());
+  query->is_sound_only = is_sound_only;
+  if (is_sound_only) query->max_layer_count = 1;
+  PlayerConnection connection = describe_connection(exchange);
+  connection.send_response = [this, &exchange, query = *query](const PlayerResponse& answer) {
+    auto response = answer.segment.and_then([&](const Segment& segment) {
+      return build_response(query, query.timeline_index, segment);
+    });
+    if (!response) return send_error(exchange, response.error(), answer.retry_after);
+    response->category = answer.category;
+    exchange.send_response(std::move(*response));
+  };
+  exchange.hold_operation(scheduler_.serve_request(*query, std::move(connection)));
+}
+
+Result<http::Response> SegmentRoutes::build_response(const PlayerRequest& request,
+                                                     SegmentNumber timeline_index,
+                                                     const Segment& segment) {
+  const Result<Fragment> fragment = request.is_sound_only
+                                        ? fragments_.get_sound_fragment(segment, timeline_index)
+                                        : fragments_.get_fragment(segment, timeline_index);
+  if (!fragment) return tl::unexpected(fragment.error());
+  counters_.increment(kSegmentCounterNames[fragment->layer_count]);
+  http::Response response{.content_type = request.is_sound_only ? "audio/mp4" : "video/mp4",
+                          .body = fragment->body,
+                          .headers = {{"Ridgecast-Layers", std::to_string(fragment->layer_count)},
+                                      {"ETag", fmt::format("\"{}\"", fragment->layer_count)}}};
+  if (request.stream->is_running_feed()) {
+    const Duration position = playout_.estimate_live_position(request.stream, request.segment);
+    response.headers.emplace_back("Ridgecast-Live-Position",
+                                  fmt::format("{:.3f}", to_seconds(position)));
+  }
+  return response;
+}
+
+}  // namespace ridgecast::gateway

@@ -1,0 +1,26 @@
+#pragma once
+
+#include "gateway/fragment_cache.hpp"
+#include "gateway/playout/viewer_scheduler.hpp"
+
+namespace ridgecast::gateway {
+
+/// Serves NUMBER.m4s and NUMBER.m4a through the ViewerScheduler.
+class SegmentRoutes {
+ public:
+  SegmentRoutes(Counters& counters, PlayoutService& playout, ViewerScheduler& scheduler);
+
+  void serve_segment(http::Exchange& exchange, const StreamPtr& stream, std::string_view number,
+                     bool is_sound_only);
+
+ private:
+  Result<http::Response> build_response(const PlayerRequest& request, SegmentNumber timeline_index,
+                                        const Segment& segment);
+
+  Counters& counters_;
+  PlayoutService& playout_;
+  ViewerScheduler& scheduler_;
+  FragmentCache fragments_;
+};
+
+}  // namespace ridgecast::gateway

@@ -1,0 +1,18 @@
+#pragma once
+
+#include <istream>
+
+#include "runtime/config.hpp"
+
+namespace ridgecast {
+
+inline constexpr const char* kArpTablePath = "/proc/net/arp";
+
+/// Returns the modified EUI-64 form of `mac`.
+LinkAddress to_station_address(MacAddress mac);
+
+/// Returns the address of the neighbour that has `ip_address` in the text of kArpTablePath.
+std::optional<LinkAddress> find_station_address(std::istream& arp_table,
+                                                std::string_view ip_address);
+
+}  // namespace ridgecast
