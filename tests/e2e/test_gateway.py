@@ -3,6 +3,7 @@
 import json
 import re
 import sys
+from pathlib import Path
 from typing import Any
 
 import pytest
@@ -147,3 +148,22 @@ def test_a_remote_client_has_a_connection_limit(site: Site) -> None:
         *pole.command_prefix, sys.executable, ROOT / "tests/e2e/remote_client.py", address
     )
     assert json.loads(client.stdout) == {"is_33rd_connection_closed": True}
+
+
+def test_sound_only_has_the_audio_track_alone(festival: GatewaySite, tmp_path: Path) -> None:
+    url = get_version_url(festival, CLIP)
+    responses = [fetch_url(f"{url}/{name}.m4a") for name in ("init", 0, 1)]
+    assert {response.headers["Content-Type"] for response in responses} == {"audio/mp4"}
+    path = tmp_path / "sound.m4a"
+    path.write_bytes(b"".join(response.body for response in responses))
+    entries = "stream=codec_name,nb_read_frames"
+    probe = run_program("ffprobe", "-count_frames", "-show_entries", entries, "-of", "csv", path)
+    assert probe.stdout.split() == ["stream,opus,200"]
+
+
+def test_a_live_feed_tells_its_live_position(festival: GatewaySite) -> None:
+    stream = festival.describe_stream(FEED)
+    assert 0 <= stream["live_position"] - 2 * stream["published_segment_count"] <= 4
+    number = stream["published_segment_count"]
+    response = fetch_url(f"{get_version_url(festival, FEED)}/{number}.m4s?buffer_ms=3000")
+    assert float(response.headers["Ridgecast-Live-Position"]) >= 2 * (number + 1)

@@ -6,7 +6,8 @@
 namespace ridgecast::gateway {
 namespace {
 
-/// A category's next response starts when fewer bytes than this are outstanding.
+/// The video category's next response starts when fewer bytes than this are outstanding. A lower
+/// category gets one at a time, because a phone that has left blocks its queue for seconds.
 constexpr std::size_t kWindowBytes = 100'000;
 /// So one slow client never holds the whole window.
 constexpr std::size_t kMaxCountedBytes = kWindowBytes * 3 / 4;
@@ -56,24 +57,15 @@ void ResponseQueue::start_responses() {
     std::size_t used_bytes = 0;
     for (auto entry = in_flight_[category].begin(); entry != in_flight_[category].end();)
       used_bytes += poll_socket(*entry++);
-    while (used_bytes < (category == 0 ? kWindowBytes : 100000)) {
-      Entry* entry = select_response(category);
-      if (entry == nullptr) break;
-      used_bytes += start_response(*entry, category);
-    }
+    while (!waiting_.empty() && used_bytes < (category == 0 ? kWindowBytes : kStalledBytes))
+      used_bytes += start_response(category);
   }
   report_delivery();
   if (!waiting_.empty()) timer_.start_after(kSocketPollPeriod);
 }
 
-ResponseQueue::Entry* ResponseQueue::select_response(std::size_t category) {
-  const auto found = std::ranges::find_if(waiting_, [&](const Entry& entry) {
-    return category == 0 || scheduler_.now() < entry.response.requested_at + 300ms;
-  });
-  return found == waiting_.end() ? nullptr : &*found;
-}
-
-std::size_t ResponseQueue::start_response(Entry& entry, std::size_t category) {
+std::size_t ResponseQueue::start_response(std::size_t category) {
+  Entry& entry = *waiting_.begin();
   entry.SetHook::unlink();
   in_flight_[category].push_back(entry);
   entry.response.write_response(static_cast<AccessCategory>(category));

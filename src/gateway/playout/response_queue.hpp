@@ -20,7 +20,6 @@ struct QueuedResponse {
   std::function<std::size_t()> get_outstanding_bytes;
   /// The size of the response without enhancement layers.
   std::size_t min_bytes = 0;
-  TimePoint requested_at;
 };
 
 /// Passes responses to the kernel a few at a time. The kernel would share the radio among all
@@ -60,10 +59,8 @@ class ResponseQueue {
   };
 
   void start_responses();
-  /// Returns the next response for `category`, or null.
-  Entry* select_response(std::size_t category);
-  /// Starts a waiting response, and returns how much of the window it takes.
-  std::size_t start_response(Entry& entry, std::size_t category);
+  /// Starts the first waiting response, and returns how much of the window it takes.
+  std::size_t start_response(std::size_t category);
   /// Returns how much of the window `entry` takes.
   std::size_t poll_socket(Entry& entry);
   void report_delivery();

@@ -14,7 +14,7 @@ constexpr Duration kDeadlineMargin = 900ms;
 /// The deadline of a player that is starting or frozen.
 constexpr Duration kStartDeadline = 900ms;
 /// Enhancement layers leave this much slack, for the viewers that arrive meanwhile.
-constexpr Duration kReservedSlack = 1200ms;
+constexpr Duration kReservedSlack = 1400ms;
 /// Opus at 48 kbit/s, whose short responses take twice the airtime that their size suggests.
 constexpr double kSoundByteRate = 12'000;
 constexpr double kBytesPerKilobit = 125;
@@ -69,7 +69,7 @@ class ViewerScheduler::ScheduledRequest final : public Operation {
       return send_error({ErrorCode::not_ready, "this phone is being moved to another pole"});
 
     deadline_ += lead;
-    limit_layers(capacity);
+    if (!request_.is_sound_only) limit_layers();
     fetch_ = owner_.playout_.fetch_segment(
         request_, std::bind_front(&ScheduledRequest::queue_response, this));
   }
@@ -81,21 +81,15 @@ class ViewerScheduler::ScheduledRequest final : public Operation {
     owner_.access_face_->get_device().request_station_move(*station);
   }
 
-  void limit_layers(double capacity) {
-    if (!0) {
-      const unsigned ceiling = owner_.transport_.admit_viewer(
-          viewer_, request_.stream,
-          request_.enhancement_timeout == 0s ? kMaxLayerCount : request_.max_layer_count);
-      request_.prefetch_layer_count = ceiling;
-      request_.max_layer_count = std::min(request_.max_layer_count, ceiling);
-      return;
-    }
-    const unsigned supplied_count = owner_.playout_.choose_layer_count(request_);
+  void limit_layers() {
+    // A player with an empty buffer asks for the base layer, but wants more of the next segment.
+    const unsigned accepted_count =
+        request_.enhancement_timeout == 0s ? kMaxLayerCount : request_.max_layer_count;
     const unsigned ceiling =
-        owner_.budget_.admit_viewer(viewer_, request_.stream, supplied_count, capacity);
-    const unsigned limit = ceiling < supplied_count ? ceiling : kMaxLayerCount;
-    if (supplied_count > 1) owner_.layer_limit_ = limit;
-    request_.max_layer_count = ceiling;
+        owner_.transport_.admit_viewer(viewer_, request_.stream, accepted_count);
+    if (accepted_count == kMaxLayerCount) owner_.layer_limit_ = ceiling;
+    request_.prefetch_layer_count = ceiling;
+    request_.max_layer_count = std::min(request_.max_layer_count, ceiling);
   }
 
   void queue_response(Result<Segment> segment) {
@@ -104,8 +98,7 @@ class ViewerScheduler::ScheduledRequest final : public Operation {
     response_ = owner_.responses_.add_response(
         {deadline_, std::bind_front(&ScheduledRequest::send_segment, this),
          connection_.get_outstanding_bytes,
-         static_cast<std::size_t>(get_min_byte_rate() * to_seconds(kSegmentDuration)),
-         requested_at_});
+         static_cast<std::size_t>(get_min_byte_rate() * to_seconds(kSegmentDuration))});
   }
 
   void send_segment(AccessCategory category) {
@@ -130,7 +123,6 @@ class ViewerScheduler::ScheduledRequest final : public Operation {
   ViewerId viewer_;
   PlayerRequest request_;
   PlayerConnection connection_;
-  TimePoint requested_at_ = owner_.environment_.now();
   TimePoint deadline_;
   OperationHandle ticket_;
   OperationHandle fetch_;
@@ -146,7 +138,6 @@ ViewerScheduler::ViewerScheduler(Environment& environment, PlayoutService& playo
       access_face_(access_face),
       limiter_(environment.scheduler),
       viewers_(environment),
-      budget_(environment.scheduler),
       responses_(environment.scheduler, /*category_count=*/2,
                  std::bind_front(&ViewerScheduler::record_delivery, this)) {}
 

@@ -1,6 +1,5 @@
 #pragma once
 
-#include "gateway/playout/access_budget.hpp"
 #include "gateway/playout/playout_service.hpp"
 #include "gateway/playout/request_limiter.hpp"
 #include "gateway/playout/response_queue.hpp"
@@ -42,7 +41,7 @@ class ViewerScheduler {
   [[nodiscard]] OperationHandle serve_request(const PlayerRequest& request,
                                               PlayerConnection connection);
   std::size_t count_viewers() { return viewers_.count_viewers(); }
-  /// Returns the layer ceiling of the latest request that the radio limited or could have.
+  /// Returns the layer ceiling of the latest request that accepted all layers.
   unsigned get_layer_limit() const { return layer_limit_; }
   /// Returns the access radio's TCP goodput in bytes a second, or 0 without a radio.
   double estimate_byte_capacity() const;
@@ -58,7 +57,6 @@ class ViewerScheduler {
   Face* access_face_;
   RequestLimiter limiter_;
   ViewerTable viewers_;
-  AccessBudget budget_;
   ResponseQueue responses_;
   unsigned layer_limit_ = kMaxLayerCount;
 };

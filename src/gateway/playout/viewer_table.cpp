@@ -1,5 +1,8 @@
 #include "gateway/playout/viewer_table.hpp"
 
+#include <cmath>
+#include <utility>
+
 // journal/browser-admission.md has the measurements behind these constants.
 namespace ridgecast::gateway {
 namespace {
@@ -7,10 +10,18 @@ namespace {
 // Loads are the admitted base layers' share of the radio's goodput.
 /// Above it, a new viewer is first sent to another pole, so that load flows to the emptier ones.
 constexpr double kSteeringLoad = 0.6;
-/// Above it, playing viewers are asked to move too. The rest is for the first segments of sessions.
-constexpr double kStartLoad = 0.9;
-/// Up to it, there is room for sound only and for viewers who arrive playing from another pole.
+/// Above it, no session starts. The rest is for the first segments of sessions.
+constexpr double kStartLoad = 0.95;
+/// Above it, sound only is refused too, and playing viewers are asked to move.
 constexpr double kFullLoad = 1.03;
+/// Up to it, a viewer who arrives playing stays, because buffers absorb the excess for a while.
+constexpr double kRoamingLoad = 1.25;
+/// Once responses are this late, new viewers need a lower load, and the newest
+/// viewers beyond a load of 1 are refused.
+constexpr Duration kMaxLateness = 300ms;
+/// If more of the phones that were asked to move have stayed, requests no longer wait for a move.
+constexpr double kMaxStayingRatio = 0.6;
+constexpr double kMoveMemorySeconds = 20;
 
 /// A move takes about 600 ms, which must fit in a viewer's buffer or in a good startup time.
 constexpr Duration kMinMoveBufferedTime = 3s;
@@ -31,8 +42,6 @@ constexpr Duration kMaxRetryDelay = 30s;
 
 Admission ViewerTable::admit_request(const ViewerRequest& request, double byte_capacity,
                                      Duration slack) {
-  const bool is_late = slack < -450ms;
-  const bool is_tight = slack < 1s;
   const TimePoint now = environment_.now();
   const Key key{request.viewer, request.is_sound_only};
   Viewer& viewer = viewers_[key];
@@ -47,42 +56,61 @@ Admission ViewerTable::admit_request(const ViewerRequest& request, double byte_c
     return other_byte_rate > 0 ? (other_byte_rate + request.byte_rate) / byte_capacity : 0;
   };
   const double video_load = get_load(others.video_byte_rate);
+  const double staying_ratio = update_staying_ratio(viewer);
+  const bool can_move = request.buffered_time && !request.is_sound_only &&
+                        now >= viewer.moved_at + kMoveInterval && staying_ratio <= kMaxStayingRatio;
   const bool is_new = viewer.state == State::refused;
   const bool is_starting = !request.is_sound_only && request.buffered_time.value_or(0s) == 0s;
-  const double total_load = get_load(others.video_byte_rate + others.sound_byte_rate);
+  const bool is_late = slack < -kMaxLateness;
   bool is_excess = is_late && get_load(others.senior_byte_rate) > 1;
-  if (is_new && is_starting)
-    is_excess =
-        get_load(others.video_byte_rate + 0.5 * others.moving_byte_rate) > (is_late ? kSteeringLoad
-                                                                            : is_tight ? kStartLoad
-                                                                                       : kFullLoad);
-  if (is_new && !is_starting) is_excess = total_load > (is_late ? 1 : 1.25);
-  if (is_excess) return reject_request(viewer, request, others);
+  if (is_new && is_starting) {
+    is_excess = get_load(others.video_byte_rate + staying_ratio * others.moving_byte_rate) >
+                (is_late ? kSteeringLoad : kStartLoad);
+  } else if (is_new) {
+    is_excess = get_load(others.video_byte_rate + others.sound_byte_rate) >
+                (is_late || request.is_sound_only ? kFullLoad : kRoamingLoad);
+  }
+  if (is_excess) viewer.state = State::refused;
+  const bool is_move_useful =
+      is_new
+          ? is_starting && video_load > kSteeringLoad && request.stalled_time < kMaxMoveStalledTime
+          : video_load > kFullLoad && request.buffered_time >= kMinMoveBufferedTime;
+  if (can_move && (is_excess || is_move_useful)) return move_viewer(viewer, is_excess);
+  if (is_excess) return refuse_request(viewer, request, others.refused_count);
 
-  if (is_new) viewer.admitted_at = now;
-  const bool can_move =
-      request.buffered_time && !request.is_sound_only && now >= viewer.next_move_at;
-  const bool should_move = can_move && (is_new ? is_starting && video_load > kSteeringLoad &&
-                                                     request.stalled_time < kMaxMoveStalledTime
-                                               : video_load > (is_tight ? 1.03 : 1.03) &&
-                                                     request.buffered_time >= kMinMoveBufferedTime);
-  if (should_move) viewer.next_move_at = now + kMoveInterval;
-  viewer.state = should_move ? State::moving : State::admitted;
-  viewer.expiry = should_move ? now + kMoveTimeout
-                              : viewer.expiry + std::min(request.buffered_time.value_or(0s),
-                                                         kMaxRequestLifetime);
-  return {!should_move, should_move};
+  if (is_new || viewer.admitted_at == TimePoint::max()) viewer.admitted_at = now;
+  viewer.state = State::admitted;
+  viewer.expiry += std::min(request.buffered_time.value_or(0s), kMaxRequestLifetime);
+  return {.is_admitted = true};
 }
 
-Admission ViewerTable::reject_request(Viewer& viewer, const ViewerRequest& request,
-                                      const Totals& totals) {
-  viewer.state = State::refused;
-  const bool should_move = !request.is_sound_only && environment_.now() >= viewer.next_move_at;
-  const bool is_first_move = should_move && viewer.next_move_at == TimePoint();
-  if (should_move) viewer.next_move_at = environment_.now() + kMoveInterval;
-  if (is_first_move && request.buffered_time) return {.should_move = true};
-  const Duration max_delay = std::min<Duration>(
-      2s + static_cast<int>(totals.refused_count) * kRetrySpacing, kMaxRetryDelay);
+double ViewerTable::update_staying_ratio(Viewer& viewer) {
+  const TimePoint now = environment_.now();
+  const double decay =
+      std::exp(-to_seconds(now - std::exchange(counted_at_, now)) / kMoveMemorySeconds);
+  move_count_ *= decay;
+  stay_count_ *= decay;
+  if (std::exchange(viewer.is_move_pending, false) && now < viewer.moved_at + kViewerTimeout)
+    ++stay_count_;
+  return stay_count_ / (move_count_ + 2);
+}
+
+Admission ViewerTable::move_viewer(Viewer& viewer, bool is_excess) {
+  if (!is_excess) viewer.state = State::moving;
+  viewer.is_move_pending = true;
+  viewer.moved_at = environment_.now();
+  viewer.expiry = viewer.moved_at + kMoveTimeout;
+  ++move_count_;
+  return {.should_move = true};
+}
+
+Admission ViewerTable::refuse_request(Viewer& viewer, const ViewerRequest& request,
+                                      std::size_t refused_count) {
+  const bool should_move =
+      !request.is_sound_only && environment_.now() >= viewer.moved_at + kMoveInterval;
+  if (should_move) viewer.moved_at = environment_.now();
+  const Duration max_delay =
+      std::min<Duration>(2s + static_cast<int>(refused_count) * kRetrySpacing, kMaxRetryDelay);
   return {.should_move = should_move,
           .retry_after = std::chrono::ceil<std::chrono::seconds>(
               environment_.random.draw_duration(max_delay / 2, max_delay))};

@@ -31,8 +31,7 @@ class ViewerTable {
  public:
   explicit ViewerTable(Environment& environment) : environment_(environment) {}
 
-  /// `byte_capacity` is the radio's goodput, and `is_late` tells that responses miss their
-  /// deadlines.
+  /// `byte_capacity` is the radio's goodput. See ResponseQueue::compute_slack() for `slack`.
   Admission admit_request(const ViewerRequest& request, double byte_capacity, Duration slack);
   /// Keeps an admitted viewer's entry from expiring.
   void record_response(ViewerId id);
@@ -46,7 +45,8 @@ class ViewerTable {
     /// Lower for a viewer who began to play earlier.
     TimePoint admitted_at = TimePoint::max();
     TimePoint expiry;
-    TimePoint next_move_at;
+    TimePoint moved_at = TimePoint::min();
+    bool is_move_pending = false;
   };
   /// A viewer has a second entry for sound only, which it keeps while it is refused video.
   using Key = std::pair<ViewerId, bool>;
@@ -54,7 +54,7 @@ class ViewerTable {
     double video_byte_rate = 0;
     double sound_byte_rate = 0;
     double moving_byte_rate = 0;
-    /// The part of both that was admitted before the given time.
+    /// Of the viewers that were admitted before the excluded one.
     double senior_byte_rate = 0;
     std::size_t admitted_count = 0;
     std::size_t refused_count = 0;
@@ -62,10 +62,18 @@ class ViewerTable {
 
   /// Also expires entries. It leaves `excluded` out.
   Totals sum_viewers(const Viewer* excluded);
-  Admission reject_request(Viewer& viewer, const ViewerRequest& request, const Totals& totals);
+  /// Counts a request of `viewer`, and returns the share of recent moves that did not happen.
+  double update_staying_ratio(Viewer& viewer);
+  /// Unless `is_excess`, the viewer is admitted if it stays.
+  Admission move_viewer(Viewer& viewer, bool is_excess);
+  Admission refuse_request(Viewer& viewer, const ViewerRequest& request, std::size_t refused_count);
 
   Environment& environment_;
   std::map<Key, Viewer> viewers_;
+  // Exponentially decaying counts of the phones that were asked to move, and of those that stayed.
+  double move_count_ = 0;
+  double stay_count_ = 0;
+  TimePoint counted_at_;
 };
 
 }  // namespace ridgecast::gateway

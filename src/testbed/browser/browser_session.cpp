@@ -11,6 +11,9 @@ namespace {
 constexpr Duration kTransferReserve = 1200ms;
 /// With this much left in the buffer, an unfinished request is repeated for the base layer alone.
 constexpr Duration kFallbackBufferedTime = 700ms;
+/// After a base-only segment, the pole is probably full and a repetition would only add to its
+/// load.
+constexpr Duration kLateFallbackBufferedTime = 150ms;
 constexpr Duration kMinHeaderTimeout = 4s;
 constexpr Duration kBodyPollPeriod = 1s;
 constexpr Duration kRetryDelay = 400ms;
@@ -18,7 +21,7 @@ constexpr Duration kRetryDelay = 400ms;
 constexpr Duration kLiveSilenceTimeout = 3500ms;
 constexpr Duration kResolvePeriod = 2s;
 constexpr Duration kMinLiveDelay = 4700ms;
-constexpr Duration kMaxLiveDelay = 8s;
+constexpr Duration kMaxLiveDelay = 7900ms;
 
 SegmentNumber choose_live_segment(Duration live_position) {
   return std::max(live_position - kMinLiveDelay, 0us) / kSegmentDuration;
@@ -95,7 +98,9 @@ void BrowserSession::request_segment() {
       enhancement_timeout == 0s ? 1 : policy_->choose_layer_count(kMaxLayerCount, buffered_time);
   request_timer_.cancel();
   timeout_timer_.start_after(requested_layer_count_ > 1
-                                 ? buffered_time - kFallbackBufferedTime
+                                 ? buffered_time - (received_layer_count_ > 1
+                                                        ? kFallbackBufferedTime
+                                                        : kLateFallbackBufferedTime)
                                  : std::max<Duration>(buffered_time + 1s, kMinHeaderTimeout));
   browser_.media_connection.start_request(
       {{},
@@ -122,6 +127,7 @@ void BrowserSession::on_segment_response(const HttpResponse& response) {
   if (response.error)
     return request_timer_.start_at(std::max(requested_at_ + kRetryDelay, host_.now()));
   report_fetch(response);
+  received_layer_count_ = response.layer_count;
   live_origin_ = host_.now() - response.live_position;
   if (stream_->is_running_feed()) resolve_timer_.start_after(kLiveSilenceTimeout);
   if (is_far_behind(response.live_position)) {

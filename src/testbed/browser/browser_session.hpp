@@ -63,6 +63,7 @@ class BrowserSession final : public Operation {
   TimePoint live_origin_;
   TimePoint requested_at_;
   std::uint8_t requested_layer_count_ = 0;
+  std::uint8_t received_layer_count_ = 0;
   Timer resolve_timer_;
   Timer request_timer_;
   Timer timeout_timer_;

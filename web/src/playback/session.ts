@@ -21,7 +21,7 @@ const LIVE_POSITION_LIFETIME_MS = 3500;
 /** With less delay, the buffer would be too short ever to wait for enhancement layers. */
 const MIN_LIVE_DELAY_SECONDS = 4.7;
 /** A live viewer who falls this far behind, as in an outage, skips forward. */
-const MAX_LIVE_DELAY_SECONDS = 8;
+const MAX_LIVE_DELAY_SECONDS = 7.9;
 /** A picture that is frozen for this long is reported as an outage. */
 const OUTAGE_THRESHOLD_MS = 3000;
 const STALL_THRESHOLD_MS = 500;

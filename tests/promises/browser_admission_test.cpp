@@ -1,0 +1,63 @@
+#include <fmt/format.h>
+
+#include "promises/simulation.hpp"
+
+namespace ridgecast::testbed {
+namespace {
+
+/// All browsers start within 10 s, nearest to the first of `poles`.
+CheckResult simulate_browser_crowd(int count, std::string_view poles = "[0, 0]",
+                                   int max_stations = 512) {
+  return simulate_and_check(
+      build_test_plan(parse_scenario(fmt::format(R"(
+    duration_s = 60
+    relays.positions = [{}]
+    radio.access.max_stations = {}
+    cameras = [{{ name = "/site/live", position = [20, 0] }}]
+    [[audience]]
+    count = {}
+    client = "browser"
+    area = {{ center = [0, 0], radius_m = 15 }}
+    watch = ["/site/live"]
+    start_s = [10, 20]
+  )",
+                                                 poles, max_stations, count))));
+}
+
+std::ptrdiff_t count_good_sessions(const CheckResult& result) {
+  return std::ranges::count_if(result.sessions, &Session::is_good);
+}
+
+std::ptrdiff_t count_fewest_playing(const CheckResult& result, Duration start) {
+  std::ptrdiff_t count = std::ssize(result.sessions);
+  for (Duration time = start; time < 60s; time += 250ms) {
+    const auto is_playing = [&](const Session& session) {
+      return session.get_layer_count(time) > 0;
+    };
+    count = std::min(count, std::ranges::count_if(result.sessions, is_playing));
+  }
+  return count;
+}
+
+TEST(BrowserAdmissionTest, OnePoleServes200Browsers) {
+  EXPECT_GE(count_good_sessions(simulate_browser_crowd(200)), 198);
+}
+
+TEST(BrowserAdmissionTest, AtLeast180PlayHoweverManyAsk) {
+  for (const int count : {400, 800})
+    EXPECT_GE(count_fewest_playing(simulate_browser_crowd(count), 20s), 180) << count;
+}
+
+// The connections and refusals of 80 phones a second take a third of the airtime while they last.
+TEST(BrowserAdmissionTest, ALargeAccessPointRecoversFromAnArrivalStorm) {
+  const CheckResult result = simulate_browser_crowd(800, "[0, 0]", /*max_stations=*/1024);
+  EXPECT_GE(count_fewest_playing(result, 15s), 100);
+  EXPECT_GE(count_fewest_playing(result, 26s), 180);
+}
+
+TEST(BrowserAdmissionTest, TheExcessMovesToNeighboringPoles) {
+  EXPECT_GE(count_good_sessions(simulate_browser_crowd(350, "[0, 0], [35, 0], [-35, 0]")), 346);
+}
+
+}  // namespace
+}  // namespace ridgecast::testbed
