@@ -13,10 +13,6 @@ namespace {
 constexpr std::size_t kMaxSharedFetchCount = 256;
 constexpr SegmentNumber kPrefetchCount = 2;
 constexpr Duration kDefaultEnhancementTimeout = 1s;
-/// A live player needs a segment about this long after its publication. The mesh protects a base
-/// layer by its deadline, so a fetch first has that one, and is repeated as urgent if it misses it.
-constexpr Duration kLiveDeadline = 3200ms;
-constexpr Duration kMinFetchTimeout = 2s;
 /// How long a fetched segment stays available to the other players of its stream.
 constexpr Duration kRetentionPeriod = 10s;
 
@@ -77,27 +73,17 @@ class PlayoutService::SharedFetch {
         {.stream = stream_,
          .segment = segment_,
          .layer_count = layer_count,
-         .timeout = is_urgent ? kMaxRequestLifetime : compute_timeout(),
          .is_urgent = is_urgent,
          .on_progress = [this](const Segment& segment) { store_result(segment); }},
-        [this, is_urgent](Result<Segment> result) {
+        [this](Result<Segment> result) {
           const OperationHandle finished_operation = std::move(operation_);
           if (!result) requested_layer_count_ = 0;
-          if (!result && !result_ && !is_urgent && result.error().code == ErrorCode::timeout)
-            return request_layers(1, /*is_urgent=*/true);
           expiry_timer_.start_after(result ? kRetentionPeriod : 0s);
           store_result(std::move(result));
         });
   }
 
  private:
-  Duration compute_timeout() const {
-    const auto published_at =
-        service_.transport_.estimate_publication_time({stream_->id, segment_});
-    if (!published_at || !stream_->is_running_feed()) return kMaxRequestLifetime;
-    return std::max(*published_at + kLiveDeadline - service_.environment_.now(), kMinFetchTimeout);
-  }
-
   void store_result(Result<Segment> result) {
     if (result) service_.live_edges_.record_arrival({stream_->id, segment_});
     if (!result_ || (result && result->layers.size() > result_->layers.size())) {

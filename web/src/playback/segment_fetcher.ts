@@ -15,6 +15,9 @@ import type { MediaType } from "./media_sink";
 const MIN_BUFFER_MS = 1200;
 /** With this much left, an unfinished request is replaced by one for the base layer alone. */
 const FALLBACK_BUFFER_MS = 700;
+/** After a base-only segment, the pole is probably full and a repetition would add to its load. */
+const LATE_FALLBACK_BUFFER_MS = 150;
+const MAX_REPORTED_MS = 60_000;
 /** The timeouts are short, because a connection goes silent when the phone moves to another pole. */
 const MIN_HEADER_TIMEOUT_MS = 4000;
 const IDLE_TIMEOUT_MS = 1000;
@@ -38,6 +41,9 @@ export class SegmentFetcher {
   isRefused = false;
   readonly #link = new LinkEstimator();
   #retryAt = 0;
+  #fallbackBufferMs = FALLBACK_BUFFER_MS;
+  /** When the first of the unanswered requests with an empty buffer was made. */
+  #stalledAt?: number;
 
   constructor(
     readonly mediaType: MediaType,
@@ -67,14 +73,19 @@ export class SegmentFetcher {
     if (stored || !this.#canSendRequest()) return stored;
     const waitMs = Math.max(0, bufferMs - MIN_BUFFER_MS);
     const layerCount = waitMs === 0 ? 1 : this.#chooseLayerCount(stream);
+    this.#stalledAt = bufferMs === 0 ? (this.#stalledAt ?? performance.now()) : undefined;
+    const stalledMs = Math.round(
+      Math.min(performance.now() - (this.#stalledAt ?? Infinity), MAX_REPORTED_MS),
+    );
+    const bufferQuery = `buffer_ms=${bufferMs}&stalled_ms=${Math.max(0, stalledMs)}`;
     const fileName =
       this.mediaType === "video"
-        ? `${segment}.m4s?layers=${layerCount}&wait_ms=${waitMs}&buffer_ms=${bufferMs}`
-        : `${segment}.m4a?buffer_ms=${bufferMs}`;
+        ? `${segment}.m4s?layers=${layerCount}&wait_ms=${waitMs}&${bufferQuery}`
+        : `${segment}.m4a?${bufferQuery}`;
     const response = await this.#fetchFile(getMediaUrl(stream, fileName), signal, {
       headerMs: Math.max(bufferMs + IDLE_TIMEOUT_MS, MIN_HEADER_TIMEOUT_MS),
       idleMs: IDLE_TIMEOUT_MS,
-      totalMs: layerCount > 1 ? bufferMs - FALLBACK_BUFFER_MS : undefined,
+      totalMs: layerCount > 1 ? bufferMs - this.#fallbackBufferMs : undefined,
     });
     if (!response) return;
     this.isRefused = false;
@@ -84,6 +95,8 @@ export class SegmentFetcher {
       layerCount: Number(response.headers.get("Ridgecast-Layers")),
       livePosition: Number(response.headers.get("Ridgecast-Live-Position")),
     };
+    this.#stalledAt = undefined;
+    this.#fallbackBufferMs = fetched.layerCount > 1 ? FALLBACK_BUFFER_MS : LATE_FALLBACK_BUFFER_MS;
     if (this.mediaType === "video") saveCopy(stream, segment, fetched.layerCount, fetched.body);
     return fetched;
   }
