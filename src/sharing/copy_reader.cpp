@@ -6,6 +6,8 @@ namespace ridgecast::sharing {
 namespace {
 
 constexpr Duration kRetransmissionTimeout = CopyReader::kSilenceTimeout / 3;
+/// A needless repetition of the last few chunks costs little.
+constexpr Duration kTailRetransmissionTimeout = CopyReader::kSilenceTimeout / 8;
 
 }  // namespace
 
@@ -43,8 +45,9 @@ void CopyReader::on_chunk(const CopyChunk& chunk) {
 }
 
 void CopyReader::request_chunks() {
+  const bool is_tail = is_received_.size() - received_count_ <= kMaxReadChunkCount / 2;
   timer_.start_after(std::clamp(started_at_ + kSegmentDuration - scheduler_.now(), Duration(0),
-                                kRetransmissionTimeout));
+                                is_tail ? kTailRetransmissionTimeout : kRetransmissionTimeout));
   if (outstanding_count_ > kMaxReadChunkCount / 2) return;
   request_.chunk_indices.clear();
   for (; next_index_ < is_received_.size() && request_.chunk_indices.size() < kMaxReadChunkCount;
