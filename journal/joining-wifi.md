@@ -53,3 +53,6 @@ The test boots systemd on the provisioned files, with mac80211_hwsim and GB's ru
 So `wifi.sh` checks each radio every 2 s. It stops a backbone that has left its channel, waits until the kernel frees
 that channel, and restarts a radio that has had no channel for 2 minutes. hostapd stayed within its `chanlist`. The radar
 trials were manual, through hwsim's `dfs_simulate_radar`; both poles share one kernel there, so both saw each event.
+
+After the 30 minutes both backbones restarted but never peered: one interface still announced its old channel switch.
+With the interface deleted and created again at each start, they peered.
