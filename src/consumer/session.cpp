@@ -105,7 +105,8 @@ void Session::on_stream_resolved(const Result<StreamPtr>& stream) {
   if (stream_->is_running_feed()) {
     find_live_edge();
   } else if (!playout_) {
-    start_playout(0, {.prompt_limit = started_at_ + kMaxStartDelay});
+    start_playout(context_.directory.get_playback_start(*stream_),
+                  {.prompt_limit = started_at_ + kMaxStartDelay});
   }
 }
 

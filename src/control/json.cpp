@@ -22,7 +22,8 @@ BOOST_DESCRIBE_STRUCT(HistoryQuery, (), (prefix, after))
 BOOST_DESCRIBE_STRUCT(RecordHistory, (),
                       (fingerprint, signer, age, wall_clock_age, published_at, next_segment,
                        segment_count))
-BOOST_DESCRIBE_STRUCT(VersionHistory, (), (version, state, revisions))
+BOOST_DESCRIBE_STRUCT(VersionHistory, (),
+                      (version, state, revisions, is_kept_by_revocation, has_expired_key))
 BOOST_DESCRIBE_STRUCT(NameHistory, (), (name, versions, withdrawals))
 BOOST_DESCRIBE_STRUCT(Generations, (), (site_time, revocation))
 BOOST_DESCRIBE_STRUCT(CatalogQuery, (), (prefix, kind, offset, limit))

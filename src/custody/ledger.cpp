@@ -99,14 +99,17 @@ void Ledger::erase_obligation(SegmentKey key) {
   obligations_.erase(key);
 }
 
-void Ledger::release_stream(StreamId stream) {
+void Ledger::release_stream(StreamId stream,
+                            const std::function<bool(SegmentKey)>& should_release) {
   StreamId stored_stream = stream;
   while (const auto remaining = get_stream_range(obligations_, stream)) {
-    stored_stream = remaining.front().second.stored_key.stream;
-    erase_obligation(remaining.front().first);
+    if (!should_release(remaining.back().first)) break;
+    stored_stream = remaining.back().second.stored_key.stream;
+    erase_obligation(remaining.back().first);
   }
   while (const auto remaining = get_stream_range(suspended_obligations_, stream)) {
-    erase_suspended_obligation(remaining.front().first);
+    if (!should_release(remaining.back().first)) break;
+    erase_suspended_obligation(remaining.back().first);
   }
   if (!changed_keys_.empty()) commit_changes();
   context_.store.discard_stream(stored_stream);

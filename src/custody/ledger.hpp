@@ -49,8 +49,11 @@ class Ledger {
   void mark_changed(SegmentKey key);
   void set_handed_over(Obligation& obligation, bool is_handed_over);
   void erase_obligation(SegmentKey key);
-  /// Erases the obligations of `stream`, and the segments that nothing else pins.
-  void release_stream(StreamId stream);
+  /// Erases the obligations of `stream`, from the last for as long as `should_release` holds, and
+  /// the segments that nothing else pins.
+  void release_stream(
+      StreamId stream,
+      const std::function<bool(SegmentKey)>& should_release = [](SegmentKey) { return true; });
   /// `listener` runs for each obligation that is no longer suspended.
   void set_resume_listener(std::function<void(SegmentKey)> listener) {
     resume_listener_ = std::move(listener);

@@ -15,8 +15,10 @@ void Ledger::review_all_streams() {
 
 void Ledger::review_stream(StreamId stream) {
   const Directory& directory = context_.directory;
-  if (directory.get_custody_state({stream, 0}) == CustodyState::erased)
-    return release_stream(stream);
+  const auto is_erased = [&](SegmentKey key) {
+    return directory.get_custody_state(key) == CustodyState::erased;
+  };
+  if (is_erased({stream, kAnySegment - 1})) release_stream(stream, is_erased);
   // The suspended segments of a stream always precede the others.
   while (const auto active = get_stream_range(obligations_, stream)) {
     if (directory.get_custody_state(active.front().first) == CustodyState::required) break;

@@ -78,7 +78,10 @@ class DirectoryBase : public Directory {
   CustodyState get_custody_state(SegmentKey key) const override {
     const StreamEntry* entry = store_.get_index().find_stream(key.stream);
     const StreamStatus status = entry ? entry->status : StreamStatus{};
-    if (status.state == VersionState::erased) return CustodyState::erased;
+    if (status.state == VersionState::erased ||
+        (status.is_tail_erased && key.segment >= status.segment_limit)) {
+      return CustodyState::erased;
+    }
     return status.state >= VersionState::expired || key.segment < status.first_segment
                ? CustodyState::suspended
                : CustodyState::required;
@@ -178,6 +181,14 @@ class PhoneDirectory final : public DirectoryBase {
 
 }  // namespace
 }  // namespace directory
+
+SegmentNumber Directory::get_playback_start(const Stream& stream) const {
+  constexpr std::int64_t kMarginSegmentCount = 3;
+  const SegmentNumber first_segment = get_first_segment(stream.id);
+  if (first_segment == 0) return 0;
+  return std::min<std::int64_t>(first_segment + kMarginSegmentCount,
+                                std::max(stream.segment_count.value_or(kAnySegment), 1U) - 1);
+}
 
 std::unique_ptr<Directory> create_directory(Environment& environment, MessageLink& link,
                                             NeighborView& neighbors, TrustStore& trust,

@@ -63,6 +63,9 @@ class Directory {
   virtual Generations get_generations() const = 0;
   /// Returns the first segment of `id` whose retention period has not ended.
   virtual SegmentNumber get_first_segment(StreamId id) const = 0;
+  /// Returns the earliest segment at which a player can start. A feed expires as fast as it plays,
+  /// so this is a few segments after get_first_segment(), unless that is 0.
+  SegmentNumber get_playback_start(const Stream& stream) const;
   /// Returns true if the retention period of `key` has ended and no active cut includes it.
   virtual bool is_segment_expired(SegmentKey key) const = 0;
   /// Returns true once this node has caught up with a neighbour, or has found that it has none.

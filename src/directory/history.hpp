@@ -39,6 +39,10 @@ struct VersionHistory {
   VersionState state = VersionState::active;
   /// In ascending order; never empty.
   std::vector<RecordHistory> revisions;
+  /// Its key is revoked, and the revocation exempts it.
+  bool is_kept_by_revocation = false;
+  /// Its key has expired by site time, and no revocation voids it.
+  bool has_expired_key = false;
 };
 
 /// All that the directory holds about one name.

@@ -228,11 +228,14 @@ std::vector<NameHistory> RecordIndex::list_history(const HistoryQuery& query) co
        ++name) {
     NameHistory& history = page.emplace_back(NameHistory{name->first});
     for (const StreamEntry* entry : boost::adaptors::reverse(name->second.versions)) {
-      auto& revisions =
-          history.versions.emplace_back(VersionHistory{entry->version, entry->status.state})
-              .revisions;
+      const Provenance& current = entry->get_revision().provenance;
+      VersionHistory& version =
+          history.versions.emplace_back(VersionHistory{entry->version, entry->status.state});
+      version.is_kept_by_revocation = !is_void(current) && trust_.is_revoked(current.signer);
+      version.has_expired_key = !is_void(current) && !is_trusted(*entry);
       for (const Revision& revision : entry->revisions) {
-        RecordHistory& record = revisions.emplace_back(describe_record(revision.provenance));
+        RecordHistory& record =
+            version.revisions.emplace_back(describe_record(revision.provenance));
         record.published_at = revision.published_at;
         record.next_segment = revision.segment_count.value_or(revision.start_segment);
         record.segment_count = revision.segment_count;

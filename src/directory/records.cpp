@@ -46,10 +46,11 @@ std::uint32_t read_generation(ByteReader& content) {
 
 Revocation read_revocation(NodeId key_id, ByteReader& content) {
   Revocation revocation{key_id, read_generation(content)};
-  while (content.has_more()) {
+  while (content.get_remaining().size() > 1) {
     revocation.kept_records.push_back(
         {content.read_integer<directory::Fingerprint>(), content.read_integer<SegmentNumber>()});
   }
+  revocation.is_erasure = content.has_more() && content.read_integer<std::uint8_t>() != 0;
   return revocation;
 }
 
@@ -114,6 +115,7 @@ Result<Buffer> sign_revocation(const Revocation& revocation, const Identity& sit
     writer.write_integer(record.fingerprint);
     writer.write_integer(record.segment_limit);
   }
+  if (revocation.is_erasure) writer.write_integer<std::uint8_t>(1);
   return sign_record(make_numbered_name(site.certificate->prefix, kRevocationKeyword,
                                         static_cast<std::uint64_t>(revocation.key_id)),
                      content, site);

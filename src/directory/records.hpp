@@ -48,6 +48,8 @@ struct Revocation {
   /// lowest limit of a record holds.
   std::uint32_t generation = 0;
   std::vector<KeptRecord> kept_records;
+  /// Orders the segments beyond each `segment_limit` of its generation erased.
+  bool is_erasure = false;
 };
 
 /// Sets site time. The greatest value wins, so a correction backwards needs a higher `generation`.

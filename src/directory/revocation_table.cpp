@@ -8,6 +8,7 @@ void RevocationTable::add_revocation(const Revocation& revocation, Fingerprint f
   if (revocation.generation < key.generation) return;
   if (revocation.generation > key.generation) key = {revocation.generation};
   key.revocation = fingerprint;
+  key.is_erasure |= revocation.is_erasure;
   for (const KeptRecord& record : revocation.kept_records) {
     Effect& effect = key.kept_records[record.fingerprint];
     if (record.segment_limit <= effect.segment_limit) {
@@ -22,6 +23,11 @@ RevocationTable::Effect RevocationTable::get_effect(const Provenance& record) co
   const auto kept = key->second.kept_records.find(record.fingerprint);
   if (kept != key->second.kept_records.end()) return kept->second;
   return {.is_void = true, .revocation = key->second.revocation};
+}
+
+bool RevocationTable::is_erasure(NodeId key_id) const {
+  const auto key = keys_.find(key_id);
+  return key != keys_.end() && key->second.is_erasure;
 }
 
 }  // namespace ridgecast::directory

@@ -19,6 +19,8 @@ class RevocationTable {
 
   void add_revocation(const Revocation& revocation, Fingerprint fingerprint);
   Effect get_effect(const Provenance& record) const;
+  /// See Revocation::is_erasure.
+  bool is_erasure(NodeId key_id) const;
   std::uint32_t get_highest_generation() const { return highest_generation_; }
 
  private:
@@ -26,6 +28,7 @@ class RevocationTable {
     std::uint32_t generation = 0;
     Fingerprint revocation = 0;
     std::map<Fingerprint, Effect> kept_records;
+    bool is_erasure = false;
   };
 
   std::map<NodeId, RevokedKey> keys_;

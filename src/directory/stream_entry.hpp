@@ -41,6 +41,8 @@ struct StreamStatus {
   SegmentNumber first_segment = 0;
   /// See KeptRecord.
   SegmentNumber segment_limit = kAnySegment;
+  /// The site key has ordered the segments from `segment_limit` on erased.
+  bool is_tail_erased = false;
 
   bool is_servable() const { return state <= VersionState::cut_source; }
   bool operator==(const StreamStatus&) const = default;

@@ -136,7 +136,8 @@ void RecordIndex::refresh_stream(StreamEntry& entry) {
   const Provenance& provenance = entry.get_revision().provenance;
   const Expiry expiry = evaluate_expiry(entry, ages_, trust_.get_site_time());
   StreamStatus status{evaluate_state(entry), provenance.fingerprint, expiry.first_segment,
-                      revocations_.get_effect(provenance).segment_limit};
+                      revocations_.get_effect(provenance).segment_limit,
+                      revocations_.is_erasure(provenance.signer)};
   if (status.state == VersionState::expired && !list_active_cuts(entry.id).empty()) {
     status.state = VersionState::cut_source;
   }

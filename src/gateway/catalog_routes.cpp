@@ -57,6 +57,7 @@ void CatalogRoutes::serve_stream(http::Exchange& exchange, std::string_view name
   const auto on_resolved = [this, &exchange](const StreamPtr& stream) {
     const auto send_description = [this, &exchange, stream](SegmentNumber published_segment_count) {
       Json description = stream;
+      description["start_segment"] = directory_.get_playback_start(*stream);
       description["published_segment_count"] = published_segment_count;
       if (stream->kind == StreamKind::live && !stream->segment_count) {
         description["live_position"] =

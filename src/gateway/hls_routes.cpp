@@ -123,7 +123,7 @@ void HlsRoutes::serve_file(http::Exchange& exchange, const ndn::Name& name, cons
 
 void HlsRoutes::serve_media_playlist(http::Exchange& exchange, const ndn::Name& name,
                                      const StreamPtr& stream) {
-  const auto options = parse_playlist_query(exchange.get_request());
+  auto options = parse_playlist_query(exchange.get_request());
   if (!options) return send_error(exchange, options.error());
   const auto from = QueryReader(exchange.get_request()).read_text("from");
   std::uint64_t first_version = stream->version;
@@ -139,6 +139,7 @@ void HlsRoutes::serve_media_playlist(http::Exchange& exchange, const ndn::Name& 
                                  fmt::format("a playlist has at most {} segments; cut a replay",
                                              kMaxPlaylistSegmentCount)});
   }
+  options->first_segment = directory_.get_playback_start(*stream);
   exchange.send_response(create_playlist_response(build_vod_playlist(stream, *options)));
 }
 
@@ -146,8 +147,10 @@ void HlsRoutes::serve_live_playlist(http::Exchange& exchange, const LivePlaylist
                                     const StreamPtr& stream, const PlaylistOptions& options) {
   const auto extend_timeline = [=, this, &exchange](const StreamPtr& version) {
     const auto send_playlist = [=, this, &exchange](SegmentNumber last_segment) {
+      PlaylistOptions version_options = options;
+      version_options.first_segment = directory_.get_playback_start(*version);
       exchange.send_response(create_playlist_response(
-          live_playlists_.build_playlist(key, version, last_segment + 1, options)));
+          live_playlists_.build_playlist(key, version, last_segment + 1, version_options)));
     };
     if (version->segment_count) return send_playlist(*version->segment_count - 1);
     exchange.hold_operation(playout_.find_live_edge(version, on_success(exchange, send_playlist)));
@@ -170,14 +173,14 @@ void HlsRoutes::serve_thumbnail(http::Exchange& exchange, const StreamPtr& strea
         std::move(*thumbnail), stream->segment_count ? kImmutableCacheControl : "max-age=30"));
   };
   const auto fetch_base_layer = [=, this, &exchange](SegmentNumber newest_segment) {
-    exchange.hold_operation(
-        consumer_.fetch_segment({.stream = stream,
-                                 .segment = newest_segment - newest_segment % kThumbnailInterval,
-                                 .layer_count = 1,
-                                 .purpose = Purpose::transfer},
-                                on_success(exchange, send_thumbnail)));
+    const SegmentNumber segment =
+        std::clamp(directory_.get_playback_start(*stream),
+                   newest_segment - newest_segment % kThumbnailInterval, newest_segment);
+    exchange.hold_operation(consumer_.fetch_segment(
+        {.stream = stream, .segment = segment, .layer_count = 1, .purpose = Purpose::transfer},
+        on_success(exchange, send_thumbnail)));
   };
-  if (stream->segment_count) return fetch_base_layer(0);
+  if (stream->segment_count) return fetch_base_layer(directory_.get_playback_start(*stream));
   exchange.hold_operation(playout_.find_live_edge(stream, on_success(exchange, fetch_base_layer)));
 }
 

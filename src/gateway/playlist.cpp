@@ -78,17 +78,20 @@ std::string build_multivariant_playlist(const Stream& stream,
 
 std::string build_vod_playlist(const StreamPtr& stream, const PlaylistOptions& options) {
   return format_playlist(stream->versioned_name,
-                         {{.stream = stream, .end_segment = stream->segment_count.value_or(0)}}, 0,
-                         options.max_layer_count, "#EXT-X-PLAYLIST-TYPE:VOD\n");
+                         {{.stream = stream, .end_segment = stream->segment_count.value_or(0)}},
+                         options.first_segment, options.max_layer_count,
+                         "#EXT-X-PLAYLIST-TYPE:VOD\n");
 }
 
 std::string LivePlaylists::build_playlist(const TimelineKey& key, const StreamPtr& stream,
                                           SegmentNumber end_segment,
                                           const PlaylistOptions& options) {
-  std::deque<Period>& periods = get_timeline(key).periods;
+  Timeline& timeline = get_timeline(key);
+  std::deque<Period>& periods = timeline.periods;
+  const bool has_ended = !periods.empty() && periods.back().stream->segment_count;
   if (periods.empty()) {
     periods.push_back({.stream = stream, .end_segment = end_segment});
-  } else if (!periods.back().stream->segment_count) {
+  } else if (!has_ended) {
     if (periods.back().stream->id != stream->id) {
       periods.push_back({.first_segment = end_segment - std::min(end_segment, kJoinSegmentCount),
                          .first_sequence = periods.back().get_end_sequence()});
@@ -97,9 +100,15 @@ std::string LivePlaylists::build_playlist(const TimelineKey& key, const StreamPt
     periods.back().stream = stream;
     periods.back().end_segment = std::max(periods.back().end_segment, end_segment);
   }
-  const SegmentNumber end_sequence = periods.back().get_end_sequence();
-  return format_playlist(key.first, periods,
-                         end_sequence - std::min(end_sequence, options.window_size),
+  const Period& period = periods.back();
+  if (!has_ended && options.first_segment > period.first_segment) {
+    timeline.min_sequence =
+        std::min(period.first_sequence + options.first_segment - period.first_segment,
+                 period.get_end_sequence() - 1);
+  }
+  const SegmentNumber listed_count =
+      std::min(period.get_end_sequence() - timeline.min_sequence, options.window_size);
+  return format_playlist(key.first, periods, period.get_end_sequence() - listed_count,
                          options.max_layer_count, "");
 }
 

@@ -24,6 +24,8 @@ struct PlaylistOptions {
   unsigned max_layer_count = kMaxLayerCount;
   /// A live playlist lists this many of the newest segments.
   SegmentNumber window_size = 60;
+  /// The stream's segments below this one have expired, and are not listed.
+  SegmentNumber first_segment = 0;
 };
 
 /// Returns the media playlist of a stream that has a `segment_count`.
@@ -54,6 +56,8 @@ class LivePlaylists {
  private:
   struct Timeline {
     std::deque<Period> periods;
+    /// The segments below this media sequence number have expired.
+    SegmentNumber min_sequence = 0;
     std::uint64_t last_request_index = 0;
   };
   Timeline& get_timeline(const TimelineKey& key);

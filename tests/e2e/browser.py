@@ -54,6 +54,12 @@ class Page:
         self.wait_for_element(selector)
         self.call_method("click", selector)
 
+    def drag_seek_bar(self, position: float) -> None:
+        self.evaluate_script(
+            f"Object.assign(document.querySelector('.seek-bar'), {{value: {position}}})"
+            ".dispatchEvent(new Event('change'))"
+        )
+
     def get_recording(self) -> Any:
         """Returns the measurements of tests/web/playback_recorder.js."""
         return self.evaluate_script("recording")

@@ -9,13 +9,6 @@ from gateway_site import CLIP, CLIP_TITLE, GatewaySite, fetch_url
 from programs import run_program
 
 
-def drag_seek_bar(page: Page, position: float) -> None:
-    page.evaluate_script(
-        f"Object.assign(document.querySelector('.seek-bar'), {{value: {position}}})"
-        ".dispatchEvent(new Event('change'))"
-    )
-
-
 @pytest.mark.parametrize("browser, viewport", [("chromium", PHONE), ("firefox", DESKTOP)])
 def test_replay_plays_seeks_and_ends(
     festival: GatewaySite, browser: str, viewport: dict[str, int], tmp_path: Path
@@ -36,7 +29,7 @@ def test_replay_plays_seeks_and_ends(
         )
         page.wait_for_element("[data-phase=ended]")
 
-        drag_seek_bar(page, 4.5)
+        page.drag_seek_bar(4.5)
         page.wait_for_script("recording.position > 4.4 && recording.position < 7.5")
         page.wait_for_element("[data-phase=ended]")
         page.click_element("[aria-label=Play]")
@@ -55,7 +48,7 @@ def test_live_feed_rewinds_and_returns_to_live(
         page.wait_for_script("recording.position >= 12")
         live_position = page.wait_for_playback()
 
-        drag_seek_bar(page, 1)
+        page.drag_seek_bar(1)
         page.wait_for_script("recording.position < 8")
         page.wait_for_playback()
         page.save_screenshot(tmp_path / "rewound.png")

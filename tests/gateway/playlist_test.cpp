@@ -41,6 +41,15 @@ TEST(VodPlaylistTest, TheLastSegmentHasTheRemainingDuration) {
 )"));
 }
 
+TEST_F(LivePlaylistsTest, ExpiredSegmentsLeaveTheWindowAndNeverReturn) {
+  options = {.window_size = 60, .first_segment = 97};
+  EXPECT_THAT(build_playlist(5, 100), ::testing::HasSubstr("SEQUENCE:97\n"));
+  options.first_segment = 0;
+  EXPECT_THAT(build_playlist(6, 1), ::testing::HasSubstr("SEQUENCE:97\n"));
+  options.first_segment = 20;
+  EXPECT_THAT(build_playlist(6, 10), ::testing::HasSubstr("SEQUENCE:109\n"));
+}
+
 TEST(MultivariantPlaylistTest, DescribesTheSelectedLayers) {
   const auto stream = create_stream(5);
   stream->layer_kbps = {300, 450, 750};

@@ -25,6 +25,8 @@ export interface Stream {
 
 export interface ResolvedStream extends Stream {
   published_segment_count: number;
+  /** The segments before this one have expired, or are about to. */
+  start_segment?: number;
   /** How many seconds the camera of a running feed has captured. */
   live_position?: number;
 }

@@ -62,7 +62,9 @@ export class Session {
       getStream: () => this.#stream!,
       onLivePosition: (livePosition) => this.#updateLivePosition(livePosition),
       onFailure: (error) =>
-        this.#failSession(hasErrorCode(error, "withdrawn") ? "withdrawn" : "undecodable"),
+        hasErrorCode(error, "withdrawn")
+          ? void this.#skipExpiredSegments()
+          : this.#failSession("undecodable"),
     });
     void this.#followName(name);
   }
@@ -71,8 +73,9 @@ export class Session {
     if (!this.#stream || this.#failure) return;
     const endPosition = this.#getEndPosition();
     this.#isFollowingLive = isLive(this.#stream) && position > endPosition - SEGMENT_SECONDS;
+    const startPosition = (this.#stream.start_segment ?? 0) * SEGMENT_SECONDS;
     // The very end of a clip has no frame.
-    const clampedPosition = Math.max(0, Math.min(position, endPosition - 0.1));
+    const clampedPosition = Math.max(startPosition, Math.min(position, endPosition - 0.1));
     this.#loader.loadFrom(this.#isFollowingLive ? endPosition : clampedPosition);
   }
 
@@ -121,6 +124,21 @@ export class Session {
     this.#lifetime.abort();
     this.#loader.stopLoading();
     this.sink.close();
+  }
+
+  /** The gateway reports an expired segment as withdrawn, although later ones may still play. */
+  async #skipExpiredSegments(): Promise<void> {
+    const { signal } = this.#lifetime;
+    const url = `/api/streams${this.#stream!.versioned_name}`;
+    const stream = await fetchJson<ResolvedStream>(url, { signal }).catch(() => undefined);
+    if (signal.aborted) return;
+    if (
+      !stream?.start_segment ||
+      stream.start_segment * SEGMENT_SECONDS <= this.sink.getStatus().position
+    )
+      return this.#failSession("withdrawn");
+    this.#updateStream(stream);
+    this.seekTo(0);
   }
 
   #failSession(failure: Failure): void {
