@@ -64,6 +64,7 @@ def check_pattern(video: DecodedVideo, expected_size: tuple[int, int] = (320, 18
         ("prores-96khz-stereo.mov", "-c:v prores -c:a pcm_s24le -ar 96000 -ac 2", {}),
         ("5.1-centre.mp4", "-c:a ac3", {"audio_filter": "pan=5.1|FC=c0"}),
         ("5.1-rear.mp4", "", {"audio_filter": "pan=5.1|BL=c0|BR=c0"}),
+        ("10-channels.mkv", "-c:a pcm_s16le -af 'pan=10C|c6=c0|c7=c0|c8=c0|c9=c0'", {}),
         ("late-short-audio.mkv", "-af atrim=0.7:1.5 -c:a flac", {}),
         ("late-start.mkv", "-output_ts_offset 500", {}),
     ],
@@ -190,6 +191,13 @@ def test_video_without_audio_gets_silence(publisher: Node, tmp_path: Path) -> No
     video = publish_and_fetch(publisher, create_pattern(tmp_path / "mute.h264", "-an"))
     assert (video.frame_count, len(video.samples)) == (72, 2.4 * 48000)
     assert not any(video.samples)
+
+
+def test_a_dropped_track_gets_a_notice(publisher: Node, tmp_path: Path) -> None:
+    for track_count in (1, 2):
+        path = create_pattern(tmp_path / f"{track_count}.mp4", "-map 0" + " -map 1" * track_count)
+        notices = publisher.run_command("publish", NAME, path, "--loop", "--duration", 4).stderr
+        assert notices.count("several audio tracks; only track 1 is") == track_count - 1
 
 
 def test_single_frame(publisher: Node, tmp_path: Path) -> None:

@@ -38,6 +38,19 @@ std::string describe_audio_source(const AVFrame& frame) {
                      frame.sample_rate, frame.format, layout.data(), kMicroseconds.den);
 }
 
+/// libswresample downmixes only the channel counts that have a standard layout. Of any other count,
+/// the channels go to the left and the right in turn.
+std::string describe_discrete_downmix(const AVChannelLayout& layout) {
+  AVChannelLayout standard{};
+  av_channel_layout_default(&standard, layout.nb_channels);
+  if (layout.order != AV_CHANNEL_ORDER_UNSPEC || standard.order != AV_CHANNEL_ORDER_UNSPEC)
+    return "";
+  std::array<std::vector<int>, 2> sides;
+  for (int index = 0; index < layout.nb_channels; ++index) sides[index % 2].push_back(index);
+  return fmt::format("pan=stereo|c0<c{}|c1<c{},", fmt::join(sides[0], "+c"),
+                     fmt::join(sides[1], "+c"));
+}
+
 bool is_high_dynamic_range(const AVFrame& frame) {
   return frame.color_trc == AVCOL_TRC_SMPTE2084 || frame.color_trc == AVCOL_TRC_ARIB_STD_B67;
 }
@@ -123,9 +136,9 @@ std::string describe_video_conversion(const AVFrame& frame, const Ladder& ladder
 std::string describe_audio_conversion(const AVFrame& frame) {
   // A timestamp error over 5 ms is resampled away at up to 0.5%; one over 40 ms is cut or padded.
   return fmt::format(
-      "{},aresample={}:async=240:min_comp=0.005:min_hard_comp=0.04,"
+      "{},{}aresample={}:async=240:min_comp=0.005:min_hard_comp=0.04,"
       "aformat=sample_fmts=s16:channel_layouts=stereo,abuffersink",
-      describe_audio_source(frame), kAudioSampleRate);
+      describe_audio_source(frame), describe_discrete_downmix(frame.ch_layout), kAudioSampleRate);
 }
 
 std::string describe_resizing(const AVFrame& picture, int width, int height) {

@@ -123,6 +123,10 @@ bool Demuxer::is_audio_expected() const {
                                             std::ranges::all_of(packet_counts_, is_starting));
 }
 
+bool Demuxer::has_alternative(const AVStream& stream) const {
+  return (audio_.is_candidate(stream) ? audio_ : video_).has_concurrent_stream();
+}
+
 bool Demuxer::is_open() const {
   return read_status_ >= 0 && !is_interrupted_ &&
          (context_->pb == nullptr || context_->pb->eof_reached == 0);

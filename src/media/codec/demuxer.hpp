@@ -23,6 +23,8 @@ class Demuxer {
   /// Returns true if there is an audio track, or if a format that declares no tracks has only just
   /// begun. A track can still appear after this returns false.
   bool is_audio_expected() const;
+  /// Returns true if `stream` was selected over another track of its type.
+  bool has_alternative(const AVStream& stream) const;
   /// Returns the next packet of either track, with timestamps in kMicroseconds, or null at the end
   /// of the input. After kReadTimeout without data, it polls `should_disconnect`.
   PacketPtr read_packet(std::function<bool()> should_disconnect);

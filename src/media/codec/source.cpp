@@ -138,7 +138,16 @@ PacketPtr Source::read_packet(Demuxer& demuxer) {
   PacketPtr packet = demuxer.read_packet([this] { return should_disconnect(); });
   // A closed connection also returns packets: those that libavformat's parsers held.
   if (demuxer.is_open()) standby_.reset();
+  if (packet) report_track_choice(demuxer, demuxer.get_stream(*packet));
   return packet;
+}
+
+void Source::report_track_choice(const Demuxer& demuxer, const AVStream& stream) {
+  if (!demuxer.has_alternative(stream) || !reported_track_indices_.insert(stream.index).second)
+    return;
+  options_.on_notice(fmt::format(
+      "{} has several {} tracks; only track {} is published", options_.input.display_name,
+      av_get_media_type_string(stream.codecpar->codec_type), stream.index));
 }
 
 }  // namespace ridgecast::media

@@ -30,6 +30,11 @@ bool TrackSelector::is_candidate(const AVStream& stream) const {
   return stream.codecpar->codec_type == type_ && !is_cover_art;
 }
 
+bool TrackSelector::has_concurrent_stream() const {
+  return std::ranges::any_of(other_streams_,
+                             [](const auto& entry) { return entry.second.is_concurrent; });
+}
+
 std::deque<PacketPtr> TrackSelector::select_packets(PacketPtr packet) {
   const int stream_index = packet->stream_index;
   if (stream_ == nullptr) stream_ = context_.streams[stream_index];

@@ -16,6 +16,8 @@ class TrackSelector {
   /// Returns null until the track appears.
   const AVStream* get_stream() const { return stream_; }
   bool is_candidate(const AVStream& stream) const;
+  /// Returns true once the packets of another track have been dropped.
+  bool has_concurrent_stream() const;
   /// `packet` belongs to a candidate and has timestamps in kMicroseconds. Returns the packets that
   /// continue the track, in order.
   std::deque<PacketPtr> select_packets(PacketPtr packet);
