@@ -56,3 +56,18 @@ segments that never existed, and `export` failed on them. The command now lowers
 | --- | --- | --- |
 | When a retention timer fires, only that stream changes. | Trial 50: a cut expired, and its source stayed `cut_source` until a restart. | Timers mark the same dependants as records do. |
 | An expired stream needs no timer. | A running revision after an ended one: a pole that saw them over 1 s apart kept the stream expired, the others did not. | Only the revision in force can expire a whole stream, and expired streams keep their timer. |
+
+## What an independent check found
+
+Each command had passed its own tests. These combinations, run on real daemons, all exited with 0.
+
+| steps | result | change |
+| --- | --- | --- |
+| `revoke --keep-before T`, then `revoke --erase` | all 6 kept versions were erased | `--erase` refuses to destroy what the last revocation kept |
+| `revoke --keep-before T --erase` of a running feed | the thief's segments stayed in custody for ever | the revocation orders them erased |
+| an ended feed whose first 4 of 15 segments had expired | the playlist, the thumbnail and sessions began at segment 0, which gave status 410 | all players start at `get_playback_start()` |
+| `export --all` after a feed's latest version or a key had expired | video in custody was left out with no notice | the archive is planned from the history, not only the catalogue |
+| `export --all --layers 1`, then `export --all` | the base-layer files counted as complete | other settings are refused |
+| `export` of a 64x96 version and a 320x180 one | a 64x96 file | the largest size is used |
+| `restore` of an erased version with a newer one | "Restored" the newer one | it reports the versions whose state changed |
+| a camera's daemon lost its disk with no pole in range | "safe to leave", with 18 of 24 s stored | status 1 |

@@ -1,6 +1,7 @@
 #include "download_options.hpp"
 
 #include "control/json.hpp"
+#include "media/format/media_parameters.hpp"
 #include "media/transfer/download_output.hpp"
 #include "progress.hpp"
 
@@ -8,6 +9,13 @@ namespace ridgecast::cli {
 namespace {
 
 using Outputs = std::vector<std::unique_ptr<media::DownloadOutput>>;
+
+int get_pixel_count(const media::Selection& selection) {
+  const media::FrameSize size =
+      get_or_throw(media::decode_media_parameters(selection.stream->media_parameters))
+          .layer_sizes.back();
+  return size.width * size.height;
+}
 
 Outputs create_outputs(const DownloadOptions& options, const Stream& stream, unsigned layer_count) {
   Outputs outputs;
@@ -64,7 +72,7 @@ media::DownloadReport write_selections(const std::vector<media::Selection>& sele
     layer_count = std::min<unsigned>(layer_count, selection.stream->layer_kbps.size());
     total_count += selection.segments.count;
   }
-  const Stream& stream = *selections.front().stream;
+  const Stream& stream = *std::ranges::max(selections, {}, get_pixel_count).stream;
   const Outputs outputs = create_outputs(options, stream, layer_count);
   const auto spool = open_spool(selections, options);
 

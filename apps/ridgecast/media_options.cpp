@@ -1,6 +1,10 @@
 #include "media_options.hpp"
 
 #include <csignal>
+#include <regex>
+
+#include "runtime/wall_clock.hpp"
+#include "text_format.hpp"
 
 extern "C" {
 #include <libavutil/parseutils.h>
@@ -23,6 +27,30 @@ Duration parse_duration(const std::string& option_name, const std::string& text)
                         option_name, text, kMaxDuration / 24h);
   }
   return Duration(microseconds) * factor;
+}
+
+Duration parse_past_time(const std::string& option_name, const std::string& text) {
+  const Duration now = read_unix_time();
+  if (text == "now") return now;
+  if (text.ends_with(" ago"))
+    return now - parse_duration(option_name, text.substr(0, text.rfind(' ')));
+  // av_parse_time() requires the seconds, and Z for UTC.
+  const std::string normalized =
+      std::regex_replace(std::regex_replace(text, std::regex(" UTC$"), "Z"),
+                         std::regex(R"(^([^:]*:\d\d)(?!:))"), "$1:00");
+  std::int64_t microseconds = 0;
+  if (av_parse_time(&microseconds, normalized.c_str(), 0) < 0) {
+    throw_invalid_input(
+        "{} '{}' is not a time such as '2027-06-19 21:30:00' (local), "
+        "'2027-06-19 20:30:00 UTC', '90m ago' or 'now'",
+        option_name, text);
+  }
+  const Duration cutoff(microseconds);
+  if (cutoff > now) {
+    throw_invalid_input("{} '{}' is {}, which is ahead of this host's clock", option_name, text,
+                        format_time(std::chrono::floor<std::chrono::seconds>(cutoff)));
+  }
+  return cutoff;
 }
 
 void add_range_options(CLI::App& command, media::TimeRange& range) {

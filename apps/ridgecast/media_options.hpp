@@ -9,6 +9,9 @@ namespace ridgecast::cli {
 /// Parses seconds ("90"), a number with a unit ("20s", "1.5m", "2h", "3d") or "[H:]M:S".
 Duration parse_duration(const std::string& option_name, const std::string& text);
 
+/// Parses a date and time, "DURATION ago" or "now" to a Unix time that is not in the future.
+Duration parse_past_time(const std::string& option_name, const std::string& text);
+
 /// `target` is a Duration or an optional one.
 CLI::Option* add_duration_option(CLI::App& command, const std::string& name, auto& target,
                                  const std::string& help) {

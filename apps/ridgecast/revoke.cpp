@@ -1,15 +1,8 @@
-#include <regex>
-
 #include "content/naming.hpp"
 #include "media_options.hpp"
 #include "record_options.hpp"
-#include "runtime/wall_clock.hpp"
 #include "subcommands.hpp"
 #include "text_format.hpp"
-
-extern "C" {
-#include <libavutil/parseutils.h>
-}
 
 namespace ridgecast::cli {
 namespace {
@@ -29,32 +22,10 @@ struct RevocationPlan {
   std::map<ndn::Name, KeptRecord> running_feeds;
   std::vector<ndn::Name> kept_versions;
   std::vector<ndn::Name> voided_versions;
+  /// Those of `voided_versions` that an earlier revocation of the key keeps.
+  std::vector<ndn::Name> previously_kept_versions;
   std::size_t voided_withdrawal_count = 0;
 };
-
-Duration parse_cutoff(const std::string& text) {
-  const Duration now = read_unix_time();
-  if (text == "now") return now;
-  if (text.ends_with(" ago"))
-    return now - parse_duration("--keep-before", text.substr(0, text.rfind(' ')));
-  // av_parse_time() requires the seconds, and Z for UTC.
-  const std::string normalized =
-      std::regex_replace(std::regex_replace(text, std::regex(" UTC$"), "Z"),
-                         std::regex(R"(^([^:]*:\d\d)(?!:))"), "$1:00");
-  std::int64_t microseconds = 0;
-  if (av_parse_time(&microseconds, normalized.c_str(), 0) < 0) {
-    throw_invalid_input(
-        "--keep-before '{}' is not a time such as '2027-06-19 21:30:00' (local), "
-        "'2027-06-19 20:30:00 UTC', '90m ago' or 'now'",
-        text);
-  }
-  const Duration cutoff(microseconds);
-  if (cutoff > now) {
-    throw_invalid_input("--keep-before '{}' is {}, which is ahead of this host's clock", text,
-                        format_time(std::chrono::floor<std::chrono::seconds>(cutoff)));
-  }
-  return cutoff;
-}
 
 RevocationPlan plan_revocation(control::Client& client, NodeId key_id, Duration cutoff) {
   RevocationPlan plan;
@@ -68,6 +39,8 @@ RevocationPlan plan_revocation(control::Client& client, NodeId key_id, Duration 
       if (std::ranges::count(version.revisions, key_id, &RecordHistory::signer) ==
           std::ssize(version.revisions)) {
         (kept_records.empty() ? plan.voided_versions : plan.kept_versions).push_back(name);
+        if (kept_records.empty() && version.is_kept_by_revocation)
+          plan.previously_kept_versions.push_back(name);
       }
     }
     for (const RecordHistory& withdrawal : history.withdrawals) {
@@ -98,12 +71,12 @@ std::vector<KeptRecord> measure_feeds(control::Client& client, const RevocationP
   return records;
 }
 
-void publish_revocation(RecordSession& session, NodeId key_id, std::uint32_t generation,
+void publish_revocation(RecordSession& session, Revocation revocation,
                         std::span<const KeptRecord> kept_records) {
   do {
     const auto part = kept_records.first(std::min(kept_records.size(), kMaxKeptPerRevocation));
-    session.publish_record(
-        sign_revocation({key_id, generation, {part.begin(), part.end()}}, session.signer));
+    revocation.kept_records.assign(part.begin(), part.end());
+    session.publish_record(sign_revocation(revocation, session.signer));
     kept_records = kept_records.subspan(part.size());
   } while (!kept_records.empty());
 }
@@ -126,13 +99,22 @@ void revoke_key(const RevokeOptions& options) {
   const bool is_path = options.target.find_first_of("./") != std::string::npos;
   const NodeId id = is_path ? load_certificate(options.target)->public_key.get_id()
                             : Json(options.target).get<NodeId>();
-  const Duration cutoff = options.keep_before ? parse_cutoff(*options.keep_before) : -kMaxRetention;
+  const Duration cutoff =
+      options.keep_before ? parse_past_time("--keep-before", *options.keep_before) : -kMaxRetention;
   RecordSession session(options);
   const RevocationPlan plan = plan_revocation(session.client, id, cutoff);
-  const std::uint32_t generation = session.client.get_generations().revocation + 1;
-  publish_revocation(session, id, generation, plan.kept_records);
+  if (options.should_erase && !plan.previously_kept_versions.empty()) {
+    throw_invalid_input(
+        "--erase would destroy {} versions that the last revocation kept, such as {}; repeat its "
+        "--keep-before, or first revoke without --erase",
+        plan.previously_kept_versions.size(), plan.previously_kept_versions.front().to_uri());
+  }
+  const Revocation revocation{.key_id = id,
+                              .generation = session.client.get_generations().revocation + 1,
+                              .is_erasure = options.should_erase};
+  publish_revocation(session, revocation, plan.kept_records);
   if (const auto limits = measure_feeds(session.client, plan); !limits.empty())
-    publish_revocation(session, id, generation, limits);
+    publish_revocation(session, revocation, limits);
   if (options.should_erase) {
     for (const ndn::Name& name : plan.voided_versions) {
       session.withdraw_versions(get_content_name(name), std::array{*parse_version(name)},
@@ -164,7 +146,7 @@ void add_revoke_command(CLI::App& app) {
                   "Keep what had reached the poles by this time, or by 'now' (default: nothing). A "
                   "later run replaces the time")
       ->type_name("TIME");
-  command.add_flag("--erase", options.should_erase, "Erase the versions that are not kept");
+  command.add_flag("--erase", options.should_erase, "Erase the video that is not kept");
   options.add_record_options(command, "The site key");
 }
 

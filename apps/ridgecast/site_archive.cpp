@@ -2,6 +2,7 @@
 
 #include <fstream>
 
+#include "content/naming.hpp"
 #include "control/json.hpp"
 #include "runtime/files.hpp"
 
@@ -31,18 +32,47 @@ std::map<ndn::Name, StreamPtr> list_names(control::Client& client, const ndn::Na
   }
 }
 
-std::vector<StreamPtr> list_archived_streams(control::Client& client, const ndn::Name& prefix) {
+struct ArchivePlan {
   std::vector<StreamPtr> streams;
-  for (const auto& [name, latest] : list_names(client, prefix)) {
-    if (latest->kind == StreamKind::clip) streams.push_back(latest);
-    std::ranges::copy_if(client.list_versions(name), std::back_inserter(streams),
-                         [](const StreamPtr& stream) { return stream->kind == StreamKind::live; });
+  /// The versions that are in custody, but cannot be fetched because their keys have expired.
+  std::vector<ndn::Name> expired_key_versions;
+};
+
+/// Adds the video that the `catalog` hides, because a later version has ended or a key has expired.
+void add_unlisted_versions(control::Client& client, const ndn::Name& prefix,
+                           const std::map<ndn::Name, StreamPtr>& catalog, ArchivePlan& plan) {
+  client.visit_history(prefix, [&](const NameHistory& history, Duration /*now*/) {
+    if (!catalog.contains(history.name)) {
+      std::ranges::copy(media::list_feed_versions(client, history.name),
+                        std::back_inserter(plan.streams));
+    }
+    for (const VersionHistory& version : history.versions) {
+      if (version.state == VersionState::untrusted && version.has_expired_key)
+        plan.expired_key_versions.push_back(make_versioned_name(history.name, version.version));
+    }
+  });
+}
+
+ArchivePlan plan_archive(control::Client& client, const ndn::Name& prefix) {
+  ArchivePlan plan;
+  const auto catalog = list_names(client, prefix);
+  for (const auto& [name, latest] : catalog) {
+    if (latest->kind == StreamKind::clip) plan.streams.push_back(latest);
+    std::ranges::copy(media::list_feed_versions(client, name), std::back_inserter(plan.streams));
   }
-  if (streams.empty()) {
+  try {
+    add_unlisted_versions(client, prefix, catalog, plan);
+  } catch (const Failure& failure) {
+    if (failure.get_code() != ErrorCode::unauthorized) throw;
+    fmt::print(stderr,
+               "warning: a phone archives only the names in the catalogue; a pole or a publisher "
+               "may find more\n");
+  }
+  if (plan.streams.empty() && plan.expired_key_versions.empty()) {
     throw Failure(ErrorCode::not_found,
                   fmt::format("the catalogue has no video under {}", prefix.to_uri()));
   }
-  return streams;
+  return plan;
 }
 
 /// Returns a file name that is valid on FAT and NTFS. The version's random bits make it unique.
@@ -63,7 +93,7 @@ class Archive {
     if (exists(options.video_path) && !is_directory(options.video_path)) {
       throw_invalid_input("with --all, {} must be a directory", options.video_path.string());
     }
-    create_directory(options.video_path);
+    create_directories(options.video_path);
     for (const auto& entry : std::filesystem::directory_iterator(options.video_path)) {
       if (entry.path().extension() == ".mkv") load_description(entry.path());
     }
@@ -83,11 +113,22 @@ class Archive {
   }
 
  private:
+  Json describe_settings() const {
+    return {{"layers", options_.layer_count},
+            {"copy", options_.encoding == media::VideoEncoding::stored}};
+  }
+
   void load_description(const std::filesystem::path& video_path) {
     const Json description = Json::parse(std::ifstream(video_path.string() + ".json"), nullptr,
                                          /*allow_exceptions=*/false);
     if (description.is_object() && description.value("is_complete", false) &&
         description.value("size", Json()) == file_size(video_path)) {
+      if (const Json settings = description.value("settings", Json());
+          settings != describe_settings()) {
+        throw_invalid_input(
+            "{} was written with {}; use the same --copy and --layers, or another directory",
+            video_path.string(), format_json(settings));
+      }
       complete_files_[description.at("streams").at(0).at("id").get<StreamId>()]
                      [description.at("first_segment")] = description;
     }
@@ -104,6 +145,7 @@ class Archive {
     Json description = report.to_json();
     description["file"] = options.video_path.filename();
     description["first_segment"] = part.segments.first;
+    description["settings"] = describe_settings();
     description["size"] = file_size(options.video_path);
     replace_file(description_path, format_json(description, 2), FileAccess::world_readable);
     files.push_back(std::move(description));
@@ -120,18 +162,25 @@ class Archive {
 
 void archive_site(const DownloadOptions& options) {
   control::Client client(options.socket_path);
-  const std::vector<StreamPtr> streams = list_archived_streams(
+  const ArchivePlan plan = plan_archive(
       client, get_or_throw(ndn::Name::parse_uri(options.name.empty() ? "/" : options.name)));
   Archive archive(options);
   Json files = Json::array();
   Json failures = Json::array();
-  for (const StreamPtr& stream : streams) {
+  const auto add_failure = [&](const ndn::Name& name, const std::string& message) {
+    failures.push_back({{"name", name}, {"message", message}});
+    fmt::print(stderr, "Skipped {}: {}\n", name.to_uri(), message);
+  };
+  for (const ndn::Name& name : plan.expired_key_versions) {
+    add_failure(name,
+                "its key has expired; 'ridgecast set-time --to' an earlier time serves it again");
+  }
+  for (const StreamPtr& stream : plan.streams) {
     try {
       archive.save_version(media::select_version(client, stream), files);
     } catch (const Failure& failure) {
       if (failure.get_code() == ErrorCode::storage_failure) throw;
-      failures.push_back({{"name", stream->versioned_name}, {"message", failure.what()}});
-      fmt::print(stderr, "Skipped {}: {}\n", stream->versioned_name.to_uri(), failure.what());
+      add_failure(stream->versioned_name, failure.what());
     }
   }
   const auto incomplete_count = std::count_if(

@@ -79,6 +79,33 @@ TEST_F(LateErasureTest, FeedOutrunsTheStoresAndKeepsItsRetentionPeriod) {
             ErrorCode::withdrawn);
 }
 
+TEST_F(LateErasureTest, ARevocationErasesTheTailOfAFeedOnlyIfItOrdersThat) {
+  const auto feed = start_with_retention(StreamKind::live, 1h);
+  const auto append_segments = [&](SegmentNumber first, SegmentNumber end) {
+    for (SegmentNumber segment = first; segment < end; ++segment)
+      EXPECT_TRUE(feed->append_segment(make_payloads(segment)));
+    run_for(30s);
+    return get_node(2).get_custody_used_bytes();
+  };
+  const std::uint64_t kept_bytes = append_segments(0, 2);
+  const StreamPtr stream = feed->get_status().stream;
+  const std::uint64_t total_bytes = append_segments(2, 5);
+  ASSERT_GT(total_bytes, kept_bytes);
+  stop_node(kPublisher);
+  stop_node(3);
+  for (const bool is_erasure : {false, true}) {
+    const KeptRecord kept{directory::get_fingerprint(stream->packet), 2};
+    publish_record(
+        1, sign_revocation({stream->publisher->public_key.get_id(), 1, {kept}, is_erasure}, site));
+    run_for(5s);
+    EXPECT_EQ(get_node(2).get_custody_used_bytes(), is_erasure ? kept_bytes : total_bytes);
+  }
+  restart_node(3);
+  run_for(90s);
+  EXPECT_EQ(get_node(3).get_custody_used_bytes(), kept_bytes);
+  expect_retrievable(3, stream, 0, 0, 2);
+}
+
 TEST_F(LateErasureTest, PolesThatWereOffOrWipedLearnTheAgeOfAClip) {
   write_clip(*start_with_retention(StreamKind::clip, 300s));
   const StreamPtr clip = wait_until_safe();

@@ -2,11 +2,14 @@
 
 import time
 from datetime import datetime, timezone
+from pathlib import Path
 
 import pytest
 
+from certificates import expire_certificate_now
 from mesh import Node, Site
 from programs import SAMPLE_VIDEO, wait_until
+from video import DecodedVideo, create_pattern
 
 
 @pytest.fixture(scope="module")
@@ -37,6 +40,11 @@ def test_site_key_restores_a_withdrawn_clip_until_it_orders_erasure(chain: list[
     assert pole.run_json("withdraw", name, *site_key)["is_erased"]
     assert "erased" in pole.run_command("restore", name, *site_key, expected_status=2).stderr
 
+    publisher.run_command("withdraw", name, *crew_key)
+    publisher.publish_clip(name, "--duration", "2s")
+    wait_for_states(pole, name, "erased", "active")
+    assert "no version" in pole.run_command("restore", name, *site_key, expected_status=1).stderr
+
 
 def test_revocation_keeps_the_recording_and_undoes_the_theft(chain: list[Node]) -> None:
     clip, feed, publisher, pole = "/hartwell/crew/clip", "/hartwell/crew/feed", chain[0], chain[-1]
@@ -61,7 +69,47 @@ def test_revocation_keeps_the_recording_and_undoes_the_theft(chain: list[Node]) 
     wait_for_states(chain[1], clip, "untrusted", "untrusted")
     result = pole.run_json(*revoke, "--keep-before", theft_time, "--erase")
     assert (len(result["kept_versions"]), result["voided_withdrawal_count"]) == (2, 1)
+    assert "2 versions" in pole.run_command(*revoke, "--erase", expected_status=2).stderr
     wait_for_states(chain[1], clip, "active", "erased")
     assert chain[1].fetch_digests(clip) == digests
     segment_count = pole.run_json("ls", feed)["streams"][0]["segment_count"]
     assert pole.fetch_digests(feed).count(".layer0") == segment_count > 0
+
+
+def test_export_saves_the_versions_that_outlive_the_latest(
+    chain: list[Node], tmp_path: Path
+) -> None:
+    name, publisher, pole = "/hartwell/live/river", chain[0], chain[-1]
+    for size, retention in [("64x96", "1h"), ("160x96", "1h"), ("64x64", "2")]:
+        video = create_pattern(tmp_path / f"{size}.mp4", size=size, duration=0.5)
+        publisher.run_command(
+            "publish", name, video, "--live", "--retention", retention, expected_status=None
+        )
+    wait_for_states(pole, name, "active", "active", "expired")
+    pole.run_command("export", name, "-o", tmp_path / "feed.mkv")
+    feed = DecodedVideo(tmp_path / "feed.mkv")
+    assert (feed.frame_count, feed.size) == (30, (160, 96))
+
+    archive = ("export", "--all", name, "-o", tmp_path / "new/archive")
+    assert len(pole.run_json(*archive, "--layers", 1)["files"]) == 2
+    assert "--layers" in pole.run_command(*archive, expected_status=2).stderr
+
+
+def test_an_archive_is_incomplete_without_the_video_of_an_expired_key(
+    chain: list[Node], tmp_path: Path
+) -> None:
+    name, publisher, pole = "/hartwell/guest/clip", chain[0], chain[-1]
+    site_key = pole.site.key_directory / "site.key"
+    key = pole.site.issue_key("publisher", "guest", name)
+    valid_time = datetime.now(timezone.utc).isoformat()
+    expire_certificate_now(key.with_suffix(".cert"), site_key)
+    publisher.publish_clip(name, "--duration", "2s", "--key", key)
+    time.sleep(1)
+    pole.run_command("set-time", "--key", site_key)
+    wait_for_states(pole, name, "untrusted")
+    archive = ("export", "--all", name, "-o", tmp_path, "--copy")
+    (failure,) = pole.run_json(*archive, expected_status=3)["failures"]
+    assert "its key has expired" in failure["message"]
+
+    pole.run_command("set-time", "--key", site_key, "--to", valid_time)
+    assert [file["duration"] for file in pole.run_json(*archive)["files"]] == [2]

@@ -1,6 +1,7 @@
 """publish, get, cut and export, across crashes of the command and of the daemon."""
 
 import json
+import shutil
 import signal
 import subprocess
 from pathlib import Path
@@ -151,6 +152,26 @@ def test_export_joins_the_versions_of_a_feed(
     video = DecodedVideo(tmp_path / "feed.mkv")
     assert video.frame_count == round(result["duration"] * 30)
     assert video.find_marker_times() == pytest.approx((1.5, 1.5), abs=0.015)
+
+
+def test_a_feed_fails_if_its_daemon_loses_unacknowledged_segments(
+    site: Site, footage: Path
+) -> None:
+    publisher = site.add_chain()[0]
+    publisher.start()
+    command = publisher.start_command(
+        "publish", FEED, footage, "--live", "--loop", stderr=subprocess.PIPE
+    )
+    wait_until(
+        lambda: int(publisher.get_publication(FEED).get("segment_count", 0)) >= 2, "2 segments"
+    )
+    publisher.kill()
+    shutil.rmtree(publisher.config["data_directory"])
+    site.start()
+    wait_for_feed_custody(publisher, 1)
+    command.send_signal(signal.SIGTERM)
+    assert b"may be lost" in command.communicate(timeout=60)[1]
+    assert command.returncode == 1
 
 
 def test_bad_arguments_are_refused(nodes: list[Node], footage: Path, tmp_path: Path) -> None:

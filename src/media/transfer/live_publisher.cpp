@@ -16,7 +16,8 @@ void LivePublisher::append_segment(EncodedSegment segment) {
   backlog_.push_back(std::move(segment));
   connection_.try_calls([this](control::Client& client) {
     send_backlog(client);
-    connection_.report_status(client.get_publication_status());
+    last_status_ = client.get_publication_status();
+    connection_.report_status(last_status_);
   });
   if (kSegmentDuration * std::ssize(backlog_) > kMaxBacklog) {
     throw Failure(ErrorCode::not_ready,
@@ -25,9 +26,20 @@ void LivePublisher::append_segment(EncodedSegment segment) {
   }
 }
 
+void LivePublisher::count_lost_segments(control::Client& client) {
+  const auto is_last_version = [&](const PublicationStatus& status) {
+    return status.stream && status.stream->id == last_status_.stream->id;
+  };
+  if (last_status_.stream && std::ranges::none_of(client.list_publications(), is_last_version)) {
+    lost_count_ += last_status_.segment_count - last_status_.fully_acknowledged_count;
+  }
+  last_status_ = {};
+}
+
 void LivePublisher::start_version(control::Client& client) {
   // A daemon knows the name's versions only after it has caught up with a neighbour.
   while (client.get_status().at("is_ready") == false) std::this_thread::sleep_for(50ms);
+  count_lost_segments(client);
   description_.media_parameters = encode_media_parameters(parameters_);
   connection_.start_publication(description_);
   version_frame_count_ = 0;
@@ -42,14 +54,14 @@ void LivePublisher::send_backlog(control::Client& client) {
 }
 
 PublicationStatus LivePublisher::finish_feed() {
-  return connection_.wait_for_custody([this](control::Client& client) {
+  PublicationStatus final_status = connection_.wait_for_custody([this](control::Client& client) {
     send_backlog(client);
     std::optional<PublicationStatus> latest;
     if (connection_.has_publication()) {
       if (version_frame_count_ > 0) {
         client.finish_publication(get_frames_duration(std::exchange(version_frame_count_, 0)));
       }
-      latest = client.get_publication_status();
+      latest = last_status_ = client.get_publication_status();
     }
     for (const PublicationStatus& status : client.list_publications()) {
       if (!status.stream || status.stream->name != description_.name) continue;
@@ -59,6 +71,13 @@ PublicationStatus LivePublisher::finish_feed() {
     if (!latest) throw Failure(ErrorCode::not_found, "the daemon restarted without the feed");
     return *latest;
   });
+  if (lost_count_ > 0) {
+    throw Failure(ErrorCode::storage_failure,
+                  fmt::format("the daemon restarted without {} segments that had fewer than {} "
+                              "custody copies, so they may be lost; the rest of {} is in custody",
+                              lost_count_, kCustodyCopyCount, description_.name.to_uri()));
+  }
+  return final_status;
 }
 
 }  // namespace ridgecast::media

@@ -18,10 +18,12 @@ class LivePublisher {
         parameters_(std::move(parameters)) {}
 
   void append_segment(EncodedSegment segment);
-  /// Ends the feed and waits until each of its versions on this daemon is safe to leave.
+  /// Ends the feed and waits until each of its versions on this daemon is safe to leave. Then
+  /// throws Failure if the daemon has lost segments that were not in custody.
   PublicationStatus finish_feed();
 
  private:
+  void count_lost_segments(control::Client& client);
   void start_version(control::Client& client);
   void send_backlog(control::Client& client);
 
@@ -30,6 +32,8 @@ class LivePublisher {
   MediaParameters parameters_;
   std::deque<EncodedSegment> backlog_;
   std::int64_t version_frame_count_ = 0;
+  PublicationStatus last_status_;
+  SegmentNumber lost_count_ = 0;
 };
 
 }  // namespace ridgecast::media

@@ -1,5 +1,6 @@
 #include "media/transfer/selection.hpp"
 
+#include "content/naming.hpp"
 #include "custody/segment_keys.hpp"
 
 namespace ridgecast::media {
@@ -11,18 +12,33 @@ Duration sum_durations(const std::vector<Selection>& selections) {
   return total;
 }
 
-std::vector<StreamPtr> list_feed_versions(control::Client& client, const ndn::Name& name) {
-  const StreamPtr latest = client.resolve_name(name);
+std::vector<StreamPtr> list_selected_versions(control::Client& client, const ndn::Name& name) {
+  StreamPtr latest;
+  try {
+    latest = client.resolve_name(name);
+  } catch (const Failure& failure) {
+    // A feed's earlier versions can outlive its latest.
+    if (failure.get_code() != ErrorCode::withdrawn || parse_version(name)) throw;
+    std::vector<StreamPtr> versions = list_feed_versions(client, name);
+    if (versions.empty()) throw;
+    return versions;
+  }
   if (latest->kind != StreamKind::live) return {latest};
-  std::vector<StreamPtr> versions = client.list_versions(latest->name);
+  std::vector<StreamPtr> versions = list_feed_versions(client, latest->name);
   std::erase_if(versions, [&](const StreamPtr& version) {
-    return version->kind != StreamKind::live ||
-           (name != latest->name && version->version > latest->version);
+    return name != latest->name && version->version > latest->version;
   });
   return versions.empty() ? std::vector{latest} : versions;
 }
 
 }  // namespace
+
+std::vector<StreamPtr> list_feed_versions(control::Client& client, const ndn::Name& name) {
+  std::vector<StreamPtr> versions = client.list_versions(name);
+  std::erase_if(versions,
+                [](const StreamPtr& version) { return version->kind != StreamKind::live; });
+  return versions;
+}
 
 Selection select_version(control::Client& client, const StreamPtr& stream) {
   if (stream->kind == StreamKind::prefix) {
@@ -69,7 +85,7 @@ Selection select_range(control::Client& client, const StreamPtr& stream, const T
 
 std::vector<Selection> select_across_versions(control::Client& client, const ndn::Name& name,
                                               const TimeRange& range) {
-  std::vector<StreamPtr> streams = list_feed_versions(client, name);
+  std::vector<StreamPtr> streams = list_selected_versions(client, name);
   std::vector<Selection> versions;
   do {
     versions.insert(versions.begin(), select_version(client, streams.back()));

@@ -13,6 +13,9 @@ struct Selection {
   bool is_end_unknown = false;
 };
 
+/// Returns the playable versions of `name` that are feeds, in ascending order.
+std::vector<StreamPtr> list_feed_versions(control::Client& client, const ndn::Name& name);
+
 /// Selects all that `stream` has published so far and that has not expired, which may be nothing.
 Selection select_version(control::Client& client, const StreamPtr& stream);
 
