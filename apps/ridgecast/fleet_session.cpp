@@ -63,7 +63,14 @@ void FleetSession::wait_for_poles(std::string_view activity,
       throw Failure(ErrorCode::storage_failure, "cannot store the release: " + write_error_);
     const std::size_t done_count = std::ranges::count_if(poles_, is_done);
     if (done_count == poles_.size() || is_overdue) return;
-    progress.show_text(fmt::format("{}: {} poles to go", activity, poles_.size() - done_count));
+    std::string text = fmt::format("{}: {} of {} poles to go", activity, poles_.size() - done_count,
+                                   poles_.size());
+    unsigned min_percent = 100;
+    for (const FleetPole& pole : poles_) {
+      if (pole.state == "downloading") min_percent = std::min(min_percent, pole.download_percent);
+    }
+    if (min_percent < 100) text += fmt::format("; the slowest has {}%", min_percent);
+    progress.show_text(text);
   }
 }
 

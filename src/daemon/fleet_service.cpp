@@ -27,7 +27,10 @@ FleetService::FleetService(Node& node, fleet::ReleaseHost* host) : distributor_(
 }
 
 telemetry::ReleaseReport FleetService::get_report() {
-  telemetry::ReleaseReport report = updater_ ? updater_->get_report() : telemetry::ReleaseReport();
+  telemetry::ReleaseReport report{.order_sequence = distributor_.get_store().get_order().sequence,
+                                  .state = telemetry::ReleaseState::refused,
+                                  .error = "an emulated or embedded pole takes no releases"};
+  if (updater_) report = updater_->get_report();
   report.version = RIDGECAST_VERSION;
   return report;
 }

@@ -16,9 +16,9 @@ ReleaseId select_release(ReleaseHost& host) {
                            kInstalledRelease, attempt.release};
   const std::size_t index = state.start_count++ / kStartsPerRelease % choices.size();
   // An attempt whose starts cannot be counted might never end.
-  const ReleaseId release = host.save_boot_state(state) ? choices[index] : state.confirmed;
-  if (!host.is_staged(release)) return kInstalledRelease;
-  if (release != state.confirmed) host.set_watchdog(2 * attempt.rejoin_timeout);
+  ReleaseId release = host.save_boot_state(state) ? choices[index] : state.confirmed;
+  if (!host.is_staged(release)) release = kInstalledRelease;
+  host.set_watchdog(release == state.confirmed ? 0s : 2 * attempt.rejoin_timeout);
   return release;
 }
 

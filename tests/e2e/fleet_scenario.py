@@ -1,6 +1,7 @@
 """Runs in the guest of test_fleet.py: installs the package, and operates three systemd poles."""
 
 import shutil
+import time
 from pathlib import Path
 from typing import Any
 
@@ -8,6 +9,7 @@ from programs import run_program, run_ridgecast_json, wait_until
 from systemd_pole import boot_pole
 
 LABELS = ["pole-0", "pole-1", "pole-2"]
+REJOIN_TIMEOUT = 8
 INSTALL_SCRIPT = """
 for path in /usr /etc/alternatives; do
   mkdir -p /upper$path /overlay-work$path
@@ -27,17 +29,21 @@ def run_command(*arguments: object, label: str = LABELS[0], status: int | None =
 def deploy_release(*arguments: object, status: int) -> Any:
     """Returns the poles as `fleet switch` reports them."""
     run_command("fleet", "send", *arguments)
-    options = ["--rejoin-timeout", 8, "--trial-pole", *LABELS[1:]]
+    options = ["--rejoin-timeout", REJOIN_TIMEOUT, "--trial-pole", *LABELS[1:]]
     result = run_command("fleet", "switch", *options, status=status)
     print(arguments, result)
     return result["poles"]
 
 
+def get_process_id(label: str) -> int:
+    cgroup = Path(f"/sys/fs/cgroup/{label}/system.slice/ridgecastd.service")
+    return int((cgroup / "cgroup.procs").read_text())
+
+
 def expect_first_release() -> None:
     """Checks that each unit's process is the program of release 1, with its configuration."""
     for label in LABELS:
-        cgroup = Path(f"/sys/fs/cgroup/{label}/system.slice/ridgecastd.service/cgroup.procs")
-        program = Path(f"/proc/{int(cgroup.read_text())}/exe").readlink()
+        program = Path(f"/proc/{get_process_id(label)}/exe").readlink()
         assert program.match("/var/lib/private/ridgecast/releases/1*/usr/bin/ridgecastd"), program
         assert run_command("status", label=label)["cache_limit_bytes"] == 33 << 20
 
@@ -57,16 +63,19 @@ def main() -> None:
     assert [pole["state"] for pole in poles] == ["current"] * 3
     expect_first_release()
 
+    poles = deploy_release("--package", "bad.deb", status=1)
+    assert [pole["state"] for pole in poles] == ["staged", "rolled_back", "rolled_back"]
+    assert "crashed, hung" in poles[2]["error"]
+    expect_first_release()
+
     Path("fleet.toml").write_text('interfaces = [{name = "absent0"}]')
-    for arguments, reason in [
-        (["--config", "fleet.toml"], "did not rejoin"),
-        (["--package", "crash.deb"], "crashed"),
-        (["--package", "hang.deb"], "hung"),
-    ]:
-        poles = deploy_release(*arguments, status=1)
-        assert [pole["state"] for pole in poles] == ["staged", "rolled_back", "rolled_back"]
-        assert reason in poles[2]["error"]
-        expect_first_release()
+    process_id = get_process_id(LABELS[2])
+    poles = deploy_release("--config", "fleet.toml", status=1)
+    assert [pole["state"] for pole in poles] == ["staged", "rolled_back", "rolled_back"]
+    assert "did not rejoin" in poles[2]["error"]
+    time.sleep(REJOIN_TIMEOUT + 1)  # The attempt's watchdog would have expired by now.
+    assert get_process_id(LABELS[2]) == process_id
+    expect_first_release()
 
 
 if __name__ == "__main__":

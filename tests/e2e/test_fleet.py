@@ -65,7 +65,7 @@ def test_a_package_reaches_a_pole_that_was_off_and_no_segment_is_lost(site: Site
     assert "4 poles, 4 current." in poles[0].run_command("fleet", "status").stdout
 
 
-def test_bad_releases_are_refused_with_their_cause(site: Site) -> None:
+def test_bad_releases_are_refused_or_rolled_back_with_their_cause(site: Site) -> None:
     poles = [site.add_pole(), site.add_pole()]
     site.link_nodes(*poles)
     site.start()
@@ -96,3 +96,9 @@ def test_bad_releases_are_refused_with_their_cause(site: Site) -> None:
     assert list_states(refused) == [("refused", 0)] * 2
     assert refused["poles"][1]["error"].startswith("fleet.toml: line 2: 'cache_mb'")
     assert run_fleet(node, *SWITCH, expected_status=1)["active_release"] == 0
+
+    send_config(node, "tunnels = []")
+    result = run_fleet(node, "switch", "--rejoin-timeout", 8, expected_status=1)
+    assert list_states(result) == [("rolled_back", 0)] * 2
+    assert result["poles"][1]["error"] == "the pole did not rejoin the mesh within 8 s"
+    assert result["active_release"] == 0

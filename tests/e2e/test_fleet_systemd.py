@@ -9,6 +9,13 @@ from mesh import Site
 from systemd_pole import install_pole
 from wifi_guest import run_guest
 
+# It passes the check, hangs at its first start, and fails as on a bad configuration at the others.
+BAD_DAEMON = """
+[ "$1" = --check ] && exit 0
+mkdir /var/lib/ridgecast/started && exec sleep 9999
+exit 2
+"""
+
 
 def test_installed_package_switches_and_rolls_back_under_systemd(site: Site) -> None:
     """$RIDGECAST_PACKAGE names a package from scripts/package to use instead of a small one."""
@@ -16,8 +23,7 @@ def test_installed_package_switches_and_rolls_back_under_systemd(site: Site) -> 
     directory.mkdir()
     package = os.environ.get("RIDGECAST_PACKAGE") or build_package(site.directory / "a.deb", "9.0")
     shutil.copy(package, directory / "good.deb")
-    for name, command in {"crash": "exit 2", "hang": "exec sleep 9999"}.items():
-        build_package(directory / f"{name}.deb", "9.1", f'[ "$1" = --check ] || {command}')
+    build_package(directory / "bad.deb", "9.1", BAD_DAEMON)
     shutil.copytree(site.key_directory, directory / "keys")
     for label in ["pole-0", "pole-1", "pole-2"]:
         files = site.directory / label

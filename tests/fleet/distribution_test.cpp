@@ -37,6 +37,26 @@ TEST_F(DistributionTest, AReleaseCrossesLinksThatLoseFortyPercent) {
   expect_staged_package();
 }
 
+TEST_F(DistributionTest, NoChunkIsSentWhileVideoWaitsOrLayersArePaused) {
+  struct TopLayerSource final : TrafficSource {
+    explicit TopLayerSource(Face& owner) : face(owner) {}
+    std::optional<Priority> select_batch() override { return Priority::layer_3; }
+    void send_batch(std::size_t /*max_frame_count*/) override {
+      face.transmit_frame(LinkAddress{99}, {});
+    }
+    Face& face;
+  } video(mesh_.get_node(0).get_link_layer().get_face(0));
+  video.face.add_source(video);
+  send_release(package_, "first");
+  mesh_.run_for(2s);
+  video.face.remove_source(video);
+  video.face.get_estimator().extend_pause(mesh_.scheduler.now() + 3s, mesh_.scheduler.now());
+  mesh_.run_for(2s);
+  EXPECT_GT(mesh_.get_counter(1, "fleet.requested_chunks"), 10);
+  EXPECT_EQ(poles_[1].updater->get_report().download_percent, 0);
+  expect_staged_package();
+}
+
 TEST_F(DistributionTest, AConfigurationDoesNotSendThePackageAgain) {
   send_release(package_, "first");
   order_switch();

@@ -98,8 +98,9 @@ void FleetMesh::end_process(std::size_t index) {
   pole.updater.reset();
   pole.distributor.reset();
   mesh_.kill_node(index);
-  pole.has_process = pole.host.is_restart_requested = false;
-  pole.host.set_watchdog(0s);
+  pole.has_process = false;
+  // A requested restart is an exec(), which keeps the watchdog.
+  if (!std::exchange(pole.host.is_restart_requested, false)) pole.host.set_watchdog(0s);
 }
 
 bool FleetMesh::can_deliver(std::size_t sender, std::size_t receiver, Bytes& wire) {
