@@ -5,7 +5,7 @@
 
 #include <numeric>
 
-#include "telemetry/telemetry_service.hpp"
+#include "promises/alert_log.hpp"
 #include "testbed/history/history.hpp"
 #include "testbed/simulator/simulator.hpp"
 
@@ -14,41 +14,19 @@ namespace {
 
 constexpr Interval kWatchPeriod{30s, 210s};
 
-class TelemetryHost final : public Operation {
- public:
-  TelemetryHost(Node& node, bool has_operator)
-      : scheduler_(node.get_environment().scheduler),
-        service_(node, {.position = telemetry::MapPosition{}}),
-        timer_(scheduler_, [this] { read_map(); }) {
-    if (has_operator) timer_.start_at(TimePoint(kWatchPeriod.start));
-  }
-
- private:
-  void read_map() {
-    timer_.start_after(1s);
-    const auto poles = service_.get_collector().list_poles();
-    const Duration elapsed = scheduler_.now().time_since_epoch() - kWatchPeriod.start;
-    if (elapsed % 20s != 0s) return;
-    fmt::print(
-        "{:3} s: {} of {} poles reported, {} silent, oldest report {} s\n", elapsed / 1s,
-        std::ranges::count_if(poles, [](const auto& pole) { return pole.report.has_value(); }),
-        poles.size(), std::ranges::count_if(poles, &telemetry::PoleStatus::is_silent),
-        std::ranges::max(poles, {}, &telemetry::PoleStatus::report_age).report_age / 1s);
-  }
-
-  Scheduler& scheduler_;
-  telemetry::TelemetryService service_;
-  Timer timer_;
-};
-
 /// Returns the percentage of kWatchPeriod in which each pole's backbone channel was busy.
 std::vector<double> measure_busy_percentages(const SitePlan& plan,
                                              const std::filesystem::path& output_directory,
                                              std::optional<NodeIndex> operator_pole) {
-  run_simulation(plan, {.output_directory = output_directory, .is_audit_enabled = false},
-                 [&](NodeIndex index, Node& node) {
-                   return std::make_unique<TelemetryHost>(node, index == operator_pole);
-                 });
+  AlertLog log{.pole = operator_pole, .start = kWatchPeriod.start};
+  run_simulation(
+      plan, {.output_directory = output_directory, .is_audit_enabled = false, .thread_count = 1},
+      create_telemetry_factory(log));
+  if (operator_pole) {
+    fmt::print("{} of {} poles have a current report; {} alerts\n",
+               std::ranges::count_if(log.last_nodes, &telemetry::PoleStatus::has_current_report),
+               log.last_nodes.size(), log.alerts.size());
+  }
   std::vector<double> percentages(plan.nodes.size());
   load_history(output_directory)
       .visit_events<AirtimeSample>([&](const Event& event, const AirtimeSample& sample) {

@@ -159,8 +159,8 @@ void Client::start_publication(const StreamDescription& description,
                            encode_identity(publisher));
 }
 
-void Client::append_segment(const LayerPayloads& payloads) {
-  connection_->call_method("append_segment", Json::object(), payloads);
+void Client::append_segment(const LayerPayloads& payloads, bool is_source_lost) {
+  connection_->call_method("append_segment", {{"is_source_lost", is_source_lost}}, payloads);
 }
 
 void Client::finish_publication(Duration duration) {

@@ -54,7 +54,8 @@ class Client {
   void start_publication(const StreamDescription& description,
                          const std::optional<Identity>& publisher,
                          std::optional<std::chrono::seconds> retention = std::nullopt);
-  void append_segment(const LayerPayloads& payloads);
+  /// See Publication::append_segment().
+  void append_segment(const LayerPayloads& payloads, bool is_source_lost = false);
   void finish_publication(Duration duration);
   PublicationStatus get_publication_status();
   /// See Producer::confirm_publication(); `publisher` is as for start_publication().

@@ -145,7 +145,8 @@ void RequestHandler::start_publication(Message& request) {
 }
 
 void RequestHandler::append_segment(Message& request) {
-  get_or_throw(get_publication().append_segment(std::move(request.attachments)));
+  get_or_throw(get_publication().append_segment(std::move(request.attachments),
+                                                request.header.value("is_source_lost", false)));
   send_result();
 }
 

@@ -42,10 +42,15 @@ Result<> authorize_operator(const http::Request& request,
 
 void serve_site_map(http::Exchange& exchange, telemetry::Collector& collector,
                     bool can_inject_faults) {
-  const std::vector<telemetry::PoleStatus> poles = collector.list_poles();
-  exchange.send_response(create_json_response({{"poles", poles},
-                                               {"alerts", telemetry::find_alerts(poles)},
-                                               {"can_inject_faults", can_inject_faults}}));
+  const std::vector<telemetry::PoleStatus> nodes = collector.list_nodes();
+  Json poles = Json::array();
+  Json cameras = Json::array();
+  for (const telemetry::PoleStatus& node : nodes) (node.is_pole ? poles : cameras).push_back(node);
+  exchange.send_response(
+      create_json_response({{"poles", poles},
+                            {"cameras", cameras},
+                            {"alerts", telemetry::find_alerts(nodes, collector.estimate_date())},
+                            {"can_inject_faults", can_inject_faults}}));
 }
 
 }  // namespace ridgecast::gateway

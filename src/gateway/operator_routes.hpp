@@ -14,7 +14,7 @@ std::optional<http::Response> guard_operator_page(const http::Request& request, 
 Result<> authorize_operator(const http::Request& request,
                             const std::optional<Digest>& token_digest);
 
-/// Serves the state and the alerts of every pole.
+/// Serves the state and the alerts of every pole and camera.
 void serve_site_map(http::Exchange& exchange, telemetry::Collector& collector,
                     bool can_inject_faults);
 

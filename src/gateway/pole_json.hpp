@@ -8,11 +8,17 @@
 
 namespace ridgecast::telemetry {
 
-BOOST_DESCRIBE_STRUCT(PoleStatus, (), (id, label, is_local, is_silent, report, report_age))
-BOOST_DESCRIBE_STRUCT(Alert, (), (pole, is_critical, message))
+BOOST_DESCRIBE_STRUCT(PoleStatus, (),
+                      (id, label, is_local, is_silent, is_cut_off, is_stale, report, report_age,
+                       feeds, key_expires_at))
+BOOST_DESCRIBE_STRUCT(Alert, (), (pole, cause, is_critical, message))
 
 inline void to_json(Json& json, ReleaseState state) {
   json = boost::describe::enum_to_string(state, "unknown");
+}
+
+inline void to_json(Json& json, AlertCause cause) {
+  json = boost::describe::enum_to_string(cause, "unknown");
 }
 
 template <typename Struct,

@@ -13,6 +13,7 @@ WebServices::WebServices(EventLoop& loop, Node& node, const DaemonConfig& config
       return gateway_ ? gateway_->estimate_viewer_count() : 0;
     }};
     details.get_release_report = std::move(get_release_report);
+    details.has_battery = !config.battery_path.empty();
     if (config.position) {
       details.position = {static_cast<std::int32_t>(std::round(config.position->x)),
                           static_cast<std::int32_t>(std::round(config.position->y))};

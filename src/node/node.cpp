@@ -102,10 +102,11 @@ void Node::on_retune(FaceId face) {
   parts_->router->on_retune(face);
 }
 
-void Node::set_battery_level(double fraction) {
+void Node::set_battery_level(std::optional<double> fraction) {
   parts_->battery_level = fraction;
+  if (!fraction) return;
   const bool is_low =
-      fraction < (parts_->is_battery_low ? kRecoveredBatteryLevel : kLowBatteryLevel);
+      *fraction < (parts_->is_battery_low ? kRecoveredBatteryLevel : kLowBatteryLevel);
   if (std::exchange(parts_->is_battery_low, is_low) == is_low) return;
   parts_->router->set_battery_low(is_low);
   parts_->transport->set_battery_low(is_low);

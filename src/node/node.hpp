@@ -44,8 +44,8 @@ class Node {
   void on_queue_drained(FaceId face);
   /// The radio of `face` has finished tuning to another channel.
   void on_retune(FaceId face);
-  /// `fraction` is the state of charge, from 0 to 1.
-  void set_battery_level(double fraction);
+  /// `fraction` is the state of charge, from 0 to 1; absent if it cannot be read.
+  void set_battery_level(std::optional<double> fraction);
 
   const NodeConfig& get_config() const;
   Environment& get_environment();

@@ -11,6 +11,7 @@ namespace producer {
 namespace {
 
 constexpr Duration kReadinessPollInterval = 50ms;
+constexpr Duration kFeedSourceLifetime = 1h;
 
 std::size_t choose_packet_size(const MessageLink& link) {
   std::size_t packet_size = kDefaultPacketSize;
@@ -54,6 +55,14 @@ class NodeProducer final : public Producer {
     return statuses;
   }
 
+  std::vector<FeedSource> list_feed_sources() const override {
+    std::vector<FeedSource> sources = feed_sources_;
+    std::erase_if(sources, [this](const FeedSource& source) {
+      return source.last_segment_at + kFeedSourceLifetime < context_.environment.now();
+    });
+    return sources;
+  }
+
  private:
   /// A client's handle. The writer outlives it for as long as it has work left.
   class PublicationHandle final : public Publication {
@@ -64,7 +73,10 @@ class NodeProducer final : public Producer {
       if (const auto producer = producer_.lock()) (*producer)->close_writer(writer_);
     }
 
-    Result<> append_segment(std::vector<Bytes> payloads) override {
+    Result<> append_segment(std::vector<Bytes> payloads, bool is_source_lost) override {
+      if (writer_->is_open_feed()) {
+        (*producer_.lock())->record_feed_segment(writer_->get_description().name, is_source_lost);
+      }
       if (writer_->check_shadowed()) {
         const auto previous =
             std::exchange(writer_, (*producer_.lock())->create_writer(writer_->get_request()));
@@ -76,6 +88,9 @@ class NodeProducer final : public Producer {
     }
 
     Result<> finish_stream(Duration duration) override {
+      std::erase_if((*producer_.lock())->feed_sources_, [this](const FeedSource& source) {
+        return source.name == writer_->get_description().name;
+      });
       return writer_->finish_stream(duration - std::min(duration, earlier_duration_));
     }
 
@@ -105,6 +120,15 @@ class NodeProducer final : public Producer {
     unopened_writers_.push_back(writer);
     open_writers();
     return writer;
+  }
+
+  void record_feed_segment(const ndn::Name& name, bool is_source_lost) {
+    const TimePoint now = context_.environment.now();
+    feed_sources_ = list_feed_sources();
+    const auto source = std::ranges::find(feed_sources_, name, &FeedSource::name);
+    if (source == feed_sources_.end()) return feed_sources_.push_back({name, now, now});
+    source->last_segment_at = now;
+    if (!is_source_lost) source->last_input_at = now;
   }
 
   void close_writer(const std::shared_ptr<StreamWriter>& writer) {
@@ -151,6 +175,7 @@ class NodeProducer final : public Producer {
   const MessageLink& link_;
   Handover handover_{context_};
   FeedRecovery feed_recovery_;
+  std::vector<FeedSource> feed_sources_;
   std::vector<std::weak_ptr<StreamWriter>> writers_;
   std::vector<std::shared_ptr<StreamWriter>> unopened_writers_;
   Timer readiness_timer_{context_.environment.scheduler, [this] { open_writers(); }};

@@ -32,10 +32,18 @@ class Publication {
  public:
   virtual ~Publication() = default;
   /// Appends the next segment, numbered from 0, with one payload for each layer. A live segment is
-  /// available at once; a clip becomes visible only at finish_stream().
-  virtual Result<> append_segment(std::vector<Bytes> payloads) = 0;
+  /// available at once; a clip becomes visible only at finish_stream(). `is_source_lost` marks a
+  /// live segment that shows the slate.
+  virtual Result<> append_segment(std::vector<Bytes> payloads, bool is_source_lost = false) = 0;
   virtual Result<> finish_stream(Duration duration) = 0;
   virtual PublicationStatus get_status() const = 0;
+};
+
+struct FeedSource {
+  ndn::Name name;
+  TimePoint last_input_at;
+  /// Includes the segments of the slate.
+  TimePoint last_segment_at;
 };
 
 struct PublishRequest {
@@ -58,6 +66,9 @@ class Producer {
   virtual bool confirm_publication(StreamId id, const Certificate& publisher) = 0;
   /// Returns the publications of this node, those recovered from its disk included.
   virtual std::vector<PublicationStatus> list_publications() const = 0;
+  /// Returns when each feed last got a segment from its source. A feed is listed until its client
+  /// finishes it, or until an hour after its client has gone.
+  virtual std::vector<FeedSource> list_feed_sources() const = 0;
 };
 
 /// The producer sizes its packets to the smallest MTU of `link`.

@@ -63,6 +63,8 @@ void LinkCostEstimator::record_broadcast(std::uint64_t missed_count) {
   const double loss_weight = std::min(missed_count, kMaxMissedCount);
   loss_weight_ += loss_weight;
   sample_weight_ += loss_weight + 1;
+  ++received_count_;
+  missed_count_ += std::min(missed_count, kMaxMissedCount);
 }
 
 void LinkCostEstimator::record_unicasts(const LinkStatistics::Station& station) {

@@ -37,6 +37,8 @@ class LinkCostEstimator {
 
   Duration get_frame_airtime() const { return from_seconds(1e-6 * frame_airtime_us_); }
   double get_loss_ratio() const;
+  std::uint64_t get_received_count() const { return received_count_; }
+  std::uint64_t get_missed_count() const { return missed_count_; }
   /// Returns true while loss has raised the cost.
   bool has_heavy_loss() const;
   /// As has_heavy_loss(), unless this node's own unicasts show that only the reverse direction has
@@ -68,6 +70,9 @@ class LinkCostEstimator {
   double busy_ratio_ = 0;
   double sample_weight_;
   double loss_weight_;
+  /// The totals of record_broadcast().
+  std::uint64_t received_count_ = 0;
+  std::uint64_t missed_count_ = 0;
   bool is_sending_reliably_ = false;
   double attempt_weight_ = 0;
   double failure_weight_ = 0;

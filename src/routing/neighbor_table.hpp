@@ -32,7 +32,13 @@ struct Adjacency {
   bool is_reachable() const { return liveness != Liveness::down; }
   Cost get_cost() const { return is_reachable() ? estimator.get_cost() : kInfiniteCost; }
   NeighborInfo get_info() const {
-    return {neighbor, get_id(), certificate, estimator.get_loss_ratio(), get_cost()};
+    return {neighbor,
+            get_id(),
+            certificate,
+            estimator.get_loss_ratio(),
+            get_cost(),
+            estimator.get_received_count(),
+            estimator.get_missed_count()};
   }
 };
 

@@ -13,6 +13,9 @@ struct NeighborInfo {
   CertificatePtr certificate;
   double loss_ratio = 0;
   std::uint32_t link_cost = 0;
+  /// The neighbour's broadcasts since the adjacency began.
+  std::uint64_t received_broadcast_count = 0;
+  std::uint64_t missed_broadcast_count = 0;
 };
 
 struct RouteInfo {

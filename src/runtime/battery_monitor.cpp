@@ -23,7 +23,7 @@ double read_percentage(const std::filesystem::path& path) {
 }  // namespace
 
 BatteryMonitor::BatteryMonitor(Scheduler& scheduler, std::filesystem::path path,
-                               std::function<void(double)> on_level)
+                               std::function<void(std::optional<double>)> on_level)
     : path_(std::move(path)),
       on_level_(std::move(on_level)),
       poll_timer_(scheduler, [this] { poll_file(); }) {
@@ -37,6 +37,7 @@ void BatteryMonitor::poll_file() {
     is_failing_ = false;
   } catch (const Failure& failure) {
     if (!std::exchange(is_failing_, true)) spdlog::warn("battery level: {}", failure.what());
+    on_level_(std::nullopt);
   }
 }
 

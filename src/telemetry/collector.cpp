@@ -6,108 +6,226 @@
 namespace ridgecast::telemetry {
 namespace {
 
-constexpr std::size_t kMaxPoleCount = 4096;
+constexpr std::size_t kMaxNodeCount = 4096;
 /// These two set the airtime, whatever the size of the site. The Interests of one batch share
 /// frames for as long as they share a path.
 constexpr Duration kBatchInterval = 1s;
 constexpr unsigned kBatchSize = 5;
-constexpr Duration kMinPoleInterval = 2s;
+/// Nodes that have changed are asked early. Later batches are smaller by kRepaymentCount until they
+/// have made up for that.
+constexpr unsigned kMaxEarlyBatchSize = 15;
+constexpr unsigned kMaxEarlyPollCount = 100;
+constexpr unsigned kRepaymentCount = 2;
+constexpr Duration kMinPollInterval = 2s;
+constexpr Duration kLifetimeMargin = 10s;
 constexpr Duration kActivePeriod = 5s;
-constexpr unsigned kMaxUnansweredCount = 3;
+constexpr unsigned kMaxUnansweredCount = 4;
+/// How long the notices of a dead node's neighbours may lag behind the retraction of its route.
+constexpr Duration kDiagnosisDelay = 2s;
 
 }  // namespace
 
 Collector::Collector(Environment& environment, RouteView& routes, DatagramTransport& datagrams,
-                     TrustStore& trust, std::optional<NodeId> local_id)
+                     Directory& directory, TrustStore& trust, std::optional<NodeId> local_id,
+                     std::function<void(Duration)> subscribe)
     : environment_(environment),
       routes_(routes),
       datagrams_(datagrams),
+      directory_(directory),
       trust_(trust),
       local_id_(local_id),
-      poll_timer_(environment.scheduler, [this] { poll_due_poles(); }) {}
+      subscribe_(std::move(subscribe)),
+      early_polls_(kBatchInterval / kRepaymentCount, kMaxEarlyPollCount),
+      poll_timer_(environment.scheduler, [this] { poll_due_nodes(); }) {}
+
+std::vector<PoleStatus> Collector::list_nodes() {
+  const TimePoint now = environment_.now();
+  refresh_entries();
+  active_until_ = now + kActivePeriod;
+  if (!poll_timer_.is_running()) {
+    poll_timer_.start_after(0s);
+    subscribe_(get_report_lifetime());
+  }
+
+  std::set<NodeId> lost_poles;
+  for (const auto& [id, entry] : entries_) {
+    if (entry.status.has_route) lost_poles.insert(entry.lost_poles.begin(), entry.lost_poles.end());
+  }
+  std::vector<PoleStatus> nodes;
+  for (const auto& [id, entry] : entries_) {
+    PoleStatus& node = nodes.emplace_back(entry.status);
+    if (const CertificatePtr certificate = trust_.find_certificate(id)) {
+      node.label = certificate->label;
+      node.key_expires_at = certificate->not_after;
+    }
+    node.is_silent = !node.has_route || entry.unanswered_count > kMaxUnansweredCount;
+    if (node.report) node.report_age = now - entry.received_at;
+    node.is_stale = node.is_silent || node.report_age > get_report_lifetime();
+    if (node.has_route) continue;
+    const bool is_settled = now >= entry.last_routed_at + kBatchInterval + kDiagnosisDelay;
+    node.is_dead = node.is_pole ? lost_poles.contains(id)
+                                : is_settled && (!node.report || has_reachable_neighbor(node));
+    node.is_cut_off = is_settled && !node.is_dead;
+  }
+  return nodes;
+}
 
 std::vector<PoleStatus> Collector::list_poles() {
-  refresh_routes();
-  active_until_ = environment_.now() + kActivePeriod;
-  if (!poll_timer_.is_running()) poll_timer_.start_after(0s);
-
-  std::vector<PoleStatus> poles;
-  for (const auto& [id, entry] : entries_) {
-    PoleStatus& pole = poles.emplace_back(entry.status);
-    if (const CertificatePtr certificate = trust_.find_certificate(id)) {
-      pole.label = certificate->label;
-    }
-    pole.is_silent = !entry.has_route || entry.unanswered_count > kMaxUnansweredCount;
-    if (pole.report) pole.report_age = environment_.now() - entry.received_at;
-  }
+  std::vector<PoleStatus> poles = list_nodes();
+  std::erase_if(poles, std::not_fn(&PoleStatus::is_pole));
   return poles;
+}
+
+SiteTime Collector::estimate_date() const {
+  return std::max(trust_.get_site_time(), duration_cast<SiteTime>(environment_.read_wall_clock()));
 }
 
 void Collector::on_data_received(NodeId source, const ndn::Data& data) {
   const auto found = entries_.find(source);
-  if (found == entries_.end() || data.name.empty() || data.name != found->second.pending_name) {
+  if (found == entries_.end() || std::ranges::count(found->second.pending_names, data.name) == 0) {
     return environment_.counters.increment("drop.telemetry_unsolicited");
   }
   accept_report(found->second, data);
 }
 
-Collector::Entry* Collector::find_or_add_entry(NodeId id) {
-  if (entries_.size() >= kMaxPoleCount && !entries_.contains(id)) {
+void Collector::on_notice_received(NodeId source, const ChangeNotice& notice) {
+  const auto found = entries_.find(source);
+  if (found == entries_.end() || notice.lost_poles.size() > kMaxReportedLostPoles) {
+    return environment_.counters.increment("drop.telemetry_unsolicited");
+  }
+  Entry& entry = found->second;
+  entry.change = std::clamp(notice.change, entry.change, ReportChange::alerts);
+  if (!entry.status.is_pole) return;
+  entry.lost_poles = notice.lost_poles;
+  for (const NodeId id : notice.lost_poles) {
+    // Only a report has the label.
+    const auto lost = entries_.find(id);
+    if (lost == entries_.end() || lost->second.status.label.empty())
+      entry.change = ReportChange::alerts;
+  }
+}
+
+Collector::Entry* Collector::find_or_add_entry(NodeId id, bool is_pole) {
+  if (entries_.size() >= kMaxNodeCount && !entries_.contains(id)) {
     environment_.counters.increment("drop.telemetry_table_full");
     return nullptr;
   }
-  return &entries_.try_emplace(id, Entry{.status = {.id = id, .is_local = id == local_id_}})
-              .first->second;
+  const PoleStatus status{.id = id, .is_pole = is_pole, .is_local = id == local_id_};
+  // The map needs a camera's links to draw it, and to tell whether it is dead or cut off.
+  const ReportChange change = is_pole && !status.is_local ? ReportChange::none : ReportChange::load;
+  return &entries_.try_emplace(id, Entry{.status = status, .change = change}).first->second;
 }
 
-void Collector::refresh_routes() {
-  std::erase_if(entries_, [this](const auto& entry) { return trust_.is_revoked(entry.first); });
+void Collector::refresh_entries() {
   if (local_id_) find_or_add_entry(*local_id_);
-  for (auto& [id, entry] : entries_) entry.has_route = id == local_id_;
-  for (const RouteInfo& route : routes_.list_routes()) {
-    if (!route.is_pole) continue;
-    if (Entry* entry = find_or_add_entry(route.destination)) entry->has_route = true;
+  for (const RouteInfo& route : routes_.list_routes())
+    find_or_add_entry(route.destination, route.is_pole);
+  for (auto& [id, entry] : entries_) entry.status.feeds.clear();
+  for (const StreamPtr& stream : live_streams_) {
+    if (!stream->is_running_feed()) continue;
+    if (Entry* entry = find_or_add_entry(stream->origin, /*is_pole=*/false)) {
+      entry->status.feeds.push_back(stream->name.to_uri());
+    }
+  }
+  for (auto& [id, entry] : entries_) {
+    const bool has_route = id == local_id_ || routes_.find_route(id);
+    if (has_route) entry.last_routed_at = environment_.now();
+    if (std::exchange(entry.status.has_route, has_route) == has_route) continue;
+    entry.change = ReportChange::alerts;
+    entry.unanswered_count = 0;
+    entry.lost_poles.clear();
+  }
+  std::erase_if(entries_, [this](const auto& item) {
+    const PoleStatus& node = item.second.status;
+    return trust_.is_revoked(node.id) || (!node.is_pole && !node.has_route && node.feeds.empty());
+  });
+}
+
+Duration Collector::get_report_lifetime() const {
+  return kBatchInterval * std::ssize(entries_) / (kBatchSize - kRepaymentCount) + kLifetimeMargin;
+}
+
+bool Collector::has_reachable_neighbor(const PoleStatus& status) const {
+  return std::ranges::any_of(status.report->links, [this](const LinkReport& link) {
+    return link.neighbor == local_id_ || routes_.find_route(link.neighbor);
+  });
+}
+
+void Collector::poll_due_nodes() {
+  const TimePoint now = environment_.now();
+  if (now >= active_until_) return;
+  poll_timer_.start_after(kBatchInterval);
+  catalog_query_ = directory_.list_catalog({.kind = StreamKind::live}, kBatchInterval,
+                                           [this](const Result<CatalogPage>& page) {
+                                             if (page) live_streams_ = page->streams;
+                                           });
+
+  for (unsigned count = 0; count < kMaxEarlyBatchSize; ++count) {
+    // Half of the tokens are reserved for alerts.
+    const bool has_surplus = early_polls_.get_token_count(now) > kMaxEarlyPollCount / 2.0;
+    Entry* entry = select_next_entry(has_surplus ? ReportChange::load : ReportChange::alerts);
+    if (!entry || !early_polls_.try_consume(now)) break;
+    ++borrowed_count_;
+    send_interest(*entry);
+  }
+  const unsigned repaid_count = std::min(borrowed_count_, kRepaymentCount);
+  borrowed_count_ -= repaid_count;
+  for (unsigned count = repaid_count; count < kBatchSize; ++count) {
+    if (Entry* entry = select_next_entry(ReportChange::none)) send_interest(*entry);
   }
 }
 
-void Collector::poll_due_poles() {
-  if (environment_.now() >= active_until_ || entries_.empty()) return;
-  poll_timer_.start_after(kBatchInterval);
-  for (unsigned count = 0; count < kBatchSize; ++count) {
-    const auto oldest = std::ranges::min_element(entries_, {}, [](const auto& candidate) {
-      return candidate.second.has_route ? candidate.second.next_poll_at : TimePoint::max();
-    });
-    if (oldest->second.next_poll_at > environment_.now()) return;
-    send_interest(oldest->second);
+Collector::Entry* Collector::select_next_entry(ReportChange min_change) {
+  const bool is_early = min_change != ReportChange::none;
+  const auto get_rank = [&](const Entry& entry) {
+    return std::pair(is_early && entry.change != ReportChange::alerts, entry.polled_at);
+  };
+  Entry* best = nullptr;
+  for (auto& [id, entry] : entries_) {
+    const Duration interval = is_early && entry.unanswered_count == 0 ? 0s : kMinPollInterval;
+    const bool is_due = entry.status.has_route && entry.change >= min_change &&
+                        entry.polled_at + interval <= environment_.now();
+    if (is_due && (!best || get_rank(entry) < get_rank(*best))) best = &entry;
   }
+  return best;
 }
 
 void Collector::send_interest(Entry& entry) {
-  entry.next_poll_at = environment_.now() + kMinPoleInterval;
+  entry.polled_at = environment_.now();
+  // An unanswered Interest is repeated early.
+  entry.change = std::max(entry.change, ReportChange::load);
   ++entry.unanswered_count;
-  entry.pending_name =
+  if (entry.pending_names.size() >= kMaxUnansweredCount)
+    entry.pending_names.erase(entry.pending_names.begin());
+  entry.pending_names.push_back(
       make_report_prefix(trust_.get_site_certificate()->prefix, entry.status.id)
-          .append_number(ndn::component_type::kGeneric, environment_.random.draw_bits());
-  datagrams_.send_datagram(entry.status.id, DatagramPort::telemetry,
-                           ndn::encode_interest({.name = entry.pending_name}));
+          .append_number(ndn::component_type::kGeneric, environment_.random.draw_bits()));
+  const auto lifetime = duration_cast<std::chrono::milliseconds>(get_report_lifetime());
+  datagrams_.send_datagram(
+      entry.status.id, DatagramPort::telemetry,
+      ndn::encode_interest({.name = entry.pending_names.back(), .lifetime = lifetime}));
 }
 
 void Collector::accept_report(Entry& entry, const ndn::Data& data) {
   const auto content = decode_report(data.content);
   if (!content) return environment_.counters.increment("drop.telemetry_malformed");
   const CertificatePtr signer = trust_.add_certificate(content->certificate).value_or(nullptr);
-  if (!signer || signer->public_key.get_id() != entry.status.id || signer->role != KeyRole::pole ||
-      !is_signed_by(data, *signer)) {
+  if (!signer || signer->public_key.get_id() != entry.status.id || !is_signed_by(data, *signer)) {
     return environment_.counters.increment("drop.telemetry_bad_signature");
   }
+  entry.status.label = signer->label;
+  entry.status.is_pole = signer->role == KeyRole::pole;
+  entry.status.key_expires_at = signer->not_after;
   entry.status.report = content->report;
   entry.received_at = environment_.now();
+  entry.change = ReportChange::none;
   entry.unanswered_count = 0;
-  entry.pending_name = {};
+  entry.pending_names.clear();
+  if (!entry.status.is_pole) return;
+  entry.lost_poles = list_lost_pole_ids(content->report);
   for (const LostPole& lost_pole : content->report.lost_poles) {
-    if (Entry* lost_entry = find_or_add_entry(lost_pole.id)) {
-      lost_entry->status.label = lost_pole.label;
-    }
+    Entry* lost_entry = find_or_add_entry(lost_pole.id);
+    if (lost_entry && lost_entry->status.label.empty()) lost_entry->status.label = lost_pole.label;
   }
 }
 

@@ -1,56 +1,74 @@
 #pragma once
 
+#include <set>
+
+#include "base/token_bucket.hpp"
+#include "directory/directory.hpp"
 #include "ndn/data.hpp"
-#include "routing/router.hpp"
-#include "telemetry/pole_report.hpp"
+#include "telemetry/pole_status.hpp"
 
 namespace ridgecast::telemetry {
 
-/// What the collecting pole knows about one pole.
-struct PoleStatus {
-  NodeId id{};
-  std::string label;  ///< Empty until a certificate or a neighbour's report gives it.
-  bool is_local = false;
-  /// The pole has no route, or has not answered its last few Interests.
-  bool is_silent = false;
-  std::optional<PoleReport> report;  ///< The newest verified one.
-  Duration report_age{};
-};
-
-/// Fetches the reports of all poles in turn, at a fixed rate, while someone reads the result.
+/// Fetches the reports of all poles and publishers in turn, at a fixed mean rate, while someone
+/// reads the result. A node that sends a ChangeNotice is asked first.
 class Collector {
  public:
-  /// `local_id` is absent if this node is not a pole.
+  /// `local_id` is absent if this node is not a pole. `subscribe` spreads a Subscription.
   Collector(Environment& environment, RouteView& routes, DatagramTransport& datagrams,
-            TrustStore& trust, std::optional<NodeId> local_id);
+            Directory& directory, TrustStore& trust, std::optional<NodeId> local_id,
+            std::function<void(Duration lifetime)> subscribe);
 
-  /// Returns every known pole, and keeps the collection running for a few seconds.
+  /// Returns every known pole, every reachable publisher and the publisher of every running feed.
+  /// It keeps the collection running for a few seconds.
+  std::vector<PoleStatus> list_nodes();
+  /// As list_nodes(), without the publishers.
   std::vector<PoleStatus> list_poles();
+  /// Returns site time or the local wall clock, whichever is later.
+  SiteTime estimate_date() const;
+
   void on_data_received(NodeId source, const ndn::Data& data);
+  void on_notice_received(NodeId source, const ChangeNotice& notice);
 
  private:
   struct Entry {
     PoleStatus status;
-    bool has_route = false;
     TimePoint received_at;
-    TimePoint next_poll_at = TimePoint::min();
+    TimePoint last_routed_at = TimePoint::min();
+    TimePoint polled_at = TimePoint::min();
+    ReportChange change = ReportChange::none;
     unsigned unanswered_count = 0;
-    ndn::Name pending_name;
+    /// Of the unanswered Interests; a slow path delivers a report after the next Interest.
+    std::vector<ndn::Name> pending_names;
+    /// From its newest report or notice.
+    std::vector<NodeId> lost_poles;
   };
 
   /// Returns null if the table is full.
-  Entry* find_or_add_entry(NodeId id);
-  void refresh_routes();
-  void poll_due_poles();
+  Entry* find_or_add_entry(NodeId id, bool is_pole = true);
+  void refresh_entries();
+  /// Returns the time within which each reachable node is asked again, with a margin.
+  Duration get_report_lifetime() const;
+  /// Returns true if a pole to which `status` has reported a link has a route.
+  bool has_reachable_neighbor(const PoleStatus& status) const;
+  void poll_due_nodes();
+  /// Returns the reachable node with the most urgent change or else the oldest report, or null.
+  Entry* select_next_entry(ReportChange min_change);
   void send_interest(Entry& entry);
   void accept_report(Entry& entry, const ndn::Data& data);
 
   Environment& environment_;
   RouteView& routes_;
   DatagramTransport& datagrams_;
+  Directory& directory_;
   TrustStore& trust_;
   std::optional<NodeId> local_id_;
+  std::function<void(Duration)> subscribe_;
   std::map<NodeId, Entry> entries_;
+  std::vector<StreamPtr> live_streams_;
+  OperationHandle catalog_query_;
+  TokenBucket early_polls_;
+  /// The early Interests that the regular ones have yet to make up for.
+  unsigned borrowed_count_ = 0;
   TimePoint active_until_;
   Timer poll_timer_;
 };

@@ -31,12 +31,13 @@ void NeighborRoster::add_neighbor(const NeighborInfo& neighbor) {
   environment_.storage.write_value(to_string_view(key), {Buffer(to_bytes(labels_[neighbor.id]))});
 }
 
-std::vector<LostPole> NeighborRoster::list_lost_poles(const std::vector<RouteInfo>& routes) const {
+std::vector<LostPole> NeighborRoster::list_lost_poles(const RouteView& routes) const {
   std::vector<LostPole> lost_poles;
   for (const auto& [id, label] : labels_) {
-    const bool has_route = std::ranges::find(routes, id, &RouteInfo::destination) != routes.end();
-    if (!has_route && !trust_.is_revoked(id) && lost_poles.size() < kMaxReportedLostPoles) {
-      lost_poles.push_back({id, label.substr(0, kMaxReportedLabelSize)});
+    if (!routes.find_route(id) && !trust_.is_revoked(id) &&
+        lost_poles.size() < kMaxReportedLostPoles) {
+      const bool is_labeled = lost_poles.size() < kMaxLabeledLostPoles;
+      lost_poles.push_back({id, label.substr(0, is_labeled ? kMaxReportedLabelSize : 0)});
     }
   }
   return lost_poles;

@@ -12,8 +12,8 @@ class NeighborRoster {
   NeighborRoster(Environment& environment, const TrustStore& trust);
 
   void add_neighbor(const NeighborInfo& neighbor);
-  /// Returns the poles of the roster that are not in `routes` and whose key is not revoked.
-  std::vector<LostPole> list_lost_poles(const std::vector<RouteInfo>& routes) const;
+  /// Returns the poles of the roster that have no route and whose key is not revoked.
+  std::vector<LostPole> list_lost_poles(const RouteView& routes) const;
 
  private:
   Environment& environment_;

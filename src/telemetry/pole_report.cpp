@@ -9,6 +9,9 @@ namespace ridgecast::telemetry {
 namespace {
 
 constexpr std::uint8_t kFormatVersion = 2;
+/// The first bytes of datagrams. Those of an Interest and a Data packet are 5 and 6.
+constexpr std::uint8_t kSubscriptionType = 1;
+constexpr std::uint8_t kNoticeType = 2;
 
 template <typename Struct>
 using Members = boost::describe::describe_members<Struct, boost::describe::mod_public>;
@@ -16,7 +19,9 @@ using Members = boost::describe::describe_members<Struct, boost::describe::mod_p
 /// Writes a big-endian integer, a structure's members, or a count byte and that many elements.
 template <typename Value>
 void write_value(ByteWriter<>& writer, const Value& value) {
-  if constexpr (std::is_scalar_v<Value>) {
+  if constexpr (std::is_same_v<Value, bool>) {
+    writer.write_integer<std::uint8_t>(value);
+  } else if constexpr (std::is_scalar_v<Value>) {
     writer.write_integer(value);
   } else if constexpr (std::ranges::range<Value>) {
     writer.write_integer<std::uint8_t>(value.size());
@@ -32,7 +37,9 @@ void write_value(ByteWriter<>& writer, const Value& value) {
 
 template <typename Value>
 void read_value(ByteReader& reader, Value& value) {
-  if constexpr (std::is_scalar_v<Value>) {
+  if constexpr (std::is_same_v<Value, bool>) {
+    value = reader.read_integer<std::uint8_t>() != 0;
+  } else if constexpr (std::is_scalar_v<Value>) {
     value = reader.read_integer<Value>();
   } else if constexpr (std::ranges::range<Value>) {
     value.resize(reader.read_integer<std::uint8_t>());
@@ -45,14 +52,28 @@ void read_value(ByteReader& reader, Value& value) {
   }
 }
 
+template <typename Message>
+Bytes encode_message(std::uint8_t type, const Message& message) {
+  Bytes bytes{type};
+  ByteWriter writer(bytes);
+  write_value(writer, message);
+  return bytes;
+}
+
+template <typename Message>
+std::optional<Message> decode_message(std::uint8_t type, ByteSpan bytes) {
+  ByteReader reader(bytes);
+  if (reader.read_integer<std::uint8_t>() != type) return std::nullopt;
+  Message message;
+  read_value(reader, message);
+  return reader.is_complete() ? std::optional(message) : std::nullopt;
+}
+
 }  // namespace
 
 Bytes encode_report(const ReportContent& content) {
-  Bytes bytes;
-  ByteWriter writer(bytes);
-  writer.write_integer(kFormatVersion);
-  write_value(writer, content.report);
-  writer.write_bytes(content.certificate);
+  Bytes bytes = encode_message(kFormatVersion, content.report);
+  ByteWriter(bytes).write_bytes(content.certificate);
   return bytes;
 }
 
@@ -63,6 +84,26 @@ std::optional<ReportContent> decode_report(ByteSpan bytes) {
   read_value(reader, report);
   if (!reader.is_valid()) return std::nullopt;
   return ReportContent{std::move(report), Buffer(reader.get_remaining())};
+}
+
+Bytes encode_subscription(const Subscription& subscription) {
+  return encode_message(kSubscriptionType, subscription);
+}
+
+std::optional<Subscription> decode_subscription(ByteSpan bytes) {
+  return decode_message<Subscription>(kSubscriptionType, bytes);
+}
+
+Bytes encode_notice(const ChangeNotice& notice) { return encode_message(kNoticeType, notice); }
+
+std::optional<ChangeNotice> decode_notice(ByteSpan bytes) {
+  return decode_message<ChangeNotice>(kNoticeType, bytes);
+}
+
+std::vector<NodeId> list_lost_pole_ids(const PoleReport& report) {
+  std::vector<NodeId> ids(report.lost_poles.size());
+  std::ranges::transform(report.lost_poles, ids.begin(), &LostPole::id);
+  return ids;
 }
 
 ndn::Name make_report_prefix(ndn::Name site_prefix, NodeId pole) {

@@ -10,7 +10,9 @@ namespace ridgecast::telemetry {
 
 // These limits keep a signed report within one routed datagram.
 inline constexpr std::size_t kMaxReportedLinks = 12;
-inline constexpr std::size_t kMaxReportedLostPoles = 4;
+inline constexpr std::size_t kMaxReportedLostPoles = 8;
+/// Further lost poles are reported without their labels.
+inline constexpr std::size_t kMaxLabeledLostPoles = 3;
 inline constexpr std::size_t kMaxReportedLabelSize = 40;
 inline constexpr std::size_t kMaxReportedErrorSize = 160;
 
@@ -59,14 +61,37 @@ struct ReleaseReport {
 BOOST_DESCRIBE_STRUCT(ReleaseReport, (),
                       (version, running_release, order_sequence, state, download_percent, error))
 
-/// One pole's measurements. The order of the described members is the wire format.
+/// The state of what a node publishes.
+struct PublishingReport {
+  /// The feed whose source has been lost for the longest time, and that time; 0 if there is none.
+  std::string lost_feed;
+  std::uint32_t lost_source_seconds = 0;
+  /// The segments whose base layer, and those of which any layer, has too few custodians.
+  std::uint32_t base_backlog_count = 0;
+  std::uint32_t backlog_count = 0;
+
+  bool operator==(const PublishingReport&) const = default;
+};
+BOOST_DESCRIBE_STRUCT(PublishingReport, (),
+                      (lost_feed, lost_source_seconds, base_backlog_count, backlog_count))
+
+/// The measurements of one pole or publisher. The order of the described members is the wire
+/// format.
 struct PoleReport {
   std::optional<MapPosition> position;
-  std::optional<Percent> battery_percent;  ///< Absent on mains power.
+  std::optional<Percent> battery_percent;  ///< Absent on mains power, or if unreadable.
+  bool is_battery_unreadable = false;
   Percent backbone_busy_percent = 0;
   Percent access_busy_percent = 0;
-  Percent loss_percent = 0;  ///< The mean over all backbone neighbours.
+  /// The lowest `backbone_busy_percent` of the last few seconds.
+  Percent backbone_sustained_percent = 0;
+  /// The parts of the busy times that this node's own frames explain.
+  Percent backbone_transmit_percent = 0;
+  Percent access_transmit_percent = 0;
+  Percent loss_percent = 0;  ///< Over the recent broadcasts of all backbone neighbours.
+  bool has_high_loss = false;
   std::uint32_t viewer_count = 0;
+  std::uint32_t refusal_count = 0;  ///< Requests refused for lack of capacity in the last minute.
   /// The lowest and highest layer ceiling of the live feeds; 0 if there is no live feed.
   std::uint8_t min_layer_count = 0;
   std::uint8_t max_layer_count = 0;
@@ -77,15 +102,18 @@ struct PoleReport {
   std::uint32_t lost_segment_count = 0;  ///< Since the pole started.
   std::vector<LinkReport> links;
   std::vector<LostPole> lost_poles;
+  PublishingReport publishing;
   ReleaseReport release;
 
   bool operator==(const PoleReport&) const = default;
 };
 BOOST_DESCRIBE_STRUCT(PoleReport, (),
-                      (position, battery_percent, backbone_busy_percent, access_busy_percent,
-                       loss_percent, viewer_count, min_layer_count, max_layer_count,
-                       cache_used_bytes, cache_limit_bytes, custody_used_bytes, custody_limit_bytes,
-                       lost_segment_count, links, lost_poles, release))
+                      (position, battery_percent, is_battery_unreadable, backbone_busy_percent,
+                       access_busy_percent, backbone_sustained_percent, backbone_transmit_percent,
+                       access_transmit_percent, loss_percent, has_high_loss, viewer_count,
+                       refusal_count, min_layer_count, max_layer_count, cache_used_bytes,
+                       cache_limit_bytes, custody_used_bytes, custody_limit_bytes,
+                       lost_segment_count, links, lost_poles, publishing, release))
 
 /// The content of a report's Data packet. Carrying the signer's certificate costs less airtime than
 /// fetching it would.
@@ -96,6 +124,31 @@ struct ReportContent {
 
 Bytes encode_report(const ReportContent& content);
 std::optional<ReportContent> decode_report(ByteSpan bytes);
+
+/// Asks every node to send ChangeNotices to `collector`. Poles pass it on to their neighbours.
+struct Subscription {
+  NodeId collector{};
+  std::uint32_t nonce = 0;
+  std::uint16_t lifetime_seconds = 0;
+};
+BOOST_DESCRIBE_STRUCT(Subscription, (), (collector, nonce, lifetime_seconds))
+
+/// Why a node's report should be fetched ahead of its turn, in ascending order of urgency.
+enum class ReportChange : std::uint8_t { none, load, alerts };
+
+/// Tells a collector that the sender's last report is out of date.
+struct ChangeNotice {
+  ReportChange change = ReportChange::none;
+  std::vector<NodeId> lost_poles;
+};
+BOOST_DESCRIBE_STRUCT(ChangeNotice, (), (change, lost_poles))
+
+Bytes encode_subscription(const Subscription& subscription);
+std::optional<Subscription> decode_subscription(ByteSpan bytes);
+Bytes encode_notice(const ChangeNotice& notice);
+std::optional<ChangeNotice> decode_notice(ByteSpan bytes);
+
+std::vector<NodeId> list_lost_pole_ids(const PoleReport& report);
 
 /// Returns `<site>/32=telemetry/<pole>`. An Interest appends one random component, so that an old
 /// report cannot answer it.

@@ -7,7 +7,18 @@
 namespace ridgecast::telemetry {
 namespace {
 
+constexpr Duration kSourceTimeout = 3 * kSegmentDuration;
+
 Percent to_percent(double ratio) { return std::lround(100 * std::clamp(ratio, 0.0, 1.0)); }
+
+double compute_transmit_ratio(const QueueState& queue) {
+  return (queue.allocated_rate + queue.transfer_rate + queue.other_rate) * queue.frame_seconds;
+}
+
+std::uint64_t count_refusals(const Counters& counters) {
+  return counters.get_value("drop.over_capacity") +
+         counters.get_value("drop.gateway_over_capacity");
+}
 
 }  // namespace
 
@@ -16,6 +27,15 @@ PoleSampler::PoleSampler(Node& node, PoleDetails details)
       details_(std::move(details)),
       roster_(node.get_environment(), node.get_trust_store()) {
   node.get_router().add_neighbor_listener(std::bind_front(&NeighborRoster::add_neighbor, &roster_));
+  record_samples();
+}
+
+void PoleSampler::record_samples() {
+  loss_window_.add_sample(node_.get_router().list_neighbors());
+  refusal_totals_.push_back(count_refusals(node_.get_environment().counters));
+  PoleReport report;
+  sample_radios(report);
+  backbone_busy_percents_.push_back(report.backbone_busy_percent);
 }
 
 PoleReport PoleSampler::sample_pole(const std::vector<StreamPtr>& live_streams) {
@@ -25,13 +45,17 @@ PoleReport PoleSampler::sample_pole(const std::vector<StreamPtr>& live_streams) 
                     .cache_limit_bytes = node_.get_config().cache_bytes,
                     .custody_used_bytes = node_.get_custody_used_bytes(),
                     .custody_limit_bytes = node_.get_config().custody_bytes,
-                    .lost_poles = roster_.list_lost_poles(node_.get_router().list_routes())};
+                    .lost_poles = roster_.list_lost_poles(node_.get_router())};
   report.viewer_count = usage.viewer_count + details_.count_browser_viewers();
   report.lost_segment_count = node_.get_environment().counters.get_value(kLostSegmentCounter);
   if (const auto level = node_.get_battery_level()) report.battery_percent = to_percent(*level);
   report.release = details_.get_release_report();
+  report.is_battery_unreadable = details_.has_battery && !report.battery_percent;
+  report.refusal_count = refusal_totals_.back() - refusal_totals_.front();
+  report.backbone_sustained_percent = std::ranges::min(backbone_busy_percents_);
   sample_radios(report);
   sample_links(report);
+  sample_publishing(report.publishing);
   sample_layers(report, live_streams);
   return report;
 }
@@ -39,12 +63,19 @@ PoleReport PoleSampler::sample_pole(const std::vector<StreamPtr>& live_streams) 
 void PoleSampler::sample_radios(PoleReport& report) {
   LinkLayer& link = node_.get_link_layer();
   for (std::size_t face = 0; face < link.get_face_count(); ++face) {
-    const Percent busy_percent = to_percent(link.get_channel(face).busy_ratio);
-    if (link.get_properties(face).is_backbone) {
-      report.backbone_busy_percent = std::max(report.backbone_busy_percent, busy_percent);
+    const ChannelState& channel = link.get_channel(face);
+    const Percent busy_percent = to_percent(channel.busy_ratio);
+    const Percent transmit_percent = to_percent(compute_transmit_ratio(channel.unicast) +
+                                                compute_transmit_ratio(channel.broadcast));
+    if (link.get_properties(face).is_backbone && busy_percent > report.backbone_busy_percent) {
+      report.backbone_busy_percent = busy_percent;
+      report.backbone_transmit_percent = transmit_percent;
     }
-    if (link.get_properties(face).is_access) {
-      report.access_busy_percent = std::max(report.access_busy_percent, busy_percent);
+    if (link.get_properties(face).is_access && busy_percent > report.access_busy_percent) {
+      report.access_busy_percent = busy_percent;
+      // Other poles transmit on a radio that has both roles, so it is judged as a backbone radio.
+      report.access_transmit_percent =
+          link.get_properties(face).is_backbone ? busy_percent : transmit_percent;
     }
   }
 }
@@ -52,14 +83,29 @@ void PoleSampler::sample_radios(PoleReport& report) {
 void PoleSampler::sample_links(PoleReport& report) {
   std::vector<NeighborInfo> neighbors = node_.get_router().list_neighbors();
   std::ranges::stable_sort(neighbors, {}, &NeighborInfo::link_cost);
-  double mean_loss_ratio = 0;
   for (const NeighborInfo& neighbor : neighbors) {
-    mean_loss_ratio += neighbor.loss_ratio / static_cast<double>(neighbors.size());
     if (neighbor.certificate->role == KeyRole::pole && report.links.size() < kMaxReportedLinks) {
-      report.links.push_back({neighbor.id, to_percent(neighbor.loss_ratio)});
+      report.links.push_back(
+          {neighbor.id, to_percent(loss_window_.get_link_loss_ratio(neighbor.neighbor))});
     }
   }
-  report.loss_percent = to_percent(mean_loss_ratio);
+  report.loss_percent = to_percent(loss_window_.get_loss_ratio());
+  report.has_high_loss = loss_window_.has_high_loss();
+}
+
+void PoleSampler::sample_publishing(PublishingReport& report) {
+  const Producer& producer = *node_.get_producer();
+  for (const FeedSource& source : producer.list_feed_sources()) {
+    const Duration idle_time = node_.get_environment().now() - source.last_input_at;
+    if (idle_time < kSourceTimeout || idle_time / 1s <= report.lost_source_seconds) continue;
+    report.lost_feed = source.name.to_uri().substr(0, kMaxReportedLabelSize);
+    report.lost_source_seconds = idle_time / 1s;
+  }
+  for (const PublicationStatus& status : producer.list_publications()) {
+    if (status.error) continue;
+    report.base_backlog_count += status.segment_count - status.base_acknowledged_count;
+    report.backlog_count += status.segment_count - status.fully_acknowledged_count;
+  }
 }
 
 void PoleSampler::sample_layers(PoleReport& report, const std::vector<StreamPtr>& live_streams) {

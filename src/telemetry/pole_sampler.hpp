@@ -1,6 +1,7 @@
 #pragma once
 
 #include "node/node.hpp"
+#include "telemetry/loss_window.hpp"
 #include "telemetry/neighbor_roster.hpp"
 
 namespace ridgecast::telemetry {
@@ -10,23 +11,30 @@ struct PoleDetails {
   std::optional<MapPosition> position;
   std::function<std::size_t()> count_browser_viewers = [] { return 0; };
   std::function<ReleaseReport()> get_release_report = [] { return ReleaseReport(); };
+  bool has_battery = false;
 };
 
-/// Measures the local pole.
+/// Measures the local pole or publisher.
 class PoleSampler {
  public:
   PoleSampler(Node& node, PoleDetails details);
 
+  /// Advances the windows of recent samples. Call it once a second.
+  void record_samples();
   PoleReport sample_pole(const std::vector<StreamPtr>& live_streams);
 
  private:
   void sample_radios(PoleReport& report);
   void sample_links(PoleReport& report);
+  void sample_publishing(PublishingReport& report);
   void sample_layers(PoleReport& report, const std::vector<StreamPtr>& live_streams);
 
   Node& node_;
   PoleDetails details_;
   NeighborRoster roster_;
+  LossWindow loss_window_;
+  boost::circular_buffer<Percent> backbone_busy_percents_{3};
+  boost::circular_buffer<std::uint64_t> refusal_totals_{60};
 };
 
 }  // namespace ridgecast::telemetry

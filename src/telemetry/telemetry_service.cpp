@@ -7,6 +7,7 @@ namespace {
 
 constexpr std::size_t kMaxPendingInterests = 16;
 constexpr Duration kCatalogTimeout = 500ms;
+constexpr Duration kSampleInterval = 1s;
 
 }  // namespace
 
@@ -14,10 +15,21 @@ TelemetryService::TelemetryService(Node& node, PoleDetails details)
     : node_(node),
       identity_(*node.get_config().identity),
       sampler_(node, std::move(details)),
-      collector_(node.get_environment(), node.get_router(), node.get_router(),
+      notifier_(node.get_environment(), node.get_router(), node.get_router(),
+                node.get_config().role == NodeRole::relay),
+      collector_(node.get_environment(), node.get_router(), node.get_router(), node.get_directory(),
                  node.get_trust_store(),
                  node.get_config().role == NodeRole::relay ? std::optional(identity_.get_id())
-                                                           : std::nullopt) {
+                                                           : std::nullopt,
+                 [this](Duration lifetime) {
+                   const auto nonce =
+                       static_cast<std::uint32_t>(node_.get_environment().random.draw_bits());
+                   notifier_.spread_subscription(
+                       {identity_.get_id(), nonce, static_cast<std::uint16_t>(lifetime / 1s)},
+                       std::nullopt);
+                 }),
+      sample_timer_(node.get_environment().scheduler, [this] { check_for_changes(); }) {
+  sample_timer_.start_after(kSampleInterval);
   node.get_router().set_datagram_handler(
       DatagramPort::telemetry, std::bind_front(&TelemetryService::on_datagram_received, this));
 }
@@ -27,6 +39,10 @@ void TelemetryService::on_datagram_received(NodeId source, ByteSpan body) {
     on_interest_received(source, *interest);
   } else if (const auto data = ndn::decode_data(Buffer(body))) {
     collector_.on_data_received(source, *data);
+  } else if (const auto subscription = decode_subscription(body)) {
+    notifier_.spread_subscription(*subscription, source);
+  } else if (const auto notice = decode_notice(body)) {
+    collector_.on_notice_received(source, *notice);
   } else {
     node_.get_environment().counters.increment("drop.telemetry_malformed");
   }
@@ -42,7 +58,7 @@ void TelemetryService::on_interest_received(NodeId source, const ndn::Interest& 
   if (pending_interests_.size() >= kMaxPendingInterests) {
     return counters.increment("drop.telemetry_queue_full");
   }
-  pending_interests_.emplace_back(source, interest.name);
+  pending_interests_.emplace_back(source, interest);
   if (pending_interests_.size() > 1) return;
   catalog_query_ = node_.get_directory().list_catalog(
       {.kind = StreamKind::live}, kCatalogTimeout, [this](const Result<CatalogPage>& page) {
@@ -50,12 +66,20 @@ void TelemetryService::on_interest_received(NodeId source, const ndn::Interest& 
       });
 }
 
+void TelemetryService::check_for_changes() {
+  sample_timer_.start_after(kSampleInterval);
+  sampler_.record_samples();
+  if (notifier_.check_subscriptions()) notifier_.send_notices(sampler_.sample_pole({}));
+}
+
 void TelemetryService::send_reports(const std::vector<StreamPtr>& live_streams) {
-  const Bytes content =
-      encode_report({sampler_.sample_pole(live_streams), identity_.certificate->packet});
-  for (const auto& [requester, name] : std::exchange(pending_interests_, {})) {
-    node_.get_router().send_datagram(requester, DatagramPort::telemetry,
-                                     sign_data({.name = name, .content = content}, identity_));
+  const PoleReport report = sampler_.sample_pole(live_streams);
+  const Bytes content = encode_report({report, identity_.certificate->packet});
+  for (const auto& [requester, interest] : std::exchange(pending_interests_, {})) {
+    notifier_.record_report(requester, report, interest.lifetime);
+    node_.get_router().send_datagram(
+        requester, DatagramPort::telemetry,
+        sign_data({.name = interest.name, .content = content}, identity_));
   }
 }
 

@@ -1,16 +1,17 @@
 #pragma once
 
 #include "ndn/interest.hpp"
+#include "telemetry/change_notifier.hpp"
 #include "telemetry/collector.hpp"
 #include "telemetry/pole_sampler.hpp"
 
 namespace ridgecast::telemetry {
 
-/// A pole's telemetry: it answers Interests for its own report and, for an operator, collects those
-/// of all poles. It does no I/O, and sends nothing unless an operator is looking.
+/// A node's telemetry: it answers Interests for its own report and, for an operator, collects those
+/// of all others. It does no I/O, and sends nothing unless an operator has looked recently.
 class TelemetryService {
  public:
-  /// `node` is a pole, or a publisher, which only collects. It must get no further event once this
+  /// `node` is a pole or a publisher. It must get no further event once this
   /// service is destroyed.
   TelemetryService(Node& node, PoleDetails details);
 
@@ -19,14 +20,17 @@ class TelemetryService {
  private:
   void on_datagram_received(NodeId source, ByteSpan body);
   void on_interest_received(NodeId source, const ndn::Interest& interest);
+  void check_for_changes();
   void send_reports(const std::vector<StreamPtr>& live_streams);
 
   Node& node_;
   const Identity& identity_;
   PoleSampler sampler_;
+  ChangeNotifier notifier_;
   Collector collector_;
-  std::vector<std::pair<NodeId, ndn::Name>> pending_interests_;
+  std::vector<std::pair<NodeId, ndn::Interest>> pending_interests_;
   OperationHandle catalog_query_;
+  Timer sample_timer_;
 };
 
 }  // namespace ridgecast::telemetry

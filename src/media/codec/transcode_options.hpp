@@ -23,6 +23,8 @@ struct TranscodeOptions {
 struct EncodedSegment {
   std::vector<Bytes> payloads;  ///< One for each layer, base first.
   unsigned frame_count = 0;
+  /// The feed was showing the slate when this segment was complete.
+  bool is_source_lost = false;
 };
 
 }  // namespace ridgecast::media

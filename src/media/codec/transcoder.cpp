@@ -47,6 +47,7 @@ class Transcoder::Pipeline {
     if (!ladder_) ladder_ = ladders_.pop();
     auto segment = ladder_ ? encoder_.read_segment() : std::nullopt;
     if (!segment) ladders_.pop();  // Throws the error that ended the conversion, if any.
+    if (segment) segment->is_source_lost = is_source_lost_;
     return segment;
   }
 
@@ -65,6 +66,7 @@ class Transcoder::Pipeline {
       if (!frame) break;
       timeline.add_frame(std::move(*frame));
       if (!timeline.is_in_run()) continue;
+      is_source_lost_ = false;
       outage_timer_.record_progress(timeline.get_leading_frame_count(), get_elapsed_time());
     }
     timeline.end_run();
@@ -85,6 +87,7 @@ class Transcoder::Pipeline {
     if (const auto frame_count =
             outage_timer_.take_slate_frames(is_connected, get_elapsed_time())) {
       if (!is_connected) timeline.end_run();
+      is_source_lost_ = true;
       timeline.fill_outage(frame_count);
     }
     return !has_frame;
@@ -123,6 +126,7 @@ class Transcoder::Pipeline {
   Clock::time_point start_time_ = Clock::now();
   OutageTimer outage_timer_;
   bool has_picture_ = false;
+  std::atomic<bool> is_source_lost_ = false;
   unsigned overloaded_segment_count_ = 0;
   Source source_;
   SegmentEncoder encoder_;

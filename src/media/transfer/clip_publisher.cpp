@@ -45,7 +45,7 @@ PublicationStatus publish_clip(PublisherConnection& connection,
       }
       connection.start_publication(description);
       if (spool != nullptr) {
-        spool->read_segments(std::bind_front(&control::Client::append_segment, &client));
+        spool->read_segments([&](const auto& payloads) { client.append_segment(payloads); });
       }
       client.finish_publication(description.duration);
     }

@@ -48,7 +48,7 @@ void LivePublisher::start_version(control::Client& client) {
 void LivePublisher::send_backlog(control::Client& client) {
   for (; !backlog_.empty(); backlog_.pop_front()) {
     if (!connection_.has_publication()) start_version(client);
-    client.append_segment(backlog_.front().payloads);
+    client.append_segment(backlog_.front().payloads, backlog_.front().is_source_lost);
     version_frame_count_ += backlog_.front().frame_count;
   }
 }

@@ -48,7 +48,7 @@ void write_json(const Value& value, boost::json::value& output) {
 }
 
 /// Throws std::exception for a value of the wrong type or a missing member, except that a missing
-/// flag keeps its default.
+/// flag or optional keeps its default.
 template <typename Value>
 void read_json(const boost::json::value& input, Value& value) {
   if constexpr (std::is_same_v<Value, Duration>) {
@@ -63,7 +63,8 @@ void read_json(const boost::json::value& input, Value& value) {
   } else if constexpr (detail::Record<Value>) {
     detail::visit_members<Value>([&](auto member) {
       const boost::json::value* field = input.as_object().if_contains(member.name);
-      if (field == nullptr && std::is_same_v<decltype(value.*member.pointer), bool&>) return;
+      using Member = std::remove_reference_t<decltype(value.*member.pointer)>;
+      if (field == nullptr && (std::is_same_v<Member, bool> || detail::Optional<Member>)) return;
       if (field == nullptr) throw std::runtime_error(std::string("missing key ") + member.name);
       read_json(*field, value.*member.pointer);
     });

@@ -30,8 +30,12 @@ ContentSource parse_common_keys(const TomlValue& table, const Scenario& scenario
   }
   if (source.name.find('=') != std::string::npos)
     table["name"].throw_error("must have %3D for '='");
-  if (!is_offsite(table["position"], scenario))
+  table.check_exclusive_keys({"position", "pole"});
+  if (table["pole"]) {
+    source.pole = parse_pole_label(table["pole"], scenario);
+  } else if (!is_offsite(table["position"], scenario)) {
     source.position = parse_position(table["position"], scenario);
+  }
   if (table["title"]) source.title = table["title"].get_string();
   if (source.title.size() > kMaxTitleLength) {
     table["title"].throw_error(fmt::format("exceeds {} bytes", kMaxTitleLength));
@@ -42,7 +46,7 @@ ContentSource parse_common_keys(const TomlValue& table, const Scenario& scenario
 
 ContentSource parse_camera(const TomlValue& table, const Scenario& scenario,
                            const std::filesystem::path& base_directory) {
-  table.check_keys({"name", "position", "title", "input", "preset"});
+  table.check_keys({"name", "position", "pole", "title", "input", "preset"});
   ContentSource camera = parse_common_keys(table, scenario, base_directory);
   camera.is_live = true;
   return camera;
@@ -50,8 +54,8 @@ ContentSource parse_camera(const TomlValue& table, const Scenario& scenario,
 
 ContentSource parse_clip(const TomlValue& table, const Scenario& scenario,
                          const std::filesystem::path& base_directory) {
-  table.check_keys({"name", "position", "title", "input", "preset", "publish_at_s", "length_s",
-                    "version", "count", "interval_s"});
+  table.check_keys({"name", "position", "pole", "title", "input", "preset", "publish_at_s",
+                    "length_s", "version", "count", "interval_s"});
   ContentSource clip = parse_common_keys(table, scenario, base_directory);
   table["publish_at_s"].read_duration(clip.publish_at, kTimeRange);
   table["length_s"].read_duration(clip.length, {0.1, 7200});

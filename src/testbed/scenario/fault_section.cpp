@@ -17,16 +17,25 @@ std::string parse_content_pattern(const TomlValue& value, const Scenario& scenar
 }
 
 DeviceRole parse_target_role(const TomlValue& table) {
+  if (!table["role"] && table["poles"]) return DeviceRole::relay;
   if (!table["role"] && table["audience"]) return DeviceRole::phone;
   if (!table["role"] && table["content"]) return DeviceRole::publisher;
   return table["role"].get_enumerator<DeviceRole>();
 }
 
 FaultTarget parse_role_target(const TomlValue& table, const Scenario& scenario) {
-  table.check_keys({"role", "area", "audience", "content", "fraction", "count", "custodians_of"});
+  table.check_keys(
+      {"role", "area", "poles", "audience", "content", "fraction", "count", "custodians_of"});
   table.check_exclusive_keys({"fraction", "count"});
   FaultTarget target{parse_target_role(table), is_offsite(table["area"], scenario),
                      parse_area(table["area"], scenario)};
+  if (const TomlValue poles = table["poles"]) {
+    if (target.role != DeviceRole::relay) poles.throw_error("needs role = \"relay\"");
+    for (const TomlValue& label : poles.get_elements()) {
+      target.poles.push_back(parse_pole_label(label, scenario));
+    }
+    if (target.poles.empty()) poles.throw_error("must list at least one pole");
+  }
   if (const TomlValue audience = table["audience"]) {
     if (target.role != DeviceRole::phone) audience.throw_error("needs role = \"phone\"");
     target.audience = audience.get_string();

@@ -11,7 +11,7 @@ Scenario parse_root(const toml::table& table, const std::filesystem::path& path,
                     const ScenarioOverrides& overrides) {
   const TomlValue root(table);
   root.check_keys({"seed", "duration_s", "profile", "relays", "phones", "media", "radio", "uplink",
-                   "cameras", "clips", "audience", "faults"});
+                   "power", "cameras", "clips", "audience", "faults"});
   Scenario scenario{.settings = parse_settings(root, overrides),
                     .default_client = overrides.client};
   scenario.settings.name = path.stem().string();

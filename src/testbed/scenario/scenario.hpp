@@ -81,6 +81,23 @@ struct UplinkSettings {
 };
 BOOST_DESCRIBE_STRUCT(UplinkSettings, (), (position, mbps, delay))
 
+/// One pole's power supply and consumption.
+struct PowerSettings {
+  double panel_w = 0;
+  double battery_wh = 0;  ///< Usable capacity.
+  double idle_w = 0;
+  double transmit_w = 0;  ///< Added by each radio while it transmits.
+  /// The hours at `panel_w` that give one day's yield, after losses.
+  double sun_hours = 3;
+  double night_hours = 12;
+  /// For how long each day has the scenario's load. These hours fall in the night first.
+  double load_hours = 12;
+  unsigned night_count = 3;
+};
+BOOST_DESCRIBE_STRUCT(PowerSettings, (),
+                      (panel_w, battery_wh, idle_w, transmit_w, sun_hours, night_hours, load_hours,
+                       night_count))
+
 /// The keys of a scenario that apply to the whole site.
 struct SiteSettings {
   std::string name;  ///< The file name without its extension.
@@ -102,11 +119,12 @@ struct SiteSettings {
       .range_m = 50, .interference_range_m = 70, .unicast_mbps = 150, .aggregation_frames = 32};
   unsigned access_channel_count = 12;
   std::optional<UplinkSettings> uplink;
+  std::optional<PowerSettings> power;
 };
 BOOST_DESCRIBE_STRUCT(SiteSettings, (),
                       (name, seed, duration, profile, relay_cache_bytes, relay_custody_bytes,
                        phone_cache_bytes, pending_limit, layer_kbps, rendition_kbps, size_jitter,
-                       backbone, access, access_channel_count, uplink))
+                       backbone, access, access_channel_count, uplink, power))
 
 struct PoleGrid {
   unsigned columns = 20;
@@ -134,7 +152,8 @@ BOOST_DESCRIBE_STRUCT(VideoInput, (), (path, preset))
 struct ContentSource {
   std::string name;
   bool is_live = false;
-  std::optional<Position> position;  ///< Absent: off site.
+  std::optional<Position> position;  ///< Absent: at `pole`, or else off site.
+  std::optional<std::size_t> pole;
   std::string title;
   std::optional<VideoInput> input;  ///< Absent: seeded bytes.
   Duration publish_at = 15s;
@@ -190,6 +209,7 @@ struct FaultTarget {
   std::optional<std::string> content;
   std::optional<double> fraction;
   std::optional<std::size_t> count;
+  std::vector<std::size_t> poles;  ///< Indices; empty means any.
 };
 
 struct FaultSettings {

@@ -19,6 +19,9 @@ inline Circle parse_circle(const TomlValue& table, const Scenario& scenario) {
   return {parse_position(table["center"], scenario), table["radius_m"].get_number(kDistanceRange)};
 }
 
+/// Returns the index of the pole whose label is the string `value`.
+std::size_t parse_pole_label(const TomlValue& value, const Scenario& scenario);
+
 UplinkSettings parse_uplink(const TomlValue& table, const Scenario& scenario);
 SiteSettings parse_settings(const TomlValue& root, const ScenarioOverrides& overrides);
 void parse_poles(const TomlValue& relays, const std::filesystem::path& base_directory,

@@ -65,9 +65,14 @@ bool is_superseded(const Scenario& scenario, const ContentSource& clip, unsigned
   });
 }
 
+std::optional<Position> get_source_position(const ContentSource& source, const SitePlan& plan) {
+  return source.pole ? plan.nodes[*source.pole].get_position() : source.position;
+}
+
 void add_camera(const ContentSource& camera, std::size_t camera_index, SitePlan& plan) {
-  const NodeIndex node = add_fixed_node(plan, fmt::format("camera-{}", camera_index),
-                                        DeviceRole::publisher, camera.position, camera.name);
+  const NodeIndex node =
+      add_fixed_node(plan, fmt::format("camera-{}", camera_index), DeviceRole::publisher,
+                     get_source_position(camera, plan), camera.name);
   const Duration phase =
       create_random(plan, "camera", camera_index).draw_duration(0s, kSegmentLength);
   plan.publications.push_back({node, camera.name, true, phase, kNever, camera.title, camera.input});
@@ -84,7 +89,7 @@ void add_publishers(const Scenario& scenario, SitePlan& plan) {
     const auto [crew, is_new] = crews.emplace(source.name, plan.nodes.size());
     if (is_new) {
       add_fixed_node(plan, fmt::format("crew-{}", crews.size() - 1), DeviceRole::publisher,
-                     source.position, source.name);
+                     get_source_position(source, plan), source.name);
     }
     for (unsigned index = 0; index < source.count; ++index) {
       if (is_superseded(scenario, source, index)) continue;
@@ -123,6 +128,7 @@ bool is_candidate(const Fault& fault, const SitePlan& plan, NodeIndex index) {
   const FaultTarget& target = fault.target;
   const PlannedNode& node = plan.nodes[index];
   if (node.role != target.role || (target.is_offsite && !node.is_offsite)) return false;
+  if (!target.poles.empty() && std::ranges::count(target.poles, index) == 0) return false;
   if (target.audience && node.group != *target.audience) return false;
   if (target.area &&
       (node.is_offsite || !target.area->contains(node.get_position(fault.period.start)))) {

@@ -130,6 +130,26 @@ void parse_media(const TomlValue& table, std::size_t max_layer_count, SiteSettin
   settings.rendition_kbps.resize(layer_kbps.size());
 }
 
+PowerSettings parse_power(const TomlValue& table) {
+  table.check_keys({"panel_w", "battery_wh", "idle_w", "transmit_w", "sun_hours", "night_hours",
+                    "load_hours", "nights"});
+  constexpr NumberRange kPowerRange{0, 1e5};
+  constexpr NumberRange kHourRange{0, 24};
+  PowerSettings power{.panel_w = table["panel_w"].get_number(kPowerRange),
+                      .battery_wh = table["battery_wh"].get_number({1, 1e6}),
+                      .idle_w = table["idle_w"].get_number({0.01, kPowerRange.max}),
+                      .transmit_w = table["transmit_w"].get_number(kPowerRange)};
+  table["sun_hours"].read_number(power.sun_hours, kHourRange);
+  table["night_hours"].read_number(power.night_hours, kHourRange);
+  table["load_hours"].read_number(power.load_hours, kHourRange);
+  table["nights"].read_integer(power.night_count, {1, 366});
+  if (power.sun_hours + power.night_hours > kHourRange.max) {
+    table.throw_error(fmt::format("has sun_hours = {} and night_hours = {}, more than 24 in total",
+                                  power.sun_hours, power.night_hours));
+  }
+  return power;
+}
+
 PoleGrid parse_grid(const TomlValue& table) {
   table.check_keys({"columns", "rows", "spacing_m", "jitter_m"});
   PoleGrid grid;
@@ -164,6 +184,21 @@ Position parse_position(const TomlValue& value, const Scenario& scenario) {
   return {point->x, point->y};
 }
 
+std::size_t parse_pole_label(const TomlValue& value, const Scenario& scenario) {
+  const std::string label = value.get_string();
+  const bool is_grid = scenario.poles.empty();
+  const auto get_label = [&](std::size_t index) {
+    return is_grid ? fmt::format("pole-{}", index) : scenario.poles[index].label;
+  };
+  const std::size_t pole_count =
+      is_grid ? std::size_t{scenario.grid.columns} * scenario.grid.rows : scenario.poles.size();
+  for (std::size_t index = 0; index < pole_count; ++index) {
+    if (get_label(index) == label) return index;
+  }
+  value.throw_error(fmt::format(R"(names no pole: "{}"; the labels run from "{}" to "{}")", label,
+                                get_label(0), get_label(pole_count - 1)));
+}
+
 UplinkSettings parse_uplink(const TomlValue& table, const Scenario& scenario) {
   table.check_keys({"position", "mbps", "delay_ms"});
   UplinkSettings uplink;
@@ -189,6 +224,7 @@ SiteSettings parse_settings(const TomlValue& root, const ScenarioOverrides& over
   read_megabytes(root["phones"]["cache_mb"], settings.phone_cache_bytes);
   parse_media(root["media"], overrides.max_layer_count, settings);
   parse_radios(root["radio"], settings);
+  if (root["power"]) settings.power = parse_power(root["power"]);
   return settings;
 }
 

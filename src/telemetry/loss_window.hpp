@@ -1,0 +1,41 @@
+#pragma once
+
+#include <boost/circular_buffer.hpp>
+
+#include "routing/router.hpp"
+
+namespace ridgecast::telemetry {
+
+/// The share of the neighbours' broadcasts that was lost in the last few seconds. The router's own
+/// estimate takes 20 s to follow a change, because routes must be stable.
+class LossWindow {
+ public:
+  /// Call it once a second.
+  void add_sample(const std::vector<NeighborInfo>& neighbors);
+
+  double get_loss_ratio() const { return loss_ratio_; }
+  double get_link_loss_ratio(Neighbor neighbor) const;
+  bool has_high_loss() const { return has_high_loss_; }
+
+ private:
+  static constexpr std::size_t kMaxWindowSeconds = 15;
+
+  struct Counts {
+    double sent_count = 0;
+    double missed_count = 0;
+
+    double get_loss_ratio() const { return sent_count > 0 ? missed_count / sent_count : 0; }
+  };
+  /// Cumulative counts, newest first.
+  using History = boost::circular_buffer<Counts>;
+
+  static Counts count_recent(const History& history, std::size_t window_seconds);
+  Counts count_all_links(std::size_t window_seconds) const;
+
+  std::map<Neighbor, History> histories_;
+  std::size_t window_seconds_ = 0;
+  double loss_ratio_ = 0;
+  bool has_high_loss_ = false;
+};
+
+}  // namespace ridgecast::telemetry

@@ -1,0 +1,117 @@
+#include "telemetry/radio_diagnosis.hpp"
+
+#include <algorithm>
+
+namespace ridgecast::telemetry {
+namespace {
+
+constexpr int kLossyLinkPercent = 55;
+/// Transmit times assume full aggregates, and leave out the receivers' requests and TCP
+/// acknowledgements.
+constexpr double kBusyTimePerTransmitTime = 1.5;
+constexpr int kInterferencePercent = 25;
+
+bool is_unexplained(int busy_percent, int transmit_percent) {
+  return busy_percent - kBusyTimePerTransmitTime * transmit_percent >= kInterferencePercent;
+}
+
+/// Orders nodes by the evidence that their own radio is at fault.
+std::pair<int, NodeId> rank_loss(NodeId id, const PoleReport& report) {
+  const auto lossy_count = std::ranges::count_if(
+      report.links, [](const LinkReport& link) { return link.loss_percent >= kLossyLinkPercent; });
+  return {static_cast<int>(lossy_count) * 100 + report.loss_percent, id};
+}
+
+}  // namespace
+
+bool has_access_interference(const PoleReport& report) {
+  return is_unexplained(report.access_busy_percent, report.access_transmit_percent);
+}
+
+RadioDiagnosis::RadioDiagnosis(const std::vector<PoleStatus>& nodes) {
+  for (const PoleStatus& node : nodes) {
+    if (!node.has_current_report()) {
+      if (!node.is_silent) unreported_nodes_.insert(node.id);
+      continue;
+    }
+    reports_[node.id] = &*node.report;
+    if (node.is_pole) poles_.push_back(node.id);
+    std::set<NodeId>& neighbors = neighbors_[node.id];
+    for (const LinkReport& link : node.report->links) {
+      neighbors.insert(link.neighbor);
+      neighbors_[link.neighbor].insert(node.id);
+    }
+  }
+}
+
+bool RadioDiagnosis::is_loss_caused_by_neighbor(NodeId id) const {
+  const PoleReport& report = *reports_.at(id);
+  bool has_worse_neighbor = false;
+  int excess_percent = 0;
+  for (const LinkReport& link : report.links) {
+    const auto other = reports_.find(link.neighbor);
+    if (other != reports_.end() && other->second->has_high_loss &&
+        rank_loss(link.neighbor, *other->second) > rank_loss(id, report)) {
+      has_worse_neighbor = true;
+    } else {
+      excess_percent += link.loss_percent - kLossyLinkPercent;
+    }
+  }
+  return has_worse_neighbor && excess_percent <= 0;
+}
+
+std::vector<NodeId> RadioDiagnosis::locate_backbone_interference() const {
+  std::set<NodeId> affected;
+  std::ranges::copy_if(poles_, std::inserter(affected, affected.end()),
+                       std::bind_front(&RadioDiagnosis::has_backbone_interference, this));
+  // A radio is sensed over two hops, or three where the poles are close together.
+  const auto erase_area = [&](NodeId center) {
+    for (const NodeId id : list_nearby_nodes(center, 3)) affected.erase(id);
+  };
+  for (const NodeId pole : poles_) {
+    if (has_access_interference(*reports_.at(pole))) erase_area(pole);
+  }
+  std::map<NodeId, int> centralities;
+  for (const NodeId pole : affected) {
+    for (const unsigned hop_count : {1U, 2U}) {
+      for (const NodeId id : list_nearby_nodes(pole, hop_count)) {
+        centralities[pole] += affected.contains(id) ? 1 : 0;
+      }
+    }
+  }
+  std::vector<NodeId> centers;
+  while (!affected.empty()) {
+    centers.push_back(std::ranges::max(affected, {}, [&](NodeId id) { return centralities[id]; }));
+    erase_area(centers.back());
+  }
+  return centers;
+}
+
+std::set<NodeId> RadioDiagnosis::list_nearby_nodes(NodeId id, unsigned hop_count) const {
+  std::set<NodeId> nearby{id};
+  for (unsigned hop = 0; hop < hop_count; ++hop) {
+    for (const NodeId node : std::vector(nearby.begin(), nearby.end())) {
+      nearby.insert(neighbors_.at(node).begin(), neighbors_.at(node).end());
+    }
+  }
+  return nearby;
+}
+
+bool RadioDiagnosis::has_backbone_interference(NodeId id) const {
+  const int busy_percent = reports_.at(id)->backbone_sustained_percent;
+  if (!is_unexplained(busy_percent, 0)) return false;
+  // A neighbour whose channel was idle may have begun to transmit since its report.
+  for (const NodeId neighbor : neighbors_.at(id)) {
+    const auto found = reports_.find(neighbor);
+    if (found != reports_.end() && !is_unexplained(found->second->backbone_busy_percent, 0))
+      return false;
+  }
+  int transmit_percent = 0;
+  for (const NodeId node : list_nearby_nodes(id, 2)) {
+    if (unreported_nodes_.contains(node)) return false;
+    if (reports_.contains(node)) transmit_percent += reports_.at(node)->backbone_transmit_percent;
+  }
+  return is_unexplained(busy_percent, transmit_percent);
+}
+
+}  // namespace ridgecast::telemetry

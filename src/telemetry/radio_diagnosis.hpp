@@ -1,0 +1,37 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "telemetry/pole_status.hpp"
+
+namespace ridgecast::telemetry {
+
+/// Returns true if the pole's own frames do not explain the busy time of its access channel.
+bool has_access_interference(const PoleReport& report);
+
+/// Compares the current reports of neighbouring nodes, to locate the causes of radio faults.
+class RadioDiagnosis {
+ public:
+  /// `nodes` outlives this object.
+  explicit RadioDiagnosis(const std::vector<PoleStatus>& nodes);
+
+  /// Returns true if the high loss of node `id` is that of its links to poles that have it worse.
+  bool is_loss_caused_by_neighbor(NodeId id) const;
+  /// Returns the central pole of each area whose backbone channel is busier than the mesh's own
+  /// frames explain, except where a pole's access channel has already located the interference.
+  std::vector<NodeId> locate_backbone_interference() const;
+
+ private:
+  /// Returns `id` and the nodes within `hop_count` links of it.
+  std::set<NodeId> list_nearby_nodes(NodeId id, unsigned hop_count) const;
+  bool has_backbone_interference(NodeId id) const;
+
+  std::map<NodeId, const PoleReport*> reports_;
+  std::map<NodeId, std::set<NodeId>> neighbors_;
+  std::vector<NodeId> poles_;
+  /// The reachable nodes that have no current report.
+  std::set<NodeId> unreported_nodes_;
+};
+
+}  // namespace ridgecast::telemetry
