@@ -1,16 +1,19 @@
 import "../common/base.css";
 import { render } from "preact";
-import { useState } from "preact/hooks";
+import { useEffect, useState } from "preact/hooks";
 import { hasErrorCode } from "../common/api";
 import { Header } from "../common/header";
 import { usePolling } from "../common/use_polling";
 import { AlertList, FeedMonitor, PoleDetails } from "./panels";
-import { fetchSite, type Site } from "./site";
+import { fetchSite, getCurrentReport, markSiteStale, type Site } from "./site";
 import { ValleyMap } from "./valley_map";
 import "./operator.css";
 
 const TOKEN_KEY = "operator-token";
 const REFRESH_INTERVAL_MS = 1000;
+const MAX_SITE_AGE_SECONDS = 4;
+/** A narrow screen shows one of these panels at a time. */
+const TABS = ["Alerts", "Details", "Feeds"] as const;
 
 function SignIn({ message }: { message?: string }) {
   const submitToken = (event: SubmitEvent) => {
@@ -38,40 +41,89 @@ function SignIn({ message }: { message?: string }) {
 }
 
 function SiteSummary({ site }: { site: Site }) {
-  const reports = site.poles.flatMap((pole) => (pole.is_silent ? [] : (pole.report ?? [])));
+  const reports = site.poles.flatMap((pole) => getCurrentReport(pole) ?? []);
   const viewerCount = reports.reduce((sum, report) => sum + report.viewer_count, 0);
   return (
-    <span class="secondary summary">
-      {reports.length} of {site.poles.length} poles reporting · {viewerCount}&nbsp;watching
-    </span>
-  );
-}
-
-function Dashboard({ token }: { token: string }) {
-  const { value: site, error } = usePolling(() => fetchSite(token), REFRESH_INTERVAL_MS, []);
-  const [chosenId, setChosenId] = useState<string>();
-  if (hasErrorCode(error, "unauthorized", "not_found")) return <SignIn message={error.message} />;
-  const pole = site?.poles.find(({ id, is_local }) => (chosenId ? id === chosenId : is_local));
-  return (
     <>
-      <Header>{site && <SiteSummary site={site} />}</Header>
-      {error !== undefined && <p class="notice">This pole is out of reach. Reconnecting…</p>}
-      {site && (
-        <main class="dashboard">
-          <ValleyMap site={site} selectedId={pole?.id} onSelect={setChosenId} />
-          <AlertList site={site} onSelect={setChosenId} />
-          <aside>
-            <FeedMonitor shouldAutoplay={site.can_inject_faults} />
-            {pole && (
-              <PoleDetails pole={pole} faultToken={site.can_inject_faults ? token : undefined} />
-            )}
-          </aside>
-        </main>
-      )}
+      {reports.length} of {site.poles.length} poles reporting · {viewerCount}&nbsp;watching
     </>
   );
 }
 
+/** Returns the seconds since `site` was requested, and renders again as they pass. */
+function useSiteAge(site: Site | undefined): number {
+  const [, setTickTime] = useState(0);
+  useEffect(() => {
+    const timer = setInterval(() => setTickTime(Date.now()), REFRESH_INTERVAL_MS);
+    return () => clearInterval(timer);
+  }, []);
+  return site ? (Date.now() - site.requestedAt) / 1000 : 0;
+}
+
+function Dashboard({ token }: { token: string }) {
+  const { value, error } = usePolling(() => fetchSite(token), REFRESH_INTERVAL_MS, []);
+  const [chosenId, setChosenId] = useState<string>();
+  const [tab, setTab] = useState<(typeof TABS)[number]>("Alerts");
+  const ageSeconds = useSiteAge(value);
+  if (hasErrorCode(error, "unauthorized", "not_found")) return <SignIn message={error.message} />;
+  const isOffline = error !== undefined || ageSeconds > MAX_SITE_AGE_SECONDS;
+  const site = value && isOffline ? markSiteStale(value, ageSeconds) : value;
+  const nodes = site ? [...site.poles, ...site.cameras] : [];
+  const node = nodes.find(({ id, is_local }) => (chosenId ? id === chosenId : is_local));
+  const showDetails = (id: string) => {
+    setChosenId(id);
+    setTab("Details");
+  };
+  return (
+    <div class="operator-page">
+      <Header>
+        <span class="secondary summary">
+          {isOffline ? "No connection" : site && <SiteSummary site={site} />}
+        </span>
+        <button class="button" onClick={() => signIn("")}>
+          Sign out
+        </button>
+      </Header>
+      {isOffline && (
+        <p role="alert" class="notice">
+          This pole is out of reach. {site && `The map is ${Math.round(ageSeconds)} s old. `}
+          Reconnecting…
+        </p>
+      )}
+      {site && (
+        <main class={`dashboard ${isOffline ? "offline" : ""}`} data-tab={tab}>
+          <ValleyMap site={site} selectedId={node?.id} onSelect={showDetails} />
+          <nav class="toolbar tabs">
+            {TABS.map((name) => (
+              <button class="button" aria-pressed={name === tab} onClick={() => setTab(name)}>
+                {name}
+                {name === "Alerts" && ` (${site.alerts.length})`}
+              </button>
+            ))}
+          </nav>
+          <AlertList
+            site={site}
+            isOffline={isOffline}
+            selectedId={node?.id}
+            onSelect={setChosenId}
+          />
+          <aside>
+            <FeedMonitor shouldAutoplay={site.can_inject_faults} />
+            {node && (
+              <PoleDetails
+                pole={node}
+                isCamera={site.cameras.includes(node)}
+                faultToken={site.can_inject_faults ? token : undefined}
+              />
+            )}
+          </aside>
+        </main>
+      )}
+    </div>
+  );
+}
+
+/** An empty `token` signs out. */
 function signIn(token: string): void {
   sessionStorage.setItem(TOKEN_KEY, token);
   render(token ? <Dashboard key={token} token={token.trim()} /> : <SignIn />, document.body);

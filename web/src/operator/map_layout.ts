@@ -1,12 +1,18 @@
 import type { Pole, Position } from "./site";
 
 /** In map units, the median distance from a pole to its nearest neighbour. */
-const POLE_SPACING = 100;
+export const POLE_SPACING = 100;
 const MIN_ROW_LENGTH = 6;
+/** In map units, the offsets at which a camera is tried, nearest first. */
+const CAMERA_OFFSETS = Array.from({ length: 25 * 25 }, (_, index) => ({
+  x: 10 * (index % 25) - 120,
+  y: 10 * Math.floor(index / 25) - 120,
+})).sort((left, right) => Math.hypot(left.x, left.y) - Math.hypot(right.x, right.y));
+const CAMERA_CLEARANCE = 68;
 
 export interface MapLayout {
   positions: Map<string, Position>;
-  viewBox: string;
+  bounds: Position & { width: number; height: number };
 }
 
 function findMedianSpacing(points: Position[]): number {
@@ -28,17 +34,40 @@ function findBounds(points: Position[]) {
   };
 }
 
-/** Puts each pole at its position, north up, and those with no known position in rows below. */
-export function layOutPoles(poles: Pole[]): MapLayout {
+/** Returns a free position among the poles that `camera` has links to. */
+function findCameraPosition(camera: Pole, positions: Map<string, Position>): Position | undefined {
+  const neighbors = camera.report?.links.flatMap(({ neighbor }) => positions.get(neighbor) ?? []);
+  if (!neighbors?.length) return undefined;
+  const { left, right, top, bottom } = findBounds(neighbors);
+  const occupied = [...positions.values()];
+  const candidates = CAMERA_OFFSETS.map(({ x, y }) => ({
+    x: x + (left + right) / 2,
+    y: y + (top + bottom) / 2,
+  }));
+  const clearances = candidates.map(({ x, y }) =>
+    occupied.reduce(
+      (least, other) => Math.min(least, (other.x - x) ** 2 + (other.y - y) ** 2),
+      CAMERA_CLEARANCE ** 2,
+    ),
+  );
+  return candidates[clearances.indexOf(Math.max(...clearances))];
+}
+
+/** Puts each node at its position, north up, and those with no known position in rows below. */
+export function layOutSite(poles: Pole[], cameras: Pole[]): MapLayout {
   const surveyed = poles.flatMap(({ id, report }) =>
     report?.position ? { id, ...report.position } : [],
   );
   const scale = POLE_SPACING / findMedianSpacing(surveyed);
   const positions = new Map(surveyed.map(({ id, x, y }) => [id, { x: x * scale, y: -y * scale }]));
+  for (const camera of cameras) {
+    const position = findCameraPosition(camera, positions);
+    if (position) positions.set(camera.id, position);
+  }
 
   const site = findBounds([...positions.values()]);
   const rowLength = Math.max(MIN_ROW_LENGTH, Math.ceil(Math.sqrt(poles.length)));
-  poles
+  [...poles, ...cameras]
     .filter(({ id, is_silent, report }) => !positions.has(id) && (is_silent || report))
     .forEach(({ id }, index) =>
       positions.set(id, {
@@ -50,6 +79,6 @@ export function layOutPoles(poles: Pole[]): MapLayout {
   const { left, right, top, bottom } = findBounds([...positions.values()]);
   const margin = 0.6 * POLE_SPACING;
   const width = right - left + 2 * margin;
-  const viewBox = `${left - margin} ${top - margin} ${width} ${bottom - top + 2 * margin}`;
-  return { positions, viewBox };
+  const height = bottom - top + 2 * margin;
+  return { positions, bounds: { x: left - margin, y: top - margin, width, height } };
 }

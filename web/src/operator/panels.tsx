@@ -1,10 +1,10 @@
 import { useState } from "preact/hooks";
 import { fetchCatalog } from "../common/api";
-import { formatTitle } from "../common/format";
+import { formatDuration, formatTitle } from "../common/format";
 import { usePolling } from "../common/use_polling";
 import { Player } from "../player/player";
 import { METRIC_NAMES, POLE_METRICS } from "./pole_metrics";
-import { getPoleName, injectFault, type Pole } from "./site";
+import { getPoleName, injectFault, type Pole, type PoleReport } from "./site";
 import type { SelectionProps } from "./valley_map";
 
 const FAULT_SECONDS = 30;
@@ -16,15 +16,27 @@ const FAULTS = {
 const CATALOG_INTERVAL_MS = 5000;
 const MAX_FEED_COUNT = 8;
 
-export function AlertList({ site, onSelect }: SelectionProps) {
-  const names = new Map(site.poles.map((pole) => [pole.id, getPoleName(pole)]));
+export function AlertList({
+  site,
+  isOffline,
+  selectedId,
+  onSelect,
+}: SelectionProps & { isOffline: boolean }) {
+  const names = new Map(
+    [...site.poles, ...site.cameras].map((pole) => [pole.id, getPoleName(pole)]),
+  );
   return (
     <section class="panel alerts">
-      <h2>Poles to visit</h2>
-      {site.alerts.length === 0 && <p class="secondary">None. No pole reports a problem.</p>}
+      <h2>
+        {isOffline ? "Last known alerts" : "Alerts"} ({site.alerts.length})
+      </h2>
+      {site.alerts.length === 0 && !isOffline && (
+        <p class="secondary">None. No pole reports a problem.</p>
+      )}
       {site.alerts.map(({ pole, is_critical, message }) => (
         <button
           class={`alert ${is_critical ? "critical" : "warning"}`}
+          aria-current={pole === selectedId}
           onClick={() => onSelect(pole)}
         >
           <strong>{names.get(pole)}</strong> {message}
@@ -55,23 +67,53 @@ function FaultButtons({ pole, token }: { pole: Pole; token: string }) {
   );
 }
 
-/** `faultToken` is given only if the site is emulated. */
-export function PoleDetails({ pole, faultToken }: { pole: Pole; faultToken?: string }) {
+function describeState(pole: Pole): string {
+  const age = `${Math.round(pole.report_age)} s ago`;
+  if (!pole.is_stale) return pole.report ? `Reported ${age}.` : "Waiting for its first report.";
+  const silence = pole.is_cut_off ? "Cut off." : "Silent.";
+  return `${pole.is_silent ? silence : "Not current."} ${pole.report ? `Last readings, from ${age}:` : "No report."}`;
+}
+
+function listReadings(
+  report: PoleReport,
+  isCamera: boolean,
+): [string, { ratio?: number; text: string }][] {
+  if (!isCamera) return METRIC_NAMES.map((name) => [name, POLE_METRICS[name](report)]);
+  const { lost_source_seconds: lostSeconds, base_backlog_count, backlog_count } = report.publishing;
+  return [
+    ["Source", { text: lostSeconds > 0 ? `Lost for ${formatDuration(lostSeconds)}` : "Not lost" }],
+    [
+      "Custody backlog",
+      { text: `${backlog_count} segments, ${base_backlog_count} with their base layer` },
+    ],
+    ["Battery", POLE_METRICS.Battery(report)],
+    ["Loss", POLE_METRICS.Loss(report)],
+  ];
+}
+
+interface PoleDetailsProps {
+  pole: Pole;
+  isCamera: boolean;
+  /** Given only if the site is emulated. */
+  faultToken?: string;
+}
+
+export function PoleDetails({ pole, isCamera, faultToken }: PoleDetailsProps) {
   const { report } = pole;
   return (
-    <section class="panel details">
+    <section class={`panel details ${pole.is_stale ? "stale" : ""}`}>
       <h2>
-        {getPoleName(pole)} · {report ? `${Math.round(pole.report_age)} s ago` : "no report"}
+        {getPoleName(pole)}
+        {report && ` · version ${report.release.version}`}
       </h2>
+      <p class="secondary state">{describeState(pole)}</p>
+      {pole.feeds.length > 0 && <p class="secondary">Feeds: {pole.feeds.join(", ")}</p>}
       {report &&
-        METRIC_NAMES.map((name) => {
-          const { ratio, text } = POLE_METRICS[name](report);
-          return (
-            <p class="reading-row" style={{ "--ratio": `${100 * ratio}%` }}>
-              {name} <span class="secondary">{text}</span>
-            </p>
-          );
-        })}
+        listReadings(report, isCamera).map(([name, { ratio = 0, text }]) => (
+          <p class="reading-row" style={{ "--ratio": `${100 * ratio}%` }}>
+            {name} <span class="secondary">{text}</span>
+          </p>
+        ))}
       {faultToken && <FaultButtons key={pole.id} pole={pole} token={faultToken} />}
     </section>
   );
@@ -88,7 +130,7 @@ export function FeedMonitor({ shouldAutoplay }: { shouldAutoplay: boolean }) {
   const [chosenName, setChosenName] = useState<string>();
   const name = chosenName ?? (shouldAutoplay ? feeds[0]?.name : undefined);
   return (
-    <>
+    <section class="feeds">
       {name && <Player name={name} />}
       <div class="toolbar">
         {feeds.map((feed) => (
@@ -101,6 +143,6 @@ export function FeedMonitor({ shouldAutoplay }: { shouldAutoplay: boolean }) {
           </button>
         ))}
       </div>
-    </>
+    </section>
   );
 }

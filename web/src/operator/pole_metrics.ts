@@ -23,8 +23,12 @@ function readSpace(usedBytes: number, limitBytes: number): Reading {
 }
 
 export const POLE_METRICS = {
-  Battery: ({ battery_percent: percent }) =>
-    percent === null ? { ratio: 1, shortText: "AC", text: "Mains power" } : readPercent(percent),
+  Battery: ({ battery_percent: percent, is_battery_unreadable }) => {
+    if (is_battery_unreadable) return { ratio: 0, shortText: "?", text: "Unreadable" };
+    return percent === null
+      ? { ratio: 0, shortText: "–", text: "Not monitored" }
+      : readPercent(percent);
+  },
   Airtime: ({ backbone_busy_percent: backbone, access_busy_percent: access }) =>
     readPercent(Math.max(backbone, access), `backbone ${backbone}% · access ${access}%`),
   Loss: (report) => readPercent(report.loss_percent),

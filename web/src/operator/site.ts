@@ -8,6 +8,7 @@ export interface Position {
 export interface PoleReport {
   position: Position | null;
   battery_percent: number | null;
+  is_battery_unreadable: boolean;
   backbone_busy_percent: number;
   access_busy_percent: number;
   loss_percent: number;
@@ -19,21 +20,30 @@ export interface PoleReport {
   custody_used_bytes: number;
   custody_limit_bytes: number;
   links: { neighbor: string; loss_percent: number }[];
+  publishing: { lost_source_seconds: number; base_backlog_count: number; backlog_count: number };
+  release: { version: string };
 }
 
+/** A pole, or the device of a camera or a crew. */
 export interface Pole {
   id: string;
   label: string;
   is_local: boolean;
   is_silent: boolean;
+  is_cut_off: boolean;
+  is_stale: boolean;
+  feeds: string[];
   report: PoleReport | null;
   report_age: number;
 }
 
 export interface Site {
   poles: Pole[];
+  cameras: Pole[];
   alerts: { pole: string; is_critical: boolean; message: string }[];
   can_inject_faults: boolean;
+  /** The value of Date.now() when the request was sent. */
+  requestedAt: number;
 }
 
 export interface Fault {
@@ -47,8 +57,24 @@ function createHeaders(token: string): HeadersInit {
   return { Authorization: `Bearer ${token}` };
 }
 
-export function fetchSite(token: string): Promise<Site> {
-  return fetchJson("/api/operator/site", { headers: createHeaders(token) });
+export async function fetchSite(token: string): Promise<Site> {
+  const requestedAt = Date.now();
+  const site = await fetchJson<Site>("/api/operator/site", { headers: createHeaders(token) });
+  return { ...site, requestedAt };
+}
+
+/** Returns `site` as it is known after `seconds` without an update: no report is current. */
+export function markSiteStale(site: Site, seconds: number): Site {
+  const markStale = (pole: Pole) => ({
+    ...pole,
+    is_stale: true,
+    report_age: pole.report_age + seconds,
+  });
+  return { ...site, poles: site.poles.map(markStale), cameras: site.cameras.map(markStale) };
+}
+
+export function getCurrentReport(pole: Pole): PoleReport | null {
+  return pole.is_stale ? null : pole.report;
 }
 
 export function injectFault(token: string, fault: Fault): Promise<unknown> {
