@@ -3,9 +3,11 @@
 #include <boost/json/serialize.hpp>
 
 #include "testbed/check/check.hpp"
+#include "testbed/history/json.hpp"
 #include "testbed/history/text_file.hpp"
 #include "testbed/report/html_report.hpp"
 #include "testbed/report/sessions_csv.hpp"
+#include "testbed/report/site_advice.hpp"
 #include "testbed/report/summary_text.hpp"
 
 namespace ridgecast::testbed {
@@ -14,7 +16,9 @@ int write_results(const std::filesystem::path& output_directory, std::ostream& o
                   bool is_json) {
   const History history = load_history(output_directory);
   const RunIndex run(history);
-  const CheckResult result = check_run(run);
+  CheckResult result = check_run(run);
+  result.summary.get_object()["planning"] =
+      to_json_value(compute_site_advice(run, result.sessions));
   const Summary summary = Summary::parse(boost::json::serialize(result.summary));
   const std::string summary_json = summary.dump(2) + '\n';
   write_text_file(output_directory / kSummaryFile, summary_json);

@@ -54,6 +54,39 @@ std::string format_heading(const Summary& summary) {
                     get_text("lag_p99_ms"), get_text("host_drop_count"));
 }
 
+std::string describe_batteries(const Summary& batteries) {
+  if (batteries.is_null()) return "not forecast: the scenario has no [power] table";
+  const Summary& worst = batteries.front();
+  if (worst["failing_night"].is_null()) {
+    return fmt::format("all last; the lowest charge is {:.0f}%, at {}",
+                       100 * worst["min_charge_ratio"].get<double>(), format_value(worst["pole"]));
+  }
+  const auto failing_count = std::ranges::count_if(
+      batteries, [](const Summary& battery) { return !battery["failing_night"].is_null(); });
+  return fmt::format("{} of {} run out; first {}, in night {} (it needs {:.0f} Wh a night)",
+                     failing_count, batteries.size(), format_value(worst["pole"]),
+                     format_value(worst["failing_night"]), worst["night_wh"].get<double>());
+}
+
+std::string describe_failure_points(const Summary& points) {
+  if (points.empty()) return "none";
+  const Summary& worst = points.front();
+  return fmt::format("{}; the worst, {}, cuts off sessions {}, poles {}, sources {}", points.size(),
+                     format_value(worst["pole"]), format_value(worst["session_count"]),
+                     format_value(worst["cut_off_pole_count"]), worst["cut_off_sources"].size());
+}
+
+std::string describe_next_pole(const Summary& suggestions) {
+  if (suggestions.empty()) return "no position adds coverage, redundancy or needed access capacity";
+  const Summary& best = suggestions.front();
+  const double east_m = best["offset"]["x"];
+  const double north_m = best["offset"]["y"];
+  return fmt::format("{:.0f} m {} and {:.0f} m {} of {}: {} for {} sessions", std::abs(east_m),
+                     east_m < 0 ? "west" : "east", std::abs(north_m),
+                     north_m < 0 ? "south" : "north", format_value(best["nearest_pole"]),
+                     format_value(best["benefit"]), format_value(best["session_count"]));
+}
+
 Table list_main_metrics(const Summary& summary) {
   Table rows;
   for (const char* key : {"good_session_ratio",
@@ -84,6 +117,11 @@ Table list_main_metrics(const Summary& summary) {
     if (!summary.at(key).is_null()) rows.push_back({key, format_value(summary[key])});
   }
   for (const Summary& jam : summary.at("jams")) rows.push_back({"jam", format_value(jam)});
+  const Summary& planning = summary.at("planning");
+  rows.push_back({"batteries", describe_batteries(planning["batteries"])});
+  rows.push_back(
+      {"single_points_of_failure", describe_failure_points(planning["single_points_of_failure"])});
+  rows.push_back({"next_pole", describe_next_pole(planning["next_pole"])});
   return rows;
 }
 
@@ -117,7 +155,7 @@ std::string format_comparison(const Summary& summaries) {
   Table rows{{"run"}};
   for (const auto& run : summaries.items()) rows[0].push_back(run.key());
   Summary metrics = summaries.front();
-  for (const char* key : {"groups", "violation_examples", "jams", "airtime_account"})
+  for (const char* key : {"groups", "violation_examples", "jams", "airtime_account", "planning"})
     metrics.erase(key);
   metrics = metrics.flatten();
   for (const auto& metric : metrics.items()) {

@@ -6,6 +6,7 @@ const data = JSON.parse(getElement("data").textContent);
 const { summary } = data;
 
 const TARGET_GOOD_RATIO = 0.99;
+const MAX_ROW_COUNT = 8;
 
 const formatSeconds = (seconds) => formatNumber(seconds, 2, " s");
 const formatRate = (kbps) => formatNumber(kbps, 0, " kbps");
@@ -15,7 +16,7 @@ const selectWorst = (items, getScore) =>
   items
     .filter((item) => getScore(item) > 0)
     .sort((left, right) => getScore(right) - getScore(left))
-    .slice(0, 8);
+    .slice(0, MAX_ROW_COUNT);
 
 function showHeader() {
   document.title = `${summary.scenario} · ${document.title}`;
@@ -237,6 +238,59 @@ function showCoverage() {
   );
 }
 
+/** Shows the first items, and the others on request. */
+function createFoldedTable(items, columns) {
+  const table = createTable(items.slice(0, MAX_ROW_COUNT), columns);
+  if (items.length <= MAX_ROW_COUNT) return table;
+  const heading = createElement("summary", {}, `${items.length - MAX_ROW_COUNT} more`);
+  const rest = createTable(items.slice(MAX_ROW_COUNT), columns);
+  return createElement("div", {}, table, createElement("details", {}, heading, rest));
+}
+
+function createBatteryPanel(batteries) {
+  if (!batteries) {
+    return createPanel(
+      "Batteries",
+      createNote("Add a [power] table to the scenario for a forecast."),
+    );
+  }
+  const failingCount = batteries.filter((battery) => battery.failing_night).length;
+  const table = createFoldedTable(batteries, {
+    Pole: (battery) => battery.pole,
+    "Under load": (battery) => formatNumber(battery.load_w, 1, " W"),
+    "One night": (battery) => formatNumber(battery.night_wh, 0, " Wh"),
+    "Lowest charge": ({ failing_night: night, min_charge_ratio: ratio }) =>
+      night ? `empty in night ${night}` : formatPercent(ratio),
+  });
+  return createPanel(`Batteries: ${failingCount} of ${batteries.length} run out`, table);
+}
+
+function showPlanning({
+  batteries,
+  single_points_of_failure: failurePoints,
+  next_pole: suggestions,
+}) {
+  const formatOffset = ({ x, y }) =>
+    `${formatNumber(Math.abs(x))} m ${x < 0 ? "W" : "E"}, ${formatNumber(Math.abs(y))} m ${y < 0 ? "S" : "N"}`;
+  const suggestionTable = createTable(suggestions, {
+    For: (item) => item.benefit,
+    Location: (item) => `${formatOffset(item.offset)} of ${item.nearest_pole}`,
+    Position: (item) => formatPosition(item.position),
+    "Sessions helped": (item) => formatNumber(item.session_count),
+  });
+  const failureTable = createFoldedTable(failurePoints, {
+    Pole: (point) => point.pole,
+    Sessions: (point) => formatNumber(point.session_count),
+    Poles: (point) => formatNumber(point.cut_off_pole_count),
+    Sources: (point) => point.cut_off_sources.join(", "),
+  });
+  getElement("planning").append(
+    createPanel("Where one more pole helps most", suggestionTable),
+    createPanel("Single points of failure, and what they cut off", failureTable),
+    createBatteryPanel(batteries),
+  );
+}
+
 const siteStates = countStates(data.phones);
 showHeader();
 showHeadline();
@@ -244,6 +298,7 @@ showGroups();
 showDistributions();
 showBottlenecks();
 showCoverage();
+showPlanning(summary.planning);
 getElement("overview").append(createPanel("All viewers", createViewerChart(siteStates)));
 getElement("group-legend").append(createLegend(siteStates.slice(1)));
 getElement("airtime").append(

@@ -1,0 +1,203 @@
+#include "testbed/report/site_advice.hpp"
+
+#include <set>
+
+#include "testbed/check/airtime.hpp"
+
+namespace ridgecast::testbed {
+namespace {
+
+/// Candidate positions lie on a square lattice with this many steps in one backbone range.
+constexpr int kStepsPerRange = 9;
+/// An access radio limits its viewers if it is this busy for a quarter of the run.
+constexpr double kLimitingBusyRatio = 0.6;
+
+using DemandList = std::vector<const SessionDemand*>;
+
+/// Returns the demands that have a path in `before` and none in `after`.
+DemandList list_lost_demands(const SiteTopology& topology, const Components& before,
+                             const Components& after) {
+  DemandList lost;
+  for (const SessionDemand& demand : topology.get_demands()) {
+    if (!topology.has_path(demand, after) && topology.has_path(demand, before))
+      lost.push_back(&demand);
+  }
+  return lost;
+}
+
+std::vector<FailurePoint> find_failure_points(const SiteTopology& topology) {
+  const SitePlan& plan = topology.get_plan();
+  const Components before = topology.find_components();
+  std::vector<FailurePoint> points;
+  for (NodeIndex pole = 0; pole < plan.pole_count; ++pole) {
+    const Components after = topology.find_components(pole);
+    FailurePoint point{pole, plan.nodes[pole].label,
+                       list_lost_demands(topology, before, after).size()};
+    for (NodeIndex index = 0; index < plan.nodes.size(); ++index) {
+      const PlannedNode& node = plan.nodes[index];
+      if (node.role == DeviceRole::phone) break;
+      const std::vector<NodeIndex>& links = topology.get_linked_poles(index);
+      if (index == pole || after.reaches_largest(links) || !before.reaches_largest(links)) continue;
+      if (node.role == DeviceRole::relay) {
+        ++point.cut_off_pole_count;
+      } else {
+        point.cut_off_sources.push_back(node.is_relay() ? node.label : node.group);
+      }
+    }
+    if (point.session_count + point.cut_off_pole_count + point.cut_off_sources.size() > 0) {
+      points.push_back(std::move(point));
+    }
+  }
+  std::ranges::stable_sort(points, std::greater(), [](const FailurePoint& point) {
+    return std::pair(point.session_count, point.cut_off_pole_count);
+  });
+  return points;
+}
+
+class PolePlanner {
+ public:
+  explicit PolePlanner(const SiteTopology& topology)
+      : topology_(topology), plan_(topology.get_plan()), components_(topology.find_components()) {
+    const double step_m = plan_.settings.backbone.range_m / kStepsPerRange;
+    std::set<std::pair<double, double>> lattice;
+    for (NodeIndex pole = 0; pole < plan_.pole_count; ++pole) {
+      const Position center = plan_.nodes[pole].get_position();
+      for (int column = -kStepsPerRange; column <= kStepsPerRange; ++column) {
+        for (int row = -kStepsPerRange; row <= kStepsPerRange; ++row) {
+          const Position point{(std::round(center.x / step_m) + column) * step_m,
+                               (std::round(center.y / step_m) + row) * step_m};
+          if (compute_distance(center, point) < plan_.settings.backbone.range_m)
+            lattice.emplace(point.x, point.y);
+        }
+      }
+    }
+    for (const auto& [x, y] : lattice) candidates_.push_back({x, y});
+  }
+
+  /// Serves the most sessions that have no path.
+  PoleSuggestion suggest_for_coverage() const {
+    DemandList unserved;
+    for (const SessionDemand& demand : topology_.get_demands()) {
+      if (!topology_.has_path(demand, components_)) unserved.push_back(&demand);
+    }
+    return select_position(PoleBenefit::coverage, unserved, [&](Position position) {
+      return topology_.count_paths_through(position, unserved, components_);
+    });
+  }
+
+  /// Saves the most sessions when `pole` fails.
+  PoleSuggestion suggest_for_redundancy(NodeIndex pole) const {
+    const Components after = topology_.find_components(pole);
+    const DemandList lost = list_lost_demands(topology_, components_, after);
+    const Circle area{plan_.nodes[pole].get_position(), plan_.settings.backbone.range_m};
+    return select_position(PoleBenefit::redundancy, lost, [&](Position position) {
+      return area.contains(position) ? topology_.count_paths_through(position, lost, after) : 0;
+    });
+  }
+
+  /// Splits the crowds of the `busy_poles` so that the most sessions that satisfy `is_affected`
+  /// gain. A pole relieves one such session for each that moves, up to half of the crowd.
+  PoleSuggestion suggest_for_crowds(PoleBenefit benefit, const std::set<NodeIndex>& busy_poles,
+                                    const std::function<bool(const Session&)>& is_affected) const {
+    std::map<NodeIndex, std::vector<Position>> crowds;
+    std::map<NodeIndex, std::size_t> affected_counts;
+    DemandList affected;
+    for (const SessionDemand& demand : topology_.get_demands()) {
+      if (!topology_.has_path(demand, components_) || !busy_poles.contains(demand.viewer_poles[0]))
+        continue;
+      crowds[demand.viewer_poles[0]].push_back(demand.position);
+      if (!is_affected(*demand.session)) continue;
+      ++affected_counts[demand.viewer_poles[0]];
+      affected.push_back(&demand);
+    }
+    return select_position(benefit, affected, [&](Position position) {
+      std::size_t relieved_count = 0;
+      for (const auto& [pole, affected_count] : affected_counts) {
+        const Position center = plan_.nodes[pole].get_position();
+        if (compute_distance(center, position) > 2 * plan_.settings.access.range_m) continue;
+        const std::vector<Position>& crowd = crowds[pole];
+        const std::size_t moved_count = std::ranges::count_if(crowd, [&](Position viewer) {
+          return compute_distance(viewer, position) < compute_distance(viewer, center);
+        });
+        relieved_count += std::min({moved_count, crowd.size() - moved_count, affected_count});
+      }
+      return relieved_count;
+    });
+  }
+
+ private:
+  /// Of the positions with the highest `count_sessions`, returns the most central one, which has
+  /// the most margin in range.
+  PoleSuggestion select_position(PoleBenefit benefit, const DemandList& demands,
+                                 const std::function<std::size_t(Position)>& count_sessions) const {
+    if (demands.empty()) return {};
+    std::size_t best_count = 1;
+    std::vector<Position> best_positions;
+    for (const Position position : candidates_) {
+      const std::size_t count = count_sessions(position);
+      if (count > best_count) best_positions.clear();
+      if (count >= best_count) best_positions.push_back(position);
+      best_count = std::max(count, best_count);
+    }
+    if (best_positions.empty()) return {};
+    Position mean;
+    for (const Position position : best_positions) {
+      mean.x += position.x / static_cast<double>(best_positions.size());
+      mean.y += position.y / static_cast<double>(best_positions.size());
+    }
+    const Position best = std::ranges::min(
+        best_positions, {}, [&](Position position) { return compute_distance(position, mean); });
+    const PlannedNode& nearest = plan_.nodes[topology_.find_backbone_poles(best).at(0)];
+    return {benefit,
+            best_count,
+            best,
+            nearest.label,
+            {best.x - nearest.get_position().x, best.y - nearest.get_position().y}};
+  }
+
+  const SiteTopology& topology_;
+  const SitePlan& plan_;
+  Components components_;
+  std::vector<Position> candidates_;
+};
+
+std::set<NodeIndex> find_busy_access_poles(const RunIndex& run) {
+  std::vector<Duration> busy_times(run.plan.pole_count);
+  std::set<NodeIndex> poles;
+  visit_airtime_samples(run, [&](const Event& event, const AirtimeSample& sample) {
+    if (event.node >= run.plan.pole_count || sample.channel == 0) return;
+    if (sample.busy >= kLimitingBusyRatio * kAirtimeSamplePeriod)
+      busy_times[event.node] += kAirtimeSamplePeriod;
+    if (busy_times[event.node] >= run.settings.duration / 4) poles.insert(event.node);
+  });
+  return poles;
+}
+
+}  // namespace
+
+SiteAdvice compute_site_advice(const RunIndex& run, const std::vector<Session>& sessions) {
+  const SiteTopology topology(run.plan, sessions);
+  SiteAdvice advice{.single_points_of_failure = find_failure_points(topology)};
+  if (run.settings.power) advice.batteries = forecast_batteries(run, *run.settings.power);
+
+  const PolePlanner planner(topology);
+  const std::set<NodeIndex> busy_poles = find_busy_access_poles(run);
+  std::vector<PoleSuggestion>& suggestions = advice.next_pole;
+  suggestions = {planner.suggest_for_coverage(),
+                 planner.suggest_for_crowds(PoleBenefit::capacity, busy_poles,
+                                            std::not_fn(&Session::is_good))};
+  // Sessions that failed in this run come before those that could fail or could look better.
+  std::ranges::stable_sort(suggestions, std::greater(), &PoleSuggestion::session_count);
+  if (!advice.single_points_of_failure.empty()) {
+    suggestions.push_back(planner.suggest_for_redundancy(advice.single_points_of_failure[0].node));
+  }
+  suggestions.push_back(
+      planner.suggest_for_crowds(PoleBenefit::quality, busy_poles, [&](const Session& session) {
+        return session.get_layer_count((session.period.start + session.period.end) / 2) <
+               run.settings.layer_kbps.size();
+      }));
+  std::erase_if(suggestions, [](const PoleSuggestion& item) { return item.session_count == 0; });
+  return advice;
+}
+
+}  // namespace ridgecast::testbed
