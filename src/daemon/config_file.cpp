@@ -175,12 +175,13 @@ std::string parse_origin_url(const TomlValue& value) {
 
 GatewayConfig parse_gateway(const TomlValue& root, const path& directory) {
   const TomlValue table = root["gateway"];
-  table.check_keys({"listen", "web_root", "max_connections"});
+  table.check_keys({"listen", "web_root", "max_connections", "max_connections_per_address"});
   const path program_directory = std::filesystem::read_symlink("/proc/self/exe").parent_path();
   GatewayConfig gateway{parse_host_port(table["listen"]),
                         program_directory.parent_path() / "share/ridgecast/web"};
   read_path(table["web_root"], directory, gateway.web_root);
   table["max_connections"].read_integer(gateway.max_connections, {1, 1e5});
+  table["max_connections_per_address"].read_integer(gateway.max_connections_per_address, {1, 1e5});
   if (const TomlValue digest = root["operator_token_sha256"]) {
     gateway.operator_token_digest = parse_digest(digest);
   }

@@ -75,7 +75,8 @@ Gateway::Gateway(EventLoop& loop, Node& node, GatewayConfig config, telemetry::C
                   viewer_scheduler_),
       copy_routes_(node.get_transport().get_phone_copies(), config_.max_connections / 4),
       server_(loop, node.get_environment().counters, config_.listen.host, config_.listen.port,
-              {.max_connections = config_.max_connections},
+              {.max_connections = config_.max_connections,
+               .max_connections_per_address = config_.max_connections_per_address},
               std::bind_front(&Gateway::route_request, this), load_certificates(config_)) {}
 
 std::size_t Gateway::estimate_viewer_count() { return viewer_scheduler_.count_viewers(); }

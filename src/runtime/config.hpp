@@ -54,6 +54,7 @@ struct GatewayConfig {
   /// SHA-256 of the operator's token. Absent: the operator's pages are refused.
   std::optional<Digest> operator_token_digest;
   std::size_t max_connections = 1024;
+  std::size_t max_connections_per_address = 32;
   /// The emulator's fault socket, which the operator's map may use. No file can configure it.
   std::filesystem::path fault_socket;
   /// PEM files, each with a private key and its certificate chain. Empty: no HTTPS.
