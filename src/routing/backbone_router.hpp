@@ -66,6 +66,8 @@ class BackboneRouter final : public RouterBase {
     airtime_reports_[face] = std::move(report);
   }
 
+  void broadcast_loss_probe() override { link_.broadcast_records({}); }
+
   void send_datagram(NodeId destination, DatagramPort port, ByteSpan body) override {
     datagrams_.send_datagram(destination, port, body);
   }

@@ -170,6 +170,8 @@ class Router : public NeighborView,
  public:
   virtual MessageAuthenticator& get_message_authenticator() = 0;
   virtual void on_retune(FaceId face) = 0;
+  /// Broadcasts an empty message on the backbone, which gives the neighbours one sample of loss.
+  virtual void broadcast_loss_probe() {}
   /// While `is_low` is true, routes through this pole cost more.
   virtual void set_battery_low(bool is_low) = 0;
 };

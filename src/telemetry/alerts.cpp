@@ -82,6 +82,34 @@ void append_key_alerts(std::vector<Alert>& alerts, const std::vector<PoleStatus>
   }
 }
 
+void append_report_alerts(std::vector<Alert>& alerts, const std::vector<PoleStatus>& nodes) {
+  const RadioDiagnosis diagnosis(nodes);
+  for (const PoleStatus& node : nodes) {
+    if (!node.has_current_report()) continue;
+    for (Alert& alert : find_report_alerts(node.id, *node.report)) {
+      if (alert.cause == loss && diagnosis.is_loss_caused_by_neighbor(node.id)) continue;
+      if (alert.cause == interference && diagnosis.can_poles_explain_interference(node.id)) {
+        alert.message += " A busy pole nearby may be on the same channel.";
+      }
+      alerts.push_back(std::move(alert));
+    }
+  }
+  for (const NodeId pole : diagnosis.locate_backbone_interference()) {
+    alerts.push_back({pole, interference, false,
+                      "Interference on the backbone channel around it. Look for a transmitter "
+                      "within two poles."});
+  }
+  // A transmitter that a sender cannot sense destroys the frames that the nodes near it receive.
+  std::set<NodeId> disturbed_nodes;
+  for (const Alert& alert : alerts) {
+    if (alert.cause == interference)
+      disturbed_nodes.merge(diagnosis.list_interference_area(alert.pole));
+  }
+  std::erase_if(alerts, [&](const Alert& alert) {
+    return alert.cause == loss && disturbed_nodes.contains(alert.pole);
+  });
+}
+
 }  // namespace
 
 std::vector<Alert> find_report_alerts(NodeId id, const PoleReport& report) {
@@ -153,19 +181,7 @@ std::vector<Alert> find_report_alerts(NodeId id, const PoleReport& report) {
 std::vector<Alert> find_alerts(const std::vector<PoleStatus>& nodes, SiteTime date) {
   std::vector<Alert> alerts;
   append_silence_alerts(alerts, nodes);
-  const RadioDiagnosis diagnosis(nodes);
-  for (const PoleStatus& node : nodes) {
-    if (!node.has_current_report()) continue;
-    for (Alert& alert : find_report_alerts(node.id, *node.report)) {
-      if (alert.cause == loss && diagnosis.is_loss_caused_by_neighbor(node.id)) continue;
-      alerts.push_back(std::move(alert));
-    }
-  }
-  for (const NodeId pole : diagnosis.locate_backbone_interference()) {
-    alerts.push_back({pole, interference, false,
-                      "Interference on the backbone channel around it. Look for a transmitter "
-                      "within two poles."});
-  }
+  append_report_alerts(alerts, nodes);
   append_key_alerts(alerts, nodes, date);
   std::ranges::stable_sort(alerts, std::greater(), &Alert::is_critical);
   return alerts;

@@ -13,10 +13,13 @@ constexpr double kHighLossRatio = 0.58;
 constexpr double kRecoveredLossRatio = 0.52;
 /// The standard deviations by which that window must exceed kOrdinaryLossRatio.
 constexpr double kMinDeviationCount = 3;
+/// The share of broadcasts that hidden terminals destroy on a channel that is always busy.
+constexpr double kCollisionRatio = 0.3;
+constexpr std::size_t kProbingWindowSeconds = 2;
 
 }  // namespace
 
-void LossWindow::add_sample(const std::vector<NeighborInfo>& neighbors) {
+void LossWindow::add_sample(const std::vector<NeighborInfo>& neighbors, double busy_ratio) {
   std::map<Neighbor, History> previous = std::exchange(histories_, {});
   for (const NeighborInfo& info : neighbors) {
     const Counts totals{
@@ -29,7 +32,9 @@ void LossWindow::add_sample(const std::vector<NeighborInfo>& neighbors) {
     history.push_front(totals);
   }
 
-  const auto is_high = [this](const Counts& counts) {
+  const auto is_high = [&](Counts counts) {
+    const double collision_count = counts.sent_count * kCollisionRatio * busy_ratio;
+    counts = {counts.sent_count - collision_count, counts.missed_count - collision_count};
     if (has_high_loss_) return counts.get_loss_ratio() >= kRecoveredLossRatio;
     const double expected_count = kOrdinaryLossRatio * counts.sent_count;
     const double deviation = std::sqrt(expected_count * (1 - kOrdinaryLossRatio));
@@ -44,6 +49,11 @@ void LossWindow::add_sample(const std::vector<NeighborInfo>& neighbors) {
   const Counts counts = count_all_links(window_seconds_);
   has_high_loss_ = is_high(counts);
   loss_ratio_ = counts.get_loss_ratio();
+}
+
+bool LossWindow::needs_more_samples() const {
+  return !has_high_loss_ &&
+         count_all_links(kProbingWindowSeconds).get_loss_ratio() >= kRecoveredLossRatio;
 }
 
 double LossWindow::get_link_loss_ratio(Neighbor neighbor) const {

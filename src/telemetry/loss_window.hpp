@@ -10,12 +10,14 @@ namespace ridgecast::telemetry {
 /// estimate takes 20 s to follow a change, because routes must be stable.
 class LossWindow {
  public:
-  /// Call it once a second.
-  void add_sample(const std::vector<NeighborInfo>& neighbors);
+  /// Call it once a second. `busy_ratio` is that of the backbone channel.
+  void add_sample(const std::vector<NeighborInfo>& neighbors, double busy_ratio);
 
   double get_loss_ratio() const { return loss_ratio_; }
   double get_link_loss_ratio(Neighbor neighbor) const;
   bool has_high_loss() const { return has_high_loss_; }
+  /// Returns true if the newest samples suggest high loss, but are too few to show it.
+  bool needs_more_samples() const;
 
  private:
   static constexpr std::size_t kMaxWindowSeconds = 15;

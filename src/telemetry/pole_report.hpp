@@ -143,6 +143,9 @@ struct ChangeNotice {
 };
 BOOST_DESCRIBE_STRUCT(ChangeNotice, (), (change, lost_poles))
 
+/// The whole datagram that asks a neighbour for one second of Router::broadcast_loss_probe().
+inline constexpr std::array<std::uint8_t, 1> kLossProbeRequest{3};
+
 Bytes encode_subscription(const Subscription& subscription);
 std::optional<Subscription> decode_subscription(ByteSpan bytes);
 Bytes encode_notice(const ChangeNotice& notice);

@@ -31,11 +31,12 @@ PoleSampler::PoleSampler(Node& node, PoleDetails details)
 }
 
 void PoleSampler::record_samples() {
-  loss_window_.add_sample(node_.get_router().list_neighbors());
   refusal_totals_.push_back(count_refusals(node_.get_environment().counters));
   PoleReport report;
   sample_radios(report);
   backbone_busy_percents_.push_back(report.backbone_busy_percent);
+  loss_window_.add_sample(node_.get_router().list_neighbors(),
+                          report.backbone_busy_percent / 100.0);
 }
 
 PoleReport PoleSampler::sample_pole(const std::vector<StreamPtr>& live_streams) {

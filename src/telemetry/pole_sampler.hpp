@@ -21,6 +21,7 @@ class PoleSampler {
 
   /// Advances the windows of recent samples. Call it once a second.
   void record_samples();
+  bool needs_loss_probes() const { return loss_window_.needs_more_samples(); }
   PoleReport sample_pole(const std::vector<StreamPtr>& live_streams);
 
  private:

@@ -64,9 +64,8 @@ std::vector<NodeId> RadioDiagnosis::locate_backbone_interference() const {
   std::set<NodeId> affected;
   std::ranges::copy_if(poles_, std::inserter(affected, affected.end()),
                        std::bind_front(&RadioDiagnosis::has_backbone_interference, this));
-  // A radio is sensed over two hops, or three where the poles are close together.
   const auto erase_area = [&](NodeId center) {
-    for (const NodeId id : list_nearby_nodes(center, 3)) affected.erase(id);
+    for (const NodeId id : list_interference_area(center)) affected.erase(id);
   };
   for (const NodeId pole : poles_) {
     if (has_access_interference(*reports_.at(pole))) erase_area(pole);
@@ -85,6 +84,24 @@ std::vector<NodeId> RadioDiagnosis::locate_backbone_interference() const {
     erase_area(centers.back());
   }
   return centers;
+}
+
+std::set<NodeId> RadioDiagnosis::list_interference_area(NodeId id) const {
+  // A radio is sensed over two hops, or three where the poles are close together.
+  return list_nearby_nodes(id, 3);
+}
+
+bool RadioDiagnosis::can_poles_explain_interference(NodeId id) const {
+  int transmit_percent = 0;
+  for (const NodeId node : list_nearby_nodes(id, 2)) {
+    if (node != id && reports_.contains(node)) {
+      transmit_percent =
+          std::max<int>(transmit_percent, reports_.at(node)->access_transmit_percent);
+    }
+  }
+  const PoleReport& report = *reports_.at(id);
+  return !is_unexplained(report.access_busy_percent,
+                         report.access_transmit_percent + transmit_percent);
 }
 
 std::set<NodeId> RadioDiagnosis::list_nearby_nodes(NodeId id, unsigned hop_count) const {

@@ -18,6 +18,11 @@ class RadioDiagnosis {
 
   /// Returns true if the high loss of node `id` is that of its links to poles that have it worse.
   bool is_loss_caused_by_neighbor(NodeId id) const;
+  /// Returns the nodes that a transmitter at node `id` can disturb.
+  std::set<NodeId> list_interference_area(NodeId id) const;
+  /// Returns true if the access radios of other poles would explain the busy time of that of pole
+  /// `id`, if they shared its channel.
+  bool can_poles_explain_interference(NodeId id) const;
   /// Returns the central pole of each area whose backbone channel is busier than the mesh's own
   /// frames explain, except where a pole's access channel has already located the interference.
   std::vector<NodeId> locate_backbone_interference() const;

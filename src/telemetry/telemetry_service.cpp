@@ -43,6 +43,8 @@ void TelemetryService::on_datagram_received(NodeId source, ByteSpan body) {
     notifier_.spread_subscription(*subscription, source);
   } else if (const auto notice = decode_notice(body)) {
     collector_.on_notice_received(source, *notice);
+  } else if (std::ranges::equal(body, kLossProbeRequest)) {
+    prober_.start_probes();
   } else {
     node_.get_environment().counters.increment("drop.telemetry_malformed");
   }
@@ -69,7 +71,9 @@ void TelemetryService::on_interest_received(NodeId source, const ndn::Interest& 
 void TelemetryService::check_for_changes() {
   sample_timer_.start_after(kSampleInterval);
   sampler_.record_samples();
-  if (notifier_.check_subscriptions()) notifier_.send_notices(sampler_.sample_pole({}));
+  if (!notifier_.check_subscriptions()) return;
+  if (sampler_.needs_loss_probes()) prober_.request_probes();
+  notifier_.send_notices(sampler_.sample_pole({}));
 }
 
 void TelemetryService::send_reports(const std::vector<StreamPtr>& live_streams) {

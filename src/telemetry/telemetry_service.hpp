@@ -3,6 +3,7 @@
 #include "ndn/interest.hpp"
 #include "telemetry/change_notifier.hpp"
 #include "telemetry/collector.hpp"
+#include "telemetry/loss_prober.hpp"
 #include "telemetry/pole_sampler.hpp"
 
 namespace ridgecast::telemetry {
@@ -26,6 +27,7 @@ class TelemetryService {
   Node& node_;
   const Identity& identity_;
   PoleSampler sampler_;
+  LossProber prober_{node_.get_environment(), node_.get_router()};
   ChangeNotifier notifier_;
   Collector collector_;
   std::vector<std::pair<NodeId, ndn::Interest>> pending_interests_;

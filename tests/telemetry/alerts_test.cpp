@@ -6,25 +6,75 @@ namespace ridgecast::telemetry {
 namespace {
 
 using ::testing::ElementsAre;
-using ::testing::FieldsAre;
-using ::testing::StartsWith;
+using ::testing::IsEmpty;
+
+auto match_alert(std::uint64_t id, AlertCause cause, bool is_critical, const std::string& text) {
+  return testing::FieldsAre(NodeId{id}, cause, is_critical, testing::StartsWith(text));
+}
+
+/// Returns poles 0 to `count` - 1, each with `report` and linked to the next.
+std::vector<PoleStatus> create_chain(std::uint64_t count, const PoleReport& report) {
+  std::vector<PoleStatus> poles;
+  for (std::uint64_t index = 0; index < count; ++index) {
+    PoleReport linked = report;
+    if (index > 0) linked.links.push_back({NodeId{index - 1}, report.loss_percent});
+    if (index + 1 < count) linked.links.push_back({NodeId{index + 1}, report.loss_percent});
+    poles.push_back({.id = NodeId{index}, .label = "p" + std::to_string(index), .report = linked});
+  }
+  return poles;
+}
 
 TEST(AlertsTest, NamesEachPoleWithAProblemAndPutsCriticalOnesFirst) {
   const std::vector<PoleStatus> poles{
       {.id = NodeId{1}, .report = PoleReport{.battery_percent = 20, .loss_percent = 40}},
       {.id = NodeId{2}, .report = PoleReport{.battery_percent = 19}},
       {.id = NodeId{3}, .report = PoleReport{.custody_used_bytes = 95, .custody_limit_bytes = 100}},
-      {.id = NodeId{4}, .report = PoleReport{.access_busy_percent = 97, .loss_percent = 70}},
+      {.id = NodeId{4},
+       .report =
+           PoleReport{
+               .access_busy_percent = 97, .access_transmit_percent = 85, .refusal_count = 9}},
       {.id = NodeId{5}, .report = PoleReport{.battery_percent = 4}},
-      {.id = NodeId{6}, .is_silent = true},
-      {.id = NodeId{7}}};
-  EXPECT_THAT(find_alerts(poles),
-              ElementsAre(FieldsAre(NodeId{5}, true, StartsWith("Battery at 4%")),
-                          FieldsAre(NodeId{6}, true, StartsWith("Silent")),
-                          FieldsAre(NodeId{2}, false, StartsWith("Battery at 19%")),
-                          FieldsAre(NodeId{3}, false, StartsWith("Custody store 95%")),
-                          FieldsAre(NodeId{4}, false, StartsWith("Links lose 70%")),
-                          FieldsAre(NodeId{4}, false, StartsWith("Channel 97%"))));
+      {.id = NodeId{6}, .is_silent = true, .has_route = false, .is_dead = true},
+      {.id = NodeId{7}, .report = PoleReport{.is_battery_unreadable = true}},
+      {.id = NodeId{8}, .is_stale = true, .report = PoleReport{.battery_percent = 4}},
+      {.id = NodeId{9}}};
+  EXPECT_THAT(
+      find_alerts(poles, 0s),
+      ElementsAre(match_alert(6, AlertCause::dead_pole, true, "Silent"),
+                  match_alert(5, AlertCause::battery, true, "Battery at 4%"),
+                  match_alert(2, AlertCause::battery, false, "Battery at 19%"),
+                  match_alert(3, AlertCause::custody_full, false, "Custody store 95%"),
+                  match_alert(4, AlertCause::saturation, false, "Channel 97%"),
+                  match_alert(4, AlertCause::refused_viewers, false, "Refused viewers: 9"),
+                  match_alert(7, AlertCause::battery_unreadable, false, "Battery unreadable")));
+}
+
+TEST(AlertsTest, KeysThatExpireTogetherShareOneAlert) {
+  std::vector<PoleStatus> poles = create_chain(8, {});
+  for (PoleStatus& pole : poles) pole.key_expires_at = 72h;
+  EXPECT_THAT(find_alerts(poles, 23h), IsEmpty());
+  EXPECT_THAT(find_alerts(poles, 25h),
+              ElementsAre(match_alert(
+                  0, AlertCause::key_expiry, false,
+                  "Key expires 1970-01-04 00:00 UTC, with p1, p2, p3, p4, p5 and 2 more.")));
+  EXPECT_THAT(find_alerts(poles, 73h),
+              ElementsAre(match_alert(0, AlertCause::key_expiry, true, "Key expired")));
+}
+
+TEST(AlertsTest, ABusyBackboneIsInterferenceUnlessThePolesOwnFramesExplainIt) {
+  PoleReport report{.backbone_busy_percent = 60,
+                    .backbone_sustained_percent = 60,
+                    .backbone_transmit_percent = 2};
+  EXPECT_THAT(
+      find_alerts(create_chain(5, report), 0s),
+      ElementsAre(match_alert(2, AlertCause::interference, false, "Interference on the backbone")));
+  report.backbone_transmit_percent = 12;
+  EXPECT_THAT(find_alerts(create_chain(5, report), 0s), IsEmpty());
+}
+
+TEST(AlertsTest, LossIsAttributedToThePoleThatAllLossyLinksShare) {
+  EXPECT_THAT(find_alerts(create_chain(3, {.loss_percent = 70, .has_high_loss = true}), 0s),
+              ElementsAre(match_alert(1, AlertCause::loss, false, "Links lose 70%")));
 }
 
 }  // namespace

@@ -17,7 +17,7 @@ class TelemetryServiceTest : public ::testing::Test {
  protected:
   TelemetryServiceTest() {
     mesh.add_chain(3);
-    for (const int index : {1, 2, 3}) start_service(index);
+    for (const int index : {0, 1, 2, 3}) start_service(index);
     mesh.run_for(15s);
   }
 
@@ -38,6 +38,27 @@ class TelemetryServiceTest : public ::testing::Test {
       }
     }
     return last_status;
+  }
+
+  /// Reads the map for `duration`, and returns the causes of its alerts.
+  std::vector<AlertCause> watch_alerts(Duration duration = 5s) {
+    watch_pole(get_identity(1), duration);
+    std::vector<AlertCause> causes;
+    for (const Alert& alert : find_alerts(services[1]->get_collector().list_nodes(), 0s)) {
+      causes.push_back(alert.cause);
+    }
+    return causes;
+  }
+
+  /// Appends `segment_count` segments in real time, and returns the causes of the alerts.
+  std::vector<AlertCause> run_feed(Publication& feed, int segment_count,
+                                   bool is_source_lost = false) {
+    std::vector<AlertCause> causes;
+    for (int index = 0; index < segment_count; ++index) {
+      EXPECT_TRUE(feed.append_segment(test::make_payloads(index), is_source_lost));
+      causes = watch_alerts(kSegmentDuration);
+    }
+    return causes;
   }
 
   /// Makes node 3 answer each Interest with the result of `create_reply`.
@@ -86,12 +107,60 @@ TEST_F(TelemetryServiceTest, NamesAPoleThatFailedBeforeTheMapWasOpened) {
   mesh.kill_node(3);
   mesh.run_for(5min);
   const PoleStatus status = watch_pole(pole);
-  EXPECT_TRUE(status.is_silent);
+  EXPECT_TRUE(status.is_dead);
   EXPECT_EQ(status.label, pole.certificate->label);
 
   mesh.start_node(3);
   start_service(3);
   EXPECT_FALSE(watch_pole(pole, 20s).is_silent);
+}
+
+TEST_F(TelemetryServiceTest, AReportFromAnEarlierVisitIsStale) {
+  EXPECT_TRUE(watch_pole(get_identity(3)).has_current_report());
+  mesh.run_for(1min);
+  EXPECT_TRUE(watch_pole(get_identity(3), 1s).is_stale);
+  EXPECT_TRUE(watch_pole(get_identity(3), 2s).has_current_report());
+}
+
+TEST_F(TelemetryServiceTest, ASourceIsLostDuringTheSlateAndAfterACrashButNotAfterItsEnd) {
+  auto feed = mesh.start_publication(0, "/site/live", StreamKind::live);
+  EXPECT_TRUE(run_feed(*feed, 5).empty());
+  EXPECT_EQ(run_feed(*feed, 4, /*is_source_lost=*/true), std::vector{AlertCause::lost_source});
+  EXPECT_TRUE(run_feed(*feed, 2).empty());
+  feed.reset();
+  EXPECT_EQ(watch_alerts(1min), std::vector{AlertCause::lost_source});
+  feed = mesh.start_publication(0, "/site/live", StreamKind::live);
+  run_feed(*feed, 2);
+  ASSERT_TRUE(feed->finish_stream(4s));
+  EXPECT_TRUE(watch_alerts(20s).empty());
+}
+
+TEST_F(TelemetryServiceTest, AFeedWithTwoPolesBuildsACustodyBacklog) {
+  services.erase(3);
+  mesh.kill_node(3);
+  const auto feed = mesh.start_publication(0, "/site/live", StreamKind::live);
+  EXPECT_EQ(run_feed(*feed, 18), (std::vector{AlertCause::dead_pole, AlertCause::custody_backlog}));
+  mesh.start_node(3);
+  start_service(3);
+  EXPECT_TRUE(run_feed(*feed, 15).empty());
+}
+
+TEST_F(TelemetryServiceTest, NamesACameraThatFailedBeforeTheMapWasOpened) {
+  auto feed = mesh.start_publication(0, "/site/live", StreamKind::live);
+  ASSERT_TRUE(feed->append_segment(test::make_payloads(0)));
+  mesh.run_for(3s);
+  feed.reset();
+  services.erase(0);
+  mesh.kill_node(0);
+  mesh.run_for(2min);
+  EXPECT_EQ(watch_alerts(), std::vector{AlertCause::dead_camera});
+}
+
+TEST_F(TelemetryServiceTest, APublisherWithNoFeedLeavesWithoutAnAlert) {
+  watch_alerts();
+  services.erase(0);
+  mesh.kill_node(0);
+  EXPECT_TRUE(watch_alerts(20s).empty());
 }
 
 TEST_F(TelemetryServiceTest, RejectsAReportThatAnotherPoleSigned) {
@@ -113,14 +182,16 @@ TEST_F(TelemetryServiceTest, RejectsAReplayedReport) {
 }
 
 TEST_F(TelemetryServiceTest, TheLargestReportArrivesUnchanged) {
-  const PoleReport report{
+  PoleReport report{
       .position = MapPosition{-1, 1},
       .battery_percent = 100,
       .custody_limit_bytes = std::uint64_t{1} << 40,
       .links = std::vector<LinkReport>(kMaxReportedLinks),
-      .lost_poles = std::vector(kMaxReportedLostPoles,
+      .lost_poles = std::vector(kMaxLabeledLostPoles,
                                 LostPole{NodeId{1}, std::string(kMaxReportedLabelSize, 'x')}),
+      .publishing = {.lost_feed = std::string(kMaxReportedLabelSize, 'x')},
       .release = {.version = "100.100.100", .error = std::string(kMaxReportedErrorSize, 'x')}};
+  report.lost_poles.resize(kMaxReportedLostPoles);
   watch_pole(get_identity(3));
   replace_responder(
       [&](const ndn::Name& name) { return sign_report(name, report, get_identity(3)); });
