@@ -99,14 +99,15 @@ void append_report_alerts(std::vector<Alert>& alerts, const std::vector<PoleStat
                       "Interference on the backbone channel around it. Look for a transmitter "
                       "within two poles."});
   }
-  // A transmitter that a sender cannot sense destroys the frames that the nodes near it receive.
+  // Loss and saturation near a foreign transmitter are its effects.
   std::set<NodeId> disturbed_nodes;
   for (const Alert& alert : alerts) {
     if (alert.cause == interference)
       disturbed_nodes.merge(diagnosis.list_interference_area(alert.pole));
   }
   std::erase_if(alerts, [&](const Alert& alert) {
-    return alert.cause == loss && disturbed_nodes.contains(alert.pole);
+    return (alert.cause == loss || alert.cause == saturation) &&
+           disturbed_nodes.contains(alert.pole);
   });
 }
 
@@ -159,7 +160,7 @@ std::vector<Alert> find_report_alerts(NodeId id, const PoleReport& report) {
     add_alert(loss, false,
               fmt::format("Links lose {}% of frames. Check the antenna.", report.loss_percent));
   }
-  const Percent busy = std::max(report.backbone_busy_percent, report.access_busy_percent);
+  const Percent busy = std::max(report.backbone_sustained_percent, report.access_busy_percent);
   if (has_access_interference(report)) {
     add_alert(interference, false,
               fmt::format("Interference: its Wi-Fi channel is {}% busy, {}% with its own frames. "

@@ -67,7 +67,9 @@ ChangeNotifier::Summary ChangeNotifier::summarize_report(const PoleReport& repor
   Summary summary{.backbone_percent = report.backbone_sustained_percent};
   if (is_pole_) summary.lost_poles = list_lost_pole_ids(report);
   for (const Alert& alert : find_report_alerts({}, report)) {
-    summary.alerts.emplace_back(alert.cause, alert.is_critical);
+    // Saturation comes and goes with the load, whose changes have a lower urgency.
+    if (alert.cause != AlertCause::saturation)
+      summary.alerts.emplace_back(alert.cause, alert.is_critical);
   }
   return summary;
 }
