@@ -42,10 +42,16 @@ Result<> authorize_operator(const http::Request& request,
 
 void serve_site_map(http::Exchange& exchange, telemetry::Collector& collector,
                     bool can_inject_faults) {
+  QueryReader reader(exchange.get_request());
+  const auto max_age_seconds = reader.check_result(reader.read_number("max_report_age", 0, 86'400));
+  if (!max_age_seconds) return send_error(exchange, max_age_seconds.error());
   const std::vector<telemetry::PoleStatus> nodes = collector.list_nodes();
   Json poles = Json::array();
   Json cameras = Json::array();
-  for (const telemetry::PoleStatus& node : nodes) (node.is_pole ? poles : cameras).push_back(node);
+  for (telemetry::PoleStatus node : nodes) {
+    if (*max_age_seconds && to_seconds(node.report_age) > **max_age_seconds) node.report.reset();
+    (node.is_pole ? poles : cameras).push_back(node);
+  }
   exchange.send_response(
       create_json_response({{"poles", poles},
                             {"cameras", cameras},

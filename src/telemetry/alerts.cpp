@@ -99,15 +99,14 @@ void append_report_alerts(std::vector<Alert>& alerts, const std::vector<PoleStat
                       "Interference on the backbone channel around it. Look for a transmitter "
                       "within two poles."});
   }
-  // Loss and saturation near a foreign transmitter are its effects.
+  // Saturation near a foreign transmitter is its effect.
   std::set<NodeId> disturbed_nodes;
   for (const Alert& alert : alerts) {
     if (alert.cause == interference)
       disturbed_nodes.merge(diagnosis.list_interference_area(alert.pole));
   }
   std::erase_if(alerts, [&](const Alert& alert) {
-    return (alert.cause == loss || alert.cause == saturation) &&
-           disturbed_nodes.contains(alert.pole);
+    return alert.cause == saturation && disturbed_nodes.contains(alert.pole);
   });
 }
 

@@ -46,18 +46,23 @@ RadioDiagnosis::RadioDiagnosis(const std::vector<PoleStatus>& nodes) {
 
 bool RadioDiagnosis::is_loss_caused_by_neighbor(NodeId id) const {
   const PoleReport& report = *reports_.at(id);
-  bool has_worse_neighbor = false;
+  const bool has_nearby_interference =
+      std::ranges::any_of(list_interference_area(id), [this](NodeId node) {
+        return reports_.contains(node) && has_access_interference(*reports_.at(node));
+      });
+  const auto is_explained = [&](const LinkReport& link) {
+    if (!reports_.contains(link.neighbor))
+      return report.backbone_busy_percent >= kInterferencePercent && has_nearby_interference;
+    const PoleReport& other = *reports_.at(link.neighbor);
+    // The frames of a neighbour collide with the transmissions that only this node senses.
+    return report.backbone_busy_percent - other.backbone_busy_percent >= kInterferencePercent ||
+           (other.has_high_loss && rank_loss(link.neighbor, other) > rank_loss(id, report));
+  };
   int excess_percent = 0;
   for (const LinkReport& link : report.links) {
-    const auto other = reports_.find(link.neighbor);
-    if (other != reports_.end() && other->second->has_high_loss &&
-        rank_loss(link.neighbor, *other->second) > rank_loss(id, report)) {
-      has_worse_neighbor = true;
-    } else {
-      excess_percent += link.loss_percent - kLossyLinkPercent;
-    }
+    if (!is_explained(link)) excess_percent += link.loss_percent - kLossyLinkPercent;
   }
-  return has_worse_neighbor && excess_percent <= 0;
+  return excess_percent <= 0 && std::ranges::any_of(report.links, is_explained);
 }
 
 std::vector<NodeId> RadioDiagnosis::locate_backbone_interference() const {

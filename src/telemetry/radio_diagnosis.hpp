@@ -16,7 +16,8 @@ class RadioDiagnosis {
   /// `nodes` outlives this object.
   explicit RadioDiagnosis(const std::vector<PoleStatus>& nodes);
 
-  /// Returns true if the high loss of node `id` is that of its links to poles that have it worse.
+  /// Returns true if the high loss of node `id` is that of its links to poles that have it worse,
+  /// or that do not sense the transmissions around it.
   bool is_loss_caused_by_neighbor(NodeId id) const;
   /// Returns the nodes that a transmitter at node `id` can disturb.
   std::set<NodeId> list_interference_area(NodeId id) const;

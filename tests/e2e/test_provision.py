@@ -7,7 +7,7 @@ import pytest
 from browser import WEB_ROOT
 from gateway_site import OPERATOR_TOKEN, OPERATOR_TOKEN_DIGEST
 from mesh import Site
-from programs import ROOT
+from programs import ROOT, run_program
 from provisioned_site import (
     SERVICE_ADDRESS,
     TWO_POLES,
@@ -114,3 +114,15 @@ def test_a_pole_without_a_certificate_neither_requests_nor_accepts_the_token(sit
         )
         assert status == "403" and "HTTPS" in body
     assert fetch_as_station(pole, "http://pole/")[0] == "200"
+
+
+def test_the_connection_limit_of_one_address_is_configurable(site: Site) -> None:
+    pole = site.add_pole(gateway={"listen": "[::]:80", "max_connections_per_address": 40})
+    create_access_namespace(site, pole)
+    site.start()
+    script = f"""if True:
+        import socket
+        clients = [socket.create_connection(("{SERVICE_ADDRESS}", 80)) for _ in range(43)]
+        clients[-1].recv(1)"""
+    run_program(*pole.command_prefix, "python3", "-c", script)
+    assert pole.get_status()["drops"]["gateway_address_limit"] == 3

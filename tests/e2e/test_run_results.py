@@ -14,6 +14,7 @@ GROUP_NAME = "</script><b>crowd</b>"
 SCENARIO = f"""
 duration_s = 30
 relays.csv = "poles.csv"
+power = {{ panel_w = 30, battery_wh = 80, idle_w = 5, transmit_w = 3 }}
 cameras = [{{ name = "/site/live", position = [0, 9], input = "{SAMPLE_VIDEO}", preset = "light" }}]
 
 [[audience]]
@@ -26,7 +27,7 @@ start_s = [8, 9]
 [[faults]]
 at_s = 18
 action = "kill"
-target = {{ role = "relay", area = {{ center = [160, 0], radius_m = 1 }} }}
+target.poles = ["Café"]
 """
 
 
@@ -78,4 +79,6 @@ def test_report_names_the_failed_pole_in_a_browser(output_directory: Path) -> No
     assert "0% good sessions · no violation" in text
     assert "Access channel around Café" in text
     assert GROUP_NAME in text
+    assert "Batteries: 3 of 3 run out" in text and "60 Wh\tempty in night 2" in text
+    assert "Barn\t3\t1\t" in text
     assert re.search(r"Café\t.*\tfault\t3\t36\n", text)

@@ -4,7 +4,7 @@ import signal
 import subprocess
 
 from browser import open_page
-from gateway_site import FEED, OPERATOR_TOKEN, GatewaySite
+from gateway_site import FEED, OPERATOR_TOKEN, GatewaySite, fetch_url
 from mesh import Site
 from programs import SAMPLE_VIDEO
 
@@ -51,6 +51,10 @@ def test_the_map_marks_what_it_does_not_know_and_signs_out(site: Site) -> None:
         page.click_element(f"[aria-label={pole.label}]")
         pole.kill()
         page.wait_for_text("Silent. Last readings, from")
+        for max_age, expected_count in ((0, 0), (3600, 4)):
+            url = f"{festival.url}/api/operator/site?max_report_age={max_age}"
+            poles = fetch_url(url, OPERATOR_TOKEN).parse_json()["poles"]
+            assert sum(pole["report"] is not None for pole in poles) == expected_count
 
         assert festival.gateway.process
         festival.gateway.process.send_signal(signal.SIGSTOP)

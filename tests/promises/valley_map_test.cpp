@@ -62,6 +62,26 @@ TEST_F(ValleyMapTest, TellsDeadPolesFromThoseThatTheyCutOff) {
   EXPECT_EQ(std::ranges::count_if(log.last_nodes, &telemetry::PoleStatus::is_cut_off), 6);
 }
 
+TEST_F(ValleyMapTest, NamesThePoleThatRefusesViewers) {
+  simulate_and_check(build_test_plan(parse_scenario(R"(
+    duration_s = 30
+    relays.positions = [[0, 0], [70, 0], [140, 0]]
+    radio.access = { unicast_mbps = 2, broadcast_mbps = 2 }
+    media.layer_kbps = [300]
+    clips = [{ name = "/site/clip", pole = "pole-0", count = 12, publish_at_s = 3, length_s = 20 }]
+    [[audience]]
+    count = 20
+    zipf = 0
+    watch = ["/site/clip"]
+    start_s = [10, 22]
+    area = { center = [140, 0], radius_m = 5 })")),
+                     create_telemetry_factory(log));
+  std::erase_if(log.alerts, [](const LoggedAlert& logged) {
+    return logged.alert.cause != telemetry::AlertCause::refused_viewers;
+  });
+  EXPECT_THAT(log.alerts, ElementsAre(testing::Field(&LoggedAlert::label, "pole-2")));
+}
+
 TEST_F(ValleyMapTest, NamesADeadCamera) {
   EXPECT_THAT(list_alerts(6, 3, R"(action = "kill", target.content = "/site/live")"),
               ElementsAre("camera-0 dead_camera"));

@@ -5,7 +5,7 @@ import { hasErrorCode } from "../common/api";
 import { Header } from "../common/header";
 import { usePolling } from "../common/use_polling";
 import { AlertList, FeedMonitor, PoleDetails } from "./panels";
-import { fetchSite, getCurrentReport, markSiteStale, type Site } from "./site";
+import { createSiteFetcher, getCurrentReport, markSiteStale, type Site } from "./site";
 import { ValleyMap } from "./valley_map";
 import "./operator.css";
 
@@ -61,7 +61,8 @@ function useSiteAge(site: Site | undefined): number {
 }
 
 function Dashboard({ token }: { token: string }) {
-  const { value, error } = usePolling(() => fetchSite(token), REFRESH_INTERVAL_MS, []);
+  const [fetchSite] = useState(() => createSiteFetcher(token));
+  const { value, error } = usePolling(fetchSite, REFRESH_INTERVAL_MS, []);
   const [chosenId, setChosenId] = useState<string>();
   const [tab, setTab] = useState<(typeof TABS)[number]>("Alerts");
   const ageSeconds = useSiteAge(value);

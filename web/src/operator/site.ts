@@ -1,5 +1,9 @@
 import { fetchJson } from "../common/api";
 
+/** Exceeds the delay of a request whose response is shown as current. */
+const AGE_MARGIN_SECONDS = 5;
+const MAX_INCREMENT_SECONDS = 60;
+
 export interface Position {
   x: number;
   y: number;
@@ -57,10 +61,29 @@ function createHeaders(token: string): HeadersInit {
   return { Authorization: `Bearer ${token}` };
 }
 
-export async function fetchSite(token: string): Promise<Site> {
-  const requestedAt = Date.now();
-  const site = await fetchJson<Site>("/api/operator/site", { headers: createHeaders(token) });
-  return { ...site, requestedAt };
+/** Returns a function that fetches the site. It downloads only the reports that are new to it. */
+export function createSiteFetcher(token: string): () => Promise<Site> {
+  const reports = new Map<string, PoleReport>();
+  let previousRequestAt = 0;
+  const restoreReport = (pole: Pole): Pole => {
+    if (pole.report) reports.set(pole.id, pole.report);
+    return pole.report_age > 0 ? { ...pole, report: reports.get(pole.id) ?? null } : pole;
+  };
+  return async () => {
+    const requestedAt = Date.now();
+    const maxAge = Math.ceil(Math.abs(requestedAt - previousRequestAt) / 1000) + AGE_MARGIN_SECONDS;
+    const query = maxAge < MAX_INCREMENT_SECONDS ? `?max_report_age=${maxAge}` : "";
+    const site = await fetchJson<Site>(`/api/operator/site${query}`, {
+      headers: createHeaders(token),
+    });
+    previousRequestAt = requestedAt;
+    return {
+      ...site,
+      poles: site.poles.map(restoreReport),
+      cameras: site.cameras.map(restoreReport),
+      requestedAt,
+    };
+  };
 }
 
 /** Returns `site` as it is known after `seconds` without an update: no report is current. */

@@ -4,8 +4,10 @@ import { METRIC_NAMES, POLE_METRICS, type MetricName } from "./pole_metrics";
 import { getCurrentReport, getPoleName, type Pole, type Position, type Site } from "./site";
 
 const HIGH_LOSS_PERCENT = 55;
-/** In pixels for each map unit. Below it, labels would be under 11 px, so poles are shaded dots. */
+/** In pixels for each map unit. Below it, readings would be under 11 px, so poles are shaded dots. */
 const MIN_GAUGE_SCALE = 0.7;
+const MIN_LABEL_SCALE = 0.45;
+const LABEL_FONT_PIXELS = 11;
 const MAX_SCALE = 1.4;
 const MAX_LABEL_LENGTH = 12;
 
@@ -39,7 +41,7 @@ function PoleMarker({ pole, metric, isDot }: { pole: Pole; metric: MetricName; i
   const report = getCurrentReport(pole);
   const reading = report && POLE_METRICS[metric](report);
   if (isDot)
-    return <circle class="dot" r="34" fill-opacity={0.25 + 0.75 * (reading?.ratio ?? 0.3)} />;
+    return <circle class="dot" r="30" fill-opacity={0.25 + 0.75 * (reading?.ratio ?? 0.3)} />;
   return (
     <>
       <circle class="disc" r="25" />
@@ -84,6 +86,7 @@ export function ValleyMap({ site, selectedId, onSelect }: SelectionProps) {
   const fittedScale = Math.min(size.width / bounds.width, size.height / bounds.height, MAX_SCALE);
   const scale = Math.max(fittedScale, chosenScale);
   const isOverview = scale < MIN_GAUGE_SCALE;
+  const hasLabels = scale >= MIN_LABEL_SCALE;
   const width = Math.max(size.width, scale * bounds.width);
   const height = Math.max(size.height, scale * bounds.height);
 
@@ -113,20 +116,21 @@ export function ValleyMap({ site, selectedId, onSelect }: SelectionProps) {
         onFocus={() => onSelect(node.id)}
       >
         <title>{getPoleName(node)}</title>
-        <circle class="selection" r={isOverview ? POLE_SPACING / 2 : 33} />
+        <circle class="selection" r={hasLabels ? 33 : POLE_SPACING / 2} />
         {isCamera ? (
           <path
             class="camera-icon"
             d="M-20-13h27v9l13-8v24l-13-8v9h-27z"
-            transform={`scale(${isOverview ? 2 : 1})`}
+            transform={`scale(${hasLabels ? 1 : 2})`}
           />
         ) : (
           <PoleMarker pole={node} metric={metric} isDot={isOverview} />
         )}
-        {!isOverview && (
+        {hasLabels && (
           <text
             class="name"
-            y={isCamera ? 27 : 44}
+            font-size={Math.max(LABEL_FONT_PIXELS, LABEL_FONT_PIXELS / scale)}
+            y={isCamera ? 29 : 47}
             text-decoration={node.is_local ? "underline" : "none"}
           >
             {shortenLabel(getPoleName(node))}
