@@ -26,9 +26,10 @@ TEST(Scenario, HasTheSpecifiedDefaults) {
   const SiteSettings& settings = scenario.settings;
   const auto loss = FieldsAre(0.05, 0.4, 30s, 20ms);
   EXPECT_THAT(scenario.grid, FieldsAre(20, 20, 50, 10));
-  EXPECT_THAT(settings, FieldsAre(_, 1, 120s, Profile::lab, 256 << 20, 32768ULL << 20, 64 << 20,
-                                  4096, ElementsAre(300, 450, 750, 1500),
-                                  ElementsAre(185, 450, 1150, 2430), 0.15, _, _, 12, _));
+  EXPECT_THAT(settings,
+              FieldsAre(_, 1, 120s, Profile::lab, 256 << 20, 32768ULL << 20, 64 << 20, 4096,
+                        ElementsAre(300, 450, 750, 1500), ElementsAre(185, 450, 1150, 2430), 0.15,
+                        _, _, 12, _, testing::Eq(std::nullopt)));
   EXPECT_THAT(get_link_settings(settings.backbone),
               FieldsAre(90, 130, 54, 400, 64, 7, 256, 1500, 1ms, loss));
   EXPECT_THAT(get_profile_settings(settings.backbone),
