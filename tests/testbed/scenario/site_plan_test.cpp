@@ -74,7 +74,7 @@ TEST(SitePlan, ResolvesPoleLabels) {
   const SitePlan plan = build_plan(R"(
     clips = [{ name = "/site/c", pole = "pole-21" }]
     faults = [{ at_s = 1, action = "kill", target.poles = ["pole-399", "pole-7"] }])");
-  EXPECT_EQ(plan.nodes.back().get_position(), plan.nodes[21].get_position());
+  EXPECT_EQ(plan.nodes[400].get_position(), plan.nodes[21].get_position());
   EXPECT_THAT(plan.faults[0].targets, ElementsAre(7, 399));
   EXPECT_THAT([] { build_plan(R"(clips = [{ name = "/site/c", pole = "pole-400" }])"); },
               testing::ThrowsMessage<Failure>(testing::HasSubstr(R"(names no pole: "pole-400")")));
