@@ -76,7 +76,8 @@ bool update_config(const path& directory, const SurveyedPole& pole,
   const path config_path = directory / kConfigFile;
   const std::string header = format_generated_keys(pole, settings);
   const toml::table generated_keys = parse_toml(header, config_path);
-  std::string body = exists(config_path) ? read_config_body(config_path, generated_keys)
+  const path& source_path = exists(config_path) ? config_path : settings.last_template_path;
+  std::string body = exists(source_path) ? read_config_body(source_path, generated_keys)
                                          : fill_template(kConfigFile);
   if (!settings.template_path.empty()) {
     // An error in the template is reported with its own path and line.

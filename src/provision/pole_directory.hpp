@@ -12,8 +12,10 @@ struct SharedSettings {
   Identity site;
   SiteTime now;
   Digest operator_token_digest;
-  /// If empty, a new pole gets the packaged template and an existing pole keeps its settings.
+  /// If empty, an existing pole keeps its settings.
   std::filesystem::path template_path;
+  /// New poles start from this file or, if it does not exist, from the packaged template.
+  std::filesystem::path last_template_path;
   std::optional<WifiPlan> wifi;
 };
 

@@ -14,6 +14,7 @@ namespace {
 using std::filesystem::path;
 
 constexpr const char* kWifiSettingsFile = "wifi.json";
+constexpr const char* kLastTemplateFile = "last-template.toml";
 
 std::string load_or_create_token(const path& token_path, Random& random) {
   if (!exists(token_path)) {
@@ -85,9 +86,12 @@ ProvisionedSite provision_site(const SiteRequest& request, const Identity& site,
   if (result.wifi)
     result.scenario_path = save_wifi_plan(*result.wifi, survey, request.output_directory);
   const SharedSettings settings{
-      site, read_wall_clock(),
+      site,
+      read_wall_clock(),
       compute_sha256(to_bytes(load_or_create_token(result.operator_token_path, random))),
-      request.template_path, result.wifi};
+      request.template_path,
+      request.output_directory / kLastTemplateFile,
+      result.wifi};
   if (!exists(result.authority_path) ||
       !is_certificate_current(read_small_file(result.authority_path), site, settings.now)) {
     update_file(result.authority_path, create_authority_certificate(site, random),
@@ -99,6 +103,10 @@ ProvisionedSite provision_site(const SiteRequest& request, const Identity& site,
     const DirectoryChange change = write_pole_directory(directory, pole, settings, random);
     const NodeId id = load_certificate(directory / "pole.cert")->public_key.get_id();
     result.poles.push_back({pole, id, directory, change});
+  }
+  if (!request.template_path.empty()) {
+    update_file(settings.last_template_path, read_small_file(request.template_path),
+                FileAccess::world_readable);
   }
   return result;
 }

@@ -4,7 +4,7 @@ from pathlib import Path
 
 import pytest
 
-from browser import DESKTOP, PHONE, Page, open_page
+from browser import DESKTOP, PHONE, open_page
 from gateway_site import CLIP, CLIP_TITLE, GatewaySite, fetch_url
 from programs import run_program
 

@@ -62,7 +62,8 @@ def test_a_template_updates_existing_poles_and_keeps_their_keys(site: Site) -> N
 
     template_path.write_text("cache_mb = 99\nposition = [7, 7]\n" + default_template)
     provision_site(site, TWO_POLES, "--template", template_path)
-    provision_site(site, TWO_POLES)
+    provision_site(site, TWO_POLES + "camp,100,0\n")
+    assert read_pole_config(site, "camp")["cache_mb"] == 99
     config = read_pole_config(site, "barn")
     assert (config["cache_mb"], config["position"]) == (99, [50, 0])
     previous_config = first_files.pop(directory / "ridgecastd.toml")
