@@ -342,7 +342,10 @@ def test_the_check_detects_an_altered_fragment_and_a_missing_base_layer(run: Fau
         for item in request.deliveries
     )
     assert feed.matches_delivery(hls)
-    altered = hls.hls_fragment[:-1] + bytes([hls.hls_fragment[-1] ^ 1])
+    fragment = hls.hls_fragment
+    mdat_offset = int.from_bytes(fragment[:4], "big")
+    mdat_end = mdat_offset + int.from_bytes(fragment[mdat_offset:][:4], "big")
+    altered = fragment[: mdat_end - 1] + bytes([fragment[mdat_end - 1] ^ 1]) + fragment[mdat_end:]
     assert not feed.matches_delivery(Delivery(0, hls.segment, hls.layer_count, [], altered))
     raw = next(item for item in deliveries if len(item.digests) == 4)
     assert not feed.matches_delivery(Delivery(0, raw.segment, 3, raw.digests[1:]))
