@@ -65,6 +65,11 @@ cuts in 4 s, two layers lose 0.7 dB. Full-range noise at 720p takes 9.9 Mbit/s i
 the first two layers keep their rates. A decoder handles 2.3 times the pixels at three layers and 1.5
 times at four.
 
+**Eight cameras** (`bench/live_cameras.py`) kept up in three runs that started with 10 to 12 idle
+cores: all 120 segments, at most 0.36, 1.52 and 0.11 s late. On a saturated host they fell 11 and 25 s
+behind, and a run of the old encoder just before the first of those fell 1.1 s behind. Two tile columns,
+one thread, or speeds 7/7/8/8 changed a feed's CPU time by under 10%.
+
 ## The baseline's renditions
 
 `--renditions` gives single-layer VP9 its best of four picture sizes for each quality. As the geometric
