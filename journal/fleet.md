@@ -12,7 +12,7 @@ anyway, and the path that rescues poles would have been the one that is hardly e
 layers, enters custody and shows in the catalogue. So there is one path: plain Interests to a neighbour, through a hook in the Interest
 plane and the faces' scheduler.
 
-Each chunk has its own ECDSA signature. A manifest would save about 130 of 1,370 bytes and most of the verification, but its format
+Each chunk has its own ECDSA signature. A manifest would save about 110 of 1,360 bytes and most of the verification, but its format
 would be frozen for ever too, and a download could not resume without reading it again. Pacing limits a pole to 500 verifications a
 second. Chunks of 8 kB were rejected by arithmetic: at 40% loss with no retries, 5% of six-fragment packets arrive.
 
@@ -45,8 +45,8 @@ systemd's restarts advance a counter.
 
 - The unit had `RestartPreventExitStatus=2`, under which one release that exits with status 2 would have stopped a pole for good.
 - The alarm also survived the `exec()` back to the previous release, and killed that healthy daemon two timeouts after the attempt began.
-  All virtual-time tests passed, because their host cleared the watchdog at each restart, and so did the first run under systemd, which
-  restarted the daemon in time. The run with the real package had other timing and failed. The test host now keeps the watchdog across a
+  All virtual-time tests passed, because their host cleared the watchdog at each restart, and so did the first run under systemd.
+  The next run found a pole missing for two seconds. The test host now keeps the watchdog across a
   requested restart, and the systemd test compares process identifiers.
 - A release that migrates the store would leave no older release able to start, so the launcher's last choice is the newest one again.
 - Any new order first made a pole retry a release from which it had rolled back, so sending the fix would have repeated the outage. Only an

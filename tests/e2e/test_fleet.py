@@ -87,10 +87,10 @@ def test_bad_releases_are_refused_or_rolled_back_with_their_cause(site: Site) ->
     send_config(node, "")
     other_keys = site.directory / "other-keys"
     run_ridgecast("key", "site", "/hartwell", "--keys", other_keys)
-    result = node.run_command(
+    process = node.run_command(
         "fleet", "switch", "--key", other_keys / "site.key", expected_status=1
     )
-    assert "not signed by this site's key" in result.stderr
+    assert "not signed by this site's key" in process.stderr
 
     refused = send_config(node, "\ncache_mb = -1", expected_status=1)
     assert list_states(refused) == [("refused", 0)] * 2

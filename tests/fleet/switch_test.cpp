@@ -71,6 +71,8 @@ TEST_F(SwitchTest, AFailedTrialTouchesNoOtherPole) {
   order_trial({4, 5});
   ASSERT_TRUE(wait_for_state(ReleaseState::rolled_back, {4, 5}));
   EXPECT_EQ(poles_[4].updater->get_report().error, "the pole did not rejoin the mesh within 20 s");
+  mesh_.run_for(60s);  // Past the expiry of the attempt's watchdog.
+  EXPECT_EQ(poles_[4].start_times.size(), 3);
   EXPECT_EQ(poles_[3].start_times.size(), 1);
 }
 
