@@ -144,7 +144,7 @@ export function isLive(stream: Stream): boolean {
 }
 
 export function getLivePosition(stream: ResolvedStream): number {
-  return stream.live_position ?? (stream.published_segment_count + 0.5) * SEGMENT_SECONDS;
+  return stream.live_position ?? stream.duration;
 }
 
 /** Returns the live `stream` as if it had ended after its published segments. */
