@@ -9,6 +9,8 @@ constexpr int kLossyLinkPercent = 55;
 /// Transmit times assume full aggregates, and leave out the receivers' requests and TCP
 /// acknowledgements.
 constexpr double kBusyTimePerTransmitTime = 1.5;
+/// Heavy loss adds failed handshakes and shortens the aggregates.
+constexpr int kHighLossTransmitFactor = 2;
 constexpr int kInterferencePercent = 25;
 
 bool is_unexplained(int busy_percent, int transmit_percent) {
@@ -25,7 +27,8 @@ std::pair<int, NodeId> rank_loss(NodeId id, const PoleReport& report) {
 }  // namespace
 
 bool has_access_interference(const PoleReport& report) {
-  return is_unexplained(report.access_busy_percent, report.access_transmit_percent);
+  const int factor = report.has_high_loss ? kHighLossTransmitFactor : 1;
+  return is_unexplained(report.access_busy_percent, factor * report.access_transmit_percent);
 }
 
 RadioDiagnosis::RadioDiagnosis(const std::vector<PoleStatus>& nodes) {
