@@ -157,3 +157,54 @@ up to five times.
 | --- | --- | --- | --- |
 | NFD 24.07, real time | 0.36 | 1.31 | 3.31 |
 | `ndn` | 0.04 | 0.43 | 1.33 |
+
+## `cdn` becomes a chain of HTTP proxies
+
+Everything above describes `cdn` as the block transport with its mechanisms off, in the `lab` profile. That baseline paid for no
+TCP, sent layered video and shared the radio round robin. 95a59ad replaces it with proxies over the model of TCP.
+
+Two cheaper designs were rejected on paper. Layers whose sizes are the differences between renditions would give exact bytes on the
+access radio, but a pole would fetch only its largest rendition, not their sum. One stream for each rendition would have
+quadrupled custody and tied the baseline to the forwarder's timers.
+
+All figures below are in `field`, with `rendition_kbps` at 255, 570, 890 and 1,930, one seed each. pN is one pole with N viewers and
+two feeds; fest is the first 70 s of festival-1000.
+
+| choice, on the base rendition | result |
+| --- | --- |
+| responses best effort / video, p200 | 0.19 / 1.00. Best effort backs off to 1,023 slots in each fade. |
+| backbone video / best effort, jammed-bridge | 0.19 / 0.48 |
+| RTS/CTS on access off / on, harsh-radio | 0.51 / 0.998, so it became the profile's default. On p200, 31% of data frames had gone into fades. |
+| SYN-ACKs and short responses best effort / video, grandstand | 0.73 / 0.999. They waited up to 10 s behind video. |
+| steering off / after a wait of 1 s / of 2 s (chosen), grandstand | 0.999 / 0.91 / 0.999 |
+| the same, front-row | 0.00 / 0.16 / 0.16 |
+
+| player, all renditions | fest | p100 | p150 | harsh-radio |
+| --- | --- | --- | --- | --- |
+| harmonic mean of 4 fetches, factor 0.1 | 0.998 / 1167 | 1.000 / 501 | 0.909 / 409 | 0.992 / 787 |
+| the same, never abandoning a download | 0.997 / 1139 | 0.276 / 609 | 0.387 / 426 | 0.718 / 783 |
+| harmonic mean of 4, 0.17 | 0.997 / 1268 | 1.000 / 484 | 0.538 / 384 | 0.952 / 793 |
+| harmonic mean of 12, 0.17 | 1.000 / 1294 | 1.000 / 620 | 0.866 / 467 | 0.994 / 802 |
+| worst of 8, 0.17 | 1.000 / 1098 | 1.000 / 621 | 0.962 / 390 | 1.000 / 758 |
+| the same, all renditions as video | 1.000 / 1064 | 1.000 / 800 | 1.000 / 582 | 0.850 / 826 |
+| worst of 8, 0.3, short responses as video (chosen) | 0.998 / 1334 | | 0.538 / 463 | 0.996 / 774 |
+
+The factor of 0.3 overreaches on a full pole, but there `--layers` gives the score. A live lead of 4.5 s in place of 3 s took
+peak-faults from 0.989 to 0.995 and cost 3% of fest's bitrate.
+
+| with a live lead of 3 s | old `cdn` | new |
+| --- | --- | --- |
+| fest, 4 layers | 1.000 / 1337 | 0.998 / 1334 |
+| narrow-valley, 4 | 1.000 / 1473 | 0.999 / 1576 |
+| two-fields, 4 | 1.000 / 1087 | 0.999 / 1198 |
+| slow-backbone, 4 (both have 1.000 with 1) | 0.471 / 559 | 0.076 / 166 |
+| peak-faults, 2 | 0.998 / 709 | 0.989 / 668 |
+| cache-pressure, 1 | 0.231 | 1.000 |
+| grandstand, 1 (the new one with access RTS/CTS) | 0.681 | 0.999 |
+| layer-herding, 1 | 0.000 | 0.915 |
+| jammed-bridge, 1 | 0.468 | 0.697 |
+
+slow-backbone shows the price of independent renditions: a late download is worth nothing, and its replacement is a further object.
+
+`ndn` stays best effort. Video on the backbone took fest from 0.997 to 0.32. On access it took p100 from 0.81 to 0.75, and
+layer-herding at scale 0.3 from 0.98 to 0.88.

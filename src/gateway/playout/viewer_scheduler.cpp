@@ -14,7 +14,7 @@ constexpr Duration kDeadlineMargin = 900ms;
 /// The deadline of a player that is starting or frozen.
 constexpr Duration kStartDeadline = 900ms;
 /// Enhancement layers leave this much slack, for the viewers that arrive meanwhile.
-constexpr Duration kReservedSlack = 1400ms;
+constexpr Duration kReservedSlack = 1s;
 /// Opus at 48 kbit/s, whose short responses take twice the airtime that their size suggests.
 constexpr double kSoundByteRate = 12'000;
 constexpr double kBytesPerKilobit = 125;

@@ -1,0 +1,54 @@
+# Scheduling and admitting browsers
+
+**Problem.** With TCP modelled (95a59ad), one pole served 100 browsers, and failed all of 150. The kernel shares the radio among all
+sockets, so every response of a burst ends as late as the last, and all phones contend to send acknowledgements. Nothing refused the
+excess. This replaces the design in browser-budget.md.
+
+Figures are `good_session_ratio / played_kbps.mean` of single runs in `field`, on seed 11 or the scenario's own. The forwarder changed
+between tables, so compare only within a row. pN is one pole where N browsers arrive in 10 s. *crowd* is 2,500 browsers walking at
+0.3 m/s within 100 m, a harder copy of festival-full's main stage. *storm* is 2,300 who tap one clip in 3 s. fest is the first 70 s of festival-1000.
+
+## What a byte costs
+
+A saturated 150 Mbit/s radio delivers 69 to 75 Mbit/s, or 230 to 250 base layers. One 75 kB response takes 4.4 ms at the nominal rate
+and about 8.5 ms in fact: retries and RTS/CTS bring it to 6.5 ms, TCP acknowledgements add 1.2 ms, and the rest is backoff. A quarter of the
+acknowledgement frames collide. No formula predicted this, so the gateway measures goodput while responses wait, and feeds the channel estimator.
+
+## What each change gains
+
+| change | without | with |
+| --- | --- | --- |
+| a few responses at a time, by deadline, as video | p150 0.02, p200 0.00 | p200 1.00 |
+| a second queue, in best effort | p220 0.00 | 1.00 (a third, in background: 0.86) |
+| only one response at a time in that queue | crowd 104 stalled sessions, harsh-radio 0.93 | 15, 0.99 |
+| refusal, once a refused page also stopped polling the live edge | p400 0.01 / 113 | 0.41 / 164 |
+| enhancement layers leave 1.4 s of slack, not 0.2 s | crowd 85 stalled sessions, fest 1,887 kbps | 1, 1,826 kbps |
+| a starting viewer bids for all layers, and they are prefetched | fest 1,776 kbps | 2,070 |
+| the page repeats a late request at 0.15 s of buffer, not 0.7 s, after a base-only segment | fewer than 180 of 800 play on 3 seeds of 10 | on 0 of 6 |
+
+The second queue works because a phone in a fade blocks the head of its category's queue with short failed handshakes, which leave the
+channel to the other category.
+
+## Wrong guesses
+
+- **Steer playing viewers, whose buffers hide the move.** A pole cannot choose or see the destination. In a crowd the destination is as
+  full, and then refuses someone who was playing: crowd had 0.53, against 0.71 with no such steering. Moving *starting* viewers from a load
+  of 0.6, and admitting those who arrive playing up to 1.25, gave 0.93 to 0.97.
+- **Move a starting viewer twice.** storm fell from 0.99 to 0.88.
+- **Keep urgent responses out of the best-effort queue.** crowd fell from 0.84 to 0.75.
+- **Use that queue only for fresh requests,** whose phones are surely still there (in 3e7898a). crowd had 0.935, against 0.943.
+- **Admit more while there is slack** (in 3e7898a). crowd gained a point or two, but p400 overshot: 36 to 75 sessions stalled, against none.
+- **Send enhancement layers as best effort.** harsh-radio rose from 0.96 to 0.99 but lost a fifth of its bitrate. The one-response limit
+  gave the same for nothing.
+- **A budget of the gateway's own** (in 3e7898a) had fest at 2,037 kbps against the controller's 1,735, but crowd at 0.81 against 0.90.
+  Most of that gap was the missing bids of starting viewers.
+- **Give live fetches a deadline of 2.5 or 3.2 s** (in eafe856), so that the mesh sees their urgency. On three seeds of jammed-bridge the
+  worst was 0.73 and 0.92, against 0.97 with the 10 s timeout.
+
+## What remains
+
+- A phone that walks to another pole leaves a request behind, and its response costs about 150 failed handshakes. crowd has 0.997 if
+  nobody walks. The old pole gets no signal of the departure.
+- Connections and refusals take airtime too. When 800 phones arrive in 10 s at an access point that holds them all, only about 150 play
+  at the end of the arrivals, and 180 six seconds later.
+- `cdn`'s lowest rendition is smaller than our base layer, so where base layers alone fill a pole, it fits more viewers.
