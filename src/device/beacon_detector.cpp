@@ -39,15 +39,19 @@ int BeaconDetector::score_schedule(const BeaconSchedule& candidate) const {
   const Duration tolerance = get_release_tolerance(candidate.period);
   int explained_count = 0;
   int contradiction_count = 0;
+  int trailing_contradiction_count = 0;
   for (const auto& [start, end] : waits_) {
     const TimePoint beacon = find_last_beacon(candidate, end);
     if (beacon < start) {
       ++contradiction_count;
+      ++trailing_contradiction_count;
     } else if (end - beacon <= tolerance && end - start > tolerance) {
       ++explained_count;
+      trailing_contradiction_count = 0;
     }
   }
-  const bool is_plausible = explained_count >= kMinExplainedWaitCount &&
+  const bool is_plausible = explained_count >= kMinExplainedWaitCount + contradiction_count / 2 &&
+                            trailing_contradiction_count <= 1 &&
                             contradiction_count * kWaitsPerContradiction <= std::ssize(waits_);
   return is_plausible ? explained_count - contradiction_count : 0;
 }

@@ -52,12 +52,14 @@ void BeaconSender::broadcast_beacon() {
   link_.send_message({face_, kBroadcastAddress}, MessageType::beacon, get_beacon());
   earliest_broadcast_at_ = environment_.now() + draw_repetition_delay(environment_.random);
   timer_.start_after(add_jitter(environment_.random, kBeaconInterval));
-  is_broadcast_requested_ = false;
+  if (requested_broadcast_count_ > 0 && --requested_broadcast_count_ > 0)
+    timer_.start_at(earliest_broadcast_at_);
 }
 
 void BeaconSender::request_broadcast() {
-  if (!is_broadcast_requested_ && !broadcast_limit_.try_consume(environment_.now())) return;
-  is_broadcast_requested_ = true;
+  // Each solicitation stands for others that were suppressed, so a crowd gets more copies.
+  if (!broadcast_limit_.try_consume(environment_.now())) return;
+  ++requested_broadcast_count_;
   timer_.start_no_later_than(std::max(
       earliest_broadcast_at_, environment_.now() + draw_forwarding_delay(environment_.random)));
 }

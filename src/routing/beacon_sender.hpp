@@ -35,7 +35,7 @@ class BeaconSender {
   Bytes beacon_;
   TimePoint beacon_expires_at_ = TimePoint::min();
   TimePoint earliest_broadcast_at_ = TimePoint::min();
-  bool is_broadcast_requested_ = false;
+  unsigned requested_broadcast_count_ = 0;
   TokenBucket unicast_limit_{10ms, 16};
   TokenBucket broadcast_limit_{100ms, 10};
   TokenBucket challenge_limit_{50ms, 8};
