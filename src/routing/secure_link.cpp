@@ -12,7 +12,7 @@ constexpr Duration kMinRadioTimeout = 50ms;
 constexpr unsigned kTimeoutFrameCount = 300;
 /// Exceeds the round-trip time of an uplink.
 constexpr Duration kPointToPointTimeout = 250ms;
-constexpr unsigned kMaxTransmissionCount = 4;
+constexpr unsigned kMaxTransmissionCount = 5;
 
 bool contains_tag(ByteReader tags, Tag expected) {
   while (tags.has_more()) {
