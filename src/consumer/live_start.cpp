@@ -26,13 +26,19 @@ constexpr Duration kFastStartDelay = 700ms;
 constexpr Duration kMaxColdStartDelay = 3800ms;
 constexpr Duration kSlowTransitTime = 1200ms;
 
+/// With a segment's own duration, the delay from the camera is at most 8 s.
+constexpr Duration kMaxPlaybackLag = 6s;
+
+Duration compute_burst_lag(LivePath path) {
+  return kMinTargetLag + kLagPerTransitTime * (path.transit_time - kFastTransitTime);
+}
+
 Duration compute_target_lag(LivePath path) {
   if (is_fast_path(path)) {
     return std::clamp(kMinTargetLag + path.transit_time - kUsualTransitTime, kMinTargetLag,
                       kMaxInitialLag + kFastStartDelay);
   }
-  return std::min(kMinTargetLag + kLagPerTransitTime * (path.transit_time - kFastTransitTime),
-                  kMaxTargetLag);
+  return std::min(compute_burst_lag(path), kMaxTargetLag);
 }
 
 }  // namespace
@@ -43,6 +49,11 @@ bool is_fast_path(LivePath path) {
 
 bool is_slow_path(LivePath path) {
   return path.has_long_bursts && path.transit_time > kSlowTransitTime;
+}
+
+Duration compute_max_lag(LivePath path) {
+  return is_fast_path(path) ? kMaxPlaybackLag
+                            : std::max(kMaxPlaybackLag, compute_burst_lag(path)) + kSegmentDuration;
 }
 
 LiveStart::LiveStart(SegmentNumber reference, TimePoint published_at, LivePath path)

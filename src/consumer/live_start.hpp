@@ -10,6 +10,9 @@ bool is_fast_path(LivePath path);
 /// Returns true if `path` takes so long that it probably has no room for a backlog.
 bool is_slow_path(LivePath path);
 
+/// Returns the lag from which a viewer can skip a segment and still receive the next ones in time.
+Duration compute_max_lag(LivePath path);
+
 /// A viewer regards a slower start as a fault.
 inline constexpr Duration kMaxStartDelay = 1850ms;
 

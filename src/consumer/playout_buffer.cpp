@@ -11,8 +11,6 @@ constexpr Duration kStartupFetchInterval = 900ms;
 /// the excess, and no longer than kMaxStartupWait in all.
 constexpr unsigned kStartupWaitFactor = 3;
 constexpr Duration kMaxStartupWait = 3100ms;
-/// With a segment's own duration, the delay from the camera is at most 8 s.
-constexpr Duration kMaxPlaybackLag = 6s;
 constexpr Duration kRetryInterval = 100ms;
 constexpr Duration kMaxRetryInterval = 1s;
 
@@ -67,7 +65,8 @@ void PlayoutBuffer::limit_live_lag() {
   if (!has_started_ || !slots_.empty() || !stream_->is_running_feed()) return;
   const auto published_at =
       context_.transport.estimate_publication_time({stream_->id, next_number_});
-  const Duration excess = next_due_at_ - published_at.value_or(next_due_at_) - kMaxPlaybackLag;
+  const Duration excess = next_due_at_ - published_at.value_or(next_due_at_) -
+                          compute_max_lag(context_.transport.get_live_path(stream_->id));
   if (excess > 0s) next_number_ += 1 + excess / kSegmentDuration;
 }
 

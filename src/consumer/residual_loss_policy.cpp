@@ -9,7 +9,7 @@ constexpr Duration kRequestLead = 5500ms;
 constexpr Duration kSettlingTime = 10s;
 /// After a lower ceiling the receiver ignores higher ones for one to two times this long, so
 /// that the picture does not flicker.
-constexpr Duration kMinHoldTime = 10000ms;
+constexpr Duration kMinHoldTime = 10s;
 constexpr Duration kMaxHoldTime = 2 * kMinHoldTime;
 /// One miss can be a handover or a long fade, so a layer is dropped on the second in a row.
 constexpr unsigned kMaxMissCount = 2;

@@ -13,8 +13,8 @@ constexpr Duration kLookupRetryDelay = 100ms;
 constexpr Duration kArrivalTimeout = kSegmentDuration + 1500ms;
 constexpr Duration kMaxRevalidationDelay = 3s;
 constexpr Duration kVersionCheckInterval = 500ms;
-/// A stalled session that has fallen this far behind skips ahead.
-constexpr Duration kMaxLiveLag = 7s;
+/// A stalled session that has fallen this far beyond its path's greatest lag skips ahead.
+constexpr Duration kMaxExcessLag = 1s;
 /// On a slow path, skipping more often would abandon each segment before it arrives.
 constexpr Duration kMinJoinInterval = 6s;
 
@@ -147,7 +147,8 @@ void Session::skip_if_far_behind() {
     return;
   const SegmentNumber number = playout_->get_next_number();
   const auto published_at = context_.transport.estimate_publication_time({stream_->id, number});
-  if (published_at && context_.environment.now() - *published_at > kMaxLiveLag)
+  const Duration max_lag = compute_max_lag(context_.transport.get_live_path(stream_->id));
+  if (published_at && context_.environment.now() - *published_at > max_lag + kMaxExcessLag)
     join_live_feed(number, *published_at, kAnySegment - 1);
 }
 

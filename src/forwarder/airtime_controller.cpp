@@ -94,25 +94,25 @@ void AirtimeController::set_prices(AirtimeReport& report) {
       std::max(transfer_airtime_ - tuning_.min_transfer_share, 0.0);
   report.busy_ratio = channel_.busy_ratio;
   // Measurements lag by seconds, so the changes that they do not show yet are added.
-  const double busy_ratio = channel_.busy_ratio + 1 * channel_.neighbor_total.airtime_change +
-                            used_airtime_ - replaced_airtime_;
+  const double change = channel_.neighbor_total.airtime_change + used_airtime_ - replaced_airtime_;
+  const double busy_ratio = channel_.busy_ratio + change;
   // A sender that starves between hidden neighbours finds the channel less busy than its queue.
   load_ = std::max(busy_ratio, compute_utilization(rates, false) * tuning_.target_load /
                                    tuning_.max_utilization) +
-          0.5 * std::pow(channel_.pause_ratio, 2);
+          compute_pause_load();
   // The price is proportional to the viewers nearby, so the load settles at the same point for any
   // audience. It has no state that could wind up.
   report.price = tuning_.hop_budget * (report.viewer_count + channel_.neighbor_total.viewer_count) *
                  std::exp((std::min(load_, 2.0) - tuning_.target_load) / tuning_.price_scale);
-  report.price /=
-      std::pow(std::clamp((0.97 - channel_.busy_ratio + replaced_airtime_ - used_airtime_ -
-                           std::min(channel_.neighbor_total.airtime_change, 0.0)) /
-                              0.12,
-                          0.2, 1.0),
-               2);
+  // A busy ratio cannot show demand beyond saturation, so the price rises faster just below it.
+  const double idle_ratio = tuning_.saturated_busy_ratio - busy_ratio +
+                            std::max(channel_.neighbor_total.airtime_change, 0.0);
+  report.price *= std::min(
+      std::pow(tuning_.barrier_width / std::clamp(idle_ratio, 1e-3, tuning_.barrier_width), 2),
+      tuning_.max_barrier_factor);
   price_ = (report.price + channel_.neighbor_total.price) /
            static_cast<double>(1 + channel_.neighbor_count);
-  if (1) price_ = std::max(price_, report.price);
+  price_ = std::max(price_, report.price);
   const double foreign_load = std::clamp(busy_ratio - used_airtime_, 0.0, 1.0);
   add_factor_ =
       std::exp((tuning_.add_margin + tuning_.foreign_margin * foreign_load) / tuning_.price_scale);
@@ -154,9 +154,9 @@ AirtimeController::Plan AirtimeController::plan_layers(
     const FrameRates reserved =
         add_layers(reserved_rates, demand, std::min(grant.ceiling, demand.expected_layer_count),
                    layer + 1, grant.is_broadcast);
-    const double excess = compute_utilization(reserved, grant.is_broadcast) +
-                          0.5 * std::pow(channel_.pause_ratio, 2) +
-                          (layer < demand.used_layer_count ? 0 : 0.04) - tuning_.max_utilization;
+    const double excess = compute_utilization(reserved, grant.is_broadcast) + compute_pause_load() +
+                          (layer < demand.used_layer_count ? 0 : tuning_.add_utilization_margin) -
+                          tuning_.max_utilization;
     // A layer that does not fit costs more than its bid, the more the less it fits.
     if (excess > 0)
       grant.charges[layer] =
@@ -191,6 +191,10 @@ double AirtimeController::compute_transfer_share(const AirtimeReport& report) co
       1.0);
   return slack_factor * (tuning_.min_transfer_share + std::max(free_airtime, 0.0)) /
          (1 + neighbors.transfer_sender_count);
+}
+
+double AirtimeController::compute_pause_load() const {
+  return tuning_.pause_load * std::pow(channel_.pause_ratio, 2);
 }
 
 double AirtimeController::compute_airtime(const FrameRates& rates) const {

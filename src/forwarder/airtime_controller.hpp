@@ -74,6 +74,7 @@ class AirtimeController {
   void set_prices(AirtimeReport& report);
   Plan plan_layers(std::span<const std::size_t> broadcast_indices) const;
   double compute_transfer_share(const AirtimeReport& report) const;
+  double compute_pause_load() const;
   double compute_airtime(const FrameRates& rates) const;
   double compute_utilization(const FrameRates& rates, bool is_broadcast) const;
   double compute_price(const FrameRates& rates) const;

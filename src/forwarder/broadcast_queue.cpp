@@ -160,19 +160,6 @@ bool BroadcastQueue::absorb_request(LinkAddress sender, bool is_phone, BlockRequ
 std::optional<Priority> BroadcastQueue::select_batch() {
   const TimePoint now = environment_.now();
   std::erase_if(active_deliveries_, std::mem_fn(&BroadcastDelivery::is_finished));
-  // Hidden poles whose beacons coincide would otherwise destroy each other's base layers every
-  // time.
-  if (const auto beacons = face_.get_device().get_beacon_schedule();
-      1 && beacons && now < face_.get_estimator().get_pause_end()) {
-    if (now >= next_beacon_at_) {
-      next_beacon_at_ = beacons->last_beacon + beacons->period;
-      is_beacon_skipped_ = environment_.random.draw_index(2) == 0;
-    }
-    if (is_beacon_skipped_) {
-      face_.schedule_poll(next_beacon_at_);
-      return std::nullopt;
-    }
-  }
   std::optional<TimePoint> best_rank;
   for (BroadcastDelivery* delivery : active_deliveries_) {
     // The playout times of an audience spread over one segment duration.
@@ -234,7 +221,7 @@ void BroadcastQueue::on_delivery_failed(BroadcastDelivery& delivery, ErrorCode r
 
 BroadcastDelivery* BroadcastQueue::create_delivery(const PendingEntry& entry) {
   auto delivery = std::make_unique<BroadcastDelivery>(
-      *this, face_.get_properties().is_backbone ? kRelayedLayerSpan : Duration(2000ms));
+      *this, face_.get_properties().is_backbone ? kRelayedLayerSpan : kSegmentDuration);
   if (!table_.attach_waiter(*delivery, entry.state.stream, entry.segment_number,
                             sizeof(BroadcastDelivery) + 2 * kMaxSegmentBlocks))
     return nullptr;

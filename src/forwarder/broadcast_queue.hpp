@@ -41,8 +41,6 @@ class BroadcastQueue final : public TrafficSource {
   std::vector<BroadcastDelivery*> active_deliveries_;
   BroadcastDelivery* selected_delivery_ = nullptr;
   unsigned selected_layer_ = 0;
-  TimePoint next_beacon_at_;
-  bool is_beacon_skipped_ = false;
   TimePoint next_notice_at_;
   Timer notice_timer_;
 };

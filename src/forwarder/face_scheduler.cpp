@@ -139,11 +139,13 @@ Duration FaceScheduler::measure_lateness() {
   }
   const TimePoint now = environment_.now();
   // A hidden sender gets only the idle time, so on a fuller channel the same wait lasts longer yet.
-  const double slack_share = std::clamp(1 * (1 - face_.get_channel().recent_busy_ratio), 0.05,
-                                        options_.tuning.hop_slack_share);
+  const double slack_share =
+      std::clamp(1 - face_.get_channel().recent_busy_ratio, options_.tuning.min_hop_slack_share,
+                 options_.tuning.hop_slack_share);
   Duration lateness{};
   for (const auto& [start, deadline] : waits) {
-    const Duration slack = std::clamp(deadline - now, kSegmentDuration / 2, Duration(3000ms));
+    const Duration slack =
+        std::clamp(deadline - now, kSegmentDuration / 2, options_.tuning.max_slack);
     lateness = std::max(lateness, now - start - from_seconds(slack_share * to_seconds(slack)));
   }
   return lateness;
@@ -162,7 +164,8 @@ void FaceScheduler::update_allocation() {
   next_allocation_at_ = now + SegmentRate::kInterval;
   flows_.advance_interval();
   unicasts_.apply_allocation(flows_);
-  publish_report(std::abs(flows_.get_allocation().report.airtime_change - reported_change_) > 0.02);
+  publish_report(std::abs(flows_.get_allocation().report.airtime_change - reported_change_) >
+                 tuning.urgent_airtime_change);
 }
 
 void FaceScheduler::spread_pause(TimePoint end) {

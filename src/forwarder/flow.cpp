@@ -34,9 +34,9 @@ Demand Flow::compute_demand(unsigned upstream_ceiling, double redundancy, TimePo
                 .is_broadcast = grant_.is_broadcast};
   for (unsigned layer = 0; layer < kMaxLayerCount; ++layer)
     demand.frame_rates[layer] = compute_frame_rate(*stream_, layer);
-  // A new branch catches up on a few live segments at once, but then takes one at a time.
+  // A new branch catches up on a few segments at once, but then takes one at a time.
   const bool is_live = stream_->is_running_feed();
-  if (kind_ == FlowKind::pole && (is_live || 1)) demand.unicast_copy_count = 1;
+  if (kind_ == FlowKind::pole) demand.unicast_copy_count = 1;
   if (kind_ == FlowKind::audience)
     demand.broadcast_copy_count = std::max(is_live ? 0 : broadcast_copies_.get_rate(), redundancy);
   demand.used_layer_count = std::min(grant_.ceiling, demand.supplied_layer_count);
@@ -59,7 +59,8 @@ void Flow::apply_grant(const Demand& demand, const Grant& grant, const Tuning& t
   }
   if (is_dropped || demand.bids[top_layer] > grant.charges[top_layer]) {
     drop_at_ = TimePoint::max();
-  } else if (demand.bids[top_layer] > 0 && 4 * demand.bids[top_layer] < grant.charges[top_layer]) {
+  } else if (demand.bids[top_layer] > 0 &&
+             tuning.max_unpaid_ratio * demand.bids[top_layer] < grant.charges[top_layer]) {
     drop_at_ = now;
   } else if (drop_at_ == TimePoint::max()) {
     drop_at_ = now + random.draw_duration(tuning.drop_delay, 2 * tuning.drop_delay);

@@ -23,7 +23,10 @@ constexpr double kTransferFrameCount = 4000;
 constexpr Duration kBroadcastQuietTime = 230ms;
 /// A phone that lacks a base layer repeats its request three times in this period before it is due.
 constexpr Duration kFinalRepairTime = 500ms;
+/// A neighbour is silent after this long with no reply, and this much longer on a saturated
+/// channel.
 constexpr Duration kSilenceTimeout = 200ms;
+constexpr Duration kSaturatedSilenceTimeout = 1s;
 constexpr unsigned kSilentRequestCount = 3;
 
 Duration back_off(Duration timeout, double factor, unsigned exponent) {
@@ -87,8 +90,8 @@ bool RequestTimer::is_neighbor_silent(const PendingEntry& entry) const {
   // A neighbour cannot answer while it receives the base layers of a hidden sender.
   const Duration burst_time =
       compute_base_burst_time(*entry.state.stream, face_.get_channel().unicast.frame_seconds);
-  const TimePoint start =
-      environment_.now() - kSilenceTimeout - scale_timeout(Duration(1000ms), 0) - 4 * burst_time;
+  const TimePoint start = environment_.now() - kSilenceTimeout -
+                          scale_timeout(kSaturatedSilenceTimeout, 0) - 4 * burst_time;
   // A neighbour that this node hears is merely busy, and looking for another would add to the load.
   return upstream.waiting_since <= start &&
          (upstream.unanswered_count >= 4 * kSilentRequestCount ||

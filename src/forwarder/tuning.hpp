@@ -22,8 +22,16 @@ struct Tuning {
   /// How many senders nearby, this one included, relay a layer or decide alike at the same time.
   double max_sender_count = 8;
   /// The most utilization of a driver queue with the layers that are kept. New ones need
-  /// `add_margin` more room.
+  /// `add_utilization_margin` more room.
   double max_utilization = 0.96;
+  double add_utilization_margin = 0.04;
+  /// Within `barrier_width` of the highest busy ratio that a radio reports, the price also grows
+  /// with the inverse square of the distance, by at most `max_barrier_factor`.
+  double saturated_busy_ratio = 0.97;
+  double barrier_width = 0.12;
+  double max_barrier_factor = 25;
+  /// Neighbours learn at once of a change in this face's airtime by more than this share.
+  double urgent_airtime_change = 0.02;
   /// A layer's charge grows with this power of the rate up to it. At 1, each doubling of a viewer's
   /// rate would be worth the same; more favours the lower layers.
   double charge_exponent = 0.9;
@@ -47,17 +55,25 @@ struct Tuning {
   /// A layer is dropped once it has been unpaid for one to two times this long. Viewers' buffers
   /// absorb the excess, and the neighbours that drop first lower the price for the others.
   Duration drop_delay = 1500ms;
+  /// A layer whose charge exceeds this many times its bid is dropped with no delay.
+  double max_unpaid_ratio = 4;
   /// A dropped layer is not added again for one to two times this long. Each further drop triples
   /// the delay.
-  Duration raise_delay = 4000ms;
-  Duration max_raise_delay = 30000ms;
+  Duration raise_delay = 4s;
+  Duration max_raise_delay = 30s;
 
   /// A base layer is late once it has waited at one hop for this share of the time that it has
   /// left.
   double hop_slack_share = 0.3;
+  /// The share falls with the channel's idle time to this value, and applies to at most
+  /// `max_slack`.
+  double min_hop_slack_share = 0.05;
+  Duration max_slack = 3s;
   /// Enhancement layers pause for this many times the lateness, and for at most `max_pause`.
   double pause_gain = 2;
-  Duration max_pause = 1000ms;
+  Duration max_pause = 1s;
+  /// The load that a constant pause adds. It grows with the square of the paused share of the time.
+  double pause_load = 0.5;
   /// Each hop passes a pause on shortened by this time, so a longer one reaches further.
   Duration pause_decrement = 400ms;
 };

@@ -48,8 +48,10 @@ void UnicastDelivery::apply_request(const BlockRequest& request, TimePoint now) 
   std::vector<MissingPackets> missing = request.missing;
   if (is_in_flight()) {
     for (auto& [block, mask] : missing) {
-      if (block >= first_in_flight_block_ &&
-          block < get_entry().segment->get_block_count(kMaxLayerCount))
+      const CachedSegment& segment = *get_entry().segment;
+      if (block < segment.get_block_count(1)
+              ? is_base_in_flight()
+              : block >= first_in_flight_block_ && block < segment.get_block_count(kMaxLayerCount))
         mask &= get_unsent_mask(block);
     }
   }
@@ -74,8 +76,8 @@ void UnicastDelivery::on_request_failed(ErrorCode reason) {
   queue_.on_delivery_failed(*this, reason);
 }
 
-bool UnicastDelivery::is_in_flight() const {
-  return last_position_ && queue_.get_face().is_queued(*last_position_);
+bool UnicastDelivery::is_queued(const std::optional<QueuePosition>& position) const {
+  return position && queue_.get_face().is_queued(*position);
 }
 
 PacketMask UnicastDelivery::get_unsent_mask(unsigned block) const {
@@ -133,7 +135,7 @@ unsigned UnicastDelivery::send_frames(Face& face, unsigned layer, std::size_t ma
     if (rest == sendable) continue;
     mark_sent(block, sendable & ~rest);
     first_in_flight_block_ = std::max(segment.get_block_count(layer), block - std::min(block, 3U));
-    last_position_ = face.get_queue_position();
+    (layer == 0 ? base_position_ : enhancement_position_) = face.get_queue_position();
   }
   return count;
 }

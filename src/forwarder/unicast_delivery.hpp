@@ -34,10 +34,10 @@ class UnicastDelivery final : public Waiter {
             flow_kind == FlowKind::pole ? static_cast<std::uint64_t>(receiver) : 0};
   }
   /// Returns true while the last frame that was sent is still in the driver.
-  bool is_in_flight() const;
-  bool is_base_in_flight() const {
-    return first_in_flight_block_ < get_entry().segment->get_block_count(1) && is_in_flight();
+  bool is_in_flight() const {
+    return is_queued(base_position_) || is_queued(enhancement_position_);
   }
+  bool is_base_in_flight() const { return is_queued(base_position_); }
   bool needs_manifest() const { return needs_manifest_; }
   /// Leaves only the statuses and the manifest to send, since a broadcast carries the symbols.
   void skip_symbols() {
@@ -78,6 +78,7 @@ class UnicastDelivery final : public Waiter {
   bool is_active = false;
 
  private:
+  bool is_queued(const std::optional<QueuePosition>& position) const;
   void mark_sent(unsigned block, PacketMask sent);
 
   bool is_overdue_ = false;
@@ -86,7 +87,8 @@ class UnicastDelivery final : public Waiter {
   std::uint8_t first_whole_block_ = 0;
   /// A request cannot know about the frames that are still in a radio's queue.
   std::uint8_t first_in_flight_block_ = 0;
-  std::optional<QueuePosition> last_position_;
+  std::optional<QueuePosition> base_position_;
+  std::optional<QueuePosition> enhancement_position_;
   UnicastQueue& queue_;
   std::vector<BlockRequest::MissingPackets> partial_blocks_;
 };

@@ -11,7 +11,7 @@ constexpr Duration kMinCapacityWait = 100ms;
 /// A paced sender may run this far ahead of its average rate.
 constexpr Duration kPacingBurst = 200ms;
 /// Transfers save their share for this long, so that a clip reaches custody quickly.
-constexpr Duration kTransferBurst = 10000ms;
+constexpr Duration kTransferBurst = 10s;
 /// A phone that takes more segments than this many viewers would is served after all others.
 constexpr unsigned kMaxPlaybackSpeed = 3;
 constexpr std::size_t kPhoneBucketCount = 4093;

@@ -260,7 +260,7 @@ void UpstreamRequester::on_reception(Neighbor sender, const Reception& reception
 void UpstreamRequester::on_gap_detected(PendingEntry& entry) {
   UpstreamRequest& upstream = entry.upstream;
   if (upstream.unanswered_count > 0) return;
-  upstream.retry_at = std::min(upstream.retry_at, std::max(environment_.now() + Duration(25ms),
+  upstream.retry_at = std::min(upstream.retry_at, std::max(environment_.now() + kReorderTime,
                                                            upstream.sent_at + 4 * kReorderTime));
   entry.table.schedule_service(entry, upstream.retry_at);
 }
