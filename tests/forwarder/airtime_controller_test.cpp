@@ -1,0 +1,143 @@
+#include "forwarder/airtime_controller.hpp"
+
+#include <gmock/gmock.h>
+
+#include "base/random.hpp"
+#include "support/test_seed.hpp"
+
+namespace ridgecast {
+namespace {
+
+using testing::ElementsAre;
+
+/// A channel that carries 1,000 frames a second by unicast, and 500 by broadcast.
+class AirtimeControllerTest : public testing::Test {
+ protected:
+  Demand& add_demand(double bid, unsigned used_layer_count = 1) {
+    return demands.emplace_back(Demand{.frame_rates = {30, 45, 75, 150},
+                                       .bids = {bid, bid, bid, bid},
+                                       .used_layer_count = used_layer_count});
+  }
+
+  Demand& add_audience(double viewer_count) {
+    Demand& demand = add_demand(viewer_count);
+    demand.unicast_copy_count = viewer_count;
+    demand.broadcast_copy_count = 1.5;
+    return demand;
+  }
+
+  Allocation compute_allocation() const {
+    return AirtimeController::compute_allocation(channel, demands, tuning);
+  }
+
+  std::vector<unsigned> compute_ceilings() const {
+    std::vector<unsigned> ceilings;
+    for (const Grant& grant : compute_allocation().grants) ceilings.push_back(grant.ceiling);
+    return ceilings;
+  }
+
+  ChannelState channel{.unicast = {.frame_seconds = 1e-3, .service_seconds = 1e-3},
+                       .broadcast = {.frame_seconds = 2e-3, .service_seconds = 2e-3}};
+  std::vector<Demand> demands;
+  Tuning tuning;
+};
+
+TEST_F(AirtimeControllerTest, LoneViewerOnAnIdleChannelGetsEveryLayer) {
+  add_demand(1);
+  EXPECT_THAT(compute_ceilings(), ElementsAre(4));
+}
+
+TEST_F(AirtimeControllerTest, CrowdDisplacesTheTopLayersOfALoneViewer) {
+  channel.unicast.service_seconds = 2.4e-3;
+  add_demand(1, 4);
+  EXPECT_THAT(compute_ceilings(), ElementsAre(4));
+  add_demand(100);
+  EXPECT_THAT(compute_ceilings(), ElementsAre(1, 4));
+}
+
+TEST_F(AirtimeControllerTest, LayerIsKeptAtALoadAtWhichItWouldNotBeAdded) {
+  channel.neighbor_count = 3;
+  channel.busy_ratio = 0.85;
+  channel.unicast.allocated_rate = 300;
+  add_demand(10, 4);
+  EXPECT_THAT(compute_ceilings(), ElementsAre(4));
+  channel.busy_ratio = 0.7;
+  channel.unicast.allocated_rate = 150;
+  demands[0].used_layer_count = 3;
+  EXPECT_THAT(compute_ceilings(), ElementsAre(3));
+}
+
+TEST_F(AirtimeControllerTest, JammedChannelCarriesOnlyBaseLayers) {
+  channel.busy_ratio = 0.97;
+  channel.unicast.allocated_rate = 30;
+  add_demand(500);
+  EXPECT_THAT(compute_ceilings(), ElementsAre(1));
+}
+
+TEST_F(AirtimeControllerTest, IdleSenderPaysThePriceOfACongestedNeighbor) {
+  channel.neighbor_count = 1;
+  channel.neighbor_total.price = 100;
+  add_demand(1);
+  EXPECT_THAT(compute_ceilings(), ElementsAre(1));
+  EXPECT_GT(compute_allocation().grants[0].charges[1], 1);
+}
+
+TEST_F(AirtimeControllerTest, LayersThatUpstreamDoesNotSupplyTakeNoAirtime) {
+  add_demand(100).supplied_layer_count = 1;
+  EXPECT_THAT(compute_ceilings(), ElementsAre(4));
+  EXPECT_DOUBLE_EQ(compute_allocation().report.airtime_change, 0.03);
+}
+
+TEST_F(AirtimeControllerTest, AudienceIsBroadcastOnlyIfThatSavesAirtime) {
+  add_audience(2);
+  add_audience(40);
+  const Allocation allocation = compute_allocation();
+  EXPECT_FALSE(allocation.grants[0].is_broadcast);
+  EXPECT_TRUE(allocation.grants[1].is_broadcast);
+}
+
+TEST_F(AirtimeControllerTest, SmallAudienceLeavesFullBeaconsToALargeOne) {
+  channel = {.unicast = {.frame_seconds = 1e-4, .service_seconds = 1e-4},
+             .broadcast = {.frame_seconds = 3e-4, .service_seconds = 2e-3}};
+  add_audience(8);
+  add_audience(200);
+  EXPECT_THAT(compute_ceilings(), ElementsAre(4, 4));
+  EXPECT_FALSE(compute_allocation().grants[0].is_broadcast);
+}
+
+TEST_F(AirtimeControllerTest, SpareRateIsWhatBaseLayersAndOtherFramesLeave) {
+  channel.unicast.other_rate = 100;
+  for (int index = 0; index < 30; ++index) add_demand(1);
+  EXPECT_NEAR(compute_allocation().spare_frame_rate, 1000 * tuning.max_utilization - 1000, 1e-6);
+  EXPECT_THAT(compute_ceilings(), testing::Each(1));
+}
+
+TEST_F(AirtimeControllerTest, TransfersShareOneBudgetAndYieldToHeavyBaseLayers) {
+  EXPECT_GE(compute_allocation().transfer_share, 1);
+  add_demand(1);
+  channel.busy_ratio = 0.7;
+  channel.neighbor_count = 4;
+  EXPECT_DOUBLE_EQ(compute_allocation().transfer_share, tuning.min_transfer_share);
+  channel.neighbor_total.transfer_sender_count = 4;
+  EXPECT_DOUBLE_EQ(compute_allocation().transfer_share, tuning.min_transfer_share / 5);
+  channel.neighbor_total.base_airtime = 0.5;
+  EXPECT_LT(compute_allocation().transfer_share, 0.001);
+}
+
+TEST_F(AirtimeControllerTest, EnhancementLayersNeverOverfillAQueue) {
+  SeededRandom random(get_test_seed());
+  for (int trial = 0; trial < 500; ++trial) {
+    demands.clear();
+    channel.unicast.service_seconds = 1e-3 * (1 + 4 * random.draw_fraction());
+    for (std::size_t count = 1 + random.draw_index(12); count > 0; --count)
+      add_demand(std::exp(7 * random.draw_fraction()), 1 + random.draw_index(4));
+    const std::vector<unsigned> ceilings = compute_ceilings();
+    double frame_rate = 0;
+    for (const unsigned ceiling : ceilings) frame_rate += std::array{30, 75, 150, 300}[ceiling - 1];
+    if (std::ranges::max(ceilings) == 1) continue;
+    EXPECT_LE(frame_rate * channel.unicast.service_seconds, tuning.max_utilization);
+  }
+}
+
+}  // namespace
+}  // namespace ridgecast

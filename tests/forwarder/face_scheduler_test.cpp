@@ -1,0 +1,76 @@
+#include "forwarder/stage_fixture.hpp"
+
+namespace ridgecast {
+namespace {
+
+class FaceSchedulerTest : public StageTest {
+ protected:
+  FaceSchedulerTest() { face_scheduler.start_updates(); }
+
+  Duration get_pause() {
+    return std::max(face.get_estimator().get_pause_end() - scheduler.now(), Duration{});
+  }
+
+  std::vector<Duration> reported_pauses;
+  FaceScheduler face_scheduler{environment,
+                               table,
+                               streams,
+                               face,
+                               options,
+                               HUGE_VAL,
+                               [this](const AirtimeReport& report, bool is_urgent) {
+                                 if (is_urgent) reported_pauses.push_back(report.pause);
+                               }};
+  UnicastQueue& queue = face_scheduler.get_unicast_queue();
+};
+
+TEST_F(FaceSchedulerTest, BaseLayerThatWaitsPausesTheNeighborsLongBeforeItsDeadline) {
+  cache_segment(0);
+  add_delivery(queue, 1, create_request(0));
+  run_blocked_for(800ms);
+  EXPECT_EQ(get_pause(), 0s);
+  run_blocked_for(1s);
+  EXPECT_THAT(reported_pauses, testing::Contains(options.tuning.max_pause));
+  run_for(options.tuning.max_pause + 200ms);
+  EXPECT_EQ(count_symbols(3), layout->get_packet_count(3));
+}
+
+TEST_F(FaceSchedulerTest, BaseLayerThatStopsArrivingCausesAPauseButAnUnpublishedOneDoesNot) {
+  UpstreamRequest& upstream = add_delivery(queue, 1, create_request(0)).get_entry().upstream;
+  upstream.neighbor = Neighbor{0, LinkAddress{2}};
+  upstream.playback_layer_count = 1;
+  upstream.expiry = scheduler.now() + 5s;
+  run_for(2s);
+  EXPECT_TRUE(reported_pauses.empty());
+  upstream.manifest_received_at = scheduler.now();
+  run_for(1200ms);
+  EXPECT_GT(get_pause(), 0s);
+}
+
+TEST_F(FaceSchedulerTest, TransferThatWaitsCausesNoPause) {
+  cache_segment(0);
+  add_delivery(queue, 1, {.key = {stream->id, 0}, .transfer_layer_count = 4, .lifetime = 5s});
+  run_blocked_for(4s);
+  EXPECT_TRUE(reported_pauses.empty());
+}
+
+TEST_F(FaceSchedulerTest, PassesOnOnlyALongPause) {
+  face_scheduler.on_pause(300ms);
+  EXPECT_EQ(get_pause(), 300ms);
+  face_scheduler.on_pause(60s);
+  EXPECT_EQ(get_pause(), options.tuning.max_pause);
+  EXPECT_THAT(reported_pauses,
+              testing::ElementsAre(options.tuning.max_pause - options.tuning.pause_decrement));
+}
+
+TEST_F(FaceSchedulerTest, YieldsOnlyToAPoleOnItsOwnAccessChannel) {
+  use_access_radio();
+  radio.properties.channel_id = 5500;
+  face_scheduler.on_congested_channel(5520);
+  EXPECT_EQ(get_pause(), 0s);
+  face_scheduler.on_congested_channel(5500);
+  EXPECT_GT(get_pause(), 0s);
+}
+
+}  // namespace
+}  // namespace ridgecast

@@ -1,0 +1,64 @@
+#include "forwarder/stage_fixture.hpp"
+
+namespace ridgecast {
+namespace {
+
+class UnicastQueueTest : public StageTest {
+ protected:
+  UnicastQueueTest() { cache_segment(0); }
+
+  UnicastQueue queue{environment, table, face, HUGE_VAL};
+};
+
+TEST_F(UnicastQueueTest, SendsByLayerThenBaseLayersByDeadlineAndOthersByBid) {
+  BlockRequest crowd = create_request(0);
+  crowd.bids.fill(100);
+  BlockRequest pressing = create_request(0);
+  pressing.lifetime = 2s;
+  add_delivery(queue, 1, crowd);
+  add_delivery(queue, 2, pressing);
+  run_for(100ms);
+  EXPECT_TRUE(std::ranges::is_sorted(symbols, {}, &SentSymbol::layer));
+  EXPECT_EQ(count_symbols(3), 2 * layout->get_packet_count(3));
+  EXPECT_EQ(symbols.front().destination, LinkAddress{2});
+  EXPECT_EQ(symbols[count_symbols(0)].destination, LinkAddress{1});
+  EXPECT_EQ(symbols.front().category, AccessCategory::best_effort);
+  EXPECT_EQ(symbols.back().category, AccessCategory::background);
+  EXPECT_EQ(queue.get_delivery_count(LinkAddress{1}), 0);
+}
+
+TEST_F(UnicastQueueTest, PauseHoldsEverythingButBaseLayersForPlayback) {
+  face.get_estimator().extend_pause(scheduler.now() + 1s, scheduler.now());
+  add_delivery(queue, 1, create_request(0, 2));
+  add_delivery(queue, 2, {.key = {stream->id, 0}, .transfer_layer_count = 1, .lifetime = 5s});
+  run_for(990ms);
+  EXPECT_EQ(symbols.size(), layout->get_packet_count(0));
+  run_for(100ms);
+  EXPECT_EQ(symbols.size(), 2 * layout->get_packet_count(0) + layout->get_packet_count(1));
+}
+
+TEST_F(UnicastQueueTest, RepeatedRequestDoesNotDuplicateFramesThatAreStillInTheDriver) {
+  BlockRequest request = create_request(0, 1);
+  request.has_manifest = true;
+  request.missing = {{0, 0b111}};
+  UnicastDelivery& delivery = add_delivery(queue, 1, request);
+  run_blocked_for(500ms);
+  EXPECT_EQ(queue.list_base_waits().size(), 1);
+  delivery.apply_request(request, scheduler.now());
+  run_for(10ms);
+  EXPECT_EQ(symbols.size(), 3);
+  EXPECT_TRUE(queue.list_base_waits().empty());
+}
+
+TEST_F(UnicastQueueTest, PhoneOverItsQuotaIsServedLastAndCausesNoPause) {
+  use_access_radio();
+  queue.charge_quota(add_delivery(queue, 1, create_request(0, 1)), 100);
+  EXPECT_TRUE(queue.list_base_waits().empty());
+  add_delivery(queue, 2, create_request(0, 3));
+  run_for(100ms);
+  EXPECT_TRUE(std::ranges::is_sorted(symbols, std::greater(), &SentSymbol::destination));
+  EXPECT_EQ(count_symbols(0), 2 * layout->get_packet_count(0));
+}
+
+}  // namespace
+}  // namespace ridgecast
