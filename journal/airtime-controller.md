@@ -1,0 +1,53 @@
+# One airtime controller
+
+Commit 95a59ad is the reference: the `field` profile, the real device path and the new `cdn`, with the old forwarder.
+8228acb replaced that forwarder. It supersedes [layer-admission.md](layer-admission.md) and [base-distress.md](base-distress.md).
+Figures are for seeds 1 to 6. *Short festival* is festival-full without its idle phones, for 70 or 80 s, and
+*small festival* is a smaller site of the same density.
+
+Commit bb2f75a has every constant and most losing designs behind environment variables, named in brackets below.
+
+## The first build was worse than we expected
+
+It had prices, a queue limit from measured service times, and a pause when a base layer waited at the sender. It gave
+0.19 to 0.83 good sessions on jammed-bridge, 0.49 on harsh-radio, 1,287 kbps on front-row, and 777 kbps with 4.1 layer switches a minute
+on the short festival.
+
+| change | scenario | before | after |
+| --- | --- | --- | --- |
+| RTS/CTS on the access radio too | harsh-radio, good | 0.49 | 0.99 |
+| The receiver also pauses its neighbours, since a sender cannot tell that its frames were dropped | jammed-bridge, good | 0.3 to 0.6 | 0.5 to 0.97 |
+| Custody shares one budget among neighbours, obeys pauses and uses the background category | the same | 0.5 to 0.97 | 1.0 |
+| Redundancy of 1.4 + 0.08 ln(audience) for broadcasts | front-row, kbps | 1,607 | 1,799 |
+| A lower target load, and less feedback from pauses into the price | small festival, kbps and switches | 1,062, 4.2 | 1,152, 1.9 |
+| Viewers are counted by deterministic sampling, and offered layers keep their room | small festival, kbps | 1,049 | 1,168 |
+| Enhancement layers are relayed two blocks at a time | age of the top layer, 90th percentile | 1.98 s | 1.46 s |
+| A price barrier below saturation, and no sender pays less than its own price | layer-herding, herd swings | 7 | 1 |
+| An access pause reaches only poles on the same channel | harsh-radio, kbps | 750 | 1,064 |
+
+We had assumed that viewers' enhancement layers froze jammed-bridge. Custody did more harm: each sender took its own
+share of the channel, so eight senders took eight shares. With custody off, the arena rose from 1,288 to 2,147 kbps.
+
+## Designs that lost
+
+| design | result |
+| --- | --- |
+| Base layers or control frames in the video category on the backbone (`BASE_VIDEO`, `CONTROL_VIDEO`) | jammed-bridge 0.27 to 0.9; small festival 8% lower. With the short contention window, all retries end within one aggregate of a hidden sender. We demote enhancement layers to background instead |
+| Only late base layers as video (`LATE_VIDEO`), or spread over two queues (`TWO_QUEUES`) | no gain |
+| A higher priority for an enhancement layer near its deadline | 1,049 against 1,040 kbps: noise |
+| RTS/CTS for every frame; faster request retries | no gain |
+| Leave some DTIM beacons empty for unicast (`SKIP`) | harsh-radio 0.988 against 0.996 |
+| Ignore large shortfalls when adapting redundancy | redundancy fell to 1.2, and harsh-radio to 0.86 |
+| Shorter hold and raise delays (`HOLD=3 RAISE=2`); larger bids for clips (`CLIP=8`) | lower bitrates |
+| A smaller charge for each hop (`BUDGET=.15`) | short festival 961 against 920 kbps, but 2.6 switches a minute and custody of 0.88 |
+| Blend the service time with a model when the backlog is sparse; add the busy ratio's slope to the load | small festival 1,116 and 1,083 against 1,142 kbps |
+
+## Skipping ahead stalled slow sites
+
+To return below 8 s after an outage, a viewer skips segments when its lag exceeds 6 s. On a path that needs 5 s, that
+skip caused the next stall, again and again: 25 of 60 sites at a 10% margin had no stall. The limit now grows with the path's
+transit time, which gives 45. The old forwarder has 27 in the `field` profile.
+
+The rest are mostly paths with no loss, where raw frames fill 93% of the third of the time that a hop can have. One segment
+that meets a hidden sender delays all later ones. Retry timers, the pause's length and the silence timeout moved the count only within
+40 to 47, which is noise. Such a path would need a schedule among its hops.
