@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "forwarder/forwarder.hpp"
 #include "link/messages.hpp"
 #include "support/test_mesh.hpp"
 
@@ -23,6 +24,10 @@ class FetchTest : public testing::Test {
  protected:
   void publish_on_chain(std::size_t relay_count, double loss_ratio = 0) {
     chain = mesh.add_chain(relay_count, loss_ratio);
+    publish_clip();
+  }
+
+  void publish_clip() {
     mesh.run_for(5s);
     stream = mesh.publish_clip(chain[0], "/site/clip", {payloads});
   }
@@ -137,7 +142,14 @@ TEST_F(FetchTest, CrowdSharesOneUpstreamCopyAndOneBroadcast) {
 }
 
 TEST_F(FetchTest, PollutedRepairSymbolsAreRejectedAndReplaced) {
-  publish_on_chain(1);
+  // Admission may grant fewer layers to a phone that joins a broadcast late, with no pollution.
+  const Strategy without_admission{.create_transport = [](const TransportContext& context) {
+    return create_forwarder(context, {.use_admission = false});
+  }};
+  chain = {mesh.add_node(NodeRole::publisher),
+           mesh.add_node(NodeRole::relay, {}, without_admission)};
+  mesh.set_link(chain[0], chain[1]);
+  publish_clip();
   std::vector<std::size_t> phones(30);
   std::ranges::generate(phones, [&] { return add_phone(chain[1], 0.25); });
   mesh.run_for(3s);
