@@ -61,26 +61,24 @@ void SocketDevice::on_transmit_status() {
 
 void SocketDevice::poll_kernel() {
   if (!kernel_.flush_frames()) return poll_timer_.start_after(kMaxPollInterval);
-  update_idle_ratio();
+  const double idle_ratio = measure_idle_ratio();
   bool has_drained = backlogs_[kMulticastSocket].get_frame_count() > 0 &&
-                     poll_socket(kMulticastSocket, idle_ratio_);
+                     poll_socket(kMulticastSocket, idle_ratio);
   // Waiting for this radio's own DTIM burst or higher categories is no stall.
   bool is_preempted = has_drained;
   for (SocketIndex socket = 0; socket < kAccessCategoryCount; ++socket) {
     if (backlogs_[socket].get_frame_count() == 0) continue;
     has_drained |=
-        poll_socket(socket, std::exchange(is_preempted, true) ? kMinIdleRatio : idle_ratio_);
+        poll_socket(socket, std::exchange(is_preempted, true) ? kMinIdleRatio : idle_ratio);
   }
   is_multicast_draining_ &= backlogs_[kMulticastSocket].get_frame_count() > 0;
   if (release_paced_frames() || has_drained) on_queue_drained_();
 }
 
-void SocketDevice::update_idle_ratio() {
+double SocketDevice::measure_idle_ratio() {
   const LinkStatistics& sample = kernel_.get_radio_sample();
-  if (sample.sampled_at <= sampled_at_) return;
-  const Duration elapsed = sample.sampled_at - std::exchange(sampled_at_, sample.sampled_at);
-  const Duration busy_time = sample.busy_time - std::exchange(sampled_busy_time_, sample.busy_time);
-  idle_ratio_ = std::clamp(1 - to_seconds(busy_time) / to_seconds(elapsed), kMinIdleRatio, 1.0);
+  busy_time_.add_sample(sample.sampled_at, sample.busy_time);
+  return std::max(1 - busy_time_.get_last_ratio(), kMinIdleRatio);
 }
 
 bool SocketDevice::poll_socket(SocketIndex socket, double idle_ratio) {
@@ -124,7 +122,8 @@ void SocketDevice::park_stalled_frames(SocketIndex socket) {
   if (backlog.get_stall_time() < timeout) return;
   counters_.increment("device.parked_frames", backlog.get_frame_count());
   const TimePoint now = scheduler_.now();
-  backlog.park_frames(now + kParkingTimeFactor * from_seconds(to_seconds(timeout) / idle_ratio_));
+  backlog.park_frames(now + kParkingTimeFactor *
+                                from_seconds(to_seconds(timeout) / measure_idle_ratio()));
 }
 
 Duration SocketDevice::get_poll_interval(SocketIndex socket) const {

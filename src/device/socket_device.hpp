@@ -4,6 +4,7 @@
 #include "device/beacon_detector.hpp"
 #include "device/device_kernel.hpp"
 #include "device/socket_backlog.hpp"
+#include "link/busy_time_meter.hpp"
 
 namespace ridgecast {
 
@@ -44,7 +45,7 @@ class SocketDevice : public LinkDevice {
     return backlogs_[socket].get_frame_count() + paced_counts_[socket];
   }
   void poll_kernel();
-  void update_idle_ratio();
+  double measure_idle_ratio();
   /// Both return true if a depth has fallen, and start `poll_timer_` if frames remain.
   bool poll_socket(SocketIndex socket, double idle_ratio);
   bool release_paced_frames();
@@ -69,9 +70,7 @@ class SocketDevice : public LinkDevice {
   /// Frames have left the multicast socket since it was last empty.
   bool is_multicast_draining_ = false;
   bool has_transmit_status_ = false;
-  double idle_ratio_ = 1;
-  TimePoint sampled_at_;
-  Duration sampled_busy_time_{};
+  BusyTimeMeter busy_time_;
   Timer poll_timer_;
 };
 

@@ -24,11 +24,9 @@ constexpr double kBeaconCapacityDrift = 0.003;
 }  // namespace
 
 void ChannelEstimator::add_statistics(const LinkStatistics& statistics) {
-  if (statistics.sampled_at <= sampled_at_) return;
+  if (!busy_time_.add_sample(statistics.sampled_at, statistics.busy_time)) return;
   stations_.add_sample(statistics.stations, statistics.sampled_at);
-  sampled_at_ = statistics.sampled_at;
-  const Duration previous = std::exchange(driver_busy_time_, statistics.busy_time);
-  totals_.busy_seconds += to_seconds(std::max(statistics.busy_time - previous, Duration{}));
+  totals_.busy_seconds = to_seconds(busy_time_.get_total_busy_time());
 }
 
 void ChannelEstimator::record_depths(const QueueDepths& depths, TimePoint now) {

@@ -3,6 +3,7 @@
 #include <boost/circular_buffer.hpp>
 #include <boost/container/flat_map.hpp>
 
+#include "link/busy_time_meter.hpp"
 #include "link/channel_state.hpp"
 #include "link/station_monitor.hpp"
 
@@ -76,8 +77,7 @@ class ChannelEstimator {
   void sum_reports(TimePoint now);
 
   StationMonitor stations_;
-  TimePoint sampled_at_;
-  Duration driver_busy_time_{};
+  BusyTimeMeter busy_time_;
   QueueDepths depths_;
   /// The least broadcast depth since the newest item of `window_`.
   std::size_t min_broadcast_depth_ = 0;

@@ -11,9 +11,6 @@ struct LinkProperties {
   /// Returns true on a radio that poles share, where some senders are hidden from others.
   bool is_backbone_radio() const { return is_backbone && !is_point_to_point; }
 
-  /// Returns true on a backbone radio that a few base layers can fill.
-  bool is_slow_backbone() const { return is_backbone_radio() && unicast_mbps < 30; }
-
   LinkAddress local_address{};
   /// Poles and publishers are on this link.
   bool is_backbone = false;

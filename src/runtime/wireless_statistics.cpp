@@ -9,10 +9,8 @@ constexpr double kSampleWeight = 0.25;
 /// Contention gives each radio a share of even a saturated channel.
 constexpr double kMaxRatio = 0.8;
 
-/// Ignores a sample that is not a ratio, which results when the driver resets its survey.
-void update_ratio(double& ratio, double part, double whole) {
-  if (whole <= 0 || part < 0) return;
-  ratio = std::lerp(ratio, std::min(part / whole, kMaxRatio), kSampleWeight);
+void update_ratio(double& ratio, double sample) {
+  ratio = std::lerp(ratio, std::min(sample, kMaxRatio), kSampleWeight);
 }
 
 /// Allows for a counter that wraps, and for one that restarts because its station reassociated.
@@ -54,10 +52,9 @@ void WirelessStatistics::add_sample(WirelessSample sample) {
     totals.attempt_count += previous_totals.attempt_count;
     totals.failure_count += previous_totals.failure_count;
   }
-  update_ratio(failure_ratio_, failure_count, attempt_count);
-  update_ratio(foreign_busy_ratio_,
-               to_seconds(sample.foreign_busy_time - sample_.foreign_busy_time),
-               to_seconds(sample.sampled_at - sample_.sampled_at));
+  if (attempt_count > 0) update_ratio(failure_ratio_, failure_count / attempt_count);
+  if (foreign_busy_time_.add_sample(sample.sampled_at, sample.foreign_busy_time))
+    update_ratio(foreign_busy_ratio_, foreign_busy_time_.get_last_ratio());
   statistics_ = sample.is_wireless ? std::move(statistics) : LinkStatistics{};
   sample_ = std::move(sample);
 }

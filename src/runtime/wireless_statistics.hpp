@@ -1,5 +1,6 @@
 #pragma once
 
+#include "link/busy_time_meter.hpp"
 #include "runtime/nl80211.hpp"
 
 namespace ridgecast {
@@ -21,6 +22,7 @@ class WirelessStatistics {
   /// Both list the same stations, by ascending address.
   WirelessSample sample_;
   LinkStatistics statistics_;
+  BusyTimeMeter foreign_busy_time_;
   double foreign_busy_ratio_ = 0;
   double failure_ratio_ = 0;
 };
