@@ -40,6 +40,36 @@ TEST_F(FlowTableTest, BriefSmallExcessChangesNothing) {
   EXPECT_EQ(request_for(3s), 4);
 }
 
+TEST_F(FlowTableTest, UpstreamBidSumsTheLatestBidOfEachPoleUntilItExpires) {
+  flows.admit_request(key, stream, {.copy_count = 1, .bids = {9}});
+  flows.admit_request({stream->id, FlowKind::pole, 2}, stream, {.copy_count = 1, .bids = {1}});
+  run_blocked_for(3s);
+  flows.admit_request(key, stream, {.copy_count = 1, .bids = {4}});
+  EXPECT_EQ(flows.compute_upstream_bids(stream->id, false)[0], 5);
+  run_blocked_for(2s);
+  flows.advance_interval();
+  EXPECT_EQ(flows.compute_upstream_bids(stream->id, false)[0], 4);
+}
+
+TEST_F(FlowTableTest, UnpopularFeedBidsMoreForEachViewerButLessInTotal) {
+  const auto add_feed = [&](std::uint64_t id, std::uint64_t viewer_count) {
+    auto feed = std::make_shared<Stream>();
+    feed->id = StreamId{id};
+    feed->kind = StreamKind::live;
+    feed->layer_kbps = stream->layer_kbps;
+    for (std::uint64_t viewer = 0; viewer < viewer_count; ++viewer)
+      flows.admit_request({feed->id, FlowKind::browser, viewer}, feed,
+                          {.copy_count = 1, .bids = {1, 1, 1, 1}});
+    return feed->id;
+  };
+  const StreamId popular_feed = add_feed(1, 90);
+  const StreamId unpopular_feed = add_feed(2, 10);
+  const double popular_bid = flows.compute_upstream_bids(popular_feed, true)[0];
+  const double unpopular_bid = flows.compute_upstream_bids(unpopular_feed, true)[0];
+  EXPECT_GT(unpopular_bid / 10, 2 * popular_bid / 90);
+  EXPECT_LT(unpopular_bid, popular_bid);
+}
+
 TEST_F(FlowTableTest, FlowEndsWithItsRequests) {
   request_for(2s);
   run_blocked_for(2 * kSegmentDuration);

@@ -26,21 +26,29 @@ count = 1
 area = { center = [240, 0], radius_m = 20 }
 )";
 
-/// Ten times a second, sends `request` for each of the first 24 segments of the clip.
+/// Each `interval`, a request is sent for each of the first `segment_count` segments of the clip.
+struct RequestPattern {
+  Duration interval = 100ms;
+  SegmentNumber segment_count = 24;
+  bool is_broadcast = false;
+};
+
 class RequestLoop final : public Operation {
  public:
-  RequestLoop(Node& node, BlockRequest request, bool is_broadcast)
+  RequestLoop(Node& node, BlockRequest request, const RequestPattern& pattern)
       : node_(node),
         request_(std::move(request)),
-        is_broadcast_(is_broadcast),
+        pattern_(pattern),
         timer_(node.get_environment().scheduler, [this] { send_requests(); }) {
     timer_.start_after(12s);
   }
-  ~RequestLoop() override { EXPECT_GT(request_count_, 10'000); }
+  ~RequestLoop() override {
+    EXPECT_GT(request_count_, pattern_.segment_count * (42s / pattern_.interval));
+  }
 
  private:
   void send_requests() {
-    timer_.start_after(100ms);
+    timer_.start_after(pattern_.interval);
     if (!lookup_) {
       lookup_ = node_.get_consumer().resolve_name(
           *ndn::Name::parse_uri("/hartwell/replay/goal"), 2s,
@@ -49,27 +57,28 @@ class RequestLoop final : public Operation {
     const std::optional<Neighbor> pole = node_.get_router().find_pole();
     if (!pole) return;
     Frame frame;
-    for (request_.key.segment = 0; request_.key.segment < 24; ++request_.key.segment) {
+    for (request_.key.segment = 0; request_.key.segment < pattern_.segment_count;
+         ++request_.key.segment) {
       frame.add_message(MessageType::block_request, encode_block_request(request_));
       ++request_count_;
     }
-    node_.get_link_layer().send_packet({0, is_broadcast_ ? kBroadcastAddress : pole->address},
-                                       frame);
+    node_.get_link_layer().send_packet(
+        {0, pattern_.is_broadcast ? kBroadcastAddress : pole->address}, frame);
   }
 
   Node& node_;
   BlockRequest request_;
-  bool is_broadcast_;
+  RequestPattern pattern_;
   std::size_t request_count_ = 0;
   OperationHandle lookup_;
   Timer timer_;
 };
 
-void expect_viewers_unaffected(const BlockRequest& request, bool is_broadcast = false) {
+void expect_viewers_unaffected(const BlockRequest& request, const RequestPattern& pattern = {}) {
   const SitePlan plan = build_test_plan(parse_scenario(kScenario));
   const auto start_service = [&](NodeIndex index, Node& node) -> OperationHandle {
     if (plan.nodes[index].group != "faulty") return nullptr;
-    return std::make_unique<RequestLoop>(node, request, is_broadcast);
+    return std::make_unique<RequestLoop>(node, request, pattern);
   };
   const CheckResult result = simulate_and_check(plan, start_service);
   expect_no_stall(result, 2s);
@@ -97,7 +106,19 @@ TEST(FaultyPhoneTest, DownloadsStallNoViewer) {
 }
 
 TEST(FaultyPhoneTest, BroadcastRequestsStallNoViewer) {
-  expect_viewers_unaffected({.playback_layer_count = 1, .is_urgent = true, .lifetime = 3s}, true);
+  expect_viewers_unaffected({.playback_layer_count = 1, .is_urgent = true, .lifetime = 3s},
+                            {.is_broadcast = true});
+}
+
+// At 1.4 base layers a second the phone is within its segment quota, and at 3 it is not.
+TEST(FaultyPhoneTest, ClaimsOfALateBaseLayerDoNotLowerOtherViewersLayers) {
+  BlockRequest request{.sequence = 2, .playback_layer_count = 1, .lifetime = 200ms};
+  request.pause = 1s;
+  for (const bool is_urgent : {false, true}) {
+    request.is_urgent = is_urgent;
+    for (const Duration interval : {333ms, 700ms})
+      expect_viewers_unaffected(request, {.interval = interval, .segment_count = 1});
+  }
 }
 
 }  // namespace
