@@ -24,7 +24,7 @@ class StoreFiller {
   void add_clip(unsigned number) {
     bool is_durable = false;
     loop_.call_node([&] {
-      const StreamPtr stream = announce_clip(number);
+      const StreamPtr stream = publish_clip_record(number);
       for (SegmentNumber segment = 0; segment < kSegmentsPerClip; ++segment) {
         add_segment(*stream, segment);
       }
@@ -37,7 +37,7 @@ class StoreFiller {
   }
 
  private:
-  StreamPtr announce_clip(unsigned number) {
+  StreamPtr publish_clip_record(unsigned number) {
     ndn::Name name = publisher_.certificate->prefix;
     StreamPtr stream = get_or_throw(sign_stream({.name = name.append_text(std::to_string(number)),
                                                  .version = 1,

@@ -1,4 +1,4 @@
-add_executable(announce_clips announce_clips.cpp)
-target_link_libraries(announce_clips PRIVATE ridgecast_control)
-set_target_properties(announce_clips PROPERTIES RUNTIME_OUTPUT_DIRECTORY
+add_executable(publish_clip_records publish_clip_records.cpp)
+target_link_libraries(publish_clip_records PRIVATE ridgecast_control)
+set_target_properties(publish_clip_records PROPERTIES RUNTIME_OUTPUT_DIRECTORY
                                             ${PROJECT_BINARY_DIR}/bench-bin)

@@ -23,8 +23,8 @@ def measure_load(directory: Path) -> None:
         festival = GatewaySite(site)
         festival.publish_clip()
         pole = festival.gateway
-        announce_clips = BIN.parent / "bench-bin/announce_clips"
-        run_program(announce_clips, pole.socket, festival.crew.config["key"], CLIP_COUNT)
+        publish_clip_records = BIN.parent / "bench-bin/publish_clip_records"
+        run_program(publish_clip_records, pole.socket, festival.crew.config["key"], CLIP_COUNT)
         segment = f"/hls{festival.describe_stream(CLIP)['versioned_name']}/1.m4s?wait_ms=1000"
         for path, connection_count in (
             ("/api/catalog?kind=clip&limit=12", 1),

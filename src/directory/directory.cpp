@@ -140,7 +140,7 @@ class ReplicaDirectory final : public DirectoryBase {
 
   Result<> publish_record(const Buffer& record, const Buffer& certificate) override {
     return get_context().store.add_record({record, certificate}).map([&](bool is_new) {
-      if (is_new) replica_.announce_record({record, certificate});
+      if (is_new) replica_.publish_record({record, certificate});
     });
   }
 

@@ -29,7 +29,7 @@ enum class CustodyState : std::uint8_t {
 /// The highest version of a name that is neither withdrawn nor voided by a revocation.
 struct HeadVersion {
   std::uint64_t version = 0;
-  /// A lower bound on the time since it was first announced.
+  /// A lower bound on the time since its record was first published.
   Duration age{};
   /// It is a feed that has ended, or it cannot be played.
   bool has_ended = false;

@@ -4,8 +4,8 @@
 
 #include "base/token_bucket.hpp"
 #include "directory/age_puller.hpp"
-#include "directory/announcement_batcher.hpp"
 #include "directory/readiness.hpp"
+#include "directory/record_batcher.hpp"
 #include "directory/record_pusher.hpp"
 
 namespace ridgecast::directory {
@@ -17,7 +17,7 @@ class Replica {
   explicit Replica(const Context& context);
 
   /// Spreads a record that the caller has added to the store.
-  void announce_record(const SignedRecord& record) { batcher_.add_record(record); }
+  void publish_record(const SignedRecord& record) { batcher_.add_record(record); }
   bool is_record_held(const Buffer& packet) const {
     return contains_packet(batcher_.get_held_records(), packet);
   }
@@ -45,7 +45,7 @@ class Replica {
 
   const Context& context_;
   RecordPusher pusher_;
-  AnnouncementBatcher batcher_;
+  RecordBatcher batcher_;
   AgePuller age_puller_{context_};
   /// Broadcast in place of the current summary while records are held, so that nobody pulls them.
   Summary released_summary_;

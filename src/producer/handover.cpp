@@ -33,7 +33,7 @@ void Handover::load_publications() {
         const auto stream = verify_stream(value[0], context_.trust);
         if (stream) saved_streams_.push_back(*stream);
       });
-  // These belong to clips that a crash interrupted before they were announced.
+  // These belong to clips that a crash interrupted before their records were published.
   for (const StreamId stream : unsaved_streams) discard_segments(stream);
   std::ranges::stable_sort(saved_streams_, {}, &Stream::published_at);
   for (const StreamPtr& stream : saved_streams_) {

@@ -13,7 +13,7 @@ class Handover {
 
   /// Keeps `count` segments of `stream`, from `first`, until enough poles have acknowledged them.
   void add_segments(const Stream& stream, SegmentNumber first, SegmentNumber count);
-  /// Makes `stream` and the segments added so far durable. A restart announces it again.
+  /// Makes `stream` and the segments added so far durable. A restart republishes its record.
   void save_publication(const StreamPtr& stream, std::function<void(const Result<>&)> on_saved);
   /// See Producer::confirm_publication().
   bool confirm_publication(StreamId id, const Certificate& publisher);

@@ -165,8 +165,8 @@ class NodeProducer final : public Producer {
   Result<std::uint64_t> choose_next_version(const ndn::Name& name) const {
     std::uint64_t highest = context_.directory.get_highest_version(name);
     for (const auto& writer : lock_writers()) {
-      const StreamDescription& unannounced = writer->get_description();
-      if (unannounced.name == name) highest = std::max(highest, unannounced.version);
+      const StreamDescription& description = writer->get_description();
+      if (description.name == name) highest = std::max(highest, description.version);
     }
     return choose_version(highest, is_isolated(context_.neighbors), context_.environment.random);
   }

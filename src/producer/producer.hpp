@@ -52,8 +52,8 @@ struct PublishRequest {
   StreamDescription description;
   Identity publisher;
   std::optional<std::chrono::seconds> retention;
-  /// Optional. Runs when the signed stream is first announced.
-  std::function<void(const StreamPtr&)> on_announced;
+  /// Optional. Runs when the stream's record is first published.
+  std::function<void(const StreamPtr&)> on_record_published;
 };
 
 /// Publishes streams from a pole or a publisher's device.

@@ -86,7 +86,7 @@ Result<> StreamWriter::start_feed() {
   was_revised_in_isolation_ = is_isolated(context_.neighbors);
   handover_.save_publication(stream_,
                              std::bind_front(&StreamWriter::on_storage_result, shared_from_this()));
-  return announce_stream();
+  return publish_record();
 }
 
 Result<> StreamWriter::update_schedule() {
@@ -209,19 +209,20 @@ void StreamWriter::try_commit_stream() {
   unpin_clip_segments();
   handover_.save_publication(stream_, [this, self = shared_from_this()](const Result<>& result) {
     on_storage_result(result);
-    is_committed_ = !error_ && fail_on_error(announce_stream());
+    is_committed_ = !error_ && fail_on_error(publish_record());
   });
 }
 
-Result<> StreamWriter::announce_stream() {
+Result<> StreamWriter::publish_record() {
   return context_.directory.publish_record(stream_->packet, stream_->publisher->packet).map([&] {
-    const auto on_announced = request_.on_announced;
-    if (!std::exchange(is_announced_, true) && on_announced) on_announced(stream_);
+    const auto on_record_published = request_.on_record_published;
+    if (!std::exchange(is_record_published_, true) && on_record_published)
+      on_record_published(stream_);
   });
 }
 
 void StreamWriter::close_writer() {
-  request_.on_announced = {};
+  request_.on_record_published = {};
   if (is_clip() && !is_finished_) {
     fail_on_error(make_error(ErrorCode::invalid_input, "the clip was not finished"));
   }

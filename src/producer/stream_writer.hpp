@@ -4,7 +4,7 @@
 
 namespace ridgecast::producer {
 
-/// Turns the payloads of one publication into signed segments, stores them and announces the
+/// Turns the payloads of one publication into signed segments, stores them and publishes the
 /// stream. Payloads wait in memory until the producer has chosen the version.
 class StreamWriter : public std::enable_shared_from_this<StreamWriter> {
  public:
@@ -44,9 +44,9 @@ class StreamWriter : public std::enable_shared_from_this<StreamWriter> {
   Result<> write_segment(std::span<const Bytes> payloads);
   void on_segment_synced(const Result<unsigned>& layer_count);
   void on_storage_result(const Result<>& result);
-  /// Announces the final record once the stream is finished and its segments are durable.
+  /// Publishes the final record once the stream is finished and its segments are durable.
   void try_commit_stream();
-  Result<> announce_stream();
+  Result<> publish_record();
   void unpin_clip_segments();
   /// Ends the publication if `result` is an error, and returns `result`.
   Result<> fail_on_error(const Result<>& result);
@@ -67,7 +67,7 @@ class StreamWriter : public std::enable_shared_from_this<StreamWriter> {
   /// The consecutive segments for which the camera of a higher version had no route.
   SegmentNumber unreachable_count_ = 0;
   bool was_revised_in_isolation_ = false;
-  bool is_announced_ = false;
+  bool is_record_published_ = false;
   bool is_finished_ = false;
   bool is_committed_ = false;
   std::string storage_warning_;

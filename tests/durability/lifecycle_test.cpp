@@ -68,16 +68,17 @@ TEST_F(LifecycleTest, SpareCameraWithAnEmptyDiskAndAWrongClockTakesOver) {
   run_for(3s);
   const StreamPtr first = resolve_name(phone, "/site/main").value();
   stop_node(kPublisher);
-  StreamPtr announced;
-  get_directory(phone).add_stream_listener([&](const StreamPtr& stream) { announced = stream; });
+  StreamPtr notified_stream;
+  get_directory(phone).add_stream_listener(
+      [&](const StreamPtr& stream) { notified_stream = stream; });
 
   const std::size_t spare = add_node(NodeRole::publisher);
   set_link(spare, pole_count);
   const auto feed = start_publication(spare, "/site/main", StreamKind::live);
   ASSERT_TRUE(feed->append_segment(make_payloads(0)));
-  ASSERT_TRUE(run_until([&] { return announced != nullptr; }, 2s));
-  EXPECT_GT(announced->version, first->version);
-  expect_retrievable(phone, announced, 0, 0, 1);
+  ASSERT_TRUE(run_until([&] { return notified_stream != nullptr; }, 2s));
+  EXPECT_GT(notified_stream->version, first->version);
+  expect_retrievable(phone, notified_stream, 0, 0, 1);
 }
 
 TEST_F(LifecycleTest, CameraThatStartsOutOfRangeStillTakesOver) {

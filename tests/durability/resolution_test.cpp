@@ -11,7 +11,7 @@ namespace {
 class ResolutionTest : public SiteFixture {
  protected:
   /// Publishes the record of `/site/<number>`, with no video.
-  StreamPtr announce_clip(std::size_t index, int number, std::uint64_t version = 1) {
+  StreamPtr publish_clip_record(std::size_t index, int number, std::uint64_t version = 1) {
     StreamDescription description = SampleSite::describe_clip("/site/" + std::to_string(number));
     description.version = version;
     description.published_at = std::chrono::seconds(number);
@@ -20,8 +20,8 @@ class ResolutionTest : public SiteFixture {
     return stream;
   }
 
-  void announce_clips(std::size_t index, int count) {
-    for (int number = 0; number < count; ++number) announce_clip(index, number);
+  void publish_clip_records(std::size_t index, int count) {
+    for (int number = 0; number < count; ++number) publish_clip_record(index, number);
   }
 
   std::size_t count_names(std::size_t index) {
@@ -44,7 +44,7 @@ TEST_F(ResolutionTest, SiteThatStartsAtOnceIsReadyInTwoSecondsAndALonePoleInFour
 TEST_F(ResolutionTest, RecordCrossesTwentyLossyHopsInOneSecond) {
   build_site(40, 0.2);
   run_for(10s);
-  const StreamId id = announce_clip(kPublisher, 0)->id;
+  const StreamId id = publish_clip_record(kPublisher, 0)->id;
   EXPECT_TRUE(run_until([&] { return get_directory(pole_count).find_stream(id).has_value(); }, 1s));
 }
 
@@ -54,10 +54,10 @@ TEST_F(ResolutionTest, NamesInQuickSuccessionShareFramesButANewVersionDoesNotWai
   run_for(10s);
   count_messages(MessageType::directory_push, message_count);
   for (int number = 0; number < kNameCount; ++number) {
-    announce_clip(kPublisher, number);
+    publish_clip_record(kPublisher, number);
     run_for(25ms);
   }
-  const StreamId replacement = announce_clip(kPublisher, 0, 2)->id;
+  const StreamId replacement = publish_clip_record(kPublisher, 0, 2)->id;
   run_for(300ms);
   EXPECT_TRUE(get_directory(1).find_stream(replacement));
   run_for(2s);
@@ -68,13 +68,13 @@ TEST_F(ResolutionTest, NamesInQuickSuccessionShareFramesButANewVersionDoesNotWai
 
 TEST_F(ResolutionTest, MissedPushIsRepairedWithoutDescendingTheHashTree) {
   build_site(1, 0);
-  announce_clips(kPublisher, 1000);
+  publish_clip_records(kPublisher, 1000);
   run_for(30s);
   frame_filter = [&](std::size_t, std::size_t, Bytes& wire) {
     if (has_message(wire, MessageType::directory_request)) ++message_count;
     return !has_message(wire, MessageType::directory_push);
   };
-  for (int number = 1000; number < 1010; ++number) announce_clip(kPublisher, number);
+  for (int number = 1000; number < 1010; ++number) publish_clip_record(kPublisher, number);
   run_for(1s);
   EXPECT_EQ(count_names(1), 1010);
   EXPECT_THAT(message_count, testing::AllOf(testing::Ge(2), testing::Le(4)));
@@ -82,12 +82,12 @@ TEST_F(ResolutionTest, MissedPushIsRepairedWithoutDescendingTheHashTree) {
 
 TEST_F(ResolutionTest, MissedWithdrawalArrivesDuringAnImport) {
   build_site(3, 0);
-  for (const std::uint64_t version : {1, 2}) announce_clip(kPublisher, 0, version);
-  const StreamPtr clip = announce_clip(kPublisher, 0, 3);
+  for (const std::uint64_t version : {1, 2}) publish_clip_record(kPublisher, 0, version);
+  const StreamPtr clip = publish_clip_record(kPublisher, 0, 3);
   run_for(10s);
   ASSERT_TRUE(get_directory(pole_count).find_stream(clip->id));
   for (int number = 1; number <= 30; ++number) {
-    announce_clip(kPublisher, number);
+    publish_clip_record(kPublisher, number);
     run_for(1s);
     if (number == 3) {
       frame_filter = [&](std::size_t, std::size_t receiver, Bytes&) {
@@ -105,9 +105,9 @@ TEST_F(ResolutionTest, MissedWithdrawalArrivesDuringAnImport) {
 TEST_F(ResolutionTest, BothSidesOfAPartitionMergeAndThenStopReconciling) {
   build_site(6);
   set_connected(pole_count, false);
-  announce_clips(1, 300);
-  announce_clip(pole_count, 1000);
-  announce_clip(pole_count, 7, 2);
+  publish_clip_records(1, 300);
+  publish_clip_record(pole_count, 1000);
+  publish_clip_record(pole_count, 7, 2);
   run_for(30s);
   set_connected(pole_count, true);
   run_for(20s);
@@ -124,7 +124,7 @@ TEST_F(ResolutionTest, EmptyPoleServesSingleNamesWhileItCatchesUp) {
   build_site(2, 0);
   stop_node(kPublisher);
   stop_node(2);
-  announce_clips(1, 3000);
+  publish_clip_records(1, 3000);
   wipe_node(2);
   const StreamPtr stream = resolve_name(add_phone(2), "/site/1234").value();
   EXPECT_FALSE(get_directory(2).is_ready());
@@ -136,7 +136,7 @@ TEST_F(ResolutionTest, EmptyPoleServesSingleNamesWhileItCatchesUp) {
 TEST_F(ResolutionTest, EmptyPoleBehindOtherEmptyPolesIsNotReadyEarly) {
   build_site(5, 0);
   stop_node(kPublisher);
-  announce_clips(1, 2500);
+  publish_clip_records(1, 2500);
   for (std::size_t pole = 2; pole <= pole_count; ++pole) wipe_node(pole);
   ASSERT_TRUE(run_until([&] { return get_directory(pole_count).is_ready(); }));
   EXPECT_EQ(count_names(pole_count), 2500);
@@ -144,7 +144,7 @@ TEST_F(ResolutionTest, EmptyPoleBehindOtherEmptyPolesIsNotReadyEarly) {
 
 TEST_F(ResolutionTest, PhoneListsACatalogLargerThanItsOwnIndex) {
   build_site(2, 0);
-  announce_clips(1, 1000);
+  publish_clip_records(1, 1000);
   const CatalogPage page = list_catalog(add_phone(1), {.offset = 10, .limit = 900}).value();
   EXPECT_EQ(page.total_count, 1000);
   ASSERT_EQ(page.streams.size(), 900);
@@ -168,7 +168,7 @@ TEST_F(ResolutionTest, MissingNameIsRefusedQuickly) {
 
 TEST_F(ResolutionTest, PhoneWithNoPoleResolvesThroughFewOfItsManyNeighbors) {
   build_site(2, 0);
-  announce_clip(1, 0);
+  publish_clip_record(1, 0);
   std::vector<std::size_t> crowd{add_node(NodeRole::phone)};
   while (crowd.size() <= 50) {
     const std::size_t phone = add_phone(1);
@@ -176,7 +176,7 @@ TEST_F(ResolutionTest, PhoneWithNoPoleResolvesThroughFewOfItsManyNeighbors) {
     crowd.push_back(phone);
     ASSERT_TRUE(resolve_name(phone, "/site/0"));
   }
-  announce_clip(1, 1);
+  publish_clip_record(1, 1);
   count_messages(MessageType::name_reply, message_count);
   EXPECT_TRUE(resolve_name(crowd[0], "/site/1"));
   run_for(1s);
@@ -186,7 +186,7 @@ TEST_F(ResolutionTest, PhoneWithNoPoleResolvesThroughFewOfItsManyNeighbors) {
 TEST_F(ResolutionTest, PhonesAnswerFromTheirRecordsWhenThePoleIsGoneOrEmpty) {
   build_site(1, 0);
   stop_node(kPublisher);
-  announce_clip(1, 0);
+  publish_clip_record(1, 0);
   const std::size_t holder = add_phone(1);
   ASSERT_TRUE(resolve_name(holder, "/site/0"));
   stop_node(1);
@@ -202,7 +202,7 @@ TEST_F(ResolutionTest, PhonesAnswerFromTheirRecordsWhenThePoleIsGoneOrEmpty) {
 
 TEST_F(ResolutionTest, PhoneWithSharingOffAnswersNobody) {
   build_site(1, 0);
-  announce_clip(1, 0);
+  publish_clip_record(1, 0);
   const std::size_t holder = add_node(NodeRole::phone, {.sharing_kbps = 0});
   set_link(holder, 1);
   ASSERT_TRUE(resolve_name(holder, "/site/0"));
@@ -233,7 +233,7 @@ TEST_F(ResolutionTest, FloodFromAPoleDrawsFewReplies) {
 
 TEST_F(ResolutionTest, FloodOfMissingNamesIsThrottledAndHarmsNoOtherPhone) {
   build_site(2, 0);
-  announce_clip(1, 0);
+  publish_clip_record(1, 0);
   const std::size_t flooder = add_phone(1);
   count_messages(MessageType::name_query, message_count);
   for (int index = 0; index < 1000; ++index) {

@@ -29,13 +29,13 @@ def footage(tmp_path_factory: pytest.TempPathFactory) -> Path:
     return create_pattern(tmp_path_factory.mktemp("footage") / "input.mp4", duration=4)
 
 
-def list_announced_publications(node: Node) -> list[Any]:
+def list_versioned_publications(node: Node) -> list[Any]:
     return [status for status in node.get_status()["publications"] if status["stream"]]
 
 
 def wait_for_feed_custody(node: Node, segment_count: int, version_count: int = 1) -> None:
     def count_versions() -> int:
-        statuses = list_announced_publications(node)
+        statuses = list_versioned_publications(node)
         return sum(status["fully_acknowledged_count"] >= segment_count for status in statuses)
 
     wait_until(lambda: count_versions() == version_count, f"custody of {segment_count} segments")
@@ -143,7 +143,7 @@ def test_export_joins_the_versions_of_a_feed(
     wait_for_feed_custody(publisher, 1, version_count=3)
     command.send_signal(signal.SIGTERM)
     assert command.wait(timeout=60) == 0
-    statuses = list_announced_publications(publisher)
+    statuses = list_versioned_publications(publisher)
     publisher.stop()
 
     result = nodes[-1].run_json("export", FEED, "-o", tmp_path / "feed.mkv")

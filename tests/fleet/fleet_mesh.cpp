@@ -108,7 +108,7 @@ bool FleetMesh::can_deliver(std::size_t sender, std::size_t receiver, Bytes& wir
   const auto has_new_protocol = [&](std::size_t index) {
     return poles_[index].get_config() == "new protocol";
   };
-  return poles_[receiver].get_config() != "deaf" &&
+  return poles_[receiver].get_config() != "no reception" &&
          (has_new_protocol(sender) == has_new_protocol(receiver) ||
           is_plain_frame(*decode_frame(wire))) &&
          (!extra_filter_ || extra_filter_(sender, receiver, wire));

@@ -9,8 +9,8 @@
 namespace ridgecast::fleet {
 
 /// A chain of poles whose processes are started as the launcher and systemd start them. The text of
-/// a release's configuration says how it behaves: "invalid", "crash", "hang", "deaf" (it receives
-/// nothing), "new protocol" or "new format" (after it has run, no other release starts).
+/// a release's configuration says how it behaves: "invalid", "crash", "hang", "no reception",
+/// "new protocol" or "new format" (after it has run, no other release starts).
 class FleetMesh : public testing::Test {
  protected:
   struct Pole {

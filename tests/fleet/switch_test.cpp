@@ -52,7 +52,8 @@ TEST_F(SwitchTest, AnInvalidConfigurationIsReportedAndNeverStarted) {
 
 TEST_F(SwitchTest, EachKindOfBadReleaseRollsBackOnceToTheLastGoodOne) {
   deploy_release("good");
-  for (const auto& [config, start_count] : {std::pair("deaf", 2), {"crash", 4}, {"hang", 4}}) {
+  for (const auto& [config, start_count] :
+       {std::pair("no reception", 2), {"crash", 4}, {"hang", 4}}) {
     SCOPED_TRACE(config);
     poles_[3].start_times.clear();
     stage_release(config);
@@ -67,7 +68,7 @@ TEST_F(SwitchTest, EachKindOfBadReleaseRollsBackOnceToTheLastGoodOne) {
 }
 
 TEST_F(SwitchTest, AFailedTrialTouchesNoOtherPole) {
-  stage_release("deaf");
+  stage_release("no reception");
   order_trial({4, 5});
   ASSERT_TRUE(wait_for_state(ReleaseState::rolled_back, {4, 5}));
   EXPECT_EQ(poles_[4].updater->get_report().error, "the pole did not rejoin the mesh within 20 s");
@@ -225,7 +226,8 @@ TEST_P(PowerLossTest, AtAnyStepChangesNoOutcomeAndLosesNoSegment) {
   EXPECT_GT(delay, 10s);
 }
 
-INSTANTIATE_TEST_SUITE_P(Releases, PowerLossTest, testing::Values("new protocol", "deaf", "crash"));
+INSTANTIATE_TEST_SUITE_P(Releases, PowerLossTest,
+                         testing::Values("new protocol", "no reception", "crash"));
 
 }  // namespace
 }  // namespace ridgecast::fleet

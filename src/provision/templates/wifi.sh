@@ -48,7 +48,7 @@ is_backbone_blocked_by_radar() {
 }
 
 run_backbone() {
-  # The old interface may still announce a channel switch, which prevents peering.
+  # The old interface may still signal a channel switch, which prevents peering.
   [ ! -e /sys/class/net/mesh0 ] || iw dev mesh0 del
   create_interface @backbone_radio@ mesh0 mp
   while is_backbone_blocked_by_radar; do sleep 10; done

@@ -57,7 +57,7 @@ void ContentPublisher::start_publication() {
   request.description.media_parameters = planned_.footage.media_parameters;
   request.description.layer_kbps =
       spec_.is_cdn() ? std::vector{spec_.rendition_kbps[0]} : spec_.layer_kbps;
-  request.on_announced = [this](const StreamPtr& stream) { record_segments(stream); };
+  request.on_record_published = [this](const StreamPtr& stream) { record_segments(stream); };
   auto publication = node_.get_producer()->start_publication(std::move(request));
   check_publication_step(publication, planned_.name);
   publication_ = std::move(*publication);

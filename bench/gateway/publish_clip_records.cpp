@@ -8,7 +8,7 @@
 int main(int argument_count, char** arguments) {
   using namespace ridgecast;
   if (argument_count != 4) {
-    fmt::print(stderr, "Usage: announce_clips CONTROL_SOCKET PUBLISHER_KEY COUNT\n");
+    fmt::print(stderr, "Usage: publish_clip_records CONTROL_SOCKET PUBLISHER_KEY COUNT\n");
     return 2;
   }
   control::Client client(arguments[1]);

@@ -7,9 +7,9 @@ namespace ridgecast::directory {
 
 /// Holds the new names that this node publishes in quick succession for up to a second, so that
 /// they share frames on every hop. Other records are released at once.
-class AnnouncementBatcher {
+class RecordBatcher {
  public:
-  AnnouncementBatcher(const Context& context, std::function<void(const Bundle&)> on_released);
+  RecordBatcher(const Context& context, std::function<void(const Bundle&)> on_released);
 
   void add_record(const SignedRecord& record);
   const Bundle& get_held_records() const { return held_records_; }

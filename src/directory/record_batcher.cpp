@@ -1,4 +1,4 @@
-#include "directory/announcement_batcher.hpp"
+#include "directory/record_batcher.hpp"
 
 #include <utility>
 
@@ -12,13 +12,12 @@ constexpr std::size_t kMaxHeldCount = 128;
 
 }  // namespace
 
-AnnouncementBatcher::AnnouncementBatcher(const Context& context,
-                                         std::function<void(const Bundle&)> on_released)
+RecordBatcher::RecordBatcher(const Context& context, std::function<void(const Bundle&)> on_released)
     : context_(context),
       on_released_(std::move(on_released)),
       timer_(context.environment.scheduler, [this] { release_records(); }) {}
 
-void AnnouncementBatcher::add_record(const SignedRecord& record) {
+void RecordBatcher::add_record(const SignedRecord& record) {
   if (!is_new_name(context_.store.get_index(), record.packet) ||
       (!timer_.is_running() && immediate_release_limit_.try_consume(context_.environment.now()))) {
     return on_released_({record});
@@ -28,7 +27,7 @@ void AnnouncementBatcher::add_record(const SignedRecord& record) {
   if (held_records_.size() == kMaxHeldCount) release_records();
 }
 
-void AnnouncementBatcher::release_records() {
+void RecordBatcher::release_records() {
   if (held_records_.empty()) return;
   on_released_(std::exchange(held_records_, {}));
   timer_.start_after(kHoldTime);
