@@ -36,19 +36,19 @@ SiteProjection::SiteProjection(std::span<const SurveyPoint> site_degrees) {
   const double curvature = 1 - kEccentricitySquared * std::pow(std::sin(latitude), 2);
   const double normal_radius = kEquatorialRadius / std::sqrt(curvature);
   const double meridian_radius = normal_radius * (1 - kEccentricitySquared) / curvature;
-  origin_degrees_ = {west.x, south.y};
-  metres_per_degree_ = {kRadiansPerDegree * normal_radius * std::cos(latitude),
-                        kRadiansPerDegree * meridian_radius};
+  origin_degrees = {west.x, south.y};
+  metres_per_degree = {kRadiansPerDegree * normal_radius * std::cos(latitude),
+                       kRadiansPerDegree * meridian_radius};
 }
 
 SurveyPoint SiteProjection::project_point(SurveyPoint degrees) const {
-  return {std::remainder(degrees.x - origin_degrees_.x, 360) * metres_per_degree_.x,
-          (degrees.y - origin_degrees_.y) * metres_per_degree_.y};
+  return {std::remainder(degrees.x - origin_degrees.x, 360) * metres_per_degree.x,
+          (degrees.y - origin_degrees.y) * metres_per_degree.y};
 }
 
 SurveyPoint SiteProjection::unproject_point(SurveyPoint metres) const {
-  return {std::remainder(origin_degrees_.x + metres.x / metres_per_degree_.x, 360),
-          origin_degrees_.y + metres.y / metres_per_degree_.y};
+  return {std::remainder(origin_degrees.x + metres.x / metres_per_degree.x, 360),
+          origin_degrees.y + metres.y / metres_per_degree.y};
 }
 
 }  // namespace ridgecast

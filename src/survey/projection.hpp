@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/describe/class.hpp>
 #include <cmath>
 #include <span>
 
@@ -10,6 +11,7 @@ struct SurveyPoint {
   double x = 0;
   double y = 0;
 };
+BOOST_DESCRIBE_STRUCT(SurveyPoint, (), (x, y))
 
 inline double compute_distance(SurveyPoint from, SurveyPoint to) {
   return std::hypot(from.x - to.x, from.y - to.y);
@@ -23,17 +25,16 @@ double compute_extent(std::span<const SurveyPoint> points);
 
 /// Maps degrees to metres east and north of a site's south-west corner, on the plane that is
 /// tangent to the WGS 84 ellipsoid at the site.
-class SiteProjection {
- public:
+struct SiteProjection {
+  SiteProjection() = default;
   explicit SiteProjection(std::span<const SurveyPoint> site_degrees);
 
   SurveyPoint project_point(SurveyPoint degrees) const;
   SurveyPoint unproject_point(SurveyPoint metres) const;
-  SurveyPoint get_origin_degrees() const { return origin_degrees_; }
 
- private:
-  SurveyPoint origin_degrees_;
-  SurveyPoint metres_per_degree_;
+  SurveyPoint origin_degrees;
+  SurveyPoint metres_per_degree;
 };
+BOOST_DESCRIBE_STRUCT(SiteProjection, (), (origin_degrees, metres_per_degree))
 
 }  // namespace ridgecast

@@ -160,7 +160,7 @@ Result<SurveyPoint> convert_site_position(const Survey& survey, double first, do
       std::max(std::abs(first), std::abs(second)) <= kLongitude.limit_degrees &&
       (first != std::round(first) || second != std::round(second));
   if (survey.projection && may_be_degrees) {
-    const SurveyPoint origin = survey.projection->get_origin_degrees();
+    const SurveyPoint origin = survey.projection->origin_degrees;
     for (const SurveyPoint degrees : {SurveyPoint{second, first}, SurveyPoint{first, second}}) {
       const SurveyPoint metres = survey.projection->project_point(degrees);
       if (find_nearest_distance(metres, poles) <= kMaxLinkMetres) return metres;

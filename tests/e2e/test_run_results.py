@@ -82,3 +82,29 @@ def test_report_names_the_failed_pole_in_a_browser(output_directory: Path) -> No
     assert "Batteries: 3 of 3 run out" in text and "60 Wh\tempty in night 2" in text
     assert "Barn\t3\t1\t" in text
     assert re.search(r"Café\t.*\tfault\t3\t36\n", text)
+
+
+def test_the_next_pole_of_a_survey_in_degrees_can_be_added_as_printed(tmp_path: Path) -> None:
+    survey = "Name,Latitude,Longitude\nGate,51.15,-2.585\nBarn,51.15,-2.584\n"
+    (tmp_path / "poles.csv").write_text(survey)
+    (tmp_path / "site.toml").write_text(
+        """
+        duration_s = 24
+        relays.csv = "poles.csv"
+        cameras = [{ name = "/site/live", position = [51.1501, -2.584] }]
+        [[audience]]
+        count = 3
+        area = { center = [51.1498, -2.5865], radius_m = 5 }
+        watch = ["/site/live"]
+        start_s = [8, 9]
+        """
+    )
+    command = ["simulate", tmp_path / "site.toml", "--skip-audit", "--threads", 1, "--output"]
+    output = run_ridgecast(*command, tmp_path / "before").stdout
+    [coordinates] = re.findall(r"south of Gate, at (.+): coverage for 3 sessions", output)
+    with open_page() as page:
+        page.load_url((tmp_path / "before/report.html").as_uri())
+        page.wait_for_script(f"document.body.innerText.includes('{coordinates}')")
+
+    (tmp_path / "poles.csv").write_text(f"{survey}Camp,{coordinates}\n")
+    assert run_ridgecast_json(*command, tmp_path / "after")["good_session_ratio"] == 1

@@ -148,11 +148,18 @@ class PolePlanner {
     const Position best = std::ranges::min(
         best_positions, {}, [&](Position position) { return compute_distance(position, mean); });
     const PlannedNode& nearest = plan_.nodes[topology_.find_backbone_poles(best).at(0)];
-    return {benefit,
-            best_count,
-            best,
-            nearest.label,
-            {best.x - nearest.get_position().x, best.y - nearest.get_position().y}};
+    PoleSuggestion suggestion{
+        benefit,
+        best_count,
+        best,
+        nearest.label,
+        {best.x - nearest.get_position().x, best.y - nearest.get_position().y}};
+    if (plan_.projection) {
+      const SurveyPoint degrees = plan_.projection->unproject_point({best.x, best.y});
+      suggestion.latitude = degrees.y;
+      suggestion.longitude = degrees.x;
+    }
+    return suggestion;
   }
 
   const SiteTopology& topology_;

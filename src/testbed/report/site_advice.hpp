@@ -26,8 +26,12 @@ struct PoleSuggestion {
   Position position;
   std::string nearest_pole;
   Position offset;  ///< From `nearest_pole`.
+  /// `position` in degrees, if the poles were surveyed in degrees.
+  std::optional<double> latitude;
+  std::optional<double> longitude;
 };
-BOOST_DESCRIBE_STRUCT(PoleSuggestion, (), (benefit, session_count, position, nearest_pole, offset))
+BOOST_DESCRIBE_STRUCT(PoleSuggestion, (),
+                      (benefit, session_count, position, nearest_pole, offset, latitude, longitude))
 
 /// The member `planning` of summary.json.
 struct SiteAdvice {

@@ -81,10 +81,16 @@ std::string describe_next_pole(const Summary& suggestions) {
   const Summary& best = suggestions.front();
   const double east_m = best["offset"]["x"];
   const double north_m = best["offset"]["y"];
-  return fmt::format("{:.0f} m {} and {:.0f} m {} of {}: {} for {} sessions", std::abs(east_m),
+  const std::string coordinates =
+      best["latitude"].is_null()
+          ? ""
+          : fmt::format(", at {:.6f}, {:.6f}", best["latitude"].get<double>(),
+                        best["longitude"].get<double>());
+  return fmt::format("{:.0f} m {} and {:.0f} m {} of {}{}: {} for {} sessions", std::abs(east_m),
                      east_m < 0 ? "west" : "east", std::abs(north_m),
                      north_m < 0 ? "south" : "north", format_value(best["nearest_pole"]),
-                     format_value(best["benefit"]), format_value(best["session_count"]));
+                     coordinates, format_value(best["benefit"]),
+                     format_value(best["session_count"]));
 }
 
 Table list_main_metrics(const Summary& summary) {

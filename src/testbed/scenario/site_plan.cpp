@@ -214,6 +214,7 @@ SitePlan build_site_plan(const Scenario& scenario, double audience_scale) {
     throw_invalid_input("the audience scale must be 0 or more, not {}", audience_scale);
   }
   SitePlan plan{scenario.settings, audience_scale};
+  if (scenario.survey) plan.projection = scenario.survey->projection;
   add_poles(scenario, plan);
   if (plan.settings.uplink) add_uplink(*plan.settings.uplink, plan);
   add_publishers(scenario, plan);

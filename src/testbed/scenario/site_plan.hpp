@@ -92,6 +92,8 @@ struct SitePlan {
   std::vector<PlannedFault> faults;
   /// The relays at which `clip_available_s` is measured, ascending.
   std::vector<NodeIndex> probe_relays;
+  /// Absent unless the poles were surveyed in degrees.
+  std::optional<SiteProjection> projection;
   /// Filled by encode_footage(), and not part of a history.
   std::map<VideoInput, Footage> footage;
   /// The Unix time at which the run starts. It is not part of a history.
@@ -103,7 +105,7 @@ struct SitePlan {
 };
 BOOST_DESCRIBE_STRUCT(SitePlan, (),
                       (settings, audience_scale, nodes, pole_count, uplink_pole, publications,
-                       groups, faults, probe_relays))
+                       groups, faults, probe_relays, projection))
 
 /// Set `scenario.settings.seed` first to override the seed. Throws Failure.
 SitePlan build_site_plan(const Scenario& scenario, double audience_scale = 1);

@@ -275,7 +275,10 @@ function showPlanning({
   const suggestionTable = createTable(suggestions, {
     For: (item) => item.benefit,
     Location: (item) => `${formatOffset(item.offset)} of ${item.nearest_pole}`,
-    Position: (item) => formatPosition(item.position),
+    Position: ({ position, latitude, longitude }) =>
+      latitude === null
+        ? formatPosition(position)
+        : `${latitude.toFixed(6)}, ${longitude.toFixed(6)}`,
     "Sessions helped": (item) => formatNumber(item.session_count),
   });
   const failureTable = createFoldedTable(failurePoints, {
