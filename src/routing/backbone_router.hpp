@@ -95,6 +95,7 @@ class BackboneRouter final : public RouterBase {
   std::map<FaceId, BeaconSender> beacon_senders_;
   BackboneCredentials credentials_;
   std::map<FaceId, Bytes> airtime_reports_;
+  MessageLink* message_link_ = nullptr;
 };
 
 }  // namespace ridgecast::routing

@@ -75,6 +75,7 @@ void LinkCostEstimator::record_unicasts(const LinkStatistics::Station& station) 
   attempt_weight_ += attempt_count;
   failure_weight_ += failure_count;
   if (attempt_count < kMinAttemptCount) return;
+  sent_attempts += attempt_count; sent_failures += failure_count;
   loss_weight_ += std::min(failure_count / attempt_count, 1.0);
   sample_weight_ += 1;
 }
@@ -94,12 +95,14 @@ void LinkCostEstimator::update_cost() {
              measured < transmission_count_ / kDecreaseFactor) {
     transmission_count_ = measured;
   }
-  load_factor_ = get_load_weight(busy_ratio_) / get_load_weight(kNominalBusyRatio);
-  const double loss_exponent =
-      std::min(1 + frame_airtime_us_ / kSlowFrameAirtimeUs, kMaxLossExponent);
-  loaded_cost_ = 1 + static_cast<Cost>(frame_airtime_us_ * nominal *
-                                       std::pow(measured / nominal, loss_exponent) *
-                                       get_penalty_factor() * load_factor_);
+  static const double PF = get_knob("PF", 15), BW = get_knob("BW", 0), UW = get_knob("UW", 0), PW = get_knob("PW", 0), RL = get_knob("RL", 0), LE = get_knob("LE", 1), SM = get_knob("SM", 0.85), UL = get_knob("UL", 0);
+  double factor = BW > 0 ? std::exp(BW * (0.7 * sender_busy + 0.3 * own_busy - kNominalBusyRatio)) : PW > 0 ? 1 : get_load_weight(own_busy) / get_load_weight(kNominalBusyRatio);
+  factor *= std::pow((PF + sender_price) / 30, PW);
+  load_factor_ = std::lerp(factor * (1 + UW * sender_utilization * sender_utilization), load_factor_, SM);
+  const double loss_exponent = std::min(LE + frame_airtime_us_ / kSlowFrameAirtimeUs, kMaxLossExponent);
+  const double count = to_transmission_count(std::lerp(std::lerp(get_loss_ratio(), 0.1, UL), std::min(reported_loss, 0.9), RL * report_weight));
+  report_weight *= 0.95; sent_attempts *= 0.85; sent_failures *= 0.85;
+  loaded_cost_ = 1 + static_cast<Cost>(frame_airtime_us_ * nominal * std::pow(count / nominal, loss_exponent) * get_penalty_factor() * load_factor_);
   is_sending_reliably_ =
       failure_weight_ + kPriorWeight < kMaxReliableFailureRatio * attempt_weight_;
   for (double* weight : {&loss_weight_, &sample_weight_, &attempt_weight_, &failure_weight_})

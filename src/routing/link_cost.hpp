@@ -5,6 +5,7 @@
 
 namespace ridgecast::routing {
 
+inline double get_knob(const char* name, double value) { return getenv(name) ? atof(getenv(name)) : value; }
 /// Microseconds of airtime to deliver one full frame, retries included.
 using Cost = std::uint32_t;
 inline constexpr Cost kInfiniteCost = 1U << 30;
@@ -60,6 +61,7 @@ class LinkCostEstimator {
   /// Returns a value above 1 while repeated outages or heavy loss multiply the costs.
   unsigned get_penalty_factor() const;
 
+  double own_busy = 0, own_price = 0, own_share = 0, sender_busy = 0, sender_utilization = 0, sender_price = 0, reported_loss = 0, report_weight = 0, sent_attempts = 0, sent_failures = 0;
  private:
   double frame_airtime_us_;
   double transmission_count_;

@@ -1,42 +1,27 @@
 #include "routing/stream_trees.hpp"
 
+#include <numeric>
+
 #include "link/magnitude.hpp"
 
 namespace ridgecast::routing {
 namespace {
 
 constexpr Duration kMarkLifetime = 3s;
-constexpr Duration kOfferLifetime = 4s;
+constexpr Duration kOfferLifetime = 8s;
 /// A saving must last for a random time in this range before the parent changes. Shorter ones come
 /// from offers that are still propagating, or vanish when a neighbour changes first.
 constexpr Duration kMinConfirmationTime = 1s;
 constexpr Duration kMaxConfirmationTime = 3s;
 constexpr std::size_t kMaxOfferCount = 20;
-/// A link's cost includes this fraction of the detour that it causes, which limits path stretch.
-constexpr Cost kDetourDivisor = 6;
-/// A parent is replaced only to save more than this many links.
-constexpr double kMinSavedLinkCount = 1.1;
+const double kExponent = get_knob("AL", 0.25), kHysteresis = get_knob("HY", 0.6), kStretch = get_knob("ST", 0.08), kViewerScale = get_knob("W0", 1), kConfirm = get_knob("CF", 1);
+constexpr std::size_t kMaxPathLength = 10;
+double estimate_rate(double viewer_count) { return std::pow(1 + viewer_count / kViewerScale, kExponent); }
 
-/// A trunk is a branch with enough viewers to pay for enhancement layers. Joining one saves about
-/// this many links; otherwise the poles of one crowd would get those layers along parallel paths.
-constexpr double kMaxSharingGain = 2.5;
-constexpr double kTrunkDetourShare = 0.5;
-constexpr double kTrunkViewerCount = 5;
-
-/// Returns about the chance that `viewer_count` viewers pay for the layers that a branch with
-/// `joining_count` viewers would need.
-double estimate_trunk_probability(double viewer_count, double joining_count) {
-  return viewer_count / (viewer_count + std::max(joining_count / 3, kTrunkViewerCount));
-}
-
-std::uint16_t to_short_id(NodeId id) { return static_cast<std::uint64_t>(id) % 0xffff + 1; }
+std::uint16_t to_short_id(NodeId id) { return static_cast<std::uint64_t>(id) % 0x3fff + 1; }
 
 std::pair<NodeId, std::uint32_t> to_tree_key(StreamId stream, NodeId origin) {
   return {origin, static_cast<std::uint32_t>(stream)};
-}
-
-Cost apply_load_factor(const LinkCostEstimator& estimator, Cost cost) {
-  return static_cast<Cost>(std::min<double>(cost * estimator.get_load_factor(), kInfiniteCost));
 }
 
 }  // namespace
@@ -56,13 +41,12 @@ Neighbor StreamTrees::select_parent(StreamId stream, const Route& route,
 
   const std::vector<Option> options = list_options(*tree, route, successors);
   const Option* parent = find_parent(*tree, options);
-  const ShortId own_branch = parent ? parent->branch : 0;
-  const Option& best = find_cheapest(options, own_branch);
-  if (parent && parent->adjacency->estimator.get_penalty_factor() <=
+  const Option& best = find_cheapest(options);
+  if (parent && parent->score >= 1e16) environment_.counters.increment("routing.loops");
+  if (parent && parent->score < 1e16 && parent->adjacency->estimator.get_penalty_factor() <=
                     best.adjacency->estimator.get_penalty_factor()) {
-    const double saving =
-        parent->get_score_without(own_branch) - best.get_score_without(own_branch);
-    const double hysteresis = best.adjacency->estimator.get_loaded_cost() * kMinSavedLinkCount;
+    const double saving = parent->score - best.score;
+    const double hysteresis = best.path[0].cost * estimate_rate(tree->viewer_count) * kHysteresis;
     if (!confirm_change(*tree, saving > hysteresis)) return *tree->parent;
   }
   if (tree->parent) environment_.counters.increment("routing.parent_changes");
@@ -78,7 +62,7 @@ bool StreamTrees::confirm_change(Tree& tree, bool has_saving) {
   }
   if (!tree.change_parent_at) {
     tree.change_parent_at = environment_.now() + environment_.random.draw_duration(
-                                                     kMinConfirmationTime, kMaxConfirmationTime);
+                                                     kMinConfirmationTime, from_seconds(kConfirm * to_seconds(kMaxConfirmationTime)));
   }
   return environment_.now() >= *tree.change_parent_at;
 }
@@ -97,7 +81,7 @@ void StreamTrees::mark_watched(StreamId stream, NodeId origin) {
 
 void StreamTrees::set_viewer_count(StreamId stream, NodeId origin, double viewer_count) {
   if (Tree* tree = find_or_create_tree(to_tree_key(stream, origin)))
-    tree->viewer_count = viewer_count;
+    tree->viewer_count = std::fmod(viewer_count, 1e6), tree->layer_count = viewer_count / 1e6;
 }
 
 void StreamTrees::append_offers(Bytes& records) {
@@ -107,18 +91,22 @@ void StreamTrees::append_offers(Bytes& records) {
     if (const auto offer = compute_offer(key.first, tree)) offers.emplace_back(key, *offer);
   }
 
-  std::ranges::stable_sort(offers, {}, [](const auto& entry) { return entry.second.join_cost; });
+  std::ranges::stable_sort(offers, {}, [](const auto& entry) { const Path& path = entry.second.path; return std::pair(std::ranges::count(path, false, &Hop::is_carried), path.empty() ? -HUGE_VAL : -path[0].viewer_count); });
   offers.resize(std::min(offers.size(), kMaxOfferCount));
   Bytes value;
   ByteWriter writer(value);
   for (const auto& [key, offer] : offers) {
     writer.write_integer(key.first);
     writer.write_integer(key.second);
-    writer.write_var_number(offer.join_cost);
-    writer.write_integer(offer.branch);
-    writer.write_var_number(offer.cost_without_branch);
     writer.write_integer(offer.parent);
-    writer.write_integer(encode_magnitude(offer.viewer_count));
+    writer.write_integer(offer.layer_count);
+    writer.write_integer<std::uint8_t>(offer.path.size());
+    for (const Hop& hop : offer.path) {
+      writer.write_integer<std::uint16_t>(hop.receiver << 2 | hop.is_carried << 1 | hop.is_junction);
+      writer.write_integer(encode_magnitude(hop.cost));
+      writer.write_integer(encode_magnitude(hop.viewer_count));
+    }
+    if (value.size() > 900) break;
   }
   append_record(records, RecordType::tree_offers, value);
 }
@@ -134,12 +122,13 @@ void StreamTrees::on_offers(const Adjacency& sender, ByteReader& value) {
   for (auto& [key, tree] : trees_) tree.offers.erase(sender.neighbor);
   while (value.has_more()) {
     const TreeKey key{value.read_integer<NodeId>(), value.read_integer<std::uint32_t>()};
-    const Offer offer{read_cost(value),
-                      value.read_integer<ShortId>(),
-                      read_cost(value),
-                      value.read_integer<ShortId>(),
-                      decode_magnitude(value.read_integer<std::uint8_t>()),
-                      environment_.now() + kOfferLifetime};
+    Offer offer{{}, value.read_integer<ShortId>(), environment_.now() + kOfferLifetime};
+    offer.layer_count = value.read_integer<std::uint8_t>();
+    offer.path.resize(value.read_integer<std::uint8_t>());
+    for (Hop& hop : offer.path) {
+      const auto word = value.read_integer<std::uint16_t>();
+      hop = {ShortId(word >> 2), (word & 2) != 0, (word & 1) != 0, decode_magnitude(value.read_integer<std::uint8_t>()), decode_magnitude(value.read_integer<std::uint8_t>())};
+    }
     if (!sender.is_pole() && key.first != sender.get_id())
       return environment_.counters.increment("drop.route_unauthorized");
     Tree* tree = value.is_valid() ? find_or_create_tree(key) : nullptr;
@@ -147,30 +136,56 @@ void StreamTrees::on_offers(const Adjacency& sender, ByteReader& value) {
   }
 }
 
-std::vector<StreamTrees::Option> StreamTrees::list_options(const Tree& tree, const Route& route,
-                                                           std::span<const Candidate> successors) {
+std::vector<StreamTrees::Option> StreamTrees::list_options(const Tree& tree, const Route& route, std::span<const Candidate> feasible) const {
+  static const double ANY = get_knob("ANY", 0), LY = get_knob("LY", 0);
+  std::vector<Candidate> successors(feasible.begin(), feasible.end());
+  for (const Candidate& candidate : route.candidates) {
+    const auto found = tree.offers.find(candidate.adjacency->neighbor);
+    if (ANY > 0 && !table_.is_feasible(route, candidate) && candidate.get_total_cost() < kInfiniteCost && candidate.adjacency->liveness == Liveness::up && found != tree.offers.end()) successors.push_back(candidate);
+  }
   std::vector<Option> options;
   options.reserve(successors.size());
   for (const Candidate& successor : successors) {
     const LinkCostEstimator& estimator = successor.adjacency->estimator;
     const auto found = tree.offers.find(successor.adjacency->neighbor);
-    const bool has_offer = found != tree.offers.end();
-    // A neighbour with no offer would join the tree at the origin.
-    const Cost origin_cost = apply_load_factor(estimator, successor.cost);
-    Offer offer = has_offer ? found->second : Offer{origin_cost, 0, origin_cost};
-    const Cost detour = std::max(successor.get_total_cost(), route.cost) - route.cost;
-    const Cost link_cost = add_costs(estimator.get_loaded_cost(),
-                                     apply_load_factor(estimator, detour / kDetourDivisor));
-    offer.join_cost = add_costs(offer.join_cost, link_cost);
-    offer.cost_without_branch = add_costs(offer.cost_without_branch, link_cost);
-    const bool is_parent = successor.adjacency->neighbor == tree.parent;
-    const double other_count =
-        std::max(offer.viewer_count - (is_parent ? tree.viewer_count : 0), 0.0);
-    const double gain =
-        kMaxSharingGain * estimator.get_cost() *
-            estimate_trunk_probability(other_count, tree.viewer_count) -
-        kTrunkDetourShare * detour * estimate_trunk_probability(tree.viewer_count, 0);
-    options.push_back({offer, successor.adjacency, has_offer, gain * estimator.get_load_factor()});
+    Option& option = options.emplace_back(Option{successor.adjacency, found != tree.offers.end()});
+    option.path.push_back({.receiver = to_short_id(table_.get_local_id()), .cost = 1.0 * estimator.get_loaded_cost()});
+    if (option.has_offer) {
+      option.layer_count = found->second.layer_count;
+      option.path.insert(option.path.end(), found->second.path.begin(), found->second.path.end());
+    } else if (successor.cost > 0) {
+      option.path.push_back({.receiver = to_short_id(successor.adjacency->get_id()), .cost = successor.cost * estimator.get_load_factor()});
+    }
+  }
+  const Option* parent = environment_.now() < tree.carried_until ? find_parent(tree, options) : nullptr;
+  const double count = tree.viewer_count;
+  const double rate = estimate_rate(count);
+  const auto compute_added_rate = [&](double other_count) { return estimate_rate(other_count + count) - estimate_rate(other_count); };
+  std::vector<double> own_costs;
+  if (parent) {
+    bool is_shared = false;
+    for (const Hop& hop : parent->path) {
+      is_shared |= hop.is_junction;
+      own_costs.push_back(hop.cost * (kStretch * rate + (is_shared ? compute_added_rate(std::max(hop.viewer_count - count, 0.0)) : rate)));
+    }
+  }
+  static const double LG = get_knob("LG", 0);
+  double link_cost = HUGE_VAL;
+  for (const Option& option : options) link_cost = std::min(link_cost, option.path[0].cost);
+  for (Option& option : options) {
+    option.score -= LG * link_cost * option.layer_count;
+    if (std::ranges::count(option.path, option.path[0].receiver, &Hop::receiver) > 1) { option.score = &option - options.data() < std::ssize(feasible) ? 1e15 : 1e16; continue; }
+    if (option.path.size() > 1 && &option != parent) option.score += LY * option.path[0].cost * std::max(0.0, rate - estimate_rate(option.path[1].viewer_count));
+    for (const Hop& hop : option.path) {
+      if (parent && &hop != option.path.data()) {
+        const auto common = std::ranges::find(parent->path, hop.receiver, &Hop::receiver);
+        if (common != parent->path.end()) {
+          option.score += std::accumulate(own_costs.begin() + (common - parent->path.begin()), own_costs.end(), 0.0);
+          break;
+        }
+      }
+      option.score += hop.cost * (kStretch * rate + (hop.is_carried ? compute_added_rate(hop.viewer_count) : rate));
+    }
   }
   return options;
 }
@@ -182,11 +197,10 @@ const StreamTrees::Option* StreamTrees::find_parent(const Tree& tree,
   return found == options.end() ? nullptr : &*found;
 }
 
-const StreamTrees::Option& StreamTrees::find_cheapest(std::span<const Option> options,
-                                                      ShortId excluded_branch) {
+const StreamTrees::Option& StreamTrees::find_cheapest(std::span<const Option> options) {
   // All nodes break ties alike, so that branches that are created together merge.
   return *std::ranges::min_element(options, {}, [&](const Option& option) {
-    return std::pair(option.get_score_without(excluded_branch), option.adjacency->get_id());
+    return std::pair(option.score, option.adjacency->get_id());
   });
 }
 
@@ -195,26 +209,31 @@ std::optional<StreamTrees::Offer> StreamTrees::compute_offer(NodeId origin,
   const TimePoint now = environment_.now();
   // The origin's own offer lets even the first viewer choose a path by measured loss.
   if (origin == table_.get_local_id() && now < tree.carried_until)
-    return Offer{.viewer_count = std::numeric_limits<double>::max()};
+    return Offer{};
   const Route* route = table_.find_route(origin);
   if (!table_.is_pole() || !route || !route->next_hop) return std::nullopt;
   const ShortId local_id = to_short_id(table_.get_local_id());
   const auto options = list_options(tree, *route, table_.list_successors(*route, {}));
   const Option* parent = now < tree.carried_until ? find_parent(tree, options) : nullptr;
   const Cost penalty = table_.get_transit_penalty(route->next_hop->get_cost());
-  if (!parent) {
-    const Option& best = find_cheapest(options, 0);
-    if (!best.has_offer) return std::nullopt;
-    const Cost alternative = find_cheapest(options, best.branch).get_cost_without(best.branch);
-    return Offer{best.join_cost + penalty, best.branch, alternative + penalty};
+  const Option& best = parent ? *parent : find_cheapest(options);
+  if (!parent && (!best.has_offer || best.score >= 1e15)) return std::nullopt;
+  Offer offer{best.path};
+  offer.layer_count = parent && tree.layer_count > 0 ? tree.layer_count : best.layer_count;
+  if (parent) {
+    offer.parent = to_short_id(parent->adjacency->get_id());
+    const auto child_count = std::ranges::count(tree.offers, local_id, [](const auto& entry) { return entry.second.parent; });
+    offer.path[0].is_carried = true;
+    offer.path[0].is_junction = now < tree.watched_until || child_count > 1;
+    offer.path[0].viewer_count = tree.viewer_count;
   }
-  const ShortId parent_id = to_short_id(parent->adjacency->get_id());
-  const auto child_count = std::ranges::count(
-      tree.offers, local_id, [](const auto& entry) { return entry.second.parent; });
-  if (now < tree.watched_until || child_count > 1)
-    return Offer{penalty, 0, penalty, parent_id, tree.viewer_count};
-  return Offer{penalty, parent->branch != 0 ? parent->branch : local_id,
-               parent->cost_without_branch + penalty, parent_id, tree.viewer_count};
+  offer.path[0].cost += penalty;
+  if (offer.path.size() > kMaxPathLength) {
+    if (!offer.path[kMaxPathLength - 1].is_carried && offer.path.back().is_carried) offer.path.back().cost *= kStretch;
+    offer.path[kMaxPathLength - 1].cost += offer.path.back().cost;
+    offer.path.pop_back();
+  }
+  return offer;
 }
 
 void StreamTrees::remove_expired_state() {

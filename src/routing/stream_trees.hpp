@@ -33,48 +33,43 @@ class StreamTrees {
   /// The origin and the low 32 bits of the StreamId.
   using TreeKey = std::pair<NodeId, std::uint32_t>;
 
-  struct Offer {
-    /// The airtime that the tree gains if the sender must carry the stream.
-    Cost join_cost = 0;
-    /// The unshared branch on which `join_cost` relies, and the join cost without that branch.
-    ShortId branch = 0;
-    Cost cost_without_branch = 0;
-    /// The sender's parent, while the sender carries the stream.
-    ShortId parent = 0;
-    /// The viewers that get the stream through the sender.
+  struct Hop {
+    ShortId receiver = 0;
+    bool is_carried = false;
+    bool is_junction = false;
+    double cost = 0;
     double viewer_count = 0;
+  };
+  using Path = std::vector<Hop>;
+  struct Offer {
+    Path path;
+    ShortId parent = 0;
     TimePoint expires_at;
+    std::uint8_t layer_count = 4;
   };
   struct Tree {
     boost::container::flat_map<Neighbor, Offer> offers;
     std::optional<Neighbor> parent;
     std::optional<TimePoint> change_parent_at;
     double viewer_count = 0;
+    std::uint8_t layer_count = 0;
     TimePoint carried_until = TimePoint::min();
     TimePoint watched_until = TimePoint::min();
   };
-  /// A successor's offer, with the link to that successor added to its costs.
-  struct Option : Offer {
+  struct Option {
     const Adjacency* adjacency = nullptr;
     bool has_offer = false;
-    /// What the option saves by sharing enhancement layers with the successor's other viewers.
-    double sharing_gain = 0;
-
-    Cost get_cost_without(ShortId excluded_branch) const {
-      return branch == excluded_branch ? cost_without_branch : join_cost;
-    }
-    double get_score_without(ShortId excluded_branch) const {
-      return get_cost_without(excluded_branch) - sharing_gain;
-    }
+    Path path;
+    double score = 0;
+    std::uint8_t layer_count = 1;
   };
 
   Tree* find_or_create_tree(TreeKey key);
   bool confirm_change(Tree& tree, bool has_saving);
   void on_offers(const Adjacency& sender, ByteReader& value);
-  static std::vector<Option> list_options(const Tree& tree, const Route& route,
-                                          std::span<const Candidate> successors);
+  std::vector<Option> list_options(const Tree& tree, const Route& route, std::span<const Candidate> successors) const;
   static const Option* find_parent(const Tree& tree, std::span<const Option> options);
-  static const Option& find_cheapest(std::span<const Option> options, ShortId excluded_branch);
+  static const Option& find_cheapest(std::span<const Option> options);
   std::optional<Offer> compute_offer(NodeId origin, const Tree& tree) const;
   void remove_expired_state();
 
