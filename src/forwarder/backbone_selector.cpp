@@ -113,9 +113,9 @@ class BackboneSelector final : public UpstreamSelector {
     if (!next_hop && !excluded.empty()) next_hop = router_.select_next_hop(target, tree, {});
     const bool has_own_viewer = std::ranges::any_of(
         entry.waiters, [](const Waiter& waiter) { return waiter.terms.target == NodeId{}; });
-    if (tree) router_.set_stream_viewer_count(stream.id, stream.origin, entry.state.bids[0] + (getenv("LG") && environment_.now() < entry.state.ceiling_expiry ? 1e6 * entry.state.ceiling : 0));
-    static const bool is_traced = getenv("TR");
-    if (is_traced && tree && next_hop) fprintf(stderr, "P %.1f %d %u %d %u %.1f %d\n", to_seconds(environment_.now().time_since_epoch()), int(std::uint64_t(local_id_) % 1000003), unsigned(stream.id) % 1000, int(next_hop->address), entry.state.get_ceiling(environment_.now()), entry.state.bids[0], stream.is_running_feed());
+    const unsigned ceiling =
+        environment_.now() < entry.state.ceiling_expiry ? entry.state.ceiling : 0;
+    if (tree) router_.set_stream_demand(stream.id, stream.origin, entry.state.bids[0], ceiling);
     if (tree && has_own_viewer) router_.mark_stream_watched(stream.id, stream.origin);
     // Each hop passes on a whole base layer, so the route shows a slow path before it is used.
     if (stream.is_running_feed()) {
@@ -127,7 +127,7 @@ class BackboneSelector final : public UpstreamSelector {
     const std::optional<Neighbor>& current = entry.upstream.neighbor;
     const bool can_stay = current && current != next_hop &&
                           std::ranges::count(excluded, *current) == 0 &&
-                          (router_.is_successor(target, *current) || (tree && (entry.segment || environment_.now() < std::max(entry.upstream.created_at, entry.state.estimate_publication_time(entry.segment_number).value_or(TimePoint{})) + 800ms)));
+                          router_.is_successor(target, *current);
     return can_stay ? current : next_hop;
   }
 

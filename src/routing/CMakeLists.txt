@@ -1,1 +1,1 @@
-ridgecast_add_module(routing ridgecast_security ridgecast_link)
+ridgecast_add_module(routing ridgecast_base ridgecast_link ridgecast_security)

@@ -1,7 +1,5 @@
 #include "routing/backbone_router.hpp"
 
-#include "link/link_layer.hpp"
-#include "link/magnitude.hpp"
 namespace ridgecast::routing {
 namespace {
 
@@ -21,6 +19,7 @@ BackboneRouter::BackboneRouter(Environment& environment, MessageLink& link, Trus
               [this](FaceId face) { return encode_hello(face); }),
       monitor_(environment, link, trust, link_, neighbors_, hellos_),
       lossy_links_(environment, link, neighbors_),
+      load_(link, link_, get_listeners()),
       exchange_(environment, link_, neighbors_, routes_),
       requester_(environment, link_, routes_, exchange_),
       trees_(environment, link_, routes_),
@@ -30,22 +29,6 @@ BackboneRouter::BackboneRouter(Environment& environment, MessageLink& link, Trus
       credentials_(environment, link, identity, neighbors_, beacon_senders_) {
   neighbors_.add_observer([this](AdjacencyEvent event, const Adjacency& adjacency) {
     if (event == AdjacencyEvent::reachable) get_listeners().notify_neighbor(adjacency.get_info());
-  });
-  link_.set_handler(RecordType::airtime_report, [this](Adjacency& sender, ByteReader& value) {
-    get_listeners().airtime_report_handler(sender.neighbor, value.get_remaining());
-  });
-  message_link_ = &link;
-  if (getenv("TR")) fprintf(stderr, "I %d %d\n", int(std::uint64_t(identity.get_id()) % 1000003), int(link.get_properties(0).local_address));
-  link_.set_handler(RecordType(12), [this](Adjacency& sender, ByteReader& value) {
-    LinkCostEstimator& estimator = sender.estimator;
-    estimator.sender_busy = value.read_integer<std::uint8_t>() / 255.0;
-    estimator.sender_utilization = value.read_integer<std::uint8_t>() / 255.0;
-    estimator.sender_price = decode_magnitude(value.read_integer<std::uint8_t>());
-    while (value.has_more()) {
-      const auto id = value.read_integer<std::uint16_t>();
-      const double loss = value.read_integer<std::uint8_t>() / 255.0;
-      if (id == std::uint16_t(routes_.get_local_id())) { estimator.reported_loss = loss; estimator.report_weight = 1; }
-    }
   });
   start_beacons(environment, link, identity);
 }
@@ -112,30 +95,7 @@ Bytes BackboneRouter::encode_hello(FaceId face) {
   Bytes records;
   exchange_.append_summary(records);
   trees_.append_offers(records);
-  if (auto* layer = dynamic_cast<LinkLayer*>(message_link_)) {
-    const ChannelState& channel = layer->get_face(face).get_channel();
-    const QueueState& queue = channel.unicast;
-    Bytes value;
-    ByteWriter writer(value);
-    writer.write_integer<std::uint8_t>(255 * channel.busy_ratio);
-    const double utilization = std::min(1.0, (queue.allocated_rate + queue.other_rate) * queue.service_seconds);
-    writer.write_integer<std::uint8_t>(255 * utilization);
-    const auto own = decode_airtime_report(airtime_reports_.contains(face) ? airtime_reports_[face] : Bytes{});
-    const double price = (channel.neighbor_total.price + (own ? own->price : 0)) / (1.0 + channel.neighbor_count);
-    writer.write_integer(encode_magnitude(price));
-    static const bool is_traced = getenv("TR");
-    if (is_traced) fprintf(stderr, "N %d %.2f %.2f %.0f\n", int(layer->get_properties(face).local_address), channel.busy_ratio, utilization, price);
-    for (auto& [neighbor, adjacency] : neighbors_.get_adjacencies()) {
-      if (neighbor.face != face) continue;
-      adjacency.estimator.own_busy = channel.busy_ratio;
-      if (adjacency.estimator.sent_attempts < 150) continue;
-      writer.write_integer(std::uint16_t(adjacency.get_id()));
-      writer.write_integer<std::uint8_t>(255 * adjacency.estimator.sent_failures / adjacency.estimator.sent_attempts);
-    }
-    append_record(records, RecordType(12), value);
-  }
-  if (const auto report = airtime_reports_.find(face); report != airtime_reports_.end())
-    append_record(records, RecordType::airtime_report, report->second);
+  load_.append_records(face, records);
   return records;
 }
 

@@ -3,6 +3,7 @@
 #include "routing/backbone_credentials.hpp"
 #include "routing/datagram_service.hpp"
 #include "routing/holder_search.hpp"
+#include "routing/load_exchange.hpp"
 #include "routing/lossy_link_marker.hpp"
 #include "routing/neighbor_monitor.hpp"
 #include "routing/router_base.hpp"
@@ -32,8 +33,9 @@ class BackboneRouter final : public RouterBase {
   }
   bool is_route_lossy(NodeId destination) const override;
   Duration estimate_path_airtime(NodeId source) const override;
-  void set_stream_viewer_count(StreamId stream, NodeId origin, double viewer_count) override {
-    trees_.set_viewer_count(stream, origin, viewer_count);
+  void set_stream_demand(StreamId stream, NodeId origin, double viewer_count,
+                         unsigned layer_count) override {
+    trees_.set_demand(stream, origin, viewer_count, layer_count);
   }
   void mark_stream_carried(StreamId stream, NodeId origin) override {
     trees_.mark_carried(stream, origin);
@@ -62,8 +64,7 @@ class BackboneRouter final : public RouterBase {
   }
 
   void set_airtime_report(FaceId face, Bytes report, bool is_urgent) override {
-    if (is_urgent) link_.broadcast_on_face(face, encode_record(RecordType::airtime_report, report));
-    airtime_reports_[face] = std::move(report);
+    load_.set_report(face, std::move(report), is_urgent);
   }
 
   void broadcast_loss_probe() override { link_.broadcast_records({}); }
@@ -86,6 +87,7 @@ class BackboneRouter final : public RouterBase {
   HelloSender hellos_;
   NeighborMonitor monitor_;
   LossyLinkMarker lossy_links_;
+  LoadExchange load_;
   RouteExchange exchange_;
   SeqnoRequester requester_;
   StreamTrees trees_;
@@ -94,8 +96,6 @@ class BackboneRouter final : public RouterBase {
   HolderSearch search_;
   std::map<FaceId, BeaconSender> beacon_senders_;
   BackboneCredentials credentials_;
-  std::map<FaceId, Bytes> airtime_reports_;
-  MessageLink* message_link_ = nullptr;
 };
 
 }  // namespace ridgecast::routing

@@ -27,10 +27,9 @@ constexpr std::uint64_t kMaxMissedCount = 10;
 constexpr std::uint64_t kMinAttemptCount = 64;
 constexpr double kMaxReliableFailureRatio = 0.7;
 
-/// A link's loaded cost is proportional to 1 + kBusyWeight x (busy ratio)², which spreads the trees
-/// away from the busiest area. At kNominalBusyRatio it equals the cost.
-constexpr double kBusyWeight = 3;
-constexpr double kNominalBusyRatio = 0.55;
+constexpr double kLoadDecayPerSecond = 0.85;
+/// Keeps a loaded cost far below kInfiniteCost.
+constexpr double kMaxLoadFactor = 100;
 constexpr double kBusyDecayPerSecond = 0.9;
 
 /// One stream can fill a slow link, so there a path's worst link matters more than its total, and
@@ -43,8 +42,6 @@ constexpr double kMaxLossExponent = 3;
 constexpr double kSaturatedBusyRatio = 0.9;
 
 double to_transmission_count(double loss_ratio) { return 1 / (1 - loss_ratio); }
-
-double get_load_weight(double busy_ratio) { return 1 + kBusyWeight * busy_ratio * busy_ratio; }
 
 }  // namespace
 
@@ -75,13 +72,17 @@ void LinkCostEstimator::record_unicasts(const LinkStatistics::Station& station) 
   attempt_weight_ += attempt_count;
   failure_weight_ += failure_count;
   if (attempt_count < kMinAttemptCount) return;
-  sent_attempts += attempt_count; sent_failures += failure_count;
   loss_weight_ += std::min(failure_count / attempt_count, 1.0);
   sample_weight_ += 1;
 }
 
 void LinkCostEstimator::record_busy_ratio(double busy_ratio) {
   busy_ratio_ = std::lerp(busy_ratio, busy_ratio_, kBusyDecayPerSecond);
+}
+
+void LinkCostEstimator::set_reported_load_factor(double factor) {
+  factor = std::min(factor, kMaxLoadFactor);
+  if (!std::exchange(reported_load_factor_, factor)) load_factor_ = factor;
 }
 
 void LinkCostEstimator::update_cost() {
@@ -95,14 +96,12 @@ void LinkCostEstimator::update_cost() {
              measured < transmission_count_ / kDecreaseFactor) {
     transmission_count_ = measured;
   }
-  static const double PF = get_knob("PF", 15), BW = get_knob("BW", 0), UW = get_knob("UW", 0), PW = get_knob("PW", 0), RL = get_knob("RL", 0), LE = get_knob("LE", 1), SM = get_knob("SM", 0.85), UL = get_knob("UL", 0);
-  double factor = BW > 0 ? std::exp(BW * (0.7 * sender_busy + 0.3 * own_busy - kNominalBusyRatio)) : PW > 0 ? 1 : get_load_weight(own_busy) / get_load_weight(kNominalBusyRatio);
-  factor *= std::pow((PF + sender_price) / 30, PW);
-  load_factor_ = std::lerp(factor * (1 + UW * sender_utilization * sender_utilization), load_factor_, SM);
-  const double loss_exponent = std::min(LE + frame_airtime_us_ / kSlowFrameAirtimeUs, kMaxLossExponent);
-  const double count = to_transmission_count(std::lerp(std::lerp(get_loss_ratio(), 0.1, UL), std::min(reported_loss, 0.9), RL * report_weight));
-  report_weight *= 0.95; sent_attempts *= 0.85; sent_failures *= 0.85;
-  loaded_cost_ = 1 + static_cast<Cost>(frame_airtime_us_ * nominal * std::pow(count / nominal, loss_exponent) * get_penalty_factor() * load_factor_);
+  load_factor_ = std::lerp(reported_load_factor_.value_or(1), load_factor_, kLoadDecayPerSecond);
+  const double loss_exponent =
+      std::min(1 + frame_airtime_us_ / kSlowFrameAirtimeUs, kMaxLossExponent);
+  loaded_cost_ = 1 + static_cast<Cost>(frame_airtime_us_ * nominal *
+                                       std::pow(measured / nominal, loss_exponent) *
+                                       get_penalty_factor() * load_factor_);
   is_sending_reliably_ =
       failure_weight_ + kPriorWeight < kMaxReliableFailureRatio * attempt_weight_;
   for (double* weight : {&loss_weight_, &sample_weight_, &attempt_weight_, &failure_weight_})

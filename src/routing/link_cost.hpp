@@ -5,7 +5,6 @@
 
 namespace ridgecast::routing {
 
-inline double get_knob(const char* name, double value) { return getenv(name) ? atof(getenv(name)) : value; }
 /// Microseconds of airtime to deliver one full frame, retries included.
 using Cost = std::uint32_t;
 inline constexpr Cost kInfiniteCost = 1U << 30;
@@ -31,6 +30,8 @@ class LinkCostEstimator {
   void record_unicasts(const LinkStatistics::Station& station);
   /// Records ChannelState::busy_ratio. Call it once a second.
   void record_busy_ratio(double busy_ratio);
+  /// Takes the neighbour's latest compute_load_factor().
+  void set_reported_load_factor(double factor);
   /// Records that the neighbour did not answer requests or probes.
   void record_outage() { damper_.record_outage(); }
   /// Ages the samples and recomputes the cost. Call it once a second.
@@ -51,17 +52,16 @@ class LinkCostEstimator {
   /// Returns a lower bound on the cost that this link would have with heavy loss.
   Cost get_min_lossy_cost() const;
 
-  /// Returns the cost weighted by the current loss and channel load. It changes continuously, so it
-  /// only ranks next hops that are already loop-free.
+  /// Returns the cost weighted by the current loss and the sender's load. It changes continuously,
+  /// so it only ranks next hops that are already loop-free.
   Cost get_loaded_cost() const { return loaded_cost_; }
 
-  /// Returns the weight of the channel load in get_loaded_cost().
+  /// Returns the weight of the neighbour's load in get_loaded_cost().
   double get_load_factor() const { return load_factor_; }
 
   /// Returns a value above 1 while repeated outages or heavy loss multiply the costs.
   unsigned get_penalty_factor() const;
 
-  double own_busy = 0, own_price = 0, own_share = 0, sender_busy = 0, sender_utilization = 0, sender_price = 0, reported_loss = 0, report_weight = 0, sent_attempts = 0, sent_failures = 0;
  private:
   double frame_airtime_us_;
   double transmission_count_;
@@ -69,6 +69,7 @@ class LinkCostEstimator {
   Cost nominal_cost_ = get_cost();
   Cost loaded_cost_ = nominal_cost_;
   double load_factor_ = 1;
+  std::optional<double> reported_load_factor_;
   double busy_ratio_ = 0;
   double sample_weight_;
   double loss_weight_;

@@ -33,7 +33,7 @@ class PhoneRouter final : public RouterBase {
                                           std::span<const Neighbor>) override {
     return std::nullopt;
   }
-  void set_stream_viewer_count(StreamId, NodeId, double) override {}
+  void set_stream_demand(StreamId, NodeId, double, unsigned) override {}
   void mark_stream_carried(StreamId, NodeId) override {}
   void mark_stream_watched(StreamId, NodeId) override {}
   void set_viewer_count(std::size_t) override {}

@@ -111,8 +111,10 @@ class NextHopPolicy {
   /// Records that phones or local clients watch `stream` here, so that this node stays in the tree
   /// whatever its backbone neighbours choose. The record lasts a few seconds.
   virtual void mark_stream_watched(StreamId stream, NodeId origin) = 0;
-  /// Sets the number of viewers that get `stream` through this node.
-  virtual void set_stream_viewer_count(StreamId stream, NodeId origin, double viewer_count) = 0;
+  /// Sets the number of viewers that get `stream` through this node, and the number of layers that
+  /// it receives (0 if unknown).
+  virtual void set_stream_demand(StreamId stream, NodeId origin, double viewer_count,
+                                 unsigned layer_count) = 0;
 };
 
 /// Finds the poles that hold a segment, and answers their searches.

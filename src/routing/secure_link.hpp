@@ -17,6 +17,7 @@ enum class RecordType : std::uint8_t {
   holder_query = 9,
   holder_answer = 10,
   datagram = 11,
+  load_factor = 12,
 };
 
 inline void append_record(Bytes& records, RecordType type, ByteSpan value) {

@@ -69,16 +69,14 @@ TEST_F(LinkCostTest, LossInTheReverseDirectionIsNoSendLoss) {
   EXPECT_FALSE(estimator.has_heavy_send_loss());
 }
 
-TEST_F(LinkCostTest, LoadedCostFollowsLossAndBusyTime) {
+TEST_F(LinkCostTest, LoadedCostFollowsLossAndTheSendersLoad) {
   apply_loss(0.05, 60);
   const Cost clear_cost = estimator.get_loaded_cost();
   apply_loss(0.45, 60);
   const Cost lossy_cost = estimator.get_loaded_cost();
   EXPECT_GT(lossy_cost, 1.25 * clear_cost);
-  for (int second = 0; second < 60; ++second) {
-    estimator.record_busy_ratio(0.5);
-    apply_loss(0.45, 1);
-  }
+  estimator.set_reported_load_factor(3);
+  apply_loss(0.45, 1);
   EXPECT_GT(estimator.get_loaded_cost(), 2 * lossy_cost);
   EXPECT_EQ(estimator.get_cost(), nominal_cost);
 }

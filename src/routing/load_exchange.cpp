@@ -1,0 +1,61 @@
+#include "routing/load_exchange.hpp"
+
+#include "link/magnitude.hpp"
+
+namespace ridgecast::routing {
+namespace {
+
+/// A price below this many viewers hardly matters, since one viewer pays for all layers of a hop.
+constexpr double kPriceFloor = 15;
+constexpr double kPriceExponent = 0.3;
+/// The factor is proportional to exp(kBusyGain x busy ratio).
+constexpr double kBusyGain = 2;
+/// One radio gets only one share of the channel, so the factor is also proportional to
+/// 1 + kUtilizationWeight x (utilization of its driver queue)².
+constexpr double kUtilizationWeight = 1.5;
+constexpr double kIdleLoadFactor = 0.25;
+
+}  // namespace
+
+double compute_load_factor(const ChannelState& channel, double own_price) {
+  const double price =
+      (own_price + channel.neighbor_total.price) / static_cast<double>(1 + channel.neighbor_count);
+  const QueueState& queue = channel.unicast;
+  const double utilization =
+      std::min((queue.allocated_rate + queue.other_rate) * queue.service_seconds, 1.0);
+  return kIdleLoadFactor * std::pow(1 + price / kPriceFloor, kPriceExponent) *
+         std::exp(kBusyGain * channel.busy_ratio) *
+         (1 + kUtilizationWeight * utilization * utilization);
+}
+
+LoadExchange::LoadExchange(MessageLink& link, SecureLink& secure_link,
+                           const RouterListeners& listeners)
+    : link_(link), secure_link_(secure_link) {
+  secure_link.set_handler(
+      RecordType::airtime_report, [&listeners](Adjacency& sender, ByteReader& value) {
+        listeners.airtime_report_handler(sender.neighbor, value.get_remaining());
+      });
+  secure_link.set_handler(RecordType::load_factor, [](Adjacency& sender, ByteReader& value) {
+    const double factor = decode_magnitude(value.read_integer<std::uint8_t>());
+    if (value.is_valid()) sender.estimator.set_reported_load_factor(factor);
+  });
+}
+
+void LoadExchange::set_report(FaceId face, Bytes report, bool is_urgent) {
+  if (is_urgent)
+    secure_link_.broadcast_on_face(face, encode_record(RecordType::airtime_report, report));
+  reports_[face] = std::move(report);
+}
+
+void LoadExchange::append_records(FaceId face, Bytes& records) {
+  double own_price = 0;
+  if (const auto report = reports_.find(face); report != reports_.end()) {
+    append_record(records, RecordType::airtime_report, report->second);
+    own_price = decode_airtime_report(report->second).value_or(AirtimeReport{}).price;
+  }
+  const std::uint8_t factor =
+      encode_magnitude(compute_load_factor(link_.get_channel(face), own_price));
+  append_record(records, RecordType::load_factor, {&factor, 1});
+}
+
+}  // namespace ridgecast::routing
