@@ -31,7 +31,7 @@ RecordPusher::RecordPusher(const Context& context)
     : context_(context),
       timer_(context.environment.scheduler, [this] { broadcast_next_bundle(); }) {}
 
-void RecordPusher::push_records(const Bundle& records, bool is_origin) {
+void RecordPusher::push_records(const Bundle& records, std::optional<Neighbor> source) {
   for (const SignedRecord& record : records) {
     if (queue_.size() == kMaxQueueLength) {
       context_.environment.counters.increment("drop.record_push_queue_full");
@@ -43,12 +43,14 @@ void RecordPusher::push_records(const Bundle& records, bool is_origin) {
         !queued.is_for_phones &&
         (records.size() > 1 || !full_flood_limit_.try_consume(context_.environment.now()));
     queued.remaining_count = choose_broadcast_count(context_.neighbors.list_neighbors().size()) /
-                             (queued.is_bulk && !is_origin ? 2 : 1);
+                             (queued.is_bulk && source ? 2 : 1);
+    if (!queued.is_bulk) repeater_.add_record(record, source, queued.remaining_count / 2);
     if (!timer_.is_running()) schedule_broadcast(0s);
   }
 }
 
-void RecordPusher::on_push_overheard(const Bundle& records) {
+void RecordPusher::on_push_overheard(Neighbor sender, const Bundle& records) {
+  repeater_.on_push_overheard(sender, records);
   for (QueuedRecord& queued : queue_) {
     if (contains_packet(records, queued.record.packet)) ++queued.overheard_count;
   }

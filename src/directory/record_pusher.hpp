@@ -3,7 +3,7 @@
 #include <list>
 
 #include "base/token_bucket.hpp"
-#include "directory/context.hpp"
+#include "directory/push_repeater.hpp"
 
 namespace ridgecast::directory {
 
@@ -16,11 +16,11 @@ class RecordPusher {
  public:
   explicit RecordPusher(const Context& context);
 
-  /// With `is_origin`, bulk records get all their copies, because no other node could make up for a
-  /// loss.
-  void push_records(const Bundle& records, bool is_origin = false);
-  /// Reports that a neighbour has broadcast `records`.
-  void on_push_overheard(const Bundle& records);
+  /// With no `source`, this node is the origin. Bulk records then get all their copies, because no
+  /// other node could make up for a loss.
+  void push_records(const Bundle& records, std::optional<Neighbor> source);
+  /// Reports that `sender` has pushed `records`.
+  void on_push_overheard(Neighbor sender, const Bundle& records);
 
  private:
   struct QueuedRecord {
@@ -39,6 +39,7 @@ class RecordPusher {
 
   const Context& context_;
   std::list<QueuedRecord> queue_;
+  PushRepeater repeater_{context_};
   TokenBucket full_flood_limit_{2s, 12};
   Timer timer_;
 };

@@ -39,7 +39,7 @@ Replica::Replica(const Context& context)
 void Replica::on_records_released(const Bundle& records) {
   released_summary_ = get_summary();
   remember_records(records);
-  pusher_.push_records(records, /*is_origin=*/true);
+  pusher_.push_records(records, std::nullopt);
   reset_summary_interval();
 }
 
@@ -99,18 +99,18 @@ void Replica::on_reply(Neighbor sender, const SyncReply& reply) {
   if (!new_records.empty()) {
     remember_records(new_records);
     readiness_.on_records_pulled();
-    if (!reconciliation_->is_bulk_transfer()) pusher_.push_records(new_records);
+    if (!reconciliation_->is_bulk_transfer()) pusher_.push_records(new_records, sender);
     reset_summary_interval();
   }
   reconciliation_->on_reply(sender, reply, new_records.size());
 }
 
 void Replica::on_push(Neighbor sender, const RecordPush& push) {
-  pusher_.on_push_overheard(push.records);
+  pusher_.on_push_overheard(sender, push.records);
   const Bundle new_records = context_.add_records(sender, push.records);
   if (new_records.empty()) return;
   remember_records(new_records);
-  pusher_.push_records(new_records);
+  pusher_.push_records(new_records, sender);
   if (summary_reset_limit_.try_consume(context_.environment.now())) reset_summary_interval();
 }
 

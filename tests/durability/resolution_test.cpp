@@ -48,6 +48,14 @@ TEST_F(ResolutionTest, RecordCrossesTwentyLossyHopsInOneSecond) {
   EXPECT_TRUE(run_until([&] { return get_directory(pole_count).find_stream(id).has_value(); }, 1s));
 }
 
+TEST_F(ResolutionTest, RecordCrossesHopsOnWhichNoBroadcastArrives) {
+  build_site(4, 0);
+  run_for(10s);
+  drops_broadcasts = true;
+  const StreamId id = publish_clip_record(kPublisher, 0)->id;
+  EXPECT_TRUE(run_until([&] { return get_directory(pole_count).find_stream(id).has_value(); }, 1s));
+}
+
 TEST_F(ResolutionTest, NamesInQuickSuccessionShareFramesButANewVersionDoesNotWait) {
   constexpr int kNameCount = 400;
   build_site(1, 0);

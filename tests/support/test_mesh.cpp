@@ -187,7 +187,7 @@ void TestMesh::transmit_frame(std::size_t sender, bool is_access, LinkAddress de
                               const Frame& frame) {
   for (const auto& [receiver, loss_ratio] : hosts_[sender]->loss_by_neighbor) {
     const bool is_addressed =
-        destination == kBroadcastAddress || destination == LinkAddress{receiver};
+        destination == kBroadcastAddress ? !drops_broadcasts : destination == LinkAddress{receiver};
     if (!is_addressed || is_access_link(sender, receiver) != is_access ||
         random.draw_fraction() < loss_ratio)
       continue;

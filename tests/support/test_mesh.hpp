@@ -68,6 +68,7 @@ class TestMesh {
   std::size_t mtu = 1500;
   double unicast_mbps = 150;
   FrameFilter frame_filter;
+  bool drops_broadcasts = false;
 
  private:
   class Device;
