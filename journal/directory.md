@@ -61,3 +61,10 @@ neighbours missed one, every pole had to pull it.
 
 A review found that the two delays had no bound. A withdrawal can lower the record count, so a pole that missed one
 took its neighbours to be behind for as long as an import lasted. A difference that lasts 8 s is now always reconciled.
+
+## Broadcasts alone do not cross a jam
+
+On generated site 1, a jammer kept one pole of a corridor 76% busy, and its neighbour could not hear it. Every broadcast of a new
+clip's record and of the summaries was lost for 10 s, so all 173 viewers beyond started late: 0.69 to 0.85 good sessions on four of
+eight runs, and 1.0 with base layers alone. A pole now repeats a record by unicast to each neighbour that it has not heard pass it on.
+Six seeds then gave 0.98 to 1.0.

@@ -2,6 +2,23 @@
 
 Backbone airtime limits the festival's bitrate, and it is proportional to the links in each feed's tree.
 
+## Paths in offers
+
+With the airtime controller, the smallest tree was no longer the best one: its trunks crossed the crowded centre, where airtime has the
+highest price. Offers now carry their whole path, and a link's weight grows with its sender's busy time, price and queue utilization.
+A pole takes the path to which its viewers add the least cost, and counts the layers that a path lacks four times.
+The commit "Prototype stream trees on path vectors, prices and reported loss" has the variants behind environment variables; their
+figures were not kept.
+
+| | fewest links | path costs |
+| --- | --- | --- |
+| festival-1000, seeds 1 and 2, kbps | 2,002, 2,027 | 2,233, 2,227 |
+| festival-full for 80 s without idle phones, kbps | 784, 881 | 915, 942 |
+| the same, `custody_ack_ratio.all` | 0.86, 0.87 | 1.00, 1.00 |
+| 12 generated sites with nodes, share of the half-busy roofline | 0.745 | 0.762 |
+
+The sections below describe the earlier design.
+
 ## Gain
 
 festival-1000, seeds 1-3, with an early forwarder:
