@@ -51,6 +51,23 @@ Slotted schedules were only estimated. Senders up to 190 m apart conflict, so a 
 keeps about 0.47 transmissions going in each interference range, against about 0.4 useful ones now. Reservations could reach
 0.7, but a frame of 50 slots adds 100 ms or more to each of 15 hops.
 
+## One lost repair swung a whole feed
+
+The layer herding test had 2 to 6 swings on 5 of 16 seeds, with no change of any ceiling. A pole lacked one packet of the
+top layer, its repair was lost too, and it then assumed that the layer was queued upstream and waited 2.4 s. Every viewer
+below it missed that layer. We tried three back-offs of the queue factor for a pole that has part of an enhancement layer:
+
+| factor after 0, 1, 2, 3 idle retries | herding test, swings on seeds 0-15 | switches a minute | jammed-bridge, kbps | slow-backbone, kbps |
+| --- | --- | --- | --- | --- |
+| 1, 8, 8, 8 (before) | 18 | 0.72 | 858 | 807 |
+| 1, 2, 4, 8 | 5 | 0.51 | | |
+| 1, 1, 2, 3 (chosen) | 1 | 0.30 | 900 | 825 |
+| always 1 | 0 | 0.17 | 845 | 808 |
+
+The bitrates are means of seeds 1-4, and within their noise. "Always 1" had fewer good sessions on jammed-bridge (0.979 at
+worst, against 0.990). harsh-radio kept its bitrate on 12 seeds, but with the chosen back-off its stage crowd collapsed on
+seed 1 (0.49 good, 19 s of phones' requests; 1.000 on the other 11). Phones' timers did not change, and the cause is unknown.
+
 ## Crowds
 
 The first build played nothing on front-row: 149 s of request airtime and 1 s of data.

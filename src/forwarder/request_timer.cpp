@@ -121,9 +121,11 @@ Duration RequestTimer::get_data_timeout(const PendingEntry& entry) const {
   if (layer >= std::max<unsigned>(upstream.playback_layer_count, 1))
     return scale_timeout(kEnhancementQueueFactor * kReplyTimeout, kTransferFrameCount);
   // A layer that has begun to arrive and then stops has lost frames, unless asking brought nothing.
-  const unsigned factor = entry.has_partial_layer() && upstream.idle_retry_count == 0 ? 1
-                          : layer == 0 ? kBaseQueueFactor
-                                       : kEnhancementQueueFactor;
+  unsigned factor = layer == 0 ? kBaseQueueFactor : kEnhancementQueueFactor;
+  if (entry.has_partial_layer() && upstream.idle_retry_count == 0) factor = 1;
+  // The repair may have been lost too, and a pole's whole subtree waits, so it backs off gradually.
+  if (entry.has_partial_layer() && layer > 0 && face_.get_gate() == nullptr)
+    factor = std::clamp<unsigned>(upstream.idle_retry_count, 1, factor);
   const bool is_pressing = layer == 0 && (upstream.is_urgent || entry.has_partial_layer());
   return scale_timeout((is_pressing ? 1 : factor) * kReplyTimeout,
                        factor * factor * kReplyFrameCount);
