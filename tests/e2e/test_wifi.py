@@ -59,7 +59,8 @@ def test_unicasts_have_transmit_status_and_station_counters(observations: Any, n
 
 def test_access_categories_reach_the_air(observations: Any) -> None:
     assert observations["user_priorities"] == {"0": 5, "1": 0, "2": 1}
-    assert set(observations["daemon_priorities"]) == {5, 0, 1}
+    assert set(observations["access_priorities"]) == {5, 0}
+    assert set(observations["backbone_priorities"]) == {0, 1}
 
 
 def test_power_save_is_reported_only_while_the_phone_sleeps(observations: Any) -> None:

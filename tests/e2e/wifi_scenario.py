@@ -25,6 +25,7 @@ from programs import (
 CLIP = "/hartwell/replay/goal"
 CUSTODIAN, POLE, PHONE, OTHER_POLE = "pole-1", "pole-4", "phone-5", "other"
 POLE_BSSID, OTHER_BSSID = "02:00:00:00:02:00", "02:00:00:00:04:00"
+CUSTODIAN_ADDRESS = "02:00:00:00:00:00"
 PHONE_LINK_ADDRESS = "000000fffe000300"
 MESH_PORT = 56363
 RESULT_PREFIX = "observations: "
@@ -49,16 +50,21 @@ def wait_for_power_save(is_expected: bool) -> Any:
 
 
 def capture_frames(observations: dict[str, Any]) -> None:
-    """Records the pole's DTIM beacons and its frames' user priorities, as seen on the air."""
+    """Records the pole's DTIM beacons, and its and the custodian's user priorities on the air."""
     so_timestamp, so_rcvbufforce, all_protocols = 29, 33, 3
     monitor = socket.socket(socket.AF_PACKET, socket.SOCK_RAW)
     monitor.setsockopt(socket.SOL_SOCKET, so_timestamp, 1)
     monitor.setsockopt(socket.SOL_SOCKET, so_rcvbufforce, 32 << 20)
     monitor.bind(("hwsim0", all_protocols))
+    port_bytes = MESH_PORT.to_bytes(2, "big")
     while True:
         packet, [(_, _, timestamp)], _, _ = monitor.recvmsg(300, 64)
         frame = packet[int.from_bytes(packet[2:4], "little") :]
-        if frame[10:16].hex(":") != POLE_BSSID:
+        transmitter = frame[10:16].hex(":")
+        # A mesh frame has a fourth address before its QoS field, and a mesh header after it.
+        if transmitter == CUSTODIAN_ADDRESS and frame[0] == 0x88 and frame[88:90] == port_bytes:
+            observations["backbone_priorities"].append(frame[30] & 7)
+        if transmitter != POLE_BSSID:
             continue
         # The TIM element of a beacon, with a DTIM count of 0 and a period of 2.
         if frame[0] == 0x80 and bytes([5, 4, 0, 2]) in frame[36:]:
@@ -66,8 +72,8 @@ def capture_frames(observations: dict[str, Any]) -> None:
             observations["beacon_times"].append(seconds + microseconds / 1e6)
         elif frame[0] == 0x88 and frame[:-1].endswith(b"category "):
             observations["user_priorities"][frame[-1:].decode()] = frame[24] & 7
-        elif frame[0] == 0x88 and MESH_PORT.to_bytes(2, "big") == frame[76:78]:
-            observations["daemon_priorities"].append(frame[24] & 7)
+        elif frame[0] == 0x88 and frame[76:78] == port_bytes:
+            observations["access_priorities"].append(frame[24] & 7)
 
 
 def join_mesh(node: str, radio: int) -> None:
@@ -113,7 +119,8 @@ def main() -> None:
     observations: dict[str, Any] = {
         "beacon_times": [],
         "user_priorities": {},
-        "daemon_priorities": [],
+        "access_priorities": [],
+        "backbone_priorities": [],
     }
     observations["clock_offset"] = time.time() - time.monotonic()
     start_network()
