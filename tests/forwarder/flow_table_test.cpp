@@ -32,6 +32,21 @@ TEST_F(FlowTableTest, DropsLayersQuicklyAndAddsThemAfterADelay) {
   EXPECT_EQ(request_for(2 * options.tuning.raise_delay), 4);
 }
 
+TEST_F(FlowTableTest, NewLiveBranchBesideOtherViewersStartsWithTheBaseLayer) {
+  auto feed = std::make_shared<Stream>(*stream);
+  feed->kind = StreamKind::live;
+  feed->segment_count.reset();
+  const auto request_feed = [&](std::uint64_t pole, unsigned established_layer_count) {
+    FlowRequest request{.copy_count = 1, .bids = {10, 10, 10, 10}};
+    request.established_layer_count = established_layer_count;
+    return flows.admit_request({feed->id, FlowKind::pole, pole}, feed, request).ceiling;
+  };
+  EXPECT_EQ(request_feed(1, 0), 4);
+  EXPECT_EQ(request_feed(2, 0), 1);
+  EXPECT_EQ(request_feed(2, 0), 4);
+  EXPECT_EQ(request_feed(3, 4), 4);
+}
+
 TEST_F(FlowTableTest, BriefSmallExcessChangesNothing) {
   request_for(2s);
   channel.unicast.service_seconds = 1.0 / 282;
