@@ -17,6 +17,7 @@ constexpr std::size_t kProgressBytes = 8'000;
 constexpr Duration kStallTimeout = 40ms;
 constexpr std::size_t kStalledBytes = 16'000;
 constexpr Duration kAbandonTimeout = 1s;
+constexpr Duration kMinQueueTime = 700ms;
 /// Linux reports no event when a socket's bytes are acknowledged.
 constexpr Duration kSocketPollPeriod = 2ms;
 
@@ -47,7 +48,8 @@ Duration ResponseQueue::compute_slack(double byte_rate) const {
   TimePoint end = scheduler_.now();
   for (const Entry& entry : waiting_) {
     end += from_seconds(static_cast<double>(entry.response.min_bytes) / byte_rate);
-    slack = std::min(slack, entry.response.deadline - end);
+    const TimePoint deadline = std::max(entry.response.deadline, entry.queued_at + kMinQueueTime);
+    slack = std::min(slack, deadline - end);
   }
   return slack;
 }

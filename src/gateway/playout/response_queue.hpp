@@ -38,7 +38,9 @@ class ResponseQueue {
   /// Keep the handle until the client has the response. It must not outlive this queue.
   [[nodiscard]] OperationHandle add_response(QueuedResponse response);
   /// Returns how much later the waiting responses could start, and still all end by their deadlines
-  /// with their `min_bytes`. It is negative if one will be late.
+  /// with their `min_bytes`. It is negative if one will be late. A deadline counts as at least 700
+  /// ms after add_response(), so that neither a late segment nor a client's claim looks like
+  /// overload.
   Duration compute_slack(double byte_rate) const;
 
  private:
@@ -56,6 +58,7 @@ class ResponseQueue {
     /// The outstanding bytes at `progressed_at`.
     std::size_t progress_mark = 0;
     TimePoint progressed_at;
+    TimePoint queued_at = queue.scheduler_.now();
   };
 
   void start_responses();

@@ -1,5 +1,8 @@
 #include "gateway/playout/viewer_scheduler.hpp"
 
+#include <cmath>
+#include <utility>
+
 #include "link/airtime.hpp"
 
 // journal/browser-admission.md has the measurements behind these constants.
@@ -9,10 +12,22 @@ namespace {
 /// TCP takes this many times the nominal airtime at a festival's losses. The factor stands in for a
 /// measurement while no response waits.
 constexpr double kTcpAirtimeFactor = 1.7;
+/// The goodput estimate decays with this time constant, and starts from this many frames at the
+/// nominal rate.
+constexpr double kGoodputMemorySeconds = 3;
+constexpr double kPriorFrameCount = 200;
+/// Above this load or below this slack, browsers' base layers need the whole channel.
+constexpr double kPauseLoad = 0.8;
+constexpr Duration kPauseSlack = 400ms;
+constexpr Duration kPauseTime = 500ms;
 /// A response is due this long before its segment plays. The page gives up on it at 700 ms.
 constexpr Duration kDeadlineMargin = 900ms;
 /// The deadline of a player that is starting or frozen.
 constexpr Duration kStartDeadline = 900ms;
+/// A page starts 4.7 to 6.7 s behind the camera. Like a node, it waits briefly for more than the
+/// least of these, because that delay is all the time that later segments have to cross the mesh.
+constexpr Duration kTargetLiveDelay = 5400ms;
+constexpr Duration kMaxStartWait = 700ms;
 /// Enhancement layers leave this much slack, for the viewers that arrive meanwhile.
 constexpr Duration kReservedSlack = 1s;
 /// Opus at 48 kbit/s, whose short responses take twice the airtime that their size suggests.
@@ -54,10 +69,13 @@ class ViewerScheduler::ScheduledRequest final : public Operation {
 
   void admit_request(Duration lead) {
     const double capacity = owner_.estimate_byte_capacity();
+    const Duration slack = owner_.responses_.compute_slack(capacity);
     const Admission admission =
         owner_.viewers_.admit_request({viewer_, get_min_byte_rate(), request_.is_sound_only,
                                        request_.buffered_time, request_.stalled_time},
-                                      capacity, owner_.responses_.compute_slack(capacity));
+                                      capacity, slack);
+    if (owner_.viewers_.get_video_byte_rate() > kPauseLoad * capacity || slack < kPauseSlack)
+      owner_.pause_enhancement_layers();
     if (admission.should_move) request_move();
     if (admission.retry_after > 0s) {
       owner_.environment_.counters.increment("drop.gateway_over_capacity");
@@ -71,7 +89,7 @@ class ViewerScheduler::ScheduledRequest final : public Operation {
     deadline_ += lead;
     if (!request_.is_sound_only) limit_layers();
     fetch_ = owner_.playout_.fetch_segment(
-        request_, std::bind_front(&ScheduledRequest::queue_response, this));
+        request_, std::bind_front(&ScheduledRequest::on_segment_fetched, this));
   }
 
   void request_move() const {
@@ -92,9 +110,23 @@ class ViewerScheduler::ScheduledRequest final : public Operation {
     request_.max_layer_count = std::min(request_.max_layer_count, ceiling);
   }
 
-  void queue_response(Result<Segment> segment) {
+  void on_segment_fetched(Result<Segment> segment) {
     if (!segment) return send_error(segment.error());
     segment_ = std::move(*segment);
+    const TimePoint now = owner_.environment_.now();
+    if (request_.buffered_time != 0s || !request_.stream->is_running_feed())
+      return queue_response();
+    const Duration live_delay =
+        owner_.playout_.estimate_live_position(request_.stream, request_.segment) -
+        request_.segment * kSegmentDuration;
+    const TimePoint stalled_at = requested_at_ - request_.stalled_time;
+    const Duration wait =
+        std::max(std::min(kTargetLiveDelay - live_delay, stalled_at + kMaxStartWait - now), 0us);
+    deadline_ += wait;
+    start_timer_.start_after(wait);
+  }
+
+  void queue_response() {
     response_ = owner_.responses_.add_response(
         {deadline_, std::bind_front(&ScheduledRequest::send_segment, this),
          connection_.get_outstanding_bytes,
@@ -105,7 +137,9 @@ class ViewerScheduler::ScheduledRequest final : public Operation {
     const double capacity = owner_.estimate_byte_capacity();
     const Duration slack = std::min(owner_.responses_.compute_slack(capacity) - kReservedSlack,
                                     deadline_ - owner_.environment_.now());
-    double spare_bytes = to_seconds(slack) * capacity;
+    const bool is_paused =
+        owner_.access_face_->get_estimator().get_pause_end() > owner_.environment_.now();
+    double spare_bytes = is_paused ? 0 : to_seconds(slack) * capacity;
     const std::size_t fitting_count = std::ranges::count_if(
         segment_.manifest->layers,
         [&](const Manifest::Layer& layer) { return (spare_bytes -= layer.payload_size) >= 0; });
@@ -123,10 +157,12 @@ class ViewerScheduler::ScheduledRequest final : public Operation {
   ViewerId viewer_;
   PlayerRequest request_;
   PlayerConnection connection_;
+  TimePoint requested_at_ = owner_.environment_.now();
   TimePoint deadline_;
   OperationHandle ticket_;
   OperationHandle fetch_;
   Segment segment_;
+  Timer start_timer_{owner_.environment_.scheduler, [this] { queue_response(); }};
   OperationHandle response_;
 };
 
@@ -154,8 +190,14 @@ OperationHandle ViewerScheduler::serve_request(const PlayerRequest& request,
 
 double ViewerScheduler::estimate_byte_capacity() const {
   if (access_face_ == nullptr) return 0;
-  const QueueState& queue = access_face_->get_channel().unicast;
-  return kVideoBytesPerFrame / queue.service_seconds;
+  const double frame_seconds = compute_unicast_seconds(access_face_->get_properties());
+  return kVideoBytesPerFrame * (delivered_frame_count_ + kPriorFrameCount) /
+         (delivery_seconds_ + kPriorFrameCount * frame_seconds);
+}
+
+void ViewerScheduler::pause_enhancement_layers() {
+  const TimePoint now = environment_.now();
+  access_face_->get_estimator().extend_neighbor_pause(now + kPauseTime, now);
 }
 
 void ViewerScheduler::record_delivery(std::size_t byte_count,
@@ -163,8 +205,14 @@ void ViewerScheduler::record_delivery(std::size_t byte_count,
   const double frame_count = static_cast<double>(byte_count) / kVideoBytesPerFrame;
   const double nominal_seconds =
       frame_count * compute_unicast_seconds(access_face_->get_properties());
-  access_face_->get_estimator().record_tcp_delivery(
-      frame_count, backlog_time ? to_seconds(*backlog_time) : kTcpAirtimeFactor * nominal_seconds);
+  const double seconds =
+      backlog_time ? to_seconds(*backlog_time) : kTcpAirtimeFactor * nominal_seconds;
+  const TimePoint now = environment_.now();
+  const double decay =
+      std::exp(-to_seconds(now - std::exchange(delivered_at_, now)) / kGoodputMemorySeconds);
+  delivered_frame_count_ = delivered_frame_count_ * decay + frame_count;
+  delivery_seconds_ = delivery_seconds_ * decay + seconds;
+  access_face_->get_estimator().record_tcp_delivery(frame_count, seconds);
 }
 
 Face* find_access_face(LinkLayer& link) {

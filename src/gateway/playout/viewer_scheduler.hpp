@@ -49,6 +49,8 @@ class ViewerScheduler {
  private:
   class ScheduledRequest;
 
+  /// Applies to browsers, to node phones and to neighbouring poles on the same channel.
+  void pause_enhancement_layers();
   void record_delivery(std::size_t byte_count, std::optional<Duration> backlog_time);
 
   Environment& environment_;
@@ -58,6 +60,11 @@ class ViewerScheduler {
   RequestLimiter limiter_;
   ViewerTable viewers_;
   ResponseQueue responses_;
+  // Exponentially decaying sums for TCP alone. The face's own service time also counts the small
+  // frames of node phones, and the time that they wait behind TCP.
+  double delivered_frame_count_ = 0;
+  double delivery_seconds_ = 0;
+  TimePoint delivered_at_;
   unsigned layer_limit_ = kMaxLayerCount;
 };
 

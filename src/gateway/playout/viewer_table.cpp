@@ -3,13 +3,16 @@
 #include <cmath>
 #include <utility>
 
-// journal/browser-admission.md has the measurements behind these constants.
 namespace ridgecast::gateway {
 namespace {
 
 // Loads are the admitted base layers' share of the radio's goodput.
 /// Above it, a new viewer is first sent to another pole, so that load flows to the emptier ones.
-constexpr double kSteeringLoad = 0.6;
+constexpr double kSteeringLoad = 0.5;
+/// Above it, one playing viewer is moved in each interval, before a crowd that walks in fills the
+/// pole.
+constexpr double kBalancingLoad = 0.7;
+constexpr Duration kBalancingInterval = 300ms;
 /// Above it, no session starts. The rest is for the first segments of sessions.
 constexpr double kStartLoad = 0.95;
 /// Above it, sound only is refused too, and playing viewers are asked to move.
@@ -52,6 +55,7 @@ Admission ViewerTable::admit_request(const ViewerRequest& request, double byte_c
   }
   viewer.expiry = now + kViewerTimeout;
   viewer.byte_rate = request.byte_rate;
+  video_byte_rate_ = others.video_byte_rate;
   const auto get_load = [&](double other_byte_rate) {
     return other_byte_rate > 0 ? (other_byte_rate + request.byte_rate) / byte_capacity : 0;
   };
@@ -71,10 +75,11 @@ Admission ViewerTable::admit_request(const ViewerRequest& request, double byte_c
                 (is_late || request.is_sound_only ? kFullLoad : kRoamingLoad);
   }
   if (is_excess) viewer.state = State::refused;
+  const double move_load = now >= last_move_at_ + kBalancingInterval ? kBalancingLoad : kFullLoad;
   const bool is_move_useful =
       is_new
           ? is_starting && video_load > kSteeringLoad && request.stalled_time < kMaxMoveStalledTime
-          : video_load > kFullLoad && request.buffered_time >= kMinMoveBufferedTime;
+          : video_load > move_load && request.buffered_time >= kMinMoveBufferedTime;
   if (can_move && (is_excess || is_move_useful)) return move_viewer(viewer, is_excess);
   if (is_excess) return refuse_request(viewer, request, others.refused_count);
 
@@ -98,7 +103,7 @@ double ViewerTable::update_staying_ratio(Viewer& viewer) {
 Admission ViewerTable::move_viewer(Viewer& viewer, bool is_excess) {
   if (!is_excess) viewer.state = State::moving;
   viewer.is_move_pending = true;
-  viewer.moved_at = environment_.now();
+  last_move_at_ = viewer.moved_at = environment_.now();
   viewer.expiry = viewer.moved_at + kMoveTimeout;
   ++move_count_;
   return {.should_move = true};

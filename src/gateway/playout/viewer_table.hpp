@@ -36,6 +36,8 @@ class ViewerTable {
   /// Keeps an admitted viewer's entry from expiring.
   void record_response(ViewerId id);
   std::size_t count_viewers();
+  /// Returns the admitted viewers' bytes a second at the base layer, as of the latest request.
+  double get_video_byte_rate() const { return video_byte_rate_; }
 
  private:
   enum class State : std::uint8_t { refused, admitted, moving };
@@ -70,6 +72,8 @@ class ViewerTable {
 
   Environment& environment_;
   std::map<Key, Viewer> viewers_;
+  double video_byte_rate_ = 0;
+  TimePoint last_move_at_;
   // Exponentially decaying counts of the phones that were asked to move, and of those that stayed.
   double move_count_ = 0;
   double stay_count_ = 0;

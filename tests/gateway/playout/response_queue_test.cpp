@@ -55,5 +55,11 @@ TEST_F(ResponseQueueTest, SlackIsThatOfTheResponseClosestToItsDeadline) {
   EXPECT_EQ(queue.compute_slack(4e5), -1s);
 }
 
+TEST_F(ResponseQueueTest, ADeadlineThatHadPassedOnArrivalIsNotOverload) {
+  run_for(5s);
+  add_response(1, 100'000);
+  EXPECT_EQ(queue.compute_slack(1e6), 600ms);
+}
+
 }  // namespace
 }  // namespace ridgecast::gateway
