@@ -23,9 +23,10 @@ class ResponseQueueTest : public testing::Test {
                         delivered_bytes += byte_count;
                         backlog_time += time.value_or(0s);
                       }};
-  std::map<int, OperationHandle> handles;
   std::map<int, std::size_t> outstanding_bytes;
   std::vector<int> written;
+  /// Declared last, because a handle's destructor reads `outstanding_bytes`.
+  std::map<int, OperationHandle> handles;
 };
 
 TEST_F(ResponseQueueTest, StartsTheEarliestDeadlineWhenAnEarlierResponseDrains) {
