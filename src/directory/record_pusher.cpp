@@ -37,14 +37,17 @@ void RecordPusher::push_records(const Bundle& records, std::optional<Neighbor> s
       context_.environment.counters.increment("drop.record_push_queue_full");
       continue;
     }
-    QueuedRecord& queued = queue_.emplace_back(
-        QueuedRecord{record, !is_new_name(context_.store.get_index(), record.packet)});
+    QueuedRecord queued{record, !is_new_name(context_.store.get_index(), record.packet)};
     queued.is_bulk =
         !queued.is_for_phones &&
         (records.size() > 1 || !full_flood_limit_.try_consume(context_.environment.now()));
     queued.remaining_count = choose_broadcast_count(context_.neighbors.list_neighbors().size()) /
                              (queued.is_bulk && source ? 2 : 1);
     if (!queued.is_bulk) repeater_.add_record(record, source, queued.remaining_count / 2);
+    // Each frame of bulk records holds the front of the queue until its last copy has been sent.
+    const auto position =
+        queued.is_bulk ? queue_.end() : std::ranges::find_if(queue_, &QueuedRecord::is_bulk);
+    queue_.insert(position, std::move(queued));
     if (!timer_.is_running()) schedule_broadcast(0s);
   }
 }
