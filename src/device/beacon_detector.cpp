@@ -1,5 +1,7 @@
 #include "device/beacon_detector.hpp"
 
+#include <utility>
+
 namespace ridgecast {
 namespace {
 
@@ -7,6 +9,8 @@ constexpr std::size_t kWaitHistorySize = 8;
 constexpr int kMinExplainedWaitCount = 3;
 /// A late reading, or a drift of the radio's clock, can contradict the true schedule.
 constexpr int kWaitsPerContradiction = 4;
+/// How far a short wait can advance the phase: the spread of the first frame's release time.
+constexpr Duration kMaxPhaseCorrection = 3ms;
 
 /// Returns how long the first frame may need after its beacon. A shorter wait shows nothing.
 Duration get_release_tolerance(Duration period) { return period / 8; }
@@ -24,9 +28,13 @@ void BeaconDetector::record_wait(TimePoint start, TimePoint end, Duration period
     return;
   if (waits_.size() == kWaitHistorySize) waits_.erase(waits_.begin());
   waits_.push_back({start, end});
-  schedule_.reset();
+  const std::optional<BeaconSchedule> previous = std::exchange(schedule_, std::nullopt);
   int best_score = 1;
   for (const Wait& wait : waits_) {
+    // Otherwise a frame that left without waiting, shortly before a beacon, would move the phase.
+    if (wait.end - wait.start <= get_release_tolerance(period) &&
+        (!previous || find_last_beacon(*previous, wait.end + kMaxPhaseCorrection) < wait.start))
+      continue;
     const BeaconSchedule candidate{period, wait.end};
     const int score = score_schedule(candidate);
     if (score < best_score) continue;
