@@ -36,8 +36,10 @@ void Authenticator::start_handshake(Neighbor neighbor) {
   if (now < challenge.next_attempt_at || !start_limit_.try_consume(now)) return;
   const unsigned attempt_count = ++challenge.attempt_count;
   challenge.next_attempt_at = now + kBackoffUnit * attempt_count * attempt_count;
-  const Adjacency* adjacency = neighbors_.find_adjacency(neighbor);
-  send_handshake(neighbor, adjacency ? &adjacency->session : nullptr, adjacency != nullptr);
+  if (const Adjacency* adjacency = neighbors_.find_adjacency(neighbor))
+    return send_handshake(neighbor, &adjacency->session, true);
+  send_handshake(neighbor, challenge.pending_session ? &*challenge.pending_session : nullptr,
+                 false);
 }
 
 void Authenticator::on_handshake(Neighbor sender, ByteSpan body) {
@@ -90,9 +92,11 @@ void Authenticator::answer_handshake(Neighbor sender, const Message& message,
     if (!message.is_established) send_handshake(sender, &adjacency->session, true);
     return;
   }
+  Challenge& challenge = get_challenge(sender);
   Endpoint local = claimed.local;
-  local.nonce = get_challenge(sender).nonce;
+  local.nonce = challenge.nonce;
   const Session session{claimed.shared_key, local, claimed.peer};
+  if (message.sender_nonce != Nonce{}) challenge.pending_session = session;
   const bool is_proved = message.sender_nonce != Nonce{} && message.receiver_nonce == local.nonce;
   if (!is_proved || !message.is_established) send_handshake(sender, &session, is_proved);
   if (is_proved) establish_session(sender, certificate, message.epoch, session);

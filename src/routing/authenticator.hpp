@@ -7,7 +7,7 @@ namespace ridgecast::routing {
 
 /// Creates adjacencies by a symmetric challenge-response handshake. A peer proves that it owns a
 /// certified key with a tag over both link addresses and a nonce that this node has just drawn.
-/// The handshake has no timers: each message that fails authentication starts it again.
+/// The handshake has no timers: each message that fails authentication resumes it.
 class Authenticator {
  public:
   static constexpr std::size_t kMaxChallengeCount = 256;
@@ -24,6 +24,8 @@ class Authenticator {
     TimePoint expires_at;
     TimePoint next_attempt_at = TimePoint::min();
     unsigned attempt_count = 0;
+    /// Has the peer's latest authenticated nonce, so that a retry needs two messages, not four.
+    std::optional<Session> pending_session;
   };
   struct Message;
 
