@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "forwarder/segment_rate.hpp"
+#include "forwarder/tuning.hpp"
 #include "link/link_layer.hpp"
 #include "support/test_mesh.hpp"
 
@@ -71,7 +73,8 @@ TEST_F(PauseTest, PauseHoldsOnlyEnhancementLayersAndEnds) {
   EXPECT_LT(measure_fetch_time(1), 200ms);
   const Duration fetch_time = measure_fetch_time(2);
   EXPECT_GT(fetch_time, 2s);
-  EXPECT_LT(fetch_time, 3200ms);
+  // A hello can repeat a report that is one allocation interval old.
+  EXPECT_LT(fetch_time, 2s + Tuning{}.max_pause + SegmentRate::kInterval);
 }
 
 TEST_F(PauseTest, LateTransferCausesNoPause) {
