@@ -25,7 +25,8 @@ bool is_unrelated_notice(const PendingEntry& entry, const BlockStatus& status) {
   const UpstreamRequest& upstream = entry.upstream;
   if (!status.is_broadcast) return false;
   if (upstream.corrupt_count > 0) return true;
-  if (upstream.unanswered_count > 0) return false;
+  if (upstream.unanswered_count > 0 || (!upstream.has_status && !upstream.is_broadcast))
+    return false;
   const bool lacks_base = entry.segment != nullptr && entry.get_complete_layer_count() == 0;
   return status.is_repeat ||
          (upstream.is_broadcast && lacks_base && status.ceiling == upstream.ceiling);

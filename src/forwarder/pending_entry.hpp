@@ -92,6 +92,8 @@ struct UpstreamRequest {
   std::uint8_t corrupt_count = 0;
   bool is_urgent = false;
   bool is_broadcast = false;
+  /// `neighbor` has sent a status for the request. Data alone may be another phone's broadcast.
+  bool has_status = false;
   /// Base-layer symbols have arrived, even if their manifest has not.
   bool has_symbols = false;
   /// `target` is the result of a search for this entry.

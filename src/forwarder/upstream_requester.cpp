@@ -159,7 +159,7 @@ void UpstreamRequester::change_neighbor(PendingEntry& entry, std::optional<Neigh
   upstream.waiting_since = environment_.now();
   upstream.unanswered_count = 0;
   upstream.idle_retry_count = 0;
-  upstream.is_broadcast = false;
+  upstream.is_broadcast = upstream.has_status = false;
 }
 
 std::uint8_t UpstreamRequester::count_established_layers(const PendingEntry& entry) const {
@@ -192,6 +192,7 @@ void UpstreamRequester::on_status(PendingEntry& entry, Neighbor sender, const Bl
       get_timer(entry).record_round_trip(now - upstream.sent_at);
     increment_saturating(upstream.idle_retry_count);
   }
+  upstream.has_status = true;
   upstream.is_broadcast |= status.is_broadcast;
   record_reply(entry);
   entry.table.schedule_service(entry);
