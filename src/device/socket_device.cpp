@@ -146,6 +146,9 @@ Duration SocketDevice::get_power_save_poll_interval(const BeaconSchedule& schedu
     interval = std::min(interval, estimate_backlog_time(kMulticastSocket));
   } else if (is_multicast_draining_ || wait_start <= schedule.last_beacon) {
     interval = std::min(interval, (now - std::max(wait_start, schedule.last_beacon)) / 2);
+  } else if (wait_start == now) {
+    // A frame that leaves at once shows the end of power save, even shortly before a beacon.
+    interval = std::min(interval, 2 * kMinPollInterval);
   }
   // After a longer gap, a frame that left early would seem to have waited for the beacon.
   return std::max(std::min(interval, schedule.period / 8), kMinPollInterval);
