@@ -82,6 +82,10 @@ void HolderSearch::Search::advance_search() {
   if (owner_.get_penalty(entry->answer) == 0) {
     return complete_search(entry->answer.holder);
   }
+  // Behind a backlog of other floods, most copies of the last one expired before they were sent.
+  if (ring_index_ == kRings.size() && owner_.broadcaster_.get_backlog_time() >= flooded_at_ &&
+      !std::exchange(has_repeated_flood_, true))
+    --ring_index_;
   if (ring_index_ == kRings.size()) {
     if (degraded_holder_) return complete_search(*degraded_holder_);
     return complete_search(
@@ -90,6 +94,7 @@ void HolderSearch::Search::advance_search() {
                                query_.key.segment, static_cast<std::uint64_t>(query_.key.stream))));
   }
   const Ring& ring = kRings[ring_index_];
+  flooded_at_ = owner_.environment_.now();
   owner_.send_query(*entry, {query_, owner_.table_.get_local_id(), ring_index_++, ring.hop_limit});
   const unsigned hop_count = std::min<unsigned>(ring.hop_limit, estimate_radius(owner_.table_));
   timer_.start_after(ring.base_timeout + ring.timeout_per_hop * hop_count);

@@ -43,6 +43,8 @@ class HolderSearch {
     Callback<FoundHolder> on_done_;
     DegradedHolderHandler on_degraded_holder_;
     std::uint8_t ring_index_ = 0;
+    TimePoint flooded_at_;
+    bool has_repeated_flood_ = false;
     std::optional<FoundHolder> degraded_holder_;
     Cost lowest_penalty_ = kInfiniteCost;
     Timer timer_;

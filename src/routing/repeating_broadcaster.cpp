@@ -36,6 +36,7 @@ void RepeatingBroadcaster::broadcast_frame() {
     ByteWriter(records).write_bytes(node.mapped().record);
     if (++node.key() < node.mapped().copy_count) repeated.insert(std::move(node));
   }
+  if (!queue_.empty()) backlog_at_ = environment_.now();
   queue_.merge(repeated);
   if (!records.empty()) link_.broadcast_records(records);
   if (!queue_.empty()) timer_.start_after(draw_repetition_delay(environment_.random));

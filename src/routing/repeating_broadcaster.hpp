@@ -18,6 +18,8 @@ class RepeatingBroadcaster {
 
   /// A node with few neighbours doubles `copy_count`, because few other nodes repeat its flood.
   void enqueue_record(Bytes record, unsigned copy_count);
+  /// Returns the last time at which the queue exceeded one frame, so that copies were delayed.
+  TimePoint get_backlog_time() const { return backlog_at_; }
 
  private:
   struct Entry {
@@ -33,6 +35,7 @@ class RepeatingBroadcaster {
   const NeighborTable& neighbors_;
   /// Ordered by the number of copies already sent.
   std::multimap<unsigned, Entry> queue_;
+  TimePoint backlog_at_ = TimePoint::min();
   Timer timer_;
 };
 
