@@ -110,6 +110,12 @@ void RouteTable::raise_local_seqno(Seqno seqno) {
   record_change(route);
 }
 
+void RouteTable::prefer_seqno(NodeId destination, Seqno seqno) {
+  Route& route = routes_.at(destination);
+  route.preferred_seqno = seqno;
+  select_route(route);
+}
+
 void RouteTable::set_battery_low(bool is_low) {
   if (is_battery_low_ == is_low) return;
   is_battery_low_ = is_low;
@@ -153,10 +159,13 @@ Route* RouteTable::find_or_create_route(const Advertisement& advertisement) {
 }
 
 const Candidate* RouteTable::find_best_candidate(const Route& route) const {
+  const auto get_preference = [&](const Candidate& candidate) {
+    return std::pair(candidate.seqno < route.preferred_seqno, get_rank(route, candidate));
+  };
   const Candidate* best = nullptr;
   for (const Candidate& candidate : route.candidates) {
     if (is_selectable(route, candidate) &&
-        (!best || get_rank(route, candidate) < get_rank(route, *best))) {
+        (!best || get_preference(candidate) < get_preference(*best))) {
       best = &candidate;
     }
   }

@@ -51,6 +51,8 @@ struct Candidate {
 struct Route : Advertisement {
   const Adjacency* next_hop = nullptr;
   std::vector<Candidate> candidates;
+  /// Candidates with at least this seqno are preferred to cheaper ones.
+  Seqno preferred_seqno = 0;
   /// The table version and the time of the advertisement's last change.
   TableVersion version = 0;
   TimePoint changed_at;
@@ -94,6 +96,8 @@ class RouteTable {
   void apply_advertisement(const Adjacency& sender, TableVersion version,
                            const Advertisement& advertisement);
   void raise_local_seqno(Seqno seqno);
+  /// Sets Route::preferred_seqno of the existing route to `destination`.
+  void prefer_seqno(NodeId destination, Seqno seqno);
   void set_battery_low(bool is_low);
   void remove_expired_routes();
 

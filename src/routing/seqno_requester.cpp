@@ -80,6 +80,8 @@ void SeqnoRequester::on_request(const Adjacency& sender, Request request) {
   if (successors.empty()) return request_seqno(*route);
   if (request.hop_limit-- == 0) return;
   enqueue_request(select_cheapest(*route, successors), request);
+  // The next hop has lost its own route. Keeping it would hold the answer until its retraction.
+  if (route->next_hop == &sender) table_.prefer_seqno(request.destination, request.seqno);
 }
 
 void SeqnoRequester::on_route_changed(const Route& route) {
