@@ -7,7 +7,10 @@
 namespace ridgecast::routing {
 namespace {
 
-constexpr Duration kBroadcastInterval = 150ms;
+/// Changes wait longer to share a frame where more neighbours share the channel. Sparse meshes have
+/// more hops, at each of which the wait adds up.
+constexpr Duration kBroadcastIntervalPerNode = 30ms;
+constexpr Duration kMaxBroadcastInterval = 150ms;
 constexpr unsigned kUrgentBroadcastCount = 8;
 constexpr Duration kRepairInterval = 500ms;
 /// Keeps an update and its tags within one frame.
@@ -76,7 +79,7 @@ void RouteExchange::advertise_urgently(NodeId destination) {
 void RouteExchange::on_route_changed(const Route& route) {
   if (!route.is_pole || route.cost == kInfiniteCost) advertise_urgently(route.destination);
   if (broadcast_timer_.is_running()) return;
-  broadcast_timer_.start_after(environment_.random.draw_duration(0ms, kBroadcastInterval));
+  broadcast_timer_.start_after(environment_.random.draw_duration(0ms, get_broadcast_interval()));
 }
 
 void RouteExchange::on_adjacency_event(AdjacencyEvent event, const Adjacency& adjacency) {
@@ -84,6 +87,8 @@ void RouteExchange::on_adjacency_event(AdjacencyEvent event, const Adjacency& ad
     replicas_.erase(adjacency.neighbor);
   } else if (replicas_.try_emplace(adjacency.neighbor).second) {
     send_range(adjacency.neighbor, {0, table_.get_version()});
+    // That unicast is dropped if it overtakes the handshake's last message.
+    if (!table_.is_pole()) advertise_urgently(table_.get_local_id());
   }
 }
 
@@ -116,6 +121,11 @@ void RouteExchange::on_repair_request(const Adjacency& sender, ByteReader& value
   }
 }
 
+Duration RouteExchange::get_broadcast_interval() const {
+  return std::min<Duration>(kBroadcastIntervalPerNode * (std::ssize(replicas_) + 1),
+                            kMaxBroadcastInterval);
+}
+
 void RouteExchange::broadcast_changes() {
   for (const Bytes& update : encode_range({broadcast_versions_.front(), table_.get_version()})) {
     link_.broadcast_records(update);
@@ -123,7 +133,7 @@ void RouteExchange::broadcast_changes() {
   std::shift_left(broadcast_versions_.begin(), broadcast_versions_.end(), 1);
   broadcast_versions_.back() = table_.get_version();
   if (broadcast_versions_.front() == table_.get_version()) return;
-  broadcast_timer_.start_after(add_jitter(environment_.random, kBroadcastInterval));
+  broadcast_timer_.start_after(add_jitter(environment_.random, get_broadcast_interval()));
 }
 
 void RouteExchange::broadcast_urgent_routes() {

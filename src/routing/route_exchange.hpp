@@ -39,6 +39,7 @@ class RouteExchange {
   void on_adjacency_event(AdjacencyEvent event, const Adjacency& adjacency);
   void on_update(const Adjacency& sender, ByteReader& value);
   void on_repair_request(const Adjacency& sender, ByteReader& value);
+  Duration get_broadcast_interval() const;
   void broadcast_changes();
   void broadcast_urgent_routes();
   void request_repairs();
