@@ -14,6 +14,13 @@ AudioBufferSourceNode.prototype.start = function (...parameters) {
   start.apply(this, parameters);
 };
 window.audioPeak = 0;"""
+# Puppeteer's calls count as user gestures, so Chromium itself would not block it.
+BLOCK_AUTOPLAY = """AudioContext.prototype.resume = function () {
+  window.pendingContext = this;
+  return new Promise((_, reject) => this.addEventListener("statechange", () => {
+    if (this.state === "closed") reject(new DOMException("closed", "InvalidStateError"));
+  }));
+};"""
 
 
 def test_managed_media_source_is_used_where_it_is_the_only_one(festival: GatewaySite) -> None:
@@ -66,3 +73,16 @@ def test_webassembly_plays_a_live_feed_to_its_end_and_replays_it(site: Site) -> 
         page.wait_for_text("0:02 /")
     playlist = fetch_media_playlist(f"{festival.url}/hls{FEED}/index.m3u8")
     assert playlist.body.endswith(b"#EXT-X-ENDLIST\n")
+
+
+def test_leaving_webassembly_while_autoplay_is_blocked_raises_no_error(
+    festival: GatewaySite,
+) -> None:
+    with open_page() as page:
+        page.add_startup_script("delete window.MediaSource")
+        page.add_startup_script(BLOCK_AUTOPLAY)
+        page.load_url(f"{festival.url}/#{FEED}")
+        page.wait_for_script("window.pendingContext !== undefined")
+        page.evaluate_script("location.hash = ''")
+        page.wait_for_script("pendingContext.state === 'closed'")
+        page.wait_for_picture(".stages .loaded")

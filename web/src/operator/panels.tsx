@@ -82,10 +82,7 @@ function listReadings(
   const { lost_source_seconds: lostSeconds, base_backlog_count, backlog_count } = report.publishing;
   return [
     ["Source", { text: lostSeconds > 0 ? `Lost for ${formatDuration(lostSeconds)}` : "Not lost" }],
-    [
-      "Custody backlog",
-      { text: `${backlog_count} segments, ${base_backlog_count} with their base layer` },
-    ],
+    ["Custody backlog", { text: `${backlog_count} segments; base layers: ${base_backlog_count}` }],
     ["Battery", POLE_METRICS.Battery(report)],
     ["Loss", POLE_METRICS.Loss(report)],
   ];

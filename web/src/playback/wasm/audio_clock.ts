@@ -67,7 +67,8 @@ export class AudioClock {
   setMuted(isMuted: boolean): void {
     this.#isMuted = isMuted;
     this.#volume.gain.value = isMuted ? 0 : 1;
-    if (!isMuted) void this.#context.resume();
+    // If autoplay is blocked, the promise stays pending, and close() rejects it.
+    if (!isMuted) this.#context.resume().catch(() => {});
   }
 
   close(): void {
