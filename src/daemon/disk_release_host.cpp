@@ -43,6 +43,17 @@ Result<> catch_errors(const std::function<void()>& action) {
   }
 }
 
+void check_architecture(const std::filesystem::path& package_path) {
+  const ProgramResult package = run_program({"dpkg-deb", "--field", package_path, "Architecture"});
+  const ProgramResult host = run_program({"dpkg", "--print-architecture"});
+  if (package.has_succeeded && host.has_succeeded && package.output != "all" &&
+      package.output != host.output) {
+    throw std::invalid_argument(
+        fmt::format("the package is for {0}, but this pole is {1}; use 'scripts/package {1}'",
+                    package.output, host.output));
+  }
+}
+
 }  // namespace
 
 DiskReleaseHost::DiskReleaseHost(EventLoop& loop, std::filesystem::path config_path,
@@ -123,6 +134,7 @@ void DiskReleaseHost::unpack_release(fleet::ReleaseId release,
   if (!files.package.empty()) {
     const std::filesystem::path package_path = partial_path / "package.deb";
     create_file(package_path, to_string_view(files.package), FileAccess::owner_only);
+    check_architecture(package_path);
     const ProgramResult extraction =
         run_program({"nice", "dpkg-deb", "--extract", package_path, partial_path});
     if (!extraction.has_succeeded) throw std::runtime_error(extraction.output);

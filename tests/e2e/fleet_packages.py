@@ -6,11 +6,13 @@ from pathlib import Path
 from programs import BIN, ROOT, run_program
 
 
-def build_package(path: Path, version: str, script: str | None = None) -> Path:
+def build_package(
+    path: Path, version: str, script: str | None = None, architecture: str = "all"
+) -> Path:
     """Writes a package with the unit and the built daemon, or with shell `script` in its place."""
     unit = (ROOT / "packaging/ridgecastd.service.in").read_text()
     files = {
-        "DEBIAN/control": f"Package: ridgecastd\nVersion: {version}\nArchitecture: all\n"
+        "DEBIAN/control": f"Package: ridgecastd\nVersion: {version}\nArchitecture: {architecture}\n"
         "Maintainer: test\nDescription: test\n",
         "lib/systemd/system/ridgecastd.service": unit.replace(
             "@CMAKE_INSTALL_FULL_BINDIR@", "/usr/bin"

@@ -97,6 +97,10 @@ def test_bad_releases_are_refused_or_rolled_back_with_their_cause(site: Site) ->
     assert refused["poles"][1]["error"].startswith("fleet.toml: line 2: 'cache_mb'")
     assert run_fleet(node, *SWITCH, expected_status=1)["active_release"] == 0
 
+    foreign_package = build_package(site.directory / "foreign.deb", "9.0", "", "s390x")
+    refused = run_fleet(node, "send", "--package", foreign_package, expected_status=1)
+    assert refused["poles"][1]["error"].startswith("the package is for s390x, but this pole is")
+
     send_config(node, "tunnels = []")
     result = run_fleet(node, "switch", "--rejoin-timeout", 8, expected_status=1)
     assert list_states(result) == [("rolled_back", 0)] * 2
