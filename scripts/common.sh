@@ -35,18 +35,20 @@ install_build_dependencies() {
 }
 
 # Installs the cross-compiler, and unpacks the arm64 libraries into $arm64_sysroot, so that the host
-# gets no foreign packages. The sysroot's file `shlibs` maps each library to its package.
+# gets no foreign packages. The sysroot's file `shlibs` maps each library to its package, and
+# `status` lists the packages for dpkg-query.
 arm64_sysroot=$PWD/build-arm64/sysroot
 install_arm64_toolchain() {
   install_debian_packages g++-aarch64-linux-gnu mmdebstrap
-  [[ ! -f $arm64_sysroot/shlibs ]] || return 0
+  [[ ! -f $arm64_sysroot/status ]] || return 0
   local link partial=$arm64_sysroot.partial
   rm -rf "$partial" "$arm64_sysroot" && mkdir -p "$partial"
   # shellcheck disable=SC2016 # mmdebstrap runs the hook in a shell.
   mmdebstrap --mode=chrootless --variant=extract --architectures=arm64 \
     --include="libstdc++-12-dev $(grep -e '-dev$' scripts/debian-packages.txt | xargs)" \
     --extract-hook='for package in "$1"/var/cache/apt/archives/*.deb; do
-      dpkg-deb --info "$package" shlibs 2>/dev/null || true; done >"$1/shlibs"' \
+      dpkg-deb --info "$package" shlibs 2>/dev/null >>"$1/shlibs" || true
+      dpkg-deb --field "$package" && printf "Status: install ok installed\n\n"; done >"$1/status"' \
     bookworm "$partial" http://deb.debian.org/debian </dev/null
   # Absolute links would lead to the host's files.
   find "$partial" -lname '/*' | while read -r link; do
