@@ -20,6 +20,18 @@ std::uint64_t count_refusals(const Counters& counters) {
          counters.get_value("drop.gateway_over_capacity");
 }
 
+UnicastTotals sum_backbone_unicasts(LinkLayer& link) {
+  UnicastTotals totals;
+  for (std::size_t face = 0; face < link.get_face_count(); ++face) {
+    if (!link.get_properties(face).is_backbone) continue;
+    for (const LinkStatistics::Station& station : link.get_statistics(face).stations) {
+      totals.attempt_count += static_cast<double>(station.attempt_count);
+      totals.failure_count += static_cast<double>(station.failure_count);
+    }
+  }
+  return totals;
+}
+
 }  // namespace
 
 PoleSampler::PoleSampler(Node& node, PoleDetails details)
@@ -35,8 +47,8 @@ void PoleSampler::record_samples() {
   PoleReport report;
   sample_radios(report);
   backbone_busy_percents_.push_back(report.backbone_busy_percent);
-  loss_window_.add_sample(node_.get_router().list_neighbors(),
-                          report.backbone_busy_percent / 100.0);
+  loss_window_.add_sample(node_.get_router().list_neighbors(), report.backbone_busy_percent / 100.0,
+                          sum_backbone_unicasts(node_.get_link_layer()));
 }
 
 PoleReport PoleSampler::sample_pole(const std::vector<StreamPtr>& live_streams) {
