@@ -1,4 +1,4 @@
-"""Runs in the guest of test_fleet.py: installs the package, and operates three systemd poles."""
+"""Runs in the guest of test_fleet_systemd.py: installs the package, and operates three poles."""
 
 import shutil
 import time
@@ -76,6 +76,10 @@ def main() -> None:
     time.sleep(REJOIN_TIMEOUT + 1)  # The attempt's watchdog would have expired by now.
     assert get_process_id(LABELS[2]) == process_id
     expect_first_release()
+
+    poles = deploy_release("--package", "partly-bad.deb", status=1)
+    states = [(pole["state"], pole["running_release"]) for pole in poles]
+    assert states == [("rolled_back", 1), ("current", 4), ("current", 4)]
 
 
 if __name__ == "__main__":

@@ -15,6 +15,11 @@ BAD_DAEMON = """
 mkdir /var/lib/ridgecast/started && exec sleep 9999
 exit 2
 """
+# It passes the trial, because it fails only on pole-0.
+PARTLY_BAD_DAEMON = """
+[ "$1" = --config ] && grep -q pole-0 "$2" && exit 1
+exec /usr/bin/ridgecastd "$@"
+"""
 
 
 def test_installed_package_switches_and_rolls_back_under_systemd(site: Site) -> None:
@@ -24,6 +29,7 @@ def test_installed_package_switches_and_rolls_back_under_systemd(site: Site) -> 
     package = os.environ.get("RIDGECAST_PACKAGE") or build_package(site.directory / "a.deb", "9.0")
     shutil.copy(package, directory / "good.deb")
     build_package(directory / "bad.deb", "9.1", BAD_DAEMON)
+    build_package(directory / "partly-bad.deb", "9.2", PARTLY_BAD_DAEMON)
     shutil.copytree(site.key_directory, directory / "keys")
     for label in ["pole-0", "pole-1", "pole-2"]:
         files = site.directory / label
@@ -35,6 +41,7 @@ def test_installed_package_switches_and_rolls_back_under_systemd(site: Site) -> 
         (files / "ridgecastd.toml").write_text(
             'site_certificate = "site.cert"\nkey = "pole.key"\ninterfaces = [{name = "mesh0"}]\n'
             'data_directory = "/var/lib/ridgecast"\ncontrol_socket = "/var/lib/ridgecast/socket"\n'
+            f"# {label}\n"
         )
         install_pole(directory / label, files)
 
