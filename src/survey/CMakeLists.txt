@@ -1,3 +1,6 @@
 find_library(CSV_LIBRARY csv REQUIRED)
 find_package(pugixml REQUIRED)
-ridgecast_add_module(survey ridgecast_base ${CSV_LIBRARY} pugixml::pugixml)
+# ridgecastd uses neither, but the shared pugixml would load a second libstdc++ into it.
+ridgecast_select_linkage(csv_libraries ${CSV_LIBRARY} libcsv.a)
+ridgecast_select_linkage(xml_libraries pugixml::pugixml libpugixml.a)
+ridgecast_add_module(survey ridgecast_base ${csv_libraries} ${xml_libraries})

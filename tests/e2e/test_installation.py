@@ -66,6 +66,8 @@ def test_a_pole_has_status_and_links_no_codec(prefix: Path, site: Site) -> None:
     for program in ("ridgecast-pole", "ridgecastd"):
         libraries = run_program("ldd", prefix / "bin" / program).stdout
         assert not [name for name in ("libav", "libvpx", "libopus") if name in libraries]
+    # A shared C++ library would add 1.3 MB to the idle RSS.
+    assert "libstdc++" not in run_program("ldd", prefix / "bin/ridgecastd").stdout
 
 
 def test_library_reports_a_bad_configuration(example: Path) -> None:
