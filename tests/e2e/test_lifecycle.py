@@ -113,3 +113,28 @@ def test_an_archive_is_incomplete_without_the_video_of_an_expired_key(
 
     pole.run_command("set-time", "--key", site_key, "--to", valid_time)
     assert [file["duration"] for file in pole.run_json(*archive)["files"]] == [2]
+
+
+def test_set_time_moves_back_also_on_a_pole_that_was_off(site: Site) -> None:
+    publisher, *poles = nodes = site.add_chain()
+    site.start()
+    name, site_key = "/hartwell/guest/clip", site.key_directory / "site.key"
+    set_time = ("set-time", "--key", site_key)
+    key = site.issue_key("publisher", "guest", name)
+    valid_time = datetime.now(timezone.utc)
+    expire_certificate_now(key.with_suffix(".cert"), site_key)
+    digests = publisher.publish_clip(name, "--duration", "2s", "--key", key)
+    time.sleep(1)
+    later_time = poles[0].run_json(*set_time)["site_time"]
+    for node in nodes:
+        wait_for_states(node, name, "untrusted")
+
+    poles[-1].stop()
+    assert "--force" in poles[0].run_command(*set_time, "--to", "30d ago", expected_status=2).stderr
+    result = poles[0].run_json(*set_time, "--to", valid_time.isoformat())
+    assert result["site_time"] == int(valid_time.timestamp()) < later_time
+    poles[-1].start()
+    for node in nodes:
+        wait_for_states(node, name, "active")
+        assert node.get_status()["site_time"] == result["site_time"]
+    assert poles[-1].fetch_digests(name) == digests
