@@ -37,3 +37,8 @@ ten flashes at normal speed: +3 to +6 ms at the start, -4 to -1 ms after 3,600 s
 
 **Jamming in the demo,** with one pole dead and one at 70% loss. At 90% of a central pole's channel the feed stalled
 5 times in 30 s. At 50% it stepped between 720, 360 and 180 lines with no stall, so the map's button uses 50%.
+
+**Rewinding in WebKitGTK** froze in 13 of 13 trials when it went back before the first segment that the page had loaded.
+A test that only played a replay from its start could not see it. Appending segments 4, 5, 0, 1, 2, 3 by script left
+`buffered` at 7.98-12 s: the demuxer mistimes whatever precedes its first fragment. `abort()` alone made it ignore all later
+segments; `abort()` and the initialisation segment at each seek fixed it (0 freezes in 13 trials).

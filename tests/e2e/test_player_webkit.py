@@ -12,9 +12,10 @@ from typing import Any
 
 import pytest
 
-from gateway_site import GatewaySite, fetch_url
+from gateway_site import FEED, GatewaySite, fetch_url
 from mesh import Site
 from programs import wait_until
+from video import decode_track
 
 
 class WebDriver:
@@ -35,6 +36,9 @@ class WebDriver:
     def wait_for_element(self, xpath: str) -> str:
         [element_id] = self.send_command("element", using="xpath", value=xpath).values()
         return str(element_id)
+
+    def click_element(self, xpath: str) -> None:
+        self.send_command(f"element/{self.wait_for_element(xpath)}/click")
 
     def evaluate_script(self, script: str) -> Any:
         return self.send_command("execute/sync", script=f"return {script}", args=[])
@@ -62,10 +66,30 @@ def test_a_replay_plays_to_its_end_in_webkit(
     festival: GatewaySite, webkit: WebDriver, tmp_path: Path
 ) -> None:
     webkit.send_command("url", url=festival.url)
-    webkit.wait_for_element("//*[@class='replays']//canvas[@class='loaded']")
-    card_id = webkit.wait_for_element("//*[@class='replays']/a")
-    webkit.send_command(f"element/{card_id}/click")
+    thumbnail_id = webkit.wait_for_element("//*[@class='replays']//canvas[@class='loaded']")
+    webkit.click_element("//*[@class='replays']/a")
     webkit.wait_for_element("//*[@role='meter'][contains(., '4 of 4 layers · 360p')]")
-    (tmp_path / "webkit.png").write_bytes(b64decode(webkit.send_command("screenshot", "GET")))
     webkit.wait_for_element("//*[@data-phase='ended']")
     assert webkit.evaluate_script("document.querySelector('video').audioTracks.length") == 1
+    # The placeholder is dark, and the duration badge lies in the lower half.
+    box = webkit.send_command(f"element/{thumbnail_id}/rect", "GET")
+    crop = f"crop={box['width']}:{box['height'] / 2}:{box['x']}:{box['y']}"
+    screenshot = tmp_path / "webkit.png"
+    screenshot.write_bytes(b64decode(webkit.send_command("screenshot", "GET")))
+    assert max(decode_track(screenshot, f"-vf {crop} -pix_fmt gray -f rawvideo")) > 180
+
+
+def test_a_feed_rewinds_to_before_its_first_loaded_segment(
+    festival: GatewaySite, webkit: WebDriver
+) -> None:
+    def get_position() -> float:
+        return float(webkit.evaluate_script("document.querySelector('video').currentTime"))
+
+    festival.wait_for_segments(10)
+    webkit.send_command("url", url=festival.url)
+    webkit.click_element(f"//a[@href='#{FEED}']")
+    webkit.wait_for_element("//*[@data-phase='playing']")
+    start_position = get_position()
+    webkit.click_element("//*[@aria-label='Back 10 seconds']")
+    wait_until(lambda: get_position() < start_position - 2, "the seek")
+    wait_until(lambda: get_position() > start_position, "playback after the seek")

@@ -22,6 +22,7 @@ export class MseSink implements MediaSink {
   readonly maxLayerCount = MAX_LAYER_COUNT;
   #source!: MediaSource;
   #buffer!: SourceBuffer;
+  #initSegment!: ArrayBuffer;
   /** A video element can seek only to a position that is already buffered. */
   #pendingPosition?: number;
   #isPaused = false;
@@ -48,12 +49,16 @@ export class MseSink implements MediaSink {
     URL.revokeObjectURL(this.element.src);
     this.#source.duration = Infinity;
     this.#buffer = this.#source.addSourceBuffer(findMimeType(mediaType)!);
+    this.#initSegment = initSegment;
     await this.#appendBytes(initSegment);
   }
 
   async seekTo(position: number): Promise<void> {
     this.#pendingPosition = position;
     await this.#removeBefore(Infinity);
+    // Until it is reset, WebKitGTK's demuxer mistimes every segment before the first that it parsed.
+    this.#buffer.abort();
+    await this.#appendBytes(this.#initSegment);
   }
 
   async appendSegment(segment: ArrayBuffer): Promise<void> {

@@ -33,5 +33,6 @@ export class WasmDecoder {
 export function drawImage(canvas: HTMLCanvasElement, image: ImageData): void {
   if (canvas.width !== image.width) canvas.width = image.width;
   if (canvas.height !== image.height) canvas.height = image.height;
-  canvas.getContext("2d")?.putImageData(image, 0, 0);
+  // WebKitGTK can leave a GPU-backed canvas blank. The option keeps the pixels in main memory.
+  canvas.getContext("2d", { willReadFrequently: true })?.putImageData(image, 0, 0);
 }
