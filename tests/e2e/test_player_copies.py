@@ -14,16 +14,21 @@ from programs import ROOT, run_ridgecast
 RECORD_SOCKETS = """window.sockets = [];
 window.WebSocket = class extends WebSocket { constructor(url) { sockets.push(super(url)); } };"""
 IS_CONNECTED = "sockets.some(socket => socket.readyState == WebSocket.OPEN)"
-INFLATE_STORED_SIZES = """new Promise(resolve => {
+VISIT_STORED_COPIES = """visit => new Promise(resolve => {
   indexedDB.open("copies").onsuccess = ({target}) => {
     const transaction = target.result.transaction("index", "readwrite");
     transaction.oncomplete = () => resolve();
     transaction.objectStore("index").openCursor().onsuccess = ({target: {result: cursor}}) => {
-      if (cursor?.value.segment < 4) cursor.update({...cursor.value, byteCount: 64 * 2 ** 20});
+      if (cursor) visit(cursor);
       cursor?.continue();
     };
   };
 })"""
+INFLATE_STORED_SIZES = f"""({VISIT_STORED_COPIES})(cursor =>
+  cursor.value.segment < 4 && cursor.update({{...cursor.value, byteCount: 64 * 2 ** 20}}))"""
+DELETE_SEGMENT_1 = (
+    f"({VISIT_STORED_COPIES})(cursor => cursor.value.segment == 1 && cursor.delete())"
+)
 STORED_MEGABYTES = "parseInt(document.querySelector('.storage-note button')?.textContent.slice(7))"
 
 
@@ -95,6 +100,23 @@ def test_the_store_evicts_at_its_limit_and_can_be_deleted(festival: GatewaySite)
         page.click_element(".brand")
         page.click_element(".storage-note button")
         page.wait_for_script(f"isNaN({STORED_MEGABYTES})")
+
+
+def test_offline_playback_skips_a_segment_that_is_not_stored(festival: GatewaySite) -> None:
+    with open_page() as page:
+        page.load_url(f"{festival.url}/#{CLIP}")
+        page.wait_for_element("[data-phase=ended]")
+        page.evaluate_script(DELETE_SEGMENT_1)
+        page.load_url(f"{festival.url}/?reloaded")
+        page.call_method("setOfflineMode", True)
+        page.wait_for_text("Saved on this phone")
+        page.click_element(".replays .card")
+        page.wait_for_element("[data-phase=ended]")
+        played_starts = page.evaluate_script(
+            "(({played}) => Array.from(played, (_, i) => Math.round(played.start(i))))"
+            "(document.querySelector('video'))"
+        )
+        assert played_starts == [0, 4]
 
 
 @pytest.mark.parametrize("client", ["node", "browser"])

@@ -27,8 +27,11 @@ export interface ResolvedStream extends Stream {
   published_segment_count: number;
   /** The segments before this one have expired, or are about to. */
   start_segment?: number;
-  /** How many seconds the camera of a running feed has captured. */
-  live_position?: number;
+}
+
+export interface RunningFeed extends ResolvedStream {
+  /** How many seconds the camera has captured. */
+  live_position: number;
 }
 
 export interface CatalogPage {
@@ -139,12 +142,10 @@ export function getMediaUrl(stream: Stream, fileName: string): string {
   return `/hls${stream.versioned_name}/${fileName}`;
 }
 
+export function isLive(stream: ResolvedStream): stream is RunningFeed;
+export function isLive(stream: Stream): boolean;
 export function isLive(stream: Stream): boolean {
   return stream.segment_count === null;
-}
-
-export function getLivePosition(stream: ResolvedStream): number {
-  return stream.live_position ?? stream.duration;
 }
 
 /** Returns the live `stream` as if it had ended after its published segments. */

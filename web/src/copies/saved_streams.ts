@@ -22,3 +22,16 @@ export function listSavedStreams(copies: Copy[]): SavedStream[] {
     return { stream, startPosition: Math.min(...segments) * SEGMENT_SECONDS };
   });
 }
+
+/** Returns the start of the first segment of `stream` in `copies` that starts after `position`. */
+export function findNextSavedPosition(
+  copies: Copy[],
+  stream: ResolvedStream,
+  position: number,
+): number | undefined {
+  const positions = copies
+    .filter((copy) => copy.stream.id === stream.id && copy.segment !== INIT_SEGMENT)
+    .map(({ segment }) => segment * SEGMENT_SECONDS)
+    .filter((start) => start > position);
+  return positions.length > 0 ? Math.min(...positions) : undefined;
+}

@@ -1,15 +1,15 @@
 import {
   fetchJson,
-  getLivePosition,
   hasErrorCode,
   isLive,
   SEGMENT_SECONDS,
   toEndedStream,
   type ResolvedStream,
+  type RunningFeed,
 } from "../common/api";
 import { sleep } from "../common/async";
-import { deleteCopies, listCopies } from "../copies/copy_store";
-import { listSavedStreams } from "../copies/saved_streams";
+import { copies, deleteCopies, listCopies } from "../copies/copy_store";
+import { findNextSavedPosition, listSavedStreams } from "../copies/saved_streams";
 import type { MediaSink, SinkStatus } from "./media_sink";
 import { SegmentLoader } from "./segment_loader";
 
@@ -49,6 +49,8 @@ export class Session {
   #newerVersion?: ResolvedStream;
   #failure?: Failure;
   #isFollowingLive = true;
+  /** No pole resolved the name, so `#stream` describes the stored copies. */
+  #isOpenedFromStore = false;
   #livePositionExpiresAt = 0;
   #streamUpdatedAt = 0;
   #lastPosition = 0;
@@ -108,9 +110,11 @@ export class Session {
       this.#progressedAt = performance.now();
     }
     const layerCount = this.#loader.getLayerCount(status.position);
+    const phase = this.#failure ?? this.#getPhase(status, layerCount !== undefined);
+    if (phase === "outage" && this.#isOpenedFromStore) this.#skipUnsavedSegments(status.position);
     return {
       ...status,
-      phase: this.#failure ?? this.#getPhase(status, layerCount !== undefined),
+      phase,
       stream: this.#stream,
       endPosition: this.#getEndPosition(),
       isFollowingLive: this.#isFollowingLive,
@@ -141,6 +145,14 @@ export class Session {
     this.seekTo(0);
   }
 
+  /** A seek, an outage or a change of stage leaves a gap between the stored segments. */
+  #skipUnsavedSegments(position: number): void {
+    const nextPosition = findNextSavedPosition(copies.value, this.#stream!, position);
+    if (nextPosition === undefined) return;
+    this.#progressedAt = performance.now();
+    this.seekTo(nextPosition);
+  }
+
   #failSession(failure: Failure): void {
     this.#failure = failure;
     if (failure === "withdrawn")
@@ -162,7 +174,7 @@ export class Session {
     if (!this.#stream) return 0;
     if (!isLive(this.#stream)) return this.#stream.duration;
     const segment = Math.min(
-      Math.floor((getLivePosition(this.#stream) - MIN_LIVE_DELAY_SECONDS) / SEGMENT_SECONDS),
+      Math.floor((this.#stream.live_position - MIN_LIVE_DELAY_SECONDS) / SEGMENT_SECONDS),
       this.#stream.published_segment_count - 1,
     );
     return Math.max(0, segment * SEGMENT_SECONDS);
@@ -176,9 +188,9 @@ export class Session {
       const now = performance.now();
       if (this.#stream && this.#loader.isRefused()) {
         // A full pole has no airtime for polls.
-        this.#updateLivePosition(
-          getLivePosition(this.#stream) + (now - this.#streamUpdatedAt) / 1000,
-        );
+        const elapsedSeconds = (now - this.#streamUpdatedAt) / 1000;
+        if (isLive(this.#stream))
+          this.#updateLivePosition(this.#stream.live_position + elapsedSeconds);
       } else if (!isIdle && now >= this.#livePositionExpiresAt) {
         await this.#resolveName(name, signal);
       }
@@ -198,6 +210,7 @@ export class Session {
         this.#failSession("withdrawn");
       } else if (saved && !signal.aborted) {
         this.#stream = saved.stream;
+        this.#isOpenedFromStore = true;
         this.seekTo(saved.startPosition);
       } else if (hasErrorCode(error, "not_found", "invalid_input") && !this.#stream) {
         this.#failure = "not_found";
@@ -208,11 +221,12 @@ export class Session {
   #updateLivePosition(livePosition: number): void {
     if (!this.#isFollowingLive || livePosition === 0) return;
     this.#livePositionExpiresAt = performance.now() + LIVE_POSITION_LIFETIME_MS;
-    this.#updateStream({
+    const feed: RunningFeed = {
       ...this.#stream!,
       live_position: livePosition,
       published_segment_count: Math.floor(livePosition / SEGMENT_SECONDS),
-    });
+    };
+    this.#updateStream(feed);
   }
 
   /** Returns false if there is no newer version. */
@@ -235,7 +249,8 @@ export class Session {
       this.seekTo(position);
     } else if (
       this.#isFollowingLive &&
-      getLivePosition(stream) - position > MAX_LIVE_DELAY_SECONDS &&
+      isLive(stream) &&
+      stream.live_position - position > MAX_LIVE_DELAY_SECONDS &&
       this.#getEndPosition() > position
     ) {
       this.seekTo(Infinity);
@@ -243,7 +258,7 @@ export class Session {
   }
 
   #addVersion(stream: ResolvedStream): void {
-    if (isLive(stream) && getLivePosition(stream) < MIN_LIVE_DELAY_SECONDS) return;
+    if (isLive(stream) && stream.live_position < MIN_LIVE_DELAY_SECONDS) return;
     this.#newerVersion = stream;
     if (!this.#stream || this.#isFollowingLive || this.sink.getStatus().hasEnded) {
       this.#openNewerVersion();
