@@ -19,8 +19,9 @@ set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
 add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -ffunction-sections
                     -fdata-sections)
 if(RIDGECAST_SANITIZE)
+  # Without frame pointers each allocation records a new, wrong stack, which slows long tests.
   add_compile_options(-fsanitize=address,undefined -fno-sanitize-recover=all -O1
-                      -D_GLIBCXX_ASSERTIONS)
+                      -fno-omit-frame-pointer -D_GLIBCXX_ASSERTIONS)
   add_link_options(-fsanitize=address,undefined)
 endif()
 
