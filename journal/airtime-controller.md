@@ -51,3 +51,37 @@ transit time, which gives 45. The old forwarder has 27 in the `field` profile.
 The rest are mostly paths with no loss, where raw frames fill 93% of the third of the time that a hop can have. One segment
 that meets a hidden sender delays all later ones. Retry timers, the pause's length and the silence timeout moved the count only within
 40 to 47, which is noise. Such a path would need a schedule among its hops.
+
+## Cold starts were the commonest failure on generated sites
+
+Five of 51 generated sites with nodes missed 0.99. On four, the bad sessions were a feed's first viewers, far from its camera. The site
+was idle, so every branch got four layers for three segments at once, and the first base layer lost 100 to 300 ms at each hop. No hop
+was late by its own measure, because an urgent request has a lifetime of 3 s. The table is for the first 30 s of eight such sites, with
+two seeds each.
+
+| design | bad sessions | kbps / roofline |
+| --- | --- | --- |
+| before | 370 | 0.60 |
+| base layers alone (the control run) | 25 | 0.21 |
+| an urgent base layer has 1 s of slack | 217 | 0.61 |
+| 0.4 s, and queries for the live edge count too | 147 | 0.58 |
+| with that: a new branch's demand counts three times | 90 | 0.44 |
+| or: a viewer whose first segment was slow asks for base layers | 131 to 147 | 0.57 to 0.60 |
+| or: every new branch has one layer for 2 s | 28 | 0.43 |
+| or: a new branch has one layer for 0.7 s, unless the sender has the segment (kept) | 50 | 0.62 |
+
+## More load does not pay
+
+A third of festival-full's audience leaves the median pole 50% busy. The rows marked * also have `max_sender_count` 4 in place of 8.
+
+| setting | kbps on that festival | layer switches a minute | seeds of 12 on which jammed-bridge is below 0.99 |
+| --- | --- | --- | --- |
+| defaults | 1,196, 1,257 | 1.5 | 1 (0.985) |
+| `foreign_margin` 0.5 * | | | 3 (0.85 to 0.91) |
+| `foreign_margin` 0.3 * | 1,287, 1,302 | 1.8 | 3 (0.44 to 0.96) |
+| `foreign_margin` 0.1 * | 1,341 | 2.9 | |
+| `hop_budget` 0.2; 0.08 | 1,261, 1,151; 1,239 | 1.5; 2.3 | |
+| `target_load` 0.87 | 1,223, 1,169 | 1.9 | |
+| `charge_exponent` 0.6; `audience_exponent` 0.3 | 1,240, 1,132; 1,166, 1,125 | 1.5 | |
+
+Six percent more picture costs the first seconds of a jam, in which frames that are already queued cannot be recalled. The defaults stay.

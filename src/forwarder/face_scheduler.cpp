@@ -131,11 +131,13 @@ Duration FaceScheduler::measure_lateness() {
   // A sender cannot tell that its frames were dropped, or that a request did not reach it.
   for (const auto& [key, entry] : table_.get_entries()) {
     const UpstreamRequest& upstream = entry->upstream;
+    const bool is_urgent = upstream.is_urgent && face_.get_properties().is_backbone;
     if (upstream.neighbor && upstream.neighbor->face == face_.get_id() &&
-        upstream.playback_layer_count > 0 && entry->get_complete_layer_count() == 0 &&
+        (upstream.playback_layer_count > 0 || is_urgent) &&
+        entry->get_complete_layer_count() == 0 &&
         (upstream.manifest_received_at || upstream.unanswered_count > 0))
-      waits.push_back(
-          {upstream.manifest_received_at.value_or(upstream.waiting_since), upstream.expiry});
+      waits.push_back({upstream.manifest_received_at.value_or(upstream.waiting_since),
+                       is_urgent ? TimePoint{} : upstream.expiry});
   }
   const TimePoint now = environment_.now();
   // A hidden sender gets only the idle time, so on a fuller channel the same wait lasts longer yet.
@@ -145,7 +147,7 @@ Duration FaceScheduler::measure_lateness() {
   Duration lateness{};
   for (const auto& [start, deadline] : waits) {
     const Duration slack =
-        std::clamp(deadline - now, kSegmentDuration / 2, options_.tuning.max_slack);
+        std::clamp(deadline - now, options_.tuning.min_slack, options_.tuning.max_slack);
     lateness = std::max(lateness, now - start - from_seconds(slack_share * to_seconds(slack)));
   }
   return lateness;

@@ -61,11 +61,9 @@ struct Tuning {
   /// the delay.
   Duration raise_delay = 4s;
   Duration max_raise_delay = 30s;
-  /// New branches of live feeds first fetch a backlog, which no measurement shows yet. Unless the
-  /// channel is idle, one gets a base-only segment for each `catch_up_airtime` that its base layer
-  /// takes.
-  double catch_up_airtime = 0.002;
-  double max_catch_up_count = 4;
+  /// A new branch of a feed carries only base layers for this long. Its viewers fetch three
+  /// segments at once, and no measurement shows the other branches that start with it.
+  Duration new_branch_delay = 700ms;
 
   /// A base layer is late once it has waited at one hop for this share of the time that it has
   /// left.
@@ -74,6 +72,8 @@ struct Tuning {
   /// `max_slack`.
   double min_hop_slack_share = 0.05;
   Duration max_slack = 3s;
+  /// The time left for a base layer that a viewer is waiting for, or that is almost due.
+  Duration min_slack = 400ms;
   /// Enhancement layers pause for this many times the lateness, and for at most `max_pause`.
   double pause_gain = 2;
   Duration max_pause = 1s;

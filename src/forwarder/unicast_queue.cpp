@@ -112,7 +112,9 @@ std::vector<BaseWait> UnicastQueue::list_base_waits() {
     if (delivery->terms.playback_layer_count > 0 &&
         (delivery->find_unsent_layer() == 0U || delivery->is_base_in_flight()) &&
         delivery->get_entry().get_complete_layer_count() > 0 && !is_over_quota(*delivery))
-      waits.push_back({delivery->ready_at, delivery->terms.expiry});
+      waits.push_back({delivery->ready_at, delivery->terms.is_urgent && !delivery->is_for_phone
+                                               ? TimePoint{}
+                                               : delivery->terms.expiry});
   }
   return waits;
 }

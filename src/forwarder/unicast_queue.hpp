@@ -7,7 +7,7 @@ namespace ridgecast {
 /// A viewer's base layer that has yet to cross one hop.
 struct BaseWait {
   TimePoint start;
-  TimePoint deadline;
+  TimePoint deadline;  ///< In the past if a viewer behind the next pole is waiting.
 };
 
 /// Owns the unicast deliveries of one face and orders them: by layer, the base layer by deadline,

@@ -35,6 +35,19 @@ TEST_F(FaceSchedulerTest, BaseLayerThatWaitsPausesTheNeighborsLongBeforeItsDeadl
   EXPECT_EQ(count_symbols(3), layout->get_packet_count(3));
 }
 
+TEST_F(FaceSchedulerTest, UrgentBaseLayerCausesAPauseSoonerButNotForAPhone) {
+  cache_segment(0);
+  BlockRequest request = create_request(0);
+  request.is_urgent = true;
+  UnicastDelivery& delivery = add_delivery(queue, 1, request);
+  delivery.is_for_phone = true;
+  run_blocked_for(300ms);
+  EXPECT_TRUE(reported_pauses.empty());
+  delivery.is_for_phone = false;
+  run_blocked_for(100ms);
+  EXPECT_GT(face.get_estimator().get_neighbor_pause_end(), scheduler.now());
+}
+
 TEST_F(FaceSchedulerTest, BaseLayerThatStopsArrivingCausesAPauseButAnUnpublishedOneDoesNot) {
   UpstreamRequest& upstream = add_delivery(queue, 1, create_request(0)).get_entry().upstream;
   upstream.neighbor = Neighbor{0, LinkAddress{2}};
