@@ -68,7 +68,11 @@ two seeds each.
 | with that: a new branch's demand counts three times | 90 | 0.44 |
 | or: a viewer whose first segment was slow asks for base layers | 131 to 147 | 0.57 to 0.60 |
 | or: every new branch has one layer for 2 s | 28 | 0.43 |
-| or: a new branch has one layer for 0.7 s, unless the sender has the segment (kept) | 50 | 0.62 |
+| or: a new branch has one layer for 0.7 s, unless the sender has the segment | 50, 69 | 0.62, 0.57 |
+| or: a new branch has one layer for up to four segments, by their airtime (kept) | 41 | 0.47 |
+
+Over whole runs of 12 other sites, the last two reach 0.768 and 0.744 of the roofline. Good sessions come first. The commit "Let a feed's
+first base layers cross a cold site before its top layers" has the fixed delay.
 
 ## More load does not pay
 

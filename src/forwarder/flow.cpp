@@ -1,8 +1,10 @@
 #include "forwarder/flow.hpp"
 
+#include <utility>
+
 namespace ridgecast {
 
-bool Flow::record_request(const FlowRequest& request, const Tuning& tuning, TimePoint now) {
+bool Flow::record_request(const FlowRequest& request, TimePoint now) {
   requested_at_ = now;
   cached_layer_count_ = request.cached_layer_count;
   copies_.add_amount(request.copy_count);
@@ -12,10 +14,9 @@ bool Flow::record_request(const FlowRequest& request, const Tuning& tuning, Time
     unit_bids_[layer] = std::lerp(unit_bids_[layer], request.bids[layer], weight);
   // A flow that moves from another link adds no load to the area.
   if (!granted_bid_) grant_.ceiling = std::max(request.established_layer_count, 1U);
-  if (!granted_bid_ && kind_ == FlowKind::pole && stream_->is_running_feed() &&
-      request.established_layer_count == 0 && request.cached_layer_count == 0)
-    raise_at_ = now + tuning.new_branch_delay;
-  return !granted_bid_ || get_bids()[0] > 2 * *granted_bid_;
+  const bool was_catching_up = std::exchange(is_catching_up_, catch_up_count_ > 0);
+  if (is_catching_up_) catch_up_count_ -= request.copy_count;
+  return !granted_bid_ || was_catching_up != is_catching_up_ || get_bids()[0] > 2 * *granted_bid_;
 }
 
 void Flow::advance_interval() {
@@ -46,7 +47,7 @@ Demand Flow::compute_demand(unsigned upstream_ceiling, double redundancy, TimePo
   if (demand.supplied_layer_count < grant_.ceiling && now > raised_at_ + 2 * kSegmentDuration)
     demand.expected_layer_count = demand.supplied_layer_count;
   if (granted_bid_) demand.min_ceiling = demand.used_layer_count - (now < drop_at_ ? 0 : 1);
-  if (now < raise_at_) demand.max_ceiling = grant_.ceiling;
+  if (now < raise_at_ || is_catching_up_) demand.max_ceiling = grant_.ceiling;
   return demand;
 }
 

@@ -30,9 +30,11 @@ class Flow {
   Flow(StreamPtr stream, FlowKind kind) : stream_(std::move(stream)), kind_(kind) {}
 
   /// Returns true if the demand has changed so much that the allocation is outdated.
-  bool record_request(const FlowRequest& request, const Tuning& tuning, TimePoint now);
+  bool record_request(const FlowRequest& request, TimePoint now);
   /// Counts the broadcast of one segment, with `redundancy` symbols for each packet.
   void record_broadcast(double redundancy) { broadcast_copies_.add_amount(redundancy); }
+  /// Grants only the base layer of the next `segment_count` segments.
+  void start_catch_up(double segment_count) { catch_up_count_ = segment_count; }
   void advance_interval();
   /// `upstream_ceiling` is what the path to this node admits.
   Demand compute_demand(unsigned upstream_ceiling, double redundancy, TimePoint now) const;
@@ -54,6 +56,8 @@ class Flow {
   /// The mean bids for one copy.
   LayerValues unit_bids_{};
   unsigned cached_layer_count_ = 0;
+  double catch_up_count_ = 0;
+  bool is_catching_up_ = false;
 
   Grant grant_;
   /// The demand's first bid when it got `grant_`; nothing until then.

@@ -1,5 +1,7 @@
 #include "forwarder/flow_table.hpp"
 
+#include <cmath>
+
 namespace ridgecast {
 namespace {
 
@@ -10,9 +12,22 @@ constexpr Duration kFlowLifetime = 2 * kSegmentDuration;
 
 Grant FlowTable::admit_request(FlowKey key, const StreamPtr& stream, const FlowRequest& request) {
   if (flows_.size() >= kMaxFlowCount && !flows_.contains(key)) return {};
-  Flow& flow = flows_.try_emplace(key, stream, key.kind).first->second;
-  if (flow.record_request(request, options_.tuning, environment_.now())) update_allocation();
+  const auto [item, is_new] = flows_.try_emplace(key, stream, key.kind);
+  Flow& flow = item->second;
+  if (is_new && key.kind == FlowKind::pole && request.established_layer_count == 0)
+    flow.start_catch_up(count_catch_up_segments(*stream));
+  if (flow.record_request(request, environment_.now())) update_allocation();
   return flow.get_grant();
+}
+
+double FlowTable::count_catch_up_segments(const Stream& stream) const {
+  const ChannelState& channel = get_channel_();
+  const bool is_idle = flows_.size() == 1 && channel.neighbor_total.viewer_count == 0 &&
+                       channel.busy_ratio <= options_.tuning.min_transfer_share;
+  if (!stream.is_running_feed() || is_idle) return 0;
+  const double airtime = compute_frame_rate(stream, 0) * channel.unicast.frame_seconds;
+  return std::min(std::floor(airtime / options_.tuning.catch_up_airtime),
+                  options_.tuning.max_catch_up_count);
 }
 
 void FlowTable::record_broadcast(StreamId stream, double redundancy) {

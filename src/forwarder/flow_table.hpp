@@ -47,6 +47,8 @@ class FlowTable {
   LayerValues compute_upstream_bids(StreamId stream, bool is_last_hop) const;
 
  private:
+  /// Returns how many segments a new branch gets with the base layer alone.
+  double count_catch_up_segments(const Stream& stream) const;
   void update_allocation();
 
   Environment& environment_;

@@ -61,9 +61,11 @@ struct Tuning {
   /// the delay.
   Duration raise_delay = 4s;
   Duration max_raise_delay = 30s;
-  /// A new branch of a feed carries only base layers for this long. Its viewers fetch three
-  /// segments at once, and no measurement shows the other branches that start with it.
-  Duration new_branch_delay = 700ms;
+  /// New branches of live feeds first fetch a backlog, which no measurement shows yet. Unless the
+  /// channel is idle, one gets a base-only segment for each `catch_up_airtime` that its base layer
+  /// takes.
+  double catch_up_airtime = 0.002;
+  double max_catch_up_count = 4;
 
   /// A base layer is late once it has waited at one hop for this share of the time that it has
   /// left.

@@ -85,20 +85,6 @@ TEST_F(FlowTableTest, UnpopularFeedBidsMoreForEachViewerButLessInTotal) {
   EXPECT_LT(unpopular_bid, popular_bid);
 }
 
-TEST_F(FlowTableTest, NewBranchOfAFeedStartsWithTheBaseLayerUnlessTheSegmentIsHere) {
-  auto feed = std::make_shared<Stream>();
-  feed->kind = StreamKind::live;
-  feed->layer_kbps = stream->layer_kbps;
-  FlowRequest request{.copy_count = 1, .bids = {10, 10, 10, 10}};
-  const FlowKey new_branch{feed->id, FlowKind::pole, 1};
-  EXPECT_EQ(flows.admit_request(new_branch, feed, request).ceiling, 1);
-  request.cached_layer_count = 1;
-  EXPECT_EQ(flows.admit_request({feed->id, FlowKind::pole, 2}, feed, request).ceiling, 4);
-  run_blocked_for(options.tuning.new_branch_delay);
-  flows.advance_interval();
-  EXPECT_EQ(flows.find_flow(new_branch)->get_grant().ceiling, 4);
-}
-
 TEST_F(FlowTableTest, FlowEndsWithItsRequests) {
   request_for(2s);
   run_blocked_for(2 * kSegmentDuration);
