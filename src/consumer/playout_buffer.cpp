@@ -1,5 +1,4 @@
 #include "consumer/playout_buffer.hpp"
-#include "base/knob.hpp"
 
 namespace ridgecast {
 namespace {
@@ -54,10 +53,8 @@ std::optional<Segment> PlayoutBuffer::take_segment() {
   if (slots_.empty() || !slots_.front().segment || slots_.front().fetch) return std::nullopt;
   if (context_.environment.now() < get_start_time()) return std::nullopt;
   std::optional<Segment> segment = std::move(slots_.front().segment);
-  do {
-    slots_.pop_front();
-    ++next_number_;
-  } while (!slots_.empty() && slots_.front().is_skipped);
+  slots_.pop_front();
+  ++next_number_;
   has_started_ = true;
   next_due_at_ = std::max(next_due_at_, context_.environment.now()) + kSegmentDuration;
   return segment;
@@ -77,20 +74,15 @@ TimePoint PlayoutBuffer::start_fetches() {
   limit_live_lag();
   const TimePoint now = context_.environment.now();
   TimePoint next_call_at = get_start_time() > now ? get_start_time() : TimePoint::max();
-  unsigned fetch_count = 0, skipped_count = 0;
+  unsigned fetch_count = 0;
   for (SegmentNumber offset = 0; stream_->can_have_segment(next_number_ + offset) &&
                                  fetch_count < policy_->get_max_concurrent_fetches();
        ++offset) {
-    const TimePoint due_at = std::max(next_due_at_, now) + (offset - skipped_count) * kSegmentDuration;
+    const TimePoint due_at = std::max(next_due_at_, now) + offset * kSegmentDuration;
     const TimePoint request_at = get_request_time(next_number_ + offset, due_at);
     if (request_at > now) return std::min(next_call_at, request_at);
-    if (offset == slots_.size()) {
-      slots_.emplace_back();
-      const auto published_at = context_.transport.estimate_publication_time({stream_->id, next_number_ + offset});
-      slots_.back().is_skipped = KNOB(SKIP, 0) && offset > 0 && has_started_ && (next_number_ + offset) % (int)KNOB(MOD, 4) == 0 && published_at && due_at - *published_at > from_seconds(KNOB(SKIP, 0));
-    }
+    if (offset == slots_.size()) slots_.emplace_back();
     Slot& slot = slots_[offset];
-    if (slot.is_skipped) { ++skipped_count; continue; }
     if (!slot.fetch && !slot.segment) {
       if (now >= slot.retry_at) {
         start_fetch(slot, next_number_ + offset, due_at - now);
@@ -130,7 +122,7 @@ TimePoint PlayoutBuffer::get_request_time(SegmentNumber number, TimePoint due_at
   const auto published_at = context_.transport.estimate_publication_time({stream_->id, number});
   // A longer lag helps only if the request still reaches the camera in time.
   if (published_at && !is_fast_path(path))
-    time = std::min(time, *published_at - from_seconds(KNOB(LEAD, .5) * to_seconds(path.transit_time)));
+    time = std::min(time, *published_at - path.transit_time / 2);
   return std::max(time, due_at - kMaxRequestLifetime);
 }
 

@@ -41,7 +41,6 @@ class PlayoutBuffer {
     TimePoint retry_at;
     TimePoint arrived_at;
     unsigned failure_count = 0;
-    bool is_skipped = false;
   };
 
   /// Skips the live segments by which a stall has left the playout clock too far behind.

@@ -1,5 +1,4 @@
 #include "consumer/consumer_context.hpp"
-#include "base/knob.hpp"
 
 namespace ridgecast {
 namespace {
@@ -56,7 +55,7 @@ class ResidualLossPolicy final : public LayerPolicy {
   }
 
   Duration get_request_lead() const override { return kRequestLead; }
-  unsigned get_max_concurrent_fetches() const override { return KNOB(WIN, 4); }
+  unsigned get_max_concurrent_fetches() const override { return 4; }
 
  private:
   /// Randomised, so that the receivers behind one hop do not all climb together.

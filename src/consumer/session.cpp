@@ -1,5 +1,4 @@
 #include "consumer/session.hpp"
-#include "base/knob.hpp"
 
 #include "consumer/live_start.hpp"
 
@@ -61,7 +60,7 @@ void Session::advance_playout() {
   skip_if_far_behind();
   while (const std::optional<Segment> segment = playout_->take_segment()) {
     first_undelivered_number_ = playout_->get_next_number();
-    observer_.on_segment_ready(segment->manifest->key.segment, *segment);
+    observer_.on_segment_ready(first_undelivered_number_ - 1, *segment);
   }
   if (playout_->is_finished()) {
     result_.emplace();
@@ -149,7 +148,7 @@ void Session::skip_if_far_behind() {
   const SegmentNumber number = playout_->get_next_number();
   const auto published_at = context_.transport.estimate_publication_time({stream_->id, number});
   const Duration max_lag = compute_max_lag(context_.transport.get_live_path(stream_->id));
-  if (published_at && context_.environment.now() - *published_at > max_lag + kMaxExcessLag + from_seconds(KNOB(EXCESS, 0)))
+  if (published_at && context_.environment.now() - *published_at > max_lag + kMaxExcessLag)
     join_live_feed(number, *published_at, kAnySegment - 1);
 }
 

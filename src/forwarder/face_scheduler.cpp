@@ -1,5 +1,4 @@
 #include "forwarder/face_scheduler.hpp"
-#include "base/knob.hpp"
 
 #include "forwarder/broadcast_listener.hpp"
 
@@ -186,7 +185,7 @@ void FaceScheduler::publish_report(bool is_urgent) {
   AirtimeReport report = flows_.get_allocation().report;
   report.pause = face_.get_estimator().get_neighbor_pause_end() - environment_.now();
   reported_change_ = report.airtime_change;
-  publish_report_(report, is_urgent && !KNOB(NOURGENT, 0));
+  publish_report_(report, is_urgent);
 }
 
 }  // namespace ridgecast

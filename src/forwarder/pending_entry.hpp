@@ -94,8 +94,6 @@ struct UpstreamRequest {
   bool is_broadcast = false;
   /// `neighbor` has sent a status for the request. Data alone may be another phone's broadcast.
   bool has_status = false;
-  /// The latest request has had no status, so it may still be on its way.
-  bool awaits_status = false;
   /// Base-layer symbols have arrived, even if their manifest has not.
   bool has_symbols = false;
   /// `target` is the result of a search for this entry.

@@ -1,5 +1,4 @@
 #include "forwarder/request_timer.hpp"
-#include "base/knob.hpp"
 
 #include <cmath>
 
@@ -82,7 +81,6 @@ TimePoint RequestTimer::get_repair_time(const PendingEntry& entry) const {
     time = std::min(time, std::max(entry.waiters.front().terms.expiry - kFinalRepairTime,
                                    now + kFinalRepairTime / 3));
   }
-  if (entry.state.path.has_long_bursts && !entry.has_partial_layer()) time = std::max(time, now + from_seconds(KNOB(POLL, 0)));
   return add_crowd_delay(time, upstream);
 }
 

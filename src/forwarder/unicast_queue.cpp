@@ -1,7 +1,4 @@
 #include "forwarder/unicast_queue.hpp"
-#include "base/knob.hpp"
-#include "forwarder/segment_rate.hpp"
-#include "link/airtime.hpp"
 
 namespace ridgecast {
 namespace {
@@ -160,12 +157,9 @@ bool UnicastQueue::is_layer_ready(const UnicastDelivery& delivery, unsigned laye
   const PendingEntry& entry = delivery.get_entry();
   if (entry.get_complete_layer_count() >= std::min(layer + 1, delivery.get_granted_layer_count()))
     return true;
-  if (KNOB(CUT, 0) && layer == 0 && entry.state.path.has_long_bursts && !delivery.is_for_phone && entry.segment->published_at)
-    return delivery.get_sendable_count(layer) >= std::max(1.0, KNOB(CUTMIN, 0) * face_.get_properties().aggregation_frames);
   if (face_.get_channel().recent_busy_ratio < kCutThroughBusyRatio &&
-      (!entry.state.path.has_long_bursts || (KNOB(LAST, 0) && !face_.get_properties().is_backbone)))
+      !entry.state.path.has_long_bursts)
     return delivery.get_sendable_count(layer) > 0;
-  if (KNOB(ENDCUT, 0) && layer == 0 && entry.has_end_of_partial_layer() && !delivery.is_for_phone) return delivery.get_sendable_count(0) > 0;
   // A large layer would otherwise take its whole transmission time at each hop.
   return layer > 0 && delivery.get_sendable_count(layer) >= 2 * kMaxBlockPackets;
 }
@@ -180,14 +174,6 @@ std::optional<UnicastQueue::Batch> UnicastQueue::plan_batch(UnicastDelivery& del
   TimePoint start = std::max(delivery.not_before, next_batch_at_);
   if (layer > 0 || !is_playback) start = std::max(start, face_.get_estimator().get_pause_end());
   if (layer > 0 && !is_playback) start = std::max(start, get_next_transfer_time());
-  if (layer == 0 && !delivery.is_for_phone && KNOB(GAP, 0)) {
-    const Burst& b = bursts_[{delivery.receiver, delivery.get_entry().get_key().stream}];
-    if (delivery.get_entry().segment_number > b.segment) {
-      start = std::max(start, b.next);
-      if (KNOB(SHARED, 0)) for (auto& [k, o] : bursts_) if (k.first == delivery.receiver) start = std::max(start, o.next);
-    }
-  }
-  if (layer == 0 && !delivery.is_for_phone) start = std::max(start, next_base_at_[{delivery.receiver, delivery.get_entry().get_key().stream}]);
   if (start > now) {
     face_.schedule_poll(start);
     return std::nullopt;
@@ -200,8 +186,6 @@ std::optional<UnicastQueue::Batch> UnicastQueue::plan_batch(UnicastDelivery& del
     batch.priority = layer == 0 ? Priority::base_transfer : Priority::paced_transfer;
   } else if (layer == 0) {
     batch.rank.second = get_due_time(delivery);
-    const auto pub = delivery.get_entry().segment->published_at;
-    if (pub && !delivery.is_for_phone && (KNOB(BGAGE, 0) > to_seconds(now - *pub) || (KNOB(SRCBG, 0) && !delivery.get_entry().state.path.has_long_bursts))) batch.priority = Priority::base_transfer;
   } else {
     // Part of a layer is worthless, so one that cannot finish in time is not sent at all.
     const double seconds =
@@ -241,24 +225,6 @@ void UnicastQueue::send_batch(std::size_t max_frame_count) {
     for (unsigned index = 0; index < std::max(delivery->get_granted_layer_count(), 1U); ++index)
       packet_count += manifest.get_packet_count(index);
     charge_quota(*delivery, frame_count / static_cast<double>(packet_count));
-  }
-  if (layer == 0 && !delivery->is_for_phone && face_.get_properties().is_backbone_radio() && delivery->get_entry().segment->published_at && delivery->get_granted_layer_count() > 0) {
-    const PendingEntry& entry = delivery->get_entry();
-    const Duration burst = compute_base_burst_time(*entry.state.stream, KNOB(NOM, 1) ? compute_unicast_seconds(face_.get_properties()) : face_.get_channel().unicast.frame_seconds);
-    Burst& b = bursts_[{delivery->receiver, entry.get_key().stream}];
-    if (entry.segment_number > b.segment) b = {entry.segment_number, now};
-    if (entry.segment_number == b.segment && burst > 50ms && !(KNOB(SRC, 0) && entry.state.path.has_long_bursts) && std::exchange(b.count, b.count + frame_count) <= entry.segment->get_manifest()->get_packet_count(0))
-      b.next = std::min(now + from_seconds(KNOB(GAP, 0) * to_seconds(burst)), b.start + from_seconds(KNOB(PERIOD, 1.95)));
-  }
-  if (layer == 0 && !delivery->is_for_phone && face_.get_properties().is_backbone_radio() && KNOB(CUT, 0) && delivery->get_entry().segment->published_at) {
-    const PendingEntry& entry = delivery->get_entry();
-    const double burst = to_seconds(compute_base_burst_time(*entry.state.stream, compute_unicast_seconds(face_.get_properties())));
-    const bool is_source = !entry.state.path.has_long_bursts;
-    if (burst >= .05 && (is_source || KNOB(RELAY, 0))) {
-      const double spread = std::min(KNOB(SPREAD, 1.9), burst * KNOB(MULT, 100)) * (is_source ? 1 : KNOB(RELAY, 0));
-      TimePoint& next = next_base_at_[{delivery->receiver, entry.get_key().stream}];
-      next = std::max(next, now - from_seconds(KNOB(CREDIT, 5) * 1e-3)) + from_seconds(spread * frame_count / (1 + entry.segment->get_manifest()->get_packet_count(0)));
-    }
   }
   if (layer == 0)
     face_.get_estimator().record_use(TransmitMode::unicast, FrameUse::base_layer, frame_count);

@@ -1,8 +1,6 @@
 #pragma once
 
-#include <map>
 #include "forwarder/unicast_delivery.hpp"
-#include "base/knob.hpp"
 
 namespace ridgecast {
 
@@ -83,9 +81,6 @@ class UnicastQueue final : public TrafficSource {
   TimePoint last_transfer_at_;
   double last_transfer_seconds_ = 0;
   TimePoint next_batch_at_;
-  std::map<std::pair<LinkAddress, StreamId>, TimePoint> next_base_at_;
-  struct Burst { SegmentNumber segment = 0; TimePoint start, next; unsigned count = 0; };
-  std::map<std::pair<LinkAddress, StreamId>, Burst> bursts_;
   std::uint64_t requested_frame_count_ = 0;
   std::uint64_t hit_frame_count_ = 0;
   std::uint64_t phone_hit_frame_count_ = 0;

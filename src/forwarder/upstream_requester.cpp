@@ -1,5 +1,4 @@
 #include "forwarder/upstream_requester.hpp"
-#include "base/knob.hpp"
 
 #include "forwarder/broadcast_listener.hpp"
 #include "forwarder/segment_rate.hpp"
@@ -52,19 +51,6 @@ void UpstreamRequester::update_request(PendingEntry& entry, const RequestTerms& 
   if (!is_phone_ && upstream.neighbor && terms.expiry > upstream.expiry) {
     upstream.retry_at = std::min(upstream.retry_at, std::max(upstream.expiry - kRenewalLead,
                                                              upstream.sent_at + kRenewalLead / 2));
-  }
-  const TimePoint now = environment_.now();
-  if (!is_phone_ && upstream.neighbor && now >= upstream.retry_at && !exceeds_request(terms, upstream) && upstream.retry_at != TimePoint{}) {
-    Face& face = link_.get_face(upstream.neighbor->face);
-    const bool is_renewal = terms.expiry > upstream.expiry && now >= upstream.expiry - kRenewalLead;
-    const PendingEntry* previous = entry.table.find_entry({entry.get_key().stream, entry.segment_number - 1});
-    if (KNOB(INQ, 0) && upstream.unanswered_count > 0 && face.has_queued_message(upstream.neighbor->address)) {
-      upstream.retry_at = get_timer(entry).get_retry_time(upstream);
-    } else if (KNOB(OLDEST, 0) && !is_renewal && upstream.unanswered_count == 0 && previous && previous->get_complete_layer_count() == 0 && previous->upstream.neighbor == upstream.neighbor && (KNOB(OLDEST, 0) == 2 ? !entry.has_end_of_partial_layer() : !entry.has_partial_layer())) {
-      upstream.retry_at = get_timer(entry).get_repair_time(entry);
-    } else if (KNOB(HOLD, 0) && entry.get_complete_layer_count() > 0 && face.get_estimator().get_pause_end() > now) {
-      upstream.retry_at = face.get_estimator().get_pause_end();
-    }
   }
   if (environment_.now() >= upstream.retry_at || exceeds_request(terms, upstream))
     advance_request(entry, terms);
@@ -163,15 +149,8 @@ void UpstreamRequester::send_request(PendingEntry& entry, const RequestTerms& te
   if (upstream.unanswered_count == 0) upstream.waiting_since = now;
   increment_saturating(upstream.unanswered_count);
   upstream.sent_at = now;
-  upstream.awaits_status = !is_phone_;
   upstream.expiry = terms.expiry;
   upstream.retry_at = get_timer(entry).get_retry_time(upstream);
-  if (entry.state.path.has_long_bursts) {
-    const Duration burst = compute_base_burst_time(*entry.state.stream, compute_unicast_seconds(link));
-    if (terms.playback_layer_count == 0 && entry.get_complete_layer_count() > 0) upstream.retry_at += from_seconds(KNOB(TSLOW, 0) * to_seconds(burst));
-    else if (entry.state.estimate_publication_time(entry.segment_number).value_or(now) > now) upstream.retry_at += from_seconds(KNOB(ESLOW, 0) * to_seconds(burst));
-    else upstream.retry_at += from_seconds(KNOB(RSLOW, 0) * to_seconds(burst));
-  }
 }
 
 void UpstreamRequester::change_neighbor(PendingEntry& entry, std::optional<Neighbor> neighbor) {
@@ -207,7 +186,6 @@ void UpstreamRequester::on_status(PendingEntry& entry, Neighbor sender, const Bl
   UpstreamRequest& upstream = entry.upstream;
   if (upstream.neighbor != sender || is_unrelated_notice(entry, status)) return;
   const TimePoint now = environment_.now();
-  if (status.sequence == upstream.sequence) upstream.awaits_status = false;
   const bool is_for_others = status.is_repeat && upstream.is_broadcast;
   if (upstream.unanswered_count > 0) {
     if (status.sequence == upstream.sequence)
@@ -274,10 +252,6 @@ void UpstreamRequester::on_reception(Neighbor sender, const Reception& reception
   const bool can_list_losses =
       upstream.is_broadcast && upstream.unanswered_count > 0 && !reception.symbol_layer;
   record_reply(entry);
-  if (KNOB(CANCEL, 0) && upstream.awaits_status && entry.is_satisfied({.playback_layer_count = upstream.playback_layer_count, .transfer_layer_count = upstream.transfer_layer_count}) && entry.get_complete_layer_count() > 0) {
-    upstream.awaits_status = false;
-    link_.send_message(sender, MessageType::block_request, encode_block_request({.key = entry.get_key()}));
-  }
   if (can_list_losses || is_target_exhausted(entry)) upstream.retry_at = environment_.now();
   if (!is_phone_ && (entry.segment == nullptr || entry.has_end_of_partial_layer()))
     on_gap_detected(entry);

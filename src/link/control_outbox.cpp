@@ -1,5 +1,4 @@
 #include "link/control_outbox.hpp"
-#include "base/knob.hpp"
 
 #include "link/face.hpp"
 
@@ -117,12 +116,7 @@ void ControlOutbox::drop_oldest_frames(std::size_t kept_count) {
 
 void ControlOutbox::transmit_front() {
   FrameQueue::Item item = queue_.pop_frame();
-  const bool is_request = find_first_message_type(item.frame) == MessageType::block_request;
-  const auto old = face_.cat();
-  if (face_.get_properties().is_backbone && item.destination != kBroadcastAddress && (KNOB(CV, 0) == 2 || (KNOB(CV, 0) == 1 && is_request))) face_.cat() = AccessCategory::video;
   face_.transmit_frame(item.destination, std::move(item.frame));
-  if (is_request) face_.positions_[item.destination] = face_.get_queue_position();
-  face_.cat() = old;
 }
 
 }  // namespace ridgecast

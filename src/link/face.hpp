@@ -1,6 +1,5 @@
 #pragma once
 
-#include <map>
 #include "link/channel_estimator.hpp"
 #include "link/control_outbox.hpp"
 #include "link/lossy_outbox.hpp"
@@ -79,9 +78,6 @@ class Face {
   /// Returns true if `neighbor`, to which this face has recently sent a message, has been heard
   /// since `time`.
   bool was_heard_since(LinkAddress neighbor, TimePoint time) const;
-  bool has_queued_message(LinkAddress n) const { auto f = positions_.find(n); return f != positions_.end() && is_queued(f->second); }
-  std::map<LinkAddress, QueuePosition> positions_;
-  AccessCategory& cat() { return category_; }
 
  private:
   struct PacketSource final : TrafficSource {
