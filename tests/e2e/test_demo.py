@@ -53,7 +53,7 @@ def test_video_continues_while_the_map_kills_a_pole(
         page.wait_for_text("pole-3 Links lose")
         page.wait_for_playback(8)
         page.save_screenshot(tmp_path / "map.png")
-        assert page.get_recording()["stallCount"] == 0
+        assert page.get_recording()["underrunCount"] == 0
 
 
 def test_replays_are_dated_by_the_host_clock(demo_urls: dict[str, str]) -> None:

@@ -49,8 +49,10 @@ def test_an_outage_shows_a_message_and_ends_by_itself(site: Site, tmp_path: Path
         page.load_url(f"{festival.url}/#{FEED}")
         page.wait_for_playback()
         for pole in festival.poles[1:]:
+            underrun_count = page.get_recording()["underrunCount"]
             pole.kill()
             page.wait_for_text("No signal right now")
+            page.wait_for_script(f"recording.underrunCount > {underrun_count}")
             assert page.evaluate_script("!document.querySelector('.controls .live')")
             page.save_screenshot(tmp_path / "outage.png")
             pole.start()

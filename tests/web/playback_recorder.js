@@ -1,6 +1,13 @@
 // Runs before the page's scripts. It measures playback from the video element's own events, and
 // uses nothing that the player reports.
-window.recording = { startupMs: null, stallCount: 0, frameCount: 0, heights: [], position: 0 };
+window.recording = {
+  startupMs: null,
+  stallCount: 0,
+  underrunCount: 0,
+  frameCount: 0,
+  heights: [],
+  position: 0,
+};
 
 let tappedAt = 0;
 addEventListener(
@@ -24,12 +31,23 @@ function recordFrames(video) {
   });
 }
 
+function getBufferedSeconds({ buffered, currentTime }) {
+  for (let index = 0; index < buffered.length; index++) {
+    if (buffered.start(index) <= currentTime && currentTime < buffered.end(index))
+      return buffered.end(index) - currentTime;
+  }
+  return 0;
+}
+
 new MutationObserver(() => {
   const video = document.querySelector("video");
   if (!video || video.loadedAt) return;
   video.loadedAt = performance.now();
   video.addEventListener("waiting", () => {
-    if (!video.seeking && video.played.length > 0) window.recording.stallCount++;
+    if (video.seeking || video.played.length === 0) return;
+    window.recording.stallCount++;
+    // On a busy host the decoder also stalls, although seconds of video have been delivered.
+    if (getBufferedSeconds(video) < 1) window.recording.underrunCount++;
   });
   recordFrames(video);
 }).observe(document, { childList: true, subtree: true });
