@@ -12,6 +12,8 @@ constexpr Duration kMinTimeoutMargin = 2ms;
 constexpr Duration kMaxBackoffTime = 500ms;
 /// How long after its usual arrival a live segment is overdue.
 constexpr Duration kTransitAllowance = 450ms;
+/// With short bursts, a longer transit time came from losses, and must not delay the next repair.
+constexpr Duration kMaxUsualTransitTime = 700ms;
 /// On a saturated channel, the wait for a reply or for the rest of a burst, and the frames ahead.
 constexpr Duration kReplyTimeout = 120ms;
 constexpr double kReplyFrameCount = 20;
@@ -42,7 +44,9 @@ TimePoint get_overdue_time(const PendingEntry& entry) {
   const auto published_at = entry.state.estimate_publication_time(entry.segment_number);
   // Long bursts wait for each other, so their transit time varies by as much again.
   const LivePath& path = entry.state.path;
-  const Duration transit_time = path.transit_time * (path.has_long_bursts ? 2 : 1);
+  const Duration transit_time = path.has_long_bursts
+                                    ? 2 * path.transit_time
+                                    : std::min(path.transit_time, kMaxUsualTransitTime);
   return published_at ? *published_at + transit_time + kTransitAllowance : TimePoint{};
 }
 

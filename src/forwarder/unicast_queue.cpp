@@ -15,6 +15,8 @@ constexpr Duration kTransferBurst = 10s;
 /// A phone that takes more segments than this many viewers would is served after all others.
 constexpr unsigned kMaxPlaybackSpeed = 3;
 constexpr std::size_t kPhoneBucketCount = 4093;
+/// A hidden sender's long burst may have ended by then. Beside short ones, a pause only loses
+/// turns.
 constexpr Duration kUnreachablePause = 80ms;
 
 /// Returns the time by which base layers are ordered.
@@ -139,7 +141,10 @@ std::optional<Priority> UnicastQueue::select_batch() {
     }
     // A phone has walked away, but a pole may only be hearing a hidden sender. It keeps its base
     // layer, and has to request enhancement layers again.
-    if (is_unreachable) delivery->not_before = environment_.now() + kUnreachablePause;
+    if (is_unreachable) {
+      const bool has_long_bursts = delivery->get_entry().state.path.has_long_bursts;
+      delivery->not_before = environment_.now() + (has_long_bursts ? kUnreachablePause : 0ms);
+    }
     delivery->is_active = is_layer_ready(*delivery, *layer);
     if (!delivery->is_active) return true;
     const std::optional<Batch> batch = plan_batch(*delivery, *layer);
