@@ -20,14 +20,19 @@ constexpr double kPriorFrameCount = 200;
 constexpr double kPauseLoad = 0.8;
 constexpr Duration kPauseSlack = 400ms;
 constexpr Duration kPauseTime = 500ms;
+constexpr Duration kMovePollPeriod = 10ms;
 /// A response is due this long before its segment plays. The page gives up on it at 700 ms.
 constexpr Duration kDeadlineMargin = 900ms;
 /// The deadline of a player that is starting or frozen.
 constexpr Duration kStartDeadline = 900ms;
 /// A page starts 4.7 to 6.7 s behind the camera. Like a node, it waits briefly for more than the
 /// least of these, because that delay is all the time that later segments have to cross the mesh.
-constexpr Duration kTargetLiveDelay = 5400ms;
-constexpr Duration kMaxStartWait = 700ms;
+constexpr Duration kTargetLiveDelay = 5700ms;
+constexpr Duration kMaxStartWait = 1s;
+/// Waiting viewers start, and need each later segment, at the same instant. So only a few of a
+/// sudden crowd wait.
+constexpr Duration kStartWaitInterval = 100ms;
+constexpr unsigned kStartWaitBurstCount = 10;
 /// Enhancement layers leave this much slack, for the viewers that arrive meanwhile.
 constexpr Duration kReservedSlack = 1s;
 /// Opus at 48 kbit/s, whose short responses take twice the airtime that their size suggests.
@@ -61,6 +66,8 @@ class ViewerScheduler::ScheduledRequest final : public Operation {
                2s);
   }
 
+  ~ScheduledRequest() override { request_move(); }
+
  private:
   double get_min_byte_rate() const {
     const double base_rate = request_.stream->layer_kbps.at(0) * kBytesPerKilobit;
@@ -76,7 +83,10 @@ class ViewerScheduler::ScheduledRequest final : public Operation {
                                       capacity, slack);
     if (owner_.viewers_.get_video_byte_rate() > kPauseLoad * capacity || slack < kPauseSlack)
       owner_.pause_enhancement_layers();
-    if (admission.should_move) request_move();
+    if (admission.should_move) {
+      moving_station_ = connection_.find_station();
+      move_timer_.start_after(kMovePollPeriod);
+    }
     if (admission.retry_after > 0s) {
       owner_.environment_.counters.increment("drop.gateway_over_capacity");
       return send_error(
@@ -92,8 +102,15 @@ class ViewerScheduler::ScheduledRequest final : public Operation {
         request_, std::bind_front(&ScheduledRequest::on_segment_fetched, this));
   }
 
-  void request_move() const {
-    const std::optional<LinkAddress> station = connection_.find_station();
+  /// The move follows the response, which would otherwise be retransmitted to a phone that has
+  /// left.
+  void move_if_acknowledged() {
+    if (connection_.get_outstanding_bytes() > 0) return move_timer_.start_after(kMovePollPeriod);
+    request_move();
+  }
+
+  void request_move() {
+    const std::optional<LinkAddress> station = std::exchange(moving_station_, std::nullopt);
     if (!station) return;
     owner_.environment_.counters.increment("gateway.move_requests");
     owner_.access_face_->get_device().request_station_move(*station);
@@ -122,6 +139,7 @@ class ViewerScheduler::ScheduledRequest final : public Operation {
     const TimePoint stalled_at = requested_at_ - request_.stalled_time;
     const Duration wait =
         std::max(std::min(kTargetLiveDelay - live_delay, stalled_at + kMaxStartWait - now), 0us);
+    if (wait == 0s || !owner_.start_waits_.try_consume(now)) return queue_response();
     deadline_ += wait;
     start_timer_.start_after(wait);
   }
@@ -159,6 +177,8 @@ class ViewerScheduler::ScheduledRequest final : public Operation {
   PlayerConnection connection_;
   TimePoint requested_at_ = owner_.environment_.now();
   TimePoint deadline_;
+  std::optional<LinkAddress> moving_station_;
+  Timer move_timer_{owner_.environment_.scheduler, [this] { move_if_acknowledged(); }};
   OperationHandle ticket_;
   OperationHandle fetch_;
   Segment segment_;
@@ -174,6 +194,7 @@ ViewerScheduler::ViewerScheduler(Environment& environment, PlayoutService& playo
       access_face_(access_face),
       limiter_(environment.scheduler),
       viewers_(environment),
+      start_waits_(kStartWaitInterval, kStartWaitBurstCount),
       responses_(environment.scheduler, /*category_count=*/2,
                  std::bind_front(&ViewerScheduler::record_delivery, this)) {}
 

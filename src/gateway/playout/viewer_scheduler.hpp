@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/token_bucket.hpp"
 #include "gateway/playout/playout_service.hpp"
 #include "gateway/playout/request_limiter.hpp"
 #include "gateway/playout/response_queue.hpp"
@@ -59,6 +60,7 @@ class ViewerScheduler {
   Face* access_face_;
   RequestLimiter limiter_;
   ViewerTable viewers_;
+  TokenBucket start_waits_;
   ResponseQueue responses_;
   // Exponentially decaying sums for TCP alone. The face's own service time also counts the small
   // frames of node phones, and the time that they wait behind TCP.

@@ -3,24 +3,29 @@
 #include <cmath>
 #include <utility>
 
+// journal/browser-admission.md has the measurements behind these constants.
 namespace ridgecast::gateway {
 namespace {
 
 // Loads are the admitted base layers' share of the radio's goodput.
 /// Above it, a new viewer is first sent to another pole, so that load flows to the emptier ones.
-constexpr double kSteeringLoad = 0.5;
-/// Above it, one playing viewer is moved in each interval, before a crowd that walks in fills the
-/// pole.
-constexpr double kBalancingLoad = 0.7;
-constexpr Duration kBalancingInterval = 300ms;
+constexpr double kSteeringLoad = 0.7;
+/// Playing viewers are moved too, before a crowd that walks in fills the pole: this many a second
+/// for each unit of load above kSteeringLoad.
+constexpr double kMoveRateGain = 50;
+/// Above it, and while viewers arrive playing from other poles, one who has waited for
+/// kRetryStalledTime stays refused. Admitting that viewer would only get another one refused.
+constexpr double kRetryLoad = 0.8;
+constexpr Duration kRetryStalledTime = 2s;
 /// Above it, no session starts. The rest is for the first segments of sessions.
 constexpr double kStartLoad = 0.95;
 /// Above it, sound only is refused too, and playing viewers are asked to move.
 constexpr double kFullLoad = 1.03;
 /// Up to it, a viewer who arrives playing stays, because buffers absorb the excess for a while.
 constexpr double kRoamingLoad = 1.25;
-/// Once responses are this late, new viewers need a lower load, and the newest
+/// Once responses are this late, new viewers need a load below kLateStartLoad, and the newest
 /// viewers beyond a load of 1 are refused.
+constexpr double kLateStartLoad = 0.6;
 constexpr Duration kMaxLateness = 300ms;
 /// If more of the phones that were asked to move have stayed, requests no longer wait for a move.
 constexpr double kMaxStayingRatio = 0.6;
@@ -68,14 +73,20 @@ Admission ViewerTable::admit_request(const ViewerRequest& request, double byte_c
   const bool is_late = slack < -kMaxLateness;
   bool is_excess = is_late && get_load(others.senior_byte_rate) > 1;
   if (is_new && is_starting) {
+    const bool must_yield =
+        request.stalled_time > kRetryStalledTime && now < last_arrival_at_ + kViewerTimeout;
+    const double max_load = must_yield ? kRetryLoad : kStartLoad;
     is_excess = get_load(others.video_byte_rate + staying_ratio * others.moving_byte_rate) >
-                (is_late ? kSteeringLoad : kStartLoad);
+                (is_late ? kLateStartLoad : max_load);
   } else if (is_new) {
+    if (request.buffered_time >= kSegmentDuration && now >= viewer.moved_at + kMoveInterval)
+      last_arrival_at_ = now;
     is_excess = get_load(others.video_byte_rate + others.sound_byte_rate) >
                 (is_late || request.is_sound_only ? kFullLoad : kRoamingLoad);
   }
   if (is_excess) viewer.state = State::refused;
-  const double move_load = now >= last_move_at_ + kBalancingInterval ? kBalancingLoad : kFullLoad;
+  const double move_load = std::min(
+      kSteeringLoad + 1 / (kMoveRateGain * to_seconds(now - last_move_at_ + 1us)), kFullLoad);
   const bool is_move_useful =
       is_new
           ? is_starting && video_load > kSteeringLoad && request.stalled_time < kMaxMoveStalledTime

@@ -74,6 +74,8 @@ class ViewerTable {
   std::map<Key, Viewer> viewers_;
   double video_byte_rate_ = 0;
   TimePoint last_move_at_;
+  /// When a viewer last arrived playing from another pole.
+  TimePoint last_arrival_at_ = TimePoint::min();
   // Exponentially decaying counts of the phones that were asked to move, and of those that stayed.
   double move_count_ = 0;
   double stay_count_ = 0;

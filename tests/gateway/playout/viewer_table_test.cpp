@@ -61,6 +61,31 @@ TEST_F(ViewerTableTest, ABusyPoleMovesANewViewerOnlyOnce) {
   EXPECT_TRUE(send_request(81, {.buffered_time = 0s, .stalled_time = 600ms}).is_admitted);
 }
 
+TEST_F(ViewerTableTest, PlayingViewersMoveFasterFromAFullerPole) {
+  const auto count_moves = [&](std::uint64_t viewer_count) {
+    std::size_t count = 0;
+    scheduler.run_until(scheduler.now() + 60s);
+    count_admitted(0, viewer_count);
+    for (std::uint64_t viewer = 0; viewer < viewer_count; ++viewer) {
+      scheduler.run_until(scheduler.now() + 20ms);
+      count += send_request(viewer, {.buffered_time = 5s}).should_move ? 1 : 0;
+    }
+    return count;
+  };
+  EXPECT_EQ(count_moves(65), 0);
+  const std::size_t busy_count = count_moves(78);
+  EXPECT_GT(busy_count, 1);
+  EXPECT_GT(count_moves(94), 2 * busy_count);
+}
+
+TEST_F(ViewerTableTest, ARefusedViewerLeavesRoomForViewersWhoArrivePlaying) {
+  count_admitted(0, 85);
+  EXPECT_TRUE(send_request(85, {.stalled_time = 5s}).is_admitted);
+  EXPECT_TRUE(send_request(86, {.buffered_time = 2s}).is_admitted);
+  EXPECT_FALSE(send_request(87, {.stalled_time = 5s}).is_admitted);
+  EXPECT_TRUE(send_request(88).is_admitted);
+}
+
 TEST_F(ViewerTableTest, ALossOfCapacityCostsTheNewestViewersOnceResponsesAreLate) {
   count_admitted(0, 90);
   capacity /= 2;
