@@ -42,7 +42,19 @@ and SQLite 1.3.
 
 ## Third version
 
-docs/daemon-benchmarks.md has the results. ndnd 1.5.3 is now measured too, built without its Badger store,
+Three alternating runs, at a load average of 14 to 22:
+
+| | Ridgecast | NFD 24.07 | ndnd 1.5.3 | target |
+| --- | --- | --- | --- | --- |
+| hits for each CPU-second, thousands | 734 (639-938) | 33 (32-34) | 63 (55-67) | 10 times ndnd: met, 11.6 |
+| misses, full cache | 310 (283-324) | 18 (17-19) | 26 (20-32) | the same: met, 11.7; one run had 8.8 |
+| misses, empty cache | 232 (232-243) | 19 (18-20) | 27 (24-28) | the same: **missed**, 8.5 |
+| memory for each cached byte | 1.07 | 4.19 | 4.48 | 1.25 |
+| bytes for each pending Interest | 237 | 3,153 | 1,251 | 256 |
+| idle RSS, MB | 9.2 (9.1-9.4, five later runs) | 17.5 | 11.4 | 10 |
+| 250 kB over five hops at 40% loss, s | 0.35 (0.30-0.39) | 4.74 (4.63-4.96) | no link repair | 0.33: met on an idle host only |
+
+ndnd 1.5.3 is now measured too, built without its Badger store,
 which the forwarder does not use. The guess was that it is 1.1 to 1.2 times as fast as NFD. On one core it
 is 1.4 times for misses and about twice for hits, which moved the target.
 
@@ -92,3 +104,20 @@ perf's own cost; sampling whole CPUs gives 10%, and a flat profile. festival-100
 | B | 2 ms | 0.072 | 9.4, with more contention on the host |
 
 2 ms still misses 0.05, and with the radio's own delay it would use up the 3.5 ms in the driver's queue.
+
+On seeds 101 to 103 it was 0.077, 0.075 and, on another host, 0.112. The profile of commit d7560b6:
+
+| the busiest pole's work | share |
+| --- | --- |
+| socket calls and wake-ups, in the kernel | 29% |
+| coded broadcasts | 10% |
+| ECDSA, mostly signing broadcasts | 8% |
+| copies and allocation | 8% |
+| the disk's threads | 5% |
+| SHA-256 | 3% |
+
+## Fourth version
+
+Idle RSS had grown unnoticed to 11.9-12.3 MB. The daemon shares a module with the survey reader, whose shared pugixml loaded a
+second libstdc++, although `--gc-sections` had removed every call to it. Linking its archive instead gave 10.6-10.8, and a test
+now checks the daemon's libraries. Of what remains, 7.1 MB is the program's own mapped code and constants.

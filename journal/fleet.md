@@ -37,6 +37,8 @@ trial poles are neighbours, need only one route, and always return to the old re
 it tests the rollback before 400 poles depend on it. For the switch itself one route is too weak: a release that breaks a bridge leaves two
 islands that both have neighbours. Hence half of the former routes.
 
+On six real daemons on virtual Ethernet, a live viewer skipped no segment during a trial and a switch (one run).
+
 ## Installation
 
 `dpkg --install` needs root and is not atomic under power loss. Releases are unpacked beside the store instead, and the installed program
@@ -51,3 +53,5 @@ systemd's restarts advance a counter.
 - A release that migrates the store would leave no older release able to start, so the launcher's last choice is the newest one again.
 - Any new order first made a pole retry a release from which it had rolled back, so sending the fix would have repeated the outage. Only an
   order to switch does that now.
+- A real arm64 package on an amd64 pole was refused, but with a shell's syntax errors as the reason: `execvp()` passes a program that the kernel
+  cannot run to `sh`. The pole now compares the package's architecture first.

@@ -28,6 +28,26 @@ grandstand. Discounting 30% of the busy ratio left 0, 2 and 0 (the airtime contr
 A jam raised loss alerts at the edge of its area in 6 of 8 runs. Suppressing all loss alerts near a jam also hid a pole that really was lossy. Now
 only the links from senders whose channel is much quieter are left out.
 
+### Under load
+
+All of the above had few viewers. With festival-1000's audience the backbone is 50 to 80% busy, and sound poles raised 5 and 7 alerts in two
+runs. They lose 24% of broadcasts on an idle channel, 48% at 65% busy and 56% at 85%. A pole with the fault loses 70 to 80%.
+
+The pairs of runs below have 31 lossy poles, a jam, three dead poles and a dead camera. Each row adds to the last one that was kept.
+
+| change | false alerts | lossy poles named within 10 s | verdict |
+| --- | --- | --- | --- |
+| an allowance of 40% of each second's busy ratio | 15 (seeds 3 and 4) | 29 | Kept. Replaying the counts of five earlier runs had predicted a fall from 10 to 2, which new seeds did not bear out. |
+| the same allowance where a neighbour explains loss | 12 (3 and 4) | 27 | Dropped: it hid two more real faults. |
+| on a channel that is half busy, 52% of the pole's own unicasts must fail too | 2 (5 and 6) | 29 | Kept. |
+
+In the replay, an allowance of 50% or a lower threshold only traded false alerts for delay. RTS/CTS protects unicasts from collisions, so they
+separate the cases: at the onset of 16 false alerts 10 to 54% of them failed, and 70% once; at 31 true ones 60 to 87%, apart from two. The rule is
+limited to busy channels because a real driver's rate control can keep unicasts flowing through a bad antenna.
+
+One run of 400 real daemons raised about 45 further alerts once a camera died. Its emulator had one thread on an overloaded host, and a quarter of
+unicasts collided on a channel that was 12% busy. Neither the simulator nor a run with two threads repeats that, so the cause is presumed to be the emulator's lag.
+
 ## Jams
 
 Busy time alone says nothing, since video fills a backbone to 80%. A pole is nearly alone on its access channel, so busy time beyond its own frames
