@@ -17,6 +17,8 @@ constexpr Duration kVersionCheckInterval = 500ms;
 constexpr Duration kMaxExcessLag = 1s;
 /// On a slow path, skipping more often would abandon each segment before it arrives.
 constexpr Duration kMinJoinInterval = 6s;
+/// A skip discards the segments in transit, so it is rare on a path that stays overloaded.
+constexpr Duration kMaxBacklogLag = 30s;
 
 }  // namespace
 
@@ -147,7 +149,12 @@ void Session::skip_if_far_behind() {
     return;
   const SegmentNumber number = playout_->get_next_number();
   const auto published_at = context_.transport.estimate_publication_time({stream_->id, number});
-  const Duration max_lag = compute_max_lag(context_.transport.get_live_path(stream_->id));
+  const LivePath path = context_.transport.get_live_path(stream_->id);
+  // While a slow path delivers its backlog, newer segments would only queue behind it.
+  const bool is_backlog_arriving =
+      !is_fast_path(path) &&
+      context_.environment.now() < playout_->get_last_arrival_time() + kMinJoinInterval;
+  const Duration max_lag = is_backlog_arriving ? kMaxBacklogLag : compute_max_lag(path);
   if (published_at && context_.environment.now() - *published_at > max_lag + kMaxExcessLag)
     join_live_feed(number, *published_at, kAnySegment - 1);
 }

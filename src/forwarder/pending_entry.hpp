@@ -80,6 +80,8 @@ struct UpstreamRequest {
   std::uint8_t copy_request_count = 0;
   std::optional<TimePoint> manifest_received_at;
   std::uint8_t sequence = 0;
+  /// The sequence of the latest status. A later request may still be on its way.
+  std::uint8_t acknowledged_sequence = 0;
   std::uint8_t playback_layer_count = 0;
   std::uint8_t transfer_layer_count = 0;
   std::uint8_t ceiling = kMaxLayerCount;

@@ -22,6 +22,13 @@ struct StreamState {
     SegmentNumber segment = 0;
     std::uint8_t ceiling = 0;
   };
+  /// The newest base layer that this node has begun to send from its own store to the backbone.
+  struct Burst {
+    std::int64_t segment = -1;
+    TimePoint started_at;
+    /// When the next segment may follow.
+    TimePoint next_at;
+  };
 
   /// Records that `segment` exists. A later estimate of the same segment's time changes nothing.
   void advance_edge(SegmentNumber segment, TimePoint published_at);
@@ -48,6 +55,7 @@ struct StreamState {
   LivePath path;
   LivePath pole_path;
   TimePoint last_requested_at;
+  Burst burst;
   /// The ceiling that an upstream neighbour last reported.
   std::uint8_t ceiling = kMaxLayerCount;
   SegmentNumber ceiling_segment = 0;

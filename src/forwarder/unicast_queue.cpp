@@ -1,5 +1,8 @@
 #include "forwarder/unicast_queue.hpp"
 
+#include "forwarder/segment_rate.hpp"
+#include "link/airtime.hpp"
+
 namespace ridgecast {
 namespace {
 
@@ -18,6 +21,10 @@ constexpr std::size_t kPhoneBucketCount = 4093;
 /// A hidden sender's long burst may have ended by then. Beside short ones, a pause only loses
 /// turns.
 constexpr Duration kUnreachablePause = 80ms;
+/// A hop cannot send while either of the next two does.
+constexpr unsigned kBlockingHopCount = 2;
+/// Below a segment's duration, so that a path with fewer hops can catch up too.
+constexpr Duration kMaxBurstInterval = kSegmentDuration - 20ms;
 
 /// Returns the time by which base layers are ordered.
 TimePoint get_due_time(const UnicastDelivery& delivery) {
@@ -163,10 +170,28 @@ bool UnicastQueue::is_layer_ready(const UnicastDelivery& delivery, unsigned laye
   if (entry.get_complete_layer_count() >= std::min(layer + 1, delivery.get_granted_layer_count()))
     return true;
   if (face_.get_channel().recent_busy_ratio < kCutThroughBusyRatio &&
-      !entry.state.path.has_long_bursts)
+      !(entry.state.path.has_long_bursts && face_.get_properties().is_backbone))
     return delivery.get_sendable_count(layer) > 0;
   // A large layer would otherwise take its whole transmission time at each hop.
   return layer > 0 && delivery.get_sendable_count(layer) >= 2 * kMaxBlockPackets;
+}
+
+bool UnicastQueue::is_burst_source(const UnicastDelivery& delivery) const {
+  const PendingEntry& entry = delivery.get_entry();
+  return !delivery.is_for_phone && face_.get_properties().is_backbone_radio() &&
+         entry.segment->published_at && !entry.upstream.neighbor &&
+         entry.segment_number != kAnySegment;
+}
+
+void UnicastQueue::delay_next_burst(const PendingEntry& entry) {
+  const TimePoint now = environment_.now();
+  StreamState::Burst& burst = entry.state.burst;
+  if (entry.segment_number < burst.segment) return;
+  if (entry.segment_number > burst.segment) burst = {entry.segment_number, now};
+  const Duration burst_time =
+      compute_base_burst_time(*entry.state.stream, compute_unicast_seconds(face_.get_properties()));
+  burst.next_at =
+      std::min(now + kBlockingHopCount * burst_time, burst.started_at + kMaxBurstInterval);
 }
 
 std::optional<UnicastQueue::Batch> UnicastQueue::plan_batch(UnicastDelivery& delivery,
@@ -179,6 +204,9 @@ std::optional<UnicastQueue::Batch> UnicastQueue::plan_batch(UnicastDelivery& del
   TimePoint start = std::max(delivery.not_before, next_batch_at_);
   if (layer > 0 || !is_playback) start = std::max(start, face_.get_estimator().get_pause_end());
   if (layer > 0 && !is_playback) start = std::max(start, get_next_transfer_time());
+  if (const PendingEntry& entry = delivery.get_entry();
+      layer == 0 && is_burst_source(delivery) && entry.segment_number > entry.state.burst.segment)
+    start = std::max(start, entry.state.burst.next_at);
   if (start > now) {
     face_.schedule_poll(start);
     return std::nullopt;
@@ -231,6 +259,7 @@ void UnicastQueue::send_batch(std::size_t max_frame_count) {
       packet_count += manifest.get_packet_count(index);
     charge_quota(*delivery, frame_count / static_cast<double>(packet_count));
   }
+  if (layer == 0 && is_burst_source(*delivery)) delay_next_burst(delivery->get_entry());
   if (layer == 0)
     face_.get_estimator().record_use(TransmitMode::unicast, FrameUse::base_layer, frame_count);
   // These frames take only the airtime that playback leaves, so they must not lower its ceilings.

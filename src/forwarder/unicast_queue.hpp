@@ -56,6 +56,10 @@ class UnicastQueue final : public TrafficSource {
   };
 
   bool is_layer_ready(const UnicastDelivery& delivery, unsigned layer) const;
+  /// Returns true if `delivery` starts a live base layer on its way over the backbone's radios.
+  bool is_burst_source(const UnicastDelivery& delivery) const;
+  /// Leaves the next two hops the time to pass on the base layer that `entry` is sending.
+  void delay_next_burst(const PendingEntry& entry);
   std::optional<Batch> plan_batch(UnicastDelivery& delivery, unsigned layer);
   TimePoint get_next_transfer_time() const {
     return last_transfer_at_ + from_seconds(last_transfer_seconds_ / transfer_share_);

@@ -31,6 +31,11 @@ bool exceeds_request(const RequestTerms& terms, const UpstreamRequest& upstream)
          (terms.is_urgent && !upstream.is_urgent);
 }
 
+bool is_request_satisfied(const PendingEntry& entry) {
+  return entry.is_satisfied({.playback_layer_count = entry.upstream.playback_layer_count,
+                             .transfer_layer_count = entry.upstream.transfer_layer_count});
+}
+
 }  // namespace
 
 UpstreamRequester::UpstreamRequester(Environment& environment, LinkLayer& link,
@@ -174,10 +179,12 @@ std::uint8_t UpstreamRequester::count_established_layers(const PendingEntry& ent
 }
 
 void UpstreamRequester::cancel_request(const PendingEntry& entry) {
+  if (!is_request_satisfied(entry)) send_cancellation(entry);
+}
+
+void UpstreamRequester::send_cancellation(const PendingEntry& entry) {
   const UpstreamRequest& upstream = entry.upstream;
-  const RequestTerms requested{.playback_layer_count = upstream.playback_layer_count,
-                               .transfer_layer_count = upstream.transfer_layer_count};
-  if (!upstream.neighbor || upstream.is_broadcast || entry.is_satisfied(requested)) return;
+  if (!upstream.neighbor || upstream.is_broadcast) return;
   link_.send_message(*upstream.neighbor, MessageType::block_request,
                      encode_block_request({.key = entry.get_key()}));
 }
@@ -193,6 +200,7 @@ void UpstreamRequester::on_status(PendingEntry& entry, Neighbor sender, const Bl
     increment_saturating(upstream.idle_retry_count);
   }
   upstream.has_status = true;
+  upstream.acknowledged_sequence = status.sequence;
   upstream.is_broadcast |= status.is_broadcast;
   record_reply(entry);
   entry.table.schedule_service(entry);
@@ -252,6 +260,10 @@ void UpstreamRequester::on_reception(Neighbor sender, const Reception& reception
   const bool can_list_losses =
       upstream.is_broadcast && upstream.unanswered_count > 0 && !reception.symbol_layer;
   record_reply(entry);
+  // A repair request can wait in the driver for a whole burst, and would then fetch it again.
+  if (!is_phone_ && reception.symbol_layer && is_request_satisfied(entry) &&
+      std::exchange(upstream.acknowledged_sequence, upstream.sequence) != upstream.sequence)
+    send_cancellation(entry);
   if (can_list_losses || is_target_exhausted(entry)) upstream.retry_at = environment_.now();
   if (!is_phone_ && (entry.segment == nullptr || entry.has_end_of_partial_layer()))
     on_gap_detected(entry);

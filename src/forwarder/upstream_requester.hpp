@@ -25,6 +25,7 @@ class UpstreamRequester {
  private:
   void advance_request(PendingEntry& entry, const RequestTerms& terms);
   void send_request(PendingEntry& entry, const RequestTerms& terms);
+  void send_cancellation(const PendingEntry& entry);
   void change_neighbor(PendingEntry& entry, std::optional<Neighbor> neighbor);
   /// Returns how many layers of the segments before `entry` have arrived and are still admitted.
   std::uint8_t count_established_layers(const PendingEntry& entry) const;

@@ -1,4 +1,6 @@
+#include "forwarder/segment_rate.hpp"
 #include "forwarder/stage_fixture.hpp"
+#include "link/airtime.hpp"
 
 namespace ridgecast {
 namespace {
@@ -48,6 +50,23 @@ TEST_F(UnicastQueueTest, RepeatedRequestDoesNotDuplicateFramesThatAreStillInTheD
   run_for(10ms);
   EXPECT_EQ(symbols.size(), 3);
   EXPECT_TRUE(queue.list_base_waits().empty());
+}
+
+TEST_F(UnicastQueueTest, LiveBacklogLeavesTheNextTwoHopsTimeBetweenBaseLayers) {
+  radio.properties.unicast_mbps = 6;
+  const Duration burst_time =
+      compute_base_burst_time(*stream, compute_unicast_seconds(radio.properties));
+  ASSERT_GT(burst_time, 100ms);
+  cache_segment(1);
+  for (const SegmentNumber number : {0, 1}) {
+    store.find_segment({stream->id, number})->published_at =
+        scheduler.now() - (2 - number) * kSegmentDuration;
+    add_delivery(queue, 1, create_request(number, 1));
+  }
+  run_for(2 * burst_time - 10ms);
+  EXPECT_EQ(symbols.size(), layout->get_packet_count(0));
+  run_for(50ms);
+  EXPECT_EQ(symbols.size(), 2 * layout->get_packet_count(0));
 }
 
 TEST_F(UnicastQueueTest, PhoneOverItsQuotaIsServedLastAndCausesNoPause) {

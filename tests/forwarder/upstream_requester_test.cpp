@@ -29,6 +29,13 @@ class UpstreamRequesterTest : public StageTest, public UpstreamSelector {
                         {entry.get_key(), entry.upstream.sequence, refusal, ceiling});
   }
 
+  void receive_all_layers() {
+    cache_segment(0);
+    table.set_segment(entry, *store.find_segment(entry.get_key()));
+    requester.on_reception(neighbor, {&entry, BlockAssembler::Outcome::stored, 1});
+    run_for(1ms);
+  }
+
   Neighbor neighbor{0, LinkAddress{1}};
   unsigned silence_count = 0;
   BlockAssembler assembler{store, nullptr};
@@ -69,6 +76,20 @@ TEST_F(UpstreamRequesterTest, AsksAgainOnlyForMissingPackets) {
   EXPECT_TRUE(request.has_manifest);
   ASSERT_EQ(request.missing.size(), layout->layers[1].block_count);
   EXPECT_EQ(request.missing[0].block, layout->layers[1].first_block);
+}
+
+TEST_F(UpstreamRequesterTest, CancelsAnUnacknowledgedRequestWhenItsDataIsComplete) {
+  update_for(1ms);
+  receive_all_layers();
+  ASSERT_EQ(requests.size(), 2);
+  EXPECT_EQ(requests[1].second.lifetime, 0s);
+}
+
+TEST_F(UpstreamRequesterTest, DoesNotCancelAnAcknowledgedRequestWhenItsDataIsComplete) {
+  update_for(1ms);
+  receive_status(std::nullopt, 2);
+  receive_all_layers();
+  EXPECT_EQ(requests.size(), 1);
 }
 
 TEST_F(UpstreamRequesterTest, TakesACeilingOnlyFromTheNeighborThatItAsked) {
