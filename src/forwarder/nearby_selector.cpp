@@ -69,8 +69,11 @@ class NearbySelector final : public UpstreamSelector {
     const auto route = target == upstream.failed_target ? std::nullopt : router_.find_route(target);
     // A phone may have left, so it is not worth a frozen player's time while a route exists.
     const bool has_time =
-        !terms.is_urgent &&
         scheduler_.now() < upstream.created_at + (terms.expiry - upstream.created_at) / 4;
+    // A cell can list more absent phones than there is time to try, so after that time no upload
+    // starts unless a search has failed.
+    const bool may_overrun =
+        upstream.has_search_failed || locator_.get_phone_copies().is_uploading(entry.get_key());
     return locator_.request_copy(
         {.stream = stream,
          .segment = entry.segment_number,
@@ -79,7 +82,7 @@ class NearbySelector final : public UpstreamSelector {
          .route = route,
          .may_ask_neighbors = target != local_id_ &&
                               upstream.copy_request_count < (route ? 1 : kMaxCopyRequestCount),
-         .may_ask_phones = !route || has_time});
+         .may_ask_phones = route ? has_time && !terms.is_urgent : has_time || may_overrun});
   }
 
   const Scheduler& scheduler_;

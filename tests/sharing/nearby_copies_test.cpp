@@ -132,6 +132,22 @@ TEST_F(NearbyCopiesTest, AnotherPhoneReplacesOneThatLeavesDuringAnUpload) {
   EXPECT_EQ(count_known_phones(), 1);
 }
 
+TEST_F(NearbyCopiesTest, OffersOfAbsentPhonesDoNotPreventASearchForACustodian) {
+  const StreamPtr stream = mesh.resolve_name(chain[8], "/site/clip").value();
+  mesh.kill_node(chain[0]);
+  mesh.run_for(15s);
+  sharing::CopyOffer offer;
+  sharing::append_copy(offer.ranges, {stream->id, 0}, kMaxLayerCount);
+  sharing::PhoneCopies& copies = *mesh.get_node(chain[8]).get_transport().get_phone_copies();
+  const sharing::PhoneChannel channel{[](const sharing::Message&) {}, 1000};
+  for (std::uint64_t address = 0; address < 100; ++address) {
+    copies.on_message(Neighbor{0, LinkAddress{address}}, channel, encode_message(offer));
+    mesh.run_for(20ms);
+  }
+  EXPECT_EQ(fetch_payloads(chain[8]), payloads);
+  EXPECT_GT(mesh.get_counter(chain[8], "sharing.failed_uploads"), 1);
+}
+
 TEST_F(NearbyCopiesTest, PhonesWithSharingOffOrALowBatteryOfferNothing) {
   add_carrier(0, {.sharing_kbps = 0});
   EXPECT_EQ(count_known_phones(), 0);
