@@ -44,6 +44,10 @@ void CopyReader::on_chunk(const CopyChunk& chunk) {
   request_chunks();
 }
 
+bool CopyReader::is_overdue() const {
+  return copy_.empty() && scheduler_.now() >= started_at_ + kRetransmissionTimeout;
+}
+
 void CopyReader::request_chunks() {
   const bool is_tail = is_received_.size() - received_count_ <= kMaxReadChunkCount / 2;
   timer_.start_after(std::clamp(started_at_ + kSegmentDuration - scheduler_.now(), Duration(0),

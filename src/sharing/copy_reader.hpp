@@ -28,6 +28,8 @@ class CopyReader {
              Callback<Bytes> on_done);
 
   void on_chunk(const CopyChunk& chunk);
+  /// Returns true if no chunk has arrived within the time that a phone in power save needs to wake.
+  bool is_overdue() const;
 
  private:
   void request_chunks();

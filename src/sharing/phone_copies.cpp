@@ -23,7 +23,10 @@ void PhoneCopies::on_message(const PhoneId& id, const PhoneChannel& channel, Byt
   if (const auto* offer = std::get_if<CopyOffer>(&*message)) return on_offer(id, channel, *offer);
   const auto* chunk = std::get_if<CopyChunk>(&*message);
   const auto phone = std::ranges::find(phones_, id, &Phone::id);
-  if (chunk != nullptr && phone != phones_.end() && phone->upload) phone->upload->on_chunk(*chunk);
+  if (chunk == nullptr || phone == phones_.end() || !phone->upload) return;
+  // Another phone has taken over.
+  if (phone->upload->is_overdue() && is_uploading(phone->upload_key)) return phone->upload.reset();
+  phone->upload->on_chunk(*chunk);
 }
 
 void PhoneCopies::remove_phone(const PhoneId& id) {
@@ -69,13 +72,13 @@ unsigned PhoneCopies::count_layers(SegmentKey key) const {
 }
 
 bool PhoneCopies::is_uploading(SegmentKey key) const {
-  return std::ranges::any_of(
-      phones_, [&](const Phone& phone) { return phone.upload && phone.upload_key == key; });
+  return std::ranges::any_of(phones_, [&](const Phone& phone) {
+    return phone.has_active_upload() && phone.upload_key == key;
+  });
 }
 
 bool PhoneCopies::can_upload(const Phone& phone, SegmentKey key) const {
-  const std::size_t upload_count =
-      std::ranges::count_if(phones_, [](const Phone& other) { return other.upload != nullptr; });
+  const std::size_t upload_count = std::ranges::count_if(phones_, &Phone::has_active_upload);
   return !phone.upload && upload_count < kMaxUploadCount && !is_uploading(key);
 }
 
@@ -86,8 +89,9 @@ void PhoneCopies::start_upload(SegmentKey key, unsigned held_layer_count, unsign
   // The phone that was heard last is the likeliest to be still in the cell.
   const auto best = std::ranges::max_element(phones_, {}, [&](const Phone& phone) {
     const unsigned useful_count = count_useful_layers(phone);
-    return std::tuple(useful_count > held_layer_count, phone.failure_count == 0, useful_count,
-                      !phone.upload, phone.heard_at);
+    const bool is_overdue = phone.upload && phone.upload->is_overdue();
+    return std::tuple(useful_count > held_layer_count, !is_overdue, phone.failure_count == 0,
+                      useful_count, !phone.upload, phone.heard_at);
   });
   if (best != phones_.end() && count_useful_layers(*best) > held_layer_count &&
       can_upload(*best, key)) {

@@ -51,6 +51,9 @@ class PhoneCopies {
     TimePoint blocked_until = TimePoint::min();
     SegmentKey upload_key;
     std::unique_ptr<CopyReader> upload;
+
+    /// A phone whose upload is overdue has probably left the cell, so it delays no other phone.
+    bool has_active_upload() const { return upload && !upload->is_overdue(); }
   };
 
   void on_offer(const PhoneId& id, const PhoneChannel& channel, const CopyOffer& offer);

@@ -148,6 +148,37 @@ TEST_F(NearbyCopiesTest, OffersOfAbsentPhonesDoNotPreventASearchForACustodian) {
   EXPECT_GT(mesh.get_counter(chain[8], "sharing.failed_uploads"), 1);
 }
 
+TEST_F(NearbyCopiesTest, AnotherPhoneIsAskedBeforeAnUnansweredReadTimesOut) {
+  constexpr Duration kStep = sharing::CopyReader::kSilenceTimeout / 5;
+  sharing::PhoneCopies& copies = *mesh.get_node(isolated_pole).get_transport().get_phone_copies();
+  const SegmentKey key{StreamId{1}, 0};
+  sharing::CopyOffer offer;
+  sharing::append_copy(offer.ranges, key, 1);
+  std::vector<std::pair<Neighbor, std::uint16_t>> reads;
+  for (const std::uint64_t address : {1, 2}) {
+    const Neighbor phone{0, LinkAddress{address}};
+    const auto record_read = [&reads, phone](const sharing::Message& message) {
+      if (const auto* read = std::get_if<sharing::ReadRequest>(&message))
+        reads.emplace_back(phone, read->upload_id);
+    };
+    copies.on_message(phone, {.send_message = record_read, .chunk_size = 1, .is_reliable = true},
+                      encode_message(offer));
+  }
+  for (const std::size_t expected_read_count : {1, 1, 2}) {
+    copies.start_upload(key, 0, 1);
+    ASSERT_EQ(reads.size(), expected_read_count);
+    mesh.run_for(kStep);
+  }
+  EXPECT_NE(reads[0].first, reads[1].first);
+
+  // The first phone answers after all. Its upload is cancelled, and does not count as failed.
+  const Bytes chunk{0};
+  for (const auto& [phone, upload_id] : reads)
+    copies.on_message(phone, {}, encode_message(sharing::CopyChunk{upload_id, 2, 0, chunk}));
+  mesh.run_for(1s);
+  EXPECT_EQ(mesh.get_counter(isolated_pole, "sharing.failed_uploads"), 1);
+}
+
 TEST_F(NearbyCopiesTest, PhonesWithSharingOffOrALowBatteryOfferNothing) {
   add_carrier(0, {.sharing_kbps = 0});
   EXPECT_EQ(count_known_phones(), 0);
