@@ -28,7 +28,7 @@ constexpr Duration kSlowTransitTime = 1200ms;
 
 /// With a segment's own duration, the delay from the camera is at most 8 s. The rest is for the
 /// error in a node's estimate of the publication time.
-constexpr Duration kMaxPlaybackLag = 5900ms;
+constexpr Duration kMaxPlaybackLag = 5800ms;
 
 Duration compute_burst_lag(LivePath path) {
   return kMinTargetLag + kLagPerTransitTime * (path.transit_time - kFastTransitTime);
