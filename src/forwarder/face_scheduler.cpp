@@ -73,8 +73,17 @@ void FaceScheduler::on_congested_channel(std::uint16_t channel_id) {
 
 bool FaceScheduler::has_room_for_viewer(const Stream& stream) {
   const Flow* audience = flows_.find_flow({stream.id, FlowKind::audience});
-  return flows_.get_allocation().spare_frame_rate > 0 ||
-         (audience != nullptr && audience->get_grant().is_broadcast) || measure_lateness() == 0s;
+  // A clip's new viewer starts at its own position, so it cannot join a broadcast.
+  if (audience != nullptr && audience->get_grant().is_broadcast && stream.is_running_feed())
+    return true;
+  const Allocation& allocation = flows_.get_allocation();
+  const double base_airtime =
+      allocation.report.base_airtime +
+      compute_frame_rate(stream, 0) * face_.get_channel().unicast.frame_seconds;
+  if (face_.get_properties().is_access && flows_.count_viewers() > 0 &&
+      base_airtime > options_.tuning.max_access_base_airtime)
+    return false;
+  return allocation.spare_frame_rate > 0 || measure_lateness() == 0s;
 }
 
 bool FaceScheduler::has_broadcast_begun(const PendingEntry& entry) const {

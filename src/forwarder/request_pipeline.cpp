@@ -97,8 +97,9 @@ tl::expected<UnicastDelivery*, ErrorCode> RequestPipeline::accept_request(
     environment_.counters.increment("drop.neighbor_quota");
     return tl::unexpected(ErrorCode::quota_exceeded);
   }
-  const bool is_new_viewer =
-      request.playback_layer_count > 0 && request.is_urgent && request.established_layer_count == 0;
+  // A phone whose first segment is refused asks for the next ones too, with no urgency.
+  const bool is_new_viewer = request.playback_layer_count > 0 && (request.is_urgent || is_phone) &&
+                             request.established_layer_count == 0;
   const bool is_refused = is_new_viewer && !scheduler_.has_room_for_viewer(**stream);
   delivery = is_refused ? nullptr : create_delivery(sender, *stream, request);
   if (delivery == nullptr) {

@@ -20,6 +20,7 @@ constexpr unsigned kMaxRefusalCount = 6;
 constexpr unsigned kMaxCorruptCount = 4;
 constexpr Duration kPolluterPenalty = 20s;
 constexpr Duration kFailurePenalty = 500ms;
+constexpr Duration kAdmissionRetryDelay = 1s;
 
 void increment_saturating(std::uint8_t& count) { count += count < 255 ? 1 : 0; }
 
@@ -78,6 +79,7 @@ void UpstreamRequester::advance_request(PendingEntry& entry, const RequestTerms&
   upstream.transfer_layer_count = terms.transfer_layer_count;
   upstream.is_urgent = terms.is_urgent;
   upstream.retry_at = environment_.now() + kSelectionInterval;
+  if (environment_.now() < next_admission_at_ && is_new_viewer(entry)) return;
 
   if (upstream.neighbor && get_timer(entry).is_neighbor_silent(entry)) {
     environment_.counters.increment("forwarder.upstream_silent");
@@ -168,14 +170,21 @@ void UpstreamRequester::change_neighbor(PendingEntry& entry, std::optional<Neigh
 }
 
 std::uint8_t UpstreamRequester::count_established_layers(const PendingEntry& entry) const {
-  if (environment_.now() >= entry.state.ceiling_expiry) return 0;
-  unsigned layer_count = 1;
+  const bool has_ceiling = environment_.now() < entry.state.ceiling_expiry;
+  if (!has_ceiling && !is_phone_) return 0;
+  // A phone also learns ceilings from notices about other segments, which do not admit its session.
+  unsigned layer_count = is_phone_ && !entry.upstream.has_status ? 0 : 1;
   for (SegmentNumber distance = 1; distance <= kMaxSegmentsInFlight; ++distance) {
     if (const CachedSegment* segment =
             store_.find_segment({entry.get_key().stream, entry.segment_number - distance}))
       layer_count = std::max(layer_count, segment->get_complete_layer_count());
   }
-  return std::min<unsigned>(layer_count, entry.state.ceiling);
+  return std::min<unsigned>(layer_count, has_ceiling ? entry.state.ceiling : 1);
+}
+
+bool UpstreamRequester::is_new_viewer(const PendingEntry& entry) const {
+  return is_phone_ && entry.upstream.playback_layer_count > 0 &&
+         count_established_layers(entry) == 0;
 }
 
 void UpstreamRequester::cancel_request(const PendingEntry& entry) {
@@ -199,7 +208,7 @@ void UpstreamRequester::on_status(PendingEntry& entry, Neighbor sender, const Bl
       get_timer(entry).record_round_trip(now - upstream.sent_at);
     increment_saturating(upstream.idle_retry_count);
   }
-  upstream.has_status = true;
+  upstream.has_status |= !status.refusal;
   upstream.acknowledged_sequence = status.sequence;
   upstream.is_broadcast |= status.is_broadcast;
   record_reply(entry);
@@ -221,6 +230,11 @@ void UpstreamRequester::on_status(PendingEntry& entry, Neighbor sender, const Bl
 
 void UpstreamRequester::on_refusal(PendingEntry& entry, ErrorCode reason) {
   UpstreamRequest& upstream = entry.upstream;
+  // Each refusal costs a full pole airtime, and a phone has no other neighbour to ask.
+  const bool is_final = reason == ErrorCode::congestion && is_new_viewer(entry);
+  if (is_final)
+    next_admission_at_ = environment_.now() + environment_.random.draw_duration(
+                                                  kAdmissionRetryDelay, 2 * kAdmissionRetryDelay);
   const bool is_absent = reason == ErrorCode::not_found || reason == ErrorCode::no_route;
   if (is_absent && upstream.copy_layer_count == 0) upstream.failed_target = upstream.target;
   // Another neighbour may be able to answer, so one refusal ends nothing.
@@ -229,7 +243,7 @@ void UpstreamRequester::on_refusal(PendingEntry& entry, ErrorCode reason) {
   increment_saturating(upstream.refusal_count);
   upstream.retry_at =
       environment_.now() + (is_absent ? 0 : upstream.refusal_count) * kSelectionInterval;
-  if (upstream.refusal_count < kMaxRefusalCount) return;
+  if (!is_final && upstream.refusal_count < kMaxRefusalCount) return;
   for (Waiter& waiter : entry.waiters) {
     if (!entry.is_satisfied(waiter.terms)) waiter.failure = reason;
   }

@@ -28,6 +28,8 @@ class UpstreamRequester {
   void send_cancellation(const PendingEntry& entry);
   void change_neighbor(PendingEntry& entry, std::optional<Neighbor> neighbor);
   /// Returns how many layers of the segments before `entry` have arrived and are still admitted.
+  /// Returns true if `entry` is for playback on a phone that no pole has admitted to the stream.
+  bool is_new_viewer(const PendingEntry& entry) const;
   std::uint8_t count_established_layers(const PendingEntry& entry) const;
   /// Records a symbol of a layer above an incomplete one, which must therefore have lost packets.
   void on_gap_detected(PendingEntry& entry);
@@ -42,6 +44,8 @@ class UpstreamRequester {
   const ContentStore& store_;
   const BlockAssembler& assembler_;
   UpstreamSelector& selector_;
+  /// After a refusal, a phone sends no request for a new viewer until this time.
+  TimePoint next_admission_at_;
   bool is_phone_;
   std::vector<RequestTimer> timers_;  ///< By face.
 };
