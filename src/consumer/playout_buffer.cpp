@@ -61,13 +61,22 @@ std::optional<Segment> PlayoutBuffer::take_segment() {
 }
 
 void PlayoutBuffer::limit_live_lag() {
-  // While fetches are outstanding, the path may have no room to catch up.
-  if (!has_started_ || !slots_.empty() || !stream_->is_running_feed()) return;
+  if (!has_started_ || !stream_->is_running_feed()) return;
+  const LivePath path = context_.transport.get_live_path(stream_->id);
+  // While fetches are outstanding, the path may have no room to catch up. But a broadcast's
+  // enhancement layers last until the next request, however fast the path.
+  const bool is_caught_up =
+      slots_.empty() ||
+      (slots_.size() == 1 && is_fast_path(path) &&
+       context_.transport.get_cached_layer_count({stream_->id, next_number_}) > 0);
+  if (!is_caught_up) return;
   const auto published_at =
       context_.transport.estimate_publication_time({stream_->id, next_number_});
-  const Duration excess = next_due_at_ - published_at.value_or(next_due_at_) -
-                          compute_max_lag(context_.transport.get_live_path(stream_->id));
-  if (excess > 0s) next_number_ += 1 + excess / kSegmentDuration;
+  const Duration excess =
+      next_due_at_ - published_at.value_or(next_due_at_) - compute_max_lag(path);
+  if (excess <= 0s) return;
+  slots_.clear();
+  next_number_ += 1 + excess / kSegmentDuration;
 }
 
 TimePoint PlayoutBuffer::start_fetches() {
