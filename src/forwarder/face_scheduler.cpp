@@ -11,11 +11,12 @@ constexpr double kMinFramesPerReport = 100;
 /// About the time that the broadcast of a base layer takes.
 constexpr Duration kRequestCountWindow = 500ms;
 
-/// Counts a request, and returns how many arrive within kRequestCountWindow.
-double count_request(CachedSegment& segment, TimePoint now) {
+/// Returns how many phones ask for `segment` within kRequestCountWindow. One phone's retries would
+/// pass for a crowd, so only a request with `is_first` counts.
+double count_request(CachedSegment& segment, bool is_first, TimePoint now) {
   const double elapsed = to_seconds(now - std::exchange(segment.last_requested_at, now));
   const double decay = std::exp(-elapsed / to_seconds(kRequestCountWindow));
-  return segment.recent_request_count = 1 + segment.recent_request_count * decay;
+  return segment.recent_request_count = (is_first ? 1 : 0) + segment.recent_request_count * decay;
 }
 
 bool can_broadcast(const UnicastDelivery& delivery) {
@@ -124,7 +125,7 @@ bool FaceScheduler::try_broadcast(UnicastDelivery& delivery) {
   double expected_count = is_allocated ? HUGE_VAL : 0;
   if (!is_allocated && entry.segment != nullptr && is_for_phone &&
       (delivery.is_allocated || delivery.terms.is_urgent))
-    expected_count = count_request(*entry.segment, environment_.now());
+    expected_count = count_request(*entry.segment, delivery.sequence <= 1, environment_.now());
   BroadcastDelivery* broadcast = broadcasts_.merge_deliveries(deliveries, expected_count);
   if (broadcast == nullptr) return false;
   if (is_allocated && !std::exchange(broadcast->is_allocated, true))
