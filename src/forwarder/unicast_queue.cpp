@@ -260,7 +260,7 @@ void UnicastQueue::send_batch(std::size_t max_frame_count) {
     charge_quota(*delivery, frame_count / static_cast<double>(packet_count));
   }
   if (layer == 0 && is_burst_source(*delivery)) delay_next_burst(delivery->get_entry());
-  if (layer == 0)
+  if (layer == 0 && !is_spare)
     face_.get_estimator().record_use(TransmitMode::unicast, FrameUse::base_layer, frame_count);
   // These frames take only the airtime that playback leaves, so they must not lower its ceilings.
   if (is_spare) {
