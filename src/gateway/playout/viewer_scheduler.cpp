@@ -12,10 +12,12 @@ namespace {
 /// TCP takes this many times the nominal airtime at a festival's losses. The factor stands in for a
 /// measurement while no response waits.
 constexpr double kTcpAirtimeFactor = 1.7;
-/// The goodput estimate decays with this time constant, and starts from this many frames at the
-/// nominal rate.
+/// The goodput estimate decays with this time constant. While it covers less than
+/// kMinSampleSeconds, the rest counts at the usual rate of a full pole, so that a brief storm of
+/// connections does not decide it.
 constexpr double kGoodputMemorySeconds = 3;
-constexpr double kPriorFrameCount = 200;
+constexpr double kMinSampleSeconds = 3.5;
+constexpr double kPriorAirtimeFactor = 1.85;
 /// Above this load or below this slack, browsers' base layers need the whole channel.
 constexpr double kPauseLoad = 0.8;
 constexpr Duration kPauseSlack = 400ms;
@@ -211,9 +213,11 @@ OperationHandle ViewerScheduler::serve_request(const PlayerRequest& request,
 
 double ViewerScheduler::estimate_byte_capacity() const {
   if (access_face_ == nullptr) return 0;
-  const double frame_seconds = compute_unicast_seconds(access_face_->get_properties());
-  return kVideoBytesPerFrame * (delivered_frame_count_ + kPriorFrameCount) /
-         (delivery_seconds_ + kPriorFrameCount * frame_seconds);
+  const double frame_seconds =
+      kPriorAirtimeFactor * compute_unicast_seconds(access_face_->get_properties());
+  const double prior_seconds = std::max(kMinSampleSeconds - delivery_seconds_, 0.0);
+  return kVideoBytesPerFrame * (delivered_frame_count_ + prior_seconds / frame_seconds) /
+         (delivery_seconds_ + prior_seconds);
 }
 
 void ViewerScheduler::pause_enhancement_layers() {
