@@ -45,8 +45,46 @@ channel to the other category.
 - **Give live fetches a deadline of 2.5 or 3.2 s** (in eafe856), so that the mesh sees their urgency. On three seeds of jammed-bridge the
   worst was 0.73 and 0.92, against 0.97 with the 10 s timeout.
 
+## Generated sites, and jammed-bridge
+
+Of 73 generated sites with browsers (seeds 1 to 100), 13 were below 0.99. Control runs and traces of single pages separated four causes.
+A number names a site.
+
+| cause | change | without | with |
+| --- | --- | --- | --- |
+| On 72 Mbit/s backbones, the first branches got all layers, because no measurement showed their backlog. First segments took 2 to 4 s. | A new branch starts with up to four base-only segments. | 37: 0.983, 52: 0.977, 69: 0.977, 84: 0.992 | 0.997, 0.995, 0.993, 1.000 |
+| The face's service time counts node frames that wait behind TCP a second time. A mixed cell refused browsers while it was 60% busy. | The gateway measures TCP alone. | 28: 0.922, 14: 0.992 | 0.980, 1.000 |
+| Node phones kept their top layers while browsers were refused. | A load of 0.8, or 400 ms of slack, pauses them. | 44: 0.958 | 0.993 |
+| On a channel shared with hidden poles, a moved phone needs seconds to connect, and a starting one has no buffer. | Steer from a load of 0.7 (with playing viewers from 0.85), not 0.5 (0.7). | 26: 0.959 | 0.982 |
+
+| further change | without | with |
+| --- | --- | --- |
+| move playing viewers in proportion to the load, not one every 300 ms | jammed-bridge seed 5: 34 refused as the crowd converges | 0 to 6 |
+| a hop's overdue time counts at most 0.7 s of transit | jammed-bridge, 10 seeds: 20 of 1,600 segments over 3 s late | 11 |
+| no 80 ms pause after a failed unicast, unless bursts are long | the same: 11 | 4 |
+| a live start waits up to 1 s for a 5.7 s delay, not 0.5 s | jammed-bridge, worst of 20 seeds: 0.871 | 0.995 |
+| at most ten starts a second wait | under 180 play on one pole on 4 seeds of 10 | on 2 of 20 |
+| ask a phone to move once it has acknowledged the response | crowd, base layers alone: 0.828 | 0.851 |
+| refused viewers leave room for those who arrive playing | the same: 0.807 | 0.823 |
+| the goodput estimate counts unmeasured time at the usual rate | layer-herding, seeds 1 to 3: 0.92 | 0.945 to 0.983 |
+
+Tried and dropped:
+
+- **Hold every new branch at the base layer for a time.** The sites gained a little more (69: 0.997), but the only viewer of an idle mesh got
+  six base-only segments, because requests are made 5.5 s ahead. Holding only above 20% or 40% busy time left 69 at 0.989, and 2 at 0.922.
+- **Slow custody down on an idle channel.** 52 stayed at 0.978.
+- **Repeat a page's first request after 1 s, not 4 s.** 26 went from 0.959 to 0.951, and 44 from 0.958 to 0.944.
+- **Send back a viewer who arrives playing at a pole above 0.9.** crowd fell from 0.86 to 0.77: each move costs airtime, and the central pole's
+  capacity fell from 202 viewers to 173.
+- **Let a viewer who is sent back keep its seniority.** crowd had 0.828, against 0.823.
+- **Keep refused viewers out above a load of 0.8 on any pole.** A pole with no neighbours then played fewer than 180 on 10 seeds of 12.
+- **An optimistic rate for unmeasured time** (1.7 times nominal airtime, not 1.85). layer-herding had 0.970 to 0.988, but a storm of arrivals
+  overfilled one pole more often.
+
 ## What remains
 
+- festival-full's main stage has more browsers than its central poles can carry, and a phone reaches only its two nearest poles. Nearly all bad
+  sessions are refusals there. Its viewers get 310 kbps, and the other stages 520 to 1,000.
 - A phone that walks to another pole leaves a request behind, and its response costs about 150 failed handshakes. crowd has 0.997 if
   nobody walks. The old pole gets no signal of the departure.
 - Connections and refusals take airtime too. When 800 phones arrive in 10 s at an access point that holds them all, only about 150 play

@@ -3,6 +3,8 @@
 #include <cmath>
 #include <utility>
 
+#include "content/stream.hpp"
+
 // journal/browser-admission.md has the measurements behind these constants.
 namespace ridgecast::gateway {
 namespace {
