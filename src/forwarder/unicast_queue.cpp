@@ -154,10 +154,6 @@ std::optional<Priority> UnicastQueue::select_batch() {
     }
     delivery->is_active = is_layer_ready(*delivery, *layer);
     if (!delivery->is_active) return true;
-    if (!delivery->is_for_phone && delivery->is_in_flight() &&
-        face_.get_estimator().get_stations().get_failure_ratio(
-            face_.get_link_address(delivery->receiver)) > 0.65)
-      return false;
     const std::optional<Batch> batch = plan_batch(*delivery, *layer);
     if (batch && (!selected_ || std::tie(batch->priority, batch->rank) <
                                     std::tie(selected_->priority, selected_->rank)))
@@ -246,9 +242,6 @@ void UnicastQueue::charge_quota(const UnicastDelivery& delivery, double segment_
 void UnicastQueue::send_batch(std::size_t max_frame_count) {
   const TimePoint now = environment_.now();
   const auto [priority, rank, delivery, layer] = *selected_;
-  if (!delivery->is_for_phone && face_.get_estimator().get_stations().get_failure_ratio(
-                                     face_.get_link_address(delivery->receiver)) > 0.65)
-    max_frame_count = std::min<std::size_t>(max_frame_count, 12);
   const unsigned frame_count = delivery->send_frames(face_, layer, max_frame_count, now);
   if (delivery->is_for_phone) {
     requested_frame_count_ += frame_count;

@@ -27,8 +27,6 @@ void StationMonitor::add_sample(std::span<const LinkStatistics::Station> station
     if (totals.attempt_count <= previous.attempt_count) continue;
     const std::uint64_t attempts = totals.attempt_count - previous.attempt_count;
     const std::uint64_t failures = totals.failure_count - previous.failure_count;
-    const double ratio = std::lerp(station.failure_ratio, std::min(1.0 * failures / attempts, 1.0),
-                                   std::min(attempts / 200.0, 0.5));
     if (failures < attempts) {
       attempt_count_ += static_cast<double>(attempts);
       failure_count_ += static_cast<double>(failures);
@@ -38,13 +36,7 @@ void StationMonitor::add_sample(std::span<const LinkStatistics::Station> station
       station.failed_attempt_count += attempts;
       station.last_failed_at = sampled_at_;
     }
-    station.failure_ratio = ratio;
   }
-}
-
-double StationMonitor::get_failure_ratio(LinkAddress address) const {
-  const auto found = stations_.find(address);
-  return found == stations_.end() ? 0 : found->second.failure_ratio;
 }
 
 bool StationMonitor::has_failed_since(LinkAddress address, TimePoint time) const {

@@ -16,8 +16,6 @@ class StationMonitor {
   /// Returns true if the attempts to `address` have all failed for a while, the last after `time`.
   bool has_failed_since(LinkAddress address, TimePoint time) const;
 
-  double get_failure_ratio(LinkAddress address) const;
-
  private:
   struct Station {
     LinkStatistics::Station totals;
@@ -25,7 +23,6 @@ class StationMonitor {
     unsigned failed_sample_count = 0;
     std::uint64_t failed_attempt_count = 0;
     TimePoint last_failed_at;
-    double failure_ratio = 0;
   };
 
   TimePoint sampled_at_;
