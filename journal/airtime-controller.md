@@ -89,3 +89,15 @@ A third of festival-full's audience leaves the median pole 50% busy. The rows ma
 | `charge_exponent` 0.6; `audience_exponent` 0.3 | 1,240, 1,132; 1,166, 1,125 | 1.5 | |
 
 Six percent more picture costs the first seconds of a jam, in which frames that are already queued cannot be recalled. The defaults stay.
+
+The start of a jam stays the weak point: about one seed in ten has a base layer that needs over 3 s from a sender that cannot hear the
+jammer. Bursts of 6 or 12 frames to such a neighbour (the commit "Prototype short bursts to a neighbour at which most attempts fail") and a doubled
+reply timeout changed nothing beyond noise: 2 to 6 of 14 seeds had a stall, against 3.
+
+## Two faults on front-row
+
+- The margin for others' load also ranked a face's own layers, so whichever feeds filled the beacons first kept them. Without it in the
+  ranking, seeds 1 to 3 rose from 1,810, 1,391 and 1,719 kbps to 1,810, 1,763 and 1,804.
+- With 80 new viewers a second, a pole sent one reply for each aggregate of base layers, dropped its backlog, and phones backed off for
+  seconds. In the first 32 s, four seeds had 0.97 to 1.0 good sessions, and all have 1.0 with four replies a turn. A backlog of 200 in place
+  of 64 made it worse (0.95 to 0.98).

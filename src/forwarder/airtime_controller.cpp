@@ -114,8 +114,8 @@ void AirtimeController::set_prices(AirtimeReport& report) {
            static_cast<double>(1 + channel_.neighbor_count);
   price_ = std::max(price_, report.price);
   const double foreign_load = std::clamp(busy_ratio - used_airtime_, 0.0, 1.0);
-  add_factor_ =
-      std::exp((tuning_.add_margin + tuning_.foreign_margin * foreign_load) / tuning_.price_scale);
+  foreign_factor_ = std::exp(tuning_.foreign_margin * foreign_load / tuning_.price_scale);
+  add_factor_ = foreign_factor_ * std::exp(tuning_.add_margin / tuning_.price_scale);
 }
 
 AirtimeController::Plan AirtimeController::plan_layers(
@@ -126,6 +126,9 @@ AirtimeController::Plan AirtimeController::plan_layers(
   struct Candidate {
     /// The highest price that the layer and those below it can pay.
     double max_price;
+    /// The same without the margin for others' load, which must not decide among this face's
+    /// layers.
+    double rank;
     std::size_t index;
     unsigned layer;
   };
@@ -135,17 +138,19 @@ AirtimeController::Plan AirtimeController::plan_layers(
     const bool is_broadcast = plan.grants[index].is_broadcast;
     plan.base_rates = add_layers(plan.base_rates, demand, 0, 1, is_broadcast);
     double max_price = HUGE_VAL;
+    double rank = HUGE_VAL;
     for (unsigned layer = 1; layer < kMaxLayerCount; ++layer) {
-      max_price = std::min(max_price,
-                           demand.bids[layer] / compute_unit_charge(demand, layer, is_broadcast));
-      candidates.push_back({max_price, index, layer});
+      const double price = demand.bids[layer] / compute_unit_charge(demand, layer, is_broadcast);
+      max_price = std::min(max_price, price);
+      rank = std::min(rank, price * (layer < demand.used_layer_count ? 1 : foreign_factor_));
+      candidates.push_back({max_price, rank, index, layer});
     }
   }
-  std::ranges::stable_sort(candidates, std::greater(), &Candidate::max_price);
+  std::ranges::stable_sort(candidates, std::greater(), &Candidate::rank);
 
   // The queues also keep room for layers that have been offered and are expected to arrive.
   FrameRates reserved_rates = plan.rates = plan.base_rates;
-  for (const auto& [max_price, index, layer] : candidates) {
+  for (const auto& [max_price, rank, index, layer] : candidates) {
     const Demand& demand = demands_[index];
     Grant& grant = plan.grants[index];
     const FrameRates rates =

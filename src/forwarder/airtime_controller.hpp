@@ -93,8 +93,10 @@ class AirtimeController {
   double used_airtime_ = 0;
   double load_ = 0;
   double price_ = 0;
-  /// How many times more a new layer pays than one in use.
+  /// How many times more a new layer pays than one in use, and the part that is due to others'
+  /// load.
   double add_factor_ = 1;
+  double foreign_factor_ = 1;
 };
 
 }  // namespace ridgecast

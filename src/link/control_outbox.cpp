@@ -8,6 +8,8 @@ namespace {
 constexpr std::size_t kQueueBytes = std::size_t{512} << 10;
 /// A backlog is mostly retries and replies to retries, of which the newest are enough.
 constexpr std::size_t kMaxPoleBacklog = 64;
+/// Replies take turns with aggregates of base layers, and this many take about as long as one.
+constexpr std::size_t kRepliesPerTurn = 4;
 /// Every sender has retransmitted by then, and an old backlog makes healthy neighbours seem silent.
 constexpr Duration kFrameLifetime = 200ms;
 /// A request that has waited longer at the gate probably asks for what has since arrived.
@@ -67,11 +69,16 @@ std::optional<Priority> ControlOutbox::select_batch() {
   return Priority::base_layer;
 }
 
-void ControlOutbox::send_batch(std::size_t /*max_frame_count*/) {
+void ControlOutbox::send_batch(std::size_t max_frame_count) {
   drop_oldest_frames(kMaxPoleBacklog);
   // A held reply would come after several retries, and unicasts cannot starve held video.
-  if (face_.are_broadcasts_held() || budget_->try_consume(environment_.now()))
-    return transmit_front();
+  if (face_.are_broadcasts_held()) {
+    for (std::size_t count = std::min({kRepliesPerTurn, queue_.size(), max_frame_count}); count > 0;
+         --count)
+      transmit_front();
+    return;
+  }
+  if (budget_->try_consume(environment_.now())) return transmit_front();
 
   Frame packed;
   while (!queue_.empty() && queue_.front().frame.fragment.empty() &&

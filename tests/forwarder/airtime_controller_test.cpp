@@ -67,6 +67,15 @@ TEST_F(AirtimeControllerTest, LayerIsKeptAtALoadAtWhichItWouldNotBeAdded) {
   EXPECT_THAT(compute_ceilings(), ElementsAre(3));
 }
 
+TEST_F(AirtimeControllerTest, OtherSendersLoadDoesNotProtectALessValuableLayerInAFullQueue) {
+  channel.busy_ratio = 0.5;
+  channel.unicast.service_seconds = 2.2e-3;
+  channel.unicast.allocated_rate = 300;
+  add_demand(30, 3);
+  add_demand(10, 3);
+  EXPECT_THAT(compute_ceilings(), ElementsAre(4, 2));
+}
+
 TEST_F(AirtimeControllerTest, JammedChannelCarriesOnlyBaseLayers) {
   channel.busy_ratio = 0.97;
   channel.unicast.allocated_rate = 30;
