@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Runs random small sites with random faults, and reports each seed that violates a promise.
+"""Runs random sites with random faults, and reports each seed that violates a promise.
 
 To replay seed N, run `fault_sweep.py --first-seed N --count 1`.
 """

@@ -1,4 +1,4 @@
-"""Generates a small scenario with random faults from a seed."""
+"""Generates a scenario with random faults: 3 to 14 poles, or 31 to 60 for every tenth seed."""
 
 import json
 import math
@@ -29,7 +29,7 @@ class SiteGenerator(random.Random):
         super().__init__(seed)
         self._duration_s = self.randint(40, 70)
         self._poles = [[0.0, 0.0]]
-        for _ in range(self.randint(2, 13)):
+        for _ in range(self.randint(30, 59) if seed % 10 == 0 else self.randint(2, 13)):
             parent = self.choice(self._poles[-self.choice([1, 1, 4]) :])
             self._poles.append(self._draw_near(parent, self.uniform(35, 85)))
         self._site: Table = {"seed": seed, "duration_s": self._duration_s}

@@ -84,13 +84,15 @@ void UnicastQueue::erase_delivery(UnicastDelivery& delivery) {
 }
 
 bool UnicastQueue::try_shed_enhancement() {
-  const auto found = std::ranges::find_if(active_deliveries_, [](const UnicastDelivery* delivery) {
-    return delivery->find_unsent_layer() > 0U;
-  });
-  if (found == active_deliveries_.end()) return false;
-  environment_.counters.increment("drop.enhancement_shed");
-  erase_delivery(**found);
-  return true;
+  for (const auto& [receiver, deliveries] : deliveries_by_receiver_) {
+    for (const auto& [key, delivery] : deliveries) {
+      if (delivery->get_entry().segment == nullptr || delivery->find_unsent_layer() == 0U) continue;
+      environment_.counters.increment("drop.enhancement_shed");
+      erase_delivery(*delivery);
+      return true;
+    }
+  }
+  return false;
 }
 
 void UnicastQueue::send_status(UnicastDelivery& delivery) {
