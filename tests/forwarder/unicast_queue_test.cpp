@@ -39,6 +39,18 @@ TEST_F(UnicastQueueTest, PauseHoldsEverythingButBaseLayersForPlayback) {
   EXPECT_EQ(symbols.size(), 2 * layout->get_packet_count(0) + layout->get_packet_count(1));
 }
 
+TEST_F(UnicastQueueTest, ShedsADeliveryThatAwaitsOnlyEnhancementLayers) {
+  const Segment segment = create_segment(1);
+  store.insert_layer(store.insert_manifest(*stream, segment.manifest), 0, segment.layers[0]);
+  add_delivery(queue, 1, create_request(1));
+  add_delivery(queue, 2, create_request(2));
+  EXPECT_FALSE(queue.try_shed_enhancement());
+  run_for(100ms);
+  EXPECT_TRUE(queue.try_shed_enhancement());
+  EXPECT_EQ(queue.get_delivery_count(LinkAddress{1}), 0);
+  EXPECT_FALSE(queue.try_shed_enhancement());
+}
+
 TEST_F(UnicastQueueTest, RepeatedRequestDoesNotDuplicateFramesThatAreStillInTheDriver) {
   BlockRequest request = create_request(0, 1);
   request.has_manifest = true;
