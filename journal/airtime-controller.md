@@ -50,7 +50,7 @@ transit time, which gives 45. The old forwarder has 27 in the `field` profile.
 
 The rest are mostly paths with no loss, where raw frames fill 93% of the third of the time that a hop can have. One segment
 that meets a hidden sender delays all later ones. Retry timers, the pause's length and the silence timeout moved the count only within
-40 to 47, which is noise. Such a path would need a schedule among its hops.
+40 to 47, which is noise. Such a path would need a schedule among its hops. [margin-collapse.md](margin-collapse.md) continues this.
 
 ## Cold starts were the commonest failure on generated sites
 

@@ -29,6 +29,16 @@ TEST(SpareCapacityTest, ChainHasTenPercentAndPlaysWithoutAStall) {
   expect_no_stall(simulate_and_check(plan), kMaxStartup);
 }
 
+TEST(SpareCapacityTest, OverloadedChainFreezesViewersOnlyForItsDeficit) {
+  SitePlan plan = load_plan("chain");
+  // Raw frames carry 78% of this rate.
+  plan.settings.layer_kbps[0] = 3000;
+  const CheckResult result = simulate_and_check(plan);
+  EXPECT_TRUE(result.has_passed());
+  ASSERT_FALSE(result.sessions.empty());
+  for (const Session& session : result.sessions) EXPECT_LT(session.compute_stall_ratio(), 0.22);
+}
+
 TEST(SpareCapacityTest, PathBesideAHiddenFlowHasTenPercentAndPlaysWithoutAStall) {
   const SitePlan plan = load_plan("hidden-flow");
   expect_ten_percent_spare(plan, {{6, 0, 1, 2}, {7, 3, 4, 5}});

@@ -1,0 +1,75 @@
+# Collapse near capacity
+
+**Problem.** In the `field` profile, 105 of 150 generated sites with 10% spare capacity (`bench/spare_capacity.py`, seeds 1 to 150)
+had no stall, and 12 *collapsed*: some viewer was frozen for over 30% of the time. The target is 95% and none.
+
+**Result.** 107 have no stall, which is no change, and one collapses. The mean of the sites' p99 stall ratios fell from 0.067 to 0.021.
+Equivalent code differs by about 3 sites in the first count. The target is missed.
+
+## Where the airtime went
+
+We logged every backbone transmission on 19 failing sites. Their backlog grew by 0.06 to 0.3 s for each segment: a deficit of 3 to 15%.
+
+| use | share of the base symbols' airtime |
+| --- | --- |
+| duplicate base symbols | 0.6 to 4.7% |
+| requests, statuses, hellos, airtime reports and custody messages | 0.7% at 24 Mbit/s, 4 to 5% at 2 Mbit/s |
+| collisions of base symbols, on links with no loss | 2 to 5% |
+| symbol headers and frames below the MTU, against raw frames (computed) | 2% |
+| enhancement layers | at most 0.15% |
+
+A deficit of 10% should freeze a viewer for 10% of the time. The player turned it into 50 to 100%.
+
+## Kept
+
+Commit 5e79cf4. Each row turns one change off, on the 150 sites.
+
+| off | no stall | collapsed | mean stall ratio |
+| --- | --- | --- | --- |
+| nothing | 107 | 1 | 0.021 |
+| a viewer keeps a backlog that is still arriving | 107 | 7 | 0.040 |
+| a pole cancels an unacknowledged request when its data is complete | 103 | 5 | 0.032 |
+| the source waits two burst times after each base layer | 107 | 1 | 0.025 |
+| phones get a long burst as it arrives | 105 | 1 | 0.021 |
+
+- At a lag of 12.7 s a viewer skipped to the live edge. The new segments queued behind the abandoned ones, arrived as late, and were
+  abandoned in turn. With the base rate of `scenarios/margin/chain.toml` raised to 3,000 kbps, the p99 stall ratio fell from 0.66-1.0 to
+  0.11-0.14 over eight seeds. The cost is delay: on a slow path that stays overloaded, the lag can reach 30 s.
+- A repair request that has failed a few times has a long backoff, which hardly advances while the parent is sending. It arrived after the
+  burst, when the parent had erased the delivery, and fetched most of the layer again. The cancellation follows it in the same queue.
+  Duplicates on six sites fell from 3.2-4.7% to 0.5-2.4%.
+- The source's wait is a small gain. On the 48 hardest sites with three seeds each, the mean stall ratio is 0.054 with it and 0.064 without.
+- The last change is within noise. It removes a wait that protected no backbone hop.
+
+## Not kept
+
+Commit d3c5467 has these behind the environment variables in brackets. Counts are of 120 sites, of which 84 had no stall before, unless stated.
+
+| design | result |
+| --- | --- |
+| Paced cut-through, tried again because of RTS/CTS (`CUT`) | 27 to 34 of 60, against 43. Once a queue forms, the first two hops starve the third |
+| The wait between bursts at every hop and with no cap (`GAP=1.95 PERIOD=9`) | 78 to 81. It cures chains with no loss, but a starved hop at a crossing cannot catch up. With no cap it would also throttle a path of two hops |
+| No repeat of a request that is still in the driver, of a later segment's, or of a paused layer's; earlier requests (`INQ`, `OLDEST`, `HOLD`, `TSLOW`, `ESLOW`, `LEAD`, `WIN`) | 81 to 85, and a higher mean stall ratio |
+| Pass on a burst once its last packet has come (`ENDCUT`) | 82 |
+| All viewers skip every fourth segment while far behind (`SKIP`) | hardest sites: 12 to 18 of 144 collapsed, against 3 with no skipping. Skipped video counts as frozen, and custody still fetches it over the first three hops |
+| Control unicasts as video (`CV=2`); young base layers or the source's as background (`BGAGE`, `SRCBG`) | 87 to 89 against 85; the first hurts jammed-bridge |
+| No urgent airtime reports, or a quarter as many (`NOURGENT`) | within noise |
+| A lag of up to 8 s; RTS/CTS for every frame | 38 and 42 of 60, against 43 |
+
+## What is left
+
+In a scratch copy of the radio model, control frames took no airtime and were never lost. No reported figure uses it. Even then, with base layers
+alone, only 99 of 120 sites had no stall, so less control traffic cannot reach the target.
+
+- Most of the remaining sites have two flows that cross or oppose each other. The calibration measures each flow at 1.1 times the rate while the other
+  sends its base rate, whether or not that arrives, so both together may have little or no margin. The hop that hears both flows gets
+  the least. That needs a schedule among hops that cannot hear each other.
+- On site 83 the route moved to the lossy pole after 35 s without a stall, just after that pole had requested a new sequence number. We suspect that
+  the detour's pole ceased to be a successor until its own update arrived, but did not confirm it.
+- A starved flow can still go 6 s without a segment, skip, and collapse: 4 of 144 runs on the hardest sites.
+
+## Found on the way
+
+The final custody audit failed on layer-herding, jammed-bridge and grandstand. With no route to the origin, a pole tried each phone that had offered
+the segment, 450 ms for each absent one, until the deadline, and never searched for a custodian. A neighbour that was asked for its phones' copy
+did the same. Commit c18ac64 starts uploads for only a quarter of the deadline, unless a search has failed.
