@@ -36,6 +36,7 @@ TEST_F(FaceSchedulerTest, BaseLayerThatWaitsPausesTheNeighborsLongBeforeItsDeadl
 }
 
 TEST_F(FaceSchedulerTest, UrgentBaseLayerCausesAPauseSoonerButNotForAPhone) {
+  run_blocked_for(SegmentRate::kInterval);  // The first check has a random delay.
   cache_segment(0);
   BlockRequest request = create_request(0);
   request.is_urgent = true;

@@ -8,8 +8,9 @@ namespace {
 
 constexpr Duration kMaxStartup = 4s;
 
-SitePlan load_plan(const std::string& name) {
-  return build_test_plan(load_scenario(RIDGECAST_SOURCE_DIR "/scenarios/margin/" + name + ".toml"));
+/// Each file's margin is calibrated for its own seed, so only playback uses the test seed.
+Scenario load_margin_scenario(const std::string& name) {
+  return load_scenario(RIDGECAST_SOURCE_DIR "/scenarios/margin/" + name + ".toml");
 }
 
 /// The custodians lie on the path, so base custody adds no bytes to those of the base layer.
@@ -18,15 +19,16 @@ bool has_spare_capacity(const SitePlan& plan, const std::vector<Path>& paths, do
   return has_raw_goodput(plan, paths, (1 + ratio) * base_kbps, base_kbps);
 }
 
-void expect_ten_percent_spare(const SitePlan& plan, const std::vector<Path>& paths) {
+void expect_ten_percent_spare(const Scenario& scenario, const std::vector<Path>& paths) {
+  const SitePlan plan = build_site_plan(scenario);
   EXPECT_TRUE(has_spare_capacity(plan, paths, 0.1));
   EXPECT_FALSE(has_spare_capacity(plan, paths, 0.12));
 }
 
 TEST(SpareCapacityTest, ChainHasTenPercentAndPlaysWithoutAStall) {
-  const SitePlan plan = load_plan("chain");
-  expect_ten_percent_spare(plan, {{5, 0, 1, 2, 3, 4}});
-  expect_no_stall(simulate_and_check(plan), kMaxStartup);
+  const Scenario scenario = load_margin_scenario("chain");
+  expect_ten_percent_spare(scenario, {{5, 0, 1, 2, 3, 4}});
+  expect_no_stall(simulate_and_check(build_test_plan(scenario)), kMaxStartup);
 }
 
 TEST(SpareCapacityTest, OverloadedChainFreezesViewersOnlyForItsDeficit) {
@@ -40,16 +42,16 @@ TEST(SpareCapacityTest, OverloadedChainFreezesViewersOnlyForItsDeficit) {
 }
 
 TEST(SpareCapacityTest, PathBesideAHiddenFlowHasTenPercentAndPlaysWithoutAStall) {
-  const SitePlan plan = load_plan("hidden-flow");
-  expect_ten_percent_spare(plan, {{6, 0, 1, 2}, {7, 3, 4, 5}});
-  expect_no_stall(simulate_and_check(plan), kMaxStartup);
+  const Scenario scenario = load_margin_scenario("hidden-flow");
+  expect_ten_percent_spare(scenario, {{6, 0, 1, 2}, {7, 3, 4, 5}});
+  expect_no_stall(simulate_and_check(build_test_plan(scenario)), kMaxStartup);
 }
 
 TEST(SpareCapacityTest, OnlyTheLongerPathHasTenPercentAndPlaysWithoutAStall) {
-  const SitePlan plan = load_plan("longer-path");
-  EXPECT_FALSE(has_spare_capacity(plan, {{7, 0, 1, 2, 3, 4}}, 0));
-  expect_ten_percent_spare(plan, {{7, 0, 1, 2, 5, 6, 4}});
-  expect_no_stall(simulate_and_check(plan), kMaxStartup);
+  const Scenario scenario = load_margin_scenario("longer-path");
+  EXPECT_FALSE(has_spare_capacity(build_site_plan(scenario), {{7, 0, 1, 2, 3, 4}}, 0));
+  expect_ten_percent_spare(scenario, {{7, 0, 1, 2, 5, 6, 4}});
+  expect_no_stall(simulate_and_check(build_test_plan(scenario)), kMaxStartup);
 }
 
 }  // namespace
