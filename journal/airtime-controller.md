@@ -101,3 +101,10 @@ reply timeout changed nothing beyond noise: 2 to 6 of 14 seeds had a stall, agai
 - With 80 new viewers a second, a pole sent one reply for each aggregate of base layers, dropped its backlog, and phones backed off for
   seconds. In the first 32 s, four seeds had 0.97 to 1.0 good sessions, and all have 1.0 with four replies a turn. A backlog of 200 in place
   of 64 made it worse (0.95 to 0.98).
+
+## Found by random faults
+
+- With 32 pending entries, base layers were refused while deliveries that only awaited top layers held the table's bytes. Those are now
+  shed too. About one random site in 600 still has a `base_priority` violation, mostly a single radio with that small table.
+- On a single radio, replies to phones that had left never expired, and each cost 49 failed handshakes. A pole's routing messages waited
+  behind them for 28 s, and the custody audit failed on 2 of 60 seeds of site 1108. They now expire after 600 ms: 0 of 60.

@@ -12,8 +12,9 @@ constexpr std::size_t kMaxPoleBacklog = 64;
 constexpr std::size_t kRepliesPerTurn = 4;
 /// Every sender has retransmitted by then, and an old backlog makes healthy neighbours seem silent.
 constexpr Duration kFrameLifetime = 200ms;
-/// A request that has waited longer at the gate probably asks for what has since arrived.
-constexpr Duration kGatedFrameLifetime = 600ms;
+/// A request that has waited longer at the gate probably asks for what has since arrived, and the
+/// phone that a reply is for has asked again or left.
+constexpr Duration kAccessFrameLifetime = 600ms;
 constexpr std::size_t kAddresseeSize = 5 + sizeof(LinkAddress);
 constexpr Duration kUnicastReplyInterval = 14ms;
 constexpr unsigned kUnicastReplyBurst = 20;
@@ -43,8 +44,9 @@ void ControlOutbox::push_frame(LinkAddress destination, Frame frame) {
   if (frame.fragment.empty() &&
       queue_.merge_messages(destination, frame, face_.get_properties().mtu - kMaxCredentialSize))
     return;
-  if (!queue_.push_frame(destination, std::move(frame),
-                         environment_.now() + (gate_ ? kGatedFrameLifetime : kFrameLifetime)))
+  if (!queue_.push_frame(
+          destination, std::move(frame),
+          environment_.now() + (gate_ || budget_ ? kAccessFrameLifetime : kFrameLifetime)))
     environment_.counters.increment("drop.control_queue_full");
 }
 
@@ -111,8 +113,7 @@ bool ControlOutbox::try_pass_gate() {
 }
 
 void ControlOutbox::drop_expired_frames() {
-  for (; !budget_ && !queue_.empty() && queue_.front().expiry < environment_.now();
-       queue_.pop_frame())
+  for (; !queue_.empty() && queue_.front().expiry < environment_.now(); queue_.pop_frame())
     environment_.counters.increment("drop.control_expired");
 }
 
