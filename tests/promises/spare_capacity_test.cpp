@@ -32,7 +32,7 @@ TEST(SpareCapacityTest, ChainHasTenPercentAndPlaysWithoutAStall) {
 }
 
 TEST(SpareCapacityTest, OverloadedChainFreezesViewersOnlyForItsDeficit) {
-  SitePlan plan = load_plan("chain");
+  SitePlan plan = build_test_plan(load_margin_scenario("chain"));
   // Raw frames carry 78% of this rate.
   plan.settings.layer_kbps[0] = 3000;
   const CheckResult result = simulate_and_check(plan);
