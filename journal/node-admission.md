@@ -25,3 +25,9 @@ the segment to that one phone at three times the airtime, which made the others 
 | 0.55 | 17.6 | 3 | 0 |
 
 Nine arrivals within a second still stall for about half a second each on average. A pole sheds no node viewer that it has admitted.
+
+## Cells with browsers
+
+The limit first counted browsers' base layers too, so a mixed cell refused nodes while its gateway still admitted browsers. Leaving them
+out took generated site 28 from 0.895 to 0.986, 107 from 0.966 to 1.000 and 110 from 0.965 to 0.982. Site 28 still refuses about 10 of 267
+nodes, which all played before there was a limit.

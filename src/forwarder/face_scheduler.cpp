@@ -78,9 +78,10 @@ bool FaceScheduler::has_room_for_viewer(const Stream& stream) {
   if (audience != nullptr && audience->get_grant().is_broadcast && stream.is_running_feed())
     return true;
   const Allocation& allocation = flows_.get_allocation();
-  const double base_airtime =
-      allocation.report.base_airtime +
-      compute_frame_rate(stream, 0) * face_.get_channel().unicast.frame_seconds;
+  // The gateway admits browsers by its own measurement, and moves them when nodes need the room.
+  const double base_airtime = allocation.report.base_airtime +
+                              (compute_frame_rate(stream, 0) - flows_.sum_browser_base_rates()) *
+                                  face_.get_channel().unicast.frame_seconds;
   if (face_.get_properties().is_access && flows_.count_viewers() > 0 &&
       base_airtime > options_.tuning.max_access_base_airtime)
     return false;

@@ -57,6 +57,14 @@ double FlowTable::count_viewers() const {
   return count;
 }
 
+double FlowTable::sum_browser_base_rates() const {
+  double frame_rate = 0;
+  for (const auto& [key, flow] : flows_) {
+    if (key.kind == FlowKind::browser) frame_rate += compute_frame_rate(flow.get_stream(), 0);
+  }
+  return frame_rate;
+}
+
 LayerValues FlowTable::compute_upstream_bids(StreamId stream, bool is_last_hop) const {
   LayerValues sum{};
   bool is_live = false;

@@ -42,6 +42,8 @@ class FlowTable {
   const Allocation& get_allocation() const { return allocation_; }
   /// Returns how many phones and browsers watch through this face.
   double count_viewers() const;
+  /// Returns the frames a second that browsers' base layers need.
+  double sum_browser_base_rates() const;
   /// Returns what is left of the bids for `stream` once this hop is paid. `is_last_hop` weights
   /// them by the stream's share of the audience.
   LayerValues compute_upstream_bids(StreamId stream, bool is_last_hop) const;

@@ -85,6 +85,13 @@ TEST_F(FlowTableTest, UnpopularFeedBidsMoreForEachViewerButLessInTotal) {
   EXPECT_LT(unpopular_bid, popular_bid);
 }
 
+TEST_F(FlowTableTest, BrowserBaseRateLeavesOutOtherFlows) {
+  flows.admit_request({stream->id, FlowKind::audience}, stream, {.copy_count = 5});
+  for (const std::uint64_t viewer : {1, 2})
+    flows.admit_request({stream->id, FlowKind::browser, viewer}, stream, {.copy_count = 1});
+  EXPECT_EQ(flows.sum_browser_base_rates(), 2 * compute_frame_rate(*stream, 0));
+}
+
 TEST_F(FlowTableTest, FlowEndsWithItsRequests) {
   request_for(2s);
   run_blocked_for(2 * kSegmentDuration);
