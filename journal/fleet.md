@@ -22,6 +22,7 @@ Only one airtime share was tried, 5%, because it met the target with a wide marg
 | --- | --- | --- | --- |
 | 400 idle poles, 2 MB | 38.5 s | | |
 | festival-1000, 660 s, 20 MB | 221 s | 1.0000 | 2275 |
+| the same at fab172a, with the airtime controller and its later fixes | 226 s | 1.0000 | 2230 |
 | two-fields (150 Mbit/s backbone), 200 s, nothing sent | | 0.9985 | 1497 |
 | the same, 5 MB | 158.5 s, in a longer run | 0.9985 | 1451 |
 
