@@ -90,3 +90,4 @@ Tried and dropped:
 - Connections and refusals take airtime too. When 800 phones arrive in 10 s at an access point that holds them all, only about 150 play
   at the end of the arrivals, and 180 six seconds later.
 - `cdn`'s lowest rendition is smaller than our base layer, so where base layers alone fill a pole, it fits more viewers.
+  In layer-herding, 200 browsers tap on each pole within 2 s. Seeds 1 to 3 had 0.93 to 0.95 at 9a76136, against 0.94 to 0.99 for `cdn`.
