@@ -29,7 +29,7 @@ Seed 1 unless stated, while the forwarder was still being tuned, so compare only
 | No camper started, though segments 1 and 2 were uploaded | The record's segment number, 0xffffffff, plus one is 0, so the range encoder merged segment 0 into it. The unit tests missed it | campers 0 → 0.94-1 on six seeds |
 | Most four-layer uploads in a busy cell timed out | The phone's feedback gate took each window of chunks for an unanswered request and doubled its backoff | campers 1 on eight seeds; upload airtime 1.0-1.4 s → 0.35-0.9 s |
 | `long-tail` played less with copies: 630 kbps against 875 | After a neighbour had supplied the lower layers, the request for the rest was no longer a first request, so no hop counted it as demand | 630 → 1,074 kbps, measured together with the previous fix |
-| The first campers at a pole started after up to 2.7 s | The pole tried up to six phones that had roamed away, for 450 ms each. It now asks the next after 150 ms | seeds 1-20: late starts 3 → 1 of 1,600, seeds with a 99th percentile over 0.5 s 9 → 4; `long-tail` with browsers takes 3-6% more backbone airtime, on three seeds |
+| The first campers at a pole started after up to 2.7 s | The pole tried up to six phones that had roamed away, for 450 ms each. It now asks the next after 150 ms | seeds 1-20: late starts 3 → 1 of 1,600, seeds with a 99th percentile over 0.5 s 11 → 4; `long-tail` with browsers takes 3-6% more backbone airtime, on three seeds |
 
 Raising a stream's ceiling to the layer count of a nearby copy looked necessary, because the ceiling comes from a route
 that the copy does not use. It gave 1,054 and 1,059 kbps against 1,074 and 1,070 on two seeds, and was removed.
