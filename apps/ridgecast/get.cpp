@@ -1,3 +1,5 @@
+#include <thread>
+
 #include "download_options.hpp"
 #include "subcommands.hpp"
 
@@ -8,13 +10,26 @@ struct GetOptions : DownloadOptions {
   media::TimeRange range;
 };
 
+/// `publish` waits only for three custodians, so a new name may still be on its way to this node.
+StreamPtr wait_for_name(control::Client& client, const ndn::Name& name) {
+  constexpr Duration kRetryDelay = 250ms;
+  for (unsigned retry_count = 12;; --retry_count) {
+    try {
+      return client.resolve_name(name);
+    } catch (const Failure& failure) {
+      if (failure.get_code() != ErrorCode::not_found || retry_count == 0) throw;
+    }
+    std::this_thread::sleep_for(kRetryDelay);
+  }
+}
+
 void run_get(const GetOptions& options) {
   if (options.video_path.empty() && options.raw_directory.empty()) {
     throw_invalid_input("--output FILE or --raw DIRECTORY is required");
   }
   const ndn::Name name = get_or_throw(ndn::Name::parse_uri(options.name));
   control::Client client(options.socket_path);
-  const StreamPtr stream = client.resolve_name(name);
+  const StreamPtr stream = wait_for_name(client, name);
   const media::TimeRange& range = options.range;
   // Segment numbers and times from the start refer to one version.
   const bool is_one_version = stream->name != name || !options.raw_directory.empty() ||

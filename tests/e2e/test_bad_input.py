@@ -1,13 +1,15 @@
 """Bad input gets a clear error or a counted drop, never a hang or a crash."""
 
 import random
+import signal
 import socket
+import time
 from pathlib import Path
 
 import pytest
 
 from mesh import Node, Site, parse_address
-from programs import BIN, run_program, run_ridgecast, wait_until
+from programs import BIN, list_layer_digests, run_program, run_ridgecast, wait_until
 from session import HEADER_TYPE, MESSAGE_TYPE, encode_element, encode_request, send_request
 
 
@@ -29,6 +31,19 @@ def test_missing_name_is_not_found(publisher: Node, tmp_path: Path) -> None:
     assert result["error"]["code"] == "not_found"
     assert "/hartwell/none" in result["error"]["message"]
     assert not list(tmp_path.iterdir())
+
+
+def test_get_asks_again_for_a_name_that_is_on_its_way(site: Site, tmp_path: Path) -> None:
+    publisher = site.add_chain()[0]
+    site.start()
+    download = publisher.start_command("get", "/hartwell/new", "--raw", tmp_path / "layers")
+    time.sleep(0.5)
+    # The pause keeps the duration of `publish` from using up the retries.
+    download.send_signal(signal.SIGSTOP)
+    expected_digests = publisher.publish_clip("/hartwell/new")
+    download.send_signal(signal.SIGCONT)
+    assert download.wait(60) == 0
+    assert list_layer_digests(tmp_path / "layers") == expected_digests
 
 
 def test_unreadable_video_publishes_nothing(publisher: Node, tmp_path: Path) -> None:
