@@ -36,6 +36,7 @@ class Request:
     started_at: float
     ended_at: float = float("inf")
     error: str = ""
+    requested_segment: int | None = None
     deliveries: list[Delivery] = field(default_factory=list)
     gaps: list[Any] = field(default_factory=list)
 
@@ -68,6 +69,7 @@ class RecordingClients:
 
     def call_method(self, method: str, node: Node, name: str, **parameters: int) -> None:
         with self.record_request(method, node, name) as request:
+            request.requested_segment = parameters.get("segment")
             for header, layers in send_request(
                 node, encode_request(method, name=name, **parameters)
             ):

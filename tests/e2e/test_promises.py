@@ -45,6 +45,8 @@ FAULT_SECONDS = 5
 # The sum of the timeouts of each client's steps; the gateway's steps have at most 10 s each.
 CLIENT_TIMEOUTS = {"fetch_segment": FETCH_TIMEOUT, "get": 30, "hls": 30}
 SCHEDULING_ALLOWANCE = 2
+# Errors after which a client does not retry.
+PERMANENT_ERRORS = ["not_found", "withdrawn", "HTTP 404", "HTTP 410"]
 
 
 @dataclass
@@ -221,11 +223,11 @@ class FaultRun:
 
     def record_history(self) -> None:
         self.publish_clip(REPLACED_CLIP, "hflip")
+        self.publish_clip(WITHDRAWN_CLIP, "vflip")
         for pole in self.poles[:2]:
             pole.stop()
             shutil.copytree(pole.config["data_directory"], pole.directory / "image")
         self.site.start()
-        self.publish_clip(WITHDRAWN_CLIP, "vflip")
         key = self.site.issue_key("publisher", "expiring", EXPIRED_KEY_CLIP)
         expire_certificate_now(key.with_suffix(".cert"), self.site.key_directory / "site.key")
         self.publish_clip(EXPIRED_KEY_CLIP, "swapuv", "--key", key)
@@ -269,6 +271,7 @@ class FaultRun:
         for job in jobs:
             job.result(timeout=60)
         self.add_version(FEED, self.camera)
+        self.recovered_digests = [node.fetch_digests(REPLACED_CLIP) for node in viewers]
         self.final_statuses = [pole.get_status() for pole in self.poles]
         self.export_from_surviving_disks()
         self.interrupted_camera.start()
@@ -310,6 +313,21 @@ class FaultRun:
             and request.started_at < fault.ended_at + recovery_time
             for fault in self.faults
             if fault.node == request.node and fault.action in actions
+        )
+
+    def compute_paused_time(self, request: Request) -> float:
+        return sum(
+            max(
+                0, min(fault.ended_at, request.ended_at) - max(fault.started_at, request.started_at)
+            )
+            for fault in self.faults
+            if fault.node == request.node and fault.action == "pause"
+        )
+
+    def is_isolated_with_old_disk(self, request: Request) -> bool:
+        """A pole that is partitioned before it has caught up serves what its disk has."""
+        return self.overlaps_fault(request, "partition", recovery_time=5) and self.overlaps_fault(
+            request, "wipe", "roll back", recovery_time=FAULT_SECONDS + 7
         )
 
     def list_requests(self, name: str, start_time: float = 0) -> list[Request]:
@@ -360,6 +378,30 @@ def test_segments_are_in_order_and_get_saves_all_layers_or_nothing(run: FaultRun
             assert layer_counts == (set() if request.error else {4}), request
 
 
+def test_a_successful_request_omits_no_segment(run: FaultRun) -> None:
+    for request in run.clients.requests:
+        if request.error or request.client not in ("get", "hls", "play_session"):
+            continue
+        segments = [delivery.segment for delivery in request.deliveries]
+        if request.name != FEED:
+            assert segments == list(run.get_latest_version(request.name).segments), request
+        elif request.client == "get":
+            assert segments == list(range(segments[0], segments[-1] + 1)), request
+
+
+@pytest.mark.parametrize("name", [REPLACED_CLIP, FEED])
+def test_published_video_is_never_reported_as_missing(run: FaultRun, name: str) -> None:
+    segments = run.get_latest_version(name).segments
+    for request in run.list_requests(name):
+        if request.requested_segment in (None, *segments):
+            is_missing = request.error in PERMANENT_ERRORS
+            assert not is_missing or run.is_isolated_with_old_disk(request), request
+
+
+def test_each_pole_and_phone_serves_after_the_faults(run: FaultRun) -> None:
+    assert set(run.recovered_digests) == {run.get_latest_version(REPLACED_CLIP).published_digests}
+
+
 def test_live_sessions_play_to_the_end_of_the_feed(run: FaultRun) -> None:
     sessions = [item for item in run.list_requests(FEED) if item.client == "play_session"]
     last_segment = max(run.get_latest_version(FEED).segments)
@@ -382,7 +424,18 @@ def test_a_withdrawal_takes_effect_within_60_s_and_before_a_restart(run: FaultRu
     restarted = [request for request in requests if request.node == run.poles[0].label]
     late = run.list_requests(WITHDRAWN_CLIP, run.withdrawn_at + 60)
     assert restarted and late
-    assert [request for request in restarted + late if request.deliveries] == []
+    served = [request for request in restarted + late if request.deliveries]
+    assert [request for request in served if not run.is_isolated_with_old_disk(request)] == []
+
+
+def test_a_node_that_has_refused_a_withdrawn_clip_never_serves_it_again(run: FaultRun) -> None:
+    requests = run.list_requests(WITHDRAWN_CLIP)
+    refusals = [request for request in requests if request.error in ("withdrawn", "HTTP 410")]
+    assert refusals
+    for request in requests:
+        if request.deliveries and not run.is_isolated_with_old_disk(request):
+            earlier_refusals = [item for item in refusals if item.ended_at < request.started_at]
+            assert request.node not in {item.node for item in earlier_refusals}, request
 
 
 def test_each_request_ends_by_its_deadline_in_data_or_a_reason(run: FaultRun) -> None:
@@ -390,9 +443,10 @@ def test_each_request_ends_by_its_deadline_in_data_or_a_reason(run: FaultRun) ->
         assert request.deliveries or request.error, request
         if request.error.startswith("disconnected"):
             assert run.overlaps_fault(request, *RESTART_ACTIONS), request
-        if request.client in CLIENT_TIMEOUTS and not run.overlaps_fault(request, "pause"):
+        if request.client in CLIENT_TIMEOUTS:
             timeout = CLIENT_TIMEOUTS[request.client] + SCHEDULING_ALLOWANCE
-            assert request.ended_at - request.started_at < timeout, request
+            running_time = request.ended_at - request.started_at - run.compute_paused_time(request)
+            assert running_time < timeout, request
 
 
 def test_acknowledged_segments_survive_without_publishers_or_caches(run: FaultRun) -> None:

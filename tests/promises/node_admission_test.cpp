@@ -26,8 +26,7 @@ TEST(NodeAdmissionTest, OverloadedPoleRefusesTheExcessAndItsViewersKeepPlaying) 
     frozen_time += session.compute_frozen_time();
   }
   EXPECT_GE(started_count, 15);
-  // A burst of arrivals, each of which fills its buffer, can still cause a short stall.
-  EXPECT_LT(to_seconds(frozen_time) / started_count, 1);
+  EXPECT_LT(to_seconds(frozen_time) / started_count, 0.4);  // 1% of a clip.
 }
 
 }  // namespace
