@@ -44,18 +44,42 @@ class FetchTest : public testing::Test {
     });
   }
 
-  /// Plays the segment on all `phones` at once, and returns how many got every layer.
-  std::size_t play_together(const std::vector<std::size_t>& phones) {
+  /// Plays the segment on all `phones` at once, and returns how many got at least
+  /// `min_layer_count` layers, all of them correct.
+  std::size_t play_together(const std::vector<std::size_t>& phones,
+                            std::size_t min_layer_count = kMaxLayerCount) {
     std::vector<OperationHandle> fetches;
     fetches.reserve(phones.size());
     std::size_t correct_count = 0;
     for (const std::size_t phone : phones) {
       fetches.push_back(mesh.get_node(phone).get_consumer().fetch_segment(
-          {.stream = stream},
-          [&](const auto& segment) { correct_count += assemble_layers(segment) == payloads; }));
+          {.stream = stream}, [&](const auto& segment) {
+            const std::vector<Bytes> layers = assemble_layers(segment);
+            correct_count += layers.size() >= min_layer_count &&
+                             std::ranges::mismatch(layers, payloads).in1 == layers.end();
+          }));
     }
     mesh.run_for(5s);
     return correct_count;
+  }
+
+  /// Corrupts every repair symbol while 30 phones on lossy links play the segment.
+  void expect_playback_despite_pollution(std::size_t min_layer_count) {
+    std::vector<std::size_t> phones(30);
+    std::ranges::generate(phones, [&] { return add_phone(chain[1], 0.25); });
+    mesh.run_for(3s);
+    mesh.frame_filter = [&](std::size_t, std::size_t, Bytes& wire) {
+      visit_messages(decode_frame(wire).value(), [&](MessageType type, ByteSpan body) {
+        const auto header = decode_symbol_header(body);
+        if (type == MessageType::block_symbol && header->symbol >= header->packet_count)
+          wire[100] ^= 1;
+      });
+      return true;
+    };
+    EXPECT_EQ(play_together(phones, min_layer_count), phones.size());
+    EXPECT_TRUE(std::ranges::any_of(phones, [&](std::size_t phone) {
+      return mesh.get_counter(phone, "drop.verification_failed") > 0;
+    }));
   }
 
   TestMesh mesh;
@@ -150,21 +174,12 @@ TEST_F(FetchTest, PollutedRepairSymbolsAreRejectedAndReplaced) {
            mesh.add_node(NodeRole::relay, {}, without_admission)};
   mesh.set_link(chain[0], chain[1]);
   publish_clip();
-  std::vector<std::size_t> phones(30);
-  std::ranges::generate(phones, [&] { return add_phone(chain[1], 0.25); });
-  mesh.run_for(3s);
-  mesh.frame_filter = [&](std::size_t, std::size_t, Bytes& wire) {
-    visit_messages(decode_frame(wire).value(), [&](MessageType type, ByteSpan body) {
-      const auto header = decode_symbol_header(body);
-      if (type == MessageType::block_symbol && header->symbol >= header->packet_count)
-        wire[100] ^= 1;
-    });
-    return true;
-  };
-  EXPECT_EQ(play_together(phones), phones.size());
-  EXPECT_TRUE(std::ranges::any_of(phones, [&](std::size_t phone) {
-    return mesh.get_counter(phone, "drop.verification_failed") > 0;
-  }));
+  expect_playback_despite_pollution(kMaxLayerCount);
+}
+
+TEST_F(FetchTest, PollutedRepairSymbolsAreReplacedWithAdmissionToo) {
+  publish_on_chain(1);
+  expect_playback_despite_pollution(kMaxLayerCount - 1);
 }
 
 TEST_F(FetchTest, PoleWithALowBatteryPassesOnTwoLayersForPlayback) {
