@@ -266,3 +266,90 @@ Two errors were measured at 86f56f3:
 
 After the last fixes (754b7e0), the overlapping schedule passed again with seeds 41 and 42, and so did peak-faults on 1,000
 processes with seed 104.
+
+## The check after the airtime controller, browsers and node admission
+
+A model that wrote none of the node's code made this check. All figures are from 17ec93c, on a host with a load average of 27 to 40 on 32 cores.
+
+### Gaps in the checker of real processes
+
+| `tests/e2e/test_promises.py` accepted | it now requires |
+| --- | --- |
+| A successful `get`, session or HLS request that omitted a clip's segment | Every segment, and no hole in a feed's `get` |
+| `not_found` or `withdrawn` for video in custody, as from an empty pole that answers too early | Neither, unless the pole was partitioned just after it lost its disk |
+| Any duration of a request that overlapped a pause | The deadline, plus the paused time |
+| A withdrawn clip that returned within 60 s. No old disk image had that clip | The images have it, and a node that has refused it never serves it again, with the same exception |
+| A node that only timed out after the faults | Each pole and phone then serves a clip |
+
+Each of the first four checks failed on a recorded history with one altered request. The test still checks no deadline for a whole
+export or session, accepts any export that lists a gap of unknown length, and does not measure the caps of promise 4.
+
+| seed | rounds | checker | faults | requests | violations of promises 1 to 4 | longest gap in a live session, s |
+| --- | --- | --- | --- | --- | --- | --- |
+| 7101 | 2 | old | 20 | 1,964 | 0 | 5.7 |
+| 7102 | 2 | new | 20 | 1,963 | 0 | 6.2 |
+| 7103 | 6 | new | 68 | 4,831 | 0 | 8.0 |
+| 7104 | 2 | new | 20 | 2,088 | 0 | 6.0 |
+| 7105 | 3 | new | 32 | 2,683 | 0 | 7.0 |
+| 1 | 2 | new | 20 | 1,961 | 0 | 5.3 |
+
+Each seed ran once.
+
+### Promise 5 against control runs
+
+Three new sites ran for 140 s with all layers and with `--layers 1`, each also in a harder form. A separate script recomputed digests, order,
+deadlines and good sessions from the events. It agreed with `summary.json` on the good sessions of all 74 runs that it compared, and found no
+violation of promises 1, 2 or 4. Cells are good sessions on seeds 151 to 153.
+
+| site | viewers | all layers | control |
+| --- | --- | --- | --- |
+| A ring at 48 Mbit/s; its short side dies and its long side is jammed by 50% | 60 | 60, 60, 60 | 60, 60, 60 |
+| the same at 24 Mbit/s and 60% | 60 | 60, **59**, 60 | 60, 60, 60 |
+| A grid at 72 Mbit/s with opposite feeds; a replay burst meets a pause, a wipe and 40% loss | 140 | 140, 140, 140 | 140, 140, 139 |
+| the same at 36 Mbit/s | 140 | 140, 140, **136** | 133, 140, 139 |
+| The jammed cell below | 68 | 68, 68, 68 | 68, 68, 68 |
+| the same with jams of 70% and 75%, which base layers alone do not survive | 68 | **6, 13, 1** | 20, 46, 4 |
+
+    duration_s = 140
+    relays.grid = { columns = 3, rows = 2, spacing_m = 80, jitter_m = 3 }
+    radio.access = { unicast_mbps = 54, broadcast_mbps = 24 }
+    cameras = [{ name = "/site/live/a", pole = "pole-0" }, { name = "/site/live/b", pole = "pole-0" }, { name = "/site/live/c", pole = "pole-3" },
+      { name = "/site/live/d", pole = "pole-3" }, { name = "/site/live/e", pole = "pole-1" }, { name = "/site/live/f", pole = "pole-4" }]
+    audience = [{ count = 60, area = { center = [160, 80], radius_m = 20 }, watch = ["/site/live/*"], start_s = [15, 30] },
+      { count = 8, client = "browser", area = { center = [160, 80], radius_m = 20 }, watch = ["/site/live/*"], start_s = [15, 30] }]
+    faults = [{ at_s = 55, for_s = 20, action = "jam", rate = 0.5, target = { poles = ["pole-5"] } },
+      { at_s = 100, for_s = 20, action = "jam", rate = 0.6, target = { poles = ["pole-5"] } },
+      { at_s = 50, for_s = 60, action = "corrupt", rate = 0.1, target = { poles = ["pole-4"] } }]
+
+**This cell breaks promise 5.** Seed 152 had a `base_priority` violation, so seeds 151 to 200 were run. On seed 169 the pole spent 22-24% of the
+channel on enhancement layers in the first 2 s of the 60% jam, and 31 viewers stalled; the control run had no stall. Broadcasts released at a
+beacon and the jammer both go before phones' requests, and `measure_lateness` sees a base layer only once its request has arrived. That cause is
+inferred from the airtime samples and from the effect of a prototype (c4a907e). In `FaceScheduler::update_allocation`, it pauses enhancement layers
+for 200 ms whenever an access radio's `recent_busy_ratio` exceeds 0.9.
+
+| of 50 seeds | 17ec93c | prototype |
+| --- | --- | --- |
+| runs with a `base_priority` violation | 4 | 0 |
+| runs with a bad session | 4; their control runs had none | 1 |
+| lowest `good_session_ratio` | 0.397 | 0.971 |
+| frozen time of all viewers, s | 216 | 21 |
+
+It costs about 2% of the cell's bit rate. It changed neither the good sessions nor the bit rate of `front-row` and `harsh-radio` on seeds 1 and 2, and
+no other scenario was measured. It came after the final measurements had begun.
+
+Two more findings:
+
+- `harsh-radio` with seed 1 has 0.977 good sessions, and its control run 1.0. The cause was not traced.
+- In two control runs of the cell, one viewer lost 8 s. In the one that was traced, a response to a browser stopped in its body. The web player aborts
+  after 1 s with no bytes, but `BrowserSession::on_segment_timeout` waits up to 10 s once a body has begun, so the model is pessimistic there.
+
+### Edited tests
+
+| test | verdict |
+| --- | --- |
+| `FetchTest.PollutedRepairSymbolsAreRejectedAndReplaced` | The same assertions, but the default configuration lost its test. A second case has admission on and requires three correct layers for each phone: 41 of 41 seeds pass |
+| `NodeAdmissionTest` | Weaker: its bound had risen from 0.4 to 1 s. It is 0.4 s again; the worst of 31 seeds has 0.28 s |
+| `test_wifi.py` | Stricter: an exact set of priorities for each radio. Read, not run |
+| The demo's pole kill | As strict about delivery: a stall with an empty buffer or at a gap counts, and another test shows that the counter fires. It ignores a decoder's stall with 1 s buffered, which the demo's 30 s test still counts. Read, not run |
+| `SpareCapacityTest` | Identical on the default seed. On other seeds the margin is that of the file's seed, with the same poles and loss rates |
+| `FaceSchedulerTest.UrgentBaseLayerCausesAPauseSoonerButNotForAPhone` | Stricter: its assertion of no pause could pass before the first check had run |
