@@ -173,6 +173,11 @@ void FaceScheduler::update_allocation() {
     const Duration pause = from_seconds(tuning.pause_gain * to_seconds(lateness));
     spread_pause(now + std::min(kLatenessCheckInterval + pause, tuning.max_pause));
   }
+  // Phones' requests wait for idle time, where the pole cannot measure their delay.
+  if (options_.use_admission && !face_.get_properties().is_backbone &&
+      face_.has_radio_statistics() &&
+      face_.get_channel().recent_busy_ratio > tuning.max_access_busy_ratio)
+    face_.get_estimator().extend_pause(now + 2 * kLatenessCheckInterval, now);
   if (now < next_allocation_at_) return;
   next_allocation_at_ = now + SegmentRate::kInterval;
   flows_.advance_interval();

@@ -82,6 +82,9 @@ struct Tuning {
   /// Enhancement layers pause for this many times the lateness, and for at most `max_pause`.
   double pause_gain = 2;
   Duration max_pause = 1s;
+  /// On an access radio they also pause above this recent busy ratio. Broadcasts go before phones'
+  /// requests, so a sudden interferer would leave those no airtime.
+  double max_access_busy_ratio = 0.9;
   /// The load that a constant pause adds. It grows with the square of the paused share of the time.
   double pause_load = 0.5;
   /// Each hop passes a pause on shortened by this time, so a longer one reaches further.
