@@ -108,3 +108,19 @@ reply timeout changed nothing beyond noise: 2 to 6 of 14 seeds had a stall, agai
   shed too. About one random site in 600 still has a `base_priority` violation, mostly a single radio with that small table.
 - On a single radio, replies to phones that had left never expired, and each cost 49 failed handshakes. A pole's routing messages waited
   behind them for 28 s, and the custody audit failed on 2 of 60 seeds of site 1108. They now expire after 600 ms: 0 of 60.
+
+## Found by the first report
+
+17ec93c was meant to be final. Its figures on seeds 201 to 203 showed no good session on jammed-shortcut, where the old forwarder had 0.95.
+The forwarder no longer calls a busy neighbour silent, and the other trigger of a link's penalty, a busy ratio that is smoothed over 10 s, came
+far too late. Over seeds 1 to 16:
+
+| the penalty starts | mean good ratio | seconds frozen: median, worst |
+| --- | --- | --- |
+| as before | 0.06 | 7.1, 19.0 |
+| after three seconds with a recent busy ratio over 0.9 | 0.53 | 1.0, 3.8 |
+| after one such second | 0.95 | 0.0, 1.1 |
+| after one such second while enhancement layers are paused (kept) | 0.79 | 0.3, 2.4 |
+
+The penalty lasts 40 s, so we did not let a burst of our own top layers start it. The independent check also found that a jam on an access radio
+[broke promise 5](promise-check.md), which a pause above 90% busy time repairs. The final figures use other seeds and sites.

@@ -324,7 +324,7 @@ violation of promises 1, 2 or 4. Cells are good sessions on seeds 151 to 153.
 **This cell breaks promise 5.** Seed 152 had a `base_priority` violation, so seeds 151 to 200 were run. On seed 169 the pole spent 22-24% of the
 channel on enhancement layers in the first 2 s of the 60% jam, and 31 viewers stalled; the control run had no stall. Broadcasts released at a
 beacon and the jammer both go before phones' requests, and `measure_lateness` sees a base layer only once its request has arrived. That cause is
-inferred from the airtime samples and from the effect of a prototype (c4a907e). In `FaceScheduler::update_allocation`, it pauses enhancement layers
+inferred from the airtime samples and from the effect of a prototype, the commit "Pause enhancement layers on a saturated access radio", which is now part of the forwarder. In `FaceScheduler::update_allocation`, it pauses enhancement layers
 for 200 ms whenever an access radio's `recent_busy_ratio` exceeds 0.9.
 
 | of 50 seeds | 17ec93c | prototype |

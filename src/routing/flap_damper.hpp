@@ -9,9 +9,10 @@ namespace ridgecast::routing {
 class FlapDamper {
  public:
   static constexpr unsigned kMaxPenaltyFactor = 32;
+  static constexpr double kSuppressScore = 2.5;
 
-  void record_outage() {
-    score_ = std::min(score_ + 1, kMaxScore);
+  void record_outage(double weight = 1) {
+    score_ = std::min(score_ + weight, kMaxScore);
     if (score_ >= kSuppressScore) penalty_factor_ = std::max(penalty_factor_, kPenaltyFactor);
     if (score_ >= kMaxScore) penalty_factor_ = kMaxPenaltyFactor;
   }
@@ -25,7 +26,6 @@ class FlapDamper {
   unsigned get_penalty_factor() const { return penalty_factor_; }
 
  private:
-  static constexpr double kSuppressScore = 2.5;
   static constexpr double kReuseScore = 1;
   static constexpr double kMaxScore = 8;
   static constexpr double kDecayPerSecond = 0.975;

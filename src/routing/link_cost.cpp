@@ -40,6 +40,9 @@ constexpr double kMaxLossExponent = 3;
 
 /// Each second above this busy ratio counts as an outage.
 constexpr double kSaturatedBusyRatio = 0.9;
+/// If enhancement layers are paused too, base layers are late and no ceiling will relieve the
+/// channel. The penalty then starts at once, while viewers still have a buffer.
+constexpr double kMinPauseRatio = 0.05;
 
 double to_transmission_count(double loss_ratio) { return 1 / (1 - loss_ratio); }
 
@@ -76,8 +79,10 @@ void LinkCostEstimator::record_unicasts(const LinkStatistics::Station& station) 
   sample_weight_ += 1;
 }
 
-void LinkCostEstimator::record_busy_ratio(double busy_ratio) {
-  busy_ratio_ = std::lerp(busy_ratio, busy_ratio_, kBusyDecayPerSecond);
+void LinkCostEstimator::record_channel(const ChannelState& channel) {
+  busy_ratio_ = std::lerp(channel.busy_ratio, busy_ratio_, kBusyDecayPerSecond);
+  is_overloaded_ =
+      channel.recent_busy_ratio > kSaturatedBusyRatio && channel.pause_ratio > kMinPauseRatio;
 }
 
 void LinkCostEstimator::set_reported_load_factor(double factor) {
@@ -88,6 +93,7 @@ void LinkCostEstimator::set_reported_load_factor(double factor) {
 void LinkCostEstimator::update_cost() {
   damper_.decay_score();
   if (busy_ratio_ > kSaturatedBusyRatio) record_outage();
+  if (is_overloaded_) damper_.record_outage(FlapDamper::kSuppressScore);
   const double nominal = to_transmission_count(kNominalLossRatio);
   const double measured = to_transmission_count(get_loss_ratio());
   if (measured < nominal * kDecreaseFactor) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "link/channel_state.hpp"
 #include "link/link_device.hpp"
 #include "routing/flap_damper.hpp"
 
@@ -28,8 +29,8 @@ class LinkCostEstimator {
   void record_broadcast(std::uint64_t missed_count);
   /// Records the driver's cumulative unicast counters for the neighbour.
   void record_unicasts(const LinkStatistics::Station& station);
-  /// Records ChannelState::busy_ratio. Call it once a second.
-  void record_busy_ratio(double busy_ratio);
+  /// Call it once a second.
+  void record_channel(const ChannelState& channel);
   /// Takes the neighbour's latest compute_load_factor().
   void set_reported_load_factor(double factor);
   /// Records that the neighbour did not answer requests or probes.
@@ -71,6 +72,7 @@ class LinkCostEstimator {
   double load_factor_ = 1;
   std::optional<double> reported_load_factor_;
   double busy_ratio_ = 0;
+  bool is_overloaded_ = false;
   double sample_weight_;
   double loss_weight_;
   /// The totals of record_broadcast().

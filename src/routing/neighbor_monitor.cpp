@@ -96,7 +96,7 @@ void NeighborMonitor::update_costs() {
     }
   }
   for (auto& [neighbor, adjacency] : neighbors_.get_adjacencies()) {
-    adjacency.estimator.record_busy_ratio(link_.get_channel(neighbor.face).busy_ratio);
+    adjacency.estimator.record_channel(link_.get_channel(neighbor.face));
     neighbors_.update_cost(adjacency);
   }
 }

@@ -61,6 +61,21 @@ TEST_F(FaceSchedulerTest, BaseLayerThatStopsArrivingCausesAPauseButAnUnpublished
   EXPECT_GT(get_pause(), 0s);
 }
 
+TEST_F(FaceSchedulerTest, SaturatedAccessRadioPausesItsEnhancementLayers) {
+  use_access_radio();
+  const auto run_at_busy_ratio = [&](double busy_ratio) {
+    for (int sample = 0; sample < 20; ++sample) {
+      run_for(100ms);
+      radio.statistics.sampled_at = scheduler.now();
+      radio.statistics.busy_time += from_seconds(0.1 * busy_ratio);
+    }
+  };
+  run_at_busy_ratio(0.8);
+  EXPECT_EQ(get_pause(), 0s);
+  run_at_busy_ratio(0.96);
+  EXPECT_GT(get_pause(), 0s);
+}
+
 TEST_F(FaceSchedulerTest, TransferThatWaitsCausesNoPause) {
   cache_segment(0);
   add_delivery(queue, 1, {.key = {stream->id, 0}, .transfer_layer_count = 4, .lifetime = 5s});

@@ -81,5 +81,17 @@ TEST_F(LinkCostTest, LoadedCostFollowsLossAndTheSendersLoad) {
   EXPECT_EQ(estimator.get_cost(), nominal_cost);
 }
 
+TEST_F(LinkCostTest, ChannelThatStaysSaturatedDuringAPauseIsPenalizedAtOnce) {
+  const Cost nominal_cost = estimator.get_cost();
+  ChannelState channel{.recent_busy_ratio = 0.95};
+  estimator.record_channel(channel);
+  estimator.update_cost();
+  EXPECT_EQ(estimator.get_cost(), nominal_cost);
+  channel.pause_ratio = 0.1;
+  estimator.record_channel(channel);
+  estimator.update_cost();
+  EXPECT_GT(estimator.get_cost(), 7 * nominal_cost);
+}
+
 }  // namespace
 }  // namespace ridgecast::routing
