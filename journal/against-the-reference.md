@@ -1,0 +1,61 @@
+# The result against the reference
+
+95a59ad is the reference: the `field` profile, the real device path and the new `cdn`, with the old forwarder. It and 17ec93c ran alternately on
+an otherwise idle 32-core machine, on seeds 201, 202 and 203. Each commit ran its own testbed. No run had a violation.
+[airtime-controller.md](airtime-controller.md), [stream-trees.md](stream-trees.md) and [browser-admission.md](browser-admission.md) say what each change gains.
+
+| scenario | good: 95a59ad | 17ec93c | kbps: 95a59ad | 17ec93c |
+| --- | --- | --- | --- | --- |
+| festival-1000, 1,000 processes | 1, 1*, 1 | 1, 0.999, 1* | 1,450, 1,476*, 1,460 | 2,193, 2,216, 1,972* |
+| festival-1000, browsers | 0.999, 0.997, 0.995 | 1, 0.999, 1 | 1,395, 1,416, 1,387 | 1,859, 1,945, 1,891 |
+| festival-full | 1, 1, 1 | 0.999, 1, 1 | 594, 602, 600 | 1,033, 1,006, 1,075 |
+| replay-storm | 1, 1, 1 | 1, 1, 1 | 938, 952, 855 | 1,860, 1,883, 1,930 |
+| front-row | 0.943, 0.965, 0.883 | 1, 1, 0.999 | 541, 553, 530 | 1,856, 1,775, 1,802 |
+| harsh-radio | 1, 1, 1 | 0.998, 1, 1 | 678, 779, 666 | 953, 1,294, 1,016 |
+| jammed-bridge | 0.586, 0.194, 0.368 | 1, 0.998, 1 | 474, 435, 514 | 1,058, 845, 914 |
+| jammed-bridge, browsers | 0.198, 0.194, 0.194 | 1, 0.998, 1 | 272, 239, 263 | 602, 584, 594 |
+| grandstand | 0.984, 0.958, 0.993 | 1, 1, 1 | 487, 460, 463 | 896, 902, 755 |
+| layer-herding | 0.985, 0.975, 0.970 | 1, 0.998, 1 | 1,078, 1,148, 1,103 | 1,297, 1,220, 1,750 |
+
+The two runs marked * are not valid: the emulator lagged by 22 and 58 ms while the host was contended.
+
+Some things got worse. On festival-1000, the median live delay rose from 5.98 to 6.07 s, and the busiest relay's CPU time did not fall
+(0.055 to 0.065 cores before, 0.060 to 0.071 after). jammed-bridge and replay-storm switch layers slightly more often.
+
+## Two samples
+
+The report of 17ec93c led to two more fixes, so the benchmarks use f25a21d with other seeds and sites. We did not run both commits on the same sample, so the
+differences below mix those fixes with the choice of sites. The first sample was the kinder one on most rows, and the docs report the second.
+
+| | 17ec93c | f25a21d |
+| --- | --- | --- |
+| of 100 generated sites: reach 0.99, below 0.95, pass the control run | 95, 1, 94 | 92, 2, 92 |
+| of 3,000 random sites with faults: violate `base_priority` | 4 | 9 |
+| of 120 slow sites at a 10% margin: no stall, collapsed | 83, 4 | 90, 1 |
+| festival-full with nodes, worst kbps | 1,006 | 974 |
+| `cdn`'s highest kbps on festival-full | 512 | 499 |
+
+`cdn` with three renditions gives the same 0.669 and 512 kbps on seed 201 at both commits. On seed 211 it collapses to 0.126.
+
+## Size
+
+| `src/forwarder` | fb38bde | f25a21d |
+| --- | --- | --- |
+| lines | 5,866 | 5,355 |
+| named constants, with the fields of `Tuning` | 211 | 122 |
+
+The target was a third fewer of both. The rebuilt forwarder had about 5,000 lines; nearby copies, admission and fixes for slow paths added the rest.
+
+## Tests on other seeds
+
+With `RIDGECAST_TEST_SEED` from 1 to 20 at d4508dc, the routing, tree, directory and durability tests all hold. These do not:
+
+| test | failing seeds |
+| --- | --- |
+| `ACrowdOutbidsALoneViewerOfAnotherFeed` | 5 |
+| `SpareCapacityTest`, beside a hidden flow and on the longer path | 4 and 1 |
+| `AdmissionAndDampingPreventLayerHerding` | 3 |
+| `DeliversEveryLayerOverFiveHopsAtFortyPercentLoss` | 3 |
+| `HiddenPolesInPowerSaveServeOneCrowd` | 2 |
+| `GetsHighQualityOnAnIdleSite`, of `cdn` | 2 |
+| `AtLeast180PlayHoweverManyAsk` | 1; none at 9a76136 |
