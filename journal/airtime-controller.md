@@ -90,7 +90,7 @@ A third of festival-full's audience leaves the median pole 50% busy. The rows ma
 
 Six percent more picture costs the first seconds of a jam, in which frames that are already queued cannot be recalled. The defaults stay.
 
-The start of a jam stays the weak point: about one seed in ten has a base layer that needs over 3 s from a sender that cannot hear the
+The start of a jam stays the weak point: in samples of a shortened jammed-bridge, 7 to 33% of seeds fall below 0.99, because a base layer needs over 3 s from a sender that cannot hear the
 jammer. Bursts of 6 or 12 frames to such a neighbour (the commit "Prototype short bursts to a neighbour at which most attempts fail") and a doubled
 reply timeout changed nothing beyond noise: 2 to 6 of 14 seeds had a stall, against 3.
 
