@@ -22,7 +22,7 @@ class BackgroundQueue::FaceQueue final : private TrafficSource {
   std::optional<Priority> select_batch() override {
     while (!queue_.empty() && queue_.front().expiry <= environment_.now()) queue_.pop_frame();
     if (queue_.empty()) return std::nullopt;
-    const TimePoint pause_end = face_.get_estimator().get_pause_end();
+    const TimePoint pause_end = face_.get_pause().get_end();
     if (pause_end <= environment_.now()) return Priority::background;
     face_.schedule_poll(pause_end);
     return std::nullopt;

@@ -169,7 +169,7 @@ std::optional<Priority> BroadcastQueue::select_batch() {
       const std::optional<TimePoint> due_at = delivery->get_due_time(layer, now);
       if (!due_at) continue;
       const TimePoint start =
-          std::max(*due_at, layer > 0 ? face_.get_estimator().get_pause_end() : TimePoint{});
+          std::max(*due_at, layer > 0 ? face_.get_pause().get_end() : TimePoint{});
       // In a short backlog the enhancement layers stay interleaved, which spreads a fade over all.
       const TimePoint rank =
           *due_at + (layer == 0 ? -kMaxRequestLifetime : layer * kSegmentDuration / 8);

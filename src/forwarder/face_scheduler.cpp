@@ -5,7 +5,6 @@
 namespace ridgecast {
 namespace {
 
-constexpr Duration kLatenessCheckInterval = 100ms;
 /// Each urgent report can destroy a hidden sender's frame, so at least this many lie between two.
 constexpr double kMinFramesPerReport = 100;
 /// About the time that the broadcast of a base layer takes.
@@ -55,21 +54,20 @@ void FaceScheduler::on_report(LinkAddress sender, const AirtimeReport& report) {
 }
 
 void FaceScheduler::on_pause(Duration pause) {
-  const TimePoint end = environment_.now() + std::min(pause, options_.tuning.max_pause);
-  face_.get_estimator().extend_pause(end, environment_.now());
-  spread_pause(end - options_.tuning.pause_decrement);
+  face_.get_pause().record_neighbor_pause(pause, environment_.now());
+  announce_pause();
 }
 
 std::uint16_t FaceScheduler::get_congested_channel() {
   const LinkProperties& link = face_.get_properties();
-  const bool is_late = face_.get_estimator().get_neighbor_pause_end() > environment_.now();
+  const bool is_late = face_.get_pause().get_neighbor_end() > environment_.now();
   return is_late && !link.is_backbone ? link.channel_id : 0;
 }
 
 void FaceScheduler::on_congested_channel(std::uint16_t channel_id) {
   const TimePoint now = environment_.now();
   if (channel_id != 0 && channel_id == face_.get_properties().channel_id)
-    face_.get_estimator().extend_pause(now + options_.tuning.max_pause, now);
+    face_.get_pause().extend_pause(PauseController::kMaxPause, now);
 }
 
 bool FaceScheduler::has_room_for_viewer(const Stream& stream) {
@@ -151,33 +149,28 @@ Duration FaceScheduler::measure_lateness() {
                        is_urgent ? TimePoint{} : upstream.expiry});
   }
   const TimePoint now = environment_.now();
-  // A hidden sender gets only the idle time, so on a fuller channel the same wait lasts longer yet.
-  const double slack_share =
-      std::clamp(1 - face_.get_channel().recent_busy_ratio, options_.tuning.min_hop_slack_share,
-                 options_.tuning.hop_slack_share);
+  const double busy_ratio = face_.get_channel().recent_busy_ratio;
   Duration lateness{};
-  for (const auto& [start, deadline] : waits) {
-    const Duration slack =
-        std::clamp(deadline - now, options_.tuning.min_slack, options_.tuning.max_slack);
-    lateness = std::max(lateness, now - start - from_seconds(slack_share * to_seconds(slack)));
-  }
+  for (const BaseWait& wait : waits)
+    lateness = std::max(lateness, PauseController::compute_lateness(wait, busy_ratio, now));
   return lateness;
+}
+
+Duration FaceScheduler::estimate_request_lateness() {
+  const bool is_saturated =
+      !face_.get_properties().is_backbone && face_.has_radio_statistics() &&
+      face_.get_channel().recent_busy_ratio > options_.tuning.max_access_busy_ratio;
+  return is_saturated ? PauseController::kCheckInterval / 2 : 0s;
 }
 
 void FaceScheduler::update_allocation() {
   const TimePoint now = environment_.now();
   const Tuning& tuning = options_.tuning;
-  timer_.start_after(kLatenessCheckInterval);
-  const Duration lateness = measure_lateness();
-  if (lateness > 0s && options_.use_admission) {
-    const Duration pause = from_seconds(tuning.pause_gain * to_seconds(lateness));
-    spread_pause(now + std::min(kLatenessCheckInterval + pause, tuning.max_pause));
-  }
-  // Phones' requests wait for idle time, where the pole cannot measure their delay.
-  if (options_.use_admission && !face_.get_properties().is_backbone &&
-      face_.has_radio_statistics() &&
-      face_.get_channel().recent_busy_ratio > tuning.max_access_busy_ratio)
-    face_.get_estimator().extend_pause(now + 2 * kLatenessCheckInterval, now);
+  timer_.start_after(PauseController::kCheckInterval);
+  if (options_.use_admission)
+    face_.get_pause().record_lateness(std::max(measure_lateness(), estimate_request_lateness()),
+                                      now);
+  announce_pause();
   if (now < next_allocation_at_) return;
   next_allocation_at_ = now + SegmentRate::kInterval;
   flows_.advance_interval();
@@ -186,20 +179,22 @@ void FaceScheduler::update_allocation() {
                  tuning.urgent_airtime_change);
 }
 
-void FaceScheduler::spread_pause(TimePoint end) {
+void FaceScheduler::announce_pause() {
   const TimePoint now = environment_.now();
-  if (!face_.get_estimator().extend_neighbor_pause(end, now) || now < next_urgent_report_at_)
+  const TimePoint end = face_.get_pause().get_neighbor_end();
+  if (end <= std::max(std::exchange(announced_pause_end_, end), now) ||
+      now < next_urgent_report_at_)
     return;
   environment_.counters.increment("forwarder.enhancement_pauses");
   next_urgent_report_at_ =
-      now + std::max(kLatenessCheckInterval,
+      now + std::max(PauseController::kCheckInterval,
                      from_seconds(kMinFramesPerReport * face_.get_channel().unicast.frame_seconds));
   publish_report(true);
 }
 
 void FaceScheduler::publish_report(bool is_urgent) {
   AirtimeReport report = flows_.get_allocation().report;
-  report.pause = face_.get_estimator().get_neighbor_pause_end() - environment_.now();
+  report.pause = face_.get_pause().get_neighbor_end() - environment_.now();
   reported_change_ = report.airtime_change;
   publish_report_(report, is_urgent);
 }

@@ -43,9 +43,11 @@ class FaceScheduler {
  private:
   /// Returns the most by which a base layer has waited too long to cross this face, either way.
   Duration measure_lateness();
+  /// Returns the lateness of phones' requests, which wait where the pole cannot measure it.
+  Duration estimate_request_lateness();
   void update_allocation();
-  /// Pauses enhancement layers here and at the neighbours until `end`.
-  void spread_pause(TimePoint end);
+  /// Sends an urgent report if the neighbours' pause has been extended.
+  void announce_pause();
   void publish_report(bool is_urgent);
 
   Environment& environment_;
@@ -57,6 +59,7 @@ class FaceScheduler {
   BroadcastQueue broadcasts_;
   UnicastQueue unicasts_;
   TimePoint next_allocation_at_;
+  TimePoint announced_pause_end_;
   TimePoint next_urgent_report_at_;
   double reported_change_ = 0;
   Timer timer_;

@@ -76,8 +76,7 @@ TimePoint RequestTimer::get_repair_time(const PendingEntry& entry) const {
   TimePoint time =
       std::max(now + back_off(get_data_timeout(entry), factor, upstream.idle_retry_count),
                get_overdue_time(entry));
-  if (entry.get_complete_layer_count() > 0)
-    time = std::max(time, face_.get_estimator().get_pause_end());
+  if (entry.get_complete_layer_count() > 0) time = std::max(time, face_.get_pause().get_end());
   // The first requests of a crowd can then suppress the rest.
   if (upstream.is_broadcast) time += environment_.random.draw_duration(0ms, kBroadcastQuietTime);
   if (face_.get_gate() != nullptr && entry.get_complete_layer_count() == 0 &&

@@ -70,25 +70,11 @@ struct Tuning {
   double catch_up_airtime = 0.002;
   double max_catch_up_count = 4;
 
-  /// A base layer is late once it has waited at one hop for this share of the time that it has
-  /// left.
-  double hop_slack_share = 0.3;
-  /// The share falls with the channel's idle time to this value, and applies to at most
-  /// `max_slack`.
-  double min_hop_slack_share = 0.05;
-  Duration max_slack = 3s;
-  /// The time left for a base layer that a viewer is waiting for, or that is almost due.
-  Duration min_slack = 400ms;
-  /// Enhancement layers pause for this many times the lateness, and for at most `max_pause`.
-  double pause_gain = 2;
-  Duration max_pause = 1s;
-  /// On an access radio they also pause above this recent busy ratio. Broadcasts go before phones'
-  /// requests, so a sudden interferer would leave those no airtime.
+  /// Above this recent busy ratio, phones' requests for base layers count as late. Broadcasts go
+  /// before them, so a sudden interferer leaves them no airtime.
   double max_access_busy_ratio = 0.9;
   /// The load that a constant pause adds. It grows with the square of the paused share of the time.
   double pause_load = 0.5;
-  /// Each hop passes a pause on shortened by this time, so a longer one reaches further.
-  Duration pause_decrement = 400ms;
 };
 
 }  // namespace ridgecast

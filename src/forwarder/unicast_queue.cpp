@@ -204,7 +204,7 @@ std::optional<UnicastQueue::Batch> UnicastQueue::plan_batch(UnicastDelivery& del
       terms.transfer_layer_count == 0 ||
       layer < std::min<unsigned>(terms.playback_layer_count, delivery.get_ceiling());
   TimePoint start = std::max(delivery.not_before, next_batch_at_);
-  if (layer > 0 || !is_playback) start = std::max(start, face_.get_estimator().get_pause_end());
+  if (layer > 0 || !is_playback) start = std::max(start, face_.get_pause().get_end());
   if (layer > 0 && !is_playback) start = std::max(start, get_next_transfer_time());
   if (const PendingEntry& entry = delivery.get_entry();
       layer == 0 && is_burst_source(delivery) && entry.segment_number > entry.state.burst.segment)

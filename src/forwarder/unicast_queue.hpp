@@ -4,12 +4,6 @@
 
 namespace ridgecast {
 
-/// A viewer's base layer that has yet to cross one hop.
-struct BaseWait {
-  TimePoint start;
-  TimePoint deadline;  ///< In the past if a viewer behind the next pole is waiting.
-};
-
 /// Owns the unicast deliveries of one face and orders them: by layer, the base layer by deadline,
 /// and each enhancement layer by viewers.
 class UnicastQueue final : public TrafficSource {

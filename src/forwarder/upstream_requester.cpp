@@ -133,8 +133,7 @@ void UpstreamRequester::send_request(PendingEntry& entry, const RequestTerms& te
       .lifetime = terms.expiry - now,
       .viewer_count = terms.viewer_count,
       .bids = entry.state.bids,
-      .pause =
-          link_.get_face(upstream.neighbor->face).get_estimator().get_neighbor_pause_end() - now,
+      .pause = link_.get_face(upstream.neighbor->face).get_pause().get_neighbor_end() - now,
       .target = upstream.target};
   std::uint8_t layer_count = std::max(request.playback_layer_count, terms.transfer_layer_count);
   if (upstream.copy_layer_count > 0) {

@@ -51,25 +51,10 @@ void ChannelEstimator::add_report(LinkAddress neighbor, const AirtimeReport& rep
   reports_[neighbor] = {report, now + kReportLifetime};
 }
 
-void ChannelEstimator::extend_pause(TimePoint end, TimePoint now) {
-  const TimePoint start = std::max(pause_end_, now);
-  if (end <= start) return;
-  totals_.pause_seconds += to_seconds(end - start);
-  pause_end_ = end;
-}
-
-bool ChannelEstimator::extend_neighbor_pause(TimePoint end, TimePoint now) {
-  if (end <= std::max(neighbor_pause_end_, now)) return false;
-  neighbor_pause_end_ = end;
-  extend_pause(end, now);
-  return true;
-}
-
 const ChannelState& ChannelEstimator::get_state(const LinkProperties& link, TimePoint now) {
   if (previous_totals_ && now < previous_totals_->time + kStateLifetime) return state_;
   record_depths(depths_, now);
-  Totals totals = totals_;
-  totals.pause_seconds -= to_seconds(std::max(pause_end_, now) - now);
+  const Totals totals = totals_;
   if (const std::optional<Totals> previous = std::exchange(previous_totals_, totals)) {
     const double interval = to_seconds(now - previous->time);
     const double busy_seconds = totals.busy_seconds + totals.reception_seconds -

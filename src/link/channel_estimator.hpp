@@ -47,13 +47,9 @@ class ChannelEstimator {
   /// Counts the time for which a wire has been receiving. It has no busy time.
   void record_reception_time(double seconds) { totals_.reception_seconds += seconds; }
   void add_report(LinkAddress neighbor, const AirtimeReport& report, TimePoint now);
-  /// Pauses enhancement layers until `end` at least.
-  void extend_pause(TimePoint end, TimePoint now);
-  /// Does the same for the neighbours too. Returns false if they already had to pause for so long.
-  bool extend_neighbor_pause(TimePoint end, TimePoint now);
+  /// Takes the total time for which enhancement layers have been paused.
+  void record_pause_time(Duration total) { totals_.pause_seconds = to_seconds(total); }
 
-  TimePoint get_neighbor_pause_end() const { return neighbor_pause_end_; }
-  TimePoint get_pause_end() const { return pause_end_; }
   const StationMonitor& get_stations() const { return stations_; }
   /// The result can be 100 ms old.
   const ChannelState& get_state(const LinkProperties& link, TimePoint now);
@@ -82,8 +78,6 @@ class ChannelEstimator {
   /// The least broadcast depth since the newest item of `window_`.
   std::size_t min_broadcast_depth_ = 0;
   double frames_per_beacon_ = kMaxHeldFrameCount;
-  TimePoint pause_end_;
-  TimePoint neighbor_pause_end_;
   Totals totals_;
   boost::circular_buffer_space_optimized<Totals> window_{9};
   boost::container::flat_map<LinkAddress, std::pair<AirtimeReport, TimePoint>> reports_;

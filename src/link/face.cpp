@@ -32,6 +32,7 @@ Face::Face(FaceId id, LinkDevice& device, Environment& environment, NodeRole rol
 
 const ChannelState& Face::get_channel() {
   estimator_.add_statistics(device_.get_statistics());
+  estimator_.record_pause_time(pause_.get_total_time(environment_.now()));
   return estimator_.get_state(get_properties(), environment_.now());
 }
 

@@ -4,6 +4,7 @@
 #include "link/control_outbox.hpp"
 #include "link/lossy_outbox.hpp"
 #include "link/message_authenticator.hpp"
+#include "link/pause_controller.hpp"
 
 namespace ridgecast {
 
@@ -29,6 +30,7 @@ class Face {
   Duration get_retry_time() { return has_radio_statistics() ? 40ms : 0ms; }
   const ChannelState& get_channel();
   ChannelEstimator& get_estimator() { return estimator_; }
+  PauseController& get_pause() { return pause_; }
   /// See StationMonitor::has_failed_since().
   bool has_failed_since(LinkAddress neighbor, TimePoint time);
   /// Leaves out the broadcasts that wait for the DTIM beacon.
@@ -104,6 +106,7 @@ class Face {
   Environment& environment_;
   MessageAuthenticator* authenticator_ = nullptr;
   ChannelEstimator estimator_;
+  PauseController pause_;
   ControlOutbox control_outbox_;
   LossyOutbox lossy_outbox_{*this, environment_};
   PacketSource packet_source_;

@@ -50,7 +50,7 @@ TEST_F(DistributionTest, NoChunkIsSentWhileVideoWaitsOrLayersArePaused) {
   send_release(package_, "first");
   mesh_.run_for(2s);
   video.face.remove_source(video);
-  video.face.get_estimator().extend_pause(mesh_.scheduler.now() + 3s, mesh_.scheduler.now());
+  video.face.get_pause().extend_pause(3s, mesh_.scheduler.now());
   mesh_.run_for(2s);
   EXPECT_GT(mesh_.get_counter(1, "fleet.requested_chunks"), 10);
   EXPECT_EQ(poles_[1].updater->get_report().download_percent, 0);

@@ -8,7 +8,7 @@ class FaceSchedulerTest : public StageTest {
   FaceSchedulerTest() { face_scheduler.start_updates(); }
 
   Duration get_pause() {
-    return std::max(face.get_estimator().get_pause_end() - scheduler.now(), Duration{});
+    return std::max(face.get_pause().get_end() - scheduler.now(), Duration{});
   }
 
   std::vector<Duration> reported_pauses;
@@ -30,8 +30,8 @@ TEST_F(FaceSchedulerTest, BaseLayerThatWaitsPausesTheNeighborsLongBeforeItsDeadl
   run_blocked_for(800ms);
   EXPECT_EQ(get_pause(), 0s);
   run_blocked_for(1s);
-  EXPECT_THAT(reported_pauses, testing::Contains(options.tuning.max_pause));
-  run_for(options.tuning.max_pause + 200ms);
+  EXPECT_THAT(reported_pauses, testing::Contains(PauseController::kMaxPause));
+  run_for(PauseController::kMaxPause + 200ms);
   EXPECT_EQ(count_symbols(3), layout->get_packet_count(3));
 }
 
@@ -46,7 +46,7 @@ TEST_F(FaceSchedulerTest, UrgentBaseLayerCausesAPauseSoonerButNotForAPhone) {
   EXPECT_TRUE(reported_pauses.empty());
   delivery.is_for_phone = false;
   run_blocked_for(100ms);
-  EXPECT_GT(face.get_estimator().get_neighbor_pause_end(), scheduler.now());
+  EXPECT_GT(face.get_pause().get_neighbor_end(), scheduler.now());
 }
 
 TEST_F(FaceSchedulerTest, BaseLayerThatStopsArrivingCausesAPauseButAnUnpublishedOneDoesNot) {
@@ -87,9 +87,9 @@ TEST_F(FaceSchedulerTest, PassesOnOnlyALongPause) {
   face_scheduler.on_pause(300ms);
   EXPECT_EQ(get_pause(), 300ms);
   face_scheduler.on_pause(60s);
-  EXPECT_EQ(get_pause(), options.tuning.max_pause);
+  EXPECT_EQ(get_pause(), PauseController::kMaxPause);
   EXPECT_THAT(reported_pauses,
-              testing::ElementsAre(options.tuning.max_pause - options.tuning.pause_decrement));
+              testing::ElementsAre(PauseController::kMaxPause - PauseController::kHopDecrement));
 }
 
 TEST_F(FaceSchedulerTest, YieldsOnlyToAPoleOnItsOwnAccessChannel) {

@@ -3,7 +3,6 @@
 #include <gmock/gmock.h>
 
 #include "forwarder/segment_rate.hpp"
-#include "forwarder/tuning.hpp"
 #include "link/link_layer.hpp"
 #include "support/test_mesh.hpp"
 
@@ -48,7 +47,7 @@ class PauseTest : public testing::Test {
     std::vector<std::size_t> nodes;
     for (std::size_t node = 0; node <= kLastPole; ++node) {
       Face& face = mesh.get_node(node).get_link_layer().get_face(0);
-      if (face.get_estimator().get_pause_end() > TimePoint{}) nodes.push_back(node);
+      if (face.get_pause().get_end() > TimePoint{}) nodes.push_back(node);
     }
     return nodes;
   }
@@ -74,7 +73,7 @@ TEST_F(PauseTest, PauseHoldsOnlyEnhancementLayersAndEnds) {
   const Duration fetch_time = measure_fetch_time(2);
   EXPECT_GT(fetch_time, 2s);
   // A hello can repeat a report that is one allocation interval old.
-  EXPECT_LT(fetch_time, 2s + Tuning{}.max_pause + SegmentRate::kInterval);
+  EXPECT_LT(fetch_time, 2s + PauseController::kMaxPause + SegmentRate::kInterval);
 }
 
 TEST_F(PauseTest, LateTransferCausesNoPause) {

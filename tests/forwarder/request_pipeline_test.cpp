@@ -72,7 +72,7 @@ TEST_F(RequestPipelineTest, ClaimsOfALateBaseLayerCauseNoPause) {
     run_for(333ms);
   }
   EXPECT_EQ(count_symbols(0), 30 * layout->get_packet_count(0));
-  EXPECT_EQ(face.get_estimator().get_pause_end(), TimePoint{});
+  EXPECT_EQ(face.get_pause().get_end(), TimePoint{});
 }
 
 TEST_F(RequestPipelineTest, OverloadRefusesNewViewersButNotPlayingOnes) {

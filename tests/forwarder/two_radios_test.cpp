@@ -74,8 +74,8 @@ TEST_F(TwoRadiosTest, PauseOnOneChannelDoesNotAffectTheOther) {
   neighbors[1].node->get_router().set_airtime_report(0, encode_airtime_report({.pause = 1s}), true);
   run_for(200ms, {0.1, 0.1});
   LinkLayer& link = hub.node->get_link_layer();
-  EXPECT_EQ(link.get_face(0).get_estimator().get_pause_end(), TimePoint{});
-  EXPECT_GT(link.get_face(1).get_estimator().get_pause_end(), mesh.scheduler.now());
+  EXPECT_EQ(link.get_face(0).get_pause().get_end(), TimePoint{});
+  EXPECT_GT(link.get_face(1).get_pause().get_end(), mesh.scheduler.now());
 }
 
 }  // namespace

@@ -30,7 +30,7 @@ TEST_F(UnicastQueueTest, SendsByLayerThenBaseLayersByDeadlineAndOthersByBid) {
 }
 
 TEST_F(UnicastQueueTest, PauseHoldsEverythingButBaseLayersForPlayback) {
-  face.get_estimator().extend_pause(scheduler.now() + 1s, scheduler.now());
+  face.get_pause().extend_pause(1s, scheduler.now());
   add_delivery(queue, 1, create_request(0, 2));
   add_delivery(queue, 2, {.key = {stream->id, 0}, .transfer_layer_count = 1, .lifetime = 5s});
   run_for(990ms);

@@ -59,10 +59,9 @@ TEST_F(ChannelEstimatorTest, LearnsHowManyBroadcastsABeaconReleases) {
   EXPECT_NEAR(1 / state.broadcast.service_seconds, 500, 10);
 }
 
-TEST_F(ChannelEstimatorTest, OverlappingPausesCountOnce) {
-  const ChannelState state = run_for(8s, [&] {
-    if (now.time_since_epoch() % 2s <= 200ms) estimator.extend_pause(now + 300ms, now);
-  });
+TEST_F(ChannelEstimatorTest, PauseRatioIsThePausedShareOfTheWindow) {
+  const ChannelState state =
+      run_for(8s, [&] { estimator.record_pause_time(now.time_since_epoch() / 4); });
   EXPECT_NEAR(state.pause_ratio, 0.25, 1e-9);
 }
 

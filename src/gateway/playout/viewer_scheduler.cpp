@@ -21,7 +21,7 @@ constexpr double kPriorAirtimeFactor = 1.85;
 /// Above this load or below this slack, browsers' base layers need the whole channel.
 constexpr double kPauseLoad = 0.8;
 constexpr Duration kPauseSlack = 400ms;
-constexpr Duration kPauseTime = 500ms;
+constexpr Duration kPauseLateness = 200ms;
 constexpr Duration kMovePollPeriod = 10ms;
 /// A response is due this long before its segment plays. The page gives up on it at 700 ms.
 constexpr Duration kDeadlineMargin = 900ms;
@@ -157,8 +157,7 @@ class ViewerScheduler::ScheduledRequest final : public Operation {
     const double capacity = owner_.estimate_byte_capacity();
     const Duration slack = std::min(owner_.responses_.compute_slack(capacity) - kReservedSlack,
                                     deadline_ - owner_.environment_.now());
-    const bool is_paused =
-        owner_.access_face_->get_estimator().get_pause_end() > owner_.environment_.now();
+    const bool is_paused = owner_.access_face_->get_pause().get_end() > owner_.environment_.now();
     double spare_bytes = is_paused ? 0 : to_seconds(slack) * capacity;
     const std::size_t fitting_count = std::ranges::count_if(
         segment_.manifest->layers,
@@ -222,7 +221,7 @@ double ViewerScheduler::estimate_byte_capacity() const {
 
 void ViewerScheduler::pause_enhancement_layers() {
   const TimePoint now = environment_.now();
-  access_face_->get_estimator().extend_neighbor_pause(now + kPauseTime, now);
+  access_face_->get_pause().record_lateness(kPauseLateness, now);
 }
 
 void ViewerScheduler::record_delivery(std::size_t byte_count,

@@ -1,0 +1,42 @@
+#include "link/pause_controller.hpp"
+
+namespace ridgecast {
+namespace {
+
+/// A base layer may wait at one hop for the channel's idle share of the time that it has left,
+/// within these bounds, because a hidden sender gets only the idle time.
+constexpr double kMinSlackShare = 0.05;
+constexpr double kMaxSlackShare = 0.3;
+/// The bounds of the time that a base layer counts as having left.
+constexpr Duration kMinSlack = 400ms;
+constexpr Duration kMaxSlack = 3s;
+
+}  // namespace
+
+Duration PauseController::compute_lateness(const BaseWait& wait, double busy_ratio, TimePoint now) {
+  const double slack_share = std::clamp(1 - busy_ratio, kMinSlackShare, kMaxSlackShare);
+  const Duration slack = std::clamp(wait.deadline - now, kMinSlack, kMaxSlack);
+  return std::max(now - wait.start - from_seconds(slack_share * to_seconds(slack)), Duration{});
+}
+
+void PauseController::record_lateness(Duration lateness, TimePoint now) {
+  if (lateness <= 0s) return;
+  const Duration pause = std::min(kCheckInterval + 2 * lateness, kMaxPause);
+  extend_pause(pause, now);
+  neighbor_end_ = std::max(neighbor_end_, now + pause);
+}
+
+void PauseController::record_neighbor_pause(Duration pause, TimePoint now) {
+  pause = std::min(pause, kMaxPause);
+  extend_pause(pause, now);
+  if (pause > kHopDecrement) neighbor_end_ = std::max(neighbor_end_, now + pause - kHopDecrement);
+}
+
+void PauseController::extend_pause(Duration pause, TimePoint now) {
+  const TimePoint start = std::max(end_, now);
+  if (now + pause <= start) return;
+  end_ = now + pause;
+  total_time_ += end_ - start;
+}
+
+}  // namespace ridgecast
