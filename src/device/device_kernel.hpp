@@ -26,8 +26,14 @@ class DeviceKernel {
   virtual Duration get_dtim_period() const { return {}; }
   /// Returns the ratio of real to nominal transmission time, for frames that SIOCOUTQ never shows.
   virtual double get_slowdown(bool /*is_broadcast*/) const { return 1; }
-  /// Sends an 802.11v BSS transition management request to `station`.
-  virtual void send_transition_request(LinkAddress /*station*/) {}
+
+  // hostapd. See the corresponding functions of LinkDevice.
+  virtual std::optional<AccessPointId> read_access_point_id() const { return std::nullopt; }
+  /// `candidates` has at most kMaxMoveCandidates elements.
+  virtual void send_transition_request(LinkAddress /*station*/,
+                                       std::span<const AccessPointId> /*candidates*/) {}
+  virtual void send_disassociation(LinkAddress /*station*/) {}
+  virtual void write_station_limit(std::optional<std::size_t> /*count*/) {}
 };
 
 }  // namespace ridgecast

@@ -59,6 +59,15 @@ void SocketDevice::on_transmit_status() {
   poll_timer_.start_no_later_than(scheduler_.now());
 }
 
+void SocketDevice::on_station_event(const StationEvent& event) {
+  if (event.is_associated) {
+    stations_.insert(event.station);
+  } else if (stations_.erase(event.station) == 0) {
+    return;
+  }
+  if (station_event_handler_) station_event_handler_(event);
+}
+
 void SocketDevice::poll_kernel() {
   if (!kernel_.flush_frames()) return poll_timer_.start_after(kMaxPollInterval);
   const double idle_ratio = measure_idle_ratio();

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <boost/container/flat_set.hpp>
+
 #include "base/environment.hpp"
 #include "device/beacon_detector.hpp"
 #include "device/device_kernel.hpp"
@@ -29,11 +31,28 @@ class SocketDevice : public LinkDevice {
     return beacon_detector_.get_schedule(scheduler_.now());
   }
   const LinkStatistics& get_statistics() final { return kernel_.get_radio_sample(); }
-  void request_station_move(LinkAddress station) final { kernel_.send_transition_request(station); }
+
+  std::optional<AccessPointId> get_access_point_id() const final {
+    return kernel_.read_access_point_id();
+  }
+  void request_station_move(LinkAddress station, std::span<const AccessPointId> candidates) final {
+    kernel_.send_transition_request(
+        station, candidates.first(std::min(candidates.size(), kMaxMoveCandidates)));
+  }
+  void disassociate_station(LinkAddress station) final { kernel_.send_disassociation(station); }
+  void set_station_limit(std::optional<std::size_t> count) final {
+    kernel_.write_station_limit(count);
+  }
+  std::size_t get_station_count() const final { return stations_.size(); }
+  void set_station_event_handler(StationEventHandler&& handler) final {
+    station_event_handler_ = std::move(handler);
+  }
 
   void set_properties(const LinkProperties& properties) { properties_ = properties; }
   /// The kernel has queued SO_WIFI_STATUS reports. Until the first call, the device only polls.
   void on_transmit_status();
+  /// hostapd has reported `event`. The disassociation of an unknown station is ignored.
+  void on_station_event(const StationEvent& event);
 
  private:
   struct PacedFrame {
@@ -71,6 +90,9 @@ class SocketDevice : public LinkDevice {
   bool is_multicast_draining_ = false;
   bool has_transmit_status_ = false;
   BusyTimeMeter busy_time_;
+  /// hostapd's station table bounds its size.
+  boost::container::flat_set<LinkAddress> stations_;
+  StationEventHandler station_event_handler_;
   Timer poll_timer_;
 };
 

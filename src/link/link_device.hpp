@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include "base/identifiers.hpp"
 #include "base/time.hpp"
 #include "link/access_category.hpp"
@@ -53,6 +55,29 @@ struct BeaconSchedule {
   TimePoint last_beacon;
 };
 
+/// What an 802.11v candidate list says about one access point. Poles exchange it as an opaque
+/// value.
+struct AccessPointId {
+  /// On Linux, the modified EUI-64 form of the BSSID.
+  LinkAddress address{};
+  /// As LinkProperties::channel_id.
+  std::uint16_t channel_id = 0;
+
+  auto operator<=>(const AccessPointId&) const = default;
+};
+
+/// An 802.11v request names at most this many access points.
+inline constexpr std::size_t kMaxMoveCandidates = 3;
+
+/// hostapd's AP-STA-CONNECTED or AP-STA-DISCONNECTED. A station that moves to another access point
+/// causes no event until hostapd's inactivity timer expires, and one that returns before then is
+/// reported as associated a second time.
+struct StationEvent {
+  LinkAddress station{};
+  bool is_associated = false;
+};
+using StationEventHandler = std::function<void(const StationEvent&)>;
+
 /// A radio or tunnel. Its functions never call back into the node. A depth rises only inside
 /// send_frame(), and each time one falls the driver calls Node::on_queue_drained().
 class LinkDevice {
@@ -70,8 +95,24 @@ class LinkDevice {
   /// Returns a value while broadcasts are seen to wait for the DTIM beacon.
   virtual std::optional<BeaconSchedule> get_beacon_schedule() const { return std::nullopt; }
   virtual const LinkStatistics& get_statistics() = 0;
-  /// Asks `station` to move to another access point (802.11v). It may refuse.
-  virtual void request_station_move(LinkAddress /*station*/) {}
+
+  // hostapd's control interface. The defaults describe a device that is not an access point.
+
+  /// Returns what neighbouring poles pass to request_station_move() to name this access point.
+  virtual std::optional<AccessPointId> get_access_point_id() const { return std::nullopt; }
+  /// Asks `station` to move to one of the first kMaxMoveCandidates of `candidates` (802.11v). The
+  /// request can be lost or ignored, and its outcome is not reported.
+  virtual void request_station_move(LinkAddress /*station*/,
+                                    std::span<const AccessPointId> /*candidates*/) {}
+  /// Frees the slot of `station`, and drops the frames that are held or queued for it.
+  virtual void disassociate_station(LinkAddress /*station*/) {}
+  /// Sets max_num_sta: new stations are refused while `count` are associated. Nobody is
+  /// disassociated. Without a value, only the driver's own limit applies.
+  virtual void set_station_limit(std::optional<std::size_t> /*count*/) {}
+  /// Includes the stations that have left but still hold a slot.
+  virtual std::size_t get_station_count() const { return 0; }
+  /// Replaces the handler. The driver calls it, after get_station_count() reflects the event.
+  virtual void set_station_event_handler(StationEventHandler&& /*handler*/) {}
 
   std::size_t get_unicast_queue_depth() const {
     return get_queue_depth(AccessCategory::video) + get_queue_depth(AccessCategory::best_effort) +

@@ -187,7 +187,8 @@ class InterfaceDevice final : public HostDevice {
     return statistics_.get_slowdown(is_broadcast);
   }
 
-  void send_transition_request(LinkAddress station) override {
+  void send_transition_request(LinkAddress station,
+                               std::span<const AccessPointId> /*candidates*/) override {
     if (!statistics_.get_last_sample().is_access_point) return;
     if (!hostapd_) hostapd_.emplace(get_context(), config_.name);
     hostapd_->send_command(format_transition_request(station, config_.neighbor_access_points));

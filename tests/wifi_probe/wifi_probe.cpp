@@ -35,7 +35,7 @@ int main(int argument_count, char** arguments) try {
   });
   run_until(
       [&] { return counters.get_value("device.acknowledged_frames") == kAccessCategoryCount; });
-  loop.call_node([&] { device->request_station_move(station); });
+  loop.call_node([&] { device->request_station_move(station, {}); });
   run_until([&] { return counters.get_value("device.hostapd_commands") == 1; });
 } catch (const std::exception& error) {
   std::fputs(error.what(), stderr);

@@ -115,7 +115,7 @@ class ViewerScheduler::ScheduledRequest final : public Operation {
     const std::optional<LinkAddress> station = std::exchange(moving_station_, std::nullopt);
     if (!station) return;
     owner_.environment_.counters.increment("gateway.move_requests");
-    owner_.access_face_->get_device().request_station_move(*station);
+    owner_.access_face_->get_device().request_station_move(*station, {});
   }
 
   void limit_layers() {

@@ -35,7 +35,7 @@ void CachingProxy::steer_phone(Neighbor phone) {
       .node.get_link_layer()
       .get_face(phone.face)
       .get_device()
-      .request_station_move(phone.address);
+      .request_station_move(phone.address, {});
 }
 
 void CachingProxy::serve_segment(ServerExchange& exchange, const StreamPtr& stream,
