@@ -9,6 +9,7 @@ void add_ls_command(CLI::App& app);
 void add_status_command(CLI::App& app);
 void add_trace_command(CLI::App& app);
 void add_announce_command(CLI::App& app);
+void add_safety_command(CLI::App& app);
 void add_withdraw_command(CLI::App& app);
 void add_restore_command(CLI::App& app);
 void add_revoke_command(CLI::App& app);

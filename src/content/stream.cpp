@@ -2,8 +2,7 @@
 
 #include <fmt/format.h>
 
-#include <boost/locale/utf.hpp>
-
+#include "base/utf8.hpp"
 #include "content/naming.hpp"
 #include "content/stream_record.hpp"
 #include "security/signed_data.hpp"
@@ -33,14 +32,6 @@ Result<> validate_name(const ndn::Name& name) {
     return reject_input("name {} has a prefix that NDN reserves", name.to_uri());
   }
   return {};
-}
-
-bool is_valid_utf8(std::string_view text) {
-  namespace utf = boost::locale::utf;
-  for (const auto* position = text.begin(); position != text.end();) {
-    if (!utf::is_valid_codepoint(utf::utf_traits<char>::decode(position, text.end()))) return false;
-  }
-  return true;
 }
 
 /// Returns the stream, without its packet, if `publisher` may publish `description`.

@@ -168,6 +168,12 @@ void from_json(const Json& json, NameHistory& history) { read_members(json, hist
 void to_json(Json& json, const Generations& generations) { write_members(json, generations); }
 void from_json(const Json& json, Generations& generations) { read_members(json, generations); }
 
+void to_json(Json& json, const Announcement& announcement) {
+  json = {{"id", format_id(announcement.id)},
+          {"issued_at", announcement.issued_at},
+          {"text", announcement.text}};
+}
+
 void to_json(Json& json, const LinkProperties& properties) { write_members(json, properties); }
 void to_json(Json& json, const Neighbor& neighbor) { write_members(json, neighbor); }
 void to_json(Json& json, const NeighborInfo& info) {

@@ -48,6 +48,8 @@ void to_json(Json& json, const NameHistory& history);
 void from_json(const Json& json, NameHistory& history);
 void to_json(Json& json, const Generations& generations);
 void from_json(const Json& json, Generations& generations);
+/// `{"id", "issued_at", "text"}`, as a page gets it.
+void to_json(Json& json, const Announcement& announcement);
 void to_json(Json& json, const Inventory& inventory);
 void from_json(const Json& json, Inventory& inventory);
 void to_json(Json& json, const NodeStatus& status);

@@ -59,6 +59,7 @@ void RequestHandler::dispatch_request(Message& request) {
       {"get_highest_version", &RequestHandler::get_highest_version},
       {"list_history", &RequestHandler::list_history},
       {"get_generations", &RequestHandler::get_generations},
+      {"list_announcements", &RequestHandler::list_announcements},
       {"get_first_segment", &RequestHandler::get_first_segment},
       {"get_status", &RequestHandler::get_status},
       {"trace_name", &RequestHandler::trace_name},
@@ -189,6 +190,15 @@ void RequestHandler::list_history(Message& request) {
 
 void RequestHandler::get_generations(Message& /*request*/) {
   send_result(get_ready_directory().get_generations());
+}
+
+void RequestHandler::list_announcements(Message& /*request*/) {
+  if (node_.get_config().role == NodeRole::phone)
+    throw_invalid_input("a phone holds no announcements; connect to a pole or a publisher");
+  Json announcements = Json::array();
+  for (const Announcement& announcement : node_.get_directory().list_announcements())
+    announcements.emplace_back(announcement)["area"] = announcement.area.format_text();
+  send_result(announcements);
 }
 
 void RequestHandler::get_first_segment(Message& request) {

@@ -239,7 +239,7 @@ DaemonConfig parse_root(const TomlValue& root, const path& directory) {
   read_path(root["battery_path"], directory, config.battery_path);
   if (root["position"]) {
     const auto [x, y] = root["position"].get_pair({-1e8, 1e8});
-    config.position = {x, y};
+    config.node.position = {x, y};
   }
   parse_faces(root, config);
   if (root["gateway"]) config.gateway = parse_gateway(root, directory);

@@ -103,6 +103,14 @@ class DirectoryBase : public Directory {
     store_.get_listeners().on_custody_change.push_back(std::move(listener));
   }
 
+  std::vector<Announcement> list_announcements() const override {
+    return store_.get_index().get_announcements().list_announcements();
+  }
+
+  void set_announcement_listener(std::function<void()> listener) override {
+    store_.get_listeners().on_announcements_changed = std::move(listener);
+  }
+
  protected:
   virtual Resolver& get_resolver() = 0;
   const Context& get_context() const { return context_; }
@@ -166,6 +174,8 @@ class PhoneDirectory final : public DirectoryBase {
   }
 
   bool is_ready() const override { return true; }
+  /// Another phone could replay one that has been cleared.
+  std::vector<Announcement> list_announcements() const override { return {}; }
 
   Result<> publish_record(const Buffer& /*record*/, const Buffer& /*certificate*/) override {
     return make_error(ErrorCode::unauthorized,

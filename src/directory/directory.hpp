@@ -1,5 +1,6 @@
 #pragma once
 
+#include "directory/announcement.hpp"
 #include "directory/history.hpp"
 #include "routing/router.hpp"
 
@@ -82,6 +83,11 @@ class Directory {
   virtual void add_removal_listener(std::function<void(StreamId)> listener) = 0;
   /// `listener` runs for each new stream or revision that this node learns.
   virtual void add_stream_listener(std::function<void(const StreamPtr&)> listener) = 0;
+
+  /// Returns the safety announcements of all areas that are not cleared, newest first.
+  virtual std::vector<Announcement> list_announcements() const = 0;
+  /// `listener` runs when that list may have changed, and must not call into the directory.
+  virtual void set_announcement_listener(std::function<void()> listener) = 0;
 
   virtual CustodyState get_custody_state(SegmentKey key) const = 0;
   /// Returns true if no segment of `id` requires custody.

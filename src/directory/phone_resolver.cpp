@@ -12,8 +12,12 @@ constexpr Duration kBroadcastInterval = 120ms;
 /// After this many unanswered broadcasts, the phone's own records are the best answer.
 constexpr unsigned kMinBroadcastCount = 3;
 
-/// Returns false for a record about a name that `index` does not know.
+/// Returns false for a record about a name that `index` does not know, and for an
+/// announcement, whose clearance a phone could miss.
 bool is_relevant(const RecordIndex& index, const DecodedRecord& record) {
+  if (std::holds_alternative<Announcement>(record.body) ||
+      std::holds_alternative<AnnouncementClearance>(record.body))
+    return false;
   const ndn::Name* name = record.find_name();
   return !name || index.count_versions(*name) > 0;
 }

@@ -39,6 +39,10 @@ RecordIndex::RecordIndex(Scheduler& scheduler, TrustStore& trust, const RecordAg
       refresh_timer_(scheduler, [this] { refresh_streams(); }) {}
 
 bool RecordIndex::is_superseded(const DecodedRecord& record, Fingerprint fingerprint) const {
+  if (const auto* announcement = std::get_if<Announcement>(&record.body))
+    return announcements_.has_higher_rank(announcement->id, {false, fingerprint});
+  if (const auto* clearance = std::get_if<AnnouncementClearance>(&record.body))
+    return announcements_.has_higher_rank(clearance->id, {true, fingerprint});
   const auto* setting = std::get_if<TimeSetting>(&record.body);
   return setting && site_time_record_ > std::pair(*setting, fingerprint);
 }
@@ -102,6 +106,22 @@ void RecordIndex::insert_body(const TimeSetting& setting, const Provenance& prov
   site_time_record_ = {setting, provenance.fingerprint};
   trust_.set_site_time(setting.time);
   are_all_streams_stale_ = true;
+}
+
+void RecordIndex::insert_body(const Announcement& announcement, const Provenance& provenance) {
+  replace_announcement(announcement.id, provenance.fingerprint, announcement);
+}
+
+void RecordIndex::insert_body(const AnnouncementClearance& clearance,
+                              const Provenance& provenance) {
+  replace_announcement(clearance.id, provenance.fingerprint, std::nullopt);
+}
+
+void RecordIndex::replace_announcement(AnnouncementId id, Fingerprint fingerprint,
+                                       std::optional<Announcement> announcement) {
+  if (const auto replaced = announcements_.replace_record(id, fingerprint, std::move(announcement)))
+    drop_record(*replaced);
+  events_.on_announcements_changed();
 }
 
 void RecordIndex::evict_streams(const std::function<bool(const StreamEntry&)>& should_evict) {

@@ -3,6 +3,7 @@
 #include <map>
 #include <set>
 
+#include "directory/announcement_table.hpp"
 #include "directory/directory.hpp"
 #include "directory/revocation_table.hpp"
 
@@ -17,11 +18,12 @@ class RecordIndex {
     std::function<void(const StreamEntry&, const StreamStatus& previous)> on_status_changed;
     /// The index will never refer to this record again.
     std::function<void(Fingerprint)> on_record_dropped;
+    std::function<void()> on_announcements_changed = [] {};
   };
 
   RecordIndex(Scheduler& scheduler, TrustStore& trust, const RecordAges& ages, Events events);
 
-  /// Returns true for a site time that a greater one has replaced.
+  /// Returns true for a site time or an announcement that another record has replaced.
   bool is_superseded(const DecodedRecord& record, Fingerprint fingerprint) const;
   /// `record` must not be superseded. Call refresh_streams() before the next query.
   void insert_record(const DecodedRecord& record, const Provenance& provenance);
@@ -59,6 +61,7 @@ class RecordIndex {
   std::size_t count_versions(const ndn::Name& name) const;
   std::uint64_t get_highest_version(const ndn::Name& name) const;
   Generations get_generations() const;
+  const AnnouncementTable& get_announcements() const { return announcements_; }
 
   const FingerprintSet& get_fingerprints() const { return fingerprints_; }
   std::size_t get_used_bytes() const { return used_bytes_; }
@@ -79,6 +82,10 @@ class RecordIndex {
   void insert_body(const Restoration& restoration, const Provenance& provenance);
   void insert_body(const Revocation& revocation, const Provenance& provenance);
   void insert_body(const TimeSetting& setting, const Provenance& provenance);
+  void insert_body(const Announcement& announcement, const Provenance& provenance);
+  void insert_body(const AnnouncementClearance& clearance, const Provenance& provenance);
+  void replace_announcement(AnnouncementId id, Fingerprint fingerprint,
+                            std::optional<Announcement> announcement);
   void erase_withdrawals(const std::function<bool(const WithdrawalEntry&)>& should_erase);
   void erase_unused_names();
 
@@ -113,6 +120,7 @@ class RecordIndex {
   /// Maps each cancelled withdrawal to its restoration.
   std::map<Fingerprint, Fingerprint> restorations_;
   RevocationTable revocations_;
+  AnnouncementTable announcements_;
   std::optional<std::pair<TimeSetting, Fingerprint>> site_time_record_;
   FingerprintSet fingerprints_;
   std::size_t used_bytes_ = 0;

@@ -59,7 +59,8 @@ RecordStore::RecordStore(Environment& environment, TrustStore& trust, NodeRole r
       ages_(environment, is_replica_),
       index_(environment.scheduler, trust, ages_,
              {std::bind_front(&RecordStore::on_status_changed, this),
-              std::bind_front(&RecordStore::on_record_dropped, this)}) {
+              std::bind_front(&RecordStore::on_record_dropped, this),
+              [this] { listeners_.on_announcements_changed(); }}) {
   load_index();
 }
 

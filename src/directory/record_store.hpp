@@ -13,6 +13,7 @@ class RecordStore {
     std::vector<std::function<void(const StreamPtr&)>> on_stream;
     std::vector<std::function<void(StreamId)>> on_removal;
     std::vector<std::function<void(StreamId)>> on_custody_change;
+    std::function<void()> on_announcements_changed = [] {};
     /// A record was found corrupt on the disk and has been forgotten.
     std::function<void()> on_record_lost = [] {};
   };

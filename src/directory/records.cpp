@@ -15,6 +15,8 @@ constexpr std::string_view kWithdrawalKeyword = "withdrawal";
 constexpr std::string_view kRestorationKeyword = "restoration";
 constexpr std::string_view kRevocationKeyword = "revocation";
 constexpr std::string_view kTimeKeyword = "time";
+constexpr std::string_view kAnnouncementKeyword = "announcement";
+constexpr std::string_view kClearanceKeyword = "clearance";
 
 Result<Buffer> sign_record(const ndn::Name& name, ByteSpan content, const Identity& signer) {
   Buffer packet = sign_data({.name = name, .content = content}, signer);
@@ -68,6 +70,10 @@ std::optional<DecodedRecord::Body> read_body(const ndn::Name& name, ByteReader& 
   if (has_keyword(kRestorationKeyword)) return Restoration{subject, *number};
   if (has_keyword(kRevocationKeyword)) return read_revocation(NodeId{*number}, content);
   if (has_keyword(kTimeKeyword)) return TimeSetting{read_generation(content), SiteTime(*number)};
+  if (*number > UINT32_MAX) return std::nullopt;
+  const auto id = static_cast<AnnouncementId>(*number);
+  if (has_keyword(kAnnouncementKeyword)) return read_announcement(id, content);
+  if (has_keyword(kClearanceKeyword)) return AnnouncementClearance{id};
   return std::nullopt;
 }
 
@@ -129,6 +135,18 @@ Result<Buffer> sign_site_time(const TimeSetting& setting, const Identity& site) 
       site);
 }
 
+Result<Buffer> sign_announcement(const Announcement& announcement, const Identity& site) {
+  return sign_record(make_numbered_name(site.certificate->prefix, kAnnouncementKeyword,
+                                        static_cast<std::uint32_t>(announcement.id)),
+                     encode_announcement(announcement), site);
+}
+
+Result<Buffer> sign_clearance(const AnnouncementClearance& clearance, const Identity& site) {
+  return sign_record(make_numbered_name(site.certificate->prefix, kClearanceKeyword,
+                                        static_cast<std::uint32_t>(clearance.id)),
+                     {}, site);
+}
+
 std::optional<DecodedRecord> decode_record(const Buffer& packet) {
   const auto data = ndn::decode_data(packet);
   const auto signer = data ? get_signer_id(*data) : std::nullopt;
@@ -157,7 +175,9 @@ Result<> check_authority(const DecodedRecord& record, const Certificate& signer)
     return refuse("withdraw " + withdrawal->name.to_uri());
   }
   if (signer.role != KeyRole::site)
-    return refuse("revoke keys or set the site time or restore video");
+    return refuse("revoke keys or set the site time or restore video or sign safety announcements");
+  if (const auto* announcement = std::get_if<Announcement>(&record.body))
+    return validate_announcement(*announcement);
   const auto* revocation = std::get_if<Revocation>(&record.body);
   if (revocation && revocation->key_id == record.signer) return refuse("revoke itself");
   const auto* setting = std::get_if<TimeSetting>(&record.body);

@@ -3,6 +3,7 @@
 #include <variant>
 
 #include "content/stream.hpp"
+#include "directory/announcement.hpp"
 #include "directory/fingerprint_set.hpp"
 
 // The directory's signed records, each an NDN Data packet. docs/directory.md gives their encoding.
@@ -61,7 +62,8 @@ struct TimeSetting {
 };
 
 struct DecodedRecord {
-  using Body = std::variant<StreamDescription, Withdrawal, Restoration, Revocation, TimeSetting>;
+  using Body = std::variant<StreamDescription, Withdrawal, Restoration, Revocation, TimeSetting,
+                            Announcement, AnnouncementClearance>;
   Body body;
   NodeId signer{};
 
@@ -74,6 +76,8 @@ Result<Buffer> sign_withdrawal(const Withdrawal& withdrawal, const Identity& sig
 Result<Buffer> sign_restoration(const Restoration& restoration, const Identity& site);
 Result<Buffer> sign_revocation(const Revocation& revocation, const Identity& site);
 Result<Buffer> sign_site_time(const TimeSetting& setting, const Identity& site);
+Result<Buffer> sign_announcement(const Announcement& announcement, const Identity& site);
+Result<Buffer> sign_clearance(const AnnouncementClearance& clearance, const Identity& site);
 
 /// Decodes a record of any kind without checking its signature.
 std::optional<DecodedRecord> decode_record(const Buffer& packet);

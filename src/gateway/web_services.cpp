@@ -14,9 +14,9 @@ WebServices::WebServices(EventLoop& loop, Node& node, const DaemonConfig& config
     }};
     details.get_release_report = std::move(get_release_report);
     details.has_battery = !config.battery_path.empty();
-    if (config.position) {
-      details.position = {static_cast<std::int32_t>(std::round(config.position->x)),
-                          static_cast<std::int32_t>(std::round(config.position->y))};
+    if (const auto& position = config.node.position) {
+      details.position = {static_cast<std::int32_t>(std::round(position->x)),
+                          static_cast<std::int32_t>(std::round(position->y))};
     }
     telemetry_.emplace(node, std::move(details));
   }

@@ -26,6 +26,8 @@ struct Node::Parts {
         directory(create_directory(
             environment, link, *router, trust, config.role, config.sharing_kbps > 0,
             config.identity ? config.identity->certificate->not_after : SiteTime::max())),
+        announcements(environment.scheduler, *directory,
+                      config.identity ? config.identity->certificate->label : "", config.position),
         segment_store(environment, config.custody_bytes) {
     link.set_authenticator(router->get_message_authenticator());
     const TransportConfig transport_config{
@@ -66,6 +68,7 @@ struct Node::Parts {
   TrustStore trust;
   std::unique_ptr<Router> router;
   std::unique_ptr<Directory> directory;
+  LocalAnnouncements announcements;
   SegmentStore segment_store;
   std::unique_ptr<SegmentTransport> transport;
   std::unique_ptr<Consumer> consumer;
@@ -118,6 +121,7 @@ Environment& Node::get_environment() { return parts_->environment; }
 Consumer& Node::get_consumer() { return *parts_->consumer; }
 Producer* Node::get_producer() { return parts_->producer.get(); }
 Directory& Node::get_directory() { return *parts_->directory; }
+LocalAnnouncements& Node::get_announcements() { return parts_->announcements; }
 InventoryService& Node::get_inventory_service() { return *parts_->inventory_service; }
 Router& Node::get_router() { return *parts_->router; }
 TrustStore& Node::get_trust_store() { return parts_->trust; }

@@ -7,6 +7,7 @@
 #include "directory/directory.hpp"
 #include "forwarder/transport_context.hpp"
 #include "interest/interest_plane.hpp"
+#include "node/local_announcements.hpp"
 #include "producer/producer.hpp"
 
 namespace ridgecast {
@@ -21,6 +22,8 @@ struct NodeConfig {
   std::size_t pending_limit = 4096;
   /// The most that a phone sends to other phones; 0 turns sharing off.
   std::uint32_t sharing_kbps = 8000;
+  /// For the operator's map, and for the areas of safety announcements.
+  std::optional<SitePosition> position;
 };
 
 /// The policies that a baseline replaces. An empty function selects Ridgecast's own.
@@ -53,6 +56,7 @@ class Node {
   /// Returns null on a phone.
   Producer* get_producer();
   Directory& get_directory();
+  LocalAnnouncements& get_announcements();
   InventoryService& get_inventory_service();
   Router& get_router();
   TrustStore& get_trust_store();

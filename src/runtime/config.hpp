@@ -64,12 +64,6 @@ struct GatewayConfig {
   std::string wifi_ssid;
 };
 
-/// Metres east and north of the site's origin, for the operator's map only.
-struct SitePosition {
-  double x = 0;
-  double y = 0;
-};
-
 /// The contents of ridgecastd.toml, with keys loaded and paths made absolute.
 struct DaemonConfig {
   NodeConfig node;
@@ -81,7 +75,6 @@ struct DaemonConfig {
   std::filesystem::perms ndn_socket_mode{0666};
   /// A file that holds the state of charge in percent. Empty: mains power.
   std::filesystem::path battery_path;
-  std::optional<SitePosition> position;
   std::vector<InterfaceConfig> interfaces;
   std::vector<TunnelConfig> tunnels;
   std::optional<GatewayConfig> gateway;

@@ -37,6 +37,7 @@ NodeConfig create_node_config(const SitePlan& plan, NodeIndex index, const Ident
     config.role = NodeRole::relay;
     config.cache_bytes = plan.settings.relay_cache_bytes;
     config.custody_bytes = plan.settings.relay_custody_bytes;
+    config.position = {node.get_position().x, node.get_position().y};
   }
   SeededRandom random(derive_seed(plan.settings.seed, "key", index));
   config.identity = issue_identity(site, request, random);

@@ -1,0 +1,16 @@
+#pragma once
+
+#include <boost/locale/utf.hpp>
+#include <string_view>
+
+namespace ridgecast {
+
+inline bool is_valid_utf8(std::string_view text) {
+  namespace utf = boost::locale::utf;
+  for (const auto* position = text.begin(); position != text.end();) {
+    if (!utf::is_valid_codepoint(utf::utf_traits<char>::decode(position, text.end()))) return false;
+  }
+  return true;
+}
+
+}  // namespace ridgecast

@@ -1,0 +1,27 @@
+#include "directory/announcement_table.hpp"
+
+namespace ridgecast::directory {
+
+bool AnnouncementTable::has_higher_rank(AnnouncementId id, Rank rank) const {
+  const auto found = ranks_.find(id);
+  return found != ranks_.end() && found->second > rank;
+}
+
+std::optional<Fingerprint> AnnouncementTable::replace_record(
+    AnnouncementId id, Fingerprint fingerprint, std::optional<Announcement> announcement) {
+  const Rank rank(!announcement, fingerprint);
+  const Rank previous_rank = std::exchange(ranks_.try_emplace(id, rank).first->second, rank);
+  announcements_.erase(id);
+  if (announcement) announcements_.emplace(id, std::move(*announcement));
+  return previous_rank == rank ? std::nullopt : std::optional(previous_rank.second);
+}
+
+std::vector<Announcement> AnnouncementTable::list_announcements() const {
+  std::vector<Announcement> announcements;
+  announcements.reserve(announcements_.size());
+  for (const auto& [id, announcement] : announcements_) announcements.push_back(announcement);
+  std::ranges::stable_sort(announcements, std::greater(), &Announcement::issued_at);
+  return announcements;
+}
+
+}  // namespace ridgecast::directory
