@@ -230,7 +230,10 @@ std::vector<const StreamEntry*> RecordIndex::list_catalog(const CatalogQuery& qu
   }
   const std::size_t offset = std::min(query.offset, matches.size());
   const std::size_t sorted_count = offset + std::min(query.limit, matches.size() - offset);
-  std::ranges::partial_sort(matches, matches.begin() + sorted_count, is_before_in_catalog);
+  const auto page_begin = matches.begin() + offset;
+  if (offset > 0) std::ranges::nth_element(matches, page_begin, is_before_in_catalog);
+  std::ranges::partial_sort(page_begin, matches.begin() + sorted_count, matches.end(),
+                            is_before_in_catalog);
   return matches;
 }
 

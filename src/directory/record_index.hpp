@@ -46,7 +46,7 @@ class RecordIndex {
   const StreamEntry* find_head(const ndn::Name& name) const;
   /// Returns the head of `name` if it can be played, or null.
   const StreamEntry* find_latest(const ndn::Name& name) const;
-  /// Returns the matches up to the end of the page in catalogue order, then the others.
+  /// Returns all matches. Only those of the page are at their indices in catalogue order.
   std::vector<const StreamEntry*> list_catalog(const CatalogQuery& query) const;
   /// See Directory::list_history().
   std::vector<NameHistory> list_history(const HistoryQuery& query) const;

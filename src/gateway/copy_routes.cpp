@@ -14,8 +14,7 @@ constexpr std::uint16_t kChunkSize = 16 << 10;
 
 class CopyRoutes::Session final : public http::WebSocketSession {
  public:
-  Session(CopyRoutes& routes, http::MessageSender send_bytes)
-      : routes_(routes), send_bytes_(std::move(send_bytes)) {
+  Session(CopyRoutes& routes, http::WebSocket& socket) : routes_(routes), socket_(socket) {
     ++routes_.session_count_;
   }
   ~Session() override {
@@ -23,7 +22,7 @@ class CopyRoutes::Session final : public http::WebSocketSession {
     routes_.phones_->remove_phone(this);
   }
 
-  void on_message_received(ByteSpan message) override {
+  void on_message_received(ByteSpan message, bool /*is_text*/) override {
     routes_.phones_->on_message(this,
                                 {std::bind_front(&Session::send_message, this), kChunkSize,
                                  /*is_reliable=*/true, media::extract_signed_content},
@@ -37,11 +36,11 @@ class CopyRoutes::Session final : public http::WebSocketSession {
   void send_message(const sharing::Message& message) {
     if (const auto* reply = std::get_if<sharing::OfferReply>(&message))
       offer_delay_ = reply->next_offer_delay_s * 1s;
-    send_bytes_(sharing::encode_message(message));
+    socket_.send_message({.prefix = sharing::encode_message(message)});
   }
 
   CopyRoutes& routes_;
-  http::MessageSender send_bytes_;
+  http::WebSocket& socket_;
   Duration offer_delay_{};
 };
 
@@ -53,10 +52,9 @@ void CopyRoutes::open_session(http::Exchange& exchange) {
                       {ErrorCode::quota_exceeded,
                        fmt::format("{} pages already share with this pole", session_count_)});
   }
-  exchange.accept_websocket(sharing::kChunkHeaderSize + kChunkSize,
-                            [this](http::MessageSender send_bytes) {
-                              return std::make_unique<Session>(*this, std::move(send_bytes));
-                            });
+  exchange.accept_websocket(
+      sharing::kChunkHeaderSize + kChunkSize,
+      [this](http::WebSocket& socket) { return std::make_unique<Session>(*this, socket); });
 }
 
 }  // namespace ridgecast::gateway

@@ -17,7 +17,9 @@ constexpr std::string_view kFaultsPath = "/api/operator/faults";
 class NdnSession final : public http::WebSocketSession {
  public:
   explicit NdnSession(std::unique_ptr<ApplicationFace> face) : face_(std::move(face)) {}
-  void on_message_received(ByteSpan message) override { face_->receive_packet(message); }
+  void on_message_received(ByteSpan message, bool /*is_text*/) override {
+    face_->receive_packet(message);
+  }
 
  private:
   std::unique_ptr<ApplicationFace> face_;
@@ -83,7 +85,7 @@ std::size_t Gateway::estimate_viewer_count() { return viewer_scheduler_.count_vi
 
 void Gateway::route_request(http::Exchange& exchange) {
   const std::string_view path = exchange.get_request().path;
-  if (is_public_path(path)) {
+  if (is_public_path(path) || path == "*") {
     exchange.allow_any_origin();
     if (exchange.get_request().method == "OPTIONS") return send_preflight_response(exchange);
   }
@@ -156,9 +158,12 @@ void Gateway::serve_metrics(http::Exchange& exchange) {
 }
 
 void Gateway::open_ndn_face(http::Exchange& exchange) {
-  exchange.accept_websocket(kMaxPacketSize, [this](http::MessageSender send_message) {
+  exchange.accept_websocket(kMaxPacketSize, [this](http::WebSocket& socket) {
+    const auto send_packet = [&socket](ByteSpan packet) {
+      socket.send_message({.prefix = Bytes(packet.begin(), packet.end())});
+    };
     return std::make_unique<NdnSession>(
-        node_.get_interest_plane().open_face(FaceScope::remote, std::move(send_message)));
+        node_.get_interest_plane().open_face(FaceScope::remote, send_packet));
   });
 }
 

@@ -16,6 +16,12 @@ using boost::system::error_code;
 
 class Connection;
 
+struct Peer {
+  boost::asio::ip::address address;
+  /// Absent for a client on this host, such as a reverse proxy, which stands for many clients.
+  ClientKey key;
+};
+
 /// What the connections of one Server share.
 struct ServerContext {
   EventLoop& loop;
@@ -23,6 +29,7 @@ struct ServerContext {
   ServerLimits limits;
   Server::Handler handler;
   std::shared_ptr<const TlsCertificates> certificates;
+  std::shared_ptr<CpuLimiter> cpu_limiter = std::make_shared<CpuLimiter>(loop, counters);
   std::map<std::shared_ptr<Connection>, boost::asio::ip::address> open_connections;
 };
 
@@ -30,7 +37,7 @@ struct ServerContext {
 /// Server.
 class Connection : public std::enable_shared_from_this<Connection> {
  public:
-  explicit Connection(ServerContext& context) : context_(&context) {}
+  Connection(ServerContext& context, Peer peer) : context_(&context), peer_(std::move(peer)) {}
   virtual ~Connection() = default;
 
   void close_connection() {
@@ -44,12 +51,17 @@ class Connection : public std::enable_shared_from_this<Connection> {
  protected:
   bool is_open() const { return context_ != nullptr; }
   ServerContext& get_context() const { return *context_; }
+  const Peer& get_peer() const { return peer_; }
 
-  /// Returns an I/O handler that owns this connection and calls `function` if it is still open.
+  /// Returns an I/O handler that owns this connection and calls `function`, within the
+  /// client's share of the CPU, if it is still open.
   template <typename Function>
   auto bind_handler(Function function) {
     return [self = shared_from_this(), function](const error_code& error, std::size_t = 0) {
-      if (self->is_open()) function(error);
+      if (!self->is_open()) return;
+      self->context_->cpu_limiter->run_task(self->peer_.key, [self, function, error] {
+        if (self->is_open()) function(error);
+      });
     };
   }
 
@@ -58,15 +70,14 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
  private:
   ServerContext* context_;
+  Peer peer_;
 };
 
 using RequestMessage = boost::beast::http::request<boost::beast::http::string_body>;
 
-void start_http_connection(ServerContext& context, tcp::socket socket,
-                           const boost::asio::ip::address& peer);
-void start_websocket_connection(ServerContext& context, ClientStream stream,
-                                const boost::asio::ip::address& peer, const RequestMessage& upgrade,
-                                std::size_t max_message_size,
+void start_http_connection(ServerContext& context, tcp::socket socket, const Peer& peer);
+void start_websocket_connection(ServerContext& context, ClientStream stream, const Peer& peer,
+                                const RequestMessage& upgrade, std::size_t max_message_size,
                                 const WebSocketFactory& create_session);
 
 }  // namespace ridgecast::http

@@ -19,6 +19,7 @@ struct Request {
   std::string host;  ///< The Host header, which may have a port.
   std::string authorization;
   std::string user_agent;
+  std::string if_none_match;
   std::string client_address;
   bool accepts_gzip = false;
   bool is_from_loopback = false;
@@ -45,17 +46,36 @@ struct Response {
   std::optional<AccessCategory> category;
 };
 
+struct WebSocketMessage {
+  bool is_text = false;
+  /// The message is `prefix` followed by `body_part`, which lies in `body` and is not copied.
+  Bytes prefix;
+  Body body;
+  ByteSpan body_part;
+};
+
+/// The sending side of one WebSocket. It outlives its session.
+class WebSocket {
+ public:
+  virtual ~WebSocket() = default;
+  /// Queues `message`. Returns false, and drops it, if the connection's queue is full.
+  virtual bool send_message(WebSocketMessage message) = 0;
+  /// Returns the bytes of all messages that the client has not acknowledged.
+  virtual std::size_t get_outstanding_bytes() = 0;
+  virtual void set_access_category(AccessCategory category) = 0;
+  /// Discards what is unsent and resets the connection. The session is destroyed after this call.
+  virtual void abort_connection() = 0;
+};
+
 /// Receives the messages of one WebSocket. It is destroyed when the connection closes.
 class WebSocketSession {
  public:
   virtual ~WebSocketSession() = default;
-  virtual void on_message_received(ByteSpan message) = 0;
+  virtual void on_message_received(ByteSpan message, bool is_text) = 0;
   /// With a value, the server sends no pings, and closes the connection after that long a silence.
   virtual std::optional<Duration> get_silence_timeout() const { return std::nullopt; }
 };
-/// Queues one binary message, or drops it if the connection's queue is full.
-using MessageSender = std::function<void(ByteSpan)>;
-using WebSocketFactory = std::function<std::unique_ptr<WebSocketSession>(MessageSender)>;
+using WebSocketFactory = std::function<std::unique_ptr<WebSocketSession>(WebSocket&)>;
 
 /// One request and its pending response. It stays valid for the operations that it holds.
 class Exchange {

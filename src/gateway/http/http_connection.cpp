@@ -3,11 +3,10 @@
 #include <boost/beast/http/read.hpp>
 #include <boost/beast/http/span_body.hpp>
 #include <boost/beast/http/write.hpp>
-#include <boost/url/parse.hpp>
 
 #include "gateway/http/byte_range.hpp"
 #include "gateway/http/connection.hpp"
-#include "gateway/http/socket_options.hpp"
+#include "gateway/http/request_target.hpp"
 
 namespace ridgecast::http {
 namespace {
@@ -17,29 +16,40 @@ using beast::http::field;
 
 constexpr std::size_t kMaxShortBodySize = 4096;
 
+bool accepts_gzip(const RequestMessage& message) {
+  const beast::http::ext_list codings(message[field::accept_encoding]);
+  return std::any_of(codings.begin(), codings.end(), [](const auto& coding) {
+    const auto is_zero_weight = [](const auto& parameter) {
+      return parameter.second.find_first_not_of("0.") == beast::string_view::npos;
+    };
+    return beast::iequals(coding.first, "gzip") &&
+           std::none_of(coding.second.begin(), coding.second.end(), is_zero_weight);
+  });
+}
+
 std::optional<Request> convert_request(const RequestMessage& message) {
-  const auto url = boost::urls::parse_origin_form(message.target());
-  if (!url) return std::nullopt;
-  Request request{
+  auto target = parse_request_target(message.target());
+  if (!target) return std::nullopt;
+  return Request{
       .method = message.method() == beast::http::verb::head ? "GET" : message.method_string(),
-      .path = std::string(url->encoded_path()),
-      .host = message[field::host],
+      .path = std::move(target->path),
+      .query = std::move(target->query),
+      .host = target->host.empty() ? std::string(message[field::host]) : target->host,
       .authorization = message[field::authorization],
       .user_agent = message[field::user_agent],
-      .accepts_gzip = beast::http::ext_list(message[field::accept_encoding]).exists("gzip"),
+      .if_none_match = message[field::if_none_match],
+      .accepts_gzip = accepts_gzip(message),
       .body = message.body()};
-  for (const auto& parameter : url->params()) request.query[parameter.key] = parameter.value;
-  return request;
 }
 
 /// Serves the requests of one TCP connection, one at a time.
 class HttpConnection final : public Connection, public Exchange {
  public:
-  HttpConnection(ServerContext& context, tcp::socket socket, boost::asio::ip::address peer)
-      : Connection(context),
-        stream_(std::move(socket)),
-        peer_(std::move(peer)),
-        input_(2 * (context.limits.max_header_bytes + context.limits.max_body_bytes)) {}
+  HttpConnection(ServerContext& context, tcp::socket socket, const Peer& peer)
+      : Connection(context, peer),
+        stream_(
+            std::make_unique<LimitedTcpStream>(std::move(socket), context.cpu_limiter, peer.key)),
+        input_(context.limits.max_header_bytes + context.limits.max_body_bytes) {}
 
   /// Every port serves both protocols: no HTTP request starts with the byte of a TLS handshake.
   void detect_protocol() {
@@ -72,9 +82,7 @@ class HttpConnection final : public Connection, public Exchange {
     operations_.push_back(std::move(operation));
   }
 
-  std::size_t get_outstanding_bytes() override {
-    return unwritten_bytes_ + read_unacknowledged_bytes(get_descriptor());
-  }
+  std::size_t get_outstanding_bytes() override { return stream_.get_outstanding_bytes(); }
 
   void allow_any_origin() override { is_any_origin_allowed_ = true; }
 
@@ -85,22 +93,22 @@ class HttpConnection final : public Connection, public Exchange {
     stream_.next_layer().socket().cancel(ignored_error);
     const bool is_short = response.body->size() <= kMaxShortBodySize;
     set_access_category(
-        get_descriptor(),
+        stream_.get_descriptor(),
         response.category.value_or(is_short ? AccessCategory::video : AccessCategory::best_effort));
     build_response_message(std::move(response));
     stream_.next_layer().expires_after(get_context().limits.response_timeout);
-    write_response_part();
+    stream_.begin_transfer(response_.body().size());
+    beast::http::async_write(stream_, response_,
+                             bind_handler([this](const error_code& error) { on_written(error); }));
   }
 
   void accept_websocket(std::size_t max_message_size, WebSocketFactory create_session) override {
-    start_websocket_connection(get_context(), std::move(stream_), peer_, request_message_,
+    start_websocket_connection(get_context(), std::move(stream_), get_peer(), request_message_,
                                max_message_size, create_session);
     close_connection();
   }
 
  private:
-  int get_descriptor() { return stream_.next_layer().socket().native_handle(); }
-
   void peek_byte(const std::function<void(const error_code&)>& on_peeked) {
     stream_.next_layer().socket().async_receive(boost::asio::buffer(peeked_byte_),
                                                 tcp::socket::message_peek, bind_handler(on_peeked));
@@ -119,7 +127,9 @@ class HttpConnection final : public Connection, public Exchange {
   void on_read(const error_code& error) {
     get_context().loop.call_node([this] { operations_.clear(); });
     using Error = beast::http::error;
-    if (error == Error::header_limit) return reject_request(431, "the header is too large");
+    if (error == Error::bad_method && skip_empty_line()) return read_request();
+    if (error == Error::header_limit || error == Error::buffer_overflow)
+      return reject_request(431, "the header is too large");
     if (error == Error::body_limit) return reject_request(413, "the body is too large");
     const bool is_syntax_error = error.category() == error_code(Error::bad_target).category() &&
                                  error != Error::end_of_stream && error != Error::partial_message;
@@ -130,17 +140,23 @@ class HttpConnection final : public Connection, public Exchange {
     std::optional<Request> request = convert_request(request_message_);
     if (!request) return reject_request(400, "malformed request target");
     request_ = std::move(*request);
-    request_.is_from_loopback = peer_.is_loopback();
-    request_.client_address = peer_.to_string();
-    error_code ignored_error;
-    const tcp::socket& socket = stream_.next_layer().socket();
-    request_.is_from_own_host = socket.local_endpoint(ignored_error).address() ==
-                                socket.remote_endpoint(ignored_error).address();
+    request_.is_from_loopback = get_peer().address.is_loopback();
+    request_.client_address = get_peer().address.to_string();
+    request_.is_from_own_host = !get_peer().key;
     request_.is_encrypted = stream_.is_encrypted();
     is_response_pending_ = true;
     ServerContext& context = get_context();
     context.loop.call_node([&] { context.handler(*this); });
-    if (is_open() && is_response_pending_) watch_for_disconnect();
+    // A client that wants no further response may shut down its sending side and still read.
+    if (is_open() && is_response_pending_ && request_message_.keep_alive()) watch_for_disconnect();
+  }
+
+  /// RFC 9112, section 2.2, allows empty lines before a request line.
+  bool skip_empty_line() {
+    const std::string_view input(static_cast<const char*>(input_.data().data()), input_.size());
+    const std::size_t skipped_size = std::min(input.find_first_not_of("\r\n"), input.size());
+    input_.consume(skipped_size);
+    return skipped_size > 0;
   }
 
   void reject_request(unsigned status, const std::string& message) {
@@ -176,26 +192,15 @@ class HttpConnection final : public Connection, public Exchange {
       response_.set(field::access_control_allow_origin, "*");
       response_.set(field::access_control_expose_headers, "*");
     }
-    response_.content_length(body.size());
+    if (response.status != 204 && response.status != 304) response_.content_length(body.size());
     if (request_message_.method() != beast::http::verb::head) {
       response_.body() = {body.data(), body.size()};
     }
-    unwritten_bytes_ = response_.body().size();
-    serializer_.emplace(response_);
-  }
-
-  void write_response_part() {
-    const auto on_part_written = [this, self = shared_from_this()](const error_code& error,
-                                                                   std::size_t size) {
-      unwritten_bytes_ -= std::min(unwritten_bytes_, size);
-      if (!is_open()) return;
-      error || serializer_->is_done() ? on_written(error) : write_response_part();
-    };
-    beast::http::async_write_some(stream_, *serializer_, on_part_written);
   }
 
   void on_written(const error_code& error) {
     if (error || !response_.keep_alive()) return close_connection();
+    stream_.end_transfer();
     response_body_.reset();
     read_request();
   }
@@ -210,7 +215,6 @@ class HttpConnection final : public Connection, public Exchange {
   std::shared_ptr<const TlsCertificates> certificates_ = get_context().certificates;
   ClientStream stream_;
   std::optional<Timer> first_byte_timer_;
-  boost::asio::ip::address peer_;
   beast::flat_buffer input_;
   boost::optional<beast::http::request_parser<beast::http::string_body>> parser_;
   RequestMessage request_message_;
@@ -221,16 +225,13 @@ class HttpConnection final : public Connection, public Exchange {
   std::vector<OperationHandle> operations_;
   Body response_body_;
   beast::http::response<beast::http::span_body<const std::uint8_t>> response_;
-  boost::optional<beast::http::response_serializer<decltype(response_)::body_type>> serializer_;
-  std::size_t unwritten_bytes_ = 0;
 };
 
 }  // namespace
 
-void start_http_connection(ServerContext& context, tcp::socket socket,
-                           const boost::asio::ip::address& peer) {
+void start_http_connection(ServerContext& context, tcp::socket socket, const Peer& peer) {
   const auto connection = std::make_shared<HttpConnection>(context, std::move(socket), peer);
-  context.open_connections.emplace(connection, peer);
+  context.open_connections.emplace(connection, peer.address);
   connection->detect_protocol();
 }
 

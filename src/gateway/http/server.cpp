@@ -65,7 +65,13 @@ class Server::Listener : public std::enable_shared_from_this<Listener> {
                peer_connection_count >= context_.limits.max_connections_per_address) {
       context_.counters.increment("drop.gateway_address_limit");
     } else {
-      start_http_connection(context_, std::move(socket), peer);
+      error_code ignored_error;
+      ClientKey key;
+      if (socket.local_endpoint(ignored_error).address() !=
+          socket.remote_endpoint(ignored_error).address()) {
+        key = std::hash<std::string>()(peer.to_string());
+      }
+      start_http_connection(context_, std::move(socket), {peer, key});
     }
   }
 

@@ -16,11 +16,12 @@ struct ServerLimits {
   std::size_t max_connections = 1024;
   /// Loopback addresses are exempt.
   std::size_t max_connections_per_address = 32;
-  std::uint32_t max_header_bytes = 8192;
+  std::uint32_t max_header_bytes = 32 << 10;
   std::size_t max_body_bytes = 1024;
   /// From the previous response, or the accept, to the end of the next request.
   Duration request_timeout = 15s;
   Duration response_timeout = 20s;
+  /// Shared bodies do not count.
   std::size_t max_websocket_queue_bytes = 256 << 10;
 };
 

@@ -1,26 +1,20 @@
 #pragma once
 
-#include <linux/sockios.h>
-#include <netinet/in.h>
-#include <sys/ioctl.h>
+#include <cstdint>
 
 #include "link/access_category.hpp"
 
 namespace ridgecast::http {
 
 /// Marks the packets that the socket `descriptor` sends from now on.
-inline void set_access_category(int descriptor, AccessCategory category) {
-  const int traffic_class = get_traffic_class(category);
-  // A dual-stack socket needs both options, and an IPv4 socket rejects the second.
-  setsockopt(descriptor, SOL_IP, IP_TOS, &traffic_class, sizeof traffic_class);
-  setsockopt(descriptor, SOL_IPV6, IPV6_TCLASS, &traffic_class, sizeof traffic_class);
-}
-
+void set_access_category(int descriptor, AccessCategory category);
+/// While `is_corked`, the TCP socket `descriptor` sends only full packets.
+void set_cork(int descriptor, bool is_corked);
+/// Makes a close of the TCP socket `descriptor` discard its unsent bytes and send a reset.
+void enable_reset_on_close(int descriptor);
 /// Returns the bytes written to the TCP socket `descriptor` that its peer has not acknowledged.
-inline std::size_t read_unacknowledged_bytes(int descriptor) {
-  int byte_count = 0;
-  ioctl(descriptor, SIOCOUTQ, &byte_count);
-  return byte_count;
-}
+std::size_t read_unacknowledged_bytes(int descriptor);
+/// Returns the bytes that its peer has acknowledged since the connection opened.
+std::uint64_t read_acknowledged_bytes(int descriptor);
 
 }  // namespace ridgecast::http

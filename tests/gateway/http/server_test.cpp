@@ -4,6 +4,7 @@
 
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/read.hpp>
+#include <boost/asio/read_until.hpp>
 #include <boost/asio/write.hpp>
 
 #include "runtime/failure.hpp"
@@ -22,6 +23,14 @@ struct TrackedOperation final : Operation {
   std::shared_ptr<int> token;
 };
 
+constexpr const char* kUpgradeRequest =
+    "GET / HTTP/1.1\r\nHost: pole\r\nConnection: Upgrade\r\nUpgrade: websocket\r\n"
+    "Sec-WebSocket-Version: 13\r\nSec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\n\r\n";
+
+struct IdleSession final : WebSocketSession {
+  void on_message_received(ByteSpan, bool) override {}
+};
+
 /// The server echoes the `text` parameter, and never answers /pending.
 class ServerTest : public LoopFixture {
  protected:
@@ -31,6 +40,7 @@ class ServerTest : public LoopFixture {
           const Request& request = exchange.get_request();
           exchange.hold_operation(std::make_unique<TrackedOperation>(operation_token));
           if (request.path == "/pending") return;
+          if (handle_request) return handle_request(exchange);
           exchange.send_response({.body = request.path == "/large"
                                               ? std::make_shared<Bytes>(64 << 20)
                                               : create_body(request.query.at("text"))});
@@ -39,8 +49,10 @@ class ServerTest : public LoopFixture {
     port = std::stoi(url.substr(url.rfind(':') + 1));
   }
 
+  /// The client has an address of its own, and a receive buffer of a few kilobytes.
   tcp::socket send_request(const std::string& request) {
-    tcp::socket socket(loop.get_io_context());
+    tcp::socket socket(loop.get_io_context(), {boost::asio::ip::make_address("127.0.0.2"), 0});
+    socket.set_option(tcp::socket::receive_buffer_size(4096));
     socket.connect({boost::asio::ip::address_v4::loopback(), port});
     write(socket, boost::asio::buffer(request));
     return socket;
@@ -54,14 +66,32 @@ class ServerTest : public LoopFixture {
     return response;
   }
 
+  /// Returns the client's socket, from which the response to the upgrade has been read.
+  tcp::socket open_websocket() {
+    handle_request = [this](Exchange& exchange) {
+      exchange.accept_websocket(100, [this](WebSocket& socket) {
+        websocket = &socket;
+        return std::make_unique<IdleSession>();
+      });
+    };
+    start_server();
+    tcp::socket socket = send_request(kUpgradeRequest);
+    run_until([&] { return websocket != nullptr && websocket->get_outstanding_bytes() == 0; });
+    std::string response;
+    read_until(socket, boost::asio::dynamic_buffer(response), "\r\n\r\n");
+    return socket;
+  }
+
   void wait_for_operation_count(long count) {
     run_until([&] { return operation_token.use_count() == count + 1; });
   }
 
   Counters counters;
+  Server::Handler handle_request;
   std::shared_ptr<int> operation_token = std::make_shared<int>();
   std::unique_ptr<Server> server;
   std::uint16_t port = 0;
+  WebSocket* websocket = nullptr;
 };
 
 TEST_F(ServerTest, AnswersPipelinedRequestsInOrder) {
@@ -73,11 +103,104 @@ TEST_F(ServerTest, AnswersPipelinedRequestsInOrder) {
   EXPECT_THAT(response, EndsWith("Content-Length: 3\r\n\r\n"));
 }
 
+TEST_F(ServerTest, AcceptsEveryFormOfAValidRequest) {
+  start_server();
+  for (const std::string& head :
+       std::vector<std::string>{"GET http://pole/?text=ok HTTP/1.0", "\r\nGET /?text=ok HTTP/1.0",
+                                "GET /a|b[c]^%zz?tags[]={x}&text=ok&discount=10% HTTP/1.0",
+                                "GET /?text=ok HTTP/1.0\r\nCookie: " + std::string(30'000, 'a')}) {
+    EXPECT_THAT(read_until_closed(send_request(head + "\r\n\r\n")), EndsWith("\r\n\r\nok"));
+  }
+}
+
+TEST_F(ServerTest, AnswersAClientThatHasShutDownItsSendingSide) {
+  Exchange* pending_exchange = nullptr;
+  handle_request = [&](Exchange& exchange) { pending_exchange = &exchange; };
+  start_server();
+  tcp::socket socket = send_request("GET / HTTP/1.0\r\n\r\n");
+  socket.shutdown(tcp::socket::shutdown_send);
+  wait_for_operation_count(1);
+  loop.get_io_context().poll();
+  ASSERT_EQ(server->get_connection_count(), 1);
+  pending_exchange->send_response({.body = create_body("ok")});
+  EXPECT_THAT(read_until_closed(std::move(socket)), EndsWith("ok"));
+}
+
+TEST_F(ServerTest, HonoursTheWeightOfTheGzipCoding) {
+  handle_request = [](Exchange& exchange) {
+    exchange.send_response({.body = create_body(exchange.get_request().accepts_gzip ? "1" : "0")});
+  };
+  start_server();
+  for (const auto& [codings, expected] : std::map<std::string, std::string>{
+           {"br, gzip", "1"}, {"GZIP;q=0.5", "1"}, {"gzip;q=0.0, br", "0"}, {"br", "0"}}) {
+    const std::string request = "GET / HTTP/1.0\r\nAccept-Encoding: " + codings + "\r\n\r\n";
+    EXPECT_THAT(read_until_closed(send_request(request)), EndsWith(expected)) << codings;
+  }
+}
+
+TEST_F(ServerTest, CountsEachOutstandingByteOfAResponseOnce) {
+  // The kernel takes the first size in one write, and only a part of the second.
+  for (const std::size_t size : {40'000, 16 << 20}) {
+    Exchange* answered_exchange = nullptr;
+    handle_request = [&](Exchange& exchange) {
+      answered_exchange = &exchange;
+      exchange.send_response({.body = std::make_shared<Bytes>(size)});
+      EXPECT_NEAR(exchange.get_outstanding_bytes(), size, 10'000);
+    };
+    start_server();
+    const tcp::socket socket = send_request("GET / HTTP/1.1\r\n\r\n");
+    run_until([&] { return answered_exchange != nullptr; });
+    loop.get_io_context().poll();
+    EXPECT_NEAR(answered_exchange->get_outstanding_bytes(), size, 10'000);
+  }
+}
+
+TEST_F(ServerTest, CountsEachOutstandingByteOfAWebSocketOnce) {
+  tcp::socket socket = open_websocket();
+  const Body body = std::make_shared<Bytes>(300'000, 7);
+  websocket->send_message({.is_text = true, .prefix = {'{', '}'}});
+  websocket->send_message({.prefix = {1}, .body = body, .body_part = *body});
+  const std::size_t total_size = 2 + 2 + 10 + 1 + body->size();
+  EXPECT_EQ(websocket->get_outstanding_bytes(), total_size);
+  while (loop.get_io_context().poll_one() > 0)
+    EXPECT_NEAR(websocket->get_outstanding_bytes(), total_size, 10'000);
+
+  Bytes received(total_size);
+  bool is_read = false;
+  async_read(socket, boost::asio::buffer(received), [&](auto&&...) { is_read = true; });
+  run_until([&] { return is_read && websocket->get_outstanding_bytes() == 0; });
+  EXPECT_EQ(Bytes(received.begin(), received.begin() + 5), (Bytes{0x81, 2, '{', '}', 0x82}));
+  EXPECT_EQ(Bytes(received.begin() + 14, received.begin() + 16), (Bytes{1, 7}));
+}
+
+TEST_F(ServerTest, AnAbortedWebSocketIsReset) {
+  tcp::socket socket = open_websocket();
+  websocket->abort_connection();
+  run_until([&] { return server->get_connection_count() == 0; });
+  boost::system::error_code error;
+  std::array<char, 1> byte{};
+  socket.read_some(boost::asio::buffer(byte), error);
+  EXPECT_EQ(error, boost::asio::error::connection_reset);
+}
+
+TEST_F(ServerTest, AFloodOfWebSocketPingsIsLimited) {
+  tcp::socket socket = open_websocket();
+  // Masked, empty pong frames need no reply and complete no message.
+  std::string frames;
+  for (int index = 0; index < 1000; ++index) frames.append("\x8a\x80\0\0\0\0", 6);
+  bool is_writing = false;
+  run_until([&] {
+    if (!std::exchange(is_writing, true))
+      async_write(socket, boost::asio::buffer(frames), [&](auto&&...) { is_writing = false; });
+    return counters.get_value("gateway.deferred_handlers") > 0;
+  });
+}
+
 TEST_F(ServerTest, RejectsMalformedAndOversizedRequests) {
   start_server({.max_header_bytes = 200});
   const std::map<std::string, std::string> statuses_by_request{
       {"not HTTP\r\n\r\n", "400"},
-      {"GET /%zz HTTP/1.1\r\n\r\n", "400"},
+      {"GET text HTTP/1.1\r\n\r\n", "400"},
       {"POST / HTTP/1.1\r\nContent-Length: 5000\r\n\r\n", "413"},
       {"GET / HTTP/1.1\r\nCookie: " + std::string(300, 'a') + "\r\n\r\n", "431"}};
   for (const auto& [request, status] : statuses_by_request) {

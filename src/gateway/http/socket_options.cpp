@@ -1,0 +1,40 @@
+#include "gateway/http/socket_options.hpp"
+
+#include <linux/sockios.h>
+#include <linux/tcp.h>
+#include <netinet/in.h>
+#include <sys/ioctl.h>
+
+namespace ridgecast::http {
+
+void set_access_category(int descriptor, AccessCategory category) {
+  const int traffic_class = get_traffic_class(category);
+  // A dual-stack socket needs both options, and an IPv4 socket rejects the second.
+  setsockopt(descriptor, SOL_IP, IP_TOS, &traffic_class, sizeof traffic_class);
+  setsockopt(descriptor, SOL_IPV6, IPV6_TCLASS, &traffic_class, sizeof traffic_class);
+}
+
+void set_cork(int descriptor, bool is_corked) {
+  const int value = is_corked ? 1 : 0;
+  setsockopt(descriptor, IPPROTO_TCP, TCP_CORK, &value, sizeof value);
+}
+
+void enable_reset_on_close(int descriptor) {
+  const linger value{.l_onoff = 1, .l_linger = 0};
+  setsockopt(descriptor, SOL_SOCKET, SO_LINGER, &value, sizeof value);
+}
+
+std::size_t read_unacknowledged_bytes(int descriptor) {
+  int byte_count = 0;
+  ioctl(descriptor, SIOCOUTQ, &byte_count);
+  return byte_count;
+}
+
+std::uint64_t read_acknowledged_bytes(int descriptor) {
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  getsockopt(descriptor, IPPROTO_TCP, TCP_INFO, &info, &size);
+  return info.tcpi_bytes_acked;
+}
+
+}  // namespace ridgecast::http
