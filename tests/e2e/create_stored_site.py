@@ -51,21 +51,42 @@ def publish_catalog(site: Site, crew: Node, pole: Node) -> list[str]:
     stolen_key = site.issue_key("publisher", "stolen", "/hartwell")
     publish_video(site, crew, "revoked", "--key", stolen_key)
     pole.run_command("revoke", stolen_key.with_suffix(".cert"), *site_key)
+    names.append(publish_video(site, crew, "restored"))
+    crew.run_command("withdraw", "/hartwell/restored", "--key", crew.config["key"])
+    crew.run_command("restore", "/hartwell/restored", *site_key)
+    retired_key = site.issue_key("publisher", "retired", "/hartwell")
+    names.append(publish_video(site, crew, "kept", "--key", retired_key))
+    pole.run_command("revoke", retired_key.with_suffix(".cert"), "--keep-before", "now", *site_key)
     crew.run_command("announce", "/hartwell/timetable", "--key", crew.config["key"])
-    time.sleep(25)  # The custodians confirm one another's copies.
+    time.sleep(65)  # The custodians confirm one another's copies, and the ages are checkpointed.
     pole.run_command("set-time", *site_key)
     return names
+
+
+def send_releases(site: Site, operator: Node) -> None:
+    """Activates release 1, which sets `cache_mb` to 99, and stages release 2, which sets 77."""
+    site_key = ["--key", site.key_directory / "site.key"]
+    config_path = site.directory / "fleet.toml"
+    config_path.write_text("cache_mb = 99\n")
+    operator.run_command("fleet", "send", "--config", config_path, *site_key)
+    operator.run_command("fleet", "switch", "--rejoin-timeout", 12, *site_key)
+    config_path.write_text("cache_mb = 77\n")
+    operator.run_command("fleet", "send", "--config", config_path, *site_key)
+    site.wait_for_routes()
 
 
 def create_site(site: Site) -> None:
     crew, *poles = site.add_chain()
     site.start()
+    send_releases(site, crew)
     names = publish_catalog(site, crew, poles[0])
     site_time = poles[0].get_status()["site_time"]
     wait_until(
         lambda: all(node.get_status()["site_time"] == site_time for node in site.nodes), "site time"
     )
     expected = {
+        "versions": poles[0].run_json("ls", "--all")["versions"],
+        "fleet": {"running_release": 1, "newest_release": 2, "cache_mb": 99},
         "site_time": site_time,
         "catalog": poles[0].run_json("ls")["streams"],
         "digests": {name: poles[0].fetch_digests(name) for name in names},

@@ -13,10 +13,13 @@ from pathlib import Path
 import pytest
 
 from mesh import Node, Site
-from programs import run_ridgecast_json
+from programs import run_ridgecast_json, wait_until
+from session import encode_request, send_request
 
 ENDED_NAMES = ["expired", "withdrawn", "withdrawn-cut", "removed", "revoked"]
 FIXTURES = sorted((Path(__file__).parent / "fixtures").glob("site-*.tar.xz"))
+# The first release stored neither record ages nor fleet releases.
+FIXTURES_WITH_HISTORY = [path for path in FIXTURES if path.name != "site-fb38bde.tar.xz"]
 
 
 class StoredSite:
@@ -73,6 +76,36 @@ def test_a_lone_pole_serves_exactly_what_it_served(stored: StoredSite, pole_inde
     assert "[error]" not in pole.log_path.read_text()
 
 
+@pytest.mark.parametrize("stored", FIXTURES_WITH_HISTORY, ids=os.path.basename, indirect=True)
+def test_a_pole_keeps_its_record_ages_and_fleet_state(stored: StoredSite) -> None:
+    pole = stored.poles[0]
+    pole.start()
+    stored.site.wait_for_routes()
+    versions = pole.run_json("ls", "--all")["versions"]
+    assert len(versions) == len(stored.expected["versions"])
+    reply, _ = next(send_request(pole, encode_request("list_history", prefix="/", after=None)))
+    ages = {
+        version["version"]: version["revisions"][0]["age"]
+        for name in reply["result"]
+        for version in name["versions"]
+    }
+    for expected in stored.expected["versions"]:
+        expected_age = stored.expected["site_time"] - expected.pop("received_at")
+        assert ages[expected["version"]] >= expected_age > 60
+        assert expected in [{key: item[key] for key in expected} for item in versions]
+
+    expected_fleet = stored.expected["fleet"]
+    assert pole.get_status()["cache_limit_bytes"] == expected_fleet["cache_mb"] << 20
+
+    def get_fleet_state() -> tuple[int, str, int]:
+        status = pole.run_json("fleet", "status")
+        (report,) = [item for item in status["poles"] if item["label"] == pole.label]
+        return status["newest_release"], report["state"], report["running_release"]
+
+    expected_state = (expected_fleet["newest_release"], "staged", expected_fleet["running_release"])
+    wait_until(lambda: get_fleet_state() == expected_state, f"fleet state {expected_state}")
+
+
 def test_the_site_continues_with_its_backlog_and_keys(stored: StoredSite) -> None:
     site, crew, pole = stored.site, stored.crew, stored.poles[2]
     site.start()
@@ -98,6 +131,8 @@ def test_a_provisioned_directory_starts_a_pole(stored: StoredSite) -> None:
         del config[key]
     for key in ("site_certificate", "key"):
         config[key] = directory / config[key]
+    if "tls_certificates" in config:
+        config["tls_certificates"] = [directory / name for name in config["tls_certificates"]]
     config["gateway"]["listen"] = site.allocate_address()
     config["gateway"]["web_root"] = Path(__file__).parents[2] / "web"
     config["interfaces"] = []
