@@ -1,0 +1,185 @@
+#include "player/player_policy.hpp"
+
+namespace ridgecast::player {
+namespace {
+
+// journal/page-channel.md has the measurements behind these constants.
+constexpr Milliseconds kSegmentTime = 2000;
+/// A page is not told that its phone has moved to another pole, which resets the connection only
+/// when the page sends on it. So it pings after this much silence, which lets an announcement
+/// arrive within 5 s, or sooner, once the silence has taken half of its buffer.
+constexpr Milliseconds kMaxSilence = 3000;
+constexpr Milliseconds kMinSilence = 700;
+/// The kernel repeats a lost SYN only after 1 s and backs off further, so a page that needs video
+/// opens a new connection after a quarter of its buffer, within these limits.
+constexpr Milliseconds kMinReplyTimeout = 400;
+constexpr Milliseconds kMaxReplyTimeout = 1000;
+/// A stored copy plays if the pole has sent nothing better by the time that this much is buffered.
+constexpr Milliseconds kCopyReserve = 400;
+/// The pole's model of the buffer may be wrong by this much.
+constexpr Milliseconds kMaxBufferError = 500;
+
+Milliseconds get_min(Milliseconds left, Milliseconds right) { return left < right ? left : right; }
+Milliseconds get_max(Milliseconds left, Milliseconds right) { return left < right ? right : left; }
+Milliseconds clamp(Milliseconds value, Milliseconds low, Milliseconds high) {
+  return get_max(low, get_min(value, high));
+}
+
+}  // namespace
+
+void PlayerPolicy::start_watching(Milliseconds now, int first_segment) {
+  stop_watching();
+  state_ = ViewerState::starting;
+  next_segment_ = first_segment;
+  buffer_end_ = changed_at_ = now;
+  next_attempt_at_ = get_min(next_attempt_at_, now + kMinReplyTimeout);
+}
+
+void PlayerPolicy::stop_watching() {
+  ++request_id_;
+  state_ = ViewerState::idle;
+  start_at_ = kNever;
+  is_refused_ = has_ended_ = false;
+  is_subscription_due_ = true;
+}
+
+void PlayerPolicy::update_playback(Milliseconds now, Milliseconds buffered_time, bool is_paused,
+                                   bool is_frozen) {
+  if (state_ == ViewerState::idle || (state_ == ViewerState::starting && !is_paused)) return;
+  const ViewerState state = is_paused                  ? ViewerState::paused
+                            : is_frozen && !has_ended_ ? ViewerState::stalled
+                                                       : ViewerState::playing;
+  const Milliseconds error = buffered_time - get_buffered_time(now);
+  if (state == state_ && get_max(error, -error) <= kMaxBufferError) return;
+  // A sink plays its last frames a moment after the model has run out.
+  if (state == ViewerState::playing && buffered_time <= kMaxBufferError &&
+      state_ == ViewerState::stalled)
+    return;
+  if (state != state_ || is_paused) changed_at_ = now;
+  state_ = state;
+  buffer_end_ = now + buffered_time;
+  is_status_due_ = true;
+}
+
+void PlayerPolicy::on_connection_opened(Milliseconds now) {
+  is_open_ = is_subscription_due_ = true;
+  is_opening_ = false;
+  on_message(now);
+}
+
+void PlayerPolicy::on_connection_closed() { is_open_ = false; }
+
+void PlayerPolicy::on_message(Milliseconds now) {
+  heard_at_ = now;
+  unanswered_since_ = kNever;
+}
+
+void PlayerPolicy::on_segment(Milliseconds now, int number, bool is_jump, Milliseconds start_time) {
+  if (state_ == ViewerState::idle) return;
+  is_refused_ = false;
+  next_segment_ = number + 1;
+  if (state_ == ViewerState::paused) {
+    buffer_end_ = (is_jump ? changed_at_ : buffer_end_) + kSegmentTime;
+    return;
+  }
+  if (state_ == ViewerState::starting && start_at_ == kNever)
+    buffer_end_ = start_at_ = clamp(start_time, now, changed_at_ + kMaxStartTime);
+  if (state_ == ViewerState::stalled) {
+    state_ = ViewerState::playing;
+    is_status_due_ = true;
+  }
+  const bool is_replaced = is_jump && state_ != ViewerState::starting;
+  buffer_end_ = (is_replaced ? now : get_max(buffer_end_, now)) + kSegmentTime;
+}
+
+Action PlayerPolicy::poll_action(Milliseconds now, bool has_next_copy) {
+  timeout_ = kNever;
+  const Action action = poll_playback(now, has_next_copy);
+  return action != Action::none ? action : poll_connection(now);
+}
+
+Action PlayerPolicy::poll_playback(Milliseconds now, bool has_next_copy) {
+  if (state_ == ViewerState::idle) return Action::none;
+  if (is_due(now, start_at_)) {
+    start_at_ = kNever;
+    if (state_ == ViewerState::starting) state_ = ViewerState::playing;
+    is_status_due_ = true;
+    return Action::start_playback;
+  }
+  if (state_ == ViewerState::paused) return Action::none;
+  const bool is_empty = state_ == ViewerState::starting && start_at_ == kNever;
+  if (has_next_copy && is_due(now, buffer_end_ + (is_empty ? kCopyReserve : -kCopyReserve))) {
+    // The pole then continues after the copy.
+    ++request_id_;
+    is_subscription_due_ = true;
+    return Action::load_copy;
+  }
+  if (state_ == ViewerState::playing && !has_ended_ && is_due(now, buffer_end_)) {
+    state_ = ViewerState::stalled;
+    changed_at_ = buffer_end_;
+    is_status_due_ = true;
+  }
+  return Action::none;
+}
+
+Action PlayerPolicy::poll_connection(Milliseconds now) {
+  const bool is_answered = unanswered_since_ == kNever;
+  if (is_open_ && is_opening_ && is_answered) {
+    is_opening_ = false;
+    return Action::cancel_connection;
+  }
+  if (is_open_ && is_subscription_due_) return send_message(now, Action::send_subscription);
+  if (is_open_ && is_status_due_) return send_message(now, Action::send_status);
+  if (is_open_ && is_answered)
+    return is_due(now, get_ping_time()) ? send_message(now, Action::send_status) : Action::none;
+  if (is_open_ && !is_due(now, unanswered_since_ + get_reply_timeout(now))) return Action::none;
+  if (!is_due(now, next_attempt_at_)) return Action::none;
+  unanswered_since_ = get_min(unanswered_since_, now);
+  // The attempts thin out as an outage goes on.
+  next_attempt_at_ =
+      now + clamp((now - unanswered_since_) / 4, get_reply_timeout(now), kMaxSilence);
+  is_opening_ = true;
+  return Action::open_connection;
+}
+
+Action PlayerPolicy::send_message(Milliseconds now, Action action) {
+  is_status_due_ = is_subscription_due_ = false;
+  unanswered_since_ = get_min(unanswered_since_, now);
+  return action;
+}
+
+bool PlayerPolicy::is_due(Milliseconds now, Milliseconds time) {
+  if (now < time) timeout_ = get_min(timeout_, time);
+  return now >= time;
+}
+
+PlayerStatus PlayerPolicy::get_status(Milliseconds now) const {
+  const bool is_waiting = state_ == ViewerState::starting || state_ == ViewerState::stalled;
+  return {state_, request_id_, next_segment_, get_buffered_time(now),
+          is_waiting ? now - changed_at_ : 0};
+}
+
+Milliseconds PlayerPolicy::get_buffered_time(Milliseconds now) const {
+  if (state_ == ViewerState::idle) return 0;
+  return get_max(buffer_end_ - (state_ == ViewerState::paused ? changed_at_ : now), 0);
+}
+
+bool PlayerPolicy::is_waiting_for_video() const {
+  return state_ != ViewerState::idle && state_ != ViewerState::paused && !is_refused_ &&
+         !has_ended_;
+}
+
+Milliseconds PlayerPolicy::get_ping_time() const {
+  if (!is_waiting_for_video()) return heard_at_ + kMaxSilence;
+  // An empty buffer has nothing left to save, so the pings thin out again.
+  const Milliseconds slack = buffer_end_ - heard_at_;
+  return heard_at_ + clamp(get_max(slack, -slack) / 2, kMinSilence, kMaxSilence);
+}
+
+Milliseconds PlayerPolicy::get_reply_timeout(Milliseconds now) const {
+  if (!is_waiting_for_video()) return kMaxReplyTimeout;
+  return clamp((buffer_end_ - get_min(unanswered_since_, now)) / 4, kMinReplyTimeout,
+               kMaxReplyTimeout);
+}
+
+}  // namespace ridgecast::player

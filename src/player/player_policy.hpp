@@ -1,0 +1,117 @@
+#pragma once
+
+// This module is also compiled to JavaScript for the page, so it includes no library header.
+namespace ridgecast::player {
+
+/// A time on the page's monotonic clock, or a duration.
+using Milliseconds = double;
+
+/// The segment number with which a page lets the pole choose where to start.
+inline constexpr int kDefaultSegment = -1;
+
+/// A page waits for the delay that its pole asks for only until this long after the tap.
+inline constexpr Milliseconds kMaxStartTime = 1500;
+
+enum class ViewerState : unsigned char { idle, starting, playing, stalled, paused };
+
+/// What a page tells its pole in every message.
+struct PlayerStatus {
+  ViewerState state = ViewerState::idle;
+  /// Counts start_watching() calls. The pole repeats it, so that stale messages can be ignored.
+  int request_id = 0;
+  int next_segment = kDefaultSegment;
+  /// How long the page can go on without `next_segment`.
+  Milliseconds buffered_time = 0;
+  /// How long it has been starting or stalled.
+  Milliseconds waited_time = 0;
+};
+
+enum class Action : unsigned char {
+  none,
+  /// Open a connection, in place of any that is still opening. An open one stays open.
+  open_connection,
+  /// Close the connection that is still opening.
+  cancel_connection,
+  /// Send get_status() on the open connection.
+  send_status,
+  /// Send it together with the name and the rest of the subscription.
+  send_subscription,
+  /// Let the buffered segments play.
+  start_playback,
+  /// Buffer the stored copy of get_status().next_segment, and call on_segment() for it.
+  load_copy,
+};
+
+/// All the decisions of a page; its pole's PageSession makes the others. It is a pure state
+/// machine: after each event, and at get_timeout(), call poll_action() until it returns `none`.
+class PlayerPolicy {
+ public:
+  /// Starts a video or seeks in it. The caller discards what it has buffered.
+  void start_watching(Milliseconds now, int first_segment);
+  void stop_watching();
+  /// The subscription has changed in another way, such as its layer limit.
+  void on_subscription_changed() { is_subscription_due_ = true; }
+  /// Corrects the policy's own model of playback, which assumes real time. `is_frozen` is true if
+  /// the picture does not advance although it is not paused.
+  void update_playback(Milliseconds now, Milliseconds buffered_time, bool is_paused,
+                       bool is_frozen);
+
+  /// The opening connection is now the open one. The caller closes its predecessor.
+  void on_connection_opened(Milliseconds now);
+  /// The open connection has closed. A failure to open needs no call.
+  void on_connection_closed();
+  /// Call it for every message on the open connection, before the functions below.
+  void on_message(Milliseconds now);
+  /// Segment `number` is complete. With `is_jump`, it replaces all that is buffered. If playback
+  /// has yet to start, it then waits for `start_time`: the arrival of the segment's header plus its
+  /// hold time.
+  void on_segment(Milliseconds now, int number, bool is_jump, Milliseconds start_time);
+  /// The pole has no room. It starts the video by itself when it has.
+  void on_refusal() { is_refused_ = true; }
+  /// The pole has sent the last segment.
+  void on_end() { has_ended_ = true; }
+
+  /// `has_next_copy` is true if get_status().next_segment is stored on this phone.
+  Action poll_action(Milliseconds now, bool has_next_copy);
+  /// Returns when to call poll_action() again if no event occurs.
+  Milliseconds get_timeout() const { return timeout_; }
+  PlayerStatus get_status(Milliseconds now) const;
+  bool is_refused() const { return is_refused_; }
+
+ private:
+  static constexpr Milliseconds kNever = 1e300;
+
+  Action poll_playback(Milliseconds now, bool has_next_copy);
+  Action poll_connection(Milliseconds now);
+  Action send_message(Milliseconds now, Action action);
+  /// Returns true from `time` on, and otherwise makes it a timeout.
+  bool is_due(Milliseconds now, Milliseconds time);
+  Milliseconds get_buffered_time(Milliseconds now) const;
+  /// Returns true if playback depends on further messages from the pole.
+  bool is_waiting_for_video() const;
+  Milliseconds get_ping_time() const;
+  Milliseconds get_reply_timeout(Milliseconds now) const;
+
+  ViewerState state_ = ViewerState::idle;
+  int request_id_ = 0;
+  int next_segment_ = kDefaultSegment;
+  /// When the buffer runs out, unless the state is `paused`.
+  Milliseconds buffer_end_ = 0;
+  /// When the state last changed.
+  Milliseconds changed_at_ = 0;
+  Milliseconds start_at_ = kNever;
+  bool is_refused_ = false;
+  bool has_ended_ = false;
+
+  bool is_open_ = false;
+  bool is_opening_ = false;
+  bool is_status_due_ = false;
+  bool is_subscription_due_ = false;
+  Milliseconds heard_at_ = 0;
+  /// When the oldest unanswered message or attempt to connect was made.
+  Milliseconds unanswered_since_ = kNever;
+  Milliseconds next_attempt_at_ = 0;
+  Milliseconds timeout_ = 0;
+};
+
+}  // namespace ridgecast::player
