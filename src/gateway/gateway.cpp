@@ -147,9 +147,7 @@ void Gateway::route_operator_request(http::Exchange& exchange, std::string_view 
 
 void Gateway::serve_metrics(http::Exchange& exchange) {
   const auto access = authorize_operator(exchange.get_request(), config_.operator_token_digest);
-  if (!access && !exchange.get_request().is_from_loopback) {
-    return send_error(exchange, access.error());
-  }
+  if (!access) return send_error(exchange, access.error());
   const GatewayUsage usage{server_.get_connection_count(), estimate_viewer_count(),
                            viewer_scheduler_.get_layer_limit(),
                            viewer_scheduler_.estimate_byte_capacity()};

@@ -9,6 +9,7 @@ namespace ridgecast::gateway {
 /// connection that others can read: a redirect to HTTPS if `has_tls`, and otherwise a refusal.
 std::optional<http::Response> guard_operator_page(const http::Request& request, bool has_tls);
 
+/// A proxy on this host makes every client a loopback one, so no address replaces the token.
 /// Checks that `request` came over TLS or loopback, and that its bearer token has the SHA-256
 /// digest `token_digest`.
 Result<> authorize_operator(const http::Request& request,

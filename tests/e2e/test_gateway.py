@@ -73,7 +73,7 @@ def test_only_public_routes_allow_other_origins(festival: GatewaySite) -> None:
         ("GET", f"/hls{CLIP}/index.m3u8", (200, "*")),
         ("OPTIONS", f"/hls{CLIP}/index.m3u8", (200, "*")),
         ("GET", "/hls/hartwell/missing/index.m3u8", (404, "*")),
-        ("GET", "/metrics", (200, None)),
+        ("GET", "/metrics", (403, None)),
     ]:
         response = fetch_url(festival.url + path, method=method)
         assert (response.status, response.headers["Access-Control-Allow-Origin"]) == expected
@@ -109,6 +109,7 @@ def test_the_catalogue_is_filtered_and_paged(festival: GatewaySite) -> None:
         ("/api/streams/v=x", 400, "invalid component"),
         ("/api/../../package.json", 404, "no page"),
         ("/api/operator/site", 403, "operator token"),
+        ("/metrics", 403, "operator token"),
     ],
 )
 def test_a_bad_request_names_its_cause(
@@ -129,7 +130,7 @@ def test_a_real_site_accepts_no_faults(festival: GatewaySite) -> None:
 
 def test_metrics_and_logs_name_no_stream(festival: GatewaySite) -> None:
     fetch_url(f"{get_version_url(festival, CLIP)}/0.m4s")
-    metrics = fetch_url(f"{festival.url}/metrics").body.decode()
+    metrics = fetch_url(f"{festival.url}/metrics", OPERATOR_TOKEN).body.decode()
     assert re.search(r"^ridgecast_cache_bytes [1-9]", metrics, re.MULTILINE)
     assert "ridgecast_neighbors 1\n" in metrics
     assert "/replay" not in metrics + festival.gateway.log_path.read_text()
