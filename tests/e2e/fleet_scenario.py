@@ -51,6 +51,8 @@ def expect_first_release() -> None:
 def main() -> None:
     print(run_program("sh", "-ec", INSTALL_SCRIPT).stdout)
     for label in LABELS:
+        # As systemd 257 mounts the state directory.
+        run_program("mount", "-o", "bind,noexec", f"{label}/var", f"{label}/var")
         shutil.copy("/lib/systemd/system/ridgecastd.service", f"{label}/etc/systemd/system")
         boot_pole(Path(label), {})
         veth = f"link add {label} up master mesh type veth peer name mesh0 netns {label}"
