@@ -33,3 +33,11 @@ function(ridgecast_select_linkage variable shared_library)
   list(TRANSFORM ARGN REPLACE .+ $<${is_static}:-l:\\0> OUTPUT_VARIABLE archives)
   set(${variable} ${archives} $<$<NOT:${is_static}>:${shared_library}> PARENT_SCOPE)
 endfunction()
+
+# ridgecast_install_target(<target>) installs <target>, and adds it to the target `installable`,
+# which builds all that `cmake --install` needs.
+add_custom_target(installable)
+function(ridgecast_install_target target)
+  install(TARGETS ${target})
+  add_dependencies(installable ${target})
+endfunction()

@@ -1,7 +1,7 @@
 file(GLOB sources CONFIGURE_DEPENDS *.cpp)
 add_executable(ridgecast ${sources})
 target_compile_definitions(ridgecast PRIVATE RIDGECAST_VERSION="${PROJECT_VERSION}")
-install(TARGETS ridgecast)
+ridgecast_install_target(ridgecast)
 
 target_link_libraries(ridgecast PRIVATE ridgecast_daemon ridgecast_provision)
 target_link_libraries(ridgecast PRIVATE ridgecast_report)

@@ -10,4 +10,4 @@ if(RIDGECAST_STATIC_DAEMON AND NOT RIDGECAST_SANITIZE)
   # Without --exclude-libs, OpenSSL's private gf_mul() replaces ISA-L's.
   target_link_options(ridgecastd PRIVATE -static-libstdc++ -static-libgcc LINKER:--exclude-libs,ALL)
 endif()
-install(TARGETS ridgecastd)
+ridgecast_install_target(ridgecastd)

@@ -20,5 +20,5 @@ set_target_properties(embed_example PROPERTIES RUNTIME_OUTPUT_DIRECTORY .)
 file(RELATIVE_PATH relative_include_directory ${CMAKE_INSTALL_FULL_LIBDIR}/pkgconfig
      ${CMAKE_INSTALL_FULL_INCLUDEDIR})
 configure_file(ridgecast.pc.in ridgecast.pc @ONLY)
-install(TARGETS ridgecast_embed)
+ridgecast_install_target(ridgecast_embed)
 install(FILES ${CMAKE_CURRENT_BINARY_DIR}/ridgecast.pc DESTINATION ${CMAKE_INSTALL_LIBDIR}/pkgconfig)
