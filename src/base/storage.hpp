@@ -35,6 +35,8 @@ class Storage {
   /// Makes all earlier writes durable. On failure (a full or failing disk) the writes since the
   /// previous call are undone. Callbacks run in call order, and never after the node is destroyed.
   virtual void sync_writes(Callback<> on_synced) = 0;
+  /// Returns how many bytes must be erased before `write_bytes` more fit, as of the latest sync.
+  virtual std::uint64_t get_missing_bytes(std::uint64_t /*write_bytes*/) { return 0; }
 };
 
 }  // namespace ridgecast

@@ -290,6 +290,15 @@ void SegmentStore::evict_segments(std::uint64_t required_bytes) {
   trim_queue(retained_, spare_bytes);
 }
 
+void SegmentStore::free_disk_space(std::uint64_t write_bytes) {
+  std::uint64_t missing_bytes = environment_.storage.get_missing_bytes(write_bytes);
+  for (const EvictionQueue* queue : {&unpinned_, &retained_}) {
+    const std::uint64_t evicted_bytes = std::min(missing_bytes, queue->bytes);
+    trim_queue(*queue, queue->bytes - evicted_bytes);
+    missing_bytes -= evicted_bytes;
+  }
+}
+
 void SegmentStore::trim_queue(const EvictionQueue& queue, std::uint64_t max_bytes) {
   std::vector<SegmentKey> victims;
   std::uint64_t remaining_bytes = queue.bytes;

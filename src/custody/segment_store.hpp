@@ -34,6 +34,8 @@ class SegmentStore final : public SegmentArchive {
   /// As pins, but store_segment() evicts the segment when nothing else makes room.
   void retain_segment(SegmentKey key);
   void release_segment(SegmentKey key);
+  /// Evicts segments with no pin, retained ones last, until `write_bytes` more fit on the disk.
+  void free_disk_space(std::uint64_t write_bytes);
   /// Erases the segments of `stream`, each once it is neither pinned nor retained.
   void discard_stream(StreamId stream);
 

@@ -132,5 +132,8 @@ std::optional<double> Node::get_battery_level() const { return parts_->battery_l
 std::uint64_t Node::get_custody_used_bytes() const {
   return parts_->segment_store.get_pinned_bytes();
 }
+void Node::free_disk_space(std::uint64_t write_bytes) {
+  parts_->segment_store.free_disk_space(write_bytes);
+}
 
 }  // namespace ridgecast

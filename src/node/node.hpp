@@ -65,6 +65,8 @@ class Node {
   InterestPlane& get_interest_plane();
   std::optional<double> get_battery_level() const;
   std::uint64_t get_custody_used_bytes() const;
+  /// Evicts stored video that is not in custody, until `write_bytes` more fit on the disk.
+  void free_disk_space(std::uint64_t write_bytes);
 
  private:
   struct Parts;

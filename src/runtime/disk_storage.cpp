@@ -15,12 +15,6 @@ constexpr const char* kDatabaseName = "store.db";
 /// Holds the database's commit count. It is written after each commit, so it is never ahead.
 constexpr const char* kCommitCountName = "commit-count";
 
-/// Returns the space that must remain free after a batch of `batch_bytes`. SQLite needs room for
-/// its log even to erase, and small records such as withdrawals must fit when video does not.
-std::uint64_t get_reserved_bytes(std::uint64_t batch_bytes) {
-  return batch_bytes < (16 << 10) ? 8 << 20 : 24 << 20;
-}
-
 void try_repair_index(SqliteDatabase& database) {
   try {
     if (const auto fault = database.repair_index()) {
@@ -155,6 +149,32 @@ void DiskStorage::sync_writes(Callback<> on_synced) {
   if (committing_count_ == 0) start_commit();
 }
 
+std::uint64_t DiskStorage::get_missing_bytes(std::uint64_t write_bytes) {
+  try {
+    return compute_missing_bytes(write_bytes, 0, reader_.get_reusable_bytes());
+  } catch (const std::runtime_error& error) {
+    spdlog::error("cannot measure the free space: {}", error.what());
+    return 0;
+  }
+}
+
+std::uint64_t DiskStorage::compute_missing_bytes(std::uint64_t batch_bytes,
+                                                 std::uint64_t pending_bytes,
+                                                 std::uint64_t reusable_bytes) const {
+  if (batch_bytes == 0) return 0;
+  // SQLite needs room for its log even to erase, and small records such as withdrawals must fit
+  // when video does not.
+  const bool is_small = batch_bytes < (16 << 10);
+  const std::uint64_t required_bytes =
+      pending_bytes + batch_bytes + (is_small ? 8 << 20 : 24 << 20);
+  // The database never shrinks, so erasing video cannot make room for unpacking a fleet release.
+  const std::filesystem::space_info space = std::filesystem::space(directory_);
+  const std::uint64_t release_bytes =
+      is_small ? 0 : std::min<std::uint64_t>({space.capacity / 64, 128 << 20, space.available});
+  const std::uint64_t free_bytes = space.available - release_bytes + reusable_bytes;
+  return required_bytes - std::min(required_bytes, free_bytes);
+}
+
 DiskStorage::Changes DiskStorage::collect_uncommitted_changes(std::string_view prefix) const {
   Changes changes;
   for (const Batch& batch : batches_) {
@@ -210,10 +230,7 @@ Result<> DiskStorage::apply_changes(const Changes& changes, std::uint64_t& trans
     if (!value) continue;
     for (const Buffer& buffer : *value) batch_bytes += buffer.size();
   }
-  const auto free_bytes =
-      std::filesystem::space(directory_).available + writer_.get_reusable_bytes();
-  if (batch_bytes > 0 &&
-      transaction_bytes + batch_bytes + get_reserved_bytes(batch_bytes) > free_bytes) {
+  if (compute_missing_bytes(batch_bytes, transaction_bytes, writer_.get_reusable_bytes()) > 0) {
     return make_error(ErrorCode::storage_failure,
                       fmt::format("the disk of {} is full", directory_.string()));
   }

@@ -32,6 +32,7 @@ class DiskStorage final : public Storage {
   void scan_keys(std::string_view prefix,
                  const std::function<void(std::string_view)>& visit) override;
   void sync_writes(Callback<> on_synced) override;
+  std::uint64_t get_missing_bytes(std::uint64_t write_bytes) override;
 
  private:
   /// An absent value erases its key.
@@ -52,6 +53,9 @@ class DiskStorage final : public Storage {
   void start_commit();
   void commit_batches(const std::vector<Batch*>& batches);
   Result<> apply_changes(const Changes& changes, std::uint64_t& transaction_bytes);
+  /// The transaction has `pending_bytes` before the batch of `batch_bytes`.
+  std::uint64_t compute_missing_bytes(std::uint64_t batch_bytes, std::uint64_t pending_bytes,
+                                      std::uint64_t reusable_bytes) const;
   void finish_commit();
 
   EventLoop& loop_;
