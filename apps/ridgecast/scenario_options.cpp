@@ -78,7 +78,8 @@ void add_scenario_options(CLI::App& command, ScenarioOptions& options) {
                                            "Replace the scenario's profile");
   add_enumeration_option<testbed::ClientType>(
       command, "--client", options.overrides.client,
-      "The client of the on-site groups that name none (default: node)");
+      "The client of the on-site groups that name none (default: the profile's, "
+      "which is browser in field and node in lab)");
   command
       .add_option("--layers", options.overrides.max_layer_count,
                   "Publish only the first N layers or renditions")

@@ -11,7 +11,7 @@ struct ScenarioOptions : CommonOptions {
   std::filesystem::path scenario_path;
   std::optional<std::uint64_t> seed;
   double audience_scale = 1;
-  testbed::ScenarioOverrides overrides;
+  testbed::ScenarioOverrides overrides{.client = std::nullopt};
   testbed::RunOptions run;
 };
 

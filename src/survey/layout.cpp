@@ -70,6 +70,7 @@ std::optional<SurveyLayout> match_header(CsvRow header, bool is_geographic) {
   header.cells[*east].clear();
   header.cells[*north].clear();
   layout.label_column = find_column(header, {"label", "name", "id", "pole", "point", "station"});
+  layout.channel_column = find_column(header, {"channel"});
   return layout;
 }
 

@@ -14,6 +14,7 @@ struct SurveyLayout {
   std::size_t north_column = 0;
   std::size_t column_count = 0;
   std::optional<std::size_t> label_column;
+  std::optional<std::size_t> channel_column;
   /// A coordinate heading that names a unit other than metres or degrees, or empty.
   std::string unsupported_heading;
   std::vector<CsvRow> rows;

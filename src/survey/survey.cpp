@@ -106,6 +106,10 @@ Result<Survey> parse_poles(const SurveyLayout& layout) {
     poles.push_back(std::move(*pole));
   }
   Survey survey{std::move(poles)};
+  for (const CsvRow& row : layout.rows) {
+    if (layout.channel_column)
+      survey.channel_cells.emplace_back(row.get_cell(*layout.channel_column));
+  }
   if (layout.is_geographic) {
     const SiteProjection& projection = survey.projection.emplace(list_positions(survey.poles));
     for (SurveyedPole& pole : survey.poles) pole.position = projection.project_point(pole.position);

@@ -24,6 +24,8 @@ struct Survey {
   std::vector<SurveyedPole> poles;
   /// Absent if the file is in metres.
   std::optional<SiteProjection> projection;
+  /// Each pole's cell in the `channel` column; empty if the file has no such column.
+  std::vector<std::string> channel_cells;
 };
 
 /// Reads a surveyor's CSV, GPX or KML file. Errors name the line and the value.

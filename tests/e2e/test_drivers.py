@@ -9,6 +9,7 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
+import pytest
 from programs import BIN, run_ridgecast, wait_until
 
 SITE = """
@@ -36,6 +37,7 @@ def write_scenario(directory: Path, duration_s: int, faults: str = "") -> Path:
 @contextmanager
 def start_emulation(scenario: Path, output_directory: Path) -> Iterator[subprocess.Popen[str]]:
     arguments = ["emulate", str(scenario), "--output", str(output_directory), "--skip-audit"]
+    arguments += ["--client", "node"]
     with subprocess.Popen(
         [str(BIN / "ridgecast"), *arguments],
         stdout=subprocess.PIPE,
@@ -69,7 +71,10 @@ def wait_for_state(output_directory: Path, label: str, expected: str) -> None:
     )
 
 
-def test_history_depends_on_the_seed_and_not_on_the_thread_count(tmp_path: Path) -> None:
+@pytest.mark.parametrize("client", ["node", "browser"])
+def test_history_depends_on_the_seed_and_not_on_the_thread_count(
+    client: str, tmp_path: Path
+) -> None:
     rates = {"loss": 0.6, "jam": 0.3, "corrupt": 0.2, "flood": 100}
     faults = ""
     for index, action in enumerate(["kill", "wipe", "pause", "partition", *rates]):
@@ -78,9 +83,8 @@ def test_history_depends_on_the_seed_and_not_on_the_thread_count(tmp_path: Path)
     scenario = write_scenario(tmp_path, 20, faults)
 
     def simulate_history(seed: int, thread_count: int) -> bytes:
-        run_ridgecast(
-            "simulate", scenario, "-o", tmp_path, "--seed", seed, "--threads", thread_count
-        )
+        options = ["--client", client, "--seed", seed, "--threads", thread_count]
+        run_ridgecast("simulate", scenario, "-o", tmp_path, *options)
         return (tmp_path / "history/events.jsonl").read_bytes()
 
     histories = {simulate_history(1, thread_count) for thread_count in (1, 2, 4)}

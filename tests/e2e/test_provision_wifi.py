@@ -58,7 +58,9 @@ def test_the_daemon_and_the_simulator_use_the_planned_rates(site: Site) -> None:
     options = ["--country", "GB", "--backbone-width", 40, "--access-width", 20]
     scenario_path = Path(provision_site(site, TWO_POLES, *options)["wifi"]["scenario_path"])
     assert re.findall(r"(?:mbps|channels) = (\d+)", scenario_path.read_text()) == ["184", "6", "72"]
-    summary = run_ridgecast_json("simulate", scenario_path, "-o", site.directory / "run")
+    summary = run_ridgecast_json(
+        "simulate", scenario_path, "--client", "node", "-o", site.directory / "run"
+    )
     assert summary["good_session_ratio"] == 1
 
     config = read_pole_config(site, "gate")

@@ -38,7 +38,16 @@ def output_directory(tmp_path_factory: pytest.TempPathFactory) -> Path:
         "Name;X;Y\nGate;0;0\nBarn;80,5;0\nCafé;160;0\n", "utf-8-sig"
     )
     (directory / "site.toml").write_text(SCENARIO)
-    run_ridgecast("simulate", directory / "site.toml", "--output", directory, "--threads", 1)
+    run_ridgecast(
+        "simulate",
+        directory / "site.toml",
+        "--output",
+        directory,
+        "--client",
+        "node",
+        "--threads",
+        1,
+    )
     return directory
 
 
@@ -99,7 +108,16 @@ def test_the_next_pole_of_a_survey_in_degrees_can_be_added_as_printed(tmp_path: 
         start_s = [8, 9]
         """
     )
-    command = ["simulate", tmp_path / "site.toml", "--skip-audit", "--threads", 1, "--output"]
+    command = [
+        "simulate",
+        tmp_path / "site.toml",
+        "--skip-audit",
+        "--client",
+        "node",
+        "--threads",
+        1,
+        "--output",
+    ]
     output = run_ridgecast(*command, tmp_path / "before").stdout
     [coordinates] = re.findall(r"south of Gate, at (.+): coverage for 3 sessions", output)
     with open_page() as page:

@@ -18,7 +18,9 @@ def list_running_daemons(output_directory: Path) -> list[str]:
 
 
 def test_emulation_plays_every_session_on_real_processes(tmp_path: Path) -> None:
-    result = run_ridgecast("emulate", SCENARIO, "--output", tmp_path, expected_status=None)
+    result = run_ridgecast(
+        "emulate", SCENARIO, "--client", "node", "--output", tmp_path, expected_status=None
+    )
     summary = json.loads((tmp_path / "summary.json").read_text())
     assert result.returncode == (0 if summary["valid"] else 1), result.stdout + result.stderr
     assert summary["process_count"] == NODE_COUNT and summary["session_count"] == 16
@@ -28,14 +30,16 @@ def test_emulation_plays_every_session_on_real_processes(tmp_path: Path) -> None
 
 
 def test_simulation_meets_the_quality_targets(tmp_path: Path) -> None:
-    run_ridgecast("simulate", SCENARIO, "--output", tmp_path)
+    run_ridgecast("simulate", SCENARIO, "--client", "node", "--output", tmp_path)
     summary = json.loads((tmp_path / "summary.json").read_text())
     assert summary["good_session_ratio"] == 1
     assert summary["played_kbps"]["mean"] >= 1500
 
 
 def test_interrupted_emulation_leaves_no_process(site: Site, tmp_path: Path) -> None:
-    emulator = site.start_process(BIN / "ridgecast", "emulate", SCENARIO, "--output", tmp_path)
+    emulator = site.start_process(
+        BIN / "ridgecast", "emulate", SCENARIO, "--client", "node", "--output", tmp_path
+    )
     wait_until(lambda: len(list_running_daemons(tmp_path)) == NODE_COUNT, "all daemons")
     process_ids = list_running_daemons(tmp_path)
     emulator.send_signal(signal.SIGINT)

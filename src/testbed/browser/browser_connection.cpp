@@ -3,60 +3,52 @@
 #include <utility>
 
 namespace ridgecast::testbed {
-namespace {
 
-constexpr Duration kAssociationPollPeriod = 50ms;
+BrowserConnection::BrowserConnection(HttpHost& host, ConnectionPool& pool)
+    : host_(host),
+      pool_(pool),
+      idle_timer_(host.get_scheduler(), [this] { finish_request({ErrorCode::timeout}); }) {}
 
-}  // namespace
-
-BrowserConnection::BrowserConnection(HttpHost& host)
-    : host_(host), association_timer_(host.get_scheduler(), [this] { follow_association(); }) {}
-
-void BrowserConnection::start_request(HttpQuery query, ResponseHandler on_response) {
-  exchange_.reset();
-  query_ = std::move(query);
-  requested_at_ = host_.now();
+void BrowserConnection::start_request(const HttpQuery& query, ResponseHandler on_response,
+                                      Duration idle_timeout) {
+  cancel_request();
+  request_ = encode_http_query(query, host_.slice_size);
   on_response_ = std::move(on_response);
-  follow_association();
+  idle_timeout_ = idle_timeout;
+  send_request();
 }
 
 void BrowserConnection::cancel_request() {
-  exchange_.reset();
-  association_timer_.cancel();
+  socket_.reset();
+  response_start_.reset();
+  idle_timer_.cancel();
 }
 
-std::optional<Neighbor> find_pole(const HttpHost& host) {
-  // A wire or an ad hoc network has no association.
-  if (host.node.get_link_layer().get_properties(0).is_backbone)
-    return host.node.get_router().find_pole();
-  const std::optional<LinkAddress> address = host.ports[0]->get_access_point();
-  return address ? std::optional(Neighbor{0, *address}) : std::nullopt;
+void BrowserConnection::send_request() {
+  socket_ = pool_.take_socket();
+  const bool is_reused = socket_ != nullptr;
+  if (!is_reused) socket_ = host_.tcp.connect_to_pole();
+  const auto on_message = [this](const Slices& slices) {
+    pool_.add_socket(std::move(socket_));
+    finish_request(decode_http_response(slices));
+  };
+  const auto on_closed = [this, is_reused] {
+    is_reused && !response_start_ ? send_request() : finish_request({ErrorCode::no_route});
+  };
+  socket_->set_handlers(
+      {.on_message = on_message, .on_progress = [this] { on_progress(); }, .on_closed = on_closed});
+  socket_->write({{request_}});
 }
 
-void BrowserConnection::follow_association() {
-  association_timer_.start_after(kAssociationPollPeriod);
-  const std::optional<Neighbor> pole = find_pole(host_);
-  if (pole && (!exchange_ || exchange_->get_server() != pole)) send_request(*pole);
+void BrowserConnection::on_progress() {
+  if (!response_start_) response_start_ = host_.now();
+  idle_timer_.start_after(idle_timeout_);
 }
 
-void BrowserConnection::send_request(Neighbor pole) {
-  const Duration elapsed = host_.now() - std::exchange(requested_at_, host_.now());
-  query_.enhancement_timeout -= std::min(query_.enhancement_timeout, elapsed);
-  query_.stalled_time += std::max(elapsed - query_.buffered_time, 0us);
-  query_.buffered_time -= std::min(query_.buffered_time, elapsed);
-  exchange_ = host_.tcp.send_request(
-      {.server = pole,
-       .payload = encode_http_query(query_, host_.slice_size),
-       .needs_connection = std::exchange(idle_server_, std::nullopt) != pole},
-      std::bind_front(&BrowserConnection::on_exchange_ended, this));
-}
-
-void BrowserConnection::on_exchange_ended(const Result<Slices>& slices) {
-  if (slices) idle_server_ = exchange_->get_server();
-  transfer_time_ = host_.now() - exchange_->get_response_start().value_or(host_.now());
+void BrowserConnection::finish_request(const HttpResponse& response) {
+  transfer_time_ = host_.now() - response_start_.value_or(host_.now());
   cancel_request();
-  std::exchange(on_response_,
-                {})(slices ? decode_http_response(*slices) : HttpResponse{slices.error().code});
+  std::exchange(on_response_, {})(response);
 }
 
 }  // namespace ridgecast::testbed

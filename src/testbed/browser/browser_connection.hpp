@@ -1,41 +1,41 @@
 #pragma once
 
+#include "testbed/browser/connection_pool.hpp"
 #include "testbed/browser/http_host.hpp"
 #include "testbed/browser/messages.hpp"
 
 namespace ridgecast::testbed {
 
-std::optional<Neighbor> find_pole(const HttpHost& host);
-
-/// A browser's persistent HTTP/1.1 connection to its pole. A cancelled request closes it, and a
-/// change of pole costs a new connection and request.
+/// One fetch() at a time, over a pooled HTTP/1.1 connection. A cancelled request closes it. As in
+/// Chromium, a request is repeated if a reused connection is reset before the response starts.
 class BrowserConnection {
  public:
   using ResponseHandler = std::function<void(const HttpResponse&)>;
 
-  explicit BrowserConnection(HttpHost& host);
+  BrowserConnection(HttpHost& host, ConnectionPool& pool);
 
-  /// Replaces the request in progress.
-  void start_request(HttpQuery query, ResponseHandler on_response);
+  /// Replaces the request in progress. It fails after a silence of `idle_timeout` within the body.
+  void start_request(const HttpQuery& query, ResponseHandler on_response,
+                     Duration idle_timeout = 12s);
   void cancel_request();
-  bool is_receiving() const { return exchange_ && exchange_->get_response_start(); }
+  bool is_receiving() const { return socket_ && response_start_; }
   /// Returns the time from the first to the last frame of the latest response.
   Duration get_transfer_time() const { return transfer_time_; }
 
  private:
-  void follow_association();
-  void send_request(Neighbor pole);
-  void on_exchange_ended(const Result<Slices>& slices);
+  void send_request();
+  void on_progress();
+  void finish_request(const HttpResponse& response);
 
   HttpHost& host_;
-  HttpQuery query_;
-  TimePoint requested_at_;
+  ConnectionPool& pool_;
+  Buffer request_;
   ResponseHandler on_response_;
-  /// The server of the open connection, while it is idle.
-  std::optional<Neighbor> idle_server_;
-  std::unique_ptr<ClientExchange> exchange_;
+  std::unique_ptr<TcpSocket> socket_;
+  std::optional<TimePoint> response_start_;
   Duration transfer_time_{};
-  Timer association_timer_;
+  Duration idle_timeout_{};
+  Timer idle_timer_;
 };
 
 }  // namespace ridgecast::testbed

@@ -3,7 +3,7 @@
 namespace ridgecast::testbed {
 
 BrowserGateway::BrowserGateway(HttpHost& host, LayerSlicer slice_layer)
-    : HttpServer(host, AccessCategory::video),
+    : HttpServer(host, {.max_connection_count = 1024, .idle_timeout = 15s}),
       slice_layer_(std::move(slice_layer)),
       playout_(host.node.get_environment(), host.node.get_consumer(), host.node.get_transport()),
       scheduler_(host.node.get_environment(), playout_, host.node.get_transport(),

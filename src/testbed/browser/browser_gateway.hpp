@@ -12,7 +12,7 @@ class BrowserGateway final : public HttpServer {
   using LayerSlicer = std::function<Slices(const Segment&, unsigned layer, std::size_t slice_size)>;
 
   BrowserGateway(HttpHost& host, LayerSlicer slice_layer);
-  ~BrowserGateway() override { get_host().tcp.stop_server(); }
+  ~BrowserGateway() override { stop_server(); }
 
  private:
   void serve_segment(ServerExchange& exchange, const StreamPtr& stream,

@@ -16,6 +16,12 @@ constexpr Duration kFallbackBufferedTime = 700ms;
 constexpr Duration kLateFallbackBufferedTime = 150ms;
 constexpr Duration kMinHeaderTimeout = 4s;
 constexpr Duration kBodyPollPeriod = 1s;
+constexpr Duration kBodyIdleTimeout = 1s;
+constexpr Duration kRenderPollPeriod = 20ms;
+constexpr Duration kQuietMargin = 2s;
+/// Chromium freezes with this much still buffered.
+constexpr Duration kFrozenBufferedTime = 40ms;
+constexpr std::uint32_t kInitSegmentSize = 1200;
 constexpr Duration kRetryDelay = 400ms;
 /// A live player that gets no segment for this long looks for a new version, again and again.
 constexpr Duration kLiveSilenceTimeout = 3500ms;
@@ -46,6 +52,8 @@ BrowserSession::~BrowserSession() {
 }
 
 void BrowserSession::request_stream() {
+  if (!browser_.loader.has_rendered()) return resolve_timer_.start_after(kRenderPollPeriod);
+  browser_.loader.set_watching(true);
   resolve_timer_.start_after(kMinHeaderTimeout);
   BrowserConnection& connection = stream_ ? browser_.spare_connection : browser_.media_connection;
   connection.start_request({Bytes(name_.get_value().begin(), name_.get_value().end())},
@@ -70,6 +78,7 @@ void BrowserSession::on_stream_response(const HttpResponse& response) {
       std::min(response.live_edge, choose_live_segment(response.live_position));
   if (!stream_ || stream->version > stream_->version) {
     stream_ = stream;
+    has_init_segment_ = false;
     policy_ = is_cdn() ? create_rendition_policy(stream, browser_.rendition_kbps)
                        : create_page_policy(stream);
   } else if (stream->id != stream_->id || start <= next_segment_ ||
@@ -85,13 +94,25 @@ bool BrowserSession::is_far_behind(Duration live_position) const {
   return live_position + get_buffered_time() - next_segment_ * kSegmentDuration > kMaxLiveDelay;
 }
 
+void BrowserSession::request_init_segment() {
+  timeout_timer_.cancel();
+  request_timer_.start_after(kMinHeaderTimeout);
+  browser_.media_connection.start_request(
+      {.file_size = kInitSegmentSize}, [this](const HttpResponse& response) {
+        has_init_segment_ = !response.error;
+        request_timer_.start_after(has_init_segment_ ? 0s : kRetryDelay);
+      });
+}
+
 void BrowserSession::request_segment() {
   if (const HttpResponse* stored = browser_.store.find_response({stream_->id, next_segment_})) {
     browser_.media_connection.cancel_request();
     timeout_timer_.cancel();
     return buffer_segment(*stored);
   }
-  const Duration buffered_time = get_buffered_time();
+  if (!has_init_segment_) return request_init_segment();
+  const Duration buffered_time =
+      std::max(get_buffered_time(), received_layer_count_ > 0 ? kFrozenBufferedTime : 0s);
   const Duration enhancement_timeout = std::max(buffered_time - kTransferReserve, 0us);
   requested_at_ = host_.now();
   requested_layer_count_ =
@@ -108,8 +129,8 @@ void BrowserSession::request_segment() {
        requested_layer_count_,
        enhancement_timeout,
        buffered_time,
-       std::max(host_.now() - buffer_end_, 0us)},
-      std::bind_front(&BrowserSession::on_segment_response, this));
+       buffered_time > 0s ? 0s : host_.now() - buffer_end_},
+      std::bind_front(&BrowserSession::on_segment_response, this), kBodyIdleTimeout);
 }
 
 void BrowserSession::on_segment_timeout() {
@@ -148,6 +169,7 @@ void BrowserSession::buffer_segment(const HttpResponse& response) {
 
 void BrowserSession::on_refusal(Duration retry_after) {
   observer_.on_viewer_refused();
+  browser_.loader.suspend_until(host_.now() + retry_after + kQuietMargin);
   request_timer_.start_after(retry_after);
   if (!stream_->is_running_feed()) return;
   browser_.spare_connection.cancel_request();

@@ -2,21 +2,27 @@
 
 #include "testbed/browser/browser_connection.hpp"
 #include "testbed/browser/copy_socket.hpp"
+#include "testbed/browser/page_loader.hpp"
 #include "testbed/browser/page_store.hpp"
 
 namespace ridgecast::testbed {
 
 /// One phone's open page.
 struct Browser {
-  Browser(HttpHost& phone, std::vector<std::uint32_t> playlist_kbps)
-      : host(phone), rendition_kbps(std::move(playlist_kbps)) {}
+  Browser(HttpHost& phone, std::vector<std::uint32_t> playlist_kbps, PageCatalog catalog,
+          TimePoint open_at)
+      : host(phone),
+        rendition_kbps(std::move(playlist_kbps)),
+        loader(phone, pool, catalog, open_at) {}
 
   HttpHost& host;
   /// The rates in a `cdn` playlist; empty on Ridgecast's page.
   std::vector<std::uint32_t> rendition_kbps;
-  BrowserConnection media_connection{host};
+  ConnectionPool pool;
+  PageLoader loader;
+  BrowserConnection media_connection{host, pool};
   /// Resolves a name while `media_connection` is busy.
-  BrowserConnection spare_connection{host};
+  BrowserConnection spare_connection{host, pool};
   PageStore store{rendition_kbps.empty() ? host.node.get_config().cache_bytes : 0};
   PageCopySocket copy_socket{host, store};
 };
@@ -39,6 +45,7 @@ class BrowserSession final : public Operation {
 
  private:
   void request_stream();
+  void request_init_segment();
   void request_segment();
   void on_stream_response(const HttpResponse& response);
   void on_segment_response(const HttpResponse& response);
@@ -62,6 +69,7 @@ class BrowserSession final : public Operation {
   /// When the live position was zero.
   TimePoint live_origin_;
   TimePoint requested_at_;
+  bool has_init_segment_ = false;
   std::uint8_t requested_layer_count_ = 0;
   std::uint8_t received_layer_count_ = 0;
   Timer resolve_timer_;

@@ -1,81 +1,86 @@
 #include "testbed/browser/copy_socket.hpp"
 
-#include <utility>
-
 #include "sharing/phone_copies.hpp"
-#include "testbed/browser/browser_connection.hpp"
 
 namespace ridgecast::testbed {
 namespace {
 
 /// No HttpQuery starts with this byte.
-constexpr std::uint8_t kOfferMarker = 0xff;
+constexpr std::uint8_t kUpgradeMarker = 0xff;
+constexpr std::size_t kUpgradeSize = 250;
+constexpr std::size_t kMaxSessionCount = 256;
+constexpr Duration kMaxRetryDelay = 60s;
 
 }  // namespace
 
 PageCopySocket::PageCopySocket(HttpHost& host, const sharing::CopyStore& store)
     : host_(host),
       server_(host.node.get_environment(), store, NodeConfig().sharing_kbps,
-              std::bind_front(&PageCopySocket::send_message, this)) {
-  const auto serve_read = [this](ServerExchange& exchange, const Buffer& request) {
-    server_.on_pole_message(request);
-    chunks_.resize(std::max<std::size_t>(chunks_.size(), 1));
-    exchange.send_response({std::exchange(chunks_, {})});
-  };
-  host.tcp.start_server(serve_read, AccessCategory::best_effort);
-}
+              std::bind_front(&PageCopySocket::send_message, this)) {}
 
 void PageCopySocket::send_message(const sharing::Message& message) {
-  if (std::holds_alternative<sharing::CopyChunk>(message)) {
-    chunks_.emplace_back(encode_message(message));
+  if (!std::holds_alternative<sharing::CopyOffer>(message)) {
+    if (socket_) socket_->write({{Buffer(encode_message(message))}});
     return;
   }
-  const std::optional<Neighbor> previous_pole = std::exchange(pole_, find_pole(host_));
-  if (!pole_) return;
+  if (!socket_) {
+    if (host_.now() < next_attempt_at_) return;
+    socket_ = host_.tcp.connect_to_pole();
+    const auto on_message = [this](const Slices& slices) {
+      retry_delay_ = {};
+      server_.on_pole_message(slices[0]);
+    };
+    const auto on_closed = [this] {
+      socket_.reset();
+      retry_delay_ = std::clamp<Duration>(2 * retry_delay_, 1s, kMaxRetryDelay);
+      next_attempt_at_ = host_.now() + retry_delay_;
+    };
+    socket_->set_handlers({.on_message = on_message, .on_closed = on_closed});
+    socket_->write({{Buffer(Bytes(std::min(kUpgradeSize, host_.slice_size), kUpgradeMarker))}});
+  }
   auto offer = std::get<sharing::CopyOffer>(message);
-  while (encode_message(offer).size() >= host_.slice_size) offer.ranges.pop_back();
-  Bytes request = encode_message(offer);
-  request.insert(request.begin(), kOfferMarker);
-  offer_ = host_.tcp.send_request(
-      {.server = *pole_, .payload = Buffer(request), .needs_connection = pole_ != previous_pole},
-      [this](const Result<Slices>& reply) {
-        if (reply) server_.on_pole_message(reply->front());
-        offer_.reset();
-      });
+  while (encode_message(offer).size() > host_.slice_size) offer.ranges.pop_back();
+  socket_->write({{Buffer(encode_message(offer))}});
 }
 
-bool PoleCopySockets::try_serve_offer(ServerExchange& exchange, const Buffer& request) {
-  if (request.empty() || *request.begin() != kOfferMarker) return false;
-  on_message(exchange.get_client(), ByteSpan(request).subspan(1));
-  exchange.send_response({{std::exchange(offer_reply_, {})}});
-  return true;
-}
-
-void PoleCopySockets::on_message(Neighbor page, ByteSpan bytes) {
-  sharing::PhoneCopies* copies = host_.node.get_transport().get_phone_copies();
-  if (copies == nullptr || bytes.empty()) return;
-  copies->on_message(page,
-                     {std::bind_front(&PoleCopySockets::send_message, this, page),
-                      static_cast<std::uint16_t>(host_.slice_size - sharing::kChunkHeaderSize),
-                      /*is_reliable=*/true},
-                     bytes);
-}
-
-void PoleCopySockets::send_message(Neighbor page, const sharing::Message& message) {
-  Buffer bytes(encode_message(message));
-  if (std::holds_alternative<sharing::OfferReply>(message)) {
-    offer_reply_ = std::move(bytes);
-    return;
+struct PoleCopySockets::Session final : Operation {
+  Session(PoleCopySockets& sockets, const ServerExchange& connection)
+      : owner(sockets), exchange(connection) {
+    owner.sessions_.insert(&exchange);
   }
-  const auto read = reads_.emplace(reads_.end());
-  read->timeout_timer.emplace(host_.get_scheduler(), [this, read] { reads_.erase(read); })
-      .start_after(kSegmentDuration);
-  read->exchange = host_.tcp.send_request({page, std::move(bytes)},
-                                          [this, page, read](const Result<Slices>& chunks) {
-                                            for (const Buffer& chunk : chunks.value_or(Slices()))
-                                              on_message(page, chunk);
-                                            reads_.erase(read);
-                                          });
+  ~Session() override {
+    owner.sessions_.erase(&exchange);
+    owner.host_.node.get_transport().get_phone_copies()->remove_phone(&exchange);
+  }
+
+  PoleCopySockets& owner;
+  const ServerExchange& exchange;
+};
+
+bool PoleCopySockets::try_serve_message(ServerExchange& exchange, const Buffer& bytes) {
+  sharing::PhoneCopies* copies = host_.node.get_transport().get_phone_copies();
+  if (!sessions_.contains(&exchange)) {
+    if (*bytes.begin() != kUpgradeMarker) return false;
+    if (copies == nullptr || sessions_.size() >= kMaxSessionCount) {
+      exchange.get_socket().abort();
+    } else {
+      exchange.hold_operation(std::make_unique<Session>(*this, exchange));
+    }
+    return true;
+  }
+  const auto send_message = [&exchange](const sharing::Message& message) {
+    if (const auto* reply = std::get_if<sharing::OfferReply>(&message)) {
+      exchange.set_idle_timeout(reply->next_offer_delay_s * 1s +
+                                sharing::PhoneCopies::kOfferGracePeriod);
+    }
+    exchange.send_response({{{Buffer(encode_message(message))}}});
+  };
+  copies->on_message(
+      &exchange,
+      {send_message, static_cast<std::uint16_t>(host_.slice_size - sharing::kChunkHeaderSize),
+       /*is_reliable=*/true},
+      bytes);
+  return true;
 }
 
 }  // namespace ridgecast::testbed

@@ -1,18 +1,17 @@
 #pragma once
 
-#include <list>
+#include <set>
 
 #include "sharing/copy_server.hpp"
 #include "testbed/browser/http_host.hpp"
+#include "testbed/browser/server_exchange.hpp"
 
-/// The two ends of the gateway's /copies WebSocket. An offer is a TCP exchange that the page
-/// starts, and a read is one that the pole starts; each frame of a response is one message.
+/// The two ends of the gateway's /copies WebSocket.
 namespace ridgecast::testbed {
 
 class PageCopySocket {
  public:
   PageCopySocket(HttpHost& host, const sharing::CopyStore& store);
-  ~PageCopySocket() { host_.tcp.stop_server(); }
 
   void start_offers() { server_.start_offers(); }
 
@@ -20,10 +19,9 @@ class PageCopySocket {
   void send_message(const sharing::Message& message);
 
   HttpHost& host_;
-  std::optional<Neighbor> pole_;
-  std::unique_ptr<ClientExchange> offer_;
-  /// The response to the read that is being handled.
-  Slices chunks_;
+  std::unique_ptr<TcpSocket> socket_;
+  TimePoint next_attempt_at_;
+  Duration retry_delay_{};
   sharing::CopyServer server_;
 };
 
@@ -31,21 +29,14 @@ class PoleCopySockets {
  public:
   explicit PoleCopySockets(HttpHost& host) : host_(host) {}
 
-  /// Returns false if `request` is not an offer.
-  bool try_serve_offer(ServerExchange& exchange, const Buffer& request);
+  /// Returns false if `bytes` is an HTTP request other than the upgrade to a /copies socket.
+  bool try_serve_message(ServerExchange& exchange, const Buffer& bytes);
 
  private:
-  void on_message(Neighbor page, ByteSpan bytes);
-  void send_message(Neighbor page, const sharing::Message& message);
+  struct Session;
 
   HttpHost& host_;
-  /// The response to the offer that is being handled.
-  Buffer offer_reply_;
-  struct Read {
-    std::unique_ptr<ClientExchange> exchange;
-    std::optional<Timer> timeout_timer;
-  };
-  std::list<Read> reads_;
+  std::set<const ServerExchange*> sessions_;
 };
 
 }  // namespace ridgecast::testbed

@@ -15,10 +15,18 @@ struct HttpHost {
   std::vector<KernelPort*> ports;
   /// The largest TCP payload of one frame.
   std::size_t slice_size;
-  TcpHost tcp{node.get_environment(), node.get_link_layer(), ports};
+  TcpHost tcp{node.get_environment(), node.get_link_layer(), ports, [this] { return find_pole(); }};
 
   Scheduler& get_scheduler() const { return node.get_environment().scheduler; }
   TimePoint now() const { return get_scheduler().now(); }
+
+ private:
+  std::optional<Neighbor> find_pole() const {
+    // A wire or an ad hoc network has no association.
+    if (node.get_link_layer().get_properties(0).is_backbone) return node.get_router().find_pole();
+    const std::optional<LinkAddress> address = ports[0]->get_access_point();
+    return address ? std::optional(Neighbor{0, *address}) : std::nullopt;
+  }
 };
 
 }  // namespace ridgecast::testbed

@@ -4,11 +4,37 @@ namespace ridgecast::testbed {
 namespace {
 
 constexpr Duration kResolveTimeout = 4s;
+constexpr std::size_t kMaxShortBodySize = 4096;
 
 }  // namespace
 
-HttpServer::HttpServer(HttpHost& host, AccessCategory listener_category) : host_(host) {
-  host.tcp.start_server(std::bind_front(&HttpServer::on_request, this), listener_category);
+HttpServer::HttpServer(HttpHost& host, Limits limits) : host_(host), limits_(limits) {
+  host.tcp.listen(std::bind_front(&HttpServer::accept_connection, this), AccessCategory::video);
+}
+
+void HttpServer::stop_server() {
+  host_.tcp.listen({});
+  exchanges_.clear();
+}
+
+void HttpServer::accept_connection(std::unique_ptr<TcpSocket> socket) {
+  if (exchanges_.size() >= limits_.max_connection_count)
+    return host_.node.get_environment().counters.increment("drop.gateway_connection_limit");
+  const auto entry = exchanges_.emplace(exchanges_.end());
+  const auto on_ended = [this, entry] { exchanges_.erase(entry); };
+  ServerExchange& exchange = entry->emplace(host_.get_scheduler(), std::move(socket),
+                                            AccessCategory::video, limits_.idle_timeout, on_ended);
+  exchange.get_socket().set_handlers(
+      {.on_message = [this, &exchange](const Slices& slices) { on_request(exchange, slices[0]); },
+       .on_closed = on_ended});
+}
+
+void HttpServer::serve_file(ServerExchange& exchange, std::uint32_t size) {
+  Slices& body = files_[size];
+  if (body.empty()) body = split_into_slices(Bytes(size), host_.slice_size);
+  exchange.send_response(encode_http_response(
+      {.parts = {body}},
+      size <= kMaxShortBodySize ? AccessCategory::video : AccessCategory::best_effort));
 }
 
 void HttpServer::send_error(ServerExchange& exchange, ErrorCode code, Duration retry_after) {
@@ -16,8 +42,11 @@ void HttpServer::send_error(ServerExchange& exchange, ErrorCode code, Duration r
 }
 
 void HttpServer::on_request(ServerExchange& exchange, const Buffer& request) {
-  if (copy_sockets_.try_serve_offer(exchange, request)) return;
+  // A single byte is a client's keepalive.
+  if (request.size() == 1 || copy_sockets_.try_serve_message(exchange, request)) return;
+  exchange.start_request();
   const HttpQuery query = decode_http_query(request);
+  if (query.file_size > 0) return serve_file(exchange, query.file_size);
   if (!query.name.empty()) {
     return exchange.hold_operation(host_.node.get_consumer().resolve_name(
         ndn::Name::decode_value(query.name).value(), kResolveTimeout,

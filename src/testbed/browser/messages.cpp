@@ -19,6 +19,7 @@ Buffer encode_http_query(const HttpQuery& query, std::size_t slice_size) {
   writer.write_var_number(query.enhancement_timeout.count());
   writer.write_var_number(query.buffered_time.count());
   writer.write_var_number(query.stalled_time.count());
+  writer.write_integer(query.file_size);
   bytes.resize(std::max(bytes.size(), std::min(kRequestHeaderSize, slice_size)));
   return Buffer(bytes);
 }
@@ -31,7 +32,8 @@ HttpQuery decode_http_query(const Buffer& request) {
           reader.read_integer<std::uint8_t>(),
           Duration(reader.read_var_number()),
           Duration(reader.read_var_number()),
-          Duration(reader.read_var_number())};
+          Duration(reader.read_var_number()),
+          reader.read_integer<std::uint32_t>()};
 }
 
 TcpResponse encode_http_response(const HttpResponse& response,
@@ -45,7 +47,7 @@ TcpResponse encode_http_response(const HttpResponse& response,
   writer.write_var_number(response.age.count());
   writer.write_integer(response.layer_count);
   writer.write_var_number(response.parts.size());
-  TcpResponse encoded{Slices(1), category};
+  TcpMessage encoded{Slices(1)};
   for (const Slices& part : response.parts) {
     writer.write_var_number(part.size());
     if (response.layer_count > 1 && &part != response.parts.data())
@@ -57,7 +59,7 @@ TcpResponse encode_http_response(const HttpResponse& response,
   encoded.slices[0] = Buffer(header);
   // A rendition counts as the layer that it replaces.
   if (response.layer_count > 1) encoded.layer_starts.resize(response.layer_count - 1);
-  return encoded;
+  return {std::move(encoded), category};
 }
 
 HttpResponse decode_http_response(const Slices& slices) {

@@ -1,7 +1,8 @@
 #pragma once
 
 #include "content/stream.hpp"
-#include "testbed/tcp/server_exchange.hpp"
+#include "link/access_category.hpp"
+#include "testbed/tcp/tcp_sender.hpp"
 
 /// The testbed's form of the gateway's HTTP messages: the same fields, padded to the size of real
 /// headers.
@@ -16,6 +17,8 @@ struct HttpQuery {
   Duration enhancement_timeout{};
   Duration buffered_time{};
   Duration stalled_time{};
+  /// If above 0, it asks instead for a file of this size that the pole has at hand.
+  std::uint32_t file_size = 0;
 };
 
 struct HttpResponse {
@@ -31,6 +34,12 @@ struct HttpResponse {
   std::vector<Slices> parts;
   /// The signed manifest of the layers.
   Slices manifest;
+};
+
+struct TcpResponse {
+  TcpMessage message;
+  /// Absent: that of the listening socket.
+  std::optional<AccessCategory> category;
 };
 
 /// `slice_size` is the largest payload of one frame.

@@ -15,12 +15,12 @@ std::size_t get_cache_size(const NodeConfig& config) {
 }  // namespace
 
 CachingProxy::CachingProxy(HttpHost& host)
-    : HttpServer(host, AccessCategory::video),
+    : HttpServer(host, {.max_connection_count = 16384, .idle_timeout = 75s}),
       cache_(get_cache_size(host.node.get_config())),
       live_edges_(host.node.get_environment(), host.node.get_consumer()),
       phone_responses_(host.get_scheduler(), /*category_count=*/1) {}
 
-CachingProxy::~CachingProxy() { get_host().tcp.stop_server(); }
+CachingProxy::~CachingProxy() { stop_server(); }
 
 bool CachingProxy::is_phone(Neighbor client) const {
   Node& node = get_host().node;
@@ -48,7 +48,7 @@ void CachingProxy::serve_segment(ServerExchange& exchange, const StreamPtr& stre
 
   PendingFetch& pending = pending_[key];
   if (!pending.fetch) {
-    pending.fetch.emplace(get_host(), stream, key,
+    pending.fetch.emplace(get_host(), upstream_pools_, stream, key,
                           std::bind_front(&CachingProxy::store_rendition, this, key));
   }
   auto waiter = std::make_unique<Waiter>();

@@ -39,6 +39,7 @@ class CachingProxy final : public HttpServer {
   RenditionCache cache_;
   gateway::LiveEdgeTracker live_edges_;
   gateway::ResponseQueue phone_responses_;
+  UpstreamPools upstream_pools_;
   std::map<RenditionKey, PendingFetch> pending_;
 };
 

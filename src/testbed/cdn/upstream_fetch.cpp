@@ -15,9 +15,10 @@ constexpr Duration kUpstreamTimeout = 700ms;
 
 }  // namespace
 
-UpstreamFetch::UpstreamFetch(HttpHost& host, StreamPtr stream, RenditionKey key,
-                             Callback<RenditionPtr> on_done)
+UpstreamFetch::UpstreamFetch(HttpHost& host, UpstreamPools& pools, StreamPtr stream,
+                             RenditionKey key, Callback<RenditionPtr> on_done)
     : host_(host),
+      pools_(pools),
       router_(host.node.get_router()),
       stream_(std::move(stream)),
       key_(key),
@@ -33,34 +34,47 @@ void UpstreamFetch::check_upstream() {
   timer_.start_after(kUpstreamCheckPeriod);
   const std::optional<Identity>& identity = host_.node.get_config().identity;
   if (identity && identity->get_id() == stream_->origin) return fetch_from_custody();
-  if (exchange_) {
-    if (exchange_->get_unanswered_time() >= kUpstreamTimeout) {
-      router_.report_silence(exchange_->get_server());
-    } else if (exchange_->get_response_start() ||
-               router_.is_successor(stream_->origin, exchange_->get_server())) {
+  if (socket_) {
+    if (host_.now() >= next_keepalive_at_ && socket_->get_outstanding_bytes() == 0) {
+      next_keepalive_at_ = host_.now() + kUpstreamKeepalivePeriod;
+      socket_->write({{Buffer(Bytes(1))}});
+    }
+    if (socket_->get_unanswered_time() >= kUpstreamTimeout) {
+      router_.report_silence(socket_->get_peer());
+    } else if (response_start_ || router_.is_successor(stream_->origin, socket_->get_peer())) {
       return;
     }
   }
   const auto next_hop = router_.select_next_hop(stream_->origin, stream_->id, {});
   if (!next_hop) return fetch_from_custody();
-  if (!exchange_ || exchange_->get_server() != next_hop) return send_request(*next_hop);
+  // A new connection does not wait for the retransmission of a lost SYN.
+  if (!socket_ || socket_->get_peer() != next_hop || !socket_->is_connected())
+    return send_request(*next_hop);
   timer_.start_after(kUpstreamTimeout);
 }
 
 void UpstreamFetch::send_request(Neighbor next_hop) {
+  socket_ = pools_[next_hop].take_socket();
+  if (!socket_) socket_ = host_.tcp.connect(next_hop);
+  response_start_.reset();
+  next_keepalive_at_ = host_.now() + kUpstreamKeepalivePeriod;
+  const auto on_progress = [this] {
+    if (!response_start_) response_start_ = host_.now();
+    next_keepalive_at_ = host_.now() + kUpstreamKeepalivePeriod;
+  };
+  socket_->set_handlers({.on_message = std::bind_front(&UpstreamFetch::on_response, this),
+                         .on_progress = on_progress,
+                         .on_closed = [this] { socket_.reset(); }});
   const HttpQuery query{.key = key_.segment, .layer_count = key_.rendition};
-  exchange_ = host_.tcp.send_request({.server = next_hop,
-                                      .payload = encode_http_query(query, host_.slice_size),
-                                      .keepalive_period = kUpstreamKeepalivePeriod},
-                                     std::bind_front(&UpstreamFetch::on_response, this));
+  socket_->write({{encode_http_query(query, host_.slice_size)}});
 }
 
-void UpstreamFetch::on_response(const Result<Slices>& slices) {
-  const TimePoint written_at = exchange_->get_response_start().value_or(host_.now());
-  router_.report_reply(exchange_->get_server());
-  exchange_.reset();
-  if (!slices) return;
-  HttpResponse response = decode_http_response(*slices);
+void UpstreamFetch::on_response(const Slices& slices) {
+  const TimePoint written_at = response_start_.value_or(host_.now());
+  const Neighbor server = socket_->get_peer();
+  router_.report_reply(server);
+  pools_[server].add_socket(std::move(socket_));
+  HttpResponse response = decode_http_response(slices);
   if (response.error) return;
   router_.mark_stream_carried(stream_->id, stream_->origin);
   finish_fetch(std::make_shared<Rendition>(

@@ -1,9 +1,14 @@
 #pragma once
 
+#include <map>
+
+#include "testbed/browser/connection_pool.hpp"
 #include "testbed/browser/http_host.hpp"
 #include "testbed/cdn/rendition_cache.hpp"
 
 namespace ridgecast::testbed {
+
+using UpstreamPools = std::map<Neighbor, ConnectionPool>;
 
 /// Fetches one rendition from the next proxy towards its origin, over a pooled connection. If the
 /// origin cannot supply it, the node's custody supplies the lowest rendition.
@@ -11,22 +16,26 @@ class UpstreamFetch {
  public:
   /// Ends within kMaxRequestLifetime. At the origin, it waits for an unpublished live segment.
   /// `on_done` must destroy the fetch.
-  UpstreamFetch(HttpHost& host, StreamPtr stream, RenditionKey key, Callback<RenditionPtr> on_done);
+  UpstreamFetch(HttpHost& host, UpstreamPools& pools, StreamPtr stream, RenditionKey key,
+                Callback<RenditionPtr> on_done);
 
  private:
   void check_upstream();
   void send_request(Neighbor next_hop);
-  void on_response(const Result<Slices>& slices);
+  void on_response(const Slices& slices);
   void fetch_from_custody();
   void finish_fetch(Result<RenditionPtr> result);
 
   HttpHost& host_;
+  UpstreamPools& pools_;
   Router& router_;
   StreamPtr stream_;
   RenditionKey key_;
   Callback<RenditionPtr> on_done_;
   TimePoint deadline_;
-  std::unique_ptr<ClientExchange> exchange_;
+  std::unique_ptr<TcpSocket> socket_;
+  std::optional<TimePoint> response_start_;
+  TimePoint next_keepalive_at_;
   OperationHandle custody_fetch_;
   Timer timer_;
 };

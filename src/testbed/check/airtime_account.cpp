@@ -86,7 +86,7 @@ boost::json::object summarise_airtime_accounts(const RunIndex& run) {
   std::vector<const Event*> backbone;
   std::vector<const Event*> access;
   run.history.visit_events<AirtimeAccount>([&](const Event& event, const AirtimeAccount& account) {
-    (account.channel == 0 ? backbone : access).push_back(&event);
+    (run.settings.is_backbone_channel(account.channel) ? backbone : access).push_back(&event);
   });
   return {{"backbone", describe_accounts(run, backbone, run.settings.backbone)},
           {"access", describe_accounts(run, access, run.settings.access)}};
@@ -100,7 +100,8 @@ boost::json::array summarise_jams(const RunIndex& run) {
   std::map<std::size_t, Totals> faults;
   run.history.visit_events<JamSample>([&](const Event&, const JamSample& sample) {
     Totals& totals = faults[sample.fault_index];
-    JamSample& total = sample.channel == 0 ? totals.backbone : totals.access;
+    JamSample& total =
+        run.settings.is_backbone_channel(sample.channel) ? totals.backbone : totals.access;
     total.period += sample.period;
     total.airtime += sample.airtime;
   });

@@ -9,6 +9,18 @@ namespace {
 
 constexpr Duration kMaxValidLag = 10ms;
 
+/// Returns what the viewers ran: "browser", "node", "mixed", or "none" if there are no viewers.
+std::string_view describe_clients(const RunIndex& run) {
+  bool has_browser = false;
+  bool has_node = false;
+  for (const PlannedNode& node : run.plan.nodes) {
+    if (node.role != DeviceRole::phone || run.plan.get_group(node).choices.empty()) continue;
+    (node.is_browser || run.history.outcome.strategy == "cdn" ? has_browser : has_node) = true;
+  }
+  if (has_browser) return has_node ? "mixed" : "browser";
+  return has_node ? "node" : "none";
+}
+
 boost::json::object describe_run(const RunIndex& run, bool is_valid) {
   const RunOutcome& outcome = run.history.outcome;
   return {{"scenario", run.settings.name},
@@ -16,6 +28,7 @@ boost::json::object describe_run(const RunIndex& run, bool is_valid) {
           {"strategy", outcome.strategy},
           {"seed", run.settings.seed},
           {"profile", to_json_value(run.settings.profile)},
+          {"client", describe_clients(run)},
           {"layer_count", run.settings.layer_kbps.size()},
           {"browser_count", std::ranges::count_if(run.plan.nodes, &PlannedNode::is_browser)},
           {"audience_scale", run.plan.audience_scale},

@@ -93,7 +93,7 @@ void add_airtime_metrics(const RunIndex& run, boost::json::object& output) {
   AirtimeTotal access;
   visit_airtime_samples(run, [&](const Event&, const AirtimeSample& sample) {
     total.add_sample(sample);
-    (sample.channel == 0 ? backbone : access).add_sample(sample);
+    (run.settings.is_backbone_channel(sample.channel) ? backbone : access).add_sample(sample);
   });
   output["airtime_s"] = total.to_json();
   output["backbone_airtime_s"] = backbone.to_json();

@@ -70,9 +70,14 @@ unsigned Session::get_layer_count(Duration time) const {
   return playback != playbacks.end() && playback->period.contains(time) ? playback->layer_count : 0;
 }
 
+bool Session::was_admitted() const {
+  if (!playbacks.empty() && get_startup() <= kMaxGoodStartup) return true;
+  return !was_refused && association_refused_at >= period.start + get_startup();
+}
+
 std::vector<std::string_view> Session::list_defects() const {
   std::vector<std::string_view> defects;
-  if (was_refused) defects.emplace_back("refused");
+  if (was_refused || !was_admitted()) defects.emplace_back("refused");
   if (playbacks.empty()) {
     defects.emplace_back("never_started");
     return defects;

@@ -28,6 +28,8 @@ struct Session {
   std::string last_error;
   /// The network refused it for lack of capacity at some time.
   bool was_refused = false;
+  /// When its phone was first without a pole because of a refusal.
+  Duration association_refused_at = kNever;
   /// False if it began in the last 10 s, or its phone was killed, wiped or paused during it.
   bool is_counted = true;
 
@@ -46,6 +48,8 @@ struct Session {
   /// Returns why the session is not good: "refused", and "never_started" or any of "startup",
   /// "stall" and "delay".
   std::vector<std::string_view> list_defects() const;
+  /// Returns false if it was refused, and played nothing in its first 2 s.
+  bool was_admitted() const;
   bool is_good() const { return list_defects().empty(); }
 };
 

@@ -87,6 +87,11 @@ void add_session_metrics(const RunIndex& run, const SessionList& sessions,
   output["session_count"] = sessions.size();
   output["good_session_ratio"] =
       to_json_value(compute_mean(collect_values(sessions, &Session::is_good)));
+  const auto measure_if_admitted = [](const Session& session) {
+    return session.was_admitted() ? Metric(session.is_good()) : std::nullopt;
+  };
+  output["admitted_good_ratio"] =
+      to_json_value(compute_mean(collect_values(sessions, measure_if_admitted)));
   output["good_viewer_ratio"] = to_json_value(compute_good_viewer_ratio(sessions));
   output["worst_feed_good_ratio"] =
       to_json_value(compute_worst_feed_mean(sessions, &Session::is_good));

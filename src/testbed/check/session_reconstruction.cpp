@@ -21,9 +21,15 @@ class SessionBuilder {
     } else if (const auto* failed = std::get_if<SessionFailed>(&event.data)) {
       session_.last_error = failed->error;
       session_.was_refused |= failed->error == to_string(ErrorCode::congestion);
+    } else if (std::holds_alternative<AssociationRefused>(event.data)) {
+      record_association_refusal(event.time);
     } else if (const auto* ended = std::get_if<SessionEnded>(&event.data)) {
       end_no_later_than(ended->scheduled_at);
     }
+  }
+
+  void record_association_refusal(Duration time) {
+    session_.association_refused_at = std::min(session_.association_refused_at, time);
   }
 
   void end_no_later_than(Duration time) {
@@ -145,7 +151,10 @@ std::vector<Session> reconstruct_sessions(const RunIndex& run, Violations& viola
   }
   std::vector<SessionBuilder> builders;
   std::vector<std::optional<std::size_t>> current_builders(run.plan.nodes.size());
+  std::vector<bool> is_refused(run.plan.nodes.size());
   for (const Event& event : run.history.events) {
+    if (std::holds_alternative<AssociationRefused>(event.data)) is_refused[event.node] = true;
+    if (std::holds_alternative<RefusalEnded>(event.data)) is_refused[event.node] = false;
     std::optional<std::size_t>& current = current_builders[event.node];
     if (const auto* started = std::get_if<SessionStarted>(&event.data)) {
       if (current) builders[*current].end_no_later_than(started->scheduled_at);
@@ -155,6 +164,7 @@ std::vector<Session> reconstruct_sessions(const RunIndex& run, Violations& viola
                                     started->name,
                                     live_names.contains(started->name),
                                     {started->scheduled_at, run.settings.duration}});
+      if (is_refused[event.node]) builders.back().record_association_refusal(started->scheduled_at);
     } else if (current) {
       builders[*current].add_event(event);
     }

@@ -17,11 +17,18 @@ class ModelDevice : protected ModelKernel, public SocketDevice {
 
   KernelPort& get_kernel_port() { return *this; }
 
-  /// Handles an association or drained frames. Each driver delivers frames in its own form.
+  /// Handles every notification but received frames, which each driver delivers in its own form.
   void report_device_event(const Notification& notification, Node& node) {
-    if (notification.type == Notification::Type::retuned) {
+    using enum Notification::Type;
+    const Notification::Type type = notification.type;
+    const LinkAddress sender = to_link_address(notification.sender);
+    if (type == retuned) {
       set_access_point(notification.sender);
       node.on_retune(notification.face);
+    } else if (type == station_associated || type == station_disassociated) {
+      on_station_event({sender, type == station_associated});
+    } else if (type == frames_held || type == frames_released) {
+      set_holding_frames(sender, type == frames_held);
     } else if (release_buffers(notification.drained)) {
       on_transmit_status();
     }

@@ -1,7 +1,10 @@
 #pragma once
 
+#include <boost/container/flat_set.hpp>
+
 #include "device/device_kernel.hpp"
 #include "testbed/radio/port.hpp"
+#include "testbed/radio/station_command.hpp"
 #include "testbed/tcp/kernel_port.hpp"
 
 namespace ridgecast::testbed {
@@ -25,12 +28,38 @@ class ModelKernel : public DeviceKernel, public KernelPort {
   }
   Duration get_dtim_period() const final { return settings_.dtim_period; }
 
+  std::optional<AccessPointId> read_access_point_id() const final {
+    if (!settings_.is_access_point) return std::nullopt;
+    return AccessPointId{settings_.properties.local_address, settings_.properties.channel_id};
+  }
+  void send_transition_request(LinkAddress station,
+                               std::span<const AccessPointId> candidates) final {
+    submit_command(station,
+                   {StationCommand::Type::move, {}, {candidates.begin(), candidates.end()}});
+  }
+  void send_disassociation(LinkAddress station) final {
+    submit_command(station, {StationCommand::Type::disassociate});
+  }
+  void write_station_limit(std::optional<std::size_t> count) final {
+    submit_command(settings_.properties.local_address, {StationCommand::Type::set_limit, count});
+  }
+
   void send_tcp_frame(LinkAddress destination, Frame frame, AccessCategory category) final {
     ++tcp_queue_depths_[static_cast<std::size_t>(category)];
     submit_frame(to_node_index(destination), std::move(frame), category);
   }
   std::size_t get_tcp_queue_depth(AccessCategory category) const final {
     return tcp_queue_depths_[static_cast<std::size_t>(category)];
+  }
+  bool is_holding_frames(LinkAddress station) const final {
+    return held_stations_.contains(station);
+  }
+  void set_holding_frames(LinkAddress station, bool is_holding) {
+    if (is_holding) {
+      held_stations_.insert(station);
+    } else if (held_stations_.erase(station) > 0 && on_frames_released) {
+      on_frames_released(station);
+    }
   }
   std::optional<LinkAddress> get_access_point() const final {
     const NodeIndex pole = settings_.associated_pole;
@@ -58,8 +87,13 @@ class ModelKernel : public DeviceKernel, public KernelPort {
 
  private:
   virtual void submit_frame(NodeIndex destination, Frame&& frame, AccessCategory category) = 0;
+  void submit_command(LinkAddress station, const StationCommand& command) {
+    if (!settings_.is_access_point) return;
+    submit_frame(to_node_index(station), encode_station_command(command), AccessCategory::video);
+  }
 
   DeviceSettings settings_;
+  boost::container::flat_set<LinkAddress> held_stations_;
   std::array<std::uint32_t, kSocketCount> outstanding_bytes_{};
   std::array<std::uint16_t, kAccessCategoryCount> tcp_queue_depths_{};
 };

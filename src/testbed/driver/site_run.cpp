@@ -39,12 +39,6 @@ Duration SiteRun::get_next_control_time() const {
   return std::min(network_.get_next_refresh_time(), director_.get_next_action_time());
 }
 
-void SiteRun::apply_station_moves(std::vector<StationMove>& moves) {
-  std::ranges::sort(moves);  // Their order depends on the number of threads.
-  for (const auto& [pole, phone] : std::exchange(moves, {}))
-    network_.request_station_move(pole, phone);
-}
-
 void SiteRun::run_control_step(std::vector<Event> events, NotificationSink& notifications) {
   const Duration time = get_next_control_time();
   for (Event& event : events) {
@@ -88,6 +82,7 @@ ModelFrame create_audited_frame(TrafficAuditor& auditor, const Port& sender, Dur
                                 NodeIndex destination, Frame&& frame, AccessCategory category,
                                 EventSink& sink) {
   ModelFrame created = create_model_frame(destination, std::move(frame), category);
+  if (created.is_management) return created;
   if (created.kind.first_message == MessageType{}) {
     created.kind.layer = find_packet_layer(*created.contents);
   }

@@ -29,8 +29,6 @@ class SiteRun : public SiteControl {
 
   /// The media must stop at this time for run_control_step().
   Duration get_next_control_time() const;
-  /// Call between windows. Leaves `moves` empty.
-  void apply_station_moves(std::vector<StationMove>& moves);
   /// Adds `events` to the history, then refreshes the radios and applies faults as they are due.
   void run_control_step(std::vector<Event> events, NotificationSink& notifications);
   /// Completes the history and writes airtime.csv. Sets the strategy and wall time of `outcome`.

@@ -78,12 +78,6 @@ class EmulatedDaemon final : EventSink {
       return ModelDevice::read_outstanding_bytes(socket);
     }
     const LinkStatistics& get_radio_sample() const override { return statistics; }
-    void send_transition_request(LinkAddress station,
-                                 std::span<const AccessPointId> /*candidates*/) override {
-      Bytes body;
-      ByteWriter(body).write_integer(station);
-      write_record({RecordType::station_move, body}, owner.stream_.prepare_output());
-    }
     void submit_frame(NodeIndex destination, Frame&& frame, AccessCategory category) override {
       testbed::write_frame(
           {owner.recorder_.get_run_time(), face, destination, category, std::move(frame)},

@@ -12,7 +12,8 @@ BOOST_DESCRIBE_STRUCT(LinkProperties, (),
 namespace testbed {
 
 BOOST_DESCRIBE_STRUCT(DeviceSettings, (),
-                      (properties, has_transmit_status, dtim_period, is_wireless, associated_pole))
+                      (properties, has_transmit_status, dtim_period, is_wireless, is_access_point,
+                       associated_pole))
 BOOST_DESCRIBE_STRUCT(EmulationSettings, (),
                       (strategy, devices, workload, cache_bytes, custody_bytes, pending_limit,
                        fault_socket, multicast_releases_path))

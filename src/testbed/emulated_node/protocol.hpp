@@ -34,9 +34,8 @@ enum class RecordType : std::uint8_t {
   // To the emulator.
   ready,
   frame,
-  event,         ///< encode_event()
-  lag,           ///< LagHistogram::encode_counts()
-  station_move,  ///< The station's LinkAddress.
+  event,  ///< encode_event()
+  lag,    ///< LagHistogram::encode_counts()
 };
 
 struct Record {

@@ -9,7 +9,6 @@ namespace ridgecast::testbed {
 /// What the emulator's other threads pass to the thread that runs the radio.
 struct DaemonOutput {
   std::vector<Submission> submissions;
-  std::vector<StationMove> station_moves;
   EventBuffer history;
   std::vector<Bytes> lag_reports;
   std::vector<NodeIndex> ready_nodes;
@@ -25,7 +24,6 @@ class SharedDaemonOutput {
     const std::lock_guard lock(mutex_);
     move_elements(output.submissions, output_.submissions);
     move_elements(output.history.events, output_.history.events);
-    move_elements(output.station_moves, output_.station_moves);
     move_elements(output.lag_reports, output_.lag_reports);
     move_elements(output.ready_nodes, output_.ready_nodes);
     move_elements(output.exited_nodes, output_.exited_nodes);

@@ -170,7 +170,6 @@ void Emulation::collect_output() {
                                          plan_.nodes[node].label, log_path.string(),
                                          read_text_file(log_path)));
   }
-  apply_station_moves(output.station_moves);
   ready_count_ += output.ready_nodes.size();
   for (const Bytes& report : output.lag_reports) notification_lag_.add_counts(report);
   move_elements(output.submissions, submissions_);

@@ -99,9 +99,6 @@ void SocketWorker::handle_record(const Connection& connection, const Record& rec
   } else if (record.type == RecordType::event) {
     Event event = decode_event(to_string_view(record.body));
     if (event.time < connection.kill_time) prepare_output().history.record_event(std::move(event));
-  } else if (record.type == RecordType::station_move) {
-    prepare_output().station_moves.push_back(
-        {connection.node, to_node_index(ByteReader(record.body).read_integer<LinkAddress>())});
   } else if (record.type == RecordType::lag) {
     prepare_output().lag_reports.emplace_back(record.body.begin(), record.body.end());
   } else {

@@ -180,7 +180,7 @@ inline constexpr Duration kAirtimeSamplePeriod = 1s;
 /// a multiple of that period. Omitted for a radio that transmitted nothing, and for wired links.
 struct AirtimeSample {
   unsigned face = 0;
-  unsigned channel = 0;  ///< 0 is the backbone's; access channels start at 1.
+  unsigned channel = 0;  ///< See SiteSettings::is_backbone_channel().
   Duration data{};
   Duration request{};
   Duration control{};
@@ -238,6 +238,16 @@ struct PoleSelected {
 };
 BOOST_DESCRIBE_STRUCT(PoleSelected, (), (pole))
 
+/// A pole has refused or disassociated the phone. Further refusals are omitted until RefusalEnded.
+struct AssociationRefused {
+  NodeIndex pole = 0;
+};
+BOOST_DESCRIBE_STRUCT(AssociationRefused, (), (pole))
+
+/// The phone has been admitted, or has no pole in range.
+struct RefusalEnded {};
+BOOST_DESCRIBE_STRUCT(RefusalEnded, (), ())
+
 /// Emulator only: a relay's process, about once a second.
 struct ProcessSample {
   std::uint64_t rss_peak_bytes = 0;
@@ -251,7 +261,7 @@ using EventData =
                  SessionFailed, SessionEnded, RequestStarted, RequestEnded, BaseLayerDropped,
                  UsageSample, AuditFetchEnded, FaultStarted, AuditFetchStarted, AlteredDataSent,
                  RepliesSent, BlockReceived, UplinkUsage, AirtimeSample, AirtimeAccount, JamSample,
-                 PoleSelected, ProcessSample>;
+                 PoleSelected, AssociationRefused, RefusalEnded, ProcessSample>;
 
 struct Event {
   Duration time{};

@@ -23,6 +23,12 @@ void visit_members(auto visit) {
   using namespace boost::describe;
   boost::mp11::mp_for_each<describe_members<Value, mod_public | mod_inherited>>(visit);
 }
+
+/// Returns true for the members of a plan that older histories lack. Their defaults describe those.
+inline bool is_later_member(std::string_view name) {
+  return name == "doze" || name == "obey_ratio" || name == "inactivity" ||
+         name == "backbone_channel_count" || name == "pole_channels";
+}
 }  // namespace detail
 
 /// A structure's members are added to those that `output` already has.
@@ -65,6 +71,7 @@ void read_json(const boost::json::value& input, Value& value) {
       const boost::json::value* field = input.as_object().if_contains(member.name);
       using Member = std::remove_reference_t<decltype(value.*member.pointer)>;
       if (field == nullptr && (std::is_same_v<Member, bool> || detail::Optional<Member>)) return;
+      if (field == nullptr && detail::is_later_member(member.name)) return;
       if (field == nullptr) throw std::runtime_error(std::string("missing key ") + member.name);
       read_json(*field, value.*member.pointer);
     });

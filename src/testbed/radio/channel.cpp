@@ -21,11 +21,11 @@ bool needs_handshake(Radio& radio) {
 
 }  // namespace
 
-Channel::Channel(const RadioSettings& settings, unsigned channel_number, std::uint64_t run_seed)
-    : Medium(derive_seed(run_seed, "channel", channel_number)),
-      settings_(settings),
-      is_access_(channel_number > 0),
-      loss_(settings.loss, derive_seed(run_seed, is_access_ ? "access loss" : "backbone loss")) {}
+Channel::Channel(const SiteSettings& site, unsigned channel_number)
+    : Medium(derive_seed(site.seed, "channel", channel_number)),
+      settings_(site.get_radio(channel_number)),
+      is_access_(!site.is_backbone_channel(channel_number)),
+      loss_(settings_.loss, derive_seed(site.seed, is_access_ ? "access loss" : "backbone loss")) {}
 
 void Channel::add_radio(Radio& radio) {
   radios_.push_back({radio.position, &radio});
@@ -70,13 +70,16 @@ void Channel::set_port_active(Port& port, bool is_active) {
   }
   if (std::exchange(radio.is_transmitting, false)) std::erase(transmitters_, &radio);
   radio.countdown_event_time = RadioTime::max();
-  cancel_events(radio, [](EventType type) { return type != EventType::dtim_beacon; });
+  cancel_events(radio, [](EventType type) {
+    return type != EventType::dtim_beacon && type != EventType::wake_beacon;
+  });
 }
 
 void Channel::reset_port(Port& port) {
   auto& radio = static_cast<Radio&>(port);
   cancel_events(radio, [](EventType) { return true; });
   radio.queue = {};
+  if (radio.access_point) *radio.access_point = {radio.access_point->pole_count};
   for (QueueIndex queue = 0; queue < kQueueCount; ++queue) radio.access.reset_window(queue);
   radio.handshake_failure_counts = {};
   radio.counters.reset_statistics(radio.access.get_busy_time(now()));
@@ -111,29 +114,36 @@ void Channel::run_next_event() {
       radio->queue.release_broadcasts(settings_.dtim_frames);
       if (radio->queue.has_unreleased_broadcasts()) schedule_dtim_beacon(*radio);
       return start_contention(*radio);
+    case EventType::wake_beacon:
+      return wake_stations(*radio);
   }
 }
 
 void Channel::enqueue_frames(Submission& submission) {
   Radio& radio = *radios_by_node_.at(submission.node);
   for (ModelFrame& frame : submission.frames) {
+    if (radio.access_point ? try_divert_frame(radio, frame) : frame.is_management) continue;
     if (frame.destination == kAllNodes && radio.device.are_broadcasts_held) {
       if (!radio.queue.has_unreleased_broadcasts()) schedule_dtim_beacon(radio);
       radio.queue.hold_broadcast(std::move(frame));
     } else {
-      const QueueIndex queue = radio.device.properties.has_access_categories
-                                   ? static_cast<QueueIndex>(frame.category)
-                                   : kBestEffortQueue;
-      radio.queue.push_frame(queue, std::move(frame), settings_.queue_frames);
+      push_frame(radio, std::move(frame));
     }
   }
   notify_drained(radio, settings_.delay, radio.queue.take_drained_frames());
   start_contention(radio);
 }
 
-void Channel::schedule_dtim_beacon(Radio& radio) {
+void Channel::push_frame(Radio& radio, ModelFrame&& frame) {
+  const QueueIndex queue = radio.device.properties.has_access_categories
+                               ? static_cast<QueueIndex>(frame.category)
+                               : kBestEffortQueue;
+  radio.queue.push_frame(queue, std::move(frame), settings_.queue_frames);
+}
+
+RadioTime Channel::get_next_beacon_time(const Radio& radio) const {
   const RadioTime since_beacon = (now() + settings_.dtim - radio.dtim_phase) % settings_.dtim;
-  schedule_event(now() - since_beacon + settings_.dtim, radio, EventType::dtim_beacon);
+  return now() - since_beacon + settings_.dtim;
 }
 
 void Channel::start_contention(Radio& radio) {
@@ -169,6 +179,7 @@ void Channel::schedule_countdown_end(Radio& radio, RadioTime time) {
 
 void Channel::finish_countdown(Radio& radio) {
   radio.countdown_event_time = RadioTime::max();
+  if (radio.access_point) divert_queued_frames(radio);
   const RadioTime end = find_countdown_end(radio);
   end > now() ? schedule_countdown_end(radio, end) : start_transmission(radio);
 }
@@ -273,6 +284,7 @@ void Channel::finish_transmission(Radio& radio) {
     finish_unicast(radio);
   }
   radio.queue.remove_finished_frames();
+  if (radio.access_point) release_held_frames(radio);
   notify_drained(radio, settings_.delay, radio.queue.take_drained_frames());
   radio.access.start_countdown(radio.queue.get_selected_queue(), now(), get_random());
   start_contention(radio);

@@ -5,11 +5,11 @@
 
 namespace ridgecast::testbed {
 
-/// One radio channel across the whole site: a discrete-event model of rules 1 to 7, 9 and 10. Its
-/// ports are Radio objects, which outlive it or are removed first.
+/// One radio channel across the whole site: a discrete-event model of rules 1 to 7, 9, 10 and 13.
+/// Its ports are Radio objects, which outlive it or are removed first.
 class Channel final : public Medium {
  public:
-  Channel(const RadioSettings& settings, unsigned channel_number, std::uint64_t run_seed);
+  Channel(const SiteSettings& site, unsigned channel_number);
 
   /// `radio` is inactive when it is added, and after it is removed.
   void add_radio(Radio& radio);
@@ -19,6 +19,13 @@ class Channel final : public Medium {
   /// Frees the neighbour lists and link states of `radio` that are no longer needed.
   void release_obsolete_state(Radio& radio) const;
   const AirtimeLedger& get_ledger() const { return ledger_; }
+
+  // Each needs set_sink() or run_until() before it. `pole` has an `access_point`.
+  /// Returns false if `pole` is full and `phone` holds none of its slots.
+  bool try_associate(Radio& pole, NodeIndex phone);
+  void remove_station(Radio& pole, NodeIndex phone);
+  /// `phone` is inactive.
+  void drop_queued_frames(Radio& phone);
 
   RadioTime get_next_event_time() const override {
     return events_.empty() ? RadioTime::max() : events_.front().time;
@@ -31,8 +38,11 @@ class Channel final : public Medium {
     countdown_end,
     handshake_decision,
     transmission_end,
-    dtim_beacon
+    dtim_beacon,
+    wake_beacon
   };
+  /// The driver drops the frames for a phone that is `unknown`.
+  enum class StationState : std::uint8_t { awake, dozing, unknown };
   struct ChannelEvent {
     RadioTime time{};
     Radio* radio = nullptr;
@@ -48,7 +58,11 @@ class Channel final : public Medium {
   void schedule_event(RadioTime time, Radio& radio, EventType type);
   void cancel_events(const Radio& radio, std::predicate<EventType> auto is_cancelled);
 
-  void schedule_dtim_beacon(Radio& radio);
+  void push_frame(Radio& radio, ModelFrame&& frame);
+  RadioTime get_next_beacon_time(const Radio& radio) const;
+  void schedule_dtim_beacon(Radio& radio) {
+    schedule_event(get_next_beacon_time(radio), radio, EventType::dtim_beacon);
+  }
   QueueIndex get_jammer_queue() const {
     return settings_.has_access_categories ? kVideoQueue : kBestEffortQueue;
   }
@@ -81,6 +95,25 @@ class Channel final : public Medium {
   void decide_handshake(Radio& sender);
   void silence_neighbors(Radio& receiver, const Emission& emission);
   void finish_failed_handshake(Radio& sender);
+
+  // Defined in channel_stations.cpp.
+  /// Returns false if the command in `frame` is to be transmitted.
+  bool try_run_command(Radio& pole, const ModelFrame& frame);
+  bool is_dozing(const AccessPoint::Station& station) const;
+  StationState get_station_state(Radio& pole, NodeIndex node) const;
+  /// Returns true if `frame` was executed, held or dropped, and so must not be queued.
+  bool try_divert_frame(Radio& pole, ModelFrame& frame);
+  /// Holds or drops frames until each queue starts with one that can be transmitted.
+  void divert_queued_frames(Radio& pole);
+  /// Returns the held frames of `station`.
+  FrameBatch& start_holding(Radio& pole, NodeIndex station);
+  /// Queues held frames of stations that are awake, one aggregate each in turn, and drops those
+  /// that have expired or lost their station.
+  void release_held_frames(Radio& pole);
+  void wake_stations(Radio& pole);
+  void record_station_activity(Radio& pole, NodeIndex phone);
+  /// Removes them from `delivered`.
+  static void receive_management_frames(Radio& sender, Radio& receiver, FrameBatch& delivered);
 
   // Defined in channel_reception.cpp.
   void finish_broadcast(Radio& sender);

@@ -59,14 +59,17 @@ void Channel::finish_broadcast(Radio& sender) {
         receiver.is_partitioned ? FrameOutcome::unreachable
                                 : draw_outcome(sender, *receiver.radio, receiver.node, start, end);
     usage.add_outcome(outcome);
-    if (outcome == FrameOutcome::delivered) recipients_.push_back(receiver);
+    if (outcome != FrameOutcome::delivered) continue;
+    recipients_.push_back(receiver);
+    if (is_access_ && receiver.node == sender.device.associated_pole)
+      record_station_activity(*radios_by_node_.at(receiver.node), sender.node);
   }
   notify_broadcast(recipients_, settings_.delay, sender.node, frames);
   record_usage(sender, kAllNodes, frame.kind, usage);
 }
 
 void Channel::finish_unicast(Radio& sender) {
-  const Radio* receiver = find_receiver(sender, sender.queue.get_selected_frame(0).destination);
+  Radio* receiver = find_receiver(sender, sender.queue.get_selected_frame(0).destination);
   draw_aggregate_outcomes(sender, receiver);
   record_aggregate(sender);
   FrameBatch delivered;
@@ -84,6 +87,15 @@ void Channel::finish_unicast(Radio& sender) {
   const QueueIndex queue = sender.queue.get_selected_queue();
   delivered.empty() && !has_dropped ? sender.access.double_window(queue)
                                     : sender.access.reset_window(queue);
+  if (delivered.empty()) return;
+  if (receiver->access_point) {
+    record_station_activity(*receiver, sender.node);
+  } else if (sender.access_point) {
+    // The station was awake when the transmission started, so nothing is left to release.
+    AccessPoint::Station* station = sender.access_point->find_station(receiver->node);
+    if (station != nullptr && !station->has_left()) station->active_at = now();
+  }
+  receive_management_frames(sender, *receiver, delivered);
   if (delivered.empty()) return;
   notify_received(*receiver, settings_.delay, sender.node,
                   std::make_shared<FrameBatch>(std::move(delivered)));

@@ -5,6 +5,7 @@
 namespace ridgecast::testbed {
 
 std::vector<std::uint16_t> assign_pole_channels(const SitePlan& plan) {
+  if (!plan.pole_channels.empty()) return plan.pole_channels;
   std::vector<SurveyPoint> positions;
   for (NodeIndex pole = 0; pole < plan.pole_count; ++pole) {
     const Position position = plan.nodes[pole].get_position();

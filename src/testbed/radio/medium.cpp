@@ -69,6 +69,11 @@ void Medium::notify_broadcast(std::span<const Recipient> recipients, Duration de
       {.time = round_up(now_) + delay, .sender = sender, .frames = std::move(frames)}, recipients);
 }
 
+void Medium::notify_station_event(const Port& pole, Duration delay, Notification::Type type,
+                                  NodeIndex station) {
+  sink_->add_notification({round_up(now_) + delay, pole.node, pole.face, type, station});
+}
+
 void Medium::notify_drained(const Port& sender, Duration delay, const DrainedFrames& drained) {
   if (drained.count == 0) return;
   sink_->add_notification({.time = round_up(now_) + delay,

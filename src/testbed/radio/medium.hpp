@@ -26,6 +26,8 @@ class Medium {
   /// this call covers, and runs the events before `end`. The order of different nodes' submissions
   /// has no effect.
   void run_until(Duration end, std::span<Submission> submissions, NotificationSink& sink);
+  /// Sets where notifications go until the next run_until().
+  void set_sink(NotificationSink& sink) { sink_ = &sink; }
   /// Returns RadioTime::max() if the medium is idle.
   virtual RadioTime get_next_event_time() const = 0;
 
@@ -49,6 +51,8 @@ class Medium {
   void notify_broadcast(std::span<const Recipient> recipients, Duration delay, NodeIndex sender,
                         std::shared_ptr<const FrameBatch> frames);
   void notify_drained(const Port& sender, Duration delay, const DrainedFrames& drained);
+  void notify_station_event(const Port& pole, Duration delay, Notification::Type type,
+                            NodeIndex station);
 
  private:
   void run_events_before(RadioTime end);

@@ -23,6 +23,7 @@ struct DeviceSettings {
   /// The configured time between an access point's DTIM beacons; zero on any other port.
   Duration dtim_period{};
   bool is_wireless = false;
+  bool is_access_point = false;
   /// A phone's pole. It changes with each `retuned` notification.
   NodeIndex associated_pole = kNoPole;
 };

@@ -2,6 +2,7 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 
+#include "testbed/radio/access_point.hpp"
 #include "testbed/radio/channel_access.hpp"
 #include "testbed/radio/link_loss.hpp"
 #include "testbed/radio/radio_counters.hpp"
@@ -47,6 +48,11 @@ struct Radio : Port {
   /// A phone shares that of its pole, while it has one. Null for a jammer.
   AirtimeAccountant* accountant = nullptr;
   RadioTime dtim_phase{};
+  /// Null except on a pole's access radio.
+  std::unique_ptr<AccessPoint> access_point;
+  /// What a phone's pole has told it since the previous refresh: an 802.11v request, or to leave.
+  std::optional<std::vector<AccessPointId>> move_candidates;
+  bool is_disassociated = false;
 
   /// Above 0, the radio is a `jam` fault's source of foreign traffic, and has no node of its own.
   double jam_rate = 0;

@@ -3,12 +3,6 @@
 namespace ridgecast::testbed {
 namespace {
 
-constexpr FaceId kPoleAccessFace = 1;
-
-Event create_pole_event(Duration time, NodeIndex phone, NodeIndex pole) {
-  return {time, phone, PoleSelected{pole == kNoPole ? std::nullopt : std::optional(pole)}};
-}
-
 void add_fault(LinkFaults& faults, std::size_t fault_id, const PlannedFault& fault) {
   const auto rate = static_cast<float>(fault.rate);
   if (fault.action == FaultAction::partition) {
@@ -31,6 +25,7 @@ Duration SiteNetwork::get_lookahead() const {
 void SiteNetwork::set_power_state(NodeIndex node, PowerState state) {
   if (std::exchange(nodes_[node].power_state, state) == PowerState::killed) {
     for (Port* port : nodes_[node].ports) media_[port->medium_index]->reset_port(*port);
+    if (node < plan_.pole_count) stations_.record_pole_restart(node);
   }
   update_activity(node);
   if (node < plan_.pole_count) stations_.invalidate_selections();
@@ -88,7 +83,6 @@ void SiteNetwork::apply_link_faults() {
 }
 
 void SiteNetwork::refresh_radios(NotificationSink& notifications, EventSink& events) {
-  if (refresh_time_ == 0s) record_initial_poles(events);
   refresh_time_ += kRefreshPeriod;
   sample_radios(events);
   if (refresh_time_ % kAirtimeSamplePeriod == 0s) sample_jammers(events);
@@ -96,7 +90,7 @@ void SiteNetwork::refresh_radios(NotificationSink& notifications, EventSink& eve
     record_accounts(events);
   }
   move_radios();
-  retune_phones(notifications, events);
+  refresh_stations(notifications, events);
   for (auto& [fault_id, active] : faults_) {
     for (Jammer& jammer : active.jammers) follow_target(jammer);
   }
@@ -128,13 +122,6 @@ void SiteNetwork::sample_jammers(EventSink& events) {
   }
 }
 
-void SiteNetwork::record_initial_poles(EventSink& events) const {
-  for (const Radio& radio : radios_) {
-    if (radio.node < plan_.pole_count || radio.medium_index == 0) continue;
-    events.record_event(create_pole_event(0s, radio.node, nodes_[radio.node].pole));
-  }
-}
-
 void SiteNetwork::record_accounts(EventSink& events) const {
   for (const Radio& radio : radios_) {
     const AirtimeAccountant& accountant = nodes_[radio.node].accountants[radio.face];
@@ -158,49 +145,6 @@ void SiteNetwork::move_to_channel(Radio& radio, std::uint16_t channel) {
   channels_[radio.medium_index]->remove_radio(radio);
   radio.medium_index = channel;
   channels_[channel]->add_radio(radio);
-}
-
-void SiteNetwork::tune_station(const StationTable::Station& station) {
-  Radio& radio = *station.radio;
-  move_to_channel(radio, station.channel);
-  nodes_[radio.node].pole = station.pole;
-  radio.accountant = station.has_pole() ? &nodes_[station.pole].accountants[kPoleAccessFace]
-                                        : &nodes_[radio.node].accountants[radio.face];
-}
-
-void SiteNetwork::retune_phones(NotificationSink& notifications, EventSink& events) {
-  for (const StationTable::Station& station : stations_.select_poles(refresh_time_)) {
-    Radio& radio = *station.radio;
-    NodePorts& node = nodes_[radio.node];
-    const bool has_new_channel = station.channel != radio.medium_index;
-    const bool has_new_pole = station.pole != node.pole;
-    if (has_new_pole)
-      events.record_event(create_pole_event(refresh_time_, radio.node, station.pole));
-    if (has_new_channel || has_new_pole) {
-      tune_station(station);
-      // With direct links, a phone needs no time to change to a pole on its own channel.
-      const bool needs_retune = has_new_channel || (radio.is_limited_to_pole && station.has_pole());
-      node.retune_end = needs_retune ? refresh_time_ + plan_.settings.access.retune
-                                     : node.retune_end.value_or(refresh_time_);
-      if (needs_retune) update_activity(radio.node);
-    }
-    if (node.retune_end && *node.retune_end <= refresh_time_) {
-      complete_association(radio);
-      report_association(radio, notifications);
-    }
-  }
-}
-
-void SiteNetwork::complete_association(Radio& radio) {
-  nodes_[radio.node].retune_end.reset();
-  radio.device.associated_pole = nodes_[radio.node].pole;
-  channels_[radio.medium_index]->invalidate_topology();
-  update_activity(radio.node);
-}
-
-void SiteNetwork::report_association(const Radio& radio, NotificationSink& notifications) const {
-  notifications.add_notification({refresh_time_, radio.node, radio.face,
-                                  Notification::Type::retuned, radio.device.associated_pole});
 }
 
 void SiteNetwork::follow_target(Jammer& jammer) {

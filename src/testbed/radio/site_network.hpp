@@ -13,8 +13,9 @@ enum class PowerState : std::uint8_t { running, paused, killed };
 /// All media and ports of a site. A driver runs each medium up to a common time, and may then call
 /// the functions that change the network. Every node is running at time 0.
 ///
-/// A pole's faces are its backbone radio, its access radio unless the site has one channel, and
-/// the uplink if it has it. The off-site relay's are the uplink and the off-site network.
+/// A pole's faces are its backbone radio, its access radio unless the site has one channel, its
+/// second backbone radio, and the uplink, as far as it has them. The off-site relay's are the
+/// uplink and the off-site network.
 class SiteNetwork {
  public:
   /// The period of movement, channel selection and driver statistics.
@@ -23,7 +24,7 @@ class SiteNetwork {
   /// `plan` outlives the network.
   explicit SiteNetwork(const SitePlan& plan);
 
-  /// Medium 0 is the backbone channel. The access channels follow, then the wires.
+  /// The channels come first, by their numbers (see SiteSettings), then the wires.
   std::size_t get_medium_count() const { return media_.size(); }
   Medium& get_medium(std::size_t index) { return *media_[index]; }
   /// Indexed by face.
@@ -35,10 +36,6 @@ class SiteNetwork {
   /// `fault` is a partition, loss, jam or corrupt fault, and `fault_id` is unique while it lasts.
   void start_fault(std::size_t fault_id, const PlannedFault& fault);
   void end_fault(std::size_t fault_id);
-  /// 802.11v: if `phone` is a station of `pole` and obeys, it retunes at the next refresh.
-  void request_station_move(NodeIndex pole, NodeIndex phone) {
-    stations_.request_move(pole, phone, refresh_time_);
-  }
 
   Duration get_next_refresh_time() const { return refresh_time_ + kRefreshPeriod; }
   /// Call when the media have reached get_next_refresh_time(). Moves and retunes the phones,
@@ -55,8 +52,16 @@ class SiteNetwork {
     std::optional<Duration> retune_end;
     /// The pole with which the phone is associated or, during a retune, will be.
     NodeIndex pole = kNoPole;
+    /// The phone has been refused, and not been admitted anywhere since.
+    bool is_refused = false;
     /// By face.
-    std::array<AirtimeAccountant, 2> accountants;
+    std::vector<AirtimeAccountant> accountants;
+  };
+  /// A phone has left `pole`, which keeps its slot.
+  struct Departure {
+    NodeIndex pole = 0;
+    NodeIndex phone = 0;
+    Duration time{};
   };
   struct Jammer {
     const Radio* target = nullptr;
@@ -76,18 +81,26 @@ class SiteNetwork {
                 Duration delay);
   Port create_port(NodeIndex node, std::size_t medium_index, LinkProperties properties) const;
 
+  // Defined in site_network_stations.cpp.
+  Radio& get_access_radio(NodeIndex pole) const;
+  void place_stations();
+  void refresh_stations(NotificationSink& notifications, EventSink& events);
+  void tune_station(const StationTable::Station& station);
+  /// Starts to tune to the pole or channel that `station` has newly selected, if any.
+  void start_retune(StationTable::Station& station, EventSink& events);
+  /// Returns false if the pole refuses `station`, which then starts its next retune.
+  bool try_admit_station(StationTable::Station& station, EventSink& events);
+  void refuse_station(StationTable::Station& station, EventSink& events);
+  void complete_association(Radio& radio);
+  void expire_departed_stations();
+
   void update_activity(NodeIndex node);
   void apply_link_faults();
   void move_radios();
   void move_to_channel(Radio& radio, std::uint16_t channel);
-  void tune_station(const StationTable::Station& station);
-  void retune_phones(NotificationSink& notifications, EventSink& events);
-  void complete_association(Radio& radio);
-  void report_association(const Radio& radio, NotificationSink& notifications) const;
   void follow_target(Jammer& jammer);
   void sample_radios(EventSink& events);
   void sample_jammers(EventSink& events);
-  void record_initial_poles(EventSink& events) const;
   void record_accounts(EventSink& events) const;
 
   const SitePlan& plan_;
@@ -96,6 +109,7 @@ class SiteNetwork {
   std::vector<Channel*> channels_;
   std::vector<NodePorts> nodes_;
   StationTable stations_;
+  std::deque<Departure> departures_;  ///< Oldest first.
   std::map<std::size_t, ActiveFault> faults_;
   Duration refresh_time_{};
 };

@@ -7,6 +7,7 @@
 namespace ridgecast::testbed {
 namespace {
 
+constexpr std::size_t kMaxRadioCount = 3;
 constexpr double kOffsiteMbps = 10'000;
 constexpr std::size_t kOffsiteBatchFrames = 64;
 
@@ -15,42 +16,42 @@ constexpr std::size_t kOffsiteBatchFrames = 64;
 SiteNetwork::SiteNetwork(const SitePlan& plan)
     : plan_(plan), nodes_(plan.nodes.size()), stations_(plan) {
   const SiteSettings& settings = plan.settings;
-  for (unsigned number = 0; number <= settings.access_channel_count; ++number) {
-    auto channel = std::make_unique<Channel>(number == 0 ? settings.backbone : settings.access,
-                                             number, settings.seed);
+  for (unsigned number = 0; number < settings.get_channel_count(); ++number) {
+    auto channel = std::make_unique<Channel>(settings, number);
     channels_.push_back(channel.get());
     media_.push_back(std::move(channel));
   }
   add_radios();
   if (plan.uplink_pole) add_wires();
   for (NodeIndex node = 0; node < nodes_.size(); ++node) update_activity(node);
-  for (const StationTable::Station& station : stations_.select_poles(0s)) {
-    tune_station(station);
-    complete_association(*station.radio);
-  }
+  place_stations();
 }
 
 void SiteNetwork::add_radios() {
-  const bool has_access_channels = channels_.size() > 1;
+  const bool has_access_channels = plan_.settings.access_channel_count > 0;
   const auto pole_channels =
       has_access_channels ? assign_pole_channels(plan_) : std::vector<std::uint16_t>();
   for (NodeIndex node = 0; node < nodes_.size(); ++node) {
     if (plan_.nodes[node].is_offsite) continue;
+    nodes_[node].accountants.resize(plan_.nodes[node].role == DeviceRole::phone ? 1
+                                                                                : kMaxRadioCount);
     if (has_access_channels && plan_.nodes[node].role == DeviceRole::phone) {
       stations_.add_station(add_radio(node, 1));
       continue;
     }
     add_radio(node, 0);
     if (node < pole_channels.size()) stations_.add_pole(add_radio(node, pole_channels[node]));
+    if (plan_.settings.backbone_channel_count > 1) add_radio(node, channels_.size() - 1);
   }
 }
 
 Radio& SiteNetwork::add_radio(NodeIndex node, std::uint16_t channel) {
-  const RadioSettings& settings = channel == 0 ? plan_.settings.backbone : plan_.settings.access;
+  const RadioSettings& settings = plan_.settings.get_radio(channel);
+  const bool is_backbone = plan_.settings.is_backbone_channel(channel);
   Radio& radio =
       radios_.emplace_back(Radio{create_port(node, channel,
-                                             {.is_backbone = channel == 0,
-                                              .is_access = channel > 0 || channels_.size() == 1,
+                                             {.is_backbone = is_backbone,
+                                              .is_access = !is_backbone || channels_.size() == 1,
                                               .unicast_mbps = settings.unicast_mbps,
                                               .broadcast_mbps = settings.broadcast_mbps,
                                               .aggregation_frames = settings.aggregation_frames,
@@ -71,6 +72,10 @@ Radio& SiteNetwork::add_radio(NodeIndex node, std::uint16_t channel) {
   }
   radio.accountant = &nodes_[node].accountants.at(radio.face);
   radio.position = plan_.nodes[node].get_position();
+  if (node < plan_.pole_count && !is_backbone) {
+    radio.device.is_access_point = true;
+    radio.access_point = std::make_unique<AccessPoint>(AccessPoint{plan_.pole_count});
+  }
   if (node < plan_.pole_count && settings.dtim > 0s) {
     radio.device.are_broadcasts_held = true;
     radio.device.dtim_period = settings.dtim;

@@ -5,14 +5,16 @@
 namespace ridgecast::testbed {
 namespace {
 
-constexpr double kMoveComplianceRatio = 0.8;
 constexpr Duration kSteeringTime = 60s;
+constexpr Duration kAvoidanceTime = 60s;
 
 }  // namespace
 
-const std::vector<StationTable::Station>& StationTable::select_poles(Duration time) {
+std::vector<StationTable::Station>& StationTable::select_poles(Duration time) {
   const bool are_stale = std::exchange(are_selections_stale_, false);
   for (Station& station : stations_) {
+    if (auto& candidates = station.radio->move_candidates)
+      follow_move_request(station, *std::exchange(candidates, std::nullopt), time);
     if (!are_stale && station.stable_area &&
         station.stable_area->contains(station.radio->position)) {
       station.last_beacon_time = time;
@@ -24,24 +26,49 @@ const std::vector<StationTable::Station>& StationTable::select_poles(Duration ti
   return stations_;
 }
 
-void StationTable::request_move(NodeIndex pole, NodeIndex phone, Duration time) {
-  const auto station = std::ranges::lower_bound(
-      stations_, phone, {}, [](const Station& other) { return other.radio->node; });
-  if (station == stations_.end() || station->radio->node != phone) return;
-  if (station->pole != pole || !station->radio->is_active || !is_usable(pole, *station)) return;
-  ModelRandom random(derive_seed(settings_.seed, "station move", phone));
-  if (random.draw_fraction() >= kMoveComplianceRatio) return;
-  std::vector<NodeIndex> poles = list_usable_poles(*station);
-  std::erase(poles, pole);
-  const NodeIndex target = find_pole_with_room(poles, *station);
+void StationTable::record_pole_restart(NodeIndex pole) {
+  for (Station& station : stations_) station.needs_association |= station.pole == pole;
+}
+
+void StationTable::record_refusal(Station& station, Duration time) {
+  std::erase_if(station.refusals, [&](Refusal refusal) { return refusal.pole == station.pole; });
+  station.refusals.push_back({station.pole, time});
+  set_pole(station, kNoPole, time);
+  select_pole(station, time);
+  station.needs_association = true;
+}
+
+std::vector<AccessPointId> StationTable::list_configured_candidates(NodeIndex pole) const {
+  std::vector<const Radio*> others = poles_;
+  std::erase(others, poles_[pole]);
+  std::ranges::stable_sort(others, {}, [&](const Radio* other) {
+    return compute_distance(other->position, poles_[pole]->position);
+  });
+  std::vector<AccessPointId> candidates;
+  for (const Radio* other : std::span(others).first(std::min(others.size(), kMaxMoveCandidates)))
+    candidates.push_back({to_link_address(other->node), other->medium_index});
+  return candidates;
+}
+
+void StationTable::follow_move_request(Station& station, std::vector<AccessPointId> candidates,
+                                       Duration time) {
+  ModelRandom random(derive_seed(settings_.seed, "station move", station.radio->node));
+  if (!station.has_pole() || random.draw_fraction() >= settings_.access.obey_ratio) return;
+  if (candidates.empty()) candidates = list_configured_candidates(station.pole);
+  std::vector<NodeIndex> poles = list_usable_poles(station);
+  std::erase_if(poles, [&](NodeIndex pole) {
+    const AccessPointId id{to_link_address(pole), poles_[pole]->medium_index};
+    return std::ranges::count(candidates, id) == 0;
+  });
+  const NodeIndex target = find_acceptable_pole(poles, station);
   if (target == kNoPole) return;
-  set_pole(*station, target, time);
-  station->stable_area.reset();
-  station->steering_end = time + kSteeringTime;
+  set_pole(station, target, time);
+  station.stable_area.reset();
+  station.steering_end = time + kSteeringTime;
 }
 
 bool StationTable::is_usable(NodeIndex pole, const Station& station) const {
-  const Radio& radio = *poles_[pole].radio;
+  const Radio& radio = *poles_[pole];
   return radio.is_active && !is_partitioned(radio, *station.radio) &&
          is_within_range(radio.position, station.radio->position, pole_index_.get_range());
 }
@@ -52,11 +79,10 @@ std::vector<NodeIndex> StationTable::list_usable_poles(const Station& station) c
   return poles;
 }
 
-NodeIndex StationTable::find_pole_with_room(const std::vector<NodeIndex>& poles,
-                                            const Station& station) const {
-  const std::size_t max_stations = settings_.access.max_stations;
+NodeIndex StationTable::find_acceptable_pole(const std::vector<NodeIndex>& poles,
+                                             const Station& station) {
   const auto found = std::ranges::find_if(poles, [&](NodeIndex pole) {
-    return pole == station.pole || max_stations == 0 || poles_[pole].station_count < max_stations;
+    return std::ranges::count(station.refusals, pole, &Refusal::pole) == 0;
   });
   return found == poles.end() ? kNoPole : *found;
 }
@@ -65,10 +91,16 @@ void StationTable::select_pole(Station& station, Duration time) {
   const Position position = station.radio->position;
   const double range_m = pole_index_.get_range();
   const auto get_distance = [&](NodeIndex pole) {
-    return pole == kNoPole ? HUGE_VAL : compute_distance(position, poles_[pole].radio->position);
+    return pole == kNoPole ? HUGE_VAL : compute_distance(position, poles_[pole]->position);
   };
   const std::vector<NodeIndex> poles = list_usable_poles(station);
-  const NodeIndex best = find_pole_with_room(poles, station);
+  std::erase_if(station.refusals,
+                [&](Refusal refusal) { return time >= refusal.time + kAvoidanceTime; });
+  NodeIndex best = find_acceptable_pole(poles, station);
+  // A phone that all poles have refused tries each in turn.
+  for (const Refusal& refusal : station.refusals) {
+    if (best == kNoPole && std::ranges::count(poles, refusal.pole) > 0) best = refusal.pole;
+  }
   station.stable_area.reset();
   if (station.has_pole() && best != station.pole) {
     const bool has_beacon = is_usable(station.pole, station);
@@ -88,12 +120,9 @@ void StationTable::select_pole(Station& station, Duration time) {
 void StationTable::set_pole(Station& station, NodeIndex pole, Duration time) {
   station.last_beacon_time = time;
   if (pole == station.pole) return;
-  if (station.has_pole()) --poles_[station.pole].station_count;
   station.pole = pole;
   station.steering_end = {};
-  if (!station.has_pole()) return;
-  ++poles_[pole].station_count;
-  station.channel = poles_[pole].radio->medium_index;
+  if (station.has_pole()) station.channel = poles_[pole]->medium_index;
 }
 
 void StationTable::follow_nearest_phones() {

@@ -8,16 +8,25 @@ namespace ridgecast::testbed {
 /// Rule 11: selects each phone's pole and channel.
 class StationTable {
  public:
+  struct Refusal {
+    NodeIndex pole = kNoPole;
+    Duration time{};
+  };
   struct Station {
     Radio* radio = nullptr;
+    /// The pole with which it is associated or, during a retune, tries to be.
     NodeIndex pole = kNoPole;
     std::uint16_t channel = 1;
+    /// The phone must associate again, even if `pole` is unchanged. The caller clears it.
+    bool needs_association = false;
     /// `pole` is the nearest usable one for as long as the phone stays inside this circle.
     std::optional<Circle> stable_area;
     /// The latest time at which `pole` was usable.
     Duration last_beacon_time{};
     /// After an 802.11v move, the phone ignores nearer poles until this time.
     Duration steering_end{};
+    /// The poles that the phone avoids, oldest first.
+    std::vector<Refusal> refusals;
 
     bool has_pole() const { return pole != kNoPole; }
   };
@@ -27,35 +36,35 @@ class StationTable {
       : settings_(plan.settings), pole_index_(plan, plan.settings.access.range_m) {}
 
   /// Call each in the order of the node indices.
-  void add_pole(const Radio& access_radio) { poles_.push_back({&access_radio}); }
+  void add_pole(const Radio& access_radio) { poles_.push_back(&access_radio); }
   void add_station(Radio& radio) { stations_.push_back({&radio}); }
 
   /// Call after a pole has stopped or started, or a partition has changed.
   void invalidate_selections() { are_selections_stale_ = true; }
+  /// The stations of `pole` must associate again, because it has lost its station table.
+  void record_pole_restart(NodeIndex pole);
   /// Returns all stations, updated for their radios' positions at `time`.
-  const std::vector<Station>& select_poles(Duration time);
-  /// 802.11v. Does nothing unless `phone` is a station of `pole`, obeys such requests and has
-  /// another pole to go to.
-  void request_move(NodeIndex pole, NodeIndex phone, Duration time);
+  std::vector<Station>& select_poles(Duration time);
+  /// The pole of `station` has refused or disassociated it. Selects the next one.
+  void record_refusal(Station& station, Duration time);
 
  private:
-  struct Pole {
-    const Radio* radio = nullptr;
-    std::size_t station_count = 0;
-  };
-
+  void follow_move_request(Station& station, std::vector<AccessPointId> candidates, Duration time);
+  /// Returns the neighbours that `provision` lists in the configuration of `pole`.
+  std::vector<AccessPointId> list_configured_candidates(NodeIndex pole) const;
   bool is_usable(NodeIndex pole, const Station& station) const;
   /// Returns the usable poles, nearest first.
   std::vector<NodeIndex> list_usable_poles(const Station& station) const;
-  /// Returns the first of `poles` that holds `station` or has room for it, or else kNoPole.
-  NodeIndex find_pole_with_room(const std::vector<NodeIndex>& poles, const Station& station) const;
+  /// Returns the first of `poles` that `station` does not avoid, or else kNoPole.
+  static NodeIndex find_acceptable_pole(const std::vector<NodeIndex>& poles,
+                                        const Station& station);
   void select_pole(Station& station, Duration time);
   void set_pole(Station& station, NodeIndex pole, Duration time);
   void follow_nearest_phones();
 
   const SiteSettings& settings_;
   PoleIndex pole_index_;
-  std::vector<Pole> poles_;
+  std::vector<const Radio*> poles_;
   std::vector<Station> stations_;
   bool are_selections_stale_ = false;
 };

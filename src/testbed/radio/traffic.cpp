@@ -1,6 +1,7 @@
 #include "testbed/radio/traffic.hpp"
 
 #include "link/messages.hpp"
+#include "testbed/radio/station_command.hpp"
 #include "testbed/tcp/tcp_header.hpp"
 
 namespace ridgecast::testbed {
@@ -16,6 +17,16 @@ void NotificationSink::add_broadcast(const Notification& notification,
 }
 
 ModelFrame create_model_frame(NodeIndex destination, Frame frame, AccessCategory category) {
+  const auto wire_size = static_cast<std::uint32_t>(frame.get_wire_size());
+  if (is_station_command(frame)) {
+    return {.contents = std::make_unique<Frame>(std::move(frame)),
+            .destination = destination,
+            .wire_size = wire_size,
+            .kind = {TrafficClass::control},
+            .category = category,
+            .is_management = true,
+            .socket = kNoSocket};
+  }
   FrameKind kind{classify_frame(frame)};
   visit_messages(frame, [&](MessageType type, ByteSpan body) {
     if (kind.first_message == MessageType{} && type != MessageType::credential)
@@ -25,7 +36,6 @@ ModelFrame create_model_frame(NodeIndex destination, Frame frame, AccessCategory
     const std::optional<SymbolHeader> header = decode_symbol_header(body);
     if (header && header->layer < kMaxMediaLayerCount) kind.layer = header->layer;
   });
-  const auto wire_size = static_cast<std::uint32_t>(frame.get_wire_size());
   const bool is_tcp = kind.first_message == MessageType::gateway_data ||
                       kind.first_message == MessageType::gateway_request;
   const SocketIndex unicast_socket =

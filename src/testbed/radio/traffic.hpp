@@ -38,6 +38,9 @@ struct FrameKind {
   auto operator<=>(const FrameKind&) const = default;
 };
 
+/// The socket of a frame whose departure is not reported.
+inline constexpr SocketIndex kNoSocket = UINT8_MAX;
+
 /// A frame with the properties that the model needs, so that the model never reads its bytes.
 struct ModelFrame {
   std::unique_ptr<Frame> contents;
@@ -54,7 +57,11 @@ struct ModelFrame {
   bool is_traced : 1 = false;
   /// A `corrupt` fault altered it: the fragment of `contents` holds the whole wire form.
   bool is_altered : 1 = false;
-  /// One of the daemon's or, for TCP, kSocketCount plus the category.
+  /// A StationCommand, or the frame with which a phone wakes. No node receives it.
+  bool is_management : 1 = false;
+  /// It has waited for a dozing station.
+  bool was_held : 1 = false;
+  /// One of the daemon's, for TCP kSocketCount plus the category, or kNoSocket.
   SocketIndex socket = 0;
 };
 using FrameBatch = std::vector<ModelFrame>;
@@ -70,18 +77,11 @@ struct Submission {
   FrameBatch frames;
 };
 
-/// An 802.11v request.
-struct StationMove {
-  NodeIndex pole = 0;
-  NodeIndex phone = 0;
-
-  auto operator<=>(const StationMove&) const = default;
-};
-
 /// The frames that have left a port, whether delivered or dropped.
 struct DrainedFrames {
   /// `frame` may have lost its `contents`.
   void add_frame(const ModelFrame& frame) {
+    if (frame.socket == kNoSocket) return;
     ++count;
     if (frame.socket < kSocketCount) {
       buffer_bytes[frame.socket] += estimate_buffer_size(frame.wire_size);
@@ -98,7 +98,16 @@ struct DrainedFrames {
 
 /// An event that a device reports to its node at `time`.
 struct Notification {
-  enum class Type : std::uint8_t { frames_received, queue_drained, retuned };
+  enum class Type : std::uint8_t {
+    frames_received,
+    queue_drained,
+    retuned,
+    // On a pole's access radio; `sender` is the station.
+    station_associated,
+    station_disassociated,
+    frames_held,
+    frames_released,
+  };
 
   Duration time{};
   NodeIndex node = 0;

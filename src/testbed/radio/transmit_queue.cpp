@@ -3,12 +3,44 @@
 namespace ridgecast::testbed {
 
 void TransmitQueue::push_frame(QueueIndex queue, ModelFrame&& frame, std::size_t capacity) {
-  std::size_t frame_count = 0;
-  for (const FrameBatch& frames : std::span(queues_).first(kAccessCategoryCount)) {
-    frame_count += frames.size();
-  }
-  if (frame_count >= capacity) return drained_.add_frame(frame);
+  if (get_frame_count() >= capacity) return drained_.add_frame(frame);
   queues_[queue].push_back(std::move(frame));
+}
+
+std::size_t TransmitQueue::get_frame_count() const {
+  std::size_t count = 0;
+  for (const FrameBatch& frames : std::span(queues_).first(kAccessCategoryCount))
+    count += frames.size();
+  return count;
+}
+
+std::size_t TransmitQueue::count_released_frames() const {
+  std::size_t count = 0;
+  for (const FrameBatch& frames : queues_)
+    count += std::ranges::count_if(frames, [](const ModelFrame& frame) { return frame.was_held; });
+  return count;
+}
+
+FrameBatch TransmitQueue::take_frames(QueueIndex queue, NodeIndex destination) {
+  FrameBatch taken;
+  for (ModelFrame& frame : std::exchange(queues_[queue], {}))
+    (frame.destination == destination ? taken : queues_[queue]).push_back(std::move(frame));
+  return taken;
+}
+
+void TransmitQueue::drop_all_frames() {
+  for (FrameBatch& frames : queues_) {
+    for (const ModelFrame& frame : std::exchange(frames, {})) drained_.add_frame(frame);
+  }
+}
+
+ModelFrame TransmitQueue::mark_held(ModelFrame frame) {
+  frame.was_held = true;
+  if (frame.socket >= kSocketCount) {
+    drained_.add_frame(frame);
+    frame.socket = kNoSocket;
+  }
+  return frame;
 }
 
 void TransmitQueue::hold_broadcast(ModelFrame&& frame) {

@@ -22,6 +22,22 @@ class TransmitQueue {
 
   /// Drops `frame` if the access categories together already have `capacity` frames.
   void push_frame(QueueIndex queue, ModelFrame&& frame, std::size_t capacity);
+  /// Returns the number of frames of all access categories.
+  std::size_t get_frame_count() const;
+  /// Returns the number of queued frames with `was_held`.
+  std::size_t count_released_frames() const;
+  std::optional<NodeIndex> get_next_destination(QueueIndex queue) const {
+    return queues_[queue].empty() ? std::nullopt : std::optional(queues_[queue][0].destination);
+  }
+  // Neither may be called during a transmission.
+  FrameBatch take_frames(QueueIndex queue, NodeIndex destination);
+  void drop_all_frames();
+  /// Reports a frame that is dropped outside the queue.
+  void record_drained(const ModelFrame& frame) { drained_.add_frame(frame); }
+  /// Returns `frame` with `was_held`. A TCP frame counts as drained from now on, so that it takes
+  /// no other socket's turn; a daemon's frame stays in its socket's SIOCOUTQ.
+  ModelFrame mark_held(ModelFrame frame);
+
   /// Adds `frame` to the DTIM buffer, which drops its oldest frame if it is full.
   void hold_broadcast(ModelFrame&& frame);
   bool has_unreleased_broadcasts() const { return held_.size() > released_count_; }

@@ -86,7 +86,7 @@ class ReportBuilder {
   void add_airtime() {
     std::map<std::pair<NodeIndex, bool>, AirtimeTotal> totals;
     visit_airtime_samples(run_, [&](const Event& event, const AirtimeSample& sample) {
-      const bool is_backbone = sample.channel == 0;
+      const bool is_backbone = run_.settings.is_backbone_channel(sample.channel);
       const std::size_t step = (event.time - kAirtimeSamplePeriod) / from_seconds(data_.step_s);
       const std::array parts{sample.data - sample.enhancement, sample.enhancement, sample.request,
                              sample.control};

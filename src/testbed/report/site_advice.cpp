@@ -172,7 +172,8 @@ std::set<NodeIndex> find_busy_access_poles(const RunIndex& run) {
   std::vector<Duration> busy_times(run.plan.pole_count);
   std::set<NodeIndex> poles;
   visit_airtime_samples(run, [&](const Event& event, const AirtimeSample& sample) {
-    if (event.node >= run.plan.pole_count || sample.channel == 0) return;
+    if (event.node >= run.plan.pole_count || run.settings.is_backbone_channel(sample.channel))
+      return;
     if (sample.busy >= kLimitingBusyRatio * kAirtimeSamplePeriod)
       busy_times[event.node] += kAirtimeSamplePeriod;
     if (busy_times[event.node] >= run.settings.duration / 4) poles.insert(event.node);

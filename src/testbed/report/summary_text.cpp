@@ -42,9 +42,11 @@ std::string format_table(const Table& rows) {
 std::string format_heading(const Summary& summary) {
   const auto get_text = [&](const char* key) { return format_value(summary.at(key)); };
   std::string text = fmt::format(
-      "{}: {}, {} profile, strategy {}, seed {}; {} nodes, {} sessions, {} s of wall time\n",
-      get_text("scenario"), get_text("driver"), get_text("profile"), get_text("strategy"),
-      get_text("seed"), get_text("node_count"), get_text("session_count"), get_text("wall_time_s"));
+      "{}: {}, {} profile, client {}, strategy {}, seed {}; {} nodes, {} sessions, {} s of wall "
+      "time\n",
+      get_text("scenario"), get_text("driver"), get_text("profile"), get_text("client"),
+      get_text("strategy"), get_text("seed"), get_text("node_count"), get_text("session_count"),
+      get_text("wall_time_s"));
   if (summary.at("valid") == true) return text;
   return text + fmt::format(
                     "NOT VALID: this host is too small or too busy for the run (p99 lag {} ms, "
@@ -96,6 +98,7 @@ std::string describe_next_pole(const Summary& suggestions) {
 Table list_main_metrics(const Summary& summary) {
   Table rows;
   for (const char* key : {"good_session_ratio",
+                          "admitted_good_ratio",
                           "worst_feed_good_ratio",
                           "bad_session_counts",
                           "lost_coverage_ratio",

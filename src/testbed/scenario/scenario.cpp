@@ -12,8 +12,11 @@ Scenario parse_root(const toml::table& table, const std::filesystem::path& path,
   const TomlValue root(table);
   root.check_keys({"seed", "duration_s", "profile", "relays", "phones", "media", "radio", "uplink",
                    "power", "cameras", "clips", "audience", "faults"});
-  Scenario scenario{.settings = parse_settings(root, overrides),
-                    .default_client = overrides.client};
+  Scenario scenario{.settings = parse_settings(root, overrides)};
+  const bool has_stock_phones =
+      scenario.settings.profile == Profile::field && scenario.settings.access_channel_count > 0;
+  scenario.default_client =
+      overrides.client.value_or(has_stock_phones ? ClientType::browser : ClientType::node);
   scenario.settings.name = path.stem().string();
   parse_poles(root["relays"], path.parent_path(), scenario);
   if (root["uplink"]) scenario.settings.uplink = parse_uplink(root["uplink"], scenario);

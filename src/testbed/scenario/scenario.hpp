@@ -67,12 +67,18 @@ struct RadioSettings {
   PhoneLinks phone_links = PhoneLinks::direct;
   Duration beacon_loss{};
   Duration retune = 200ms;
+  /// Rule 13; it has no effect unless `dtim` is also above 0.
+  Duration doze{};
+  double obey_ratio = 0.8;
+  /// hostapd's ap_max_inactivity, as `provision` sets it.
+  Duration inactivity = 60s;
 };
 BOOST_DESCRIBE_STRUCT(RadioSettings, (),
                       (range_m, interference_range_m, broadcast_mbps, unicast_mbps,
                        aggregation_frames, retry_limit, queue_frames, mtu, delay, loss,
                        rts_threshold, has_access_categories, has_transmit_status, dtim, dtim_frames,
-                       max_stations, phone_links, beacon_loss, retune))
+                       max_stations, phone_links, beacon_loss, retune, doze, obey_ratio,
+                       inactivity))
 
 struct UplinkSettings {
   Position position;
@@ -118,13 +124,25 @@ struct SiteSettings {
   RadioSettings access{
       .range_m = 50, .interference_range_m = 70, .unicast_mbps = 150, .aggregation_frames = 32};
   unsigned access_channel_count = 12;
+  /// 1 or 2; 1 if `access_channel_count` is 0.
+  unsigned backbone_channel_count = 1;
   std::optional<UplinkSettings> uplink;
   std::optional<PowerSettings> power;
+
+  /// Channel 0 is the first backbone channel. The access channels follow, then the second one.
+  bool is_backbone_channel(unsigned channel) const {
+    return channel == 0 || channel > access_channel_count;
+  }
+  unsigned get_channel_count() const { return backbone_channel_count + access_channel_count; }
+  const RadioSettings& get_radio(unsigned channel) const {
+    return is_backbone_channel(channel) ? backbone : access;
+  }
 };
 BOOST_DESCRIBE_STRUCT(SiteSettings, (),
                       (name, seed, duration, profile, relay_cache_bytes, relay_custody_bytes,
                        phone_cache_bytes, pending_limit, layer_kbps, rendition_kbps, size_jitter,
-                       backbone, access, access_channel_count, uplink, power))
+                       backbone, access, access_channel_count, backbone_channel_count, uplink,
+                       power))
 
 struct PoleGrid {
   unsigned columns = 20;
@@ -236,6 +254,8 @@ struct Scenario {
   std::vector<AudienceGroup> audience;
   std::vector<Fault> faults;
   ClientType default_client = ClientType::node;
+  /// Each pole's access channel, from 1; empty unless the surveyor's file has a `channel` column.
+  std::vector<std::uint16_t> pole_channels;
   std::optional<Survey> survey;  ///< The source of `poles`, if they come from a surveyor's file.
 };
 
@@ -243,8 +263,8 @@ struct Scenario {
 struct ScenarioOverrides {
   /// Replaces the file's `profile`.
   std::optional<Profile> profile;
-  /// For the on-site groups that omit `client`.
-  ClientType client = ClientType::node;
+  /// For the groups that omit `client`. Absent: the profile's, which is the commands' default.
+  std::optional<ClientType> client = ClientType::node;
   /// Only the first `max_layer_count` layers or renditions are published.
   std::size_t max_layer_count = kMaxMediaLayerCount;
 };

@@ -42,6 +42,7 @@ void add_poles(const Scenario& scenario, SitePlan& plan) {
     }
   }
   plan.pole_count = plan.nodes.size();
+  plan.pole_channels = scenario.pole_channels;
   std::vector<NodeIndex> poles(plan.pole_count);
   std::iota(poles.begin(), poles.end(), 0);
   plan.probe_relays = draw_sample(poles, kProbeRelayCount, random);
@@ -155,16 +156,10 @@ std::vector<NodeIndex> draw_targets(const Fault& fault, const SitePlan& plan) {
   return targets;
 }
 
-/// A phone that floods or corrupts runs a node, unless its group names a `client`.
-void keep_faulty_phones_as_nodes(const Scenario& scenario, SitePlan& plan) {
+void keep_faulty_phones_as_nodes(SitePlan& plan) {
   for (const PlannedFault& fault : plan.faults) {
     if (fault.action != FaultAction::flood && fault.action != FaultAction::corrupt) continue;
-    for (const NodeIndex target : fault.targets) {
-      PlannedNode& node = plan.nodes[target];
-      node.is_browser =
-          node.is_browser &&
-          std::ranges::find(scenario.audience, node.group, &AudienceGroup::name)->client;
-    }
+    for (const NodeIndex target : fault.targets) plan.nodes[target].is_browser = false;
   }
 }
 
@@ -221,7 +216,7 @@ SitePlan build_site_plan(const Scenario& scenario, double audience_scale) {
   add_phones(scenario, plan);
   for (const Fault& fault : scenario.faults)
     plan.faults.push_back({fault, draw_targets(fault, plan)});
-  keep_faulty_phones_as_nodes(scenario, plan);
+  keep_faulty_phones_as_nodes(plan);
   defer_publications(plan);
   for (const AudienceGroup& group : scenario.audience) {
     plan.groups.push_back({group.name, has_browsers(scenario, group), list_choices(group, plan),

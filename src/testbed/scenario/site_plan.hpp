@@ -85,6 +85,8 @@ struct SitePlan {
   /// The poles (indices below `pole_count`), the off-site relay, the publishers, then the phones.
   std::vector<PlannedNode> nodes;
   NodeIndex pole_count = 0;
+  /// Each pole's access channel, from 1; empty if they are assigned greedily.
+  std::vector<std::uint16_t> pole_channels;
   /// The pole that has the uplink. The off-site relay is node `pole_count`.
   std::optional<NodeIndex> uplink_pole;
   std::vector<PlannedPublication> publications;
@@ -104,8 +106,8 @@ struct SitePlan {
   }
 };
 BOOST_DESCRIBE_STRUCT(SitePlan, (),
-                      (settings, audience_scale, nodes, pole_count, uplink_pole, publications,
-                       groups, faults, probe_relays, projection))
+                      (settings, audience_scale, nodes, pole_count, pole_channels, uplink_pole,
+                       publications, groups, faults, probe_relays, projection))
 
 /// Set `scenario.settings.seed` first to override the seed. Throws Failure.
 SitePlan build_site_plan(const Scenario& scenario, double audience_scale = 1);

@@ -1,6 +1,8 @@
 #include <fmt/format.h>
 
+#include <charconv>
 #include <numeric>
+#include <set>
 
 #include "survey/survey.hpp"
 #include "testbed/scenario/sections.hpp"
@@ -54,6 +56,9 @@ void apply_field_profile(SiteSettings& settings) {
   RadioSettings& access = settings.access;
   access.has_access_categories = true;
   access.dtim = 102'400us;
+  access.doze = 200ms;
+  access.obey_ratio = 0.5;
+  settings.access_channel_count = 9;
   access.max_stations = 512;
   access.phone_links = PhoneLinks::pole;
   access.beacon_loss = 1s;
@@ -63,7 +68,7 @@ void apply_field_profile(SiteSettings& settings) {
 void parse_access_radio(const TomlValue& table, RadioSettings& radio) {
   parse_radio(table,
               {"channels", "dtim_ms", "dtim_frames", "max_stations", "phone_links",
-               "beacon_loss_ms", "retune_ms"},
+               "beacon_loss_ms", "retune_ms", "doze_ms", "obey_ratio", "inactivity_s"},
               radio);
   table["dtim_ms"].read_duration(radio.dtim, {0, 10'000});
   table["dtim_frames"].read_integer(radio.dtim_frames, {1, 65536});
@@ -73,15 +78,23 @@ void parse_access_radio(const TomlValue& table, RadioSettings& radio) {
   }
   table["beacon_loss_ms"].read_duration(radio.beacon_loss, {0, 600'000});
   table["retune_ms"].read_duration(radio.retune, {0, 600'000});
+  table["doze_ms"].read_duration(radio.doze, {0, 600'000});
+  table["obey_ratio"].read_number(radio.obey_ratio, kFractionRange);
+  table["inactivity_s"].read_duration(radio.inactivity, {0, 1e6});
 }
 
 void parse_radios(const TomlValue& table, SiteSettings& settings) {
   if (settings.profile == Profile::field) apply_field_profile(settings);
   table.check_keys({"backbone", "access"});
-  parse_radio(table["backbone"], {}, settings.backbone);
+  parse_radio(table["backbone"], {"channels"}, settings.backbone);
   parse_access_radio(table["access"], settings.access);
   table["access"]["channels"].read_integer(settings.access_channel_count, {0, 255});
-  if (settings.access_channel_count == 0) settings.access = settings.backbone;
+  const TomlValue backbone_channels = table["backbone"]["channels"];
+  backbone_channels.read_integer(settings.backbone_channel_count, {1, 2});
+  if (settings.access_channel_count > 0) return;
+  settings.access = settings.backbone;
+  if (settings.backbone_channel_count > 1)
+    backbone_channels.throw_error("must be 1, because radio.access.channels = 0 means one radio");
 }
 
 std::vector<std::uint32_t> parse_rates(const TomlValue& value) {
@@ -174,6 +187,29 @@ void check_positions_are_metres(const TomlValue& value, const std::vector<Listed
   value.throw_error("puts all poles within 1 m; for degrees, use a surveyor's file in 'csv'");
 }
 
+/// Numbers the distinct channels of `survey` from 1, in ascending order.
+std::vector<std::uint16_t> number_pole_channels(const TomlValue& csv, const Survey& survey,
+                                                unsigned channel_count) {
+  std::vector<std::uint16_t> channels;
+  for (const std::string& cell : survey.channel_cells) {
+    const std::string& label = survey.poles[channels.size()].label;
+    const auto [end, error] =
+        std::from_chars(cell.data(), cell.data() + cell.size(), channels.emplace_back());
+    if (error != std::errc() || end != cell.data() + cell.size()) {
+      csv.throw_error(
+          fmt::format(R"(has channel "{:.80}" for "{}", expected a whole number)", cell, label));
+    }
+  }
+  const std::set<std::uint16_t> distinct(channels.begin(), channels.end());
+  if (distinct.size() > channel_count) {
+    csv.throw_error(fmt::format("has {} different channels ({}), but radio.access.channels is {}",
+                                distinct.size(), fmt::join(distinct, ", "), channel_count));
+  }
+  for (std::uint16_t& channel : channels)
+    channel = 1 + std::distance(distinct.begin(), distinct.find(channel));
+  return channels;
+}
+
 }  // namespace
 
 Position parse_position(const TomlValue& value, const Scenario& scenario) {
@@ -245,6 +281,8 @@ void parse_poles(const TomlValue& relays, const std::filesystem::path& base_dire
     const auto survey = load_survey(base_directory / csv.get_string());
     if (!survey) csv.throw_error("cannot be loaded: " + survey.error().message);
     scenario.survey = *survey;
+    if (const unsigned channel_count = scenario.settings.access_channel_count)
+      scenario.pole_channels = number_pole_channels(csv, *survey, channel_count);
     for (const auto& [label, position] : survey->poles) {
       scenario.poles.push_back({label, {position.x, position.y}});
     }

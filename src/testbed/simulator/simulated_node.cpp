@@ -14,10 +14,6 @@ class SimulatedNode::Device final : public ModelDevice {
 
  private:
   const LinkStatistics& get_radio_sample() const override { return port_.statistics; }
-  void send_transition_request(LinkAddress station,
-                               std::span<const AccessPointId> /*candidates*/) override {
-    owner_.output_.station_moves.push_back({port_.node, to_node_index(station)});
-  }
   void submit_frame(NodeIndex destination, Frame&& frame, AccessCategory category) override {
     const Duration now = owner_.scheduler_.now().time_since_epoch();
     append_submission(owner_.output_.submissions[port_.medium_index], port_, now,

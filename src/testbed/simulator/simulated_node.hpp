@@ -20,7 +20,6 @@ struct SharedServices {
 /// What a group of nodes has produced.
 struct NodeOutput {
   std::vector<std::vector<Submission>> submissions;  ///< By medium.
-  std::vector<StationMove> station_moves;
   EventBuffer history;
 };
 

@@ -163,9 +163,6 @@ void Simulation::run_to_end() {
                 [&](std::size_t index) { shards_[index].run_until(now_); });
       run_media();
     }
-    std::vector<StationMove> moves;
-    for (NodeShard& shard : shards_) move_elements(shard.get_output().station_moves, moves);
-    apply_station_moves(moves);
     run_control_step(take_events(), connectors_.front());
     if (now_ % kBufferReleasePeriod == 0s) buffer_pool_.release_unused_buffers();
   }

@@ -11,6 +11,10 @@ using Checksum = std::uint32_t;
 constexpr std::size_t kMaskWordBits = 64;
 /// A message field's type, length and protocol version.
 constexpr std::size_t kMessageOverhead = 5;
+constexpr std::uint8_t kFromClientFlag = 1;
+constexpr std::uint8_t kMessageEndFlag = 2;
+constexpr std::uint8_t kRetransmissionFlag = 4;
+constexpr std::uint8_t kMaskFlag = 8;
 
 Checksum compute_tcp_checksum(ByteSpan fields, const Buffer& payload) {
   return std::hash<std::string_view>()(to_string_view(fields)) ^
@@ -50,40 +54,50 @@ std::size_t count_bytes(const Slices& slices) {
 Frame build_tcp_frame(const TcpHeader& header, const Buffer& payload) {
   boost::container::small_vector<std::uint8_t, kTcpHeaderSize> body;
   ByteWriter writer(body);
+  const bool has_mask = header.received_mask.any();
   writer.write_integer(header.type);
-  writer.write_integer(header.exchange_id);
-  writer.write_integer(header.index);
-  writer.write_integer(header.transmission_number);
+  writer.write_integer<std::uint8_t>((header.is_from_client ? kFromClientFlag : 0) |
+                                     (header.is_message_end ? kMessageEndFlag : 0) |
+                                     (header.is_retransmission ? kRetransmissionFlag : 0) |
+                                     (has_mask ? kMaskFlag : 0));
+  writer.write_integer(header.connection_id);
+  writer.write_integer(header.ack_index);
+  writer.write_integer(header.echo_number);
   const bool is_data = header.type == TcpHeader::Type::data;
   if (is_data) {
-    writer.write_integer(header.frame_count);
-    writer.write_integer<std::uint8_t>(header.is_retransmission);
+    writer.write_integer(header.index);
+    writer.write_integer(header.transmission_number);
     writer.write_integer(header.layer);
-  } else if (header.type == TcpHeader::Type::data_ack) {
-    for (std::size_t shift = 0; shift < kTcpWindowFrames; shift += kMaskWordBits)
-      writer.write_integer<std::uint64_t>(
-          (header.received_mask >> shift & Mask(~0ULL)).to_ullong());
   }
+  for (std::size_t shift = 0; has_mask && shift < kTcpWindowFrames; shift += kMaskWordBits)
+    writer.write_integer<std::uint64_t>((header.received_mask >> shift & Mask(~0ULL)).to_ullong());
   body.resize(compute_body_size(payload.size()) - sizeof(Checksum));
   writer.write_integer(compute_tcp_checksum({body.data(), body.size()}, payload));
   Frame frame{.fragment = payload};
-  frame.add_message(is_data ? MessageType::gateway_data : MessageType::gateway_request,
-                    {body.data(), body.size()});
+  frame.add_message(
+      is_data && !header.is_from_client ? MessageType::gateway_data : MessageType::gateway_request,
+      {body.data(), body.size()});
   return frame;
 }
 
 TcpHeader decode_tcp_header(ByteSpan body) {
   ByteReader reader(body);
-  TcpHeader header{reader.read_integer<TcpHeader::Type>(), reader.read_integer<std::uint32_t>(),
-                   reader.read_integer<std::uint32_t>(), reader.read_integer<std::uint32_t>()};
+  TcpHeader header{reader.read_integer<TcpHeader::Type>()};
+  const auto flags = reader.read_integer<std::uint8_t>();
+  header.is_from_client = (flags & kFromClientFlag) != 0;
+  header.is_message_end = (flags & kMessageEndFlag) != 0;
+  header.is_retransmission = (flags & kRetransmissionFlag) != 0;
+  header.connection_id = reader.read_integer<std::uint32_t>();
+  header.ack_index = reader.read_integer<std::uint32_t>();
+  header.echo_number = reader.read_integer<std::uint32_t>();
   if (header.type == TcpHeader::Type::data) {
-    header.frame_count = reader.read_integer<std::uint32_t>();
-    header.is_retransmission = reader.read_integer<std::uint8_t>() != 0;
+    header.index = reader.read_integer<std::uint32_t>();
+    header.transmission_number = reader.read_integer<std::uint32_t>();
     header.layer = reader.read_integer<std::uint8_t>();
-  } else if (header.type == TcpHeader::Type::data_ack) {
-    for (std::size_t shift = 0; shift < kTcpWindowFrames; shift += kMaskWordBits)
-      header.received_mask |= Mask(reader.read_integer<std::uint64_t>()) << shift;
   }
+  if ((flags & kMaskFlag) == 0) return header;
+  for (std::size_t shift = 0; shift < kTcpWindowFrames; shift += kMaskWordBits)
+    header.received_mask |= Mask(reader.read_integer<std::uint64_t>()) << shift;
   return header;
 }
 

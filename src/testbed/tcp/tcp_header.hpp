@@ -18,34 +18,29 @@ Slices split_into_slices(ByteSpan bytes, std::size_t slice_size);
 Bytes join_slices(const Slices& slices);
 std::size_t count_bytes(const Slices& slices);
 
+/// Sequence numbers count frames, not bytes.
 struct TcpHeader {
-  enum class Type : std::uint8_t {
-    // From the client.
-    syn,
-    request,
-    keepalive,
-    data_ack,
-    client_reset,
-    // From the server.
-    syn_ack,
-    request_ack,
-    server_reset,
-    data,
-  };
+  enum class Type : std::uint8_t { syn, syn_ack, ack, data, reset };
 
   Type type{};
-  std::uint32_t exchange_id = 0;
-  /// `data`: the index of this frame. `data_ack`: the lowest index that is missing.
+  bool is_from_client = false;
+  /// Stands for the client's port.
+  std::uint32_t connection_id = 0;
+  /// The lowest index that the sender of this frame has not received.
+  std::uint32_t ack_index = 0;
+  /// The highest `transmission_number` that it has received. Stands for the timestamp echo.
+  std::uint32_t echo_number = 0;
+
+  // `data` only.
   std::uint32_t index = 0;
-  /// `data`: the sender's count of transmissions. `data_ack`: the highest one received.
+  /// The sender's count of transmissions on this connection.
   std::uint32_t transmission_number = 0;
-  /// `data`: the length of the response.
-  std::uint32_t frame_count = 0;
-  /// `data`: the receiver acknowledges it at once, as it does a duplicate or a gap's last frame.
+  bool is_message_end = false;
   bool is_retransmission = false;
-  /// `data`: for airtime accounting only.
+  /// For airtime accounting only.
   std::uint8_t layer = 0;
-  /// `data_ack`: bit i is set if frame `index + i` has arrived.
+
+  /// `ack` only: bit i is set if frame `ack_index + i` has arrived.
   std::bitset<kTcpWindowFrames> received_mask;
 };
 

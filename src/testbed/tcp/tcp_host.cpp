@@ -3,67 +3,69 @@
 #include <utility>
 
 namespace ridgecast::testbed {
+namespace {
 
-TcpHost::TcpHost(Environment& environment, LinkLayer& link, const std::vector<KernelPort*>& ports)
-    : scheduler_(environment.scheduler), next_exchange_id_(environment.random.draw_bits()) {
-  for (KernelPort* port : ports)
-    interfaces_.emplace_back(*port, link.get_properties(interfaces_.size()));
+/// Linux's somaxconn. Further SYNs are dropped.
+constexpr std::size_t kMaxHalfOpenSockets = 4096;
+
+}  // namespace
+
+TcpHost::TcpHost(Environment& environment, LinkLayer& link, const std::vector<KernelPort*>& ports,
+                 PoleFinder find_pole)
+    : scheduler_(environment.scheduler),
+      find_pole_(std::move(find_pole)),
+      next_connection_id_(environment.random.draw_bits()) {
+  for (KernelPort* port : ports) {
+    interfaces_.push_back(
+        std::make_unique<TcpInterface>(*port, link.get_properties(interfaces_.size())));
+  }
   for (const MessageType type : {MessageType::gateway_data, MessageType::gateway_request})
     link.set_data_handler(type, std::bind_front(&TcpHost::on_frame_received, this));
 }
 
-std::unique_ptr<ClientExchange> TcpHost::send_request(TcpRequest request,
-                                                      Callback<Slices> on_done) {
-  TcpInterface& interface = interfaces_.at(request.server.face);
-  auto exchange = std::make_unique<ClientExchange>(scheduler_, interface, next_exchange_id_++,
-                                                   std::move(request), std::move(on_done));
-  clients_.push_back(*exchange);
-  return exchange;
+void TcpHost::listen(AcceptHandler handler, AccessCategory category) {
+  accept_handler_ = std::move(handler);
+  listener_category_ = category;
+  half_open_sockets_.clear();
+}
+
+std::unique_ptr<TcpSocket> TcpHost::connect(Neighbor server, AccessCategory category) {
+  return std::unique_ptr<TcpSocket>(
+      new TcpSocket(*this, TcpSocket::Role::client, server, next_connection_id_++, category));
+}
+
+std::unique_ptr<TcpSocket> TcpHost::connect_to_pole() {
+  return std::unique_ptr<TcpSocket>(new TcpSocket(
+      *this, TcpSocket::Role::pole_client, {}, next_connection_id_++, AccessCategory::best_effort));
 }
 
 void TcpHost::on_frame_received(Neighbor sender, ByteSpan body, const Buffer& payload) {
   if (!verify_tcp_checksum(body, payload)) return;
   const TcpHeader header = decode_tcp_header(body);
-  header.type < TcpHeader::Type::syn_ack ? on_client_frame(sender, header, payload)
-                                         : on_server_frame(sender, header, payload);
+  const SocketKey key{header.is_from_client ? sender : Neighbor{}, header.connection_id};
+  if (const auto found = sockets_.find(key); found != sockets_.end())
+    return found->second->on_frame_received(header, payload);
+  if (header.type == TcpHeader::Type::reset) return;
+  if (header.type == TcpHeader::Type::syn && accept_handler_) return start_handshake(key);
+  const std::pair reset{key, scheduler_.now()};
+  if (std::exchange(last_reset_, reset) == reset) return;
+  interfaces_.at(sender.face)
+      ->send_frame(sender.address, listener_category_,
+                   {TcpHeader::Type::reset, !header.is_from_client, header.connection_id});
 }
 
-void TcpHost::on_client_frame(Neighbor client, const TcpHeader& header, const Buffer& payload) {
-  using enum TcpHeader::Type;
-  if (!request_handler_) return;
-  const ExchangeKey key{client, header.exchange_id};
-  if (const auto found = servers_.find(key); found != servers_.end())
-    return found->second.on_frame_received(header);
-  if (header.type == syn) return send_reply(key, syn_ack);
-  if (header.type == keepalive) return send_reply(key, server_reset);
-  if (header.type != request) return;
-  if (std::count(ended_keys_.begin(), ended_keys_.end(), key) > 0)
-    return send_reply(key, server_reset);
-  const auto on_ended = [this, key] {
-    ended_keys_.push_back(key);
-    servers_.erase(key);
+void TcpHost::start_handshake(const SocketKey& key) {
+  if (half_open_sockets_.size() >= kMaxHalfOpenSockets) return;
+  std::unique_ptr<TcpSocket>& socket = half_open_sockets_[key];
+  socket.reset(
+      new TcpSocket(*this, TcpSocket::Role::server, key.first, key.second, listener_category_));
+  const auto accept_socket = [this, key] {
+    std::unique_ptr<TcpSocket> accepted = std::move(half_open_sockets_.extract(key).mapped());
+    accepted->set_handlers({});
+    accept_handler_(std::move(accepted));
   };
-  request_handler_(servers_
-                       .try_emplace(key, scheduler_, interfaces_.at(client.face), client,
-                                    header.exchange_id, listener_category_, on_ended)
-                       .first->second,
-                   payload);
-}
-
-void TcpHost::on_server_frame(Neighbor server, const TcpHeader& header, const Buffer& payload) {
-  for (ClientExchange& exchange : clients_) {
-    if (exchange.get_id() == header.exchange_id && exchange.get_server() == server)
-      return exchange.on_frame_received(header, payload);
-  }
-  if (header.type == TcpHeader::Type::data)
-    send_reply({server, header.exchange_id}, TcpHeader::Type::client_reset);
-}
-
-void TcpHost::send_reply(const ExchangeKey& key, TcpHeader::Type type) {
-  const std::pair reply{key, scheduler_.now()};
-  if (std::exchange(last_reply_, reply) == reply) return;
-  const auto& [peer, id] = key;
-  interfaces_.at(peer.face).send_frame(peer.address, listener_category_, {type, id});
+  socket->set_handlers(
+      {.on_connected = accept_socket, .on_closed = [this, key] { half_open_sockets_.erase(key); }});
 }
 
 }  // namespace ridgecast::testbed

@@ -1,56 +1,57 @@
 #pragma once
 
-#include <boost/circular_buffer.hpp>
-#include <deque>
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <map>
 
 #include "link/link_layer.hpp"
-#include "testbed/tcp/client_exchange.hpp"
-#include "testbed/tcp/server_exchange.hpp"
+#include "testbed/tcp/tcp_socket.hpp"
 
 namespace ridgecast::testbed {
 
-/// The model of one device's TCP (rule 12), reduced to what HTTP needs: a request of one frame,
-/// answered by one message. Of `link` it uses only the dispatch of received frames.
+/// The model of one device's TCP (rule 12). Of `link` it uses only the dispatch of received frames.
 class TcpHost {
  public:
-  using RequestHandler = std::function<void(ServerExchange&, const Buffer& request)>;
+  /// Gets each connection whose handshake has ended, and sets its handlers or drops it.
+  using AcceptHandler = std::function<void(std::unique_ptr<TcpSocket>)>;
+  /// Returns the pole to which a phone's frames go at this moment.
+  using PoleFinder = std::function<std::optional<Neighbor>()>;
 
-  /// `ports[i]` is the interface of face i.
-  TcpHost(Environment& environment, LinkLayer& link, const std::vector<KernelPort*>& ports);
+  /// `ports[i]` is the interface of face i. Only connect_to_pole() needs `find_pole`.
+  TcpHost(Environment& environment, LinkLayer& link, const std::vector<KernelPort*>& ports,
+          PoleFinder find_pole = {});
+  TcpHost(const TcpHost&) = delete;
 
-  /// `category` is that of the listening socket, which each connection inherits.
-  void start_server(RequestHandler handler, AccessCategory category = AccessCategory::best_effort) {
-    request_handler_ = std::move(handler);
-    listener_category_ = category;
-  }
-  /// Destroys every ServerExchange, and so the operations that it holds.
-  void stop_server() {
-    request_handler_ = {};
-    servers_.clear();
-  }
-  /// The result must not outlive this host.
-  [[nodiscard]] std::unique_ptr<ClientExchange> send_request(TcpRequest request,
-                                                             Callback<Slices> on_done);
+  /// Each accepted socket inherits `category`. An empty `handler` stops listening.
+  void listen(AcceptHandler handler, AccessCategory category = AccessCategory::best_effort);
+  [[nodiscard]] std::unique_ptr<TcpSocket> connect(
+      Neighbor server, AccessCategory category = AccessCategory::best_effort);
+  /// Connects to the address that all poles share. Each frame goes to the pole with which the phone
+  /// is then associated, so after a roam the socket is silent until it sends and is reset.
+  [[nodiscard]] std::unique_ptr<TcpSocket> connect_to_pole();
 
  private:
-  using ExchangeKey = std::pair<Neighbor, std::uint32_t>;
+  friend class TcpSocket;
+  /// The client, or a default value on the client's own host; and the connection's ID.
+  using SocketKey = std::pair<Neighbor, std::uint32_t>;
 
+  static SocketKey get_key(const TcpSocket& socket) {
+    return {socket.role_ == TcpSocket::Role::server ? socket.peer_ : Neighbor{}, socket.id_};
+  }
   void on_frame_received(Neighbor sender, ByteSpan body, const Buffer& payload);
-  void on_client_frame(Neighbor client, const TcpHeader& header, const Buffer& payload);
-  void on_server_frame(Neighbor server, const TcpHeader& header, const Buffer& payload);
-  void send_reply(const ExchangeKey& key, TcpHeader::Type type);
+  void start_handshake(const SocketKey& key);
 
   Scheduler& scheduler_;
-  std::deque<TcpInterface> interfaces_;
-  RequestHandler request_handler_;
+  std::vector<std::unique_ptr<TcpInterface>> interfaces_;
+  PoleFinder find_pole_;
+  AcceptHandler accept_handler_;
   AccessCategory listener_category_ = AccessCategory::best_effort;
-  std::uint32_t next_exchange_id_;
-  boost::intrusive::list<ClientExchange, boost::intrusive::constant_time_size<false>> clients_;
-  std::map<ExchangeKey, ServerExchange> servers_;
-  /// As in TIME_WAIT, a late copy of one of these requests gets no second response.
-  boost::circular_buffer_space_optimized<ExchangeKey> ended_keys_{256};
+  std::uint32_t next_connection_id_;
+  /// The sockets that are not closed.
+  boost::unordered_flat_map<SocketKey, TcpSocket*> sockets_;
+  /// The server's sockets whose handshake has not ended.
+  std::map<SocketKey, std::unique_ptr<TcpSocket>> half_open_sockets_;
   /// The frames of one aggregate cause one reset.
-  std::pair<ExchangeKey, TimePoint> last_reply_;
+  std::pair<SocketKey, TimePoint> last_reset_;
 };
 
 }  // namespace ridgecast::testbed

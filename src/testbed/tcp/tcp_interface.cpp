@@ -5,8 +5,6 @@ namespace {
 
 /// The radio's queue holds this much channel time, and at least two aggregates.
 constexpr double kRadioQueueSeconds = 4e-3;
-/// The radio's own retries of one aggregate can take this long.
-constexpr Duration kMinProbeTimeout = 30ms;
 
 std::size_t compute_target_queue_depth(const LinkProperties& link) {
   const auto byte_count = static_cast<std::size_t>(kRadioQueueSeconds * link.unicast_mbps * 125e3);
@@ -22,26 +20,43 @@ TcpInterface::TcpInterface(KernelPort& port, const LinkProperties& link)
       batch_frame_count_(link.aggregation_frames),
       target_queue_depth_(compute_target_queue_depth(link)) {
   port.on_tcp_queue_drained = [this] { fill_radio_queue(); };
+  port.on_frames_released = [this](LinkAddress station) { resume_flows(station); };
 }
 
-void TcpInterface::schedule_flow(TcpFlow& flow, AccessCategory category) {
+TcpInterface::~TcpInterface() {
+  port_.on_tcp_queue_drained = {};
+  port_.on_frames_released = {};
+}
+
+void TcpInterface::schedule_flow(TcpFlow& flow) {
   if (flow.is_linked()) return;
-  flows_[static_cast<std::size_t>(select_queue(category))].push_back(flow);
+  append_flow(flow);
   fill_radio_queue();
 }
 
-Duration TcpInterface::get_probe_timeout() const {
-  return std::max(2 * round_trip_, kMinProbeTimeout);
+void TcpInterface::append_flow(TcpFlow& flow) {
+  flows_[static_cast<std::size_t>(select_queue(flow.get_category()))].push_back(flow);
+}
+
+void TcpInterface::resume_flows(LinkAddress station) {
+  suspended_flows_.remove_and_dispose_if(
+      [&](const TcpFlow& flow) { return flow.get_destination() == station; },
+      [this](TcpFlow* flow) { append_flow(*flow); });
+  fill_radio_queue();
 }
 
 void TcpInterface::fill_radio_queue() {
   for (std::size_t category = 0; category < kAccessCategoryCount; ++category) {
-    auto& flows = flows_[category];
+    FlowList& flows = flows_[category];
     while (!flows.empty() &&
            port_.get_tcp_queue_depth(static_cast<AccessCategory>(category)) < target_queue_depth_) {
       TcpFlow& flow = flows.front();
       flows.pop_front();
-      if (flow.send_frames(batch_frame_count_)) flows.push_back(flow);
+      if (port_.is_holding_frames(flow.get_destination())) {
+        suspended_flows_.push_back(flow);
+      } else if (flow.send_frames(batch_frame_count_)) {
+        flows.push_back(flow);
+      }
     }
   }
 }

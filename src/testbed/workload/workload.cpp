@@ -19,6 +19,14 @@ std::vector<Duration> list_stop_times(const WorkloadSpec& spec) {
   return times;
 }
 
+/// Rule 12.
+Duration draw_page_open_time(const WorkloadSpec& spec) {
+  const Duration tap = SessionSchedule(*spec.viewer, spec.seed).draw_first_session().period.start;
+  const Duration earliest = std::max<Duration>(tap - 60s, 0s);
+  const Duration latest = std::max<Duration>(tap - 5s, 0s);
+  return SeededRandom(derive_seed(spec.seed, "page")).draw_duration(earliest, latest);
+}
+
 }  // namespace
 
 struct Workload::Parts {
@@ -40,7 +48,9 @@ struct Workload::Parts {
   void start_http(const std::vector<KernelPort*>& ports) {
     http_host = std::make_unique<HttpHost>(node, ports, spec.path_mtu - kTcpHeaderSize);
     if (!spec.is_http_server) {
-      browser = std::make_unique<Browser>(*http_host, spec.rendition_kbps);
+      browser = std::make_unique<Browser>(*http_host, spec.rendition_kbps,
+                                          PageCatalog{spec.feed_count, spec.clip_count},
+                                          recorder.to_time_point(draw_page_open_time(spec)));
     } else if (spec.is_cdn()) {
       proxy = std::make_unique<CachingProxy>(*http_host);
     } else {

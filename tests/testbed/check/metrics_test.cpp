@@ -34,6 +34,26 @@ TEST_F(Metrics, CountsEachKindOfBadSession) {
   EXPECT_EQ(get_metric("/stall_ratio/p99"), 1);
 }
 
+TEST_F(Metrics, AdmittedRatioLeavesOutOnlyRefusedSessionsThatDidNotStartInTime) {
+  for (NodeIndex offset = 0; offset < 6; ++offset)
+    add_session({10s, 16s}, "/site/live", kPhone + offset);
+  const SessionFailed refusal{std::string(to_string(ErrorCode::congestion))};
+  // Good, although a pole refused the phone while it played.
+  play_segments(10s, {kLive, 4}, "111");
+  add_event(11s, kPhone, AssociationRefused{});
+  // Left out.
+  add_event(10100ms, kPhone + 1, refusal);
+  add_event(5s, kPhone + 2, AssociationRefused{});
+  // Admitted and bad.
+  play_segments(10s, {kLive, 4}, "1", kPhone + 3);
+  add_event(12s, kPhone + 3, refusal);
+  add_event(5s, kPhone + 4, AssociationRefused{});
+  add_event(6s, kPhone + 4, RefusalEnded{});
+  EXPECT_DOUBLE_EQ(get_metric("/admitted_good_ratio"), 1.0 / 4);
+  EXPECT_DOUBLE_EQ(get_metric("/good_session_ratio"), 1.0 / 6);
+  EXPECT_EQ(get_metric("/bad_session_counts/refused"), 3);
+}
+
 TEST_F(Metrics, CountsSkippedVideoAsFrozen) {
   add_session({10s, 20s});
   play_segments(10s, {kLive, 3}, "11");

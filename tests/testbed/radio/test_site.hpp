@@ -1,6 +1,7 @@
 #pragma once
 
 #include "testbed/radio/site_network.hpp"
+#include "testbed/radio/station_command.hpp"
 
 namespace ridgecast::testbed {
 
@@ -42,7 +43,17 @@ class TestSite : public NotificationSink {
           {std::make_unique<Frame>(Frame{{}, payload}), destination, size, {}, category});
     }
     queue_depths[sender] += count;
-    network->get_medium(get_port(sender, face).medium_index)
+    submit_frames(submission);
+  }
+
+  void send_command(NodeIndex pole, NodeIndex station, const StationCommand& command) {
+    Submission submission{now, pole, 1};
+    submission.frames.push_back(create_model_frame(station, encode_station_command(command)));
+    submit_frames(submission);
+  }
+
+  void submit_frames(Submission& submission) {
+    network->get_medium(get_port(submission.node, submission.face).medium_index)
         .run_until(now, {&submission, 1}, *this);
   }
 
@@ -78,6 +89,7 @@ class TestSite : public NotificationSink {
   void add_notification(Notification&& notification) override {
     queue_depths[notification.node] -= notification.drained.count;
     if (notification.type == Notification::Type::retuned) retune_times.push_back(notification.time);
+    if (notification.type > Notification::Type::retuned) station_events.push_back(notification);
     if (!notification.frames) return;
     received_counts[notification.node] += notification.frames->size();
     receptions.push_back(std::move(notification));
@@ -90,6 +102,7 @@ class TestSite : public NotificationSink {
   AccessCategory category = AccessCategory::best_effort;
   EventBuffer history;
   std::vector<Notification> receptions;
+  std::vector<Notification> station_events;
   std::vector<Duration> retune_times;
   std::vector<std::size_t> received_counts;
   std::vector<std::size_t> queue_depths;

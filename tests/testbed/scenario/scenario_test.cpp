@@ -1,5 +1,7 @@
 #include <gmock/gmock.h>
 
+#include <fstream>
+
 #include "testbed/scenario/site_plan.hpp"
 
 namespace ridgecast::testbed {
@@ -18,7 +20,7 @@ auto get_link_settings(const RadioSettings& radio) {
 auto get_profile_settings(const RadioSettings& radio) {
   return std::tie(radio.rts_threshold, radio.has_access_categories, radio.has_transmit_status,
                   radio.dtim, radio.dtim_frames, radio.max_stations, radio.phone_links,
-                  radio.beacon_loss, radio.retune);
+                  radio.beacon_loss, radio.retune, radio.doze, radio.obey_ratio);
 }
 
 TEST(Scenario, HasTheSpecifiedDefaults) {
@@ -26,18 +28,23 @@ TEST(Scenario, HasTheSpecifiedDefaults) {
   const SiteSettings& settings = scenario.settings;
   const auto loss = FieldsAre(0.05, 0.4, 30s, 20ms);
   EXPECT_THAT(scenario.grid, FieldsAre(20, 20, 50, 10));
-  EXPECT_THAT(settings,
-              FieldsAre(_, 1, 120s, Profile::lab, 256 << 20, 32768ULL << 20, 64 << 20, 4096,
-                        ElementsAre(300, 450, 750, 1500), ElementsAre(185, 450, 1150, 2430), 0.15,
-                        _, _, 12, _, testing::Eq(std::nullopt)));
+  EXPECT_THAT(
+      std::tie(settings.seed, settings.duration, settings.profile, settings.relay_cache_bytes,
+               settings.relay_custody_bytes, settings.phone_cache_bytes, settings.pending_limit,
+               settings.size_jitter, settings.access_channel_count,
+               settings.backbone_channel_count),
+      FieldsAre(1, 120s, Profile::lab, 256 << 20, 32768ULL << 20, 64 << 20, 4096, 0.15, 12, 1));
+  EXPECT_THAT(settings.layer_kbps, ElementsAre(300, 450, 750, 1500));
+  EXPECT_THAT(settings.rendition_kbps, ElementsAre(185, 450, 1150, 2430));
+  EXPECT_FALSE(settings.power);
   EXPECT_THAT(get_link_settings(settings.backbone),
               FieldsAre(90, 130, 54, 400, 64, 7, 256, 1500, 1ms, loss));
   EXPECT_THAT(get_profile_settings(settings.backbone),
-              FieldsAre(0, false, true, 0ms, _, _, _, _, _));
+              FieldsAre(0, false, true, 0ms, _, _, _, _, _, _, _));
   EXPECT_THAT(get_link_settings(settings.access),
               FieldsAre(50, 70, 54, 150, 32, 7, 256, 1500, 1ms, loss));
   EXPECT_THAT(get_profile_settings(settings.access),
-              FieldsAre(0, false, true, 0ms, 128, 0, PhoneLinks::direct, 0ms, 200ms));
+              FieldsAre(0, false, true, 0ms, 128, 0, PhoneLinks::direct, 0ms, 200ms, 0ms, 0.8));
   EXPECT_THAT(settings.uplink, testing::Optional(FieldsAre(Position{}, 10, 40ms)));
 }
 
@@ -48,9 +55,11 @@ TEST(Scenario, TakesDefaultsFromTheProfileUnlessAKeyIsSet) {
                      {.profile = Profile::field})
           .settings;
   EXPECT_THAT(get_profile_settings(settings.backbone),
-              FieldsAre(500, true, true, 0ms, _, _, _, _, _));
-  EXPECT_THAT(get_profile_settings(settings.access),
-              FieldsAre(500, true, false, 102'400us, 128, 9, PhoneLinks::pole, 1s, 500ms));
+              FieldsAre(500, true, true, 0ms, _, _, _, _, _, _, _));
+  EXPECT_THAT(
+      get_profile_settings(settings.access),
+      FieldsAre(500, true, false, 102'400us, 128, 9, PhoneLinks::pole, 1s, 500ms, 200ms, 0.5));
+  EXPECT_EQ(settings.access_channel_count, 9);
 }
 
 TEST(Scenario, LimitsLayersAndRenditionsTogether) {
@@ -76,6 +85,30 @@ TEST(Scenario, AppliesTheDefaultClientToOnSiteGroupsThatNameNone) {
     if (node.is_browser) ++browser_counts[node.group];
   }
   EXPECT_THAT(browser_counts, ElementsAre(FieldsAre("default", 3)));
+}
+
+TEST(Scenario, TakesTheClientFromTheProfileUnlessItIsOverridden) {
+  for (const auto& [text, expected] : {std::pair("", ClientType::browser),
+                                       {"profile = 'lab'", ClientType::node},
+                                       {"radio.access.channels = 0", ClientType::node}}) {
+    EXPECT_EQ(parse_scenario(text, "", {.client = std::nullopt}).default_client, expected) << text;
+  }
+}
+
+TEST(Scenario, ReadsEachPolesChannelFromTheSurvey) {
+  const std::string path = testing::TempDir() + "channels-" + std::to_string(getpid()) + ".csv";
+  const auto parse_channels = [&](std::string_view last_cell) {
+    std::ofstream(path) << "x,y,channel\n0,0,149\n50,0,36\n100,0," << last_cell << '\n';
+    return parse_scenario("radio.access.channels = 2\nrelays.csv = '" + path + "'").pole_channels;
+  };
+  EXPECT_THAT(parse_channels("149"), ElementsAre(2, 1, 2));
+  for (const auto& [cell, expected] : {std::pair("40", "has 3 different channels (36, 40, 149)"),
+                                       {"", R"(has channel "" for "pole-2")"},
+                                       {"36a", "expected a whole number"}}) {
+    EXPECT_THAT(std::bind_front(parse_channels, cell),
+                testing::ThrowsMessage<Failure>(testing::HasSubstr(expected)));
+  }
+  std::filesystem::remove(path);
 }
 
 TEST(Scenario, UsesTheBackboneSettingsForASingleRadio) {
@@ -105,6 +138,7 @@ TEST(Scenario, NamesTheKeyAndLineOfEachError) {
            {"profile = 'ideal'", R"(must be "field" or "lab", not "ideal")"},
            {"radio.access.tx_status = 1", "'radio.access.tx_status' must be true or false"},
            {"radio.backbone.max_stations = 1", "'radio.backbone.max_stations' is an unknown key"},
+           {"radio.backbone.channels = 2\nradio.access.channels = 0", "must be 1, because"},
            {"[cameras]", "write [[cameras]]"},
            {"\n[[cameras]]\nname = \"/a\"", "line 2: 'cameras.position' is required"},
            {"[[cameras]]\nname = \"/a\"\nposition = \"offsite\"", "needs an [uplink] table"},

@@ -6,136 +6,287 @@
 namespace ridgecast::testbed {
 namespace {
 
+using testing::ElementsAre;
 using Type = TcpHeader::Type;
 constexpr std::size_t kSliceSize = 1440;
 
-/// Delivers one aggregate each millisecond to one node.
+/// Delivers one aggregate each millisecond. The link address of a node is its index.
 class DirectPort final : public KernelPort {
  public:
-  DirectPort(test::TestMesh& mesh, std::size_t sender, std::size_t receiver)
-      : timer_(mesh.scheduler, [=, this, &mesh] {
+  DirectPort(test::TestMesh& mesh, std::size_t sender)
+      : scheduler_(mesh.scheduler), timer_(mesh.scheduler, [=, this, &mesh] {
           for (int count = 0; count < 32 && !queue_.empty(); ++count) {
-            const Bytes wire = std::move(queue_.front());
+            const auto [receiver, wire] = std::move(queue_.front());
             queue_.pop_front();
-            mesh.get_node(receiver).on_bytes_received({0, LinkAddress{sender}}, wire);
+            mesh.get_node(static_cast<std::size_t>(receiver))
+                .on_bytes_received({0, LinkAddress{sender}}, wire);
           }
           if (!queue_.empty()) timer_.start_after(1ms);
           on_tcp_queue_drained();
         }) {}
 
-  void send_tcp_frame(LinkAddress, Frame frame, AccessCategory) override {
+  void send_tcp_frame(LinkAddress destination, Frame frame, AccessCategory) override {
     EXPECT_EQ(frame.get_wire_size(), frame.fragment.size() + 60);
-    visit_messages(frame,
-                   [&](MessageType, ByteSpan body) { ++counts[decode_tcp_header(body).type]; });
-    encode_frame(frame, queue_.emplace_back());
-    alter_frame(queue_.back());
+    visit_messages(frame, [&](MessageType, ByteSpan body) {
+      send_times[decode_tcp_header(body).type].push_back(scheduler_.now());
+    });
+    Bytes wire;
+    encode_frame(frame, wire);
+    alter_frame(wire);
+    (is_holding_frames(destination) ? held_ : queue_).emplace_back(destination, std::move(wire));
     peak_depth = std::max(peak_depth, queue_.size());
     if (!timer_.is_running()) timer_.start_after(1ms);
   }
   std::size_t get_tcp_queue_depth(AccessCategory) const override { return queue_.size(); }
+  bool is_holding_frames(LinkAddress station) const override { return station == dozing_station; }
   std::optional<LinkAddress> get_access_point() const override { return std::nullopt; }
 
+  /// Treats the frames that are already queued as held too.
+  void hold_frames(LinkAddress station) {
+    dozing_station = station;
+    held_ = std::exchange(queue_, {});
+  }
+  void release_frames() {
+    std::ranges::move(std::exchange(held_, {}), std::back_inserter(queue_));
+    timer_.start_after(1ms);
+    on_frames_released(*std::exchange(dozing_station, std::nullopt));
+  }
+  void drop_all_frames() {
+    alter_frame = [](Bytes& wire) { wire.clear(); };
+  }
+  std::size_t count_frames(Type type) { return send_times[type].size(); }
+  /// Returns the time between consecutive frames of `type`, in milliseconds.
+  std::vector<long> list_intervals(Type type) {
+    std::vector<long> intervals;
+    const std::vector<TimePoint>& times = send_times[type];
+    for (std::size_t index = 1; index < times.size(); ++index)
+      intervals.push_back((times[index] - times[index - 1]) / 1ms);
+    return intervals;
+  }
+
   std::function<void(Bytes&)> alter_frame = [](Bytes&) {};
-  std::map<Type, int> counts;
+  std::map<Type, std::vector<TimePoint>> send_times;
+  std::optional<LinkAddress> dozing_station;
   std::size_t peak_depth = 0;
 
  private:
-  std::deque<Bytes> queue_;
+  Scheduler& scheduler_;
+  std::deque<std::pair<LinkAddress, Bytes>> queue_;
+  std::deque<std::pair<LinkAddress, Bytes>> held_;
   Timer timer_;
 };
 
+/// Nodes 0 and 2 are poles, and node 1 is a phone.
 class TcpTest : public testing::Test {
  protected:
+  static constexpr LinkAddress kPhone{1};
+
   TcpTest() {
-    server.start_server([this](ServerExchange& exchange, const Buffer&) {
-      ++request_count;
-      last_exchange = &exchange;
-      if (!body.empty()) exchange.send_response({split_into_slices(body, kSliceSize)});
-    });
+    for (TcpHost* host : {&server, &other_server})
+      host->listen([this](std::unique_ptr<TcpSocket> socket) { accepted = std::move(socket); });
   }
 
   TcpHost create_host(DirectPort& port) {
     Node& node = mesh.get_node(mesh.add_node(NodeRole::phone));
-    return {node.get_environment(), node.get_link_layer(), {&port}};
+    return {node.get_environment(), node.get_link_layer(), {&port}, [this] { return pole; }};
   }
-  void send_request(TcpRequest request = {}) {
-    request.payload = Buffer(Bytes(450));
-    client_exchange = client.send_request(
-        request, [this](const Result<Slices>& slices) { response = slices.map(join_slices); });
+  void start_connection() {
+    socket = client.connect_to_pole();
+    socket->set_handlers(
+        {.on_connected = [this] { ++connected_count; },
+         .on_message = [this](const Slices& slices) { messages.push_back(join_slices(slices)); },
+         .on_progress = [this] { partial_sizes.push_back(socket->get_partial_size()); },
+         .on_closed = [this] { ++closed_count; }});
+  }
+  /// Leaves the ports with no record of the handshake.
+  void establish_connection() {
+    start_connection();
+    mesh.run_for(100ms);
+    ASSERT_TRUE(accepted);
+    server_port.send_times.clear();
+    client_port.send_times.clear();
+  }
+  Bytes write_message(std::size_t frame_count) {
+    const Bytes body = test::make_payloads(++message_count, {frame_count * kSliceSize})[0];
+    accepted->write({split_into_slices(body, kSliceSize)});
+    return body;
   }
 
   test::TestMesh mesh;
-  DirectPort server_port{mesh, 0, 1};
-  DirectPort client_port{mesh, 1, 0};
+  std::optional<Neighbor> pole = Neighbor{0, LinkAddress{0}};
+  DirectPort server_port{mesh, 0};
+  DirectPort client_port{mesh, 1};
+  DirectPort other_port{mesh, 2};
   TcpHost server = create_host(server_port);
   TcpHost client = create_host(client_port);
-  Bytes body = test::make_payloads(1, {1000 * kSliceSize})[0];
-  int request_count = 0;
-  ServerExchange* last_exchange = nullptr;
-  std::unique_ptr<ClientExchange> client_exchange;
-  Result<Bytes> response;
+  TcpHost other_server = create_host(other_port);
+  std::unique_ptr<TcpSocket> accepted;
+  std::unique_ptr<TcpSocket> socket;
+  std::vector<Bytes> messages;
+  std::vector<std::size_t> partial_sizes;
+  unsigned message_count = 0;
+  int connected_count = 0;
+  int closed_count = 0;
 };
 
 TEST_F(TcpTest, SendsEachFrameOnceWithOneAckForEveryTwo) {
-  send_request();
+  establish_connection();
+  const Bytes body = write_message(1000);
+  EXPECT_EQ(accepted->get_outstanding_bytes(), body.size());
   mesh.run_for(5s);
-  EXPECT_EQ(response.value(), body);
-  EXPECT_EQ(server_port.counts, (std::map<Type, int>{{Type::data, 1000}}));
-  EXPECT_EQ(client_port.counts, (std::map<Type, int>{{Type::request, 1}, {Type::data_ack, 500}}));
+  EXPECT_THAT(messages, ElementsAre(body));
+  EXPECT_EQ(accepted->get_outstanding_bytes(), 0);
+  EXPECT_EQ(server_port.count_frames(Type::data), 1000);
+  EXPECT_EQ(client_port.count_frames(Type::ack), 500);
   EXPECT_LT(server_port.peak_depth, 96);
 }
 
-TEST_F(TcpTest, ANewConnectionStartsWithAHandshake) {
-  send_request({.needs_connection = true});
-  mesh.run_for(2ms);
-  EXPECT_EQ(request_count, 0);
-  mesh.run_for(1ms);
-  EXPECT_EQ(request_count, 1);
+TEST_F(TcpTest, ReportsTheInOrderBytesOfAnIncompleteMessage) {
+  establish_connection();
+  int frame_index = 0;
+  server_port.alter_frame = [&](Bytes& wire) {
+    if (++frame_index == 2) wire.clear();
+  };
+  write_message(3);
+  mesh.run_for(10ms);
+  EXPECT_THAT(partial_sizes, ElementsAre(kSliceSize));
+  EXPECT_EQ(socket->get_partial_message().size(), 1);
+  EXPECT_EQ(accepted->get_outstanding_bytes(), 2 * kSliceSize);
+  mesh.run_for(100ms);
+  EXPECT_EQ(messages.size(), 1);
+  EXPECT_EQ(socket->get_partial_size(), 0);
 }
 
-TEST_F(TcpTest, DeliversInOrderWhenFramesAreDroppedOrAltered) {
+TEST_F(TcpTest, StartsWithTenFramesAndKeepsItsWindowWhileIdle) {
+  establish_connection();
+  write_message(50);
+  EXPECT_EQ(server_port.count_frames(Type::data), 10);
+  mesh.run_for(10s);
+  write_message(50);
+  EXPECT_EQ(server_port.count_frames(Type::data), 100);
+}
+
+TEST_F(TcpTest, ALostSynWaitsOneSecondAndThenBacksOff) {
+  client_port.drop_all_frames();
+  start_connection();
+  mesh.run_for(200s);
+  EXPECT_THAT(client_port.list_intervals(Type::syn),
+              ElementsAre(1000, 2000, 4000, 8000, 16000, 32000));
+  EXPECT_EQ(connected_count, 0);
+  EXPECT_EQ(closed_count, 1);
+}
+
+TEST_F(TcpTest, ProbesOnceAndThenDoublesItsTimeout) {
+  establish_connection();
+  accepted->set_user_timeout(3s);
+  server_port.drop_all_frames();
+  write_message(1);
+  mesh.run_for(2999ms);
+  EXPECT_THAT(server_port.list_intervals(Type::data), ElementsAre(202, 202, 404, 808));
+  EXPECT_EQ(accepted->get_unanswered_time(), 2999ms);
+  mesh.run_for(1ms);
+  EXPECT_TRUE(accepted->is_closed());
+}
+
+TEST_F(TcpTest, AReplyCarriesTheAckOfItsRequest) {
+  establish_connection();
+  accepted->set_handlers({.on_message = [this](const Slices&) { write_message(2); }});
+  for (int trial = 0; trial < 5; ++trial) {
+    socket->write({{Buffer(Bytes(450))}});
+    mesh.run_for(1s);
+  }
+  EXPECT_EQ(messages.size(), 5);
+  EXPECT_EQ(server_port.count_frames(Type::ack), 1);
+  // With no reply, the acknowledgement is delayed.
+  accepted->set_handlers({});
+  socket->write({{Buffer(Bytes(450))}});
+  mesh.run_for(40ms);
+  EXPECT_EQ(socket->get_outstanding_bytes(), 450);
+  mesh.run_for(2ms);
+  EXPECT_EQ(socket->get_outstanding_bytes(), 0);
+}
+
+TEST_F(TcpTest, DeliversInOrderBothWaysWhenFramesAreDroppedOrAltered) {
   server_port.alter_frame = client_port.alter_frame = [&](Bytes& wire) {
-    const std::size_t outcome = mesh.random.draw_index(10);
+    const std::size_t outcome = mesh.random.draw_index(20);
     if (outcome == 0) wire[mesh.random.draw_index(wire.size())] ^= 4;
     if (outcome == 1) wire.clear();
   };
-  for (int trial = 1; trial <= 10; ++trial) {
-    response = {};
-    send_request({.needs_connection = true});
-    mesh.run_for(30s);
-    EXPECT_EQ(response.value(), body);
-    EXPECT_EQ(request_count, trial);
+  server.listen([this](std::unique_ptr<TcpSocket> connection) {
+    accepted = std::move(connection);
+    accepted->set_handlers(
+        {.on_message = [this](Slices slices) { accepted->write({std::move(slices)}); }});
+  });
+  start_connection();
+  std::vector<Bytes> expected;
+  for (std::size_t index = 0; index < 30; ++index) {
+    expected.push_back(test::make_payloads(index, {1 + index * index * 200})[0]);
+    socket->write({split_into_slices(expected.back(), kSliceSize)});
   }
-  EXPECT_NEAR(server_port.counts[Type::data], 10 * 1000 / 0.8, 500);
+  mesh.run_for(600s);
+  EXPECT_EQ(messages, expected);
+  EXPECT_EQ(connected_count, 1);
 }
 
-TEST_F(TcpTest, AServerGivesUpOnAClientThatAcknowledgesNothing) {
-  send_request();
-  client_port.alter_frame = [](Bytes& wire) { wire.clear(); };
+TEST_F(TcpTest, HeldFramesAreNotRetransmittedAndDoNotShrinkTheWindow) {
+  establish_connection();
+  const Bytes body = write_message(40);
+  server_port.hold_frames(kPhone);
   mesh.run_for(1s);
-  EXPECT_EQ(last_exchange->get_outstanding_bytes(), body.size());
-  mesh.run_for(60s);
-  EXPECT_LT(server_port.counts[Type::data], 80);
+  EXPECT_EQ(server_port.count_frames(Type::data), 10);
+  EXPECT_EQ(accepted->get_outstanding_bytes(), body.size());
+  server_port.release_frames();
+  mesh.run_for(8ms);
+  EXPECT_THAT(messages, ElementsAre(body));
+  EXPECT_EQ(server_port.count_frames(Type::data), 40);
 }
 
-TEST_F(TcpTest, CancellationStopsTheResponse) {
-  send_request();
+TEST_F(TcpTest, ASpuriousTimeoutIsUndone) {
+  establish_connection();
+  write_message(200);
+  mesh.run_for(1s);
+  client_port.hold_frames(LinkAddress{0});
+  write_message(50);
+  mesh.run_for(400ms);
+  client_port.release_frames();
+  mesh.run_for(1s);
+  EXPECT_EQ(server_port.count_frames(Type::data), 252);
+  write_message(50);
+  EXPECT_EQ(server_port.count_frames(Type::data), 302);
+}
+
+TEST_F(TcpTest, AbortDropsWhatIsQueuedAndResetsThePeer) {
+  establish_connection();
+  write_message(1000);
   mesh.run_for(2ms);
-  client_exchange.reset();
+  accepted.reset();
   mesh.run_for(5s);
-  EXPECT_LT(server_port.counts[Type::data], 200);
+  EXPECT_LT(server_port.count_frames(Type::data), 40);
+  EXPECT_EQ(closed_count, 1);
+  EXPECT_EQ(socket->get_partial_size(), server_port.count_frames(Type::data) * kSliceSize);
 }
 
-TEST_F(TcpTest, AKeepaliveDetectsARestartedServer) {
-  body.clear();
-  send_request({.keepalive_period = 1s});
-  mesh.run_for(3s);
-  EXPECT_TRUE(response.has_value());
-  server.stop_server();
-  server.start_server([](ServerExchange&, const Buffer&) {});
-  mesh.run_for(1100ms);
-  ASSERT_FALSE(response.has_value());
-  EXPECT_EQ(response.error().code, ErrorCode::no_route);
+TEST_F(TcpTest, AfterARoamTheNewPoleResetsTheConnectionOnlyWhenThePhoneSends) {
+  establish_connection();
+  pole = Neighbor{0, LinkAddress{2}};
+  server_port.drop_all_frames();
+  write_message(5);
+  mesh.run_for(30s);
+  EXPECT_TRUE(socket->is_connected());
+  socket->write({{Buffer(Bytes(1))}});
+  mesh.run_for(2ms);
+  EXPECT_EQ(closed_count, 1);
+  EXPECT_TRUE(accepted->is_connected());
+}
+
+TEST_F(TcpTest, AHandlerMayDestroyItsSocket) {
+  establish_connection();
+  socket->set_handlers({.on_message = [this](const Slices&) { socket.reset(); }});
+  write_message(1);
+  write_message(1);
+  mesh.run_for(1s);
+  EXPECT_FALSE(socket);
+  EXPECT_TRUE(accepted->is_closed());
 }
 
 }  // namespace

@@ -1,0 +1,47 @@
+#include "testbed/radio/station_command.hpp"
+
+namespace ridgecast::testbed {
+namespace {
+
+/// A private NDNLPv2 field that is not a MessageType.
+constexpr std::uint64_t kCommandField = 856;
+/// With this body, the frame has about the size of an 802.11v request with three candidates.
+constexpr std::size_t kBodySize = 56;
+
+}  // namespace
+
+Frame encode_station_command(const StationCommand& command) {
+  Bytes body;
+  ByteWriter writer(body);
+  writer.write_integer(command.type);
+  writer.write_integer<std::uint8_t>(command.station_limit.has_value());
+  writer.write_integer<std::uint64_t>(command.station_limit.value_or(0));
+  writer.write_integer<std::uint8_t>(command.candidates.size());
+  for (const auto& [address, channel_id] : command.candidates) {
+    writer.write_integer(address);
+    writer.write_integer(channel_id);
+  }
+  body.resize(std::max(body.size(), kBodySize));
+  Frame frame;
+  ByteWriter(frame.fields).write_element(kCommandField, body);
+  return frame;
+}
+
+bool is_station_command(const Frame& frame) {
+  return frame.fields.size() > kBodySize && frame.fragment.empty() &&
+         ByteReader(frame.get_fields()).read_element().type == kCommandField;
+}
+
+StationCommand decode_station_command(const Frame& frame) {
+  ByteReader reader(ByteReader(frame.get_fields()).read_element().value);
+  StationCommand command{reader.read_integer<StationCommand::Type>()};
+  const bool has_limit = reader.read_integer<std::uint8_t>() != 0;
+  const auto limit = reader.read_integer<std::uint64_t>();
+  if (has_limit) command.station_limit = limit;
+  command.candidates.resize(reader.read_integer<std::uint8_t>());
+  for (AccessPointId& candidate : command.candidates)
+    candidate = {reader.read_integer<LinkAddress>(), reader.read_integer<std::uint16_t>()};
+  return command;
+}
+
+}  // namespace ridgecast::testbed
