@@ -30,10 +30,11 @@ bool can_broadcast(const UnicastDelivery& delivery) {
 FaceScheduler::FaceScheduler(Environment& environment, PendingTable& table,
                              const StreamTable& streams, Face& face,
                              const ForwarderOptions& options, double max_kbps,
-                             ReportSink publish_report)
+                             ReportSink publish_report, cell::Cell* cell)
     : environment_(environment),
       table_(table),
       face_(face),
+      cell_(cell != nullptr && &cell->get_face() == &face ? cell : nullptr),
       options_(options),
       publish_report_(std::move(publish_report)),
       flows_(environment, streams, options, std::bind_front(&Face::get_channel, &face)),
@@ -75,15 +76,22 @@ bool FaceScheduler::has_room_for_viewer(const Stream& stream) {
   // A clip's new viewer starts at its own position, so it cannot join a broadcast.
   if (audience != nullptr && audience->get_grant().is_broadcast && stream.is_running_feed())
     return true;
-  const Allocation& allocation = flows_.get_allocation();
-  // The gateway admits browsers by its own measurement, and moves them when nodes need the room.
-  const double base_airtime = allocation.report.base_airtime +
-                              (compute_frame_rate(stream, 0) - flows_.sum_browser_base_rates()) *
-                                  face_.get_channel().unicast.frame_seconds;
-  if (face_.get_properties().is_access && flows_.count_viewers() > 0 &&
-      base_airtime > options_.tuning.max_access_base_airtime)
-    return false;
-  return allocation.spare_frame_rate > 0 || measure_lateness() == 0s;
+  if (cell_ != nullptr) {
+    report_node_airtime();
+    if (!cell_->admit_node(compute_frame_rate(stream, 0) *
+                           face_.get_channel().unicast.frame_seconds))
+      return false;
+  }
+  return flows_.get_allocation().spare_frame_rate > 0 || measure_lateness() == 0s;
+}
+
+void FaceScheduler::report_node_airtime() {
+  const double browser_airtime =
+      flows_.sum_browser_base_rates() * face_.get_channel().unicast.frame_seconds;
+  cell_->set_node_airtime(
+      flows_.has_node_flows()
+          ? std::max(flows_.get_allocation().report.base_airtime - browser_airtime, 0.0)
+          : 0);
 }
 
 bool FaceScheduler::has_broadcast_begun(const PendingEntry& entry) const {
@@ -174,6 +182,7 @@ void FaceScheduler::update_allocation() {
   if (now < next_allocation_at_) return;
   next_allocation_at_ = now + SegmentRate::kInterval;
   flows_.advance_interval();
+  if (cell_ != nullptr) report_node_airtime();
   unicasts_.apply_allocation(flows_);
   publish_report(std::abs(flows_.get_allocation().report.airtime_change - reported_change_) >
                  tuning.urgent_airtime_change);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "cell/cell.hpp"
 #include "forwarder/broadcast_queue.hpp"
 #include "forwarder/unicast_queue.hpp"
 
@@ -14,7 +15,7 @@ class FaceScheduler {
 
   FaceScheduler(Environment& environment, PendingTable& table, const StreamTable& streams,
                 Face& face, const ForwarderOptions& options, double max_kbps,
-                ReportSink publish_report);
+                ReportSink publish_report, cell::Cell* cell = nullptr);
 
   Face& get_face() { return face_; }
   FlowTable& get_flows() { return flows_; }
@@ -45,6 +46,7 @@ class FaceScheduler {
   Duration measure_lateness();
   /// Returns the lateness of phones' requests, which wait where the pole cannot measure it.
   Duration estimate_request_lateness();
+  void report_node_airtime();
   void update_allocation();
   /// Sends an urgent report if the neighbours' pause has been extended.
   void announce_pause();
@@ -53,6 +55,8 @@ class FaceScheduler {
   Environment& environment_;
   const PendingTable& table_;
   Face& face_;
+  /// Null unless `face_` is a pole's access radio.
+  cell::Cell* cell_;
   const ForwarderOptions& options_;
   ReportSink publish_report_;
   FlowTable flows_;

@@ -42,6 +42,11 @@ class FlowTable {
   const Allocation& get_allocation() const { return allocation_; }
   /// Returns how many phones and browsers watch through this face.
   double count_viewers() const;
+  /// Returns true if any flow goes to a node rather than to a browser.
+  bool has_node_flows() const {
+    return std::ranges::any_of(
+        flows_, [](const auto& item) { return item.first.kind != FlowKind::browser; });
+  }
   /// Returns the frames a second that browsers' base layers need.
   double sum_browser_base_rates() const;
   /// Returns what is left of the bids for `stream` once this hop is paid. `is_last_hop` weights

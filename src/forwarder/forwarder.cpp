@@ -168,7 +168,7 @@ class Forwarder final : public SegmentTransport {
         : scheduler(owner.environment_, owner.table_, owner.streams_,
                     owner.node_.link.get_face(face), owner.options_,
                     owner.is_phone_ ? owner.node_.config.sharing_kbps : HUGE_VAL,
-                    std::bind_front(&Forwarder::publish_report, &owner, face)),
+                    std::bind_front(&Forwarder::publish_report, &owner, face), owner.node_.cell),
           requests(owner.environment_, owner.node_.config, owner.table_, owner.streams_, scheduler,
                    std::bind_front(&Forwarder::find_requested_stream, &owner)) {}
 

@@ -7,6 +7,9 @@
 namespace ridgecast {
 
 class LinkLayer;
+namespace cell {
+class Cell;
+}
 
 /// The parts of a node on which a transport is built.
 struct TransportContext {
@@ -16,6 +19,8 @@ struct TransportContext {
   Router& router;
   Directory& directory;
   SegmentArchive& archive;
+  /// Null unless the node is a pole with an access radio.
+  cell::Cell* cell = nullptr;
 };
 
 }  // namespace ridgecast

@@ -25,9 +25,6 @@ struct Tuning {
   /// `add_utilization_margin` more room.
   double max_utilization = 0.96;
   double add_utilization_margin = 0.04;
-  /// An access radio refuses a viewer whose base layer would take their airtime above this share.
-  /// Requests, refusals, fades and the viewers' first buffers need the rest.
-  double max_access_base_airtime = 0.6;
   /// Within `barrier_width` of the highest busy ratio that a radio reports, the price also grows
   /// with the inverse square of the distance, by at most `max_barrier_factor`.
   double saturated_busy_ratio = 0.97;

@@ -1,6 +1,7 @@
 #include "gateway/catalog_routes.hpp"
 
 #include "control/json.hpp"
+#include "gateway/playout/page_messages.hpp"
 #include "gateway/responses.hpp"
 
 namespace ridgecast::gateway {
@@ -56,14 +57,9 @@ void CatalogRoutes::serve_stream(http::Exchange& exchange, std::string_view name
   if (!name) return send_error(exchange, name.error());
   const auto on_resolved = [this, &exchange](const StreamPtr& stream) {
     const auto send_description = [this, &exchange, stream](SegmentNumber published_segment_count) {
-      Json description = stream;
-      description["start_segment"] = directory_.get_playback_start(*stream);
-      description["published_segment_count"] = published_segment_count;
-      if (stream->kind == StreamKind::live && !stream->segment_count) {
-        description["live_position"] =
-            to_seconds(playout_.estimate_live_position(stream, published_segment_count - 1));
-      }
-      exchange.send_response(create_json_response(description));
+      exchange.send_response(create_json_response(
+          describe_stream(stream, directory_.get_playback_start(*stream), published_segment_count,
+                          playout_.estimate_live_position(stream, published_segment_count - 1))));
     };
     if (stream->kind != StreamKind::live || stream->segment_count) {
       return send_description(stream->segment_count.value_or(0));

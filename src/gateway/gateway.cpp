@@ -45,12 +45,6 @@ void send_preflight_response(http::Exchange& exchange) {
                                       {"Access-Control-Max-Age", "86400"}}});
 }
 
-/// A phone's or publisher's players run on the same device, so they use no airtime.
-Face* find_player_face(Node& node) {
-  const bool is_pole = node.get_config().role == NodeRole::relay;
-  return is_pole ? find_access_face(node.get_link_layer()) : nullptr;
-}
-
 std::shared_ptr<const http::TlsCertificates> load_certificates(const GatewayConfig& config) {
   if (config.tls_certificates.empty()) return nullptr;
   // Where DNS leads every name to the pole, each app on each phone tries a handshake. Refusing an
@@ -70,8 +64,7 @@ Gateway::Gateway(EventLoop& loop, Node& node, GatewayConfig config, telemetry::C
       collector_(collector),
       static_files_(config_.web_root),
       playout_(node.get_environment(), node.get_consumer(), node.get_transport()),
-      viewer_scheduler_(node.get_environment(), playout_, node.get_transport(),
-                        find_player_face(node)),
+      viewer_scheduler_(node.get_environment(), playout_, node.get_transport(), node.get_cell()),
       catalog_routes_(node.get_environment().scheduler, node.get_directory(), playout_),
       hls_routes_(node.get_environment(), node.get_directory(), node.get_consumer(), playout_,
                   viewer_scheduler_),

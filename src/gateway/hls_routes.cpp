@@ -5,6 +5,7 @@
 #include <boost/lexical_cast/try_lexical_convert.hpp>
 
 #include "content/naming.hpp"
+#include "gateway/playout/thumbnail_fetch.hpp"
 #include "gateway/responses.hpp"
 #include "media/format/fragmented_mp4.hpp"
 #include "media/format/signed_mp4.hpp"
@@ -16,8 +17,6 @@ namespace {
 constexpr std::uint32_t kMaxRewindSeconds = 6 * 3600;
 /// Four days. It bounds the size of a playlist.
 constexpr SegmentNumber kMaxPlaylistSegmentCount = 172'800;
-/// All gateways take a live thumbnail from a multiple of this number, so that caches share it.
-constexpr SegmentNumber kThumbnailInterval = 15;
 
 http::Response create_mp4_response(Bytes bytes, std::string cache_control) {
   return {.content_type = "video/mp4",
@@ -172,16 +171,8 @@ void HlsRoutes::serve_thumbnail(http::Exchange& exchange, const StreamPtr& strea
     exchange.send_response(create_mp4_response(
         std::move(*thumbnail), stream->segment_count ? kImmutableCacheControl : "max-age=30"));
   };
-  const auto fetch_base_layer = [=, this, &exchange](SegmentNumber newest_segment) {
-    const SegmentNumber segment =
-        std::clamp(directory_.get_playback_start(*stream),
-                   newest_segment - newest_segment % kThumbnailInterval, newest_segment);
-    exchange.hold_operation(consumer_.fetch_segment(
-        {.stream = stream, .segment = segment, .layer_count = 1, .purpose = Purpose::transfer},
-        on_success(exchange, send_thumbnail)));
-  };
-  if (stream->segment_count) return fetch_base_layer(directory_.get_playback_start(*stream));
-  exchange.hold_operation(playout_.find_live_edge(stream, on_success(exchange, fetch_base_layer)));
+  exchange.hold_operation(fetch_thumbnail_segment(consumer_, directory_, playout_.get_live_edges(),
+                                                  stream, on_success(exchange, send_thumbnail)));
 }
 
 }  // namespace ridgecast::gateway

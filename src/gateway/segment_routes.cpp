@@ -38,25 +38,22 @@ Result<SegmentQuery> parse_segment_query(const http::Request& request, const Str
   if (const auto buffer_ms = reader.read_number("buffer_ms", 0, kMaxReportedBuffer / 1ms)) {
     query.buffered_time = *buffer_ms * 1ms;
   }
+  query.is_playing = query.buffered_time != 0s;
   query.stalled_time =
       reader.read_number("stalled_ms", 0, kMaxReportedBuffer / 1ms).value_or(0) * 1ms;
   return reader.check_result(query);
 }
 
-PlayerConnection describe_connection(http::Exchange& exchange) {
-  const http::Request& request = exchange.get_request();
-  PlayerConnection connection;
-  if (!request.is_from_own_host)
-    connection.viewer = ViewerId{std::hash<std::string>()(request.client_address)};
-  connection.get_outstanding_bytes = [&exchange] { return exchange.get_outstanding_bytes(); };
-  connection.find_station = [&request] {
-    std::ifstream arp_table(kArpTablePath);
-    return find_station_address(arp_table, request.client_address);
-  };
-  return connection;
-}
-
 }  // namespace
+
+std::optional<cell::Client> describe_client(const http::Request& request) {
+  if (request.is_from_own_host) return std::nullopt;
+  return cell::Client{ViewerId{std::hash<std::string>()(request.client_address)},
+                      [address = request.client_address] {
+                        std::ifstream arp_table(kArpTablePath);
+                        return find_station_address(arp_table, address);
+                      }};
+}
 
 SegmentRoutes::SegmentRoutes(Counters& counters, PlayoutService& playout,
                              ViewerScheduler& scheduler)
@@ -74,7 +71,9 @@ void SegmentRoutes::serve_segment(http::Exchange& exchange, const StreamPtr& str
   if (!query) return send_error(exchange, query.error());
   query->is_sound_only = is_sound_only;
   if (is_sound_only) query->max_layer_count = 1;
-  PlayerConnection connection = describe_connection(exchange);
+  PlayerConnection connection{
+      .client = describe_client(exchange.get_request()),
+      .get_outstanding_bytes = [&exchange] { return exchange.get_outstanding_bytes(); }};
   connection.send_response = [this, &exchange, query = *query](const PlayerResponse& answer) {
     auto response = answer.segment.and_then([&](const Segment& segment) {
       return build_response(query, query.timeline_index, segment);

@@ -5,6 +5,9 @@
 
 namespace ridgecast::gateway {
 
+/// Returns nothing for a client on this device, which uses no airtime.
+std::optional<cell::Client> describe_client(const http::Request& request);
+
 /// Serves NUMBER.m4s and NUMBER.m4a through the ViewerScheduler.
 class SegmentRoutes {
  public:

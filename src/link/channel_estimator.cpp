@@ -20,6 +20,10 @@ constexpr double kPriorFrameCount = 200;
 constexpr double kBeaconCapacityGain = 0.3;
 /// An estimate that is too low causes no backlog that could correct it, so it drifts upwards.
 constexpr double kBeaconCapacityDrift = 0.003;
+/// With retries, acknowledgements and backoff, TCP takes about this many times the nominal airtime.
+/// Measurements are weighed against kTcpPriorSeconds at that rate, and decay within kWindowTime.
+constexpr double kTcpAirtimeFactor = 1.8;
+constexpr double kTcpPriorSeconds = 0.5;
 
 }  // namespace
 
@@ -46,6 +50,17 @@ void ChannelEstimator::record_use(TransmitMode mode, FrameUse use, double frame_
       frame_count;
 }
 
+void ChannelEstimator::record_tcp_delivery(double frame_count,
+                                           std::optional<Duration> saturated_time) {
+  if (saturated_time) {
+    tcp_frame_count_ += frame_count;
+    tcp_seconds_ += to_seconds(*saturated_time);
+  }
+  totals_.queues[0].frame_count += frame_count;
+  totals_.queues[0].backlog_seconds += frame_count * state_.tcp_frame_seconds;
+  record_use(TransmitMode::unicast, FrameUse::allocated, frame_count);
+}
+
 void ChannelEstimator::add_report(LinkAddress neighbor, const AirtimeReport& report,
                                   TimePoint now) {
   reports_[neighbor] = {report, now + kReportLifetime};
@@ -62,7 +77,13 @@ const ChannelState& ChannelEstimator::get_state(const LinkProperties& link, Time
     state_.recent_busy_ratio =
         std::lerp(std::clamp(busy_seconds / interval, 0.0, 1.0), state_.recent_busy_ratio,
                   std::exp(-interval / to_seconds(kRecentTimeConstant)));
+    const double decay = std::exp(-interval / to_seconds(kWindowTime));
+    tcp_frame_count_ *= decay;
+    tcp_seconds_ *= decay;
   }
+  state_.tcp_frame_seconds =
+      (tcp_seconds_ + kTcpPriorSeconds) /
+      (tcp_frame_count_ + kTcpPriorSeconds / (kTcpAirtimeFactor * compute_unicast_seconds(link)));
   sum_reports(now);
   if (!window_.empty() && now < window_.back().time + kWindowStep) return state_;
 

@@ -38,12 +38,9 @@ class ChannelEstimator {
   }
   /// Classifies `frame_count` of the frames that were sent.
   void record_use(TransmitMode mode, FrameUse use, double frame_count);
-  /// Counts playback that the gateway's TCP, which bypasses the face, delivered in `seconds`.
-  void record_tcp_delivery(double frame_count, double seconds) {
-    totals_.queues[0].frame_count += frame_count;
-    totals_.queues[0].backlog_seconds += seconds;
-    record_use(TransmitMode::unicast, FrameUse::allocated, frame_count);
-  }
+  /// Counts playback that the gateway's TCP, which bypasses the face, has delivered. If it kept the
+  /// radio saturated meanwhile, `saturated_time` is how long that took.
+  void record_tcp_delivery(double frame_count, std::optional<Duration> saturated_time);
   /// Counts the time for which a wire has been receiving. It has no busy time.
   void record_reception_time(double seconds) { totals_.reception_seconds += seconds; }
   void add_report(LinkAddress neighbor, const AirtimeReport& report, TimePoint now);
@@ -78,6 +75,9 @@ class ChannelEstimator {
   /// The least broadcast depth since the newest item of `window_`.
   std::size_t min_broadcast_depth_ = 0;
   double frames_per_beacon_ = kMaxHeldFrameCount;
+  /// Decaying sums over the times in which TCP saturated the radio.
+  double tcp_frame_count_ = 0;
+  double tcp_seconds_ = 0;
   Totals totals_;
   boost::circular_buffer_space_optimized<Totals> window_{9};
   boost::container::flat_map<LinkAddress, std::pair<AirtimeReport, TimePoint>> reports_;

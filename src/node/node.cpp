@@ -30,11 +30,12 @@ struct Node::Parts {
                       config.identity ? config.identity->certificate->label : "", config.position),
         segment_store(environment, config.custody_bytes) {
     link.set_authenticator(router->get_message_authenticator());
+    if (config.role == NodeRole::relay) cell = cell::Cell::create(environment, link, *router);
     const TransportConfig transport_config{
         config.role, config.identity ? std::optional(config.identity->get_id()) : std::nullopt,
         config.cache_bytes, config.pending_limit, config.sharing_kbps};
-    const TransportContext transport_context{transport_config, environment, link,
-                                             *router,          *directory,  segment_store};
+    const TransportContext transport_context{transport_config, environment,   link,      *router,
+                                             *directory,       segment_store, cell.get()};
     transport = strategy.create_transport ? strategy.create_transport(transport_context)
                                           : create_forwarder(transport_context);
     directory->add_removal_listener([this](StreamId stream) { transport->purge_stream(stream); });
@@ -70,6 +71,7 @@ struct Node::Parts {
   std::unique_ptr<Directory> directory;
   LocalAnnouncements announcements;
   SegmentStore segment_store;
+  std::unique_ptr<cell::Cell> cell;
   std::unique_ptr<SegmentTransport> transport;
   std::unique_ptr<Consumer> consumer;
   std::unique_ptr<InterestPlane> interest_plane;
@@ -126,6 +128,7 @@ InventoryService& Node::get_inventory_service() { return *parts_->inventory_serv
 Router& Node::get_router() { return *parts_->router; }
 TrustStore& Node::get_trust_store() { return parts_->trust; }
 SegmentTransport& Node::get_transport() { return *parts_->transport; }
+cell::Cell* Node::get_cell() { return parts_->cell.get(); }
 LinkLayer& Node::get_link_layer() { return parts_->link; }
 InterestPlane& Node::get_interest_plane() { return *parts_->interest_plane; }
 std::optional<double> Node::get_battery_level() const { return parts_->battery_level; }

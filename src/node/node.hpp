@@ -1,5 +1,6 @@
 #pragma once
 
+#include "cell/cell.hpp"
 #include "consumer/consumer.hpp"
 #include "consumer/layer_policy.hpp"
 #include "content/segment_archive.hpp"
@@ -62,6 +63,8 @@ class Node {
   TrustStore& get_trust_store();
   SegmentTransport& get_transport();
   LinkLayer& get_link_layer();
+  /// Returns null unless this is a pole with an access radio.
+  cell::Cell* get_cell();
   InterestPlane& get_interest_plane();
   std::optional<double> get_battery_level() const;
   std::uint64_t get_custody_used_bytes() const;

@@ -66,6 +66,11 @@ class PlayerPolicy {
   /// has yet to start, it then waits for `start_time`: the arrival of the segment's header plus its
   /// hold time.
   void on_segment(Milliseconds now, int number, bool is_jump, Milliseconds start_time);
+  /// The pole has asked for a copy that is no longer stored, so the subscription must start anew.
+  void on_copy_missing() {
+    ++request_id_;
+    is_subscription_due_ = true;
+  }
   /// The pole has no room. It starts the video by itself when it has.
   void on_refusal() { is_refused_ = true; }
   /// The pole has sent the last segment.

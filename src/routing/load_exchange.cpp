@@ -30,7 +30,10 @@ double compute_load_factor(const ChannelState& channel, double own_price) {
 
 LoadExchange::LoadExchange(MessageLink& link, SecureLink& secure_link,
                            const RouterListeners& listeners)
-    : link_(link), secure_link_(secure_link) {
+    : link_(link), secure_link_(secure_link), listeners_(listeners) {
+  secure_link.set_handler(RecordType::cell_report, [&listeners](Adjacency&, ByteReader& value) {
+    listeners.cell_report_handler(value.get_remaining());
+  });
   secure_link.set_handler(
       RecordType::airtime_report, [&listeners](Adjacency& sender, ByteReader& value) {
         listeners.airtime_report_handler(sender.neighbor, value.get_remaining());
@@ -48,6 +51,8 @@ void LoadExchange::set_report(FaceId face, Bytes report, bool is_urgent) {
 }
 
 void LoadExchange::append_records(FaceId face, Bytes& records) {
+  if (const Bytes report = listeners_.create_cell_report(); !report.empty())
+    append_record(records, RecordType::cell_report, report);
   double own_price = 0;
   if (const auto report = reports_.find(face); report != reports_.end()) {
     append_record(records, RecordType::airtime_report, report->second);

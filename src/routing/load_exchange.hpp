@@ -21,6 +21,7 @@ class LoadExchange {
  private:
   MessageLink& link_;
   SecureLink& secure_link_;
+  const RouterListeners& listeners_;
   std::map<FaceId, Bytes> reports_;
 };
 

@@ -145,6 +145,10 @@ class LoadReportExchange {
   virtual void set_airtime_report(FaceId face, Bytes report, bool is_urgent) = 0;
   /// `handler` gets each fresh report of a backbone neighbour.
   virtual void set_airtime_report_handler(MessageLink::Handler handler) = 0;
+  /// Each hello carries the opaque bytes of `create_report`, unless they are empty, to the
+  /// neighbours' `on_report`.
+  virtual void set_cell_report_exchange(std::function<Bytes()> create_report,
+                                        std::function<void(ByteSpan)> on_report) = 0;
 };
 
 /// Small messages between any two poles or publishers.

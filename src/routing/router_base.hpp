@@ -8,6 +8,8 @@ namespace ridgecast::routing {
 struct RouterListeners {
   std::vector<std::function<void(const NeighborInfo&)>> neighbor_listeners;
   MessageLink::Handler airtime_report_handler = [](Neighbor, ByteSpan) {};
+  std::function<Bytes()> create_cell_report = [] { return Bytes(); };
+  std::function<void(ByteSpan)> cell_report_handler = [](ByteSpan) {};
 
   void notify_neighbor(const NeighborInfo& info) const {
     for (const auto& listener : neighbor_listeners) listener(info);
@@ -22,6 +24,11 @@ class RouterBase : public Router {
   }
   void set_airtime_report_handler(MessageLink::Handler handler) final {
     listeners_.airtime_report_handler = std::move(handler);
+  }
+  void set_cell_report_exchange(std::function<Bytes()> create_report,
+                                std::function<void(ByteSpan)> on_report) final {
+    listeners_.create_cell_report = std::move(create_report);
+    listeners_.cell_report_handler = std::move(on_report);
   }
 
  protected:

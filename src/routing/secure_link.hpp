@@ -18,6 +18,7 @@ enum class RecordType : std::uint8_t {
   holder_answer = 10,
   datagram = 11,
   load_factor = 12,
+  cell_report = 20,
 };
 
 inline void append_record(Bytes& records, RecordType type, ByteSpan value) {

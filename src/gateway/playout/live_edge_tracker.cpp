@@ -72,13 +72,15 @@ OperationHandle LiveEdgeTracker::find_live_edge(const StreamPtr& stream,
   return waiter;
 }
 
-void LiveEdgeTracker::record_arrival(SegmentKey key) {
+void LiveEdgeTracker::record_arrival(SegmentKey key, std::optional<TimePoint> published_at) {
   const auto found = feeds_.find(key.stream);
   if (found == feeds_.end()) return;
   Feed& feed = *found->second;
   if (!feed.edge || key.segment <= *feed.edge) return;
   feed.edge = key.segment;
-  feed.fresh_until = environment_.now() + kFreshnessPeriod;
+  // A segment that an outage has delayed is no longer the newest.
+  feed.fresh_until = std::min(environment_.now() + kFreshnessPeriod,
+                              published_at.value_or(environment_.now()) + kMaxEdgeAge);
 }
 
 Duration LiveEdgeTracker::estimate_live_position(const StreamPtr& stream, SegmentNumber segment,

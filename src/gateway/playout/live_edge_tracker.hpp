@@ -16,7 +16,7 @@ class LiveEdgeTracker {
   [[nodiscard]] OperationHandle find_live_edge(const StreamPtr& stream,
                                                Callback<SegmentNumber> on_done);
   /// Reports that the base layer of `key` has arrived.
-  void record_arrival(SegmentKey key);
+  void record_arrival(SegmentKey key, std::optional<TimePoint> published_at);
   /// Returns the stream time up to which the camera has captured by now, or zero unless `stream` is
   /// a running feed. `segment` exists. A player's live delay is the result minus its position.
   Duration estimate_live_position(const StreamPtr& stream, SegmentNumber segment,

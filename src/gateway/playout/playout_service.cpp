@@ -85,7 +85,9 @@ class PlayoutService::SharedFetch {
 
  private:
   void store_result(Result<Segment> result) {
-    if (result) service_.live_edges_.record_arrival({stream_->id, segment_});
+    const SegmentKey key{stream_->id, segment_};
+    if (result)
+      service_.live_edges_.record_arrival(key, service_.transport_.estimate_publication_time(key));
     if (!result_ || (result && result->layers.size() > result_->layers.size())) {
       result_ = std::move(result);
     }

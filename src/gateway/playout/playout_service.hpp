@@ -1,27 +1,9 @@
 #pragma once
 
 #include "consumer/consumer.hpp"
-#include "gateway/playout/live_edge_tracker.hpp"
+#include "gateway/playout/player_service.hpp"
 
 namespace ridgecast::gateway {
-
-/// One segment request of a player that has no node of its own.
-struct PlayerRequest {
-  StreamPtr stream;
-  SegmentNumber segment = 0;
-  unsigned max_layer_count = kMaxLayerCount;
-  /// How long the player can wait for enhancement layers; 0 asks for the quickest answer. Absent:
-  /// one second for a prefetched segment, and 0 for any other, which is a start or a seek.
-  std::optional<Duration> enhancement_timeout;
-  /// How long the player can go on without the segment, if it says so.
-  std::optional<Duration> buffered_time;
-  /// How long the player has already been starting or frozen.
-  Duration stalled_time{};
-  /// The most layers to fetch ahead for the player's next requests, if not `max_layer_count`.
-  std::optional<unsigned> prefetch_layer_count;
-  /// The response will have only the sound of the base layer.
-  bool is_sound_only = false;
-};
 
 /// Serves segments to any number of players with one fetch for each segment. It chooses the
 /// layers, and fetches ahead of each player, so that live requests are pending before their segment

@@ -47,6 +47,10 @@ OperationHandle RequestLimiter::wait_for_turn(ViewerId viewer,
   return ticket;
 }
 
+void RequestLimiter::refund_request(ViewerId viewer) {
+  clients_.at(viewer)->bucket.consume_tokens(-1, scheduler_.now());
+}
+
 void RequestLimiter::serve_client(ViewerId viewer) {
   Client& client = *clients_.at(viewer);
   const double token_count = client.bucket.get_token_count(scheduler_.now());

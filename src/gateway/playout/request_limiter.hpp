@@ -20,6 +20,8 @@ class RequestLimiter {
   /// this one counts until the result is destroyed.
   [[nodiscard]] OperationHandle wait_for_turn(ViewerId viewer,
                                               std::function<void(Duration lead)> on_turn);
+  /// Takes back the charge for a request that got no segment.
+  void refund_request(ViewerId viewer);
 
  private:
   struct Client;

@@ -2,32 +2,22 @@
 
 #include <utility>
 
-// journal/browser-admission.md has the measurements behind these constants.
+#include "gateway/playout/tuning.hpp"
+#include "link/airtime.hpp"
+
 namespace ridgecast::gateway {
 namespace {
 
-/// The video category's next response starts when fewer bytes than this are outstanding. A lower
-/// category gets one at a time, because a phone that has left blocks its queue for seconds.
-constexpr std::size_t kWindowBytes = 100'000;
-/// So one slow client never holds the whole window.
-constexpr std::size_t kMaxCountedBytes = kWindowBytes * 3 / 4;
-/// A response that delivers less than kProgressBytes in kStallTimeout takes only kStalledBytes of
-/// the window: its client is in a fade, has left, or does not read.
-constexpr std::size_t kProgressBytes = 8'000;
-constexpr Duration kStallTimeout = 40ms;
-constexpr std::size_t kStalledBytes = 16'000;
-constexpr Duration kAbandonTimeout = 1s;
-constexpr Duration kMinQueueTime = 700ms;
-/// Linux reports no event when a socket's bytes are acknowledged.
-constexpr Duration kSocketPollPeriod = 2ms;
+/// So that a few clients never hold the whole window, however large their responses.
+constexpr double kMaxResponseShare = 0.25;
 
 }  // namespace
 
-ResponseQueue::ResponseQueue(Scheduler& scheduler, std::size_t category_count,
-                             DeliveryHandler on_delivery)
+ResponseQueue::ResponseQueue(Scheduler& scheduler, ChannelEstimator& estimator,
+                             const LinkProperties& link)
     : scheduler_(scheduler),
-      on_delivery_(std::move(on_delivery)),
-      in_flight_(category_count),
+      estimator_(estimator),
+      link_(link),
       timer_(scheduler, [this] { start_responses(); }) {}
 
 ResponseQueue::~ResponseQueue() = default;
@@ -38,65 +28,87 @@ ResponseQueue::Entry::~Entry() {
 
 OperationHandle ResponseQueue::add_response(QueuedResponse response) {
   auto entry = std::make_unique<Entry>(*this, std::move(response));
+  if (!backlog_start_) timer_.start_after(0s);
   waiting_.insert(*entry);
-  if (!timer_.is_running()) timer_.start_after(0s);
   return entry;
 }
 
-Duration ResponseQueue::compute_slack(double byte_rate) const {
+double ResponseQueue::get_byte_capacity() {
+  return kVideoBytesPerFrame / estimator_.get_state(link_, scheduler_.now()).tcp_frame_seconds;
+}
+
+Duration ResponseQueue::compute_slack() {
+  const double byte_rate = get_byte_capacity();
   Duration slack = Duration::max();
   TimePoint end = scheduler_.now();
   for (const Entry& entry : waiting_) {
     end += from_seconds(static_cast<double>(entry.response.min_bytes) / byte_rate);
-    const TimePoint deadline = std::max(entry.response.deadline, entry.queued_at + kMinQueueTime);
+    const TimePoint deadline =
+        std::max(entry.response.deadline, entry.queued_at + kTuning.deadline_margin);
     slack = std::min(slack, deadline - end);
   }
   return slack;
 }
 
 void ResponseQueue::start_responses() {
-  for (std::size_t category = 0; category < in_flight_.size(); ++category) {
-    std::size_t used_bytes = 0;
-    for (auto entry = in_flight_[category].begin(); entry != in_flight_[category].end();)
-      used_bytes += poll_socket(*entry++);
-    while (!waiting_.empty() && used_bytes < (category == 0 ? kWindowBytes : kStalledBytes))
-      used_bytes += start_response(category);
+  const TimePoint now = scheduler_.now();
+  const double window_bytes = get_byte_capacity() * to_seconds(kTuning.window_time);
+  double used_share = 0;
+  double best_effort_share = 0;
+  const auto count_response = [&](const Entry& entry) {
+    if (now >= entry.progressed_at + kTuning.progress_timeout ||
+        now >= entry.started_at + kTuning.max_window_stay)
+      return;
+    const double share =
+        std::min(static_cast<double>(entry.outstanding_bytes) / window_bytes, kMaxResponseShare);
+    used_share += share;
+    if (entry.category == AccessCategory::best_effort) best_effort_share += share;
+  };
+  for (auto next = in_flight_.begin(); next != in_flight_.end();) {
+    Entry& entry = *next++;
+    poll_socket(entry);
+    count_response(entry);
   }
   report_delivery();
-  if (!waiting_.empty()) timer_.start_after(kSocketPollPeriod);
+  while (!waiting_.empty() && used_share < 1) {
+    Entry& entry = *waiting_.begin();
+    entry.SetHook::unlink();
+    in_flight_.push_back(entry);
+    // Best effort is slower, so it gets only responses that have time.
+    const bool has_time = entry.response.deadline > now + kTuning.deadline_margin;
+    entry.category = has_time && best_effort_share < kTuning.best_effort_share * used_share
+                         ? AccessCategory::best_effort
+                         : AccessCategory::video;
+    entry.response.write_response(entry.category);
+    entry.outstanding_bytes = entry.response.get_outstanding_bytes();
+    entry.started_at = entry.progressed_at = now;
+    count_response(entry);
+  }
+  backlog_start_ = waiting_.empty() ? std::nullopt : std::optional(backlog_start_.value_or(now));
+  if (backlog_start_) {
+    timer_.start_after(kTuning.socket_poll_period);
+  } else if (!in_flight_.empty()) {
+    timer_.start_after(kTuning.window_time);
+  }
 }
 
-std::size_t ResponseQueue::start_response(std::size_t category) {
-  Entry& entry = *waiting_.begin();
-  entry.SetHook::unlink();
-  in_flight_[category].push_back(entry);
-  entry.response.write_response(static_cast<AccessCategory>(category));
-  entry.progress_mark = entry.outstanding_bytes = entry.response.get_outstanding_bytes();
-  entry.progressed_at = scheduler_.now();
-  return std::min(entry.outstanding_bytes, kMaxCountedBytes);
-}
-
-std::size_t ResponseQueue::poll_socket(Entry& entry) {
+void ResponseQueue::poll_socket(Entry& entry) {
   const std::size_t byte_count =
       std::min(entry.outstanding_bytes, entry.response.get_outstanding_bytes());
+  if (byte_count < entry.outstanding_bytes) entry.progressed_at = scheduler_.now();
   newly_acknowledged_bytes_ += std::exchange(entry.outstanding_bytes, byte_count) - byte_count;
-  if (byte_count + kProgressBytes <= entry.progress_mark) {
-    entry.progress_mark = byte_count;
-    entry.progressed_at = scheduler_.now();
-  }
-  const Duration stall_time = scheduler_.now() - entry.progressed_at;
-  if (byte_count == 0 || stall_time >= kAbandonTimeout) entry.WaiterHook::unlink();
-  return std::min(byte_count, stall_time < kStallTimeout ? kMaxCountedBytes : kStalledBytes);
+  if (byte_count == 0 || scheduler_.now() >= entry.started_at + kTuning.acknowledgement_timeout)
+    entry.WaiterHook::unlink();
 }
 
 void ResponseQueue::report_delivery() {
   const TimePoint now = scheduler_.now();
-  if (on_delivery_) {
-    on_delivery_(newly_acknowledged_bytes_,
-                 backlog_polled_at_ ? std::optional(now - *backlog_polled_at_) : std::nullopt);
-  }
-  newly_acknowledged_bytes_ = 0;
-  backlog_polled_at_ = waiting_.empty() ? std::nullopt : std::optional(now);
+  const TimePoint start = std::exchange(reported_at_, now);
+  // The first window of a burst waits for a beacon, which says nothing about the radio's capacity.
+  const bool is_saturated = backlog_start_ && start >= *backlog_start_ + kTuning.window_time;
+  estimator_.record_tcp_delivery(
+      static_cast<double>(std::exchange(newly_acknowledged_bytes_, 0)) / kVideoBytesPerFrame,
+      is_saturated ? std::optional(now - start) : std::nullopt);
 }
 
 }  // namespace ridgecast::gateway

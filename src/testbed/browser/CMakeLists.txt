@@ -1,3 +1,2 @@
-ridgecast_add_module(browser ridgecast_baselines ridgecast_consumer ridgecast_content ridgecast_link
-                     ridgecast_node
-                     ridgecast_playout ridgecast_runtime ridgecast_sharing ridgecast_tcp)
+ridgecast_add_module(browser ridgecast_base ridgecast_content ridgecast_control ridgecast_link ridgecast_node
+                     ridgecast_player ridgecast_playout ridgecast_sharing ridgecast_tcp)

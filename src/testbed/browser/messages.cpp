@@ -1,85 +1,85 @@
 #include "testbed/browser/messages.hpp"
 
+#include "base/wire.hpp"
+
 namespace ridgecast::testbed {
 namespace {
 
-constexpr std::size_t kRequestHeaderSize = 450;
-constexpr std::size_t kResponseHeaderSize = 200;
+/// Returns the bytes that Chromium or the gateway sends besides the text and the body.
+std::size_t get_header_size(MessageKind kind) {
+  switch (kind) {
+    case MessageKind::document_request:
+    case MessageKind::thumbnail_request:
+    case MessageKind::rendition_request:
+      return 450;
+    case MessageKind::upgrade_request:
+      return 500;
+    case MessageKind::response:
+      return 200;
+    case MessageKind::init_segment:
+      return 1000;
+    default:
+      return 6;
+  }
+}
 
 }  // namespace
 
-Buffer encode_http_query(const HttpQuery& query, std::size_t slice_size) {
-  Bytes bytes;
-  ByteWriter writer(bytes);
-  writer.write_var_number(query.name.size());
-  writer.write_bytes(query.name);
-  writer.write_integer(query.key.stream);
-  writer.write_integer(query.key.segment);
-  writer.write_integer(query.layer_count);
-  writer.write_var_number(query.enhancement_timeout.count());
-  writer.write_var_number(query.buffered_time.count());
-  writer.write_var_number(query.stalled_time.count());
-  writer.write_integer(query.file_size);
-  bytes.resize(std::max(bytes.size(), std::min(kRequestHeaderSize, slice_size)));
-  return Buffer(bytes);
+std::size_t MessageBody::get_size() const {
+  std::size_t size = count_bytes(manifest);
+  for (const Slices& part : parts) size += count_bytes(part);
+  return size;
 }
 
-HttpQuery decode_http_query(const Buffer& request) {
-  ByteReader reader(request);
-  const ByteSpan name = reader.read_bytes(reader.read_var_number());
-  return {Bytes(name.begin(), name.end()),
-          {reader.read_integer<StreamId>(), reader.read_integer<SegmentNumber>()},
-          reader.read_integer<std::uint8_t>(),
-          Duration(reader.read_var_number()),
-          Duration(reader.read_var_number()),
-          Duration(reader.read_var_number()),
-          reader.read_integer<std::uint32_t>()};
-}
-
-TcpResponse encode_http_response(const HttpResponse& response,
-                                 std::optional<AccessCategory> category) {
+TcpMessage encode_message(const Message& message, std::size_t slice_size) {
+  const MessageBody& body = message.body;
   Bytes header;
   ByteWriter writer(header);
-  writer.write_integer(response.error.value_or(ErrorCode{}));
-  writer.write_var_number(response.retry_after.count());
-  writer.write_integer(response.live_edge);
-  writer.write_var_number(response.live_position.count());
-  writer.write_var_number(response.age.count());
-  writer.write_integer(response.layer_count);
-  writer.write_var_number(response.parts.size());
-  TcpMessage encoded{Slices(1)};
-  for (const Slices& part : response.parts) {
-    writer.write_var_number(part.size());
-    if (response.layer_count > 1 && &part != response.parts.data())
+  writer.write_integer(message.kind);
+  writer.write_integer(body.layer_count);
+  writer.write_var_number(body.parts.size());
+  for (const Slices& part : body.parts) writer.write_var_number(part.size());
+  writer.write_var_number(body.manifest.size());
+  writer.write_var_number(message.text.size());
+  header.insert(header.end(), message.text.begin(), message.text.end());
+  header.resize(std::max(header.size(), get_header_size(message.kind) + message.text.size()));
+
+  TcpMessage encoded{split_into_slices(header, slice_size)};
+  for (const Slices& part : body.parts) {
+    if (body.layer_count > 1 && &part != body.parts.data())
       encoded.layer_starts.push_back(encoded.slices.size());
     encoded.slices.insert(encoded.slices.end(), part.begin(), part.end());
   }
-  encoded.slices.insert(encoded.slices.end(), response.manifest.begin(), response.manifest.end());
-  header.resize(kResponseHeaderSize);
-  encoded.slices[0] = Buffer(header);
+  encoded.slices.insert(encoded.slices.end(), body.manifest.begin(), body.manifest.end());
   // A rendition counts as the layer that it replaces.
-  if (response.layer_count > 1) encoded.layer_starts.resize(response.layer_count - 1);
-  return {std::move(encoded), category};
+  if (body.layer_count > 1) encoded.layer_starts.resize(body.layer_count - 1);
+  return encoded;
 }
 
-HttpResponse decode_http_response(const Slices& slices) {
+Message decode_message(const Slices& slices) {
   ByteReader reader(slices.at(0));
-  const auto error = reader.read_integer<ErrorCode>();
-  HttpResponse response{error == ErrorCode{} ? std::nullopt : std::optional(error),
-                        Duration(reader.read_var_number()),
-                        reader.read_integer<SegmentNumber>(),
-                        Duration(reader.read_var_number()),
-                        Duration(reader.read_var_number()),
-                        reader.read_integer<std::uint8_t>()};
-  response.parts.resize(reader.read_var_number());
-  std::span remaining = std::span(slices).subspan(1);
-  for (Slices& part : response.parts) {
-    const std::span taken = remaining.first(reader.read_var_number());
-    part.assign(taken.begin(), taken.end());
-    remaining = remaining.subspan(taken.size());
+  Message message{.kind = reader.read_integer<MessageKind>()};
+  MessageBody& body = message.body;
+  body.layer_count = reader.read_integer<std::uint8_t>();
+  body.parts.resize(reader.read_var_number());
+  std::size_t body_count = 0;
+  for (Slices& part : body.parts) {
+    part.resize(reader.read_var_number());
+    body_count += part.size();
   }
-  response.manifest.assign(remaining.begin(), remaining.end());
-  return response;
+  body.manifest.resize(reader.read_var_number());
+  const std::size_t text_size = reader.read_var_number();
+
+  auto slice = slices.begin() + 1;
+  message.text.assign(reader.get_remaining().begin(), reader.get_remaining().end());
+  for (const auto body_start = slices.end() - std::ptrdiff_t(body_count + body.manifest.size());
+       slice != body_start; ++slice)
+    message.text.append(slice->begin(), slice->end());
+  message.text.resize(text_size);
+  for (Slices& part : body.parts)
+    for (Buffer& buffer : part) buffer = *slice++;
+  for (Buffer& buffer : body.manifest) buffer = *slice++;
+  return message;
 }
 
 }  // namespace ridgecast::testbed

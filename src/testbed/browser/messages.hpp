@@ -1,52 +1,47 @@
 #pragma once
 
-#include "content/stream.hpp"
-#include "link/access_category.hpp"
 #include "testbed/tcp/tcp_sender.hpp"
 
-/// The testbed's form of the gateway's HTTP messages: the same fields, padded to the size of real
-/// headers.
+/// The testbed's framing of HTTP and WebSocket messages. The text of a channel's messages is the
+/// real one, and each header is padded to the size of a real one.
 namespace ridgecast::testbed {
 
-/// Asks for the stream with the encoded name `name` or, if `name` is empty, for the segment `key`.
-struct HttpQuery {
-  Bytes name;
-  SegmentKey key;
-  /// The most layers that the player accepts or, for `cdn`, the rendition from 1 up.
-  std::uint8_t layer_count = 1;
-  Duration enhancement_timeout{};
-  Duration buffered_time{};
-  Duration stalled_time{};
-  /// If above 0, it asks instead for a file of this size that the pole has at hand.
-  std::uint32_t file_size = 0;
+enum class MessageKind : std::uint8_t {
+  // HTTP requests, and the answer to any of them.
+  document_request,
+  thumbnail_request,
+  upgrade_request,
+  rendition_request,
+  keepalive,
+  response,
+  // WebSocket messages.
+  text,
+  init_segment,
+  /// A segment's text message together with its parts.
+  segment,
+  copy_message,
 };
 
-struct HttpResponse {
-  std::optional<ErrorCode> error;
-  Duration retry_after{};
-  SegmentNumber live_edge = 0;
-  /// See LiveEdgeTracker::estimate_live_position().
-  Duration live_position{};
-  /// `cdn` only: the time since the segment was published.
-  Duration age{};
+/// The bytes of a file or a segment.
+struct MessageBody {
+  /// The number of layers, or the rendition from 1 up; 0 for anything but a segment.
   std::uint8_t layer_count = 0;
-  /// A certificate and a stream record, the payload of each layer, or that of one rendition.
+  /// The payload of each layer or of one rendition, a file, or a certificate and a stream record.
   std::vector<Slices> parts;
   /// The signed manifest of the layers.
   Slices manifest;
+
+  std::size_t get_size() const;
 };
 
-struct TcpResponse {
-  TcpMessage message;
-  /// Absent: that of the listening socket.
-  std::optional<AccessCategory> category;
+struct Message {
+  MessageKind kind{};
+  std::string text;
+  MessageBody body;
 };
 
 /// `slice_size` is the largest payload of one frame.
-Buffer encode_http_query(const HttpQuery& query, std::size_t slice_size);
-HttpQuery decode_http_query(const Buffer& request);
-TcpResponse encode_http_response(const HttpResponse& response,
-                                 std::optional<AccessCategory> category = {});
-HttpResponse decode_http_response(const Slices& slices);
+TcpMessage encode_message(const Message& message, std::size_t slice_size);
+Message decode_message(const Slices& slices);
 
 }  // namespace ridgecast::testbed

@@ -1,56 +1,36 @@
 #pragma once
 
-#include "testbed/browser/browser_connection.hpp"
+#include "testbed/browser/http_host.hpp"
+#include "testbed/browser/messages.hpp"
 
 namespace ridgecast::testbed {
 
-/// What the page lists.
-struct PageCatalog {
-  std::size_t feed_count = 0;
-  std::size_t clip_count = 0;
-};
-
-/// Makes the page's requests other than those for video: its files, the catalogues and thumbnails.
+/// Makes a page's HTTP requests, one at a time: its document, and the thumbnails that are in view.
 class PageLoader {
  public:
-  PageLoader(HttpHost& host, ConnectionPool& pool, PageCatalog catalog, TimePoint open_at);
+  /// `on_loaded` runs once, when the document has arrived.
+  PageLoader(HttpHost& host, TimePoint open_at, std::function<void()> on_loaded);
 
-  bool has_rendered() const { return has_rendered_; }
-  /// A change polls both catalogues at once, and changes their period.
+  /// `ids` are those of the catalogue's streams, in the order of its cards.
+  void set_catalog(std::vector<std::string> ids);
+  /// A page that is watching loads no thumbnail.
   void set_watching(bool is_watching);
-  /// After a refusal, the catalogues and thumbnails wait until `time`.
-  void suspend_until(TimePoint time) { suspended_until_ = time; }
 
  private:
-  /// Fetches files one after another, each until it succeeds.
-  struct FetchQueue {
-    explicit FetchQueue(PageLoader& loader);
-    void start_fetches(std::vector<std::uint32_t> file_sizes, std::function<void()> on_finished,
-                       Duration delay = {});
-    void send_request();
-    void on_response(const HttpResponse& response);
-
-    PageLoader& owner;
-    std::vector<std::uint32_t> sizes;
-    std::function<void()> on_done;
-    BrowserConnection connection;
-    Timer timer;
-  };
-
-  void load_assets();
-  void render_page();
-  void poll_catalog(std::size_t index, Duration delay);
-  void load_thumbnails(std::size_t index, std::size_t count, Duration delay);
+  void send_request();
+  void on_response(const Message& response);
+  void retry_request();
 
   HttpHost& host_;
-  ConnectionPool& pool_;
-  PageCatalog catalog_;
-  /// A browser opens six connections to a host.
-  std::vector<std::unique_ptr<FetchQueue>> queues_;
-  std::size_t pending_asset_count_ = 0;
-  bool has_rendered_ = false;
+  /// Empty once the document has arrived.
+  std::function<void()> on_loaded_;
+  std::vector<std::string> visible_ids_;
+  std::vector<std::string> loaded_ids_;
+  /// Absent unless a request is outstanding.
+  std::optional<Message> request_;
   bool is_watching_ = false;
-  TimePoint suspended_until_;
+  std::unique_ptr<TcpSocket> socket_;
+  Timer timer_;
 };
 
 }  // namespace ridgecast::testbed

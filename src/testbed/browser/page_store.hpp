@@ -2,28 +2,31 @@
 
 #include <deque>
 
+#include "gateway/playout/page_messages.hpp"
 #include "sharing/copy_server.hpp"
 #include "testbed/browser/messages.hpp"
 
 namespace ridgecast::testbed {
 
-/// The responses that one page keeps, as in web/src/copies/copy_store.ts.
+/// The segments that one page keeps, as in web/src/copies/copy_store.ts.
 class PageStore final : public sharing::CopyStore {
  public:
   explicit PageStore(std::size_t max_bytes) : max_bytes_(max_bytes) {}
 
-  void save_response(SegmentKey key, const HttpResponse& response);
+  /// Replaces a copy with fewer layers.
+  void save_body(SegmentKey key, const MessageBody& body);
   /// Returns null if `key` is not stored.
-  const HttpResponse* find_response(SegmentKey key) const;
+  const MessageBody* find_body(SegmentKey key) const;
+  gateway::StoredCopies describe_copies(StreamId stream, SegmentNumber first) const;
 
   sharing::CopyRanges list_copies() const override;
-  /// A page cannot separate the layers of a response, so it ignores `layer_count`.
+  /// A page cannot separate the layers of a segment, so it ignores `layer_count`.
   Bytes read_copy(SegmentKey key, unsigned layer_count) const override;
 
  private:
   struct Entry {
     SegmentKey key;
-    std::shared_ptr<const HttpResponse> response;
+    std::shared_ptr<const MessageBody> body;
     std::size_t byte_count = 0;
   };
 

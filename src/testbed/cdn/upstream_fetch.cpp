@@ -1,8 +1,9 @@
 #include "testbed/cdn/upstream_fetch.hpp"
 
-#include <utility>
+#include <fmt/format.h>
 
-#include "testbed/browser/messages.hpp"
+#include <sstream>
+#include <utility>
 
 // journal/baseline-tuning.md has the sweeps behind these constants.
 namespace ridgecast::testbed {
@@ -14,6 +15,14 @@ constexpr Duration kUpstreamKeepalivePeriod = 700ms;
 constexpr Duration kUpstreamTimeout = 700ms;
 
 }  // namespace
+
+RenditionKey decode_rendition_request(const Message& request) {
+  std::uint64_t stream = 0;
+  SegmentNumber segment = 0;
+  unsigned rendition = 0;
+  std::istringstream(request.text) >> stream >> segment >> rendition;
+  return {{StreamId{stream}, segment}, static_cast<std::uint8_t>(rendition)};
+}
 
 UpstreamFetch::UpstreamFetch(HttpHost& host, UpstreamPools& pools, StreamPtr stream,
                              RenditionKey key, Callback<RenditionPtr> on_done)
@@ -37,7 +46,7 @@ void UpstreamFetch::check_upstream() {
   if (socket_) {
     if (host_.now() >= next_keepalive_at_ && socket_->get_outstanding_bytes() == 0) {
       next_keepalive_at_ = host_.now() + kUpstreamKeepalivePeriod;
-      socket_->write({{Buffer(Bytes(1))}});
+      socket_->write(encode_message({MessageKind::keepalive}, host_.slice_size));
     }
     if (socket_->get_unanswered_time() >= kUpstreamTimeout) {
       router_.report_silence(socket_->get_peer());
@@ -65,8 +74,9 @@ void UpstreamFetch::send_request(Neighbor next_hop) {
   socket_->set_handlers({.on_message = std::bind_front(&UpstreamFetch::on_response, this),
                          .on_progress = on_progress,
                          .on_closed = [this] { socket_.reset(); }});
-  const HttpQuery query{.key = key_.segment, .layer_count = key_.rendition};
-  socket_->write({{encode_http_query(query, host_.slice_size)}});
+  const std::string path = fmt::format("{} {} {}", static_cast<std::uint64_t>(key_.segment.stream),
+                                       key_.segment.segment, key_.rendition);
+  socket_->write(encode_message({MessageKind::rendition_request, path}, host_.slice_size));
 }
 
 void UpstreamFetch::on_response(const Slices& slices) {
@@ -74,11 +84,12 @@ void UpstreamFetch::on_response(const Slices& slices) {
   const Neighbor server = socket_->get_peer();
   router_.report_reply(server);
   pools_[server].add_socket(std::move(socket_));
-  HttpResponse response = decode_http_response(slices);
-  if (response.error) return;
+  Message response = decode_message(slices);
+  if (response.body.parts.empty()) return;
   router_.mark_stream_carried(stream_->id, stream_->origin);
   finish_fetch(std::make_shared<Rendition>(
-      Rendition{response.layer_count, std::move(response.parts.at(0)), written_at - response.age}));
+      Rendition{response.body.layer_count, std::move(response.body.parts[0]),
+                written_at - Duration(std::stoll(response.text))}));
 }
 
 void UpstreamFetch::fetch_from_custody() {

@@ -2,13 +2,16 @@
 
 #include <map>
 
-#include "testbed/browser/connection_pool.hpp"
 #include "testbed/browser/http_host.hpp"
+#include "testbed/browser/messages.hpp"
+#include "testbed/cdn/connection_pool.hpp"
 #include "testbed/cdn/rendition_cache.hpp"
 
 namespace ridgecast::testbed {
 
 using UpstreamPools = std::map<Neighbor, ConnectionPool>;
+
+RenditionKey decode_rendition_request(const Message& request);
 
 /// Fetches one rendition from the next proxy towards its origin, over a pooled connection. If the
 /// origin cannot supply it, the node's custody supplies the lowest rendition.

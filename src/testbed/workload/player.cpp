@@ -24,11 +24,11 @@ void Player::on_segment_ready(SegmentNumber number, const Segment& segment) {
 }
 
 void Player::on_segment_loaded(const StreamPtr& stream, SegmentNumber number,
-                               const HttpResponse& response) {
+                               const MessageBody& body) {
   stream_ = stream;
   // A rendition comes without those below it.
-  LayerDigests digests(response.layer_count - response.parts.size());
-  for (const Slices& payload : response.parts)
+  LayerDigests digests(body.layer_count - body.parts.size());
+  for (const Slices& payload : body.parts)
     digests.push_back(context_.digest_cache.compute_digest(payload));
   buffer_segment({stream->id, number}, digests);
 }

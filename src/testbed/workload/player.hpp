@@ -1,7 +1,7 @@
 #pragma once
 
 #include "consumer/consumer.hpp"
-#include "testbed/browser/browser_session.hpp"
+#include "testbed/browser/page.hpp"
 #include "testbed/workload/node_recorder.hpp"
 #include "testbed/workload/payload_digest_cache.hpp"
 
@@ -13,7 +13,7 @@ class Player;
 using SessionStarter = std::function<OperationHandle(const ndn::Name&, Player&)>;
 
 /// Plays one session's segments in order of arrival, in real time, starting with the first.
-class Player final : public SessionObserver, public BrowserObserver {
+class Player final : public SessionObserver, public PageObserver {
  public:
   struct Context {
     SessionStarter start_session;
@@ -28,7 +28,7 @@ class Player final : public SessionObserver, public BrowserObserver {
   void on_segment_ready(SegmentNumber number, const Segment& segment) override;
   void on_session_ended(const Result<>& result) override;
   void on_segment_loaded(const StreamPtr& stream, SegmentNumber number,
-                         const HttpResponse& response) override;
+                         const MessageBody& body) override;
   void on_viewer_refused() override;
 
  private:

@@ -2,9 +2,9 @@
 
 #include <list>
 
-#include "testbed/browser/browser_gateway.hpp"
-#include "testbed/browser/browser_session.hpp"
-#include "testbed/cdn/caching_proxy.hpp"
+#include "runtime/config.hpp"
+#include "testbed/browser/mesh_backend.hpp"
+#include "testbed/cdn/cdn_backend.hpp"
 #include "testbed/workload/content_publisher.hpp"
 #include "testbed/workload/probes.hpp"
 #include "testbed/workload/request_flood.hpp"
@@ -12,6 +12,8 @@
 
 namespace ridgecast::testbed {
 namespace {
+
+constexpr std::size_t kCdnConnectionLimit = 16384;
 
 std::vector<Duration> list_stop_times(const WorkloadSpec& spec) {
   std::vector<Duration> times = spec.power_loss_times;
@@ -38,9 +40,11 @@ struct Workload::Parts {
   AuditProbe audit_probe{node, recorder, digest_cache};
   std::unique_ptr<ClipProbe> clip_probe;
   std::unique_ptr<HttpHost> http_host;
-  std::unique_ptr<BrowserGateway> browser_gateway;
-  std::unique_ptr<CachingProxy> proxy;
-  std::unique_ptr<Browser> browser;
+  std::unique_ptr<GatewayBackend> backend;
+  /// Null unless the strategy is `cdn`.
+  CachingProxy* proxy = nullptr;
+  std::unique_ptr<GatewayServer> server;
+  std::unique_ptr<Page> page;
   std::list<ContentPublisher> publishers;
   std::unique_ptr<Viewer> viewer;
   std::unique_ptr<RequestFlood> flood;
@@ -48,20 +52,26 @@ struct Workload::Parts {
   void start_http(const std::vector<KernelPort*>& ports) {
     http_host = std::make_unique<HttpHost>(node, ports, spec.path_mtu - kTcpHeaderSize);
     if (!spec.is_http_server) {
-      browser = std::make_unique<Browser>(*http_host, spec.rendition_kbps,
-                                          PageCatalog{spec.feed_count, spec.clip_count},
-                                          recorder.to_time_point(draw_page_open_time(spec)));
-    } else if (spec.is_cdn()) {
-      proxy = std::make_unique<CachingProxy>(*http_host);
+      page = std::make_unique<Page>(*http_host, recorder.to_time_point(draw_page_open_time(spec)),
+                                    spec.is_cdn() ? 0 : node.get_config().cache_bytes);
+      return;
+    }
+    if (spec.is_cdn()) {
+      auto cdn = std::make_unique<CdnBackend>(*http_host, spec.rendition_kbps);
+      proxy = &cdn->get_proxy();
+      backend = std::move(cdn);
     } else {
-      browser_gateway = std::make_unique<BrowserGateway>(
+      backend = std::make_unique<MeshBackend>(
           *http_host, std::bind_front(&PayloadDigestCache::slice_layer, &digest_cache));
     }
+    server = std::make_unique<GatewayServer>(
+        *http_host, *backend,
+        spec.is_cdn() ? kCdnConnectionLimit : GatewayConfig().max_connections);
   }
 
   void start_viewer() {
     const auto starter = [this](const ndn::Name& name, Player& player) -> OperationHandle {
-      if (browser) return std::make_unique<BrowserSession>(*browser, name, player);
+      if (page) return page->start_session(name, player);
       return node.get_consumer().start_session(name, player);
     };
     viewer = std::make_unique<Viewer>(spec, Player::Context{starter, recorder, digest_cache});
@@ -80,7 +90,7 @@ Workload::Workload(const WorkloadSpec& spec, Node& node, const std::vector<Kerne
   const std::optional<Duration> power_lost_at = spec.find_last_power_loss(recorder.get_run_time());
   for (const PublicationSpec& publication : parts_->spec.publications) {
     if (!publication.is_live && publication.publish_at < power_lost_at) continue;
-    parts_->publishers.emplace_back(publication, parts_->spec, node, recorder, parts_->proxy.get());
+    parts_->publishers.emplace_back(publication, parts_->spec, node, recorder, parts_->proxy);
   }
   if (spec.viewer) parts_->start_viewer();
 }

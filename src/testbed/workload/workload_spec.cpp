@@ -62,8 +62,6 @@ WorkloadSpec create_workload_spec(const SitePlan& plan, NodeIndex node, std::str
   if (planned.role == DeviceRole::phone) {
     if (!plan.get_group(planned).choices.empty()) spec.viewer = plan.get_group(planned);
     if (spec.viewer) spec.viewer->is_browser = planned.is_browser;
-    spec.feed_count = std::ranges::count_if(plan.publications, &PlannedPublication::is_live);
-    spec.clip_count = plan.publications.size() - spec.feed_count;
   } else if (planned.role == DeviceRole::publisher) {
     spec.is_http_server = spec.is_cdn();
     for (const PlannedPublication& publication : plan.publications) {

@@ -28,9 +28,6 @@ struct WorkloadSpec {
   std::vector<std::uint32_t> rendition_kbps;
   /// The smallest MTU of the site's links.
   std::size_t path_mtu = 0;
-  /// What a page's catalogue lists.
-  std::size_t feed_count = 0;
-  std::size_t clip_count = 0;
 
   bool is_cdn() const { return !rendition_kbps.empty(); }
   /// Returns the latest of `power_loss_times` before `time`.
@@ -39,7 +36,7 @@ struct WorkloadSpec {
 BOOST_DESCRIBE_STRUCT(WorkloadSpec, (),
                       (node, seed, duration, layer_kbps, size_jitter, publications,
                        power_loss_times, viewer, is_clip_probe, is_http_server, rendition_kbps,
-                       path_mtu, feed_count, clip_count, wall_clock_start))
+                       path_mtu, wall_clock_start))
 
 /// An instruction from the RunDirector to one node's workload. Absent members change nothing.
 struct WorkloadCommand {

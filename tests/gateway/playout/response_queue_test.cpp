@@ -5,6 +5,8 @@
 namespace ridgecast::gateway {
 namespace {
 
+using testing::ElementsAre;
+
 class ResponseQueueTest : public testing::Test {
  protected:
   /// `deadline_s` also identifies the response.
@@ -16,13 +18,23 @@ class ResponseQueueTest : public testing::Test {
   }
   void run_for(Duration duration) { scheduler.run_until(scheduler.now() + duration); }
 
-  std::size_t delivered_bytes = 0;
-  Duration backlog_time{};
+  /// Acknowledges `byte_rate` of the written responses from index `first_reader` on, oldest first.
+  void deliver_for(Duration duration, double byte_rate, std::size_t first_reader = 0) {
+    for (Duration time{}; time < duration; time += 1ms) {
+      run_for(1ms);
+      auto budget = static_cast<std::size_t>(byte_rate / 1000);
+      for (std::size_t index = first_reader; index < written.size(); ++index) {
+        const std::size_t count = std::min(budget, outstanding_bytes[written[index]]);
+        outstanding_bytes[written[index]] -= count;
+        budget -= count;
+      }
+    }
+  }
+
   Scheduler scheduler;
-  ResponseQueue queue{scheduler, 1, [this](std::size_t byte_count, std::optional<Duration> time) {
-                        delivered_bytes += byte_count;
-                        backlog_time += time.value_or(0s);
-                      }};
+  ChannelEstimator estimator;
+  LinkProperties link{.is_access = true, .unicast_mbps = 150, .aggregation_frames = 32};
+  ResponseQueue queue{scheduler, estimator, link};
   std::map<int, std::size_t> outstanding_bytes;
   std::vector<int> written;
   /// Declared last, because a handle's destructor reads `outstanding_bytes`.
@@ -30,36 +42,49 @@ class ResponseQueueTest : public testing::Test {
 };
 
 TEST_F(ResponseQueueTest, StartsTheEarliestDeadlineWhenAnEarlierResponseDrains) {
-  for (const int deadline_s : {5, 2, 4, 1, 3}) add_response(deadline_s);
+  for (const int deadline_s : {7, 5, 2, 4, 1, 3, 6}) add_response(deadline_s);
   handles.erase(3);
-  for (int step = 0; step < 50; ++step) {
-    run_for(10ms);
-    outstanding_bytes[2] = outstanding_bytes[1] -= 10'000;
-  }
-  EXPECT_THAT(written, testing::ElementsAre(1, 2));
+  run_for(100ms);
+  EXPECT_THAT(written, ElementsAre(1, 2, 4, 5));
   outstanding_bytes[2] = 0;
-  run_for(2ms);
-  EXPECT_THAT(written, testing::ElementsAre(1, 2, 4));
-  EXPECT_EQ(delivered_bytes, 1'500'000);
-  EXPECT_EQ(backlog_time, 502ms);
+  run_for(10ms);
+  EXPECT_THAT(written, ElementsAre(1, 2, 4, 5, 6));
 }
 
-TEST_F(ResponseQueueTest, ClientsThatDoNotReadDelayOthersOnlyBriefly) {
-  for (const int deadline_s : {1, 2, 3}) add_response(deadline_s);
-  run_for(50ms);
-  EXPECT_THAT(written, testing::ElementsAre(1, 2, 3));
+TEST_F(ResponseQueueTest, MeasuresTheRateAtWhichASaturatedRadioDelivers) {
+  for (int deadline_s = 1; deadline_s < 1000; ++deadline_s) add_response(deadline_s, 75'000);
+  deliver_for(10s, 5e6);
+  EXPECT_NEAR(queue.get_byte_capacity(), 5e6, 0.5e6);
+}
+
+TEST_F(ResponseQueueTest, PhonesThatHaveLeftHoldTheWindowOnlyBriefly) {
+  for (const int deadline_s : {1, 2, 3, 4, 5}) add_response(deadline_s);
+  run_for(290ms);
+  EXPECT_EQ(written.size(), 4);
+  run_for(20ms);
+  EXPECT_EQ(written.size(), 5);
+}
+
+TEST_F(ResponseQueueTest, ASlowReaderCostsOthersNothing) {
+  add_response(1);
+  for (int deadline_s = 2; deadline_s <= 101; ++deadline_s) add_response(deadline_s, 75'000);
+  for (int step = 0; step < 11; ++step) {
+    outstanding_bytes[1] -= 1000;
+    deliver_for(100ms, 7.5e6, /*first_reader=*/1);
+  }
+  EXPECT_EQ(outstanding_bytes[101], 0);
 }
 
 TEST_F(ResponseQueueTest, SlackIsThatOfTheResponseClosestToItsDeadline) {
-  for (const int deadline_s : {3, 4, 9}) add_response(deadline_s);
-  EXPECT_EQ(queue.compute_slack(1e6), 2s);
-  EXPECT_EQ(queue.compute_slack(4e5), -1s);
+  const auto one_second_size = static_cast<std::size_t>(queue.get_byte_capacity());
+  for (const int deadline_s : {3, 4, 9}) add_response(deadline_s, 2 * one_second_size);
+  EXPECT_NEAR(to_seconds(queue.compute_slack()), 0, 1e-3);
 }
 
 TEST_F(ResponseQueueTest, ADeadlineThatHadPassedOnArrivalIsNotOverload) {
   run_for(5s);
   add_response(1, 100'000);
-  EXPECT_EQ(queue.compute_slack(1e6), 600ms);
+  EXPECT_GT(queue.compute_slack(), 800ms);
 }
 
 }  // namespace

@@ -1,0 +1,1 @@
+ridgecast_add_module(cell ridgecast_base ridgecast_link ridgecast_routing)

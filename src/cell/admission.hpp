@@ -1,0 +1,32 @@
+#pragma once
+
+#include "cell/tuning.hpp"
+
+namespace ridgecast::cell {
+
+/// What a pole knows of a viewer that asks for a segment, be it a node or a browser.
+enum class Standing : std::uint8_t {
+  refused,  ///< Its previous request was refused.
+  starting,
+  roaming,   ///< It is playing, and this pole or a neighbour admitted it a moment ago.
+  admitted,  ///< This pole admitted its previous request.
+};
+
+/// The one admission rule. `load` includes the viewer; for an admitted one, it leaves out those who
+/// were admitted later, so that the newest go first. `is_late` is true if base layers are about to
+/// miss their deadlines.
+constexpr bool is_admissible(Standing standing, double load, bool is_late) {
+  switch (standing) {
+    case Standing::admitted:
+      return !is_late || load <= 1;
+    case Standing::roaming:
+      return load <= (is_late ? 1 : kTuning.roaming_load);
+    case Standing::starting:
+      return load <= kTuning.start_load - (is_late ? kTuning.load_margin : 0);
+    case Standing::refused:
+      return !is_late && load <= kTuning.start_load - kTuning.load_margin;
+  }
+  return false;
+}
+
+}  // namespace ridgecast::cell

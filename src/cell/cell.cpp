@@ -1,0 +1,163 @@
+#include "cell/cell.hpp"
+
+#include "link/airtime.hpp"
+
+namespace ridgecast::cell {
+
+std::unique_ptr<Cell> Cell::create(Environment& environment, LinkLayer& link,
+                                   LoadReportExchange& neighbors) {
+  for (std::size_t index = 0; index < link.get_face_count(); ++index) {
+    const LinkProperties& properties = link.get_properties(index);
+    if (properties.is_access && !properties.is_point_to_point)
+      return std::make_unique<Cell>(environment, link.get_face(index), neighbors);
+  }
+  return nullptr;
+}
+
+Cell::Cell(Environment& environment, Face& face, LoadReportExchange& neighbors)
+    : environment_(environment), face_(face) {
+  face.get_device().set_station_event_handler(std::bind_front(&Cell::on_station_event, this));
+  neighbors.set_cell_report_exchange(std::bind_front(&Cell::create_report, this),
+                                     std::bind_front(&Cell::on_report, this));
+}
+
+Cell::~Cell() {
+  face_.get_device().set_station_event_handler([](const StationEvent&) {});
+}
+
+bool Cell::admit_browser(const Client& client, double byte_rate, bool is_playing) {
+  Viewer* viewer = acquire_viewer(client);
+  if (viewer == nullptr) return false;
+  const TimePoint now = environment_.now();
+  // A viewer that has only had sound is a newcomer to the picture.
+  const bool is_upgrade = viewer->byte_rate > 0 && byte_rate > 2 * viewer->byte_rate;
+  const Standing standing = is_upgrade ? Standing::refused : get_standing(*viewer, is_playing);
+  const double held_rate = viewer->is_admitted(now) ? viewer->byte_rate : 0;
+  if (standing != Standing::admitted || is_late()) {
+    const TimePoint seniority =
+        standing == Standing::admitted ? viewer->admitted_at : TimePoint::max();
+    const double other_rate = viewers_.sum_viewers(now, seniority).byte_rate - held_rate;
+    // A lone viewer can harm nobody.
+    if (compute_load(other_rate) > 1e-9 &&
+        !is_admissible(standing, compute_load(other_rate + byte_rate), is_late())) {
+      if (!is_upgrade) viewer->byte_rate = 0;
+      viewer->refused_at = now;
+      return false;
+    }
+  }
+  if (standing != Standing::admitted) viewer->admitted_at = now;
+  viewer->byte_rate = byte_rate;
+  viewer->requested_at = now;
+  if (viewer->station) stations_.record_admission(*viewer->station, now);
+  return true;
+}
+
+Standing Cell::get_standing(const Viewer& viewer, bool is_playing) const {
+  const TimePoint now = environment_.now();
+  if (viewer.is_admitted(now)) return Standing::admitted;
+  if (viewer.byte_rate == 0 && now < viewer.refused_at + kTuning.viewer_timeout)
+    return Standing::refused;
+  const bool was_admitted = viewer.byte_rate > 0 ||
+                            (viewer.station && stations_.was_admitted_nearby(*viewer.station, now));
+  return is_playing && was_admitted ? Standing::roaming : Standing::starting;
+}
+
+bool Cell::admit_node(double airtime) {
+  const double load = get_load().current;
+  return load == 0 ||
+         is_admissible(Standing::starting, load + kTuning.node_airtime_factor * airtime, is_late());
+}
+
+void Cell::set_late(bool is_late) {
+  late_until_ = is_late ? environment_.now() + kTuning.viewer_timeout : TimePoint::min();
+}
+
+void Cell::record_page(const Client& client, bool is_waiting) {
+  Viewer* viewer = acquire_viewer(client);
+  if (viewer == nullptr) return;
+  if (is_waiting && viewer->is_admitted(environment_.now()))
+    viewer->requested_at = environment_.now();
+  // hostapd's event can be lost.
+  if (has_departed(client)) stations_.record_association(*viewer->station, environment_.now());
+}
+
+void Cell::offer_move(const Client& client) {
+  Viewer* viewer = acquire_viewer(client);
+  if (viewer == nullptr || !viewer->station) return;
+  const TimePoint now = environment_.now();
+  const Move move = balancer_.choose_move(get_load(), viewer->is_admitted(now),
+                                          viewer->was_asked_to_move, environment_.random, now);
+  if (!move.candidates.empty()) {
+    environment_.counters.increment("cell.move_requests");
+    viewer->was_asked_to_move = true;
+    face_.get_device().request_station_move(*viewer->station, move.candidates);
+  } else if (move.should_disassociate &&
+             stations_.try_record_disassociation(*viewer->station, now)) {
+    environment_.counters.increment("cell.disassociations");
+    disassociate_station(*viewer->station);
+  }
+}
+
+bool Cell::has_departed(const Client& client) {
+  const Viewer* viewer = viewers_.find_viewer(client.id);
+  return viewer != nullptr && viewer->station && stations_.has_departed(*viewer->station);
+}
+
+CellLoad Cell::get_load() {
+  const ViewerTotals totals = viewers_.sum_viewers(environment_.now());
+  const double waiting_rate =
+      static_cast<double>(totals.waiting_count) * kTuning.expected_byte_rate;
+  return {compute_load(totals.byte_rate), compute_load(totals.byte_rate + waiting_rate)};
+}
+
+std::size_t Cell::count_browsers() const {
+  return viewers_.sum_viewers(environment_.now()).admitted_count;
+}
+
+Viewer* Cell::acquire_viewer(const Client& client) {
+  const Viewer* known = viewers_.find_viewer(client.id);
+  // An address can pass to another phone, so it is looked up again after a silence.
+  const bool is_current =
+      known != nullptr && environment_.now() < known->heard_at + kTuning.viewer_timeout;
+  Viewer* viewer = viewers_.acquire_viewer(client.id, environment_.now());
+  if (viewer != nullptr && !is_current) viewer->station = client.find_station();
+  return viewer;
+}
+
+double Cell::compute_load(double browser_byte_rate) {
+  return browser_byte_rate / kVideoBytesPerFrame * face_.get_channel().tcp_frame_seconds +
+         kTuning.node_airtime_factor * node_airtime_;
+}
+
+void Cell::on_station_event(const StationEvent& event) {
+  if (event.is_associated) return stations_.record_association(event.station, environment_.now());
+  if (stations_.has_departed(event.station)) return;
+  stations_.record_departure(event.station, environment_.now());
+  viewers_.deactivate_station(event.station);
+}
+
+void Cell::on_report(ByteSpan bytes) {
+  const std::optional<CellReport> report = decode_cell_report(bytes);
+  if (!report) return environment_.counters.increment("drop.malformed_cell_report");
+  const std::vector<LinkAddress> departures =
+      stations_.record_report(report->stations, environment_.now());
+  for (const LinkAddress station : departures) disassociate_station(station);
+  environment_.counters.increment("cell.departures", departures.size());
+  balancer_.record_report(*report, departures.size(), environment_.now());
+}
+
+Bytes Cell::create_report() {
+  const std::optional<AccessPointId> access_point = face_.get_device().get_access_point_id();
+  if (!access_point) return {};
+  const TimePoint now = environment_.now();
+  const CellReport report{*access_point, get_load(), stations_.take_report_entries(now)};
+  const bool is_useful = !report.stations.empty() || balancer_.is_load_needed(report.load, now);
+  return is_useful ? encode_cell_report(report) : Bytes();
+}
+
+void Cell::disassociate_station(LinkAddress station) {
+  on_station_event({station, /*is_associated=*/false});
+  face_.get_device().disassociate_station(station);
+}
+
+}  // namespace ridgecast::cell

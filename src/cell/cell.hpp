@@ -1,0 +1,67 @@
+#pragma once
+
+#include "cell/cell_balancer.hpp"
+#include "cell/station_ledger.hpp"
+#include "cell/viewer_table.hpp"
+#include "link/link_layer.hpp"
+#include "routing/router.hpp"
+
+namespace ridgecast::cell {
+
+/// A client of the gateway that is on the access radio.
+struct Client {
+  ViewerId id{};
+  /// Returns the phone's address on the radio, if it is known. It may be slow.
+  std::function<std::optional<LinkAddress>()> find_station;
+};
+
+/// A pole's access radio as its viewers share it. It admits nodes and browsers by one load, and
+/// moves browsers to emptier poles.
+class Cell {
+ public:
+  /// Returns null if `link` has no access radio.
+  static std::unique_ptr<Cell> create(Environment& environment, LinkLayer& link,
+                                      LoadReportExchange& neighbors);
+  Cell(Environment& environment, Face& face, LoadReportExchange& neighbors);
+  ~Cell();
+
+  /// Decides on one segment request for `byte_rate`. `is_playing` is the client's own claim.
+  bool admit_browser(const Client& client, double byte_rate, bool is_playing);
+  /// Decides on a node that starts a stream, which would add `airtime` to that of
+  /// set_node_airtime().
+  bool admit_node(double airtime);
+  /// Sets the share of the channel that the base layers of all nodes nominally take.
+  void set_node_airtime(double airtime) { node_airtime_ = airtime; }
+  /// Reports whether browsers' base layers are about to miss their deadlines.
+  void set_late(bool is_late);
+
+  /// Counts `client` as an open page, and keeps its admission if `is_waiting` for a segment.
+  void record_page(const Client& client, bool is_waiting);
+  /// Tells the balancer that `client` could afford a change of pole now.
+  void offer_move(const Client& client);
+  bool has_departed(const Client& client);
+
+  Face& get_face() { return face_; }
+  CellLoad get_load();
+  std::size_t count_browsers() const;
+
+ private:
+  Viewer* acquire_viewer(const Client& client);
+  Standing get_standing(const Viewer& viewer, bool is_playing) const;
+  double compute_load(double browser_byte_rate);
+  bool is_late() const { return environment_.now() < late_until_; }
+  void on_station_event(const StationEvent& event);
+  void on_report(ByteSpan bytes);
+  Bytes create_report();
+  void disassociate_station(LinkAddress station);
+
+  Environment& environment_;
+  Face& face_;
+  ViewerTable viewers_;
+  StationLedger stations_;
+  CellBalancer balancer_;
+  double node_airtime_ = 0;
+  TimePoint late_until_ = TimePoint::min();
+};
+
+}  // namespace ridgecast::cell

@@ -1,0 +1,79 @@
+#include "cell/cell_balancer.hpp"
+
+#include <cmath>
+
+#include "cell/tuning.hpp"
+
+namespace ridgecast::cell {
+namespace {
+
+/// The weight of a neighbour to which no phone has moved, beside one to which many have.
+constexpr double kUnknownOverlap = 0.1;
+
+}  // namespace
+
+void CellBalancer::record_report(const CellReport& report, std::size_t departure_count,
+                                 TimePoint now) {
+  std::erase_if(neighbors_,
+                [&](const auto& item) { return now >= item.second.expiry + kTuning.memory_time; });
+  const LinkAddress address = report.access_point.address;
+  if (neighbors_.size() >= kMaxNeighborCount && !neighbors_.contains(address)) return;
+  NeighborCell& neighbor = neighbors_[address];
+  neighbor = {report.access_point, report.load, now + kTuning.report_timeout,
+              std::clamp(neighbor.overlap + kUnknownOverlap * static_cast<double>(departure_count),
+                         kUnknownOverlap, 1.0)};
+}
+
+bool CellBalancer::is_load_needed(CellLoad load, TimePoint now) const {
+  const double min_load = kTuning.steering_load - kTuning.load_margin;
+  return load.potential > min_load || std::ranges::any_of(neighbors_, [&](const auto& item) {
+           return now < item.second.expiry && item.second.load.potential > min_load;
+         });
+}
+
+Move CellBalancer::choose_move(CellLoad load, bool is_playing, bool was_asked, Random& random,
+                               TimePoint now) const {
+  const double CellLoad::*measure = is_playing ? &CellLoad::current : &CellLoad::potential;
+  const double own_load = load.*measure;
+  if (own_load <= kTuning.steering_load) return {};
+
+  struct Candidate {
+    double rank;
+    double excess;
+    AccessPointId access_point;
+  };
+  std::vector<Candidate> candidates;
+  double overlap_sum = 0;
+  double weighted_load = 0;
+  for (const auto& [address, neighbor] : neighbors_) {
+    if (now >= neighbor.expiry) continue;
+    overlap_sum += neighbor.overlap;
+    weighted_load += neighbor.overlap * neighbor.load.*measure;
+    const double excess =
+        own_load - std::max(neighbor.load.*measure + kTuning.load_margin, kTuning.steering_load);
+    // The lowest exponential variates are a weighted sample without replacement.
+    if (excess > 0) {
+      candidates.push_back({-std::log(1 - random.draw_fraction()) / (neighbor.overlap * excess),
+                            excess, neighbor.access_point});
+    }
+  }
+  if (candidates.empty()) return {};
+
+  // A disassociated phone takes whichever pole is next nearest.
+  const double forced_excess =
+      own_load -
+      std::max(weighted_load / overlap_sum + kTuning.load_margin, kTuning.disassociation_load);
+  if (was_asked && random.draw_fraction() < kTuning.disassociation_gain * forced_excess / own_load)
+    return {.should_disassociate = true};
+
+  std::ranges::sort(candidates, {}, &Candidate::rank);
+  candidates.resize(std::min(candidates.size(), kMaxMoveCandidates));
+  Move move;
+  const double threshold = random.draw_fraction() * own_load / kTuning.request_gain;
+  for (const Candidate& candidate : candidates) {
+    if (candidate.excess > threshold) move.candidates.push_back(candidate.access_point);
+  }
+  return move;
+}
+
+}  // namespace ridgecast::cell

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <map>
+
+#include "base/random.hpp"
+#include "cell/cell_report.hpp"
+
+namespace ridgecast::cell {
+
+/// What to do with one phone. By default, nothing.
+struct Move {
+  /// The access points to name in an 802.11v request.
+  std::vector<AccessPointId> candidates;
+  bool should_disassociate = false;
+};
+
+/// Spreads a crowd by diffusion: each phone that can afford a move is sent towards emptier
+/// neighbours with a probability that is proportional to the difference in load.
+class CellBalancer {
+ public:
+  static constexpr std::size_t kMaxNeighborCount = 256;
+
+  /// `departure_count` phones have moved from this pole to the sender since its previous report.
+  void record_report(const CellReport& report, std::size_t departure_count, TimePoint now);
+  /// Returns true if this pole, at `load`, or one of its neighbours is about to move phones.
+  bool is_load_needed(CellLoad load, TimePoint now) const;
+  /// A playing phone follows the current load. Any other moves at no cost, so it follows the
+  /// potential one. `was_asked` is true if the phone has ignored a request.
+  Move choose_move(CellLoad load, bool is_playing, bool was_asked, Random& random,
+                   TimePoint now) const;
+
+ private:
+  struct NeighborCell {
+    AccessPointId access_point;
+    CellLoad load;
+    TimePoint expiry;
+    /// Grows with the phones that have moved there. A pole knows no positions, so this is its only
+    /// evidence of whose coverage overlaps its own.
+    double overlap = 0;
+  };
+
+  std::map<LinkAddress, NeighborCell> neighbors_;
+};
+
+}  // namespace ridgecast::cell

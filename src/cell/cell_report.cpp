@@ -1,0 +1,55 @@
+#include "cell/cell_report.hpp"
+
+#include <cmath>
+
+#include "base/wire.hpp"
+
+namespace ridgecast::cell {
+namespace {
+
+constexpr double kLoadUnit = 0.02;
+constexpr Duration kAgeUnit = 100ms;
+constexpr std::uint8_t kMaxByte = 255;
+
+std::uint8_t encode_load(double load) {
+  return static_cast<std::uint8_t>(std::min<double>(std::round(load / kLoadUnit), kMaxByte));
+}
+
+}  // namespace
+
+StationTag compute_station_tag(LinkAddress station) {
+  // Fibonacci hashing, which every release and architecture computes alike.
+  return StationTag((static_cast<std::uint64_t>(station) * 0x9e3779b97f4a7c15) >> 33);
+}
+
+Bytes encode_cell_report(const CellReport& report) {
+  Bytes bytes;
+  ByteWriter writer(bytes);
+  writer.write_integer(report.access_point.address);
+  writer.write_integer(report.access_point.channel_id);
+  writer.write_integer(encode_load(report.load.current));
+  writer.write_integer(encode_load(report.load.potential));
+  for (const CellReport::Station& station : report.stations) {
+    writer.write_integer(static_cast<std::uint32_t>(station.tag) << 1 |
+                         (station.is_admitted ? 1U : 0U));
+    writer.write_integer<std::uint8_t>(
+        station.age ? std::min<std::int64_t>(*station.age / kAgeUnit + 1, kMaxByte) : kMaxByte);
+  }
+  return bytes;
+}
+
+std::optional<CellReport> decode_cell_report(ByteSpan bytes) {
+  ByteReader reader(bytes);
+  CellReport report{{reader.read_integer<LinkAddress>(), reader.read_integer<std::uint16_t>()},
+                    {reader.read_integer<std::uint8_t>() * kLoadUnit,
+                     reader.read_integer<std::uint8_t>() * kLoadUnit}};
+  while (reader.has_more()) {
+    const auto word = reader.read_integer<std::uint32_t>();
+    const auto age = reader.read_integer<std::uint8_t>();
+    report.stations.push_back({StationTag{word >> 1}, (word & 1) != 0,
+                               age == kMaxByte ? std::nullopt : std::optional(age * kAgeUnit)});
+  }
+  return reader.is_valid() ? std::optional(std::move(report)) : std::nullopt;
+}
+
+}  // namespace ridgecast::cell

@@ -1,0 +1,36 @@
+#pragma once
+
+#include "link/link_device.hpp"
+
+namespace ridgecast::cell {
+
+struct CellLoad {
+  /// The share of the radio's capacity that admitted base layers take.
+  double current = 0;
+  /// The same if every open page played.
+  double potential = 0;
+};
+
+/// A 31-bit hash of a station's address.
+enum class StationTag : std::uint32_t {};
+StationTag compute_station_tag(LinkAddress station);
+
+/// What a pole tells its neighbours about its access radio.
+struct CellReport {
+  struct Station {
+    StationTag tag{};
+    bool is_admitted = false;
+    /// The time since it associated, rounded up; absent beyond 25 s.
+    std::optional<Duration> age;
+  };
+
+  AccessPointId access_point;
+  CellLoad load;
+  /// Those that have just associated or been admitted, and some of the other admitted ones in turn.
+  std::vector<Station> stations;
+};
+
+Bytes encode_cell_report(const CellReport& report);
+std::optional<CellReport> decode_cell_report(ByteSpan bytes);
+
+}  // namespace ridgecast::cell

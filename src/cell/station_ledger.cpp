@@ -1,0 +1,105 @@
+#include "cell/station_ledger.hpp"
+
+#include "cell/tuning.hpp"
+
+namespace ridgecast::cell {
+namespace {
+
+/// A report is a broadcast, which a link loses up to 40% of the time.
+constexpr unsigned kReportRepeatCount = 3;
+constexpr std::size_t kMaxChangeEntryCount = 64;
+/// With a report every second or two, a full pole lists all its viewers within the memory time.
+constexpr std::size_t kRefreshEntryCount = 12;
+
+}  // namespace
+
+StationLedger::Station* StationLedger::acquire_station(LinkAddress address) {
+  const StationTag tag = compute_station_tag(address);
+  if (stations_.size() >= kMaxStationCount && !stations_.contains(tag)) return nullptr;
+  Station& station = stations_[tag];
+  station.address = address;
+  return &station;
+}
+
+void StationLedger::record_association(LinkAddress address, TimePoint now) {
+  Station* station = acquire_station(address);
+  if (station == nullptr) return;
+  station->associated_at = now;
+  station->departed_at.reset();
+  station->repeat_count = kReportRepeatCount;
+}
+
+void StationLedger::record_departure(LinkAddress address, TimePoint now) {
+  if (Station* station = acquire_station(address)) station->departed_at = now;
+}
+
+void StationLedger::record_admission(LinkAddress address, TimePoint now) {
+  Station* station = acquire_station(address);
+  if (station == nullptr) return;
+  if (now >= station->admitted_until) station->repeat_count = kReportRepeatCount;
+  station->admitted_until = now + kTuning.viewer_timeout;
+}
+
+bool StationLedger::try_record_disassociation(LinkAddress address, TimePoint now) {
+  Station* station = acquire_station(address);
+  if (station == nullptr || now < station->disassociated_at + kTuning.memory_time) return false;
+  station->disassociated_at = now;
+  return true;
+}
+
+std::vector<CellReport::Station> StationLedger::take_report_entries(TimePoint now) {
+  std::erase_if(stations_, [&](const auto& item) {
+    return item.second.departed_at && now >= *item.second.departed_at + kTuning.memory_time;
+  });
+  boost::unordered::erase_if(remote_admissions_,
+                             [&](const auto& item) { return now >= item.second; });
+  std::vector<CellReport::Station> entries;
+  std::size_t change_count = 0;
+  auto item = stations_.upper_bound(cursor_);
+  for (std::size_t index = 0; index < stations_.size(); ++index, ++item) {
+    if (item == stations_.end()) item = stations_.begin();
+    auto& [tag, station] = *item;
+    const bool is_admitted = now < station.admitted_until;
+    const bool is_change = station.repeat_count > 0 && change_count < kMaxChangeEntryCount;
+    const bool is_refresh = is_admitted && entries.size() - change_count < kRefreshEntryCount;
+    if (station.departed_at || (!is_change && !is_refresh)) continue;
+    if (is_change) {
+      --station.repeat_count;
+      ++change_count;
+    } else {
+      cursor_ = tag;
+    }
+    const bool has_age = station.associated_at != TimePoint::min();
+    entries.push_back(
+        {tag, is_admitted, has_age ? std::optional(now - station.associated_at) : std::nullopt});
+  }
+  return entries;
+}
+
+std::vector<LinkAddress> StationLedger::record_report(std::span<const CellReport::Station> entries,
+                                                      TimePoint now) {
+  std::vector<LinkAddress> departures;
+  for (const CellReport::Station& entry : entries) {
+    if (entry.is_admitted &&
+        (remote_admissions_.size() < kMaxRemoteCount || remote_admissions_.contains(entry.tag)))
+      remote_admissions_[entry.tag] = now + kTuning.memory_time;
+    const auto found = stations_.find(entry.tag);
+    // A phone that has come back since is still here, whatever the neighbour believes.
+    if (found != stations_.end() && !found->second.departed_at && entry.age &&
+        found->second.associated_at < now - *entry.age)
+      departures.push_back(found->second.address);
+  }
+  return departures;
+}
+
+bool StationLedger::has_departed(LinkAddress address) const {
+  const auto found = stations_.find(compute_station_tag(address));
+  return found != stations_.end() && found->second.departed_at;
+}
+
+bool StationLedger::was_admitted_nearby(LinkAddress address, TimePoint now) const {
+  const auto found = remote_admissions_.find(compute_station_tag(address));
+  return found != remote_admissions_.end() && now < found->second;
+}
+
+}  // namespace ridgecast::cell

@@ -1,0 +1,43 @@
+#pragma once
+
+#include "base/time.hpp"
+
+namespace ridgecast::cell {
+
+/// The constants of admission and steering, the same on every site. A load is the share of an
+/// access radio's measured capacity that base layers take. journal/cell-balancing.md has the
+/// measurements.
+struct Tuning {
+  /// No session starts above this load. The rest is for first segments, moves and fades.
+  double start_load = 0.92;
+  /// A viewer who arrives playing stays up to this load, since buffers absorb the excess until the
+  /// balancer has moved others on.
+  double roaming_load = 1.25;
+  /// A refused viewer needs a load that is lower by this much, and a neighbour must be emptier by
+  /// this much to be named in a move. Less would make the two decisions flap.
+  double load_margin = 0.08;
+  /// Above this load, phones are asked to move to emptier neighbours.
+  double steering_load = 0.5;
+  /// Above this load, a phone that has ignored such a request is disassociated.
+  double disassociation_load = 0.8;
+  /// The probability of a move at each opportunity, for each unit of relative excess. About one
+  /// request in four succeeds, and every disassociation does, so the loop gain stays below 1.
+  double request_gain = 3;
+  double disassociation_gain = 0.75;
+  /// Nodes' base layers take this many times their nominal airtime, with requests and repair.
+  double node_airtime_factor = 1.5;
+  /// The base layer that an open page is expected to ask for, in bytes a second.
+  double expected_byte_rate = 37'500;
+
+  /// A playing page gets a segment every 2 s, and an idle one sends a message every 3 s.
+  Duration viewer_timeout = 3500ms;
+  /// How long a pole remembers an admission or a disassociation. A phone avoids a pole that has
+  /// disassociated it for as long, unless it has no other.
+  Duration memory_time = 60s;
+  /// A neighbour's load is unknown after this much silence.
+  Duration report_timeout = 7s;
+};
+
+inline constexpr Tuning kTuning;
+
+}  // namespace ridgecast::cell

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <optional>
+
+#include "base/identifiers.hpp"
+#include "cell/admission.hpp"
+
+namespace ridgecast::cell {
+
+/// One client of a pole's gateway.
+struct Viewer {
+  /// The phone's address on the access radio, if it is known.
+  std::optional<LinkAddress> station;
+  /// The bytes a second of what it was last admitted for; 0 after a refusal.
+  double byte_rate = 0;
+  /// Lower for a viewer who began to play earlier.
+  TimePoint admitted_at = TimePoint::min();
+  TimePoint requested_at = TimePoint::min();
+  TimePoint refused_at = TimePoint::min();
+  /// When its page last showed that it is open.
+  TimePoint heard_at = TimePoint::min();
+  /// It has been asked to move, and has stayed.
+  bool was_asked_to_move = false;
+
+  bool is_admitted(TimePoint now) const {
+    return byte_rate > 0 && now < requested_at + kTuning.viewer_timeout;
+  }
+};
+
+/// Sums over a ViewerTable.
+struct ViewerTotals {
+  std::size_t admitted_count = 0;
+  double byte_rate = 0;
+  /// The pages that are open but get nothing.
+  std::size_t waiting_count = 0;
+};
+
+/// The gateway's clients, and what their base layers need.
+class ViewerTable {
+ public:
+  static constexpr std::size_t kMaxViewerCount = 4096;
+
+  /// Returns null if the table is full. The pointer is valid until the next call.
+  Viewer* acquire_viewer(ViewerId id, TimePoint now);
+  const Viewer* find_viewer(ViewerId id) const;
+  /// Makes the viewers on `station` count for nothing until they are heard again.
+  void deactivate_station(LinkAddress station);
+  /// Leaves out the admitted viewers that began to play after `max_admitted_at`.
+  ViewerTotals sum_viewers(TimePoint now, TimePoint max_admitted_at = TimePoint::max()) const;
+
+ private:
+  boost::unordered_flat_map<ViewerId, Viewer> viewers_;
+  TimePoint next_expiry_at_;
+};
+
+}  // namespace ridgecast::cell

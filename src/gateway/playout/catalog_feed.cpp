@@ -1,0 +1,66 @@
+#include "gateway/playout/catalog_feed.hpp"
+
+#include <fmt/format.h>
+
+#include <boost/crc.hpp>
+
+#include "control/json.hpp"
+
+namespace ridgecast::gateway {
+namespace {
+
+constexpr Duration kCheckPeriod = 1s;
+constexpr Duration kCatalogTimeout = 4s;
+
+/// Leaves out what a page does not show, since every open page is sent each change.
+Json summarize_page(const CatalogPage& page) {
+  Json summary = page;
+  for (Json& stream : summary["streams"]) {
+    for (const char* key : {"version", "revision", "origin", "media_parameters", "retain_until",
+                            "retention", "layer_kbps"})
+      stream.erase(key);
+  }
+  return summary;
+}
+
+}  // namespace
+
+CatalogFeed::CatalogFeed(Scheduler& scheduler, Directory& directory,
+                         std::function<void()> on_change)
+    : scheduler_(scheduler), directory_(directory), on_change_(std::move(on_change)) {}
+
+const CatalogFeed::Catalog& CatalogFeed::get_catalog() {
+  if (!query_ && scheduler_.now() >= next_check_at_) {
+    next_check_at_ = scheduler_.now() + kCheckPeriod;
+    list_streams(StreamKind::live);
+  }
+  return catalog_;
+}
+
+void CatalogFeed::list_streams(StreamKind kind) {
+  const bool is_live = kind == StreamKind::live;
+  query_ = directory_.list_catalog({.kind = kind, .limit = is_live ? kMaxStageCount : kReplayCount},
+                                   kCatalogTimeout, [this, is_live](Result<CatalogPage> page) {
+                                     const OperationHandle finished_query = std::move(query_);
+                                     if (!page) return;
+                                     if (!is_live) return update_catalog(*page);
+                                     stages_ = std::move(*page);
+                                     list_streams(StreamKind::clip);
+                                   });
+}
+
+void CatalogFeed::update_catalog(const CatalogPage& replays) {
+  Json message{{"type", "catalog"},
+               {"stages", summarize_page(stages_)},
+               {"replays", summarize_page(replays)}};
+  const std::string content = format_json(message);
+  boost::crc_32_type checksum;
+  checksum.process_bytes(content.data(), content.size());
+  const std::string tag = fmt::format("{:08x}", checksum.checksum());
+  if (tag == catalog_.tag) return;
+  message["tag"] = tag;
+  catalog_ = {tag, format_json(message)};
+  on_change_();
+}
+
+}  // namespace ridgecast::gateway

@@ -1,0 +1,38 @@
+#pragma once
+
+#include "directory/directory.hpp"
+
+namespace ridgecast::gateway {
+
+/// Keeps the message with the first screen of the catalogue, which is the same for all pages.
+class CatalogFeed {
+ public:
+  static constexpr std::size_t kMaxStageCount = 100;
+  static constexpr std::size_t kReplayCount = 12;
+
+  struct Catalog {
+    /// Equal on all poles that have the same records.
+    std::string tag;
+    std::string message;
+  };
+
+  /// `on_change` runs when get_catalog() has another result.
+  CatalogFeed(Scheduler& scheduler, Directory& directory, std::function<void()> on_change);
+
+  /// Returns the latest catalogue, which is empty at first, and has it checked for changes.
+  const Catalog& get_catalog();
+
+ private:
+  void list_streams(StreamKind kind);
+  void update_catalog(const CatalogPage& replays);
+
+  Scheduler& scheduler_;
+  Directory& directory_;
+  std::function<void()> on_change_;
+  Catalog catalog_;
+  CatalogPage stages_;
+  TimePoint next_check_at_;
+  OperationHandle query_;
+};
+
+}  // namespace ridgecast::gateway

@@ -1,0 +1,147 @@
+#include "gateway/playout/page_messages.hpp"
+
+#include <fmt/format.h>
+
+#include <boost/describe.hpp>
+
+#include "control/json.hpp"
+#include "runtime/failure.hpp"
+
+namespace ridgecast::player {
+BOOST_DESCRIBE_ENUM(ViewerState, idle, starting, playing, stalled, paused)
+}
+
+namespace ridgecast::gateway {
+namespace {
+
+constexpr std::int64_t kMaxSegmentNumber = 1'000'000'000;
+constexpr std::int64_t kMaxReportedMs = 60'000;
+
+/// Returns `fallback` if `key` is absent, and clamps any other number.
+std::int64_t read_number(const Json& json, const char* key, std::int64_t fallback, std::int64_t low,
+                         std::int64_t high) {
+  return static_cast<std::int64_t>(std::clamp(json.value(key, static_cast<double>(fallback)),
+                                              static_cast<double>(low), static_cast<double>(high)));
+}
+
+Subscription read_subscription(const Json& json) {
+  Subscription subscription{.name = json.at("name")};
+  if (json.contains("revision"))
+    subscription.revision = read_number(json, "revision", 0, 0, UINT32_MAX);
+  subscription.is_live = json.value("is_live", true);
+  subscription.max_layer_count = read_number(json, "max_layers", kMaxLayerCount, 1, kMaxLayerCount);
+  subscription.received_layer_count = read_number(json, "received_layers", 0, 0, kMaxLayerCount);
+  subscription.accepts_sound_only = json.value("accepts_sound_only", false);
+  subscription.is_sound_only = json.value("is_sound_only", false);
+  if (json.contains("copies")) {
+    const Json& copies = json["copies"];
+    subscription.copies = {
+        copies.at("id"),
+        static_cast<SegmentNumber>(read_number(copies, "first", 0, 0, kMaxSegmentNumber)),
+        copies.at("layers")};
+  }
+  return subscription;
+}
+
+Json write_subscription(const Subscription& subscription) {
+  Json json{{"name", subscription.name},
+            {"is_live", subscription.is_live},
+            {"max_layers", subscription.max_layer_count},
+            {"received_layers", subscription.received_layer_count}};
+  if (subscription.revision) json["revision"] = *subscription.revision;
+  if (subscription.accepts_sound_only) json["accepts_sound_only"] = true;
+  if (subscription.is_sound_only) json["is_sound_only"] = true;
+  if (const StoredCopies& copies = subscription.copies; !copies.layer_counts.empty())
+    json["copies"] = {
+        {"id", copies.stream}, {"first", copies.first}, {"layers", copies.layer_counts}};
+  return json;
+}
+
+PageMessage read_page_message(const Json& json) {
+  PageMessage message;
+  player::PlayerStatus& status = message.status;
+  const std::string state = json.at("state");
+  if (!boost::describe::enum_from_string(state.c_str(), status.state))
+    throw_invalid_input("state must be idle, starting, playing, stalled or paused");
+  status.request_id = static_cast<int>(read_number(json, "request", 0, 0, INT32_MAX));
+  status.next_segment = static_cast<int>(read_number(json, "segment", player::kDefaultSegment,
+                                                     player::kDefaultSegment, kMaxSegmentNumber));
+  status.buffered_time = static_cast<double>(read_number(json, "buffer_ms", 0, 0, kMaxReportedMs));
+  status.waited_time = static_cast<double>(read_number(json, "waited_ms", 0, 0, kMaxReportedMs));
+  if (json.contains("watch")) message.subscription = read_subscription(json["watch"]);
+  if (json.contains("catalog")) message.catalog_tag = json["catalog"].get<std::string>();
+  return message;
+}
+
+}  // namespace
+
+unsigned StoredCopies::get_layer_count(SegmentKey key) const {
+  if (key.stream != stream || key.segment < first || key.segment - first >= layer_counts.size())
+    return 0;
+  return std::clamp<int>(layer_counts[key.segment - first] - '0', 0, kMaxLayerCount);
+}
+
+std::string encode_page_message(const PageMessage& message) {
+  const player::PlayerStatus& status = message.status;
+  Json json{{"state", boost::describe::enum_to_string(status.state, "")}};
+  if (status.state != player::ViewerState::idle) {
+    json.update({{"request", status.request_id},
+                 {"segment", status.next_segment},
+                 {"buffer_ms", std::lround(status.buffered_time)},
+                 {"waited_ms", std::lround(status.waited_time)}});
+  }
+  if (message.subscription) json["watch"] = write_subscription(*message.subscription);
+  if (message.catalog_tag) json["catalog"] = *message.catalog_tag;
+  return format_json(json);
+}
+
+Result<PageMessage> decode_page_message(std::string_view text) {
+  if (text.size() > kMaxPageMessageSize) {
+    return make_error(ErrorCode::invalid_input,
+                      fmt::format("a message has at most {} bytes", kMaxPageMessageSize));
+  }
+  try {
+    return read_page_message(Json::parse(text));
+  } catch (const std::exception& error) {
+    return make_error(ErrorCode::invalid_input, error.what());
+  }
+}
+
+std::string encode_pole_message(const PongMessage& /*message*/) { return R"({"type":"pong"})"; }
+
+std::string encode_pole_message(const StreamMessage& message) {
+  return format_json(
+      {{"type", "stream"},
+       {"request", message.request_id},
+       {"is_sound_only", message.is_sound_only},
+       {"stream", describe_stream(message.stream, message.start_segment,
+                                  message.published_segment_count, message.live_position)}});
+}
+
+std::string encode_pole_message(const SegmentMessage& message) {
+  return fmt::format(R"({{"type":"segment","request":{},"number":{},"layers":{},"size":{},)"
+                     R"("live_ms":{},"is_jump":{},"hold_ms":{}}})",
+                     message.request_id, message.number, message.layer_count, message.size,
+                     message.live_position / 1ms, message.is_jump, message.hold_time / 1ms);
+}
+
+std::string encode_pole_message(const EndMessage& message) {
+  return format_json(
+      {{"type", "end"}, {"request", message.request_id}, {"segment_count", message.segment_count}});
+}
+
+std::string encode_pole_message(const ErrorMessage& message) {
+  return format_json(
+      {{"type", "error"}, {"request", message.request_id}, {"code", to_string(message.code)}});
+}
+
+Json describe_stream(const StreamPtr& stream, SegmentNumber start_segment,
+                     SegmentNumber published_segment_count, Duration live_position) {
+  Json description = stream;
+  description["start_segment"] = start_segment;
+  description["published_segment_count"] = published_segment_count;
+  if (stream->is_running_feed()) description["live_position"] = to_seconds(live_position);
+  return description;
+}
+
+}  // namespace ridgecast::gateway

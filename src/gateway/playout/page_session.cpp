@@ -1,0 +1,99 @@
+#include "gateway/playout/page_session.hpp"
+
+#include "control/json.hpp"
+#include "gateway/playout/tuning.hpp"
+
+namespace ridgecast::gateway {
+namespace {
+
+/// Far more than a viewer who drags the seek bar causes.
+constexpr Duration kMessageInterval = 100ms;
+constexpr unsigned kMessageBurstCount = 100;
+
+}  // namespace
+
+PageSession::PageSession(PageService& service, PageLink& link, std::optional<cell::Client> client)
+    : service_(service),
+      link_(link),
+      client_(service.context_.cell != nullptr ? std::move(client) : std::nullopt),
+      message_budget_(kMessageInterval, kMessageBurstCount) {
+  service.sessions_.push_back(*this);
+  link_.send_text(service.encode_announcements());
+}
+
+void PageSession::on_text(std::string_view text) {
+  const PageContext& context = service_.context_;
+  const bool has_budget = message_budget_.try_consume(context.environment.now());
+  const Result<PageMessage> message = decode_page_message(has_budget ? text : "");
+  if (!message) {
+    context.environment.counters.increment(has_budget ? "drop.malformed_page_message"
+                                                      : "drop.page_message_rate");
+    pusher_.reset();
+    return link_.abort_connection();
+  }
+  if (message->catalog_tag) catalog_tag_ = message->catalog_tag;
+  const bool was_watching = pusher_.has_value();
+  update_subscription(*message);
+  // Unacknowledged bytes will answer the page as well as a pong would.
+  if (!send_catalog() && link_.get_outstanding_bytes() == 0)
+    link_.send_text(encode_pole_message(PongMessage{}));
+  if (!client_) return;
+  const bool is_inactive = !pusher_ || pusher_->is_inactive();
+  context.cell->record_page(*client_, /*is_waiting=*/!is_inactive);
+  // A page that has just connected or stopped watching is about to load or to tap something.
+  if (is_inactive && !message->catalog_tag && was_watching == pusher_.has_value())
+    context.cell->offer_move(*client_);
+}
+
+void PageSession::update_subscription(const PageMessage& message) {
+  const player::PlayerStatus& status = message.status;
+  if (status.state == player::ViewerState::idle) return pusher_.reset();
+  if (pusher_ && pusher_->get_request_id() == status.request_id) {
+    if (message.subscription) pusher_->update_subscription(*message.subscription);
+    pusher_->update_status(status);
+  } else if (message.subscription) {
+    pusher_.emplace(service_.context_, link_, client_, *message.subscription, status);
+  }
+}
+
+bool PageSession::send_catalog() {
+  const TimePoint now = service_.context_.environment.now();
+  if (!catalog_tag_ || (pusher_ && now < catalog_sent_at_ + kTuning.catalog_period)) return false;
+  const CatalogFeed::Catalog& catalog = service_.catalog_.get_catalog();
+  if (catalog.tag.empty() || catalog.tag == catalog_tag_) return false;
+  catalog_tag_ = catalog.tag;
+  catalog_sent_at_ = now;
+  link_.send_text(catalog.message);
+  return true;
+}
+
+PageService::PageService(Node& node, PlayerService& players)
+    : node_(node),
+      context_{node.get_environment(),
+               node.get_consumer(),
+               node.get_directory(),
+               node.get_transport(),
+               players,
+               node.get_cell()},
+      // The other pages get the change with their next message, which spreads its airtime.
+      catalog_(context_.environment.scheduler, node.get_directory(), [this] {
+        for (PageSession& session : sessions_) {
+          if (session.catalog_tag_ == "" ||
+              context_.environment.now() < session.catalog_sent_at_ + 1s)
+            session.send_catalog();
+        }
+      }) {
+  node.get_announcements().set_change_listener([this] {
+    const std::string message = encode_announcements();
+    for (PageSession& session : sessions_) session.link_.send_text(message);
+  });
+}
+
+PageService::~PageService() { node_.get_announcements().set_change_listener(nullptr); }
+
+std::string PageService::encode_announcements() const {
+  return format_json(
+      {{"type", "announcements"}, {"announcements", node_.get_announcements().get_current()}});
+}
+
+}  // namespace ridgecast::gateway

@@ -1,0 +1,56 @@
+#pragma once
+
+#include "gateway/playout/catalog_feed.hpp"
+#include "gateway/playout/segment_pusher.hpp"
+#include "gateway/playout/waiter_list.hpp"
+#include "node/node.hpp"
+
+namespace ridgecast::gateway {
+
+class PageService;
+
+/// The pole's end of one open page. It does no I/O of its own.
+class PageSession : public WaiterHook {
+ public:
+  /// `client` is absent for a page on this device. Neither `service` nor `link` may end first.
+  PageSession(PageService& service, PageLink& link, std::optional<cell::Client> client);
+
+  /// Aborts the connection if `text` is malformed, or the page sends far too often.
+  void on_text(std::string_view text);
+
+ private:
+  friend class PageService;
+
+  void update_subscription(const PageMessage& message);
+  /// Returns true if it has sent a catalogue that the page lacked.
+  bool send_catalog();
+
+  PageService& service_;
+  PageLink& link_;
+  std::optional<cell::Client> client_;
+  TokenBucket message_budget_;
+  /// Absent until the page's first message.
+  std::optional<std::string> catalog_tag_;
+  TimePoint catalog_sent_at_ = TimePoint::min();
+  std::optional<SegmentPusher> pusher_;
+};
+
+/// Serves all the open pages of one node.
+class PageService {
+ public:
+  /// `node` and `players` outlive the service, which outlives its sessions.
+  PageService(Node& node, PlayerService& players);
+  ~PageService();
+
+ private:
+  friend class PageSession;
+
+  std::string encode_announcements() const;
+
+  Node& node_;
+  PageContext context_;
+  CatalogFeed catalog_;
+  WaiterList<PageSession> sessions_;
+};
+
+}  // namespace ridgecast::gateway

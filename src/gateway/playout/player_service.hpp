@@ -1,0 +1,62 @@
+#pragma once
+
+#include "cell/cell.hpp"
+#include "gateway/playout/live_edge_tracker.hpp"
+
+namespace ridgecast::gateway {
+
+/// One segment request of a player that has no node of its own.
+struct PlayerRequest {
+  StreamPtr stream;
+  SegmentNumber segment = 0;
+  unsigned max_layer_count = kMaxLayerCount;
+  /// How long the player can wait for enhancement layers; 0 asks for the quickest answer. Absent:
+  /// one second for a prefetched segment, and 0 for any other, which is a start or a seek.
+  std::optional<Duration> enhancement_timeout;
+  /// How long the player can go on without the segment, if it says so.
+  std::optional<Duration> buffered_time;
+  /// How long the player has already been starting or frozen.
+  Duration stalled_time{};
+  /// The player says that its session has begun. A pole believes that only of one it knows.
+  bool is_playing = false;
+  /// The layer count of the player's previous segment, which another pole may have sent.
+  unsigned received_layer_count = 0;
+  /// The most layers to fetch ahead for the player's next requests, if not `max_layer_count`.
+  std::optional<unsigned> prefetch_layer_count;
+  /// The response will have only the sound of the base layer.
+  bool is_sound_only = false;
+};
+
+struct PlayerResponse {
+  /// ErrorCode::over_capacity is a refusal.
+  Result<Segment> segment;
+  AccessCategory category = AccessCategory::video;
+  std::chrono::seconds retry_after{};
+  /// When a live segment was published, if that is known.
+  std::optional<TimePoint> published_at;
+};
+
+/// The connection on which one request arrived.
+struct PlayerConnection {
+  /// Absent for a player on this device, which uses no airtime.
+  std::optional<cell::Client> client;
+  /// Runs once, and must not destroy the request's handle.
+  std::function<void(const PlayerResponse&)> send_response;
+  /// Returns the bytes that the client has not acknowledged: SIOCOUTQ and what is queued before it.
+  std::function<std::size_t()> get_outstanding_bytes;
+};
+
+/// Answers players' segment requests: Ridgecast's ViewerScheduler, or a baseline's proxy.
+class PlayerService {
+ public:
+  virtual ~PlayerService() = default;
+
+  /// Keep the handle until the client has the response. It must not outlive this service.
+  [[nodiscard]] virtual OperationHandle serve_request(const PlayerRequest& request,
+                                                      PlayerConnection connection) = 0;
+  virtual LiveEdgeTracker& get_live_edges() = 0;
+  /// Returns how many layers of `stream` a viewer here can expect.
+  virtual unsigned estimate_layer_count(const StreamPtr& stream) = 0;
+};
+
+}  // namespace ridgecast::gateway

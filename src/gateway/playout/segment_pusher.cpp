@@ -1,0 +1,369 @@
+#include "gateway/playout/segment_pusher.hpp"
+
+#include "content/naming.hpp"
+#include "gateway/playout/tuning.hpp"
+
+namespace ridgecast::gateway {
+namespace {
+
+using player::ViewerState;
+
+constexpr Duration kLookupTimeout = 2s;
+/// A segment that is late after this many skips in a row is sent all the same.
+constexpr unsigned kMaxSkipCount = 2;
+/// The weight of earlier transfers in the estimate of a phone's own link.
+constexpr double kTransferMemory = 0.7;
+/// The share of that link's rate that the layers may take.
+constexpr double kMaxLinkUtilization = 0.8;
+
+Duration from_milliseconds(player::Milliseconds time) { return from_seconds(time / 1000); }
+
+}  // namespace
+
+SegmentPusher::SegmentPusher(const PageContext& context, PageLink& link,
+                             std::optional<cell::Client> client, Subscription subscription,
+                             const player::PlayerStatus& status)
+    : context_(context),
+      link_(link),
+      client_(std::move(client)),
+      subscription_(std::move(subscription)),
+      request_id_(status.request_id),
+      max_live_delay_(kTuning.max_delay),
+      timer_(context.environment.scheduler, [this] { advance(); }) {
+  if (status.next_segment != player::kDefaultSegment) next_segment_ = status.next_segment;
+  has_sent_segment_ = status.buffered_time > 0;
+  update_status(status);
+}
+
+void SegmentPusher::update_status(const player::PlayerStatus& status) {
+  state_ = status.state;
+  reported_at_ = now();
+  timer_.start_after(0s);
+  // Segments are on their way that the page has not seen, and perhaps a jump.
+  const std::int64_t unseen_count = std::int64_t{next_segment_.value_or(0)} - status.next_segment;
+  if (has_sent_segment_ && (status.next_segment == player::kDefaultSegment || unseen_count != 0)) {
+    if (state_ == ViewerState::paused) buffer_end_ = std::max(buffer_end_, now());
+    return;
+  }
+  buffer_end_ = now() + from_milliseconds(status.buffered_time > 0 ? status.buffered_time
+                                                                   : -status.waited_time);
+}
+
+void SegmentPusher::update_subscription(const Subscription& subscription) {
+  subscription_.is_live = subscription.is_live;
+  subscription_.max_layer_count = subscription.max_layer_count;
+  subscription_.copies = subscription.copies;
+  if (!std::exchange(subscription_.accepts_sound_only, subscription.accepts_sound_only))
+    retry_at_ = now();
+}
+
+bool SegmentPusher::is_inactive() const {
+  return is_finished_ || is_refused() || (state_ == ViewerState::paused && !request_);
+}
+
+void SegmentPusher::advance() {
+  if (is_finished_) return;
+  timer_.start_after(kTuning.retry_period);
+  if (transfer_ && !poll_acknowledgement()) return;
+  if (is_request_answered_) request_.reset();
+  is_request_answered_ = false;
+  if (client_ && context_.cell->has_departed(*client_)) return link_.abort_connection();
+  if (lookup_) return;
+  if (now() < retry_at_) return timer_.start_at(retry_at_);
+  if (!stream_) return resolve_name(subscription_.name);
+  if (check_version() || request_) return;
+  if (!next_segment_ || (stream_->is_running_feed() && !live_origin_)) return find_live_edge();
+  if (end_segment_ && *next_segment_ >= *end_segment_) {
+    is_finished_ = true;
+    return link_.send_text(encode_pole_message(EndMessage{request_id_, *end_segment_}));
+  }
+  if (const Duration excess = get_buffered_time() - kTuning.max_buffered_time; excess > 0s)
+    return timer_.start_after(state_ == ViewerState::paused ? kTuning.max_buffered_time : excess);
+  if (!try_offer_copy()) request_segment();
+}
+
+bool SegmentPusher::check_version() {
+  if (!stream_->is_running_feed()) return false;
+  const Result<StreamPtr> current = context_.directory.find_stream(stream_->id);
+  const std::uint64_t highest_version = context_.directory.get_highest_version(stream_->name);
+  if (highest_version > std::max(stream_->version, checked_version_)) {
+    checked_version_ = highest_version;
+    resolve_name(stream_->name);
+  } else if (current && (*current)->revision > stream_->revision) {
+    on_stream_resolved(current);
+  } else if (request_ && get_buffered_time() == 0s && !is_refused()) {
+    // A phone's own node learns of a new version or revision only by asking.
+    resolve_name(stream_->name);
+  } else {
+    return false;
+  }
+  return true;
+}
+
+void SegmentPusher::resolve_name(const ndn::Name& name) {
+  lookup_ =
+      context_.consumer.resolve_name(name, kLookupTimeout, [this](const Result<StreamPtr>& stream) {
+        on_stream_resolved(stream);
+        lookup_.reset();
+      });
+}
+
+void SegmentPusher::on_stream_resolved(const Result<StreamPtr>& result) {
+  if (!result) {
+    if (!stream_) report_error(result.error().code);
+    return;
+  }
+  const StreamPtr& stream = *result;
+  if (stream->kind == StreamKind::prefix) return report_error(ErrorCode::invalid_input);
+  if (stream_ && std::pair(stream->version, stream->revision) <=
+                     std::pair(stream_->version, stream_->revision))
+    return;
+  timer_.start_after(0s);
+  if (stream_ && stream->version > stream_->version) {
+    if (!subscription_.is_live) {
+      // A camera that lost power has published no final record.
+      end_segment_ = end_segment_.value_or(live_edge_ + 1);
+      live_origin_.reset();
+      if (!transfer_) request_.reset();
+      return;
+    }
+    next_segment_.reset();
+    live_origin_.reset();
+    subscription_.revision.reset();
+    end_segment_.reset();
+    max_live_delay_ = kTuning.max_delay;
+    is_jump_ = has_sent_segment_;
+  } else if (!stream_ && !parse_version(subscription_.name)) {
+    subscription_.revision.reset();
+  }
+  if (!transfer_ && (!next_segment_ || !stream->can_have_segment(*next_segment_))) request_.reset();
+  stream_ = stream;
+  if (stream->is_running_feed()) return;
+  end_segment_ = stream->segment_count;
+  if (!next_segment_) next_segment_ = context_.directory.get_playback_start(*stream);
+}
+
+void SegmentPusher::find_live_edge() {
+  lookup_ = context_.players.get_live_edges().find_live_edge(
+      stream_, [this](const Result<SegmentNumber>& edge) {
+        on_live_edge(edge);
+        lookup_.reset();
+      });
+}
+
+void SegmentPusher::on_live_edge(const Result<SegmentNumber>& edge) {
+  if (!edge) {
+    report_error(edge.error().code);
+    skip_count_ = 0;
+    // A page that has a position goes on from it.
+    if (next_segment_) live_origin_ = now() - *next_segment_ * kSegmentDuration;
+    return;
+  }
+  timer_.start_after(0s);
+  live_edge_ = *edge;
+  const Duration position = context_.players.get_live_edges().estimate_live_position(
+      stream_, *edge, context_.transport.estimate_publication_time({stream_->id, *edge}));
+  live_origin_ = now() - position;
+  if (next_segment_ && skip_count_ == 0) return;
+  // A page that is playing another version loses nothing by waiting for the usual delay.
+  if (is_jump_ && position < kTuning.start_delay - kSegmentDuration) {
+    retry_at_ = now() + kTuning.start_delay - kSegmentDuration - position;
+  }
+  const SegmentNumber start = std::min<SegmentNumber>(
+      std::max(position - kTuning.start_delay + kSegmentDuration - 1us, 0us) / kSegmentDuration,
+      *edge);
+  if (next_segment_ && start <= *next_segment_) return;
+  is_jump_ = has_sent_segment_;
+  next_segment_ = start;
+}
+
+Result<> SegmentPusher::announce_stream(bool is_sound_only) {
+  if (subscription_.revision == stream_->revision && subscription_.is_sound_only == is_sound_only)
+    return {};
+  subscription_.revision = stream_->revision;
+  subscription_.is_sound_only = is_sound_only;
+  link_.send_text(encode_pole_message(StreamMessage{request_id_, stream_,
+                                                    context_.directory.get_playback_start(*stream_),
+                                                    stream_->segment_count.value_or(live_edge_ + 1),
+                                                    create_header().live_position, is_sound_only}));
+  return link_.send_init_segment(stream_, is_sound_only);
+}
+
+bool SegmentPusher::try_offer_copy() {
+  const SegmentKey key{stream_->id, *next_segment_};
+  const unsigned layer_count = subscription_.copies.get_layer_count(key);
+  const unsigned expected_count =
+      std::min(subscription_.max_layer_count, context_.players.estimate_layer_count(stream_));
+  if (layer_count == 0 || subscription_.is_sound_only ||
+      context_.directory.is_segment_expired(key) ||
+      (layer_count < expected_count && has_sent_segment_ && !is_refused()) ||
+      !announce_stream(/*is_sound_only=*/false))
+    return false;
+  SegmentMessage header = create_header();
+  header.layer_count = layer_count;
+  link_.send_text(encode_pole_message(header));
+  record_sent_segment(header);
+  timer_.start_after(0s);
+  return true;
+}
+
+void SegmentPusher::request_segment() {
+  const bool is_sound_only = std::exchange(should_request_sound_, false);
+  const Duration buffered_time = is_jump_ ? 0s : get_buffered_time();
+  const PlayerRequest request{
+      .stream = stream_,
+      .segment = *next_segment_,
+      .max_layer_count = is_sound_only ? 1 : count_fitting_layers(),
+      .enhancement_timeout = std::max(buffered_time - kTuning.enhancement_reserve, 0us),
+      .buffered_time = buffered_time,
+      .stalled_time = std::max(now() - buffer_end_, 0us),
+      .is_playing = has_sent_segment_ || state_ != ViewerState::starting,
+      .received_layer_count = subscription_.received_layer_count,
+      .is_sound_only = is_sound_only};
+  request_ = context_.players.serve_request(
+      request, {client_,
+                [this, is_sound_only](const PlayerResponse& response) {
+                  on_response(response, is_sound_only);
+                },
+                [this] { return transfer_ ? link_.get_outstanding_bytes() : 0; }});
+}
+
+void SegmentPusher::on_response(const PlayerResponse& response, bool is_sound_only) {
+  is_request_answered_ = true;
+  timer_.start_after(0s);
+  if (!response.segment) return on_request_failed(response.segment.error().code, is_sound_only);
+  live_edge_ = std::max(live_edge_, *next_segment_);
+  if (response.published_at && stream_->is_running_feed())
+    live_origin_ = *response.published_at - (*next_segment_ + 1) * kSegmentDuration;
+  if (has_sent_segment_ && !is_jump_ && is_sound_only != subscription_.is_sound_only) {
+    // The page discards its buffer for the other media type, so it needs those segments again.
+    is_jump_ = true;
+    *next_segment_ -=
+        std::min<SegmentNumber>(get_buffered_time() / kSegmentDuration, *next_segment_);
+    should_request_sound_ = is_sound_only;
+    return;
+  }
+  if (is_following_live()) {
+    // A first segment has yet to be delivered, while any other must only be in time.
+    const Duration margin = has_sent_segment_ && !is_jump_ ? 0s : kTuning.window_time * 2;
+    if (const Duration delay = compute_live_delay(); delay + margin > max_live_delay_) {
+      if (skip_count_++ < kMaxSkipCount) {
+        // A jump replaces the buffer, so the page first plays most of what it has.
+        retry_at_ = now() + get_buffered_time() - 2 * kTuning.window_time;
+        return live_origin_.reset();
+      }
+      if (is_jump_) max_live_delay_ = delay + kSegmentDuration;
+    }
+  }
+  const Result<SegmentMessage> header = announce_stream(is_sound_only).and_then([&] {
+    return link_.send_segment(create_header(), response, is_sound_only);
+  });
+  if (!header) return report_error(header.error().code);
+  record_sent_segment(*header);
+  transfer_ = {now(), now(), header->size, link_.get_outstanding_bytes()};
+}
+
+void SegmentPusher::on_request_failed(ErrorCode code, bool is_sound_only) {
+  if (code == ErrorCode::over_capacity && subscription_.accepts_sound_only && !is_sound_only) {
+    should_request_sound_ = true;
+    return;
+  }
+  const SegmentNumber start = context_.directory.get_playback_start(*stream_);
+  if (code == ErrorCode::withdrawn && start > *next_segment_ &&
+      context_.directory.find_stream(stream_->id)) {
+    // Only the oldest segments have expired.
+    next_segment_ = start;
+    is_jump_ = has_sent_segment_;
+    return;
+  }
+  report_error(code);
+  // The feed moves on meanwhile.
+  if (is_following_live() && get_buffered_time() == 0s && compute_live_delay() > max_live_delay_) {
+    skip_count_ = 1;
+    live_origin_.reset();
+  }
+}
+
+SegmentMessage SegmentPusher::create_header() const {
+  SegmentMessage header{.request_id = request_id_, .number = *next_segment_, .is_jump = is_jump_};
+  if (!live_origin_ || !stream_->is_running_feed()) return header;
+  header.live_position = now() - *live_origin_;
+  if (is_following_live() && !has_sent_segment_)
+    header.hold_time = std::max(kTuning.target_delay - compute_live_delay(), 0us);
+  return header;
+}
+
+void SegmentPusher::record_sent_segment(const SegmentMessage& header) {
+  const TimePoint base = state_ == ViewerState::paused ? reported_at_ : now();
+  if (!has_sent_segment_) {
+    buffer_end_ =
+        std::min(base + header.hold_time, buffer_end_ + from_milliseconds(player::kMaxStartTime));
+  }
+  buffer_end_ = (is_jump_ ? base : std::max(buffer_end_, base)) + kSegmentDuration;
+  ++*next_segment_;
+  subscription_.received_layer_count = header.layer_count;
+  has_sent_segment_ = true;
+  is_jump_ = false;
+  skip_count_ = 0;
+  error_.reset();
+}
+
+bool SegmentPusher::poll_acknowledgement() {
+  const std::size_t outstanding_bytes = link_.get_outstanding_bytes();
+  if (outstanding_bytes < std::exchange(transfer_->outstanding_bytes, outstanding_bytes))
+    transfer_->progressed_at = now();
+  if (outstanding_bytes > 0) {
+    const Duration silence = now() - transfer_->progressed_at;
+    if (silence >= kTuning.acknowledgement_timeout ||
+        (client_ && context_.cell->has_departed(*client_))) {
+      context_.environment.counters.increment("gateway.abandoned_pages");
+      link_.abort_connection();
+    } else {
+      timer_.start_after(std::max(silence / 2, 4 * kTuning.socket_poll_period));
+    }
+    return false;
+  }
+  // Any response can wait for a beacon and for the others in the window.
+  const Duration own_time = now() - transfer_->started_at - 2 * kTuning.window_time;
+  transferred_bytes_ = kTransferMemory * transferred_bytes_ + static_cast<double>(transfer_->size);
+  transfer_seconds_ = kTransferMemory * transfer_seconds_ + to_seconds(std::max(own_time, 0us));
+  transfer_.reset();
+  if (client_ && get_buffered_time() >= kTuning.min_move_buffered_time)
+    context_.cell->offer_move(*client_);
+  return true;
+}
+
+unsigned SegmentPusher::count_fitting_layers() const {
+  if (transfer_seconds_ == 0) return subscription_.max_layer_count;
+  double spare_kbps = kMaxLinkUtilization * transferred_bytes_ * 8e-3 / transfer_seconds_;
+  const auto count = std::ranges::count_if(
+      stream_->layer_kbps, [&](std::uint32_t kbps) { return (spare_kbps -= kbps) >= 0; });
+  return std::cmp_equal(count, stream_->layer_kbps.size())
+             ? subscription_.max_layer_count
+             : std::clamp<unsigned>(count, 1, subscription_.max_layer_count);
+}
+
+void SegmentPusher::report_error(ErrorCode code) {
+  retry_at_ = now() + kTuning.retry_period;
+  is_finished_ = code == ErrorCode::withdrawn || code == ErrorCode::invalid_input;
+  const bool is_reported = is_finished_ || code == ErrorCode::over_capacity ||
+                           (code == ErrorCode::not_found && !stream_);
+  if (!is_reported || std::exchange(error_, code) == code) return;
+  link_.send_text(encode_pole_message(ErrorMessage{request_id_, code}));
+}
+
+Duration SegmentPusher::get_buffered_time() const {
+  return std::max(buffer_end_ - (state_ == ViewerState::paused ? reported_at_ : now()), 0us);
+}
+
+Duration SegmentPusher::compute_live_delay() const {
+  return now() - *live_origin_ + (is_jump_ ? 0s : get_buffered_time()) -
+         *next_segment_ * kSegmentDuration;
+}
+
+bool SegmentPusher::is_following_live() const {
+  return subscription_.is_live && stream_->is_running_feed() && live_origin_ && !end_segment_ &&
+         state_ != ViewerState::paused;
+}
+
+}  // namespace ridgecast::gateway

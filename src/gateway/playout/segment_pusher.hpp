@@ -1,0 +1,110 @@
+#pragma once
+
+#include "directory/directory.hpp"
+#include "gateway/playout/page_link.hpp"
+
+namespace ridgecast::gateway {
+
+/// What all the pages of a pole share.
+struct PageContext {
+  Environment& environment;
+  Consumer& consumer;
+  Directory& directory;
+  const SegmentTransport& transport;
+  PlayerService& players;
+  /// Null if there is no access radio.
+  cell::Cell* cell;
+};
+
+/// Serves one subscription. It resolves the name, chooses where to start, and sends one segment at
+/// a time as the page's buffer has room. It follows a live feed through outages and to a new
+/// version.
+class SegmentPusher {
+ public:
+  /// `client` is absent unless the page is on the access radio of `context.cell`.
+  SegmentPusher(const PageContext& context, PageLink& link, std::optional<cell::Client> client,
+                Subscription subscription, const player::PlayerStatus& status);
+
+  /// Takes a later status of the same request.
+  void update_status(const player::PlayerStatus& status);
+  void update_subscription(const Subscription& subscription);
+  int get_request_id() const { return request_id_; }
+  bool is_refused() const { return error_ == ErrorCode::over_capacity; }
+  /// Returns true if the page will be sent nothing for now, and so can move at no cost.
+  bool is_inactive() const;
+
+ private:
+  void advance();
+  /// Returns true if it has begun to replace `stream_`.
+  bool check_version();
+  void resolve_name(const ndn::Name& name);
+  void on_stream_resolved(const Result<StreamPtr>& stream);
+  void find_live_edge();
+  void on_live_edge(const Result<SegmentNumber>& edge);
+  Result<> announce_stream(bool is_sound_only);
+  bool try_offer_copy();
+  void request_segment();
+  void on_response(const PlayerResponse& response, bool is_sound_only);
+  void on_request_failed(ErrorCode code, bool is_sound_only);
+  SegmentMessage create_header() const;
+  void record_sent_segment(const SegmentMessage& header);
+  /// Returns true once the phone has acknowledged the segment that was sent last.
+  bool poll_acknowledgement();
+  unsigned count_fitting_layers() const;
+  void report_error(ErrorCode code);
+
+  TimePoint now() const { return context_.environment.now(); }
+  Duration get_buffered_time() const;
+  /// Returns the delay from the camera at which `next_segment_` would play.
+  Duration compute_live_delay() const;
+  bool is_following_live() const;
+
+  const PageContext& context_;
+  PageLink& link_;
+  std::optional<cell::Client> client_;
+  Subscription subscription_;
+  int request_id_;
+
+  // The model of the page.
+  player::ViewerState state_{};
+  std::optional<SegmentNumber> next_segment_;
+  /// When the page runs out of what it has been sent. While it is paused, as of `reported_at_`.
+  TimePoint buffer_end_;
+  TimePoint reported_at_;
+  bool has_sent_segment_ = false;
+  bool is_jump_ = false;
+  std::optional<ErrorCode> error_;
+
+  StreamPtr stream_;
+  /// Known once a feed has ended, or has been replaced without a final record.
+  std::optional<SegmentNumber> end_segment_;
+  /// When the live position was zero.
+  std::optional<TimePoint> live_origin_;
+  SegmentNumber live_edge_ = 0;
+  /// Rises if a skip does not help, since the path is then too slow for the usual delay.
+  Duration max_live_delay_;
+  /// The attempts to skip ahead since a segment was last sent.
+  unsigned skip_count_ = 0;
+  bool is_finished_ = false;
+  bool should_request_sound_ = false;
+  std::uint64_t checked_version_ = 0;
+
+  struct Transfer {
+    TimePoint started_at;
+    TimePoint progressed_at;
+    std::size_t size = 0;
+    std::size_t outstanding_bytes = 0;
+  };
+  std::optional<Transfer> transfer_;
+  /// Decaying sums over the page's transfers, for the rate of its own link.
+  double transferred_bytes_ = 0;
+  double transfer_seconds_ = 0;
+
+  OperationHandle lookup_;
+  OperationHandle request_;
+  bool is_request_answered_ = false;
+  TimePoint retry_at_;
+  Timer timer_;
+};
+
+}  // namespace ridgecast::gateway

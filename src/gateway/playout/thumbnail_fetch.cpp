@@ -1,0 +1,37 @@
+#include "gateway/playout/thumbnail_fetch.hpp"
+
+namespace ridgecast::gateway {
+namespace {
+
+/// All gateways take a live thumbnail from a multiple of this number, so that caches share it.
+constexpr SegmentNumber kThumbnailInterval = 15;
+
+struct ThumbnailFetch final : Operation {
+  OperationHandle edge_query;
+  OperationHandle fetch;
+};
+
+}  // namespace
+
+OperationHandle fetch_thumbnail_segment(Consumer& consumer, const Directory& directory,
+                                        LiveEdgeTracker& live_edges, const StreamPtr& stream,
+                                        Callback<Segment> on_done) {
+  auto operation = std::make_unique<ThumbnailFetch>();
+  auto fetch_base_layer = [&consumer, &directory, &fetch = operation->fetch, stream,
+                           on_done = std::move(on_done)](const Result<SegmentNumber>& newest) {
+    if (!newest) return on_done(tl::unexpected(newest.error()));
+    const SegmentNumber segment = std::clamp(directory.get_playback_start(*stream),
+                                             *newest - *newest % kThumbnailInterval, *newest);
+    fetch = consumer.fetch_segment(
+        {.stream = stream, .segment = segment, .layer_count = 1, .purpose = Purpose::transfer},
+        on_done);
+  };
+  if (stream->is_running_feed()) {
+    operation->edge_query = live_edges.find_live_edge(stream, std::move(fetch_base_layer));
+  } else {
+    fetch_base_layer(directory.get_playback_start(*stream));
+  }
+  return operation;
+}
+
+}  // namespace ridgecast::gateway

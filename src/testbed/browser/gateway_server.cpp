@@ -1,0 +1,166 @@
+#include "testbed/browser/gateway_server.hpp"
+
+#include "gateway/playout/thumbnail_fetch.hpp"
+#include "sharing/phone_copies.hpp"
+
+namespace ridgecast::testbed {
+namespace {
+
+/// The gzipped attendee page, and a key frame of a base layer.
+constexpr std::size_t kDocumentSize = 42'000;
+constexpr std::size_t kThumbnailSize = 9000;
+/// A connection with no request for this long is closed, and so is a silent channel.
+constexpr Duration kIdleTimeout = 30s;
+
+}  // namespace
+
+class GatewayServer::Connection final : public gateway::PageLink {
+ public:
+  /// `on_ended` must destroy the connection.
+  Connection(GatewayServer& server, std::unique_ptr<TcpSocket> socket,
+             const std::function<void()>& on_ended)
+      : server_(server),
+        node_(server.host_.node),
+        socket_(std::move(socket)),
+        end_timer_(server.host_.get_scheduler(), on_ended) {
+    socket_->set_handlers(
+        {.on_message = [this](const Slices& slices) { on_message(decode_message(slices)); },
+         .on_closed = on_ended});
+    end_timer_.start_after(kIdleTimeout);
+  }
+
+  ~Connection() override {
+    if (sharing::PhoneCopies* copies = node_.get_transport().get_phone_copies(); copies && session_)
+      copies->remove_phone(this);
+  }
+
+  void send_text(const std::string& text) override {
+    // A short message must not wait behind other phones' segments.
+    if (get_outstanding_bytes() == 0) socket_->set_category(AccessCategory::video);
+    send_message({MessageKind::text, text});
+  }
+
+  Result<> send_init_segment(const StreamPtr& stream, bool /*is_sound_only*/) override {
+    const std::size_t slice_size = server_.host_.slice_size;
+    send_message({.kind = MessageKind::init_segment,
+                  .body = {.parts = {split_into_slices(stream->publisher->packet, slice_size),
+                                     split_into_slices(stream->packet, slice_size)}}});
+    return {};
+  }
+
+  Result<gateway::SegmentMessage> send_segment(gateway::SegmentMessage header,
+                                               const gateway::PlayerResponse& response,
+                                               bool /*is_sound_only*/) override {
+    MessageBody body = server_.backend_.build_body(response);
+    header.layer_count = body.layer_count;
+    header.size = body.get_size();
+    socket_->set_category(response.category);
+    send_message({MessageKind::segment, encode_pole_message(header), std::move(body)});
+    return header;
+  }
+
+  std::size_t get_outstanding_bytes() override { return socket_->get_outstanding_bytes(); }
+
+  void abort_connection() override {
+    socket_->abort();
+    end_timer_.start_after(0s);
+  }
+
+ private:
+  void send_message(const Message& message) {
+    socket_->write(encode_message(message, server_.host_.slice_size));
+  }
+
+  void send_response(const Message& response) {
+    socket_->set_category(AccessCategory::best_effort);
+    send_message(response);
+  }
+
+  void on_message(const Message& message) {
+    end_timer_.start_after(kIdleTimeout);
+    switch (message.kind) {
+      case MessageKind::document_request:
+        return send_response({MessageKind::response, "", server_.get_file(kDocumentSize)});
+      case MessageKind::thumbnail_request:
+        return serve_thumbnail(StreamId{std::stoull(message.text, nullptr, 16)});
+      case MessageKind::upgrade_request:
+        return open_channel();
+      case MessageKind::rendition_request:
+        operation_ =
+            server_.backend_.serve_pole(message, std::bind_front(&Connection::send_response, this));
+        return;
+      case MessageKind::text:
+        return session_->on_text(message.text);
+      case MessageKind::copy_message:
+        return on_copy_message(message.text);
+      default:
+        return;
+    }
+  }
+
+  void serve_thumbnail(StreamId id) {
+    const Result<StreamPtr> stream = node_.get_directory().find_stream(id);
+    if (!stream) return send_response({MessageKind::response});
+    operation_ = gateway::fetch_thumbnail_segment(
+        node_.get_consumer(), node_.get_directory(),
+        server_.backend_.get_players().get_live_edges(), *stream,
+        [this](const Result<Segment>& segment) {
+          send_response({MessageKind::response, "",
+                         segment ? server_.get_file(kThumbnailSize) : MessageBody{}});
+        });
+  }
+
+  void open_channel() {
+    send_message({MessageKind::response});
+    const Neighbor peer = socket_->get_peer();
+    const bool is_on_radio =
+        node_.get_cell() != nullptr && node_.get_cell()->get_face().get_id() == peer.face;
+    const cell::Client client{static_cast<ViewerId>(peer.address), [peer] { return peer.address; }};
+    session_.emplace(server_.pages_, *this, is_on_radio ? std::optional(client) : std::nullopt);
+  }
+
+  void on_copy_message(const std::string& bytes) {
+    sharing::PhoneCopies* copies = node_.get_transport().get_phone_copies();
+    if (copies == nullptr) return;
+    const auto send_copy_message = [this](const sharing::Message& message) {
+      const Bytes encoded = sharing::encode_message(message);
+      send_message({MessageKind::copy_message, {encoded.begin(), encoded.end()}});
+    };
+    copies->on_message(this, {send_copy_message, gateway::kMaxPartSize, /*is_reliable=*/true},
+                       Bytes(bytes.begin(), bytes.end()));
+  }
+
+  GatewayServer& server_;
+  Node& node_;
+  std::unique_ptr<TcpSocket> socket_;
+  Timer end_timer_;
+  OperationHandle operation_;
+  std::optional<gateway::PageSession> session_;
+};
+
+GatewayServer::GatewayServer(HttpHost& host, GatewayBackend& backend,
+                             std::size_t max_connection_count)
+    : host_(host),
+      backend_(backend),
+      max_connection_count_(max_connection_count),
+      pages_(host.node, backend.get_players()) {
+  host.tcp.listen(std::bind_front(&GatewayServer::accept_connection, this), AccessCategory::video);
+}
+
+GatewayServer::~GatewayServer() { host_.tcp.listen({}); }
+
+void GatewayServer::accept_connection(std::unique_ptr<TcpSocket> socket) {
+  if (connections_.size() >= max_connection_count_)
+    return host_.node.get_environment().counters.increment("drop.gateway_connection_limit");
+  const auto entry = connections_.emplace(connections_.end());
+  *entry = std::make_unique<Connection>(*this, std::move(socket),
+                                        [this, entry] { connections_.erase(entry); });
+}
+
+MessageBody GatewayServer::get_file(std::size_t size) {
+  Slices& file = files_[size];
+  if (file.empty()) file = split_into_slices(Bytes(size), host_.slice_size);
+  return {.parts = {file}};
+}
+
+}  // namespace ridgecast::testbed

@@ -1,0 +1,38 @@
+#pragma once
+
+#include "gateway/playout/viewer_scheduler.hpp"
+#include "testbed/browser/gateway_server.hpp"
+
+namespace ridgecast::testbed {
+
+/// Serves a pole's simulated pages through the ViewerScheduler that its real gateway also uses.
+class MeshBackend final : public GatewayBackend {
+ public:
+  /// Returns the payload of one layer, in slices of the given size.
+  using LayerSlicer = std::function<Slices(const Segment&, unsigned layer, std::size_t slice_size)>;
+
+  MeshBackend(HttpHost& host, LayerSlicer slice_layer)
+      : slice_size_(host.slice_size),
+        slice_layer_(std::move(slice_layer)),
+        playout_(host.node.get_environment(), host.node.get_consumer(), host.node.get_transport()),
+        scheduler_(host.node.get_environment(), playout_, host.node.get_transport(),
+                   host.node.get_cell()) {}
+
+  gateway::PlayerService& get_players() override { return scheduler_; }
+
+  MessageBody build_body(const gateway::PlayerResponse& response) override {
+    const Segment& segment = *response.segment;
+    MessageBody body{.manifest = split_into_slices(segment.manifest->packet, slice_size_)};
+    while (body.layer_count < segment.layers.size())
+      body.parts.push_back(slice_layer_(segment, body.layer_count++, slice_size_));
+    return body;
+  }
+
+ private:
+  std::size_t slice_size_;
+  LayerSlicer slice_layer_;
+  gateway::PlayoutService playout_;
+  gateway::ViewerScheduler scheduler_;
+};
+
+}  // namespace ridgecast::testbed

@@ -1,0 +1,39 @@
+#pragma once
+
+#include "testbed/browser/http_host.hpp"
+#include "testbed/browser/messages.hpp"
+
+namespace ridgecast::testbed {
+
+/// What a browser's WebSocket gives the page: an open connection, and one that is still opening.
+class PageChannel {
+ public:
+  struct Handlers {
+    std::function<void()> on_opened;
+    std::function<void()> on_closed;
+    /// A segment's header, or one more of its parts, has arrived.
+    std::function<void()> on_part;
+    /// `started_at` is when the first frame of the message arrived.
+    std::function<void(Message, TimePoint started_at)> on_message;
+  };
+
+  PageChannel(HttpHost& host, Handlers handlers) : host_(host), handlers_(std::move(handlers)) {}
+
+  void open_connection();
+  void cancel_connection() { opening_socket_.reset(); }
+  /// Does nothing without an open connection.
+  void send_message(const Message& message);
+
+ private:
+  void on_upgraded();
+  void on_progress();
+
+  HttpHost& host_;
+  Handlers handlers_;
+  std::unique_ptr<TcpSocket> socket_;
+  std::unique_ptr<TcpSocket> opening_socket_;
+  std::optional<TimePoint> message_start_;
+  std::size_t part_count_ = 0;
+};
+
+}  // namespace ridgecast::testbed

@@ -1,0 +1,83 @@
+#include "cell/cell_balancer.hpp"
+
+#include <gmock/gmock.h>
+
+#include "support/test_seed.hpp"
+
+namespace ridgecast::cell {
+namespace {
+
+class CellBalancerTest : public testing::Test {
+ protected:
+  struct MoveCounts {
+    std::map<std::uint64_t, int> candidates;
+    int disassociation_count = 0;
+  };
+
+  void report_load(std::uint64_t address, CellLoad load, std::size_t departure_count = 0) {
+    balancer.record_report({{LinkAddress{address}, 36}, load}, departure_count, now);
+  }
+
+  MoveCounts count_moves(CellLoad load, bool is_playing, bool was_asked) {
+    MoveCounts counts;
+    for (int trial = 0; trial < 10'000; ++trial) {
+      const Move move = balancer.choose_move(load, is_playing, was_asked, random, now);
+      EXPECT_LE(move.candidates.size(), kMaxMoveCandidates);
+      counts.disassociation_count += move.should_disassociate ? 1 : 0;
+      for (const AccessPointId& id : move.candidates)
+        ++counts.candidates[static_cast<std::uint64_t>(id.address)];
+    }
+    return counts;
+  }
+
+  SeededRandom random{get_test_seed()};
+  TimePoint now;
+  CellBalancer balancer;
+};
+
+TEST_F(CellBalancerTest, NamesOnlyEmptierNeighbors) {
+  report_load(1, {0.3, 0.3});
+  report_load(2, {0.88, 0.88});
+  report_load(3, {1.2, 1.2});
+  EXPECT_THAT(count_moves({0.9, 0.9}, true, false).candidates,
+              testing::ElementsAre(testing::Pair(1, 10'000)));
+}
+
+TEST_F(CellBalancerTest, MovesNobodyFromALightlyLoadedPole) {
+  report_load(1, {0, 0});
+  EXPECT_THAT(count_moves({0.45, 0.45}, true, true).candidates, testing::IsEmpty());
+}
+
+TEST_F(CellBalancerTest, OpenPagesMoveOnlyIdlePhones) {
+  report_load(1, {0.1, 0.1});
+  EXPECT_THAT(count_moves({0.3, 1.5}, true, false).candidates, testing::IsEmpty());
+  EXPECT_EQ(count_moves({0.3, 1.5}, false, false).candidates[1], 10'000);
+}
+
+TEST_F(CellBalancerTest, DisassociatesOnlyPhonesThatIgnoredARequestOnAFullPole) {
+  report_load(1, {0.2, 0.2});
+  EXPECT_EQ(count_moves({1.6, 1.6}, true, false).disassociation_count, 0);
+  EXPECT_EQ(count_moves({0.7, 0.7}, true, true).disassociation_count, 0);
+  EXPECT_GT(count_moves({1.6, 1.6}, true, true).disassociation_count, 2000);
+}
+
+TEST_F(CellBalancerTest, DisassociatesNobodyIfAllNeighborsAreAsFull) {
+  report_load(1, {1.6, 1.6});
+  EXPECT_EQ(count_moves({1.6, 1.6}, true, true).disassociation_count, 0);
+}
+
+TEST_F(CellBalancerTest, PrefersNeighborsToWhichPhonesHaveMoved) {
+  for (std::uint64_t address = 1; address <= 20; ++address)
+    report_load(address, {0.1, 0.1}, address == 7 ? 10 : 0);
+  MoveCounts counts = count_moves({1, 1}, true, false);
+  EXPECT_GT(counts.candidates[7], 4 * counts.candidates[8]);
+}
+
+TEST_F(CellBalancerTest, DoesNotNameASilentNeighbor) {
+  report_load(1, {0, 0});
+  now += 10s;
+  EXPECT_THAT(count_moves({1, 1}, true, false).candidates, testing::IsEmpty());
+}
+
+}  // namespace
+}  // namespace ridgecast::cell

@@ -1,0 +1,67 @@
+#include "cell/cell.hpp"
+
+#include <gtest/gtest.h>
+
+#include "link/airtime.hpp"
+#include "support/test_mesh.hpp"
+
+namespace ridgecast::cell {
+namespace {
+
+class CellTest : public testing::Test {
+ protected:
+  /// Each viewer takes a hundredth of the radio.
+  bool admit_viewer(std::uint64_t id, bool is_playing = false) {
+    const double capacity = kVideoBytesPerFrame / cell.get_face().get_channel().tcp_frame_seconds;
+    mesh.run_for(1us);
+    return cell.admit_browser({ViewerId{id}, [id] { return LinkAddress{id}; }}, capacity / 100.001,
+                              is_playing);
+  }
+
+  int count_admissions(std::uint64_t first, std::uint64_t end, bool is_playing = false) {
+    int count = 0;
+    for (std::uint64_t id = first; id < end; ++id) count += admit_viewer(id, is_playing) ? 1 : 0;
+    return count;
+  }
+
+  test::TestMesh mesh;
+  Cell& cell = *mesh.get_node(mesh.add_node(NodeRole::relay)).get_cell();
+  int start_count = static_cast<int>(std::lround(100 * kTuning.start_load));
+};
+
+TEST_F(CellTest, AdmitsUpToTheStartLoadAndKeepsThoseViewers) {
+  EXPECT_EQ(count_admissions(0, 200), start_count);
+  mesh.run_for(2s);
+  EXPECT_EQ(count_admissions(0, start_count, true), start_count);
+  EXPECT_EQ(count_admissions(start_count, 200), 0);
+}
+
+TEST_F(CellTest, DoesNotBelieveThatAnUnknownViewerIsPlaying) {
+  EXPECT_EQ(count_admissions(0, 200, /*is_playing=*/true), start_count);
+}
+
+TEST_F(CellTest, ShedsTheNewestViewersWhenResponsesAreLate) {
+  EXPECT_EQ(count_admissions(0, 90), 90);
+  cell.set_node_airtime(0.4 / kTuning.node_airtime_factor);
+  EXPECT_EQ(count_admissions(0, 90, true), 90);
+  cell.set_late(true);
+  EXPECT_EQ(count_admissions(0, 60, true), 60);
+  EXPECT_EQ(count_admissions(60, 90, true), 0);
+}
+
+TEST_F(CellTest, NodesAndBrowsersShareOneLoad) {
+  cell.set_node_airtime(0.5 / kTuning.node_airtime_factor);
+  EXPECT_TRUE(cell.admit_node(0.01));
+  EXPECT_EQ(count_admissions(0, 200), start_count - 50);
+  EXPECT_FALSE(cell.admit_node(0.01));
+}
+
+TEST_F(CellTest, AViewerThatStopsAskingFreesItsShare) {
+  count_admissions(0, 200);
+  mesh.run_for(4s);
+  EXPECT_EQ(cell.count_browsers(), 0);
+  EXPECT_EQ(count_admissions(200, 400), start_count);
+}
+
+}  // namespace
+}  // namespace ridgecast::cell

@@ -1,0 +1,164 @@
+#include "gateway/playout/page_session.hpp"
+
+#include <gmock/gmock.h>
+
+#include "control/json.hpp"
+#include "gateway/playout/viewer_scheduler.hpp"
+#include "support/camera.hpp"
+
+namespace ridgecast::gateway {
+namespace {
+
+using testing::ElementsAre;
+
+/// A connection that acknowledges everything at once, unless `outstanding_bytes` is set.
+class RecordingLink final : public PageLink {
+ public:
+  void send_text(const std::string& text) override { messages.push_back(Json::parse(text)); }
+  Result<> send_init_segment(const StreamPtr&, bool) override { return {}; }
+  Result<SegmentMessage> send_segment(SegmentMessage header, const PlayerResponse& response,
+                                      bool) override {
+    header.layer_count = response.segment->layers.size();
+    header.size = 1000;
+    send_text(encode_pole_message(header));
+    return header;
+  }
+  std::size_t get_outstanding_bytes() override { return outstanding_bytes; }
+  void abort_connection() override { is_aborted = true; }
+
+  /// Returns `key` of each message of `type`.
+  std::vector<Json> list_values(std::string_view type, const char* key) const {
+    std::vector<Json> values;
+    for (const Json& message : messages)
+      if (message["type"] == type) values.push_back(message.at(key));
+    return values;
+  }
+
+  std::vector<Json> messages;
+  std::size_t outstanding_bytes = 0;
+  bool is_aborted = false;
+};
+
+class PageSessionTest : public testing::Test {
+ protected:
+  PageSessionTest() { mesh.run_for(3s); }
+
+  StreamPtr publish_clip() {
+    return mesh.publish_clip(nodes[0], "/site/video",
+                             std::vector(10, test::make_payloads(1, {800, 1200, 2000, 7000})));
+  }
+  void start_watching(const Json& subscription = {{"name", "/site/video"}}, int segment = -1) {
+    session.on_text(
+        Json{{"state", "starting"}, {"request", 1}, {"segment", segment}, {"watch", subscription}}
+            .dump());
+  }
+
+  test::TestMesh mesh;
+  std::vector<std::size_t> nodes = mesh.add_chain(3);
+  Node& pole = mesh.get_node(nodes.back());
+  PlayoutService playout{pole.get_environment(), pole.get_consumer(), pole.get_transport()};
+  ViewerScheduler scheduler{pole.get_environment(), playout, pole.get_transport(), pole.get_cell()};
+  PageService pages{pole, scheduler};
+  RecordingLink link;
+  PageSession session{pages, link, cell::Client{ViewerId{1}, [] { return std::nullopt; }}};
+};
+
+TEST_F(PageSessionTest, SendsAClipAsFastAsItPlaysAndThenItsEnd) {
+  publish_clip();
+  start_watching();
+  mesh.run_for(1900ms);
+  EXPECT_THAT(link.list_values("segment", "number"), ElementsAre(0, 1, 2, 3, 4));
+  mesh.run_for(11s);
+  EXPECT_EQ(link.list_values("segment", "number").size(), 10);
+  EXPECT_THAT(link.list_values("end", "segment_count"), ElementsAre(10));
+  EXPECT_EQ(link.list_values("stream", "request").size(), 1);
+}
+
+TEST_F(PageSessionTest, ResumesAfterARoamWithoutRepeatingTheRecord) {
+  const StreamPtr clip = publish_clip();
+  start_watching({{"name", clip->versioned_name}, {"revision", clip->revision}}, 8);
+  mesh.run_for(2s);
+  EXPECT_THAT(link.list_values("segment", "number"), ElementsAre(8, 9));
+  EXPECT_THAT(link.list_values("stream", "request"), testing::IsEmpty());
+}
+
+TEST_F(PageSessionTest, SendsAStoredSegmentAgainOnlyWithMoreLayers) {
+  const StreamPtr clip = publish_clip();
+  start_watching({{"name", "/site/video"}, {"copies", {{"id", clip->id}, {"layers", "14014"}}}});
+  mesh.run_for(1900ms);
+  EXPECT_THAT(link.list_values("segment", "size"), ElementsAre(0, 0, 1000, 1000, 0));
+}
+
+TEST_F(PageSessionTest, StartsALiveFeedAtTheTargetDelay) {
+  const test::Camera camera(mesh, nodes[0]);
+  for (const Duration phase : {20'100ms, 20'600ms, 20'700ms}) {
+    session.on_text(R"({"state":"idle"})");
+    mesh.run_for(phase);
+    link.messages.clear();
+    start_watching();
+    mesh.run_for(1s);
+    const auto get_first = [&](const char* key) -> int {
+      return link.list_values("segment", key).at(0);
+    };
+    const int delay_ms = get_first("live_ms") + get_first("hold_ms") - 2000 * get_first("number");
+    EXPECT_GE(delay_ms, 6890);
+    EXPECT_LE(delay_ms, 7700);
+  }
+}
+
+TEST_F(PageSessionTest, ResumesWithinTheDelayLimitAfterAnOutage) {
+  const test::Camera camera(mesh, nodes[0]);
+  mesh.run_for(20s);
+  start_watching();
+  mesh.run_for(10s);
+  mesh.set_link(nodes[1], nodes[2], 1);
+  mesh.run_for(9s);
+  link.messages.clear();
+  mesh.set_link(nodes[1], nodes[2], 0);
+  ASSERT_TRUE(mesh.run_until([&] { return !link.list_values("segment", "number").empty(); }));
+  EXPECT_EQ(link.list_values("segment", "is_jump")[0], true);
+  EXPECT_LT(link.list_values("segment", "live_ms")[0].get<int>() -
+                2000 * link.list_values("segment", "number")[0].get<int>(),
+            8000);
+}
+
+TEST_F(PageSessionTest, SendsTheCatalogOnlyWhenItDiffers) {
+  publish_clip();
+  session.on_text(R"({"state":"idle","catalog":""})");
+  for (int round = 0; round < 5; ++round) {
+    mesh.run_for(3s);
+    session.on_text(R"({"state":"idle"})");
+  }
+  ASSERT_EQ(link.list_values("catalog", "replays").size(), 1);
+  EXPECT_EQ(link.list_values("catalog", "replays")[0]["total_count"], 1);
+}
+
+TEST_F(PageSessionTest, ReportsAMissingNameOnceAndStartsWhenItAppears) {
+  start_watching();
+  mesh.run_for(5s);
+  EXPECT_THAT(link.list_values("error", "code"), ElementsAre("not_found"));
+  publish_clip();
+  mesh.run_for(1s);
+  EXPECT_EQ(link.list_values("segment", "number").at(0), 0);
+}
+
+TEST_F(PageSessionTest, ResetsAConnectionThatAcknowledgesNothing) {
+  publish_clip();
+  link.outstanding_bytes = 1000;
+  start_watching();
+  mesh.run_for(9s);
+  EXPECT_TRUE(link.is_aborted);
+  EXPECT_EQ(link.list_values("segment", "number").size(), 1);
+}
+
+TEST_F(PageSessionTest, ResetsAConnectionThatSendsMalformedMessages) {
+  for (const char* text : {"", "[]", "{}", R"({"state":"x"})", R"({"state":"playing","watch":3})",
+                           R"({"state":"idle","catalog":[]})"}) {
+    link.is_aborted = false;
+    session.on_text(text);
+    EXPECT_TRUE(link.is_aborted) << text;
+  }
+}
+
+}  // namespace
+}  // namespace ridgecast::gateway

@@ -1,0 +1,150 @@
+#include "player/player_policy.hpp"
+
+#include <gmock/gmock.h>
+
+namespace ridgecast::player {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using TimedAction = std::pair<Milliseconds, Action>;
+
+class PlayerPolicyTest : public testing::Test {
+ protected:
+  /// Runs the policy at each of its timeouts up to `end`, and returns what it did.
+  std::vector<TimedAction> run_until(Milliseconds end) {
+    std::vector<TimedAction> actions;
+    while (true) {
+      const int segment = policy.get_status(now).next_segment;
+      const Action action = policy.poll_action(now, segment >= 0 && segment < copy_count);
+      if (action == Action::load_copy) policy.on_segment(now, segment, false, now);
+      if (action != Action::none) {
+        actions.emplace_back(now, action);
+      } else if (policy.get_timeout() <= end) {
+        now = policy.get_timeout();
+      } else {
+        now = end;
+        return actions;
+      }
+    }
+  }
+
+  void open_connection() {
+    run_until(now);
+    policy.on_connection_opened(now);
+    run_until(now);
+    policy.on_message(now);
+  }
+
+  /// Leaves the page playing with `segment_count` segments buffered, and nothing unanswered.
+  void start_playing(int segment_count) {
+    open_connection();
+    policy.start_watching(now, kDefaultSegment);
+    for (int segment = 0; segment < segment_count; ++segment)
+      policy.on_segment(now, segment, false, now);
+    run_until(now);
+    policy.on_message(now);
+  }
+
+  PlayerPolicy policy;
+  Milliseconds now = 0;
+  int copy_count = 0;
+};
+
+TEST_F(PlayerPolicyTest, AnIdlePagePingsEveryThreeSeconds) {
+  open_connection();
+  EXPECT_THAT(run_until(3000), ElementsAre(TimedAction(3000, Action::send_status)));
+  policy.on_message(now);
+  EXPECT_THAT(run_until(6000), ElementsAre(TimedAction(6000, Action::send_status)));
+}
+
+TEST_F(PlayerPolicyTest, SendsNothingWhileSegmentsArriveOnTime) {
+  start_playing(3);
+  for (int segment = 3; segment < 30; ++segment) {
+    EXPECT_THAT(run_until(now + 2000), IsEmpty());
+    policy.on_message(now);
+    policy.on_segment(now, segment, false, now);
+  }
+}
+
+TEST_F(PlayerPolicyTest, ReplacesASilentConnectionBeforeItsBufferEnds) {
+  start_playing(2);
+  EXPECT_THAT(run_until(3000), ElementsAre(TimedAction(2000, Action::send_status),
+                                           TimedAction(2500, Action::open_connection),
+                                           TimedAction(3000, Action::open_connection)));
+  policy.on_connection_opened(now);
+  EXPECT_THAT(run_until(now), ElementsAre(TimedAction(3000, Action::send_subscription)));
+  const PlayerStatus status = policy.get_status(now);
+  EXPECT_EQ(status.state, ViewerState::playing);
+  EXPECT_EQ(status.next_segment, 2);
+  EXPECT_EQ(status.buffered_time, 1000);
+}
+
+TEST_F(PlayerPolicyTest, KeepsAConnectionThatAnswersLate) {
+  start_playing(2);
+  run_until(2600);
+  policy.on_message(now);
+  EXPECT_THAT(run_until(now), ElementsAre(TimedAction(2600, Action::cancel_connection)));
+}
+
+TEST_F(PlayerPolicyTest, ReconnectsAtOnceAfterAReset) {
+  start_playing(3);
+  run_until(1500);
+  policy.on_connection_closed();
+  EXPECT_THAT(run_until(now), ElementsAre(TimedAction(1500, Action::open_connection)));
+}
+
+TEST_F(PlayerPolicyTest, AttemptsThinOutInALongOutage) {
+  start_playing(1);
+  run_until(60'000);
+  EXPECT_EQ(run_until(120'000).size(), 20);
+}
+
+TEST_F(PlayerPolicyTest, HoldsTheFirstSegmentOnlyUntilTheStartLimit) {
+  for (const auto& [start_time, expected_time] : {std::pair(900.0, 900.0), {5000.0, 1500.0}}) {
+    policy = {};
+    now = 0;
+    open_connection();
+    policy.start_watching(now, kDefaultSegment);
+    policy.on_segment(now, 7, false, start_time);
+    EXPECT_THAT(run_until(1600),
+                testing::Contains(TimedAction(expected_time, Action::start_playback)));
+    EXPECT_EQ(policy.get_status(now).buffered_time, expected_time + 400);
+  }
+}
+
+TEST_F(PlayerPolicyTest, ReportsAStallAndItsEnd) {
+  start_playing(1);
+  run_until(2300);
+  EXPECT_EQ(policy.get_status(now).state, ViewerState::stalled);
+  EXPECT_EQ(policy.get_status(now).waited_time, 300);
+  policy.on_message(now);
+  policy.on_segment(now, 1, false, now);
+  EXPECT_THAT(run_until(now), testing::Contains(TimedAction(2300, Action::send_status)));
+  EXPECT_EQ(policy.get_status(now).state, ViewerState::playing);
+}
+
+TEST_F(PlayerPolicyTest, AFrozenSinkIsStalledWhateverItHasBuffered) {
+  start_playing(1);
+  policy.update_playback(now, 40, /*is_paused=*/false, /*is_frozen=*/true);
+  EXPECT_EQ(policy.get_status(now).state, ViewerState::stalled);
+}
+
+TEST_F(PlayerPolicyTest, APausedBufferDoesNotDrain) {
+  start_playing(2);
+  policy.update_playback(now, 4000, /*is_paused=*/true, /*is_frozen=*/false);
+  run_until(20'000);
+  EXPECT_EQ(policy.get_status(now).state, ViewerState::paused);
+  EXPECT_EQ(policy.get_status(now).buffered_time, 4000);
+}
+
+TEST_F(PlayerPolicyTest, PlaysStoredCopiesWithNoPole) {
+  copy_count = 5;
+  policy.start_watching(now, 0);
+  run_until(10'000);
+  EXPECT_EQ(policy.get_status(now).state, ViewerState::playing);
+  EXPECT_EQ(policy.get_status(now).next_segment, 5);
+}
+
+}  // namespace
+}  // namespace ridgecast::player
