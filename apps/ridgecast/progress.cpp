@@ -14,6 +14,10 @@ constexpr const char* kClearLine = "\r\x1b[K";
 
 }  // namespace
 
+void print_warnings(std::span<const std::string> warnings) {
+  for (const std::string& warning : warnings) fmt::print(stderr, "warning: {}\n", warning);
+}
+
 Progress::Progress() : is_terminal_(isatty(STDERR_FILENO) != 0) {}
 
 Progress::~Progress() {

@@ -1,9 +1,14 @@
 #pragma once
 
 #include <chrono>
+#include <span>
+#include <string>
 #include <string_view>
 
 namespace ridgecast::cli {
+
+/// Prints each of `warnings` as a line on standard error.
+void print_warnings(std::span<const std::string> warnings);
 
 /// The progress of long work, on standard error: one line that is rewritten on a terminal, and a
 /// new line every few seconds elsewhere. Destruction clears the terminal's line.

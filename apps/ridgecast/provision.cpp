@@ -31,7 +31,8 @@ Json describe_provisioned_site(const provision::ProvisionedSite& site) {
   }
   Json result{{"poles", poles},
               {"operator_token_path", site.operator_token_path},
-              {"authority_path", site.authority_path}};
+              {"authority_path", site.authority_path},
+              {"warnings", site.warnings}};
   if (const auto& wifi = site.wifi) {
     result["wifi"] = {{"ssid", wifi->settings.ssid},
                       {"player_url", wifi->player_url},
@@ -111,6 +112,7 @@ void provision_poles(const ProvisionOptions& options) {
         options, options.load_site_identity(), options.key_directory,
         std::bind_front(&Progress::show_fraction, &progress, "Provisioning poles"));
   }();
+  print_warnings(site.warnings);
   const auto count_poles = [&](DirectoryChange change) {
     return std::ranges::count(site.poles, change, &provision::ProvisionedPole::change);
   };
@@ -135,7 +137,7 @@ void add_provision_command(CLI::App& app) {
        {"ridgecast provision poles.csv --output poles --country GB --ssid 'Hartwell Ridge'",
         "ridgecast provision poles.csv --output poles --template single-radio.toml"}},
       provision_poles);
-  command.add_option("CSV", options.survey_path, "Pole positions: x, y or latitude, longitude")
+  command.add_option("CSV", options.survey_path, "Pole positions: CSV, GPX, KML or KMZ")
       ->required();
   command
       .add_option("-o,--output", options.output_directory,

@@ -13,6 +13,7 @@ namespace {
 
 testbed::SitePlan load_plan(const ScenarioOptions& options) {
   testbed::Scenario scenario = testbed::load_scenario(options.scenario_path, options.overrides);
+  if (scenario.survey) print_warnings(scenario.survey->warnings);
   scenario.settings.seed = options.seed.value_or(scenario.settings.seed);
   testbed::SitePlan plan = testbed::build_site_plan(scenario, options.audience_scale);
   Progress progress;

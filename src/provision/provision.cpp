@@ -7,6 +7,7 @@
 #include "runtime/files.hpp"
 #include "runtime/system_random.hpp"
 #include "runtime/wall_clock.hpp"
+#include "survey/connectivity.hpp"
 
 namespace ridgecast::provision {
 namespace {
@@ -82,6 +83,9 @@ ProvisionedSite provision_site(const SiteRequest& request, const Identity& site,
 
   SystemRandom random;
   ProvisionedSite result{key_directory / "operator.token", key_directory / "authority.crt"};
+  result.warnings = survey.warnings;
+  std::ranges::move(describe_isolated_poles(survey.poles, kDefaultBackboneRangeMetres),
+                    std::back_inserter(result.warnings));
   result.wifi = plan_requested_wifi(request, survey, site);
   if (result.wifi)
     result.scenario_path = save_wifi_plan(*result.wifi, survey, request.output_directory);

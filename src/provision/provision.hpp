@@ -28,6 +28,8 @@ struct ProvisionedSite {
   /// Absent unless a country has been chosen.
   std::optional<WifiPlan> wifi;
   std::filesystem::path scenario_path;  ///< The scenario of `wifi`.
+  /// About the survey, and about its poles that have no neighbour.
+  std::vector<std::string> warnings;
 };
 
 using ProgressHandler = std::function<void(std::size_t completed_count, std::size_t pole_count)>;

@@ -81,7 +81,10 @@ Result<double> parse_degrees(std::string_view text, const GeographicAxis& axis) 
   double degrees = 0;
   for (int index = 0; index < 3 && match[index + 2].matched; ++index) {
     const Result<double> part = parse_decimal(match[index + 2]);
-    if (!part || (index > 0 && *part >= 60)) return reject_value("is not an angle");
+    // Only the last part can have a fraction.
+    const bool is_last_part = index == 2 || !match[index + 3].matched;
+    if (!part || (index > 0 && *part >= 60) || (!is_last_part && *part != std::floor(*part)))
+      return reject_value("is not an angle");
     degrees += *part / std::pow(60, index);
   }
   if (degrees > axis.limit_degrees) {

@@ -11,7 +11,9 @@ namespace {
 
 struct RowCollector {
   bool should_skip_empty_cells = false;
-  std::size_t line = 1;
+  /// Of the current row.
+  std::size_t first_line = 1;
+  bool is_in_row = false;
   std::vector<std::string> cells;
   std::vector<CsvRow> rows;
 };
@@ -27,11 +29,17 @@ void append_cell(void* data, std::size_t size, void* context) {
 
 void finish_row(int /*terminator*/, void* context) {
   auto& collector = *static_cast<RowCollector*>(context);
-  CsvRow row{collector.line, std::exchange(collector.cells, {})};
+  CsvRow row{collector.first_line, std::exchange(collector.cells, {})};
+  collector.is_in_row = false;
   while (!row.cells.empty() && row.cells.back().empty()) row.cells.pop_back();
-  const bool is_comment =
-      row.get_cell(0).starts_with("# ") || (row.cells.size() == 1 && row.cells[0].starts_with('#'));
-  if (!row.cells.empty() && !is_comment) collector.rows.push_back(std::move(row));
+  if (row.cells.empty()) return;
+  std::string& first_cell = row.cells[0];
+  const bool is_lone_mark = collector.should_skip_empty_cells && first_cell == "#";
+  row.is_comment = is_lone_mark || first_cell.starts_with("# ") ||
+                   (row.cells.size() == 1 && first_cell.starts_with('#'));
+  if (row.is_comment) first_cell = boost::trim_copy(first_cell.substr(1));
+  if (is_lone_mark) row.cells.erase(row.cells.begin());
+  collector.rows.push_back(std::move(row));
 }
 
 }  // namespace
@@ -39,9 +47,10 @@ void finish_row(int /*terminator*/, void* context) {
 std::vector<CsvRow> split_csv_rows(std::string_view text, char delimiter) {
   RowCollector collector{.should_skip_empty_cells = delimiter == ' '};
   csv_parser parser{};
-  csv_init(&parser, 0);
+  csv_init(&parser, CSV_REPALL_NL);
   csv_set_delim(&parser, delimiter);
-  for (; !text.empty(); ++collector.line) {
+  for (std::size_t line = 1; !text.empty(); ++line) {
+    if (!std::exchange(collector.is_in_row, true)) collector.first_line = line;
     std::size_t length = std::min(text.find_first_of("\r\n"), text.size() - 1);
     length += text.substr(length).starts_with("\r\n") ? 2 : 1;
     csv_parse(&parser, text.data(), length, append_cell, finish_row, &collector);

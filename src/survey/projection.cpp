@@ -5,6 +5,12 @@
 #include <vector>
 
 namespace ridgecast {
+namespace {
+
+constexpr double kEquatorialRadius = 6'378'137;
+constexpr double kRadiansPerDegree = std::numbers::pi / 180;
+
+}  // namespace
 
 SurveyPoint compute_median_point(std::span<const SurveyPoint> points) {
   std::vector<SurveyPoint> sorted(points.begin(), points.end());
@@ -23,10 +29,13 @@ double compute_extent(std::span<const SurveyPoint> points) {
   return std::max(east.x - west.x, north.y - south.y);
 }
 
+SurveyPoint unproject_web_mercator(SurveyPoint point) {
+  return {point.x / kEquatorialRadius / kRadiansPerDegree,
+          std::atan(std::sinh(point.y / kEquatorialRadius)) / kRadiansPerDegree};
+}
+
 SiteProjection::SiteProjection(std::span<const SurveyPoint> site_degrees) {
-  constexpr double kEquatorialRadius = 6'378'137;
   constexpr double kEccentricitySquared = 6.69437999014e-3;
-  constexpr double kRadiansPerDegree = std::numbers::pi / 180;
   // A site may lie across the antimeridian.
   const SurveyPoint west = std::ranges::min(site_degrees, {}, [&](SurveyPoint point) {
     return std::remainder(point.x - site_degrees.front().x, 360);

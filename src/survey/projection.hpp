@@ -23,6 +23,9 @@ SurveyPoint compute_median_point(std::span<const SurveyPoint> points);
 /// Returns the longer side of the bounding box.
 double compute_extent(std::span<const SurveyPoint> points);
 
+/// Returns the longitude and latitude of a point of EPSG:3857.
+SurveyPoint unproject_web_mercator(SurveyPoint point);
+
 /// Maps degrees to metres east and north of a site's south-west corner, on the plane that is
 /// tangent to the WGS 84 ellipsoid at the site.
 struct SiteProjection {

@@ -10,6 +10,7 @@
 
 #include "survey/coordinate.hpp"
 #include "survey/input_file.hpp"
+#include "survey/kmz_archive.hpp"
 #include "survey/layout.hpp"
 
 namespace ridgecast {
@@ -18,20 +19,20 @@ namespace {
 /// No radio link is this long, so a greater distance from the site is a mistyped coordinate.
 constexpr double kMaxLinkMetres = 5000;
 
-template <typename... Arguments>
-tl::unexpected<Error> reject_input(fmt::format_string<Arguments...> format,
-                                   Arguments&&... arguments) {
-  return make_error(ErrorCode::invalid_input,
-                    fmt::format(format, std::forward<Arguments>(arguments)...));
-}
-
+/// Without a certain mark, "1.050" beside "950" has a thousands separator, unless the delimiter is
+/// a comma, which locales with a decimal comma do not use.
 char find_file_decimal_mark(const SurveyLayout& layout) {
+  bool has_three_digit_integer = false;
   for (const CsvRow& row : layout.rows) {
     for (const std::size_t column : {layout.east_column, layout.north_column}) {
-      if (const char mark = find_decimal_mark(row.get_cell(column))) return mark;
+      const std::string_view cell = row.get_cell(column);
+      if (const char mark = find_decimal_mark(cell)) return mark;
+      has_three_digit_integer =
+          has_three_digit_integer || (cell.find_first_of(".,") == std::string_view::npos &&
+                                      std::abs(parse_plain_number(cell).value_or(0)) >= 100);
     }
   }
-  return '\0';
+  return has_three_digit_integer && layout.delimiter != ',' ? kUnknownDecimalMark : '\0';
 }
 
 Result<SurveyedPole> parse_pole(const CsvRow& row, const SurveyLayout& layout, char decimal_mark) {
@@ -40,16 +41,20 @@ Result<SurveyedPole> parse_pole(const CsvRow& row, const SurveyLayout& layout, c
   const std::string_view north = row.get_cell(layout.north_column);
   const std::string used_text = fmt::format("{} {} {}", pole.label, east, north);
   if (boost::locale::conv::utf_to_utf<char>(used_text) != used_text) {
-    return reject_input("line {} is not UTF-8; save the file as \"CSV UTF-8\"", row.line);
+    return reject_survey("line {} is not UTF-8; save the file as \"CSV UTF-8\"", row.line);
   }
   for (const auto& [text, axis, value] :
        {std::tie(east, kLongitude, pole.position.x), std::tie(north, kLatitude, pole.position.y)}) {
-    if (text.empty()) return reject_input("line {}: a coordinate is missing", row.line);
-    const Result<double> parsed =
-        layout.is_geographic ? parse_degrees(text, axis) : parse_metres(text, decimal_mark);
+    if (text.empty()) return reject_survey("line {}: a coordinate is missing", row.line);
+    const Result<double> parsed = layout.system == CoordinateSystem::degrees
+                                      ? parse_degrees(text, axis)
+                                      : parse_metres(text, decimal_mark);
     if (!parsed)
-      return reject_input("line {}: \"{:.80}\" {}", row.line, text, parsed.error().message);
+      return reject_survey("line {}: \"{:.80}\" {}", row.line, text, parsed.error().message);
     value = *parsed;
+  }
+  if (layout.system == CoordinateSystem::web_mercator) {
+    pole.position = unproject_web_mercator(pole.position);
   }
   return pole;
 }
@@ -64,8 +69,8 @@ double find_nearest_distance(SurveyPoint from, const std::vector<SurveyPoint>& p
 Result<> check_geometry(const std::vector<SurveyedPole>& poles, const SurveyLayout& layout) {
   std::vector<SurveyPoint> positions = list_positions(poles);
   if (poles.size() > 1 && compute_extent(positions) < 1) {
-    return reject_input("all {} poles are within 1 m; the coordinates may have lost their decimals",
-                        poles.size());
+    return reject_survey(
+        "all {} poles are within 1 m; the coordinates may have lost their decimals", poles.size());
   }
   const auto compute_radius = std::bind_front(compute_distance, compute_median_point(positions));
   std::ranges::sort(positions, {}, compute_radius);
@@ -78,21 +83,40 @@ Result<> check_geometry(const std::vector<SurveyedPole>& poles, const SurveyLayo
     return compute_radius(pole.position) > compute_radius(positions.back());
   });
   const CsvRow& row = layout.rows[outlier - poles.begin()];
-  return reject_input(
+  return reject_survey(
       "line {}: \"{}\" is {:.0f} km from the other poles; check the sign, order and digits of "
       "\"{}\" and \"{}\", which were read as {}",
       row.line, outlier->label, find_nearest_distance(outlier->position, positions) / 1000,
       row.get_cell(layout.north_column), row.get_cell(layout.east_column),
-      layout.is_geographic ? "latitude and longitude" : "metres north and east");
+      layout.system == CoordinateSystem::degrees ? "latitude and longitude"
+                                                 : "metres north and east");
+}
+
+/// Coordinates that were rounded to too few decimals merge poles.
+void report_coincident_poles(Survey& survey) {
+  std::map<std::pair<double, double>, std::string_view> labels_by_position;
+  for (const auto& [label, position] : survey.poles) {
+    const auto [entry, is_new] =
+        labels_by_position.emplace(std::pair(position.x, position.y), label);
+    if (is_new) continue;
+    survey.warnings.push_back(fmt::format(
+        R"("{}" and "{}" have the same position; check the decimals of the coordinates)",
+        entry->second, label));
+    return;
+  }
 }
 
 Result<Survey> parse_poles(const SurveyLayout& layout) {
+  if (layout.rows.empty() || layout.rows.size() > kMaxSurveyPoleCount) {
+    return reject_survey("the file has {} poles, expected 1 to {}", layout.rows.size(),
+                         kMaxSurveyPoleCount);
+  }
   const char decimal_mark = find_file_decimal_mark(layout);
   std::vector<SurveyedPole> poles;
   std::map<std::string, std::size_t> label_lines;
   for (const CsvRow& row : layout.rows) {
     if (row.cells.size() > layout.column_count) {
-      return reject_input(
+      return reject_survey(
           "line {} has {} fields, expected {}; quote values that contain the delimiter", row.line,
           row.cells.size(), layout.column_count);
     }
@@ -100,17 +124,18 @@ Result<Survey> parse_poles(const SurveyLayout& layout) {
     if (!pole) return tl::unexpected(pole.error());
     if (pole->label.empty()) pole->label = fmt::format("pole-{}", poles.size());
     if (const auto [entry, is_new] = label_lines.emplace(pole->label, row.line); !is_new) {
-      return reject_input("line {}: label \"{}\" is already used on line {}", row.line, pole->label,
-                          entry->second);
+      return reject_survey("line {}: label \"{}\" is already used on line {}", row.line,
+                           pole->label, entry->second);
     }
     poles.push_back(std::move(*pole));
   }
-  Survey survey{std::move(poles)};
+  Survey survey{.poles = std::move(poles), .warnings = layout.warnings};
   for (const CsvRow& row : layout.rows) {
     if (layout.channel_column)
       survey.channel_cells.emplace_back(row.get_cell(*layout.channel_column));
   }
-  if (layout.is_geographic) {
+  report_coincident_poles(survey);
+  if (layout.system != CoordinateSystem::metres) {
     const SiteProjection& projection = survey.projection.emplace(list_positions(survey.poles));
     for (SurveyedPole& pole : survey.poles) pole.position = projection.project_point(pole.position);
   }
@@ -128,26 +153,22 @@ std::vector<SurveyPoint> list_positions(const std::vector<SurveyedPole>& poles) 
 Result<Survey> parse_survey(std::string_view file_contents) {
   if (file_contents.starts_with("\ufeff")) file_contents.remove_prefix(3);
   const bool is_xml = boost::trim_left_copy(file_contents).starts_with('<');
-  const auto layout = is_xml ? read_xml_layout(file_contents) : detect_csv_layout(file_contents);
-  if (!layout) return tl::unexpected(layout.error());
-  if (!layout->unsupported_heading.empty()) {
-    return reject_input("column \"{}\" must be in metres or degrees", layout->unsupported_heading);
-  }
-  if (layout->rows.empty() || layout->rows.size() > kMaxSurveyPoleCount) {
-    return reject_input("the file has {} poles, expected 1 to {}", layout->rows.size(),
-                        kMaxSurveyPoleCount);
-  }
-  return parse_poles(*layout);
+  return (is_xml ? read_xml_layout({{"", std::string(file_contents)}})
+                 : detect_csv_layout(file_contents))
+      .and_then(parse_poles);
 }
 
 Result<Survey> load_survey(const std::filesystem::path& path) {
-  return read_input_file(path).and_then(parse_survey).map_error([&](const Error& cause) {
-    return Error{cause.code, path.string() + ": " + cause.message};
-  });
+  Result<Survey> survey =
+      is_zip_archive(path) ? read_kmz_archive(path).and_then(read_xml_layout).and_then(parse_poles)
+                           : read_input_file(path).and_then(parse_survey);
+  if (!survey) return reject_survey("{}: {}", path.string(), survey.error().message);
+  for (std::string& warning : survey->warnings) warning.insert(0, path.string() + ": ");
+  return survey;
 }
 
 std::string format_survey(const Survey& survey) {
-  std::string text = survey.projection ? "longitude,latitude,label\n" : "x,y,label\n";
+  std::string text = survey.projection ? "longitude,latitude,label\n" : "x (m),y (m),label\n";
   for (const auto& [label, position] : survey.poles) {
     const SurveyPoint point =
         survey.projection ? survey.projection->unproject_point(position) : position;
@@ -171,15 +192,15 @@ Result<SurveyPoint> convert_site_position(const Survey& survey, double first, do
       const SurveyPoint sign_corrected = survey.projection->project_point(
           {std::copysign(degrees.x, origin.x), std::copysign(degrees.y, origin.y)});
       if (find_nearest_distance(sign_corrected, poles) <= kMaxLinkMetres) {
-        return reject_input("is {:.0f} km from the nearest pole; check the signs of its degrees",
-                            find_nearest_distance(metres, poles) / 1000);
+        return reject_survey("is {:.0f} km from the nearest pole; check the signs of its degrees",
+                             find_nearest_distance(metres, poles) / 1000);
       }
     }
   }
   const SurveyPoint metres{first, second};
   const double distance = find_nearest_distance(metres, poles);
   if (distance <= kMaxLinkMetres) return metres;
-  return reject_input(
+  return reject_survey(
       "is {:.0f} km from the nearest pole; use the survey's coordinates, in which \"{}\" is at "
       "[{:.0f}, {:.0f}]",
       distance / 1000, survey.poles[0].label, poles[0].x, poles[0].y);

@@ -26,10 +26,13 @@ struct Survey {
   std::optional<SiteProjection> projection;
   /// Each pole's cell in the `channel` column; empty if the file has no such column.
   std::vector<std::string> channel_cells;
+  /// What the file has that was not read as a pole, and what was assumed. Show them to the user.
+  std::vector<std::string> warnings;
 };
 
 /// Reads a surveyor's CSV, GPX or KML file. Errors name the line and the value.
 Result<Survey> parse_survey(std::string_view file_contents);
+/// Also reads KMZ. Errors and warnings begin with `path`.
 Result<Survey> load_survey(const std::filesystem::path& path);
 /// Returns `survey` as CSV, in degrees if it has a projection.
 std::string format_survey(const Survey& survey);

@@ -73,6 +73,92 @@ TEST(Survey, ReadsTheLabelledPointsOfGpxAndKml) {
   }
 }
 
+TEST(Survey, TakesHemispheresAndMinutesFromOtherColumnsAndHeadings) {
+  for (const char* text : {
+           "lat,N/S,lon,E/W\n45.01,S,2.01,W\n45,S,2,W\n",
+           "GPSLatitudeRef,GPSLatitude,GPSLongitudeRef,GPSLongitude\n"
+           "South,45.01,West,2.01\nsouth,45,west,-2\n",
+           "lat,lon,hemisphere\n45.01,2.01,SW\n45,2,S W\n",
+           "lat,,lon,,height\n45.01,S,2.01,W,4\n45,S,2,W,4\n",
+           "X,Y,EW,NS\n2.01,45.01,W,S\n2,45,W,S\n",
+           "Latitude (°S),West longitude\n45.01,2.01\n45,2\n",
+           "lat,lon\n°S,°W\n45.01,2.01\n45,2\n",
+           "Lat degrees,Lat min,Lat sec,NS,Lon degrees,Lon min,Lon sec,EW\n"
+           "45,0,36,S,2,0,36,W\n45,0,0,S,2,0,0,W\n",
+           "# longitude,latitude\n-2.01,-45.01\n-2,-45\n",
+           "# lon lat\n-2.01 -45.01\n-2 -45\n",
+       }) {
+    const auto survey = parse_survey(text);
+    ASSERT_TRUE(survey) << text << survey.error().message;
+    EXPECT_THAT(survey->poles,
+                ElementsAre(is_pole("pole-0", 0, 0), is_pole("pole-1", 788.4, 1111.3, 0.2)))
+        << text;
+    EXPECT_THAT(survey->warnings, ElementsAre()) << text;
+  }
+}
+
+TEST(Survey, MirrorsNothingForAColumnOrHeadingThatIsNoHemisphere) {
+  for (const char* text :
+       {"lat,lon,facing\n45,2,W\n45.01,2.01,E\n", "lat,lon (W is negative)\n45,2\n45.01,2.01\n",
+        "X (north),Y (east)\n0,0\n1111.3,788.4\n"}) {
+    EXPECT_THAT(parse_survey(text).value().poles,
+                ElementsAre(is_pole("pole-0", 0, 0), is_pole("pole-1", 788.4, 1111.3, 0.2)))
+        << text;
+  }
+}
+
+// The points are at latitudes 45 and 45.01, and longitudes -2.01 and -2.
+TEST(Survey, ConvertsWebMercatorWhereverTheFileStatesIt) {
+  for (const char* text : {
+           "geom\nSRID=3857;POINT(-223752.2 5621521.5)\nSRID=3857;POINT(-222639 5623095.9)\n",
+           "x,y,EPSG\n-223752.2,5621521.5,900913\n-222639,5623095.9,900913\n",
+           "x_3857,y_3857\n-223752.2,5621521.5\n-222639,5623095.9\n",
+           "# CRS: WGS 84 / Pseudo-Mercator\nx,y\n-223752.2,5621521.5\n-222639,5623095.9\n",
+           "WKT (EPSG:3857)\nPOINT(-223752.2 5621521.5)\nPOINT(-222639 5623095.9)\n",
+       }) {
+    const auto survey = parse_survey(text);
+    ASSERT_TRUE(survey) << text << survey.error().message;
+    EXPECT_THAT(survey->poles,
+                ElementsAre(is_pole("pole-0", 0, 0), is_pole("pole-1", 788.4, 1111.3, 0.2)))
+        << text;
+  }
+}
+
+TEST(Survey, KeepsAPoleNamedTotal) {
+  EXPECT_THAT(parse_survey("name,x,y\nGate,10,0\nTotal,60,0\n").value().poles,
+              ElementsAre(is_pole("Gate", 10, 0), is_pole("Total", 60, 0)));
+}
+
+TEST(Survey, ReadsEveryPointOfAMultiGeometryWithANamespacePrefix) {
+  const auto survey = parse_survey(R"(<k:kml xmlns:k="x"><k:Placemark><k:name>A</k:name>
+      <k:MultiGeometry><k:Point><k:coordinates>-2.01, 45</k:coordinates></k:Point>
+      <k:Point><k:coordinates>-2,45.01</k:coordinates></k:Point></k:MultiGeometry>
+      </k:Placemark></k:kml>)");
+  EXPECT_THAT(survey.value().poles,
+              ElementsAre(is_pole("A", 0, 0), is_pole("A-2", 788.4, 1111.3, 0.2)));
+}
+
+TEST(Survey, WarnsOfWhatItLeavesOutOrAssumes) {
+  for (const auto& [text, expected] : std::vector<std::pair<const char*, const char*>>{
+           {"id,x,y\nA,0,0\n# 2,50,0\nC,9,9\n", "line 3 has coordinates but is not read"},
+           {"A,50,0\nid,x,y\nB,0,0\n", "line 1 has coordinates but is not read"},
+           {"A,0,0\nB,50,0\n", "read as metres east, then north"},
+           {"45,-2.01\n45.01,-2\n", "read as latitude, then longitude"},
+           {"lat,lon,side\n45,2,W\n45.01,2.01,W\n", "if its W is the hemisphere of \"lon\""},
+           {"x,y\n-223752.2,5621521.5\n", "could be feet or Web Mercator"},
+           {"id,lat,lon\nA,45,2\nB,45,2.001\nC,45,2\n", R"("A" and "C" have the same position)"},
+           {"<gpx><wpt lat='1' lon='1'/>\n<rte><name>Poles</name></rte></gpx>",
+            "rte \"Poles\" on line 2"},
+           {"<kml><Placemark><Point><coordinates>1,1</coordinates></Point></Placemark>\n"
+            "<Placemark><name>Mast</name><Model/></Placemark><NetworkLink/></kml>",
+            R"(2 of the features: Placemark "Mast" on line 2, NetworkLink)"},
+       }) {
+    const auto survey = parse_survey(text);
+    ASSERT_TRUE(survey) << text << survey.error().message;
+    EXPECT_THAT(survey->warnings, ElementsAre(HasSubstr(expected)));
+  }
+}
+
 TEST(Survey, ConvertsOtherPositionsOnTheSiteToItsMetres) {
   const Survey survey = parse_survey("lat,lon\n45,-2.01\n45.01,-2\n").value();
   const auto is_center =
@@ -119,6 +205,23 @@ TEST(Survey, NamesTheCauseOfEachError) {
            {"<gpx>\n<wpt lat='1'/></gpx>", "line 2: a coordinate is missing"},
            {"<gpx>\n<wpt></gpx>", "line 2: invalid XML"},
            {"<gpx><trk/></gpx>", "no GPX waypoint"},
+           {"id,x,y,notes\nA,0,0,\"6 inch\nB,50,0,\nC,99,0,\n",
+            "line 2: the quoted value \"6 inch\""},
+           {"id,x,y,id,x,y\nA,0,0,B,50,0\n", "columns 2 and 5 are both \"x\""},
+           {"x,y\nlater,later\n1,2\n", "line 2: \"later\" is not a number"},
+           {"lat,NS,lon\n-45,N,2\n", "\"-45\" contradicts the hemisphere in \"N\""},
+           {"lat,lon,EW\n45,2,W\n45,2.001,O\n", "line 3: the hemisphere \"O\" must be E or W"},
+           {"lat,lon\n45.5 30,2\n", "is not an angle"},
+           {"x (west),y\n1,2\n", "must increase to the east or north"},
+           {"EastingFt,NorthingFt\n1,2\n", "must be in metres"},
+           {"lat (dd.mmss),lon (dd.mmss)\n45.3,2.1\n", "must be in metres or degrees"},
+           {"Units: US survey feet\nx,y\n1,2\n", "line 1: \"Units: US survey feet\" states a unit"},
+           {"x,y,units\n1,2,ft\n", "line 2: \"ft\" states a unit"},
+           {"x;y\n950;0\n1.050;0\n", "\"1.050\" is ambiguous"},
+           {"geom\nSRID=2263;POINT(1 2)\n", "line 2: the reference system EPSG:2263"},
+           {"x,y,srid\n1,2,27700\n50,2,3857\n", "mixes the reference systems"},
+           {"<kml><Placemark><Point><coordinates>-2,5,45,1</coordinates></Point></Placemark></kml>",
+            "must be one longitude,latitude"},
            {"id,x,y\nCaf\xe9,1,2\n", "line 2 is not UTF-8"},
        }) {
     const auto survey = parse_survey(text);

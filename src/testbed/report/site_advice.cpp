@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "survey/connectivity.hpp"
 #include "testbed/check/airtime.hpp"
 
 namespace ridgecast::testbed {
@@ -168,6 +169,14 @@ class PolePlanner {
   std::vector<Position> candidates_;
 };
 
+std::vector<SurveyedPole> list_poles(const SitePlan& plan) {
+  std::vector<SurveyedPole> poles;
+  for (const PlannedNode& node : std::span(plan.nodes).first(plan.pole_count)) {
+    poles.push_back({node.label, {node.get_position().x, node.get_position().y}});
+  }
+  return poles;
+}
+
 std::set<NodeIndex> find_busy_access_poles(const RunIndex& run) {
   std::vector<Duration> busy_times(run.plan.pole_count);
   std::set<NodeIndex> poles;
@@ -185,7 +194,9 @@ std::set<NodeIndex> find_busy_access_poles(const RunIndex& run) {
 
 SiteAdvice compute_site_advice(const RunIndex& run, const std::vector<Session>& sessions) {
   const SiteTopology topology(run.plan, sessions);
-  SiteAdvice advice{.single_points_of_failure = find_failure_points(topology)};
+  SiteAdvice advice{.single_points_of_failure = find_failure_points(topology),
+                    .isolated_poles = describe_isolated_poles(list_poles(run.plan),
+                                                              run.settings.backbone.range_m)};
   if (run.settings.power) advice.batteries = forecast_batteries(run, *run.settings.power);
 
   const PolePlanner planner(topology);

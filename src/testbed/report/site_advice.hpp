@@ -38,8 +38,11 @@ struct SiteAdvice {
   std::optional<std::vector<BatteryForecast>> batteries;  ///< Absent without a [power] table.
   std::vector<FailurePoint> single_points_of_failure;     ///< The worst first.
   std::vector<PoleSuggestion> next_pole;                  ///< The most helpful first.
+  /// One sentence for each pole or group that has no link to the rest of the site.
+  std::vector<std::string> isolated_poles;
 };
-BOOST_DESCRIBE_STRUCT(SiteAdvice, (), (batteries, single_points_of_failure, next_pole))
+BOOST_DESCRIBE_STRUCT(SiteAdvice, (),
+                      (batteries, isolated_poles, single_points_of_failure, next_pole))
 
 SiteAdvice compute_site_advice(const RunIndex& run, const std::vector<Session>& sessions);
 

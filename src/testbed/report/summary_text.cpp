@@ -127,6 +127,9 @@ Table list_main_metrics(const Summary& summary) {
   }
   for (const Summary& jam : summary.at("jams")) rows.push_back({"jam", format_value(jam)});
   const Summary& planning = summary.at("planning");
+  for (const Summary& poles : planning["isolated_poles"]) {
+    rows.push_back({"isolated_poles", format_value(poles)});
+  }
   rows.push_back({"batteries", describe_batteries(planning["batteries"])});
   rows.push_back(
       {"single_points_of_failure", describe_failure_points(planning["single_points_of_failure"])});

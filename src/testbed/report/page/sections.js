@@ -267,6 +267,7 @@ function createBatteryPanel(batteries) {
 
 function showPlanning({
   batteries,
+  isolated_poles: isolatedPoles,
   single_points_of_failure: failurePoints,
   next_pole: suggestions,
 }) {
@@ -287,6 +288,10 @@ function showPlanning({
     Poles: (point) => formatNumber(point.cut_off_pole_count),
     Sources: (point) => point.cut_off_sources.join(", "),
   });
+  if (isolatedPoles.length > 0) {
+    const isolatedTable = createFoldedTable(isolatedPoles, {Gap: (description) => description});
+    getElement('planning').append(createPanel('Poles with no link to the site', isolatedTable));
+  }
   getElement("planning").append(
     createPanel("Where one more pole helps most", suggestionTable),
     createPanel("Single points of failure, and what they cut off", failureTable),
