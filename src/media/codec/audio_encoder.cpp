@@ -13,6 +13,8 @@ AudioEncoder::AudioEncoder(std::function<void(Bytes)> on_packet)
                opus_encoder_destroy) {
   if (!encoder_) throw std::bad_alloc();
   opus_encoder_ctl(encoder_.get(), OPUS_SET_BITRATE(kAudioKbps * 1000));
+  // An inverted intensity-stereo band cancels in a mono speaker.
+  opus_encoder_ctl(encoder_.get(), OPUS_SET_PHASE_INVERSION_DISABLED(1));
   opus_encoder_ctl(encoder_.get(), OPUS_GET_LOOKAHEAD(&samples_to_discard_));
 }
 
