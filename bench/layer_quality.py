@@ -44,6 +44,7 @@ RENDITION_OPTIONS = (
 class Quality:
     video_kbps: float
     psnr_db: float
+    max_segment_kbps: float
 
 
 def run_program(*arguments: object) -> str:
@@ -71,14 +72,14 @@ def create_reference(footage: Path, directory: Path) -> Path:
 def measure_quality(video: Path, reference: Path) -> Quality:
     """The PSNR is that of all three planes, at the size of `reference`."""
     graph = "[0]settb=1/30,setpts=N[a];[1]settb=1/30,setpts=N[b];[a][b]scale2ref=flags=bicubic,psnr"
-    log = run_program(
-        "ffmpeg", "-i", video, "-i", reference, "-lavfi", graph, "-an", "-f", "null", "-"
-    )
+    # A change of picture size must not restart the filters, which count frames.
+    inputs = ["-reinit_filter", 0, "-i", video, "-i", reference]
+    log = run_program("ffmpeg", *inputs, "-lavfi", graph, "-an", "-f", "null", "-")
     options = "-v error -select_streams v -show_entries packet=size -of csv=p=0"
     sizes = re.findall(r"\d+", run_program("ffprobe", *options.split(), video))
-    return Quality(
-        fmean(map(int, sizes)) * 8 * 30 / 1000, float(log.split("average:")[1].split()[0])
-    )
+    frame_kbps = [int(size) * 8 * 30 / 1000 for size in sizes]
+    segment_kbps = [fmean(frame_kbps[index : index + 60]) for index in range(0, len(sizes), 60)]
+    return Quality(fmean(frame_kbps), float(log.split("average:")[1].split()[0]), max(segment_kbps))
 
 
 def measure_layers(
@@ -138,9 +139,10 @@ def main() -> None:
     parser.add_argument("--program", default="build/bin/ridgecast")
     parser.add_argument("--live", action="store_true", help="publish feeds instead of clips")
     parser.add_argument("--renditions", action="store_true")
+    parser.add_argument("footage", nargs="*", default=FOOTAGE, help="default: the eight clips")
     arguments = parser.parse_args()
     rows: list[dict[str, list[float]]] = []
-    for footage in map(Path, FOOTAGE):
+    for footage in map(Path, arguments.footage):
         with tempfile.TemporaryDirectory() as directory:
             reference = create_reference(footage, Path(directory))
             layers, core_count = measure_layers(
@@ -149,6 +151,7 @@ def main() -> None:
             row: dict[str, list[float]] = {
                 "psnr_db": [round(quality.psnr_db, 2) for quality in layers],
                 "video_kbps": [round(quality.video_kbps) for quality in layers],
+                "max_base_segment_kbps": [round(layers[0].max_segment_kbps)],
                 "cores": [round(core_count, 2)],
             }
             if arguments.renditions:

@@ -54,7 +54,7 @@ gain, and that gave nothing. But libvpx's control made speeds 5 to 7 worse than 
 layers from a cold start, and let the new third layer overshoot by 53% on a 10 fps source, whose
 pictures repeat. `RateController` holds the quantizer steady and fits the segment, not the frame.
 
-**A 360p base is the largest gain left, and was rejected.** It held its rate on every real clip, and
+**A 360p base is the largest gain left, and was rejected** until [base-layer-size.md](base-layer-size.md). It held its rate on every real clip, and
 would give VLC 360p. On dense, rotating footage under a strobe it reached the highest quantizer at 399
 kbps instead of 252, where a 180p base stayed at 252. A stage looks like that, and the network's
 promises rest on the base rate.

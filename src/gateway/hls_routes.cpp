@@ -39,10 +39,8 @@ Result<PlaylistOptions> parse_playlist_query(const http::Request& request) {
 
 /// VLC reopens its video output for each decoded frame of another size, hidden or not, and then
 /// displays nothing. It would choose any higher variant, so it is offered none.
-unsigned count_playable_layers(std::string_view user_agent,
-                               const media::MediaParameters& parameters) {
-  if (user_agent.find("VLC/") == std::string_view::npos) return kMaxLayerCount;
-  return std::ranges::count(parameters.layer_sizes, parameters.layer_sizes.front());
+unsigned count_playable_layers(std::string_view user_agent) {
+  return user_agent.find("VLC/") == std::string_view::npos ? kMaxLayerCount : 1;
 }
 
 void serve_multivariant_playlist(http::Exchange& exchange, const ndn::Name& name,
@@ -52,7 +50,7 @@ void serve_multivariant_playlist(http::Exchange& exchange, const ndn::Name& name
   if (!options) return send_error(exchange, options.error());
   const unsigned layer_count = request.query.contains("layers")
                                    ? options->max_layer_count
-                                   : count_playable_layers(request.user_agent, parameters);
+                                   : count_playable_layers(request.user_agent);
   std::string uri = format_hls_path(stream.segment_count ? stream.versioned_name : name,
                                     fmt::format("media.m3u8?layers={}", layer_count));
   if (!stream.segment_count) {
@@ -111,7 +109,7 @@ void HlsRoutes::serve_file(http::Exchange& exchange, const ndn::Name& name, cons
     response.content_type = "audio/mp4";
     return exchange.send_response(std::move(response));
   }
-  if (file_name == "thumbnail.mp4") return serve_thumbnail(exchange, stream, *parameters);
+  if (file_name == "thumbnail.mp4") return serve_thumbnail(exchange, stream);
   const bool is_sound_only = file_name.ends_with(".m4a");
   if (!is_sound_only && !file_name.ends_with(".m4s")) {
     return send_not_found(fmt::format("has no file '{}'", file_name));
@@ -163,10 +161,9 @@ void HlsRoutes::serve_live_playlist(http::Exchange& exchange, const LivePlaylist
                                                  on_success(exchange, extend_timeline)));
 }
 
-void HlsRoutes::serve_thumbnail(http::Exchange& exchange, const StreamPtr& stream,
-                                const media::MediaParameters& parameters) {
+void HlsRoutes::serve_thumbnail(http::Exchange& exchange, const StreamPtr& stream) {
   const auto send_thumbnail = [=, &exchange](const Segment& segment) {
-    auto thumbnail = media::build_thumbnail(parameters, assemble_layer(segment, 0));
+    auto thumbnail = media::build_thumbnail(assemble_layer(segment, 0));
     if (!thumbnail) return send_error(exchange, thumbnail.error());
     exchange.send_response(create_mp4_response(
         std::move(*thumbnail), stream->segment_count ? kImmutableCacheControl : "max-age=30"));

@@ -24,8 +24,7 @@ class HlsRoutes {
                            const StreamPtr& stream, const PlaylistOptions& options);
   void serve_media_playlist(http::Exchange& exchange, const ndn::Name& name,
                             const StreamPtr& stream);
-  void serve_thumbnail(http::Exchange& exchange, const StreamPtr& stream,
-                       const media::MediaParameters& parameters);
+  void serve_thumbnail(http::Exchange& exchange, const StreamPtr& stream);
 
   const Directory& directory_;
   Consumer& consumer_;

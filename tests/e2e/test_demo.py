@@ -25,10 +25,10 @@ def test_live_feed_plays_for_30_seconds_while_the_layer_count_changes(
         page.load_url(demo_urls["Watch"])
         page.click_element(f"[href='#{FEED}']")
         start_position = page.wait_for_playback(0)
-        for expected_height in ("> 180", "== 180"):
+        for expected_height in ("> 360", "<= 360"):
             page.wait_for_script(f"recording.heights.at(-1) {expected_height}")
             page.click_element(".caption .button")
-        page.wait_for_script("recording.heights.at(-1) > 180")
+        page.wait_for_script("recording.heights.at(-1) > 360")
         page.wait_for_script(f"recording.position >= {start_position + 30}")
         recording = page.get_recording()
         page.save_screenshot(tmp_path / "live.png")

@@ -25,6 +25,7 @@ void run_input(ByteSpan input) {
   }
   SuperframeBuilder().build_superframe(std::array{input, input.subspan(input.size() / 2)});
   if (const auto parameters = decode_media_parameters(input)) build_init_segment(*parameters);
+  build_thumbnail(input);
   const std::vector payloads(2, Bytes(input.begin(), input.end()));
   build_media_segment(payloads, 0);
   build_media_segment(std::span(payloads).first(1), 0);

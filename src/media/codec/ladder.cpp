@@ -6,8 +6,8 @@ namespace ridgecast::media {
 namespace {
 
 using Divisors = std::array<unsigned, kMaxLayerCount>;
-constexpr Divisors kLargePictureDivisors{4, 2, 1, 1};
-constexpr Divisors kSmallPictureDivisors{2, 1, 1, 1};
+constexpr Divisors kLargePictureDivisors{2, 2, 1, 1};
+constexpr Divisors kSmallPictureDivisors{1, 1, 1, 1};
 constexpr double kMaxSmallPictureArea = 640 * 480;
 
 std::uint16_t round_to_multiple(double length, unsigned step) {
@@ -25,11 +25,12 @@ Ladder::Ladder(DisplaySize source, FrameSize max_size)
   const DisplaySize top{source.width * scale, source.height * scale};
   const Divisors& divisors =
       top.width * top.height > kMaxSmallPictureArea ? kLargePictureDivisors : kSmallPictureDivisors;
+  const unsigned reduced_divisor = 2 * divisors[0];
   for (const unsigned divisor : divisors) {
-    // Each layer is an exact multiple of a base layer with even sides.
+    // Each layer is an exact multiple of a reduced base layer with even sides.
     const auto scale_length = [&](double length) -> std::uint16_t {
-      return round_to_multiple(std::max(length / divisors[0], kMinBaseLength), 2) * divisors[0] /
-             divisor;
+      return round_to_multiple(std::max(length / reduced_divisor, kMinBaseLength), 2) *
+             reduced_divisor / divisor;
     };
     layer_sizes_.push_back({scale_length(top.width), scale_length(top.height)});
   }

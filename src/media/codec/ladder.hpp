@@ -32,6 +32,7 @@ struct DisplaySize {
 };
 
 /// The layer sizes of one stream. They keep the shape of its first picture and do not enlarge it.
+/// A LadderController can halve the base layer's size for a segment.
 class Ladder {
  public:
   Ladder(DisplaySize source, FrameSize max_size);

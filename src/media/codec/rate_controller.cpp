@@ -40,14 +40,35 @@ double solve_complexity(double byte_count, double quantizer) {
 
 RateController::RateController(std::uint32_t kbps, FrameSize size)
     : segment_bytes_(kbps * 1000.0 / 8 * kFramesPerSegment / kFrameRate),
-      initial_quantizer_(solve_quantizer(kTypicalComplexityPerPixel * size.width * size.height,
-                                         segment_bytes_ / kFramesPerSegment)),
-      mean_quantizer_(initial_quantizer_) {
+      pixel_count_(size.width * size.height),
+      mean_quantizer_(get_initial_quantizer()) {
   reset_model();
 }
 
+double RateController::get_initial_quantizer() const {
+  return solve_quantizer(kTypicalComplexityPerPixel * pixel_count_,
+                         segment_bytes_ / kFramesPerSegment);
+}
+
+void RateController::set_frame_size(FrameSize size) {
+  const double ratio = size.width * size.height / pixel_count_;
+  pixel_count_ = size.width * size.height;
+  inter_complexity_ *= ratio;
+  key_complexity_ *= ratio;
+  for (double* quantizer : {&quantizer_, &mean_quantizer_}) {
+    *quantizer = solve_quantizer(solve_complexity(ratio, *quantizer), 1);
+  }
+}
+
+double RateController::predict_min_size_ratio() const {
+  const double min_frame_bytes = inter_complexity_ / solve_complexity(1, kMaxQuantizer);
+  return (recorded_bytes_ + (kFramesPerSegment - recorded_frame_count_) * min_frame_bytes) /
+         segment_bytes_;
+}
+
 void RateController::reset_model() {
-  quantizer_ = std::max((quantizer_ + initial_quantizer_) / 2, initial_quantizer_);
+  const double initial_quantizer = get_initial_quantizer();
+  quantizer_ = std::max((quantizer_ + initial_quantizer) / 2, initial_quantizer);
   mean_quantizer_ = std::max(mean_quantizer_, quantizer_);
   inter_complexity_ = solve_complexity(segment_bytes_ / kFramesPerSegment, quantizer_);
   sample_count_ = 1;
@@ -60,6 +81,8 @@ int RateController::choose_quantizer(unsigned frame_index, bool is_scene_change)
   if (is_scene_change) reset_model();
   double quantizer = quantizer_;
   if (is_key_frame_) {
+    recorded_frame_count_ = 0;
+    recorded_bytes_ = 0;
     surplus_bytes_ =
         std::clamp(surplus_bytes_, -kMaxDeficit * segment_bytes_, kMaxSurplus * segment_bytes_);
     quantizer_ = mean_quantizer_;
@@ -82,6 +105,8 @@ void RateController::update_quantizer(unsigned frame_index) {
 }
 
 void RateController::record_frame(std::size_t byte_count) {
+  ++recorded_frame_count_;
+  recorded_bytes_ += byte_count;
   surplus_bytes_ += segment_bytes_ / kFramesPerSegment - byte_count;
   const double complexity = solve_complexity(byte_count, frame_quantizer_);
   if (is_key_frame_) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+
 #include "media/format/media_parameters.hpp"
 
 namespace ridgecast::media {
@@ -20,13 +22,31 @@ class RateController {
   void record_frame(std::size_t byte_count);
   /// Keeps what was learned from the frames so far, which will be encoded again.
   void discard_frames() { surplus_bytes_ = 0; }
+  /// Makes the next segment smaller by as much as the segment of `attempt` was too large.
+  void reserve_excess(const RateController& attempt) {
+    surplus_bytes_ = std::min(attempt.surplus_bytes_, 0.0);
+  }
+  /// Rescales the model for frames of `size`.
+  void set_frame_size(FrameSize size);
+
+  /// Returns the mean quantizer of the current segment's inter frames.
+  double get_mean_quantizer() const { return mean_quantizer_; }
+  /// Returns the share of the current segment's frames that have been recorded.
+  double get_segment_progress() const { return 1.0 * recorded_frame_count_ / kFramesPerSegment; }
+  /// Returns the current segment's size, as a multiple of the nominal one, if all of its remaining
+  /// frames get the highest quantizer.
+  double predict_min_size_ratio() const;
 
  private:
+  double get_initial_quantizer() const;
   void update_quantizer(unsigned frame_index);
   void reset_model();
 
   double segment_bytes_;
-  double initial_quantizer_;
+  double pixel_count_;
+  /// Of the current segment.
+  unsigned recorded_frame_count_ = 0;
+  double recorded_bytes_ = 0;
   /// The nominal size of the frames so far, less their real size.
   double surplus_bytes_ = 0;
   /// Of inter frames.

@@ -18,22 +18,25 @@ constexpr int kLiveWorkers = 3;
 constexpr int kLiveThreadsPerWorker = 2;
 /// This many pictures of a clip's segment are first encoded quickly, to calibrate rate control.
 constexpr std::size_t kTrialPictureCount = 20;
+/// A clip's worker takes a whole segment from its queue at once, so the queue only hides latency.
+constexpr std::size_t kClipQueueCapacity = 20;
 
 }  // namespace
 
 SegmentEncoder::SegmentEncoder(const Preset& preset, bool is_live)
     : preset_(preset),
       is_live_(is_live),
-      audio_encoder_([this](Bytes packet) { audio_packets_.push(std::move(packet)); }),
-      workers_(is_live ? kLiveWorkers : std::min(av_cpu_count(), kMaxClipWorkers)) {}
+      audio_encoder_([this](Bytes packet) { audio_packets_.push(std::move(packet)); }) {
+  const int worker_count = is_live ? kLiveWorkers : std::min(av_cpu_count(), kMaxClipWorkers);
+  for (int index = 0; index < worker_count; ++index) {
+    workers_.emplace_back(is_live ? kFramesPerSegment : kClipQueueCapacity);
+  }
+}
 
 void SegmentEncoder::start_stream(const Ladder& ladder) {
-  for (unsigned layer = 0; layer < kMaxLayerCount; ++layer) {
-    controllers_.emplace_back(preset_.get_video_kbps(layer), ladder.get_layer_sizes()[layer]);
-  }
+  controller_.emplace(ladder, preset_);
   for (Worker& worker : workers_) {
-    worker.thread =
-        start_producer(worker.segments, [this, &worker, ladder] { run_worker(worker, ladder); });
+    worker.thread = start_producer(worker.segments, [this, &worker] { run_worker(worker); });
   }
 }
 
@@ -66,47 +69,71 @@ void SegmentEncoder::cancel_stream() {
   for (Worker& worker : workers_) worker.pictures.close();
 }
 
-RateControllers SegmentEncoder::prepare_controllers(std::deque<Picture>& first_pictures,
-                                                    const Ladder& ladder) {
-  std::unique_lock lock(controllers_mutex_);
-  RateControllers controllers = controllers_;
-  lock.unlock();
-  if (is_live_) return controllers;
-  first_pictures.front().is_scene_change = false;
-  Vp9Encoder encoder(ladder, preset_, kFastestSpeeds, 1);
-  for (const auto& [frame, is_scene_change] : first_pictures) {
-    encoder.encode_picture(*frame, is_scene_change, controllers);
+SegmentEncoder::Picture* SegmentEncoder::SegmentInput::read_picture(std::size_t index) {
+  while (pictures.size() <= index) {
+    std::optional<Picture> picture = queue.pop();
+    if (!picture) return nullptr;
+    pictures.push_back(std::move(*picture));
   }
-  for (RateController& controller : controllers) controller.discard_frames();
-  return controllers;
+  return &pictures[index];
 }
 
-void SegmentEncoder::run_worker(Worker& worker, const Ladder& ladder) {
-  std::deque<Picture> pictures;
-  const auto read_pictures = [&](std::size_t count) {
-    for (std::optional<Picture> picture;
-         pictures.size() < count && (picture = worker.pictures.pop());) {
-      pictures.push_back(std::move(*picture));
-    }
-    return !pictures.empty();
-  };
-  while (read_pictures(is_live_ ? 1 : kTrialPictureCount)) {
-    RateControllers controllers = prepare_controllers(pictures, ladder);
-    Vp9Encoder encoder(ladder, preset_, is_live_ ? preset_.live_speeds : preset_.clip_speeds,
-                       is_live_ ? kLiveThreadsPerWorker : 1);
-    Layers layers;
-    for (unsigned index = 0; index < kFramesPerSegment && read_pictures(1); ++index) {
-      auto frames = encoder.encode_picture(*pictures.front().frame,
-                                           pictures.front().is_scene_change, controllers);
-      pictures.pop_front();
-      for (std::size_t layer = 0; layer < layers.size(); ++layer) {
-        layers[layer].video_frames.push_back(std::move(frames[layer]));
-      }
-      const std::lock_guard lock(controllers_mutex_);
-      if (is_live_) controllers_ = controllers;
-    }
-    worker.segments.push(std::move(layers));
+void SegmentEncoder::run_worker(Worker& worker) {
+  for (SegmentInput input{worker.pictures}; input.read_picture(0) != nullptr;
+       input.pictures.clear()) {
+    if (!is_live_) input.read_picture(kFramesPerSegment - 1);
+    std::unique_lock lock(controller_mutex_);
+    LadderController controller = controller_.value();
+    lock.unlock();
+    controller.choose_base_size();
+    std::optional<Layers> layers;
+    while (!(layers = encode_segment(input, controller))) controller.set_base_reduced(true);
+    worker.segments.push(std::move(*layers));
   }
+}
+
+std::optional<SegmentEncoder::Layers> SegmentEncoder::encode_segment(SegmentInput& input,
+                                                                     LadderController controller) {
+  if (is_live_) return encode_pictures(input, controller);
+  calibrate_controller(input, controller);
+  LadderController attempt = controller;
+  std::optional<Layers> layers = encode_pictures(input, attempt);
+  if (!layers || !attempt.exceeds_base_rate()) return layers;
+  // A clip's segments are independent, so the next one cannot repay this one's excess.
+  controller.reserve_excess(attempt);
+  return encode_pictures(input, controller);
+}
+
+void SegmentEncoder::calibrate_controller(SegmentInput& input, LadderController& controller) const {
+  input.pictures.front().is_scene_change = false;
+  Vp9Encoder encoder(controller.get_layer_sizes(), preset_, kFastestSpeeds, 1);
+  for (std::size_t index = 0; index < std::min(kTrialPictureCount, input.pictures.size());
+       ++index) {
+    const auto& [frame, is_scene_change] = input.pictures[index];
+    encoder.encode_picture(*frame, is_scene_change, controller.get_rate_controllers());
+  }
+  for (RateController& layer : controller.get_rate_controllers()) layer.discard_frames();
+}
+
+std::optional<SegmentEncoder::Layers> SegmentEncoder::encode_pictures(
+    SegmentInput& input, LadderController& controller) {
+  Vp9Encoder encoder(controller.get_layer_sizes(), preset_,
+                     is_live_ ? preset_.live_speeds : preset_.clip_speeds,
+                     is_live_ ? kLiveThreadsPerWorker : 1);
+  Layers layers;
+  for (unsigned index = 0; index < kFramesPerSegment; ++index) {
+    const Picture* picture = input.read_picture(index);
+    if (picture == nullptr) break;
+    auto frames = encoder.encode_picture(*picture->frame, picture->is_scene_change,
+                                         controller.get_rate_controllers());
+    if (controller.should_restart_segment()) return std::nullopt;
+    for (std::size_t layer = 0; layer < layers.size(); ++layer) {
+      layers[layer].video_frames.push_back(std::move(frames[layer]));
+    }
+    const std::lock_guard lock(controller_mutex_);
+    if (is_live_) controller_ = controller;
+  }
+  return layers;
 }
 
 std::optional<EncodedSegment> SegmentEncoder::read_segment() {

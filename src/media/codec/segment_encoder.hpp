@@ -2,7 +2,7 @@
 
 #include "media/codec/audio_encoder.hpp"
 #include "media/codec/blocking_queue.hpp"
-#include "media/codec/rate_controller.hpp"
+#include "media/codec/ladder_controller.hpp"
 #include "media/codec/scene_detector.hpp"
 #include "media/codec/transcode_options.hpp"
 #include "media/format/layer_payload.hpp"
@@ -38,13 +38,26 @@ class SegmentEncoder {
   };
   /// Worker w encodes the segments whose number is w modulo the worker count.
   struct Worker {
-    BlockingQueue<Picture> pictures{kFramesPerSegment};
+    explicit Worker(std::size_t queue_capacity) : pictures(queue_capacity) {}
+
+    BlockingQueue<Picture> pictures;
     BlockingQueue<Layers> segments;
     std::jthread thread;
   };
+  /// The pictures of one segment, read on demand and kept in case the segment is restarted.
+  struct SegmentInput {
+    /// Returns null if the stream ends before `index`.
+    Picture* read_picture(std::size_t index);
+
+    BlockingQueue<Picture>& queue;
+    std::deque<Picture> pictures;
+  };
   Worker& get_next_worker();
-  void run_worker(Worker& worker, const Ladder& ladder);
-  RateControllers prepare_controllers(std::deque<Picture>& first_pictures, const Ladder& ladder);
+  void run_worker(Worker& worker);
+  void calibrate_controller(SegmentInput& input, LadderController& controller) const;
+  // These return nullopt as soon as a base layer of the full size is too large for its rate.
+  std::optional<Layers> encode_pictures(SegmentInput& input, LadderController& controller);
+  std::optional<Layers> encode_segment(SegmentInput& input, LadderController controller);
 
   Preset preset_;
   bool is_live_;
@@ -52,12 +65,12 @@ class SegmentEncoder {
   AudioEncoder audio_encoder_;
   std::uint64_t written_frame_count_ = 0;
   std::uint64_t read_segment_count_ = 0;
-  std::mutex controllers_mutex_;
+  std::mutex controller_mutex_;
   /// The state with which a segment starts: a feed's newest, or a clip's initial state, because a
   /// clip's bytes must not depend on the worker count.
-  RateControllers controllers_;
+  std::optional<LadderController> controller_;
   SceneDetector scene_detector_;
-  std::vector<Worker> workers_;
+  std::deque<Worker> workers_;
 };
 
 }  // namespace ridgecast::media

@@ -73,11 +73,11 @@ vpx_image_t wrap_picture(const AVFrame& picture) {
 
 }  // namespace
 
-Vp9Encoder::Vp9Encoder(const Ladder& ladder, const Preset& preset, const LayerSpeeds& speeds,
-                       unsigned thread_count)
-    : layer_parameters_(build_layer_parameters(ladder.get_layer_sizes(), speeds)) {
+Vp9Encoder::Vp9Encoder(const std::vector<FrameSize>& layer_sizes, const Preset& preset,
+                       const LayerSpeeds& speeds, unsigned thread_count)
+    : layer_parameters_(build_layer_parameters(layer_sizes, speeds)) {
   constexpr unsigned kInterLayerPredictionOn = 0;
-  const auto config = build_configuration(ladder.get_layer_sizes().back(), preset, thread_count);
+  const auto config = build_configuration(layer_sizes.back(), preset, thread_count);
   check_result(vpx_codec_enc_init(&codec_, vpx_codec_vp9_cx(), &config, 0));
   check_result(vpx_codec_control(&codec_, VP9E_SET_SVC, 1));
   check_result(vpx_codec_control(&codec_, VP9E_SET_SVC_PARAMETERS, &layer_parameters_));

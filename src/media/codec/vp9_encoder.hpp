@@ -12,8 +12,8 @@ namespace ridgecast::media {
 /// layer below.
 class Vp9Encoder {
  public:
-  Vp9Encoder(const Ladder& ladder, const Preset& preset, const LayerSpeeds& speeds,
-             unsigned thread_count);
+  Vp9Encoder(const std::vector<FrameSize>& layer_sizes, const Preset& preset,
+             const LayerSpeeds& speeds, unsigned thread_count);
   Vp9Encoder(const Vp9Encoder&) = delete;
   ~Vp9Encoder();
 

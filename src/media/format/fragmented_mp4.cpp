@@ -2,6 +2,7 @@
 
 #include "media/format/mp4_box.hpp"
 #include "media/format/mp4_movie.hpp"
+#include "media/format/vp9_header.hpp"
 
 namespace ridgecast::media {
 namespace {
@@ -67,11 +68,16 @@ Result<Bytes> build_sound_segment(ByteSpan base_payload, SegmentNumber segment_i
   });
 }
 
-Result<Bytes> build_thumbnail(const MediaParameters& parameters, ByteSpan base_payload) {
-  return decode_layer_payload(base_payload).map([&](const SegmentSamples& base) {
-    return join_fields(build_movie_header(parameters.layer_sizes.front(), /*has_audio=*/false),
-                       build_fragment({.video_frames = {base.video_frames.front()}}, 0));
-  });
+Result<Bytes> build_thumbnail(ByteSpan base_payload) {
+  return decode_layer_payload(base_payload)
+      .and_then([](const SegmentSamples& base) -> Result<Bytes> {
+        const Bytes& frame = base.video_frames.front();
+        Vp9ReferenceWidths reference_widths{};
+        const std::optional<Vp9Header> header = parse_vp9_header(frame, reference_widths);
+        if (!header) return make_error(ErrorCode::invalid_input, "frame 0 is not a VP9 key frame");
+        return join_fields(build_movie_header(header->key_frame_size, /*has_audio=*/false),
+                           build_fragment({.video_frames = {frame}}, 0));
+      });
 }
 
 }  // namespace ridgecast::media

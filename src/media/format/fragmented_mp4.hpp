@@ -20,6 +20,6 @@ Bytes build_sound_init_segment();
 Result<Bytes> build_sound_segment(ByteSpan base_payload, SegmentNumber segment_index);
 
 /// Returns a complete MP4 file whose only sample is the key frame of `base_payload`.
-Result<Bytes> build_thumbnail(const MediaParameters& parameters, ByteSpan base_payload);
+Result<Bytes> build_thumbnail(ByteSpan base_payload);
 
 }  // namespace ridgecast::media

@@ -30,7 +30,8 @@ struct FrameSize {
 
 /// The content of StreamDescription::media_parameters.
 struct MediaParameters {
-  /// The picture size of each layer, base first; never empty. Pixels are square and upright.
+  /// The picture size of each layer, base first; never empty. Pixels are square and upright. A
+  /// segment's base layer can be smaller.
   std::vector<FrameSize> layer_sizes;
   /// Identifies the payloads of a whole clip, so that publishing them again can be recognised.
   std::optional<Digest> content_digest;

@@ -49,20 +49,24 @@ class BitReader {
 struct FrameSetup {
   std::uint32_t width = 0;
   std::uint32_t refresh_mask = 0;
+  FrameSize key_frame_size;
 };
 
-std::uint32_t read_frame_width(BitReader& bits) {
-  const std::uint32_t width = bits.read_bits(16) + 1;
-  bits.read_bits(16);  // frame_height_minus_1
-  return width;
+FrameSize read_frame_size(BitReader& bits) {
+  FrameSize size;
+  size.width = bits.read_bits(16) + 1;
+  size.height = bits.read_bits(16) + 1;
+  // A side of 65,536 pixels wraps to 0.
+  if (size.width == 0 || size.height == 0) bits.invalidate();
+  return size;
 }
 
 FrameSetup read_key_frame_setup(BitReader& bits) {
   if (bits.read_bits(24) != kSyncCode || bits.read_bits(3) == kRgbColorSpace) bits.invalidate();
   bits.read_flag();  // color_range
-  const std::uint32_t width = read_frame_width(bits);
+  const FrameSize size = read_frame_size(bits);
   bits.skip_optional_fields(1, 32);  // render_size
-  return {width, 0xff};
+  return {size.width, 0xff, size};
 }
 
 FrameSetup read_inter_frame_setup(BitReader& bits, const Vp9ReferenceWidths& reference_widths) {
@@ -75,7 +79,7 @@ FrameSetup read_inter_frame_setup(BitReader& bits, const Vp9ReferenceWidths& ref
   }
   std::size_t index = 0;
   while (index < widths.size() && !bits.read_flag()) ++index;  // found_ref
-  const std::uint32_t width = index < widths.size() ? widths[index] : read_frame_width(bits);
+  const std::uint32_t width = index < widths.size() ? widths[index] : read_frame_size(bits).width;
   bits.skip_optional_fields(1, 32);          // render_size
   bits.read_flag();                          // allow_high_precision_mv
   if (!bits.read_flag()) bits.read_bits(2);  // interpolation_filter
@@ -137,7 +141,7 @@ std::optional<Vp9Header> parse_vp9_header(ByteSpan frame, Vp9ReferenceWidths& re
   for (std::size_t index = 0; index < reference_widths.size(); ++index) {
     if ((setup.refresh_mask >> index & 1) != 0) reference_widths[index] = setup.width;
   }
-  return Vp9Header{is_key_frame, bits.get_bit_count()};
+  return Vp9Header{is_key_frame, bits.get_bit_count(), setup.key_frame_size};
 }
 
 }  // namespace ridgecast::media

@@ -2,7 +2,7 @@
 
 #include <optional>
 
-#include "base/buffer.hpp"
+#include "media/format/media_parameters.hpp"
 
 namespace ridgecast::media {
 
@@ -13,6 +13,8 @@ struct Vp9Header {
   bool is_key_frame = false;
   /// The length of uncompressed_header(), without the padding to a byte boundary.
   std::size_t bit_count = 0;
+  /// Zero for an inter frame.
+  FrameSize key_frame_size;
 };
 
 /// Parses the uncompressed header of a shown, error-resilient, profile 0 frame and rejects any

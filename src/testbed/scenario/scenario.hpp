@@ -117,7 +117,7 @@ struct SiteSettings {
   std::vector<std::uint32_t> layer_kbps{300, 450, 750, 1500};
   /// `cdn` only: element N is the single-layer rate that looks as good as layers 0 to N. It has as
   /// many elements as `layer_kbps`.
-  std::vector<std::uint32_t> rendition_kbps{185, 450, 1150, 2430};
+  std::vector<std::uint32_t> rendition_kbps{255, 465, 1160, 2430};
   double size_jitter = 0.15;
   RadioSettings backbone;
   /// Equal to `backbone` if `access_channel_count` is 0.

@@ -12,9 +12,8 @@ Sizes get_sizes(DisplaySize source, const Preset& preset = kStandardPreset) {
 }
 
 TEST(Ladder, ScalesALargeSourceToThePreset) {
-  EXPECT_EQ(get_sizes({3840, 2160}), (Sizes{{320, 180}, {640, 360}, {1280, 720}, {1280, 720}}));
-  EXPECT_EQ(get_sizes({1920, 1080}, kLightPreset),
-            (Sizes{{320, 180}, {640, 360}, {640, 360}, {640, 360}}));
+  EXPECT_EQ(get_sizes({3840, 2160}), (Sizes{{640, 360}, {640, 360}, {1280, 720}, {1280, 720}}));
+  EXPECT_EQ(get_sizes({1920, 1080}, kLightPreset), Sizes(4, {640, 360}));
 }
 
 TEST(Ladder, GivesAPortraitSourceAsManyPixels) {
@@ -22,7 +21,7 @@ TEST(Ladder, GivesAPortraitSourceAsManyPixels) {
 }
 
 TEST(Ladder, RoundsOddAndExtremeSizes) {
-  EXPECT_EQ(get_sizes({321, 243}), (Sizes{{160, 122}, {320, 244}, {320, 244}, {320, 244}}));
+  EXPECT_EQ(get_sizes({321, 243}), Sizes(4, {320, 244}));
   EXPECT_EQ(get_sizes({4000, 2}).back(), (FrameSize{1280, 32}));
 }
 

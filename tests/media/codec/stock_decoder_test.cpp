@@ -24,13 +24,17 @@ struct Clip {
   std::vector<std::vector<Bytes>> segments;
 };
 
-Clip encode_footage(Duration duration, const Preset& preset) {
-  Transcoder transcoder(
-      {.input = resolve_input(kFootage), .max_duration = duration, .preset = preset});
+Clip encode_input(TranscodeOptions options) {
+  Transcoder transcoder(std::move(options));
   Clip clip;
   while (auto segment = transcoder.read_segment()) clip.segments.push_back(segment->payloads);
   clip.parameters = transcoder.get_parameters();
   return clip;
+}
+
+Clip encode_footage(Duration duration, const Preset& preset) {
+  return encode_input(
+      {.input = resolve_input(kFootage), .max_duration = duration, .preset = preset});
 }
 
 /// Returns an fMP4 file that repeats the first segment of `clip` with each of `layer_counts`.
@@ -65,7 +69,7 @@ Lines probe_file(std::string_view arguments, const Bytes& file) {
 
 TEST(StockDecoder, Outputs60FramesForEachSegmentAcrossEveryChangeOfLayerCount) {
   const std::vector<unsigned> layer_counts{1, 2, 1, 3, 1, 4, 2, 3, 2, 4, 3, 4, 1};
-  const Lines sizes{"320,180", "640,360", "1280,720", "1280,720"};
+  const Lines sizes{"640,360", "640,360", "1280,720", "1280,720"};
   Lines expected;
   for (const unsigned count : layer_counts) expected.insert(expected.end(), 60, sizes[count - 1]);
   const Bytes file = build_file(encode_footage(2s, kStandardPreset), layer_counts);
@@ -94,10 +98,10 @@ TEST(StockDecoder, SeesExactTimestampsOnBothTracksAfterThreeDays) {
 
 TEST(StockDecoder, ReadsAThumbnailAsOneSmallKeyFrame) {
   const Clip clip = encode_footage(500ms, kLightPreset);
-  const Bytes thumbnail = build_thumbnail(clip.parameters, clip.segments.front().front()).value();
+  const Bytes thumbnail = build_thumbnail(clip.segments.front().front()).value();
   EXPECT_LT(thumbnail.size(), 20'000);
   EXPECT_THAT(probe_file("-show_entries frame=key_frame,width,height", thumbnail),
-              ElementsAre("1,320,180"));
+              ElementsAre("1,640,360"));
 }
 
 TEST(Transcoder, EveryLayerOfAClipHasItsNominalRate) {
@@ -105,6 +109,37 @@ TEST(Transcoder, EveryLayerOfAClipHasItsNominalRate) {
   for (unsigned layer = 0; layer < kMaxLayerCount; ++layer) {
     const double kbps = clip.segments.front()[layer].size() * 8 / 2000.0;
     EXPECT_NEAR(kbps / kStandardPreset.layer_kbps[layer], 1, 0.1) << layer;
+  }
+}
+
+/// The parameter is TranscodeOptions::is_live.
+class BaseSizeTest : public testing::TestWithParam<bool> {};
+INSTANTIATE_TEST_SUITE_P(Transcoder, BaseSizeTest, testing::Bool());
+
+TEST_P(BaseSizeTest, HoldsTheBaseRateWhenNoiseBeginsInsideASegment) {
+  const int descriptor = memfd_create("footage", 0);
+  const std::string path = fmt::format("/dev/fd/{}", descriptor);
+  run_command(fmt::format("ffmpeg -v error -y -f lavfi -i \"testsrc2=320x180:30:4,noise=alls=100:"
+                          "allf=t+u:enable='gte(t,2.5)'\" -f yuv4mpegpipe {}",
+                          path),
+              {});
+  const Clip clip =
+      encode_input({.input = resolve_input(path), .is_live = GetParam(), .preset = kLightPreset});
+  close(descriptor);
+  ASSERT_EQ(clip.segments.size(), 2);
+  const Lines base_sizes{"320,180", "160,90"};
+  for (SegmentNumber index = 0; index < base_sizes.size(); ++index) {
+    const std::vector<Bytes>& payloads = clip.segments[index];
+    // These segments have no sound, so the base layer's rate is its video's.
+    EXPECT_LT(payloads[0].size() * 8 / 2000.0, 1.15 * kLightPreset.get_video_kbps(0)) << index;
+    EXPECT_THAT(
+        probe_file("-show_entries stream=width,height", build_thumbnail(payloads[0]).value()),
+        ElementsAre(base_sizes[index]));
+    Lines expected(kFramesPerSegment, base_sizes[index]);
+    expected.resize(std::size_t{2} * kFramesPerSegment, "320,180");
+    EXPECT_EQ(probe_file("-select_streams v -show_entries frame=width,height",
+                         build_file({clip.parameters, {payloads}}, {1, 4})),
+              expected);
   }
 }
 

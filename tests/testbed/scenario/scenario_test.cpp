@@ -35,7 +35,7 @@ TEST(Scenario, HasTheSpecifiedDefaults) {
                settings.backbone_channel_count),
       FieldsAre(1, 120s, Profile::lab, 256 << 20, 32768ULL << 20, 64 << 20, 4096, 0.15, 12, 1));
   EXPECT_THAT(settings.layer_kbps, ElementsAre(300, 450, 750, 1500));
-  EXPECT_THAT(settings.rendition_kbps, ElementsAre(185, 450, 1150, 2430));
+  EXPECT_THAT(settings.rendition_kbps, ElementsAre(255, 465, 1160, 2430));
   EXPECT_FALSE(settings.power);
   EXPECT_THAT(get_link_settings(settings.backbone),
               FieldsAre(90, 130, 54, 400, 64, 7, 256, 1500, 1ms, loss));
@@ -66,7 +66,7 @@ TEST(Scenario, LimitsLayersAndRenditionsTogether) {
   const SiteSettings settings =
       parse_scenario("media.layer_kbps = [600, 900, 100]", "", {.max_layer_count = 2}).settings;
   EXPECT_THAT(settings.layer_kbps, ElementsAre(600, 900));
-  EXPECT_THAT(settings.rendition_kbps, ElementsAre(370, 900));
+  EXPECT_THAT(settings.rendition_kbps, ElementsAre(510, 930));
 }
 
 TEST(Scenario, AppliesTheDefaultClientToOnSiteGroupsThatNameNone) {
