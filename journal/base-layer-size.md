@@ -33,6 +33,12 @@ I expected an intermediate size to win on busy footage, and a search over sizes 
 
 Changing the size on an inter frame would avoid the restart. VP9 allows it, but I could not test hardware decoders, and a size change at a key frame is what players already handle.
 
+## A heap overflow in libvpx
+
+With four layers of one size, 64x64 noise crashed `publish` in 5 of 12 runs. Valgrind showed libvpx 1.12 writing past its output buffer, which holds two raw pictures: it starts a layer
+whenever one is free, and noise at quantizer 1 takes more. The old ladder could do the same, and did not on this input. A quantizer floor would cost the top layers of easy footage, and one
+that depends on the picture would be no guarantee, so `Vp9Encoder` makes libvpx allocate twice the buffer.
+
 ## Result
 
 `bench/layer_quality.py`, means of the eight clips, single runs on a shared host. The limits were set from the table above, so these clips are not unseen.

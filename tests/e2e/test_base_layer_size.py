@@ -8,7 +8,7 @@ from mesh import Site
 from programs import ROOT, run_program
 
 # The second of three segments is too dense for a base layer of the full size.
-FOOTAGE = "testsrc2=320x180:30:6,noise=alls=100:allf=t+u:enable='between(t,2,3.99)'"
+FOOTAGE = "testsrc2=320x180:30:6,noise=c0s=100:c0f=t:enable='between(t,2,3.99)',eq=contrast=3"
 PLAYLIST_PATH = f"/hls{CLIP}/index.m3u8?layers=1"
 START_HLS_JS = f"""const video = Object.assign(document.createElement("video"), {{muted: true}});
 const hls = new Hls({{enableWorker: false}});

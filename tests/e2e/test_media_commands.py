@@ -53,7 +53,7 @@ def test_get_writes_each_layer_prefix(nodes: list[Node], footage: Path, tmp_path
     assert len(expected_digests) == 8
     assert fetch_digests(nodes[-1], CLIP, tmp_path / "raw") == expected_digests
     for layers, extension, width in (
-        (1, "mp4", 160),
+        (1, "mp4", 320),
         (2, "mkv", 320),
         (3, "webm", 320),
         (4, "mp4", 320),

@@ -90,6 +90,22 @@ Vp9Encoder::Vp9Encoder(const std::vector<FrameSize>& layer_sizes, const Preset& 
   check_result(vpx_codec_control(&codec_, VP9E_SET_TILE_COLUMNS, 0));
   vpx_codec_priv_output_cx_pkt_cb_pair_t callback{store_frame, this};
   check_result(vpx_codec_control(&codec_, VP9E_REGISTER_CX_CALLBACK, &callback));
+  enlarge_output_buffer(layer_sizes.back());
+}
+
+/// libvpx 1.12 starts a layer if the size of a raw picture is free in its output buffer, and checks
+/// no bound, but a frame of noise at a low quantizer is larger than that. It sizes the buffer from
+/// each call's pixel format before it checks the flags, and never shrinks it. So a rejected call
+/// with 16-bit samples doubles the buffer. See journal/base-layer-size.md.
+void Vp9Encoder::enlarge_output_buffer(FrameSize size) {
+  constexpr vpx_enc_frame_flags_t kConflictingFlags = VP8_EFLAG_NO_UPD_GF | VP8_EFLAG_FORCE_GF;
+  const std::unique_ptr<vpx_image_t, decltype(&vpx_img_free)> image(
+      vpx_img_alloc(nullptr, VPX_IMG_FMT_I42016, size.width, size.height, 1), vpx_img_free);
+  if (!image) throw std::bad_alloc();
+  if (vpx_codec_encode(&codec_, image.get(), 0, 1, kConflictingFlags, VPX_DL_REALTIME) !=
+      VPX_CODEC_INVALID_PARAM) {
+    throw std::runtime_error("libvpx did not reject conflicting frame flags");
+  }
 }
 
 void Vp9Encoder::store_frame(vpx_codec_cx_pkt_t* packet, void* self) {
@@ -114,8 +130,8 @@ std::vector<Bytes> Vp9Encoder::encode_picture(const AVFrame& picture, bool is_sc
   check_result(vpx_codec_control(&codec_, VP9E_SET_SVC_REF_FRAME_CONFIG, &references));
   check_result(vpx_codec_encode(&codec_, &image, frame_index_++, 1,
                                 is_key_picture ? VPX_EFLAG_FORCE_KF : 0, VPX_DL_REALTIME));
-  // libvpx returns between two layers once their frames are larger than the raw picture, as those
-  // of noise are. A call without a picture encodes at least one more layer.
+  // libvpx returns between two layers once their frames fill half of its buffer, as those of
+  // noise do. A call without a picture encodes at least one more layer.
   for (int call_count = 1; frames_.size() < kLayerCount && call_count < kLayerCount; ++call_count) {
     check_result(vpx_codec_encode(&codec_, nullptr, frame_index_, 1, 0, VPX_DL_REALTIME));
   }

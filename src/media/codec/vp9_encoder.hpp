@@ -24,6 +24,7 @@ class Vp9Encoder {
 
  private:
   static void store_frame(vpx_codec_cx_pkt_t* packet, void* self);
+  void enlarge_output_buffer(FrameSize size);
   void check_result(vpx_codec_err_t result);
 
   vpx_codec_ctx_t codec_{};

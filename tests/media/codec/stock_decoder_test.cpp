@@ -119,8 +119,8 @@ INSTANTIATE_TEST_SUITE_P(Transcoder, BaseSizeTest, testing::Bool());
 TEST_P(BaseSizeTest, HoldsTheBaseRateWhenNoiseBeginsInsideASegment) {
   const int descriptor = memfd_create("footage", 0);
   const std::string path = fmt::format("/dev/fd/{}", descriptor);
-  run_command(fmt::format("ffmpeg -v error -y -f lavfi -i \"testsrc2=320x180:30:4,noise=alls=100:"
-                          "allf=t+u:enable='gte(t,2.5)'\" -f yuv4mpegpipe {}",
+  run_command(fmt::format("ffmpeg -v error -y -f lavfi -i \"testsrc2=320x180:30:4,noise=c0s=100:"
+                          "c0f=t:enable='gte(t,2.5)',eq=contrast=3\" -f yuv4mpegpipe {}",
                           path),
               {});
   const Clip clip =

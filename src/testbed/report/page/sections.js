@@ -289,8 +289,8 @@ function showPlanning({
     Sources: (point) => point.cut_off_sources.join(", "),
   });
   if (isolatedPoles.length > 0) {
-    const isolatedTable = createFoldedTable(isolatedPoles, {Gap: (description) => description});
-    getElement('planning').append(createPanel('Poles with no link to the site', isolatedTable));
+    const isolatedTable = createFoldedTable(isolatedPoles, { Gap: (description) => description });
+    getElement("planning").append(createPanel("Poles with no link to the site", isolatedTable));
   }
   getElement("planning").append(
     createPanel("Where one more pole helps most", suggestionTable),
