@@ -10,7 +10,7 @@ namespace ridgecast {
 /// Admits one event for each `interval` on average, and at most `burst_count` at once.
 class TokenBucket {
  public:
-  TokenBucket(Duration interval, unsigned burst_count)
+  constexpr TokenBucket(Duration interval, unsigned burst_count)
       : interval_(interval), capacity_(interval * burst_count) {}
 
   bool try_consume(TimePoint now) {

@@ -39,8 +39,10 @@ class LinkLayer final : public MessageLink {
   const ChannelState& get_channel(FaceId face) override { return faces_[face]->get_channel(); }
 
   void send_message(Neighbor destination, MessageType type, ByteSpan body) override {
+    if (message_filter_ && !message_filter_(destination, type, body.size())) return;
     get_face(destination.face).send_message(destination.address, type, body);
   }
+  void set_message_filter(const MessageFilter& filter) override { message_filter_ = filter; }
   /// See Face::send_packet().
   bool send_packet(Neighbor destination, Frame frame) {
     return get_face(destination.face).send_packet(destination.address, std::move(frame));
@@ -81,6 +83,7 @@ class LinkLayer final : public MessageLink {
   PacketHandler packet_handler_;
   MessageAuthenticator* authenticator_ = nullptr;
   VerificationFilter filter_;
+  MessageFilter message_filter_;
   TokenBucketTable refusal_budgets_{251, {300ms, 24}};
 };
 

@@ -27,6 +27,9 @@ struct Neighbor {
 class MessageLink {
  public:
   using Handler = std::function<void(Neighbor sender, ByteSpan body)>;
+  /// Returns false to drop a message of `body_size` bytes.
+  using MessageFilter =
+      std::function<bool(Neighbor destination, MessageType type, std::size_t body_size)>;
 
   virtual ~MessageLink() = default;
   virtual std::size_t get_face_count() const = 0;
@@ -36,6 +39,8 @@ class MessageLink {
   /// `body` has at most kMaxPacketSize bytes; up to `mtu - kMessageOverhead` fit one frame.
   virtual void send_message(Neighbor destination, MessageType type, ByteSpan body) = 0;
   virtual void set_handler(MessageType type, Handler handler) = 0;
+  /// `filter` sees each later call of send_message().
+  virtual void set_message_filter(const MessageFilter& /*filter*/) {}
   /// Reports whether the link to `neighbor` loses most frames.
   virtual void set_link_lossy(Neighbor /*neighbor*/, bool /*is_lossy*/) {}
   /// Returns false if `requester` has been refused so often that another refusal is not worth its

@@ -1,13 +1,6 @@
 #include "routing/authenticator.hpp"
 
 namespace ridgecast::routing {
-namespace {
-
-constexpr Duration kChallengeLifetime = 60s;
-/// The delay after attempt n is n² times this value.
-constexpr Duration kBackoffUnit = 30ms;
-
-}  // namespace
 
 struct Authenticator::Message {
   ByteSpan certificate;
@@ -20,26 +13,38 @@ struct Authenticator::Message {
 };
 
 Authenticator::Authenticator(Environment& environment, MessageLink& link, TrustStore& trust,
-                             Identity identity, NeighborTable& neighbors)
+                             Identity identity, NeighborTable& neighbors, ControlBudget& budget)
     : environment_(environment),
       link_(link),
       trust_(trust),
       identity_(std::move(identity)),
       neighbors_(neighbors),
+      budget_(budget),
       epoch_(draw_nonce(environment.random)) {
   link_.set_handler(MessageType::handshake, std::bind_front(&Authenticator::on_handshake, this));
 }
 
-void Authenticator::start_handshake(Neighbor neighbor) {
+bool Authenticator::start_handshake(Neighbor neighbor) {
   const TimePoint now = environment_.now();
   Challenge& challenge = get_challenge(neighbor);
-  if (now < challenge.next_attempt_at || !start_limit_.try_consume(now)) return;
+  if (now < challenge.next_attempt_at) return false;
+  // The initiator pays for all four messages, so that a handshake that starts can also end.
+  if (!has_begun_handshake(neighbor) &&
+      !budget_.try_charge(neighbor, identity_.certificate->packet.size(), ControlClass::discovery,
+                          4))
+    return false;
   const unsigned attempt_count = ++challenge.attempt_count;
-  challenge.next_attempt_at = now + kBackoffUnit * attempt_count * attempt_count;
-  if (const Adjacency* adjacency = neighbors_.find_adjacency(neighbor))
-    return send_handshake(neighbor, &adjacency->session, true);
-  send_handshake(neighbor, challenge.pending_session ? &*challenge.pending_session : nullptr,
-                 false);
+  challenge.next_attempt_at = now + kTuning.reply_timeout * attempt_count * attempt_count;
+  const Adjacency* adjacency = neighbors_.find_adjacency(neighbor);
+  const Session* pending = challenge.pending_session ? &*challenge.pending_session : nullptr;
+  send_handshake(neighbor, adjacency ? &adjacency->session : pending, adjacency != nullptr);
+  return true;
+}
+
+bool Authenticator::has_begun_handshake(Neighbor neighbor) const {
+  const auto found = challenges_.find(neighbor);
+  return neighbors_.find_adjacency(neighbor) ||
+         (found != challenges_.end() && found->second.pending_session);
 }
 
 void Authenticator::on_handshake(Neighbor sender, ByteSpan body) {
@@ -127,7 +132,8 @@ void Authenticator::send_handshake(Neighbor neighbor, const Session* session, bo
   writer.write_integer(session ? session->peer.nonce : Nonce{});
   writer.write_integer<std::uint8_t>(is_established);
   writer.write_integer(session ? compute_tag(session->send_key, body) : Tag{});
-  link_.send_message(neighbor, MessageType::handshake, body);
+  if (budget_.try_charge(neighbor, body.size(), ControlClass::exchange))
+    link_.send_message(neighbor, MessageType::handshake, body);
 }
 
 Authenticator::Challenge& Authenticator::get_challenge(Neighbor neighbor) {
@@ -138,7 +144,7 @@ Authenticator::Challenge& Authenticator::get_challenge(Neighbor neighbor) {
     challenges_.erase(std::ranges::min_element(
         challenges_, {}, [](const auto& entry) { return entry.second.expires_at; }));
   }
-  return challenges_[neighbor] = {draw_nonce(environment_.random), now + kChallengeLifetime};
+  return challenges_[neighbor] = {draw_nonce(environment_.random), now + kTuning.neighbor_timeout};
 }
 
 }  // namespace ridgecast::routing

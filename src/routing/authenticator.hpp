@@ -1,6 +1,6 @@
 #pragma once
 
-#include "base/token_bucket.hpp"
+#include "routing/control_budget.hpp"
 #include "routing/neighbor_table.hpp"
 
 namespace ridgecast::routing {
@@ -13,10 +13,13 @@ class Authenticator {
   static constexpr std::size_t kMaxChallengeCount = 256;
 
   Authenticator(Environment& environment, MessageLink& link, TrustStore& trust, Identity identity,
-                NeighborTable& neighbors);
+                NeighborTable& neighbors, ControlBudget& budget);
 
   /// Starts a handshake with `neighbor`, or checks that it still has its session, with backoff.
-  void start_handshake(Neighbor neighbor);
+  /// Returns true if it sent a message.
+  bool start_handshake(Neighbor neighbor);
+  /// Returns true if `neighbor` has proved its key, in a session or in a handshake that is open.
+  bool has_begun_handshake(Neighbor neighbor) const;
 
  private:
   struct Challenge {
@@ -44,10 +47,10 @@ class Authenticator {
   TrustStore& trust_;
   Identity identity_;
   NeighborTable& neighbors_;
+  ControlBudget& budget_;
   Nonce epoch_;
   std::map<Neighbor, Challenge> challenges_;
-  TokenBucket start_limit_{10ms, 128};
-  TokenBucket verification_limit_{5ms, 512};
+  TokenBucket verification_limit_ = kTuning.handshake_verification_limit;
 };
 
 }  // namespace ridgecast::routing

@@ -13,16 +13,17 @@ BackboneRouter::BackboneRouter(Environment& environment, MessageLink& link, Trus
                                const Identity& identity)
     : routes_(environment, neighbors_, identity.get_id(),
               identity.certificate->role == KeyRole::pole),
-      authenticator_(environment, link, trust, identity, neighbors_),
-      link_(environment, link, neighbors_, authenticator_, routes_.is_pole()),
-      hellos_(environment, link, link_, neighbors_,
+      budget_(environment, link),
+      authenticator_(environment, link, trust, identity, neighbors_, budget_),
+      neighbor_selector_(environment, link, neighbors_, routes_, authenticator_, budget_),
+      link_(environment, link, neighbors_, neighbor_selector_, budget_, routes_.is_pole()),
+      hellos_(environment, link, link_, neighbors_, budget_, identity.get_id(),
               [this](FaceId face) { return encode_hello(face); }),
       monitor_(environment, link, trust, link_, neighbors_, hellos_),
-      lossy_links_(environment, link, neighbors_),
       load_(link, link_, get_listeners()),
-      exchange_(environment, link_, neighbors_, routes_),
+      exchange_(environment, link_, neighbors_, routes_, budget_),
       requester_(environment, link_, routes_, exchange_),
-      trees_(environment, link_, routes_),
+      trees_(environment, link_, neighbors_, routes_),
       selector_(routes_, requester_, trees_),
       datagrams_(environment, link_, routes_, selector_),
       search_(environment, link_, neighbors_, routes_),
@@ -94,8 +95,8 @@ void BackboneRouter::start_beacons(Environment& environment, MessageLink& link,
 Bytes BackboneRouter::encode_hello(FaceId face) {
   Bytes records;
   exchange_.append_summary(records);
-  trees_.append_offers(records);
   load_.append_records(face, records);
+  trees_.append_offers(records);
   return records;
 }
 

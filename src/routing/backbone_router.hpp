@@ -4,7 +4,6 @@
 #include "routing/datagram_service.hpp"
 #include "routing/holder_search.hpp"
 #include "routing/load_exchange.hpp"
-#include "routing/lossy_link_marker.hpp"
 #include "routing/neighbor_monitor.hpp"
 #include "routing/router_base.hpp"
 
@@ -67,7 +66,7 @@ class BackboneRouter final : public RouterBase {
     load_.set_report(face, std::move(report), is_urgent);
   }
 
-  void broadcast_loss_probe() override { link_.broadcast_records({}); }
+  void broadcast_loss_probe() override { link_.broadcast_records({}, ControlClass::exchange); }
 
   void send_datagram(NodeId destination, DatagramPort port, ByteSpan body) override {
     datagrams_.send_datagram(destination, port, body);
@@ -82,11 +81,12 @@ class BackboneRouter final : public RouterBase {
 
   NeighborTable neighbors_;
   RouteTable routes_;
+  ControlBudget budget_;
   Authenticator authenticator_;
+  NeighborSelector neighbor_selector_;
   SecureLink link_;
   HelloSender hellos_;
   NeighborMonitor monitor_;
-  LossyLinkMarker lossy_links_;
   LoadExchange load_;
   RouteExchange exchange_;
   SeqnoRequester requester_;

@@ -1,12 +1,12 @@
 #pragma once
 
 #include "routing/session.hpp"
+#include "routing/tuning.hpp"
 #include "security/trust_store.hpp"
 
 namespace ridgecast::routing {
 
 inline constexpr std::size_t kMaxBeaconSize = 2048;
-inline constexpr Duration kBeaconInterval = 500ms;
 
 /// What a pole signs for the phones around it. The signature also covers its link address.
 struct Beacon {

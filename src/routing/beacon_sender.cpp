@@ -14,7 +14,7 @@ BeaconSender::BeaconSender(Environment& environment, MessageLink& link, FaceId f
       identity_(std::move(identity)),
       epoch_(draw_nonce(environment.random)),
       timer_(environment.scheduler, [this] { broadcast_beacon(); }) {
-  timer_.start_after(environment.random.draw_duration(0ms, kBeaconInterval));
+  timer_.start_after(environment.random.draw_duration(0ms, kTuning.hello_interval));
 }
 
 void BeaconSender::on_solicitation(Neighbor sender, ByteSpan body) {
@@ -43,7 +43,7 @@ Bytes BeaconSender::create_beacon(Nonce challenge) {
 const Bytes& BeaconSender::get_beacon() {
   if (environment_.now() >= beacon_expires_at_) {
     beacon_ = create_beacon({});
-    beacon_expires_at_ = environment_.now() + kBeaconInterval / 2;
+    beacon_expires_at_ = environment_.now() + kTuning.hello_interval / 2;
   }
   return beacon_;
 }
@@ -51,7 +51,7 @@ const Bytes& BeaconSender::get_beacon() {
 void BeaconSender::broadcast_beacon() {
   link_.send_message({face_, kBroadcastAddress}, MessageType::beacon, get_beacon());
   earliest_broadcast_at_ = environment_.now() + draw_repetition_delay(environment_.random);
-  timer_.start_after(add_jitter(environment_.random, kBeaconInterval));
+  timer_.start_after(add_jitter(environment_.random, kTuning.hello_interval));
   if (requested_broadcast_count_ > 0 && --requested_broadcast_count_ > 0)
     timer_.start_at(earliest_broadcast_at_);
 }

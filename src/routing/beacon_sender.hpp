@@ -1,6 +1,5 @@
 #pragma once
 
-#include "base/token_bucket.hpp"
 #include "routing/beacon.hpp"
 #include "routing/router.hpp"
 
@@ -36,9 +35,9 @@ class BeaconSender {
   TimePoint beacon_expires_at_ = TimePoint::min();
   TimePoint earliest_broadcast_at_ = TimePoint::min();
   unsigned requested_broadcast_count_ = 0;
-  TokenBucket unicast_limit_{10ms, 16};
-  TokenBucket broadcast_limit_{100ms, 10};
-  TokenBucket challenge_limit_{50ms, 8};
+  TokenBucket unicast_limit_ = kTuning.beacon_unicast_limit;
+  TokenBucket broadcast_limit_ = kTuning.beacon_broadcast_limit;
+  TokenBucket challenge_limit_ = kTuning.beacon_challenge_limit;
   Timer timer_;
 };
 

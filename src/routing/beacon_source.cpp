@@ -7,7 +7,7 @@ namespace {
 
 /// For this long after a counter first arrives, a copy of it shows that the pole is in range, and
 /// no other epoch is accepted without a challenge.
-constexpr Duration kCounterLifetime = 3 * kBeaconInterval;
+constexpr Duration kCounterLifetime = 3 * kTuning.hello_interval;
 
 }  // namespace
 

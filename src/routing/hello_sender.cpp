@@ -1,74 +1,73 @@
 #include "routing/hello_sender.hpp"
 
+#include "routing/hello.hpp"
 #include "routing/jitter.hpp"
 
 namespace ridgecast::routing {
-namespace {
-
-/// The interval starts at this value and grows by half with each hello.
-constexpr Duration kInitialInterval = 40ms;
-constexpr Duration kMinHelloInterval = 500ms;
-constexpr Duration kMaxHelloInterval = 3s;
-/// For a tunnel whose peer never answers, such as a stock NDN forwarder.
-constexpr Duration kUnansweredTunnelInterval = 5s;
-constexpr Duration kTunnelAnswerLifetime = 30s;
-
-/// The share of channel time for the hellos of all nodes in interference range.
-constexpr double kAirtimeShare = 0.007;
-/// Nodes in interference range for each node in reception range.
-constexpr double kInterferersPerNeighbor = 2;
-
-}  // namespace
 
 HelloSender::HelloSender(Environment& environment, MessageLink& link, SecureLink& secure_link,
-                         NeighborTable& neighbors, std::function<Bytes(FaceId)> encode_hello)
+                         NeighborTable& neighbors, ControlBudget& budget, NodeId local_id,
+                         std::function<Bytes(FaceId)> encode_hello)
     : environment_(environment),
       link_(link),
       secure_link_(secure_link),
       neighbors_(neighbors),
+      budget_(budget),
+      local_id_(local_id),
       encode_hello_(std::move(encode_hello)),
-      intervals_(link.get_face_count(), kInitialInterval),
-      steady_intervals_(intervals_) {
+      intervals_(link.get_face_count(), kTuning.repetition_delay),
+      steady_intervals_(link.get_face_count(), kTuning.hello_interval) {
   for (std::size_t face = 0; face < link.get_face_count(); ++face) {
     timers_.emplace_back(environment.scheduler, [this, face] { broadcast_hello(face); });
     if (link.get_properties(face).is_backbone)
-      timers_[face].start_after(environment.random.draw_duration(0ms, kInitialInterval));
+      timers_[face].start_after(environment.random.draw_duration(0ms, intervals_[face]));
   }
   neighbors.add_observer([this](AdjacencyEvent event, const Adjacency& adjacency) {
-    if (event != AdjacencyEvent::reachable) return;
-    timers_[adjacency.neighbor.face].start_no_later_than(environment_.now() + kMinHelloInterval);
+    const FaceId face = adjacency.neighbor.face;
+    if (event == AdjacencyEvent::reachable && link_.get_properties(face).is_point_to_point)
+      timers_[face].start_no_later_than(environment_.now() + kTuning.hello_interval);
   });
 }
 
-Duration HelloSender::get_interval(FaceId face) const {
-  return std::clamp(steady_intervals_[face], kMinHelloInterval, kMaxHelloInterval);
-}
-
-void HelloSender::send_unicast_hello(Neighbor neighbor, RecordType type) {
-  Bytes records = encode_record(type, {});
+void HelloSender::send_probe_reply(Neighbor neighbor) {
+  Bytes records = encode_header(neighbor.face);
+  append_record(records, RecordType::probe_reply, {});
   ByteWriter(records).write_bytes(encode_hello_(neighbor.face));
-  secure_link_.send_records(neighbor, records);
+  secure_link_.send_records(neighbor, records, ControlClass::reply);
 }
 
 void HelloSender::broadcast_hello(FaceId face) {
-  const bool has_receivers = neighbors_.count_adjacencies(face) > 0;
-  const std::size_t message_size =
-      secure_link_.broadcast_on_face(face, has_receivers ? encode_hello_(face) : Bytes{});
-  steady_intervals_[face] = compute_interval(face, message_size);
-  intervals_[face] = std::min(intervals_[face] * 3 / 2, steady_intervals_[face]);
+  Bytes records;
+  if (neighbors_.count_adjacencies(face) > 0) records = encode_hello_(face);
+  const std::size_t size = secure_link_.estimate_broadcast_size(face, records.size());
+  const auto compute_period = [&](double channel_share) {
+    return budget_.compute_period(face, size, kTuning.hello_budget_share * channel_share);
+  };
+  steady_intervals_[face] =
+      is_unanswered_tunnel(face)
+          ? kTuning.unanswered_tunnel_interval
+          : std::max(kTuning.hello_interval, compute_period(kTuning.control_share));
+  // After a start, the interval grows by half with each hello, so that neighbours are found early.
+  intervals_[face] =
+      std::min(std::max(intervals_[face] * 3 / 2, compute_period(budget_.get_channel_share(face))),
+               steady_intervals_[face]);
+  if (!records.empty()) {
+    const Bytes header = encode_header(face);
+    records.insert(records.begin(), header.begin(), header.end());
+  }
+  secure_link_.broadcast_on_face(face, records, ControlClass::periodic);
   timers_[face].start_after(add_jitter(environment_.random, intervals_[face]));
 }
 
-Duration HelloSender::compute_interval(FaceId face, std::size_t message_size) const {
-  const LinkProperties& properties = link_.get_properties(face);
-  const std::size_t neighbor_count = neighbors_.count_adjacencies(face);
-  if (properties.is_point_to_point && neighbor_count == 0 &&
-      environment_.now() > secure_link_.get_reception_time(face) + kTunnelAnswerLifetime)
-    return kUnansweredTunnelInterval;
-  const double round_airtime = to_seconds(get_broadcast_airtime(properties, message_size)) *
-                               kInterferersPerNeighbor * neighbor_count;
-  return std::clamp(from_seconds(round_airtime / kAirtimeShare), kMinHelloInterval,
-                    kMaxHelloInterval);
+bool HelloSender::is_unanswered_tunnel(FaceId face) const {
+  return link_.get_properties(face).is_point_to_point && neighbors_.count_adjacencies(face) == 0 &&
+         environment_.now() > secure_link_.get_reception_time(face) + kTuning.neighbor_timeout;
+}
+
+Bytes HelloSender::encode_header(FaceId face) {
+  const double idle_ratio = 1 - link_.get_channel(face).recent_busy_ratio;
+  return encode_record(RecordType::hello_header,
+                       encode_hello_header({local_id_, steady_intervals_[face], idle_ratio}));
 }
 
 }  // namespace ridgecast::routing

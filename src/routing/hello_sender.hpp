@@ -6,25 +6,30 @@
 
 namespace ridgecast::routing {
 
-/// Broadcasts this node's periodic records on each backbone face, within an airtime budget.
+/// Broadcasts this node's periodic records on each backbone face, within their part of the
+/// control budget.
 class HelloSender {
  public:
   HelloSender(Environment& environment, MessageLink& link, SecureLink& secure_link,
-              NeighborTable& neighbors, std::function<Bytes(FaceId)> encode_hello);
+              NeighborTable& neighbors, ControlBudget& budget, NodeId local_id,
+              std::function<Bytes(FaceId)> encode_hello);
 
   /// Returns the steady-state mean time between this node's hellos on `face`.
-  Duration get_interval(FaceId face) const;
-  /// Sends a probe or probe reply with a hello, which replaces the broadcasts that were lost.
-  void send_unicast_hello(Neighbor neighbor, RecordType type);
+  Duration get_interval(FaceId face) const { return steady_intervals_[face]; }
+  /// The reply has a hello, which replaces the broadcasts that the neighbour lost.
+  void send_probe_reply(Neighbor neighbor);
 
  private:
   void broadcast_hello(FaceId face);
-  Duration compute_interval(FaceId face, std::size_t message_size) const;
+  bool is_unanswered_tunnel(FaceId face) const;
+  Bytes encode_header(FaceId face);
 
   Environment& environment_;
   MessageLink& link_;
   SecureLink& secure_link_;
   NeighborTable& neighbors_;
+  ControlBudget& budget_;
+  NodeId local_id_;
   std::function<Bytes(FaceId)> encode_hello_;
   std::vector<Duration> intervals_;
   std::vector<Duration> steady_intervals_;

@@ -20,22 +20,22 @@ constexpr std::array<Ring, 4> kRings{{{1, 2, 25ms, 25ms},
                                       {kMaxHopCount, 10, 900ms, 100ms}}};
 
 /// Exceeds the time during which the copies of one flood reach a pole.
-constexpr Duration kFloodSuppressionTime = 2 * RepeatingBroadcaster::kRecordLifetime;
-constexpr Duration kAnswerSuppressionTime = 40ms;
-constexpr Duration kAnswerLifetime = 2s;
-constexpr Duration kEntryLifetime = 8s;
+constexpr Duration kFloodSuppressionTime = 2 * kTuning.flood_lifetime;
 
-/// Returns the approximate hop count to the farthest node. The cap keeps a search within
-/// kMaxRequestLifetime.
+/// Returns the time within which a pole has broadcast all copies of an answer.
+Duration get_answer_time(std::uint8_t ring_index) {
+  return kTuning.repetition_delay * 3 / 2 * kRings[ring_index].copy_count;
+}
+
+/// Returns the approximate hop count to the farthest node.
 unsigned estimate_radius(const RouteTable& table) {
-  constexpr unsigned kMaxRadius = 64;
   unsigned radius = 1;
   for (const auto& [destination, route] : table.get_routes()) {
     if (route.next_hop)
       radius = std::max(radius, route.distance.cost / route.next_hop->estimator.get_nominal_cost());
   }
   // Raised link costs inflate the estimate.
-  return std::min<std::size_t>({radius, kMaxRadius, table.get_routes().size()});
+  return std::min<std::size_t>({radius, kTuning.max_search_radius, table.get_routes().size()});
 }
 
 void write_query(ByteWriter<>& writer, const HolderQuery& query) {
@@ -144,9 +144,9 @@ void HolderSearch::answer_or_forward(Entry& entry, Flood flood) {
   const FoundHolder local{table_.get_local_id(), static_cast<std::uint8_t>(layer_count)};
   const bool is_held = layer_count >= std::max(flood.query.layer_count, 1U);
   if (is_held || (entry.answer.holder.id != flood.searcher && get_penalty(entry.answer) == 0)) {
-    entry.next_answer_at = now + kAnswerSuppressionTime * kRings[flood.ring_index].copy_count;
+    entry.next_answer_at = now + get_answer_time(flood.ring_index);
     return send_answer(flood.query,
-                       is_held ? Answer{local, 0, now + kAnswerLifetime} : entry.answer,
+                       is_held ? Answer{local, 0, now + kTuning.answer_lifetime} : entry.answer,
                        flood.ring_index);
   }
   if (--flood.hop_limit == 0) return;
@@ -160,7 +160,7 @@ void HolderSearch::on_answer(const Adjacency& sender, ByteReader& value) {
   const Answer answer{
       {value.read_integer<NodeId>(), value.read_integer<std::uint8_t>()},
       add_costs(read_cost(value), sender.estimator.get_nominal_cost()),
-      now + std::min<Duration>(1ms * value.read_integer<std::uint16_t>(), kAnswerLifetime)};
+      now + std::min<Duration>(1ms * value.read_integer<std::uint16_t>(), kTuning.answer_lifetime)};
   if (answer.holder.layer_count < query.layer_count) value.invalidate();
   const auto found = entries_.find(query);
   if (!value.is_valid() || !sender.is_pole() || found == entries_.end()) return;
@@ -171,7 +171,7 @@ void HolderSearch::on_answer(const Adjacency& sender, ByteReader& value) {
   if (penalty < entry.forwarded_penalty) {
     entry.forwarded_penalty = penalty;
     if (penalty == 0) {
-      entry.next_answer_at = now + kAnswerSuppressionTime * kRings[entry.ring_index].copy_count;
+      entry.next_answer_at = now + get_answer_time(entry.ring_index);
     }
     send_answer(query, answer, entry.ring_index);
   }
@@ -181,10 +181,6 @@ void HolderSearch::on_answer(const Adjacency& sender, ByteReader& value) {
 bool HolderSearch::send_query(Entry& entry, const Flood& flood) {
   const TimePoint now = environment_.now();
   if (now < entry.suppressed_until && flood.ring_index <= entry.ring_index) return false;
-  if (!flood_limit_.try_consume(now)) {
-    environment_.counters.increment("drop.search_rate_limit");
-    return false;
-  }
   entry.ring_index = flood.ring_index;
   entry.suppressed_until = now + kFloodSuppressionTime;
   Bytes value;
@@ -225,7 +221,7 @@ HolderSearch::Entry* HolderSearch::find_or_create_entry(const HolderQuery& query
     return nullptr;
   }
   Entry& entry = entries_[query];
-  entry.expires_at = environment_.now() + kEntryLifetime;
+  entry.expires_at = environment_.now() + kMaxRequestLifetime;
   expiry_timer_.start_no_later_than(entry.expires_at);
   return &entry;
 }
@@ -233,7 +229,7 @@ HolderSearch::Entry* HolderSearch::find_or_create_entry(const HolderQuery& query
 void HolderSearch::remove_expired_entries() {
   std::erase_if(entries_,
                 [&](const auto& entry) { return entry.second.expires_at <= environment_.now(); });
-  if (!entries_.empty()) expiry_timer_.start_after(kEntryLifetime / 4);
+  if (!entries_.empty()) expiry_timer_.start_after(kTuning.answer_lifetime);
 }
 
 }  // namespace ridgecast::routing

@@ -77,7 +77,7 @@ class HolderSearch {
   void on_query(const Adjacency& sender, ByteReader& value);
   void answer_or_forward(Entry& entry, Flood flood);
   void on_answer(const Adjacency& sender, ByteReader& value);
-  /// Returns false if the flood is merged into an earlier one, or exceeds the rate limit.
+  /// Returns false if the flood is merged into an earlier one.
   bool send_query(Entry& entry, const Flood& flood);
   void send_answer(const HolderQuery& query, const Answer& answer, std::uint8_t ring_index);
   /// Returns 0 for a good answer and kInfiniteCost for an unusable one. A degraded holder lies
@@ -95,7 +95,6 @@ class HolderSearch {
   HolderPrefetcher prefetch_;
   std::map<HolderQuery, Entry> entries_;
   boost::intrusive::list<Search, boost::intrusive::constant_time_size<false>> searches_;
-  TokenBucket flood_limit_{25ms, 1024};
   Timer expiry_timer_;
 };
 

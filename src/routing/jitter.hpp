@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/random.hpp"
+#include "routing/tuning.hpp"
 
 namespace ridgecast::routing {
 
@@ -9,11 +10,12 @@ inline Duration add_jitter(Random& random, Duration interval) {
   return random.draw_duration(interval * 3 / 4, interval * 5 / 4);
 }
 
-/// Returns the delay before a flooded message is forwarded. It separates hidden terminals that
-/// received the same broadcast.
-inline Duration draw_forwarding_delay(Random& random) { return random.draw_duration(0ms, 8ms); }
+inline Duration draw_forwarding_delay(Random& random) {
+  return random.draw_duration(0ms, kTuning.max_forwarding_delay);
+}
 
-/// Returns the delay between copies of a broadcast. It exceeds the mean duration of a fade.
-inline Duration draw_repetition_delay(Random& random) { return add_jitter(random, 28ms); }
+inline Duration draw_repetition_delay(Random& random) {
+  return add_jitter(random, kTuning.repetition_delay);
+}
 
 }  // namespace ridgecast::routing

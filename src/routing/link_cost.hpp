@@ -16,9 +16,6 @@ inline Cost read_cost(ByteReader& reader) {
   return std::min<std::uint64_t>(reader.read_var_number(), kInfiniteCost);
 }
 
-/// Returns the time for which a broadcast keeps the channel busy.
-Duration get_broadcast_airtime(const LinkProperties& properties, std::size_t payload_size);
-
 /// Estimates one link's loss and cost. Loss in the usual range (drift, and collisions under load)
 /// leaves the cost at its nominal value, so that routes do not follow their own traffic.
 class LinkCostEstimator {
@@ -29,8 +26,9 @@ class LinkCostEstimator {
   void record_broadcast(std::uint64_t missed_count);
   /// Records the driver's cumulative unicast counters for the neighbour.
   void record_unicasts(const LinkStatistics::Station& station);
-  /// Call it once a second.
-  void record_channel(const ChannelState& channel);
+  /// Takes this node's channel and the neighbour's. Call it several times a second. It can raise
+  /// the cost at once.
+  void record_channel(const ChannelState& channel, double peer_busy_ratio, TimePoint now);
   /// Takes the neighbour's latest compute_load_factor().
   void set_reported_load_factor(double factor);
   /// Records that the neighbour did not answer requests or probes.
@@ -38,10 +36,13 @@ class LinkCostEstimator {
   /// Ages the samples and recomputes the cost. Call it once a second.
   void update_cost();
 
-  Duration get_frame_airtime() const { return from_seconds(1e-6 * frame_airtime_us_); }
+  /// Returns the time within which the neighbour answers, on a channel that is not congested.
+  Duration get_reply_timeout() const;
   double get_loss_ratio() const;
   std::uint64_t get_received_count() const { return received_count_; }
   std::uint64_t get_missed_count() const { return missed_count_; }
+  /// Returns true if the measured loss is in the range that drift and collisions explain.
+  bool has_ordinary_loss() const;
   /// Returns true while loss has raised the cost.
   bool has_heavy_loss() const;
   /// As has_heavy_loss(), unless this node's own unicasts show that only the reverse direction has
@@ -72,6 +73,8 @@ class LinkCostEstimator {
   double load_factor_ = 1;
   std::optional<double> reported_load_factor_;
   double busy_ratio_ = 0;
+  double latest_busy_ratio_ = 0;
+  std::optional<TimePoint> unsaturated_at_;
   bool is_overloaded_ = false;
   double sample_weight_;
   double loss_weight_;

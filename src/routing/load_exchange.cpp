@@ -3,19 +3,6 @@
 #include "link/magnitude.hpp"
 
 namespace ridgecast::routing {
-namespace {
-
-/// A price below this many viewers hardly matters, since one viewer pays for all layers of a hop.
-constexpr double kPriceFloor = 15;
-constexpr double kPriceExponent = 0.3;
-/// The factor is proportional to exp(kBusyGain x busy ratio).
-constexpr double kBusyGain = 2;
-/// One radio gets only one share of the channel, so the factor is also proportional to
-/// 1 + kUtilizationWeight x (utilization of its driver queue)².
-constexpr double kUtilizationWeight = 1.5;
-constexpr double kIdleLoadFactor = 0.25;
-
-}  // namespace
 
 double compute_load_factor(const ChannelState& channel, double own_price) {
   const double price =
@@ -23,9 +10,10 @@ double compute_load_factor(const ChannelState& channel, double own_price) {
   const QueueState& queue = channel.unicast;
   const double utilization =
       std::min((queue.allocated_rate + queue.other_rate) * queue.service_seconds, 1.0);
-  return kIdleLoadFactor * std::pow(1 + price / kPriceFloor, kPriceExponent) *
-         std::exp(kBusyGain * channel.busy_ratio) *
-         (1 + kUtilizationWeight * utilization * utilization);
+  return kTuning.idle_load_factor *
+         std::pow(1 + price / kTuning.price_floor, kTuning.price_exponent) *
+         std::exp(kTuning.busy_gain * channel.busy_ratio) *
+         (1 + kTuning.utilization_weight * utilization * utilization);
 }
 
 LoadExchange::LoadExchange(MessageLink& link, SecureLink& secure_link,
@@ -46,7 +34,8 @@ LoadExchange::LoadExchange(MessageLink& link, SecureLink& secure_link,
 
 void LoadExchange::set_report(FaceId face, Bytes report, bool is_urgent) {
   if (is_urgent)
-    secure_link_.broadcast_on_face(face, encode_record(RecordType::airtime_report, report));
+    secure_link_.broadcast_on_face(face, encode_record(RecordType::airtime_report, report),
+                                   ControlClass::flood);
   reports_[face] = std::move(report);
 }
 

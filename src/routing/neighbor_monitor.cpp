@@ -1,21 +1,11 @@
 #include "routing/neighbor_monitor.hpp"
 
+#include <cmath>
+
 #include "routing/certificate_status.hpp"
+#include "routing/hello.hpp"
 
 namespace ridgecast::routing {
-namespace {
-
-constexpr Duration kMaintenanceInterval = 1s;
-constexpr Duration kLivenessCheckInterval = 250ms;
-/// Probing starts after this many hello intervals without a message.
-constexpr unsigned kMissedHelloLimit = 4;
-constexpr Duration kProbeInterval = 70ms;
-/// The interval grows by the airtime of this many frames, because slow links have long queues.
-constexpr unsigned kProbeIntervalFrameCount = 400;
-constexpr unsigned kMaxProbeCount = 7;
-constexpr Duration kSessionTimeout = 20s;
-
-}  // namespace
 
 NeighborMonitor::NeighborMonitor(Environment& environment, MessageLink& link, TrustStore& trust,
                                  SecureLink& secure_link, NeighborTable& neighbors,
@@ -23,22 +13,33 @@ NeighborMonitor::NeighborMonitor(Environment& environment, MessageLink& link, Tr
     : environment_(environment),
       link_(link),
       trust_(trust),
+      secure_link_(secure_link),
       neighbors_(neighbors),
       hellos_(hellos),
-      probe_timer_(environment.scheduler, [this] { probe_adjacencies(); }),
+      probe_timer_(environment.scheduler, [this] { check_adjacencies(); }),
       maintenance_timer_(environment.scheduler, [this] {
         remove_invalid_adjacencies();
         update_costs();
-        maintenance_timer_.start_after(kMaintenanceInterval);
+        maintenance_timer_.start_after(kTuning.maintenance_interval);
       }) {
   secure_link.set_handler(RecordType::probe, [this](Adjacency& sender, ByteReader&) {
-    hellos_.send_unicast_hello(sender.neighbor, RecordType::probe_reply);
+    hellos_.send_probe_reply(sender.neighbor);
+  });
+  secure_link.set_handler(RecordType::hello_header, [](Adjacency& sender, ByteReader& value) {
+    const HelloHeader header = read_hello_header(value);
+    if (!value.is_valid()) return;
+    sender.hello_interval = std::min(header.interval, kTuning.neighbor_timeout);
+    sender.idle_ratio = header.idle_ratio;
+  });
+  neighbors.add_observer([this](AdjacencyEvent event, const Adjacency& adjacency) {
+    link_.set_link_lossy(adjacency.neighbor,
+                         event != AdjacencyEvent::removed && is_lossy(adjacency));
   });
   secure_link.set_handler(RecordType::probe_reply, [this](Adjacency& sender, ByteReader&) {
     report_reply(sender.neighbor);
   });
-  probe_timer_.start_after(kLivenessCheckInterval);
-  maintenance_timer_.start_after(kMaintenanceInterval);
+  probe_timer_.start_after(kTuning.round_trip_timeout);
+  maintenance_timer_.start_after(kTuning.maintenance_interval);
 }
 
 void NeighborMonitor::report_silence(Neighbor neighbor) {
@@ -56,35 +57,80 @@ void NeighborMonitor::report_reply(Neighbor neighbor) {
   }
 }
 
+Duration NeighborMonitor::get_hello_interval(const Adjacency& adjacency) const {
+  return adjacency.hello_interval.value_or(hellos_.get_interval(adjacency.neighbor.face));
+}
+
 bool NeighborMonitor::needs_probe(const Adjacency& adjacency) const {
   if (adjacency.liveness == Liveness::suspect) return true;
   const Duration silence = environment_.now() - adjacency.last_heard_at;
   // A message from a neighbour that is down proves only one direction of the link.
-  if (adjacency.liveness == Liveness::down) return silence <= kLivenessCheckInterval;
-  return silence > hellos_.get_interval(adjacency.neighbor.face) * kMissedHelloLimit;
+  if (adjacency.liveness == Liveness::down) return silence <= kTuning.round_trip_timeout;
+  return silence > get_hello_interval(adjacency) * kTuning.missed_hello_limit &&
+         to_seconds(silence) >
+             to_seconds(get_hello_interval(adjacency)) * compute_missed_hello_limit(adjacency);
 }
 
-void NeighborMonitor::probe_adjacencies() {
-  probe_timer_.start_after(kLivenessCheckInterval);
+double NeighborMonitor::compute_missed_hello_limit(const Adjacency& adjacency) const {
+  // Publishers are few, and their deaths start searches.
+  if (!adjacency.is_pole()) return 0;
+  const auto link_count =
+      static_cast<double>(neighbors_.count_adjacencies(adjacency.neighbor.face));
+  return std::min<double>(std::log(kTuning.false_probe_rate / link_count) /
+                              std::log(adjacency.estimator.get_loss_ratio()),
+                          kTuning.max_missed_count);
+}
+
+Duration NeighborMonitor::compute_probe_timeout(const Adjacency& adjacency) const {
+  const double idle_ratio = std::min(
+      1 - link_.get_channel(adjacency.neighbor.face).recent_busy_ratio, adjacency.idle_ratio);
+  const double seconds = to_seconds(adjacency.estimator.get_reply_timeout()) *
+                         std::max(kTuning.min_idle_ratio / idle_ratio, 1.0);
+  // On a full channel, a neighbour is down once it has been silent for the neighbour timeout.
+  return from_seconds(
+      std::min(seconds, to_seconds(kTuning.neighbor_timeout) / kTuning.max_transmission_count));
+}
+
+bool NeighborMonitor::is_lossy(const Adjacency& adjacency) const {
+  if (adjacency.is_reachable()) return adjacency.estimator.has_heavy_send_loss();
+  // On a busy face, a good neighbour would stay down if its probes went after all other traffic.
+  return environment_.now() > adjacency.last_heard_at + 2 * get_hello_interval(adjacency) ||
+         !adjacency.estimator.has_ordinary_loss();
+}
+
+void NeighborMonitor::check_adjacencies() {
+  probe_timer_.start_after(kTuning.round_trip_timeout);
   for (auto& [neighbor, adjacency] : neighbors_.get_adjacencies()) {
+    const ChannelState& channel = link_.get_channel(neighbor.face);
+    const double peer_busy_ratio = 1 - adjacency.idle_ratio;
+    neighbors_.update_estimator(adjacency, [&](LinkCostEstimator& estimator) {
+      estimator.record_channel(channel, peer_busy_ratio, environment_.now());
+    });
     if (!needs_probe(adjacency)) {
       adjacency.unanswered_probe_count = 0;
       continue;
     }
-    if (adjacency.next_probe_at <= environment_.now()) probe_adjacency(adjacency);
-    probe_timer_.start_no_later_than(adjacency.next_probe_at);
+    const Duration timeout = compute_probe_timeout(adjacency);
+    if (adjacency.probed_at + timeout <= environment_.now()) probe_adjacency(adjacency);
+    probe_timer_.start_no_later_than(adjacency.probed_at + timeout);
   }
 }
 
 void NeighborMonitor::probe_adjacency(Adjacency& adjacency) {
-  adjacency.next_probe_at = environment_.now() + kProbeInterval +
-                            adjacency.estimator.get_frame_airtime() * kProbeIntervalFrameCount;
-  if (adjacency.is_reachable() && ++adjacency.unanswered_probe_count > kMaxProbeCount) {
+  adjacency.probed_at = environment_.now();
+  if (adjacency.is_reachable() &&
+      adjacency.unanswered_probe_count >= kTuning.max_transmission_count) {
     environment_.counters.increment("routing.neighbors_lost");
     return neighbors_.set_liveness(adjacency, Liveness::down);
   }
+  // Hellos are missed on all links at once, so the first probe for that costs as much as a flood.
+  const bool is_urgent = adjacency.liveness == Liveness::suspect ||
+                         (adjacency.is_reachable() && adjacency.unanswered_probe_count > 0);
+  if (!secure_link_.send_records(adjacency.neighbor, encode_record(RecordType::probe, {}),
+                                 is_urgent ? ControlClass::urgent : ControlClass::flood))
+    return;
   environment_.counters.increment("routing.probes");
-  hellos_.send_unicast_hello(adjacency.neighbor, RecordType::probe);
+  ++adjacency.unanswered_probe_count;
 }
 
 void NeighborMonitor::update_costs() {
@@ -96,8 +142,8 @@ void NeighborMonitor::update_costs() {
     }
   }
   for (auto& [neighbor, adjacency] : neighbors_.get_adjacencies()) {
-    adjacency.estimator.record_channel(link_.get_channel(neighbor.face));
-    neighbors_.update_cost(adjacency);
+    neighbors_.update_estimator(adjacency, &LinkCostEstimator::update_cost);
+    link_.set_link_lossy(neighbor, is_lossy(adjacency));
   }
 }
 
@@ -105,7 +151,8 @@ void NeighborMonitor::remove_invalid_adjacencies() {
   std::vector<Neighbor> invalid;
   for (const auto& [neighbor, adjacency] : neighbors_.get_adjacencies()) {
     const bool has_timed_out =
-        !adjacency.is_reachable() && environment_.now() > adjacency.last_heard_at + kSessionTimeout;
+        !adjacency.is_reachable() &&
+        environment_.now() > adjacency.last_heard_at + kTuning.neighbor_timeout;
     if (has_timed_out || !is_still_trusted(trust_, *adjacency.certificate)) {
       invalid.push_back(neighbor);
     }

@@ -5,7 +5,8 @@
 namespace ridgecast::routing {
 
 /// Tracks each adjacency's liveness, cost and certificate validity. Missing broadcasts only start
-/// unicast probes; an adjacency goes down when those get no reply.
+/// unicast probes; an adjacency goes down when those get no reply. They wait longer the busier the
+/// channel is at either end, so that congestion does not pass for a death.
 class NeighborMonitor {
  public:
   NeighborMonitor(Environment& environment, MessageLink& link, TrustStore& trust,
@@ -15,8 +16,14 @@ class NeighborMonitor {
   void report_reply(Neighbor neighbor);
 
  private:
+  Duration get_hello_interval(const Adjacency& adjacency) const;
   bool needs_probe(const Adjacency& adjacency) const;
-  void probe_adjacencies();
+  /// Returns the run of missed hellos that the link's loss explains.
+  double compute_missed_hello_limit(const Adjacency& adjacency) const;
+  Duration compute_probe_timeout(const Adjacency& adjacency) const;
+  /// Returns true if frames to the neighbour would hold up the driver's queue with retries.
+  bool is_lossy(const Adjacency& adjacency) const;
+  void check_adjacencies();
   void probe_adjacency(Adjacency& adjacency);
   void update_costs();
   void remove_invalid_adjacencies();
@@ -24,6 +31,7 @@ class NeighborMonitor {
   Environment& environment_;
   MessageLink& link_;
   TrustStore& trust_;
+  SecureLink& secure_link_;
   NeighborTable& neighbors_;
   HelloSender& hellos_;
   Timer probe_timer_;

@@ -41,9 +41,10 @@ void NeighborTable::set_liveness(Adjacency& adjacency, Liveness liveness) {
                    adjacency);
 }
 
-void NeighborTable::update_cost(Adjacency& adjacency) {
+void NeighborTable::update_estimator(Adjacency& adjacency,
+                                     const std::function<void(LinkCostEstimator&)>& update) {
   const Cost previous_cost = adjacency.get_cost();
-  adjacency.estimator.update_cost();
+  update(adjacency.estimator);
   if (adjacency.get_cost() != previous_cost) {
     notify_observers(AdjacencyEvent::cost_changed, adjacency);
   }

@@ -25,7 +25,10 @@ struct Adjacency {
   TimePoint last_heard_at;
   Liveness liveness = Liveness::up;
   unsigned unanswered_probe_count = 0;
-  TimePoint next_probe_at = TimePoint::min();
+  TimePoint probed_at = TimePoint::min();
+  /// From the neighbour's latest HelloHeader.
+  std::optional<Duration> hello_interval{};
+  double idle_ratio = 1;
 
   NodeId get_id() const { return session.peer.id; }
   bool is_pole() const { return certificate->role == KeyRole::pole; }
@@ -66,7 +69,9 @@ class NeighborTable {
   void add_adjacency(Adjacency adjacency);
   void remove_adjacency(Neighbor neighbor);
   void set_liveness(Adjacency& adjacency, Liveness liveness);
-  void update_cost(Adjacency& adjacency);
+  /// Runs `update` on the estimator of `adjacency`, and reports a change of its cost.
+  void update_estimator(Adjacency& adjacency,
+                        const std::function<void(LinkCostEstimator&)>& update);
 
  private:
   void notify_observers(AdjacencyEvent event, const Adjacency& adjacency);

@@ -2,9 +2,9 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 
-#include "base/token_bucket.hpp"
 #include "routing/router.hpp"
 #include "routing/session.hpp"
+#include "routing/tuning.hpp"
 
 namespace ridgecast::routing {
 
@@ -42,7 +42,7 @@ class PhoneSessions {
   boost::unordered_flat_map<LinkAddress, PhoneSession> sessions_;
   /// The tags sent in all sessions, from which the counter of a new session starts.
   std::uint64_t sent_tag_count_ = 0;
-  TokenBucket key_agreement_limit_{2ms, 512};
+  TokenBucket key_agreement_limit_ = kTuning.key_agreement_limit;
 };
 
 }  // namespace ridgecast::routing

@@ -1,5 +1,6 @@
 #include "routing/pole_tracker.hpp"
 
+#include <cmath>
 #include <utility>
 
 #include "routing/certificate_status.hpp"
@@ -8,18 +9,8 @@ namespace ridgecast::routing {
 namespace {
 
 constexpr std::size_t kMaxSourceCount = 10;
-constexpr Duration kActiveDuration = 6s;
-/// After this long without a beacon or reply the phone solicits; after the timeout it detaches.
-constexpr Duration kRefreshAge = 2s;
-constexpr Duration kPoleTimeout = 3s;
-constexpr Duration kReselectionInterval = 4s;
-/// For this long after a silence report, a pole is chosen only if there is no other.
-constexpr Duration kSilencePenalty = 10s;
-
-/// A crowd that retunes together spreads its first solicitations over this time.
-constexpr Duration kFirstSolicitationWindow = 20ms;
-constexpr Duration kMinSolicitationBackoff = 15ms;
-constexpr unsigned kMaxBackoffExponent = 5;
+/// After this long without a beacon or reply the phone solicits.
+constexpr Duration kRefreshAge = kTuning.hello_interval * kTuning.missed_hello_limit;
 
 }  // namespace
 
@@ -40,7 +31,7 @@ PoleTracker::PoleTracker(Environment& environment, MessageLink& link, TrustStore
 }
 
 std::optional<Neighbor> PoleTracker::find_pole() {
-  active_until_ = environment_.now() + kActiveDuration;
+  active_until_ = environment_.now() + kTuning.phone_active_time;
   update_attachment();
   return pole_;
 }
@@ -110,7 +101,8 @@ void PoleTracker::on_solicitation_overheard() {
 
 void PoleTracker::verify_source(BeaconSource& source) {
   const TimePoint now = environment_.now();
-  if (!source.has_unverified_beacon() || source.get_received_time() < now - kPoleTimeout) return;
+  if (!source.has_unverified_beacon() || source.get_received_time() < now - kTuning.pole_timeout)
+    return;
   if (!verification_limit_.try_consume(now)) return;
   switch (source.verify_stored_beacon(trust_)) {
     case BeaconSource::Verdict::invalid:
@@ -141,26 +133,26 @@ void PoleTracker::update_attachment() {
     solicitation_timer_.cancel();
   } else if (!solicitation_timer_.is_running()) {
     solicitation_timer_.start_after(
-        environment_.random.draw_duration(0ms, kFirstSolicitationWindow));
+        environment_.random.draw_duration(0ms, kTuning.solicitation_window));
   }
 }
 
 void PoleTracker::select_pole() {
   const TimePoint now = environment_.now();
-  reselect_at_ = now + kReselectionInterval;
+  reselect_at_ = now + kTuning.reselection_interval;
   // All phones rank the poles alike, so they concentrate on few and share their broadcasts.
   const auto get_rank = [&](const BeaconSource& source) {
     const bool is_current = source.get_neighbor() == pole_;
     const std::uint64_t viewer_count = source.get_viewer_count();
     const std::uint64_t hysteresis = is_current ? 1 + viewer_count / 4 : 0;
     return std::tuple(is_reachable(source),
-                      is_current || source.get_silence_time() < now - kSilencePenalty,
+                      is_current || source.get_silence_time() < now - kTuning.silence_penalty,
                       viewer_count + hysteresis, source.get_certificate()->public_key.get_id());
   };
   const BeaconSource* best = nullptr;
   for (BeaconSource& source : sources_) {
     verify_source(source);
-    if (!is_heard_within(&source, kPoleTimeout)) continue;
+    if (!is_heard_within(&source, kTuning.pole_timeout)) continue;
     if (!best || get_rank(source) > get_rank(*best)) best = &source;
   }
   if (!best) return pole_.reset();
@@ -181,8 +173,10 @@ void PoleTracker::solicit_beacon() {
 }
 
 Duration PoleTracker::draw_solicitation_backoff() {
-  const unsigned exponent = std::min(solicitation_count_++ / 3, kMaxBackoffExponent);
-  const Duration backoff = kMinSolicitationBackoff * (1 << exponent);
+  const unsigned exponent = solicitation_count_++ / 3;
+  const Duration backoff =
+      from_seconds(std::min(to_seconds(kTuning.solicitation_window) * std::exp2(exponent),
+                            to_seconds(kTuning.hello_interval)));
   next_suppression_at_ = environment_.now() + backoff / 2;
   return environment_.random.draw_duration(backoff, 2 * backoff);
 }

@@ -50,8 +50,8 @@ class PoleTracker {
   /// Solicitations sent since the pole was last heard.
   unsigned solicitation_count_ = 0;
   TimePoint next_suppression_at_ = TimePoint::min();
-  TokenBucket verification_limit_{2ms, 64};
-  TokenBucket challenge_limit_{2s, 1};
+  TokenBucket verification_limit_ = kTuning.beacon_verification_limit;
+  TokenBucket challenge_limit_ = kTuning.phone_challenge_limit;
   Timer solicitation_timer_;
   Timer notification_timer_;
 };

@@ -3,12 +3,6 @@
 #include "routing/jitter.hpp"
 
 namespace ridgecast::routing {
-namespace {
-
-constexpr std::size_t kMaxFrameSize = 1100;
-constexpr std::size_t kSparseNeighborCount = 4;
-
-}  // namespace
 
 RepeatingBroadcaster::RepeatingBroadcaster(Environment& environment, SecureLink& link,
                                            const NeighborTable& neighbors)
@@ -18,8 +12,9 @@ RepeatingBroadcaster::RepeatingBroadcaster(Environment& environment, SecureLink&
       timer_(environment.scheduler, [this] { broadcast_frame(); }) {}
 
 void RepeatingBroadcaster::enqueue_record(Bytes record, unsigned copy_count) {
-  if (neighbors_.get_adjacencies().size() <= kSparseNeighborCount) copy_count *= 2;
-  queue_.emplace(0, Entry{std::move(record), copy_count, environment_.now() + kRecordLifetime});
+  if (neighbors_.get_adjacencies().size() <= kTuning.sparse_neighbor_count) copy_count *= 2;
+  queue_.emplace(0,
+                 Entry{std::move(record), copy_count, environment_.now() + kTuning.flood_lifetime});
   if (queue_.size() > kMaxQueueLength) {
     queue_.erase(std::prev(queue_.end()));
     environment_.counters.increment("drop.search_queue_full");
@@ -29,16 +24,21 @@ void RepeatingBroadcaster::enqueue_record(Bytes record, unsigned copy_count) {
 
 void RepeatingBroadcaster::broadcast_frame() {
   Bytes records;
-  decltype(queue_) repeated;
-  while (!queue_.empty() && records.size() < kMaxFrameSize) {
+  decltype(queue_) sent;
+  const ControlClass control_class =
+      queue_.contains(0) ? ControlClass::flood : ControlClass::background;
+  while (!queue_.empty() && records.size() < kTuning.max_records_size) {
     auto node = queue_.extract(queue_.begin());
     if (environment_.now() > node.mapped().expires_at) continue;
     ByteWriter(records).write_bytes(node.mapped().record);
-    if (++node.key() < node.mapped().copy_count) repeated.insert(std::move(node));
+    sent.insert(std::move(node));
   }
-  if (!queue_.empty()) backlog_at_ = environment_.now();
-  queue_.merge(repeated);
-  if (!records.empty()) link_.broadcast_records(records);
+  const bool is_refused = !records.empty() && !link_.broadcast_records(records, control_class);
+  if (is_refused || !queue_.empty()) backlog_at_ = environment_.now();
+  while (!sent.empty()) {
+    auto node = sent.extract(sent.begin());
+    if (is_refused || ++node.key() < node.mapped().copy_count) queue_.insert(std::move(node));
+  }
   if (!queue_.empty()) timer_.start_after(draw_repetition_delay(environment_.random));
 }
 

@@ -6,19 +6,18 @@
 
 namespace ridgecast::routing {
 
-/// Broadcasts each queued record several times. Records share frames and frames are paced, which
-/// bounds the airtime of any number of concurrent floods.
+/// Broadcasts each queued record several times. Records share frames, and first copies go first
+/// where the budget has no room for all.
 class RepeatingBroadcaster {
  public:
   static constexpr std::size_t kMaxQueueLength = 1024;
-  /// Copies that have not been sent within this time are dropped.
-  static constexpr Duration kRecordLifetime = 600ms;
 
   RepeatingBroadcaster(Environment& environment, SecureLink& link, const NeighborTable& neighbors);
 
   /// A node with few neighbours doubles `copy_count`, because few other nodes repeat its flood.
   void enqueue_record(Bytes record, unsigned copy_count);
-  /// Returns the last time at which the queue exceeded one frame, so that copies were delayed.
+  /// Returns the last time at which the queue exceeded one frame or the budget, so that
+  /// copies were delayed.
   TimePoint get_backlog_time() const { return backlog_at_; }
 
  private:

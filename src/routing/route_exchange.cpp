@@ -7,14 +7,9 @@
 namespace ridgecast::routing {
 namespace {
 
-/// Changes wait longer to share a frame where more neighbours share the channel. Sparse meshes have
-/// more hops, at each of which the wait adds up.
-constexpr Duration kBroadcastIntervalPerNode = 30ms;
-constexpr Duration kMaxBroadcastInterval = 150ms;
-constexpr unsigned kUrgentBroadcastCount = 8;
-constexpr Duration kRepairInterval = 500ms;
-/// Keeps an update and its tags within one frame.
-constexpr std::size_t kMaxUpdateRouteCount = 75;
+/// The usual size of an advertisement in bytes.
+constexpr std::size_t kAdvertisementSize = 14;
+constexpr std::size_t kMaxUpdateRouteCount = kTuning.max_records_size / kAdvertisementSize;
 constexpr std::size_t kMaxRangeCount = 16;
 
 constexpr std::uint8_t kPoleFlag = 1;
@@ -49,10 +44,11 @@ Advertisement read_advertisement(ByteReader& reader) {
 }  // namespace
 
 RouteExchange::RouteExchange(Environment& environment, SecureLink& link, NeighborTable& neighbors,
-                             RouteTable& table)
+                             RouteTable& table, ControlBudget& budget)
     : environment_(environment),
       link_(link),
       table_(table),
+      budget_(budget),
       broadcast_timer_(environment.scheduler, [this] { broadcast_changes(); }),
       urgent_timer_(environment.scheduler, [this] { broadcast_urgent_routes(); }),
       repair_timer_(environment.scheduler, [this] { request_repairs(); }) {
@@ -60,24 +56,43 @@ RouteExchange::RouteExchange(Environment& environment, SecureLink& link, Neighbo
   table.add_change_listener(std::bind_front(&RouteExchange::on_route_changed, this));
   neighbors.add_observer(std::bind_front(&RouteExchange::on_adjacency_event, this));
   link.set_handler(RecordType::route_update, std::bind_front(&RouteExchange::on_update, this));
+  link.set_handler(RecordType::route_digest, [this](const Adjacency& sender, ByteReader& value) {
+    replicas_[sender.neighbor].digest = value.read_integer<std::uint32_t>();
+  });
   link.set_handler(RecordType::repair_request,
                    std::bind_front(&RouteExchange::on_repair_request, this));
 }
 
 void RouteExchange::append_summary(Bytes& records) const {
-  const TableVersion version = broadcast_versions_.back();
-  ByteWriter(records).write_bytes(encode_update({version, version}, {}));
+  std::vector<const Route*> routes;
+  if (environment_.now() < refresh_until_) {
+    for (const auto& [destination, route] : table_.get_routes()) {
+      if (!route.is_pole && route.version > 0) routes.push_back(&route);
+    }
+    std::ranges::sort(routes, std::greater(), &Route::version);
+    routes.resize(std::min(routes.size(), kMaxUpdateRouteCount / 4));
+    if (table_.is_pole()) routes.push_back(table_.find_route(table_.get_local_id()));
+  }
+  // A repair would duplicate the copies that have yet to be broadcast.
+  const TableVersion version = repairable_version_;
+  ByteWriter(records).write_bytes(encode_update({version, version}, routes));
+  if (!table_.is_pole()) return;
+  Bytes digest;
+  ByteWriter(digest).write_integer(table_.get_digest());
+  append_record(records, RecordType::route_digest, digest);
 }
 
 void RouteExchange::advertise_urgently(NodeId destination) {
   if (urgent_counts_.size() >= kMaxUpdateRouteCount) return;
-  urgent_counts_[destination] = kUrgentBroadcastCount;
+  urgent_counts_[destination] = 0;
   if (urgent_timer_.is_running()) return;
   urgent_timer_.start_after(draw_forwarding_delay(environment_.random));
 }
 
 void RouteExchange::on_route_changed(const Route& route) {
-  if (!route.is_pole || route.cost == kInfiniteCost) advertise_urgently(route.destination);
+  if (route.is_pole ? route.cost == kInfiniteCost : !route.is_refinement)
+    advertise_urgently(route.destination);
+  if (!route.is_pole) refresh_until_ = environment_.now() + kTuning.neighbor_timeout;
   if (broadcast_timer_.is_running()) return;
   broadcast_timer_.start_after(environment_.random.draw_duration(0ms, get_broadcast_interval()));
 }
@@ -86,7 +101,9 @@ void RouteExchange::on_adjacency_event(AdjacencyEvent event, const Adjacency& ad
   if (event == AdjacencyEvent::removed) {
     replicas_.erase(adjacency.neighbor);
   } else if (replicas_.try_emplace(adjacency.neighbor).second) {
-    send_range(adjacency.neighbor, {0, table_.get_version()});
+    refresh_until_ = environment_.now() + kTuning.neighbor_timeout;
+    if (count_copies() == kTuning.update_copy_count || !adjacency.is_pole())
+      send_range(adjacency.neighbor, {0, table_.get_version()}, ControlClass::background);
     // That unicast is dropped if it overtakes the handshake's last message.
     if (!table_.is_pole()) advertise_urgently(table_.get_local_id());
   }
@@ -108,7 +125,7 @@ void RouteExchange::on_update(const Adjacency& sender, ByteReader& value) {
   }
   replica.advertised_version = std::max(replica.advertised_version, range.upper());
   if (!boost::icl::contains(replica.received, VersionRange(0, replica.advertised_version))) {
-    repair_timer_.start_no_later_than(environment_.now() + kRepairInterval);
+    repair_timer_.start_no_later_than(environment_.now() + kTuning.hello_interval);
   }
 }
 
@@ -116,59 +133,112 @@ void RouteExchange::on_repair_request(const Adjacency& sender, ByteReader& value
   for (std::size_t index = 0; index < kMaxRangeCount && value.has_more(); ++index) {
     const VersionRange range{value.read_var_number(), value.read_var_number()};
     if (value.is_valid() && range.upper() <= table_.get_version()) {
-      send_range(sender.neighbor, range);
+      send_range(sender.neighbor, range, ControlClass::discovery);
     }
   }
 }
 
 Duration RouteExchange::get_broadcast_interval() const {
-  return std::min<Duration>(kBroadcastIntervalPerNode * (std::ssize(replicas_) + 1),
-                            kMaxBroadcastInterval);
+  // Changes wait longer to share a frame where more neighbours share the channel. Sparse meshes
+  // have more hops, at each of which the wait adds up.
+  return std::min<Duration>(kTuning.repetition_delay * (std::ssize(replicas_) + 1),
+                            kTuning.max_update_interval);
 }
 
 void RouteExchange::broadcast_changes() {
-  for (const Bytes& update : encode_range({broadcast_versions_.front(), table_.get_version()})) {
-    link_.broadcast_records(update);
+  if (round_.empty()) {
+    if (broadcast_versions_.front() == table_.get_version()) return;
+    std::ranges::move(encode_range({broadcast_versions_.front(), table_.get_version()}),
+                      std::back_inserter(round_));
+    std::shift_left(broadcast_versions_.begin(), broadcast_versions_.end(), 1);
+    std::fill(broadcast_versions_.begin() + count_copies() - 1, broadcast_versions_.end(),
+              table_.get_version());
   }
-  std::shift_left(broadcast_versions_.begin(), broadcast_versions_.end(), 1);
-  broadcast_versions_.back() = table_.get_version();
-  if (broadcast_versions_.front() == table_.get_version()) return;
-  broadcast_timer_.start_after(add_jitter(environment_.random, get_broadcast_interval()));
+  link_.broadcast_records(round_.front(), ControlClass::periodic);
+  Duration delay = compute_pacing_delay(round_.front().size(), round_.size() > 1);
+  round_.pop_front();
+  if (round_.empty()) {
+    repairable_version_ = broadcast_versions_.front();
+    delay = std::max(delay, get_broadcast_interval());
+  }
+  broadcast_timer_.start_after(add_jitter(environment_.random, delay));
+}
+
+Duration RouteExchange::compute_pacing_delay(std::size_t size, bool may_use_savings) {
+  Duration delay{};
+  for (const auto& [neighbor, replica] : replicas_) {
+    const FaceId face = neighbor.face;
+    const double guaranteed_share =
+        (1 - kTuning.hello_budget_share) / 2 * budget_.get_channel_share(face);
+    const Duration period =
+        budget_.compute_period(face, link_.estimate_broadcast_size(face, size), guaranteed_share);
+    delay = std::max(delay, may_use_savings ? std::min(period, budget_.estimate_wait(
+                                                                   face, ControlClass::background))
+                                            : period);
+  }
+  return delay;
 }
 
 void RouteExchange::broadcast_urgent_routes() {
   std::vector<const Route*> routes;
-  for (auto& [destination, remaining_count] : urgent_counts_) {
+  ControlClass control_class = ControlClass::background;
+  for (auto& [destination, sent_count] : urgent_counts_) {
+    if (sent_count++ == 0) control_class = ControlClass::route;
     if (const Route* route = table_.find_route(destination)) routes.push_back(route);
-    --remaining_count;
   }
-  link_.broadcast_records(encode_update({0, 0}, routes));
-  std::erase_if(urgent_counts_, [](const auto& entry) { return entry.second == 0; });
+  link_.broadcast_records(encode_update({0, 0}, routes), control_class);
+  // An urgent route has no time for a repair, so it gets twice the copies.
+  std::erase_if(urgent_counts_,
+                [&](const auto& entry) { return entry.second >= 2 * count_copies(); });
   if (urgent_counts_.empty()) return;
   urgent_timer_.start_after(draw_repetition_delay(environment_.random));
 }
 
+unsigned RouteExchange::count_copies() const {
+  const std::size_t total_count = 2 * kTuning.sparse_neighbor_count * kTuning.update_copy_count;
+  return std::clamp<std::size_t>(total_count / std::max<std::size_t>(replicas_.size(), 1), 1,
+                                 kTuning.update_copy_count);
+}
+
+Bytes RouteExchange::encode_gaps(const Replica& replica) {
+  Bytes request;
+  ByteWriter writer(request);
+  const VersionSet expected(VersionRange(0, replica.repairable_version));
+  for (const VersionRange& range : expected - replica.received) {
+    writer.write_var_number(range.lower());
+    writer.write_var_number(range.upper());
+  }
+  return request;
+}
+
 void RouteExchange::request_repairs() {
+  const TimePoint now = environment_.now();
+  const bool is_sparse = replicas_.size() <= kTuning.sparse_neighbor_count;
   for (auto& [neighbor, replica] : replicas_) {
-    Bytes request;
-    ByteWriter writer(request);
-    const VersionSet expected(VersionRange(0, replica.repairable_version));
-    for (const VersionRange& range : expected - replica.received) {
-      writer.write_var_number(range.lower());
-      writer.write_var_number(range.upper());
-    }
-    if (!request.empty() && std::exchange(replica.is_heard, false)) {
+    const bool is_needed = is_sparse || replica.digest != table_.get_digest();
+    const Bytes request =
+        is_needed || now >= next_optional_repair_at_ ? encode_gaps(replica) : Bytes{};
+    if (!request.empty() && std::exchange(replica.is_heard, false) &&
+        link_.send_records(neighbor, encode_record(RecordType::repair_request, request),
+                           ControlClass::background)) {
       environment_.counters.increment("routing.repair_requests");
-      link_.send_records(neighbor, encode_record(RecordType::repair_request, request));
+      // The reply can be the whole table.
+      const std::size_t table_size = table_.get_routes().size() * kAdvertisementSize;
+      next_optional_repair_at_ =
+          now + budget_.compute_period(neighbor.face, table_size,
+                                       kTuning.control_share / kTuning.preferred_neighbor_count);
     }
     if (replica.repairable_version == replica.advertised_version) continue;
     replica.repairable_version = replica.advertised_version;
-    repair_timer_.start_after(kRepairInterval);
+    repair_timer_.start_after(kTuning.hello_interval);
   }
 }
 
-void RouteExchange::send_range(Neighbor neighbor, VersionRange range) {
-  for (const Bytes& update : encode_range(range)) link_.send_records(neighbor, update);
+void RouteExchange::send_range(Neighbor neighbor, VersionRange range, ControlClass control_class) {
+  if (!budget_.has_room(neighbor.face, control_class)) return;
+  // The updates share one transmission, so none of them waits.
+  for (const Bytes& update : encode_range(range))
+    link_.send_records(neighbor, update, ControlClass::periodic);
 }
 
 std::vector<Bytes> RouteExchange::encode_range(VersionRange range) const {

@@ -3,10 +3,9 @@
 namespace ridgecast::routing {
 namespace {
 
-/// How long a retracted route keeps its feasibility distance. It exceeds the session timeout, so
+/// How long a retracted route keeps its feasibility distance. It exceeds the neighbour timeout, so
 /// no neighbour still holds the advertisement that was retracted.
-constexpr Duration kRetractedRouteLifetime = 60s;
-constexpr Cost kLowBatteryLinkCount = 3;
+constexpr Duration kRetractedRouteLifetime = 3 * kTuning.neighbor_timeout;
 
 std::pair<Cost, bool> get_rank(const Route& route, const Candidate& candidate) {
   return {candidate.get_total_cost(), candidate.adjacency != route.next_hop};
@@ -71,7 +70,7 @@ std::vector<Candidate> RouteTable::list_successors(const Route& route,
 }
 
 Cost RouteTable::get_transit_penalty(Cost link_cost) const {
-  return is_battery_low_ ? kLowBatteryLinkCount * link_cost : 0;
+  return is_battery_low_ ? kTuning.low_battery_link_count * link_cost : 0;
 }
 
 Cost RouteTable::get_path_cost(const Candidate& candidate) const {
@@ -180,6 +179,8 @@ void RouteTable::select_route(Route& route) {
     route.distance = {};
   }
   const Candidate* best = find_best_candidate(route);
+  if ((best == nullptr) != (route.next_hop == nullptr))
+    digest_ ^= static_cast<std::uint32_t>(route.destination);
   route.next_hop = best ? best->adjacency : nullptr;
   route.cost = kInfiniteCost;
   if (best) {
@@ -191,8 +192,11 @@ void RouteTable::select_route(Route& route) {
         std::min(route.distance,
                  {route.cost, route.is_pole ? std::uint8_t{0} : count_cheaper_candidates(route)});
   }
-  if (is_pole_ && previous != std::tuple(route.seqno, route.cost, route.distance))
-    record_change(route);
+  if (!is_pole_ || previous == std::tuple(route.seqno, route.cost, route.distance)) return;
+  const auto [previous_seqno, previous_cost, previous_distance] = previous;
+  route.is_refinement = route.seqno == previous_seqno && route.cost <= previous_cost &&
+                        previous_cost != kInfiniteCost;
+  record_change(route);
 }
 
 void RouteTable::record_change(Route& route) {

@@ -56,6 +56,8 @@ struct Route : Advertisement {
   /// The table version and the time of the advertisement's last change.
   TableVersion version = 0;
   TimePoint changed_at;
+  /// The last change only improved a route that existed, so nothing depends on its speed.
+  bool is_refinement = false;
 };
 
 /// Returns the cheapest of `successors`, which is not empty. The route's next hop wins a tie.
@@ -78,6 +80,8 @@ class RouteTable {
   NodeId get_local_id() const { return local_id_; }
   bool is_pole() const { return is_pole_; }
   TableVersion get_version() const { return version_; }
+  /// Returns a hash of the set of reachable destinations, this node included.
+  std::uint32_t get_digest() const { return digest_; }
   /// The result includes the route to this node, which has no next hop.
   const Routes& get_routes() const { return routes_; }
   const Route* find_route(NodeId destination) const;
@@ -113,6 +117,7 @@ class RouteTable {
   bool is_pole_;
   bool is_battery_low_ = false;
   TableVersion version_ = 0;
+  std::uint32_t digest_ = static_cast<std::uint32_t>(local_id_);
   Routes routes_;
   std::vector<std::function<void(const Route&)>> change_listeners_;
 };

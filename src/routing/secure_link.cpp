@@ -1,5 +1,7 @@
 #include "routing/secure_link.hpp"
 
+#include "routing/hello.hpp"
+
 namespace ridgecast::routing {
 namespace {
 
@@ -7,18 +9,19 @@ constexpr std::uint8_t kBroadcastFlag = 1;
 constexpr std::uint8_t kAcknowledgeFlag = 2;
 constexpr std::uint8_t kPublisherFlag = 4;
 
-constexpr Duration kMinRadioTimeout = 50ms;
-/// The timeout is at least the airtime of this many frames, because slow links have long queues.
-constexpr unsigned kTimeoutFrameCount = 300;
-/// Exceeds the round-trip time of an uplink.
-constexpr Duration kPointToPointTimeout = 250ms;
-constexpr unsigned kMaxTransmissionCount = 5;
-
 bool contains_tag(ByteReader tags, Tag expected) {
   while (tags.has_more()) {
     if (tags.read_integer<Tag>() == expected) return true;
   }
   return false;
+}
+
+/// Returns the sender's identifier if `records` are a hello.
+std::optional<NodeId> read_claimed_id(ByteSpan records) {
+  const ByteReader::Element record = ByteReader(records).read_element();
+  if (record.type != static_cast<std::uint8_t>(RecordType::hello_header)) return std::nullopt;
+  ByteReader value(record.value);
+  return read_hello_header(value).sender;
 }
 
 bool accept_broadcast(Adjacency& sender, std::uint64_t counter) {
@@ -32,11 +35,12 @@ bool accept_broadcast(Adjacency& sender, std::uint64_t counter) {
 }  // namespace
 
 SecureLink::SecureLink(Environment& environment, MessageLink& link, NeighborTable& neighbors,
-                       Authenticator& authenticator, bool is_pole)
+                       NeighborSelector& selector, ControlBudget& budget, bool is_pole)
     : environment_(environment),
       link_(link),
       neighbors_(neighbors),
-      authenticator_(authenticator),
+      selector_(selector),
+      budget_(budget),
       is_pole_(is_pole),
       retransmission_timer_(environment.scheduler, [this] { retransmit_messages(); }) {
   link_.set_handler(MessageType::routing, std::bind_front(&SecureLink::on_message, this));
@@ -49,32 +53,34 @@ void SecureLink::set_handler(RecordType type, Handler handler) {
   handlers_[static_cast<std::uint8_t>(type)] = std::move(handler);
 }
 
-void SecureLink::send_records(Neighbor neighbor, ByteSpan records) {
-  if (Adjacency* adjacency = neighbors_.find_adjacency(neighbor)) {
-    link_.send_message(neighbor, MessageType::routing,
-                       seal_unicast(adjacency->session, 0, records));
-  }
+bool SecureLink::send_records(Neighbor neighbor, ByteSpan records, ControlClass control_class) {
+  Adjacency* adjacency = neighbors_.find_adjacency(neighbor);
+  return adjacency &&
+         transmit_message(neighbor, seal_unicast(adjacency->session, 0, records), control_class);
 }
 
 void SecureLink::send_with_retries(Neighbor neighbor, ByteSpan records) {
   Adjacency* adjacency = neighbors_.find_adjacency(neighbor);
   if (!adjacency || unacknowledged_.size() >= kMaxUnacknowledgedCount) {
-    return send_records(neighbor, records);
+    send_records(neighbor, records, ControlClass::urgent);
+    return;
   }
   Bytes message = seal_unicast(adjacency->session, kAcknowledgeFlag, records);
-  link_.send_message(neighbor, MessageType::routing, message);
+  transmit_message(neighbor, message, ControlClass::urgent);
   const bool is_point_to_point = link_.get_properties(neighbor.face).is_point_to_point;
   const Duration timeout =
-      is_point_to_point ? kPointToPointTimeout
-                        : std::max(kMinRadioTimeout,
-                                   adjacency->estimator.get_frame_airtime() * kTimeoutFrameCount);
+      is_point_to_point ? kTuning.round_trip_timeout : adjacency->estimator.get_reply_timeout();
   const TimePoint retransmit_at = environment_.now() + timeout;
   unacknowledged_[{neighbor, adjacency->session.sent_unicast_counter}] = {std::move(message),
                                                                           timeout, retransmit_at};
   retransmission_timer_.start_no_later_than(retransmit_at);
 }
 
-std::size_t SecureLink::broadcast_on_face(FaceId face, ByteSpan records) {
+bool SecureLink::broadcast_on_face(FaceId face, ByteSpan records, ControlClass control_class) {
+  // A refused message takes no counter, because receivers count each gap as loss.
+  if (!budget_.try_charge({face, kBroadcastAddress}, estimate_broadcast_size(face, records.size()),
+                          control_class))
+    return false;
   Bytes message = encode_message(kBroadcastFlag, ++broadcast_counters_[face], records);
   const Digest digest = compute_sha256(message);
   for (const auto& [neighbor, adjacency] : neighbors_.get_adjacencies()) {
@@ -82,13 +88,21 @@ std::size_t SecureLink::broadcast_on_face(FaceId face, ByteSpan records) {
     ByteWriter(message).write_integer(compute_tag(adjacency.session.send_key, digest));
   }
   link_.send_message({face, kBroadcastAddress}, MessageType::routing, message);
-  return message.size();
+  return true;
 }
 
-void SecureLink::broadcast_records(ByteSpan records) {
+bool SecureLink::broadcast_records(ByteSpan records, ControlClass control_class) {
+  bool is_sent = false;
   for (std::size_t face = 0; face < link_.get_face_count(); ++face) {
-    if (neighbors_.count_adjacencies(face) > 0) broadcast_on_face(face, records);
+    if (neighbors_.count_adjacencies(face) > 0)
+      is_sent |= broadcast_on_face(face, records, control_class);
   }
+  return is_sent;
+}
+
+std::size_t SecureLink::estimate_broadcast_size(FaceId face, std::size_t records_size) const {
+  // The flags, the counter and the length take about as much as one tag.
+  return records_size + sizeof(Tag) * (neighbors_.count_adjacencies(face) + 1);
 }
 
 Bytes SecureLink::encode_message(std::uint8_t flags, std::uint64_t counter,
@@ -104,6 +118,13 @@ Bytes SecureLink::seal_unicast(Session& session, std::uint8_t flags, ByteSpan re
   Bytes message = encode_message(flags, ++session.sent_unicast_counter, records);
   ByteWriter(message).write_integer(compute_tag(session.send_key, compute_sha256(message)));
   return message;
+}
+
+bool SecureLink::transmit_message(Neighbor destination, ByteSpan message,
+                                  ControlClass control_class) {
+  if (!budget_.try_charge(destination, message.size(), control_class)) return false;
+  link_.send_message(destination, MessageType::routing, message);
+  return true;
 }
 
 void SecureLink::on_message(Neighbor sender, ByteSpan message) {
@@ -122,7 +143,8 @@ void SecureLink::on_message(Neighbor sender, ByteSpan message) {
   if (!adjacency ||
       !contains_tag(reader, compute_tag(adjacency->session.receive_key, compute_sha256(covered)))) {
     environment_.counters.increment("drop.routing_unauthenticated");
-    return authenticator_.start_handshake(sender);
+    return selector_.on_unauthenticated_message(sender, !(flags & kPublisherFlag),
+                                                read_claimed_id(records));
   }
   if (flags & kAcknowledgeFlag) send_acknowledgement(sender, counter);
   const bool is_fresh = flags & kBroadcastFlag
@@ -136,7 +158,7 @@ void SecureLink::on_message(Neighbor sender, ByteSpan message) {
 void SecureLink::send_acknowledgement(Neighbor neighbor, std::uint64_t counter) {
   Bytes value;
   ByteWriter(value).write_var_number(counter);
-  send_records(neighbor, encode_record(RecordType::acknowledgement, value));
+  send_records(neighbor, encode_record(RecordType::acknowledgement, value), ControlClass::reply);
 }
 
 void SecureLink::dispatch_records(Adjacency& sender, ByteSpan records) {
@@ -154,13 +176,13 @@ void SecureLink::retransmit_messages() {
   const TimePoint now = environment_.now();
   for (auto& [key, entry] : unacknowledged_) {
     if (entry.retransmit_at <= now) {
-      link_.send_message(key.first, MessageType::routing, entry.message);
+      transmit_message(key.first, entry.message, ControlClass::urgent);
       entry.retransmit_at = now + entry.timeout * ++entry.transmission_count;
     }
     retransmission_timer_.start_no_later_than(entry.retransmit_at);
   }
   std::erase_if(unacknowledged_, [](const auto& entry) {
-    return entry.second.transmission_count >= kMaxTransmissionCount;
+    return entry.second.transmission_count >= kTuning.max_transmission_count;
   });
 }
 

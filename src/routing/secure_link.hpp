@@ -1,6 +1,6 @@
 #pragma once
 
-#include "routing/authenticator.hpp"
+#include "routing/neighbor_selector.hpp"
 
 namespace ridgecast::routing {
 
@@ -18,6 +18,8 @@ enum class RecordType : std::uint8_t {
   holder_answer = 10,
   datagram = 11,
   load_factor = 12,
+  hello_header = 13,
+  route_digest = 14,
   cell_report = 20,
 };
 
@@ -39,20 +41,22 @@ class SecureLink {
   using Handler = std::function<void(Adjacency& sender, ByteReader& value)>;
 
   SecureLink(Environment& environment, MessageLink& link, NeighborTable& neighbors,
-             Authenticator& authenticator, bool is_pole);
+             NeighborSelector& selector, ControlBudget& budget, bool is_pole);
 
   void set_handler(RecordType type, Handler handler);
 
   /// Returns when `face` last received a routing message, authenticated or not.
   TimePoint get_reception_time(FaceId face) const { return reception_times_[face]; }
 
-  void send_records(Neighbor neighbor, ByteSpan records);
+  /// Each function that sends returns false if the budget refused the message.
+  bool send_records(Neighbor neighbor, ByteSpan records, ControlClass control_class);
   /// Retransmits a few times until acknowledged, because a fade can outlast the radio's retries.
   void send_with_retries(Neighbor neighbor, ByteSpan records);
-  /// Returns the size of the message that it sent.
-  std::size_t broadcast_on_face(FaceId face, ByteSpan records);
+  bool broadcast_on_face(FaceId face, ByteSpan records, ControlClass control_class);
   /// Broadcasts on each face that has an adjacency.
-  void broadcast_records(ByteSpan records);
+  bool broadcast_records(ByteSpan records, ControlClass control_class);
+  /// Returns the approximate size of a broadcast with `records_size` bytes of records on `face`.
+  std::size_t estimate_broadcast_size(FaceId face, std::size_t records_size) const;
 
  private:
   struct Unacknowledged {
@@ -65,6 +69,7 @@ class SecureLink {
 
   Bytes encode_message(std::uint8_t flags, std::uint64_t counter, ByteSpan records) const;
   Bytes seal_unicast(Session& session, std::uint8_t flags, ByteSpan records) const;
+  bool transmit_message(Neighbor destination, ByteSpan message, ControlClass control_class);
   void on_message(Neighbor sender, ByteSpan message);
   void send_acknowledgement(Neighbor neighbor, std::uint64_t counter);
   void dispatch_records(Adjacency& sender, ByteSpan records);
@@ -73,7 +78,8 @@ class SecureLink {
   Environment& environment_;
   MessageLink& link_;
   NeighborTable& neighbors_;
-  Authenticator& authenticator_;
+  NeighborSelector& selector_;
+  ControlBudget& budget_;
   bool is_pole_;
   std::map<std::uint64_t, Handler> handlers_;
   std::vector<TimePoint> reception_times_ = std::vector(link_.get_face_count(), TimePoint::min());

@@ -3,19 +3,6 @@
 #include "routing/jitter.hpp"
 
 namespace ridgecast::routing {
-namespace {
-
-constexpr Duration kRequestScanInterval = 1s;
-/// A route that nobody uses waits this long after a change, because a retraction or a higher seqno
-/// that makes the request unnecessary may still be in transit.
-constexpr Duration kSettlingTime = 1s;
-constexpr Duration kDuplicateSuppressionTime = 250ms;
-constexpr Duration kPendingLifetime = 2s;
-constexpr Duration kPublisherBatchDelay = 1ms;
-constexpr Duration kPoleBatchDelay = 30ms;
-constexpr std::size_t kMaxBatchSize = 1200;
-
-}  // namespace
 
 SeqnoRequester::SeqnoRequester(Environment& environment, SecureLink& link, RouteTable& table,
                                RouteExchange& exchange)
@@ -27,7 +14,7 @@ SeqnoRequester::SeqnoRequester(Environment& environment, SecureLink& link, Route
       scan_timer_(environment.scheduler, [this] { scan_routes(); }) {
   link.set_handler(RecordType::seqno_request, std::bind_front(&SeqnoRequester::on_requests, this));
   table.add_change_listener(std::bind_front(&SeqnoRequester::on_route_changed, this));
-  scan_timer_.start_after(kRequestScanInterval);
+  scan_timer_.start_after(kTuning.maintenance_interval);
 }
 
 void SeqnoRequester::on_route_used(const Route& route) {
@@ -94,7 +81,7 @@ void SeqnoRequester::on_route_changed(const Route& route) {
 void SeqnoRequester::enqueue_request(const Adjacency& next_hop, const Request& request) {
   const TimePoint now = environment_.now();
   PendingRequest& pending = pending_[request.destination];
-  if (pending.seqno >= request.seqno && now < pending.sent_at + kDuplicateSuppressionTime) return;
+  if (pending.seqno >= request.seqno && now < pending.sent_at + kTuning.round_trip_timeout) return;
   pending = {request.seqno, now};
   environment_.counters.increment("routing.seqno_requests");
 
@@ -103,9 +90,9 @@ void SeqnoRequester::enqueue_request(const Adjacency& next_hop, const Request& r
   writer.write_integer(request.destination);
   writer.write_var_number(request.seqno);
   writer.write_integer(request.hop_limit);
-  if (batch.size() >= kMaxBatchSize) return flush_requests();
+  if (batch.size() >= kTuning.max_records_size) return flush_requests();
   const bool is_pole = table_.find_route(request.destination)->is_pole;
-  flush_timer_.start_no_later_than(now + (is_pole ? kPoleBatchDelay : kPublisherBatchDelay));
+  flush_timer_.start_no_later_than(now + (is_pole ? kTuning.repetition_delay : 0ms));
 }
 
 void SeqnoRequester::flush_requests() {
@@ -117,14 +104,18 @@ void SeqnoRequester::flush_requests() {
 
 void SeqnoRequester::scan_routes() {
   const TimePoint now = environment_.now();
-  std::erase_if(pending_,
-                [&](const auto& entry) { return now > entry.second.sent_at + kPendingLifetime; });
+  std::erase_if(pending_, [&](const auto& entry) {
+    return now > entry.second.sent_at + 2 * kTuning.maintenance_interval;
+  });
   table_.remove_expired_routes();
   for (const auto& [destination, route] : table_.get_routes()) {
-    if (now >= route.changed_at + kSettlingTime && has_better_candidate(route))
-      request_seqno(route);
+    // A retraction or a higher seqno that makes the request unnecessary may still be in transit.
+    if (now < route.changed_at + kTuning.maintenance_interval || !has_better_candidate(route))
+      continue;
+    // The answer is a flood, which a detour to a pole is worth only once the route is used.
+    if (!route.is_pole || !route.next_hop) request_seqno(route);
   }
-  scan_timer_.start_after(add_jitter(environment_.random, kRequestScanInterval));
+  scan_timer_.start_after(add_jitter(environment_.random, kTuning.maintenance_interval));
 }
 
 }  // namespace ridgecast::routing

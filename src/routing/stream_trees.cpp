@@ -5,29 +5,20 @@
 namespace ridgecast::routing {
 namespace {
 
-constexpr Duration kMarkLifetime = 3s;
-constexpr Duration kOfferLifetime = 8s;
-/// A saving must last for a random time in this range before the parent changes. Shorter ones come
-/// from offers that are still propagating, or vanish when a neighbour changes first.
-constexpr Duration kMinConfirmationTime = 1s;
-constexpr Duration kMaxConfirmationTime = 6s;
-/// A hello takes no further offer beyond this many bytes of them.
-constexpr std::size_t kMaxOffersSize = 900;
-/// A parent is replaced only to save more than this share of the new link's cost.
-constexpr double kMinSavedLinkCount = 0.5;
-/// Each unit of PathEstimate::shared_rate is worth this many links: few viewers get top layers only
-/// beside a trunk.
-constexpr double kSharedRateValue = 0.5;
-
 std::pair<NodeId, std::uint32_t> to_tree_key(StreamId stream, NodeId origin) {
   return {origin, static_cast<std::uint32_t>(stream)};
 }
 
 }  // namespace
 
-StreamTrees::StreamTrees(Environment& environment, SecureLink& link, const RouteTable& table)
+StreamTrees::StreamTrees(Environment& environment, SecureLink& link, NeighborTable& neighbors,
+                         const RouteTable& table)
     : environment_(environment), table_(table) {
   link.set_handler(RecordType::tree_offers, std::bind_front(&StreamTrees::on_offers, this));
+  neighbors.add_observer([this](AdjacencyEvent event, const Adjacency& adjacency) {
+    if (event == AdjacencyEvent::removed || !adjacency.is_reachable())
+      remove_offers(adjacency.neighbor);
+  });
 }
 
 Neighbor StreamTrees::select_parent(StreamId stream, const Route& route,
@@ -36,7 +27,7 @@ Neighbor StreamTrees::select_parent(StreamId stream, const Route& route,
   if (!tree) return select_cheapest(route, successors).neighbor;
   const TimePoint now = environment_.now();
   if (now >= tree->carried_until) tree->parent.reset();
-  tree->carried_until = now + kMarkLifetime;
+  tree->carried_until = now + kTuning.mark_lifetime;
 
   const std::vector<Option> options = list_options(*tree, successors);
   const Option* parent = find_parent(*tree, options);
@@ -44,8 +35,8 @@ Neighbor StreamTrees::select_parent(StreamId stream, const Route& route,
   if (parent && parent->adjacency->estimator.get_penalty_factor() <=
                     best.adjacency->estimator.get_penalty_factor()) {
     const double saving = parent->score - best.score;
-    const double hysteresis =
-        kMinSavedLinkCount * best.path.front().cost * estimate_relative_rate(tree->viewer_count);
+    const double hysteresis = kTuning.min_saved_link_count * best.path.front().cost *
+                              estimate_relative_rate(tree->viewer_count);
     if (!confirm_change(*tree, saving > hysteresis)) return *tree->parent;
   }
   if (tree->parent) environment_.counters.increment("routing.parent_changes");
@@ -60,21 +51,22 @@ bool StreamTrees::confirm_change(Tree& tree, bool has_saving) {
     return false;
   }
   if (!tree.change_parent_at) {
-    tree.change_parent_at = environment_.now() + environment_.random.draw_duration(
-                                                     kMinConfirmationTime, kMaxConfirmationTime);
+    tree.change_parent_at =
+        environment_.now() + environment_.random.draw_duration(kTuning.maintenance_interval,
+                                                               kTuning.max_confirmation_time);
   }
   return environment_.now() >= *tree.change_parent_at;
 }
 
 void StreamTrees::mark_carried(StreamId stream, NodeId origin) {
   if (Tree* tree = find_or_create_tree(to_tree_key(stream, origin))) {
-    tree->carried_until = environment_.now() + kMarkLifetime;
+    tree->carried_until = environment_.now() + kTuning.mark_lifetime;
   }
 }
 
 void StreamTrees::mark_watched(StreamId stream, NodeId origin) {
   if (Tree* tree = find_or_create_tree(to_tree_key(stream, origin))) {
-    tree->watched_until = environment_.now() + kMarkLifetime;
+    tree->watched_until = environment_.now() + kTuning.mark_lifetime;
   }
 }
 
@@ -87,7 +79,7 @@ void StreamTrees::set_demand(StreamId stream, NodeId origin, double viewer_count
 }
 
 void StreamTrees::append_offers(Bytes& records) {
-  remove_expired_state();
+  remove_unused_trees();
   std::vector<std::pair<TreeKey, Offer>> offers;
   for (const auto& [key, tree] : trees_) {
     if (const auto offer = compute_offer(key.first, tree)) offers.emplace_back(key, *offer);
@@ -102,7 +94,7 @@ void StreamTrees::append_offers(Bytes& records) {
   Bytes value;
   ByteWriter writer(value);
   for (const auto& [key, offer] : offers) {
-    if (value.size() > kMaxOffersSize) break;
+    if (records.size() + value.size() > kTuning.max_records_size) break;
     writer.write_integer(key.first);
     writer.write_integer(key.second);
     write_path(writer, offer.path);
@@ -118,13 +110,16 @@ StreamTrees::Tree* StreamTrees::find_or_create_tree(TreeKey key) {
   return nullptr;
 }
 
+void StreamTrees::remove_offers(Neighbor sender) {
+  for (auto& [key, tree] : trees_) tree.offers.erase(sender);
+}
+
 void StreamTrees::on_offers(const Adjacency& sender, ByteReader& value) {
   // The list is complete. An offer that outlived its branch would attract new ones.
-  for (auto& [key, tree] : trees_) tree.offers.erase(sender.neighbor);
+  remove_offers(sender.neighbor);
   while (value.has_more()) {
     const TreeKey key{value.read_integer<NodeId>(), value.read_integer<std::uint32_t>()};
-    const Offer offer{read_path(value), value.read_integer<ShortId>(), read_cost(value),
-                      environment_.now() + kOfferLifetime};
+    const Offer offer{read_path(value), value.read_integer<ShortId>(), read_cost(value)};
     if (!sender.is_pole() && key.first != sender.get_id())
       return environment_.counters.increment("drop.route_unauthorized");
     Tree* tree = value.is_valid() ? find_or_create_tree(key) : nullptr;
@@ -159,7 +154,8 @@ std::vector<StreamTrees::Option> StreamTrees::list_options(
   for (Option& option : options) {
     const PathEstimate estimate =
         evaluate_path(option.path, current_path, tree.viewer_count, parent ? tree.layer_count : 0);
-    option.score = estimate.added_cost - kSharedRateValue * link_cost * estimate.shared_rate;
+    option.score =
+        estimate.added_cost - kTuning.shared_rate_value * link_cost * estimate.shared_rate;
   }
   return options;
 }
@@ -204,13 +200,8 @@ std::optional<StreamTrees::Offer> StreamTrees::compute_offer(NodeId origin,
   return offer;
 }
 
-void StreamTrees::remove_expired_state() {
+void StreamTrees::remove_unused_trees() {
   const TimePoint now = environment_.now();
-  for (auto& [key, tree] : trees_) {
-    const auto is_expired = [&](const auto& entry) { return entry.second.expires_at <= now; };
-    tree.offers.erase(std::remove_if(tree.offers.begin(), tree.offers.end(), is_expired),
-                      tree.offers.end());
-  }
   std::erase_if(trees_, [&](const auto& entry) {
     const Tree& tree = entry.second;
     return tree.offers.empty() && std::max(tree.carried_until, tree.watched_until) <= now;

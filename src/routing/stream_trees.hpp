@@ -16,7 +16,8 @@ class StreamTrees {
  public:
   static constexpr std::size_t kMaxTreeCount = 256;
 
-  StreamTrees(Environment& environment, SecureLink& link, const RouteTable& table);
+  StreamTrees(Environment& environment, SecureLink& link, NeighborTable& neighbors,
+              const RouteTable& table);
 
   /// Returns the parent among `successors`, which is not empty.
   Neighbor select_parent(StreamId stream, const Route& route,
@@ -24,7 +25,7 @@ class StreamTrees {
   void mark_carried(StreamId stream, NodeId origin);
   void mark_watched(StreamId stream, NodeId origin);
   void set_demand(StreamId stream, NodeId origin, double viewer_count, unsigned layer_count);
-  /// Removes expired state, then appends this node's offers to a hello.
+  /// Removes unused trees, then appends this node's offers to a hello.
   void append_offers(Bytes& records);
 
  private:
@@ -38,7 +39,6 @@ class StreamTrees {
     ShortId parent = 0;
     /// See RouteTable::get_transit_penalty().
     Cost transit_penalty = 0;
-    TimePoint expires_at;
   };
   struct Tree {
     boost::container::flat_map<Neighbor, Offer> offers;
@@ -59,12 +59,13 @@ class StreamTrees {
 
   Tree* find_or_create_tree(TreeKey key);
   bool confirm_change(Tree& tree, bool has_saving);
+  void remove_offers(Neighbor sender);
   void on_offers(const Adjacency& sender, ByteReader& value);
   std::vector<Option> list_options(const Tree& tree, std::span<const Candidate> successors) const;
   const Option* find_parent(const Tree& tree, std::span<const Option> options) const;
   static const Option& find_cheapest(std::span<const Option> options);
   std::optional<Offer> compute_offer(NodeId origin, const Tree& tree) const;
-  void remove_expired_state();
+  void remove_unused_trees();
 
   Environment& environment_;
   const RouteTable& table_;

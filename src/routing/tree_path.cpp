@@ -1,17 +1,10 @@
 #include "routing/tree_path.hpp"
 
 #include "link/magnitude.hpp"
+#include "routing/tuning.hpp"
 
 namespace ridgecast::routing {
 namespace {
-
-/// A link's rate grows with this power of its viewers, so one trunk costs less than two.
-constexpr double kRateExponent = 0.25;
-/// Each hop also counts this share of an unshared link. It limits a path's length, and with it the
-/// delay and the charges that the viewers must pay.
-constexpr double kPathCostShare = 0.1;
-/// The layers that a hop lacks count this many times, because they may not be admitted.
-constexpr double kMissingLayerWeight = 4;
 
 constexpr std::uint8_t kCarriedFlag = 0x80;
 constexpr std::uint8_t kJunctionFlag = 0x40;
@@ -25,7 +18,7 @@ TreePath extend_path(const TreeHop& hop, TreePath path) {
   if (path.size() == TreePath::capacity()) {
     const TreeHop last = path.back();
     path.pop_back();
-    const double share = last.is_carried && !path.back().is_carried ? kPathCostShare : 1;
+    const double share = last.is_carried && !path.back().is_carried ? kTuning.path_cost_share : 1;
     path.back().cost += static_cast<float>(share * last.cost);
   }
   path.insert(path.begin(), hop);
@@ -33,7 +26,7 @@ TreePath extend_path(const TreeHop& hop, TreePath path) {
 }
 
 double estimate_relative_rate(double viewer_count) {
-  return std::pow(1 + viewer_count, kRateExponent);
+  return std::pow(1 + viewer_count, kTuning.rate_exponent);
 }
 
 PathEstimate evaluate_path(const TreePath& path, const TreePath& current_path, double viewer_count,
@@ -48,9 +41,9 @@ PathEstimate evaluate_path(const TreePath& path, const TreePath& current_path, d
           hop.layer_count > 0 ? 1 - std::exp2(1.0 * hop.layer_count - layer_count) : 0;
       added_rate = std::max(
           estimate_relative_rate(other_count + viewer_count) - estimate_relative_rate(other_count),
-          kMissingLayerWeight * missing_share * rate);
+          kTuning.missing_layer_weight * missing_share * rate);
     }
-    estimate.added_cost += hop.cost * (added_rate + kPathCostShare * rate);
+    estimate.added_cost += hop.cost * (added_rate + kTuning.path_cost_share * rate);
     if (is_shared && estimate.shared_rate == 0)
       estimate.shared_rate = estimate_relative_rate(other_count);
   };

@@ -11,12 +11,15 @@ namespace {
 class HostileNeighbor {
  public:
   explicit HostileNeighbor(RouterNode& node)
-      : authenticator_(node.get_environment(), node, node.get_trust_store(), node.get_identity(),
-                       neighbors_),
-        link_(node.get_environment(), node, neighbors_, authenticator_, true) {}
+      : routes_(node.get_environment(), neighbors_, node.get_id(), true),
+        budget_(node.get_environment(), node),
+        authenticator_(node.get_environment(), node, node.get_trust_store(), node.get_identity(),
+                       neighbors_, budget_),
+        selector_(node.get_environment(), node, neighbors_, routes_, authenticator_, budget_),
+        link_(node.get_environment(), node, neighbors_, selector_, budget_, true) {}
 
   void send_record(RecordType type, ByteSpan value) {
-    link_.broadcast_records(encode_record(type, value));
+    link_.broadcast_records(encode_record(type, value), ControlClass::periodic);
   }
 
   /// Advertises `count` poles at cost 0.
@@ -33,7 +36,10 @@ class HostileNeighbor {
 
  private:
   NeighborTable neighbors_;
+  RouteTable routes_;
+  ControlBudget budget_;
   Authenticator authenticator_;
+  NeighborSelector selector_;
   SecureLink link_;
 };
 

@@ -82,15 +82,23 @@ TEST_F(LinkCostTest, LoadedCostFollowsLossAndTheSendersLoad) {
 }
 
 TEST_F(LinkCostTest, ChannelThatStaysSaturatedDuringAPauseIsPenalizedAtOnce) {
-  const Cost nominal_cost = estimator.get_cost();
   ChannelState channel{.recent_busy_ratio = 0.95};
-  estimator.record_channel(channel);
+  estimator.record_channel(channel, 0, TimePoint(1s));
+  estimator.record_channel(channel, 0, TimePoint(2s));
   estimator.update_cost();
   EXPECT_EQ(estimator.get_cost(), nominal_cost);
   channel.pause_ratio = 0.1;
-  estimator.record_channel(channel);
-  estimator.update_cost();
+  estimator.record_channel(channel, 0, TimePoint(2250ms));
   EXPECT_GT(estimator.get_cost(), 7 * nominal_cost);
+}
+
+TEST_F(LinkCostTest, BurstsOfSegmentsAreNotPenalized) {
+  for (int tick = 0; tick < 80; ++tick) {
+    estimator.record_channel({.recent_busy_ratio = tick % 8 < 2 ? 0.95 : 0.6, .pause_ratio = 0.1},
+                             0, TimePoint(250ms * tick));
+    if (tick % 4 == 0) estimator.update_cost();
+    ASSERT_EQ(estimator.get_cost(), nominal_cost) << "tick " << tick;
+  }
 }
 
 }  // namespace

@@ -179,7 +179,8 @@ TEST_F(PhoneAttachmentTest, ChallengeDefeatsReplayFromBeforeRestart) {
     const std::uint64_t expected_count = get_replay_count() + 1;
     phone.receive_message(old_beacons[index]);
     const std::uint64_t count_after_replay = get_replay_count();
-    watch_for(500ms);
+    // With its jitter, the pole's next beacon can be 625 ms away.
+    watch_for(700ms);
     // The phone accepts the old epoch from beacon 0, and beacon 1 causes the challenge.
     if (index < 2) continue;
     EXPECT_EQ(count_after_replay, expected_count) << "accepted old beacon " << index;

@@ -1,6 +1,6 @@
 #include "routing/router_mesh.hpp"
 
-#include "routing/link_cost.hpp"
+#include "routing/control_budget.hpp"
 #include "support/test_seed.hpp"
 
 namespace ridgecast::routing::test {
@@ -77,10 +77,8 @@ void RouterNode::receive_message(const SentMessage& message) {
 
 void RouterNode::send_message(Neighbor destination, MessageType type, ByteSpan body) {
   if (type == MessageType::routing || type == MessageType::handshake) {
-    const std::size_t size = body.size() + kMessageOverhead;
-    airtime += destination.address == kBroadcastAddress
-                   ? get_broadcast_airtime(properties_, size)
-                   : 80us + from_seconds(8e-6 * (size + 64) / properties_.unicast_mbps);
+    airtime += compute_control_airtime(properties_, destination.address == kBroadcastAddress,
+                                       body.size() + kMessageOverhead);
   }
   mesh_.transmit_message({get_address(), destination.address, type, {body.begin(), body.end()}});
 }

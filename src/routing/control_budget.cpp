@@ -1,0 +1,136 @@
+#include "routing/control_budget.hpp"
+
+#include <cmath>
+#include <utility>
+
+#include "link/airtime.hpp"
+#include "routing/tuning.hpp"
+
+namespace ridgecast::routing {
+namespace {
+
+/// Returns the class of another module's message, or nothing if it is not backbone control traffic.
+/// The router charges its own messages.
+std::optional<ControlClass> classify_message(MessageType type, bool is_broadcast) {
+  switch (type) {
+    case MessageType::directory_push:
+      return is_broadcast ? ControlClass::flood : ControlClass::background;
+    case MessageType::directory_summary:
+      return ControlClass::discovery;
+    case MessageType::directory_request:
+      return ControlClass::query;
+    case MessageType::directory_records:
+    case MessageType::copy_discovery:
+    case MessageType::inventory:
+      return ControlClass::exchange;
+    default:
+      return std::nullopt;
+  }
+}
+
+bool is_sent_along_one_path(ControlClass control_class) {
+  return control_class == ControlClass::reply || control_class == ControlClass::urgent ||
+         control_class == ControlClass::exchange || control_class == ControlClass::query;
+}
+
+/// Returns the share of the bucket that `control_class` leaves unspent. It grows in equal steps to
+/// half for `background`.
+double get_reserve_share(ControlClass control_class) {
+  const auto get_rank = [](ControlClass ranked) {
+    return static_cast<double>(ranked) - static_cast<double>(ControlClass::periodic);
+  };
+  return get_rank(control_class) / get_rank(ControlClass::background) / 2;
+}
+
+}  // namespace
+
+Duration compute_control_airtime(LinkProperties link, bool is_broadcast, std::size_t payload_size) {
+  link.aggregation_frames = 1;
+  if (payload_size <= link.rts_threshold) link.rts_threshold = 0;
+  const double seconds = is_broadcast ? compute_broadcast_seconds(link, payload_size)
+                                      : compute_unicast_seconds(link, payload_size);
+  return from_seconds(seconds - (link.is_point_to_point ? 0 : kMeanBackoffSeconds));
+}
+
+ControlBudget::ControlBudget(Environment& environment, MessageLink& link)
+    : environment_(environment),
+      link_(link),
+      buckets_(link.get_face_count(),
+               {.refilled_at = environment.now(), .paced_until = environment.now()}) {
+  link.set_message_filter([this](Neighbor destination, MessageType type, std::size_t size) {
+    const auto control_class = classify_message(type, destination.address == kBroadcastAddress);
+    return !control_class || !link_.get_properties(destination.face).is_backbone ||
+           try_charge(destination, size, *control_class);
+  });
+}
+
+bool ControlBudget::has_room(FaceId face, ControlClass control_class) {
+  return estimate_wait(face, control_class) == 0s;
+}
+
+bool ControlBudget::try_charge(Neighbor destination, std::size_t size, ControlClass control_class,
+                               unsigned message_count) {
+  const FaceId face = destination.face;
+  if (!has_room(face, control_class)) {
+    environment_.counters.increment("drop.control_budget");
+    return false;
+  }
+  const TimePoint now = environment_.now();
+  Bucket& bucket = buckets_[face];
+  const LinkProperties& link = link_.get_properties(face);
+  const bool is_broadcast = destination.address == kBroadcastAddress;
+  double seconds = to_seconds(compute_control_airtime(link, is_broadcast, size + kMessageOverhead));
+  if (!is_broadcast && !link.is_point_to_point) {
+    const std::pair unicast(destination.address, now);
+    if (std::exchange(bucket.last_unicast, unicast) == unicast)
+      seconds = compute_unicast_seconds(link, size + kMessageOverhead);
+    seconds *= kTuning.unicast_attempt_count;
+  }
+  seconds *= message_count * estimate_sender_count(face, control_class);
+  bucket.spent_seconds =
+      std::min(bucket.spent_seconds + seconds, to_seconds(kTuning.control_burst));
+  if (control_class >= ControlClass::query || control_class == ControlClass::periodic) {
+    const double idle_ratio = std::max(1 - get_busy_ratio(face), kTuning.control_share);
+    bucket.paced_until = std::max(bucket.paced_until, now - kTuning.max_update_interval) +
+                         from_seconds(seconds / idle_ratio);
+  }
+  return true;
+}
+
+double ControlBudget::estimate_sender_count(FaceId face, ControlClass control_class) const {
+  const double contender_count = buckets_[face].contender_count;
+  if (!is_sent_along_one_path(control_class)) return contender_count;
+  // A path takes the longest links, so it crosses the interference range in that many hops.
+  const double hop_count = std::min(kTuning.interference_range_ratio, contender_count);
+  // Near saturation, every node may be retrying.
+  const double congestion =
+      std::clamp((get_busy_ratio(face) - kTuning.idle_control_share) /
+                     (kTuning.saturated_busy_ratio - kTuning.idle_control_share),
+                 0.0, 1.0);
+  return hop_count * std::pow(contender_count / hop_count, congestion * congestion);
+}
+
+Duration ControlBudget::compute_period(FaceId face, std::size_t size, double channel_share) const {
+  const Duration airtime =
+      compute_control_airtime(link_.get_properties(face), true, size + kMessageOverhead);
+  return from_seconds(to_seconds(airtime) * buckets_[face].contender_count / channel_share);
+}
+
+Duration ControlBudget::estimate_wait(FaceId face, ControlClass control_class) {
+  Bucket& bucket = buckets_[face];
+  const TimePoint now = environment_.now();
+  const double share = get_channel_share(face);
+  const double elapsed = to_seconds(now - std::exchange(bucket.refilled_at, now));
+  bucket.spent_seconds = std::max(bucket.spent_seconds - elapsed * share, 0.0);
+  if (control_class < ControlClass::urgent) return 0s;
+  const double deficit = bucket.spent_seconds -
+                         to_seconds(kTuning.control_burst) * (1 - get_reserve_share(control_class));
+  return std::max({from_seconds(deficit / share), Duration{},
+                   control_class >= ControlClass::query ? bucket.paced_until - now : Duration{}});
+}
+
+double ControlBudget::get_channel_share(FaceId face) const {
+  return std::max(kTuning.idle_control_share - get_busy_ratio(face), kTuning.control_share);
+}
+
+}  // namespace ridgecast::routing

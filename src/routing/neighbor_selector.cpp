@@ -1,0 +1,96 @@
+#include "routing/neighbor_selector.hpp"
+
+#include <cmath>
+#include <utility>
+
+namespace ridgecast::routing {
+
+NeighborSelector::NeighborSelector(Environment& environment, const MessageLink& link,
+                                   NeighborTable& neighbors, const RouteTable& routes,
+                                   Authenticator& authenticator, ControlBudget& budget)
+    : environment_(environment),
+      link_(link),
+      neighbors_(neighbors),
+      routes_(routes),
+      authenticator_(authenticator),
+      budget_(budget),
+      maintenance_timer_(environment.scheduler, [this] { update_estimates(); }) {
+  neighbors.add_observer([this](AdjacencyEvent /*event*/, const Adjacency& adjacency) {
+    strangers_.erase(adjacency.neighbor);
+    update_contender_count(adjacency.neighbor.face);
+  });
+  maintenance_timer_.start_after(kTuning.maintenance_interval);
+}
+
+void NeighborSelector::on_unauthenticated_message(Neighbor sender, bool is_pole,
+                                                  std::optional<NodeId> claimed_id) {
+  const TimePoint now = environment_.now();
+  if (!neighbors_.find_adjacency(sender)) record_stranger(sender);
+  if (authenticator_.has_begun_handshake(sender)) {
+    authenticator_.start_handshake(sender);
+    return;
+  }
+  if (!budget_.has_room(sender.face, ControlClass::discovery)) return;
+  // One handshake at a time, so that a site that starts at once slows down with its channel.
+  if (now < handshake_deadline_ && strangers_.contains(chosen_stranger_)) return;
+  const bool is_needed = !is_pole || !routes_.is_pole() || needs_more_poles(sender.face) ||
+                         (claimed_id && is_shortcut(*claimed_id));
+  if (!is_needed || !authenticator_.start_handshake(sender)) return;
+  chosen_stranger_ = sender;
+  handshake_deadline_ = now + kTuning.round_trip_timeout;
+}
+
+void NeighborSelector::record_stranger(Neighbor neighbor) {
+  if (strangers_.size() >= kMaxStrangerCount && !strangers_.contains(neighbor)) {
+    strangers_.erase(
+        std::ranges::min_element(strangers_, {}, [](const auto& entry) { return entry.second; }));
+  }
+  if (strangers_.insert_or_assign(neighbor, environment_.now()).second)
+    update_contender_count(neighbor.face);
+}
+
+bool NeighborSelector::needs_more_poles(FaceId face) const {
+  const std::size_t pole_count =
+      std::ranges::count_if(neighbors_.get_adjacencies(), [&](const auto& entry) {
+        return entry.first.face == face && entry.second.is_pole() && entry.second.is_reachable();
+      });
+  return pole_count < kTuning.preferred_neighbor_count;
+}
+
+bool NeighborSelector::is_table_complete() const {
+  return environment_.now() >= table_grew_at_ + kTuning.route_settling_time;
+}
+
+bool NeighborSelector::is_shortcut(NodeId pole) const {
+  if (!is_table_complete()) return false;
+  const Route* route = routes_.find_route(pole);
+  // Unlike the cost, the feasibility distance has no penalties for recent outages.
+  return !route || !route->next_hop ||
+         route->distance.cost > 3 * route->next_hop->estimator.get_nominal_cost();
+}
+
+void NeighborSelector::update_contender_count(FaceId face) {
+  const double stranger_count = static_cast<double>(std::ranges::count_if(
+      strangers_, [&](const auto& entry) { return entry.first.face == face; }));
+  const auto adjacency_count = static_cast<double>(neighbors_.count_adjacencies(face));
+  double other_count =
+      (adjacency_count + stranger_count) * std::pow(kTuning.interference_range_ratio, 2);
+  // The site's size is also what bounds the effect of forged addresses.
+  if (has_known_site_size_)
+    other_count = std::min(other_count, static_cast<double>(routes_.get_routes().size()));
+  budget_.set_contender_count(face,
+                              1 + (link_.get_properties(face).is_point_to_point ? 0 : other_count));
+}
+
+void NeighborSelector::update_estimates() {
+  std::erase_if(strangers_, [&](const auto& entry) {
+    return environment_.now() > entry.second + kTuning.neighbor_timeout;
+  });
+  const std::size_t route_count = routes_.get_routes().size();
+  if (std::exchange(route_count_, route_count) < route_count) table_grew_at_ = environment_.now();
+  has_known_site_size_ |= is_table_complete();
+  for (std::size_t face = 0; face < link_.get_face_count(); ++face) update_contender_count(face);
+  maintenance_timer_.start_after(kTuning.maintenance_interval);
+}
+
+}  // namespace ridgecast::routing

@@ -1,0 +1,47 @@
+#pragma once
+
+#include "routing/authenticator.hpp"
+#include "routing/route_table.hpp"
+
+namespace ridgecast::routing {
+
+/// Chooses the nodes in range with which this node starts a handshake, and estimates from their
+/// number how many share each channel. It takes all of them up to a preferred count. Beyond that it
+/// takes publishers, and the poles to which it has no route of at most three links. So the chosen
+/// links connect whatever the radios connect, and favour distant poles.
+class NeighborSelector {
+ public:
+  static constexpr std::size_t kMaxStrangerCount = 256;
+
+  NeighborSelector(Environment& environment, const MessageLink& link, NeighborTable& neighbors,
+                   const RouteTable& routes, Authenticator& authenticator, ControlBudget& budget);
+
+  /// Handles a message that failed authentication. `is_pole` and `claimed_id` are unverified.
+  void on_unauthenticated_message(Neighbor sender, bool is_pole, std::optional<NodeId> claimed_id);
+
+ private:
+  void record_stranger(Neighbor neighbor);
+  bool needs_more_poles(FaceId face) const;
+  bool is_table_complete() const;
+  bool is_shortcut(NodeId pole) const;
+  void update_contender_count(FaceId face);
+  void update_estimates();
+
+  Environment& environment_;
+  const MessageLink& link_;
+  NeighborTable& neighbors_;
+  const RouteTable& routes_;
+  Authenticator& authenticator_;
+  ControlBudget& budget_;
+  /// When each node in range that has no adjacency was last heard.
+  std::map<Neighbor, TimePoint> strangers_;
+  /// The latest handshake that this node started, and until when it delays the next.
+  Neighbor chosen_stranger_;
+  TimePoint handshake_deadline_ = TimePoint::min();
+  std::size_t route_count_ = 0;
+  TimePoint table_grew_at_ = environment_.now();
+  bool has_known_site_size_ = false;
+  Timer maintenance_timer_;
+};
+
+}  // namespace ridgecast::routing
