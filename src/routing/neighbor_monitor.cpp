@@ -66,19 +66,22 @@ bool NeighborMonitor::needs_probe(const Adjacency& adjacency) const {
   const Duration silence = environment_.now() - adjacency.last_heard_at;
   // A message from a neighbour that is down proves only one direction of the link.
   if (adjacency.liveness == Liveness::down) return silence <= kTuning.round_trip_timeout;
-  return silence > get_hello_interval(adjacency) * kTuning.missed_hello_limit &&
-         to_seconds(silence) >
-             to_seconds(get_hello_interval(adjacency)) * compute_missed_hello_limit(adjacency);
+  const Duration interval = get_hello_interval(adjacency);
+  return silence > interval * kTuning.missed_hello_limit &&
+         to_seconds(silence) > to_seconds(interval) * compute_missed_hello_limit(adjacency);
 }
 
 double NeighborMonitor::compute_missed_hello_limit(const Adjacency& adjacency) const {
-  // Publishers are few, and their deaths start searches.
-  if (!adjacency.is_pole()) return 0;
-  const auto link_count =
-      static_cast<double>(neighbors_.count_adjacencies(adjacency.neighbor.face));
-  return std::min<double>(std::log(kTuning.false_probe_rate / link_count) /
-                              std::log(adjacency.estimator.get_loss_ratio()),
-                          kTuning.max_missed_count);
+  const FaceId face = adjacency.neighbor.face;
+  const auto link_count = static_cast<double>(neighbors_.count_adjacencies(face));
+  const double explained_count =
+      std::min<double>(std::log(kTuning.false_probe_rate / link_count) /
+                           std::log(adjacency.estimator.get_loss_ratio()),
+                       kTuning.max_missed_count);
+  // A probe takes the airtime of several hellos, which matters once the budget slows those down.
+  const double scarcity =
+      to_seconds(hellos_.get_interval(face)) / to_seconds(kTuning.hello_interval) - 1;
+  return std::lerp(kTuning.missed_hello_limit, explained_count, std::min(scarcity, 1.0));
 }
 
 Duration NeighborMonitor::compute_probe_timeout(const Adjacency& adjacency) const {

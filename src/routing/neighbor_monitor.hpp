@@ -18,7 +18,7 @@ class NeighborMonitor {
  private:
   Duration get_hello_interval(const Adjacency& adjacency) const;
   bool needs_probe(const Adjacency& adjacency) const;
-  /// Returns the run of missed hellos that the link's loss explains.
+  /// Returns the run of missed hellos after which a probe is worth its airtime.
   double compute_missed_hello_limit(const Adjacency& adjacency) const;
   Duration compute_probe_timeout(const Adjacency& adjacency) const;
   /// Returns true if frames to the neighbour would hold up the driver's queue with retries.

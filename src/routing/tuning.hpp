@@ -58,7 +58,8 @@ struct Tuning {
   Duration unanswered_tunnel_interval = 5s;
   /// Probes and solicitations start after at least this many missed hellos or beacons.
   unsigned missed_hello_limit = 4;
-  /// The probes for each hello interval that ordinary loss may cause, over all of a pole's links.
+  /// The probes for each hello interval that ordinary loss may cause, over all of a node's links,
+  /// where the budget has doubled that interval.
   double false_probe_rate = 0.03;
   /// A neighbour's reply is due after this time plus the airtime of `reply_frame_count` frames,
   /// because slow links have long queues.
