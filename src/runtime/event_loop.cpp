@@ -1,5 +1,6 @@
 #include "runtime/event_loop.hpp"
 
+#include <ctime>
 #include <thread>
 
 #include "base/token_bucket.hpp"
@@ -11,9 +12,22 @@ constexpr unsigned kWakeupBurstCount = 16;
 /// TimePoint::max() would overflow the nanoseconds of Asio's clock.
 constexpr Duration kMaxWait = 1h;
 
+/// Asio's clock falls behind EventLoop::read_clock() at each suspend, so all waits are relative.
+Duration get_wait_time(TimePoint expiry) {
+  const TimePoint now = EventLoop::read_clock();
+  return std::clamp(expiry, now, now + kMaxWait) - now;
+}
+
 }  // namespace
 
 EventLoop::EventLoop() : scheduler_(read_clock()) {}
+
+TimePoint EventLoop::read_clock() {
+  timespec time{};
+  clock_gettime(CLOCK_BOOTTIME, &time);
+  return TimePoint(std::chrono::seconds(time.tv_sec) +
+                   std::chrono::floor<Duration>(std::chrono::nanoseconds(time.tv_nsec)));
+}
 
 void EventLoop::run_until_stopped(Duration wakeup_interval) {
   TokenBucket wakeups(wakeup_interval, kWakeupBurstCount);
@@ -26,7 +40,7 @@ void EventLoop::run_until_stopped(Duration wakeup_interval) {
     if (next_turn > now && poll_events()) continue;
     // Unlike `wakeup_timer_`, epoll's timeout causes no wake-up for a timer that was cancelled.
     // It is rounded up to a millisecond, so timers that are close together share one wake-up.
-    io_context_.run_one_until(std::min(scheduler_.get_next_expiry(), now + kMaxWait));
+    io_context_.run_one_for(get_wait_time(scheduler_.get_next_expiry()));
     poll_events();
   }
   is_running_ = false;
@@ -56,7 +70,7 @@ void EventLoop::arm_wakeup() {
   const TimePoint expiry = scheduler_.get_next_expiry();
   if (is_running_ || expiry >= wakeup_time_) return;
   wakeup_time_ = expiry;
-  wakeup_timer_.expires_at(expiry);
+  wakeup_timer_.expires_after(get_wait_time(expiry));
   wakeup_timer_.async_wait([this](const boost::system::error_code& error) {
     if (error) return;
     wakeup_time_ = TimePoint::max();

@@ -51,9 +51,9 @@ class EventLoop {
     };
   }
 
-  static TimePoint read_clock() {
-    return std::chrono::time_point_cast<Duration>(std::chrono::steady_clock::now());
-  }
+  /// Reads a monotonic clock that, unlike std::chrono::steady_clock, counts the time for which the
+  /// host is suspended. Retention periods and feed schedules go on during that time.
+  static TimePoint read_clock();
 
  private:
   class NodeScope {

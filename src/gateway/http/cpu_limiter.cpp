@@ -57,7 +57,8 @@ void CpuLimiter::defer_task(std::size_t client, std::function<void()> task) {
 }
 
 void CpuLimiter::schedule_turn() {
-  turn_timer_.expires_at(shared_budget_.reserve_token(EventLoop::read_clock()));
+  const TimePoint now = EventLoop::read_clock();
+  turn_timer_.expires_after(shared_budget_.reserve_token(now) - now);
   turn_timer_.async_wait([this, token = lifetime_.get_token()](const boost::system::error_code&) {
     if (!token.expired()) run_turn();
   });

@@ -227,7 +227,7 @@ void Emulation::run_to_end() {
   start_all_daemons();
   while (!get_director().is_finished()) {
     const Duration lookahead = get_network().get_lookahead();
-    std::this_thread::sleep_until(run_start_ + model_time_ + lookahead + kTickPeriod);
+    std::this_thread::sleep_for(model_time_ + lookahead + kTickPeriod - read_run_time());
     const Duration end = std::min(read_run_time() - lookahead, get_next_control_time());
     collect_output();
     run_media(end);
