@@ -2,6 +2,8 @@
 //   forwarding_load fetch SOCKET PACKETS_FILE PART_COUNT PART_INDEX
 //     Fetches each packet of one of the file's equal parts with one Interest, and compares the
 //     reply with it. Prints the packet count and the seconds that it took.
+//   forwarding_load shuffle SOCKET PACKETS_FILE PART_COUNT PART_INDEX
+//     The same, with the file's packets in a fixed random order.
 //   forwarding_load pend SOCKET PREFIX COUNT
 //     Sends COUNT Interests under PREFIX, prints how many bytes came back, and waits to be killed.
 
@@ -9,6 +11,7 @@
 #include <boost/asio/write.hpp>
 #include <fstream>
 #include <iostream>
+#include <random>
 #include <thread>
 
 #include "ndn/interest.hpp"
@@ -103,14 +106,17 @@ void hold_interests(StreamSocket socket, const ndn::Name& prefix, std::uint32_t 
 
 int main(int argc, char** argv) {
   using namespace ridgecast;
-  const bool is_fetch = argc > 1 && std::string_view(argv[1]) == "fetch";
+  const std::string_view mode = argc > 1 ? argv[1] : "";
+  const bool is_fetch = mode == "fetch" || mode == "shuffle";
   if (argc != (is_fetch ? 6 : 5)) return kExitBadInput;
   EventLoop loop;
   StreamSocket socket(loop.get_io_context());
   socket.connect(boost::asio::local::stream_protocol::endpoint(argv[2]));
   const auto count = std::stoul(argv[4]);
   if (is_fetch) {
-    fetch_part(Fetcher(loop, std::move(socket)), read_packets(argv[3]), count, std::stoul(argv[5]));
+    std::vector<ndn::Data> packets = read_packets(argv[3]);
+    if (mode == "shuffle") std::ranges::shuffle(packets, std::mt19937(packets.size()));
+    fetch_part(Fetcher(loop, std::move(socket)), packets, count, std::stoul(argv[5]));
   } else {
     hold_interests(std::move(socket), get_or_throw(ndn::Name::parse_uri(argv[3])), count);
   }

@@ -11,6 +11,7 @@ from collections import defaultdict
 from collections.abc import Callable, Iterator
 from functools import partial
 from pathlib import Path
+from typing import Any
 
 from forwarders import (
     BENCH_BIN,
@@ -38,15 +39,17 @@ LOSSY_SEGMENT_SIZE = 250_000
 Figures = Iterator[tuple[str, float]]
 
 
-def fetch_part(site: Site, socket: Path, part_count: int = 1, part_index: int = 0) -> list[float]:
+def fetch_part(
+    site: Site, socket: Path, part_count: int = 1, part_index: int = 0, mode: str = "fetch"
+) -> list[float]:
     """Fetches one of the feed's equal parts. Returns the packet count and the seconds."""
-    command = [BENCH_BIN / "forwarding_load", "fetch", socket, site.directory / "packets"]
+    command = [BENCH_BIN / "forwarding_load", mode, socket, site.directory / "packets"]
     return [float(word) for word in run_program(*command, part_count, part_index).stdout.split()]
 
 
-def measure_packet_rate(site: Site, forwarder: Forwarder, **part: int) -> float:
+def measure_packet_rate(site: Site, forwarder: Forwarder, **options: Any) -> float:
     start_seconds = forwarder.read_cpu_seconds()
-    packet_count, _ = fetch_part(site, forwarder.client_socket, **part)
+    packet_count, _ = fetch_part(site, forwarder.client_socket, **options)
     return packet_count / (forwarder.read_cpu_seconds() - start_seconds)
 
 
@@ -79,6 +82,8 @@ def measure_interests(source: Node, peer: Path | None = None) -> Figures:
         source.site, forwarder
     )
     yield "Data per CPU-second, Interest, hit", measure_packet_rate(source.site, forwarder)
+    rate = measure_packet_rate(source.site, forwarder, mode="shuffle")
+    yield "Data per CPU-second, Interest, hit, shuffled", rate
     feed_bytes = (source.site.directory / "packets").stat().st_size
     yield "RSS for each cached byte", (forwarder.read_rss_bytes() - start_bytes) / feed_bytes
 

@@ -1,5 +1,7 @@
 #include "cache/cached_segment.hpp"
 
+#include "content/manifest.hpp"
+
 namespace ridgecast {
 namespace {
 
@@ -29,6 +31,13 @@ ByteSpan CachedSegment::get_expected_digest(unsigned block, unsigned packet) con
   ByteReader digests(blocks_[block].chunk_digests);
   digests.read_bytes((packet - 1) * sizeof(Digest));
   return digests.read_bytes(sizeof(Digest));
+}
+
+Buffer CachedSegment::find_packet(const PacketName& name) const {
+  if (name.kind == PacketKind::manifest) return manifest_->packet;
+  const auto position = locate_packet(*manifest_, name);
+  if (!position || name.layer >= complete_layer_count_) return {};
+  return get_packet_and_prefetch(blocks_[position->block].packets, position->packet);
 }
 
 Segment CachedSegment::to_segment(unsigned max_layer_count) const {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "content/naming.hpp"
 #include "content/segment.hpp"
 #include "link/messages.hpp"
 
@@ -30,6 +31,8 @@ class CachedSegment {
   std::span<const Buffer> get_packets(unsigned block) const { return blocks_[block].packets; }
   /// Returns the digest that a packet must have; empty for a chunk whose index packet is missing.
   ByteSpan get_expected_digest(unsigned block, unsigned packet) const;
+  /// Returns an empty buffer unless `name` is the manifest or a packet of a complete layer.
+  Buffer find_packet(const PacketName& name) const;
   /// Returns the complete layers, at most `max_layer_count`.
   Segment to_segment(unsigned max_layer_count) const;
 

@@ -16,6 +16,16 @@ CachedSegment* ContentStore::find_segment(SegmentKey key) const {
   return found == entries_.end() ? nullptr : found->second.segment.get();
 }
 
+Buffer ContentStore::read_packet(const PacketName& name) {
+  const CachedSegment* segment = find_segment(name.key);
+  if (segment == nullptr) return {};
+  if (name == PacketName{name.key, PacketKind::chunk}) {
+    pin_segment(*segment);
+    unpin_segment(*segment);
+  }
+  return segment->find_packet(name);
+}
+
 std::vector<SegmentKey> ContentStore::list_segments(StreamId stream) const {
   std::vector<SegmentKey> keys;
   for (const auto& [key, entry] : entries_) {

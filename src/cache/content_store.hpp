@@ -18,6 +18,8 @@ class ContentStore {
   /// Returns null if the manifest is not cached. The pointer of an unpinned segment is valid until
   /// the next call of evict_to_budget(), erase_stream() or erase_all().
   CachedSegment* find_segment(SegmentKey key) const;
+  /// See CachedSegment::find_packet(). The first chunk of a segment counts as a request for it.
+  Buffer read_packet(const PacketName& name);
   /// Returns the keys of the cached segments of `stream`, ascending.
   std::vector<SegmentKey> list_segments(StreamId stream) const;
   /// Returns the existing segment, if there is one.

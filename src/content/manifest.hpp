@@ -22,6 +22,14 @@ struct PacketPosition {
 /// Returns the position of an index packet or a chunk, if `manifest` has it.
 std::optional<PacketPosition> locate_packet(const Manifest& manifest, const PacketName& name);
 
+/// Returns `packets[index]`, and loads a later packet into the CPU's cache for a sequential reader.
+inline const Buffer& get_packet_and_prefetch(std::span<const Buffer> packets, std::size_t index) {
+  constexpr std::size_t kPrefetchDistance = 2;
+  if (index + kPrefetchDistance < packets.size())
+    packets[index + kPrefetchDistance].prefetch_bytes();
+  return packets[index];
+}
+
 /// Appends a layer to `manifest`. `index_digests` holds one digest for each block. Returns false if
 /// the layer is inconsistent or exceeds a limit.
 bool append_layer(Manifest& manifest, std::uint32_t payload_size, std::uint32_t chunk_count,

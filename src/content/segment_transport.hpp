@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/live_path.hpp"
+#include "content/naming.hpp"
 #include "content/segment.hpp"
 
 namespace ridgecast {
@@ -76,6 +77,8 @@ class SegmentTransport {
   virtual LivePath get_live_path(StreamId /*stream*/) const { return {}; }
   /// Returns how many layers of `key`, from the base up, are complete in the cache.
   virtual unsigned get_cached_layer_count(SegmentKey key) const = 0;
+  /// Returns the manifest or a packet of a complete layer if it is cached, or an empty buffer.
+  virtual Buffer read_cached_packet(const PacketName& /*name*/) { return {}; }
   /// Evicts a withdrawn stream and refuses its pending requests.
   virtual void purge_stream(StreamId stream) = 0;
   /// Returns null if this node takes no uploads from phones.

@@ -125,6 +125,8 @@ class Forwarder final : public SegmentTransport {
     return state != nullptr ? (is_phone_ ? state->pole_path : state->path) : LivePath{};
   }
 
+  Buffer read_cached_packet(const PacketName& name) override { return store_.read_packet(name); }
+
   unsigned get_cached_layer_count(SegmentKey key) const override {
     const CachedSegment* segment = store_.find_segment(key);
     return segment != nullptr ? segment->get_complete_layer_count() : 0;

@@ -8,7 +8,6 @@ namespace {
 /// Held segments share their buffers with the content store until it evicts them.
 constexpr std::size_t kMaxHeldBytes = 16 << 20;
 constexpr Duration kHoldTime = 4s;
-constexpr std::size_t kPrefetchDistance = 2;
 
 std::size_t get_memory_size(const Segment& segment) {
   std::size_t size = 2 * segment.manifest->packet.size();
@@ -31,10 +30,7 @@ Result<Buffer> extract_packet(const Segment& segment, const PacketName& name) {
   for (unsigned block = manifest.layers[name.layer].first_block; block < position->block; ++block) {
     index += manifest.blocks[block].packet_count;
   }
-  const LayerPackets& packets = segment.layers[name.layer];
-  if (index + kPrefetchDistance < packets.size())
-    packets[index + kPrefetchDistance].prefetch_bytes();
-  return packets[index];
+  return get_packet_and_prefetch(segment.layers[name.layer], index);
 }
 
 /// One request to the transport, repeated after each timeout.
@@ -72,10 +68,14 @@ SegmentReader::SegmentReader(const InterestContext& context)
       release_timer_(context.environment.scheduler, [this] { release_segments(); }) {}
 
 Buffer SegmentReader::find_packet(const PacketName& name) {
-  const auto found = held_segments_.find(name.key);
-  if (found == held_segments_.end()) return {};
   const auto stream = context_.directory.find_stream(name.key.stream);
-  if (!stream) return {};
+  if (!stream || !(*stream)->can_have_segment(name.key.segment) ||
+      context_.directory.is_segment_expired(name.key)) {
+    return {};
+  }
+  const auto found = held_segments_.find(name.key);
+  // Holding a cached segment would copy a reference to each of its packets.
+  if (found == held_segments_.end()) return context_.transport.read_cached_packet(name);
   HeldSegment& held = found->second;
   held.top_read_layer = std::max(held.top_read_layer, name.layer);
   if (name.kind == PacketKind::chunk && !held.readahead)

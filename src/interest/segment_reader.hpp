@@ -17,7 +17,7 @@ class SegmentReader {
  public:
   explicit SegmentReader(const InterestContext& context);
 
-  /// Returns an empty buffer unless a held segment has the packet.
+  /// Returns an empty buffer unless a held or cached segment has the packet.
   Buffer find_packet(const PacketName& name);
   /// Has no timeout: a live segment is awaited until the handle is destroyed. A segment that
   /// does not exist gives ErrorCode::no_route.

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "content/sample_site.hpp"
+#include "ndn/data.hpp"
 
 namespace ridgecast {
 namespace {
@@ -57,6 +58,24 @@ TEST_F(ContentStoreTest, LayerAboveAMissingOneIsNotDelivered) {
   EXPECT_TRUE(cached.to_segment(kMaxLayerCount).layers.empty());
   store.insert_layer(cached, 0, segment.layers[0]);
   EXPECT_EQ(cached.to_segment(kMaxLayerCount).layers.size(), 2);
+}
+
+TEST_F(ContentStoreTest, ReadsSinglePacketsOfCompleteLayersOnly) {
+  const Segment segment = make_segment(0);
+  const SegmentKey key = segment.manifest->key;
+  const auto read_name = [&](PacketKind kind, std::uint8_t layer, std::uint32_t number) {
+    const auto data = ndn::decode_data(store.read_packet({key, kind, layer, number}));
+    return data ? parse_packet_name(data->name) : std::nullopt;
+  };
+  EXPECT_EQ(read_name(PacketKind::manifest, 0, 0), std::nullopt);
+  CachedSegment& cached = store.insert_manifest(*stream, segment.manifest);
+  store.insert_layer(cached, 3, segment.layers[3]);
+  EXPECT_EQ(read_name(PacketKind::manifest, 0, 0), PacketName{key});
+  EXPECT_EQ(read_name(PacketKind::chunk, 3, 200), std::nullopt);
+  insert_segment(0);
+  EXPECT_EQ(read_name(PacketKind::chunk, 3, 200), (PacketName{key, PacketKind::chunk, 3, 200}));
+  EXPECT_EQ(read_name(PacketKind::index, 3, 2), (PacketName{key, PacketKind::index, 3, 2}));
+  EXPECT_EQ(read_name(PacketKind::chunk, 0, 200), std::nullopt);
 }
 
 TEST_F(ContentStoreTest, TopLayersDoNotEvictBaseLayers) {

@@ -83,6 +83,30 @@ TEST_F(InterestMeshTest, InterestForAFutureLiveSegmentWaitsWithoutANack) {
   EXPECT_THAT(consumer.nacks, IsEmpty());
 }
 
+TEST_F(InterestMeshTest, CachedPacketIsServedWithNoFetchUntilItsSegmentExpires) {
+  const PublishRequest request{
+      {.name = parse_name("/site/live"), .kind = StreamKind::live, .layer_kbps = {1, 1, 1, 1}},
+      publisher,
+      20s};
+  const auto camera = mesh.get_node(0).get_producer()->start_publication(request).value();
+  ASSERT_TRUE(camera->append_segment(test::make_payloads(1)));
+  mesh.run_for(2s);
+  const ndn::Name name =
+      make_chunk_name(make_manifest_name(camera->get_status().stream->versioned_name, 0), 2, 5);
+  ASSERT_TRUE(fetch_data({name}));
+  mesh.run_for(10s);
+  consumer.data.clear();
+  consumer.send_interest({name});
+  ASSERT_THAT(consumer.data, SizeIs(1));
+  EXPECT_EQ(consumer.data.front().name, name);
+  mesh.run_for(20s);
+  EXPECT_EQ(
+      mesh.get_node(phone).get_transport().get_cached_layer_count(parse_packet_name(name)->key), 3);
+  consumer.data.clear();
+  consumer.send_interest({name});
+  EXPECT_THAT(consumer.data, IsEmpty());
+}
+
 TEST_F(InterestMeshTest, EachInterestOfOneLayerGetsItsOwnAnswer) {
   const StreamPtr stream = mesh.publish_clip(0, "/site/goal", {test::make_payloads(1)});
   const ndn::Name name = make_manifest_name(stream->versioned_name, 0);
