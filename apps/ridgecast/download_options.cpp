@@ -98,13 +98,32 @@ media::DownloadReport write_selections(const std::vector<media::Selection>& sele
   return report;
 }
 
-void save_selections(const std::vector<media::Selection>& selections,
+void print_skipped_version(const media::SkippedVersion& version) {
+  fmt::print(stderr, "Skipped {}: {}\n", version.versioned_name.to_uri(), version.message);
+}
+
+void save_whole_name(control::Client& client, const ndn::Name& name,
                      const DownloadOptions& options) {
+  const auto selections = media::select_across_versions(client, name, {});
+  const bool is_feed = selections.front().stream->kind == StreamKind::live;
+  save_selections(selections, options,
+                  is_feed ? media::list_untrusted_feed_versions(client, name)
+                          : std::vector<media::SkippedVersion>());
+}
+
+void save_selections(const std::vector<media::Selection>& selections,
+                     const DownloadOptions& options,
+                     const std::vector<media::SkippedVersion>& skipped_versions) {
   media::Downloader downloader(options.make_download_settings());
   const media::DownloadReport report = write_selections(selections, options, downloader);
   const auto& path = options.video_path.empty() ? options.raw_directory : options.video_path;
-  options.print_result(report.to_json(), report.format_text(path));
-  if (!report.is_complete()) throw CLI::RuntimeError(kExitIncomplete);
+  const bool is_complete = report.is_complete() && skipped_versions.empty();
+  Json result = report.to_json();
+  result["is_complete"] = is_complete;
+  result["failures"] = skipped_versions;
+  std::ranges::for_each(skipped_versions, print_skipped_version);
+  options.print_result(result, report.format_text(path));
+  if (!is_complete) throw CLI::RuntimeError(kExitIncomplete);
 }
 
 }  // namespace ridgecast::cli

@@ -3,6 +3,7 @@
 #include "media/codec/video_file_writer.hpp"
 #include "media/transfer/download.hpp"
 #include "media/transfer/download_report.hpp"
+#include "media/transfer/skipped_versions.hpp"
 #include "media_options.hpp"
 
 namespace ridgecast::cli {
@@ -33,6 +34,11 @@ media::DownloadReport write_selections(const std::vector<media::Selection>& sele
 
 /// Runs write_selections() and prints its report. Gaps end the command with kExitIncomplete.
 void save_selections(const std::vector<media::Selection>& selections,
+                     const DownloadOptions& options,
+                     const std::vector<media::SkippedVersion>& skipped_versions = {});
+/// As save_selections(), for a clip or for all versions of a feed.
+void save_whole_name(control::Client& client, const ndn::Name& name,
                      const DownloadOptions& options);
+void print_skipped_version(const media::SkippedVersion& version);
 
 }  // namespace ridgecast::cli

@@ -1,7 +1,5 @@
 #include "record_options.hpp"
 
-#include <thread>
-
 #include "runtime/system_random.hpp"
 
 namespace ridgecast::cli {
@@ -15,8 +13,8 @@ RecordSession::RecordSession(const RecordOptions& record_options)
     : options(record_options),
       signer(load_identity(options.key_path)),
       client(options.socket_path) {
-  // A record depends on what the node knows. Catching up ends even with no neighbour.
-  while (client.get_status().at("is_ready") == false) std::this_thread::sleep_for(100ms);
+  // A record depends on what the node knows.
+  client.wait_until_ready();
 }
 
 void RecordSession::publish_record(const Result<Buffer>& record) {

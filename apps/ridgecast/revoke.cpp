@@ -1,6 +1,6 @@
 #include "content/naming.hpp"
+#include "erasure.hpp"
 #include "media_options.hpp"
-#include "record_options.hpp"
 #include "subcommands.hpp"
 #include "text_format.hpp"
 
@@ -10,16 +10,22 @@ namespace {
 /// Keeps a record within one frame.
 constexpr std::size_t kMaxKeptPerRevocation = 64;
 
-struct RevokeOptions : RecordOptions {
+struct RevokeOptions : ErasureOptions {
   std::string target;
   std::optional<std::string> keep_before;
-  bool should_erase = false;
+};
+
+/// A feed that was running at the cutoff.
+struct RunningFeed {
+  /// Its last kept revision.
+  KeptRecord record;
+  /// The limit must not fall below this.
+  SegmentNumber min_segment_count = 0;
 };
 
 struct RevocationPlan {
   std::vector<KeptRecord> kept_records;
-  /// The feeds that were running at the cutoff, each with its last kept revision.
-  std::map<ndn::Name, KeptRecord> running_feeds;
+  std::map<ndn::Name, RunningFeed> running_feeds;
   std::vector<ndn::Name> kept_versions;
   std::vector<ndn::Name> voided_versions;
   /// Those of `voided_versions` that an earlier revocation of the key keeps.
@@ -27,21 +33,31 @@ struct RevocationPlan {
   std::size_t voided_withdrawal_count = 0;
 };
 
-RevocationPlan plan_revocation(control::Client& client, NodeId key_id, Duration cutoff) {
+void plan_version(const ndn::Name& name, const VersionHistory& version, NodeId key_id,
+                  std::vector<KeptRecord> kept_records, bool is_erasure, RevocationPlan& plan) {
+  // Arrival times differ between nodes and after an outage, so the same cutoff can keep less.
+  if (is_erasure && !kept_records.empty()) kept_records = extend_for_erasure(version, kept_records);
+  std::ranges::copy(kept_records, std::back_inserter(plan.kept_records));
+  if (!kept_records.empty() && kept_records.back().segment_limit != kAnySegment) {
+    plan.running_feeds[name] = {kept_records.back(),
+                                is_erasure ? get_kept_segment_count(version) : 0};
+  }
+  if (std::ranges::count(version.revisions, key_id, &RecordHistory::signer) !=
+      std::ssize(version.revisions)) {
+    return;
+  }
+  (kept_records.empty() ? plan.voided_versions : plan.kept_versions).push_back(name);
+  if (kept_records.empty() && version.is_kept_by_revocation)
+    plan.previously_kept_versions.push_back(name);
+}
+
+RevocationPlan plan_revocation(control::Client& client, NodeId key_id, Duration cutoff,
+                               bool is_erasure) {
   RevocationPlan plan;
   client.visit_history({}, [&](const NameHistory& history, Duration now) {
     for (const VersionHistory& version : history.versions) {
-      const auto kept_records = select_kept_records(version, key_id, cutoff, now);
-      std::ranges::copy(kept_records, std::back_inserter(plan.kept_records));
-      const ndn::Name name = make_versioned_name(history.name, version.version);
-      if (!kept_records.empty() && kept_records.back().segment_limit != kAnySegment)
-        plan.running_feeds[name] = kept_records.back();
-      if (std::ranges::count(version.revisions, key_id, &RecordHistory::signer) ==
-          std::ssize(version.revisions)) {
-        (kept_records.empty() ? plan.voided_versions : plan.kept_versions).push_back(name);
-        if (kept_records.empty() && version.is_kept_by_revocation)
-          plan.previously_kept_versions.push_back(name);
-      }
+      plan_version(make_versioned_name(history.name, version.version), version, key_id,
+                   select_kept_records(version, key_id, cutoff, now), is_erasure, plan);
     }
     for (const RecordHistory& withdrawal : history.withdrawals) {
       if (withdrawal.signer != key_id) continue;
@@ -58,17 +74,31 @@ RevocationPlan plan_revocation(control::Client& client, NodeId key_id, Duration 
 /// Returns lower limits for the feeds whose cameras had stopped before the cutoff.
 std::vector<KeptRecord> measure_feeds(control::Client& client, const RevocationPlan& plan) {
   std::vector<KeptRecord> records;
-  for (const auto& [name, record] : plan.running_feeds) {
+  for (const auto& [name, feed] : plan.running_feeds) {
     try {
       const Inventory inventory = client.take_inventory(*client.resolve_name(name));
-      if (inventory.is_complete() && inventory.get_segment_count() < record.segment_limit) {
-        records.push_back({record.fingerprint, inventory.get_segment_count()});
-      }
+      const SegmentNumber limit = std::max(inventory.get_segment_count(), feed.min_segment_count);
+      if (inventory.is_complete() && limit < feed.record.segment_limit)
+        records.push_back({feed.record.fingerprint, limit});
     } catch (const Failure& failure) {
       if (failure.get_code() != ErrorCode::withdrawn) throw;
     }
   }
   return records;
+}
+
+/// Throws Failure if `plan` destroys a version that the previous revocation keeps.
+Erasure plan_erasure(control::Client& client, const RevocationPlan& plan) {
+  if (!plan.previously_kept_versions.empty()) {
+    throw_invalid_input(
+        "--erase would destroy {} versions that the last revocation kept, such as {}; repeat its "
+        "--keep-before, or first revoke without --erase",
+        plan.previously_kept_versions.size(), plan.previously_kept_versions.front().to_uri());
+  }
+  Erasure erasure{list_erased_versions(client, plan.voided_versions)};
+  for (const auto& [name, feed] : plan.running_feeds)
+    erasure.feed_tails[name] = feed.record.segment_limit;
+  return erasure;
 }
 
 void publish_revocation(RecordSession& session, Revocation revocation,
@@ -102,16 +132,19 @@ void revoke_key(const RevokeOptions& options) {
   const Duration cutoff =
       options.keep_before ? parse_past_time("--keep-before", *options.keep_before) : -kMaxRetention;
   RecordSession session(options);
-  const RevocationPlan plan = plan_revocation(session.client, id, cutoff);
-  if (options.should_erase && !plan.previously_kept_versions.empty()) {
-    throw_invalid_input(
-        "--erase would destroy {} versions that the last revocation kept, such as {}; repeat its "
-        "--keep-before, or first revoke without --erase",
-        plan.previously_kept_versions.size(), plan.previously_kept_versions.front().to_uri());
+  const RevocationPlan plan = plan_revocation(session.client, id, cutoff, options.should_erase);
+  const std::uint32_t generation = session.client.get_generations().revocation + 1;
+  if (options.should_erase) {
+    confirm_erasure(session, options, [&] {
+      if (session.client.get_generations().revocation >= generation) {
+        throw Failure(ErrorCode::not_ready,
+                      "nothing was changed: another revocation has arrived; repeat the command");
+      }
+      return plan_erasure(session.client, plan);
+    });
   }
-  const Revocation revocation{.key_id = id,
-                              .generation = session.client.get_generations().revocation + 1,
-                              .is_erasure = options.should_erase};
+  const Revocation revocation{
+      .key_id = id, .generation = generation, .is_erasure = options.should_erase};
   publish_revocation(session, revocation, plan.kept_records);
   if (const auto limits = measure_feeds(session.client, plan); !limits.empty())
     publish_revocation(session, revocation, limits);
@@ -146,7 +179,8 @@ void add_revoke_command(CLI::App& app) {
                   "Keep what had reached the poles by this time, or by 'now' (default: nothing). A "
                   "later run replaces the time")
       ->type_name("TIME");
-  command.add_flag("--erase", options.should_erase, "Erase the video that is not kept");
+  options.add_erasure_options(command,
+                              "List the video that is not kept, ask, and erase it for good");
   options.add_record_options(command, "The site key");
 }
 

@@ -1,3 +1,4 @@
+#include "content/naming.hpp"
 #include "directory/records.hpp"
 #include "media_options.hpp"
 #include "record_options.hpp"
@@ -14,6 +15,24 @@ struct SetTimeOptions : RecordOptions {
   std::string time = "now";
   bool is_forced = false;
 };
+
+/// Signs the lengths of the feeds that were running when their keys expired, and returns those.
+std::vector<ndn::Name> end_interrupted_feeds(RecordSession& session) {
+  control::Client& client = session.client;
+  std::vector<ndn::Name> ended_feeds;
+  client.visit_history({}, [&](const NameHistory& history, Duration /*now*/) {
+    if (std::ranges::count(history.versions, StreamKind::live, &VersionHistory::kind) == 0) return;
+    for (const StreamPtr& feed : client.list_versions(history.name)) {
+      if (!feed->is_length_estimated) continue;
+      const Inventory inventory = client.take_inventory(*feed);
+      if (!inventory.has_origin && !inventory.is_complete()) continue;
+      session.publish_record(sign_feed_end(
+          {feed->name, feed->version, inventory.get_segment_count()}, session.signer));
+      ended_feeds.push_back(feed->versioned_name);
+    }
+  });
+  return ended_feeds;
+}
 
 void set_site_time(const SetTimeOptions& options) {
   RecordSession session(options);
@@ -36,9 +55,14 @@ void set_site_time(const SetTimeOptions& options) {
   const bool is_backward = new_time < site_time;
   session.publish_record(
       sign_site_time({generation + (is_backward ? 1 : 0), new_time}, session.signer));
+  const std::vector<ndn::Name> ended_feeds = end_interrupted_feeds(session);
+  std::string text =
+      fmt::format("Site time is now {}; it was {}", format_time(new_time), format_time(site_time));
+  for (const ndn::Name& feed : ended_feeds)
+    text += fmt::format("\nEnded {}, whose key has expired", feed.to_uri());
   session.print_result(
-      {{"site_time", new_time}, {"previous_site_time", site_time}},
-      fmt::format("Site time is now {}; it was {}", format_time(new_time), format_time(site_time)));
+      {{"site_time", new_time}, {"previous_site_time", site_time}, {"ended_feeds", ended_feeds}},
+      text);
 }
 
 }  // namespace

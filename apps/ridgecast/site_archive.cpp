@@ -34,41 +34,44 @@ std::map<ndn::Name, StreamPtr> list_names(control::Client& client, const ndn::Na
 
 struct ArchivePlan {
   std::vector<StreamPtr> streams;
-  /// The versions that are in custody, but cannot be fetched because their keys have expired.
-  std::vector<ndn::Name> expired_key_versions;
+  std::vector<media::SkippedVersion> skipped_versions;
 };
 
-/// Adds the video that the `catalog` hides, because a later version has ended or a key has expired.
-void add_unlisted_versions(control::Client& client, const ndn::Name& prefix,
-                           const std::map<ndn::Name, StreamPtr>& catalog, ArchivePlan& plan) {
+/// Plans from the history, because the catalogue hides video that is in custody.
+ArchivePlan plan_from_history(control::Client& client, const ndn::Name& prefix) {
+  ArchivePlan plan;
+  client.wait_until_ready();
   client.visit_history(prefix, [&](const NameHistory& history, Duration /*now*/) {
-    if (!catalog.contains(history.name)) {
-      std::ranges::copy(media::list_feed_versions(client, history.name),
-                        std::back_inserter(plan.streams));
-    }
-    for (const VersionHistory& version : history.versions) {
-      if (version.state == VersionState::untrusted && version.has_expired_key)
-        plan.expired_key_versions.push_back(make_versioned_name(history.name, version.version));
+    for (const VersionHistory& version : media::list_archivable_versions(history)) {
+      try {
+        plan.streams.push_back(
+            client.resolve_name(make_versioned_name(history.name, version.version)));
+      } catch (const Failure& failure) {
+        const ErrorCode code = failure.get_code();
+        if (code != ErrorCode::withdrawn && code != ErrorCode::not_found) throw;
+        plan.skipped_versions.push_back(media::describe_unserved_version(history.name, version));
+      }
     }
   });
+  return plan;
 }
 
-ArchivePlan plan_archive(control::Client& client, const ndn::Name& prefix) {
+ArchivePlan plan_from_catalog(control::Client& client, const ndn::Name& prefix) {
+  fmt::print(stderr,
+             "warning: a phone archives only the names in the catalogue; a pole or a publisher "
+             "may find more\n");
   ArchivePlan plan;
-  const auto catalog = list_names(client, prefix);
-  for (const auto& [name, latest] : catalog) {
+  for (const auto& [name, latest] : list_names(client, prefix)) {
     if (latest->kind == StreamKind::clip) plan.streams.push_back(latest);
     std::ranges::copy(media::list_feed_versions(client, name), std::back_inserter(plan.streams));
   }
-  try {
-    add_unlisted_versions(client, prefix, catalog, plan);
-  } catch (const Failure& failure) {
-    if (failure.get_code() != ErrorCode::unauthorized) throw;
-    fmt::print(stderr,
-               "warning: a phone archives only the names in the catalogue; a pole or a publisher "
-               "may find more\n");
-  }
-  if (plan.streams.empty() && plan.expired_key_versions.empty()) {
+  return plan;
+}
+
+ArchivePlan plan_archive(control::Client& client, const ndn::Name& prefix) {
+  ArchivePlan plan = client.get_status().at("role") == "phone" ? plan_from_catalog(client, prefix)
+                                                               : plan_from_history(client, prefix);
+  if (plan.streams.empty() && plan.skipped_versions.empty()) {
     throw Failure(ErrorCode::not_found,
                   fmt::format("the catalogue has no video under {}", prefix.to_uri()));
   }
@@ -166,21 +169,15 @@ void archive_site(const DownloadOptions& options) {
       client, get_or_throw(ndn::Name::parse_uri(options.name.empty() ? "/" : options.name)));
   Archive archive(options);
   Json files = Json::array();
-  Json failures = Json::array();
-  const auto add_failure = [&](const ndn::Name& name, const std::string& message) {
-    failures.push_back({{"name", name}, {"message", message}});
-    fmt::print(stderr, "Skipped {}: {}\n", name.to_uri(), message);
-  };
-  for (const ndn::Name& name : plan.expired_key_versions) {
-    add_failure(name,
-                "its key has expired; 'ridgecast set-time --to' an earlier time serves it again");
-  }
+  std::vector<media::SkippedVersion> failures = plan.skipped_versions;
+  std::ranges::for_each(failures, print_skipped_version);
   for (const StreamPtr& stream : plan.streams) {
     try {
       archive.save_version(media::select_version(client, stream), files);
     } catch (const Failure& failure) {
       if (failure.get_code() == ErrorCode::storage_failure) throw;
-      add_failure(stream->versioned_name, failure.what());
+      failures.push_back({stream->versioned_name, failure.what()});
+      print_skipped_version(failures.back());
     }
   }
   const auto incomplete_count = std::count_if(

@@ -1,13 +1,12 @@
 #include "content/naming.hpp"
-#include "record_options.hpp"
+#include "erasure.hpp"
 #include "subcommands.hpp"
 
 namespace ridgecast::cli {
 namespace {
 
-struct WithdrawOptions : RecordOptions {
+struct WithdrawOptions : ErasureOptions {
   std::string name;
-  bool is_reversible = false;
 };
 
 /// Returns the known versions of `name` in ascending order: for a versioned name, up to its own.
@@ -30,14 +29,24 @@ void withdraw_name(const WithdrawOptions& options) {
   const ndn::Name name = get_content_name(argument);
   RecordSession session(options);
   const std::vector<std::uint64_t> versions = list_known_versions(session.client, argument);
-  const bool is_erased =
-      !options.is_reversible && session.signer.certificate->role == KeyRole::site;
+  const bool is_erased = options.should_erase;
+  Erasure erasure;
+  if (is_erased) {
+    std::vector<ndn::Name> versioned_names;
+    versioned_names.reserve(versions.size());
+    for (const std::uint64_t version : versions)
+      versioned_names.push_back(make_versioned_name(name, version));
+    erasure = confirm_erasure(session, options, [&] {
+      return Erasure{list_erased_versions(session.client, versioned_names)};
+    });
+  }
   session.withdraw_versions(name, versions, !is_erased);
   session.print_result(
       {{"name", name},
        {"version", versions.back()},
        {"versions", versions},
-       {"is_erased", is_erased}},
+       {"is_erased", is_erased},
+       {"erased_versions", erasure.versions}},
       fmt::format("Withdrew {} up to version {}. {}", name.to_uri(), versions.back(),
                   is_erased ? "Poles erase it now."
                             : "Until poles need its space, 'ridgecast restore' undoes this."));
@@ -46,20 +55,21 @@ void withdraw_name(const WithdrawOptions& options) {
 }  // namespace
 
 void add_withdraw_command(CLI::App& app) {
-  auto [command, options] = add_command(
-      app,
-      {"withdraw",
-       "Stop serving a name's known versions and their cuts; the site key also erases them",
-       {"ridgecast withdraw /hartwell/replay/goal --key keys/crew.key",
-        "ridgecast withdraw /hartwell/replay/goal --no-erase"}},
-      withdraw_name);
+  auto [command, options] =
+      add_command(app,
+                  {"withdraw",
+                   "Stop serving a name's known versions and their cuts; 'restore' undoes it",
+                   {"ridgecast withdraw /hartwell/replay/goal --key keys/crew.key",
+                    "ridgecast withdraw /hartwell/replay/goal --erase"}},
+                  withdraw_name);
   command
       .add_option("NAME", options.name,
                   "Name of a live feed or clip; NAME/v=VERSION keeps the later versions")
       ->required();
-  command.add_flag(
-      "--no-erase", options.is_reversible,
-      "With the site key: keep the video until its space is needed, so that 'restore' works");
+  CLI::Option* erase_option = options.add_erasure_options(
+      command, "With the site key: list the versions and their cuts, ask, and erase them for good");
+  // Earlier releases needed this flag for what is now the default.
+  command.add_flag("--no-erase")->group("")->excludes(erase_option);
   options.add_record_options(command, "The site key, or a publisher's key that covers NAME");
 }
 

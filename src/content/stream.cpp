@@ -53,6 +53,21 @@ Result<std::shared_ptr<Stream>> create_stream(const StreamDescription& descripti
   return stream;
 }
 
+/// `verify_signature` returns the certificate of the signer of a packet.
+Result<StreamPtr> verify_record(
+    const Buffer& packet,
+    const std::function<Result<CertificatePtr>(const ndn::Data&)>& verify_signature) {
+  const auto data = ndn::decode_data(packet);
+  const auto description = data ? decode_stream_record(*data) : std::nullopt;
+  if (!description) return reject_input("malformed stream record");
+  return verify_signature(*data)
+      .and_then([&](const CertificatePtr& signer) { return create_stream(*description, signer); })
+      .map([&](const auto& stream) {
+        stream->packet = packet;
+        return StreamPtr(stream);
+      });
+}
+
 }  // namespace
 
 Result<> validate_description(const StreamDescription& description) {
@@ -93,15 +108,14 @@ Result<StreamPtr> sign_stream(const StreamDescription& description, const Identi
 }
 
 Result<StreamPtr> verify_stream(const Buffer& packet, const TrustStore& trust) {
-  const auto data = ndn::decode_data(packet);
-  const auto description = data ? decode_stream_record(*data) : std::nullopt;
-  if (!description) return reject_input("malformed stream record");
-  return verify_data(*data, trust)
-      .and_then([&](const CertificatePtr& signer) { return create_stream(*description, signer); })
-      .map([&](const auto& stream) {
-        stream->packet = packet;
-        return StreamPtr(stream);
-      });
+  return verify_record(packet, [&](const ndn::Data& data) { return verify_data(data, trust); });
+}
+
+Result<StreamPtr> verify_stream(const Buffer& packet, const CertificatePtr& signer) {
+  return verify_record(packet, [&](const ndn::Data& data) -> Result<CertificatePtr> {
+    if (is_signed_by(data, *signer)) return signer;
+    return make_error(ErrorCode::unauthorized, "the signature of the stream record is invalid");
+  });
 }
 
 }  // namespace ridgecast

@@ -72,6 +72,8 @@ struct Stream : StreamDescription {
   ndn::Name versioned_name;
   Buffer packet;  ///< The signed record, which is also the RDR metadata packet of the name.
   CertificatePtr publisher;
+  /// The expiry of its key ended this feed, and `segment_count` is only an upper bound.
+  bool is_length_estimated = false;
 };
 using StreamPtr = std::shared_ptr<const Stream>;
 
@@ -87,5 +89,7 @@ Result<> validate_description(const StreamDescription& description);
 Result<StreamPtr> sign_stream(const StreamDescription& description, const Identity& publisher);
 /// Fails with ErrorCode::unauthorized unless `trust` holds a certificate that covers the name.
 Result<StreamPtr> verify_stream(const Buffer& packet, const TrustStore& trust);
+/// As above, for a `signer` whose issuer the caller has verified. It may have expired.
+Result<StreamPtr> verify_stream(const Buffer& packet, const CertificatePtr& signer);
 
 }  // namespace ridgecast

@@ -3,6 +3,7 @@
 #include <boost/asio/local/stream_protocol.hpp>
 #include <boost/asio/read.hpp>
 #include <boost/asio/write.hpp>
+#include <thread>
 
 #include "control/message.hpp"
 #include "runtime/element_stream.hpp"
@@ -178,6 +179,10 @@ bool Client::confirm_publication(StreamId id, const std::optional<Identity>& pub
 
 std::vector<PublicationStatus> Client::list_publications() {
   return get_status().at("publications");
+}
+
+void Client::wait_until_ready() {
+  while (get_status().at("is_ready") == false) std::this_thread::sleep_for(50ms);
 }
 
 void Client::publish_record(const Buffer& record, const Buffer& certificate) {

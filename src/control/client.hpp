@@ -63,6 +63,8 @@ class Client {
   /// See Producer::list_publications().
   std::vector<PublicationStatus> list_publications();
 
+  /// Blocks until the node has caught up with the directory, which ends even with no neighbour.
+  void wait_until_ready();
   /// See Directory::publish_record().
   void publish_record(const Buffer& record, const Buffer& certificate);
   /// See Directory::get_highest_version().

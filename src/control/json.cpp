@@ -16,14 +16,15 @@ BOOST_DESCRIBE_STRUCT(StreamDescription::Cut, (), (source, first_segment, parent
 BOOST_DESCRIBE_STRUCT(StreamDescription, (),
                       (name, version, revision, kind, title, origin, layer_kbps, segment_count,
                        duration, published_at, retain_until, media_parameters, cut, retention))
-BOOST_DESCRIBE_STRUCT(Stream, (StreamDescription), (id, versioned_name))
+BOOST_DESCRIBE_STRUCT(Stream, (StreamDescription), (id, versioned_name, is_length_estimated))
 BOOST_DESCRIBE_ENUM(VersionState, active, cut_source, untrusted, expired, withdrawn, erased)
 BOOST_DESCRIBE_STRUCT(HistoryQuery, (), (prefix, after))
 BOOST_DESCRIBE_STRUCT(RecordHistory, (),
                       (fingerprint, signer, age, wall_clock_age, published_at, next_segment,
-                       segment_count))
+                       segment_count, kept_segment_limit))
 BOOST_DESCRIBE_STRUCT(VersionHistory, (),
-                      (version, state, revisions, is_kept_by_revocation, has_expired_key))
+                      (version, state, revisions, is_kept_by_revocation, has_expired_key,
+                       is_after_revocation_cutoff, kind, ancestors))
 BOOST_DESCRIBE_STRUCT(NameHistory, (), (name, versions, withdrawals))
 BOOST_DESCRIBE_STRUCT(Generations, (), (site_time, revocation))
 BOOST_DESCRIBE_STRUCT(CatalogQuery, (), (prefix, kind, offset, limit))
@@ -136,7 +137,7 @@ void to_json(Json& json, const StreamPtr& stream) {
 void from_json(const Json& json, StreamPtr& stream) {
   if (json.is_null()) return stream.reset();
   const auto decoded = std::make_shared<Stream>();
-  read_members(json, *decoded);
+  read_members(json, *decoded, "is_length_estimated");
   stream = decoded;
 }
 

@@ -25,6 +25,11 @@ class PoleCustodian final : public Custodian {
     context.holders.set_held_layer_counter(
         std::bind_front(&PoleCustodian::count_held_layers, this));
     context.holders.set_holder_prefetcher(std::bind_front(&PoleCustodian::prefetch_segment, this));
+    // A damaged ledger may have lost the obligations of segments that are in custody.
+    context.store.protect_unpinned_segments([&](SegmentKey key) {
+      return context.directory.is_stream_known(key.stream) &&
+             context.directory.get_custody_state(key) == CustodyState::required;
+    });
   }
 
   void set_battery_low(bool is_low) override {

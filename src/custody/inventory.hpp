@@ -16,16 +16,17 @@ struct Inventory {
     bool operator==(const Run&) const = default;
   };
 
-  /// In ascending order. A segment that is in no run is stored nowhere.
+  /// In ascending order. A segment that is in no run is stored nowhere. With `has_origin`, a last
+  /// run with no layers may list the segments at the end that were published but are not stored.
   std::vector<Run> runs;
   /// The poles that the site has had, that are not revoked, and that did not answer.
   unsigned unreachable_pole_count = 0;
-  /// The stream's origin answered and has segments of it, so it has the last one.
+  /// The stream's origin is still writing it, and has reported how many segments it has published.
   bool has_origin = false;
 
   /// Returns true if every segment that kCustodyCopyCount poles store is in a run.
   bool is_complete() const { return unreachable_pole_count < kCustodyCopyCount; }
-  /// Returns the number that follows the last stored segment.
+  /// Returns the number that follows the last known segment.
   SegmentNumber get_segment_count() const { return runs.empty() ? 0 : runs.back().get_end(); }
   unsigned get_layer_count(SegmentNumber segment) const {
     const auto run = std::ranges::upper_bound(runs, segment, {}, &Run::get_end);
@@ -49,6 +50,9 @@ class InventoryService {
   };
 
   virtual ~InventoryService() = default;
+  /// `count_segments` returns the length so far of a stream that this node is writing, or nothing.
+  virtual void set_segment_counter(
+      std::function<std::optional<SegmentNumber>(StreamId)> /*count_segments*/) {}
   /// Asks every pole, and ends within kMaxRequestLifetime. For a cut, it lists the segments of the
   /// source, under the source's numbers.
   [[nodiscard]] virtual OperationHandle take_inventory(const Stream& stream,

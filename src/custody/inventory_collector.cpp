@@ -44,6 +44,7 @@ void InventoryCollector::on_page_received(NodeId source, const InventoryPage& pa
   for (const Inventory::Run& run : page.inventory.runs) {
     layer_counts_.add({boost::icl::interval<SegmentNumber>::right_open(run.first, run.get_end()),
                        run.layer_count});
+    segment_count_ = std::max(segment_count_, run.get_end());
   }
   target = {.next_segment = page.inventory.get_segment_count(),
             .next_query_at = environment_.now(),
@@ -56,6 +57,8 @@ std::vector<Inventory::Run> InventoryCollector::list_runs() const {
   for (const auto& [segments, layer_count] : layer_counts_) {
     runs.push_back({boost::icl::first(segments), boost::icl::length(segments), layer_count});
   }
+  const SegmentNumber stored_end = runs.empty() ? 0 : runs.back().get_end();
+  if (stored_end < segment_count_) runs.push_back({stored_end, segment_count_ - stored_end, 0});
   return runs;
 }
 

@@ -45,6 +45,8 @@ class InventoryCollector {
   boost::icl::interval_map<SegmentNumber, unsigned, boost::icl::partial_absorber, std::less,
                            boost::icl::inplace_max>
       layer_counts_;
+  /// The end of the last run, which may have no layers.
+  SegmentNumber segment_count_ = 0;
   Timer timer_;
 };
 

@@ -98,6 +98,11 @@ class BackboneInventoryService final : public InventoryServiceBase {
                              std::bind_front(&BackboneInventoryService::on_phone_query, this));
   }
 
+  void set_segment_counter(
+      std::function<std::optional<SegmentNumber>(StreamId)> count_segments) override {
+    count_segments_ = std::move(count_segments);
+  }
+
   OperationHandle take_inventory(const Stream& stream, Callback<Inventory> on_done) override {
     const StreamId id = get_stored_key(stream, 0).stream;
     const auto source = context.directory.find_stream(id);
@@ -133,7 +138,7 @@ class BackboneInventoryService final : public InventoryServiceBase {
     for (const auto& [node, page] : collector.list_answers()) {
       pole_count = std::max(pole_count, page.known_pole_count);
       answer_count += poles.count(node);
-      inventory.has_origin |= node == origin && !page.inventory.runs.empty();
+      inventory.has_origin |= node == origin && page.inventory.has_origin;
     }
     inventory.unreachable_pole_count = pole_count - answer_count;
     return inventory;
@@ -142,9 +147,20 @@ class BackboneInventoryService final : public InventoryServiceBase {
   void on_datagram(NodeId source, ByteSpan body) {
     const auto query = decode_inventory_query(body);
     if (!query) return deliver_page(source, body);
-    context.datagrams.send_datagram(
-        source, DatagramPort::inventory,
-        encode_inventory_page({*query, roster_.count_poles(), {list_stored_runs(query->first)}}));
+    context.datagrams.send_datagram(source, DatagramPort::inventory,
+                                    encode_inventory_page({*query, roster_.count_poles(),
+                                                           describe_own_segments(query->first)}));
+  }
+
+  Inventory describe_own_segments(SegmentKey first) {
+    Inventory inventory{list_stored_runs(first)};
+    // The store cannot tell the length: a camera stays on air while its disk is full.
+    const std::optional<SegmentNumber> published_count = count_segments_(first.stream);
+    inventory.has_origin = published_count.has_value();
+    const SegmentNumber end = std::max(inventory.get_segment_count(), first.segment);
+    if (published_count > end && inventory.runs.size() < kMaxRunsPerPage)
+      inventory.runs.push_back({end, *published_count - end, 0});
+    return inventory;
   }
 
   std::vector<Inventory::Run> list_stored_runs(SegmentKey key) {
@@ -200,6 +216,9 @@ class BackboneInventoryService final : public InventoryServiceBase {
   }
 
   PoleRoster roster_{context};
+  std::function<std::optional<SegmentNumber>(StreamId)> count_segments_ = [](StreamId) {
+    return std::nullopt;
+  };
   /// The inventories that this node takes for phones. `datagram_budget_` bounds their number.
   std::map<StreamId, SharedInventory> shared_;
   /// Phones are untrusted. Together they cause at most 20 backbone queries a second.

@@ -10,6 +10,8 @@ namespace {
 
 /// Receipts can be obtained again, so their records are written in batches.
 constexpr Duration kCommitDelay = 2s;
+/// Corrected ages arrive in many small pages.
+constexpr Duration kReorderDelay = 500ms;
 
 Storage::Value encode_obligation(const Obligation& obligation) {
   Bytes body;
@@ -40,10 +42,15 @@ Ledger::Ledger(const CustodyContext& context, std::string_view key_prefix)
       key_prefix_(key_prefix),
       commit_timer_(context.environment.scheduler, [this] { commit_changes(); }),
       review_timer_(context.environment.scheduler, [this] { review_all_streams(); }),
-      prune_timer_(context.environment.scheduler, [this] { prune_suspended_obligations(); }) {
+      prune_timer_(context.environment.scheduler, [this] { prune_suspended_obligations(); }),
+      reorder_timer_(context.environment.scheduler, [this] { reorder_suspended_segments(); }) {
   context.environment.storage.scan_prefix(key_prefix,
                                           std::bind_front(&Ledger::load_obligation, this));
   context.directory.add_custody_listener(std::bind_front(&Ledger::review_stream, this));
+  context.directory.add_age_listener([this] {
+    if (!suspended_obligations_.empty() && !reorder_timer_.is_running())
+      reorder_timer_.start_after(kReorderDelay);
+  });
   // Deferred, because the node's other ledger may have yet to pin its segments.
   review_timer_.start_after(0s);
 }

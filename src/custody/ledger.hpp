@@ -74,6 +74,9 @@ class Ledger {
   void resume_obligation(SegmentKey key);
   void erase_suspended_obligation(SegmentKey key);
   void prune_suspended_obligations();
+  TimePoint get_custody_end(SegmentKey key) const;
+  /// Applies corrected record ages to the order of eviction.
+  void reorder_suspended_segments();
 
   const CustodyContext& context_;
   std::string_view key_prefix_;
@@ -87,6 +90,7 @@ class Ledger {
   Timer commit_timer_;
   Timer review_timer_;
   Timer prune_timer_;
+  Timer reorder_timer_;
 };
 
 }  // namespace ridgecast::custody

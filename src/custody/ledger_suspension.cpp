@@ -34,7 +34,7 @@ void Ledger::suspend_obligation(SegmentKey key) {
   if (find_obligation(key)->is_handed_over) return erase_obligation(key);
   const SegmentKey stored_key = find_obligation(key)->stored_key;
   if (suspended_obligations_.insert(obligations_.extract(key)).inserted) {
-    context_.store.retain_segment(stored_key);
+    context_.store.retain_segment(stored_key, get_custody_end(key));
   }
   context_.store.unpin_segment(stored_key);
   prune_timer_.start_no_later_than(context_.environment.now() + kPruneInterval);
@@ -55,6 +55,19 @@ void Ledger::erase_suspended_obligation(SegmentKey key) {
   const SegmentKey stored_key = suspended_obligations_.extract(key).mapped().stored_key;
   context_.store.release_segment(stored_key);
   schedule_write(key, stored_key);
+}
+
+TimePoint Ledger::get_custody_end(SegmentKey key) const {
+  return context_.environment.now() - context_.directory.get_time_since_custody(key);
+}
+
+void Ledger::reorder_suspended_segments() {
+  std::map<SegmentKey, TimePoint> end_times;
+  for (const auto& [key, obligation] : suspended_obligations_) {
+    TimePoint& time = end_times.try_emplace(obligation.stored_key, TimePoint::min()).first->second;
+    time = std::max(time, get_custody_end(key));
+  }
+  for (const auto& [key, time] : end_times) context_.store.set_custody_end(key, time);
 }
 
 void Ledger::prune_suspended_obligations() {

@@ -15,10 +15,10 @@ namespace {
 /// The number is the format version. Keys of other versions are neither read nor erased.
 constexpr std::string_view kIndexPrefix = "segment-index/1/";
 constexpr std::string_view kPartPrefix = "segment/1/";
-/// About 45 minutes of a live feed.
-constexpr std::uint64_t kMaxUnpinnedBytes = std::uint64_t{1} << 30;
 /// A disk can fill before the store reaches its capacity, so a failed write evicts this much.
 constexpr std::uint64_t kBytesEvictedOnFailure = 64 << 20;
+/// One retry after evicting unpinned segments, and one after evicting retained ones.
+constexpr unsigned kWriteRetryCount = 2;
 
 std::string make_index_key(SegmentKey key) {
   return make_storage_key(kIndexPrefix, key.stream, key.segment);
@@ -44,9 +44,11 @@ Storage::Value get_part(const Segment& segment, unsigned part) {
 
 }  // namespace
 
-SegmentStore::SegmentStore(Environment& environment, std::uint64_t capacity_bytes)
+SegmentStore::SegmentStore(Environment& environment, std::uint64_t capacity_bytes,
+                           std::uint64_t max_unpinned_bytes)
     : environment_(environment),
       capacity_bytes_(capacity_bytes),
+      max_unpinned_bytes_(max_unpinned_bytes),
       eviction_timer_(environment.scheduler, [this] { reclaim_space(); }) {
   load_index();
   reconcile_index();
@@ -162,6 +164,11 @@ bool SegmentStore::verify_segment(const Stream& stream, SegmentNumber number,
 }
 
 Result<> SegmentStore::store_segment(const Segment& segment, Callback<unsigned> on_synced) {
+  return write_segment(segment, std::move(on_synced), kWriteRetryCount);
+}
+
+Result<> SegmentStore::write_segment(const Segment& segment, Callback<unsigned> on_synced,
+                                     unsigned retry_count) {
   const SegmentKey key = segment.manifest->key;
   PartSizes new_sizes{};
   for (unsigned part = 0; part <= segment.layers.size(); ++part) {
@@ -177,9 +184,18 @@ Result<> SegmentStore::store_segment(const Segment& segment, Callback<unsigned> 
   }
   evict_segments(sum_sizes(new_sizes));
   write_parts(segment, new_sizes);
-  environment_.storage.sync_writes([this, key, new_sizes, written_count = get_layer_count(key),
+  environment_.storage.sync_writes([this, segment, key, new_sizes, retry_count,
+                                    written_count = get_layer_count(key),
+                                    eviction_count = failure_eviction_count_,
                                     on_synced = std::move(on_synced)](const Result<>& result) {
     if (!result) undo_parts(key, new_sizes);
+    // The writes that were in progress together share one eviction.
+    if (!result && retry_count > 0 &&
+        (failure_eviction_count_ != eviction_count || evict_after_failure(unpinned_) ||
+         evict_after_failure(retained_)) &&
+        write_segment(segment, on_synced, retry_count - 1)) {
+      return unpin_segment(key);
+    }
     on_synced(result.map([&] { return std::min(written_count, get_layer_count(key)); }));
     unpin_segment(key);
   });
@@ -205,11 +221,22 @@ void SegmentStore::undo_parts(SegmentKey key, const PartSizes& new_sizes) {
   for (unsigned part = 0; part < kPartCount; ++part) {
     if (new_sizes[part] > 0) set_part_size(key, part, 0);
   }
-  trim_queue(retained_, retained_.bytes - std::min(retained_.bytes, kBytesEvictedOnFailure));
+}
+
+bool SegmentStore::evict_unpinned_segments() { return evict_after_failure(unpinned_); }
+
+bool SegmentStore::evict_after_failure(const EvictionQueue& queue) {
+  if (queue.bytes == 0) return false;
+  ++failure_eviction_count_;
+  trim_queue(queue, queue.bytes - std::min(queue.bytes, kBytesEvictedOnFailure));
+  return true;
 }
 
 void SegmentStore::pin_segment(SegmentKey key) {
-  update_entry(key, [](Entry& entry) { ++entry.pin_count; });
+  update_entry(key, [](Entry& entry) {
+    ++entry.pin_count;
+    entry.is_protected = false;
+  });
 }
 
 void SegmentStore::unpin_segment(SegmentKey key) {
@@ -219,8 +246,27 @@ void SegmentStore::unpin_segment(SegmentKey key) {
   eviction_timer_.start_after(0s);
 }
 
-void SegmentStore::retain_segment(SegmentKey key) {
-  update_entry(key, [](Entry& entry) { ++entry.retain_count; });
+void SegmentStore::retain_segment(SegmentKey key, TimePoint custody_ended_at) {
+  update_entry(key, [&](Entry& entry) {
+    entry.custody_ended_at = entry.retain_count++ == 0
+                                 ? custody_ended_at
+                                 : std::max(entry.custody_ended_at, custody_ended_at);
+  });
+}
+
+void SegmentStore::set_custody_end(SegmentKey key, TimePoint custody_ended_at) {
+  update_entry(key, [&](Entry& entry) { entry.custody_ended_at = custody_ended_at; });
+}
+
+void SegmentStore::protect_unpinned_segments(
+    const std::function<bool(SegmentKey)>& should_protect) {
+  for (const auto& [time, key] : std::set(unpinned_.keys)) {
+    if (!should_protect(key)) continue;
+    update_entry(key, [](Entry& entry) {
+      entry.is_protected = true;
+      entry.custody_ended_at = TimePoint::max();
+    });
+  }
 }
 
 void SegmentStore::release_segment(SegmentKey key) {
@@ -246,18 +292,18 @@ void SegmentStore::set_corruption_listener(std::function<void(SegmentKey)> liste
 void SegmentStore::update_entry(SegmentKey key, const std::function<void(Entry&)>& modify) {
   Entry& entry = entries_[key];
   const auto get_queue = [&]() -> EvictionQueue& {
-    return entry.retain_count > 0 ? retained_ : unpinned_;
+    return entry.retain_count > 0 || entry.is_protected ? retained_ : unpinned_;
   };
   (entry.pin_count > 0 ? pinned_bytes_ : get_queue().bytes) -= sum_sizes(entry.part_sizes);
-  get_queue().keys.erase(entry.unpin_sequence);
+  get_queue().keys.erase({entry.queued_at, key});
   modify(entry);
   const std::uint64_t size = sum_sizes(entry.part_sizes);
   if (entry.pin_count > 0) {
     pinned_bytes_ += size;
   } else if (size > 0) {
     get_queue().bytes += size;
-    entry.unpin_sequence = ++last_unpin_sequence_;
-    get_queue().keys[entry.unpin_sequence] = key;
+    entry.queued_at = &get_queue() == &retained_ ? entry.custody_ended_at : environment_.now();
+    get_queue().keys.emplace(entry.queued_at, key);
   } else {
     entries_.erase(key);
   }
@@ -279,14 +325,10 @@ void SegmentStore::reclaim_space() {
 }
 
 void SegmentStore::evict_segments(std::uint64_t required_bytes) {
-  // More than the usual limit at start means that part of a ledger was unreadable. Its segments may
-  // be in custody, so only a lack of space evicts them.
-  if (!max_unpinned_bytes_)
-    max_unpinned_bytes_ = unpinned_.bytes > kMaxUnpinnedBytes ? capacity_bytes_ : kMaxUnpinnedBytes;
   const std::uint64_t spare_bytes =
       capacity_bytes_ - std::min(pinned_bytes_ + required_bytes, capacity_bytes_);
   trim_queue(unpinned_,
-             std::min(*max_unpinned_bytes_, spare_bytes - std::min(spare_bytes, retained_.bytes)));
+             std::min(max_unpinned_bytes_, spare_bytes - std::min(spare_bytes, retained_.bytes)));
   trim_queue(retained_, spare_bytes);
 }
 

@@ -8,11 +8,15 @@
 namespace ridgecast {
 
 /// The segments on a node's disk. A pinned segment is never erased, and a retained one only when
-/// its space is needed. Up to 1 GiB of others are kept, and the longest unpinned goes first.
+/// its space is needed. Of the others, the longest unpinned goes first.
 /// Construction reads only a small index.
 class SegmentStore final : public SegmentArchive {
  public:
-  SegmentStore(Environment& environment, std::uint64_t capacity_bytes);
+  /// About 45 minutes of a live feed.
+  static constexpr std::uint64_t kMaxUnpinnedBytes = std::uint64_t{1} << 30;
+
+  SegmentStore(Environment& environment, std::uint64_t capacity_bytes,
+               std::uint64_t max_unpinned_bytes = kMaxUnpinnedBytes);
 
   unsigned get_layer_count(SegmentKey key) const override;
   std::optional<SegmentNumber> find_last_segment(StreamId stream) const override;
@@ -31,11 +35,19 @@ class SegmentStore final : public SegmentArchive {
   /// Pins are counted, and are not persisted. `key` need not be stored yet.
   void pin_segment(SegmentKey key);
   void unpin_segment(SegmentKey key);
-  /// As pins, but store_segment() evicts the segment when nothing else makes room.
-  void retain_segment(SegmentKey key);
+  /// As pins, but store_segment() evicts the segment when nothing else makes room: first the one
+  /// with the earliest `custody_ended_at`. Of several calls for one segment, the latest time holds.
+  void retain_segment(SegmentKey key, TimePoint custody_ended_at);
+  /// Replaces the time of a retained segment.
+  void set_custody_end(SegmentKey key, TimePoint custody_ended_at);
   void release_segment(SegmentKey key);
   /// Evicts segments with no pin, retained ones last, until `write_bytes` more fit on the disk.
   void free_disk_space(std::uint64_t write_bytes);
+  /// Makes the segments that are neither pinned nor retained, and that `should_protect` selects,
+  /// the last to be evicted, until they are pinned or discarded.
+  void protect_unpinned_segments(const std::function<bool(SegmentKey)>& should_protect);
+  /// Makes room on a full disk. Returns false if there is no unpinned segment to evict.
+  bool evict_unpinned_segments();
   /// Erases the segments of `stream`, each once it is neither pinned nor retained.
   void discard_stream(StreamId stream);
 
@@ -56,11 +68,14 @@ class SegmentStore final : public SegmentArchive {
     std::uint32_t pin_count = 0;
     std::uint32_t retain_count = 0;
     bool is_discarded = false;
-    std::uint64_t unpin_sequence = 0;
+    bool is_protected = false;
+    TimePoint custody_ended_at = TimePoint::min();
+    /// Its time in the eviction queue.
+    TimePoint queued_at;
   };
-  /// Segments with no pin, by `unpin_sequence`.
+  /// Segments with no pin, in the order of eviction.
   struct EvictionQueue {
-    std::map<std::uint64_t, SegmentKey> keys;
+    std::set<std::pair<TimePoint, SegmentKey>> keys;
     std::uint64_t bytes = 0;
   };
 
@@ -72,21 +87,27 @@ class SegmentStore final : public SegmentArchive {
   /// Applies `modify` to the entry of `key`, and keeps the byte totals and the eviction order.
   void update_entry(SegmentKey key, const std::function<void(Entry&)>& modify);
   void set_part_size(SegmentKey key, unsigned part, std::uint32_t size);
+  /// After a failed write it evicts segments and writes again, up to `retry_count` times.
+  Result<> write_segment(const Segment& segment, Callback<unsigned> on_synced,
+                         unsigned retry_count);
   void write_parts(const Segment& segment, const PartSizes& new_sizes);
   void undo_parts(SegmentKey key, const PartSizes& new_sizes);
   void mark_corrupt(SegmentKey key, unsigned part);
   void reclaim_space();
   void evict_segments(std::uint64_t required_bytes);
+  /// Returns false if `queue` is empty.
+  bool evict_after_failure(const EvictionQueue& queue);
   void trim_queue(const EvictionQueue& queue, std::uint64_t max_bytes);
   void erase_segments(std::span<const SegmentKey> keys);
 
   Environment& environment_;
   std::uint64_t capacity_bytes_;
+  std::uint64_t max_unpinned_bytes_;
   std::uint64_t pinned_bytes_ = 0;
   EvictionQueue retained_;
   EvictionQueue unpinned_;
-  std::optional<std::uint64_t> max_unpinned_bytes_;
-  std::uint64_t last_unpin_sequence_ = 0;
+  /// Counts the evictions that failed writes have caused.
+  std::uint64_t failure_eviction_count_ = 0;
   std::map<SegmentKey, Entry> entries_;
   std::set<StreamId> streams_to_discard_;
   std::function<void(SegmentKey)> corruption_listener_;

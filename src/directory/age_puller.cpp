@@ -1,12 +1,14 @@
 #include "directory/age_puller.hpp"
 
+#include <utility>
+
+#include "directory/age_digests.hpp"
+
 namespace ridgecast::directory {
 namespace {
 
-/// More than a record takes to cross the site.
-constexpr Duration kMeanAgeTolerance = 1s;
-/// Fits one frame.
-constexpr std::size_t kAgesPerReply = 80;
+/// Finds the errors that no event has revealed.
+constexpr Duration kComparisonInterval = 10min;
 constexpr Duration kAgePageInterval = 20ms;
 constexpr Duration kAgeRetryInterval = 100ms;
 constexpr unsigned kMaxAgeAttemptCount = 20;
@@ -14,52 +16,90 @@ constexpr unsigned kMaxAgeAttemptCount = 20;
 }  // namespace
 
 AgePuller::AgePuller(const Context& context)
-    : context_(context), timer_(context.environment.scheduler, [this] { send_request(); }) {}
+    : context_(context), timer_(context.environment.scheduler, [this] { send_request(); }) {
+  context.neighbors.add_neighbor_listener([this](const NeighborInfo& info) {
+    std::erase_if(comparisons_, [&](const auto& item) {
+      return item.first == info.neighbor || !context_.is_pole(item.first);
+    });
+  });
+}
 
 void AgePuller::on_summary(Neighbor sender, const Summary& summary) {
-  if (timer_.is_running() || !context_.is_pole(sender) ||
-      summary.root_hash != context_.get_fingerprints().get_root_hash() ||
-      summary.mean_age <=
-          std::chrono::ceil<Age>(context_.store.get_ages().get_mean_age() + kMeanAgeTolerance) ||
-      !pull_budget_.try_consume(context_.environment.now())) {
-    return;
+  if (context_.is_pole(sender) && is_pull_due(sender, summary) && !timer_.is_running() &&
+      pull_budget_.try_consume(context_.environment.now())) {
+    start_pull(sender, [] {});
   }
+}
+
+bool AgePuller::is_pull_due(Neighbor pole, const Summary& summary) {
+  const TimePoint now = context_.environment.now();
+  Comparison& comparison =
+      comparisons_.try_emplace(pole, Comparison{.repeat_at = now + kComparisonInterval})
+          .first->second;
+  if (!summary.is_ready) comparison.age_epoch.reset();
+  // With no record, there is no age to disagree on.
+  if (summary.is_ready && summary.record_count == 0)
+    comparison = {summary.age_epoch, now + kComparisonInterval};
+  if (now >= comparison.repeat_at) return true;
+  return summary.root_hash == context_.get_fingerprints().get_root_hash() &&
+         (summary.mean_age > context_.store.get_ages().get_mean_age() + kAgeTolerance ||
+          (summary.is_ready && comparison.age_epoch != summary.age_epoch));
+}
+
+void AgePuller::start_pull(Neighbor pole, std::function<void()> on_done) {
   context_.environment.counters.increment("directory.age_pull");
-  pole_ = sender;
-  request_page(0);
+  pole_ = pole;
+  on_done_ = std::move(on_done);
+  remaining_ranges_.clear();
+  request_ = {.nonce = context_.draw_nonce(), .subject = SyncSubject::age_digests};
+  attempt_count_ = 0;
+  send_request();
 }
 
 bool AgePuller::try_handle_reply(Neighbor sender, const SyncReply& reply) {
   if (!timer_.is_running() || sender != pole_ || reply.nonce != request_.nonce) return false;
+  if (request_.subject == SyncSubject::age_digests) {
+    // With other records, some ranges cannot be compared yet.
+    const bool is_conclusive =
+        reply.summary.root_hash == context_.get_fingerprints().get_root_hash();
+    comparisons_[sender] = {is_conclusive ? std::optional(reply.summary.age_epoch) : std::nullopt,
+                            context_.environment.now() + kComparisonInterval};
+    if (!reply.child_hashes.empty())
+      remaining_ranges_ = list_older_ranges(context_.store, reply.child_hashes);
+  }
   for (std::size_t index = 0; index < reply.ages.size(); ++index) {
     context_.store.raise_age(reply.fingerprints[index], Age(reply.ages[index]));
   }
-  if (reply.ages.size() == kAgesPerReply && reply.fingerprints.back() + 1 > request_.range.first) {
-    request_page(reply.fingerprints.back() + 1);
-  } else {
-    timer_.cancel();
+  if (reply.ages.size() == kAgesPerReply && reply.fingerprints.back() >= request_.range.first &&
+      reply.fingerprints.back() < request_.range.last) {
+    remaining_ranges_.push_back({reply.fingerprints.back() + 1, request_.range.last});
   }
+  remaining_ranges_.empty() ? finish_pull() : request_next_page();
   return true;
 }
 
-void AgePuller::request_page(Fingerprint first) {
-  request_ = {.nonce = context_.draw_nonce(), .range = {first}, .is_for_ages = true};
+void AgePuller::request_next_page() {
+  request_ = {.nonce = context_.draw_nonce(),
+              .range = remaining_ranges_.back(),
+              .subject = SyncSubject::ages};
+  remaining_ranges_.pop_back();
   attempt_count_ = 0;
   timer_.start_after(kAgePageInterval);
 }
 
 void AgePuller::send_request() {
-  if (++attempt_count_ > kMaxAgeAttemptCount) return;
+  if (++attempt_count_ > kMaxAgeAttemptCount) {
+    comparisons_.erase(pole_);
+    return finish_pull();
+  }
   context_.send_message(pole_, request_);
   timer_.start_after(kAgeRetryInterval);
 }
 
-void describe_ages(const RecordStore& store, FingerprintRange range, SyncReply& reply) {
-  const auto contents = store.get_index().get_fingerprints().list_range(range);
-  for (const Fingerprint fingerprint : contents.first(std::min(contents.size(), kAgesPerReply))) {
-    reply.fingerprints.push_back(fingerprint);
-    reply.ages.push_back(store.get_ages().get_age(fingerprint).count());
-  }
+void AgePuller::finish_pull() {
+  timer_.cancel();
+  context_.store.apply_raised_ages();
+  std::exchange(on_done_, {})();
 }
 
 }  // namespace ridgecast::directory

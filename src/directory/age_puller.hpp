@@ -5,31 +5,42 @@
 
 namespace ridgecast::directory {
 
-/// Recovers the time for which this node was off: it copies the ages of all records from a pole
-/// that holds the same records and reports a higher mean age.
+/// Raises the ages that a neighbouring pole knows to be higher, because this node was off or got a
+/// record late. It compares age digests, and copies the ages in the ranges that differ.
 class AgePuller {
  public:
   explicit AgePuller(const Context& context);
 
+  /// Starts a pull if `sender` is new, has corrected an age or reports a higher mean age.
   void on_summary(Neighbor sender, const Summary& summary);
+  /// Replaces any running pull. `on_done` also runs if `pole` stops answering.
+  void start_pull(Neighbor pole, std::function<void()> on_done);
   /// Returns false if `reply` does not answer this object's request.
   bool try_handle_reply(Neighbor sender, const SyncReply& reply);
 
  private:
-  void request_page(Fingerprint first);
+  struct Comparison {
+    /// The neighbour's epoch at the last comparison; absent before the first.
+    std::optional<std::uint8_t> age_epoch;
+    TimePoint repeat_at;
+  };
+
+  bool is_pull_due(Neighbor pole, const Summary& summary);
+  void request_next_page();
   void send_request();
+  void finish_pull();
 
   const Context& context_;
+  std::map<Neighbor, Comparison> comparisons_;
   Neighbor pole_{};
+  std::function<void()> on_done_;
+  std::vector<FingerprintRange> remaining_ranges_;
   SyncRequest request_;
   unsigned attempt_count_ = 0;
   /// Summaries are not authenticated.
-  TokenBucket pull_budget_{20s, 3};
+  TokenBucket pull_budget_{4s, 3};
   /// Runs for as long as a pull does.
   Timer timer_;
 };
-
-/// Fills `reply` with the first fingerprints in `range`, and their ages.
-void describe_ages(const RecordStore& store, FingerprintRange range, SyncReply& reply);
 
 }  // namespace ridgecast::directory

@@ -57,7 +57,7 @@ class DirectoryBase : public Directory {
                        store_.get_ages().get_age(head->revisions.front().provenance.fingerprint),
                        head->status.state != VersionState::active ||
                            (revision.kind == StreamKind::live &&
-                            (revision.segment_count || head->status.segment_limit != kAnySegment))};
+                            (revision.segment_count || head->status.get_end() != kAnySegment))};
   }
 
   std::vector<NameHistory> list_history(const HistoryQuery& query) const override {
@@ -76,16 +76,22 @@ class DirectoryBase : public Directory {
   }
 
   CustodyState get_custody_state(SegmentKey key) const override {
-    const StreamEntry* entry = store_.get_index().find_stream(key.stream);
-    const StreamStatus status = entry ? entry->status : StreamStatus{};
-    if (status.state == VersionState::erased ||
-        (status.is_tail_erased && key.segment >= status.segment_limit)) {
-      return CustodyState::erased;
-    }
-    return status.state >= VersionState::expired || key.segment < status.first_segment
-               ? CustodyState::suspended
-               : CustodyState::required;
+    return store_.get_index().get_custody_state(key);
   }
+
+  Duration get_time_since_custody(SegmentKey key) const override {
+    return store_.get_index().get_time_since_custody(key);
+  }
+
+  void add_age_listener(std::function<void()> listener) override {
+    store_.get_listeners().on_age_corrected.push_back(std::move(listener));
+  }
+
+  bool is_stream_known(StreamId id) const override {
+    return store_.get_index().find_stream(id) != nullptr;
+  }
+
+  bool can_accept_phone_records() const override { return !store_.may_have_evicted_streams(); }
 
   OperationHandle sync_records(Callback<> on_synced) override {
     return store_.get_archive().sync_records(std::move(on_synced));

@@ -75,6 +75,9 @@ class Directory {
   /// Verifies a signed record of any kind, stores it and spreads it. `certificate` is the signer's
   /// certificate packet, or empty for the site key.
   virtual Result<> publish_record(const Buffer& record, const Buffer& certificate) = 0;
+  /// Returns false if the directory may have evicted ended streams. A record that a phone offers
+  /// may then be one of those, and must not be published.
+  virtual bool can_accept_phone_records() const = 0;
   /// Returns true while a published `record` waits here to be spread together with later ones.
   virtual bool is_record_held(const Buffer& /*record*/) const { return false; }
   /// Succeeds once all records that this node has accepted would survive a power loss.
@@ -90,6 +93,12 @@ class Directory {
   virtual void set_announcement_listener(std::function<void()> listener) = 0;
 
   virtual CustodyState get_custody_state(SegmentKey key) const = 0;
+  /// For a segment whose custody is suspended: returns the time since it expired or was withdrawn.
+  virtual Duration get_time_since_custody(SegmentKey key) const = 0;
+  /// `listener` runs when get_time_since_custody() may have been corrected for any segment.
+  virtual void add_age_listener(std::function<void()> listener) = 0;
+  /// Returns true if this node holds a record of `id`, in any state.
+  virtual bool is_stream_known(StreamId id) const = 0;
   /// Returns true if no segment of `id` requires custody.
   bool is_custody_ended(StreamId id) const {
     return get_custody_state({id, kAnySegment - 1}) != CustodyState::required;

@@ -24,4 +24,29 @@ std::vector<KeptRecord> select_kept_records(const VersionHistory& version, NodeI
   return kept_records;
 }
 
+SegmentNumber get_kept_segment_count(const VersionHistory& version) {
+  SegmentNumber segment_count = 0;
+  for (const RecordHistory& revision : version.revisions) {
+    if (revision.kept_segment_limit)
+      segment_count = revision.segment_count.value_or(*revision.kept_segment_limit);
+  }
+  return segment_count;
+}
+
+std::vector<KeptRecord> extend_for_erasure(const VersionHistory& version,
+                                           std::span<const KeptRecord> records) {
+  std::vector<KeptRecord> extended_records;
+  SegmentNumber new_count = 0;
+  for (const RecordHistory& revision : version.revisions) {
+    const auto record = std::ranges::find(records, revision.fingerprint, &KeptRecord::fingerprint);
+    if (record != records.end()) new_count = revision.segment_count.value_or(record->segment_limit);
+    if (revision.kept_segment_limit || record != records.end())
+      extended_records.push_back({revision.fingerprint, revision.segment_count ? kAnySegment : 0});
+  }
+  const SegmentNumber limit = std::max(new_count, get_kept_segment_count(version));
+  for (KeptRecord& record : extended_records)
+    record.segment_limit = std::max(record.segment_limit, limit);
+  return extended_records;
+}
+
 }  // namespace ridgecast

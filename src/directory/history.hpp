@@ -8,7 +8,7 @@ namespace ridgecast {
 enum class VersionState : std::uint8_t {
   active,
   cut_source,  ///< Its retention period has ended, but an active cut still refers to it.
-  untrusted,   ///< Its publisher's key is revoked or has expired.
+  untrusted,   ///< Its key is revoked, or had expired when it reached the poles.
   expired,
   withdrawn,
   erased,
@@ -32,6 +32,8 @@ struct RecordHistory {
   std::chrono::seconds published_at{};
   SegmentNumber next_segment = 0;
   std::optional<SegmentNumber> segment_count;
+  /// If a revocation keeps this revision: its KeptRecord::segment_limit.
+  std::optional<SegmentNumber> kept_segment_limit;
 };
 
 struct VersionHistory {
@@ -41,8 +43,13 @@ struct VersionHistory {
   std::vector<RecordHistory> revisions;
   /// Its key is revoked, and the revocation exempts it.
   bool is_kept_by_revocation = false;
-  /// Its key has expired by site time, and no revocation voids it.
+  /// Its key had expired when it reached the poles, and no revocation voids it.
   bool has_expired_key = false;
+  /// Its key is revoked, and the revocation exempts other records but not this version.
+  bool is_after_revocation_cutoff = false;
+  StreamKind kind = StreamKind::clip;
+  /// For a cut: its source, then its parents.
+  std::vector<StreamId> ancestors;
 };
 
 /// All that the directory holds about one name.
@@ -69,5 +76,14 @@ Duration estimate_arrival_time(const RecordHistory& record, Duration now);
 /// A feed that was running then is limited to the segments that it had published.
 std::vector<KeptRecord> select_kept_records(const VersionHistory& version, NodeId signer,
                                             Duration cutoff, Duration now);
+
+/// Returns how many segments of `version` the present revocation keeps; 0 if there is none.
+SegmentNumber get_kept_segment_count(const VersionHistory& version);
+
+/// Returns `records`, which are revisions of `version`, for an order to erase: with all that the
+/// present revocation keeps, and with one limit for all running revisions. Otherwise a pole that
+/// has only a part of the revocation would erase from the limit of an earlier revision on.
+std::vector<KeptRecord> extend_for_erasure(const VersionHistory& version,
+                                           std::span<const KeptRecord> records);
 
 }  // namespace ridgecast

@@ -62,14 +62,18 @@ void read_fields(ByteReader& reader, Bundle& bundle) {
 
 void write_fields(Writer& writer, const Summary& summary) {
   writer.write_integer(summary.root_hash);
-  writer.write_integer<std::uint8_t>(summary.is_ready);
+  writer.write_integer<std::uint8_t>(summary.is_ready ? summary.age_epoch + 1 : 0);
   writer.write_integer(summary.record_count);
   writer.write_var_number(summary.mean_age.count());
 }
 
 void read_fields(ByteReader& reader, Summary& summary) {
-  summary = {reader.read_integer<std::uint64_t>(), reader.read_integer<std::uint8_t>() != 0,
-             reader.read_integer<std::uint32_t>(), Age(reader.read_var_number())};
+  summary.root_hash = reader.read_integer<std::uint64_t>();
+  const auto readiness = reader.read_integer<std::uint8_t>();
+  summary.is_ready = readiness != 0;
+  summary.age_epoch = summary.is_ready ? readiness - 1 : 0;
+  summary.record_count = reader.read_integer<std::uint32_t>();
+  summary.mean_age = Age(reader.read_var_number());
 }
 
 void write_fields(Writer& writer, const SyncRequest& request) {
@@ -78,7 +82,7 @@ void write_fields(Writer& writer, const SyncRequest& request) {
   writer.write_integer(request.range.first);
   writer.write_integer(request.range.last);
   write_list(writer, request.fingerprints);
-  writer.write_integer<std::uint8_t>(request.is_for_ages);
+  writer.write_integer(request.subject);
 }
 
 void read_fields(ByteReader& reader, SyncRequest& request) {
@@ -86,7 +90,7 @@ void read_fields(ByteReader& reader, SyncRequest& request) {
   request.root_hash = reader.read_integer<std::uint64_t>();
   request.range = {reader.read_integer<Fingerprint>(), reader.read_integer<Fingerprint>()};
   read_list(reader, request.fingerprints);
-  request.is_for_ages = reader.read_integer<std::uint8_t>() != 0;
+  request.subject = reader.read_integer<SyncSubject>();
 }
 
 void write_fields(Writer& writer, const SyncReply& reply) {

@@ -39,6 +39,18 @@ struct Summary {
   bool is_ready = false;
   std::uint32_t record_count = 0;
   Age mean_age{};
+  /// Changes when the sender has corrected an age. It is sent only if `is_ready` is true.
+  std::uint8_t age_epoch = 0;
+};
+
+/// Summary::age_epoch is below this.
+inline constexpr unsigned kAgeEpochCount = 255;
+
+enum class SyncSubject : std::uint8_t {
+  records,
+  ages,  ///< The first fingerprints in the range, with their ages.
+  /// An age digest for each child of the range, or `ages` if one reply can list them all.
+  age_digests,
 };
 
 /// Asks for the records with `fingerprints` or, if there are none, for the contents of `range`.
@@ -49,15 +61,14 @@ struct SyncRequest {
   std::uint64_t root_hash = 0;
   FingerprintRange range;
   std::vector<Fingerprint> fingerprints;
-  /// Asks instead for the first fingerprints in `range`, with their ages.
-  bool is_for_ages = false;
+  SyncSubject subject = SyncSubject::records;
 };
 
 struct SyncReply {
   static constexpr MessageType kType = MessageType::directory_records;
   std::uint32_t nonce = 0;
   Summary summary;
-  /// The hashes of the children of a range that is too large to list.
+  /// The hashes of the children of a range that is too large to list, or their age digests.
   std::vector<std::uint64_t> child_hashes;
   /// The contents of a range, the requested records that did not fit or, beside the root's child
   /// hashes, the newest records.

@@ -16,9 +16,12 @@ Bundle load_corrections(RecordStore& store, StreamId id, const Bundle& sent) {
   if (!entry) return {};
   Bundle records;
   for (const Fingerprint fingerprint : store.get_index().list_corrections(*entry)) {
-    const auto record = store.load_record(fingerprint);
+    auto record = store.load_record(fingerprint);
     if (record && !contains_packet(sent, record->packet)) {
-      try_append_records(records, {{record->packet}}, kMaxRecordSize);
+      // The site key signs all other corrections, and every node has its certificate.
+      if (!std::holds_alternative<FeedEnd>(decode_record(record->packet)->body))
+        record->certificate = {};
+      try_append_records(records, {*record}, kMaxRecordSize);
     }
   }
   return records;

@@ -1,6 +1,6 @@
 #include "directory/reconciliation.hpp"
 
-#include "directory/age_puller.hpp"
+#include "directory/age_digests.hpp"
 
 namespace ridgecast::directory {
 namespace {
@@ -99,8 +99,8 @@ void Reconciliation::report_outcome() {
 SyncReply answer_sync_request(RecordStore& store, const SyncRequest& request) {
   SyncReply reply{.nonce = request.nonce};
   const FingerprintSet& fingerprints = store.get_index().get_fingerprints();
-  if (request.is_for_ages) {
-    describe_ages(store, request.range, reply);
+  if (request.subject != SyncSubject::records) {
+    describe_ages(store, request, reply);
   } else if (request.fingerprints.empty() && request.root_hash != fingerprints.get_root_hash()) {
     describe_range(fingerprints, request.range, reply);
   }

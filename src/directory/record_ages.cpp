@@ -10,10 +10,8 @@ namespace {
 /// The number is the format version.
 constexpr std::string_view kTimestampPrefix = "record-time/1/";
 constexpr std::string_view kRunningTimeKey = "running-time/1";
-/// A restart loses at most this much running time.
+/// A crash loses at most this much running time.
 constexpr Duration kCheckpointInterval = 30s;
-/// Keeps sums of ages from the network far from overflow.
-constexpr Age kMaxAge = std::chrono::years(100);
 
 template <typename... Durations>
 Storage::Value encode_durations(Durations... durations) {
@@ -30,6 +28,18 @@ RecordAges::RecordAges(Environment& environment, bool is_persistent)
       running_time_origin_(environment.now()),
       flush_timer_(environment.scheduler, [this] { flush_changes(); }) {
   if (is_persistent) load_timestamps();
+}
+
+RecordAges::~RecordAges() {
+  if (is_persistent_ && !timestamps_.empty()) write_running_time();
+}
+
+void RecordAges::write_running_time() {
+  environment_.storage.write_value(kRunningTimeKey, encode_durations(get_running_time()));
+}
+
+void RecordAges::save_checkpoint() {
+  if (is_persistent_) flush_timer_.start_no_later_than(environment_.now());
 }
 
 void RecordAges::load_timestamps() {
@@ -92,13 +102,13 @@ Age RecordAges::get_mean_age() const {
 void RecordAges::mark_dirty(Fingerprint fingerprint) {
   if (!is_persistent_) return;
   dirty_fingerprints_.insert(fingerprint);
-  flush_timer_.start_no_later_than(environment_.now());
+  save_checkpoint();
 }
 
 void RecordAges::flush_changes() {
   flush_timer_.start_after(kCheckpointInterval);
   Storage& storage = environment_.storage;
-  storage.write_value(kRunningTimeKey, encode_durations(get_running_time()));
+  write_running_time();
   for (const Fingerprint fingerprint : dirty_fingerprints_) {
     const std::string key = make_storage_key(kTimestampPrefix, fingerprint);
     if (const auto found = timestamps_.find(fingerprint); found != timestamps_.end()) {

@@ -10,6 +10,11 @@ namespace ridgecast::directory {
 
 using Age = std::chrono::milliseconds;
 
+/// Keeps sums of ages from the network far from overflow.
+inline constexpr Age kMaxAge = std::chrono::years(100);
+/// Nodes need not agree on an age more closely. It is more than a record takes to cross the site.
+inline constexpr Age kAgeTolerance = 1s;
+
 /// Holds a lower bound on the time since each record was published. It adds up readings of
 /// monotonic clocks, so no wrong wall clock can raise it. The time for which this node is off does
 /// not count, unless a pole that was running reports it.
@@ -17,10 +22,14 @@ class RecordAges {
  public:
   /// Unless `is_persistent` is true, it never touches the disk.
   RecordAges(Environment& environment, bool is_persistent);
+  /// Writes the running time, which storage commits at an orderly shutdown.
+  ~RecordAges();
 
   /// Records that the age of a record, which may be new, is at least `age`.
   void raise_age(Fingerprint fingerprint, Age age);
   void erase_age(Fingerprint fingerprint);
+  /// Makes the present ages durable, so that a power loss cannot reverse an expiry.
+  void save_checkpoint();
 
   Age get_age(Fingerprint fingerprint) const;
   /// Returns the age by this node's wall clock, which is wrong if that has been stepped.
@@ -37,6 +46,7 @@ class RecordAges {
   /// Returns the time for which this node has run, over all its starts.
   Age get_running_time() const;
   void load_timestamps();
+  void write_running_time();
   void mark_dirty(Fingerprint fingerprint);
   void flush_changes();
 

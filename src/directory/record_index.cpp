@@ -8,14 +8,24 @@ namespace {
 /// A page of history ends with the name that brings it to this many versions and withdrawals.
 constexpr std::size_t kHistoryPageSize = 1000;
 
+/// The memory that any record takes, with its age and fingerprint.
+constexpr std::size_t kBaseEntryBytes = 480;
+
 /// The memory that a record with `list_size` identifiers takes, allocator overhead included.
 std::size_t get_entry_bytes(const ndn::Name& name, std::size_t list_size) {
-  return 480 + name.get_value().size() + 64 * list_size;
+  return kBaseEntryBytes + name.get_value().size() + 64 * list_size;
 }
 
 std::size_t get_entry_bytes(const Withdrawal& withdrawal) {
   return get_entry_bytes(withdrawal.name,
                          withdrawal.other_versions ? withdrawal.other_versions->size() : 0);
+}
+
+std::size_t get_entry_bytes(const StreamEntry& entry) {
+  std::size_t byte_count = 0;
+  for (const Revision& revision : entry.revisions)
+    byte_count += get_entry_bytes(*entry.name, revision.ancestors.size());
+  return byte_count;
 }
 
 bool is_before_in_catalog(const StreamEntry* left_entry, const StreamEntry* right_entry) {
@@ -31,10 +41,11 @@ bool is_before_in_catalog(const StreamEntry* left_entry, const StreamEntry* righ
 }  // namespace
 
 RecordIndex::RecordIndex(Scheduler& scheduler, TrustStore& trust, const RecordAges& ages,
-                         Events events)
+                         TombstoneTable& tombstones, Events events)
     : scheduler_(scheduler),
       trust_(trust),
       ages_(ages),
+      tombstones_(tombstones),
       events_(std::move(events)),
       refresh_timer_(scheduler, [this] { refresh_streams(); }) {}
 
@@ -44,7 +55,7 @@ bool RecordIndex::is_superseded(const DecodedRecord& record, Fingerprint fingerp
   if (const auto* clearance = std::get_if<AnnouncementClearance>(&record.body))
     return announcements_.has_higher_rank(clearance->id, {true, fingerprint});
   const auto* setting = std::get_if<TimeSetting>(&record.body);
-  return setting && site_time_record_ > std::pair(*setting, fingerprint);
+  return setting && site_times_.is_superseded({*setting, fingerprint});
 }
 
 void RecordIndex::insert_record(const DecodedRecord& record, const Provenance& provenance) {
@@ -66,7 +77,8 @@ void RecordIndex::insert_body(const StreamDescription& description, const Proven
   Revision revision(description, provenance);
   const auto next =
       std::ranges::lower_bound(entry.revisions, revision.get_rank(), {}, &Revision::get_rank);
-  if (next != entry.revisions.end() && next->get_rank() == revision.get_rank()) return;
+  if (next != entry.revisions.end() && next->get_rank() == revision.get_rank())
+    return mark_stale(entry);
   used_bytes_ += get_entry_bytes(name, revision.ancestors.size());
   for (const StreamId ancestor : revision.ancestors) cuts_by_ancestor_.emplace(ancestor, id);
   entry.revisions.insert(next, std::move(revision));
@@ -100,12 +112,24 @@ void RecordIndex::insert_body(const Revocation& revocation, const Provenance& pr
 }
 
 void RecordIndex::insert_body(const TimeSetting& setting, const Provenance& provenance) {
-  if (site_time_record_ && site_time_record_->second != provenance.fingerprint) {
-    drop_record(site_time_record_->second);
-  }
-  site_time_record_ = {setting, provenance.fingerprint};
-  trust_.set_site_time(setting.time);
   are_all_streams_stale_ = true;
+  if (site_times_.contains({setting, provenance.fingerprint})) return;
+  used_bytes_ += kBaseEntryBytes;
+  drop_site_times(site_times_.add_setting({setting, provenance.fingerprint}));
+  trust_.set_site_time(site_times_.find_latest()->first.time);
+}
+
+void RecordIndex::insert_body(const FeedEnd& feed_end, const Provenance& provenance) {
+  const StreamId id = compute_stream_id(feed_end.name, feed_end.version);
+  std::vector<FeedEndEntry>& entries = feed_ends_[id];
+  if (std::ranges::any_of(entries, [&](const FeedEndEntry& other) {
+        return other.provenance.fingerprint == provenance.fingerprint;
+      })) {
+    return;
+  }
+  entries.push_back({feed_end.segment_count, provenance});
+  used_bytes_ += kBaseEntryBytes;
+  if (const StreamEntry* entry = find_stream(id)) mark_stale(*entry);
 }
 
 void RecordIndex::insert_body(const Announcement& announcement, const Provenance& provenance) {
@@ -132,8 +156,8 @@ void RecordIndex::evict_streams(const std::function<bool(const StreamEntry&)>& s
       drop_record(revision.provenance.fingerprint);
       for (const StreamId ancestor : revision.ancestors)
         cuts_by_ancestor_.erase({ancestor, entry.id});
-      used_bytes_ -= get_entry_bytes(*entry.name, revision.ancestors.size());
     }
+    used_bytes_ -= get_entry_bytes(entry);
     expiry_queue_.erase({entry.next_expiry, entry.id});
     std::erase(names_[*entry.name].versions, &entry);
     return true;
@@ -141,7 +165,7 @@ void RecordIndex::evict_streams(const std::function<bool(const StreamEntry&)>& s
   erase_unused_names();
 }
 
-void RecordIndex::evict_ended_records(std::size_t max_bytes) {
+std::vector<Tombstone> RecordIndex::evict_ended_records(std::size_t max_bytes) {
   erase_withdrawals(
       [&](const WithdrawalEntry& withdrawal) { return is_void(withdrawal.provenance); });
   std::vector<const StreamEntry*> candidates;
@@ -159,19 +183,47 @@ void RecordIndex::evict_ended_records(std::size_t max_bytes) {
                      ages_.get_age(entry->revisions.front().provenance.fingerprint));
   });
   std::set<StreamId> victims;
+  std::vector<Tombstone> tombstones;
   std::size_t remaining_bytes = used_bytes_;
   for (const StreamEntry* entry : candidates) {
     if (remaining_bytes <= max_bytes) break;
     victims.insert(entry->id);
-    remaining_bytes -= entry->revisions.size() * get_entry_bytes(*entry->name, 0);
+    tombstones.push_back({entry->id, entry->status.state});
+    remaining_bytes -= get_entry_bytes(*entry);
   }
+  tombstones_.add_tombstones(tombstones);
   evict_streams([&](const StreamEntry& entry) { return victims.contains(entry.id); });
+  if (!tombstones.empty()) evict_unused_records();
+  return tombstones;
 }
 
 void RecordIndex::evict_withdrawals() {
   erase_withdrawals([](const WithdrawalEntry&) { return true; });
   for (const auto& [withdrawal, restoration] : restorations_) drop_record(restoration);
   restorations_.clear();
+  evict_unused_records();
+}
+
+void RecordIndex::evict_unused_records() {
+  std::erase_if(feed_ends_, [&](const auto& item) {
+    if (streams_.contains(item.first)) return false;
+    for (const FeedEndEntry& feed_end : item.second) drop_record(feed_end.provenance.fingerprint);
+    used_bytes_ -= item.second.size() * kBaseEntryBytes;
+    return true;
+  });
+  std::set<Fingerprint> required_times;
+  for (const auto& [id, entry] : streams_) {
+    for (const Revision& revision : entry.revisions) {
+      if (const auto time = site_times_.find_first_after(revision.provenance.signer_not_after))
+        required_times.insert(*time);
+    }
+  }
+  drop_site_times(site_times_.erase_settings_except(required_times));
+}
+
+void RecordIndex::drop_site_times(std::span<const Fingerprint> fingerprints) {
+  for (const Fingerprint fingerprint : fingerprints) drop_record(fingerprint);
+  used_bytes_ -= fingerprints.size() * kBaseEntryBytes;
 }
 
 void RecordIndex::erase_withdrawals(
@@ -255,13 +307,19 @@ std::vector<NameHistory> RecordIndex::list_history(const HistoryQuery& query) co
       VersionHistory& version =
           history.versions.emplace_back(VersionHistory{entry->version, entry->status.state});
       version.is_kept_by_revocation = !is_void(current) && trust_.is_revoked(current.signer);
-      version.has_expired_key = !is_void(current) && !is_trusted(*entry);
+      version.has_expired_key = !is_void(current) && !is_trusted(entry->get_revision());
+      version.is_after_revocation_cutoff =
+          is_void(current) && revocations_.has_kept_records(current.signer);
+      version.kind = entry->get_revision().kind;
+      version.ancestors = entry->get_revision().ancestors;
       for (const Revision& revision : entry->revisions) {
         RecordHistory& record =
             version.revisions.emplace_back(describe_record(revision.provenance));
         record.published_at = revision.published_at;
         record.next_segment = revision.segment_count.value_or(revision.start_segment);
         record.segment_count = revision.segment_count;
+        const RevocationTable::Effect effect = revocations_.get_effect(revision.provenance);
+        if (effect.revocation && !effect.is_void) record.kept_segment_limit = effect.segment_limit;
       }
     }
     for (const WithdrawalEntry& withdrawal : name->second.withdrawals) {
@@ -283,7 +341,7 @@ std::optional<Fingerprint> RecordIndex::find_withdrawal(const ndn::Name& name) c
 
 std::set<Fingerprint> RecordIndex::list_corrections(const StreamEntry& entry) const {
   std::set<Fingerprint> corrections;
-  if (get_generations().site_time > 0) corrections.insert(site_time_record_->second);
+  if (get_generations().site_time > 0) corrections.insert(site_times_.find_latest()->second);
   const auto add_revocation = [&](const Provenance& record) {
     if (const auto revocation = revocations_.get_effect(record).revocation)
       corrections.insert(*revocation);
@@ -295,6 +353,12 @@ std::set<Fingerprint> RecordIndex::list_corrections(const StreamEntry& entry) co
     if (!stream) continue;
     for (const Revision& revision : std::span(stream->revisions).subspan(stream->current_index)) {
       add_revocation(revision.provenance);
+      if (const auto time = site_times_.find_first_after(revision.provenance.signer_not_after))
+        corrections.insert(*time);
+    }
+    if (const auto feed_ends = feed_ends_.find(id); feed_ends != feed_ends_.end()) {
+      for (const FeedEndEntry& feed_end : feed_ends->second)
+        corrections.insert(feed_end.provenance.fingerprint);
     }
     for (const WithdrawalEntry& withdrawal : get_name_entry(*stream->name).withdrawals) {
       if (!withdrawal.covers_version(stream->version)) continue;
@@ -331,8 +395,8 @@ std::uint64_t RecordIndex::get_highest_version(const ndn::Name& name) const {
 }
 
 Generations RecordIndex::get_generations() const {
-  return {site_time_record_ ? site_time_record_->first.generation : 0,
-          revocations_.get_highest_generation()};
+  const SiteTimeHistory::Entry* site_time = site_times_.find_latest();
+  return {site_time ? site_time->first.generation : 0, revocations_.get_highest_generation()};
 }
 
 const RecordIndex::NameEntry& RecordIndex::get_name_entry(const ndn::Name& name) const {

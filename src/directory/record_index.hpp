@@ -6,6 +6,8 @@
 #include "directory/announcement_table.hpp"
 #include "directory/directory.hpp"
 #include "directory/revocation_table.hpp"
+#include "directory/site_time_history.hpp"
+#include "directory/tombstone_table.hpp"
 
 namespace ridgecast::directory {
 
@@ -21,7 +23,8 @@ class RecordIndex {
     std::function<void()> on_announcements_changed = [] {};
   };
 
-  RecordIndex(Scheduler& scheduler, TrustStore& trust, const RecordAges& ages, Events events);
+  RecordIndex(Scheduler& scheduler, TrustStore& trust, const RecordAges& ages,
+              TombstoneTable& tombstones, Events events);
 
   /// Returns true for a site time or an announcement that another record has replaced.
   bool is_superseded(const DecodedRecord& record, Fingerprint fingerprint) const;
@@ -34,8 +37,9 @@ class RecordIndex {
   /// Forgets the streams that `should_evict` selects.
   void evict_streams(const std::function<bool(const StreamEntry&)>& should_evict);
   /// Forgets records that have no effect on the catalogue, until at most `max_bytes` are in use.
-  void evict_ended_records(std::size_t max_bytes);
-  /// Forgets all withdrawals and restorations.
+  /// Returns the streams that it has replaced with tombstones.
+  std::vector<Tombstone> evict_ended_records(std::size_t max_bytes);
+  /// Forgets all withdrawals and restorations, and the other records that no stream depends on.
   void evict_withdrawals();
   /// Stops replicating a record, without undoing its effects. It may be inserted again.
   void drop_record(Fingerprint fingerprint);
@@ -52,9 +56,12 @@ class RecordIndex {
   std::vector<NameHistory> list_history(const HistoryQuery& query) const;
   /// Returns true if the retention period of `key` has ended and no active cut includes it.
   bool is_segment_expired(SegmentKey key) const;
+  CustodyState get_custody_state(SegmentKey key) const;
+  /// See Directory::get_time_since_custody().
+  Duration get_time_since_custody(SegmentKey key) const;
   /// Returns the withdrawal in force that covers the highest version of `name`.
   std::optional<Fingerprint> find_withdrawal(const ndn::Name& name) const;
-  /// Returns the site key's records without which a node might misjudge `entry`.
+  /// Returns the further records without which a node might misjudge `entry`.
   std::set<Fingerprint> list_corrections(const StreamEntry& entry) const;
   /// Returns true if a withdrawal, a revocation or a retention period has ended a version.
   bool has_ended_version(const ndn::Name& name) const;
@@ -71,6 +78,10 @@ class RecordIndex {
     Provenance provenance;
     bool is_erasure = false;
   };
+  struct FeedEndEntry {
+    SegmentNumber segment_count = 0;
+    Provenance provenance;
+  };
   struct NameEntry {
     /// In descending order of version.
     std::vector<StreamEntry*> versions;
@@ -82,10 +93,14 @@ class RecordIndex {
   void insert_body(const Restoration& restoration, const Provenance& provenance);
   void insert_body(const Revocation& revocation, const Provenance& provenance);
   void insert_body(const TimeSetting& setting, const Provenance& provenance);
+  void insert_body(const FeedEnd& feed_end, const Provenance& provenance);
   void insert_body(const Announcement& announcement, const Provenance& provenance);
   void insert_body(const AnnouncementClearance& clearance, const Provenance& provenance);
   void replace_announcement(AnnouncementId id, Fingerprint fingerprint,
                             std::optional<Announcement> announcement);
+  /// Forgets the site times and the feed ends that no stream depends on.
+  void evict_unused_records();
+  void drop_site_times(std::span<const Fingerprint> fingerprints);
   void erase_withdrawals(const std::function<bool(const WithdrawalEntry&)>& should_erase);
   void erase_unused_names();
 
@@ -99,7 +114,17 @@ class RecordIndex {
 
   // The rules, in stream_rules.cpp.
   bool is_void(const Provenance& provenance) const;
-  bool is_trusted(const StreamEntry& entry) const;
+  /// Returns the time since site time passed `time`, or nothing if it has not.
+  std::optional<Age> find_time_since(SiteTime time) const;
+  /// Returns true if the key of `revision` had expired when the record reached the poles.
+  bool is_late(const Revision& revision) const;
+  bool is_trusted(const Revision& revision) const;
+  /// Returns the fields of the status that limit the length of `entry`.
+  StreamStatus evaluate_limits(const StreamEntry& entry) const;
+  /// Returns the state that `cut` gets from one of its ancestors.
+  VersionState evaluate_ancestor(const Revision& cut, StreamId ancestor_id) const;
+  /// Returns the age of the oldest withdrawal in force that covers `entry` itself, or 0.
+  Age get_withdrawal_age(const StreamEntry& entry) const;
   bool is_in_force(const WithdrawalEntry& withdrawal) const;
   std::size_t select_revision(const StreamEntry& entry) const;
   /// Returns erased, withdrawn or active, by the withdrawals that cover `entry` itself.
@@ -113,6 +138,7 @@ class RecordIndex {
   Scheduler& scheduler_;
   TrustStore& trust_;
   const RecordAges& ages_;
+  TombstoneTable& tombstones_;
   Events events_;
   std::map<StreamId, StreamEntry> streams_;
   std::map<ndn::Name, NameEntry> names_;
@@ -121,7 +147,8 @@ class RecordIndex {
   std::map<Fingerprint, Fingerprint> restorations_;
   RevocationTable revocations_;
   AnnouncementTable announcements_;
-  std::optional<std::pair<TimeSetting, Fingerprint>> site_time_record_;
+  SiteTimeHistory site_times_;
+  std::map<StreamId, std::vector<FeedEndEntry>> feed_ends_;
   FingerprintSet fingerprints_;
   std::size_t used_bytes_ = 0;
   std::set<StreamId> stale_streams_;

@@ -10,12 +10,9 @@ namespace {
 
 constexpr std::size_t kMaxUnusedStreamCount = 512;
 
-/// About 90,000 records.
-constexpr std::size_t kMaxIndexBytes = 48 << 20;
-
-constexpr std::size_t get_eviction_threshold(bool is_replica) {
-  return is_replica ? kMaxIndexBytes / 8 * 7 : 160 << 10;
-}
+constexpr std::size_t kPhoneEvictionThreshold = 160 << 10;
+/// A new record of this age has crossed a partition, so neighbours may hold it with a lower one.
+constexpr Age kMinDelayedRecordAge = 30s;
 
 bool sets_time_after(const DecodedRecord& record, SiteTime limit) {
   const auto* setting = std::get_if<TimeSetting>(&record.body);
@@ -49,15 +46,17 @@ tl::unexpected<Error> make_query_error(ErrorCode code, const Query& query) {
 }
 
 RecordStore::RecordStore(Environment& environment, TrustStore& trust, NodeRole role,
-                         SiteTime node_not_after)
+                         SiteTime node_not_after, std::size_t max_index_bytes)
     : environment_(environment),
       trust_(trust),
       role_(role),
       is_replica_(role != NodeRole::phone),
       node_not_after_(node_not_after),
+      max_index_bytes_(max_index_bytes),
       archive_(environment, is_replica_),
       ages_(environment, is_replica_),
-      index_(environment.scheduler, trust, ages_,
+      tombstones_(environment, is_replica_),
+      index_(environment.scheduler, trust, ages_, tombstones_,
              {std::bind_front(&RecordStore::on_status_changed, this),
               std::bind_front(&RecordStore::on_record_dropped, this),
               [this] { listeners_.on_announcements_changed(); }}) {
@@ -83,31 +82,40 @@ void RecordStore::index_record(const DecodedRecord& decoded, const ArchivedRecor
 }
 
 Result<bool> RecordStore::add_record(const SignedRecord& record) {
-  return verify_and_add(record, /*is_replicated=*/false);
+  return verify_and_add(record, std::nullopt);
 }
 
-Result<bool> RecordStore::verify_and_add(const SignedRecord& record, bool is_replicated) {
+Result<bool> RecordStore::verify_and_add(const SignedRecord& record,
+                                         std::optional<KeyRole> sender_role) {
   const Fingerprint fingerprint = get_fingerprint(record.packet);
-  if (index_.get_fingerprints().contains(fingerprint)) return false;
+  if (index_.get_fingerprints().contains(fingerprint)) {
+    if (record.age > ages_.get_age(fingerprint) + kAgeTolerance) raise_age(fingerprint, record.age);
+    return false;
+  }
   const auto decoded = decode_record(record.packet);
   if (!decoded || record.packet.size() + record.certificate.size() > kMaxRecordSize) {
     return make_error(ErrorCode::invalid_input, "the directory record is malformed or too large");
   }
   auto signer = find_signer(*decoded, record.certificate);
-  if (signer && !is_replicated && trust_.find_certificate(decoded->signer) != *signer) {
+  if (signer && !sender_role && trust_.find_certificate(decoded->signer) != *signer) {
     signer = trust_.add_certificate((*signer)->packet);
   }
   if (!signer) return tl::unexpected(signer.error());
   if (index_.is_superseded(*decoded, fingerprint)) return false;
-  if (const Result<> result = check_limits(*decoded, **signer, is_replicated); !result) {
+  if (const Result<> result = check_limits(*decoded, **signer, sender_role); !result) {
     return tl::unexpected(result.error());
   }
   if (!is_signed_by(*ndn::decode_data(record.packet), **signer)) {
     return make_error(ErrorCode::unauthorized, "the signature of the directory record is invalid");
   }
 
-  const ArchivedRecord archived{{record.packet, (*signer)->packet, record.age},
-                                (*signer)->not_after};
+  ArchivedRecord archived{{record.packet, (*signer)->packet, record.age}, (*signer)->not_after};
+  if (find_evicted_state(*decoded) == VersionState::expired) {
+    // The age tells the poles that have no tombstone that the stream has expired.
+    const auto& description = std::get<StreamDescription>(decoded->body);
+    archived.age = std::max<Age>(archived.age, description.retention.value_or(0s));
+  }
+  if (archived.age >= kMinDelayedRecordAge) ++age_correction_count_;
   archive_.save_record(archived);
   index_record(*decoded, archived);
   index_.refresh_streams();
@@ -115,15 +123,22 @@ Result<bool> RecordStore::verify_and_add(const SignedRecord& record, bool is_rep
 }
 
 Result<> RecordStore::check_limits(const DecodedRecord& decoded, const Certificate& signer,
-                                   bool is_replicated) const {
+                                   std::optional<KeyRole> sender_role) const {
+  if (sender_role != KeyRole::pole && signer.not_after < trust_.get_site_time()) {
+    return make_error(ErrorCode::unauthorized,
+                      fmt::format("the key '{}' has expired", signer.label));
+  }
+  // A replica's copy is accepted, or every reconciliation would fetch it again. It stays ended.
+  if (!sender_role && find_evicted_state(decoded))
+    return make_query_error(ErrorCode::withdrawn, *decoded.find_name());
   // The site key is exempt, so that it can always revoke a key that has filled the directory.
-  if (index_.get_used_bytes() >= kMaxIndexBytes && signer.role != KeyRole::site) {
+  if (index_.get_used_bytes() >= max_index_bytes_ && signer.role != KeyRole::site) {
     return make_error(
         ErrorCode::quota_exceeded,
-        fmt::format("the directory has reached its limit of {} bytes", kMaxIndexBytes));
+        fmt::format("the directory has reached its limit of {} bytes", max_index_bytes_));
   }
   // The nodes that spread a wrong time thus remain neighbours, and can spread its correction.
-  if (sets_time_after(decoded, node_not_after_) && (role_ == NodeRole::relay || !is_replicated)) {
+  if (sets_time_after(decoded, node_not_after_) && (role_ == NodeRole::relay || !sender_role)) {
     return make_error(ErrorCode::invalid_input,
                       "the site time is after the end of this node's certificate, so it would "
                       "disconnect the node");
@@ -131,18 +146,34 @@ Result<> RecordStore::check_limits(const DecodedRecord& decoded, const Certifica
   return {};
 }
 
+std::optional<VersionState> RecordStore::find_evicted_state(const DecodedRecord& decoded) const {
+  const auto* description = std::get_if<StreamDescription>(&decoded.body);
+  if (!description || tombstones_.empty()) return std::nullopt;
+  return tombstones_.find_state(compute_stream_id(description->name, description->version));
+}
+
+std::size_t RecordStore::get_eviction_threshold() const {
+  return is_replica_ ? max_index_bytes_ / 8 * 7 : kPhoneEvictionThreshold;
+}
+
+bool RecordStore::may_have_evicted_streams() const {
+  // An eviction leaves about half of the limit in use.
+  return !tombstones_.empty() || index_.get_used_bytes() >= max_index_bytes_ / 8 * 3;
+}
+
 Bundle RecordStore::add_records(const Bundle& records, std::optional<KeyRole> sender_role) {
-  if (!records.empty() && index_.get_used_bytes() > get_eviction_threshold(is_replica_)) {
+  if (!records.empty() && index_.get_used_bytes() > get_eviction_threshold()) {
     evict_records();
   }
   Bundle new_records;
   for (SignedRecord record : records) {
     if (sender_role != KeyRole::pole) record.age = {};
-    const Result<bool> is_new = verify_and_add(record, sender_role.has_value());
+    const Result<bool> is_new = verify_and_add(record, sender_role);
     if (!is_new) {
       const bool is_full = is_new.error().code == ErrorCode::quota_exceeded;
       environment_.counters.increment(is_full ? "drop.directory_full" : "drop.record_invalid");
     } else if (*is_new) {
+      record.age = ages_.get_age(get_fingerprint(record.packet));
       new_records.push_back(std::move(record));
     }
   }
@@ -151,8 +182,12 @@ Bundle RecordStore::add_records(const Bundle& records, std::optional<KeyRole> se
 
 void RecordStore::raise_age(Fingerprint fingerprint, Age age) {
   if (!index_.get_fingerprints().contains(fingerprint) || age <= ages_.get_age(fingerprint)) return;
+  const bool is_correction = age > ages_.get_age(fingerprint) + kAgeTolerance;
   ages_.raise_age(fingerprint, age);
   index_.on_ages_raised();
+  if (!is_correction) return;
+  ++age_correction_count_;
+  for (const auto& listener : listeners_.on_age_corrected) listener();
 }
 
 Result<CertificatePtr> RecordStore::find_signer(const DecodedRecord& decoded,
@@ -169,7 +204,12 @@ Result<CertificatePtr> RecordStore::find_signer(const DecodedRecord& decoded,
 }
 
 void RecordStore::evict_records() {
-  if (is_replica_) return index_.evict_ended_records(kMaxIndexBytes / 2);
+  if (is_replica_) {
+    for (const Tombstone& tombstone : index_.evict_ended_records(max_index_bytes_ / 2)) {
+      for (const auto& listener : listeners_.on_custody_change) listener(tombstone.stream);
+    }
+    return;
+  }
   erase_unused_streams(verified_streams_);
   index_.evict_streams([&](const auto& entry) { return !verified_streams_.contains(entry.id); });
   index_.evict_withdrawals();
@@ -185,8 +225,11 @@ void RecordStore::cache_stream(const StreamPtr& stream) {
 
 void RecordStore::on_status_changed(const StreamEntry& entry, const StreamStatus& previous) {
   const StreamStatus& status = entry.status;
-  const bool is_revised =
-      status.fingerprint != previous.fingerprint || status.segment_limit != previous.segment_limit;
+  const bool is_revised = status.fingerprint != previous.fingerprint ||
+                          status.get_end() != previous.get_end() ||
+                          status.is_expiry_limit_estimated != previous.is_expiry_limit_estimated;
+  if (status.first_segment > previous.first_segment && status.state != VersionState::active)
+    ages_.save_checkpoint();
   if (is_revised || !status.is_servable()) verified_streams_.erase(entry.id);
   if (previous.is_servable() &&
       (!status.is_servable() || status.segment_limit < previous.segment_limit)) {
@@ -217,7 +260,10 @@ std::optional<SignedRecord> RecordStore::load_record(Fingerprint fingerprint) {
 
 Result<StreamPtr> RecordStore::find_stream(StreamId id) {
   const StreamEntry* entry = index_.find_stream(id);
-  if (!entry) return make_query_error(ErrorCode::not_found, id);
+  if (!entry) {
+    return make_query_error(
+        tombstones_.find_state(id) ? ErrorCode::withdrawn : ErrorCode::not_found, id);
+  }
   if (!entry->status.is_servable()) return make_query_error(ErrorCode::withdrawn, id);
   const auto cached = verified_streams_.find(id);
   if (cached != verified_streams_.end()) return cached->second;
@@ -229,7 +275,8 @@ Result<StreamPtr> RecordStore::find_stream(StreamId id) {
     const auto stream = std::make_shared<Stream>(
         Stream{std::get<StreamDescription>(decoded.body), id,
                make_versioned_name(*entry->name, entry->version), record->packet, signer});
-    if (const SegmentNumber limit = entry->status.segment_limit; stream->can_have_segment(limit)) {
+    if (const SegmentNumber limit = entry->status.get_end(); stream->can_have_segment(limit)) {
+      stream->is_length_estimated = entry->status.is_expiry_limit_estimated;
       stream->segment_count = limit;
       stream->duration = limit * kSegmentDuration;
     }

@@ -5,6 +5,9 @@
 
 namespace ridgecast::directory {
 
+/// About 90,000 records.
+inline constexpr std::size_t kMaxIndexBytes = 48 << 20;
+
 /// One node's records: it verifies, indexes and archives them, and answers queries from them. A
 /// signature is verified once, on arrival; a checksum protects the record on the disk.
 class RecordStore {
@@ -14,6 +17,7 @@ class RecordStore {
     std::vector<std::function<void(StreamId)>> on_removal;
     std::vector<std::function<void(StreamId)>> on_custody_change;
     std::function<void()> on_announcements_changed = [] {};
+    std::vector<std::function<void()>> on_age_corrected;
     /// A record was found corrupt on the disk and has been forgotten.
     std::function<void()> on_record_lost = [] {};
   };
@@ -21,16 +25,24 @@ class RecordStore {
   /// A phone keeps a few recent records, in memory only. `node_not_after` is the end of the node's
   /// own certificate.
   RecordStore(Environment& environment, TrustStore& trust, NodeRole role,
-              SiteTime node_not_after = SiteTime::max());
+              SiteTime node_not_after = SiteTime::max(),
+              std::size_t max_index_bytes = kMaxIndexBytes);
 
   /// Adds the record of a local client, whose key must be valid now. Returns true if it is new.
   Result<bool> add_record(const SignedRecord& record);
   /// Adds records from a neighbour and returns the new ones. It counts the rejected ones.
-  /// `sender_role` is absent for a phone, which counts as a local client. From other senders, the
-  /// records of expired and revoked keys are accepted too, and the index decides their effect.
+  /// `sender_role` is absent for a phone, which counts as a local client. The records of revoked
+  /// keys are accepted from publishers and poles, and those of expired keys from poles. The index
+  /// decides their effect.
   Bundle add_records(const Bundle& records, std::optional<KeyRole> sender_role);
   /// Applies a pole's report of the age of a record, if this node has it.
   void raise_age(Fingerprint fingerprint, Age age);
+  /// Evaluates the effect of raise_age() now, instead of after a short delay.
+  void apply_raised_ages() { index_.refresh_streams(); }
+  /// See Summary::age_epoch.
+  std::uint8_t get_age_epoch() const { return age_correction_count_ % kAgeEpochCount; }
+  /// Returns true if this node, or another that holds the same records, may have evicted streams.
+  bool may_have_evicted_streams() const;
 
   /// Returns a record that this node replicates.
   std::optional<SignedRecord> load_record(Fingerprint fingerprint);
@@ -48,9 +60,12 @@ class RecordStore {
  private:
   void load_index();
   void index_record(const DecodedRecord& decoded, const ArchivedRecord& record);
-  Result<bool> verify_and_add(const SignedRecord& record, bool is_replicated);
+  Result<bool> verify_and_add(const SignedRecord& record, std::optional<KeyRole> sender_role);
   Result<> check_limits(const DecodedRecord& decoded, const Certificate& signer,
-                        bool is_replicated) const;
+                        std::optional<KeyRole> sender_role) const;
+  /// Returns the last state of the stream of `decoded`, if that was evicted.
+  std::optional<VersionState> find_evicted_state(const DecodedRecord& decoded) const;
+  std::size_t get_eviction_threshold() const;
   /// The result may be revoked or expired.
   Result<CertificatePtr> find_signer(const DecodedRecord& decoded, const Buffer& certificate);
   void evict_records();
@@ -67,9 +82,12 @@ class RecordStore {
   NodeRole role_;
   bool is_replica_;
   SiteTime node_not_after_;
+  std::size_t max_index_bytes_;
+  unsigned age_correction_count_ = 0;
   Listeners listeners_;
   RecordArchive archive_;
   RecordAges ages_;
+  TombstoneTable tombstones_;
   RecordIndex index_;
   std::map<StreamId, StreamPtr> verified_streams_;
   /// How many of them were in use at the last sweep.

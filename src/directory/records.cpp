@@ -15,6 +15,7 @@ constexpr std::string_view kWithdrawalKeyword = "withdrawal";
 constexpr std::string_view kRestorationKeyword = "restoration";
 constexpr std::string_view kRevocationKeyword = "revocation";
 constexpr std::string_view kTimeKeyword = "time";
+constexpr std::string_view kFeedEndKeyword = "end";
 constexpr std::string_view kAnnouncementKeyword = "announcement";
 constexpr std::string_view kClearanceKeyword = "clearance";
 
@@ -69,6 +70,8 @@ std::optional<DecodedRecord::Body> read_body(const ndn::Name& name, ByteReader& 
   if (is_withdrawal) return read_withdrawal(subject, *number, content);
   if (has_keyword(kRestorationKeyword)) return Restoration{subject, *number};
   if (has_keyword(kRevocationKeyword)) return read_revocation(NodeId{*number}, content);
+  if (has_keyword(kFeedEndKeyword))
+    return FeedEnd{subject, *number, content.read_integer<SegmentNumber>()};
   if (has_keyword(kTimeKeyword)) return TimeSetting{read_generation(content), SiteTime(*number)};
   if (*number > UINT32_MAX) return std::nullopt;
   const auto id = static_cast<AnnouncementId>(*number);
@@ -135,6 +138,13 @@ Result<Buffer> sign_site_time(const TimeSetting& setting, const Identity& site) 
       site);
 }
 
+Result<Buffer> sign_feed_end(const FeedEnd& feed_end, const Identity& signer) {
+  Bytes content;
+  ByteWriter(content).write_integer(feed_end.segment_count);
+  return sign_record(make_numbered_name(feed_end.name, kFeedEndKeyword, feed_end.version), content,
+                     signer);
+}
+
 Result<Buffer> sign_announcement(const Announcement& announcement, const Identity& site) {
   return sign_record(make_numbered_name(site.certificate->prefix, kAnnouncementKeyword,
                                         static_cast<std::uint32_t>(announcement.id)),
@@ -173,6 +183,10 @@ Result<> check_authority(const DecodedRecord& record, const Certificate& signer)
   if (const auto* withdrawal = std::get_if<Withdrawal>(&record.body)) {
     if (signer.can_publish(withdrawal->name)) return {};
     return refuse("withdraw " + withdrawal->name.to_uri());
+  }
+  if (const auto* feed_end = std::get_if<FeedEnd>(&record.body)) {
+    if (signer.can_publish(feed_end->name)) return {};
+    return refuse("end " + feed_end->name.to_uri());
   }
   if (signer.role != KeyRole::site)
     return refuse("revoke keys or set the site time or restore video or sign safety announcements");

@@ -61,9 +61,17 @@ struct TimeSetting {
   auto operator<=>(const TimeSetting&) const = default;
 };
 
+/// States the length of a feed whose key has expired, and so cannot sign the final revision. It has
+/// no effect on any other stream, and the highest `segment_count` holds.
+struct FeedEnd {
+  ndn::Name name;
+  std::uint64_t version = 0;
+  SegmentNumber segment_count = 0;
+};
+
 struct DecodedRecord {
   using Body = std::variant<StreamDescription, Withdrawal, Restoration, Revocation, TimeSetting,
-                            Announcement, AnnouncementClearance>;
+                            FeedEnd, Announcement, AnnouncementClearance>;
   Body body;
   NodeId signer{};
 
@@ -76,6 +84,8 @@ Result<Buffer> sign_withdrawal(const Withdrawal& withdrawal, const Identity& sig
 Result<Buffer> sign_restoration(const Restoration& restoration, const Identity& site);
 Result<Buffer> sign_revocation(const Revocation& revocation, const Identity& site);
 Result<Buffer> sign_site_time(const TimeSetting& setting, const Identity& site);
+/// `signer` is the site key, or a publisher's key whose prefix covers `feed_end.name`.
+Result<Buffer> sign_feed_end(const FeedEnd& feed_end, const Identity& signer);
 Result<Buffer> sign_announcement(const Announcement& announcement, const Identity& site);
 Result<Buffer> sign_clearance(const AnnouncementClearance& clearance, const Identity& site);
 

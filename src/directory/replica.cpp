@@ -115,7 +115,7 @@ void Replica::on_push(Neighbor sender, const RecordPush& push) {
 }
 
 void Replica::start_reconciliation(Neighbor neighbor) {
-  if (reconciliation_) return;
+  if (reconciliation_ || is_awaiting_ages_) return;
   reconciliation_.emplace(context_, neighbor,
                           std::bind_front(&Replica::on_reconciliation_done, this));
 }
@@ -124,14 +124,23 @@ void Replica::on_reconciliation_done(const Reconciliation::Outcome& outcome) {
   reconciliation_.reset();
   if (outcome.summary) difference_start_times_.erase(outcome.neighbor);
   if (outcome.summary && outcome.new_record_count == 0) remember_hash(outcome.summary->root_hash);
-  readiness_.on_reconciliation_done(outcome);
+  if (readiness_.is_ready() || !outcome.summary || !outcome.summary->is_ready ||
+      outcome.summary->record_count == 0 || !context_.is_pole(outcome.neighbor)) {
+    return readiness_.on_reconciliation_done(outcome);
+  }
+  // With the ages from before its downtime, this node would misjudge expiries.
+  is_awaiting_ages_ = true;
+  age_puller_.start_pull(outcome.neighbor, [this, outcome] {
+    is_awaiting_ages_ = false;
+    readiness_.on_reconciliation_done(outcome);
+  });
 }
 
 Summary Replica::get_summary() const {
   const FingerprintSet& fingerprints = context_.get_fingerprints();
   return {fingerprints.get_root_hash(), readiness_.is_ready(),
           static_cast<std::uint32_t>(fingerprints.list_range({}).size()),
-          context_.store.get_ages().get_mean_age()};
+          context_.store.get_ages().get_mean_age(), context_.store.get_age_epoch()};
 }
 
 bool Replica::is_known_hash(std::uint64_t root_hash) const {

@@ -47,6 +47,8 @@ class Replica {
   RecordPusher pusher_;
   RecordBatcher batcher_;
   AgePuller age_puller_{context_};
+  /// A catch-up has all records, and ends with the running pull of their ages.
+  bool is_awaiting_ages_ = false;
   /// Broadcast in place of the current summary while records are held, so that nobody pulls them.
   Summary released_summary_;
   /// A neighbour that has missed a push finds its records here, without descending the hash tree.

@@ -25,6 +25,11 @@ RevocationTable::Effect RevocationTable::get_effect(const Provenance& record) co
   return {.is_void = true, .revocation = key->second.revocation};
 }
 
+bool RevocationTable::has_kept_records(NodeId key_id) const {
+  const auto key = keys_.find(key_id);
+  return key != keys_.end() && !key->second.kept_records.empty();
+}
+
 bool RevocationTable::is_erasure(NodeId key_id) const {
   const auto key = keys_.find(key_id);
   return key != keys_.end() && key->second.is_erasure;

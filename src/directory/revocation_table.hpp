@@ -21,6 +21,8 @@ class RevocationTable {
   Effect get_effect(const Provenance& record) const;
   /// See Revocation::is_erasure.
   bool is_erasure(NodeId key_id) const;
+  /// Returns true if the revocations of `key_id` keep any record.
+  bool has_kept_records(NodeId key_id) const;
   std::uint32_t get_highest_generation() const { return highest_generation_; }
 
  private:

@@ -51,4 +51,23 @@ Expiry evaluate_expiry(const StreamEntry& entry, const RecordAges& ages, SiteTim
   return {0, next_change};
 }
 
+Duration get_time_since_expiry(const StreamEntry& entry, SegmentNumber segment,
+                               const RecordAges& ages) {
+  const auto retention = entry.get_revision().retention;
+  if (!retention) return 0s;
+  Duration segment_age = 0s;
+  for (std::size_t index = entry.current_index + 1; index-- > 0;) {
+    const Revision& revision = entry.revisions[index];
+    Duration age = ages.get_age(revision.provenance.fingerprint);
+    const bool is_scheduled = !revision.segment_count && segment >= revision.start_segment;
+    if (is_scheduled) {
+      age -= get_schedule_tolerance(revision.number) +
+             kSegmentDuration * std::int64_t{segment - revision.start_segment};
+    }
+    segment_age = std::max(segment_age, age);
+    if (is_scheduled) break;
+  }
+  return std::max<Duration>(segment_age - *retention, 0s);
+}
+
 }  // namespace ridgecast::directory

@@ -43,7 +43,13 @@ struct StreamStatus {
   SegmentNumber segment_limit = kAnySegment;
   /// The site key has ordered the segments from `segment_limit` on erased.
   bool is_tail_erased = false;
+  /// For a feed that was running when its key expired: how many segments it had by then.
+  SegmentNumber expiry_limit = kAnySegment;
+  /// No FeedEnd states `expiry_limit`, so it is an upper bound from the feed's schedule.
+  bool is_expiry_limit_estimated = false;
 
+  /// Returns the first segment that is not served because of the state of the key.
+  SegmentNumber get_end() const { return std::min(segment_limit, expiry_limit); }
   bool is_servable() const { return state <= VersionState::cut_source; }
   bool operator==(const StreamStatus&) const = default;
 };
@@ -71,5 +77,8 @@ struct Expiry {
 
 /// Applies the retention period of `entry` to an upper bound on each segment's publication time.
 Expiry evaluate_expiry(const StreamEntry& entry, const RecordAges& ages, SiteTime site_time);
+/// Returns the time since the retention period of `segment` ended, or 0 if it has not.
+Duration get_time_since_expiry(const StreamEntry& entry, SegmentNumber segment,
+                               const RecordAges& ages);
 
 }  // namespace ridgecast::directory

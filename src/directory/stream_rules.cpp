@@ -4,14 +4,59 @@
 #include "directory/record_index.hpp"
 
 namespace ridgecast::directory {
+namespace {
+
+/// A record is late only if it is this much younger than the site time that ended its key. Both
+/// take time to spread, and nodes agree on their ages only to about this much.
+constexpr Age kLateArrivalMargin = 3s;
+
+}  // namespace
 
 bool RecordIndex::is_void(const Provenance& provenance) const {
   return revocations_.get_effect(provenance).is_void;
 }
 
-bool RecordIndex::is_trusted(const StreamEntry& entry) const {
-  const Provenance& provenance = entry.get_revision().provenance;
-  return !is_void(provenance) && provenance.signer_not_after >= trust_.get_site_time();
+std::optional<Age> RecordIndex::find_time_since(SiteTime time) const {
+  if (time >= trust_.get_site_time()) return std::nullopt;
+  const std::optional<Fingerprint> setting = site_times_.find_first_after(time);
+  return setting ? ages_.get_age(*setting) : kMaxAge;
+}
+
+bool RecordIndex::is_late(const Revision& revision) const {
+  const std::optional<Age> expiry_age = find_time_since(revision.provenance.signer_not_after);
+  return expiry_age &&
+         ages_.get_age(revision.provenance.fingerprint) + kLateArrivalMargin < *expiry_age;
+}
+
+bool RecordIndex::is_trusted(const Revision& revision) const {
+  // The record of a prefix admits new packets, so it ends with its key.
+  const bool is_ended_prefix = revision.kind == StreamKind::prefix &&
+                               revision.provenance.signer_not_after < trust_.get_site_time();
+  return !is_void(revision.provenance) && !is_late(revision) && !is_ended_prefix;
+}
+
+StreamStatus RecordIndex::evaluate_limits(const StreamEntry& entry) const {
+  const Revision& revision = entry.get_revision();
+  const Provenance& provenance = revision.provenance;
+  StreamStatus status{.segment_limit = revocations_.get_effect(provenance).segment_limit,
+                      .is_tail_erased = revocations_.is_erasure(provenance.signer)};
+  const std::optional<Age> expiry_age = find_time_since(provenance.signer_not_after);
+  if (!expiry_age || revision.segment_count || revision.kind == StreamKind::prefix) return status;
+
+  const Duration running_time = std::max(ages_.get_age(provenance.fingerprint) - *expiry_age, 0ms) +
+                                get_schedule_tolerance(revision.number);
+  status.expiry_limit = std::min<std::int64_t>(
+      revision.start_segment + running_time / kSegmentDuration + 1, kAnySegment - 1);
+  std::optional<SegmentNumber> stated_count;
+  if (const auto feed_ends = feed_ends_.find(entry.id); feed_ends != feed_ends_.end()) {
+    for (const FeedEndEntry& feed_end : feed_ends->second) {
+      if (!is_void(feed_end.provenance))
+        stated_count = std::max(stated_count.value_or(0), feed_end.segment_count);
+    }
+  }
+  status.expiry_limit = std::min(status.expiry_limit, stated_count.value_or(kAnySegment));
+  status.is_expiry_limit_estimated = !stated_count;
+  return status;
 }
 
 bool RecordIndex::is_in_force(const WithdrawalEntry& withdrawal) const {
@@ -21,7 +66,7 @@ bool RecordIndex::is_in_force(const WithdrawalEntry& withdrawal) const {
 
 std::size_t RecordIndex::select_revision(const StreamEntry& entry) const {
   std::size_t index = entry.revisions.size() - 1;
-  while (index > 0 && is_void(entry.revisions[index].provenance)) --index;
+  while (index > 0 && !is_trusted(entry.revisions[index])) --index;
   return index;
 }
 
@@ -40,29 +85,37 @@ VersionState RecordIndex::evaluate_state(const StreamEntry& entry) const {
   const auto raise_state = [&](VersionState other) { state = std::max(state, other); };
   const Revision& revision = entry.get_revision();
   if (evaluate_expiry(entry, ages_, trust_.get_site_time()).first_segment >=
-      revocations_.get_effect(revision.provenance).segment_limit) {
+      evaluate_limits(entry).get_end()) {
     raise_state(VersionState::expired);
   }
-  if (!is_trusted(entry)) raise_state(VersionState::untrusted);
-
-  for (const StreamId id : revision.ancestors) {
-    const StreamEntry* ancestor = find_stream(id);
-    if (!ancestor) continue;
-    raise_state(evaluate_withdrawals(*ancestor));
-    if (id != revision.ancestors.front()) continue;
-    const SegmentNumber limit =
-        revocations_.get_effect(ancestor->get_revision().provenance).segment_limit;
-    if (!is_trusted(*ancestor) ||
-        revision.start_segment + revision.segment_count.value_or(0) > limit) {
-      raise_state(VersionState::untrusted);
-    }
-  }
+  if (!is_trusted(revision)) raise_state(VersionState::untrusted);
+  // A neighbour has returned an evicted record. These two states are final.
+  const std::optional<VersionState> last_state = tombstones_.find_state(entry.id);
+  if (last_state == VersionState::expired || last_state == VersionState::erased)
+    raise_state(*last_state);
+  for (const StreamId id : revision.ancestors) raise_state(evaluate_ancestor(revision, id));
   return state;
+}
+
+VersionState RecordIndex::evaluate_ancestor(const Revision& cut, StreamId ancestor_id) const {
+  const bool is_source = ancestor_id == cut.ancestors.front();
+  const StreamEntry* ancestor = find_stream(ancestor_id);
+  if (!ancestor) {
+    const VersionState last_state =
+        tombstones_.find_state(ancestor_id).value_or(VersionState::active);
+    return is_source || last_state >= VersionState::withdrawn ? last_state : VersionState::active;
+  }
+  const bool is_untrusted = is_source && (!is_trusted(ancestor->get_revision()) ||
+                                          cut.start_segment + cut.segment_count.value_or(0) >
+                                              evaluate_limits(*ancestor).get_end());
+  return std::max(evaluate_withdrawals(*ancestor),
+                  is_untrusted ? VersionState::untrusted : VersionState::active);
 }
 
 const StreamEntry* RecordIndex::find_head(const NameEntry& name) const {
   const auto head = std::ranges::find_if(name.versions, [&](const StreamEntry* entry) {
-    return !is_void(entry->get_revision().provenance) &&
+    const Revision& revision = entry->get_revision();
+    return !is_void(revision.provenance) && !is_late(revision) &&
            (name.withdrawals.empty() || evaluate_withdrawals(*entry) == VersionState::active);
   });
   return head == name.versions.end() ? nullptr : *head;
@@ -94,6 +147,42 @@ bool RecordIndex::is_segment_expired(SegmentKey key) const {
     return key.segment >= cut->start_segment &&
            key.segment - cut->start_segment < cut->segment_count;
   });
+}
+
+CustodyState RecordIndex::get_custody_state(SegmentKey key) const {
+  const StreamEntry* entry = find_stream(key.stream);
+  StreamStatus status = entry ? entry->status : StreamStatus{};
+  if (const auto last_state = entry ? std::nullopt : tombstones_.find_state(key.stream))
+    status.state = std::max(*last_state, VersionState::expired);
+  if (status.state == VersionState::erased ||
+      (status.is_tail_erased && key.segment >= status.segment_limit)) {
+    return CustodyState::erased;
+  }
+  return status.state >= VersionState::expired || key.segment < status.first_segment
+             ? CustodyState::suspended
+             : CustodyState::required;
+}
+
+Age RecordIndex::get_withdrawal_age(const StreamEntry& entry) const {
+  Age age = 0s;
+  for (const WithdrawalEntry& withdrawal : get_name_entry(*entry.name).withdrawals) {
+    if (withdrawal.covers_version(entry.version) && is_in_force(withdrawal))
+      age = std::max(age, ages_.get_age(withdrawal.provenance.fingerprint));
+  }
+  return age;
+}
+
+Duration RecordIndex::get_time_since_custody(SegmentKey key) const {
+  const StreamEntry* entry = find_stream(key.stream);
+  if (!entry) return kMaxAge;
+  const Revision& revision = entry->get_revision();
+  Age age =
+      std::max(get_withdrawal_age(*entry), find_time_since(revision.retain_until).value_or(0s));
+  for (const StreamId id : revision.ancestors) {
+    if (const StreamEntry* ancestor = find_stream(id))
+      age = std::max(age, get_withdrawal_age(*ancestor));
+  }
+  return std::max<Duration>(age, get_time_since_expiry(*entry, key.segment, ages_));
 }
 
 void RecordIndex::mark_stale(const StreamEntry& entry) {
@@ -133,11 +222,11 @@ void RecordIndex::refresh_streams() {
 }
 
 void RecordIndex::refresh_stream(StreamEntry& entry) {
-  const Provenance& provenance = entry.get_revision().provenance;
   const Expiry expiry = evaluate_expiry(entry, ages_, trust_.get_site_time());
-  StreamStatus status{evaluate_state(entry), provenance.fingerprint, expiry.first_segment,
-                      revocations_.get_effect(provenance).segment_limit,
-                      revocations_.is_erasure(provenance.signer)};
+  StreamStatus status = evaluate_limits(entry);
+  status.state = evaluate_state(entry);
+  status.fingerprint = entry.get_revision().provenance.fingerprint;
+  status.first_segment = expiry.first_segment;
   if (status.state == VersionState::expired && !list_active_cuts(entry.id).empty()) {
     status.state = VersionState::cut_source;
   }

@@ -29,9 +29,11 @@ void Handover::load_publications() {
       kPublicationPrefix, [&](std::string_view key, const Storage::Value& value) {
         ByteReader key_reader(to_bytes(key.substr(kPublicationPrefix.size())));
         unsaved_streams.erase(key_reader.read_integer<StreamId>());
-        if (value.size() != 2 || !context_.trust.add_certificate(value[1])) return;
-        const auto stream = verify_stream(value[0], context_.trust);
-        if (stream) saved_streams_.push_back(*stream);
+        if (value.size() != 2) return;
+        const auto stream = context_.trust.verify_issuer(value[1]).and_then(
+            [&](const CertificatePtr& signer) { return verify_stream(value[0], signer); });
+        if (stream && !context_.trust.is_revoked((*stream)->publisher->public_key.get_id()))
+          saved_streams_.push_back(*stream);
       });
   // These belong to clips that a crash interrupted before their records were published.
   for (const StreamId stream : unsaved_streams) discard_segments(stream);
@@ -54,11 +56,16 @@ void Handover::add_segments(const Stream& stream, SegmentNumber first, SegmentNu
 
 void Handover::save_publication(const StreamPtr& stream,
                                 std::function<void(const Result<>&)> on_saved) {
+  const auto on_synced = [this, stream, on_saved = std::move(on_saved)](const Result<>& result) {
+    if (!result && context_.store.evict_unpinned_segments())
+      return save_publication(stream, on_saved);
+    on_saved(result);
+  };
   // A saved publication with no obligations counts as handed over, so they must be durable first.
-  ledger_.commit_changes([this, stream, on_saved = std::move(on_saved)](const Result<>& result) {
-    if (!result) return on_saved(result);
+  ledger_.commit_changes([this, stream, on_synced](const Result<>& result) {
+    if (!result) return on_synced(result);
     write_publication(stream);
-    context_.environment.storage.sync_writes(on_saved);
+    context_.environment.storage.sync_writes(on_synced);
   });
 }
 
@@ -82,6 +89,18 @@ bool Handover::confirm_publication(StreamId id, const Certificate& publisher) {
 bool Handover::has_backlog(StreamId stream) const {
   return std::ranges::any_of(custody::get_stream_range(ledger_.get_obligations(), stream),
                              [](const auto& item) { return !item.second.is_handed_over; });
+}
+
+bool Handover::is_blocked_by_expiry(const Stream& stream) const {
+  const SiteTime site_time = context_.trust.get_site_time();
+  const bool is_node_expired = context_.identity.certificate->not_after < site_time;
+  if ((!is_node_expired && stream.publisher->not_after >= site_time) || !has_backlog(stream.id))
+    return false;
+  // One acknowledgement shows that the record reached the poles in time.
+  return is_node_expired ||
+         std::ranges::none_of(
+             custody::get_stream_range(ledger_.get_obligations(), stream.id),
+             [&](const auto& item) { return replicator_.count_copies(item.second, 1) > 0; });
 }
 
 bool Handover::is_playable(StreamId stream) const {
@@ -133,6 +152,10 @@ PublicationStatus Handover::get_status(const StreamPtr& stream, SegmentNumber se
     status.min_copy_count = std::min(status.min_copy_count,
                                      replicator_.count_copies(obligation, obligation.layer_count));
     status.backlog_bytes += context_.store.get_segment_bytes(obligation.stored_key);
+  }
+  if (is_blocked_by_expiry(*stream)) {
+    status.error = {ErrorCode::unauthorized,
+                    stream->name.to_uri() + " was not handed over before its key expired"};
   }
   status.is_safe_to_leave =
       is_finished && status.fully_acknowledged_count == segment_count && is_playable(stream->id);

@@ -27,6 +27,8 @@ class Handover {
 
  private:
   void load_publications();
+  /// Returns true if a key has expired, so that poles cannot take the backlog of `stream`.
+  bool is_blocked_by_expiry(const Stream& stream) const;
   bool has_backlog(StreamId stream) const;
   bool is_playable(StreamId stream) const;
   void write_publication(const StreamPtr& stream);

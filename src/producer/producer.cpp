@@ -25,7 +25,9 @@ class NodeProducer final : public Producer {
  public:
   NodeProducer(const CustodyContext& context, const MessageLink& link,
                InventoryService& inventory_service)
-      : context_(context), link_(link), feed_recovery_(context_, handover_, inventory_service) {}
+      : context_(context), link_(link), feed_recovery_(context_, handover_, inventory_service) {
+    inventory_service.set_segment_counter(std::bind_front(&NodeProducer::count_segments, this));
+  }
 
   Result<std::unique_ptr<Publication>> start_publication(PublishRequest request) override {
     const auto trial_stream = context_.trust.add_certificate(request.publisher.certificate->packet)
@@ -151,6 +153,13 @@ class NodeProducer final : public Producer {
       if (!writer.expired()) writers.push_back(writer.lock());
     }
     return writers;
+  }
+
+  std::optional<SegmentNumber> count_segments(StreamId stream) const {
+    for (const auto& writer : lock_writers()) {
+      if (writer->is_writing_stream(stream)) return writer->get_written_count();
+    }
+    return std::nullopt;
   }
 
   void open_writers() {

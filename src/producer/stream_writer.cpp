@@ -83,6 +83,7 @@ Result<> StreamWriter::sign_description() {
 
 Result<> StreamWriter::start_feed() {
   revised_at_ = context_.environment.now();
+  revised_at_wall_time_ = context_.environment.read_wall_clock();
   was_revised_in_isolation_ = is_isolated(context_.neighbors);
   handover_.save_publication(stream_,
                              std::bind_front(&StreamWriter::on_storage_result, shared_from_this()));
@@ -91,10 +92,14 @@ Result<> StreamWriter::start_feed() {
 
 Result<> StreamWriter::update_schedule() {
   StreamDescription& description = request_.description;
-  const TimePoint due_at =
-      revised_at_ + (written_count_ - description.next_segment) * kSegmentDuration;
+  const Duration scheduled_time = (written_count_ - description.next_segment) * kSegmentDuration;
+  // The node's clock stands still while a hypervisor pauses it. A step of the wall clock costs only
+  // a revision.
+  const Duration elapsed_time =
+      std::max<Duration>(context_.environment.now() - revised_at_,
+                         context_.environment.read_wall_clock() - revised_at_wall_time_);
   // Poles time a revision from when it reaches them.
-  if (std::chrono::abs(context_.environment.now() - due_at) <=
+  if (std::chrono::abs(elapsed_time - scheduled_time) <=
           get_schedule_tolerance(description.revision) &&
       (!was_revised_in_isolation_ || is_isolated(context_.neighbors))) {
     return {};
@@ -133,8 +138,20 @@ Result<> StreamWriter::check_writable() const {
   return {};
 }
 
+Result<> StreamWriter::check_key_expiry() const {
+  const Certificate& certificate = *request_.publisher.certificate;
+  if (certificate.not_after >= context_.trust.get_site_time()) return {};
+  return make_error(
+      ErrorCode::unauthorized,
+      fmt::format("the key '{}' has expired, so {} {}", certificate.label,
+                  request_.description.name.to_uri(),
+                  is_record_published_ ? fmt::format("ends after {} segments", written_count_)
+                                       : "is not published"));
+}
+
 Result<> StreamWriter::append_segment(std::vector<Bytes> payloads) {
   if (Result<> result = check_writable(); !result) return result;
+  if (Result<> result = fail_on_error(check_key_expiry()); !result) return result;
   const StreamDescription& description = request_.description;
   if (description.cut) return make_error(ErrorCode::invalid_input, "a cut takes no segments");
   if (payloads.size() != description.layer_kbps.size()) {
@@ -201,6 +218,7 @@ Result<> StreamWriter::finish_stream(Duration duration) {
 
 void StreamWriter::try_commit_stream() {
   if (!is_finished_ || !stream_ || error_ || unsynced_count_ > 0) return;
+  if (!fail_on_error(check_key_expiry())) return;
   request_.description.segment_count = written_count_;
   if (!is_clip()) ++request_.description.revision;
   if (!fail_on_error(sign_description())) return;
@@ -221,6 +239,12 @@ Result<> StreamWriter::publish_record() {
   });
 }
 
+void StreamWriter::publish_feed_end() {
+  const Identity& signer = context_.identity;
+  if (const auto record = sign_feed_end({stream_->name, stream_->version, written_count_}, signer))
+    context_.directory.publish_record(*record, signer.certificate->packet);
+}
+
 void StreamWriter::close_writer() {
   request_.on_record_published = {};
   if (is_clip() && !is_finished_) {
@@ -231,6 +255,7 @@ void StreamWriter::close_writer() {
 Result<> StreamWriter::fail_on_error(const Result<>& result) {
   if (result || error_) return result;
   error_ = result.error();
+  if (!is_clip() && is_record_published_ && !check_key_expiry()) publish_feed_end();
   unpin_clip_segments();
   if (is_clip() && std::exchange(handed_over_count_, 0) > 0) {
     handover_.discard_segments(stream_->id);

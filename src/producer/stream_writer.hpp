@@ -27,6 +27,8 @@ class StreamWriter : public std::enable_shared_from_this<StreamWriter> {
   /// or has lost its camera. Call it before each segment.
   bool check_shadowed();
   const PublishRequest& get_request() const { return request_; }
+  bool is_writing_stream(StreamId id) const { return stream_ && stream_->id == id; }
+  SegmentNumber get_written_count() const { return written_count_; }
   /// Returns the length of the segments appended so far, if all are whole.
   Duration get_nominal_duration() const {
     return (written_count_ + std::ssize(waiting_segments_)) * kSegmentDuration;
@@ -35,6 +37,7 @@ class StreamWriter : public std::enable_shared_from_this<StreamWriter> {
  private:
   bool is_clip() const { return request_.description.kind == StreamKind::clip; }
   Result<> check_writable() const;
+  Result<> check_key_expiry() const;
   Result<> resolve_cut();
   Result<> sign_description();
   Result<> start_feed();
@@ -47,6 +50,8 @@ class StreamWriter : public std::enable_shared_from_this<StreamWriter> {
   /// Publishes the final record once the stream is finished and its segments are durable.
   void try_commit_stream();
   Result<> publish_record();
+  /// Signs the length of a feed whose key has expired, if this node's own key covers its name.
+  void publish_feed_end();
   void unpin_clip_segments();
   /// Ends the publication if `result` is an error, and returns `result`.
   Result<> fail_on_error(const Result<>& result);
@@ -64,6 +69,7 @@ class StreamWriter : public std::enable_shared_from_this<StreamWriter> {
   SegmentNumber handed_over_count_ = 0;
   TimePoint started_at_;
   TimePoint revised_at_;
+  std::chrono::seconds revised_at_wall_time_{};
   /// The consecutive segments for which the camera of a higher version had no route.
   SegmentNumber unreachable_count_ = 0;
   bool was_revised_in_isolation_ = false;

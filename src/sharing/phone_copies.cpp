@@ -113,6 +113,7 @@ bool PhoneCopies::is_stream_unknown(StreamId stream) const {
 }
 
 void PhoneCopies::read_unknown_record(Phone& phone) {
+  if (!directory_.can_accept_phone_records()) return;
   const auto record = std::ranges::find_if(phone.ranges, [this](const CopyRange& range) {
     return range.first.segment == kRecordSegment && is_stream_unknown(range.first.stream);
   });
@@ -137,7 +138,7 @@ void PhoneCopies::finish_upload(Phone& phone, unsigned layer_count, const Result
 unsigned PhoneCopies::accept_copy(Phone& phone, const Bytes& copy) {
   const SegmentKey key = phone.upload_key;
   if (key.segment == kRecordSegment) {
-    publish_record_copy(directory_, copy);
+    if (directory_.can_accept_phone_records()) publish_record_copy(directory_, copy);
     return is_stream_unknown(key.stream) ? 0 : 1;
   }
   const Result<StreamPtr> stream = directory_.find_stream(key.stream);

@@ -18,7 +18,7 @@ class SegmentStoreTest : public testing::Test, public SampleSite {
 
   void restart_store() {
     storage.simulate_power_loss();
-    store.emplace(environment, kCapacityBytes);
+    store.emplace(environment, kCapacityBytes, max_unpinned_bytes);
   }
 
   SegmentKey get_key(SegmentNumber number) const { return {stream->id, number}; }
@@ -38,6 +38,15 @@ class SegmentStoreTest : public testing::Test, public SampleSite {
         });
   }
 
+  std::vector<SegmentNumber> list_stored_segments() const {
+    std::vector<SegmentNumber> numbers;
+    for (auto next = store->find_next_segment(get_key(0)); next;
+         next = store->find_next_segment(get_key(*next + 1))) {
+      numbers.push_back(*next);
+    }
+    return numbers;
+  }
+
   void corrupt_value(const std::string& key) {
     Storage::Value value = storage.read_value(key).value();
     value.back() = flip_bit(value.back(), value.back().size() / 2);
@@ -52,6 +61,7 @@ class SegmentStoreTest : public testing::Test, public SampleSite {
 
   StreamPtr stream = sign_stream(describe_clip(), publisher).value();
   std::vector<Bytes> payloads = draw_payloads({4000, 6000, 10'000, 20'000});
+  std::uint64_t max_unpinned_bytes = kCapacityBytes;
   Scheduler scheduler;
   MemoryStorage storage{scheduler};
   NodeObserver observer;
@@ -88,6 +98,54 @@ TEST_F(SegmentStoreTest, FullStoreEvictsTheOldestUnpinnedSegmentAndNeverAPinnedO
   for (const SegmentNumber number : {0, 2, 3})
     EXPECT_EQ(store->get_layer_count(get_key(number)), 4);
   EXPECT_LE(store->get_used_bytes(), kCapacityBytes);
+}
+
+TEST_F(SegmentStoreTest, LimitOfUnpinnedSegmentsHoldsAfterACrashWithPinnedOnes) {
+  max_unpinned_bytes = kCapacityBytes / 3;
+  restart_store();
+  for (SegmentNumber number = 0; number < 3; ++number) {
+    store->pin_segment(get_key(number));
+    ASSERT_TRUE(store_and_sync(make_segment(number)));
+  }
+  restart_store();
+  store->protect_unpinned_segments([](SegmentKey key) { return key.segment == 0; });
+  ASSERT_TRUE(store_and_sync(make_segment(3)));
+  EXPECT_THAT(list_stored_segments(), testing::ElementsAre(0, 3));
+  store->discard_stream(stream->id);
+  EXPECT_EQ(store->get_used_bytes(), 0);
+}
+
+TEST_F(SegmentStoreTest, RetainedSegmentsAreEvictedInTheOrderOfTheirCustodyEnds) {
+  for (SegmentNumber number = 0; number < 3; ++number) {
+    ASSERT_TRUE(store_and_sync(make_segment(number)));
+    store->retain_segment(get_key(number), scheduler.now() - 1h * number);
+  }
+  // A cut has held segment 2 until now.
+  store->retain_segment(get_key(2), scheduler.now());
+  store->pin_segment(get_key(3));
+  ASSERT_TRUE(store_and_sync(make_segment(3)));
+  EXPECT_THAT(list_stored_segments(), testing::ElementsAre(0, 2, 3));
+  store->set_custody_end(get_key(2), scheduler.now() - 2h);
+  ASSERT_TRUE(store_and_sync(make_segment(4)));
+  EXPECT_THAT(list_stored_segments(), testing::ElementsAre(0, 3, 4));
+}
+
+TEST_F(SegmentStoreTest, WritesOnAFullDiskEvictUnpinnedSegmentsOnceAndSucceed) {
+  for (SegmentNumber number = 0; number < 2; ++number)
+    ASSERT_TRUE(store_and_sync(make_segment(number, 1)));
+  store->retain_segment(get_key(0), scheduler.now());
+  std::vector<unsigned> layer_counts;
+  storage.set_failing(true);
+  for (SegmentNumber number = 2; number < 4; ++number) {
+    ASSERT_TRUE(store->store_segment(make_segment(number), [&](const Result<unsigned>& count) {
+      layer_counts.push_back(count.value_or(0));
+    }));
+  }
+  storage.set_failing(false);
+  scheduler.run_until(scheduler.now() + 1s);
+  EXPECT_THAT(layer_counts, testing::ElementsAre(4, 4));
+  restart_store();
+  EXPECT_THAT(list_stored_segments(), testing::ElementsAre(0, 2, 3));
 }
 
 TEST_F(SegmentStoreTest, FailedSyncForgetsOnlyTheNewLayers) {

@@ -23,7 +23,7 @@ void expect_round_trip_and_corruption_detected(const Message& message) {
 }
 
 TEST(DirectoryMessagesTest, RoundTripAndDetectCorruption) {
-  expect_round_trip_and_corruption_detected(Summary{42, true, 7});
+  expect_round_trip_and_corruption_detected(Summary{42, true, 7, 5ms, kAgeEpochCount - 1});
   expect_round_trip_and_corruption_detected(SyncRequest{1, 2, {3, 4}, {5, 6}});
   expect_round_trip_and_corruption_detected(SyncReply{1, {2, true}, {3}, {4, 5}, make_bundle(2)});
   expect_round_trip_and_corruption_detected(RecordPush{make_bundle(2)});

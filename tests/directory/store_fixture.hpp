@@ -11,17 +11,23 @@ namespace ridgecast::directory {
 
 /// A record store with its own disk and trust store.
 struct StoreHost {
-  explicit StoreHost(const Identity& site, NodeRole node_role = NodeRole::relay)
-      : site_certificate(site.certificate), role(node_role) {
+  explicit StoreHost(const Identity& site, NodeRole node_role = NodeRole::relay,
+                     std::size_t index_limit = kMaxIndexBytes)
+      : site_certificate(site.certificate), role(node_role), max_index_bytes(index_limit) {
     restart_store();
   }
 
   void flush_writes() { scheduler.run_until(scheduler.now() + 10s); }
 
   void restart_store() {
-    storage.simulate_power_loss();
     store.reset();
-    store.emplace(environment, trust.emplace(site_certificate), role);
+    storage.simulate_power_loss();
+    open_store();
+  }
+
+  void open_store() {
+    store.emplace(environment, trust.emplace(site_certificate), role, SiteTime::max(),
+                  max_index_bytes);
   }
 
   std::uint64_t get_root_hash() const {
@@ -30,6 +36,7 @@ struct StoreHost {
 
   CertificatePtr site_certificate;
   NodeRole role;
+  std::size_t max_index_bytes;
   Scheduler scheduler;
   SeededRandom random{get_test_seed()};
   MemoryStorage storage{scheduler};

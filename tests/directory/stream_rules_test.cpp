@@ -78,6 +78,7 @@ TEST_F(StreamRulesTest, ExpiredKeysWithdrawalSpreadsBetweenPolesButNoClientAddsO
   set_site_time(2h);
   EXPECT_FALSE(host.store->add_record(withdrawal));
   EXPECT_THAT(host.store->add_records({withdrawal}, std::nullopt), testing::IsEmpty());
+  EXPECT_THAT(host.store->add_records({withdrawal}, KeyRole::publisher), testing::IsEmpty());
   host.store->add_records({withdrawal}, KeyRole::pole);
   EXPECT_EQ(get_status(kName).state, VersionState::withdrawn);
 }
@@ -142,6 +143,58 @@ TEST_F(StreamRulesTest, AgeSurvivesARestartAndOnlyAPoleCanRaiseIt) {
   EXPECT_EQ(get_status(kName).state, VersionState::expired);
 }
 
+TEST_F(StreamRulesTest, APowerLossDoesNotReverseAnExpiry) {
+  StreamDescription clip = describe_version(kName, 1);
+  clip.retention = 15s;
+  add_stream(clip);
+  run_for(16s);
+  host.restart_store();
+  EXPECT_EQ(get_status(kName).state, VersionState::expired);
+}
+
+TEST_F(StreamRulesTest, AnOrderlyShutdownLosesNoAge) {
+  add_stream(describe_version(kName, 1));
+  run_for(29s);
+  host.store.reset();
+  host.open_store();
+  EXPECT_EQ(host.store->get_ages().get_mean_age(), 29s);
+}
+
+TEST_F(StreamRulesTest, EachSegmentLeavesCustodyAtItsExpiryOrItsWithdrawal) {
+  add_feed_revision(0, 0);
+  run_for(120s);
+  withdraw_version(kName, 1);
+  run_for(10s);
+  const auto get_time_since_custody = [&](SegmentNumber segment) {
+    return host.store->get_index().get_time_since_custody({get_id(kName, 1), segment});
+  };
+  EXPECT_EQ(get_time_since_custody(0), 26s);
+  EXPECT_EQ(get_time_since_custody(5), 16s);
+  EXPECT_EQ(get_time_since_custody(50), 10s);
+}
+
+TEST_F(StreamRulesTest, AnErasureKeepsEverySegmentThatThePreviousRevocationKept) {
+  // The camera sends a backlog, so the limit of revision 1 is above that of revision 0.
+  add_feed_revision(0, 0);
+  run_for(10s);
+  add_feed_revision(1, 30);
+  run_for(30s);
+  const std::vector<KeptRecord> previous = list_kept_records(start_time + 20s, start_time + 40s);
+  ASSERT_EQ(previous.back().segment_limit, 36);
+  revoke_key(publisher, 1, previous);
+  const VersionHistory version = host.store->get_index().list_history({}).at(0).versions.at(0);
+  const auto list_limits = [&](Duration cutoff) {
+    std::vector<SegmentNumber> limits;
+    for (const KeptRecord& record :
+         extend_for_erasure(version, list_kept_records(start_time + cutoff, start_time + 40s)))
+      limits.push_back(record.segment_limit);
+    return limits;
+  };
+  EXPECT_THAT(list_limits(5s), testing::ElementsAre(36, 36));
+  EXPECT_THAT(list_limits(12s), testing::ElementsAre(36, 36));
+  EXPECT_THAT(list_limits(30s), testing::ElementsAre(41, 41));
+}
+
 TEST_F(StreamRulesTest, RevocationKeepsWhatArrivedBeforeTheCutoffDespiteBackdating) {
   add_feed_revision(0, 0);
   add_stream(describe_version("/site/live/goal", 1));
@@ -162,7 +215,8 @@ TEST_F(StreamRulesTest, RevocationKeepsWhatArrivedBeforeTheCutoffDespiteBackdati
 
 TEST_F(StreamRulesTest, FullIndexEvictsTheNewestVersionsOfARevokedKeyFirst) {
   RecordAges ages(host.environment, /*is_persistent=*/false);
-  RecordIndex index(host.scheduler, *host.trust, ages,
+  TombstoneTable tombstones(host.environment, /*is_persistent=*/false);
+  RecordIndex index(host.scheduler, *host.trust, ages, tombstones,
                     {[](const auto&, const auto&) {}, [](auto) {}});
   for (std::uint64_t version = 1; version <= 10; ++version) {
     ages.raise_age(version, {});

@@ -44,6 +44,28 @@ TEST_F(InventoryTest, EveryPoleAndPhoneFindsTheEndWithoutTheCamera) {
   }
 }
 
+TEST_F(InventoryTest, CameraWithAFullDiskReportsItsTrueLengthOnlyUntilItRestarts) {
+  build_site(3);
+  set_connected(kPublisher, false);
+  auto publication = start_publication(kPublisher, "/site/live", StreamKind::live);
+  run_for(10s);
+  for (SegmentNumber segment = 0; segment < 5; ++segment) {
+    get_storage(kPublisher).set_failing(segment >= 3);
+    ASSERT_TRUE(publication->append_segment(make_payloads(segment)));
+    run_for(kSegmentDuration);
+  }
+  feed = publication->get_status().stream;
+  Inventory inventory = take_inventory(kPublisher);
+  EXPECT_EQ(inventory.runs, (Runs{{0, 3, kMaxLayerCount}, {3, 2, 0}}));
+  EXPECT_TRUE(inventory.has_origin);
+
+  publication.reset();
+  restart_node(kPublisher);
+  inventory = take_inventory(kPublisher);
+  EXPECT_EQ(inventory.get_segment_count(), 3);
+  EXPECT_FALSE(inventory.has_origin || inventory.is_complete());
+}
+
 TEST_F(InventoryTest, UnreachablePolesAreCountedAfterARestartAndOnAnEmptyPole) {
   publish_spread_feed();
   for (std::size_t index = 0; index <= pole_count; ++index) stop_node(index);

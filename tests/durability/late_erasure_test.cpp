@@ -1,3 +1,4 @@
+#include "base/storage_codec.hpp"
 #include "content/sample_site.hpp"
 #include "durability/site_fixture.hpp"
 
@@ -16,6 +17,13 @@ class LateErasureTest : public SiteFixture {
     EXPECT_TRUE(get_directory(1).publish_record(packet, thief.certificate->packet));
     run_for(2s);
     return sign_restoration({stream.name, directory::get_fingerprint(packet)}, site);
+  }
+
+  SegmentNumber count_stored_segments(std::size_t pole, const Stream& stream) {
+    SegmentNumber count = 0;
+    get_storage(pole).scan_keys(make_storage_key("segment-index/1/", stream.id),
+                                [&](std::string_view) { ++count; });
+    return count;
   }
 
   std::unique_ptr<Publication> start_with_retention(StreamKind kind,
@@ -61,6 +69,49 @@ TEST_F(LateErasureTest, NewVideoEvictsTheVideoThatWasWithdrawnFirst) {
   expect_retrievable(1, second);
   expect_retrievable(1, third);
   EXPECT_FALSE(fetch_segment(1, {.stream = first, .segment = 0}));
+}
+
+TEST_F(LateErasureTest, RestartKeepsTheOrderOfEviction) {
+  std::array clips{hand_over_clip("/site/a"), hand_over_clip("/site/b")};
+  // A restarted pole reads its ledger in the opposite order.
+  std::ranges::sort(clips, std::greater(), &Stream::id);
+  withdraw_reversibly(*clips[0]);
+  const Result<Buffer> restoration = withdraw_reversibly(*clips[1]);
+  for (std::size_t pole = 1; pole <= pole_count; ++pole) restart_node(pole);
+  run_for(10s);
+  hand_over_clip("/site/new");
+  stop_node(kPublisher);
+  publish_record(1, restoration);
+  run_for(20s);
+  for (std::size_t pole = 1; pole <= pole_count; ++pole)
+    EXPECT_EQ(count_stored_segments(pole, *clips[1]), kClipSegmentCount) << pole;
+}
+
+TEST_F(LateErasureTest, PoleThatWasOffEvictsWhatExpiredMeanwhileBeforeALaterWithdrawal) {
+  write_clip(*start_with_retention(StreamKind::clip, 60s));
+  const StreamPtr expired_clip = wait_until_safe();
+  const StreamPtr withdrawn_clip = hand_over_clip("/site/withdrawn");
+  stop_node(3);
+  run_for(100s);
+  withdraw_reversibly(*withdrawn_clip);
+  restart_node(3);
+  EXPECT_FALSE(
+      run_until([&] { return get_directory(3).find_stream(expired_clip->id).has_value(); }, 10s));
+  hand_over_clip("/site/new");
+  EXPECT_EQ(count_stored_segments(3, *withdrawn_clip), kClipSegmentCount);
+  EXPECT_LT(count_stored_segments(3, *expired_clip), kClipSegmentCount);
+}
+
+TEST_F(LateErasureTest, CameraWhoseClockStoodStillSignsARevision) {
+  const auto feed = start_with_retention(StreamKind::live, 1h);
+  ASSERT_TRUE(feed->append_segment(make_payloads(0)));
+  run_for(kSegmentDuration);
+  const std::uint32_t revision = feed->get_status().stream->revision;
+  Environment& environment = get_node(kPublisher).get_environment();
+  environment.read_wall_clock = [time = environment.read_wall_clock()] { return time + 45s; };
+  ASSERT_TRUE(feed->append_segment(make_payloads(1)));
+  EXPECT_EQ(feed->get_status().stream->revision, revision + 1);
+  EXPECT_EQ(feed->get_status().stream->next_segment, 1);
 }
 
 TEST_F(LateErasureTest, FeedOutrunsTheStoresAndKeepsItsRetentionPeriod) {

@@ -47,7 +47,7 @@ def publish_catalog(site: Site, crew: Node, pole: Node) -> list[str]:
     crew.run_command("cut", "/hartwell/withdrawn", "/hartwell/withdrawn-cut", "--last", 2)
     crew.run_command("withdraw", "/hartwell/withdrawn", "--key", crew.config["key"])
     publish_video(site, crew, "removed")
-    pole.run_command("withdraw", "/hartwell/removed", *site_key)
+    pole.run_command("withdraw", "/hartwell/removed", "--erase", "--yes", *site_key)
     stolen_key = site.issue_key("publisher", "stolen", "/hartwell")
     publish_video(site, crew, "revoked", "--key", stolen_key)
     pole.run_command("revoke", stolen_key.with_suffix(".cert"), *site_key)

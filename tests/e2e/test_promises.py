@@ -122,10 +122,10 @@ class FaultRun:
         run_program("ffmpeg", "-i", SAMPLE_VIDEO, "-s", "640x360", "-threads", 1, self.video)
         site.start()
 
-    def add_version(self, name: str, publisher: Node) -> None:
+    def add_version(self, name: str, publisher: Node, expected_status: int = 0) -> None:
         acknowledged_at = time.monotonic()
         directory = self.site.directory / f"version-{len(self.versions)}"
-        publisher.run_command("get", name, "--raw", directory)
+        publisher.run_command("get", name, "--raw", directory, expected_status=expected_status)
         digests = (publisher.directory / "digests").read_text()
         self.versions.append(Version(name, acknowledged_at, digests, read_raw_segments(directory)))
 
@@ -189,9 +189,8 @@ class FaultRun:
         self.clients.play_hls(self.poles[0], WITHDRAWN_CLIP)
         with self.apply_fault("partition", self.poles[3]):
             self.publish_clip(REPLACED_CLIP, "negate")
-        started_at = time.monotonic()
         self.crew.run_command("set-time", "--key", self.site.key_directory / "site.key")
-        self.expiry_intervals[EXPIRED_KEY_CLIP] = (started_at, time.monotonic())
+        self.key_expired_at = time.monotonic()
         for round_index in range(ROUND_COUNT):
             actions = self.random.sample(FAULT_ACTIONS, len(FAULT_ACTIONS))
             for index, action in enumerate(actions):
@@ -233,9 +232,7 @@ class FaultRun:
         self.publish_clip(EXPIRED_KEY_CLIP, "swapuv", "--key", key)
         earliest_expiry = time.monotonic() + RETENTION_SECONDS
         self.publish_clip(RETAINED_CLIP, "avgblur", "--retention", RETENTION_SECONDS)
-        self.expiry_intervals = {
-            RETAINED_CLIP: (earliest_expiry, time.monotonic() + RETENTION_SECONDS)
-        }
+        self.expiry_interval = (earliest_expiry, time.monotonic() + RETENTION_SECONDS)
         for name in (RETAINED_CLIP, EXPIRED_KEY_CLIP):
             self.clients.run_get(self.poles[0], name)
         pattern = create_pattern(self.site.directory / "pattern.mp4", size="64x64")
@@ -275,7 +272,8 @@ class FaultRun:
         self.final_statuses = [pole.get_status() for pole in self.poles]
         self.export_from_surviving_disks()
         self.interrupted_camera.start()
-        self.add_version(INTERRUPTED_FEED, self.interrupted_camera)
+        # It reaches no pole, and its own disk does not prove where the feed ended.
+        self.add_version(INTERRUPTED_FEED, self.interrupted_camera, expected_status=3)
 
     def export_from_surviving_disks(self) -> None:
         for node in self.site.nodes:
@@ -389,7 +387,7 @@ def test_a_successful_request_omits_no_segment(run: FaultRun) -> None:
             assert segments == list(range(segments[0], segments[-1] + 1)), request
 
 
-@pytest.mark.parametrize("name", [REPLACED_CLIP, FEED])
+@pytest.mark.parametrize("name", [REPLACED_CLIP, FEED, EXPIRED_KEY_CLIP])
 def test_published_video_is_never_reported_as_missing(run: FaultRun, name: str) -> None:
     segments = run.get_latest_version(name).segments
     for request in run.list_requests(name):
@@ -473,9 +471,14 @@ def test_an_export_has_each_acknowledged_segment_or_lists_a_gap(run: FaultRun) -
         assert None in gap_sizes or len(export.deliveries) + sum(gap_sizes) >= expected_count
 
 
-@pytest.mark.parametrize("name", [RETAINED_CLIP, EXPIRED_KEY_CLIP])
-def test_video_is_served_until_it_expires_and_no_longer(run: FaultRun, name: str) -> None:
-    earliest, latest = run.expiry_intervals[name]
+def test_video_is_served_after_its_key_has_expired(run: FaultRun) -> None:
+    requests = run.list_requests(EXPIRED_KEY_CLIP, run.key_expired_at + SPREAD_SECONDS)
+    assert any(request.deliveries for request in requests)
+
+
+def test_video_is_served_until_it_expires_and_no_longer(run: FaultRun) -> None:
+    name = RETAINED_CLIP
+    earliest, latest = run.expiry_interval
     early = [request for request in run.list_requests(name) if request.ended_at < earliest]
     assert any(request.deliveries for request in early)
     assert [request for request in early if request.error in ("withdrawn", "HTTP 410")] == []

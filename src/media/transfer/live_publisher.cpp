@@ -1,7 +1,5 @@
 #include "media/transfer/live_publisher.hpp"
 
-#include <nlohmann/json.hpp>
-#include <thread>
 #include <utility>
 
 namespace ridgecast::media {
@@ -38,7 +36,7 @@ void LivePublisher::count_lost_segments(control::Client& client) {
 
 void LivePublisher::start_version(control::Client& client) {
   // A daemon knows the name's versions only after it has caught up with a neighbour.
-  while (client.get_status().at("is_ready") == false) std::this_thread::sleep_for(50ms);
+  client.wait_until_ready();
   count_lost_segments(client);
   description_.media_parameters = encode_media_parameters(parameters_);
   connection_.start_publication(description_);

@@ -46,12 +46,15 @@ Selection select_version(control::Client& client, const StreamPtr& stream) {
   }
   Selection selection{stream, {0, stream->segment_count.value_or(0), stream->duration}};
   SegmentRange& segments = selection.segments;
-  if (!stream->segment_count) {
+  const bool needs_inventory = !stream->segment_count || stream->is_length_estimated;
+  if (needs_inventory) {
     const Inventory inventory = client.take_inventory(*stream);
-    segments.count = inventory.get_segment_count();
-    selection.is_end_unknown = !inventory.has_origin && !inventory.is_complete();
+    const SegmentNumber max_count = stream->segment_count.value_or(kAnySegment);
+    segments.count = std::min(inventory.get_segment_count(), max_count);
+    selection.is_end_unknown =
+        segments.count < max_count && !inventory.has_origin && !inventory.is_complete();
   }
-  if (!stream->segment_count || stream->duration == 0s) {
+  if (needs_inventory || stream->duration == 0s) {
     segments.duration = kSegmentDuration * segments.count;
   }
   segments = segments.select_subrange(client.get_first_segment(*stream), kAnySegment);

@@ -1,0 +1,88 @@
+#include "erasure.hpp"
+
+#include <unistd.h>
+
+#include <iostream>
+
+#include "content/naming.hpp"
+
+namespace ridgecast::cli {
+namespace {
+
+void check_can_erase(RecordSession& session) {
+  if (session.signer.certificate->role != KeyRole::site) {
+    throw Failure(ErrorCode::unauthorized,
+                  fmt::format("--erase needs the site key, but {} is a {} key",
+                              session.options.key_path.string(),
+                              to_string(session.signer.certificate->role)));
+  }
+  const Json status = session.client.get_status();
+  if (status.at("role") != "relay" && status.at("neighbors").empty()) {
+    throw Failure(ErrorCode::not_ready,
+                  "the node has no neighbour, so it cannot list all that --erase would destroy");
+  }
+}
+
+void print_erasure(const Erasure& erasure) {
+  fmt::print(stderr, "--erase destroys every copy of:\n");
+  for (const ndn::Name& name : erasure.versions) fmt::print(stderr, "  {}\n", name.to_uri());
+  for (const auto& [name, segment] : erasure.feed_tails) {
+    fmt::print(stderr, "  {} from segment {} (at {} s) on\n", name.to_uri(), segment,
+               kSegmentDuration * segment / 1s);
+  }
+}
+
+void ask_for_confirmation() {
+  if (isatty(STDIN_FILENO) == 0)
+    throw_invalid_input("nothing was changed: with no terminal, --erase needs --yes");
+  fmt::print(stderr, "This cannot be undone. Type 'yes' to erase: ");
+  std::string answer;
+  std::getline(std::cin, answer);
+  if (answer != "yes" && answer != "y")
+    throw_invalid_input("nothing was changed: the answer was not 'yes'");
+}
+
+}  // namespace
+
+CLI::Option* ErasureOptions::add_erasure_options(CLI::App& command, const std::string& erase_help) {
+  CLI::Option* erase_option = command.add_flag("--erase", should_erase, erase_help);
+  command.add_flag("-y,--yes", is_confirmed, "Confirm --erase without a question");
+  return erase_option;
+}
+
+std::vector<ndn::Name> list_erased_versions(control::Client& client,
+                                            std::span<const ndn::Name> versioned_names) {
+  std::set<StreamId> ordered_ids;
+  for (const ndn::Name& name : versioned_names)
+    ordered_ids.insert(compute_stream_id(get_content_name(name), *parse_version(name)));
+  const auto is_ordered = [&](StreamId id) { return ordered_ids.contains(id); };
+  std::vector<ndn::Name> names;
+  client.visit_history({}, [&](const NameHistory& history, Duration /*now*/) {
+    for (const VersionHistory& version : history.versions) {
+      if (version.state != VersionState::erased &&
+          (is_ordered(compute_stream_id(history.name, version.version)) ||
+           std::ranges::any_of(version.ancestors, is_ordered))) {
+        names.push_back(make_versioned_name(history.name, version.version));
+      }
+    }
+  });
+  return names;
+}
+
+Erasure confirm_erasure(RecordSession& session, const ErasureOptions& options,
+                        const std::function<Erasure()>& plan_erasure) {
+  check_can_erase(session);
+  Erasure erasure = plan_erasure();
+  if (erasure == Erasure{}) return erasure;
+  print_erasure(erasure);
+  if (options.is_confirmed) return erasure;
+  ask_for_confirmation();
+  if (plan_erasure() != erasure) {
+    throw Failure(ErrorCode::not_ready,
+                  "nothing was changed: the list changed while the question was open; repeat the "
+                  "command");
+  }
+  return erasure;
+}
+
+}  // namespace ridgecast::cli

@@ -1,0 +1,35 @@
+#pragma once
+
+#include "record_options.hpp"
+
+namespace ridgecast::cli {
+
+/// The options of a subcommand that can order video erased.
+struct ErasureOptions : RecordOptions {
+  bool should_erase = false;
+  bool is_confirmed = false;
+
+  /// Adds --erase and --yes, and returns the first.
+  CLI::Option* add_erasure_options(CLI::App& command, const std::string& erase_help);
+};
+
+/// All that an order destroys.
+struct Erasure {
+  /// Versioned names, the cuts of the ordered versions included.
+  std::vector<ndn::Name> versions;
+  /// Feeds that lose their end, each with its first erased segment.
+  std::map<ndn::Name, SegmentNumber> feed_tails;
+
+  bool operator==(const Erasure&) const = default;
+};
+
+/// Returns `versioned_names` and all their cuts, without those that are erased already.
+std::vector<ndn::Name> list_erased_versions(control::Client& client,
+                                            std::span<const ndn::Name> versioned_names);
+
+/// Lists what `plan_erasure` returns, and returns it once the user has confirmed it. Throws Failure
+/// if they do not, if the node may not know all cuts, or if the plan changes meanwhile.
+Erasure confirm_erasure(RecordSession& session, const ErasureOptions& options,
+                        const std::function<Erasure()>& plan_erasure);
+
+}  // namespace ridgecast::cli
