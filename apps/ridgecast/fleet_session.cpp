@@ -10,6 +10,14 @@
 #include "text_format.hpp"
 
 namespace ridgecast::cli {
+namespace {
+
+/// Within this time, the first reports tell a node that is catching up about the site's order.
+constexpr Duration kFirstReportTime = 2s;
+/// Two of a neighbour's advertisements, and the transfer.
+constexpr Duration kConfigFetchTimeout = 45s;
+
+}  // namespace
 
 FleetSession::FleetSession(std::filesystem::path socket_path)
     : socket_path_(std::move(socket_path)), started_at_(EventLoop::read_clock()) {
@@ -22,6 +30,48 @@ FleetSession::FleetSession(std::filesystem::path socket_path)
 
 std::size_t FleetSession::count_poles(std::string_view state) const {
   return std::ranges::count(poles_, state, &FleetPole::state);
+}
+
+std::optional<ReleaseConfig> FleetSession::fetch_config(const fleet::Release& release) const {
+  const fleet::FileId file = release.config;
+  if (file.size == 0) return ReleaseConfig();
+  control::Client client(socket_path_);
+  const TimePoint start = EventLoop::read_clock();
+  for (Progress progress; EventLoop::read_clock() < start + kConfigFetchTimeout;) {
+    control::Message reply;
+    try {
+      reply = client.call_method("get_fleet_config", {{"digest", file.digest}, {"size", file.size}},
+                                 {});
+    } catch (const Failure& failure) {
+      if (failure.get_code() != ErrorCode::invalid_input) throw;
+      break;  // An older daemon lacks the method.
+    }
+    if (!reply.attachments.empty())
+      return ReleaseConfig::split_parts(to_string_view(reply.attachments[0]));
+    std::this_thread::sleep_for(50ms);
+    if (EventLoop::read_clock() > start + 1s)
+      progress.show_text(fmt::format("Fetching the configuration of release {}", release.number));
+  }
+  return std::nullopt;
+}
+
+void FleetSession::require_same_order() {
+  if (order_.sequence > initial_sequence_) throw_order_replaced();
+  order_policy_ = OrderPolicy::same_order;
+}
+
+void FleetSession::check_order(const fleet::Order& expected_order) const {
+  if ((order_policy_ == OrderPolicy::same_order && order_ != expected_order) ||
+      (order_policy_ == OrderPolicy::same_release && order_.newest != expected_order.newest))
+    throw_order_replaced();
+}
+
+void FleetSession::throw_order_replaced() const {
+  throw Failure(
+      ErrorCode::not_ready,
+      fmt::format("another 'ridgecast fleet' command has sent an order, so this one stops; "
+                  "the active release is now {} and the newest {}",
+                  order_.active.number, order_.newest.number));
 }
 
 void FleetSession::submit_order(fleet::Order order, const Identity& site) {
@@ -49,6 +99,7 @@ void FleetSession::submit_file(ByteSpan contents, const Identity& site) {
 void FleetSession::wait_for_poles(std::string_view activity,
                                   const std::function<bool(const FleetPole&)>& is_done,
                                   Duration timeout) {
+  const fleet::Order expected_order = order_;
   Progress progress;
   for (const TimePoint start = EventLoop::read_clock();; std::this_thread::sleep_for(500ms)) {
     const bool is_overdue = EventLoop::read_clock() - start > timeout;
@@ -59,6 +110,7 @@ void FleetSession::wait_for_poles(std::string_view activity,
       if (is_overdue || timeout == Duration::max()) throw;
       continue;
     }
+    check_order(expected_order);
     if (has_submitted_file_ && !write_error_.empty())
       throw Failure(ErrorCode::storage_failure, "cannot store the release: " + write_error_);
     const std::size_t done_count = std::ranges::count_if(poles_, is_done);
@@ -96,7 +148,7 @@ std::string FleetSession::format_poles(
   std::map<std::string, std::size_t> state_counts;
   for (const FleetPole& pole : poles_) {
     ++state_counts[pole.state];
-    if (!is_listed(pole)) continue;
+    if (!is_listed(pole) && pole.error.empty()) continue;
     rows.push_back(
         {pole.label, pole.version,
          pole.running_release ? std::to_string(*pole.running_release) : "", pole.state,
@@ -114,11 +166,15 @@ void FleetSession::refresh_poles() {
       control::Client(socket_path_).call_method("get_fleet", Json::object(), {});
   const auto order = fleet::decode_order(Buffer(reply.attachments.at(0)));
   if (order && order->sequence >= order_.sequence) order_ = *order;
+  const bool is_at_start =
+      initial_sequence_ == 0 || EventLoop::read_clock() < started_at_ + kFirstReportTime;
+  if (is_at_start) initial_sequence_ = std::max(initial_sequence_, order_.sequence);
   write_error_ = reply.header.at("result").at("write_error");
   // A node that has restarted knows only the poles that it has heard from since.
   for (FleetPole& pole : poles_) pole.state = "silent";
   for (const Json& json : reply.header.at("result").at("poles")) {
     FleetPole pole = parse_pole(json);
+    if (is_at_start) initial_sequence_ = std::max(initial_sequence_, pole.order_sequence);
     const auto known = std::ranges::find(poles_, pole.id, &FleetPole::id);
     (known == poles_.end() ? poles_.emplace_back() : *known) = std::move(pole);
   }
@@ -137,9 +193,10 @@ FleetPole FleetSession::parse_pole(const Json& json) const {
   const Json& release = report.at("release");
   pole.version = release.at("version");
   release.at("running_release").get_to(pole.running_release);
+  pole.order_sequence = release.at("order_sequence");
   pole.viewer_count = report.at("viewer_count");
   for (const Json& link : report.at("links")) pole.neighbors.push_back(link.at("neighbor"));
-  if (release.at("order_sequence") != order_.sequence) return pole;
+  if (pole.order_sequence != order_.sequence) return pole;
   pole.state = release.at("state");
   pole.download_percent = release.at("download_percent");
   pole.error = release.at("error");

@@ -2,6 +2,7 @@
 
 #include "control/client.hpp"
 #include "control/json.hpp"
+#include "daemon/release_config.hpp"
 #include "fleet/order.hpp"
 
 namespace ridgecast::cli {
@@ -17,6 +18,7 @@ struct FleetPole {
   unsigned download_percent = 0;
   std::string error;
 
+  std::uint32_t order_sequence = 0;
   std::size_t viewer_count = 0;
   std::vector<NodeId> neighbors;
 
@@ -35,6 +37,14 @@ class FleetSession {
   const std::vector<FleetPole>& get_poles() const { return poles_; }
   std::size_t count_poles(std::string_view state) const;
 
+  /// Returns nothing if the node cannot get `release`'s configuration from its neighbours.
+  std::optional<ReleaseConfig> fetch_config(const fleet::Release& release) const;
+
+  /// From now on, wait_for_poles() throws if another command replaces the order. It throws at once
+  /// if that has happened while the first reports were collected.
+  void require_same_order();
+  /// From now on, wait_for_poles() throws if another command replaces the newest release.
+  void require_same_release() { order_policy_ = OrderPolicy::same_release; }
   /// Gives `order` the next sequence.
   void submit_order(fleet::Order order, const Identity& site);
   void submit_file(ByteSpan contents, const Identity& site);
@@ -44,16 +54,24 @@ class FleetSession {
                       Duration timeout = Duration::max());
 
   Json to_json() const;
-  /// Returns a table of the poles for which `is_listed` holds, and the count for each state.
+  /// Returns a table of the poles for which `is_listed` holds or that have an error, and the count
+  /// for each state.
   std::string format_poles(const std::function<bool(const FleetPole&)>& is_listed) const;
 
  private:
+  enum class OrderPolicy { any_order, same_release, same_order };
+
   void refresh_poles();
+  void check_order(const fleet::Order& expected_order) const;
+  [[noreturn]] void throw_order_replaced() const;
   FleetPole parse_pole(const Json& json) const;
 
   std::filesystem::path socket_path_;
   TimePoint started_at_;
   fleet::Order order_;
+  OrderPolicy order_policy_ = OrderPolicy::any_order;
+  /// The highest sequence of which the node or a report told at the start.
+  std::uint32_t initial_sequence_ = 0;
   std::vector<FleetPole> poles_;
   std::string write_error_;
   bool has_submitted_file_ = false;

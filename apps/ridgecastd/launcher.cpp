@@ -2,9 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
-#include "daemon/config_file.hpp"
 #include "daemon/daemon.hpp"
 #include "daemon/disk_release_host.hpp"
+#include "daemon/release_config.hpp"
 #include "runtime/subprocess.hpp"
 
 namespace ridgecast {
@@ -26,6 +26,7 @@ void launch_daemon(LaunchOptions options) {
   DiskReleaseHost host(loop, options.config_path, config.data_directory);
   if (options.release_directory.empty()) {
     options.launcher_path = std::filesystem::read_symlink("/proc/self/exe");
+    host.remove_damaged_releases();
     if (const auto release = fleet::select_release(host); release != fleet::kInstalledRelease) {
       const auto& directory = options.release_directory = host.get_release_directory(release);
       if (exists(directory / kReleaseProgram)) {
@@ -41,6 +42,7 @@ void launch_daemon(LaunchOptions options) {
   }
   {
     const Daemon daemon(loop, config, {.release_host = &host});
+    apply_radio_settings(config);
     spdlog::info("ridgecastd {} is running as {} on {}", RIDGECAST_VERSION,
                  config.node.identity ? config.node.identity->certificate->label : "a phone",
                  config.node.site_certificate->prefix.to_uri());

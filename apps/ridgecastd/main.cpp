@@ -5,6 +5,7 @@
 #include <CLI/CLI.hpp>
 
 #include "daemon/config_file.hpp"
+#include "daemon/release_config.hpp"
 #include "launcher.hpp"
 #include "runtime/failure.hpp"
 #include "testbed/emulated_node/emulated_daemon.hpp"

@@ -9,8 +9,6 @@
 #include "control/key_files.hpp"
 #include "runtime/datagram_socket.hpp"
 #include "runtime/failure.hpp"
-#include "survey/input_file.hpp"
-#include "toml/toml_value.hpp"
 
 namespace ridgecast {
 namespace {
@@ -246,17 +244,6 @@ DaemonConfig parse_root(const TomlValue& root, const path& directory) {
   return config;
 }
 
-/// Merges tables key by key, and replaces any other value, an array too.
-void merge_overrides(toml::table& table, toml::table& overrides) {
-  for (auto&& [key, value] : overrides) {
-    if (value.is_table() && table[key].is_table()) {
-      merge_overrides(*table[key].as_table(), *value.as_table());
-    } else {
-      table.insert_or_assign(key, std::move(value));
-    }
-  }
-}
-
 }  // namespace
 
 DaemonConfig load_config(const std::filesystem::path& path) {
@@ -268,24 +255,8 @@ DaemonConfig load_config(const std::filesystem::path& path,
   return parse_root(TomlValue(load_toml_file(path)), directory);
 }
 
-DaemonConfig load_release_config(const std::filesystem::path& path,
-                                 const std::filesystem::path& release_directory) {
-  toml::table table = load_toml_file(path);
-  if (!release_directory.empty()) {
-    toml::table overrides = load_toml_file(release_directory / kReleaseConfig);
-    merge_overrides(table, overrides);
-  }
-  return parse_root(TomlValue(table), absolute(path).parent_path());
-}
-
-std::string read_fleet_config(const std::filesystem::path& path) {
-  const toml::table table = load_toml_file(path);
-  for (const char* key :
-       {"site_certificate", "key", "data_directory", "position", "neighbor_access_points"}) {
-    if (const TomlValue value = TomlValue(table)[key])
-      value.throw_error("belongs to each pole's own ridgecastd.toml; remove it from this file");
-  }
-  return get_or_throw(read_input_file(path));
+DaemonConfig parse_config(const TomlValue& root, const std::filesystem::path& directory) {
+  return parse_root(root, directory);
 }
 
 }  // namespace ridgecast

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "runtime/config.hpp"
+#include "toml/toml_value.hpp"
 
 namespace ridgecast {
 
@@ -9,13 +10,7 @@ namespace ridgecast {
 DaemonConfig load_config(const std::filesystem::path& path);
 /// Loads `path` as if it were in `directory`.
 DaemonConfig load_config(const std::filesystem::path& path, const std::filesystem::path& directory);
-
-/// The file in a fleet release's directory whose keys override those of the pole.
-inline constexpr const char* kReleaseConfig = "fleet.toml";
-/// Loads `path` with the overrides of the release in `release_directory`, unless that is empty.
-DaemonConfig load_release_config(const std::filesystem::path& path,
-                                 const std::filesystem::path& release_directory);
-/// Returns the text of a kReleaseConfig. Throws unless it is TOML with no key of one pole's own.
-std::string read_fleet_config(const std::filesystem::path& path);
+/// As load_config(), for a file that has been read.
+DaemonConfig parse_config(const TomlValue& root, const std::filesystem::path& directory);
 
 }  // namespace ridgecast

@@ -6,6 +6,7 @@
 
 #include "daemon/fleet_service.hpp"
 #include "daemon/ndn_socket.hpp"
+#include "daemon/service_probe.hpp"
 #include "gateway/web_services.hpp"
 #include "runtime/battery_monitor.hpp"
 #include "runtime/devices.hpp"
@@ -39,8 +40,11 @@ struct Daemon::Parts {
       ndn_server.emplace(loop, environment.counters, config.ndn_socket, config.ndn_socket_mode,
                          make_ndn_protocol(node.get_interest_plane(), environment.counters));
     }
-    if (config.node.identity) fleet.emplace(node, overrides.release_host);
+    if (config.node.identity)
+      fleet.emplace(node, overrides.release_host,
+                    [this] { return service_probe->probe_services(); });
     web_services.emplace(loop, node, config, [this] { return fleet->get_report(); });
+    service_probe.emplace(loop, config, web_services->get_gateway_url());
     // Last, so that a client that can connect finds every other service running.
     if (!config.control_socket.empty()) {
       control::MethodTable methods;
@@ -87,6 +91,7 @@ struct Daemon::Parts {
   std::optional<UnixServer> ndn_server;
   std::optional<UnixServer> control_server;
   std::optional<gateway::WebServices> web_services;
+  std::optional<ServiceProbe> service_probe;
 };
 
 Daemon::Daemon(EventLoop& loop, const DaemonConfig& config, const DaemonOverrides& overrides) {

@@ -1,13 +1,16 @@
 #include "daemon/disk_release_host.hpp"
 
 #include <spdlog/spdlog.h>
+#include <sys/statvfs.h>
 
 #include <boost/algorithm/string/erase.hpp>
 #include <boost/asio/post.hpp>
+#include <fstream>
+#include <set>
 #include <thread>
 
 #include "control/json.hpp"
-#include "daemon/config_file.hpp"
+#include "daemon/release_config.hpp"
 #include "runtime/failure.hpp"
 #include "runtime/files.hpp"
 #include "runtime/subprocess.hpp"
@@ -18,11 +21,17 @@ namespace fleet {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Attempt, outcome, release, order_sequence, is_trial, route_count,
                                    rejoin_timeout)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(BootState, confirmed, start_count, attempt)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Services, player_host, player_port, has_https,
+                                   has_access_interface, radio_digest)
 
 }  // namespace fleet
 namespace {
 
 constexpr const char* kBootStateFile = "boot.json";
+/// Has the other members of the Attempt. An older launcher would drop them from kBootStateFile.
+constexpr const char* kAttemptFile = "attempt.json";
+/// Has the result of compute_tree_digest() for a release's directory.
+constexpr const char* kTreeDigestFile = "tree.sha256";
 /// A release has this name while it is being unpacked or removed.
 constexpr const char* kPartialDirectory = "partial";
 
@@ -40,6 +49,33 @@ Result<> catch_errors(const std::function<void()>& action) {
     const bool is_final = dynamic_cast<const std::invalid_argument*>(&error) != nullptr;
     return make_error(is_final ? ErrorCode::invalid_input : ErrorCode::storage_failure,
                       error.what());
+  }
+}
+
+/// Returns a digest of the names and contents of the regular files under `directory`.
+std::string compute_tree_digest(const std::filesystem::path& directory) {
+  std::set<std::filesystem::path> paths;
+  for (const auto& entry : std::filesystem::recursive_directory_iterator(directory)) {
+    if (!entry.is_symlink() && entry.is_regular_file()) paths.insert(entry);
+  }
+  paths.erase(directory / kTreeDigestFile);
+  Bytes digests;
+  std::string block(64 << 10, '\0');
+  for (const std::filesystem::path& path : paths) {
+    ByteWriter(digests).write_bytes(to_bytes(path.lexically_relative(directory).string()));
+    for (std::ifstream file(path, std::ios::binary); file;) {
+      file.read(block.data(), std::ssize(block));
+      ByteWriter(digests).write_bytes(compute_sha256(to_bytes(block).first(file.gcount())));
+    }
+  }
+  return fmt::format("{:02x}\n", fmt::join(compute_sha256(digests), ""));
+}
+
+void check_execution_allowed(const std::filesystem::path& directory) {
+  struct statvfs status {};
+  if (statvfs(directory.c_str(), &status) == 0 && (status.f_flag & ST_NOEXEC) != 0) {
+    throw std::runtime_error(fmt::format(
+        "{} is mounted noexec; list it in the systemd unit's ExecPaths=", directory.string()));
   }
 }
 
@@ -73,17 +109,52 @@ fleet::BootState DiskReleaseHost::load_boot_state() {
   catch_errors([&] {
     if (exists(directory_ / kBootStateFile))
       state = Json::parse(read_small_file(directory_ / kBootStateFile));
+    if (!exists(directory_ / kAttemptFile)) return;
+    const Json json = Json::parse(read_small_file(directory_ / kAttemptFile));
+    fleet::Attempt& attempt = state.attempt;
+    if (json.at("release") != attempt.release ||
+        json.at("order_sequence") != attempt.order_sequence)
+      return;
+    json.at("services").get_to(attempt.services);
+    json.at("lost_service").get_to(attempt.lost_service);
+    json.at("has_rolled_back").get_to(attempt.has_rolled_back);
   });
   return state;
 }
 
 Result<> DiskReleaseHost::save_boot_state(const fleet::BootState& state) {
   return catch_errors([&] {
-    const std::filesystem::path temporary_path = directory_ / "boot.partial";
-    remove(temporary_path);
-    create_file(temporary_path, format_json(state), FileAccess::owner_only);
-    rename_durably(temporary_path, directory_ / kBootStateFile);
+    const fleet::Attempt& attempt = state.attempt;
+    save_json(kAttemptFile, {{"release", attempt.release},
+                             {"order_sequence", attempt.order_sequence},
+                             {"services", attempt.services},
+                             {"lost_service", attempt.lost_service},
+                             {"has_rolled_back", attempt.has_rolled_back}});
+    save_json(kBootStateFile, state);
   });
+}
+
+void DiskReleaseHost::save_json(const char* file_name, const Json& json) const {
+  const std::filesystem::path temporary_path = directory_ / "boot.partial";
+  remove(temporary_path);
+  create_file(temporary_path, format_json(json), FileAccess::owner_only);
+  rename_durably(temporary_path, directory_ / file_name);
+}
+
+void DiskReleaseHost::remove_damaged_releases() const {
+  std::error_code error;
+  const std::vector<std::filesystem::path> paths(
+      std::filesystem::directory_iterator(directory_, error), {});
+  for (const std::filesystem::path& path : paths) {
+    catch_errors([&] {
+      // Earlier versions staged releases with no digest.
+      if (path.filename() == kPartialDirectory || !exists(path / kTreeDigestFile, error) ||
+          read_small_file(path / kTreeDigestFile) == compute_tree_digest(path))
+        return;
+      spdlog::error("fleet: the files in {} are damaged; removing them", path.string());
+      remove_release(path);
+    });
+  }
 }
 
 bool DiskReleaseHost::is_staged(fleet::ReleaseId release) {
@@ -102,6 +173,9 @@ OperationHandle DiskReleaseHost::stage_release(fleet::ReleaseId release, fleet::
           remove_releases(retained);
           unpack_release(release, files);
         });
+        // After a failure on a full disk, the boot state and the store need this space.
+        std::error_code error;
+        remove_all(directory_ / kPartialDirectory, error);
         boost::asio::post(loop_.get_io_context(), std::bind_front(handler, result));
       });
   return operation;
@@ -115,15 +189,20 @@ void DiskReleaseHost::request_restart() {
 void DiskReleaseHost::set_watchdog(std::chrono::seconds timeout) { alarm(timeout.count()); }
 
 void DiskReleaseHost::remove_releases(const std::vector<fleet::ReleaseId>& retained) const {
-  const std::filesystem::path partial_path = directory_ / kPartialDirectory;
   create_directories(directory_);
-  remove_all(partial_path);
+  remove_all(directory_ / kPartialDirectory);
   for (const auto& entry : std::filesystem::directory_iterator(directory_)) {
     const auto is_entry = [&](fleet::ReleaseId id) { return get_release_directory(id) == entry; };
-    if (!is_directory(entry.path()) || std::ranges::any_of(retained, is_entry)) continue;
-    rename(entry, partial_path);
-    remove_all(partial_path);
+    if (is_directory(entry.path()) && std::ranges::none_of(retained, is_entry))
+      remove_release(entry);
   }
+}
+
+void DiskReleaseHost::remove_release(const std::filesystem::path& release_directory) const {
+  const std::filesystem::path partial_path = directory_ / kPartialDirectory;
+  remove_all(partial_path);
+  rename(release_directory, partial_path);
+  remove_all(partial_path);
 }
 
 void DiskReleaseHost::unpack_release(fleet::ReleaseId release,
@@ -132,6 +211,7 @@ void DiskReleaseHost::unpack_release(fleet::ReleaseId release,
   create_file(partial_path / kReleaseConfig, to_string_view(files.config), FileAccess::owner_only);
   std::filesystem::path program = fmt::format("/proc/{}/exe", getpid());
   if (!files.package.empty()) {
+    check_execution_allowed(directory_);
     const std::filesystem::path package_path = partial_path / "package.deb";
     create_file(package_path, to_string_view(files.package), FileAccess::owner_only);
     check_architecture(package_path);
@@ -148,6 +228,8 @@ void DiskReleaseHost::unpack_release(fleet::ReleaseId release,
         check.output.empty() ? "'ridgecastd --check' crashed or hung"
                              : boost::erase_all_copy(check.output, partial_path.string() + '/'));
   }
+  create_file(partial_path / kTreeDigestFile, compute_tree_digest(partial_path),
+              FileAccess::owner_only);
   rename_durably(partial_path, get_release_directory(release));
   spdlog::info("fleet: staged release {}", fleet::get_release_number(release));
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <nlohmann/json_fwd.hpp>
 
 #include "fleet/release_host.hpp"
 #include "runtime/event_loop.hpp"
@@ -19,6 +20,8 @@ class DiskReleaseHost final : public fleet::ReleaseHost {
 
   std::filesystem::path get_release_directory(fleet::ReleaseId release) const;
   void set_running_release(const std::filesystem::path& release_directory);
+  /// Removes each staged release whose files have changed on the disk, so that it is staged again.
+  void remove_damaged_releases() const;
   bool is_restart_requested() const { return is_restart_requested_; }
 
   fleet::ReleaseId get_running_release() const override { return running_release_; }
@@ -32,8 +35,10 @@ class DiskReleaseHost final : public fleet::ReleaseHost {
   void set_watchdog(std::chrono::seconds timeout) override;
 
  private:
+  void save_json(const char* file_name, const nlohmann::json& json) const;
   // These run on another thread, and throw.
   void remove_releases(const std::vector<fleet::ReleaseId>& retained) const;
+  void remove_release(const std::filesystem::path& release_directory) const;
   void unpack_release(fleet::ReleaseId release, const fleet::ReleaseFiles& files) const;
 
   EventLoop& loop_;

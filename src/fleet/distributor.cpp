@@ -2,8 +2,6 @@
 
 #include <fmt/format.h>
 
-#include "security/signed_data.hpp"
-
 namespace ridgecast::fleet {
 namespace {
 
@@ -13,14 +11,14 @@ constexpr std::size_t kMaxRequestsPerRead = 8 * kChunksPerBlock;
 }  // namespace
 
 Distributor::Distributor(Node& node)
-    : counters_(node.get_environment().counters),
+    : node_(node),
+      counters_(node.get_environment().counters),
       site_(node.get_config().site_certificate),
       prefix_(make_fleet_name(*site_)),
-      store_(node.get_environment(), site_),
+      store_(node.get_environment(), site_, std::bind_front(&Node::free_disk_space, &node)),
       queue_(node.get_environment(), node.get_link_layer()),
       advertiser_(node.get_environment(), node.get_link_layer(), *site_, store_) {
-  if (node.get_config().role == NodeRole::relay)
-    downloader_.emplace(node, store_, advertiser_, queue_);
+  if (node.get_config().role == NodeRole::relay) enable_download();
   node.get_interest_plane().set_neighbor_service(
       {prefix_, std::bind_front(&Distributor::on_interest_received, this),
        std::bind_front(&Distributor::on_data_received, this)});
@@ -31,7 +29,6 @@ Result<> Distributor::submit_order(const Buffer& packet) {
 }
 
 Result<> Distributor::submit_block(FileId file, std::size_t block, FileStore::Block packets) {
-  if (block < store_.get_block_count(file)) return {};
   if (std::ranges::count(store_.get_order().list_files(), file) == 0 ||
       block > store_.get_block_count(file) || block >= file.get_block_count() ||
       packets.size() != file.get_block_chunk_count(block)) {
@@ -41,16 +38,19 @@ Result<> Distributor::submit_block(FileId file, std::size_t block, FileStore::Bl
                       fmt::format("block {} is not the next block of a file of the order", block));
   }
   for (std::size_t chunk = block * kChunksPerBlock; const Buffer& packet : packets) {
-    const ndn::Name name = make_chunk_name(prefix_, file, chunk++);
-    const auto data = ndn::decode_data(packet);
-    if (!data || data->name != name || !is_signed_by(*data, *site_)) {
+    if (!is_signed_chunk(packet, file, chunk++, *site_)) {
       return make_error(ErrorCode::unauthorized,
-                        fmt::format("{} is not signed by this site's key", name.to_uri()));
+                        fmt::format("block {} is not signed by this site's key", block));
     }
   }
-  store_.append_block(file, std::move(packets));
+  store_.store_block(file, block, std::move(packets));
   advertiser_.advertise_progress();
   return {};
+}
+
+void Distributor::enable_download() {
+  if (!downloader_) downloader_.emplace(node_, store_, advertiser_, queue_);
+  if (!advertiser_.get_peers().empty()) downloader_->resume_download();
 }
 
 void Distributor::on_interest_received(Neighbor sender, const ndn::Interest& interest) {

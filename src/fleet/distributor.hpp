@@ -8,15 +8,17 @@ namespace ridgecast::fleet {
 /// and Data, so it needs no route and works between different versions of the link protocol.
 class Distributor {
  public:
-  /// `node` is a pole, or a publisher, which fetches no file. It must get no further event once
-  /// this object is destroyed.
+  /// `node` is a pole, or a publisher, which fetches no file unasked. It must get no further event
+  /// once this object is destroyed.
   explicit Distributor(Node& node);
 
   FileStore& get_store() { return store_; }
   /// See FileStore::accept_order().
   Result<> submit_order(const Buffer& packet);
-  /// Stores one block of a file of the order, unless this node has it. Blocks come in order.
+  /// Stores one block of a file of the order, over any copy that it has. Blocks come in order.
   Result<> submit_block(FileId file, std::size_t block, FileStore::Block packets);
+  /// Makes a publisher fetch the order's configurations too, as a pole does unasked.
+  void enable_download();
 
  private:
   /// The Interests that wait for one block to be read: each one's sender and offset in the block.
@@ -29,6 +31,7 @@ class Distributor {
   void on_data_received(const ndn::Data& data);
   void serve_chunk(Neighbor requester, FileId file, std::size_t chunk);
 
+  Node& node_;
   Counters& counters_;
   CertificatePtr site_;
   ndn::Name prefix_;

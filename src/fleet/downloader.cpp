@@ -2,15 +2,11 @@
 
 #include <cmath>
 
-#include "security/signed_data.hpp"
-
 namespace ridgecast::fleet {
 namespace {
 
 /// The share of a channel's time that the chunks of all neighbours on it take together.
 constexpr double kAirtimeShare = 0.05;
-/// Limits the time that a pole spends on verifying signatures.
-constexpr Duration kMinChunkInterval = 2ms;
 constexpr Duration kWriteRetryInterval = 10s;
 /// Stands for the cost of a link that the router does not know, as in another link protocol.
 constexpr double kUnknownLinkCost = 1e9;
@@ -36,7 +32,7 @@ void Downloader::on_chunk_received(const ndn::Data& data) {
   if (chunk / kChunksPerBlock != block_.index || offset >= block_.packets.size() ||
       !block_.packets[offset].empty() || data.name != make_chunk_name(prefix_, block_.file, chunk))
     return environment_.counters.increment("drop.fleet_unsolicited");
-  if (!is_signed_by(data, *node_.get_config().site_certificate))
+  if (!is_signed_chunk(data.packet, block_.file, chunk, *node_.get_config().site_certificate))
     return environment_.counters.increment("drop.fleet_bad_signature");
 
   block_.packets[offset] = data.packet;
@@ -45,7 +41,7 @@ void Downloader::on_chunk_received(const ndn::Data& data) {
     return timer_.start_at(std::max(next_request_at_, environment_.now() + kRequestTimeout));
   PartialBlock block = std::exchange(block_, {});
   if (block.index == store_.get_block_count(block.file))
-    store_.append_block(block.file, std::move(block.packets));
+    store_.store_block(block.file, block.index, std::move(block.packets));
   advertiser_.advertise_progress();
   timer_.cancel();
   resume_download();
@@ -55,7 +51,9 @@ void Downloader::request_next_block() {
   const auto source = std::exchange(silent_source_, std::nullopt);
   if (source && advertiser_.get_peers().contains(*source))
     ++advertiser_.get_peers()[*source].timeout_count;
-  for (const FileId file : store_.get_order().list_files()) {
+  const Order& order = store_.get_order();
+  for (const FileId file : order.list_files()) {
+    if (node_.get_config().role != NodeRole::relay && !order.has_config(file)) continue;
     const std::size_t index = store_.get_block_count(file);
     if (index == file.get_block_count()) continue;
     silent_source_ = select_source(file);

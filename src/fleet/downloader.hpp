@@ -7,6 +7,7 @@
 namespace ridgecast::fleet {
 
 /// Fetches the files of the order from neighbours, one block at a time, within a share of airtime.
+/// A publisher fetches only configurations.
 class Downloader {
  public:
   Downloader(Node& node, FileStore& store, Advertiser& advertiser, BackgroundQueue& queue);

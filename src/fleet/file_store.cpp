@@ -9,6 +9,10 @@ namespace {
 
 constexpr std::string_view kOrderKey = "fleet-order/1";
 constexpr std::string_view kBlockCountPrefix = "fleet-file/1/";
+/// With its name, its signature and the database's overhead.
+constexpr std::size_t kMaxStoredChunkSize = kChunkSize + 400;
+/// Longer than a sync takes, so that an eviction shows in the free space before the next one.
+constexpr Duration kReservationInterval = 2s;
 
 std::string make_block_count_key(FileId file) {
   return make_storage_key(kBlockCountPrefix, file.digest, file.size);
@@ -22,23 +26,111 @@ FileStore::OrderRank compute_rank(const Order& order, const Buffer& packet) {
   return {order.sequence, compute_file_id(packet).digest};
 }
 
+std::uint64_t compute_block_checksum(const FileStore::Block& packets) {
+  Bytes bytes;
+  for (const Buffer& packet : packets) ByteWriter(bytes).write_element(0, packet);
+  return truncate_digest(compute_sha256(bytes));
+}
+
 }  // namespace
 
+/// Reads one block. Unless it has a verified checksum, its signatures are verified at the pace of a
+/// download, so that the node's other work goes on.
 class FileStore::BlockRead final : public Operation {
  public:
-  BlockRead(Environment& environment, const std::string& key, std::function<void()> on_ready)
-      : timer_(environment.scheduler, std::move(on_ready)),
-        prefetch_(environment.storage.prefetch_values({key}, [this] { timer_.start_after(0s); })) {
+  BlockRead(FileStore& store, FileId file, std::size_t block, Callback<Block> on_read)
+      : store_(store),
+        file_(file),
+        block_(block),
+        on_read_(std::move(on_read)),
+        timer_(store.environment_.scheduler,
+               [this] { packets_.empty() ? load_packets() : verify_next_packet(); }),
+        prefetch_(store.environment_.storage.prefetch_values({make_block_key(file, block)},
+                                                             [this] { timer_.start_after(0s); })) {
     if (!prefetch_) timer_.start_after(0s);
   }
 
  private:
+  void load_packets() {
+    packets_ =
+        store_.environment_.storage.read_value(make_block_key(file_, block_)).value_or(Block());
+    if (packets_.size() != file_.get_block_chunk_count(block_)) return report_damage();
+    checksum_ = compute_block_checksum(packets_);
+    const auto& checksums = store_.verified_checksums_[file_];
+    const auto found = checksums.find(block_);
+    if (found == checksums.end() || found->second != checksum_) return verify_next_packet();
+    finish_read(std::move(packets_));
+  }
+
+  void verify_next_packet() {
+    if (!is_signed_chunk(packets_[verified_count_], file_,
+                         block_ * kChunksPerBlock + verified_count_, *store_.site_))
+      return report_damage();
+    if (++verified_count_ < packets_.size()) return timer_.start_after(kMinChunkInterval);
+    store_.verified_checksums_[file_][block_] = checksum_;
+    finish_read(std::move(packets_));
+  }
+
+  void report_damage() {
+    if (block_ < store_.get_block_count(file_)) {
+      store_.environment_.counters.increment("drop.fleet_block_damaged");
+      store_.save_block_count(file_, block_);
+    }
+    finish_read(
+        make_error(ErrorCode::not_found, fmt::format("block {} is lost or damaged", block_)));
+  }
+
+  /// The callback may destroy this operation.
+  void finish_read(Result<Block> result) { std::exchange(on_read_, {})(std::move(result)); }
+
+  FileStore& store_;
+  FileId file_;
+  std::size_t block_;
+  Callback<Block> on_read_;
+  Block packets_;
+  std::uint64_t checksum_ = 0;
+  std::size_t verified_count_ = 0;
   Timer timer_;
   OperationHandle prefetch_;
 };
 
-FileStore::FileStore(Environment& environment, CertificatePtr site)
-    : environment_(environment), site_(std::move(site)) {
+class FileStore::FileRead final : public Operation {
+ public:
+  FileRead(FileStore& store, FileId file, Callback<Bytes> on_read)
+      : store_(store),
+        file_(file),
+        on_read_(std::move(on_read)),
+        timer_(store.environment_.scheduler, [this] { read_next_block(); }) {
+    contents_.reserve(file.size);
+    timer_.start_after(0s);
+  }
+
+ private:
+  void read_next_block() {
+    if (next_block_ == file_.get_block_count())
+      return std::exchange(on_read_, {})(std::move(contents_));
+    block_read_ = store_.read_block(file_, next_block_++, [this](const Result<Block>& packets) {
+      if (!packets) return std::exchange(on_read_, {})(tl::unexpected(packets.error()));
+      for (const Buffer& packet : *packets)
+        ByteWriter(contents_).write_bytes(ndn::get_data_content(packet));
+      read_next_block();
+    });
+  }
+
+  FileStore& store_;
+  FileId file_;
+  Callback<Bytes> on_read_;
+  Bytes contents_;
+  std::size_t next_block_ = 0;
+  Timer timer_;
+  OperationHandle block_read_;
+};
+
+FileStore::FileStore(Environment& environment, CertificatePtr site,
+                     std::function<void(std::uint64_t)> free_disk_space)
+    : environment_(environment),
+      site_(std::move(site)),
+      free_disk_space_(std::move(free_disk_space)) {
   load_block_counts();
   for (const Buffer& packet : environment.storage.read_value(kOrderKey).value_or(Block())) {
     const Result<Order> order = verify_order(packet, *site_);
@@ -69,6 +161,9 @@ Result<> FileStore::accept_order(const Buffer& packet) {
     environment_.storage.erase_value(make_block_count_key(file));
     return true;
   });
+  std::erase_if(verified_checksums_,
+                [&](const auto& entry) { return !block_counts_.contains(entry.first); });
+  next_reservation_at_ = {};
   sync_writes();  // A full disk still accepts a transaction that only erases.
   environment_.storage.write_value(kOrderKey, {packet});
   sync_writes();
@@ -80,25 +175,37 @@ std::size_t FileStore::get_block_count(FileId file) const {
   return found == block_counts_.end() ? 0 : found->second;
 }
 
-void FileStore::append_block(FileId file, Block packets) {
-  const std::size_t block = get_block_count(file);
+void FileStore::store_block(FileId file, std::size_t block, Block packets) {
+  reserve_space(file);
   if (!write_error_.empty()) environment_.storage.write_value(kOrderKey, {order_packet_});
+  verified_checksums_[file][block] = compute_block_checksum(packets);
   environment_.storage.write_value(make_block_key(file, block), std::move(packets));
-  save_block_count(file, block + 1);
+  std::size_t block_count = std::max(get_block_count(file), block + 1);
+  while (block_count < file.get_block_count() && has_block_key(file, block_count)) ++block_count;
+  save_block_count(file, block_count);
 }
 
 OperationHandle FileStore::read_block(FileId file, std::size_t block, Callback<Block> on_read) {
-  const std::string key = make_block_key(file, block);
-  return std::make_unique<BlockRead>(
-      environment_, key, [=, this, on_read = std::move(on_read)]() mutable {
-        std::optional<Block> packets = environment_.storage.read_value(key);
-        // The callback may destroy the operation, which owns this lambda.
-        const Callback<Block> callback = std::move(on_read);
-        if (packets && packets->size() == file.get_block_chunk_count(block))
-          return callback(std::move(*packets));
-        if (block < get_block_count(file)) save_block_count(file, block);
-        callback(make_error(ErrorCode::not_found, fmt::format("block {} is not on disk", block)));
-      });
+  return std::make_unique<BlockRead>(*this, file, block, std::move(on_read));
+}
+
+OperationHandle FileStore::read_file(FileId file, Callback<Bytes> on_read) {
+  return std::make_unique<FileRead>(*this, file, std::move(on_read));
+}
+
+bool FileStore::has_block_key(FileId file, std::size_t block) {
+  bool is_found = false;
+  environment_.storage.scan_keys(make_block_key(file, block),
+                                 [&](std::string_view) { is_found = true; });
+  return is_found;
+}
+
+void FileStore::reserve_space(FileId file) {
+  if (environment_.now() < next_reservation_at_) return;
+  next_reservation_at_ = environment_.now() + kReservationInterval;
+  const std::size_t stored_count =
+      std::min(get_block_count(file) * kChunksPerBlock, file.get_chunk_count());
+  free_disk_space_((file.get_chunk_count() - stored_count) * kMaxStoredChunkSize);
 }
 
 void FileStore::load_block_counts() {

@@ -5,6 +5,9 @@
 namespace ridgecast::fleet {
 namespace {
 
+/// A bit of the optional byte after the trial poles.
+constexpr std::uint8_t kMayChangeServicesFlag = 1;
+
 Release read_release(ByteReader& reader) {
   return {reader.read_integer<std::uint32_t>(), read_file_id(reader), read_file_id(reader)};
 }
@@ -56,6 +59,7 @@ Buffer sign_order(const Order& order, const Identity& site) {
   writer.write_integer<std::uint16_t>(order.rejoin_timeout.count());
   writer.write_integer<std::uint8_t>(order.trial_poles.size());
   for (const NodeId pole : order.trial_poles) writer.write_integer(pole);
+  if (order.may_change_services) writer.write_integer(kMayChangeServicesFlag);
   ndn::Name name = make_fleet_name(*site.certificate, kOrderKeyword);
   name.append_number(ndn::component_type::kVersion, order.sequence);
   return sign_data({.name = name, .content = content}, site);
@@ -71,7 +75,8 @@ Result<Order> verify_order(const Buffer& packet, const Certificate& site) {
 
 Result<Order> decode_order(const Buffer& packet) {
   const auto data = ndn::decode_data(packet);
-  if (!data) return make_error(ErrorCode::invalid_input, "the fleet order is not a Data packet");
+  if (!data || data->name.empty())
+    return make_error(ErrorCode::invalid_input, "the fleet order is not a Data packet");
   const auto sequence =
       data->name.get_component(data->name.size() - 1).to_number(ndn::component_type::kVersion);
   ByteReader reader(data->content);
@@ -81,8 +86,10 @@ Result<Order> decode_order(const Buffer& packet) {
               .rejoin_timeout = std::chrono::seconds(reader.read_integer<std::uint16_t>())};
   order.trial_poles.resize(reader.read_integer<std::uint8_t>());
   for (NodeId& pole : order.trial_poles) pole = reader.read_integer<NodeId>();
+  order.may_change_services =
+      reader.has_more() && (reader.read_integer<std::uint8_t>() & kMayChangeServicesFlag) != 0;
   const auto is_too_large = [](FileId file) { return file.size > kMaxFileSize; };
-  if (!reader.is_valid() || order.sequence == 0 ||
+  if (!reader.is_valid() || order.sequence == 0 || order.sequence != sequence ||
       std::ranges::any_of(order.list_files(), is_too_large))
     return make_error(ErrorCode::invalid_input, "the fleet order is malformed");
   return order;
@@ -92,6 +99,15 @@ ndn::Name make_chunk_name(ndn::Name fleet_prefix, FileId file, std::size_t chunk
   fleet_prefix.append_number(ndn::component_type::kGeneric, file.digest)
       .append_number(ndn::component_type::kSegment, chunk);
   return fleet_prefix;
+}
+
+bool is_signed_chunk(const Buffer& packet, FileId file, std::size_t chunk,
+                     const Certificate& site) {
+  const auto data = ndn::decode_data(packet);
+  return data && chunk < file.get_chunk_count() &&
+         data->name == make_chunk_name(make_fleet_name(site), file, chunk) &&
+         data->content.size() == std::min(kChunkSize, file.size - chunk * kChunkSize) &&
+         is_signed_by(*data, site);
 }
 
 std::vector<Buffer> sign_block(ByteSpan contents, FileId file, std::size_t block,

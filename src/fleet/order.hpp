@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/time.hpp"
 #include "ndn/data.hpp"
 #include "security/certificate.hpp"
 
@@ -11,6 +12,8 @@ inline constexpr std::size_t kChunkSize = 1200;
 inline constexpr std::size_t kChunksPerBlock = 64;
 inline constexpr std::size_t kMaxFileSize = std::size_t{64} << 20;
 inline constexpr std::size_t kMaxTrialPoleCount = 16;
+/// Limits the time that a pole spends on verifying signatures.
+inline constexpr Duration kMinChunkInterval = 2ms;
 
 /// Identifies a package or a configuration by its contents. An absent file has size 0.
 struct FileId {
@@ -60,9 +63,12 @@ struct Order {
   /// These poles run `newest` once, and then return to the release that they had.
   std::vector<NodeId> trial_poles;
   std::chrono::seconds rejoin_timeout = 120s;
+  /// A release passes although the pole loses one of its Services.
+  bool may_change_services = false;
 
   /// Returns the files that are present, those of `active` first.
   std::vector<FileId> list_files() const;
+  bool has_config(FileId file) const { return file == active.config || file == newest.config; }
   bool operator==(const Order&) const = default;
 };
 
@@ -78,6 +84,8 @@ Result<Order> verify_order(const Buffer& packet, const Certificate& site);
 
 /// Returns `<fleet_prefix>/<digest>/seg=<chunk>`.
 ndn::Name make_chunk_name(ndn::Name fleet_prefix, FileId file, std::size_t chunk);
+/// Returns true if `packet` is that chunk of `file`, whole, and the key of `site` has signed it.
+bool is_signed_chunk(const Buffer& packet, FileId file, std::size_t chunk, const Certificate& site);
 /// Returns the Data packets of one block of `contents`, whose identifier is `file`.
 std::vector<Buffer> sign_block(ByteSpan contents, FileId file, std::size_t block,
                                const Identity& site);

@@ -11,9 +11,9 @@ ReleaseId select_release(ReleaseHost& host) {
 
   const bool is_pending =
       attempt.outcome == Attempt::Outcome::pending && host.is_staged(attempt.release);
-  // The last choice is for a release that has left data which no earlier one can open.
   const std::array choices{is_pending ? attempt.release : state.confirmed, state.confirmed,
-                           kInstalledRelease, attempt.release};
+                           kInstalledRelease,
+                           attempt.has_rolled_back ? state.confirmed : attempt.release};
   const std::size_t index = state.start_count++ / kStartsPerRelease % choices.size();
   // An attempt whose starts cannot be counted might never end.
   ReleaseId release = host.save_boot_state(state) ? choices[index] : state.confirmed;

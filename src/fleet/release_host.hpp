@@ -1,10 +1,12 @@
 #pragma once
 
 #include "fleet/order.hpp"
+#include "fleet/services.hpp"
 
 namespace ridgecast::fleet {
 
-/// One run of a release that has yet to prove that the pole rejoins the mesh with it.
+/// One run of a release that has yet to prove that the pole rejoins the mesh with it, and keeps
+/// its services.
 struct Attempt {
   /// These values are stored.
   enum class Outcome : std::uint8_t { none, pending, passed, not_started, not_rejoined };
@@ -17,6 +19,13 @@ struct Attempt {
   /// The pole has rejoined once it has this many routes.
   std::size_t route_count = 0;
   std::chrono::seconds rejoin_timeout{};
+
+  /// What the pole offered before the attempt.
+  Services services;
+  /// With `not_rejoined`: empty, or which of `services` was missing although the pole had rejoined.
+  std::string lost_service;
+  /// Another release has opened the store since the attempt.
+  bool has_rolled_back = false;
 };
 
 /// Decides which release a pole starts. The installed program and every later release share it.
@@ -56,6 +65,7 @@ class ReleaseHost {
 
 /// Counts a start of the pole, and returns the release to run: that of a pending attempt, else the
 /// confirmed one, else the installed one. Each gets a few starts before the next one takes over.
+/// The last resort is the latest attempt's release, which may have left data that no other opens.
 ReleaseId select_release(ReleaseHost& host);
 
 }  // namespace ridgecast::fleet

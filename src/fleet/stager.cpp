@@ -32,26 +32,21 @@ void Stager::try_stage_release(const Release& release, std::vector<ReleaseId> re
     return;
   release_ = release;
   retained_ = std::move(retained);
-  files_.package.reserve(release.package.size);
-  read_next_block();
+  read_file(release.config, files_.config, [this] {
+    read_file(release_.package, files_.package, [this] {
+      operation_ = host_.stage_release(release_.get_id(), std::exchange(files_, {}), retained_,
+                                       std::bind_front(&Stager::finish_staging, this));
+    });
+  });
 }
 
-void Stager::read_next_block() {
-  const bool has_config = files_.config.size() >= release_.config.size;
-  const FileId file = has_config ? release_.package : release_.config;
-  Bytes& contents = has_config ? files_.package : files_.config;
-  if (contents.size() >= file.size) {
-    operation_ = host_.stage_release(release_.get_id(), std::exchange(files_, {}), retained_,
-                                     std::bind_front(&Stager::finish_staging, this));
-    return;
-  }
-  const std::size_t block = contents.size() / (kChunkSize * kChunksPerBlock);
-  operation_ = store_.read_block(file, block, [this, &contents](const auto& packets) {
-    if (!packets) return finish_staging({});  // The download resumes at this block.
-    for (const Buffer& packet : *packets)
-      ByteWriter(contents).write_bytes(ndn::get_data_content(packet));
-    read_next_block();
-  });
+void Stager::read_file(FileId file, Bytes& contents, std::function<void()> on_read) {
+  operation_ =
+      store_.read_file(file, [this, &contents, on_read = std::move(on_read)](Result<Bytes> result) {
+        if (!result) return finish_staging({});  // The download resumes at the damaged block.
+        contents = std::move(*result);
+        on_read();
+      });
 }
 
 void Stager::finish_staging(const Result<>& result) {

@@ -23,7 +23,7 @@ class Stager {
     TimePoint retry_at;
   };
 
-  void read_next_block();
+  void read_file(FileId file, Bytes& contents, std::function<void()> on_read);
   void finish_staging(const Result<>& result);
 
   Scheduler& scheduler_;

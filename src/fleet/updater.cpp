@@ -12,18 +12,30 @@ constexpr Duration kUpdateInterval = 250ms;
 constexpr Duration kRestartDelay = 3s;
 /// A confirmed release that has run for this long has started successfully.
 constexpr Duration kStableUptime = 10s;
+/// For this long after new radio settings, the radios may still be on their previous channels.
+constexpr Duration kRadioChangeDelay = 15s;
 /// After rejoining, a release must run for this fraction of the rejoin timeout.
 constexpr int kProbationDivisor = 4;
 /// A pole that is no better connected after its rollback tries again after this many timeouts.
 constexpr int kRetryTimeoutCount = 5;
 
+std::string describe_failure(const Attempt& attempt) {
+  if (attempt.outcome == Outcome::not_started || attempt.outcome == Outcome::passed)
+    return "the release crashed, hung or lost power at each start";
+  if (!attempt.lost_service.empty()) return attempt.lost_service;
+  return fmt::format("the pole did not rejoin the mesh within {} s",
+                     attempt.rejoin_timeout.count());
+}
+
 }  // namespace
 
-Updater::Updater(Node& node, FileStore& store, ReleaseHost& host)
+Updater::Updater(Node& node, FileStore& store, ReleaseHost& host,
+                 std::function<Services()> probe_services)
     : node_(node),
       scheduler_(node.get_environment().scheduler),
       store_(store),
       host_(host),
+      probe_services_(std::move(probe_services)),
       stager_(scheduler_, store, host),
       running_(host.get_running_release()),
       state_(host.load_boot_state()),
@@ -35,9 +47,10 @@ Updater::Updater(Node& node, FileStore& store, ReleaseHost& host)
 
 telemetry::ReleaseReport Updater::get_report() {
   using enum telemetry::ReleaseState;
-  const Release& newest = store_.get_order().newest;
+  const Order& order = store_.get_order();
+  const Release& newest = order.newest;
   telemetry::ReleaseReport report{.running_release = get_release_number(running_),
-                                  .order_sequence = store_.get_order().sequence};
+                                  .order_sequence = order.sequence};
   report.download_percent = stager_.get_download_percent(newest);
   const Outcome outcome = get_outcome(newest);
   if (!save_error_.empty()) {
@@ -45,18 +58,17 @@ telemetry::ReleaseReport Updater::get_report() {
     report.error = save_error_;
   } else if (state_.attempt.outcome == Outcome::pending || !timer_.is_running() || plan_attempt()) {
     report.state = switching;
-  } else if (running_ == newest.get_id()) {
+  } else if (running_ == newest.get_id() && !is_running_rejected_release()) {
     report.state = current;
   } else if (outcome == Outcome::passed && state_.attempt.is_trial) {
     report.state = trial_passed;
-  } else if (outcome != Outcome::none) {
+  } else if (outcome != Outcome::none || running_ == newest.get_id()) {
     report.state = rolled_back;
-    report.error = outcome != Outcome::not_rejoined
-                       ? "the release crashed, hung or lost power at each start"
-                       : fmt::format("the pole did not rejoin the mesh within {} s",
-                                     state_.attempt.rejoin_timeout.count());
+    report.error = describe_failure(state_.attempt);
   } else if (host_.is_staged(newest.get_id())) {
     report.state = staged;
+    if (running_ != order.active.get_id())
+      report.error = "it does not run the active release; the next switch replaces its release";
   } else {
     report.error = stager_.get_error(newest);
     report.state = report.error.empty() ? downloading : refused;
@@ -68,57 +80,128 @@ telemetry::ReleaseReport Updater::get_report() {
 void Updater::update_state() {
   timer_.start_after(kUpdateInterval);
   if (state_.attempt.outcome == Outcome::pending) return judge_attempt();
-  const TimePoint now = scheduler_.now();
-  if (state_.start_count > 0 && now >= started_at_ + kStableUptime &&
-      save_state({.confirmed = running_, .attempt = state_.attempt}))
-    host_.set_watchdog(0s);
-  if (state_.attempt.outcome > Outcome::passed && has_rejoined()) connected_at_ = now;
+  record_successful_start();
+  if ((state_.attempt.outcome > Outcome::passed || is_last_resort()) && has_rejoined())
+    connected_at_ = scheduler_.now();
+  if (should_end_last_resort()) return restart_with_state({state_.confirmed, 0, state_.attempt});
 
   const Order& order = store_.get_order();
   for (const Release& release : {order.active, order.newest}) {
     stager_.try_stage_release(
         release, {running_, state_.confirmed, order.active.get_id(), order.newest.get_id()});
   }
-  // The first plan stands, because it counts the routes before other poles restart.
+  start_planned_attempt();
+}
+
+void Updater::record_successful_start() {
+  BootState state = state_;
+  Attempt& attempt = state.attempt;
+  if (attempt.outcome != Outcome::none && running_ != attempt.release)
+    attempt.has_rolled_back = true;
+  if (scheduler_.now() >= started_at_ + kStableUptime) {
+    state.start_count = 0;
+    if (attempt.outcome == Outcome::not_started && running_ == attempt.release &&
+        running_ == state.confirmed)
+      attempt.outcome = Outcome::passed;
+  }
+  if (state.start_count == state_.start_count && attempt.outcome == state_.attempt.outcome &&
+      attempt.has_rolled_back == state_.attempt.has_rolled_back)
+    return;
+  if (save_state(state) && state.start_count == 0) host_.set_watchdog(0s);
+}
+
+bool Updater::is_last_resort() const {
+  return running_ == state_.attempt.release && running_ != state_.confirmed;
+}
+
+bool Updater::is_running_rejected_release() const {
+  return is_last_resort() && state_.attempt.outcome > Outcome::passed;
+}
+
+bool Updater::should_end_last_resort() const {
+  if (!is_last_resort()) return false;
+  const TimePoint start = is_running_rejected_release() ? started_at_ : connected_at_;
+  return state_.attempt.has_rolled_back ||
+         scheduler_.now() >= start + state_.attempt.rejoin_timeout;
+}
+
+void Updater::start_planned_attempt() {
+  const TimePoint now = scheduler_.now();
   const std::optional<Attempt> attempt = plan_attempt();
-  if (!attempt || !planned_attempt_ || planned_attempt_->order_sequence != order.sequence) {
+  // The first plan stands, because it counts the routes before other poles restart.
+  if (!attempt || !planned_attempt_ || planned_attempt_->release != attempt->release ||
+      planned_attempt_->order_sequence != attempt->order_sequence ||
+      planned_attempt_->is_trial != attempt->is_trial) {
     planned_attempt_ = attempt;
     planned_at_ = now;
-  } else if (now >= planned_at_ + kRestartDelay &&
-             save_state({.confirmed = running_, .attempt = *planned_attempt_})) {
-    timer_.cancel();
-    host_.request_restart();
   }
+  if (!attempt) return;
+  const Services services = probe_services_();
+  const bool is_restoration = attempt->release == state_.confirmed;
+  // A restoration waits until the power has stopped failing.
+  if (now < planned_at_ + (is_restoration ? kStableUptime : kRestartDelay)) return;
+  planned_attempt_->services = store_.get_order().may_change_services || is_restoration
+                                   ? Services{.radio_digest = services.radio_digest}
+                                   : services;
+  const bool keeps_confirmed =
+      is_restoration || is_running_rejected_release() || attempt->release == running_;
+  restart_with_state({keeps_confirmed ? state_.confirmed : running_, 0, *planned_attempt_});
 }
 
 void Updater::judge_attempt() {
-  if (running_ != state_.attempt.release) return end_attempt(Outcome::not_started);
+  const Attempt& attempt = state_.attempt;
+  if (running_ != attempt.release) return end_attempt(Outcome::not_started);
   const TimePoint now = scheduler_.now();
-  const Duration timeout = state_.attempt.rejoin_timeout;
-  if (!rejoined_at_ && has_rejoined()) rejoined_at_ = now;
-  if (now >= (rejoined_at_ ? *rejoined_at_ + timeout / kProbationDivisor : started_at_ + timeout))
-    end_attempt(rejoined_at_ ? Outcome::passed : Outcome::not_rejoined);
+  const Duration timeout = attempt.rejoin_timeout;
+  const Services services = probe_services_();
+  const Duration radio_delay = services.radio_digest == attempt.services.radio_digest
+                                   ? Duration()
+                                   : std::min(kRadioChangeDelay, timeout / 2);
+  if (!rejoined_at_ && now >= started_at_ + radio_delay && has_rejoined()) rejoined_at_ = now;
+  const bool is_overdue = now >= started_at_ + timeout;
+  if (!rejoined_at_) {
+    if (is_overdue) end_attempt(Outcome::not_rejoined);
+  } else if (now >= *rejoined_at_ + timeout / kProbationDivisor) {
+    std::string lost_service = describe_lost_service(attempt.services, services);
+    if (lost_service.empty()) return end_attempt(Outcome::passed);
+    if (is_overdue) end_attempt(Outcome::not_rejoined, std::move(lost_service));
+  }
 }
 
-void Updater::end_attempt(Outcome outcome) {
+void Updater::end_attempt(Outcome outcome, std::string lost_service) {
   BootState state{.confirmed = state_.confirmed, .attempt = state_.attempt};
   state.attempt.outcome = outcome;
-  if (outcome == Outcome::not_started || (outcome == Outcome::passed && !state.attempt.is_trial))
-    state.confirmed = running_;
-  if (!save_state(state)) return;  // If the disk goes on failing, the watchdog ends the attempt.
-  if (state.confirmed == running_) return host_.set_watchdog(0s);
-  timer_.cancel();
-  host_.request_restart();
+  state.attempt.lost_service = std::move(lost_service);
+  if (outcome == Outcome::passed && !state.attempt.is_trial) state.confirmed = running_;
+  // If the disk goes on failing, the watchdog ends the attempt.
+  if (outcome != Outcome::not_started && state.confirmed != running_)
+    return restart_with_state(state);
+  if (save_state(state)) host_.set_watchdog(0s);
 }
 
 std::optional<Attempt> Updater::plan_attempt() {
   const Order& order = store_.get_order();
+  const Attempt& last_attempt = state_.attempt;
+  // Power losses look like crashes, so a confirmed release that the launcher has given up on gets
+  // one more attempt.
+  if (running_ != state_.confirmed && !is_last_resort() && host_.is_staged(state_.confirmed) &&
+      (last_attempt.release != state_.confirmed || last_attempt.outcome != Outcome::not_started)) {
+    return Attempt{.outcome = Outcome::pending,
+                   .release = state_.confirmed,
+                   .order_sequence = std::max(last_attempt.order_sequence, order.sequence),
+                   .route_count = 1,
+                   .rejoin_timeout = last_attempt.rejoin_timeout};
+  }
   const bool is_trial =
       std::ranges::count(order.trial_poles, node_.get_config().identity->get_id());
   const Release& release = is_trial ? order.newest : order.active;
-  // The number also protects a pole that has lost its store from a replayed order.
-  if (release.get_id() == running_ || release.number < get_release_number(running_) ||
+  if ((release.get_id() == running_ && (is_trial || running_ == state_.confirmed)) ||
       !host_.is_staged(release.get_id()))
+    return std::nullopt;
+  // After a partition, the winning order may have a lower release number. Only an order to run it
+  // now counts, and the sequence protects a pole that has lost its store from a replayed order.
+  if (release.number < get_release_number(running_) &&
+      (release != order.newest || order.sequence < last_attempt.order_sequence))
     return std::nullopt;
   const bool is_retry_due =
       scheduler_.now() >= connected_at_ + kRetryTimeoutCount * order.rejoin_timeout;
@@ -149,6 +232,12 @@ Outcome Updater::get_outcome(const Release& release) const {
 bool Updater::has_rejoined() {
   return node_.get_directory().is_ready() &&
          node_.get_router().list_routes().size() >= state_.attempt.route_count;
+}
+
+void Updater::restart_with_state(const BootState& state) {
+  if (!save_state(state)) return;
+  timer_.cancel();
+  host_.request_restart();
 }
 
 bool Updater::save_state(const BootState& state) {

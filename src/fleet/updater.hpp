@@ -7,23 +7,35 @@
 namespace ridgecast::fleet {
 
 /// Carries out the newest order on a pole: it stages releases, restarts into them, and rolls back
-/// from one with which the pole does not rejoin the mesh.
+/// from one with which the pole does not rejoin the mesh, or loses a service.
 class Updater {
  public:
-  Updater(Node& node, FileStore& store, ReleaseHost& host);
+  /// `probe_services` is called several times a second before and during an attempt.
+  Updater(Node& node, FileStore& store, ReleaseHost& host,
+          std::function<Services()> probe_services);
 
   /// Leaves `version` empty.
   telemetry::ReleaseReport get_report();
 
  private:
   void update_state();
+  /// Tells the launcher that the running release has opened the store, and later that it is stable.
+  void record_successful_start();
+  /// Returns true if the running release is that of an ended attempt, and is not confirmed: the
+  /// launcher could start no other, or took power losses for crashes.
+  bool is_last_resort() const;
+  bool is_running_rejected_release() const;
+  bool should_end_last_resort() const;
+  void start_planned_attempt();
   void judge_attempt();
-  void end_attempt(Attempt::Outcome outcome);
+  void end_attempt(Attempt::Outcome outcome, std::string lost_service = "");
   /// Returns the attempt that the order calls for now, if any.
   std::optional<Attempt> plan_attempt();
   /// Returns how `release` fared, unless the order has asked for it again since.
   Attempt::Outcome get_outcome(const Release& release) const;
   bool has_rejoined();
+  /// Does nothing if the disk fails.
+  void restart_with_state(const BootState& state);
   /// Leaves `state_` unchanged, and returns false, if the disk fails.
   bool save_state(const BootState& state);
 
@@ -31,6 +43,7 @@ class Updater {
   Scheduler& scheduler_;
   const FileStore& store_;
   ReleaseHost& host_;
+  std::function<Services()> probe_services_;
   Stager stager_;
   ReleaseId running_;
   BootState state_;

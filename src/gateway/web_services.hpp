@@ -14,6 +14,8 @@ class WebServices {
 
   /// The node is not a phone.
   telemetry::Collector& get_collector() { return telemetry_->get_collector(); }
+  /// Returns "" if there is no gateway.
+  std::string get_gateway_url() const { return gateway_ ? gateway_->get_url() : ""; }
 
  private:
   std::optional<telemetry::TelemetryService> telemetry_;

@@ -78,6 +78,8 @@ struct DaemonConfig {
   std::vector<InterfaceConfig> interfaces;
   std::vector<TunnelConfig> tunnels;
   std::optional<GatewayConfig> gateway;
+  /// The radio.conf that the running fleet release has for this pole. Empty: the installed one.
+  std::string radio_settings;
 };
 
 }  // namespace ridgecast

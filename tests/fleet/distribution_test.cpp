@@ -15,6 +15,19 @@ class DistributionTest : public FleetMesh {
       EXPECT_EQ(pole.host.staged_files[order_.newest.get_id()].package, compute_file_id(package_));
   }
 
+  /// Flips one bit of the last chunk's content in the `block`th block of a pole's store.
+  void damage_block(std::size_t index, std::size_t block) {
+    MemoryStorage& storage = mesh_.get_storage(index);
+    const std::string key = list_block_keys(index).at(block);
+    Storage::Value packets = storage.read_value(key).value();
+    Bytes packet(packets.back().begin(), packets.back().end());
+    packet[packet.size() / 2] ^= 1;
+    packets.back() = Buffer(packet);
+    storage.write_value(key, packets);
+    storage.sync_writes([](const Result<>&) {});
+    mesh_.run_for(1s);
+  }
+
   std::vector<std::string> list_block_keys(std::size_t index) {
     std::vector<std::string> keys;
     mesh_.get_storage(index).scan_prefix(
@@ -127,6 +140,40 @@ TEST_F(DistributionTest, ALostBlockIsFetchedAgainForTheNextPole) {
   mesh_.get_storage(4).erase_value(list_block_keys(4)[2]);
   poles_[5].has_power = true;
   expect_staged_package();
+}
+
+TEST_F(DistributionTest, ADamagedBlockIsNotStagedAndOnlyItIsFetchedAgain) {
+  send_release(package_, "");
+  order_switch();
+  ASSERT_TRUE(wait_for_state(ReleaseState::current));
+  damage_block(5, 0);
+  const std::uint64_t chunk_count = mesh_.get_counter(5, "fleet.requested_chunks");
+  send_release({}, "second");
+  expect_staged_package();
+  EXPECT_EQ(mesh_.get_counter(5, "drop.fleet_block_damaged"), 1);
+  EXPECT_EQ(mesh_.get_counter(5, "fleet.requested_chunks"), chunk_count + kChunksPerBlock + 1);
+}
+
+TEST_F(DistributionTest, NeighboursWithDifferentDamagedBlocksServeNeitherAndRepairEachOther) {
+  cut_power(5);
+  send_release(package_, "");
+  ASSERT_TRUE(wait_for_state(ReleaseState::staged));
+  mesh_.set_link(2, 3, 1);
+  damage_block(4, 0);
+  damage_block(3, 1);
+  poles_[5].has_power = true;
+  expect_staged_package();
+  EXPECT_EQ(mesh_.get_counter(5, "drop.fleet_bad_signature"), 0);
+  EXPECT_EQ(mesh_.get_counter(4, "drop.fleet_block_damaged"), 1);
+}
+
+TEST_F(DistributionTest, AnOrderWithASequenceBeyond32BitsIsMalformed) {
+  const Buffer packet = sign_order({.sequence = 1}, mesh_.site);
+  ndn::Name name = make_fleet_name(*mesh_.site.certificate, kOrderKeyword);
+  name.append_number(ndn::component_type::kVersion, (std::uint64_t{1} << 32) + 1);
+  EXPECT_TRUE(decode_order(packet));
+  EXPECT_FALSE(decode_order(
+      ndn::encode_digest_data({.name = name, .content = ndn::get_data_content(packet)})));
 }
 
 }  // namespace

@@ -90,7 +90,12 @@ void FleetMesh::start_process(std::size_t index) {
   if (!pole.has_process || pole.get_config() == "hang") return;
   mesh_.start_node(index);
   pole.distributor.emplace(mesh_.get_node(index));
-  pole.updater.emplace(mesh_.get_node(index), pole.distributor->get_store(), pole.host);
+  pole.updater.emplace(mesh_.get_node(index), pole.distributor->get_store(), pole.host, [&pole] {
+    return Services{
+        .player_host = "::",
+        .player_port = static_cast<std::uint16_t>(pole.get_config() == "new port" ? 81 : 80),
+        .radio_digest = pole.get_config() == "new channel"};
+  });
 }
 
 void FleetMesh::end_process(std::size_t index) {

@@ -22,6 +22,17 @@ class SwitchTest : public FleetMesh {
     order_switch();
     ASSERT_TRUE(wait_for_state(ReleaseState::current));
   }
+  /// Starts pole `index` `start_count` times, for `uptime` each.
+  void interrupt_starts(std::size_t index, int start_count, Duration uptime = 1s) {
+    while (start_count-- > 0) {
+      cut_power(index);
+      poles_[index].has_power = true;
+      mesh_.run_for(uptime);
+    }
+  }
+  std::uint32_t get_confirmed_number(std::size_t index) const {
+    return get_release_number(poles_[index].host.boot_state.confirmed);
+  }
 };
 
 TEST_F(SwitchTest, TrialPolesReturnAndThenAllSwitchTogetherToANewProtocol) {
@@ -152,6 +163,107 @@ TEST_F(SwitchTest, APoleThatCannotRecordAnAttemptDoesNotMakeIt) {
   EXPECT_EQ(poles_[5].start_times.size(), 1);
   poles_[5].host.is_read_only = false;
   EXPECT_TRUE(wait_for_state(ReleaseState::current));
+}
+
+TEST_F(SwitchTest, NoNumberOfPowerLossesConfirmsARejectedReleaseOrLosesTheConfirmedOne) {
+  deploy_release("good");
+  stage_release("no reception");
+  for (int loss_count = 1; loss_count <= 13; ++loss_count) {
+    // An older launcher, or a previous release that is older, leaves `has_rolled_back` unset.
+    for (const bool is_rollback_recorded : {true, false}) {
+      SCOPED_TRACE(testing::Message() << loss_count << ' ' << is_rollback_recorded);
+      order_.trial_poles.clear();
+      order_trial({5});
+      ASSERT_TRUE(wait_for_state(ReleaseState::rolled_back, {5}));
+      mesh_.run_for(11s);
+      interrupt_starts(5, loss_count - 1);
+      poles_[5].host.boot_state.attempt.has_rolled_back = is_rollback_recorded;
+      interrupt_starts(5, 1);
+      for (int second = 0; second < 70; ++second) {
+        ASSERT_EQ(get_confirmed_number(5), 1);
+        mesh_.run_for(1s);
+      }
+      ASSERT_EQ(list_running_releases()[5], 1);
+      ASSERT_EQ(mesh_.get_node(5).get_router().list_routes().size(), 5);
+    }
+  }
+}
+
+TEST_F(SwitchTest, PowerLossesDoNotStartAReleaseThatHasOnlyPassedItsTrial) {
+  stage_release("good");
+  order_trial({5});
+  ASSERT_TRUE(wait_for_state(ReleaseState::trial_passed, {5}));
+  for (int loss_count = 0; loss_count < 13; ++loss_count) {
+    interrupt_starts(5, 1);
+    EXPECT_EQ(list_running_releases()[5], 0);
+  }
+}
+
+TEST_F(SwitchTest, OnlyTheSwitchConfirmsAReleaseThatATrialPoleHadToKeep) {
+  stage_release("new format");
+  order_trial({5});
+  ASSERT_TRUE(wait_for_state(ReleaseState::current, {5}));
+  mesh_.run_for(60s);
+  EXPECT_EQ(get_confirmed_number(5), 0);
+  order_switch();
+  ASSERT_TRUE(wait_for_state(ReleaseState::current));
+  EXPECT_EQ(get_confirmed_number(5), 1);
+}
+
+TEST_F(SwitchTest, AfterAPartitionAllPolesRunTheReleaseOfTheWinningSwitch) {
+  mesh_.set_link(2, 3, 1);
+  for (const char* config : {"a", "b", "c"}) send_release(package_, config);
+  order_switch();
+  ASSERT_TRUE(wait_for_state(ReleaseState::current, {0, 1, 2}));
+  const Release release{1, {}, compute_file_id(to_bytes("other side"))};
+  order_ = {order_.sequence + 1, release, release, {}, 20s};
+  ASSERT_TRUE(poles_[5].distributor->submit_order(sign_order(order_, mesh_.site)));
+  submit_file(*poles_[5].distributor, to_bytes("other side"), mesh_.site);
+  ASSERT_TRUE(wait_for_state(ReleaseState::current, {3, 4, 5}));
+  mesh_.set_link(2, 3, 0);
+  ASSERT_TRUE(wait_for_state(ReleaseState::current));
+  for (const Pole& pole : poles_) EXPECT_EQ(pole.get_config(), "other side");
+}
+
+TEST_F(SwitchTest, AWinningOrderThatOnlyStagesRestartsNoPoleUntilItsSwitch) {
+  deploy_release("first");
+  const Release first = order_.active;
+  deploy_release("second");
+  order_.active = order_.newest = first;  // As an operator beyond a partition knows them.
+  order_.newest.number = 0;
+  stage_release("other side");
+  mesh_.run_for(60s);
+  EXPECT_THAT(list_running_releases(), Each(2));
+  EXPECT_THAT(poles_[3].updater->get_report().error,
+              testing::HasSubstr("not run the active release"));
+  order_trial({3});
+  ASSERT_TRUE(wait_for_state(ReleaseState::trial_passed, {3}));
+  order_switch();
+  ASSERT_TRUE(wait_for_state(ReleaseState::current));
+  for (const Pole& pole : poles_) EXPECT_EQ(pole.get_config(), "other side");
+}
+
+TEST_F(SwitchTest, AReleaseThatMovesThePlayerPassesOnlyIfTheOrderAllowsIt) {
+  stage_release("new port");
+  order_trial({5});
+  ASSERT_TRUE(wait_for_state(ReleaseState::rolled_back, {5}));
+  EXPECT_EQ(poles_[5].updater->get_report().error, "the player no longer answered at [::]:80");
+  order_switch();
+  ASSERT_TRUE(wait_for_state(ReleaseState::rolled_back));
+  order_.may_change_services = true;
+  order_switch();
+  EXPECT_TRUE(wait_for_state(ReleaseState::current));
+}
+
+TEST_F(SwitchTest, RoutesFromBeforeTheRadioHasChangedChannelDoNotPassATrial) {
+  extra_filter_ = [&](std::size_t sender, std::size_t receiver, Bytes&) {
+    return std::max(sender, receiver) < 5 || poles_[5].get_config().empty() ||
+           mesh_.scheduler.now() < poles_[5].start_times.back() + 2s;
+  };
+  order_.rejoin_timeout = 60s;
+  stage_release("new channel");
+  order_trial({5});
+  EXPECT_TRUE(wait_for_state(ReleaseState::rolled_back, {5}));
 }
 
 /// One whole upgrade of three custodians. All but the operator's pole lose power after

@@ -42,6 +42,8 @@ std::vector<Buffer> create_seed_inputs() {
   return {
       withdrawal,
       sign_revocation({NodeId{1}, 1, {{2, 3}}}, fixture.site).value(),
+      sign_announcement({AnnouncementId{1}, 2s, "text", {{"pole-*"}, {{1, 2, 3}}}}, fixture.site)
+          .value(),
       encode_without_checksum(SyncRequest{.fingerprints = {1, 2}}),
       encode_without_checksum(SyncReply{.child_hashes = {1}, .records = bundle}),
       encode_without_checksum(RecordPush{bundle}),

@@ -1,0 +1,25 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+namespace ridgecast::fleet {
+
+/// What a pole offers to phones. A release passes only if it keeps all of it.
+struct Services {
+  /// The numeric address on which the player listens. Empty if the player does not answer.
+  std::string player_host;
+  /// As configured, so 0 stands for any port.
+  std::uint16_t player_port = 0;
+  bool has_https = false;
+  bool has_access_interface = false;
+  /// The access radio's radar check outlasts an attempt, which therefore cannot judge that radio.
+  bool has_long_radar_check = false;
+  /// Identifies the radio settings that the release has delivered; 0 if it has none.
+  std::uint64_t radio_digest = 0;
+};
+
+/// Describes the first service of `previous` that `current` lacks; empty if there is none.
+std::string describe_lost_service(const Services& previous, const Services& current);
+
+}  // namespace ridgecast::fleet
