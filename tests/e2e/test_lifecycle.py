@@ -41,10 +41,10 @@ def start_feed(publisher: Node, name: str, key: Path) -> subprocess.Popen[bytes]
 
 
 def wait_for_acknowledgements(publisher: Node, name: str, segment_count: int) -> None:
-    wait_until(
-        lambda: publisher.get_publication(name).get("fully_acknowledged_count", 0) >= segment_count,
-        f"{segment_count} acknowledged segments of {name}",
-    )
+    def count_acknowledged_segments() -> int:
+        return int(publisher.get_publication(name).get("fully_acknowledged_count", 0))
+
+    wait_until(lambda: count_acknowledged_segments() >= segment_count, f"custody of {name}")
 
 
 def test_site_key_restores_a_withdrawn_clip_until_it_orders_erasure(chain: list[Node]) -> None:
