@@ -2,6 +2,10 @@
 
 #include <gtest/gtest.h>
 
+#include <deque>
+#include <map>
+#include <random>
+
 namespace ridgecast {
 namespace {
 
@@ -17,6 +21,32 @@ TEST(SchedulerTest, RunsTimersByExpiryThenByStartOrder) {
   scheduler.run_until(TimePoint{2s});
   EXPECT_EQ(order, "abc");
   EXPECT_EQ(scheduler.get_next_expiry(), TimePoint::max());
+}
+
+TEST(SchedulerTest, KeepsItsOrderAfterManyRestartsAndCancellations) {
+  Scheduler scheduler;
+  std::mt19937 random(1);
+  std::vector<std::size_t> order;
+  std::deque<Timer> timers;
+  for (std::size_t index = 0; index < 300; ++index)
+    timers.emplace_back(scheduler, [&order, index] { order.push_back(index); });
+  std::multimap<Duration, std::size_t> running;
+  for (int step = 0; step < 3000; ++step) {
+    const std::size_t index = random() % timers.size();
+    std::erase_if(running, [&](const auto& entry) { return entry.second == index; });
+    const Duration delay(random() % 50);
+    if (step % 4 == 0) {
+      timers[index].cancel();
+    } else {
+      timers[index].start_after(delay);
+      running.emplace(delay, index);
+    }
+  }
+  scheduler.run_until(TimePoint{1s});
+  std::vector<std::size_t> expected;
+  expected.reserve(running.size());
+  for (const auto& [delay, index] : running) expected.push_back(index);
+  EXPECT_EQ(order, expected);
 }
 
 TEST(SchedulerTest, StartNoLaterThanOnlyMovesAnExpiryEarlier) {

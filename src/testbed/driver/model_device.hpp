@@ -17,6 +17,10 @@ class ModelDevice : protected ModelKernel, public SocketDevice {
 
   KernelPort& get_kernel_port() { return *this; }
 
+  void deliver_tcp_frame(LinkAddress sender, const Frame& frame) {
+    if (on_tcp_frame_received) on_tcp_frame_received(sender, frame);
+  }
+
   /// Handles every notification but received frames, which each driver delivers in its own form.
   void report_device_event(const Notification& notification, Node& node) {
     using enum Notification::Type;

@@ -82,12 +82,12 @@ ModelFrame create_audited_frame(TrafficAuditor& auditor, const Port& sender, Dur
                                 NodeIndex destination, Frame&& frame, AccessCategory category,
                                 EventSink& sink) {
   ModelFrame created = create_model_frame(destination, std::move(frame), category);
-  if (created.is_management) return created;
+  const bool is_uplink = sender.device.properties.is_point_to_point;
+  if (created.is_management || (created.kind.is_tcp() && !is_uplink)) return created;
   if (created.kind.first_message == MessageType{}) {
     created.kind.layer = find_packet_layer(*created.contents);
   }
-  created.is_traced =
-      sender.device.properties.is_point_to_point || find_sampled_reply(*created.contents);
+  created.is_traced = is_uplink || find_sampled_reply(*created.contents);
   if (!created.is_traced) auditor.on_frame_sent({time, sender.node}, *created.contents, sink);
   return created;
 }

@@ -120,10 +120,16 @@ class EmulatedDaemon final : EventSink {
     const Notification& notification = record.notification;
     lag_.add_sample(EventLoop::read_clock() - recorder_.to_time_point(notification.time));
     Node& node = daemon_.get_node();
-    devices_.at(notification.face)->report_device_event(notification, node);
+    Device& device = *devices_.at(notification.face);
+    device.report_device_event(notification, node);
+    const Neighbor sender{notification.face, to_link_address(notification.sender)};
     for (ByteReader frames(record.frames); frames.has_more();) {
-      node.on_bytes_received({notification.face, to_link_address(notification.sender)},
-                             frames.read_element().value);
+      const auto [type, wire] = frames.read_element();
+      if (static_cast<RecordType>(type) == RecordType::tcp_frame) {
+        device.deliver_tcp_frame(sender.address, decode_frame(wire).value());
+      } else {
+        node.on_bytes_received(sender, wire);
+      }
     }
   }
 

@@ -78,7 +78,9 @@ void write_notification(const Notification& notification, Bytes& output) {
       writer.write_var_number(count);
     if (!notification.frames) return;
     for (const ModelFrame& frame : *notification.frames) {
-      write_element(RecordType::frame, output, [&](ByteWriter<>&) {
+      if (frame.kind.is_tcp() && frame.is_altered) continue;
+      const RecordType type = frame.kind.is_tcp() ? RecordType::tcp_frame : RecordType::frame;
+      write_element(type, output, [&](ByteWriter<>&) {
         frame.is_altered ? writer.write_bytes(frame.contents->fragment)
                          : encode_frame(*frame.contents, output);
       });

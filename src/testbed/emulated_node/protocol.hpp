@@ -30,7 +30,8 @@ enum class RecordType : std::uint8_t {
   // To the daemon.
   notification,
   statistics,
-  command,  ///< encode_workload_command()
+  command,    ///< encode_workload_command()
+  tcp_frame,  ///< Inside a notification.
   // To the emulator.
   ready,
   frame,
@@ -47,7 +48,7 @@ Record read_record(ByteSpan element);
 
 struct NotificationRecord {
   Notification notification;  ///< Without `frames`.
-  /// TLV elements, each with the wire form of one frame as its value.
+  /// `frame` and `tcp_frame` elements, each with the wire form of one frame as its value.
   ByteSpan frames;
 };
 void write_notification(const Notification& notification, Bytes& output);

@@ -6,6 +6,7 @@ namespace {
 constexpr RadioTime kJamBurstTime = 2ms;
 /// A jammer makes up for the bursts that it deferred, unless they are older than this.
 constexpr RadioTime kMaxJamBacklog = 100ms;
+constexpr RadioTime kListenerRemovalPeriod = 1ms;
 constexpr std::size_t kPrefetchDistance = 16;
 
 bool needs_handshake(Radio& radio) {
@@ -28,7 +29,7 @@ Channel::Channel(const SiteSettings& site, unsigned channel_number)
       loss_(settings_.loss, derive_seed(site.seed, is_access_ ? "access loss" : "backbone loss")) {}
 
 void Channel::add_radio(Radio& radio) {
-  radios_.push_back({radio.position, &radio});
+  if (!radio.senses_on_demand) radios_.push_back({radio.position, &radio});
   if (radio.is_jammer()) {
     radio.access.enable_queue(get_jammer_queue());
   } else {
@@ -40,7 +41,11 @@ void Channel::add_radio(Radio& radio) {
 
 void Channel::remove_radio(Radio& radio) {
   set_port_active(radio, false);
-  radios_.erase(std::ranges::find(radios_, &radio, &LocatedRadio::radio));
+  if (!radio.senses_on_demand)
+    radios_.erase(std::ranges::find(radios_, &radio, &LocatedRadio::radio));
+  for (Radio* transmitter : transmitters_) {
+    if (transmitter->handshake_peer == &radio) transmitter->handshake_peer = nullptr;
+  }
   invalidate_topology();
   if (!radio.is_jammer()) radios_by_node_.erase(radio.node);
 }
@@ -69,6 +74,8 @@ void Channel::set_port_active(Port& port, bool is_active) {
     return start_contention(radio);
   }
   if (std::exchange(radio.is_transmitting, false)) std::erase(transmitters_, &radio);
+  if (std::exchange(radio.is_sensing, false))
+    listeners_.erase(std::ranges::find(listeners_, &radio, &LocatedRadio::radio));
   radio.countdown_event_time = RadioTime::max();
   cancel_events(radio, [](EventType type) {
     return type != EventType::dtim_beacon && type != EventType::wake_beacon;
@@ -121,8 +128,14 @@ void Channel::run_next_event() {
 
 void Channel::enqueue_frames(Submission& submission) {
   Radio& radio = *radios_by_node_.at(submission.node);
+  // The decision to queue a frame also holds for the next ones to the same destination.
+  std::optional<NodeIndex> queued_destination;
   for (ModelFrame& frame : submission.frames) {
-    if (radio.access_point ? try_divert_frame(radio, frame) : frame.is_management) continue;
+    if (frame.is_management || frame.destination != queued_destination) {
+      queued_destination.reset();
+      if (radio.access_point ? try_divert_frame(radio, frame) : frame.is_management) continue;
+      queued_destination = frame.destination;
+    }
     if (frame.destination == kAllNodes && radio.device.are_broadcasts_held) {
       if (!radio.queue.has_unreleased_broadcasts()) schedule_dtim_beacon(radio);
       radio.queue.hold_broadcast(std::move(frame));
@@ -148,6 +161,7 @@ RadioTime Channel::get_next_beacon_time(const Radio& radio) const {
 
 void Channel::start_contention(Radio& radio) {
   if (!radio.is_active) return;
+  if (radio.queue.is_ready(kBestEffortQueue)) start_sensing(radio);
   if (radio.is_jammer()) {
     const double interval = get_random().draw_exponential(1 / radio.jam_rate);
     radio.next_jam_time = std::max(radio.next_jam_time, now() - kMaxJamBacklog) +
@@ -203,6 +217,7 @@ void Channel::start_transmission(Radio& radio) {
     airtime = radio.handshake == Handshake::none ? begin_attempts(radio) : kFailedHandshakeTime;
   }
   radio.is_transmitting = true;
+  radio.handshake_peer = nullptr;
   radio.emission = {radio.position, now(), now() + airtime, &radio};
   radio.interferers.clear();
   for (Radio* other : transmitters_) {
@@ -229,6 +244,37 @@ void Channel::occupy_channel(Radio& radio) {
     if (index >= kPrefetchDistance)
       others[index - kPrefetchDistance]->access.sense_transmission(start, end);
   }
+  if (now() >= next_listener_removal_) remove_idle_listeners();
+  visit_listeners(radio, [&](Radio& other) { other.access.sense_transmission(start, end); });
+}
+
+void Channel::start_sensing(Radio& radio) {
+  if (!radio.senses_on_demand || std::exchange(radio.is_sensing, true)) return;
+  listeners_.push_back({radio.position, &radio});
+  const auto is_audible = [&](Position position) {
+    return is_within_range(position, radio.position, settings_.interference_range_m);
+  };
+  for (const Radio* transmitter : transmitters_) {
+    const Emission& emission = transmitter->emission;
+    if (is_audible(emission.position))
+      radio.access.sense_transmission(emission.start, emission.end);
+  }
+  for (const Radio* transmitter : transmitters_) {
+    Radio* peer = transmitter->handshake_peer;
+    if (peer != nullptr && peer != &radio && is_audible(peer->position))
+      silence_radio(*peer, radio, transmitter->emission);
+  }
+}
+
+void Channel::remove_idle_listeners() {
+  next_listener_removal_ = now() + kListenerRemovalPeriod;
+  std::erase_if(listeners_, [this](LocatedRadio& listener) {
+    Radio& radio = *listener.radio;
+    listener.position = radio.position;
+    radio.is_sensing = radio.access.get_countdown_end(kBestEffortQueue) >= now() ||
+                       radio.queue.get_frame_count() > 0;
+    return !radio.is_sensing;
+  });
 }
 
 RadioTime Channel::begin_attempts(Radio& radio) {

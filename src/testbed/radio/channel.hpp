@@ -87,6 +87,19 @@ class Channel final : public Medium {
   }
   /// Reports the emission of `radio` to all radios that sense it.
   void occupy_channel(Radio& radio);
+  /// If `radio` senses on demand, makes it sense the transmissions from now on, and those in
+  /// progress.
+  void start_sensing(Radio& radio);
+  /// Calls `visit` with each radio that senses on demand within interference range of `center`.
+  void visit_listeners(const Radio& center, auto visit) const {
+    for (const auto& [position, listener] : listeners_) {
+      if (listener != &center &&
+          is_within_range(center.position, position, settings_.interference_range_m))
+        visit(*listener);
+    }
+  }
+  /// Removes the listeners that have no frame and no countdown.
+  void remove_idle_listeners();
   void update_neighbors(Radio& radio);
   void finish_transmission(Radio& radio);
 
@@ -94,6 +107,8 @@ class Channel final : public Medium {
   /// Runs one slot after the RTS starts, when all transmissions of that slot are known.
   void decide_handshake(Radio& sender);
   void silence_neighbors(Radio& receiver, const Emission& emission);
+  /// `other` is within interference range of `receiver`, which has sent a CTS for `emission`.
+  void silence_radio(Radio& receiver, Radio& other, const Emission& emission);
   void finish_failed_handshake(Radio& sender);
 
   // Defined in channel_stations.cpp.
@@ -139,7 +154,10 @@ class Channel final : public Medium {
   std::vector<Radio*> transmitters_;
   std::vector<FrameOutcome> outcomes_;
   std::vector<Recipient> recipients_;
-  /// All radios; sorted by x unless `is_index_stale_`.
+  /// The radios that sense on demand and have `is_sensing`.
+  std::vector<LocatedRadio> listeners_;
+  RadioTime next_listener_removal_{};
+  /// All radios but those that sense on demand; sorted by x unless `is_index_stale_`.
   std::vector<LocatedRadio> radios_;
   bool is_index_stale_ = true;
   std::uint64_t topology_version_ = 1;

@@ -12,11 +12,13 @@ constexpr unsigned kHandshakeFailuresPerAttempt = 7;
 void Channel::decide_handshake(Radio& sender) {
   const RadioTime start = sender.emission.start;
   Radio* receiver = find_receiver(sender, sender.queue.get_selected_frame(0).destination);
+  if (receiver != nullptr) start_sensing(*receiver);
   if (receiver == nullptr || receiver->access.is_silenced(start) ||
       draw_outcome(sender, *receiver, receiver->node, start, now()) != FrameOutcome::delivered) {
     return schedule_event(sender.emission.end, sender, EventType::transmission_end);
   }
   sender.handshake = Handshake::succeeded;
+  sender.handshake_peer = receiver;
   sender.emission.end = start + kHandshakeTime + begin_attempts(sender);
   for (Radio* other : transmitters_) {
     if (!can_conflict(sender, *other)) continue;
@@ -31,13 +33,16 @@ void Channel::decide_handshake(Radio& sender) {
 
 void Channel::silence_neighbors(Radio& receiver, const Emission& emission) {
   update_neighbors(receiver);
-  for (Radio* other : receiver.sensing_radios) {
-    // A busy radio senses either a third radio or the sender, to which it defers anyway.
-    if (other->access.is_busy(now()) || other->is_jammer()) continue;
-    LinkState& link = receiver.links[other->node];
-    loss_.update_state(link, receiver, *other, now(), get_random());
-    if (!link.is_faded) other->access.silence_radio(emission.start, emission.end);
-  }
+  for (Radio* other : receiver.sensing_radios) silence_radio(receiver, *other, emission);
+  visit_listeners(receiver, [&](Radio& other) { silence_radio(receiver, other, emission); });
+}
+
+void Channel::silence_radio(Radio& receiver, Radio& other, const Emission& emission) {
+  // A busy radio senses either a third radio or the sender, to which it defers anyway.
+  if (other.access.is_busy(now()) || other.is_jammer()) return;
+  LinkState& link = receiver.links[other.node];
+  loss_.update_state(link, receiver, other, now(), get_random());
+  if (!link.is_faded) other.access.silence_radio(emission.start, emission.end);
 }
 
 void Channel::finish_failed_handshake(Radio& sender) {

@@ -163,6 +163,7 @@ void Channel::wake_stations(Radio& pole) {
                         .is_management = true,
                         .socket = kNoSocket});
     // The beacon has just occupied the channel, so each phone that it wakes draws a backoff.
+    start_sensing(*phone);
     phone->access.start_countdown(kBestEffortQueue, now(), get_random());
     start_contention(*phone);
   }

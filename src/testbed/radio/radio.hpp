@@ -41,6 +41,10 @@ struct Radio : Port {
   /// Rule 11: the radio exchanges frames only with `device.associated_pole`.
   bool is_limited_to_pole = false;
   bool is_transmitting = false;
+  /// A browser's phone. It takes no broadcast and nothing reads its busy time, so it senses the
+  /// channel only from when it has a frame until its next countdown has ended.
+  bool senses_on_demand = false;
+  bool is_sensing = false;
   /// The time of the radio's valid countdown event, or the maximum if it has none.
   RadioTime countdown_event_time = RadioTime::max();
   TransmitQueue queue;
@@ -63,10 +67,13 @@ struct Radio : Port {
   Emission emission;
   std::vector<Emission> interferers;
   Handshake handshake = Handshake::none;
+  /// The receiver that sent the CTS, if `handshake` has succeeded.
+  Radio* handshake_peer = nullptr;
   /// Consecutive failures, by queue.
   std::array<std::uint8_t, kQueueCount> handshake_failure_counts{};
 
-  /// The other radios within interference range and within range, as of `topology_version`.
+  /// The other radios within interference range and within range, as of `topology_version`, without
+  /// those that sense on demand.
   std::vector<Radio*> sensing_radios;
   std::vector<BroadcastReceiver> receivers;
   std::uint64_t topology_version = 0;

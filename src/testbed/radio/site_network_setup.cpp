@@ -61,6 +61,8 @@ Radio& SiteNetwork::add_radio(NodeIndex node, std::uint16_t channel) {
   radio.device.has_transmit_status = settings.has_transmit_status;
   if (plan_.nodes[node].role == DeviceRole::phone) {
     radio.is_limited_to_pole = settings.phone_links == PhoneLinks::pole;
+    radio.senses_on_demand = plan_.nodes[node].is_browser && !is_backbone;
+    radio.device.has_transmit_status &= !radio.senses_on_demand;
   } else {
     radio.device.properties.channel_id = channel;
     radio.device.properties.rts_threshold = settings.rts_threshold;

@@ -5,6 +5,26 @@
 #include "testbed/tcp/tcp_header.hpp"
 
 namespace ridgecast::testbed {
+namespace {
+
+FrameKind classify_tcp_frame(const TcpHeader& header) {
+  if (!header.is_response_data()) return {TrafficClass::request, 0, MessageType::gateway_request};
+  return {TrafficClass::data, header.layer, MessageType::gateway_data};
+}
+
+FrameKind classify_node_frame(const Frame& frame) {
+  FrameKind kind{classify_frame(frame)};
+  visit_messages(frame, [&](MessageType type, ByteSpan body) {
+    if (kind.first_message == MessageType{} && type != MessageType::credential)
+      kind.first_message = type;
+    if (type != MessageType::block_symbol) return;
+    const std::optional<SymbolHeader> header = decode_symbol_header(body);
+    if (header && header->layer < kMaxMediaLayerCount) kind.layer = header->layer;
+  });
+  return kind;
+}
+
+}  // namespace
 
 void NotificationSink::add_broadcast(const Notification& notification,
                                      std::span<const Recipient> recipients) {
@@ -17,35 +37,23 @@ void NotificationSink::add_broadcast(const Notification& notification,
 }
 
 ModelFrame create_model_frame(NodeIndex destination, Frame frame, AccessCategory category) {
-  const auto wire_size = static_cast<std::uint32_t>(frame.get_wire_size());
-  if (is_station_command(frame)) {
-    return {.contents = std::make_unique<Frame>(std::move(frame)),
-            .destination = destination,
-            .wire_size = wire_size,
-            .kind = {TrafficClass::control},
-            .category = category,
-            .is_management = true,
-            .socket = kNoSocket};
+  ModelFrame created{.destination = destination,
+                     .wire_size = static_cast<std::uint32_t>(frame.get_wire_size()),
+                     .category = category};
+  if (is_tcp_frame(frame)) {
+    created.kind = classify_tcp_frame(decode_tcp_header(frame));
+    created.socket = kSocketCount + static_cast<SocketIndex>(category);
+  } else if (is_station_command(frame)) {
+    created.kind = {TrafficClass::control};
+    created.is_management = true;
+    created.socket = kNoSocket;
+  } else {
+    created.kind = classify_node_frame(frame);
+    created.socket =
+        destination == kAllNodes ? kMulticastSocket : static_cast<SocketIndex>(category);
   }
-  FrameKind kind{classify_frame(frame)};
-  visit_messages(frame, [&](MessageType type, ByteSpan body) {
-    if (kind.first_message == MessageType{} && type != MessageType::credential)
-      kind.first_message = type;
-    if (type == MessageType::gateway_data) kind.layer = decode_tcp_header(body).layer;
-    if (type != MessageType::block_symbol) return;
-    const std::optional<SymbolHeader> header = decode_symbol_header(body);
-    if (header && header->layer < kMaxMediaLayerCount) kind.layer = header->layer;
-  });
-  const bool is_tcp = kind.first_message == MessageType::gateway_data ||
-                      kind.first_message == MessageType::gateway_request;
-  const SocketIndex unicast_socket =
-      static_cast<SocketIndex>(category) + (is_tcp ? kSocketCount : 0);
-  return {.contents = std::make_unique<Frame>(std::move(frame)),
-          .destination = destination,
-          .wire_size = wire_size,
-          .kind = kind,
-          .category = category,
-          .socket = destination == kAllNodes ? kMulticastSocket : unicast_socket};
+  created.contents = std::make_unique<Frame>(std::move(frame));
+  return created;
 }
 
 }  // namespace ridgecast::testbed

@@ -35,6 +35,10 @@ struct FrameKind {
   std::uint8_t layer = 0;       ///< Of video data; below kMaxMediaLayerCount.
   MessageType first_message{};  ///< Zero if the frame has no message.
 
+  bool is_tcp() const {
+    return first_message == MessageType::gateway_data ||
+           first_message == MessageType::gateway_request;
+  }
   auto operator<=>(const FrameKind&) const = default;
 };
 

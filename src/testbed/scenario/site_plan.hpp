@@ -104,6 +104,10 @@ struct SitePlan {
   const PlannedGroup& get_group(const PlannedNode& phone) const {
     return *std::ranges::find(groups, phone.group, &PlannedGroup::name);
   }
+  /// Returns true for a phone that runs neither a node nor the page, and so is only a station.
+  bool is_idle_browser(NodeIndex node) const {
+    return nodes[node].is_browser && get_group(nodes[node]).choices.empty();
+  }
 };
 BOOST_DESCRIBE_STRUCT(SitePlan, (),
                       (settings, audience_scale, nodes, pole_count, pole_channels, uplink_pole,

@@ -63,6 +63,7 @@ std::vector<std::vector<NodeIndex>> partition_nodes(const SitePlan& plan, std::s
   const PoleIndex pole_index(plan, plan.settings.access.range_m);
   std::vector<std::pair<NodeIndex, NodeIndex>> nodes_by_pole;
   for (NodeIndex node = 0; node < plan.nodes.size(); ++node) {
+    if (plan.is_idle_browser(node)) continue;
     const std::vector<NodeIndex> poles = pole_index.find_poles(plan.nodes[node].get_position());
     nodes_by_pole.emplace_back(poles.empty() ? 0 : poles.front(), node);
   }

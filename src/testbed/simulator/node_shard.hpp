@@ -74,7 +74,8 @@ class alignas(64) NodeShard {
   std::vector<std::uint32_t> active_slots_;
 };
 
-/// Divides the nodes of `plan` into equal groups that keep each pole with the nodes near it.
+/// Divides the nodes of `plan` into equal groups that keep each pole with the nodes near it. Idle
+/// browsers are left out.
 std::vector<std::vector<NodeIndex>> partition_nodes(const SitePlan& plan, std::size_t shard_count);
 
 }  // namespace ridgecast::testbed

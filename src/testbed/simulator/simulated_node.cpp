@@ -147,15 +147,18 @@ void SimulatedNode::run_until(Duration end, std::span<const Delivery> deliveries
 void SimulatedNode::deliver_notification(const Notification& notification) {
   scheduler_.run_until(TimePoint(notification.time));
   Node& node = powered_->node;
-  if (!notification.frames) {
-    return powered_->devices[notification.face]->report_device_event(notification, node);
-  }
+  Device& device = *powered_->devices[notification.face];
+  if (!notification.frames) return device.report_device_event(notification, node);
   for (const ModelFrame& frame : *notification.frames) __builtin_prefetch(frame.contents.get());
   audit_reception(services_.auditor, notification, output_.history);
   const Neighbor sender{notification.face, to_link_address(notification.sender)};
   for (const ModelFrame& frame : *notification.frames) {
-    frame.is_altered ? node.on_bytes_received(sender, frame.contents->fragment)
-                     : node.on_frame_received(sender, *frame.contents);
+    if (!frame.kind.is_tcp()) {
+      frame.is_altered ? node.on_bytes_received(sender, frame.contents->fragment)
+                       : node.on_frame_received(sender, *frame.contents);
+    } else if (!frame.is_altered) {
+      device.deliver_tcp_frame(sender.address, *frame.contents);
+    }
   }
 }
 

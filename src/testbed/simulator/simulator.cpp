@@ -28,7 +28,7 @@ class Simulation final : SiteRun {
 
  private:
   struct NodeLocation {
-    NodeShard* shard = nullptr;
+    NodeShard* shard = nullptr;  ///< Null for an idle browser.
     std::uint32_t slot = 0;
   };
   struct alignas(64) MediumConnector final : NotificationSink {
@@ -36,13 +36,13 @@ class Simulation final : SiteRun {
         : locations(node_locations), medium_index(index) {}
     void add_notification(Notification&& notification) override {
       const auto [shard, slot] = locations[notification.node];
-      shard->post_notification(medium_index, slot, std::move(notification));
+      if (shard != nullptr) shard->post_notification(medium_index, slot, std::move(notification));
     }
     void add_broadcast(const Notification& notification,
                        std::span<const Recipient> recipients) override {
       for (const auto [node, face] : recipients) {
-        locations[node].shard->post_broadcast(medium_index, locations[node].slot, face,
-                                              notification);
+        const auto [shard, slot] = locations[node];
+        if (shard != nullptr) shard->post_broadcast(medium_index, slot, face, notification);
       }
     }
 
@@ -74,7 +74,8 @@ class Simulation final : SiteRun {
     update_node(index, [&](SimulatedNode& node) { node.handle_command(now_, command); });
   }
   void update_node(NodeIndex index, const std::function<void(SimulatedNode&)>& update) {
-    locations_[index].shard->update_node(locations_[index].slot, update);
+    const auto [shard, slot] = locations_[index];
+    if (shard != nullptr) shard->update_node(slot, update);
   }
 
   void update_all_nodes(const std::function<void(SimulatedNode&)>& update);

@@ -21,6 +21,7 @@ class KernelPort {
   /// On a phone with an access radio, returns the pole with which it is associated.
   virtual std::optional<LinkAddress> get_access_point() const = 0;
 
+  std::function<void(LinkAddress sender, const Frame&)> on_tcp_frame_received;
   /// The driver calls it each time get_tcp_queue_depth() falls.
   std::function<void()> on_tcp_queue_drained;
   /// The driver calls it when is_holding_frames(`station`) becomes false.

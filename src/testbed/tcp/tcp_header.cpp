@@ -1,13 +1,11 @@
 #include "testbed/tcp/tcp_header.hpp"
 
-#include "base/checksum.hpp"
 #include "ndn/lp.hpp"
 
 namespace ridgecast::testbed {
 namespace {
 
 using Mask = std::bitset<kTcpWindowFrames>;
-using Checksum = std::uint32_t;
 constexpr std::size_t kMaskWordBits = 64;
 /// A message field's type, length and protocol version.
 constexpr std::size_t kMessageOverhead = 5;
@@ -15,11 +13,6 @@ constexpr std::uint8_t kFromClientFlag = 1;
 constexpr std::uint8_t kMessageEndFlag = 2;
 constexpr std::uint8_t kRetransmissionFlag = 4;
 constexpr std::uint8_t kMaskFlag = 8;
-
-Checksum compute_tcp_checksum(ByteSpan fields, const Buffer& payload) {
-  return std::hash<std::string_view>()(to_string_view(fields)) ^
-         (payload.empty() ? 0 : truncate_digest(payload.get_digest()));
-}
 
 /// Returns the size of the message body with which the frame's overhead is kTcpHeaderSize.
 std::size_t compute_body_size(std::size_t payload_size) {
@@ -71,17 +64,22 @@ Frame build_tcp_frame(const TcpHeader& header, const Buffer& payload) {
   }
   for (std::size_t shift = 0; has_mask && shift < kTcpWindowFrames; shift += kMaskWordBits)
     writer.write_integer<std::uint64_t>((header.received_mask >> shift & Mask(~0ULL)).to_ullong());
-  body.resize(compute_body_size(payload.size()) - sizeof(Checksum));
-  writer.write_integer(compute_tcp_checksum({body.data(), body.size()}, payload));
+  body.resize(compute_body_size(payload.size()));
   Frame frame{.fragment = payload};
   frame.add_message(
-      is_data && !header.is_from_client ? MessageType::gateway_data : MessageType::gateway_request,
+      header.is_response_data() ? MessageType::gateway_data : MessageType::gateway_request,
       {body.data(), body.size()});
   return frame;
 }
 
-TcpHeader decode_tcp_header(ByteSpan body) {
-  ByteReader reader(body);
+bool is_tcp_frame(const Frame& frame) {
+  const auto type = ByteReader(frame.get_fields()).read_var_number();
+  return type == static_cast<std::uint64_t>(MessageType::gateway_data) ||
+         type == static_cast<std::uint64_t>(MessageType::gateway_request);
+}
+
+TcpHeader decode_tcp_header(const Frame& frame) {
+  ByteReader reader(frame.get_fields().subspan(kMessageOverhead));
   TcpHeader header{reader.read_integer<TcpHeader::Type>()};
   const auto flags = reader.read_integer<std::uint8_t>();
   header.is_from_client = (flags & kFromClientFlag) != 0;
@@ -99,13 +97,6 @@ TcpHeader decode_tcp_header(ByteSpan body) {
   for (std::size_t shift = 0; shift < kTcpWindowFrames; shift += kMaskWordBits)
     header.received_mask |= Mask(reader.read_integer<std::uint64_t>()) << shift;
   return header;
-}
-
-bool verify_tcp_checksum(ByteSpan body, const Buffer& payload) {
-  ByteReader reader(body);
-  const ByteSpan fields = reader.read_bytes(body.size() - sizeof(Checksum));
-  return reader.read_integer<Checksum>() == compute_tcp_checksum(fields, payload) &&
-         reader.is_complete();
 }
 
 }  // namespace ridgecast::testbed

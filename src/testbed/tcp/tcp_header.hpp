@@ -42,11 +42,14 @@ struct TcpHeader {
 
   /// `ack` only: bit i is set if frame `ack_index + i` has arrived.
   std::bitset<kTcpWindowFrames> received_mask;
+
+  bool is_response_data() const { return type == Type::data && !is_from_client; }
 };
 
 Frame build_tcp_frame(const TcpHeader& header, const Buffer& payload = {});
-/// `body` is that of a gateway_data or gateway_request message.
-TcpHeader decode_tcp_header(ByteSpan body);
-bool verify_tcp_checksum(ByteSpan body, const Buffer& payload);
+bool is_tcp_frame(const Frame& frame);
+/// `frame` is an unaltered result of build_tcp_frame(). The drivers stand for the checksum, and
+/// drop a TCP frame that a fault has altered.
+TcpHeader decode_tcp_header(const Frame& frame);
 
 }  // namespace ridgecast::testbed

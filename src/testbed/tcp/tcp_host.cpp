@@ -16,11 +16,12 @@ TcpHost::TcpHost(Environment& environment, LinkLayer& link, const std::vector<Ke
       find_pole_(std::move(find_pole)),
       next_connection_id_(environment.random.draw_bits()) {
   for (KernelPort* port : ports) {
-    interfaces_.push_back(
-        std::make_unique<TcpInterface>(*port, link.get_properties(interfaces_.size())));
+    const auto face = static_cast<FaceId>(interfaces_.size());
+    interfaces_.push_back(std::make_unique<TcpInterface>(*port, link.get_properties(face)));
+    port->on_tcp_frame_received = [this, face](LinkAddress sender, const Frame& frame) {
+      on_frame_received({face, sender}, frame);
+    };
   }
-  for (const MessageType type : {MessageType::gateway_data, MessageType::gateway_request})
-    link.set_data_handler(type, std::bind_front(&TcpHost::on_frame_received, this));
 }
 
 void TcpHost::listen(AcceptHandler handler, AccessCategory category) {
@@ -39,12 +40,11 @@ std::unique_ptr<TcpSocket> TcpHost::connect_to_pole() {
       *this, TcpSocket::Role::pole_client, {}, next_connection_id_++, AccessCategory::best_effort));
 }
 
-void TcpHost::on_frame_received(Neighbor sender, ByteSpan body, const Buffer& payload) {
-  if (!verify_tcp_checksum(body, payload)) return;
-  const TcpHeader header = decode_tcp_header(body);
+void TcpHost::on_frame_received(Neighbor sender, const Frame& frame) {
+  const TcpHeader header = decode_tcp_header(frame);
   const SocketKey key{header.is_from_client ? sender : Neighbor{}, header.connection_id};
   if (const auto found = sockets_.find(key); found != sockets_.end())
-    return found->second->on_frame_received(header, payload);
+    return found->second->on_frame_received(header, frame.fragment);
   if (header.type == TcpHeader::Type::reset) return;
   if (header.type == TcpHeader::Type::syn && accept_handler_) return start_handshake(key);
   const std::pair reset{key, scheduler_.now()};

@@ -8,7 +8,7 @@
 
 namespace ridgecast::testbed {
 
-/// The model of one device's TCP (rule 12). Of `link` it uses only the dispatch of received frames.
+/// The model of one device's TCP (rule 12). Its frames never pass through the node.
 class TcpHost {
  public:
   /// Gets each connection whose handshake has ended, and sets its handlers or drops it.
@@ -16,7 +16,7 @@ class TcpHost {
   /// Returns the pole to which a phone's frames go at this moment.
   using PoleFinder = std::function<std::optional<Neighbor>()>;
 
-  /// `ports[i]` is the interface of face i. Only connect_to_pole() needs `find_pole`.
+  /// `ports[i]` is the interface of face i of `link`. Only connect_to_pole() needs `find_pole`.
   TcpHost(Environment& environment, LinkLayer& link, const std::vector<KernelPort*>& ports,
           PoleFinder find_pole = {});
   TcpHost(const TcpHost&) = delete;
@@ -37,7 +37,7 @@ class TcpHost {
   static SocketKey get_key(const TcpSocket& socket) {
     return {socket.role_ == TcpSocket::Role::server ? socket.peer_ : Neighbor{}, socket.id_};
   }
-  void on_frame_received(Neighbor sender, ByteSpan body, const Buffer& payload);
+  void on_frame_received(Neighbor sender, const Frame& frame);
   void start_handshake(const SocketKey& key);
 
   Scheduler& scheduler_;

@@ -26,6 +26,7 @@ TcpInterface::TcpInterface(KernelPort& port, const LinkProperties& link)
 TcpInterface::~TcpInterface() {
   port_.on_tcp_queue_drained = {};
   port_.on_frames_released = {};
+  port_.on_tcp_frame_received = {};
 }
 
 void TcpInterface::schedule_flow(TcpFlow& flow) {

@@ -10,30 +10,28 @@ using testing::ElementsAre;
 using Type = TcpHeader::Type;
 constexpr std::size_t kSliceSize = 1440;
 
-/// Delivers one aggregate each millisecond. The link address of a node is its index.
+/// Delivers one aggregate each millisecond. A link address is an index into `ports`.
 class DirectPort final : public KernelPort {
  public:
-  DirectPort(test::TestMesh& mesh, std::size_t sender)
-      : scheduler_(mesh.scheduler), timer_(mesh.scheduler, [=, this, &mesh] {
+  DirectPort(Scheduler& scheduler, std::vector<DirectPort*>& ports)
+      : scheduler_(scheduler), timer_(scheduler, [this, &ports, sender = ports.size()] {
           for (int count = 0; count < 32 && !queue_.empty(); ++count) {
-            const auto [receiver, wire] = std::move(queue_.front());
+            const auto [receiver, frame] = std::move(queue_.front());
             queue_.pop_front();
-            mesh.get_node(static_cast<std::size_t>(receiver))
-                .on_bytes_received({0, LinkAddress{sender}}, wire);
+            ports[static_cast<std::size_t>(receiver)]->on_tcp_frame_received(LinkAddress{sender},
+                                                                             frame);
           }
           if (!queue_.empty()) timer_.start_after(1ms);
           on_tcp_queue_drained();
-        }) {}
+        }) {
+    ports.push_back(this);
+  }
 
   void send_tcp_frame(LinkAddress destination, Frame frame, AccessCategory) override {
     EXPECT_EQ(frame.get_wire_size(), frame.fragment.size() + 60);
-    visit_messages(frame, [&](MessageType, ByteSpan body) {
-      send_times[decode_tcp_header(body).type].push_back(scheduler_.now());
-    });
-    Bytes wire;
-    encode_frame(frame, wire);
-    alter_frame(wire);
-    (is_holding_frames(destination) ? held_ : queue_).emplace_back(destination, std::move(wire));
+    send_times[decode_tcp_header(frame).type].push_back(scheduler_.now());
+    if (!is_next_frame_lost())
+      (is_holding_frames(destination) ? held_ : queue_).emplace_back(destination, std::move(frame));
     peak_depth = std::max(peak_depth, queue_.size());
     if (!timer_.is_running()) timer_.start_after(1ms);
   }
@@ -52,7 +50,7 @@ class DirectPort final : public KernelPort {
     on_frames_released(*std::exchange(dozing_station, std::nullopt));
   }
   void drop_all_frames() {
-    alter_frame = [](Bytes& wire) { wire.clear(); };
+    is_next_frame_lost = [] { return true; };
   }
   std::size_t count_frames(Type type) { return send_times[type].size(); }
   /// Returns the time between consecutive frames of `type`, in milliseconds.
@@ -64,15 +62,15 @@ class DirectPort final : public KernelPort {
     return intervals;
   }
 
-  std::function<void(Bytes&)> alter_frame = [](Bytes&) {};
+  std::function<bool()> is_next_frame_lost = [] { return false; };
   std::map<Type, std::vector<TimePoint>> send_times;
   std::optional<LinkAddress> dozing_station;
   std::size_t peak_depth = 0;
 
  private:
   Scheduler& scheduler_;
-  std::deque<std::pair<LinkAddress, Bytes>> queue_;
-  std::deque<std::pair<LinkAddress, Bytes>> held_;
+  std::deque<std::pair<LinkAddress, Frame>> queue_;
+  std::deque<std::pair<LinkAddress, Frame>> held_;
   Timer timer_;
 };
 
@@ -114,9 +112,10 @@ class TcpTest : public testing::Test {
 
   test::TestMesh mesh;
   std::optional<Neighbor> pole = Neighbor{0, LinkAddress{0}};
-  DirectPort server_port{mesh, 0};
-  DirectPort client_port{mesh, 1};
-  DirectPort other_port{mesh, 2};
+  std::vector<DirectPort*> ports;
+  DirectPort server_port{mesh.scheduler, ports};
+  DirectPort client_port{mesh.scheduler, ports};
+  DirectPort other_port{mesh.scheduler, ports};
   TcpHost server = create_host(server_port);
   TcpHost client = create_host(client_port);
   TcpHost other_server = create_host(other_port);
@@ -144,9 +143,7 @@ TEST_F(TcpTest, SendsEachFrameOnceWithOneAckForEveryTwo) {
 TEST_F(TcpTest, ReportsTheInOrderBytesOfAnIncompleteMessage) {
   establish_connection();
   int frame_index = 0;
-  server_port.alter_frame = [&](Bytes& wire) {
-    if (++frame_index == 2) wire.clear();
-  };
+  server_port.is_next_frame_lost = [&] { return ++frame_index == 2; };
   write_message(3);
   mesh.run_for(10ms);
   EXPECT_THAT(partial_sizes, ElementsAre(kSliceSize));
@@ -206,12 +203,9 @@ TEST_F(TcpTest, AReplyCarriesTheAckOfItsRequest) {
   EXPECT_EQ(socket->get_outstanding_bytes(), 0);
 }
 
-TEST_F(TcpTest, DeliversInOrderBothWaysWhenFramesAreDroppedOrAltered) {
-  server_port.alter_frame = client_port.alter_frame = [&](Bytes& wire) {
-    const std::size_t outcome = mesh.random.draw_index(20);
-    if (outcome == 0) wire[mesh.random.draw_index(wire.size())] ^= 4;
-    if (outcome == 1) wire.clear();
-  };
+TEST_F(TcpTest, DeliversInOrderBothWaysWhenFramesAreLost) {
+  server_port.is_next_frame_lost =
+      client_port.is_next_frame_lost = [&] { return mesh.random.draw_index(10) == 0; };
   server.listen([this](std::unique_ptr<TcpSocket> connection) {
     accepted = std::move(connection);
     accepted->set_handlers(
