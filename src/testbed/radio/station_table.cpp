@@ -38,23 +38,11 @@ void StationTable::record_refusal(Station& station, Duration time) {
   station.needs_association = true;
 }
 
-std::vector<AccessPointId> StationTable::list_configured_candidates(NodeIndex pole) const {
-  std::vector<const Radio*> others = poles_;
-  std::erase(others, poles_[pole]);
-  std::ranges::stable_sort(others, {}, [&](const Radio* other) {
-    return compute_distance(other->position, poles_[pole]->position);
-  });
-  std::vector<AccessPointId> candidates;
-  for (const Radio* other : std::span(others).first(std::min(others.size(), kMaxMoveCandidates)))
-    candidates.push_back({to_link_address(other->node), other->medium_index});
-  return candidates;
-}
-
-void StationTable::follow_move_request(Station& station, std::vector<AccessPointId> candidates,
+void StationTable::follow_move_request(Station& station,
+                                       const std::vector<AccessPointId>& candidates,
                                        Duration time) {
   ModelRandom random(derive_seed(settings_.seed, "station move", station.radio->node));
   if (!station.has_pole() || random.draw_fraction() >= settings_.access.obey_ratio) return;
-  if (candidates.empty()) candidates = list_configured_candidates(station.pole);
   std::vector<NodeIndex> poles = list_usable_poles(station);
   std::erase_if(poles, [&](NodeIndex pole) {
     const AccessPointId id{to_link_address(pole), poles_[pole]->medium_index};

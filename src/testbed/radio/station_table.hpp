@@ -49,9 +49,8 @@ class StationTable {
   void record_refusal(Station& station, Duration time);
 
  private:
-  void follow_move_request(Station& station, std::vector<AccessPointId> candidates, Duration time);
-  /// Returns the neighbours that `provision` lists in the configuration of `pole`.
-  std::vector<AccessPointId> list_configured_candidates(NodeIndex pole) const;
+  void follow_move_request(Station& station, const std::vector<AccessPointId>& candidates,
+                           Duration time);
   bool is_usable(NodeIndex pole, const Station& station) const;
   /// Returns the usable poles, nearest first.
   std::vector<NodeIndex> list_usable_poles(const Station& station) const;
