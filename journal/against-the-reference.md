@@ -1,5 +1,23 @@
 # The result against the reference
 
+## The reference for browsers: 91a0309
+
+91a0309 has the corrected instrument ([honest-browsers.md](honest-browsers.md)) and the gateway and page policy of c3ac295. Browsers, the `field` profile,
+seed 301, `--skip-audit`, one run each. No run had a violation. The binary was built before the commit's last rebase, which brought five
+commits outside the last hop and the testbed.
+
+| scenario | `good_session_ratio` | `admitted_good_ratio` | `played_kbps.mean` | c3ac295's README, old model |
+| --- | --- | --- | --- | --- |
+| festival-1000 | 0.9864 | 0.9864 | 1,767 | 0.999, 1,843 |
+| festival-full | 0.6789 | 0.7585 | 489 | 0.972, 603 |
+| replay-storm | 0.5634 | 0.6536 | 774 | 0.997, 816 |
+| main-stage | 0.1318 | 0.2029 | 288 | |
+| jammed-bridge | 0.4355 | 0.4463 | 464 | 1.000, 568 |
+| front-row | 0.0334 | 0.0348 | 145 | 0.622, 333 |
+| basic-drivers | 0.9865 | 0.9865 | 607 | 1.000, 714 |
+
+## The reference for the forwarder: 95a59ad
+
 95a59ad is the reference: the `field` profile, the real device path and the new `cdn`, with the old forwarder. It and 17ec93c ran alternately on
 an otherwise idle 32-core machine, on seeds 201, 202 and 203. Each commit ran its own testbed. No run had a violation.
 [airtime-controller.md](airtime-controller.md), [stream-trees.md](stream-trees.md) and [browser-admission.md](browser-admission.md) say what each change gains.

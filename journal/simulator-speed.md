@@ -36,6 +36,26 @@ the CPU time of a 50 s run from 29.4 and 34.8 s to 27.5 and 30.8 s, which is wit
 **What is left.** festival-1000 runs at 4.9x real time on 10 threads and festival-full in 182 s on 32. On
 a busy host, a third of festival-full's CPU time was the kernel's and oneTBB's, waiting between phases.
 
+## Browsers
+
+With persistent TCP and power save, the profile of festival-full was flat again: carrier sense and neighbour lists 9%, timers 8%, and about 10% for passing
+TCP frames through the node's link layer, the auditor and a checksum. Four changes, timed only together:
+
+- An idle browser runs no node.
+- A browser's radio senses the channel only from when it has a frame until its next countdown ends, and reads the transmissions in progress when it starts.
+- TCP frames go from the driver to the TCP model, which is also what Linux does.
+- Timers sit in a 4-ary heap that holds their keys, not in an intrusive tree.
+
+| first 45 s, one thread, side by side on a busy host | before | after |
+| --- | --- | --- |
+| festival-full, CPU-seconds and peak memory | 130, 1.59 GB | 99, 1.23 GB |
+| festival-1000 | 39 | 29 |
+| main-stage, five seeds | 26 to 34 | 21 to 25 |
+
+The second change alters the order of random draws, so histories differ. Over four seeds of main-stage, the collision ratio of the phones' frames was 0.132
+before and 0.131 after, and the pole's airtime 1,596 and 1,589 s. Good sessions on five seeds ranged from 0.24 to 0.36 before, and from 0.26 to 0.34 after.
+No function is above 2.7% now. The top entries are first reads of a frame, which has two heap blocks.
+
 ## CPU time in the field profile
 
 The first 50 s of festival-full took 265 CPU-seconds on four threads: 26% in the testbed, about 12% spinning, under 1% for the history's
