@@ -25,8 +25,10 @@ def format_toml(site: Table) -> str:
 
 
 class SiteGenerator(random.Random):
-    def __init__(self, seed: int) -> None:
+    def __init__(self, seed: int, client: str = "browser") -> None:
+        """`client` is "browser", "node" or "mixed", and changes nothing else about the site."""
         super().__init__(seed)
+        self._client = client
         self._duration_s = self.randint(40, 70)
         self._poles = [[0.0, 0.0]]
         for _ in range(self.randint(30, 59) if seed % 10 == 0 else self.randint(2, 13)):
@@ -107,6 +109,13 @@ class SiteGenerator(random.Random):
             for version, time in enumerate(times, start=1)
         ]
 
+    def _draw_client(self) -> str:
+        mixed_client = self.choice(["node", "node", "node", "browser"])
+        if self._client == "mixed":
+            return mixed_client
+        is_ad_hoc = self._site["radio"]["access"]["channels"] == 0
+        return "node" if is_ad_hoc else self._client
+
     def _draw_group(self, index: int) -> Table:
         group: Table = {
             "name": f"group{index}",
@@ -114,7 +123,7 @@ class SiteGenerator(random.Random):
             "area": "offsite" if self._draw_is_offsite() else self._draw_area(),
             "speed_mps": self.choice([0, 1.2, 4]),
             "watch": [self.choice(["/site/live/*", "/site/replay/*", "/site/*"])],
-            "client": self.choice(["node", "node", "node", "browser"]),
+            "client": self._draw_client(),
             "start_s": [self.randint(0, 10), 20],
         }
         if self.random() < 0.7:

@@ -40,12 +40,15 @@ def compute_roofline(path: Path) -> int:
 
 
 def test_random_faults_break_no_promise(tmp_path: Path) -> None:
-    assert run_script("fault_sweep.py", tmp_path, "--count", 20) == "0 of 20 seeds failed\n"
+    output = run_script("fault_sweep.py", tmp_path, "--client", "mixed", "--count", 20)
+    assert output == "0 of 20 seeds failed\n"
 
 
 @pytest.mark.parametrize("seed", [549, 1108, 3320, 3715, 11925])
 def test_custody_audit_passes_on_lossy_and_saturated_sites(tmp_path: Path, seed: int) -> None:
-    output = run_script("fault_sweep.py", tmp_path, "--first-seed", seed, "--count", 1)
+    output = run_script(
+        "fault_sweep.py", tmp_path, "--client", "mixed", "--first-seed", seed, "--count", 1
+    )
     assert output == "0 of 1 seeds failed\n"
 
 
