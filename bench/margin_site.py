@@ -47,10 +47,10 @@ class MarginSite(random.Random):
         }
 
     def list_paths(self) -> list[list[int]]:
-        """Returns the node indices of each route. Cameras are numbered after the poles."""
+        """Returns the node indices of each feed's route. Cameras are numbered after the poles."""
         return [
             [len(self._poles) + index, *map(self._poles.index, route[1:])]
-            for index, route in enumerate(self._layout.routes)
+            for index, route in enumerate(self._layout.routes * self._layout.feeds_per_route)
         ]
 
     def generate_toml(self, base_kbps: float) -> str:

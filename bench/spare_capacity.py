@@ -11,6 +11,7 @@ from runs import Run, Runner, Summary, add_runner_arguments, count_violations
 
 CALIBRATED_PERCENT = 10
 MAX_STARTUP_S = 4
+COLLAPSED_STALL_RATIO = 0.3
 
 
 def write_scenario(options: argparse.Namespace, seed: int, percent: int, base_kbps: int) -> Path:
@@ -41,6 +42,7 @@ def format_row(layout_name: str, percent: int, summaries: list[Summary]) -> str:
     startups = [summary["startup_s"]["p99"] for summary in summaries]
     return (
         f"| {layout_name} | {percent}% | {len(summaries)} | {stall_ratios.count(0)}"
+        f" | {sum(ratio > COLLAPSED_STALL_RATIO for ratio in stall_ratios)}"
         f" | {max(stall_ratios):.1%} | {sum(startup <= MAX_STARTUP_S for startup in startups)}"
         f" | {max(startups):.1f} | {sum(map(count_violations, summaries))} |"
     )
@@ -58,10 +60,10 @@ def main() -> None:
     seeds = range(options.first_seed, options.first_seed + options.count)
     results = runner.map_jobs(lambda seed: measure_site(runner, options, seed), seeds)
     print(
-        "| layout | spare | sites | with no stall | worst stall ratio"
+        "| layout | spare | sites | with no stall | collapsed | worst stall ratio"
         f" | started within {MAX_STARTUP_S} s | worst startup, s | violations |"
     )
-    print("| --- " * 8 + "|")
+    print("| --- " * 9 + "|")
     for percent in options.percentages:
         for name in LAYOUT_NAMES:
             rows = [

@@ -1,5 +1,5 @@
-// Prints the highest nominal base rate, in kbps, that leaves 10% spare capacity on each of some
-// paths of a scenario. bench/spare_capacity.py calibrates its sites with it.
+// Prints the highest nominal base rate, in kbps, that leaves 10% spare capacity when one feed
+// takes each of some paths of a scenario. bench/spare_capacity.py calibrates its sites with it.
 
 #include <fmt/core.h>
 
@@ -13,13 +13,14 @@ namespace {
 constexpr double kCapacityFactor = 1.1;
 constexpr double kRelativeTolerance = 0.01;
 
-/// Returns the rate of base-layer packets that each path can carry beside the same on the others.
-double find_max_packet_kbps(const SitePlan& plan, const std::vector<Path>& paths) {
+/// Returns the rate of base-layer packets that each path can carry while all carry it.
+double find_max_packet_kbps(const SitePlan& plan, const std::vector<Path>& paths,
+                            AccessCategory category) {
   double low = 0;
   double high = 1e3 * plan.settings.backbone.unicast_mbps / 2;
   while (high - low > std::max(kRelativeTolerance * high, 1.0)) {
     const double kbps = (low + high) / 2;
-    (has_raw_goodput(plan, paths, kCapacityFactor * kbps, kbps) ? low : high) = kbps;
+    (has_raw_goodput(plan, paths, kCapacityFactor * kbps, category) ? low : high) = kbps;
   }
   return low;
 }
@@ -38,12 +39,13 @@ unsigned convert_to_nominal_kbps(SitePlan plan, double packet_kbps) {
 
 int main(int argc, char** argv) try {
   using namespace ridgecast::testbed;
-  if (argc != 3) throw std::invalid_argument("usage: max_base_rate SCENARIO '[[NODE, ...], ...]'");
+  if (argc != 3 && (argc != 4 || std::string_view(argv[3]) != "video"))
+    throw std::invalid_argument("usage: max_base_rate SCENARIO '[[NODE, ...], ...]' [video]");
+  const auto category =
+      argc == 4 ? ridgecast::AccessCategory::video : ridgecast::AccessCategory::best_effort;
   const SitePlan plan = build_site_plan(load_scenario(argv[1]));
   const auto paths = boost::json::value_to<std::vector<Path>>(boost::json::parse(argv[2]));
-  const auto feed_count = std::ranges::count(plan.nodes, DeviceRole::publisher, &PlannedNode::role);
-  const double packet_kbps = find_max_packet_kbps(plan, paths) * static_cast<double>(paths.size()) /
-                             static_cast<double>(feed_count);
+  const double packet_kbps = find_max_packet_kbps(plan, paths, category);
   fmt::print("{}\n", convert_to_nominal_kbps(plan, packet_kbps));
 } catch (const std::exception& error) {
   std::fprintf(stderr, "%s\n", error.what());

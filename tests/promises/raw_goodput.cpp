@@ -8,8 +8,11 @@ namespace {
 
 /// Hops forward what they have received at one of these intervals; either may give more goodput.
 constexpr std::array<Duration, 2> kForwardingIntervals{1ms, 100us};
-constexpr Duration kWindow = 10s;
-constexpr unsigned kWindowCount = 10;
+constexpr Duration kWarmUpTime = 2s;
+/// A window of kWindowSteps steps starts at each step.
+constexpr Duration kStep = 1s;
+constexpr std::size_t kWindowSteps = 10;
+constexpr std::size_t kStepCount = 100;
 /// Paces start just above the required goodput, and grow in small steps.
 constexpr double kFirstPaceFactor = 1.002;
 constexpr double kPaceFactor = 1.004;
@@ -17,9 +20,16 @@ constexpr unsigned kPaceCount = 100;
 
 struct RawFlow {
   Path path;
-  double kbps = 0;
   Duration next_send_time{};
   std::size_t delivered_count = 0;
+  /// `delivered_count` at the start of each step.
+  std::vector<std::size_t> step_counts;
+};
+
+struct Pacing {
+  double kbps = 0;
+  Duration forwarding_interval{};
+  AccessCategory category{};
 };
 
 double get_frame_kilobits(const SitePlan& plan) {
@@ -39,17 +49,22 @@ void forward_frames(TestSite& site, std::vector<RawFlow>& flows, std::uint8_t fl
                    site.plan.settings.backbone.mtu);
 }
 
-/// Sources send whole aggregates, and each hop forwards what it has after each `interval`.
-void run_flows(TestSite& site, std::vector<RawFlow>& flows, Duration interval, Duration duration) {
-  const std::size_t aggregate_size = site.plan.settings.backbone.aggregation_frames;
+/// Returns the time between a source's aggregates.
+Duration get_send_period(const SitePlan& plan, double kbps) {
+  return plan.settings.backbone.aggregation_frames * from_seconds(get_frame_kilobits(plan) / kbps);
+}
+
+/// Sources send whole aggregates, and each hop forwards what it has after each interval.
+void run_flows(TestSite& site, std::vector<RawFlow>& flows, const Pacing& pacing,
+               Duration duration) {
   for (const Duration end = site.now + duration; site.now < end;) {
-    site.run_for(interval);
+    site.run_for(pacing.forwarding_interval);
     for (std::size_t index = 0; index < flows.size(); ++index) {
       RawFlow& flow = flows[index];
       if (site.now < flow.next_send_time) continue;
-      forward_frames(site, flows, index, flow.path[0], aggregate_size);
-      flow.next_send_time +=
-          aggregate_size * from_seconds(get_frame_kilobits(site.plan) / flow.kbps);
+      forward_frames(site, flows, index, flow.path[0],
+                     site.plan.settings.backbone.aggregation_frames);
+      flow.next_send_time += get_send_period(site.plan, pacing.kbps);
     }
     for (const Notification& reception : std::exchange(site.receptions, {})) {
       for (const ModelFrame& frame : *reception.frames)
@@ -58,33 +73,39 @@ void run_flows(TestSite& site, std::vector<RawFlow>& flows, Duration interval, D
   }
 }
 
-/// Returns true if the first of `flows` delivers `kbps` in every window.
-bool is_goodput_sustained(const SitePlan& plan, std::vector<RawFlow> flows, Duration interval,
-                          double kbps) {
+/// Returns true if each of `paths` delivers `kbps` in every window.
+bool is_goodput_sustained(const SitePlan& plan, const std::vector<Path>& paths,
+                          const Pacing& pacing, double kbps) {
   TestSite site({});
   site.plan = plan;
-  site.plan.settings.access_channel_count = 1;  // Idle channels only take time to simulate.
+  site.category = pacing.category;
+  // Idle channels and phones only take time to simulate.
+  site.plan.settings.access_channel_count = 1;
+  site.plan.pole_channels.clear();
+  std::erase_if(site.plan.nodes,
+                [](const PlannedNode& node) { return node.role == DeviceRole::phone; });
   site.start_network();
-  for (std::size_t index = 0; index < plan.faults.size(); ++index)
-    site.network->start_fault(index, plan.faults[index]);
-  run_flows(site, flows, interval, 2s);
-  const double min_frame_count = kbps * to_seconds(kWindow) / get_frame_kilobits(plan);
-  for (unsigned window = 0; window < kWindowCount; ++window) {
-    flows[0].delivered_count = 0;
-    run_flows(site, flows, interval, kWindow);
-    if (static_cast<double>(flows[0].delivered_count) < min_frame_count) return false;
+  for (std::size_t index = 0; index < plan.faults.size(); ++index) {
+    PlannedFault fault = plan.faults[index];
+    fault.period.start = 0s;
+    if (!is_outage(fault.action)) site.network->start_fault(index, fault);
   }
-  return true;
-}
-
-bool has_sufficient_pace(const SitePlan& plan, std::vector<RawFlow> flows, double kbps) {
-  flows[0].kbps = kFirstPaceFactor * kbps;
-  for (unsigned step = 0; step < kPaceCount; ++step, flows[0].kbps *= kPaceFactor) {
-    for (const Duration interval : kForwardingIntervals) {
-      if (is_goodput_sustained(plan, flows, interval, kbps)) return true;
+  std::vector<RawFlow> flows;
+  flows.reserve(paths.size());
+  // The sources take turns.
+  for (const Path& path : paths)
+    flows.push_back({path, get_send_period(plan, pacing.kbps) * flows.size() / paths.size()});
+  const double min_frame_count = kbps * to_seconds(kWindowSteps * kStep) / get_frame_kilobits(plan);
+  for (std::size_t step = 0; step <= kStepCount; ++step) {
+    run_flows(site, flows, pacing, step == 0 ? kWarmUpTime : kStep);
+    for (RawFlow& flow : flows) {
+      flow.step_counts.push_back(flow.delivered_count);
+      if (step < kWindowSteps) continue;
+      const std::size_t count = flow.delivered_count - flow.step_counts[step - kWindowSteps];
+      if (static_cast<double>(count) < min_frame_count) return false;
     }
   }
-  return false;
+  return true;
 }
 
 }  // namespace
@@ -105,14 +126,14 @@ double compute_base_layer_kbps(const SitePlan& plan) {
 }
 
 bool has_raw_goodput(const SitePlan& plan, const std::vector<Path>& paths, double kbps,
-                     double competing_kbps) {
-  std::vector<RawFlow> flows;
-  flows.reserve(paths.size());
-  for (const Path& path : paths) flows.push_back({path, competing_kbps});
-  return std::ranges::all_of(flows, [&](RawFlow& flow) {
-    std::swap(flows[0].path, flow.path);
-    return has_sufficient_pace(plan, flows, kbps);
-  });
+                     AccessCategory category) {
+  double pace_kbps = kFirstPaceFactor * kbps;
+  for (unsigned step = 0; step < kPaceCount; ++step, pace_kbps *= kPaceFactor) {
+    for (const Duration interval : kForwardingIntervals) {
+      if (is_goodput_sustained(plan, paths, {pace_kbps, interval, category}, kbps)) return true;
+    }
+  }
+  return false;
 }
 
 }  // namespace ridgecast::testbed

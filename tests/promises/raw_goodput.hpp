@@ -1,5 +1,6 @@
 #pragma once
 
+#include "link/access_category.hpp"
 #include "testbed/scenario/site_plan.hpp"
 
 namespace ridgecast::testbed {
@@ -10,9 +11,9 @@ using Path = std::vector<NodeIndex>;
 /// Returns the rate of the manifests, index packets and chunks of one feed's base layer.
 double compute_base_layer_kbps(const SitePlan& plan);
 
-/// Sends raw full frames along each of `paths` at many paces, while the others carry
-/// `competing_kbps`. Returns true if each path, at some pace, delivers `kbps` in every 10 s window.
+/// Sends raw full frames along all of `paths` at once, at many paces. Returns true if, at some
+/// pace, each path delivers `kbps` in every 10 s window. All faults of `plan` last throughout.
 bool has_raw_goodput(const SitePlan& plan, const std::vector<Path>& paths, double kbps,
-                     double competing_kbps);
+                     AccessCategory category = AccessCategory::best_effort);
 
 }  // namespace ridgecast::testbed

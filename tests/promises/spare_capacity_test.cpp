@@ -15,8 +15,7 @@ Scenario load_margin_scenario(const std::string& name) {
 
 /// The custodians lie on the path, so base custody adds no bytes to those of the base layer.
 bool has_spare_capacity(const SitePlan& plan, const std::vector<Path>& paths, double ratio) {
-  const double base_kbps = compute_base_layer_kbps(plan);
-  return has_raw_goodput(plan, paths, (1 + ratio) * base_kbps, base_kbps);
+  return has_raw_goodput(plan, paths, (1 + ratio) * compute_base_layer_kbps(plan));
 }
 
 void expect_ten_percent_spare(const Scenario& scenario, const std::vector<Path>& paths) {
