@@ -75,6 +75,7 @@ boost::json::object build_summary(const RunIndex& run, const CheckResult& result
   summary["jams"] = summarise_jams(run);
   add_efficiency_metrics(run, result.sessions, summary);
   add_publication_metrics(run, summary);
+  summary["announcements"] = summarise_announcements(run);
   add_resource_metrics(run, summary);
   add_violations(run, result.violations, summary);
   boost::json::object& groups = summary["groups"].emplace_object();

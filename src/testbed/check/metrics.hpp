@@ -20,6 +20,8 @@ void add_resource_metrics(const RunIndex& run, boost::json::object& output);
 boost::json::object summarise_airtime_accounts(const RunIndex& run);
 /// Returns the share of the time that the jammers of each `jam` fault achieved.
 boost::json::array summarise_jams(const RunIndex& run);
+/// Returns null if the run has no safety announcement.
+boost::json::value summarise_announcements(const RunIndex& run);
 Metric compute_redundant_reply_ratio(const RunIndex& run);
 std::size_t count_herd_swings(const RunIndex& run, const SessionList& sessions);
 /// Returns for how long no usable pole was in range of the phone of `session`.

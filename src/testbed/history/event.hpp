@@ -128,6 +128,17 @@ struct AuditFetchEnded : SegmentReference {
 };
 BOOST_DESCRIBE_STRUCT(AuditFetchEnded, (SegmentReference), (digests, error))
 
+struct AnnouncementSigned {
+  std::string id;
+};
+BOOST_DESCRIBE_STRUCT(AnnouncementSigned, (), (id))
+
+/// A page has got its pole's whole list. Recorded only in a scenario that has announcements.
+struct AnnouncementsReceived {
+  std::vector<std::string> ids;
+};
+BOOST_DESCRIBE_STRUCT(AnnouncementsReceived, (), (ids))
+
 // Recorded by the RunDirector.
 
 struct FaultStarted : PlannedFault {
@@ -261,7 +272,8 @@ using EventData =
                  SessionFailed, SessionEnded, RequestStarted, RequestEnded, BaseLayerDropped,
                  UsageSample, AuditFetchEnded, FaultStarted, AuditFetchStarted, AlteredDataSent,
                  RepliesSent, BlockReceived, UplinkUsage, AirtimeSample, AirtimeAccount, JamSample,
-                 PoleSelected, AssociationRefused, RefusalEnded, ProcessSample>;
+                 PoleSelected, AssociationRefused, RefusalEnded, ProcessSample, AnnouncementSigned,
+                 AnnouncementsReceived>;
 
 struct Event {
   Duration time{};

@@ -119,6 +119,7 @@ Table list_main_metrics(const Summary& summary) {
                           "custody_ack_ratio",
                           "custody_audit",
                           "clip_available_s",
+                          "announcements",
                           "pending_peak",
                           "relay_rss_peak_mb",
                           "relay_cpu_peak",

@@ -7,11 +7,18 @@
 namespace ridgecast::testbed {
 namespace {
 
+ScheduledAnnouncement parse_announcement(const TomlValue& table, const Scenario& scenario) {
+  table.check_keys({"at_s", "pole", "text"});
+  return {from_seconds(table["at_s"].get_number(kTimeRange)),
+          table["pole"] ? parse_pole_label(table["pole"], scenario) : 0,
+          table["text"].get_string()};
+}
+
 Scenario parse_root(const toml::table& table, const std::filesystem::path& path,
                     const ScenarioOverrides& overrides) {
   const TomlValue root(table);
   root.check_keys({"seed", "duration_s", "profile", "relays", "phones", "media", "radio", "uplink",
-                   "power", "cameras", "clips", "audience", "faults"});
+                   "power", "cameras", "clips", "audience", "faults", "announcements"});
   Scenario scenario{.settings = parse_settings(root, overrides)};
   const bool has_stock_phones =
       scenario.settings.profile == Profile::field && scenario.settings.access_channel_count > 0;
@@ -27,6 +34,8 @@ Scenario parse_root(const toml::table& table, const std::filesystem::path& path,
   for (const TomlValue& fault : root["faults"].get_elements()) {
     scenario.faults.push_back(parse_fault(fault, scenario));
   }
+  for (const TomlValue& announcement : root["announcements"].get_elements())
+    scenario.announcements.push_back(parse_announcement(announcement, scenario));
   return scenario;
 }
 

@@ -246,6 +246,13 @@ struct Fault : FaultSettings {
   FaultTarget target;
 };
 
+/// A safety announcement to the whole site.
+struct ScheduledAnnouncement {
+  Duration signed_at{};
+  std::size_t pole = 0;  ///< The index of the pole that gets it from the operator.
+  std::string text;
+};
+
 struct Scenario {
   SiteSettings settings;
   PoleGrid grid;
@@ -253,6 +260,7 @@ struct Scenario {
   std::vector<ContentSource> sources;  ///< In file order.
   std::vector<AudienceGroup> audience;
   std::vector<Fault> faults;
+  std::vector<ScheduledAnnouncement> announcements;
   ClientType default_client = ClientType::node;
   /// Each pole's access channel, from 1; empty unless the surveyor's file has a `channel` column.
   std::vector<std::uint16_t> pole_channels;

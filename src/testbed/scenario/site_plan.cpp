@@ -210,6 +210,7 @@ SitePlan build_site_plan(const Scenario& scenario, double audience_scale) {
   }
   SitePlan plan{scenario.settings, audience_scale};
   if (scenario.survey) plan.projection = scenario.survey->projection;
+  plan.announcements = scenario.announcements;
   add_poles(scenario, plan);
   if (plan.settings.uplink) add_uplink(*plan.settings.uplink, plan);
   add_publishers(scenario, plan);

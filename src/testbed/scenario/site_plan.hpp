@@ -98,6 +98,8 @@ struct SitePlan {
   std::optional<SiteProjection> projection;
   /// Filled by encode_footage(), and not part of a history.
   std::map<VideoInput, Footage> footage;
+  /// They are not part of a history's plan, because its events have them.
+  std::vector<ScheduledAnnouncement> announcements;
   /// The Unix time at which the run starts. It is not part of a history.
   Duration wall_clock_start = std::chrono::seconds(1'800'000'000);
 

@@ -1,10 +1,12 @@
 #include "testbed/workload/workload.hpp"
 
 #include <list>
+#include <nlohmann/json.hpp>
 
 #include "runtime/config.hpp"
 #include "testbed/browser/mesh_backend.hpp"
 #include "testbed/cdn/cdn_backend.hpp"
+#include "testbed/workload/announcer.hpp"
 #include "testbed/workload/content_publisher.hpp"
 #include "testbed/workload/probes.hpp"
 #include "testbed/workload/request_flood.hpp"
@@ -46,14 +48,24 @@ struct Workload::Parts {
   std::unique_ptr<GatewayServer> server;
   std::unique_ptr<Page> page;
   std::list<ContentPublisher> publishers;
+  std::list<Announcer> announcers;
   std::unique_ptr<Viewer> viewer;
   std::unique_ptr<RequestFlood> flood;
+
+  void record_announcements(const nlohmann::json& announcements) {
+    if (!spec.should_record_announcements) return;
+    AnnouncementsReceived event;
+    for (const nlohmann::json& announcement : announcements)
+      event.ids.push_back(announcement.at("id"));
+    recorder.record_event(std::move(event));
+  }
 
   void start_http(const std::vector<KernelPort*>& ports) {
     http_host = std::make_unique<HttpHost>(node, ports, spec.path_mtu - kTcpHeaderSize);
     if (!spec.is_http_server) {
       page = std::make_unique<Page>(*http_host, recorder.to_time_point(draw_page_open_time(spec)),
-                                    spec.is_cdn() ? 0 : node.get_config().cache_bytes);
+                                    spec.is_cdn() ? 0 : node.get_config().cache_bytes,
+                                    std::bind_front(&Parts::record_announcements, this));
       return;
     }
     if (spec.is_cdn()) {
@@ -92,6 +104,8 @@ Workload::Workload(const WorkloadSpec& spec, Node& node, const std::vector<Kerne
     if (!publication.is_live && publication.publish_at < power_lost_at) continue;
     parts_->publishers.emplace_back(publication, parts_->spec, node, recorder, parts_->proxy);
   }
+  for (const AnnouncementSpec& announcement : parts_->spec.announcements)
+    parts_->announcers.emplace_back(announcement, node, recorder);
   if (spec.viewer) parts_->start_viewer();
 }
 

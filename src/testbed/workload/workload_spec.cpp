@@ -1,6 +1,7 @@
 #include "testbed/workload/workload_spec.hpp"
 
 #include "baselines/baselines.hpp"
+#include "directory/records.hpp"
 #include "testbed/history/json.hpp"
 #include "testbed/workload/node_recorder.hpp"
 
@@ -17,6 +18,27 @@ ndn::Name choose_site_prefix(const SitePlan& plan) {
     prefix = first_component;
   }
   return prefix.value_or(parse_content_name("/site"));
+}
+
+Identity derive_site_identity(const SitePlan& plan) {
+  SeededRandom random(derive_seed(plan.settings.seed, "site key"));
+  return create_site_identity(choose_site_prefix(plan),
+                              std::chrono::floor<SiteTime>(plan.wall_clock_start), random);
+}
+
+std::vector<AnnouncementSpec> sign_announcements(const SitePlan& plan, NodeIndex node) {
+  std::vector<AnnouncementSpec> specs;
+  for (std::uint32_t number = 0; const ScheduledAnnouncement& scheduled : plan.announcements) {
+    const AnnouncementId id{++number};
+    if (scheduled.pole != node) continue;
+    const auto issued_at =
+        std::chrono::floor<SiteTime>(plan.wall_clock_start + scheduled.signed_at);
+    const Result<Buffer> record =
+        sign_announcement({id, issued_at, scheduled.text}, derive_site_identity(plan));
+    if (!record) throw_invalid_input("announcement {}: {}", number, record.error().message);
+    specs.push_back({scheduled.signed_at, format_id(id), Bytes(record->begin(), record->end())});
+  }
+  return specs;
 }
 
 NodeConfig create_node_config(const SitePlan& plan, NodeIndex index, const Identity& site) {
@@ -79,6 +101,8 @@ WorkloadSpec create_workload_spec(const SitePlan& plan, NodeIndex node, std::str
       spec.power_loss_times.push_back(fault.period.start);
     }
   }
+  spec.announcements = sign_announcements(plan, node);
+  spec.should_record_announcements = !plan.announcements.empty();
   spec.wall_clock_start = plan.wall_clock_start;
   std::ranges::sort(spec.power_loss_times);
   return spec;
@@ -90,9 +114,7 @@ std::optional<Duration> WorkloadSpec::find_last_power_loss(Duration time) const 
 }
 
 std::vector<NodeConfig> create_node_configs(const SitePlan& plan, Identity* site_output) {
-  SeededRandom random(derive_seed(plan.settings.seed, "site key"));
-  const Identity site = create_site_identity(
-      choose_site_prefix(plan), std::chrono::floor<SiteTime>(plan.wall_clock_start), random);
+  const Identity site = derive_site_identity(plan);
   if (site_output != nullptr) *site_output = site;
   std::vector<NodeConfig> configs;
   configs.reserve(plan.nodes.size());

@@ -10,6 +10,13 @@ struct PublicationSpec : PlannedPublication {
 };
 BOOST_DESCRIBE_STRUCT(PublicationSpec, (PlannedPublication), (footage))
 
+struct AnnouncementSpec {
+  Duration signed_at{};
+  std::string id;
+  Bytes record;
+};
+BOOST_DESCRIBE_STRUCT(AnnouncementSpec, (), (signed_at, id, record))
+
 /// The part of a SitePlan that one node's workload needs. The Node itself never sees it.
 struct WorkloadSpec {
   NodeIndex node = 0;
@@ -28,6 +35,9 @@ struct WorkloadSpec {
   std::vector<std::uint32_t> rendition_kbps;
   /// The smallest MTU of the site's links.
   std::size_t path_mtu = 0;
+  /// Those that the operator hands to this node.
+  std::vector<AnnouncementSpec> announcements;
+  bool should_record_announcements = false;
 
   bool is_cdn() const { return !rendition_kbps.empty(); }
   /// Returns the latest of `power_loss_times` before `time`.
@@ -36,7 +46,7 @@ struct WorkloadSpec {
 BOOST_DESCRIBE_STRUCT(WorkloadSpec, (),
                       (node, seed, duration, layer_kbps, size_jitter, publications,
                        power_loss_times, viewer, is_clip_probe, is_http_server, rendition_kbps,
-                       path_mtu, wall_clock_start))
+                       path_mtu, announcements, should_record_announcements, wall_clock_start))
 
 /// An instruction from the RunDirector to one node's workload. Absent members change nothing.
 struct WorkloadCommand {

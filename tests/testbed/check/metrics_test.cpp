@@ -107,6 +107,25 @@ TEST_F(Metrics, MeasuresClipAvailabilityAtReachableRelays) {
   EXPECT_EQ(get_metric("/clip_available_s/p99"), 2);
 }
 
+TEST_F(Metrics, TimesAnAnnouncementAtEachOpenPageAndCountsOneThatNeverGetsIt) {
+  EXPECT_TRUE(check_history().summary.at("announcements").is_null());
+  add_event(20s, 0, AnnouncementSigned{"a"});
+  for (NodeIndex phone = kPhone; phone < kPhone + 5; ++phone)
+    add_event(1s, phone, AnnouncementsReceived{});
+  add_event(21s, kPhone, AnnouncementsReceived{{"a"}});
+  add_event(40s, kPhone, AnnouncementsReceived{{"a"}});
+  add_event(25s, kPhone + 1, AnnouncementsReceived{{"a"}});
+  add_event(26s, kPhone + 2, AnnouncementsReceived{{"a"}});
+  add_fault(FaultAction::kill, {19s, 60s}, kPhone + 4);
+  add_event(30s, kPhone + 5, AnnouncementsReceived{{"a"}});
+  add_event(30s, kPhone + 6, AnnouncementsReceived{});
+  EXPECT_EQ(get_metric("/announcements/page_count"), 4);
+  EXPECT_EQ(get_metric("/announcements/on_time_ratio"), 0.5);
+  EXPECT_EQ(get_metric("/announcements/p50_s"), 5);
+  EXPECT_EQ(get_metric("/announcements/max_s"), 40);
+  EXPECT_EQ(get_metric("/announcements/later_page_ratio"), 0.5);
+}
+
 TEST_F(Metrics, CountsRepliesAfterTheLastRequesterCompletesAsRedundant) {
   const BlockReference block{{kLive, 0}, 1, 2};
   for (const NodeIndex offset : {0, 1}) {
