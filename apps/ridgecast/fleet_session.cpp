@@ -24,7 +24,7 @@ FleetSession::FleetSession(std::filesystem::path socket_path)
   control::Client client(socket_path_);
   if (client.get_status().at("id").is_null())
     throw_invalid_input("this ridgecastd runs as a phone; connect to a pole or a publisher");
-  while (client.get_status().at("is_ready") == false) std::this_thread::sleep_for(100ms);
+  client.wait_until_ready();
   wait_for_poles("Collecting reports", [](const auto& pole) { return pole.state != "waiting"; });
 }
 

@@ -125,7 +125,7 @@ void clear_announcements(const SafetyClearOptions& options) {
 
 void print_announcements(const SafetyListOptions& options) {
   control::Client client(options.socket_path);
-  while (client.get_status().at("is_ready") == false) std::this_thread::sleep_for(100ms);
+  client.wait_until_ready();
   const Json announcements = fetch_announcements(client);
   TableRows rows{{"ID", "ISSUED", "AREA", "TEXT"}};
   for (const Json& item : announcements)
