@@ -15,7 +15,7 @@ enum class Standing : std::uint8_t {
 /// The one admission rule. `load` includes the viewer; for an admitted one, it leaves out those who
 /// were admitted later, so that the newest go first. `is_late` is true if base layers are about to
 /// miss their deadlines.
-inline bool is_admissible(Standing standing, double load, bool is_late) {
+constexpr bool is_admissible(Standing standing, double load, bool is_late) {
   switch (standing) {
     case Standing::admitted:
       return !is_late || load <= 1;

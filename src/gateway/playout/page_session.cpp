@@ -1,7 +1,6 @@
 #include "gateway/playout/page_session.hpp"
 
 #include "control/json.hpp"
-#include "base/dbg.hpp"
 #include "gateway/playout/tuning.hpp"
 
 namespace ridgecast::gateway {
@@ -36,7 +35,7 @@ void PageSession::on_text(std::string_view text) {
   const bool was_watching = pusher_.has_value();
   update_subscription(*message);
   // Unacknowledged bytes will answer the page as well as a pong would.
-  if (!send_catalog() && (EV("PULL", 0) == 0 || text.size() < 400) && link_.get_outstanding_bytes() == 0)
+  if (!send_catalog() && link_.get_outstanding_bytes() == 0)
     link_.send_text(encode_pole_message(PongMessage{}));
   if (!client_) return;
   const bool is_inactive = !pusher_ || pusher_->is_inactive();

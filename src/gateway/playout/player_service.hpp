@@ -44,7 +44,6 @@ struct PlayerConnection {
   std::function<void(const PlayerResponse&)> send_response;
   /// Returns the bytes that the client has not acknowledged: SIOCOUTQ and what is queued before it.
   std::function<std::size_t()> get_outstanding_bytes;
-  std::function<void()> wake;
 };
 
 /// Answers players' segment requests: Ridgecast's ViewerScheduler, or a baseline's proxy.

@@ -2,7 +2,6 @@
 
 #include <utility>
 
-#include "base/dbg.hpp"
 #include "gateway/playout/tuning.hpp"
 #include "link/airtime.hpp"
 
@@ -54,13 +53,16 @@ Duration ResponseQueue::compute_slack() {
 void ResponseQueue::start_responses() {
   const TimePoint now = scheduler_.now();
   const double window_bytes = get_byte_capacity() * to_seconds(kTuning.window_time);
-  std::array<double, 2> used_shares{};
+  double used_share = 0;
+  double best_effort_share = 0;
   const auto count_response = [&](const Entry& entry) {
     if (now >= entry.progressed_at + kTuning.progress_timeout ||
         now >= entry.started_at + kTuning.max_window_stay)
       return;
-    used_shares[static_cast<std::size_t>(entry.category)] +=
-        std::min(static_cast<double>(entry.outstanding_bytes) / window_bytes, EV("MRS",kMaxResponseShare));
+    const double share =
+        std::min(static_cast<double>(entry.outstanding_bytes) / window_bytes, kMaxResponseShare);
+    used_share += share;
+    if (entry.category == AccessCategory::best_effort) best_effort_share += share;
   };
   for (auto next = in_flight_.begin(); next != in_flight_.end();) {
     Entry& entry = *next++;
@@ -68,25 +70,15 @@ void ResponseQueue::start_responses() {
     count_response(entry);
   }
   report_delivery();
-  double woken_share = 0;
-  for (auto next = waiting_.begin(); next != waiting_.end();) {
-    Entry& entry = *next++;
-    if (EV("WAKE", 0) > 0) {
-      if (!entry.is_woken) {
-        if (woken_share >= 1) break;
-        entry.is_woken = true; entry.started_at = now; entry.response.wake();
-      }
-      if (now < entry.started_at + kTuning.progress_timeout)
-        woken_share += entry.response.min_bytes / (get_byte_capacity() * EV("WAKE", 0));
-      if (entry.response.get_outstanding_bytes() > 0) continue;
-    }
-    // Best effort is slower, so it gets only responses that have time.
-    const bool is_best_effort = entry.response.deadline > now + kTuning.deadline_margin &&
-                                used_shares[1] < kTuning.best_effort_share * std::min(used_shares[0], 1.0);
-    if (!is_best_effort && used_shares[0] >= 1) { if (EV("WAKE", 0) > 0) continue; break; }
+  while (!waiting_.empty() && used_share < 1) {
+    Entry& entry = *waiting_.begin();
     entry.SetHook::unlink();
     in_flight_.push_back(entry);
-    entry.category = is_best_effort ? AccessCategory::best_effort : AccessCategory::video;
+    // Best effort is slower, so it gets only responses that have time.
+    const bool has_time = entry.response.deadline > now + kTuning.deadline_margin;
+    entry.category = has_time && best_effort_share < kTuning.best_effort_share * used_share
+                         ? AccessCategory::best_effort
+                         : AccessCategory::video;
     entry.response.write_response(entry.category);
     entry.outstanding_bytes = entry.response.get_outstanding_bytes();
     entry.started_at = entry.progressed_at = now;

@@ -18,7 +18,6 @@ struct QueuedResponse {
   std::function<std::size_t()> get_outstanding_bytes;
   /// The size of the response without enhancement layers.
   std::size_t min_bytes = 0;
-  std::function<void()> wake;
 };
 
 /// Passes responses to the kernel a window at a time, and measures how fast they are acknowledged.
@@ -49,7 +48,6 @@ class ResponseQueue {
     ResponseQueue& queue;
     QueuedResponse response;
     AccessCategory category{};
-    bool is_woken = false;
     std::size_t outstanding_bytes = 0;
     TimePoint queued_at = queue.scheduler_.now();
     TimePoint started_at;

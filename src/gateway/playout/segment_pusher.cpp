@@ -1,7 +1,6 @@
 #include "gateway/playout/segment_pusher.hpp"
 
 #include "content/naming.hpp"
-#include "base/dbg.hpp"
 #include "gateway/playout/tuning.hpp"
 
 namespace ridgecast::gateway {
@@ -38,7 +37,6 @@ SegmentPusher::SegmentPusher(const PageContext& context, PageLink& link,
 
 void SegmentPusher::update_status(const player::PlayerStatus& status) {
   state_ = status.state;
-  pulled_segment_ = status.next_segment;
   reported_at_ = now();
   timer_.start_after(0s);
   // Segments are on their way that the page has not seen, and perhaps a jump.
@@ -81,7 +79,6 @@ void SegmentPusher::advance() {
   }
   if (const Duration excess = get_buffered_time() - kTuning.max_buffered_time; excess > 0s)
     return timer_.start_after(state_ == ViewerState::paused ? kTuning.max_buffered_time : excess);
-  if (EV("PULL", 0) > 0 && has_sent_segment_ && !is_jump_ && pulled_segment_ != (int)*next_segment_) return;
   if (!try_offer_copy()) request_segment();
 }
 
@@ -228,7 +225,7 @@ void SegmentPusher::request_segment() {
                 [this, is_sound_only](const PlayerResponse& response) {
                   on_response(response, is_sound_only);
                 },
-                [this] { return transfer_ || !is_request_answered_ ? link_.get_outstanding_bytes() : 0; }, [this] { link_.send_text(encode_pole_message(PongMessage{})); }});
+                [this] { return transfer_ ? link_.get_outstanding_bytes() : 0; }});
 }
 
 void SegmentPusher::on_response(const PlayerResponse& response, bool is_sound_only) {

@@ -64,7 +64,6 @@ class SegmentPusher {
   std::optional<cell::Client> client_;
   Subscription subscription_;
   int request_id_;
-  int pulled_segment_ = -1;
 
   // The model of the page.
   player::ViewerState state_{};

@@ -72,7 +72,7 @@ class ViewerScheduler::ScheduledRequest final : public Operation {
     response_ = owner_.responses_->add_response(
         {deadline_, std::bind_front(&ScheduledRequest::send_segment, this),
          connection_.get_outstanding_bytes,
-         static_cast<std::size_t>(get_min_byte_rate() * to_seconds(kSegmentDuration)), connection_.wake});
+         static_cast<std::size_t>(get_min_byte_rate() * to_seconds(kSegmentDuration))});
   }
 
   void send_segment(AccessCategory category) {

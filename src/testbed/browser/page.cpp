@@ -2,7 +2,6 @@
 
 #include <utility>
 
-#include "base/dbg.hpp"
 #include "control/json.hpp"
 
 namespace ridgecast::testbed {
@@ -182,11 +181,6 @@ void Page::buffer_segment(SegmentNumber number, const MessageBody& body, bool is
                           TimePoint start_time) {
   policy_.on_segment(now(), static_cast<int>(number), is_jump, to_milliseconds(start_time));
   Session& session = *session_;
-  if (EV("PULL", 0) > 0) {
-    if (pull_jitter_ < 0) pull_jitter_ = host_.node.get_environment().random.draw_fraction() * EV("PULLJ", 0);
-    const double lead = session.stream->is_running_feed() ? EV("PULL", 0) - pull_jitter_ : 8;
-    pull_timer_.start_after(from_seconds(std::max(policy_.get_status(now()).buffered_time / 1000 - lead, 0.0)));
-  }
   session.received_layer_count = body.layer_count;
   if (!session.held_segments)
     return session.observer.on_segment_loaded(session.stream, number, body);

@@ -73,13 +73,6 @@ class Page {
   std::map<ndn::Name, StreamId> stream_ids_;
   std::optional<Session> session_;
   Timer timer_;
-  double pull_jitter_ = -1;
-  // An HTTP request for each segment, with the size of its header.
-  Timer pull_timer_{host_.get_scheduler(), [this] {
-    std::string text = gateway::encode_page_message({policy_.get_status(now())});
-    text.resize(450, ' ');
-    channel_.send_message({MessageKind::text, text});
-  }};
 };
 
 }  // namespace ridgecast::testbed
