@@ -20,7 +20,7 @@ constexpr bool is_admissible(Standing standing, double load, bool is_late) {
     case Standing::admitted:
       return !is_late || load <= 1;
     case Standing::roaming:
-      return load <= (is_late ? 1 : kTuning.roaming_load);
+      return load <= kTuning.roaming_load;
     case Standing::starting:
       return load <= kTuning.start_load - (is_late ? kTuning.load_margin : 0);
     case Standing::refused:

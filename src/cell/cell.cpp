@@ -25,9 +25,9 @@ Cell::~Cell() {
   face_.get_device().set_station_event_handler([](const StationEvent&) {});
 }
 
-bool Cell::admit_browser(const Client& client, double byte_rate, bool is_playing) {
+Admission Cell::admit_browser(const Client& client, double byte_rate, bool is_playing) {
   Viewer* viewer = acquire_viewer(client);
-  if (viewer == nullptr) return false;
+  if (viewer == nullptr) return Admission::refused;
   const TimePoint now = environment_.now();
   // A viewer that has only had sound is a newcomer to the picture.
   const bool is_upgrade = viewer->byte_rate > 0 && byte_rate > 2 * viewer->byte_rate;
@@ -40,16 +40,19 @@ bool Cell::admit_browser(const Client& client, double byte_rate, bool is_playing
     // A lone viewer can harm nobody.
     if (compute_load(other_rate) > 1e-9 &&
         !is_admissible(standing, compute_load(other_rate + byte_rate), is_late())) {
+      if (standing != Standing::refused && viewer->station &&
+          try_turn_away(*viewer->station, /*is_playing=*/true, 0))
+        return Admission::moved;
       if (!is_upgrade) viewer->byte_rate = 0;
       viewer->refused_at = now;
-      return false;
+      return Admission::refused;
     }
   }
   if (standing != Standing::admitted) viewer->admitted_at = now;
   viewer->byte_rate = byte_rate;
   viewer->requested_at = now;
   if (viewer->station) stations_.record_admission(*viewer->station, now);
-  return true;
+  return Admission::admitted;
 }
 
 Standing Cell::get_standing(const Viewer& viewer, bool is_playing) const {
@@ -85,17 +88,46 @@ void Cell::offer_move(const Client& client) {
   Viewer* viewer = acquire_viewer(client);
   if (viewer == nullptr || !viewer->station) return;
   const TimePoint now = environment_.now();
-  const Move move = balancer_.choose_move(get_load(), viewer->is_admitted(now),
-                                          viewer->was_asked_to_move, environment_.random, now);
+  const Move move =
+      balancer_.choose_move(get_load(), viewer->is_admitted(now), environment_.random, now);
   if (!move.candidates.empty()) {
     environment_.counters.increment("cell.move_requests");
-    viewer->was_asked_to_move = true;
     face_.get_device().request_station_move(*viewer->station, move.candidates);
-  } else if (move.should_disassociate &&
-             stations_.try_record_disassociation(*viewer->station, now)) {
-    environment_.counters.increment("cell.disassociations");
-    disassociate_station(*viewer->station);
   }
+  if (move.is_forced && stations_.try_record_disassociation(*viewer->station, now)) {
+    forced_moves_.emplace_back(*viewer->station, now + kTuning.move_timeout);
+    move_timer_.start_no_later_than(forced_moves_.front().second);
+  }
+}
+
+void Cell::record_transfer(const Client& client, Duration elapsed, bool is_complete) {
+  const bool is_slow = elapsed > kTuning.slow_transfer_time &&
+                       to_seconds(elapsed) > kTuning.slow_transfer_factor * mean_transfer_seconds_;
+  if (is_complete)
+    mean_transfer_seconds_ = std::lerp(mean_transfer_seconds_, to_seconds(elapsed), 0.05);
+  const Viewer* viewer = viewers_.find_viewer(client.id);
+  if (!is_slow || viewer == nullptr || !viewer->station ||
+      !stations_.try_record_disassociation(*viewer->station, environment_.now()))
+    return;
+  environment_.counters.increment("cell.slow_phones");
+  disassociate_station(*viewer->station);
+}
+
+void Cell::enforce_moves() {
+  environment_.counters.increment("cell.disassociations");
+  disassociate_station(forced_moves_.front().first);
+  forced_moves_.pop_front();
+  if (!forced_moves_.empty()) move_timer_.start_at(forced_moves_.front().second);
+}
+
+bool Cell::try_turn_away(LinkAddress station, bool is_playing, double min_load) {
+  const TimePoint now = environment_.now();
+  if (balancer_.compute_excess(get_load(), is_playing, min_load, now) <= 0 ||
+      !stations_.try_record_disassociation(station, now))
+    return false;
+  environment_.counters.increment("cell.disassociations");
+  disassociate_station(station);
+  return true;
 }
 
 bool Cell::has_departed(const Client& client) {
@@ -105,9 +137,11 @@ bool Cell::has_departed(const Client& client) {
 
 CellLoad Cell::get_load() {
   const ViewerTotals totals = viewers_.sum_viewers(environment_.now());
-  const double waiting_rate =
-      static_cast<double>(totals.waiting_count) * kTuning.expected_byte_rate;
-  return {compute_load(totals.byte_rate), compute_load(totals.byte_rate + waiting_rate)};
+  const StationLedger::Arrivals arrivals = stations_.count_arrivals(environment_.now());
+  const auto add_viewers = [&](std::size_t count) {
+    return compute_load(totals.byte_rate + static_cast<double>(count) * kTuning.expected_byte_rate);
+  };
+  return {add_viewers(arrivals.playing_count), add_viewers(totals.waiting_count + arrivals.count)};
 }
 
 std::size_t Cell::count_browsers() const {
@@ -120,7 +154,9 @@ Viewer* Cell::acquire_viewer(const Client& client) {
   const bool is_current =
       known != nullptr && environment_.now() < known->heard_at + kTuning.viewer_timeout;
   Viewer* viewer = viewers_.acquire_viewer(client.id, environment_.now());
-  if (viewer != nullptr && !is_current) viewer->station = client.find_station();
+  if (viewer == nullptr) return nullptr;
+  if (!is_current) viewer->station = client.find_station();
+  if (viewer->station) stations_.record_page(*viewer->station);
   return viewer;
 }
 
@@ -130,7 +166,13 @@ double Cell::compute_load(double browser_byte_rate) {
 }
 
 void Cell::on_station_event(const StationEvent& event) {
-  if (event.is_associated) return stations_.record_association(event.station, environment_.now());
+  if (event.is_associated) {
+    const TimePoint now = environment_.now();
+    stations_.record_association(event.station, now);
+    try_turn_away(event.station, stations_.was_admitted_nearby(event.station, now),
+                  kTuning.gate_load);
+    return;
+  }
   if (stations_.has_departed(event.station)) return;
   stations_.record_departure(event.station, environment_.now());
   viewers_.deactivate_station(event.station);

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+
 #include "cell/cell_balancer.hpp"
 #include "cell/station_ledger.hpp"
 #include "cell/viewer_table.hpp"
@@ -15,6 +17,13 @@ struct Client {
   std::function<std::optional<LinkAddress>()> find_station;
 };
 
+enum class Admission : std::uint8_t {
+  admitted,
+  /// The phone has been sent to an emptier pole.
+  moved,
+  refused,
+};
+
 /// A pole's access radio as its viewers share it. It admits nodes and browsers by one load, and
 /// moves browsers to emptier poles.
 class Cell {
@@ -26,7 +35,7 @@ class Cell {
   ~Cell();
 
   /// Decides on one segment request for `byte_rate`. `is_playing` is the client's own claim.
-  bool admit_browser(const Client& client, double byte_rate, bool is_playing);
+  Admission admit_browser(const Client& client, double byte_rate, bool is_playing);
   /// Decides on a node that starts a stream, which would add `airtime` to that of
   /// set_node_airtime().
   bool admit_node(double airtime);
@@ -39,6 +48,9 @@ class Cell {
   void record_page(const Client& client, bool is_waiting);
   /// Tells the balancer that `client` could afford a change of pole now.
   void offer_move(const Client& client);
+  /// Reports for how long a segment has been in transit to `client`. A phone that is far slower
+  /// than the others hears a hidden pole or has a weak signal, so it is sent to another pole.
+  void record_transfer(const Client& client, Duration elapsed, bool is_complete);
   bool has_departed(const Client& client);
 
   Face& get_face() { return face_; }
@@ -53,7 +65,11 @@ class Cell {
   void on_station_event(const StationEvent& event);
   void on_report(ByteSpan bytes);
   Bytes create_report();
+  /// Disassociates `station` unless it has no other pole, or this one is no fuller than `min_load`
+  /// or than its neighbours.
+  bool try_turn_away(LinkAddress station, bool is_playing, double min_load);
   void disassociate_station(LinkAddress station);
+  void enforce_moves();
 
   Environment& environment_;
   Face& face_;
@@ -61,7 +77,11 @@ class Cell {
   StationLedger stations_;
   CellBalancer balancer_;
   double node_airtime_ = 0;
+  double mean_transfer_seconds_ = 0;
   TimePoint late_until_ = TimePoint::min();
+  /// The stations that must leave, each with the end of its time to obey.
+  std::deque<std::pair<LinkAddress, TimePoint>> forced_moves_;
+  Timer move_timer_{environment_.scheduler, [this] { enforce_moves(); }};
 };
 
 }  // namespace ridgecast::cell

@@ -10,6 +10,10 @@ namespace {
 /// The weight of a neighbour to which no phone has moved, beside one to which many have.
 constexpr double kUnknownOverlap = 0.1;
 
+double select_load(CellLoad load, bool is_playing) {
+  return is_playing ? load.current : load.potential;
+}
+
 }  // namespace
 
 void CellBalancer::record_report(const CellReport& report, std::size_t departure_count,
@@ -31,10 +35,9 @@ bool CellBalancer::is_load_needed(CellLoad load, TimePoint now) const {
          });
 }
 
-Move CellBalancer::choose_move(CellLoad load, bool is_playing, bool was_asked, Random& random,
+Move CellBalancer::choose_move(CellLoad load, bool is_playing, Random& random,
                                TimePoint now) const {
-  const double CellLoad::*measure = is_playing ? &CellLoad::current : &CellLoad::potential;
-  const double own_load = load.*measure;
+  const double own_load = select_load(load, is_playing);
   if (own_load <= kTuning.steering_load) return {};
 
   struct Candidate {
@@ -43,14 +46,11 @@ Move CellBalancer::choose_move(CellLoad load, bool is_playing, bool was_asked, R
     AccessPointId access_point;
   };
   std::vector<Candidate> candidates;
-  double overlap_sum = 0;
-  double weighted_load = 0;
   for (const auto& [address, neighbor] : neighbors_) {
     if (now >= neighbor.expiry) continue;
-    overlap_sum += neighbor.overlap;
-    weighted_load += neighbor.overlap * neighbor.load.*measure;
     const double excess =
-        own_load - std::max(neighbor.load.*measure + kTuning.load_margin, kTuning.steering_load);
+        own_load - std::max(select_load(neighbor.load, is_playing) + kTuning.load_margin,
+                            kTuning.steering_load);
     // The lowest exponential variates are a weighted sample without replacement.
     if (excess > 0) {
       candidates.push_back({-std::log(1 - random.draw_fraction()) / (neighbor.overlap * excess),
@@ -59,21 +59,31 @@ Move CellBalancer::choose_move(CellLoad load, bool is_playing, bool was_asked, R
   }
   if (candidates.empty()) return {};
 
-  // A disassociated phone takes whichever pole is next nearest.
-  const double forced_excess =
-      own_load -
-      std::max(weighted_load / overlap_sum + kTuning.load_margin, kTuning.disassociation_load);
-  if (was_asked && random.draw_fraction() < kTuning.disassociation_gain * forced_excess / own_load)
-    return {.should_disassociate = true};
-
   std::ranges::sort(candidates, {}, &Candidate::rank);
   candidates.resize(std::min(candidates.size(), kMaxMoveCandidates));
-  Move move;
-  const double threshold = random.draw_fraction() * own_load / kTuning.request_gain;
+  const double forced_excess = compute_excess(load, is_playing, kTuning.disassociation_load, now);
+  Move move{.is_forced =
+                random.draw_fraction() < kTuning.disassociation_gain * forced_excess / own_load};
+  const double threshold =
+      move.is_forced ? 0 : random.draw_fraction() * own_load / kTuning.request_gain;
   for (const Candidate& candidate : candidates) {
     if (candidate.excess > threshold) move.candidates.push_back(candidate.access_point);
   }
   return move;
+}
+
+double CellBalancer::compute_excess(CellLoad load, bool is_playing, double min_load,
+                                    TimePoint now) const {
+  double overlap_sum = 0;
+  double weighted_load = 0;
+  for (const auto& [address, neighbor] : neighbors_) {
+    if (now >= neighbor.expiry) continue;
+    overlap_sum += neighbor.overlap;
+    weighted_load += neighbor.overlap * select_load(neighbor.load, is_playing);
+  }
+  if (overlap_sum == 0) return 0;
+  return select_load(load, is_playing) -
+         std::max(weighted_load / overlap_sum + kTuning.load_margin, min_load);
 }
 
 }  // namespace ridgecast::cell

@@ -11,7 +11,8 @@ namespace ridgecast::cell {
 struct Move {
   /// The access points to name in an 802.11v request.
   std::vector<AccessPointId> candidates;
-  bool should_disassociate = false;
+  /// Disassociate the phone if it ignores the request.
+  bool is_forced = false;
 };
 
 /// Spreads a crowd by diffusion: each phone that can afford a move is sent towards emptier
@@ -25,9 +26,11 @@ class CellBalancer {
   /// Returns true if this pole, at `load`, or one of its neighbours is about to move phones.
   bool is_load_needed(CellLoad load, TimePoint now) const;
   /// A playing phone follows the current load. Any other moves at no cost, so it follows the
-  /// potential one. `was_asked` is true if the phone has ignored a request.
-  Move choose_move(CellLoad load, bool is_playing, bool was_asked, Random& random,
-                   TimePoint now) const;
+  /// potential one.
+  Move choose_move(CellLoad load, bool is_playing, Random& random, TimePoint now) const;
+  /// Returns by how much this pole is fuller than both `min_load` and the pole that a disassociated
+  /// phone can be expected to take. It is not positive if there is no such pole.
+  double compute_excess(CellLoad load, bool is_playing, double min_load, TimePoint now) const;
 
  private:
   struct NeighborCell {

@@ -26,11 +26,17 @@ void StationLedger::record_association(LinkAddress address, TimePoint now) {
   if (station == nullptr) return;
   station->associated_at = now;
   station->departed_at.reset();
+  arrivals_[compute_station_tag(address)] = now;
   station->repeat_count = kReportRepeatCount;
 }
 
 void StationLedger::record_departure(LinkAddress address, TimePoint now) {
   if (Station* station = acquire_station(address)) station->departed_at = now;
+  record_page(address);
+}
+
+void StationLedger::record_page(LinkAddress address) {
+  arrivals_.erase(compute_station_tag(address));
 }
 
 void StationLedger::record_admission(LinkAddress address, TimePoint now) {
@@ -90,6 +96,14 @@ std::vector<LinkAddress> StationLedger::record_report(std::span<const CellReport
       departures.push_back(found->second.address);
   }
   return departures;
+}
+
+StationLedger::Arrivals StationLedger::count_arrivals(TimePoint now) {
+  boost::unordered::erase_if(
+      arrivals_, [&](const auto& item) { return now >= item.second + kTuning.viewer_timeout; });
+  Arrivals arrivals{arrivals_.size()};
+  for (const auto& [tag, time] : arrivals_) arrivals.playing_count += remote_admissions_.count(tag);
+  return arrivals;
 }
 
 bool StationLedger::has_departed(LinkAddress address) const {

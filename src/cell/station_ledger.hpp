@@ -16,6 +16,8 @@ class StationLedger {
 
   void record_association(LinkAddress station, TimePoint now);
   void record_departure(LinkAddress station, TimePoint now);
+  /// Reports that the ViewerTable counts `station`.
+  void record_page(LinkAddress station);
   void record_admission(LinkAddress station, TimePoint now);
   /// Returns false, and records nothing, if `station` was disassociated within the memory time. It
   /// has then come back because it has no other pole.
@@ -27,6 +29,13 @@ class StationLedger {
   std::vector<LinkAddress> record_report(std::span<const CellReport::Station> entries,
                                          TimePoint now);
 
+  struct Arrivals {
+    std::size_t count = 0;
+    /// Those of them that a neighbour has admitted.
+    std::size_t playing_count = 0;
+  };
+  /// Counts the phones that have just associated, and whose pages have yet to notice.
+  Arrivals count_arrivals(TimePoint now);
   bool has_departed(LinkAddress station) const;
   bool was_admitted_nearby(LinkAddress station, TimePoint now) const;
 
@@ -45,6 +54,8 @@ class StationLedger {
   Station* acquire_station(LinkAddress address);
 
   std::map<StationTag, Station> stations_;
+  /// By station, when it associated.
+  boost::unordered_flat_map<StationTag, TimePoint> arrivals_;
   /// The last station that a report listed in its turn.
   StationTag cursor_{};
   /// When each neighbour's admission is forgotten.

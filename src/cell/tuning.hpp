@@ -9,7 +9,7 @@ namespace ridgecast::cell {
 /// measurements.
 struct Tuning {
   /// No session starts above this load. The rest is for first segments, moves and fades.
-  double start_load = 0.92;
+  double start_load = 1;
   /// A viewer who arrives playing stays up to this load, since buffers absorb the excess until the
   /// balancer has moved others on.
   double roaming_load = 1.25;
@@ -18,22 +18,28 @@ struct Tuning {
   double load_margin = 0.08;
   /// Above this load, phones are asked to move to emptier neighbours.
   double steering_load = 0.5;
-  /// Above this load, a phone that has ignored such a request is disassociated.
+  /// Above this load, a phone that ignores such a request for `move_timeout` is disassociated.
   double disassociation_load = 0.8;
+  Duration move_timeout = 200ms;
+  /// Above this load, a phone that associates is turned away at once.
+  double gate_load = 0.92;
   /// The probability of a move at each opportunity, for each unit of relative excess. About one
   /// request in four succeeds, and every disassociation does, so the loop gain stays below 1.
   double request_gain = 3;
   double disassociation_gain = 0.75;
+  /// A transfer is slow once it has taken this long, and this many times as long as the usual one.
+  Duration slow_transfer_time = 900ms;
+  double slow_transfer_factor = 3;
   /// Nodes' base layers take this many times their nominal airtime, with requests and repair.
   double node_airtime_factor = 1.5;
   /// The base layer that an open page is expected to ask for, in bytes a second.
   double expected_byte_rate = 37'500;
 
-  /// A playing page gets a segment every 2 s, and an idle one sends a message every 3 s.
-  Duration viewer_timeout = 3500ms;
+  /// A playing page gets a segment every 2 s, and an idle one sends a message every 4 s.
+  Duration viewer_timeout = 4500ms;
   /// How long a pole remembers an admission or a disassociation. A phone avoids a pole that has
-  /// disassociated it for as long, unless it has no other.
-  Duration memory_time = 60s;
+  /// disassociated it for a little longer, so one that returns sooner has no other.
+  Duration memory_time = 50s;
   /// A neighbour's load is unknown after this much silence.
   Duration report_timeout = 7s;
 };

@@ -25,7 +25,6 @@ void ViewerTable::deactivate_station(LinkAddress station) {
     if (viewer.station != station) continue;
     viewer.heard_at -= kTuning.viewer_timeout;
     if (viewer.byte_rate > 0) viewer.requested_at -= kTuning.viewer_timeout;
-    viewer.was_asked_to_move = false;
   }
 }
 

@@ -16,6 +16,11 @@ inline constexpr double kVideoBytesPerFrame = 1330;
 /// one, in a full aggregate.
 double compute_unicast_seconds(const LinkProperties& link,
                                std::optional<std::size_t> wire_size = {});
+/// Returns the usual channel time of one frame over TCP, with retries, acknowledgements and
+/// backoff.
+inline double compute_tcp_seconds(const LinkProperties& link) {
+  return 1.8 * compute_unicast_seconds(link);
+}
 double compute_broadcast_seconds(const LinkProperties& link,
                                  std::optional<std::size_t> wire_size = {});
 

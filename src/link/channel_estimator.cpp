@@ -20,9 +20,8 @@ constexpr double kPriorFrameCount = 200;
 constexpr double kBeaconCapacityGain = 0.3;
 /// An estimate that is too low causes no backlog that could correct it, so it drifts upwards.
 constexpr double kBeaconCapacityDrift = 0.003;
-/// With retries, acknowledgements and backoff, TCP takes about this many times the nominal airtime.
-/// Measurements are weighed against kTcpPriorSeconds at that rate, and decay within kWindowTime.
-constexpr double kTcpAirtimeFactor = 1.8;
+/// Measurements of TCP are weighed against this long at its usual rate, and decay within
+/// kWindowTime.
 constexpr double kTcpPriorSeconds = 0.5;
 
 }  // namespace
@@ -81,9 +80,8 @@ const ChannelState& ChannelEstimator::get_state(const LinkProperties& link, Time
     tcp_frame_count_ *= decay;
     tcp_seconds_ *= decay;
   }
-  state_.tcp_frame_seconds =
-      (tcp_seconds_ + kTcpPriorSeconds) /
-      (tcp_frame_count_ + kTcpPriorSeconds / (kTcpAirtimeFactor * compute_unicast_seconds(link)));
+  state_.tcp_frame_seconds = (tcp_seconds_ + kTcpPriorSeconds) /
+                             (tcp_frame_count_ + kTcpPriorSeconds / compute_tcp_seconds(link));
   sum_reports(now);
   if (!window_.empty() && now < window_.back().time + kWindowStep) return state_;
 

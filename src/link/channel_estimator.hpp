@@ -47,6 +47,8 @@ class ChannelEstimator {
   /// Takes the total time for which enhancement layers have been paused.
   void record_pause_time(Duration total) { totals_.pause_seconds = to_seconds(total); }
 
+  /// Returns zero unless broadcasts have been seen to wait for DTIM beacons.
+  Duration get_beacon_period() const { return depths_.beacon_period; }
   const StationMonitor& get_stations() const { return stations_; }
   /// The result can be 100 ms old.
   const ChannelState& get_state(const LinkProperties& link, TimePoint now);

@@ -6,10 +6,14 @@ namespace {
 // journal/page-channel.md has the measurements behind these constants.
 constexpr Milliseconds kSegmentTime = 2000;
 /// A page is not told that its phone has moved to another pole, which resets the connection only
-/// when the page sends on it. So it pings after this much silence, which lets an announcement
-/// arrive within 5 s, or sooner, once the silence has taken half of its buffer.
-constexpr Milliseconds kMaxSilence = 3000;
+/// when the page sends on it. So an idle page pings this often, which lets an announcement arrive
+/// within 5 s.
+constexpr Milliseconds kIdlePingPeriod = 4000;
+/// A page that needs video pings when its buffer is down to what a reconnection takes, after a
+/// silence within these limits. Each ping costs a tenth of a base layer's airtime.
+constexpr Milliseconds kReconnectionTime = 1300;
 constexpr Milliseconds kMinSilence = 700;
+constexpr Milliseconds kMaxSilence = 3000;
 /// The kernel repeats a lost SYN only after 1 s and backs off further, so a page that needs video
 /// opens a new connection after a quarter of its buffer, within these limits.
 constexpr Milliseconds kMinReplyTimeout = 400;
@@ -143,8 +147,10 @@ Action PlayerPolicy::poll_connection(Milliseconds now) {
 }
 
 Action PlayerPolicy::send_message(Milliseconds now, Action action) {
+  if (is_waiting_for_video() || is_subscription_due_ || now >= heard_at_ + kIdleAnswerTime)
+    unanswered_since_ = get_min(unanswered_since_, now);
   is_status_due_ = is_subscription_due_ = false;
-  unanswered_since_ = get_min(unanswered_since_, now);
+  sent_at_ = now;
   return action;
 }
 
@@ -170,10 +176,11 @@ bool PlayerPolicy::is_waiting_for_video() const {
 }
 
 Milliseconds PlayerPolicy::get_ping_time() const {
-  if (!is_waiting_for_video()) return heard_at_ + kMaxSilence;
+  if (!is_waiting_for_video()) return get_max(heard_at_, sent_at_) + kIdlePingPeriod;
   // An empty buffer has nothing left to save, so the pings thin out again.
   const Milliseconds slack = buffer_end_ - heard_at_;
-  return heard_at_ + clamp(get_max(slack, -slack) / 2, kMinSilence, kMaxSilence);
+  return heard_at_ +
+         clamp(get_max(slack - kReconnectionTime, -slack / 2), kMinSilence, kMaxSilence);
 }
 
 Milliseconds PlayerPolicy::get_reply_timeout(Milliseconds now) const {

@@ -12,6 +12,10 @@ inline constexpr int kDefaultSegment = -1;
 /// A page waits for the delay that its pole asks for only until this long after the tap.
 inline constexpr Milliseconds kMaxStartTime = 1500;
 
+/// A pole answers a page that needs no video only if it has sent it nothing for nearly this long.
+/// A reset reveals a roam just as well, and saves a third of a ping's airtime.
+inline constexpr Milliseconds kIdleAnswerTime = 15'000;
+
 enum class ViewerState : unsigned char { idle, starting, playing, stalled, paused };
 
 /// What a page tells its pole in every message.
@@ -113,6 +117,7 @@ class PlayerPolicy {
   bool is_status_due_ = false;
   bool is_subscription_due_ = false;
   Milliseconds heard_at_ = 0;
+  Milliseconds sent_at_ = 0;
   /// When the oldest unanswered message or attempt to connect was made.
   Milliseconds unanswered_since_ = kNever;
   Milliseconds next_attempt_at_ = 0;

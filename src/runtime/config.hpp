@@ -53,7 +53,7 @@ struct GatewayConfig {
   std::filesystem::path web_root;
   /// SHA-256 of the operator's token. Absent: the operator's pages are refused.
   std::optional<Digest> operator_token_digest;
-  std::size_t max_connections = 1024;
+  std::size_t max_connections = 4096;
   std::size_t max_connections_per_address = 32;
   /// The emulator's fault socket, which the operator's map may use. No file can configure it.
   std::filesystem::path fault_socket;

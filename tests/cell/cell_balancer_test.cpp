@@ -18,12 +18,12 @@ class CellBalancerTest : public testing::Test {
     balancer.record_report({{LinkAddress{address}, 36}, load}, departure_count, now);
   }
 
-  MoveCounts count_moves(CellLoad load, bool is_playing, bool was_asked) {
+  MoveCounts count_moves(CellLoad load, bool is_playing) {
     MoveCounts counts;
     for (int trial = 0; trial < 10'000; ++trial) {
-      const Move move = balancer.choose_move(load, is_playing, was_asked, random, now);
+      const Move move = balancer.choose_move(load, is_playing, random, now);
       EXPECT_LE(move.candidates.size(), kMaxMoveCandidates);
-      counts.disassociation_count += move.should_disassociate ? 1 : 0;
+      counts.disassociation_count += move.is_forced ? 1 : 0;
       for (const AccessPointId& id : move.candidates)
         ++counts.candidates[static_cast<std::uint64_t>(id.address)];
     }
@@ -39,44 +39,43 @@ TEST_F(CellBalancerTest, NamesOnlyEmptierNeighbors) {
   report_load(1, {0.3, 0.3});
   report_load(2, {0.88, 0.88});
   report_load(3, {1.2, 1.2});
-  EXPECT_THAT(count_moves({0.9, 0.9}, true, false).candidates,
+  EXPECT_THAT(count_moves({0.9, 0.9}, true).candidates,
               testing::ElementsAre(testing::Pair(1, 10'000)));
 }
 
 TEST_F(CellBalancerTest, MovesNobodyFromALightlyLoadedPole) {
   report_load(1, {0, 0});
-  EXPECT_THAT(count_moves({0.45, 0.45}, true, true).candidates, testing::IsEmpty());
+  EXPECT_THAT(count_moves({0.45, 0.45}, true).candidates, testing::IsEmpty());
 }
 
 TEST_F(CellBalancerTest, OpenPagesMoveOnlyIdlePhones) {
   report_load(1, {0.1, 0.1});
-  EXPECT_THAT(count_moves({0.3, 1.5}, true, false).candidates, testing::IsEmpty());
-  EXPECT_EQ(count_moves({0.3, 1.5}, false, false).candidates[1], 10'000);
+  EXPECT_THAT(count_moves({0.3, 1.5}, true).candidates, testing::IsEmpty());
+  EXPECT_EQ(count_moves({0.3, 1.5}, false).candidates[1], 10'000);
 }
 
-TEST_F(CellBalancerTest, DisassociatesOnlyPhonesThatIgnoredARequestOnAFullPole) {
+TEST_F(CellBalancerTest, ForcesMovesOnlyOnAFullPole) {
   report_load(1, {0.2, 0.2});
-  EXPECT_EQ(count_moves({1.6, 1.6}, true, false).disassociation_count, 0);
-  EXPECT_EQ(count_moves({0.7, 0.7}, true, true).disassociation_count, 0);
-  EXPECT_GT(count_moves({1.6, 1.6}, true, true).disassociation_count, 2000);
+  EXPECT_EQ(count_moves({0.7, 0.7}, true).disassociation_count, 0);
+  EXPECT_GT(count_moves({1.6, 1.6}, true).disassociation_count, 2000);
 }
 
 TEST_F(CellBalancerTest, DisassociatesNobodyIfAllNeighborsAreAsFull) {
   report_load(1, {1.6, 1.6});
-  EXPECT_EQ(count_moves({1.6, 1.6}, true, true).disassociation_count, 0);
+  EXPECT_EQ(count_moves({1.6, 1.6}, true).disassociation_count, 0);
 }
 
 TEST_F(CellBalancerTest, PrefersNeighborsToWhichPhonesHaveMoved) {
   for (std::uint64_t address = 1; address <= 20; ++address)
     report_load(address, {0.1, 0.1}, address == 7 ? 10 : 0);
-  MoveCounts counts = count_moves({1, 1}, true, false);
+  MoveCounts counts = count_moves({1, 1}, true);
   EXPECT_GT(counts.candidates[7], 4 * counts.candidates[8]);
 }
 
 TEST_F(CellBalancerTest, DoesNotNameASilentNeighbor) {
   report_load(1, {0, 0});
   now += 10s;
-  EXPECT_THAT(count_moves({1, 1}, true, false).candidates, testing::IsEmpty());
+  EXPECT_THAT(count_moves({1, 1}, true).candidates, testing::IsEmpty());
 }
 
 }  // namespace

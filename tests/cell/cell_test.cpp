@@ -15,7 +15,7 @@ class CellTest : public testing::Test {
     const double capacity = kVideoBytesPerFrame / cell.get_face().get_channel().tcp_frame_seconds;
     mesh.run_for(1us);
     return cell.admit_browser({ViewerId{id}, [id] { return LinkAddress{id}; }}, capacity / 100.001,
-                              is_playing);
+                              is_playing) == Admission::admitted;
   }
 
   int count_admissions(std::uint64_t first, std::uint64_t end, bool is_playing = false) {
@@ -58,7 +58,7 @@ TEST_F(CellTest, NodesAndBrowsersShareOneLoad) {
 
 TEST_F(CellTest, AViewerThatStopsAskingFreesItsShare) {
   count_admissions(0, 200);
-  mesh.run_for(4s);
+  mesh.run_for(5s);
   EXPECT_EQ(cell.count_browsers(), 0);
   EXPECT_EQ(count_admissions(200, 400), start_count);
 }

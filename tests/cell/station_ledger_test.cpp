@@ -59,7 +59,7 @@ TEST_F(StationLedgerTest, APhoneWithNoOtherPoleIsNotDisassociatedAgain) {
   first.record_association(kPhone, now);
   EXPECT_TRUE(first.try_record_disassociation(kPhone, now));
   first.record_association(kPhone, now + 1s);
-  EXPECT_FALSE(first.try_record_disassociation(kPhone, now + 59s));
+  EXPECT_FALSE(first.try_record_disassociation(kPhone, now + 45s));
 }
 
 TEST(CellReportTest, RejectsATruncatedReport) {

@@ -51,11 +51,13 @@ class PlayerPolicyTest : public testing::Test {
   int copy_count = 0;
 };
 
-TEST_F(PlayerPolicyTest, AnIdlePagePingsEveryThreeSeconds) {
+TEST_F(PlayerPolicyTest, AnIdlePagePingsEveryFourSecondsAndSeldomNeedsAnAnswer) {
   open_connection();
-  EXPECT_THAT(run_until(3000), ElementsAre(TimedAction(3000, Action::send_status)));
-  policy.on_message(now);
-  EXPECT_THAT(run_until(6000), ElementsAre(TimedAction(6000, Action::send_status)));
+  EXPECT_THAT(run_until(17'000), ElementsAre(TimedAction(4000, Action::send_status),
+                                             TimedAction(8000, Action::send_status),
+                                             TimedAction(12'000, Action::send_status),
+                                             TimedAction(16'000, Action::send_status),
+                                             TimedAction(17'000, Action::open_connection)));
 }
 
 TEST_F(PlayerPolicyTest, SendsNothingWhileSegmentsArriveOnTime) {
@@ -69,22 +71,22 @@ TEST_F(PlayerPolicyTest, SendsNothingWhileSegmentsArriveOnTime) {
 
 TEST_F(PlayerPolicyTest, ReplacesASilentConnectionBeforeItsBufferEnds) {
   start_playing(2);
-  EXPECT_THAT(run_until(3000), ElementsAre(TimedAction(2000, Action::send_status),
-                                           TimedAction(2500, Action::open_connection),
-                                           TimedAction(3000, Action::open_connection)));
+  EXPECT_THAT(run_until(3500), ElementsAre(TimedAction(2700, Action::send_status),
+                                           TimedAction(3100, Action::open_connection),
+                                           TimedAction(3500, Action::open_connection)));
   policy.on_connection_opened(now);
-  EXPECT_THAT(run_until(now), ElementsAre(TimedAction(3000, Action::send_subscription)));
+  EXPECT_THAT(run_until(now), ElementsAre(TimedAction(3500, Action::send_subscription)));
   const PlayerStatus status = policy.get_status(now);
   EXPECT_EQ(status.state, ViewerState::playing);
   EXPECT_EQ(status.next_segment, 2);
-  EXPECT_EQ(status.buffered_time, 1000);
+  EXPECT_EQ(status.buffered_time, 500);
 }
 
 TEST_F(PlayerPolicyTest, KeepsAConnectionThatAnswersLate) {
   start_playing(2);
-  run_until(2600);
+  run_until(3200);
   policy.on_message(now);
-  EXPECT_THAT(run_until(now), ElementsAre(TimedAction(2600, Action::cancel_connection)));
+  EXPECT_THAT(run_until(now), ElementsAre(TimedAction(3200, Action::cancel_connection)));
 }
 
 TEST_F(PlayerPolicyTest, ReconnectsAtOnceAfterAReset) {

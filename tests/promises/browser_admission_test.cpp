@@ -56,7 +56,7 @@ TEST(BrowserAdmissionTest, ALargeAccessPointRecoversFromAnArrivalStorm) {
 }
 
 TEST(BrowserAdmissionTest, TheExcessMovesToNeighboringPoles) {
-  EXPECT_GE(count_good_sessions(simulate_browser_crowd(350, "[0, 0], [35, 0], [-35, 0]")), 330);
+  EXPECT_GE(count_good_sessions(simulate_browser_crowd(350, "[0, 0], [35, 0], [-35, 0]")), 346);
 }
 
 }  // namespace

@@ -13,7 +13,7 @@ class TlsCertificates;
 struct ServerContext;
 
 struct ServerLimits {
-  std::size_t max_connections = 1024;
+  std::size_t max_connections = 4096;
   /// Loopback addresses are exempt.
   std::size_t max_connections_per_address = 32;
   std::uint32_t max_header_bytes = 32 << 10;

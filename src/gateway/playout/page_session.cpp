@@ -33,16 +33,22 @@ void PageSession::on_text(std::string_view text) {
   }
   if (message->catalog_tag) catalog_tag_ = message->catalog_tag;
   const bool was_watching = pusher_.has_value();
+  const bool was_inactive = !pusher_ || pusher_->is_inactive();
   update_subscription(*message);
-  // Unacknowledged bytes will answer the page as well as a pong would.
-  if (!send_catalog() && link_.get_outstanding_bytes() == 0)
-    link_.send_text(encode_pole_message(PongMessage{}));
-  if (!client_) return;
   const bool is_inactive = !pusher_ || pusher_->is_inactive();
+  const bool is_plain_ping = is_inactive && was_inactive && !message->subscription &&
+                             !message->catalog_tag && was_watching == pusher_.has_value();
+  const TimePoint now = context.environment.now();
+  const bool needs_answer =
+      !is_plain_ping || now >= answered_at_ + from_seconds(player::kIdleAnswerTime * 0.75e-3);
+  // Unacknowledged bytes will answer the page as well as a pong would.
+  if (!send_catalog() && needs_answer && link_.get_outstanding_bytes() == 0)
+    link_.send_text(encode_pole_message(PongMessage{}));
+  if (needs_answer) answered_at_ = now;
+  if (!client_) return;
   context.cell->record_page(*client_, /*is_waiting=*/!is_inactive);
-  // A page that has just connected or stopped watching is about to load or to tap something.
-  if (is_inactive && !message->catalog_tag && was_watching == pusher_.has_value())
-    context.cell->offer_move(*client_);
+  // A page that has just stopped watching is about to tap something else.
+  if (is_inactive && was_inactive) context.cell->offer_move(*client_);
 }
 
 void PageSession::update_subscription(const PageMessage& message) {
@@ -54,6 +60,20 @@ void PageSession::update_subscription(const PageMessage& message) {
   } else if (message.subscription) {
     pusher_.emplace(service_.context_, link_, client_, *message.subscription, status);
   }
+}
+
+void PageSession::queue_announcements() {
+  const auto send_announcements = [this](AccessCategory) {
+    link_.send_text(service_.encode_announcements());
+  };
+  ResponseQueue* queue = service_.context_.players.get_response_queue();
+  if (!client_) return send_announcements({});
+  // A segment in flight on this connection already counts in the window.
+  const auto get_outstanding_bytes = [this] {
+    return std::min<std::size_t>(link_.get_outstanding_bytes(), 1);
+  };
+  announcement_ = queue->add_response({service_.context_.environment.now() + kAnnouncementDelay,
+                                       send_announcements, get_outstanding_bytes});
 }
 
 bool PageSession::send_catalog() {
@@ -84,8 +104,7 @@ PageService::PageService(Node& node, PlayerService& players)
         }
       }) {
   node.get_announcements().set_change_listener([this] {
-    const std::string message = encode_announcements();
-    for (PageSession& session : sessions_) session.link_.send_text(message);
+    for (PageSession& session : sessions_) session.queue_announcements();
   });
 }
 

@@ -2,6 +2,7 @@
 
 #include "cell/cell.hpp"
 #include "gateway/playout/live_edge_tracker.hpp"
+#include "gateway/playout/response_queue.hpp"
 
 namespace ridgecast::gateway {
 
@@ -36,6 +37,13 @@ struct PlayerResponse {
   std::optional<TimePoint> published_at;
 };
 
+/// `admission` is not `admitted`.
+inline Error to_error(cell::Admission admission) {
+  return admission == cell::Admission::moved
+             ? Error{ErrorCode::not_ready, "this phone is being moved to another pole"}
+             : Error{ErrorCode::over_capacity, "this pole's radio has no room for another viewer"};
+}
+
 /// The connection on which one request arrived.
 struct PlayerConnection {
   /// Absent for a player on this device, which uses no airtime.
@@ -54,9 +62,17 @@ class PlayerService {
   /// Keep the handle until the client has the response. It must not outlive this service.
   [[nodiscard]] virtual OperationHandle serve_request(const PlayerRequest& request,
                                                       PlayerConnection connection) = 0;
+  /// Returns the queue of the access radio, or null without one. A response that follows no request
+  /// at once, or exceeds a few frames, must wait in it.
+  virtual ResponseQueue* get_response_queue() = 0;
   virtual LiveEdgeTracker& get_live_edges() = 0;
   /// Returns how many layers of `stream` a viewer here can expect.
   virtual unsigned estimate_layer_count(const StreamPtr& stream) = 0;
 };
+
+/// How long a response other than a segment yields to segments.
+inline constexpr Duration kAnnouncementDelay = -10s;
+inline constexpr Duration kPageFileDelay = 2s;
+inline constexpr Duration kThumbnailDelay = 60s;
 
 }  // namespace ridgecast::gateway

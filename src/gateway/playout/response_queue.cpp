@@ -10,6 +10,9 @@ namespace {
 
 /// So that a few clients never hold the whole window, however large their responses.
 constexpr double kMaxResponseShare = 0.25;
+/// All the dozing phones in the window wake at one beacon, and more than about 40 would collide for
+/// so long that they doze again.
+constexpr double kMinResponseShare = 1.0 / 30;
 
 }  // namespace
 
@@ -28,7 +31,7 @@ ResponseQueue::Entry::~Entry() {
 
 OperationHandle ResponseQueue::add_response(QueuedResponse response) {
   auto entry = std::make_unique<Entry>(*this, std::move(response));
-  if (!backlog_start_) timer_.start_after(0s);
+  if (waiting_.empty()) timer_.start_after(0s);
   waiting_.insert(*entry);
   return entry;
 }
@@ -42,6 +45,7 @@ Duration ResponseQueue::compute_slack() {
   Duration slack = Duration::max();
   TimePoint end = scheduler_.now();
   for (const Entry& entry : waiting_) {
+    if (entry.response.min_bytes == 0) continue;
     end += from_seconds(static_cast<double>(entry.response.min_bytes) / byte_rate);
     const TimePoint deadline =
         std::max(entry.response.deadline, entry.queued_at + kTuning.deadline_margin);
@@ -50,45 +54,58 @@ Duration ResponseQueue::compute_slack() {
   return slack;
 }
 
+Duration ResponseQueue::get_window_time() const {
+  return std::max(kTuning.window_time, estimator_.get_beacon_period() * 5 / 4);
+}
+
 void ResponseQueue::start_responses() {
   const TimePoint now = scheduler_.now();
-  const double window_bytes = get_byte_capacity() * to_seconds(kTuning.window_time);
-  double used_share = 0;
+  const Duration window_time = get_window_time();
+  // A window that followed the measured rate could limit that rate, and so shrink without end.
+  const double window_bytes =
+      kVideoBytesPerFrame * to_seconds(window_time) / compute_tcp_seconds(link_);
+  double video_share = 0;
   double best_effort_share = 0;
+  double counted_bytes = 0;
   const auto count_response = [&](const Entry& entry) {
-    if (now >= entry.progressed_at + kTuning.progress_timeout ||
-        now >= entry.started_at + kTuning.max_window_stay)
+    const bool is_video = entry.category == AccessCategory::video;
+    if (now >= entry.progressed_at + 2 * window_time ||
+        now >= entry.started_at + kTuning.max_window_stay) {
+      // Best effort starves where many phones contend, and further responses would only wake more.
+      if (!is_video) best_effort_share += kMinResponseShare;
       return;
-    const double share =
-        std::min(static_cast<double>(entry.outstanding_bytes) / window_bytes, kMaxResponseShare);
-    used_share += share;
-    if (entry.category == AccessCategory::best_effort) best_effort_share += share;
+    }
+    counted_bytes += static_cast<double>(entry.outstanding_bytes);
+    (is_video ? video_share : best_effort_share) +=
+        std::clamp(static_cast<double>(entry.outstanding_bytes) / window_bytes, kMinResponseShare,
+                   kMaxResponseShare);
   };
   for (auto next = in_flight_.begin(); next != in_flight_.end();) {
     Entry& entry = *next++;
     poll_socket(entry);
-    count_response(entry);
+    if (entry.outstanding_bytes > 0) count_response(entry);
   }
   report_delivery();
-  while (!waiting_.empty() && used_share < 1) {
+  while (!waiting_.empty()) {
     Entry& entry = *waiting_.begin();
+    const bool is_best_effort =
+        best_effort_share < kTuning.best_effort_ratio * std::min(video_share, 1.0);
+    if (!is_best_effort && video_share >= 1) break;
     entry.SetHook::unlink();
     in_flight_.push_back(entry);
-    // Best effort is slower, so it gets only responses that have time.
-    const bool has_time = entry.response.deadline > now + kTuning.deadline_margin;
-    entry.category = has_time && best_effort_share < kTuning.best_effort_share * used_share
-                         ? AccessCategory::best_effort
-                         : AccessCategory::video;
+    entry.category = is_best_effort ? AccessCategory::best_effort : AccessCategory::video;
     entry.response.write_response(entry.category);
     entry.outstanding_bytes = entry.response.get_outstanding_bytes();
     entry.started_at = entry.progressed_at = now;
-    count_response(entry);
+    if (entry.outstanding_bytes > 0) count_response(entry);
   }
-  backlog_start_ = waiting_.empty() ? std::nullopt : std::optional(backlog_start_.value_or(now));
-  if (backlog_start_) {
+  // A window of short messages does not saturate the radio.
+  const bool is_full = !waiting_.empty() && counted_bytes >= window_bytes * 3 / 4;
+  backlog_start_ = is_full ? std::optional(backlog_start_.value_or(now)) : std::nullopt;
+  if (!waiting_.empty()) {
     timer_.start_after(kTuning.socket_poll_period);
   } else if (!in_flight_.empty()) {
-    timer_.start_after(kTuning.window_time);
+    timer_.start_after(window_time);
   }
 }
 
@@ -105,7 +122,7 @@ void ResponseQueue::report_delivery() {
   const TimePoint now = scheduler_.now();
   const TimePoint start = std::exchange(reported_at_, now);
   // The first window of a burst waits for a beacon, which says nothing about the radio's capacity.
-  const bool is_saturated = backlog_start_ && start >= *backlog_start_ + kTuning.window_time;
+  const bool is_saturated = backlog_start_ && start >= *backlog_start_ + get_window_time();
   estimator_.record_tcp_delivery(
       static_cast<double>(std::exchange(newly_acknowledged_bytes_, 0)) / kVideoBytesPerFrame,
       is_saturated ? std::optional(now - start) : std::nullopt);

@@ -16,7 +16,7 @@ struct QueuedResponse {
   std::function<void(AccessCategory)> write_response;
   /// See PlayerConnection.
   std::function<std::size_t()> get_outstanding_bytes;
-  /// The size of the response without enhancement layers.
+  /// The size of a segment without its enhancement layers; 0 for any other response.
   std::size_t min_bytes = 0;
 };
 
@@ -54,6 +54,7 @@ class ResponseQueue {
     TimePoint progressed_at;
   };
 
+  Duration get_window_time() const;
   void start_responses();
   void poll_socket(Entry& entry);
   void report_delivery();

@@ -264,6 +264,10 @@ void SegmentPusher::on_response(const PlayerResponse& response, bool is_sound_on
 }
 
 void SegmentPusher::on_request_failed(ErrorCode code, bool is_sound_only) {
+  // While a page has something to play, a full radio only postpones its next segment.
+  if (code == ErrorCode::over_capacity && get_buffered_time() > 0s &&
+      !subscription_.accepts_sound_only)
+    code = ErrorCode::not_ready;
   if (code == ErrorCode::over_capacity && subscription_.accepts_sound_only && !is_sound_only) {
     should_request_sound_ = true;
     return;
@@ -312,6 +316,10 @@ bool SegmentPusher::poll_acknowledgement() {
   const std::size_t outstanding_bytes = link_.get_outstanding_bytes();
   if (outstanding_bytes < std::exchange(transfer_->outstanding_bytes, outstanding_bytes))
     transfer_->progressed_at = now();
+  if (client_) {
+    context_.cell->record_transfer(*client_, now() - transfer_->started_at,
+                                   /*is_complete=*/outstanding_bytes == 0);
+  }
   if (outstanding_bytes > 0) {
     const Duration silence = now() - transfer_->progressed_at;
     if (silence >= kTuning.acknowledgement_timeout ||
@@ -319,7 +327,8 @@ bool SegmentPusher::poll_acknowledgement() {
       context_.environment.counters.increment("gateway.abandoned_pages");
       link_.abort_connection();
     } else {
-      timer_.start_after(std::max(silence / 2, 4 * kTuning.socket_poll_period));
+      timer_.start_after(
+          std::clamp(silence / 2, 2 * kTuning.socket_poll_period, kTuning.window_time));
     }
     return false;
   }

@@ -10,16 +10,15 @@ struct Tuning {
   /// The kernel gets responses for this much of the radio's time. A dozing phone's response waits
   /// up to 102 ms for a beacon, so less would leave the radio idle, and more would delay urgent
   /// ones.
-  Duration window_time = 160ms;
-  /// A response leaves the window once it has made no progress for this long, or has been in it for
-  /// `max_window_stay`. Its client has then left or reads slowly.
-  Duration progress_timeout = 300ms;
+  Duration window_time = 130ms;
+  /// A response leaves the window once it has made no progress for two windows, or has been in it
+  /// for this long. Its client has then left or reads slowly.
   Duration max_window_stay = 1s;
-  /// The share of the window that goes as best effort, and uses the channel while the video queue
-  /// waits for a phone in a fade.
-  double best_effort_share = 0.2;
+  /// The size of a second window, relative to the first. It goes as best effort, and uses the
+  /// channel while the video queue waits for a phone in a fade.
+  double best_effort_ratio = 0.25;
   /// Linux reports no event when a socket's bytes are acknowledged.
-  Duration socket_poll_period = 10ms;
+  Duration socket_poll_period = 20ms;
   /// A page whose phone acknowledges nothing for this long has opened another connection or left.
   Duration acknowledgement_timeout = 5s;
 
@@ -35,7 +34,7 @@ struct Tuning {
   /// A page is sent at most this much ahead of its position.
   Duration max_buffered_time = 8s;
   /// A move costs the phone's retune and the page's silence timeout, which must fit in its buffer.
-  Duration min_move_buffered_time = 3500ms;
+  Duration min_move_buffered_time = 2600ms;
 
   /// Delays from the camera. A page starts with the segment that is at most `start_delay` old, and
   /// waits a moment if it can for `target_delay`, since that is all the time that later segments

@@ -45,12 +45,12 @@ class ViewerScheduler::ScheduledRequest final : public Operation {
 
   void admit_request(Duration lead) {
     owner_.check_slack();
-    if (!owner_.cell_->admit_browser(*connection_.client, get_min_byte_rate(),
-                                     request_.is_playing)) {
+    const cell::Admission admission =
+        owner_.cell_->admit_browser(*connection_.client, get_min_byte_rate(), request_.is_playing);
+    if (admission != cell::Admission::admitted) {
       owner_.environment_.counters.increment("drop.gateway_over_capacity");
       owner_.limiter_.refund_request(connection_.client->id);
-      return send_error(
-          {ErrorCode::over_capacity, "this pole's radio has no room for another viewer"});
+      return send_error(to_error(admission));
     }
     deadline_ += lead;
     if (!request_.is_sound_only) limit_layers();

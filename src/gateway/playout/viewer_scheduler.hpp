@@ -16,6 +16,7 @@ class ViewerScheduler final : public PlayerService {
                   cell::Cell* cell);
 
   OperationHandle serve_request(const PlayerRequest& request, PlayerConnection connection) override;
+  ResponseQueue* get_response_queue() override { return responses_ ? &*responses_ : nullptr; }
   LiveEdgeTracker& get_live_edges() override { return playout_.get_live_edges(); }
   unsigned estimate_layer_count(const StreamPtr& stream) override {
     return playout_.choose_layer_count({.stream = stream, .max_layer_count = layer_limit_});

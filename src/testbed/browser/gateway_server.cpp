@@ -76,11 +76,26 @@ class GatewayServer::Connection final : public gateway::PageLink {
     send_message(response);
   }
 
+  void send_file(std::size_t size, Duration delay) {
+    const auto write_file = [this, size](AccessCategory category) {
+      socket_->set_category(category);
+      send_message({MessageKind::response, "", server_.get_file(size)});
+    };
+    if (!is_on_radio()) return write_file(AccessCategory::best_effort);
+    file_response_ = server_.backend_.get_players().get_response_queue()->add_response(
+        {server_.host_.now() + delay, write_file, [this] { return get_outstanding_bytes(); }});
+  }
+
+  bool is_on_radio() const {
+    cell::Cell* cell = node_.get_cell();
+    return cell != nullptr && cell->get_face().get_id() == socket_->get_peer().face;
+  }
+
   void on_message(const Message& message) {
     end_timer_.start_after(kIdleTimeout);
     switch (message.kind) {
       case MessageKind::document_request:
-        return send_response({MessageKind::response, "", server_.get_file(kDocumentSize)});
+        return send_file(kDocumentSize, gateway::kPageFileDelay);
       case MessageKind::thumbnail_request:
         return serve_thumbnail(StreamId{std::stoull(message.text, nullptr, 16)});
       case MessageKind::upgrade_request:
@@ -105,18 +120,16 @@ class GatewayServer::Connection final : public gateway::PageLink {
         node_.get_consumer(), node_.get_directory(),
         server_.backend_.get_players().get_live_edges(), *stream,
         [this](const Result<Segment>& segment) {
-          send_response({MessageKind::response, "",
-                         segment ? server_.get_file(kThumbnailSize) : MessageBody{}});
+          segment ? send_file(kThumbnailSize, gateway::kThumbnailDelay)
+                  : send_response({MessageKind::response});
         });
   }
 
   void open_channel() {
     send_message({MessageKind::response});
     const Neighbor peer = socket_->get_peer();
-    const bool is_on_radio =
-        node_.get_cell() != nullptr && node_.get_cell()->get_face().get_id() == peer.face;
     const cell::Client client{static_cast<ViewerId>(peer.address), [peer] { return peer.address; }};
-    session_.emplace(server_.pages_, *this, is_on_radio ? std::optional(client) : std::nullopt);
+    session_.emplace(server_.pages_, *this, is_on_radio() ? std::optional(client) : std::nullopt);
   }
 
   void on_copy_message(const std::string& bytes) {
@@ -135,6 +148,7 @@ class GatewayServer::Connection final : public gateway::PageLink {
   std::unique_ptr<TcpSocket> socket_;
   Timer end_timer_;
   OperationHandle operation_;
+  OperationHandle file_response_;
   std::optional<gateway::PageSession> session_;
 };
 

@@ -55,10 +55,10 @@ class CdnBackend::Request final : public Operation {
     node.get_router().mark_stream_watched(request_.stream->id, request_.stream->origin);
     if (connection_.client) {
       node.get_cell()->set_late(owner_.responses_->compute_slack() < -kSegmentDuration);
-      if (!node.get_cell()->admit_browser(*connection_.client, owner_.rendition_kbps_[0] * 125.0,
-                                          request_.is_playing))
-        return connection_.send_response(
-            {make_error(ErrorCode::over_capacity, "the radio is full")});
+      const cell::Admission admission = node.get_cell()->admit_browser(
+          *connection_.client, owner_.rendition_kbps_[0] * 125.0, request_.is_playing);
+      if (admission != cell::Admission::admitted)
+        return connection_.send_response({tl::unexpected(gateway::to_error(admission))});
     }
     const Duration spare_time = get_buffered_time() - kFallbackBufferedTime;
     const unsigned rendition =

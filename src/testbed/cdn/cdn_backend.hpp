@@ -24,6 +24,9 @@ class CdnBackend final : public GatewayBackend, public gateway::PlayerService {
 
   OperationHandle serve_request(const gateway::PlayerRequest& request,
                                 gateway::PlayerConnection connection) override;
+  gateway::ResponseQueue* get_response_queue() override {
+    return responses_ ? &*responses_ : nullptr;
+  }
   gateway::LiveEdgeTracker& get_live_edges() override { return live_edges_; }
   unsigned estimate_layer_count(const StreamPtr& /*stream*/) override { return 1; }
 

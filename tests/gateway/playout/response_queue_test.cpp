@@ -42,13 +42,13 @@ class ResponseQueueTest : public testing::Test {
 };
 
 TEST_F(ResponseQueueTest, StartsTheEarliestDeadlineWhenAnEarlierResponseDrains) {
-  for (const int deadline_s : {7, 5, 2, 4, 1, 3, 6}) add_response(deadline_s);
+  for (const int deadline_s : {8, 7, 5, 2, 4, 1, 3, 6}) add_response(deadline_s);
   handles.erase(3);
   run_for(100ms);
-  EXPECT_THAT(written, ElementsAre(1, 2, 4, 5));
-  outstanding_bytes[2] = 0;
-  run_for(10ms);
   EXPECT_THAT(written, ElementsAre(1, 2, 4, 5, 6));
+  outstanding_bytes[2] = 0;
+  run_for(20ms);
+  EXPECT_THAT(written, ElementsAre(1, 2, 4, 5, 6, 7));
 }
 
 TEST_F(ResponseQueueTest, MeasuresTheRateAtWhichASaturatedRadioDelivers) {
@@ -58,11 +58,17 @@ TEST_F(ResponseQueueTest, MeasuresTheRateAtWhichASaturatedRadioDelivers) {
 }
 
 TEST_F(ResponseQueueTest, PhonesThatHaveLeftHoldTheWindowOnlyBriefly) {
-  for (const int deadline_s : {1, 2, 3, 4, 5}) add_response(deadline_s);
-  run_for(290ms);
-  EXPECT_EQ(written.size(), 4);
-  run_for(20ms);
+  for (const int deadline_s : {1, 2, 3, 4, 5, 6}) add_response(deadline_s);
+  run_for(250ms);
   EXPECT_EQ(written.size(), 5);
+  run_for(20ms);
+  EXPECT_EQ(written.size(), 6);
+}
+
+TEST_F(ResponseQueueTest, WakesOnlyAFewDozenPhonesAtOnce) {
+  for (int deadline_s = 1; deadline_s <= 500; ++deadline_s) add_response(deadline_s, 100);
+  run_for(100ms);
+  EXPECT_THAT(written.size(), testing::AllOf(testing::Ge(30), testing::Le(40)));
 }
 
 TEST_F(ResponseQueueTest, ASlowReaderCostsOthersNothing) {
