@@ -5,7 +5,7 @@ from collections.abc import Iterator
 import pytest
 
 from gateway_site import GatewaySite
-from mesh import Site
+from mesh import Node, Site
 
 
 def provide_site(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Site]:
@@ -23,6 +23,13 @@ def site(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Site]:
 @pytest.fixture(scope="module")
 def module_site(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Site]:
     yield from provide_site(tmp_path_factory)
+
+
+@pytest.fixture(scope="module")
+def publisher(module_site: Site) -> Node:
+    nodes = module_site.add_chain()
+    module_site.start()
+    return nodes[0]
 
 
 @pytest.fixture(scope="module")

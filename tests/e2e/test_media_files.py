@@ -8,45 +8,16 @@ from typing import Any
 
 import pytest
 
-from mesh import Node, Site
+from mesh import Node
 from programs import SAMPLE_VIDEO, run_program
-from video import BACKGROUND_LEVEL, CORNER_COLOR, DecodedVideo, create_pattern, decode_track
+from round_trip import NAME, check_pattern, fetch_video, publish_and_fetch
+from video import DecodedVideo, create_pattern
 
-NAME = "/hartwell/replay/clip"
 SAMPLES = SAMPLE_VIDEO.parents[1]
 TO_HDR = (
     "-vf zscale=min=170m:pin=709:tin=709:m=2020_ncl:p=2020:t={}:npl=203,format=yuv420p10le "
     "-c:v libx265"
 )
-
-
-@pytest.fixture(scope="module")
-def publisher(module_site: Site) -> Node:
-    nodes = module_site.add_chain()
-    module_site.start()
-    return nodes[0]
-
-
-def fetch_video(node: Node, directory: Path, name: str = NAME) -> DecodedVideo:
-    node.run_command("get", name, "-o", directory / "output.mp4", "--force", "--copy")
-    return DecodedVideo(directory / "output.mp4")
-
-
-def publish_and_fetch(node: Node, path: Path) -> DecodedVideo:
-    node.run_command("publish", NAME, path)
-    return fetch_video(node, path.parent)
-
-
-def check_pattern(video: DecodedVideo, expected_size: tuple[int, int] = (320, 180)) -> None:
-    assert video.size == expected_size
-    assert video.frame_count == 72
-    assert video.duration == pytest.approx(2.4)
-    assert len(video.samples) == 2.4 * 48000
-    assert video.corner_colors[0] == pytest.approx(CORNER_COLOR, abs=16)
-    assert video.background_levels[0] == pytest.approx(BACKGROUND_LEVEL, abs=5)
-    picture_time, sound_time = video.find_marker_times()
-    assert picture_time == 1.0
-    assert sound_time == pytest.approx(1.0, abs=0.025)
 
 
 @pytest.mark.parametrize(
@@ -65,6 +36,11 @@ def check_pattern(video: DecodedVideo, expected_size: tuple[int, int] = (320, 18
         ("5.1-centre.mp4", "-c:a ac3", {"audio_filter": "pan=5.1|FC=c0"}),
         ("5.1-rear.mp4", "", {"audio_filter": "pan=5.1|BL=c0|BR=c0"}),
         ("10-channels.mkv", "-c:a pcm_s16le -af 'pan=10C|c6=c0|c7=c0|c8=c0|c9=c0'", {}),
+        ("3-channels.mkv", "-c:a pcm_s16le -af 'pan=3C|c2=c0'", {}),
+        ("height-channels.mkv", "-c:a flac", {"audio_filter": "pan=FL+FR+TFL+TFR|TFL=c0|TFR=c0"}),
+        ("asymmetric.mkv", "-c:a flac", {"audio_filter": "channelmap=0|0:FL+FC"}),
+        ("rear-only.mkv", "-c:a flac", {"audio_filter": "channelmap=0|0:BL+BR"}),
+        ("opposite-polarity.mkv", "-c:a flac", {"audio_filter": "pan=stereo|FL=c0|FR=-1*c0"}),
         ("late-short-audio.mkv", "-af atrim=0.7:1.5 -c:a flac", {}),
         ("late-start.mkv", "-output_ts_offset 500", {}),
     ],
@@ -172,19 +148,6 @@ def test_default_output_is_reencoded(
     assert len(video.samples) - 115_200 in range(1024)
     del video.samples[115_200:]
     check_pattern(video)
-
-
-def test_interlaced_video_has_no_combing(publisher: Node, tmp_path: Path) -> None:
-    def measure_combing(path: Path) -> int:
-        rows = decode_track(path, "-vf format=gray,crop=1:2:300:150 -f rawvideo")
-        return max(abs(rows[index] - rows[index + 1]) for index in range(0, len(rows), 2))
-
-    # The marker falls between the two fields of one frame.
-    options = "-vf interlace=lowpass=0 -flags +ildct+ilme"
-    path = create_pattern(tmp_path / "interlaced.mp4", options, rate=50, marker_time=0.97)
-    assert measure_combing(path) > 100
-    assert publish_and_fetch(publisher, path).frame_count == 72
-    assert measure_combing(tmp_path / "output.mp4") < 10
 
 
 def test_video_without_audio_gets_silence(publisher: Node, tmp_path: Path) -> None:

@@ -2,6 +2,8 @@
 
 #include <cstring>
 
+#include "media/codec/downmix.hpp"
+
 extern "C" {
 #include <libavutil/pixdesc.h>
 }
@@ -36,19 +38,6 @@ std::string describe_audio_source(const AVFrame& frame) {
   av_channel_layout_describe(&frame.ch_layout, layout.data(), layout.size());
   return fmt::format("abuffer=sample_rate={}:sample_fmt={}:channel_layout={}:time_base=1/{}",
                      frame.sample_rate, frame.format, layout.data(), kMicroseconds.den);
-}
-
-/// libswresample downmixes only the channel counts that have a standard layout. Of any other count,
-/// the channels go to the left and the right in turn.
-std::string describe_discrete_downmix(const AVChannelLayout& layout) {
-  AVChannelLayout standard{};
-  av_channel_layout_default(&standard, layout.nb_channels);
-  if (layout.order != AV_CHANNEL_ORDER_UNSPEC || standard.order != AV_CHANNEL_ORDER_UNSPEC)
-    return "";
-  std::array<std::vector<int>, 2> sides;
-  for (int index = 0; index < layout.nb_channels; ++index) sides[index % 2].push_back(index);
-  return fmt::format("pan=stereo|c0<c{}|c1<c{},", fmt::join(sides[0], "+c"),
-                     fmt::join(sides[1], "+c"));
 }
 
 bool is_high_dynamic_range(const AVFrame& frame) {
@@ -133,12 +122,18 @@ std::string describe_video_conversion(const AVFrame& frame, const Ladder& ladder
   return chain + ",buffersink";
 }
 
-std::string describe_audio_conversion(const AVFrame& frame) {
+std::string prepare_audio_conversion(AVFrame& frame) {
+  const std::optional<std::string> downmix = describe_downmix(frame.ch_layout);
+  if (downmix) {
+    const int channel_count = frame.ch_layout.nb_channels;
+    av_channel_layout_uninit(&frame.ch_layout);
+    frame.ch_layout = {.order = AV_CHANNEL_ORDER_UNSPEC, .nb_channels = channel_count};
+  }
   // A timestamp error over 5 ms is resampled away at up to 0.5%; one over 40 ms is cut or padded.
   return fmt::format(
       "{},{}aresample={}:async=240:min_comp=0.005:min_hard_comp=0.04,"
       "aformat=sample_fmts=s16:channel_layouts=stereo,abuffersink",
-      describe_audio_source(frame), describe_discrete_downmix(frame.ch_layout), kAudioSampleRate);
+      describe_audio_source(frame), downmix ? *downmix + "," : "", kAudioSampleRate);
 }
 
 std::string describe_resizing(const AVFrame& picture, int width, int height) {

@@ -17,8 +17,9 @@ std::string describe_video_conversion(const AVFrame& frame, const Ladder& ladder
                                       bool is_interlaced);
 
 /// Returns the FilterChain description that makes `frame` 16-bit stereo at kAudioSampleRate,
-/// stretched to follow its timestamps, which are in kMicroseconds.
-std::string describe_audio_conversion(const AVFrame& frame);
+/// stretched to follow its timestamps, which are in kMicroseconds. Removes a channel layout that
+/// libavfilter does not support from `frame`.
+std::string prepare_audio_conversion(AVFrame& frame);
 
 /// Returns the FilterChain description that fits a stored picture to `width` x `height`.
 std::string describe_resizing(const AVFrame& picture, int width, int height);

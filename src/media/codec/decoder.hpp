@@ -1,13 +1,11 @@
 #pragma once
 
-#include "media/codec/ffmpeg.hpp"
+#include "media/codec/field_weaver.hpp"
 
 namespace ridgecast::media {
 
-using FrameHandler = std::function<void(FramePtr)>;
-
-/// Decodes one track. Every frame gets a `pts` in kMicroseconds, and a picture also gets the
-/// container's pixel aspect ratio and display matrix.
+/// Decodes one track. Every frame gets a `pts` in kMicroseconds, and is completed with what the
+/// container or earlier frames state: pixel aspect ratio, orientation, fields and channel layout.
 class Decoder {
  public:
   /// A null `codec` selects libavcodec's default decoder for `stream`.
@@ -23,13 +21,21 @@ class Decoder {
   bool decode_packet(const AVPacket* packet);
 
  private:
-  void complete_frame(AVFrame& frame);
+  void output_frame(FramePtr frame);
+  void complete_timing(AVFrame& frame);
+  void complete_orientation(AVFrame& picture);
+  void complete_field_order(AVFrame& picture);
 
   const AVStream& stream_;
   FrameHandler on_frame_;
+  FieldWeaver field_weaver_;
   FfmpegPtr<AVCodecContext, avcodec_free_context> context_;
   std::int64_t next_pts_ = 0;
   bool has_decoded_frame_ = false;
+  bool has_interlaced_picture_ = false;
+  /// The display matrix that the bitstream states, or empty.
+  std::vector<std::uint8_t> coded_matrix_;
+  std::uint64_t coded_matrix_count_ = 0;
 };
 
 }  // namespace ridgecast::media

@@ -3,6 +3,7 @@
 #include <span>
 
 #include "media/codec/codec_names.hpp"
+#include "media/codec/container_orientation.hpp"
 
 extern "C" {
 #include <libavdevice/avdevice.h>
@@ -21,6 +22,22 @@ PacketPtr copy_packet(const AVPacket& packet) {
   PacketPtr copy(av_packet_clone(&packet));
   check_status(av_packet_make_writable(copy.get()), "copy a packet");
   return copy;
+}
+
+/// Parameters that this cannot find are taken from the decoded frames.
+void probe_streams(AVFormatContext& context) {
+  // The probe overwrites what the container states with the decoder's defaults.
+  std::vector<std::pair<AVFieldOrder, AVChannelLayout>> stated;
+  for (const AVStream* stream : std::span(context.streams, context.nb_streams)) {
+    stated.emplace_back(stream->codecpar->field_order, stream->codecpar->ch_layout);
+  }
+  avformat_find_stream_info(&context, nullptr);
+  for (AVStream** stream = context.streams; const auto& [field_order, layout] : stated) {
+    AVCodecParameters& codec = *(*stream++)->codecpar;
+    if (field_order != AV_FIELD_UNKNOWN) codec.field_order = field_order;
+    if (layout.order != AV_CHANNEL_ORDER_AMBISONIC) continue;
+    check_status(av_channel_layout_copy(&codec.ch_layout, &layout), "copy a channel layout");
+  }
 }
 
 }  // namespace
@@ -82,8 +99,8 @@ Demuxer::ContextPtr Demuxer::open_input() {
   if (const auto* unused = av_dict_get(options, "", nullptr, AV_DICT_IGNORE_SUFFIX)) {
     throw_invalid_input("{} has no input option '{}'", name, unused->key);
   }
-  // Parameters that this call cannot find are taken from the decoded frames.
-  avformat_find_stream_info(context, nullptr);
+  import_orientations(*context);
+  probe_streams(*context);
   return owner;
 }
 
@@ -121,10 +138,6 @@ bool Demuxer::is_audio_expected() const {
   const auto is_starting = [](const auto& entry) { return entry.second < kStartPacketCount; };
   return audio_.get_stream() != nullptr || ((context_->ctx_flags & AVFMTCTX_NOHEADER) != 0 &&
                                             std::ranges::all_of(packet_counts_, is_starting));
-}
-
-bool Demuxer::has_alternative(const AVStream& stream) const {
-  return (audio_.is_candidate(stream) ? audio_ : video_).has_concurrent_stream();
 }
 
 bool Demuxer::is_open() const {
@@ -165,17 +178,35 @@ void Demuxer::select_next_packets() {
   }
   const AVStream& stream = get_stream(*packet);
   TrackSelector& track = audio_.is_candidate(stream) ? audio_ : video_;
-  if (!track.is_candidate(stream)) return;
+  if (!track.is_candidate(stream)) return record_dropped_track(stream);
   if (++packet_counts_[stream.index] == 1 && context_->iformat == av_find_input_format("flv")) {
     reject_enhanced_rtmp(*packet);
   }
   const AVStream* previous_stream = track.get_stream();
   queue_packets(track.select_packets(std::move(packet)));
+  if (track.has_concurrent_stream()) {
+    track_notices_.insert(fmt::format(
+        "{} has several {} tracks; only track {} is published", input_.display_name,
+        av_get_media_type_string(stream.codecpar->codec_type), track.get_stream()->index));
+  }
   if (previous_stream != nullptr && track.get_stream() != previous_stream) {
     on_notice_(fmt::format("The {} track moved from PID {} to PID {}",
                            av_get_media_type_string(stream.codecpar->codec_type),
                            previous_stream->id, stream.id));
   }
+}
+
+void Demuxer::record_dropped_track(const AVStream& stream) {
+  const AVCodecParameters& codec = *stream.codecpar;
+  // Cover art, a time code and MPEG-TS's programme guide are metadata, not tracks.
+  if (codec.codec_type == AVMEDIA_TYPE_VIDEO || codec.codec_tag == MKTAG('t', 'm', 'c', 'd') ||
+      codec.codec_id == AV_CODEC_ID_EPG) {
+    return;
+  }
+  track_notices_.insert(fmt::format(
+      "Track {} of {} is not published: it has {} ({})", stream.index, input_.display_name,
+      codec.codec_type == AVMEDIA_TYPE_SUBTITLE ? "subtitles" : "data or an unsupported codec",
+      describe_codec(codec)));
 }
 
 void Demuxer::queue_packets(std::deque<PacketPtr> packets) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 
 #include "media/codec/input.hpp"
 #include "media/codec/timestamp_corrector.hpp"
@@ -23,8 +24,8 @@ class Demuxer {
   /// Returns true if there is an audio track, or if a format that declares no tracks has only just
   /// begun. A track can still appear after this returns false.
   bool is_audio_expected() const;
-  /// Returns true if `stream` was selected over another track of its type.
-  bool has_alternative(const AVStream& stream) const;
+  /// Returns a notice for each track whose packets have been dropped so far.
+  const std::set<std::string>& get_track_notices() const { return track_notices_; }
   /// Returns the next packet of either track, with timestamps in kMicroseconds, or null at the end
   /// of the input. After kReadTimeout without data, it polls `should_disconnect`.
   PacketPtr read_packet(std::function<bool()> should_disconnect);
@@ -43,6 +44,7 @@ class Demuxer {
   std::string describe_missing_video() const;
   PacketPtr read_container_packet();
   void select_next_packets();
+  void record_dropped_track(const AVStream& stream);
   void queue_packets(std::deque<PacketPtr> packets);
   bool ends_inside_packet() const;
 
@@ -59,6 +61,7 @@ class Demuxer {
   TimestampCorrector corrector_;
   std::deque<PacketPtr> packets_;
   std::map<int, std::uint64_t> packet_counts_;  ///< By stream index.
+  std::set<std::string> track_notices_;
   /// Of the last read. An error is thrown once `packets_` is empty.
   int read_status_ = 0;
 };

@@ -21,6 +21,7 @@ using FfmpegPtr = std::unique_ptr<Object, FfmpegDeleter<kFree>>;
 using FramePtr = FfmpegPtr<AVFrame, av_frame_free>;
 using PacketPtr = FfmpegPtr<AVPacket, av_packet_free>;
 
+using FrameHandler = std::function<void(FramePtr)>;
 using NoticeHandler = std::function<void(const std::string&)>;
 
 /// The time base of all demuxed packets and decoded frames: that of Duration.

@@ -94,6 +94,9 @@ void Source::decode_run(Demuxer& demuxer) {
   bool has_picture = false;
   const auto push_frame = [&](FramePtr frame) {
     has_picture = has_picture || frame->nb_samples == 0;
+    if (av_frame_get_side_data(frame.get(), AV_FRAME_DATA_A53_CC) != nullptr) {
+      report_once(fmt::format("The closed captions in the video of {} are not published", name));
+    }
     frames_.push({std::move(frame), run_count_, demuxer.is_audio_expected()});
   };
   std::map<AVMediaType, Decoder> decoders;
@@ -138,16 +141,16 @@ PacketPtr Source::read_packet(Demuxer& demuxer) {
   PacketPtr packet = demuxer.read_packet([this] { return should_disconnect(); });
   // A closed connection also returns packets: those that libavformat's parsers held.
   if (demuxer.is_open()) standby_.reset();
-  if (packet) report_track_choice(demuxer, demuxer.get_stream(*packet));
+  for (const std::string& notice : demuxer.get_track_notices()) report_once(notice);
   return packet;
 }
 
-void Source::report_track_choice(const Demuxer& demuxer, const AVStream& stream) {
-  if (!demuxer.has_alternative(stream) || !reported_track_indices_.insert(stream.index).second)
-    return;
-  options_.on_notice(fmt::format(
-      "{} has several {} tracks; only track {} is published", options_.input.display_name,
-      av_get_media_type_string(stream.codecpar->codec_type), stream.index));
+void Source::report_once(const std::string& notice) {
+  // A listener's senders could otherwise grow the set without limit.
+  constexpr std::size_t kMaxNoticeCount = 100;
+  if (reported_notices_.size() < kMaxNoticeCount && reported_notices_.insert(notice).second) {
+    options_.on_notice(notice);
+  }
 }
 
 }  // namespace ridgecast::media

@@ -44,7 +44,7 @@ class Source {
   void read_run();
   void decode_run(Demuxer& demuxer);
   PacketPtr read_packet(Demuxer& demuxer);
-  void report_track_choice(const Demuxer& demuxer, const AVStream& stream);
+  void report_once(const std::string& notice);
   void recover_from(const Failure& failure);
 
   const TranscodeOptions& options_;
@@ -53,7 +53,7 @@ class Source {
   std::unique_ptr<Standby> standby_;
   unsigned run_count_ = 0;
   std::string last_failure_;
-  std::set<int> reported_track_indices_;
+  std::set<std::string> reported_notices_;
   BlockingQueue<SourceFrame> frames_{16};
   std::jthread thread_;
 };

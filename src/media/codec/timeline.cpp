@@ -160,7 +160,7 @@ void Timeline::add_audio(FramePtr audio) {
   // The resampler would buffer a long gap as silence, and release it slowly.
   if (time > audio_end_time_ + kAudioPadding) audio_filters_.flush_frames();
   audio_end_time_ = time + Duration(audio->pkt_duration);
-  const std::string description = describe_audio_conversion(*audio);
+  const std::string description = prepare_audio_conversion(*audio);
   audio_filters_.filter_frame(description, std::move(audio));
 }
 
@@ -172,8 +172,13 @@ void Timeline::output_picture(FramePtr picture) {
   repeat_picture_until(frame_index + 1);
 }
 
-void Timeline::output_audio(const AVFrame& audio) {
-  std::span samples(reinterpret_cast<const StereoSample*>(audio.data[0]), audio.nb_samples);
+void Timeline::output_audio(AVFrame& audio) {
+  check_status(av_frame_make_writable(&audio), "copy a frame");
+  std::span samples(reinterpret_cast<StereoSample*>(audio.data[0]), audio.nb_samples);
+  polarity_corrector_.correct_samples(samples);
+  if (polarity_corrector_.is_inverting() && !std::exchange(has_reported_polarity_, true)) {
+    handlers_.on_notice("The audio channels have opposite polarity: inverting the right one");
+  }
   if (std::abs(audio.pts - sample_count_) > kAudioToleranceSamples) {
     output_silence_until(audio.pts);
     samples = samples.subspan(std::min<std::size_t>(sample_count_ - audio.pts, samples.size()));

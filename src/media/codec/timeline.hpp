@@ -2,6 +2,7 @@
 
 #include "media/codec/audio_encoder.hpp"
 #include "media/codec/filter_chain.hpp"
+#include "media/codec/polarity_corrector.hpp"
 #include "media/codec/source.hpp"
 #include "media/codec/track_lag.hpp"
 
@@ -44,7 +45,7 @@ class Timeline {
   void add_picture(FramePtr picture);
   void add_audio(FramePtr audio);
   void output_picture(FramePtr picture);
-  void output_audio(const AVFrame& audio);
+  void output_audio(AVFrame& audio);
   void repeat_picture_until(std::int64_t frame_index);
   void output_silence_until(std::int64_t sample_index);
   void pad_lagging_track(bool is_audio_expected);
@@ -57,6 +58,8 @@ class Timeline {
   FilterChain audio_filters_;
   TrackLag video_lag_;
   TrackLag audio_lag_;
+  PolarityCorrector polarity_corrector_;
+  bool has_reported_polarity_ = false;
 
   unsigned run_index_ = 0;
   /// Maps source timestamps to output time. Absent until the run's first picture.

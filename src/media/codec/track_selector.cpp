@@ -51,6 +51,10 @@ std::deque<PacketPtr> TrackSelector::select_packets(PacketPtr packet) {
     return packets;
   }
   OtherStream& other = other_streams_[stream_index];
+  if (context_.nb_programs == 0) {
+    other.is_concurrent = true;  // Only a PID can be succeeded.
+    return {};
+  }
   // When a PID returns, libavformat first outputs the packets that it held when the PID ended.
   if (other.packets.empty()) {
     if (packet->pos < last_byte_offset_) return {};
@@ -73,7 +77,7 @@ std::deque<PacketPtr> TrackSelector::flush_packets() {
 bool TrackSelector::is_successor(const OtherStream& other) const {
   const bool is_in_program =
       av_find_program_from_stream(&context_, nullptr, stream_->index) != nullptr;
-  return context_.nb_programs > 0 && (!is_in_program || !other.is_concurrent);
+  return !is_in_program || !other.is_concurrent;
 }
 
 std::deque<PacketPtr> TrackSelector::switch_stream(int stream_index) {
