@@ -54,8 +54,13 @@ std::optional<std::size_t> find_hemisphere_column(SurveyLayout& layout, std::siz
     std::string letters;
     for (const CsvRow& row : layout.rows) letters += parse_hemisphere(row.get_cell(column), axis);
     const std::size_t other_count = std::ranges::count(letters, '\0');
-    if (column == layout.label_column || other_count == letters.size()) continue;
     const std::string_view heading = layout.header.get_cell(column);
+    if (other_count == letters.size() && column != angle_column &&
+        split_words(heading).size() <= 2 && find_hemispheres(heading, axis).size() == 2) {
+      layout.warnings.push_back(
+          fmt::format("column \"{}\" has no hemisphere, and is ignored", heading));
+    }
+    if (column == layout.label_column || other_count == letters.size()) continue;
     const bool is_adjacent = column + 1 == angle_column || column == angle_column + 1;
     const bool is_hemisphere_heading =
         find_hemispheres(heading, axis).size() == 2 ||

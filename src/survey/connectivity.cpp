@@ -84,6 +84,7 @@ std::vector<std::string> describe_isolated_poles(const std::vector<SurveyedPole>
   groups.erase(std::ranges::max_element(
       groups, {}, [](const PoleGroup& group) { return group.labels.size(); }));
   std::vector<std::string> descriptions;
+  descriptions.reserve(groups.size());
   for (const PoleGroup& group : groups) descriptions.push_back(describe_group(group, range_m));
   return descriptions;
 }

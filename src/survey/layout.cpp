@@ -37,11 +37,13 @@ bool has_coordinates(const CsvRow& row) {
          std::ranges::any_of(row.cells, is_wkt_point);
 }
 
-/// Returns true if `row` has only units in its coordinate columns, and no label.
+/// Returns true if `row` has only units in its coordinate columns, and no label, or if it has only
+/// punctuation.
 bool is_unit_row(const CsvRow& row, const SurveyLayout& layout) {
   const auto has_no_digit = [](const std::string& cell) {
     return boost::all(cell, !boost::is_digit());
   };
+  if (boost::all(boost::join(row.cells, ""), boost::is_punct())) return true;
   return std::ranges::all_of(row.cells, has_no_digit) &&
          is_unit_name(row.get_cell(layout.east_column)) &&
          (!layout.label_column ||

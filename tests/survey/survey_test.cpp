@@ -26,6 +26,7 @@ TEST(Survey, ReadsTheSamePolesFromEachSavedForm) {
            "name  x  y\nGate  0  +12.5\nBarn  1250.25  -40\n",
            "name;geom\nGate;\"SRID=27700;POINT(0 12.5)\"\nBarn;Point Z (1250.25 -40 7)\n",
            "Gate,0,12.5\nBarn,1250.25,-40\n",
+           "name,x,y\n,-,-\nGate,0,12.5\nBarn,1250.25,-40\n",
            "name,x,y\n-,m,m\nGate,0,12.5\nBarn,1250.25,-40\nTotal,1250.25,-27.5\n",
        }) {
     const auto survey = parse_survey(text);
@@ -76,15 +77,13 @@ TEST(Survey, ReadsTheLabelledPointsOfGpxAndKml) {
 TEST(Survey, TakesHemispheresAndMinutesFromOtherColumnsAndHeadings) {
   for (const char* text : {
            "lat,N/S,lon,E/W\n45.01,S,2.01,W\n45,S,2,W\n",
-           "GPSLatitudeRef,GPSLatitude,GPSLongitudeRef,GPSLongitude\n"
-           "South,45.01,West,2.01\nsouth,45,west,-2\n",
+           "GPSLatRef,GPSLat,GPSLonRef,GPSLon\nSouth,45.01,West,2.01\nsouth,45,west,-2\n",
            "lat,lon,hemisphere\n45.01,2.01,SW\n45,2,S W\n",
            "lat,,lon,,height\n45.01,S,2.01,W,4\n45,S,2,W,4\n",
            "X,Y,EW,NS\n2.01,45.01,W,S\n2,45,W,S\n",
            "Latitude (°S),West longitude\n45.01,2.01\n45,2\n",
            "lat,lon\n°S,°W\n45.01,2.01\n45,2\n",
-           "Lat degrees,Lat min,Lat sec,NS,Lon degrees,Lon min,Lon sec,EW\n"
-           "45,0,36,S,2,0,36,W\n45,0,0,S,2,0,0,W\n",
+           "Lat D,Lat min,sec,NS,Lon D,min,sec,EW\n45,0,36,S,2,0,36,W\n45,0,0,S,2,0,0,W\n",
            "# longitude,latitude\n-2.01,-45.01\n-2,-45\n",
            "# lon lat\n-2.01 -45.01\n-2 -45\n",
        }) {
@@ -145,6 +144,7 @@ TEST(Survey, WarnsOfWhatItLeavesOutOrAssumes) {
            {"A,0,0\nB,50,0\n", "read as metres east, then north"},
            {"45,-2.01\n45.01,-2\n", "read as latitude, then longitude"},
            {"lat,lon,side\n45,2,W\n45.01,2.01,W\n", "if its W is the hemisphere of \"lon\""},
+           {"lat,lon,E/W\n45,2,\n", "column \"E/W\" has no hemisphere"},
            {"x,y\n-223752.2,5621521.5\n", "could be feet or Web Mercator"},
            {"id,lat,lon\nA,45,2\nB,45,2.001\nC,45,2\n", R"("A" and "C" have the same position)"},
            {"<gpx><wpt lat='1' lon='1'/>\n<rte><name>Poles</name></rte></gpx>",
