@@ -33,11 +33,14 @@ ByteSpan CachedSegment::get_expected_digest(unsigned block, unsigned packet) con
   return digests.read_bytes(sizeof(Digest));
 }
 
-Buffer CachedSegment::find_packet(const PacketName& name) const {
+Buffer CachedSegment::find_packet(const PacketName& name, bool is_sequential) const {
   if (name.kind == PacketKind::manifest) return manifest_->packet;
   const auto position = locate_packet(*manifest_, name);
   if (!position || name.layer >= complete_layer_count_) return {};
-  return get_packet_and_prefetch(blocks_[position->block].packets, position->packet);
+  const std::span<const Buffer> packets = get_packets(position->block);
+  if (is_sequential) return get_packet_and_prefetch(packets, position->packet);
+  packets[position->packet].prefetch_bytes();
+  return packets[position->packet];
 }
 
 Segment CachedSegment::to_segment(unsigned max_layer_count) const {

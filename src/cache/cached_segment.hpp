@@ -32,7 +32,8 @@ class CachedSegment {
   /// Returns the digest that a packet must have; empty for a chunk whose index packet is missing.
   ByteSpan get_expected_digest(unsigned block, unsigned packet) const;
   /// Returns an empty buffer unless `name` is the manifest or a packet of a complete layer.
-  Buffer find_packet(const PacketName& name) const;
+  /// `is_sequential` predicts that the following packets are read next.
+  Buffer find_packet(const PacketName& name, bool is_sequential) const;
   /// Returns the complete layers, at most `max_layer_count`.
   Segment to_segment(unsigned max_layer_count) const;
 

@@ -1,5 +1,7 @@
 #include "cache/content_store.hpp"
 
+#include <utility>
+
 namespace ridgecast {
 namespace {
 
@@ -23,7 +25,8 @@ Buffer ContentStore::read_packet(const PacketName& name) {
     pin_segment(*segment);
     unpin_segment(*segment);
   }
-  return segment->find_packet(name);
+  ++last_read_name_.number;
+  return segment->find_packet(name, std::exchange(last_read_name_, name) == name);
 }
 
 std::vector<SegmentKey> ContentStore::list_segments(StreamId stream) const {

@@ -67,6 +67,7 @@ class ContentStore {
   double evicted_rank_ = 0;
   boost::unordered_flat_map<SegmentKey, Entry> entries_;
   std::set<Position> eviction_order_;
+  PacketName last_read_name_;
 };
 
 }  // namespace ridgecast
