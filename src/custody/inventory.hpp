@@ -52,7 +52,7 @@ class InventoryService {
   virtual ~InventoryService() = default;
   /// `count_segments` returns the length so far of a stream that this node is writing, or nothing.
   virtual void set_segment_counter(
-      std::function<std::optional<SegmentNumber>(StreamId)> /*count_segments*/) {}
+      const std::function<std::optional<SegmentNumber>(StreamId)>& /*count_segments*/) {}
   /// Asks every pole, and ends within kMaxRequestLifetime. For a cut, it lists the segments of the
   /// source, under the source's numbers.
   [[nodiscard]] virtual OperationHandle take_inventory(const Stream& stream,

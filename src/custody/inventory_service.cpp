@@ -99,8 +99,8 @@ class BackboneInventoryService final : public InventoryServiceBase {
   }
 
   void set_segment_counter(
-      std::function<std::optional<SegmentNumber>(StreamId)> count_segments) override {
-    count_segments_ = std::move(count_segments);
+      const std::function<std::optional<SegmentNumber>(StreamId)>& count_segments) override {
+    count_segments_ = count_segments;
   }
 
   OperationHandle take_inventory(const Stream& stream, Callback<Inventory> on_done) override {
