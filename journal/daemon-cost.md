@@ -121,3 +121,19 @@ On seeds 101 to 103 it was 0.077, 0.075 and, on another host, 0.112. The profile
 Idle RSS had grown unnoticed to 11.9-12.3 MB. The daemon shares a module with the survey reader, whose shared pugixml loaded a
 second libstdc++, although `--gc-sections` had removed every call to it. Linking its archive instead gave 10.6-10.8, and a test
 now checks the daemon's libraries. Of what remains, 7.1 MB is the program's own mapped code and constants.
+
+## Shuffled cache hits
+
+The benchmark asked only in order. An Interest for a cached segment outside the 16 MiB of held segments started a whole fetch, and
+`CachedSegment::to_segment` copied a reference to each of 630 packets to serve one. The reader now takes the one packet from the content store.
+Thousands of hits for each CPU-second, in alternating runs at a load average of 22 to 34:
+
+| comparison | in order | shuffled |
+| --- | --- | --- |
+| c3ac295 | 921, 798, 924 | 36, 43, 47 |
+| direct read | 934, 854, 786 | 361, 354, 362 |
+| direct read, in a later series | 1,097, 1,574, 1,322, 1,214 | 391, 377, 363, 355 |
+| and prefetch ahead only after a consecutive name | 1,185, 1,235, 1,427, 1,014 | 444, 452, 398, 363 |
+
+After the first change, 62% of the time was in two short functions that wait for memory, one of them with 23 prefetches of a packet that
+nobody asked for. A direct read must count as a use of the segment, but only its first chunk does, or one reader would count as 630 requests.

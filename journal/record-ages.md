@@ -16,6 +16,9 @@ The median difference for each record is subtracted first; otherwise 12 ms of cl
 must travel on, so the summary's "ready" byte became a counter of corrections. Earlier releases read any value but 0 as ready, and
 answer a request for sums with ages, so both releases still exchange records during an upgrade.
 
+With 10,000 clips on 21 poles (`bench/custody/three-days.toml`, seed 101, one run each), control traffic on the idle site stays at 0.4-0.5% of the
+worst channel. The comparisons that repeat after 10 minutes raise one window of 20 s from 0.5% to 1.4%.
+
 ## Eviction order
 
 The queue was ordered by when this process suspended each obligation, which after a restart is the order of stream identifiers, the same
