@@ -18,13 +18,13 @@ enum class Standing : std::uint8_t {
 constexpr bool is_admissible(Standing standing, double load, bool is_late) {
   switch (standing) {
     case Standing::admitted:
-      return !is_late || load <= 1;
+      return !is_late || load <= kTuning.shedding_load;
     case Standing::roaming:
       return load <= kTuning.roaming_load;
     case Standing::starting:
       return load <= kTuning.start_load - (is_late ? kTuning.load_margin : 0);
     case Standing::refused:
-      return !is_late && load <= kTuning.start_load - kTuning.load_margin;
+      return load <= (is_late ? kTuning.late_retry_load : kTuning.retry_load);
   }
   return false;
 }

@@ -106,7 +106,7 @@ void Cell::record_transfer(const Client& client, Duration elapsed, bool is_compl
   if (is_complete)
     mean_transfer_seconds_ = std::lerp(mean_transfer_seconds_, to_seconds(elapsed), 0.05);
   const Viewer* viewer = viewers_.find_viewer(client.id);
-  if (!is_slow || viewer == nullptr || !viewer->station ||
+  if (!is_slow || viewer == nullptr || !viewer->station || !balancer_.has_neighbors() ||
       !stations_.try_record_disassociation(*viewer->station, environment_.now()))
     return;
   environment_.counters.increment("cell.slow_phones");

@@ -25,6 +25,8 @@ class CellBalancer {
   void record_report(const CellReport& report, std::size_t departure_count, TimePoint now);
   /// Returns true if this pole, at `load`, or one of its neighbours is about to move phones.
   bool is_load_needed(CellLoad load, TimePoint now) const;
+  /// Returns true if another pole with an access radio has been heard lately.
+  bool has_neighbors() const { return !neighbors_.empty(); }
   /// A playing phone follows the current load. Any other moves at no cost, so it follows the
   /// potential one.
   Move choose_move(CellLoad load, bool is_playing, Random& random, TimePoint now) const;

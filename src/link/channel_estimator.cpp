@@ -20,9 +20,9 @@ constexpr double kPriorFrameCount = 200;
 constexpr double kBeaconCapacityGain = 0.3;
 /// An estimate that is too low causes no backlog that could correct it, so it drifts upwards.
 constexpr double kBeaconCapacityDrift = 0.003;
-/// Measurements of TCP are weighed against this long at its usual rate, and decay within
-/// kWindowTime.
-constexpr double kTcpPriorSeconds = 0.5;
+/// Until TCP has been measured for this long, its usual rate stands in for the rest.
+constexpr double kTcpPriorSeconds = 2;
+constexpr double kTcpDecaySeconds = 5;
 
 }  // namespace
 
@@ -76,12 +76,13 @@ const ChannelState& ChannelEstimator::get_state(const LinkProperties& link, Time
     state_.recent_busy_ratio =
         std::lerp(std::clamp(busy_seconds / interval, 0.0, 1.0), state_.recent_busy_ratio,
                   std::exp(-interval / to_seconds(kRecentTimeConstant)));
-    const double decay = std::exp(-interval / to_seconds(kWindowTime));
+    const double decay = std::exp(-interval / kTcpDecaySeconds);
     tcp_frame_count_ *= decay;
     tcp_seconds_ *= decay;
   }
-  state_.tcp_frame_seconds = (tcp_seconds_ + kTcpPriorSeconds) /
-                             (tcp_frame_count_ + kTcpPriorSeconds / compute_tcp_seconds(link));
+  const double prior_seconds = std::max(kTcpPriorSeconds - tcp_seconds_, kTcpPriorSeconds / 4);
+  state_.tcp_frame_seconds = (tcp_seconds_ + prior_seconds) /
+                             (tcp_frame_count_ + prior_seconds / compute_tcp_seconds(link));
   sum_reports(now);
   if (!window_.empty() && now < window_.back().time + kWindowStep) return state_;
 

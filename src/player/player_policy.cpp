@@ -7,13 +7,16 @@ namespace {
 constexpr Milliseconds kSegmentTime = 2000;
 /// A page is not told that its phone has moved to another pole, which resets the connection only
 /// when the page sends on it. So an idle page pings this often, which lets an announcement arrive
-/// within 5 s.
+/// within 5 s. A refused page pings half as often, because its pole has no airtime to spare.
 constexpr Milliseconds kIdlePingPeriod = 4000;
 /// A page that needs video pings when its buffer is down to what a reconnection takes, after a
-/// silence within these limits. Each ping costs a tenth of a base layer's airtime.
+/// silence within these limits. A ping costs a tenth of a base layer's airtime, so on a pole that
+/// is late, pings between the segments would only make it later.
 constexpr Milliseconds kReconnectionTime = 1300;
-constexpr Milliseconds kMinSilence = 700;
+constexpr Milliseconds kMinSilence = 2400;
 constexpr Milliseconds kMaxSilence = 3000;
+/// A page with no first segment pings after this much, since its pole may have sent it away.
+constexpr Milliseconds kStartSilence = 600;
 /// The kernel repeats a lost SYN only after 1 s and backs off further, so a page that needs video
 /// opens a new connection after a quarter of its buffer, within these limits.
 constexpr Milliseconds kMinReplyTimeout = 400;
@@ -147,8 +150,11 @@ Action PlayerPolicy::poll_connection(Milliseconds now) {
 }
 
 Action PlayerPolicy::send_message(Milliseconds now, Action action) {
-  if (is_waiting_for_video() || is_subscription_due_ || now >= heard_at_ + kIdleAnswerTime)
+  const bool has_begun_playing = state_ == ViewerState::playing && reported_state_ != state_;
+  if (is_subscription_due_ ||
+      (is_waiting_for_video() ? !has_begun_playing : now >= heard_at_ + kIdleAnswerTime))
     unanswered_since_ = get_min(unanswered_since_, now);
+  reported_state_ = state_;
   is_status_due_ = is_subscription_due_ = false;
   sent_at_ = now;
   return action;
@@ -176,11 +182,11 @@ bool PlayerPolicy::is_waiting_for_video() const {
 }
 
 Milliseconds PlayerPolicy::get_ping_time() const {
-  if (!is_waiting_for_video()) return get_max(heard_at_, sent_at_) + kIdlePingPeriod;
-  // An empty buffer has nothing left to save, so the pings thin out again.
-  const Milliseconds slack = buffer_end_ - heard_at_;
-  return heard_at_ +
-         clamp(get_max(slack - kReconnectionTime, -slack / 2), kMinSilence, kMaxSilence);
+  if (!is_waiting_for_video())
+    return get_max(heard_at_, sent_at_) + (is_refused_ ? 2 : 1) * kIdlePingPeriod;
+  if (state_ == ViewerState::starting && start_at_ == kNever)
+    return heard_at_ + clamp((heard_at_ - changed_at_) / 2, kStartSilence, kMaxSilence);
+  return clamp(buffer_end_ - kReconnectionTime, heard_at_ + kMinSilence, heard_at_ + kMaxSilence);
 }
 
 Milliseconds PlayerPolicy::get_reply_timeout(Milliseconds now) const {

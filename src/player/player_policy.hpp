@@ -112,6 +112,7 @@ class PlayerPolicy {
   bool is_refused_ = false;
   bool has_ended_ = false;
 
+  ViewerState reported_state_ = ViewerState::idle;
   bool is_open_ = false;
   bool is_opening_ = false;
   bool is_status_due_ = false;

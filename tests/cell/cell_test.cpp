@@ -45,8 +45,9 @@ TEST_F(CellTest, ShedsTheNewestViewersWhenResponsesAreLate) {
   cell.set_node_airtime(0.4 / kTuning.node_airtime_factor);
   EXPECT_EQ(count_admissions(0, 90, true), 90);
   cell.set_late(true);
-  EXPECT_EQ(count_admissions(0, 60, true), 60);
-  EXPECT_EQ(count_admissions(60, 90, true), 0);
+  const int kept_count = static_cast<int>(std::lround(100 * kTuning.shedding_load)) - 40;
+  EXPECT_EQ(count_admissions(0, kept_count, true), kept_count);
+  EXPECT_EQ(count_admissions(kept_count, 90, true), 0);
 }
 
 TEST_F(CellTest, NodesAndBrowsersShareOneLoad) {

@@ -9,6 +9,8 @@ namespace {
 /// Far more than a viewer who drags the seek bar causes.
 constexpr Duration kMessageInterval = 100ms;
 constexpr unsigned kMessageBurstCount = 100;
+/// Any other message answers a page as well, and the kernel delays its acknowledgement for longer.
+constexpr Duration kPongDelay = 30ms;
 
 }  // namespace
 
@@ -16,7 +18,8 @@ PageSession::PageSession(PageService& service, PageLink& link, std::optional<cel
     : service_(service),
       link_(link),
       client_(service.context_.cell != nullptr ? std::move(client) : std::nullopt),
-      message_budget_(kMessageInterval, kMessageBurstCount) {
+      message_budget_(kMessageInterval, kMessageBurstCount),
+      pong_timer_(service.context_.environment.scheduler, [this] { send_pong(); }) {
   service.sessions_.push_back(*this);
   link_.send_text(service.encode_announcements());
 }
@@ -39,12 +42,15 @@ void PageSession::on_text(std::string_view text) {
   const bool is_plain_ping = is_inactive && was_inactive && !message->subscription &&
                              !message->catalog_tag && was_watching == pusher_.has_value();
   const TimePoint now = context.environment.now();
-  const bool needs_answer =
-      !is_plain_ping || now >= answered_at_ + from_seconds(player::kIdleAnswerTime * 0.75e-3);
-  // Unacknowledged bytes will answer the page as well as a pong would.
-  if (!send_catalog() && needs_answer && link_.get_outstanding_bytes() == 0)
-    link_.send_text(encode_pole_message(PongMessage{}));
-  if (needs_answer) answered_at_ = now;
+  // A page that has begun to play has just heard from this pole.
+  const bool has_begun_playing =
+      std::exchange(state_, message->status.state) != player::ViewerState::playing &&
+      state_ == player::ViewerState::playing && !message->subscription;
+  const bool needs_answer = is_plain_ping
+                                ? now >= asked_at_ + from_seconds(player::kIdleAnswerTime * 0.75e-3)
+                                : !has_begun_playing;
+  if (!send_catalog() && needs_answer) pong_timer_.start_no_later_than(now + kPongDelay);
+  if (needs_answer) asked_at_ = now;
   if (!client_) return;
   context.cell->record_page(*client_, /*is_waiting=*/!is_inactive);
   // A page that has just stopped watching is about to tap something else.
@@ -60,6 +66,12 @@ void PageSession::update_subscription(const PageMessage& message) {
   } else if (message.subscription) {
     pusher_.emplace(service_.context_, link_, client_, *message.subscription, status);
   }
+}
+
+void PageSession::send_pong() {
+  const bool has_answered =
+      link_.get_outstanding_bytes() > 0 || (pusher_ && pusher_->get_send_time() >= asked_at_);
+  if (!has_answered) link_.send_text(encode_pole_message(PongMessage{}));
 }
 
 void PageSession::queue_announcements() {

@@ -22,6 +22,7 @@ class PageSession : public WaiterHook {
   friend class PageService;
 
   void update_subscription(const PageMessage& message);
+  void send_pong();
   void queue_announcements();
   /// Returns true if it has sent a catalogue that the page lacked.
   bool send_catalog();
@@ -33,7 +34,10 @@ class PageSession : public WaiterHook {
   /// Absent until the page's first message.
   std::optional<std::string> catalog_tag_;
   TimePoint catalog_sent_at_ = TimePoint::min();
-  TimePoint answered_at_;
+  player::ViewerState state_ = player::ViewerState::idle;
+  /// When the page last sent a message that needs an answer.
+  TimePoint asked_at_;
+  Timer pong_timer_;
   OperationHandle announcement_;
   std::optional<SegmentPusher> pusher_;
 };

@@ -307,6 +307,7 @@ void SegmentPusher::record_sent_segment(const SegmentMessage& header) {
   ++*next_segment_;
   subscription_.received_layer_count = header.layer_count;
   has_sent_segment_ = true;
+  sent_at_ = now();
   is_jump_ = false;
   skip_count_ = 0;
   error_.reset();
@@ -358,6 +359,7 @@ void SegmentPusher::report_error(ErrorCode code) {
   const bool is_reported = is_finished_ || code == ErrorCode::over_capacity ||
                            (code == ErrorCode::not_found && !stream_);
   if (!is_reported || std::exchange(error_, code) == code) return;
+  sent_at_ = now();
   link_.send_text(encode_pole_message(ErrorMessage{request_id_, code}));
 }
 

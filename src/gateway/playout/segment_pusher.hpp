@@ -29,6 +29,8 @@ class SegmentPusher {
   void update_status(const player::PlayerStatus& status);
   void update_subscription(const Subscription& subscription);
   int get_request_id() const { return request_id_; }
+  /// Returns when a segment or an error was last sent.
+  TimePoint get_send_time() const { return sent_at_; }
   bool is_refused() const { return error_ == ErrorCode::over_capacity; }
   /// Returns true if the page will be sent nothing for now, and so can move at no cost.
   bool is_inactive() const;
@@ -71,6 +73,7 @@ class SegmentPusher {
   /// When the page runs out of what it has been sent. While it is paused, as of `reported_at_`.
   TimePoint buffer_end_;
   TimePoint reported_at_;
+  TimePoint sent_at_ = TimePoint::min();
   bool has_sent_segment_ = false;
   bool is_jump_ = false;
   std::optional<ErrorCode> error_;

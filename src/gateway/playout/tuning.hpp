@@ -34,7 +34,7 @@ struct Tuning {
   /// A page is sent at most this much ahead of its position.
   Duration max_buffered_time = 8s;
   /// A move costs the phone's retune and the page's silence timeout, which must fit in its buffer.
-  Duration min_move_buffered_time = 2600ms;
+  Duration min_move_buffered_time = 3400ms;
 
   /// Delays from the camera. A page starts with the segment that is at most `start_delay` old, and
   /// waits a moment if it can for `target_delay`, since that is all the time that later segments

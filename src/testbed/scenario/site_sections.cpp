@@ -51,7 +51,7 @@ void parse_radio(const TomlValue& table, std::vector<std::string_view> keys, Rad
 
 void apply_field_profile(SiteSettings& settings) {
   settings.backbone.rts_threshold = 500;
-  settings.access.rts_threshold = 6000;
+  settings.access.rts_threshold = 9000;
   settings.backbone.has_access_categories = true;
   RadioSettings& access = settings.access;
   access.has_access_categories = true;

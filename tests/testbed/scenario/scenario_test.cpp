@@ -58,7 +58,7 @@ TEST(Scenario, TakesDefaultsFromTheProfileUnlessAKeyIsSet) {
               FieldsAre(500, true, true, 0ms, _, _, _, _, _, _, _));
   EXPECT_THAT(
       get_profile_settings(settings.access),
-      FieldsAre(500, true, false, 102'400us, 128, 9, PhoneLinks::pole, 1s, 500ms, 200ms, 0.5));
+      FieldsAre(9000, true, false, 102'400us, 128, 9, PhoneLinks::pole, 1s, 500ms, 200ms, 0.5));
   EXPECT_EQ(settings.access_channel_count, 9);
 }
 
