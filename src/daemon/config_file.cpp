@@ -1,7 +1,5 @@
 #include "daemon/config_file.hpp"
 
-#include <netinet/ether.h>
-
 #include <boost/algorithm/hex.hpp>
 #include <boost/url/parse.hpp>
 #include <charconv>
@@ -90,16 +88,8 @@ LinkProperties parse_link_kind(const TomlValue& value, NodeRole role) {
   return {.is_backbone = kind != access, .is_access = kind != backbone};
 }
 
-AccessPoint parse_access_point(const TomlValue& table) {
-  table.check_keys({"bssid", "channel"});
-  ether_addr address{};
-  if (ether_aton_r(table["bssid"].get_string().c_str(), &address) == nullptr)
-    table["bssid"].throw_error(R"(must be a MAC address such as "02:00:00:00:00:01")");
-  return {std::to_array(address.ether_addr_octet),
-          static_cast<unsigned>(table["channel"].get_integer({1, 177}))};
-}
-
 InterfaceConfig parse_interface(const TomlValue& table, const TomlValue& root, NodeRole role) {
+  // `neighbor_access_points` is ignored, here and in the root table: poles learn their neighbours.
   table.check_keys({"name", "link", "port", "unicast_mbps", "broadcast_mbps", "aggregation_frames",
                     "neighbor_access_points"});
   InterfaceConfig interface {
@@ -113,16 +103,11 @@ InterfaceConfig parse_interface(const TomlValue& table, const TomlValue& root, N
   link.aggregation_frames = link.is_backbone ? 64 : 32;
   root[link.is_backbone ? "backbone_mbps" : "access_mbps"].read_number(link.unicast_mbps,
                                                                        kRateRange);
+  root[link.is_backbone ? "backbone_broadcast_mbps" : "access_broadcast_mbps"].read_number(
+      link.broadcast_mbps, kRateRange);
   table["unicast_mbps"].read_number(link.unicast_mbps, kRateRange);
   table["broadcast_mbps"].read_number(link.broadcast_mbps, kRateRange);
   table["aggregation_frames"].read_integer(link.aggregation_frames, {1, 256});
-  const TomlValue& neighbor_table =
-      table["neighbor_access_points"] || !link.is_access ? table : root;
-  for (const TomlValue& element : neighbor_table["neighbor_access_points"].get_elements()) {
-    if (interface.neighbor_access_points.size() == 16)
-      element.throw_error("exceeds the limit of 16 access points");
-    interface.neighbor_access_points.push_back(parse_access_point(element));
-  }
   return interface;
 }
 
@@ -188,12 +173,20 @@ GatewayConfig parse_gateway(const TomlValue& root, const path& directory) {
   }
   if (root["player_url"]) gateway.player_url = parse_origin_url(root["player_url"]);
   if (root["wifi_ssid"]) gateway.wifi_ssid = root["wifi_ssid"].get_string();
+  if (root["wifi_password"]) gateway.wifi_password = root["wifi_password"].get_string();
   return gateway;
 }
 
 void parse_faces(const TomlValue& root, DaemonConfig& config) {
   for (const TomlValue& table : root["interfaces"].get_elements()) {
     config.interfaces.push_back(parse_interface(table, root, config.node.role));
+  }
+  if (const TomlValue name = root["second_backbone_interface"]) {
+    const auto first = std::ranges::find_if(config.interfaces, [](const InterfaceConfig& entry) {
+      return entry.properties.is_backbone;
+    });
+    if (first == config.interfaces.end()) name.throw_error("needs a first backbone interface");
+    config.interfaces.push_back({name.get_string(), first->port, first->properties});
   }
   for (const TomlValue& table : root["tunnels"].get_elements()) {
     config.tunnels.push_back(parse_tunnel(table, config.node.role));
@@ -222,6 +215,10 @@ DaemonConfig parse_root(const TomlValue& root, const path& directory) {
                    "tls_certificates",
                    "player_url",
                    "wifi_ssid",
+                   "wifi_password",
+                   "access_broadcast_mbps",
+                   "backbone_broadcast_mbps",
+                   "second_backbone_interface",
                    "backbone_mbps",
                    "access_mbps",
                    "neighbor_access_points",

@@ -120,8 +120,10 @@ void Gateway::serve_site_description(http::Exchange& exchange) const {
   const auto to_nullable = [](const std::string& text) {
     return text.empty() ? Json() : Json(text);
   };
-  exchange.send_response(create_json_response({{"player_url", to_nullable(config_.player_url)},
-                                               {"wifi_ssid", to_nullable(config_.wifi_ssid)}}));
+  Json site{{"player_url", to_nullable(config_.player_url)},
+            {"wifi_ssid", to_nullable(config_.wifi_ssid)}};
+  if (!config_.wifi_password.empty()) site["wifi_password"] = config_.wifi_password;
+  exchange.send_response(create_json_response(site));
 }
 
 void Gateway::route_operator_request(http::Exchange& exchange, std::string_view path) {

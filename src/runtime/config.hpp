@@ -23,18 +23,11 @@ struct HostPort {
 
 using MacAddress = std::array<std::uint8_t, 6>;
 
-struct AccessPoint {
-  MacAddress bssid{};
-  unsigned channel = 0;
-};
-
 /// A network interface on which the node finds its neighbours by link-local multicast.
 struct InterfaceConfig {
   std::string name;
   std::uint16_t port = 56363;
   LinkProperties properties;  ///< The driver sets `local_address` and lowers `mtu`.
-  /// Where a phone may be asked to move, best first.
-  std::vector<AccessPoint> neighbor_access_points;
 };
 
 /// A configured UDP or TCP face to one peer.
@@ -62,6 +55,7 @@ struct GatewayConfig {
   /// The player's URL and the Wi-Fi network's name at every pole. Empty: unknown.
   std::string player_url;
   std::string wifi_ssid;
+  std::string wifi_password;  ///< Empty: the network is open.
 };
 
 /// The contents of ridgecastd.toml, with keys loaded and paths made absolute.

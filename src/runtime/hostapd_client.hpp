@@ -1,36 +1,65 @@
 #pragma once
 
-#include <boost/asio/local/datagram_protocol.hpp>
+#include <set>
 
-#include "runtime/config.hpp"
-#include "runtime/host_device.hpp"
+#include "base/environment.hpp"
+#include "link/link_device.hpp"
+#include "runtime/hostapd_socket.hpp"
 
 namespace ridgecast {
 
-/// Returns hostapd's command for an 802.11v request that prefers `candidates` in their order.
-/// `station` is the modified EUI-64 form of a MAC address.
-std::string format_transition_request(LinkAddress station, std::span<const AccessPoint> candidates);
-
-/// Sends commands to the control socket of the hostapd that runs one interface, without blocking.
-/// Each command's outcome is counted.
+/// Controls the hostapd of one interface and follows its state, without blocking. hostapd may be
+/// absent or restart at any time. The functions are those of LinkDevice.
 class HostapdClient {
  public:
-  /// `context` outlives this object.
-  HostapdClient(const DeviceContext& context, const std::string& interface_name);
+  /// `loop` and `counters` outlive this object. `on_station_event` never runs inside a function of
+  /// this class.
+  HostapdClient(EventLoop& loop, Counters& counters, std::string socket_path,
+                StationEventHandler on_station_event);
 
-  void send_command(std::string_view command);
+  std::optional<AccessPointId> get_access_point_id() const { return access_point_id_; }
+  /// Also lists `candidates` in the 802.11k neighbour report for a minute.
+  void request_station_move(LinkAddress station, std::span<const AccessPointId> candidates);
+  void disassociate_station(LinkAddress station);
+  void set_station_limit(std::optional<std::size_t> count);
 
  private:
-  using Protocol = boost::asio::local::datagram_protocol;
+  struct ReportedNeighbor {
+    std::uint16_t frequency_mhz = 0;
+    TimePoint expiry;
+  };
 
-  void receive_reply();
+  void poll_hostapd();
+  void connect_socket();
+  void handle_status(std::string_view status);
+  void handle_event(std::string_view event);
+  void report_station(LinkAddress station, bool is_associated);
+  /// Walks hostapd's station table, which corrects `stations_` for events that were missed.
+  void start_station_listing();
+  void handle_listed_station(std::string_view reply);
+  void handle_neighbor_list(std::string_view reply);
+  void report_neighbor(const AccessPointId& neighbor);
+  void remove_expired_neighbors();
+  void send_station_limit();
+  /// Counts the outcome of a command whose reply is "OK".
+  void send_counted_command(std::string command);
   void record_failure(std::string_view reason);
 
-  const DeviceContext& context_;
-  Protocol::endpoint endpoint_;
-  Protocol::socket socket_;
-  std::array<char, 32> reply_{};
-  Lifetime lifetime_;
+  EventLoop& loop_;
+  Counters& counters_;
+  std::string socket_path_;
+  StationEventHandler on_station_event_;
+  std::optional<HostapdSocket> socket_;
+  std::optional<AccessPointId> access_point_id_;
+  std::optional<std::size_t> station_limit_;
+  /// hostapd's table has at most 2,007 stations.
+  std::set<LinkAddress> stations_;
+  /// The members of `stations_` that the current listing has not reached.
+  std::set<LinkAddress> unlisted_stations_;
+  TimePoint next_listing_time_;
+  std::string ssid_hex_;
+  std::map<LinkAddress, ReportedNeighbor> neighbors_;
+  Timer poll_timer_;
 };
 
 }  // namespace ridgecast

@@ -150,6 +150,11 @@ class InterfaceDevice final : public HostDevice {
       for (const auto& socket : std::span(sockets_).first(kAccessCategoryCount))
         socket->enable_transmit_status([this] { on_transmit_status(); });
     }
+    if (sample.is_access_point && !hostapd_) {
+      hostapd_.emplace(get_context().loop, get_context().counters, "/run/hostapd/" + config_.name,
+                       std::bind_front(&InterfaceDevice::on_station_event, this));
+      hostapd_->set_station_limit(station_limit_);
+    }
     statistics_.add_sample(std::move(sample));
   }
 
@@ -187,11 +192,22 @@ class InterfaceDevice final : public HostDevice {
     return statistics_.get_slowdown(is_broadcast);
   }
 
+  std::optional<AccessPointId> read_access_point_id() const override {
+    return hostapd_ ? hostapd_->get_access_point_id() : std::nullopt;
+  }
+
   void send_transition_request(LinkAddress station,
-                               std::span<const AccessPointId> /*candidates*/) override {
-    if (!statistics_.get_last_sample().is_access_point) return;
-    if (!hostapd_) hostapd_.emplace(get_context(), config_.name);
-    hostapd_->send_command(format_transition_request(station, config_.neighbor_access_points));
+                               std::span<const AccessPointId> candidates) override {
+    if (hostapd_) hostapd_->request_station_move(station, candidates);
+  }
+
+  void send_disassociation(LinkAddress station) override {
+    if (hostapd_) hostapd_->disassociate_station(station);
+  }
+
+  void write_station_limit(std::optional<std::size_t> count) override {
+    station_limit_ = count;
+    if (hostapd_) hostapd_->set_station_limit(count);
   }
 
   void on_datagram_received(const Udp::endpoint& sender, ByteSpan datagram) {
@@ -207,7 +223,9 @@ class InterfaceDevice final : public HostDevice {
   std::vector<std::unique_ptr<DatagramSocket>> sockets_;
   WirelessStatistics statistics_;
   WirelessMonitor monitor_;
+  /// Absent until the interface is first seen to be an access point.
   std::optional<HostapdClient> hostapd_;
+  std::optional<std::size_t> station_limit_;
   Timer interface_timer_;
 };
 

@@ -3,31 +3,12 @@
 #include <linux/if_ether.h>
 #include <linux/nl80211.h>
 #include <netlink/genl/ctrl.h>
-#include <netlink/genl/genl.h>
 
+#include "runtime/netlink_attributes.hpp"
 #include "runtime/station_address.hpp"
 
 namespace ridgecast {
 namespace {
-
-const nlattr* find_attribute(nl_msg& message, int type) {
-  return nlmsg_find_attr(nlmsg_hdr(&message), GENL_HDRLEN, type);
-}
-
-/// `parent` may be null.
-const nlattr* find_attribute(const nlattr* parent, int type) {
-  if (parent == nullptr) return nullptr;
-  return nla_find(static_cast<nlattr*>(nla_data(parent)), nla_len(parent), type);
-}
-
-template <typename Integer>
-std::optional<Integer> find_integer(auto&& parent, int type) {
-  const nlattr* attribute = find_attribute(parent, type);
-  if (attribute == nullptr) return std::nullopt;
-  Integer value = 0;
-  nla_memcpy(&value, attribute, sizeof value);
-  return value;
-}
 
 WirelessSample::Station parse_station(const nlattr* mac_attribute, const nlattr* info) {
   MacAddress mac{};
@@ -92,9 +73,9 @@ WirelessSample Nl80211Socket::read_sample(bool is_rts_threshold_read) {
   return sample;
 }
 
-int Nl80211Socket::subscribe_to_associations() {
-  nl_socket_add_membership(socket_.get(), genl_ctrl_resolve_grp(socket_.get(), NL80211_GENL_NAME,
-                                                                NL80211_MULTICAST_GROUP_MLME));
+int Nl80211Socket::subscribe_to_group(const char* group) {
+  nl_socket_add_membership(socket_.get(),
+                           genl_ctrl_resolve_grp(socket_.get(), NL80211_GENL_NAME, group));
   nl_socket_disable_seq_check(socket_.get());
   nl_socket_set_nonblocking(socket_.get());
   return nl_socket_get_fd(socket_.get());
@@ -103,7 +84,7 @@ int Nl80211Socket::subscribe_to_associations() {
 bool Nl80211Socket::read_association_events() {
   bool has_changed = false;
   const auto handle_event = [&](nl_msg& message) {
-    const std::uint8_t command = genlmsg_hdr(nlmsg_hdr(&message))->cmd;
+    const std::uint8_t command = get_netlink_command(message);
     has_changed |= command == NL80211_CMD_ROAM || command == NL80211_CMD_DISCONNECT ||
                    (command == NL80211_CMD_CONNECT &&
                     find_integer<std::uint16_t>(message, NL80211_ATTR_STATUS_CODE) == 0);
@@ -129,13 +110,23 @@ int Nl80211Socket::receive_messages(const MessageHandler& handler) {
   return nl_recvmsgs_report(socket_.get(), callbacks.get());
 }
 
-void Nl80211Socket::run_dump(std::uint8_t command, WirelessSample& sample) {
+int Nl80211Socket::run_command(std::uint8_t command, const MessageHandler& add_attributes,
+                               const MessageHandler& on_dump_message) {
   const std::unique_ptr<nl_msg, decltype(&nlmsg_free)> request(nlmsg_alloc(), &nlmsg_free);
-  genlmsg_put(request.get(), NL_AUTO_PORT, NL_AUTO_SEQ, family_, 0, NLM_F_DUMP, command, 0);
+  genlmsg_put(request.get(), NL_AUTO_PORT, NL_AUTO_SEQ, family_, 0,
+              on_dump_message ? NLM_F_DUMP : 0, command, 0);
   nla_put_u32(request.get(), NL80211_ATTR_IFINDEX, interface_index_);
-  if (command == NL80211_CMD_GET_WIPHY) nla_put_flag(request.get(), NL80211_ATTR_SPLIT_WIPHY_DUMP);
-  if (nl_send_auto(socket_.get(), request.get()) < 0) return;
-  receive_messages([&](nl_msg& message) { parse_nl80211_message(message, sample); });
+  if (add_attributes) add_attributes(*request);
+  if (const int error = nl_send_auto(socket_.get(), request.get()); error < 0) return error;
+  return std::min(0, receive_messages(on_dump_message ? on_dump_message : [](nl_msg&) {}));
+}
+
+void Nl80211Socket::run_dump(std::uint8_t command, WirelessSample& sample) {
+  const auto add_attributes = [&](nl_msg& request) {
+    if (command == NL80211_CMD_GET_WIPHY) nla_put_flag(&request, NL80211_ATTR_SPLIT_WIPHY_DUMP);
+  };
+  run_command(command, add_attributes,
+              [&](nl_msg& message) { parse_nl80211_message(message, sample); });
 }
 
 }  // namespace ridgecast

@@ -40,20 +40,25 @@ void parse_nl80211_message(nl_msg& message, WirelessSample& sample);
 /// A generic netlink socket for one network interface.
 class Nl80211Socket {
  public:
+  using MessageHandler = std::function<void(nl_msg&)>;
+
   explicit Nl80211Socket(unsigned interface_index);
 
   /// Blocks for as long as the driver waits for its firmware, which can be seconds.
   WirelessSample read_sample(bool is_rts_threshold_read);
-  /// Subscribes to association events. Returns a descriptor that is readable when some are queued.
-  int subscribe_to_associations();
+  /// Subscribes to the events of an NL80211_MULTICAST_GROUP_*, and makes the socket non-blocking.
+  /// Returns a descriptor that is readable when some are queued.
+  int subscribe_to_group(const char* group);
   /// Reads the queued events without blocking. Returns true if the association has changed.
   bool read_association_events();
-
- private:
-  using MessageHandler = std::function<void(nl_msg&)>;
-
   /// Returns libnl's count of messages, or its negative error code.
   int receive_messages(const MessageHandler& handler);
+  /// Blocks until the kernel has answered. With `on_dump_message`, the command is a dump. Returns 0
+  /// or libnl's negative error code.
+  int run_command(std::uint8_t command, const MessageHandler& add_attributes = {},
+                  const MessageHandler& on_dump_message = {});
+
+ private:
   void run_dump(std::uint8_t command, WirelessSample& sample);
 
   unsigned interface_index_;

@@ -1,5 +1,6 @@
 #include "runtime/station_address.hpp"
 
+#include <fmt/format.h>
 #include <netinet/ether.h>
 
 #include <iterator>
@@ -15,6 +16,20 @@ LinkAddress to_station_address(MacAddress mac) {
   return ByteReader(identifier).read_integer<LinkAddress>();
 }
 
+std::string format_mac_address(LinkAddress station, const char* separator) {
+  std::array<std::uint8_t, sizeof station> bytes{};
+  boost::endian::store_big_u64(bytes.data(), static_cast<std::uint64_t>(station));
+  bytes[0] ^= 0x02;
+  const MacAddress mac{bytes[0], bytes[1], bytes[2], bytes[5], bytes[6], bytes[7]};
+  return fmt::format("{:02x}", fmt::join(mac, separator));
+}
+
+std::optional<LinkAddress> parse_station_address(std::string_view text) {
+  ether_addr mac{};
+  if (ether_aton_r(std::string(text).c_str(), &mac) == nullptr) return std::nullopt;
+  return to_station_address(std::to_array(mac.ether_addr_octet));
+}
+
 std::optional<LinkAddress> find_station_address(std::istream& arp_table,
                                                 std::string_view ip_address) {
   constexpr std::size_t kMacColumn = 3;
@@ -22,11 +37,8 @@ std::optional<LinkAddress> find_station_address(std::istream& arp_table,
     if (!line.starts_with(ip_address)) continue;
     std::istringstream row(line);
     const std::vector<std::string> columns(std::istream_iterator<std::string>(row), {});
-    ether_addr mac{};
-    if (columns.size() > kMacColumn && columns[0] == ip_address &&
-        ether_aton_r(columns[kMacColumn].c_str(), &mac) != nullptr) {
-      return to_station_address(std::to_array(mac.ether_addr_octet));
-    }
+    if (columns.size() <= kMacColumn || columns[0] != ip_address) continue;
+    if (const auto station = parse_station_address(columns[kMacColumn])) return station;
   }
   return std::nullopt;
 }

@@ -1,5 +1,7 @@
 #include "runtime/wireless_monitor.hpp"
 
+#include <linux/nl80211.h>
+
 #include <boost/asio/post.hpp>
 
 namespace ridgecast {
@@ -37,8 +39,8 @@ void WirelessMonitor::request_sample() {
 
 void WirelessMonitor::handle_sample(TimePoint requested_at, WirelessSample sample) {
   if (sample.is_wireless && !watch_->event_socket) {
-    const int descriptor =
-        watch_->event_socket.emplace(watch_->interface_index).subscribe_to_associations();
+    const int descriptor = watch_->event_socket.emplace(watch_->interface_index)
+                               .subscribe_to_group(NL80211_MULTICAST_GROUP_MLME);
     if (const int copy = dup(descriptor); copy >= 0) {
       watch_->event_descriptor.emplace(loop_.get_io_context(), copy);
       wait_for_association();

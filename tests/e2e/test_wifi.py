@@ -1,6 +1,5 @@
 """ridgecastd on Linux's Wi-Fi stack gets each signal that the testbed's kernel model offers."""
 
-import json
 import math
 from typing import Any
 
@@ -8,8 +7,8 @@ import pytest
 
 import wifi_scenario
 from mesh import Site
-from wifi_guest import run_guest
-from wifi_scenario import CLIP, PHONE, POLE, CUSTODIAN, RESULT_PREFIX
+from wifi_guest import run_scenario
+from wifi_scenario import CLIP, PHONE, POLE, CUSTODIAN
 
 DTIM_PERIOD = 0.2048
 
@@ -33,8 +32,7 @@ def observations(module_site: Site, published_digests: str) -> Any:
     module_site.add_phone(interfaces=[{"name": "wlan3"}])
     for node in module_site.nodes:
         node.write_config()
-    output = run_guest(module_site.directory, ["python3", wifi_scenario.__file__], radio_count=5)
-    return json.loads(output.split(RESULT_PREFIX)[1].splitlines()[0])
+    return run_scenario(module_site.directory, wifi_scenario, radio_count=5)
 
 
 def test_clip_crosses_the_mesh_and_reaches_a_sleeping_phone(

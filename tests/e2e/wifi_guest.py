@@ -4,6 +4,7 @@ The kernel package is unpacked into .cache/ and never installed, so the host nee
 """
 
 import fcntl
+import json
 import re
 import shlex
 import shutil
@@ -11,8 +12,11 @@ import subprocess
 import tempfile
 from collections.abc import Sequence
 from pathlib import Path
+from types import ModuleType
+from typing import Any
 
 from programs import BIN, ROOT, run_program
+from wifi_scenario import RESULT_PREFIX
 
 KERNEL_CACHE = ROOT / ".cache/wifi-kernel"
 # The guest mounts these read-only, at their own paths.
@@ -110,6 +114,13 @@ def run_guest(directory: Path, command: Sequence[object], radio_count: int) -> s
         output = boot_kernel(KERNEL_CACHE / f"boot/vmlinuz-{release}", initramfs)
     assert SUCCESS_MARKER in output, output
     return output
+
+
+def run_scenario(directory: Path, scenario: ModuleType, radio_count: int) -> Any:
+    """Runs the script `scenario` in a guest, and returns the observations that it printed."""
+    output = run_guest(directory, ["python3", scenario.__file__], radio_count)
+    print(output)
+    return json.loads(output.split(RESULT_PREFIX)[1].splitlines()[0])
 
 
 def boot_kernel(kernel: Path, initramfs: Path) -> str:

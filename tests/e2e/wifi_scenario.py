@@ -13,6 +13,7 @@ import time
 from pathlib import Path
 from typing import Any
 
+from air_capture import open_monitor_socket
 from programs import (
     BIN,
     list_layer_digests,
@@ -26,13 +27,45 @@ CLIP = "/hartwell/replay/goal"
 CUSTODIAN, POLE, PHONE, OTHER_POLE = "pole-1", "pole-4", "phone-5", "other"
 POLE_BSSID, OTHER_BSSID = "02:00:00:00:02:00", "02:00:00:00:04:00"
 CUSTODIAN_ADDRESS = "02:00:00:00:00:00"
-PHONE_LINK_ADDRESS = "000000fffe000300"
+PHONE_ADDRESS = "02:00:00:00:03:00"
 MESH_PORT = 56363
 RESULT_PREFIX = "observations: "
 
 
 def run_on_node(node: str, command: str) -> str:
     return run_program("nsenter", f"--net=/run/netns/{node}", "sh", "-ec", command).stdout
+
+
+class WifiProbe:
+    """Runs tests/wifi_probe on an interface of `node`."""
+
+    def __init__(self, node: str, interface: str) -> None:
+        program = BIN.parent / "test-bin/wifi_probe"
+        # A pole under systemd has its own /run, which holds hostapd's socket.
+        run_path = Path(node, "run").absolute()
+        script = f'[ ! -d "{run_path}" ] || mount --bind "{run_path}" /run; exec "$0" "$1"'
+        self.process = subprocess.Popen(
+            ["nsenter", f"--net=/run/netns/{node}", "unshare", "--mount"]
+            + ["sh", "-c", script, str(program), interface],
+            stdin=subprocess.PIPE,
+            stdout=subprocess.PIPE,
+            text=True,
+        )
+        self.wait_for_value("bssid")
+
+    def wait_for_value(self, key: str) -> object:
+        """Returns that member of the device's state once it is neither zero nor empty."""
+
+        def read_value() -> object:
+            return self.run_command("status")[key]
+
+        return wait_until(read_value, f"the device's {key}", timeout=120)
+
+    def run_command(self, command: str) -> Any:
+        """Returns the device's state after `command`."""
+        assert self.process.stdin and self.process.stdout
+        print(command, file=self.process.stdin, flush=True)
+        return json.loads(next(line for line in self.process.stdout if line.startswith("{")))
 
 
 def get_status(node: str) -> Any:
@@ -51,11 +84,9 @@ def wait_for_power_save(is_expected: bool) -> Any:
 
 def capture_frames(observations: dict[str, Any]) -> None:
     """Records the pole's DTIM beacons, and its and the custodian's user priorities on the air."""
-    so_timestamp, so_rcvbufforce, all_protocols = 29, 33, 3
-    monitor = socket.socket(socket.AF_PACKET, socket.SOCK_RAW)
+    so_timestamp = 29
+    monitor = open_monitor_socket()
     monitor.setsockopt(socket.SOL_SOCKET, so_timestamp, 1)
-    monitor.setsockopt(socket.SOL_SOCKET, so_rcvbufforce, 32 << 20)
-    monitor.bind(("hwsim0", all_protocols))
     port_bytes = MESH_PORT.to_bytes(2, "big")
     while True:
         packet, [(_, _, timestamp)], _, _ = monitor.recvmsg(300, 64)
@@ -98,7 +129,6 @@ def start_network() -> None:
         run_program("ip", "netns", "add", node)
         for radio in radios:
             run_program("iw", "phy", f"phy{radio}", "set", "netns", "name", node)
-    run_program("ip", "link", "set", "hwsim0", "up")
     join_mesh(CUSTODIAN, 0)
     join_mesh(POLE, 1)
     start_access_point(POLE, 2, channel=6)
@@ -137,9 +167,9 @@ def main() -> None:
     observations["woken_face"] = wait_for_power_save(False)
     observations |= {node: get_status(node) for node in (CUSTODIAN, POLE, PHONE)}
 
-    run_on_node(
-        POLE, f'timeout 20 "$RIDGECAST_BIN/../test-bin/wifi_probe" wlan2 {PHONE_LINK_ADDRESS}'
-    )
+    probe = WifiProbe(POLE, "wlan2")
+    probe.run_command(f"send {PHONE_ADDRESS}")
+    probe.run_command(f"move {PHONE_ADDRESS} {OTHER_BSSID} 2462")
     wait_for_association(OTHER_BSSID)
     observations["moved_phone"] = get_status(PHONE)
     print(RESULT_PREFIX + json.dumps(observations))

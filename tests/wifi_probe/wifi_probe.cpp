@@ -1,42 +1,87 @@
-// Usage: wifi_probe INTERFACE STATION
+// Usage: wifi_probe INTERFACE
 //
-// Drives the daemon's interface device directly. It sends STATION (a hexadecimal LinkAddress) one
-// frame in each access category, and asks it to move to 02:00:00:00:04:00 on channel 11.
+// Drives the daemon's interface device directly. It answers each line of standard input with the
+// device's state as one line of JSON. Stations and BSSIDs are MAC addresses.
+//
+//     send STATION                         one frame in each access category
+//     move STATION [BSSID FREQUENCY]...
+//     disassociate STATION
+//     limit [COUNT]
+//     status
 
-#include <fmt/core.h>
+#include <fmt/format.h>
+
+#include <boost/asio/posix/stream_descriptor.hpp>
+#include <boost/asio/read_until.hpp>
+#include <iostream>
+#include <nlohmann/json.hpp>
 
 #include "runtime/devices.hpp"
+#include "runtime/station_address.hpp"
 
-int main(int argument_count, char** arguments) try {
-  using namespace ridgecast;
-  if (argument_count != 3) return 2;
-  const LinkAddress station{std::stoull(arguments[2], nullptr, 16)};
+namespace ridgecast {
+namespace {
+
+void run_command(LinkDevice& device, std::istringstream words) {
+  std::string command, argument;
+  words >> command >> argument;
+  const LinkAddress station = parse_station_address(argument).value_or(LinkAddress{});
+  for (std::uint8_t category = 0; command == "send" && category < kAccessCategoryCount;
+       ++category) {
+    device.send_frame(station, {.fragment = Buffer(to_bytes(fmt::format("category {}", category)))},
+                      AccessCategory{category});
+  }
+  if (command == "move") {
+    std::vector<AccessPointId> candidates;
+    for (std::uint16_t frequency = 0; words >> argument >> frequency;)
+      candidates.push_back({parse_station_address(argument).value(), frequency});
+    device.request_station_move(station, candidates);
+  }
+  if (command == "disassociate") device.disassociate_station(station);
+  if (command == "limit")
+    device.set_station_limit(argument.empty() ? std::nullopt : std::optional(std::stoul(argument)));
+}
+
+void serve_commands(const std::string& interface_name) {
   const InterfaceConfig config{
-      .name = arguments[1],
+      .name = interface_name,
       .port = 9,
-      .properties = {.is_access = true, .unicast_mbps = 54, .broadcast_mbps = 54},
-      .neighbor_access_points = {{{2, 0, 0, 0, 4, 0}, 11}}};
+      .properties = {.is_access = true, .unicast_mbps = 54, .broadcast_mbps = 54}};
   EventLoop loop;
   Counters counters;
   std::unique_ptr<LinkDevice> device;
-  const auto run_until = [&](const auto& is_done) {
-    while (!is_done()) loop.get_io_context().run_one();
-  };
+  nlohmann::json events = nlohmann::json::array();
   loop.call_node([&] {
     device = create_interface_device({loop, counters, {}, [] {}, [] {}}, config);
+    device->set_station_event_handler([&](const StationEvent& event) {
+      events.push_back({format_mac_address(event.station), event.is_associated});
+    });
   });
-  run_until([&] { return device->get_properties().has_access_categories; });
-  loop.call_node([&] {
-    for (std::uint8_t category = 0; category < kAccessCategoryCount; ++category) {
-      device->send_frame(station,
-                         {.fragment = Buffer(to_bytes(fmt::format("category {}", category)))},
-                         AccessCategory{category});
-    }
-  });
-  run_until(
-      [&] { return counters.get_value("device.acknowledged_frames") == kAccessCategoryCount; });
-  loop.call_node([&] { device->request_station_move(station, {}); });
-  run_until([&] { return counters.get_value("device.hostapd_commands") == 1; });
+  boost::asio::posix::stream_descriptor input(loop.get_io_context(), STDIN_FILENO);
+  while (true) {
+    std::string line;
+    std::optional<boost::system::error_code> result;
+    async_read_until(input, boost::asio::dynamic_buffer(line), '\n',
+                     [&](const boost::system::error_code& error, std::size_t) { result = error; });
+    while (!result) loop.get_io_context().run_one();
+    if (*result) return;
+    loop.call_node([&] { run_command(*device, std::istringstream(line)); });
+    const std::optional<AccessPointId> id = device->get_access_point_id();
+    std::cout << nlohmann::json{{"bssid", id ? format_mac_address(id->address) : ""},
+                                {"frequency", id ? id->channel_id : 0},
+                                {"station_count", device->get_station_count()},
+                                {"events", events},
+                                {"failure_count", counters.get_value("drop.hostapd_command")}}
+              << std::endl;
+  }
+}
+
+}  // namespace
+}  // namespace ridgecast
+
+int main(int argument_count, char** arguments) try {
+  if (argument_count != 2) return 2;
+  ridgecast::serve_commands(arguments[1]);
 } catch (const std::exception& error) {
   std::fputs(error.what(), stderr);
   return 1;
