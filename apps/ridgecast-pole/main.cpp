@@ -1,6 +1,8 @@
+#include "run_mesh.hpp"
 #include "subcommands.hpp"
 
-/// The subcommands of `ridgecast` that inspect a node. They need no codec.
+/// The subcommands of `ridgecast` that inspect a node, and the one that runs a backbone radio. They
+/// need no codec.
 int main(int argc, char** argv) {
   using namespace ridgecast::cli;
   CLI::App app("Inspect a node of a Ridgecast mesh.", "ridgecast");
@@ -10,5 +12,6 @@ int main(int argc, char** argv) {
   add_status_command(app);
   add_trace_command(app);
   add_ls_command(app);
+  add_run_mesh_command(app);
   return run_command_line(app, argc, argv);
 }

@@ -1,0 +1,1 @@
+ridgecast_add_module(wifi ridgecast_base ridgecast_runtime)
