@@ -3,7 +3,7 @@ add_executable(ridgecast ${sources})
 target_compile_definitions(ridgecast PRIVATE RIDGECAST_VERSION="${PROJECT_VERSION}")
 ridgecast_install_target(ridgecast)
 
-target_link_libraries(ridgecast PRIVATE ridgecast_daemon ridgecast_provision)
+target_link_libraries(ridgecast PRIVATE ridgecast_daemon ridgecast_planner ridgecast_provision)
 target_link_libraries(ridgecast PRIVATE ridgecast_report)
 target_link_libraries(ridgecast PRIVATE ridgecast_media_transfer)
 target_link_libraries(ridgecast PRIVATE ridgecast_simulator ridgecast_emulator ridgecast_footage)

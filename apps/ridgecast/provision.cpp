@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "control/json.hpp"
+#include "crowd_planning.hpp"
 #include "key_options.hpp"
 #include "progress.hpp"
 #include "subcommands.hpp"
@@ -13,7 +14,9 @@ namespace {
 
 using provision::DirectoryChange;
 
-struct ProvisionOptions : KeyDirectoryOptions, provision::SiteRequest {};
+struct ProvisionOptions : KeyDirectoryOptions, provision::SiteRequest {
+  planner::PlannerOptions planner;
+};
 
 Json describe_provisioned_site(const provision::ProvisionedSite& site) {
   Json poles = Json::array();
@@ -36,7 +39,11 @@ Json describe_provisioned_site(const provision::ProvisionedSite& site) {
   if (const auto& wifi = site.wifi) {
     result["wifi"] = {{"ssid", wifi->settings.ssid},
                       {"player_url", wifi->player_url},
-                      {"backbone_channel", wifi->channels.backbone.number},
+                      {"backbone_channel", wifi->channels.backbone_channels[0].number},
+                      {"backbone_channel_count", wifi->channels.backbone_channels.size()},
+                      {"backbone_power_dbm", wifi->backbone.power.transmit_dbm},
+                      {"peering_threshold_dbm", wifi->backbone.power.peering_threshold_dbm},
+                      {"backbone_range_m", wifi->backbone.range_m},
                       {"backbone_width_mhz", wifi->settings.backbone_width_mhz},
                       {"access_width_mhz", wifi->settings.access_width_mhz},
                       {"sharing_pole_count", wifi->channels.count_sharing_poles()},
@@ -45,10 +52,15 @@ Json describe_provisioned_site(const provision::ProvisionedSite& site) {
   return result;
 }
 
-std::string format_channels(const std::vector<provision::WifiChannel>& channels, int mbps) {
+std::string format_channels(const std::vector<provision::LegalChannel>& channels, int mbps) {
+  using enum provision::RadarCheck;
   std::string text;
-  for (const provision::WifiChannel& channel : channels) {
-    text += fmt::format("{}{} ", channel.number, channel.needs_radar_detection ? "*" : "");
+  for (const provision::LegalChannel& channel : channels) {
+    const provision::RadarCheck check = channel.radar_check;
+    text += fmt::format("{}{} ", channel.number,
+                        check == none       ? ""
+                        : check == standard ? "*"
+                                            : "**");
   }
   return fmt::format("{}({} MHz, {} Mbit/s)", text, channels[0].width_mhz, mbps);
 }
@@ -57,11 +69,16 @@ std::string format_wifi_plan(const provision::WifiPlan& plan,
                              const std::filesystem::path& scenario_path) {
   const provision::ChannelPlan& channels = plan.channels;
   return format_table(
-      {{"network", plan.settings.ssid},
+      {{"network", plan.settings.ssid + (plan.settings.password.empty() ? " (open)" : " (WPA2)")},
        {"player", plan.player_url},
-       {"backbone channel", format_channels({channels.backbone}, channels.get_backbone_mbps())},
+       {"backbone channel",
+        format_channels(channels.backbone_channels, channels.get_backbone_mbps())},
        {"access channels", format_channels(channels.access_channels, channels.get_access_mbps())},
-       {"", "* needs radar detection"},
+       {"", "* listens for radar for 1 minute at each start, ** for 10 minutes"},
+       {"backbone power",
+        fmt::format("{} dBm; peers down to {} dBm, about {:.0f} m; interferes to about {:.0f} m",
+                    plan.backbone.power.transmit_dbm, plan.backbone.power.peering_threshold_dbm,
+                    plan.backbone.range_m, plan.backbone.interference_range_m)},
        {"shared airtime",
         fmt::format("{} poles are within {} m of one on the same access channel",
                     channels.count_sharing_poles(), provision::kInterferenceRangeMetres)},
@@ -80,6 +97,8 @@ void add_wifi_options(CLI::App& command, provision::SiteRequest& request) {
   add_option("--country", wifi.country, "CC",
              "Also configure Wi-Fi, on channels that are legal outdoors there");
   add_option("--ssid", wifi.ssid, "NAME", "The network's name (default: Ridgecast)");
+  add_option("--wifi-password", wifi.password, "TEXT",
+             "A WPA2 password of 8 to 63 characters (default: an open network)");
   add_option("--host-name", wifi.host_name, "NAME",
              "The player's name (default: the certificate's, or ridgecast.internal)");
   CLI::Option* certificate = add_option("--certificate", wifi.certificate_path, "FILE",
@@ -88,12 +107,19 @@ void add_wifi_options(CLI::App& command, provision::SiteRequest& request) {
       ->needs(certificate);
   add_option("--backbone-radio", wifi.backbone_radio, "NAME",
              "A radio or its interface (default: phy0)");
+  add_option("--second-backbone-radio", wifi.second_backbone_radio, "NAME",
+             "A third radio, for a second backbone channel");
   add_option("--access-radio", wifi.access_radio, "NAME",
              "A radio or its interface (default: phy1)");
   add_option("--backbone-width", wifi.backbone_width_mhz, "MHZ", "Default: the widest that fits")
       ->check(CLI::IsMember({20, 40, 80}));
   add_option("--access-width", wifi.access_width_mhz, "MHZ", "Default: 40 if it fits, or else 20")
       ->check(CLI::IsMember({20, 40, 80}));
+  add_option("--antenna-gain", wifi.antenna_gain_dbi, "DBI", "Of the poles' antennas (default: 3)")
+      ->check(CLI::Range(1, 20));
+  add_option("--obstacle-loss", wifi.obstacle_loss_db, "DB",
+             "What a backbone link loses on top of free space (default: 0)")
+      ->check(CLI::Range(0, 40));
   add_option("--exclude-channels", wifi.excluded_channels, "N,...", "20 MHz channels to leave free")
       ->delimiter(',')
       ->allow_extra_args(false)
@@ -106,10 +132,18 @@ void add_wifi_options(CLI::App& command, provision::SiteRequest& request) {
 }
 
 void provision_poles(const ProvisionOptions& options) {
+  std::optional<planner::PlannerResult> planning;
   const provision::ProvisionedSite site = [&] {
+    provision::SiteRequest request = options;
+    if (!request.crowd_path.empty()) {
+      request.choose_channels = [&](const auto& plan, const auto& inputs) {
+        planning = run_planner({plan, inputs}, options.planner);
+        return planning->trials[planning->chosen_index].design.plan.channels;
+      };
+    }
     Progress progress;
     return provision::provision_site(
-        options, options.load_site_identity(), options.key_directory,
+        request, options.load_site_identity(), options.key_directory,
         std::bind_front(&Progress::show_fraction, &progress, "Provisioning poles"));
   }();
   print_warnings(site.warnings);
@@ -124,7 +158,13 @@ void provision_poles(const ProvisionOptions& options) {
       count_poles(DirectoryChange::updated), count_poles(DirectoryChange::unchanged),
       site.authority_path.string(), site.operator_token_path.string());
   if (site.wifi) text += "\n\n" + format_wifi_plan(*site.wifi, site.scenario_path);
-  options.print_result(describe_provisioned_site(site), text);
+  Json json = describe_provisioned_site(site);
+  if (planning) {
+    save_suggested_survey(*planning, options.output_directory);
+    json["planning"] = describe_planning(*planning, options.output_directory);
+    text += "\n\n" + format_planning(*planning, options.output_directory);
+  }
+  options.print_result(json, text);
 }
 
 }  // namespace
@@ -135,6 +175,7 @@ void add_provision_command(CLI::App& app) {
       {"provision",
        "Create a key and a configuration for each pole in a survey",
        {"ridgecast provision poles.csv --output poles --country GB --ssid 'Hartwell Ridge'",
+        "ridgecast provision poles.csv --output poles --country GB --crowd saturday.toml",
         "ridgecast provision poles.csv --output poles --template single-radio.toml"}},
       provision_poles);
   command.add_option("CSV", options.survey_path, "Pole positions: CSV, GPX, KML or KMZ")
@@ -150,6 +191,7 @@ void add_provision_command(CLI::App& app) {
       ->type_name("FILE");
   options.add_directory_option(command);
   add_wifi_options(command, options);
+  add_crowd_options(command, options.crowd_path, options.planner);
 }
 
 }  // namespace ridgecast::cli

@@ -12,23 +12,78 @@ int count_data_subcarriers(int width_mhz) {
   return width_mhz == 80 ? 234 : width_mhz == 40 ? 108 : 52;
 }
 
-std::optional<ChannelPlan> build_plan(const std::vector<WifiChannel>& channels,
-                                      const std::vector<SurveyPoint>& positions,
-                                      ChannelWidths widths) {
-  std::vector<WifiChannel> candidates = channels;
-  std::erase_if(candidates, [&](const WifiChannel& channel) {
-    return channel.width_mhz != widths.backbone_mhz;
+std::vector<LegalChannel> list_free_channels(std::vector<LegalChannel> channels, int width_mhz,
+                                             const std::vector<LegalChannel>& used_channels) {
+  std::erase_if(channels, [&](const LegalChannel& channel) {
+    return channel.width_mhz != width_mhz ||
+           std::ranges::any_of(used_channels, std::bind_front(&WifiChannel::overlaps, channel));
   });
-  if (candidates.empty()) return std::nullopt;
-  // Radar on the backbone's channel disturbs the whole site.
-  ChannelPlan plan{std::ranges::min(candidates, {}, &WifiChannel::needs_radar_detection), channels};
-  std::erase_if(plan.access_channels, [&](const WifiChannel& channel) {
-    return channel.width_mhz != widths.access_mhz || channel.overlaps(plan.backbone);
+  std::ranges::stable_sort(channels, {}, &LegalChannel::radar_check);
+  return channels;
+}
+
+/// Returns false if no channel is left for another backbone radio.
+bool add_backbone_channel(const std::vector<LegalChannel>& channels, const ChannelRequest& request,
+                          std::vector<LegalChannel>& backbone) {
+  std::vector<LegalChannel> candidates =
+      list_free_channels(channels, request.backbone_mhz, backbone);
+  // A pole that restarts must not be off the mesh for 10 minutes.
+  std::erase_if(candidates, [](const LegalChannel& channel) {
+    return channel.radar_check == RadarCheck::weather;
   });
+  if (candidates.empty()) return false;
+  // Radar on the backbone's channel disturbs the whole site, and a radio on the adjacent channel
+  // of the same pole deafens a receiver.
+  backbone.push_back(std::ranges::min(candidates, {}, [&](const LegalChannel& channel) {
+    std::vector<LegalChannel> used_channels = backbone;
+    used_channels.push_back(channel);
+    return std::tuple(channel.radar_check,
+                      -std::ssize(list_free_channels(channels, request.access_mhz, used_channels)),
+                      std::abs(channel.get_center_mhz() - used_channels[0].get_center_mhz()) ==
+                          channel.width_mhz);
+  }));
+  return true;
+}
+
+/// Returns the index in `channels` of each pole's number, or nothing if one is not among them.
+std::vector<std::optional<std::size_t>> find_fixed_channels(
+    const std::vector<LegalChannel>& channels, const std::vector<SurveyedPole>& poles,
+    const std::map<std::string, int>& numbers) {
+  std::vector<std::optional<std::size_t>> indices(poles.size());
+  for (std::size_t pole = 0; pole < poles.size(); ++pole) {
+    const auto number = numbers.find(poles[pole].label);
+    if (number == numbers.end()) continue;
+    const auto channel = std::ranges::find(channels, number->second, &WifiChannel::number);
+    if (channel == channels.end()) return {};
+    indices[pole] = channel - channels.begin();
+  }
+  return indices;
+}
+
+std::optional<ChannelPlan> build_plan(const std::vector<LegalChannel>& channels,
+                                      const std::vector<SurveyedPole>& poles,
+                                      const ChannelRequest& request) {
+  ChannelPlan plan;
+  while (plan.backbone_channels.size() < request.backbone_count) {
+    if (!add_backbone_channel(channels, request, plan.backbone_channels)) return std::nullopt;
+  }
+  plan.access_channels = list_free_channels(channels, request.access_mhz, plan.backbone_channels);
   if (plan.access_channels.empty()) return std::nullopt;
-  std::ranges::stable_sort(plan.access_channels, {}, &WifiChannel::needs_radar_detection);
-  plan.assignment = assign_channels(positions, plan.access_channels.size());
+  plan.assignment =
+      assign_channels(list_positions(poles), plan.access_channels.size(),
+                      find_fixed_channels(plan.access_channels, poles, request.access_numbers));
   return plan;
+}
+
+/// Wide access channels are chosen only if the cells of each are disjoint, and none waits for 10
+/// minutes. But a narrower backbone costs more than some sharing does (journal/joining-wifi.md).
+bool does_plan_fit(const ChannelPlan& plan, const ChannelRequest& request) {
+  if (request.access_mhz != 0 || plan.access_channels[0].width_mhz == 20)
+    return 2 * plan.count_sharing_poles() < plan.assignment.size();
+  return plan.count_sharing_poles(2 * kCellRadiusMetres) == 0 &&
+         std::ranges::none_of(plan.assignment, [&](const AssignedChannel& assigned) {
+           return plan.access_channels[assigned.channel_index].radar_check == RadarCheck::weather;
+         });
 }
 
 std::vector<int> list_widths(int requested_mhz, std::vector<int> default_widths) {
@@ -47,44 +102,60 @@ std::size_t ChannelPlan::count_sharing_poles(double range_m) const {
 }
 
 int ChannelPlan::get_backbone_mbps() const {
-  return 400 * count_data_subcarriers(backbone.width_mhz) / count_data_subcarriers(80);
+  return 400 * count_data_subcarriers(backbone_channels[0].width_mhz) / count_data_subcarriers(80);
 }
 
 int ChannelPlan::get_access_mbps() const {
   return 150 * count_data_subcarriers(access_channels[0].width_mhz) / count_data_subcarriers(40);
 }
 
-ChannelPlan plan_channels(const std::vector<WifiChannel>& channels,
-                          const std::vector<SurveyedPole>& poles, ChannelWidths widths) {
-  const std::vector<int> access_widths = list_widths(widths.access_mhz, {40, 20});
-  std::optional<ChannelPlan> plan;
-  for (const int backbone_mhz : list_widths(widths.backbone_mhz, {80, 40, 20})) {
-    for (const int access_mhz : access_widths) {
-      plan = build_plan(channels, list_positions(poles), {backbone_mhz, access_mhz});
-      if (!plan) continue;
-      // Wide access channels are chosen only if the cells of each are disjoint. But a narrower
-      // backbone costs more than some sharing does (journal/joining-wifi.md).
-      const bool does_fit = access_mhz == access_widths.back()
-                                ? 2 * plan->count_sharing_poles() < poles.size()
-                                : plan->count_sharing_poles(2 * kCellRadiusMetres) == 0;
-      if (does_fit) return *plan;
+std::vector<ChannelPlan> list_channel_plans(const std::vector<LegalChannel>& channels,
+                                            const std::vector<SurveyedPole>& poles,
+                                            const ChannelRequest& request) {
+  std::vector<ChannelPlan> plans;
+  for (const int backbone_mhz : list_widths(request.backbone_mhz, {80, 40, 20})) {
+    for (const int access_mhz : list_widths(request.access_mhz, {40, 20})) {
+      auto plan =
+          build_plan(channels, poles,
+                     {backbone_mhz, access_mhz, request.backbone_count, request.access_numbers});
+      if (plan) plans.push_back(std::move(*plan));
     }
   }
-  if (!plan) {
+  if (plans.empty()) {
     throw_invalid_input(
         "the channel plan does not fit: the country's {} usable outdoor channels of 20 MHz at 5 "
-        "GHz "
-        "cannot hold both a backbone channel and an access channel of the required widths",
-        std::ranges::count(channels, 20, &WifiChannel::width_mhz));
+        "GHz cannot hold {} and an access channel of the required widths; try a narrower "
+        "--backbone-width",
+        std::ranges::count(channels, 20, &WifiChannel::width_mhz),
+        request.backbone_count == 1 ? "a backbone channel" : "two backbone channels");
+  }
+  return plans;
+}
+
+ChannelPlan plan_channels(const std::vector<LegalChannel>& channels,
+                          const std::vector<SurveyedPole>& poles, const ChannelRequest& request) {
+  const std::vector<ChannelPlan> plans = list_channel_plans(channels, poles, request);
+  for (const ChannelPlan& plan : plans) {
+    if (does_plan_fit(plan, request)) return plan;
+  }
+  const ChannelPlan& plan = plans.back();
+  // The channels of installed poles, or of a simulated plan, stand however dense the poles are.
+  if (plans.size() == 1 &&
+      std::ranges::any_of(find_fixed_channels(plan.access_channels, poles, request.access_numbers),
+                          &std::optional<std::size_t>::has_value)) {
+    return plan;
   }
   const auto closest =
-      std::ranges::min_element(plan->assignment, {}, &AssignedChannel::reuse_distance_m);
+      std::ranges::min_element(plan.assignment, {}, &AssignedChannel::reuse_distance_m);
+  if (std::isinf(closest->reuse_distance_m)) return plan;
   throw_invalid_input(
       "the channel plan does not fit: a backbone of {} MHz leaves {} access channels of {} MHz, so "
-      "{} of {} poles would interfere with another; {:?} and {:?} would share one {:.0f} m apart",
-      plan->backbone.width_mhz, plan->access_channels.size(), access_widths.back(),
-      plan->count_sharing_poles(), poles.size(), poles[closest->nearest_user].label,
-      poles[closest - plan->assignment.begin()].label, closest->reuse_distance_m);
+      "{} of {} poles would interfere with another; {:?} and {:?} would share one {:.0f} m apart. "
+      "--crowd plans such a site by simulation",
+      plan.backbone_channels[0].width_mhz, plan.access_channels.size(),
+      plan.access_channels[0].width_mhz, plan.count_sharing_poles(), poles.size(),
+      poles[closest->nearest_user].label, poles[closest - plan.assignment.begin()].label,
+      closest->reuse_distance_m);
 }
 
 }  // namespace ridgecast::provision

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "provision/regulatory_database.hpp"
 #include "survey/channel_assignment.hpp"
 #include "survey/survey.hpp"
@@ -9,20 +11,26 @@ namespace ridgecast::provision {
 inline constexpr double kCellRadiusMetres = 50;
 /// Closer poles on one access channel share its airtime.
 inline constexpr double kInterferenceRangeMetres = 70;
+/// An access point sends multicast at its lowest basic rate.
+inline constexpr int kAccessBroadcastMbps = 6;
 
-/// 20, 40 or 80 MHz; 0 lets the planner choose.
-struct ChannelWidths {
+struct ChannelRequest {
+  /// 20, 40 or 80 MHz; 0 lets the planner choose.
   int backbone_mhz = 0;
   int access_mhz = 0;
+  std::size_t backbone_count = 1;
+  /// By label. Poles keep these channels, unless one of them is not in the plan.
+  std::map<std::string, int> access_numbers;
 };
 
 struct ChannelPlan {
-  WifiChannel backbone;
-  /// All of one width. None overlaps `backbone`.
-  std::vector<WifiChannel> access_channels;
+  /// One for each backbone radio, all of one width.
+  std::vector<LegalChannel> backbone_channels;
+  /// All of one width. No two channels of a plan overlap.
+  std::vector<LegalChannel> access_channels;
   std::vector<AssignedChannel> assignment;  ///< By pole.
 
-  const WifiChannel& get_access_channel(std::size_t pole_index) const {
+  const LegalChannel& get_access_channel(std::size_t pole_index) const {
     return access_channels[assignment[pole_index].channel_index];
   }
   /// Counts the poles whose `nearest_user` is closer than `range_m`, and those users.
@@ -31,9 +39,15 @@ struct ChannelPlan {
   int get_access_mbps() const;
 };
 
+/// Returns a plan for each pair of widths that `request` and `channels` permit, widest backbone
+/// first and then widest access channels first. Throws Failure if there is none.
+std::vector<ChannelPlan> list_channel_plans(const std::vector<LegalChannel>& channels,
+                                            const std::vector<SurveyedPole>& poles,
+                                            const ChannelRequest& request);
+
 /// Chooses the widest of `channels` with which most poles share their access channel's airtime with
 /// no other pole. Throws Failure, and names two poles that would share, if there are too few.
-ChannelPlan plan_channels(const std::vector<WifiChannel>& channels,
-                          const std::vector<SurveyedPole>& poles, ChannelWidths widths);
+ChannelPlan plan_channels(const std::vector<LegalChannel>& channels,
+                          const std::vector<SurveyedPole>& poles, const ChannelRequest& request);
 
 }  // namespace ridgecast::provision

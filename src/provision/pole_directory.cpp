@@ -41,28 +41,22 @@ std::string read_config_body(const path& config_path, const toml::table& generat
   return boost::trim_left_copy(body);
 }
 
-toml::array describe_neighbors(const WifiPlan& plan, const std::string& label) {
-  toml::array neighbors;
-  for (const std::string& neighbor_label : plan.access_points_by_label.at(label).neighbor_labels) {
-    const PlannedAccessPoint& neighbor = plan.access_points_by_label.at(neighbor_label);
-    toml::table table{{"bssid", neighbor.bssid}, {"channel", neighbor.channel.number}};
-    table.is_inline(true);
-    neighbors.push_back(std::move(table));
-  }
-  return neighbors;
-}
-
 std::string format_generated_keys(const SurveyedPole& pole, const SharedSettings& settings) {
   toml::table keys{{"operator_token_sha256",
                     fmt::format("{:02x}", fmt::join(settings.operator_token_digest, ""))}};
   toml::array certificates{kServerCertificateFile};
   if (const auto& wifi = settings.wifi) {
     if (!wifi->public_pem.empty()) certificates.push_back(kPublicCertificateFile);
-    keys.insert("neighbor_access_points", describe_neighbors(*wifi, pole.label));
     keys.insert("player_url", wifi->player_url);
     keys.insert("wifi_ssid", wifi->settings.ssid);
     keys.insert("backbone_mbps", wifi->channels.get_backbone_mbps());
     keys.insert("access_mbps", wifi->channels.get_access_mbps());
+    keys.insert("backbone_broadcast_mbps",
+                wifi->channels.backbone_channels[0].get_mesh_broadcast_mbps());
+    keys.insert("access_broadcast_mbps", kAccessBroadcastMbps);
+    if (!wifi->settings.password.empty()) keys.insert("wifi_password", wifi->settings.password);
+    if (wifi->channels.backbone_channels.size() > 1)
+      keys.insert("second_backbone_interface", "mesh1");
   }
   keys.insert("tls_certificates", certificates);
   std::ostringstream text;
@@ -75,7 +69,11 @@ bool update_config(const path& directory, const SurveyedPole& pole,
                    const SharedSettings& settings) {
   const path config_path = directory / kConfigFile;
   const std::string header = format_generated_keys(pole, settings);
-  const toml::table generated_keys = parse_toml(header, config_path);
+  toml::table generated_keys = parse_toml(header, config_path);
+  // An earlier run may have written these.
+  for (const char* key : {"neighbor_access_points", "second_backbone_interface", "wifi_password"}) {
+    if (settings.wifi) generated_keys.insert(key, "");
+  }
   const path& source_path = exists(config_path) ? config_path : settings.last_template_path;
   std::string body = exists(source_path) ? read_config_body(source_path, generated_keys)
                                          : fill_template(kConfigFile);
@@ -109,7 +107,8 @@ bool update_wifi_files(const path& directory, const SurveyedPole& pole, const Wi
       !plan.public_pem.empty() &&
       update_file(directory / kPublicCertificateFile, plan.public_pem, FileAccess::owner_only);
   for (const auto& [name, text] : format_wifi_files(plan, pole.label)) {
-    has_changed |= update_file(directory / name, text, FileAccess::world_readable);
+    has_changed |= text.empty() ? remove(directory / name)
+                                : update_file(directory / name, text, FileAccess::world_readable);
   }
   return has_changed;
 }

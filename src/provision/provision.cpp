@@ -1,5 +1,7 @@
 #include "provision/provision.hpp"
 
+#include <fmt/format.h>
+
 #include "control/key_files.hpp"
 #include "provision/wifi_files.hpp"
 #include "provision/x509.hpp"
@@ -53,24 +55,43 @@ std::vector<SurveyedPole> align_with_provisioned_poles(Survey survey, const path
   return survey.poles;
 }
 
-std::optional<WifiPlan> plan_requested_wifi(const SiteRequest& request, const Survey& survey,
+/// Plans the channels, and obeys the survey's `channel` column if it has one.
+void apply_surveyed_channels(const Survey& survey, WifiPlan& plan) {
+  ChannelRequest request = get_channel_request(plan.settings);
+  const std::vector<std::string>& cells = survey.channel_cells;
+  for (std::size_t index = 0; index < cells.size(); ++index)
+    request.access_numbers[survey.poles[index].label] = std::atoi(cells[index].c_str());
+  apply_channels(plan_channels(plan.outdoor_channels, plan.poles, request), plan);
+  std::vector<std::string> numbers;
+  for (const LegalChannel& channel : plan.channels.access_channels)
+    numbers.push_back(fmt::to_string(channel.number));
+  for (std::size_t index = 0; index < cells.size(); ++index) {
+    if (std::ranges::count(numbers, cells[index]) > 0) continue;
+    throw_invalid_input(
+        "the survey gives {:?} channel {:?}, but the access channels of {} MHz are {}; change the "
+        "widths or remove the column",
+        survey.poles[index].label, cells[index], plan.settings.access_width_mhz,
+        fmt::join(numbers, ", "));
+  }
+}
+
+std::optional<WifiPlan> plan_requested_wifi(const SiteRequest& request, const PlanInputs& inputs,
                                             const Identity& site) {
   const WifiSettings settings =
       merge_wifi_settings(request.wifi, request.output_directory / kWifiSettingsFile);
-  if (settings == WifiSettings()) return std::nullopt;
-  return plan_wifi(settings, request.regulatory_database_path, survey.poles, *site.certificate,
-                   read_wall_clock());
-}
-
-/// Writes the settings for the next run, and the scenario, whose path it returns.
-path save_wifi_plan(const WifiPlan& plan, const Survey& survey, const path& directory) {
-  constexpr const char* kSurveyFile = "plan.csv";
-  save_wifi_settings(plan.settings, directory / kWifiSettingsFile);
-  update_file(directory / kSurveyFile, format_survey({plan.poles, survey.projection}),
-              FileAccess::world_readable);
-  path scenario_path = directory / "plan.toml";
-  update_file(scenario_path, format_plan_scenario(plan, kSurveyFile), FileAccess::world_readable);
-  return scenario_path;
+  if (settings == WifiSettings() && request.crowd_path.empty()) return std::nullopt;
+  WifiPlan plan = prepare_wifi_plan(settings, request.regulatory_database_path, inputs.survey.poles,
+                                    *site.certificate, read_wall_clock());
+  if (request.choose_channels) {
+    // Only this run's options constrain a new plan.
+    plan.settings.backbone_width_mhz = request.wifi.backbone_width_mhz;
+    plan.settings.access_width_mhz = request.wifi.access_width_mhz;
+    plan.settings.access_channels_by_label.clear();
+    apply_channels(request.choose_channels(plan, inputs), plan);
+  } else {
+    apply_surveyed_channels(inputs.survey, plan);
+  }
+  return plan;
 }
 
 }  // namespace
@@ -86,9 +107,16 @@ ProvisionedSite provision_site(const SiteRequest& request, const Identity& site,
   result.warnings = survey.warnings;
   std::ranges::move(describe_isolated_poles(survey.poles, kDefaultBackboneRangeMetres),
                     std::back_inserter(result.warnings));
-  result.wifi = plan_requested_wifi(request, survey, site);
-  if (result.wifi)
-    result.scenario_path = save_wifi_plan(*result.wifi, survey, request.output_directory);
+  const PlanInputs inputs{survey, find_crowd_path(request.crowd_path, request.output_directory)};
+  result.wifi = plan_requested_wifi(request, inputs, site);
+  if (result.wifi) {
+    if (result.warnings.size() > survey.warnings.size()) {
+      result.warnings.push_back(fmt::format("the planned transmit power reaches about {:.0f} m",
+                                            result.wifi->backbone.range_m));
+    }
+    result.scenario_path = save_plan_scenario(*result.wifi, inputs, request.output_directory);
+    save_wifi_settings(result.wifi->settings, request.output_directory / kWifiSettingsFile);
+  }
   const SharedSettings settings{
       site,
       read_wall_clock(),

@@ -2,6 +2,7 @@
 
 #include <functional>
 
+#include "provision/plan_scenario.hpp"
 #include "provision/pole_directory.hpp"
 
 namespace ridgecast::provision {
@@ -13,6 +14,11 @@ struct SiteRequest {
   /// Members that are not set keep their values from the previous run in `output_directory`.
   WifiSettings wifi;
   std::filesystem::path regulatory_database_path = "/lib/firmware/regulatory.db";
+  /// A scenario file with the expected cameras and audience. Later runs keep a copy for plan.toml.
+  std::filesystem::path crowd_path;
+  /// Chooses the channels for `crowd_path`. If it is not set, they depend on the poles' spacing
+  /// alone.
+  std::function<ChannelPlan(const WifiPlan&, const PlanInputs&)> choose_channels;
 };
 
 struct ProvisionedPole : SurveyedPole {

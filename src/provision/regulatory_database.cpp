@@ -9,14 +9,18 @@ namespace {
 // The format is that of Linux's net/wireless/reg.c.
 constexpr std::uint32_t kDatabaseMagic = 0x52474442;
 constexpr std::uint32_t kDatabaseVersion = 20;
-constexpr std::uint8_t kEtsiRegion = 2;
+constexpr std::uint8_t kUnsetRegion = 0, kEtsiRegion = 2;
 enum RuleFlag : std::uint8_t { no_ofdm = 1, no_outdoor = 2, dfs = 4, no_initiation = 8 };
 
 /// 100 mW. This excludes Europe's 25 mW band for short-range devices, which cannot cover a cell.
 constexpr int kMinPowerMbm = 2000;
-/// ETSI requires a 10-minute radar check in the weather radars' band, but the database leaves
-/// Linux at its default of 60 s.
+/// The database omits many outdoor restrictions, such as Canada's on the weather radars' band and
+/// Japan's on the lower band. So these bands are used only where they are known to be permitted.
+constexpr WifiChannel kLowerBand{36, 160};
 constexpr WifiChannel kWeatherRadarBand{120, 60};
+constexpr std::string_view kLowerBandCountries[] = {"AS", "CA", "GU", "IN", "MP", "PR", "US", "VI"};
+/// ETSI countries permit it too, after a 10-minute check that the database does not specify.
+constexpr std::string_view kWeatherBandCountries[] = {"AS", "GU", "JP", "MP", "PR", "US", "VI"};
 /// The first and last 20 MHz channel of each band. Older radios and phones lack channel 144.
 constexpr std::pair<int, int> kChannelBands[] = {{36, 64}, {100, 140}, {149, 165}};
 
@@ -72,23 +76,37 @@ RegulatoryDomain find_domain(ByteSpan database, std::string_view country) {
       country);
 }
 
+std::optional<LegalChannel> find_legal_channel(const RegulatoryDomain& domain,
+                                               std::string_view country, WifiChannel channel) {
+  const auto rule = std::ranges::find_if(domain.rules, [&](const RegulatoryRule& candidate) {
+    return candidate.permits_outdoors(channel);
+  });
+  if (rule == domain.rules.end()) return std::nullopt;
+  if (channel.overlaps(kLowerBand) && std::ranges::count(kLowerBandCountries, country) == 0)
+    return std::nullopt;
+  RadarCheck check = (rule->flags & dfs) != 0 ? RadarCheck::standard : RadarCheck::none;
+  // Without a region, a driver does not know which pulses to look for.
+  if (check != RadarCheck::none && domain.radar_region == kUnsetRegion) return std::nullopt;
+  if (channel.overlaps(kWeatherRadarBand) &&
+      std::ranges::count(kWeatherBandCountries, country) == 0) {
+    if (domain.radar_region != kEtsiRegion || check == RadarCheck::none) return std::nullopt;
+    check = RadarCheck::weather;
+  }
+  return LegalChannel{channel, check, rule->max_power_mbm / 100};
+}
+
 }  // namespace
 
-std::vector<WifiChannel> list_outdoor_channels(ByteSpan database, std::string_view country) {
+std::vector<LegalChannel> list_outdoor_channels(ByteSpan database, std::string_view country) {
   const RegulatoryDomain domain = find_domain(database, country);
-  std::vector<WifiChannel> channels;
+  std::vector<LegalChannel> channels;
   for (const int width_mhz : {20, 40, 80}) {
     for (const auto& [first_number, last_number] : kChannelBands) {
       for (WifiChannel channel{first_number, width_mhz};
            channel.get_end_mhz() <= WifiChannel{last_number}.get_end_mhz();
            channel.number += width_mhz / 5) {
-        if (domain.radar_region == kEtsiRegion && channel.overlaps(kWeatherRadarBand)) continue;
-        const auto rule = std::ranges::find_if(domain.rules, [&](const RegulatoryRule& candidate) {
-          return candidate.permits_outdoors(channel);
-        });
-        if (rule == domain.rules.end()) continue;
-        channel.needs_radar_detection = (rule->flags & dfs) != 0;
-        channels.push_back(channel);
+        if (const auto legal = find_legal_channel(domain, country, channel))
+          channels.push_back(*legal);
       }
     }
   }

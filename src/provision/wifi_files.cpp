@@ -1,7 +1,9 @@
 #include "provision/wifi_files.hpp"
 
 #include <fmt/format.h>
+#include <openssl/evp.h>
 
+#include <bit>
 #include <boost/asio/ip/address_v4.hpp>
 
 #include "provision/access_network.hpp"
@@ -14,36 +16,74 @@ std::string format_address(std::uint32_t offset) {
   return boost::asio::ip::address_v4(kSubnetAddress + offset).to_string();
 }
 
-/// Lists the 20 MHz channels of `plan` inside or outside the backbone's channel.
-std::string format_channel_list(const WifiPlan& plan, bool is_backbone, const char* separator) {
-  std::vector<int> numbers;
-  for (const WifiChannel& channel : plan.outdoor_channels) {
-    if (channel.width_mhz == 20 && channel.overlaps(plan.channels.backbone) == is_backbone) {
-      numbers.push_back(channel.number);
-    }
+/// Returns half of `pole_count`, rounded up to three significant bits so that adding a pole rarely
+/// changes the files of the others.
+std::size_t compute_min_route_count(std::size_t pole_count) {
+  const std::size_t step = std::max<std::size_t>(std::bit_floor(pole_count / 2) / 4, 1);
+  return (pole_count / 2 + step - 1) / step * step;
+}
+
+std::string format_backbone_settings(const WifiPlan& plan, std::size_t radio_index) {
+  // The fleet updates a second radio through the first, and a lone pole has no mesh to find.
+  const bool does_search = radio_index == 0 && plan.poles.size() > 1;
+  std::vector<std::string> search_channels;
+  for (const LegalChannel& channel : plan.outdoor_channels) {
+    if (does_search && channel.radar_check != RadarCheck::weather)
+      search_channels.push_back(format_wifi_channel(channel));
   }
-  return fmt::to_string(fmt::join(numbers, separator));
+  const LegalChannel& channel = plan.channels.backbone_channels[radio_index];
+  const MeshPower power = plan.backbone.power;
+  const MeshPower search_power =
+      get_search_power(power, plan.outdoor_channels, plan.settings.antenna_gain_dbi);
+  return fill_template(
+      "backbone-settings.conf",
+      {{"interface", fmt::format("mesh{}", radio_index)},
+       {"channel", format_wifi_channel(channel)},
+       {"radar_check_minutes", fmt::to_string(fmt::underlying(channel.radar_check))},
+       {"power_dbm", fmt::to_string(power.transmit_dbm)},
+       {"threshold_dbm", fmt::to_string(power.peering_threshold_dbm)},
+       {"search_channels", fmt::to_string(fmt::join(search_channels, ","))},
+       {"search_power_dbm", fmt::to_string(search_power.transmit_dbm)},
+       {"search_threshold_dbm", fmt::to_string(search_power.peering_threshold_dbm)},
+       {"min_route_count",
+        fmt::to_string(does_search ? compute_min_route_count(plan.poles.size()) : 0)}});
 }
 
-TemplateValues list_backbone_values(const WifiPlan& plan) {
-  const WifiChannel& channel = plan.channels.backbone;
-  return {{"backbone_radio", plan.settings.backbone_radio},
-          {"mesh_id", plan.mesh_id},
-          {"backbone_frequency", fmt::to_string(channel.get_frequency_mhz())},
-          {"is_backbone_20_mhz", channel.width_mhz == 20 ? "1" : "0"},
-          {"is_backbone_80_mhz", channel.width_mhz == 80 ? "1" : "0"},
-          {"backbone_channel", fmt::to_string(channel.number)},
-          {"backbone_channel_pattern", format_channel_list(plan, /*is_backbone=*/true, "|")}};
+/// Lists the 20 MHz channels of the access channels that need no 10-minute check.
+std::string format_fallback_channels(const WifiPlan& plan) {
+  std::vector<int> numbers;
+  for (const LegalChannel& channel : plan.channels.access_channels) {
+    if (channel.radar_check == RadarCheck::weather) continue;
+    for (int index = 0; index < channel.width_mhz / 20; ++index)
+      numbers.push_back(channel.number + 4 * index);
+  }
+  return fmt::to_string(fmt::join(numbers, ","));
 }
 
-TemplateValues list_access_values(const WifiPlan& plan, const WifiChannel& channel) {
-  return {{"access_radio", plan.settings.access_radio},
-          {"ssid", plan.settings.ssid},
-          {"access_channel", fmt::to_string(channel.number)},
-          {"access_center_channel", fmt::to_string(channel.get_center_number())},
-          {"ht_capabilities", channel.width_mhz == 20 ? "" : "[HT40+]"},
-          {"is_access_80_mhz", channel.width_mhz == 80 ? "1" : "0"},
-          {"access_channels", format_channel_list(plan, /*is_backbone=*/false, " ")}};
+/// Returns the WPA2 key of `password` in hexadecimal (IEEE 802.11, annex J.4), if it is not empty.
+std::string derive_shared_key(const std::string& password, ByteSpan ssid) {
+  constexpr int kIterationCount = 4096;
+  if (password.empty()) return {};
+  std::array<std::uint8_t, 32> key{};
+  PKCS5_PBKDF2_HMAC_SHA1(password.data(), password.size(), ssid.data(), ssid.size(),
+                         kIterationCount, key.size(), key.data());
+  return fmt::format("{:02x}", fmt::join(key, ""));
+}
+
+std::string format_radio_settings(const WifiPlan& plan, const LegalChannel& channel) {
+  std::string backbone_settings;
+  for (std::size_t index = 0; index < plan.channels.backbone_channels.size(); ++index)
+    backbone_settings += format_backbone_settings(plan, index);
+  const Bytes ssid(plan.settings.ssid.begin(), plan.settings.ssid.end());
+  return fill_template(
+      "radio.conf",
+      {{"backbone_settings", backbone_settings},
+       {"channel", format_wifi_channel(channel)},
+       {"radar_check_minutes", fmt::to_string(fmt::underlying(channel.radar_check))},
+       {"fallback_channels", format_fallback_channels(plan)},
+       {"power_dbm", fmt::to_string(plan_access_power(channel, plan.settings.antenna_gain_dbi))},
+       {"ssid_hex", fmt::format("{:02x}", fmt::join(ssid, ""))},
+       {"key_hex", derive_shared_key(plan.settings.password, ssid)}});
 }
 
 TemplateValues list_address_values(const WifiPlan& plan, std::size_t address_block) {
@@ -65,32 +105,28 @@ TemplateValues list_address_values(const WifiPlan& plan, std::size_t address_blo
 std::map<std::string, std::string> format_wifi_files(const WifiPlan& plan,
                                                      const std::string& label) {
   const PlannedAccessPoint& access_point = plan.access_points_by_label.at(label);
-  TemplateValues values{{"country", plan.settings.country}, {"bssid", access_point.bssid}};
-  values.merge(list_backbone_values(plan));
-  values.merge(list_access_values(plan, access_point.channel));
+  const WifiSettings& settings = plan.settings;
+  TemplateValues values{{"country", settings.country},
+                        {"bssid", access_point.bssid},
+                        {"mesh_id", plan.mesh_id},
+                        {"backbone_radio", settings.backbone_radio},
+                        {"second_backbone_radio", settings.second_backbone_radio},
+                        {"access_radio", settings.access_radio}};
   values.merge(list_address_values(plan, access_point.address_block));
-  std::map<std::string, std::string> files;
-  for (const char* name :
-       {"wifi.sh", "mesh.conf", "hostapd.conf", "dnsmasq.conf", "sysctl.conf",
-        "ridgecast-backbone.service", "ridgecast-access.service", "ridgecast-dhcp.service"}) {
+  const auto format_backbone_unit = [](const char* interface) {
+    return fill_template("ridgecast-backbone.service", {{"interface", interface}});
+  };
+  std::map<std::string, std::string> files{
+      {"radio.conf", format_radio_settings(plan, access_point.channel)},
+      {"ridgecast-backbone.service", format_backbone_unit("mesh0")},
+      {"ridgecast-backbone2.service",
+       settings.second_backbone_radio.empty() ? "" : format_backbone_unit("mesh1")},
+      {"mesh.conf", ""}};
+  for (const char* name : {"wifi.sh", "hostapd.conf", "dnsmasq.conf", "sysctl.conf",
+                           "ridgecast-access.service", "ridgecast-dhcp.service"}) {
     files[name] = fill_template(name, values);
   }
   return files;
-}
-
-std::string format_plan_scenario(const WifiPlan& plan, const std::string& survey_file) {
-  constexpr std::size_t kViewersPerPole = 2;
-  const std::vector<SurveyPoint> positions = list_positions(plan.poles);
-  const SurveyPoint central_pole = std::ranges::min(
-      positions, {}, std::bind_front(compute_distance, compute_median_point(positions)));
-  return fill_template(
-      "plan.toml",
-      {{"survey_file", survey_file},
-       {"backbone_mbps", fmt::to_string(plan.channels.get_backbone_mbps())},
-       {"access_mbps", fmt::to_string(plan.channels.get_access_mbps())},
-       {"access_channel_count", fmt::to_string(plan.channels.access_channels.size())},
-       {"camera_position", fmt::format("[{:.0f}, {:.0f}]", central_pole.x, central_pole.y)},
-       {"viewer_count", fmt::to_string(kViewersPerPole * positions.size())}});
 }
 
 }  // namespace ridgecast::provision

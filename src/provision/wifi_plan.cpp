@@ -15,8 +15,13 @@ void apply_defaults(WifiSettings& settings) {
   if (settings.ssid.empty()) settings.ssid = "Ridgecast";
   if (settings.backbone_radio.empty()) settings.backbone_radio = "phy0";
   if (settings.access_radio.empty()) settings.access_radio = "phy1";
+  if (settings.antenna_gain_dbi == 0) settings.antenna_gain_dbi = kDefaultAntennaGainDbi;
   if (settings.backbone_radio == settings.access_radio) {
     throw_invalid_input("--backbone-radio and --access-radio are both {}", settings.access_radio);
+  }
+  if (const std::string& radio = settings.second_backbone_radio;
+      radio == settings.backbone_radio || radio == settings.access_radio) {
+    throw_invalid_input("--second-backbone-radio {} is already in use", radio);
   }
 }
 
@@ -43,32 +48,16 @@ std::vector<SurveyedPole> number_poles(std::vector<SurveyedPole> poles,
   return poles;
 }
 
-std::vector<std::string> list_neighbor_labels(const std::vector<SurveyedPole>& poles,
-                                              const SurveyedPole& center) {
-  constexpr std::size_t kMaxNeighborCount = 8;
-  std::multimap<double, std::string> labels_by_distance;
-  for (const auto& [label, position] : poles) {
-    const double distance = compute_distance(center.position, position);
-    if (label != center.label && distance < 2 * kCellRadiusMetres)
-      labels_by_distance.emplace(distance, label);
-  }
-  std::vector<std::string> labels;
-  for (const auto& [distance, label] : labels_by_distance) {
-    if (labels.size() < kMaxNeighborCount) labels.push_back(label);
-  }
-  return labels;
-}
-
 PlannedAccessPoint plan_access_point(const WifiPlan& plan, std::size_t pole_index) {
   const SurveyedPole& pole = plan.poles[pole_index];
   const std::vector<std::string>& labels = plan.settings.numbered_labels;
   const std::size_t block = std::ranges::find(labels, pole.label) - labels.begin() + 1;
   return {block, fmt::format("{}:{:02x}:{:02x}", kBssidPrefix, block >> 8, block & 0xff),
-          plan.channels.get_access_channel(pole_index), list_neighbor_labels(plan.poles, pole)};
+          plan.channels.get_access_channel(pole_index)};
 }
 
-std::vector<WifiChannel> load_usable_channels(const WifiSettings& settings,
-                                              const std::filesystem::path& database_path) {
+std::vector<LegalChannel> load_usable_channels(const WifiSettings& settings,
+                                               const std::filesystem::path& database_path) {
   if (!exists(database_path)) {
     throw_invalid_input("{} does not exist; install wireless-regdb or pass --regulatory-database",
                         database_path.string());
@@ -82,20 +71,13 @@ std::vector<WifiChannel> load_usable_channels(const WifiSettings& settings,
 
 }  // namespace
 
-WifiPlan plan_wifi(const WifiSettings& settings, const std::filesystem::path& database_path,
-                   const std::vector<SurveyedPole>& poles, const Certificate& site, SiteTime now) {
+WifiPlan prepare_wifi_plan(const WifiSettings& settings, const std::filesystem::path& database_path,
+                           const std::vector<SurveyedPole>& poles, const Certificate& site,
+                           SiteTime now) {
   WifiPlan plan{settings};
   apply_defaults(plan.settings);
   plan.poles = number_poles(poles, plan.settings.numbered_labels);
   plan.outdoor_channels = load_usable_channels(settings, database_path);
-  plan.channels = plan_channels(plan.outdoor_channels, plan.poles,
-                                {settings.backbone_width_mhz, settings.access_width_mhz});
-  for (std::size_t index = 0; index < plan.poles.size(); ++index) {
-    plan.access_points_by_label[plan.poles[index].label] = plan_access_point(plan, index);
-  }
-  // A later run keeps these widths, so that one more pole cannot retune the installed ones.
-  plan.settings.backbone_width_mhz = plan.channels.backbone.width_mhz;
-  plan.settings.access_width_mhz = plan.channels.access_channels[0].width_mhz;
   plan.mesh_id = fmt::format("ridgecast-{:016x}", fmt::underlying(site.public_key.get_id()));
   if (settings.certificate_path.empty()) {
     plan.player_url =
@@ -107,6 +89,29 @@ WifiPlan plan_wifi(const WifiSettings& settings, const std::filesystem::path& da
     plan.public_pem = certificate.pem;
   }
   return plan;
+}
+
+ChannelRequest get_channel_request(const WifiSettings& settings) {
+  return {settings.backbone_width_mhz, settings.access_width_mhz,
+          settings.second_backbone_radio.empty() ? 1U : 2U, settings.access_channels_by_label};
+}
+
+void apply_channels(ChannelPlan channels, WifiPlan& plan) {
+  WifiSettings& settings = plan.settings;
+  plan.channels = std::move(channels);
+  plan.backbone = plan_backbone_budget(
+      list_positions(plan.poles),
+      std::ranges::min(plan.channels.backbone_channels, {}, &LegalChannel::max_eirp_dbm),
+      {settings.antenna_gain_dbi, settings.obstacle_loss_db});
+  // A later run keeps these widths and channels, so that one more pole retunes no installed one.
+  settings.backbone_width_mhz = plan.channels.backbone_channels[0].width_mhz;
+  settings.access_width_mhz = plan.channels.access_channels[0].width_mhz;
+  settings.access_channels_by_label.clear();
+  for (std::size_t index = 0; index < plan.poles.size(); ++index) {
+    const std::string& label = plan.poles[index].label;
+    plan.access_points_by_label[label] = plan_access_point(plan, index);
+    settings.access_channels_by_label[label] = plan.channels.get_access_channel(index).number;
+  }
 }
 
 }  // namespace ridgecast::provision

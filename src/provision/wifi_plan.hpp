@@ -3,6 +3,7 @@
 #include <map>
 
 #include "provision/channel_plan.hpp"
+#include "provision/link_budget.hpp"
 #include "provision/wifi_settings.hpp"
 #include "security/certificate.hpp"
 
@@ -11,19 +12,18 @@ namespace ridgecast::provision {
 struct PlannedAccessPoint {
   std::size_t address_block = 0;  ///< From 1 to kAddressBlockCount.
   std::string bssid;
-  WifiChannel channel;
-  /// The labels of the poles whose cells overlap this one's, nearest first.
-  std::vector<std::string> neighbor_labels;
+  LegalChannel channel;
 };
 
 struct WifiPlan {
   /// With defaults in place of the choices that the operator left open.
   WifiSettings settings;
   /// Those of the country, without `settings.excluded_channels`.
-  std::vector<WifiChannel> outdoor_channels;
+  std::vector<LegalChannel> outdoor_channels;
   /// In the order in which they got their channels.
   std::vector<SurveyedPole> poles;
   ChannelPlan channels;
+  BackboneBudget backbone;
   std::map<std::string, PlannedAccessPoint> access_points_by_label;
   std::string mesh_id;
   std::string player_url;
@@ -31,8 +31,15 @@ struct WifiPlan {
   std::string public_pem;
 };
 
-/// Writes nothing. Throws Failure if an input is invalid or the plan does not fit.
-WifiPlan plan_wifi(const WifiSettings& settings, const std::filesystem::path& database_path,
-                   const std::vector<SurveyedPole>& poles, const Certificate& site, SiteTime now);
+/// Returns a plan that has everything but its channels and what depends on them. Writes nothing.
+/// Throws Failure if an input is invalid.
+WifiPlan prepare_wifi_plan(const WifiSettings& settings, const std::filesystem::path& database_path,
+                           const std::vector<SurveyedPole>& poles, const Certificate& site,
+                           SiteTime now);
+
+ChannelRequest get_channel_request(const WifiSettings& settings);
+
+/// Gives `plan` the `channels`, whose assignment is in the order of `plan.poles`.
+void apply_channels(ChannelPlan channels, WifiPlan& plan);
 
 }  // namespace ridgecast::provision

@@ -10,11 +10,10 @@
 
 namespace ridgecast::provision {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(WifiSettings, country, ssid, host_name,
-                                                certificate_path, certificate_key_path,
-                                                backbone_radio, access_radio, backbone_width_mhz,
-                                                access_width_mhz, excluded_channels,
-                                                numbered_labels)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(
+    WifiSettings, country, ssid, host_name, certificate_path, certificate_key_path, backbone_radio,
+    access_radio, backbone_width_mhz, access_width_mhz, excluded_channels, numbered_labels,
+    password, second_backbone_radio, antenna_gain_dbi, obstacle_loss_db, access_channels_by_label)
 
 namespace {
 
@@ -28,6 +27,11 @@ void check_wifi_settings(const WifiSettings& settings) {
     throw_invalid_input("--ssid {:?} must have at most {} bytes of UTF-8 and no control character",
                         ssid, kMaxSsidSize);
   }
+  const std::string& password = settings.password;
+  if (!password.empty() && (password.size() < 8 || password.size() > 63 ||
+                            !std::ranges::all_of(password, boost::is_from_range(' ', '~')))) {
+    throw_invalid_input("--wifi-password must have 8 to 63 printable ASCII characters");
+  }
   const auto check_syntax = [](const char* option, const std::string& value, const char* pattern,
                                const char* example) {
     constexpr std::size_t kMaxValueSize = 253;
@@ -38,6 +42,7 @@ void check_wifi_settings(const WifiSettings& settings) {
   check_syntax("--host-name", settings.host_name, R"(([a-z0-9-]{1,63}\.)+[a-z][a-z0-9-]*)",
                "watch.example.org");
   check_syntax("--backbone-radio", settings.backbone_radio, R"(\w[\w.-]*)", "phy0");
+  check_syntax("--second-backbone-radio", settings.second_backbone_radio, R"(\w[\w.-]*)", "phy2");
   check_syntax("--access-radio", settings.access_radio, R"(\w[\w.-]*)", "phy1");
 }
 
@@ -58,7 +63,11 @@ WifiSettings merge_wifi_settings(WifiSettings requested, const std::filesystem::
       const nlohmann::json requested_values = requested;
       const nlohmann::json unset_values = WifiSettings();
       for (const auto& [key, value] : requested_values.items()) {
-        if (value != unset_values[key]) merged[key] = value;
+        if (value == unset_values[key] || value == merged[key]) continue;
+        merged[key] = value;
+        // These change the set of access channels, so the poles get theirs anew.
+        if (key.ends_with("_width_mhz") || key == "country" || key == "excluded_channels")
+          merged.erase("access_channels_by_label");
       }
       merged.get_to(requested);
     } catch (const nlohmann::json::exception& error) {
@@ -70,7 +79,7 @@ WifiSettings merge_wifi_settings(WifiSettings requested, const std::filesystem::
 }
 
 void save_wifi_settings(const WifiSettings& settings, const std::filesystem::path& path) {
-  update_file(path, nlohmann::json(settings).dump(2) + '\n', FileAccess::world_readable);
+  update_file(path, nlohmann::json(settings).dump(2) + '\n', FileAccess::owner_only);
 }
 
 }  // namespace ridgecast::provision

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <map>
 #include <string>
 #include <vector>
 
@@ -10,18 +11,25 @@ namespace ridgecast::provision {
 struct WifiSettings {
   std::string country;
   std::string ssid;
+  std::string password;  ///< Empty: the network is open.
   std::string host_name;
   /// PEM files of a certificate chain that phones trust, and of its private key.
   std::string certificate_path;
   std::string certificate_key_path;
   /// A radio's name ("phy0"), or the name of its default interface ("wlp1s0").
   std::string backbone_radio;
+  std::string second_backbone_radio;  ///< Empty: each pole has one backbone radio.
   std::string access_radio;
   int backbone_width_mhz = 0;
   int access_width_mhz = 0;
+  int antenna_gain_dbi = 0;
+  /// What a backbone link loses on top of free space.
+  int obstacle_loss_db = 0;
   std::vector<int> excluded_channels;
   /// Every pole so far. Its index determines its DHCP range and its BSSID, and is never reused.
   std::vector<std::string> numbered_labels;
+  /// The access channel of each pole so far, which it keeps while that channel is in the plan.
+  std::map<std::string, int> access_channels_by_label;
 
   bool operator==(const WifiSettings&) const = default;
 };

@@ -4,8 +4,9 @@
 
 namespace ridgecast {
 
-std::vector<AssignedChannel> assign_channels(std::span<const SurveyPoint> poles,
-                                             std::size_t channel_count) {
+std::vector<AssignedChannel> assign_channels(
+    std::span<const SurveyPoint> poles, std::size_t channel_count,
+    std::span<const std::optional<std::size_t>> fixed_channels) {
   std::vector<AssignedChannel> assignment;
   for (const SurveyPoint pole : poles) {
     std::vector<AssignedChannel> candidates;
@@ -17,7 +18,11 @@ std::vector<AssignedChannel> assign_channels(std::span<const SurveyPoint> poles,
         candidates[channel] = {channel, earlier, distance_m};
       }
     }
-    assignment.push_back(std::ranges::max(candidates, {}, &AssignedChannel::reuse_distance_m));
+    const std::size_t index = assignment.size();
+    assignment.push_back(
+        index < fixed_channels.size() && fixed_channels[index]
+            ? candidates.at(*fixed_channels[index])
+            : std::ranges::max(candidates, {}, &AssignedChannel::reuse_distance_m));
   }
   return assignment;
 }

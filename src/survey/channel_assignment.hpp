@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "survey/projection.hpp"
@@ -14,8 +15,10 @@ struct AssignedChannel {
 };
 
 /// Gives each pole in turn the access channel whose nearest earlier user is farthest away, so
-/// appending a pole changes no other pole's channel. `channel_count` is at least 1.
-std::vector<AssignedChannel> assign_channels(std::span<const SurveyPoint> poles,
-                                             std::size_t channel_count);
+/// appending a pole changes no other pole's channel. `channel_count` is at least 1. A pole with
+/// a value in `fixed_channels` gets that channel instead.
+std::vector<AssignedChannel> assign_channels(
+    std::span<const SurveyPoint> poles, std::size_t channel_count,
+    std::span<const std::optional<std::size_t>> fixed_channels = {});
 
 }  // namespace ridgecast

@@ -168,12 +168,15 @@ Result<Survey> load_survey(const std::filesystem::path& path) {
 }
 
 std::string format_survey(const Survey& survey) {
-  std::string text = survey.projection ? "longitude,latitude,label\n" : "x (m),y (m),label\n";
-  for (const auto& [label, position] : survey.poles) {
+  std::string text = survey.projection ? "longitude,latitude,label" : "x (m),y (m),label";
+  text += survey.channel_cells.empty() ? "\n" : ",channel\n";
+  for (std::size_t index = 0; index < survey.poles.size(); ++index) {
+    const auto& [label, position] = survey.poles[index];
     const SurveyPoint point =
         survey.projection ? survey.projection->unproject_point(position) : position;
-    text += fmt::format("{:.9f},{:.9f},\"{}\"\n", point.x, point.y,
+    text += fmt::format("{:.9f},{:.9f},\"{}\"", point.x, point.y,
                         boost::replace_all_copy(label, "\"", "\"\""));
+    text += survey.channel_cells.empty() ? "\n" : ',' + survey.channel_cells[index] + '\n';
   }
   return text;
 }

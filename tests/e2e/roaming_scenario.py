@@ -92,7 +92,7 @@ def describe_radios(label: str) -> str:
 def boot_site() -> None:
     for index, label in enumerate(BSSIDS):
         boot_pole(Path(label), {"wlbackbone": 2 * index, "wlaccess": 2 * index + 1})
-    time.sleep(85)  # The radar check takes 60 s.
+    time.sleep(72)  # The radar check takes 60 s.
 
 
 def join_network() -> subprocess.Popen[bytes]:

@@ -2,6 +2,7 @@
 
 import shutil
 import subprocess
+from collections.abc import Container
 from pathlib import Path
 
 from programs import ROOT, run_program
@@ -9,9 +10,13 @@ from programs import ROOT, run_program
 # Only the pole's own units are visible, so nothing else starts.
 BOOT_SCRIPT = """
 mount -t proc proc /proc
+# Closing a netlink socket stops every radio whose owner has that port number, in any namespace.
+# The numbers derive from process identifiers, so each pole gets a range of its own.
+echo 4194304 >/proc/sys/kernel/pid_max
+echo "$FIRST_PID" >/proc/sys/kernel/ns_last_pid
 mount -t sysfs sysfs /sys
 mount -t cgroup2 cgroup2 /sys/fs/cgroup
-mount -t tmpfs tmpfs /run
+mount --bind run /run
 mount --bind var /var
 mount --bind etc /etc
 # The unit's private /tmp and hidden /home may contain the build directory.
@@ -28,6 +33,7 @@ SYSTEM_FILES = {
     "etc/systemd/system/multi-user.target": "[Unit]\nAllowIsolate=yes\n",
     "etc/systemd/system/sysinit.target": "[Unit]\n",
     "etc/systemd/system/service.d/log.conf": "[Service]\nStandardOutput=append:/var/log/units\n",
+    "etc/systemd/system/service.d/path.conf": "[Service]\nEnvironment=PATH=/opt:/usr/sbin:/bin\n",
     "var/lib/misc/placeholder": "",
     "var/log/units": "",
     "var/www/index.html": "player",
@@ -47,14 +53,34 @@ def install_pole(root: Path, provisioned_directory: Path) -> None:
     (root / "var/tmp").mkdir()
 
 
+def install_radios(
+    root: Path, provisioned_directory: Path, interfaces: Container[str], has_daemon: bool = False
+) -> None:
+    """As install_pole(), with only the units of the radios whose default `interfaces` exist."""
+    install_pole(root, provisioned_directory)
+    is_needed_by_name = {
+        "ridgecast-backbone.service": "wlbackbone" in interfaces,
+        "ridgecast-backbone2.service": "wlsecond" in interfaces,
+        "ridgecast-access.service": "wlaccess" in interfaces,
+        "ridgecast-dhcp.service": False,
+        "ridgecastd.toml": has_daemon,
+    }
+    for name, is_needed in is_needed_by_name.items():
+        if not is_needed:
+            (root / "etc/ridgecast" / name).unlink(missing_ok=True)
+
+
 def boot_pole(root: Path, radios_by_interface: dict[str, int]) -> None:
     """Runs in the guest. The pole's network namespace gets the name of `root`."""
     run_program("ip", "netns", "add", root.name)
+    (root / "run").mkdir()
+    run_program("mount", "-t", "tmpfs", "tmpfs", root / "run")
     for interface, radio in radios_by_interface.items():
         run_program("ip", "link", "set", f"wlan{radio}", "name", interface)
         run_program("iw", "phy", f"phy{radio}", "set", "netns", "name", root.name)
     script = f"""mountpoint -q /sys/fs/cgroup || mount -t cgroup2 cgroup2 /sys/fs/cgroup
         mkdir /sys/fs/cgroup/{root.name} && echo $$ >/sys/fs/cgroup/{root.name}/cgroup.procs
+        export FIRST_PID={100_000 * len(list(Path("/run/netns").iterdir()))}
         exec nsenter --net=/run/netns/{root.name} unshare --pid --fork --mount --cgroup sh -ec "$0"
         """
     subprocess.Popen(["sh", "-c", script, BOOT_SCRIPT], cwd=root)

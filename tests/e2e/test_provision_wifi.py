@@ -2,6 +2,7 @@
 
 import json
 import re
+import tomllib
 from ipaddress import ip_address
 from itertools import pairwise
 from pathlib import Path
@@ -39,13 +40,9 @@ def test_a_later_run_remembers_the_plan_and_gives_a_new_pole_its_own_addresses(s
 
     assert read_files(directory / "barn") == first_files
     assert [pole["access_channel"] for pole in result["poles"]] == [52, 149, 157]
-    assert f"\nssid={ssid}\n" in (directory / "camp/hostapd.conf").read_text()
+    assert f"\nap0_ssid_hex={ssid.encode().hex()}\n" in (directory / "camp/radio.conf").read_text()
     config = read_pole_config(site, "gate")
     assert config["wifi_ssid"] == ssid
-    assert config["neighbor_access_points"] == [
-        {"bssid": "02:52:43:01:00:02", "channel": 157},
-        {"bssid": "02:52:43:01:00:03", "channel": 52},
-    ]
     settings = "".join(path.read_text() for path in directory.glob("*/dnsmasq.conf"))
     ranges = sorted(
         (ip_address(first), ip_address(last))
@@ -57,17 +54,50 @@ def test_a_later_run_remembers_the_plan_and_gives_a_new_pole_its_own_addresses(s
 def test_the_daemon_and_the_simulator_use_the_planned_rates(site: Site) -> None:
     options = ["--country", "GB", "--backbone-width", 40, "--access-width", 20]
     scenario_path = Path(provision_site(site, TWO_POLES, *options)["wifi"]["scenario_path"])
-    assert re.findall(r"(?:mbps|channels) = (\d+)", scenario_path.read_text()) == ["184", "6", "72"]
+    assert tomllib.loads(scenario_path.read_text())["radio"] == {
+        "backbone": dict(
+            channels=1, unicast_mbps=184, broadcast_mbps=36, range_m=97, interference_range_m=137
+        ),
+        "access": dict(channels=9, unicast_mbps=72, broadcast_mbps=6),
+    }
     summary = run_ridgecast_json(
         "simulate", scenario_path, "--client", "node", "-o", site.directory / "run"
     )
     assert summary["good_session_ratio"] == 1
 
     config = read_pole_config(site, "gate")
-    pole = site.add_pole(**{key: config[key] for key in ("backbone_mbps", "access_mbps")})
+    pole = site.add_pole(**{key: value for key, value in config.items() if key.endswith("_mbps")})
     pole.config["interfaces"] = [{"name": "absent0"}, {"name": "absent1", "link": "access"}]
     pole.start()
-    assert [face["properties"]["unicast_mbps"] for face in pole.get_status()["faces"]] == [184, 72]
+    links = [face["properties"] for face in pole.get_status()["faces"]]
+    assert [(link["unicast_mbps"], link["broadcast_mbps"]) for link in links] == [
+        (184, 36),
+        (72, 6),
+    ]
+
+
+def test_a_second_backbone_radio_and_a_password_can_be_added_and_removed(site: Site) -> None:
+    directory, settings_path = site.directory / "poles/gate", site.directory / "poles/wifi.json"
+    provision_site(site, TWO_POLES, "--country", "US", "--ssid", "IEEE")
+    first_files = read_files(directory)
+    options = ["--second-backbone-radio", "phy2", "--wifi-password", "password"]
+    scenario_path = Path(provision_site(site, TWO_POLES, *options)["wifi"]["scenario_path"])
+
+    assert tomllib.loads(scenario_path.read_text())["radio"]["backbone"]["channels"] == 2
+    settings = (directory / "radio.conf").read_text()
+    assert re.findall(r"mesh\d_channel=(.*)", settings) == ["36/80", "149/80"]
+    # The test vector of IEEE 802.11, annex J.4.
+    assert (
+        "ap0_key_hex=f42c6fc52df0ebef9ebb4b90b38a5f902e83fe1b135a70e23aed762e9710a12e" in settings
+    )
+    assert read_pole_config(site, "gate")["wifi_password"] == "password"
+
+    saved_settings = json.loads(settings_path.read_text())
+    for key in ("second_backbone_radio", "password", "access_channels_by_label"):
+        del saved_settings[key]
+    settings_path.write_text(json.dumps(saved_settings))
+    provision_site(site, TWO_POLES)
+    assert read_files(directory) == first_files
 
 
 @pytest.mark.parametrize(
@@ -76,9 +106,11 @@ def test_the_daemon_and_the_simulator_use_the_planned_rates(site: Site) -> None:
         ("--country UK", '"UK" is not in the regulatory database'),
         ("--ssid Festival", "need --country"),
         (
-            "--country GB --backbone-width 80 --access-width 40",
+            "--country GB --backbone-width 80 --access-width 40 --exclude-channels 120,128",
             '"gate" and "barn" would share one 50 m apart',
         ),
+        ("--country GB --wifi-password short", "8 to 63"),
+        ("--country GB --second-backbone-radio phy1", "already in use"),
         ("--country GB --backbone-width 80 --exclude-channels 104,140", "does not fit"),
         ("--country GB --ssid a\nwpa=2", "no control character"),
         ("--country GB --access-radio $(id)", "--access-radio"),

@@ -1,6 +1,6 @@
 """The files of `provision --country` work under systemd on Linux's real Wi-Fi stack."""
 
-import json
+import re
 import shutil
 from itertools import pairwise
 from typing import Any
@@ -13,8 +13,8 @@ from programs import ROOT
 from provisioned_site import TWO_POLES, provision_site
 from roaming_scenario import BSSIDS, SSID
 from systemd_pole import install_pole
-from wifi_guest import run_guest
-from wifi_scenario import CLIP, RESULT_PREFIX
+from wifi_guest import run_scenario
+from wifi_scenario import CLIP
 
 
 @pytest.fixture(scope="module")
@@ -38,10 +38,7 @@ def observations(module_site: Site) -> Any:
     site.stop()
     shutil.copytree(gate.config["data_directory"], guest_directory / "gate/var/lib/ridgecast")
 
-    command = ["python3", roaming_scenario.__file__]
-    output = run_guest(guest_directory, command, radio_count=5)
-    print(output)
-    return json.loads(output.split(RESULT_PREFIX)[1].splitlines()[0])
+    return run_scenario(guest_directory, roaming_scenario, radio_count=5)
 
 
 @pytest.mark.parametrize("label, access_channel", [("gate", "116 (5580"), ("barn", "132 (5660")])
@@ -49,9 +46,11 @@ def test_the_radios_follow_the_plan(observations: Any, label: str, access_channe
     radios = observations[label]
     assert "channel 100 (5500 MHz), width: 80 MHz" in radios
     assert f"channel {access_channel} MHz), width: 20 MHz" in radios
-    assert radios.count("RTS threshold: 500") == 2
+    assert sorted(re.findall(r"RTS threshold: (\d+)", radios)) == ["500", "9000"]
     for parameter in ("mesh_fwding = 0", "mesh_ttl = 1", "mesh_nolearn = 1"):
         assert parameter in radios.splitlines()
+    assert "mesh_rssi_threshold = -73 dBm" in radios
+    assert re.findall(r"txpower (\d+)", radios) == ["15", "8"]
 
 
 def test_probes_succeed_and_other_pages_lead_to_the_player(observations: Any) -> None:

@@ -9,7 +9,6 @@ namespace ridgecast::provision {
 namespace {
 
 using testing::ElementsAre;
-using testing::FieldsAre;
 using testing::HasSubstr;
 using testing::ThrowsMessage;
 
@@ -23,10 +22,12 @@ struct Rule {
 constexpr std::uint8_t kIndoor = 2, kRadar = 4, kPassive = 8;
 constexpr std::uint8_t kFcc = 1, kEtsi = 2;
 
-/// Returns a regulatory.db whose only country is XX.
-Bytes encode_database(std::uint8_t region, const std::vector<Rule>& rules) {
+/// Returns a regulatory.db whose only country is `country`.
+Bytes encode_database(std::uint8_t region, const std::vector<Rule>& rules,
+                      std::string_view country = "US") {
   constexpr std::size_t kRulesOffset = 64;
-  Bytes bytes{'R', 'G', 'D', 'B', 0, 0, 0, 20, 'X', 'X', 0, 4, 0, 0, 0, 0};
+  Bytes bytes{'R', 'G', 'D', 'B', 0, 0, 0, 20, 0, 0, 0, 4, 0, 0, 0, 0};
+  std::ranges::copy(country, bytes.begin() + 8);
   bytes.insert(bytes.end(), {3, static_cast<std::uint8_t>(rules.size()), region, 0});
   for (std::size_t index = 0; index < rules.size(); ++index) {
     ByteWriter(bytes).write_integer<std::uint16_t>(kRulesOffset / 4 + 4 * index);
@@ -42,23 +43,28 @@ Bytes encode_database(std::uint8_t region, const std::vector<Rule>& rules) {
   return bytes;
 }
 
-std::vector<WifiChannel> list_european_channels() {
-  return list_outdoor_channels(encode_database(kEtsi, {{5150, 5350, 80, 23, kIndoor},
-                                                       {5470, 5730, 160, 27, kRadar},
-                                                       {5725, 5875, 80, 14}}),
-                               "XX");
-}
-
-std::vector<WifiChannel> list_american_channels() {
+std::vector<LegalChannel> list_european_channels() {
   return list_outdoor_channels(
-      encode_database(kFcc,
-                      {{5150, 5250, 80, 23}, {5250, 5730, 80, 24, kRadar}, {5730, 5850, 80, 30}}),
-      "XX");
+      encode_database(
+          kEtsi,
+          {{5150, 5350, 80, 23, kIndoor}, {5470, 5730, 160, 27, kRadar}, {5725, 5875, 80, 14}},
+          "GB"),
+      "GB");
 }
 
-std::vector<int> list_numbers(const std::vector<WifiChannel>& channels, int width_mhz) {
+/// The rules are those of the US, which state no restriction outdoors.
+std::vector<LegalChannel> list_american_channels(std::string_view country = "US",
+                                                 std::uint8_t region = kFcc) {
+  return list_outdoor_channels(
+      encode_database(region,
+                      {{5150, 5250, 80, 23}, {5250, 5730, 80, 24, kRadar}, {5730, 5850, 80, 30}},
+                      country),
+      country);
+}
+
+std::vector<int> list_numbers(const std::vector<LegalChannel>& channels, int width_mhz) {
   std::vector<int> numbers;
-  for (const WifiChannel& channel : channels) {
+  for (const LegalChannel& channel : channels) {
     if (channel.width_mhz == width_mhz) numbers.push_back(channel.number);
   }
   return numbers;
@@ -74,19 +80,34 @@ std::vector<SurveyedPole> create_grid(double spacing_m) {
   return poles;
 }
 
-TEST(RegulatoryDatabase, OmitsIndoorLowPowerAndWeatherRadarChannels) {
+TEST(RegulatoryDatabase, OmitsIndoorAndLowPowerChannelsAndMarksTheWeatherRadarBand) {
   const auto channels = list_european_channels();
-  EXPECT_THAT(list_numbers(channels, 20), ElementsAre(100, 104, 108, 112, 116, 132, 136, 140));
-  EXPECT_THAT(list_numbers(channels, 40), ElementsAre(100, 108, 132));
-  EXPECT_THAT(list_numbers(channels, 80), ElementsAre(100));
-  EXPECT_TRUE(std::ranges::all_of(channels, &WifiChannel::needs_radar_detection));
+  EXPECT_THAT(list_numbers(channels, 20),
+              ElementsAre(100, 104, 108, 112, 116, 120, 124, 128, 132, 136, 140));
+  EXPECT_THAT(list_numbers(channels, 40), ElementsAre(100, 108, 116, 124, 132));
+  EXPECT_THAT(list_numbers(channels, 80), ElementsAre(100, 116));
+  for (const LegalChannel& channel : channels) {
+    const bool is_weather = channel.get_end_mhz() > 5600 && channel.get_start_mhz() < 5650;
+    EXPECT_EQ(channel.radar_check, is_weather ? RadarCheck::weather : RadarCheck::standard);
+    EXPECT_EQ(channel.max_eirp_dbm, 27);
+  }
+}
+
+TEST(RegulatoryDatabase, OmitsBandsThatTheDatabaseWronglyPermits) {
+  EXPECT_THAT(list_numbers(list_american_channels("CA"), 40),
+              ElementsAre(36, 44, 52, 60, 100, 108, 132, 149, 157));
+  EXPECT_THAT(list_numbers(list_american_channels("JP", 3), 40),
+              ElementsAre(100, 108, 116, 124, 132, 149, 157));
+  EXPECT_THAT(list_numbers(list_american_channels("MX"), 40), ElementsAre(100, 108, 132, 149, 157));
+  EXPECT_THAT(list_numbers(list_american_channels("IN", 0), 40), ElementsAre(36, 44, 149, 157));
 }
 
 TEST(RegulatoryDatabase, ObeysBandEdgesMaximumWidthsAndPassiveBands) {
   const Bytes database =
       encode_database(kFcc, {{5150, 5250, 80, 23, kPassive}, {5740, 5800, 20, 30}});
-  EXPECT_THAT(list_outdoor_channels(database, "XX"),
-              ElementsAre(FieldsAre(153, 20, false), FieldsAre(157, 20, false)));
+  const auto channels = list_outdoor_channels(database, "US");
+  EXPECT_EQ(channels.size(), 2);
+  EXPECT_THAT(list_numbers(channels, 20), ElementsAre(153, 157));
 }
 
 TEST(RegulatoryDatabase, RefusesAnUnknownCountryAndEveryTruncation) {
@@ -94,29 +115,30 @@ TEST(RegulatoryDatabase, RefusesAnUnknownCountryAndEveryTruncation) {
   EXPECT_THAT([&] { list_outdoor_channels(database, "UK"); },
               ThrowsMessage<Failure>(HasSubstr("\"UK\" is not in the regulatory database")));
   for (std::size_t size = 0; size < database.size(); ++size) {
-    EXPECT_THROW(list_outdoor_channels(ByteSpan(database).first(size), "XX"), Failure);
+    EXPECT_THROW(list_outdoor_channels(ByteSpan(database).first(size), "US"), Failure);
   }
 }
 
 TEST(ChannelPlan, ChoosesTheWidestChannelsThatFit) {
   const ChannelPlan american = plan_channels(list_american_channels(), create_grid(50), {});
-  EXPECT_THAT(american.backbone, FieldsAre(36, 80, false));
+  EXPECT_THAT(list_numbers(american.backbone_channels, 80), ElementsAre(36));
   EXPECT_THAT(list_numbers(american.access_channels, 40),
               ElementsAre(149, 157, 52, 60, 100, 108, 116, 124, 132));
   const ChannelPlan european = plan_channels(list_european_channels(), create_grid(50), {});
-  EXPECT_THAT(european.backbone, FieldsAre(100, 80, true));
-  EXPECT_THAT(list_numbers(european.access_channels, 20), ElementsAre(116, 132, 136, 140));
+  EXPECT_THAT(list_numbers(european.backbone_channels, 80), ElementsAre(100));
+  EXPECT_THAT(list_numbers(european.access_channels, 20),
+              ElementsAre(116, 132, 136, 140, 120, 124, 128));
   EXPECT_EQ(european.get_backbone_mbps(), 400);
   EXPECT_EQ(european.get_access_mbps(), 72);
 }
 
 TEST(ChannelPlan, NarrowsTheBackboneUntilNeighborsHaveDifferentChannels) {
-  std::vector<SurveyedPole> poles = create_grid(13);
-  poles.resize(20);  // One row, in which any 6 consecutive poles hear each other.
+  std::vector<SurveyedPole> poles = create_grid(8);
+  poles.resize(20);  // One row, in which any 9 consecutive poles hear each other.
   const ChannelPlan plan = plan_channels(list_european_channels(), poles, {});
-  EXPECT_EQ(plan.backbone.width_mhz, 40);
+  EXPECT_EQ(plan.backbone_channels[0].width_mhz, 40);
   for (std::size_t first = 0; first < poles.size(); ++first) {
-    for (std::size_t second = first + 1; second < std::min(first + 6, poles.size()); ++second) {
+    for (std::size_t second = first + 1; second < std::min(first + 9, poles.size()); ++second) {
       EXPECT_FALSE(plan.get_access_channel(first).overlaps(plan.get_access_channel(second)));
     }
   }
@@ -124,20 +146,45 @@ TEST(ChannelPlan, NarrowsTheBackboneUntilNeighborsHaveDifferentChannels) {
 
 TEST(ChannelPlan, KeepsTheWideBackboneIfFewPolesShareAChannel) {
   std::vector<SurveyedPole> poles = create_grid(200);
-  for (const double x : {10, 20, 30, 40}) poles.push_back({"extra", {x, 0}});
+  for (const double x : {5, 10, 15, 20, 25, 30, 35}) poles.push_back({"extra", {x, 0}});
   const ChannelPlan plan = plan_channels(list_european_channels(), poles, {});
-  EXPECT_EQ(plan.backbone.width_mhz, 80);
+  EXPECT_EQ(plan.backbone_channels[0].width_mhz, 80);
   EXPECT_EQ(plan.count_sharing_poles(), 2);
+}
+
+TEST(ChannelPlan, GivesASecondBackboneRadioAChannelThatIsNotAdjacent) {
+  const auto plan_two_radios = [](const std::vector<LegalChannel>& channels) {
+    return plan_channels(channels, create_grid(50), {.backbone_count = 2});
+  };
+  const ChannelPlan american = plan_two_radios(list_american_channels());
+  EXPECT_THAT(list_numbers(american.backbone_channels, 80), ElementsAre(36, 149));
+  EXPECT_EQ(list_numbers(american.access_channels, 40).size(), 7);
+  const ChannelPlan european = plan_two_radios(list_european_channels());
+  EXPECT_THAT(list_numbers(european.backbone_channels, 40), ElementsAre(100, 132));
+}
+
+TEST(ChannelPlan, KeepsTheChannelsOfInstalledPolesWhileTheyAreLegal) {
+  std::vector<SurveyedPole> poles = create_grid(50);
+  poles.resize(3);
+  ChannelRequest request{80, 20, 1, {{"P0", 140}, {"P1", 116}}};
+  const auto list_assigned_numbers = [&] {
+    const ChannelPlan plan = plan_channels(list_european_channels(), poles, request);
+    return std::vector{plan.get_access_channel(0).number, plan.get_access_channel(1).number,
+                       plan.get_access_channel(2).number};
+  };
+  EXPECT_THAT(list_assigned_numbers(), ElementsAre(140, 116, 132));
+  request.access_numbers["P1"] = 100;
+  EXPECT_THAT(list_assigned_numbers(), ElementsAre(116, 132, 136));
 }
 
 TEST(ChannelPlan, RefusesAPlanThatDoesNotFit) {
   EXPECT_THAT(
       [] {
-        plan_channels(list_european_channels(), create_grid(50), {80, 40});
+        plan_channels(list_european_channels(), create_grid(25), {80, 40});
       },
-      ThrowsMessage<Failure>(HasSubstr("\"P0\" and \"P1\" would share one 50 m apart")));
+      ThrowsMessage<Failure>(HasSubstr("would share one 35 m apart")));
   EXPECT_THAT([] { plan_channels(list_european_channels(), create_grid(15), {}); },
-              ThrowsMessage<Failure>(HasSubstr("leaves 7 access channels of 20 MHz")));
+              ThrowsMessage<Failure>(HasSubstr("leaves 10 access channels of 20 MHz")));
   EXPECT_THAT([] { plan_channels({}, create_grid(50), {}); },
               ThrowsMessage<Failure>(HasSubstr("0 usable outdoor channels")));
 }

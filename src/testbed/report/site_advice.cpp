@@ -96,36 +96,6 @@ class PolePlanner {
     });
   }
 
-  /// Splits the crowds of the `busy_poles` so that the most sessions that satisfy `is_affected`
-  /// gain. A pole relieves one such session for each that moves, up to half of the crowd.
-  PoleSuggestion suggest_for_crowds(PoleBenefit benefit, const std::set<NodeIndex>& busy_poles,
-                                    const std::function<bool(const Session&)>& is_affected) const {
-    std::map<NodeIndex, std::vector<Position>> crowds;
-    std::map<NodeIndex, std::size_t> affected_counts;
-    DemandList affected;
-    for (const SessionDemand& demand : topology_.get_demands()) {
-      if (!topology_.has_path(demand, components_) || !busy_poles.contains(demand.viewer_poles[0]))
-        continue;
-      crowds[demand.viewer_poles[0]].push_back(demand.position);
-      if (!is_affected(*demand.session)) continue;
-      ++affected_counts[demand.viewer_poles[0]];
-      affected.push_back(&demand);
-    }
-    return select_position(benefit, affected, [&](Position position) {
-      std::size_t relieved_count = 0;
-      for (const auto& [pole, affected_count] : affected_counts) {
-        const Position center = plan_.nodes[pole].get_position();
-        if (compute_distance(center, position) > 2 * plan_.settings.access.range_m) continue;
-        const std::vector<Position>& crowd = crowds[pole];
-        const std::size_t moved_count = std::ranges::count_if(crowd, [&](Position viewer) {
-          return compute_distance(viewer, position) < compute_distance(viewer, center);
-        });
-        relieved_count += std::min({moved_count, crowd.size() - moved_count, affected_count});
-      }
-      return relieved_count;
-    });
-  }
-
  private:
   /// Of the positions with the highest `count_sessions`, returns the most central one, which has
   /// the most margin in range.
@@ -190,6 +160,28 @@ std::set<NodeIndex> find_busy_access_poles(const RunIndex& run) {
   return poles;
 }
 
+BadSessionCauses find_bad_session_causes(const RunIndex& run, const SiteTopology& topology) {
+  const std::set<NodeIndex> busy_poles = find_busy_access_poles(run);
+  const Components components = topology.find_components();
+  BadSessionCauses causes;
+  std::map<std::string, std::size_t> counts_by_pole;
+  for (const SessionDemand& demand : topology.get_demands()) {
+    if (demand.session->is_good()) continue;
+    if (!topology.has_path(demand, components)) {
+      ++causes.no_path_count;
+    } else if (busy_poles.contains(demand.viewer_poles[0])) {
+      ++causes.full_access_count;
+      const std::string& label = run.plan.nodes[demand.viewer_poles[0]].label;
+      if (counts_by_pole[label]++ == 0) causes.full_access_poles.push_back(label);
+    } else {
+      ++causes.other_count;
+    }
+  }
+  std::ranges::stable_sort(causes.full_access_poles, std::greater(),
+                           [&](const std::string& label) { return counts_by_pole[label]; });
+  return causes;
+}
+
 }  // namespace
 
 SiteAdvice compute_site_advice(const RunIndex& run, const std::vector<Session>& sessions) {
@@ -200,21 +192,12 @@ SiteAdvice compute_site_advice(const RunIndex& run, const std::vector<Session>& 
   if (run.settings.power) advice.batteries = forecast_batteries(run, *run.settings.power);
 
   const PolePlanner planner(topology);
-  const std::set<NodeIndex> busy_poles = find_busy_access_poles(run);
+  advice.bad_session_causes = find_bad_session_causes(run, topology);
   std::vector<PoleSuggestion>& suggestions = advice.next_pole;
-  suggestions = {planner.suggest_for_coverage(),
-                 planner.suggest_for_crowds(PoleBenefit::capacity, busy_poles,
-                                            std::not_fn(&Session::is_good))};
-  // Sessions that failed in this run come before those that could fail or could look better.
-  std::ranges::stable_sort(suggestions, std::greater(), &PoleSuggestion::session_count);
+  suggestions = {planner.suggest_for_coverage()};
   if (!advice.single_points_of_failure.empty()) {
     suggestions.push_back(planner.suggest_for_redundancy(advice.single_points_of_failure[0].node));
   }
-  suggestions.push_back(
-      planner.suggest_for_crowds(PoleBenefit::quality, busy_poles, [&](const Session& session) {
-        return session.get_layer_count((session.period.start + session.period.end) / 2) <
-               run.settings.layer_kbps.size();
-      }));
   std::erase_if(suggestions, [](const PoleSuggestion& item) { return item.session_count == 0; });
   return advice;
 }

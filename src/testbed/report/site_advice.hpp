@@ -17,9 +17,10 @@ struct FailurePoint {
 };
 BOOST_DESCRIBE_STRUCT(FailurePoint, (), (pole, session_count, cut_off_pole_count, cut_off_sources))
 
-BOOST_DEFINE_ENUM_CLASS(PoleBenefit, coverage, capacity, redundancy, quality)
+BOOST_DEFINE_ENUM_CLASS(PoleBenefit, coverage, redundancy)
 
-/// The best position for one more pole, by one benefit.
+/// The best position for one more pole, by one benefit. Geometry cannot tell whether a pole adds
+/// capacity, so only the planner suggests such poles, after simulating them.
 struct PoleSuggestion {
   PoleBenefit benefit{};
   std::size_t session_count = 0;
@@ -33,16 +34,31 @@ struct PoleSuggestion {
 BOOST_DESCRIBE_STRUCT(PoleSuggestion, (),
                       (benefit, session_count, position, nearest_pole, offset, latitude, longitude))
 
+/// The on-site sessions that were not good, each under the first cause that applies.
+struct BadSessionCauses {
+  /// No pole was in range, or no path led to the publisher.
+  std::size_t no_path_count = 0;
+  /// The access channel of the nearest pole was full.
+  std::size_t full_access_count = 0;
+  std::vector<std::string> full_access_poles;  ///< The most sessions first.
+  /// The backbone, a fault or the handover from pole to pole.
+  std::size_t other_count = 0;
+};
+BOOST_DESCRIBE_STRUCT(BadSessionCauses, (),
+                      (no_path_count, full_access_count, full_access_poles, other_count))
+
 /// The member `planning` of summary.json.
 struct SiteAdvice {
   std::optional<std::vector<BatteryForecast>> batteries;  ///< Absent without a [power] table.
   std::vector<FailurePoint> single_points_of_failure;     ///< The worst first.
   std::vector<PoleSuggestion> next_pole;                  ///< The most helpful first.
+  BadSessionCauses bad_session_causes;
   /// One sentence for each pole or group that has no link to the rest of the site.
   std::vector<std::string> isolated_poles;
 };
 BOOST_DESCRIBE_STRUCT(SiteAdvice, (),
-                      (batteries, isolated_poles, single_points_of_failure, next_pole))
+                      (batteries, isolated_poles, single_points_of_failure, next_pole,
+                       bad_session_causes))
 
 SiteAdvice compute_site_advice(const RunIndex& run, const std::vector<Session>& sessions);
 

@@ -79,7 +79,8 @@ std::string describe_failure_points(const Summary& points) {
 }
 
 std::string describe_next_pole(const Summary& suggestions) {
-  if (suggestions.empty()) return "no position adds coverage, redundancy or needed access capacity";
+  if (suggestions.empty())
+    return "none adds coverage or redundancy; for capacity, run `ridgecast provision --crowd`";
   const Summary& best = suggestions.front();
   const double east_m = best["offset"]["x"];
   const double north_m = best["offset"]["y"];

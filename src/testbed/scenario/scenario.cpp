@@ -14,8 +14,10 @@ ScheduledAnnouncement parse_announcement(const TomlValue& table, const Scenario&
           table["text"].get_string()};
 }
 
-Scenario parse_root(const toml::table& table, const std::filesystem::path& path,
-                    const ScenarioOverrides& overrides) {
+}  // namespace
+
+Scenario convert_scenario(const toml::table& table, const std::filesystem::path& path,
+                          const ScenarioOverrides& overrides) {
   const TomlValue root(table);
   root.check_keys({"seed", "duration_s", "profile", "relays", "phones", "media", "radio", "uplink",
                    "power", "cameras", "clips", "audience", "faults", "announcements"});
@@ -39,8 +41,6 @@ Scenario parse_root(const toml::table& table, const std::filesystem::path& path,
   return scenario;
 }
 
-}  // namespace
-
 std::string ContentSource::get_item_name(unsigned index) const {
   return count > 1 ? fmt::format("{}/{}", name, index) : name;
 }
@@ -53,11 +53,11 @@ bool matches_pattern(std::string_view pattern, std::string_view name) {
 
 Scenario parse_scenario(std::string_view text, const std::filesystem::path& path,
                         const ScenarioOverrides& overrides) {
-  return parse_root(parse_toml(text, path), path, overrides);
+  return convert_scenario(parse_toml(text, path), path, overrides);
 }
 
 Scenario load_scenario(const std::filesystem::path& path, const ScenarioOverrides& overrides) {
-  return parse_root(load_toml_file(path), path, overrides);
+  return convert_scenario(load_toml_file(path), path, overrides);
 }
 
 }  // namespace ridgecast::testbed

@@ -6,6 +6,10 @@
 /// The parsers of the sections of a scenario file.
 namespace ridgecast::testbed {
 
+/// As parse_scenario(), for TOML that is already parsed.
+Scenario convert_scenario(const toml::table& table, const std::filesystem::path& path,
+                          const ScenarioOverrides& overrides);
+
 inline constexpr NumberRange kTimeRange{0, 604'800};
 inline constexpr NumberRange kPositiveTimeRange{0.001, kTimeRange.max};
 inline constexpr NumberRange kFractionRange{0, 1};

@@ -1,0 +1,107 @@
+"""On Linux's real Wi-Fi stack, poles find a mesh that has moved, and hostapd obeys the daemon."""
+
+import re
+from typing import Any
+
+import pytest
+
+import retuning_scenario
+from mesh import Site
+from programs import ROOT
+from provisioned_site import provision_site
+from retuning_scenario import OLD_POLES, PASSWORD, PHONE_ADDRESS, RADIOS
+from roaming_scenario import BSSIDS, SSID
+from systemd_pole import install_radios
+from wifi_guest import run_scenario
+
+SURVEY = "name,x,y\n" + "".join(f"{label},{50 * index},0\n" for index, label in enumerate(RADIOS))
+RADAR_CHANNELS = ",".join(map(str, [*range(52, 68, 4), *range(100, 144, 4)]))
+
+
+@pytest.fixture(scope="module")
+def observations(module_site: Site) -> Any:
+    site, guest_directory = module_site, module_site.directory / "guest"
+    # The daemons leave the access radios to the probes.
+    template_path = site.directory / "template.toml"
+    template = (ROOT / "packaging/ridgecastd.toml").read_text()
+    template_path.write_text(template[: template.index('[[interfaces]]\nname = "ap0"')])
+
+    def install_poles(labels: list[str], *options: object) -> None:
+        provision_site(site, SURVEY, *options)
+        for label in labels:
+            # A daemon slows the guest, and one suffices to notice that it is in a minority.
+            has_daemon = label == OLD_POLES[0]
+            directory = site.directory / "poles" / label
+            install_radios(guest_directory / label, directory, RADIOS[label], has_daemon)
+
+    install_poles(
+        OLD_POLES,
+        *("--country", "US", "--exclude-channels", RADAR_CHANNELS, "--template", template_path),
+        *("--backbone-radio", "wlbackbone", "--access-radio", "wlaccess"),
+    )
+    install_poles(
+        [label for label in RADIOS if label not in OLD_POLES],
+        *("--backbone-width", 20, "--exclude-channels", f"36,{RADAR_CHANNELS}"),
+        *("--second-backbone-radio", "wlsecond", "--ssid", SSID, "--wifi-password", PASSWORD),
+    )
+    return run_scenario(guest_directory, retuning_scenario, radio_count=10)
+
+
+def test_two_poles_that_were_off_leave_their_own_mesh_for_that_of_the_site(
+    observations: Any,
+) -> None:
+    assert 90 < observations["island_seconds"] < 200
+
+
+def test_a_pole_that_rolled_back_alone_finds_the_mesh(observations: Any) -> None:
+    assert observations["lone_seconds"] < 70
+
+
+def test_the_second_backbone_radio_has_a_mesh_of_its_own(observations: Any) -> None:
+    assert observations["second_mesh"] == [165, 20, 1]
+
+
+def test_a_radio_that_lacks_a_capability_gets_a_clear_message(observations: Any) -> None:
+    assert "radio phy4 has no 'mesh point' mode" in observations["errors"][0]
+    assert "cannot detect radar, which channel 52/20 requires in US" in observations["errors"][1]
+
+
+@pytest.mark.parametrize(
+    "feature",
+    ["6.0* 9.0 12.0* 18.0 24.0*", "RX HT40 SGI", "short GI (80 MHz)", "HE capabilities", "BSS Load"]
+    + ["Neighbor Report", "BSS Transition"],
+)
+def test_beacons_announce_what_the_planned_rates_and_steering_need(
+    observations: Any, feature: str
+) -> None:
+    assert feature in observations["beacon"]
+
+
+def test_the_phone_joins_with_the_password(observations: Any) -> None:
+    assert "key_mgmt=WPA2-PSK" in observations["phone"]
+
+
+def test_the_phone_moves_to_the_candidate_that_is_in_range(observations: Any) -> None:
+    assert observations["moved_barn"] == {
+        "bssid": BSSIDS["barn"],
+        "frequency": 5745,
+        "station_count": 1,
+        "events": [[PHONE_ADDRESS, True]],
+        "failure_count": 0,
+    }
+    assert observations["move_seconds"] < 1.5
+    assert observations["gate"]["failure_count"] == 0
+
+
+def test_the_neighbor_report_lists_the_candidates(observations: Any) -> None:
+    reported = re.findall(r"RRM-NEIGHBOR-REP-RECEIVED bssid=(\S+)", observations["phone_log"])
+    assert {"02:52:43:01:00:08", BSSIDS["barn"], "02:52:43:01:00:09"} <= set(reported)
+
+
+def test_a_disassociated_phone_is_refused_until_the_limit_is_lifted(observations: Any) -> None:
+    assert observations["emptied_barn"]["events"][-1] == [PHONE_ADDRESS, False]
+    counts = [
+        observations[f"{state}_barn"]["station_count"] for state in ("emptied", "full", "open")
+    ]
+    assert counts == [0, 0, 1]
+    assert re.search(f"AUTH-REJECT {BSSIDS['barn']} .*status_code=17", observations["phone_log"])
