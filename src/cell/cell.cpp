@@ -37,9 +37,11 @@ Admission Cell::admit_browser(const Client& client, double byte_rate, bool is_pl
     const TimePoint seniority =
         standing == Standing::admitted ? viewer->admitted_at : TimePoint::max();
     const double other_rate = viewers_.sum_viewers(now, seniority).byte_rate - held_rate;
+    const bool is_new = standing == Standing::starting || standing == Standing::refused;
+    const double total_rate = other_rate + byte_rate + (is_new ? file_byte_rate_ : 0);
     // A lone viewer can harm nobody.
     if (compute_load(other_rate) > 1e-9 &&
-        !is_admissible(standing, compute_load(other_rate + byte_rate), is_late())) {
+        !is_admissible(standing, compute_load(total_rate), is_late())) {
       if (standing != Standing::refused && viewer->station &&
           try_turn_away(*viewer->station, /*is_playing=*/true, 0))
         return Admission::moved;

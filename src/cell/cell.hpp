@@ -41,6 +41,8 @@ class Cell {
   bool admit_node(double airtime);
   /// Sets the share of the channel that the base layers of all nodes nominally take.
   void set_node_airtime(double airtime) { node_airtime_ = airtime; }
+  /// Sets the bytes a second that arriving phones download. A new session leaves room for them.
+  void set_file_byte_rate(double byte_rate) { file_byte_rate_ = byte_rate; }
   /// Reports whether browsers' base layers are about to miss their deadlines.
   void set_late(bool is_late);
 
@@ -77,6 +79,7 @@ class Cell {
   StationLedger stations_;
   CellBalancer balancer_;
   double node_airtime_ = 0;
+  double file_byte_rate_ = 0;
   double mean_transfer_seconds_ = 0;
   TimePoint late_until_ = TimePoint::min();
   /// The stations that must leave, each with the end of its time to obey.

@@ -80,7 +80,7 @@ const ChannelState& ChannelEstimator::get_state(const LinkProperties& link, Time
     tcp_frame_count_ *= decay;
     tcp_seconds_ *= decay;
   }
-  const double prior_seconds = std::max(kTcpPriorSeconds - tcp_seconds_, kTcpPriorSeconds / 4);
+  const double prior_seconds = std::max(kTcpPriorSeconds - tcp_seconds_, 0.0);
   state_.tcp_frame_seconds = (tcp_seconds_ + prior_seconds) /
                              (tcp_frame_count_ + prior_seconds / compute_tcp_seconds(link));
   sum_reports(now);

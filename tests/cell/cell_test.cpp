@@ -50,6 +50,15 @@ TEST_F(CellTest, ShedsTheNewestViewersWhenResponsesAreLate) {
   EXPECT_EQ(count_admissions(kept_count, 90, true), 0);
 }
 
+TEST_F(CellTest, OnlyNewSessionsLeaveRoomForDownloadsOfThePage) {
+  const double capacity = kVideoBytesPerFrame / cell.get_face().get_channel().tcp_frame_seconds;
+  cell.set_file_byte_rate(0.2 * capacity);
+  EXPECT_EQ(count_admissions(0, 200), start_count - 20);
+  cell.set_file_byte_rate(0.5 * capacity);
+  cell.set_late(true);
+  EXPECT_EQ(count_admissions(0, 200, true), start_count - 20);
+}
+
 TEST_F(CellTest, NodesAndBrowsersShareOneLoad) {
   cell.set_node_airtime(0.5 / kTuning.node_airtime_factor);
   EXPECT_TRUE(cell.admit_node(0.01));

@@ -1,7 +1,9 @@
 #include "gateway/playout/response_queue.hpp"
 
+#include <cmath>
 #include <utility>
 
+#include "gateway/playout/player_service.hpp"
 #include "gateway/playout/tuning.hpp"
 #include "link/airtime.hpp"
 
@@ -38,6 +40,19 @@ OperationHandle ResponseQueue::add_response(QueuedResponse response) {
 
 double ResponseQueue::get_byte_capacity() {
   return kVideoBytesPerFrame / estimator_.get_state(link_, scheduler_.now()).tcp_frame_seconds;
+}
+
+double ResponseQueue::get_file_byte_rate() const {
+  return file_byte_rate_ *
+         std::exp(to_seconds(file_written_at_ - scheduler_.now()) / to_seconds(kPageFileDelay));
+}
+
+void ResponseQueue::record_file(const Entry& entry) {
+  if (entry.response.min_bytes > 0 || entry.response.deadline > entry.queued_at + kPageFileDelay)
+    return;
+  file_byte_rate_ = get_file_byte_rate() +
+                    static_cast<double>(entry.outstanding_bytes) / to_seconds(kPageFileDelay);
+  file_written_at_ = scheduler_.now();
 }
 
 Duration ResponseQueue::compute_slack() {
@@ -97,6 +112,7 @@ void ResponseQueue::start_responses() {
     entry.response.write_response(entry.category);
     entry.outstanding_bytes = entry.response.get_outstanding_bytes();
     entry.started_at = entry.progressed_at = now;
+    record_file(entry);
     if (entry.outstanding_bytes > 0) count_response(entry);
   }
   // A window of short messages does not saturate the radio.

@@ -35,6 +35,8 @@ class ResponseQueue {
   Duration compute_slack();
   /// Returns the radio's TCP goodput in bytes a second.
   double get_byte_capacity();
+  /// Returns the recent bytes a second of the page's files. Unlike thumbnails, they delay segments.
+  double get_file_byte_rate() const;
 
  private:
   using SetHook =
@@ -56,6 +58,7 @@ class ResponseQueue {
 
   Duration get_window_time() const;
   void start_responses();
+  void record_file(const Entry& entry);
   void poll_socket(Entry& entry);
   void report_delivery();
 
@@ -69,6 +72,9 @@ class ResponseQueue {
   std::optional<TimePoint> backlog_start_;
   TimePoint reported_at_;
   std::size_t newly_acknowledged_bytes_ = 0;
+  /// The value of get_file_byte_rate() at `file_written_at_`.
+  double file_byte_rate_ = 0;
+  TimePoint file_written_at_;
   Timer timer_;
 };
 

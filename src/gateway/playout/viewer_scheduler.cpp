@@ -10,6 +10,8 @@ namespace {
 /// Opus at 48 kbit/s, whose short responses take twice the airtime that their size suggests.
 constexpr double kSoundByteRate = 12'000;
 constexpr double kBytesPerKilobit = 125;
+/// What a layer's nominal rate leaves out: MP4 boxes, the signed manifest and message headers.
+constexpr double kOverheadByteRate = 1000;
 /// Only a stock player repeats a refused request, after one to two times this long.
 constexpr Duration kRefusalDelay = 2s;
 
@@ -39,12 +41,13 @@ class ViewerScheduler::ScheduledRequest final : public Operation {
 
  private:
   double get_min_byte_rate() const {
-    const double base_rate = request_.stream->layer_kbps.at(0) * kBytesPerKilobit;
+    const double base_rate =
+        request_.stream->layer_kbps.at(0) * kBytesPerKilobit + kOverheadByteRate;
     return request_.is_sound_only ? std::min(kSoundByteRate, base_rate) : base_rate;
   }
 
   void admit_request(Duration lead) {
-    owner_.check_slack();
+    owner_.update_cell();
     const cell::Admission admission =
         owner_.cell_->admit_browser(*connection_.client, get_min_byte_rate(), request_.is_playing);
     if (admission != cell::Admission::admitted) {
@@ -136,6 +139,13 @@ OperationHandle ViewerScheduler::serve_request(const PlayerRequest& request,
         send_response({.segment = std::move(segment),
                        .published_at = transport_.estimate_publication_time(key)});
       });
+}
+
+void ViewerScheduler::update_cell() {
+  if (environment_.now() < next_update_at_) return;
+  next_update_at_ = environment_.now() + kTuning.socket_poll_period;
+  cell_->set_file_byte_rate(responses_->get_file_byte_rate());
+  check_slack();
 }
 
 Duration ViewerScheduler::check_slack() {

@@ -31,6 +31,8 @@ class ViewerScheduler final : public PlayerService {
  private:
   class ScheduledRequest;
 
+  /// Gives the cell the state of the ResponseQueue, at most once in each socket poll period.
+  void update_cell();
   /// Tells the cell, and pauses enhancement layers, if waiting responses are short of time.
   Duration check_slack();
 
@@ -40,6 +42,7 @@ class ViewerScheduler final : public PlayerService {
   cell::Cell* cell_;
   RequestLimiter limiter_;
   std::optional<ResponseQueue> responses_;
+  TimePoint next_update_at_ = TimePoint::min();
   unsigned layer_limit_ = kMaxLayerCount;
 };
 

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "gateway/playout/player_service.hpp"
+
 namespace ridgecast::gateway {
 namespace {
 
@@ -54,7 +56,19 @@ TEST_F(ResponseQueueTest, StartsTheEarliestDeadlineWhenAnEarlierResponseDrains) 
 TEST_F(ResponseQueueTest, MeasuresTheRateAtWhichASaturatedRadioDelivers) {
   for (int deadline_s = 1; deadline_s < 1000; ++deadline_s) add_response(deadline_s, 75'000);
   deliver_for(10s, 5e6);
-  EXPECT_NEAR(queue.get_byte_capacity(), 5e6, 0.5e6);
+  EXPECT_NEAR(queue.get_byte_capacity(), 5e6, 0.05e6);
+}
+
+TEST_F(ResponseQueueTest, MeasuresTheRateOfPageFilesWithoutThumbnails) {
+  for (int index = 0; index < 200; ++index) {
+    const Duration delay = index % 2 == 0 ? kPageFileDelay : kThumbnailDelay;
+    const OperationHandle handle =
+        queue.add_response({scheduler.now() + delay, [](AccessCategory) {}, [] { return 30'000; }});
+    run_for(50ms);
+  }
+  EXPECT_NEAR(queue.get_file_byte_rate(), 300'000, 10'000);
+  run_for(10s);
+  EXPECT_LT(queue.get_file_byte_rate(), 3000);
 }
 
 TEST_F(ResponseQueueTest, PhonesThatHaveLeftHoldTheWindowOnlyBriefly) {
