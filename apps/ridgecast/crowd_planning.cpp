@@ -15,7 +15,8 @@ std::string format_design(const planner::Design& design) {
   const provision::ChannelPlan& channels = design.plan.channels;
   return fmt::format("{} poles, backbone {} x {} MHz, access {} x {} MHz", design.plan.poles.size(),
                      channels.backbone_channels.size(), channels.backbone_channels[0].width_mhz,
-                     channels.access_channels.size(), channels.access_channels[0].width_mhz);
+                     channels.list_active_access_channels().size(),
+                     channels.access_channels[0].width_mhz);
 }
 
 /// Returns the arguments of `ridgecast` that adopt `design`.
@@ -110,16 +111,17 @@ nlohmann::json describe_planning(const planner::PlannerResult& result,
   for (const planner::Trial& trial : result.trials) {
     const provision::WifiPlan& plan = trial.design.plan;
     const testbed::BadSessionCauses& causes = trial.advice.bad_session_causes;
-    json["trials"].push_back({{"pole_count", plan.poles.size()},
-                              {"backbone_channel_count", plan.channels.backbone_channels.size()},
-                              {"backbone_width_mhz", plan.settings.backbone_width_mhz},
-                              {"access_channel_count", plan.channels.access_channels.size()},
-                              {"access_width_mhz", plan.settings.access_width_mhz},
-                              {"good_session_ratio", trial.good_session_ratio},
-                              {"played_kbps", trial.played_kbps},
-                              {"no_path_count", causes.no_path_count},
-                              {"full_access_count", causes.full_access_count},
-                              {"other_bad_count", causes.other_count}});
+    json["trials"].push_back(
+        {{"pole_count", plan.poles.size()},
+         {"backbone_channel_count", plan.channels.backbone_channels.size()},
+         {"backbone_width_mhz", plan.settings.backbone_width_mhz},
+         {"access_channel_count", plan.channels.list_active_access_channels().size()},
+         {"access_width_mhz", plan.settings.access_width_mhz},
+         {"good_session_ratio", trial.good_session_ratio},
+         {"played_kbps", trial.played_kbps},
+         {"no_path_count", causes.no_path_count},
+         {"full_access_count", causes.full_access_count},
+         {"other_bad_count", causes.other_count}});
   }
   if (const auto index = result.suggested_index) {
     json["suggestion"] = {

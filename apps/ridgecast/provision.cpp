@@ -73,7 +73,8 @@ std::string format_wifi_plan(const provision::WifiPlan& plan,
        {"player", plan.player_url},
        {"backbone channel",
         format_channels(channels.backbone_channels, channels.get_backbone_mbps())},
-       {"access channels", format_channels(channels.access_channels, channels.get_access_mbps())},
+       {"access channels",
+        format_channels(channels.list_active_access_channels(), channels.get_access_mbps())},
        {"", "* listens for radar for 1 minute at each start, ** for 10 minutes"},
        {"backbone power",
         fmt::format("{} dBm; peers down to {} dBm, about {:.0f} m; interferes to about {:.0f} m",
@@ -123,7 +124,7 @@ void add_wifi_options(CLI::App& command, provision::SiteRequest& request) {
   add_option("--exclude-channels", wifi.excluded_channels, "N,...", "20 MHz channels to leave free")
       ->delimiter(',')
       ->allow_extra_args(false)
-      ->check(CLI::Range(36, 165));
+      ->check(CLI::Range(1, 165));
   command
       .add_option("--regulatory-database", request.regulatory_database_path,
                   "wireless-regdb's database")

@@ -16,6 +16,9 @@ constexpr double kUnsteeredRatio = 0.3;
 constexpr double kMinUtilization = 0.03;
 /// Beyond the interference range, the coupling of two poles falls to 0 over this many ranges.
 constexpr double kCouplingFadeInRanges = 1.2;
+/// Bluetooth and hotspots also use 2.4 GHz, so a pole moves there only to avoid more load than
+/// this.
+constexpr double k2GhzForeignUtilization = 0.1;
 constexpr int kBalancingStepCount = 30;
 constexpr int kPlanningRoundCount = 6;
 constexpr int kAnnealingSweepCount = 400;
@@ -48,7 +51,7 @@ void AccessModel::add_pole(SurveyPoint position, std::size_t channel) {
   const std::size_t pole = poles_.size();
   couplings_.push_back(list_couplings(position));
   for (const Coupling& coupling : couplings_[pole])
-    couplings_[coupling.pole].push_back({pole, coupling.weight});
+    couplings_[coupling.pole].push_back({pole, coupling.weight_5ghz, coupling.weight_2ghz});
   poles_.push_back(position);
   channels_.push_back(channel);
   loads_.push_back(0);
@@ -68,17 +71,24 @@ std::vector<AccessModel::Coupling> AccessModel::list_couplings(SurveyPoint posit
   const double fade_m = kCouplingFadeInRanges * limits_.range_m;
   std::vector<Coupling> couplings;
   for (std::size_t pole = 0; pole < poles_.size(); ++pole) {
-    const double excess_m = compute_distance(position, poles_[pole]) - limits_.interference_range_m;
-    if (excess_m < fade_m) couplings.push_back({pole, std::min(1.0, 1 - excess_m / fade_m)});
+    const auto compute_weight = [&](double range_m) {
+      return std::clamp(1 - (compute_distance(position, poles_[pole]) - range_m) / fade_m, 0.0,
+                        1.0);
+    };
+    const double weight_2ghz = compute_weight(2 * limits_.interference_range_m);
+    if (weight_2ghz > 0)
+      couplings.push_back({pole, compute_weight(limits_.interference_range_m), weight_2ghz});
   }
   return couplings;
 }
 
 std::vector<double> AccessModel::sum_channel_loads(const std::vector<Coupling>& couplings) const {
   std::vector<double> loads(limits_.channel_count);
-  for (const auto& [pole, weight] : couplings) {
-    loads[channels_[pole]] +=
-        weight * std::max(loads_[pole] / limits_.channel_viewer_count, kMinUtilization);
+  std::fill_n(loads.rbegin(), limits_.channel_count_2ghz, k2GhzForeignUtilization);
+  for (const Coupling& coupling : couplings) {
+    loads[channels_[coupling.pole]] +=
+        get_weight(coupling) *
+        std::max(loads_[coupling.pole] / limits_.channel_viewer_count, kMinUtilization);
   }
   return loads;
 }
@@ -87,7 +97,7 @@ double AccessModel::compute_utilization(std::size_t pole) const {
   double load = loads_[pole];
   for (const Coupling& coupling : couplings_[pole]) {
     if (channels_[coupling.pole] == channels_[pole])
-      load += coupling.weight * loads_[coupling.pole];
+      load += get_weight(coupling) * loads_[coupling.pole];
   }
   return load / limits_.channel_viewer_count;
 }
@@ -105,6 +115,13 @@ double AccessModel::compute_mean_utilization() const {
   for (std::size_t pole = 0; pole < poles_.size(); ++pole)
     sum += loads_[pole] * compute_utilization(pole);
   return sum / std::max(1.0, std::accumulate(loads_.begin(), loads_.end(), 0.0));
+}
+
+void AccessModel::calibrate_capacity(double served_ratio) {
+  constexpr double kStepFactor = 0.98;
+  const double min_viewer_count = limits_.channel_viewer_count / 2;
+  while (estimate_served_ratio() > served_ratio && limits_.channel_viewer_count > min_viewer_count)
+    limits_.channel_viewer_count *= kStepFactor;
 }
 
 void AccessModel::balance_viewers() {

@@ -12,6 +12,8 @@ struct AccessLimits {
   double channel_viewer_count = 0;
   double range_m = 0;
   double interference_range_m = 0;
+  /// The last this many channels are at 2.4 GHz, and have twice `interference_range_m`.
+  std::size_t channel_count_2ghz = 0;
 };
 
 struct ViewerCluster {
@@ -36,6 +38,9 @@ class AccessModel {
   double estimate_served_ratio() const;
   /// Returns the mean over all viewers.
   double compute_mean_utilization() const;
+  /// Lowers `channel_viewer_count` until estimate_served_ratio() is at most `served_ratio`, or by
+  /// half at most.
+  void calibrate_capacity(double served_ratio);
   /// Appends the pole that serves the most additional viewers, and retunes the others around it.
   /// Returns false, and changes nothing, if no position is worth a pole.
   bool add_best_pole();
@@ -43,7 +48,9 @@ class AccessModel {
  private:
   struct Coupling {
     std::size_t pole = 0;
-    double weight = 0;  ///< The share of that pole's airtime that this one cannot use.
+    /// The share of that pole's airtime that this one cannot use, if they share a channel.
+    double weight_5ghz = 0;
+    double weight_2ghz = 0;
   };
   struct Share {
     std::size_t pole = 0;
@@ -55,6 +62,12 @@ class AccessModel {
     std::size_t channel = 0;
   };
 
+  bool is_2ghz(std::size_t channel) const {
+    return channel + limits_.channel_count_2ghz >= limits_.channel_count;
+  }
+  double get_weight(const Coupling& coupling) const {
+    return is_2ghz(channels_[coupling.pole]) ? coupling.weight_2ghz : coupling.weight_5ghz;
+  }
   void add_pole(SurveyPoint position, std::size_t channel);
   std::vector<Coupling> list_couplings(SurveyPoint position) const;
   /// Returns the weighted viewers of `couplings` on each channel.

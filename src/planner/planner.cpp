@@ -14,6 +14,8 @@ using testbed::SitePlan;
 
 /// A suggestion must gain more than two seeds differ by, or reach the target.
 constexpr double kMinSuggestedGain = 0.01;
+/// A plan that passes by less than this may fail on another seed, so other widths are tried too.
+constexpr double kSeedMargin = 0.005;
 /// The base-layer airtime at which sessions begin to fail: 1 Mbit/s of link rate carries this many.
 constexpr double kBaseKbpsPerMbps = 320;
 constexpr double kClusterSizeMetres = 8;
@@ -129,7 +131,7 @@ class Planner {
           design, to_seconds(std::min(time, settings_.duration)) / to_seconds(settings_.duration));
     };
     const double ratio = result_.trials.emplace_back(run_trial(design, run)).good_session_ratio;
-    if (ratio < kTargetGoodRatio && ratio <= get_best_trial().good_session_ratio + min_gain)
+    if (ratio <= get_best_trial().good_session_ratio + (ratio < kTargetGoodRatio ? min_gain : 0))
       return false;
     best_index_ = result_.trials.size() - 1;
     return true;
@@ -153,16 +155,18 @@ class Planner {
     const AccessLimits limits{
         channels.access_channels.size(),
         kBaseKbpsPerMbps * channels.get_access_mbps() / settings_.layer_kbps[0],
-        settings_.access.range_m, settings_.access.interference_range_m};
+        settings_.access.range_m, settings_.access.interference_range_m,
+        static_cast<std::size_t>(
+            std::ranges::count_if(channels.access_channels, &WifiChannel::is_2ghz))};
     return {design, {list_positions(design.plan.poles), clusters_, limits}};
   }
 
-  /// A wider backbone gives a better picture, so the first that reaches the target wins.
+  /// A wider backbone gives a better picture, so the first that clears the target wins.
   void simulate_widths(const Design& base, double min_gain) {
     for (const Design& design : list_designs(base)) {
       const Candidate candidate = create_candidate(design);
       simulate_design(complete_design(candidate), min_gain);
-      if (has_reached_target()) return;
+      if (get_best_trial().good_session_ratio >= kTargetGoodRatio + kSeedMargin) return;
     }
   }
 
@@ -203,9 +207,11 @@ class Planner {
   }
 
   void add_poles_for_capacity() {
-    if (has_reached_target()) return;
+    if (has_reached_target() || get_best_trial().advice.bad_session_causes.full_access_count == 0)
+      return;
     const Design base = get_best_trial().design;
     Candidate candidate = create_candidate(base);
+    candidate.model.calibrate_capacity(get_best_trial().good_session_ratio);
     std::size_t added_count = 0;
     while (added_count < count_addable_poles(base) && candidate.model.add_best_pole())
       ++added_count;

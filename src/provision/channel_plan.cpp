@@ -18,19 +18,23 @@ std::vector<LegalChannel> list_free_channels(std::vector<LegalChannel> channels,
     return channel.width_mhz != width_mhz ||
            std::ranges::any_of(used_channels, std::bind_front(&WifiChannel::overlaps, channel));
   });
-  std::ranges::stable_sort(channels, {}, &LegalChannel::radar_check);
+  std::ranges::stable_sort(channels, {}, [](const LegalChannel& channel) {
+    return std::pair(channel.is_2ghz(), channel.radar_check);
+  });
   return channels;
+}
+
+std::size_t count_5ghz_channels(const std::vector<LegalChannel>& channels, int width_mhz) {
+  return std::ranges::count_if(channels, [&](const LegalChannel& channel) {
+    return !channel.is_2ghz() && channel.width_mhz == width_mhz;
+  });
 }
 
 /// Returns false if no channel is left for another backbone radio.
 bool add_backbone_channel(const std::vector<LegalChannel>& channels, const ChannelRequest& request,
                           std::vector<LegalChannel>& backbone) {
-  std::vector<LegalChannel> candidates =
-      list_free_channels(channels, request.backbone_mhz, backbone);
-  // A pole that restarts must not be off the mesh for 10 minutes.
-  std::erase_if(candidates, [](const LegalChannel& channel) {
-    return channel.radar_check == RadarCheck::weather;
-  });
+  const std::vector<LegalChannel> candidates =
+      list_free_channels(list_backbone_channels(channels), request.backbone_mhz, backbone);
   if (candidates.empty()) return false;
   // Radar on the backbone's channel disturbs the whole site, and a radio on the adjacent channel
   // of the same pole deafens a receiver.
@@ -68,9 +72,11 @@ std::optional<ChannelPlan> build_plan(const std::vector<LegalChannel>& channels,
     if (!add_backbone_channel(channels, request, plan.backbone_channels)) return std::nullopt;
   }
   plan.access_channels = list_free_channels(channels, request.access_mhz, plan.backbone_channels);
-  if (plan.access_channels.empty()) return std::nullopt;
+  const std::size_t assignable_count =
+      count_5ghz_channels(plan.access_channels, request.access_mhz);
+  if (assignable_count == 0) return std::nullopt;
   plan.assignment =
-      assign_channels(list_positions(poles), plan.access_channels.size(),
+      assign_channels(list_positions(poles), assignable_count,
                       find_fixed_channels(plan.access_channels, poles, request.access_numbers));
   return plan;
 }
@@ -91,6 +97,25 @@ std::vector<int> list_widths(int requested_mhz, std::vector<int> default_widths)
 }
 
 }  // namespace
+
+std::vector<LegalChannel> list_backbone_channels(std::vector<LegalChannel> channels) {
+  // A pole that restarts must not be off the mesh for 10 minutes.
+  std::erase_if(channels, [](const LegalChannel& channel) {
+    return channel.is_2ghz() || channel.radar_check == RadarCheck::weather;
+  });
+  return channels;
+}
+
+std::vector<LegalChannel> ChannelPlan::list_active_access_channels() const {
+  std::vector<LegalChannel> channels;
+  for (std::size_t index = 0; index < access_channels.size(); ++index) {
+    if (!access_channels[index].is_2ghz() ||
+        std::ranges::count(assignment, index, &AssignedChannel::channel_index) > 0) {
+      channels.push_back(access_channels[index]);
+    }
+  }
+  return channels;
+}
 
 std::size_t ChannelPlan::count_sharing_poles(double range_m) const {
   std::set<std::size_t> poles;
@@ -126,7 +151,7 @@ std::vector<ChannelPlan> list_channel_plans(const std::vector<LegalChannel>& cha
         "the channel plan does not fit: the country's {} usable outdoor channels of 20 MHz at 5 "
         "GHz cannot hold {} and an access channel of the required widths; try a narrower "
         "--backbone-width",
-        std::ranges::count(channels, 20, &WifiChannel::width_mhz),
+        count_5ghz_channels(channels, 20),
         request.backbone_count == 1 ? "a backbone channel" : "two backbone channels");
   }
   return plans;
@@ -152,7 +177,8 @@ ChannelPlan plan_channels(const std::vector<LegalChannel>& channels,
       "the channel plan does not fit: a backbone of {} MHz leaves {} access channels of {} MHz, so "
       "{} of {} poles would interfere with another; {:?} and {:?} would share one {:.0f} m apart. "
       "--crowd plans such a site by simulation",
-      plan.backbone_channels[0].width_mhz, plan.access_channels.size(),
+      plan.backbone_channels[0].width_mhz,
+      count_5ghz_channels(plan.access_channels, plan.access_channels[0].width_mhz),
       plan.access_channels[0].width_mhz, plan.count_sharing_poles(), poles.size(),
       poles[closest->nearest_user].label, poles[closest - plan.assignment.begin()].label,
       closest->reuse_distance_m);

@@ -26,18 +26,24 @@ struct ChannelRequest {
 struct ChannelPlan {
   /// One for each backbone radio, all of one width.
   std::vector<LegalChannel> backbone_channels;
-  /// All of one width. No two channels of a plan overlap.
+  /// All of one width. No two channels of a plan overlap. Those at 2.4 GHz come last, and only
+  /// the crowd planner or the survey assigns them.
   std::vector<LegalChannel> access_channels;
   std::vector<AssignedChannel> assignment;  ///< By pole.
 
   const LegalChannel& get_access_channel(std::size_t pole_index) const {
     return access_channels[assignment[pole_index].channel_index];
   }
+  /// Returns `access_channels`, without those at 2.4 GHz that no pole uses.
+  std::vector<LegalChannel> list_active_access_channels() const;
   /// Counts the poles whose `nearest_user` is closer than `range_m`, and those users.
   std::size_t count_sharing_poles(double range_m = kInterferenceRangeMetres) const;
   int get_backbone_mbps() const;
   int get_access_mbps() const;
 };
+
+/// Returns those of `channels` that a backbone radio may use.
+std::vector<LegalChannel> list_backbone_channels(std::vector<LegalChannel> channels);
 
 /// Returns a plan for each pair of widths that `request` and `channels` permit, widest backbone
 /// first and then widest access channels first. Throws Failure if there is none.

@@ -86,7 +86,10 @@ toml::table build_plan_scenario(const WifiPlan& plan, const PlanInputs& inputs,
   backbone.insert("range_m", std::lround(plan.backbone.range_m));
   backbone.insert("interference_range_m", std::lround(plan.backbone.interference_range_m));
   toml::table& access = get_or_add_table(get_or_add_table(scenario, "radio"), "access");
-  access.insert_or_assign("channels", std::ssize(channels.access_channels));
+  const std::vector<LegalChannel> access_channels = channels.list_active_access_channels();
+  access.insert_or_assign("channels", std::ssize(access_channels));
+  access.insert_or_assign("channels_2ghz",
+                          std::ranges::count_if(access_channels, &WifiChannel::is_2ghz));
   access.insert_or_assign("unicast_mbps", channels.get_access_mbps());
   access.insert_or_assign("broadcast_mbps", kAccessBroadcastMbps);
 

@@ -23,6 +23,8 @@ constexpr std::string_view kLowerBandCountries[] = {"AS", "CA", "GU", "IN", "MP"
 constexpr std::string_view kWeatherBandCountries[] = {"AS", "GU", "JP", "MP", "PR", "US", "VI"};
 /// The first and last 20 MHz channel of each band. Older radios and phones lack channel 144.
 constexpr std::pair<int, int> kChannelBands[] = {{36, 64}, {100, 140}, {149, 165}};
+/// These do not overlap, and phones from every country support them.
+constexpr int k2GhzChannelNumbers[] = {1, 6, 11};
 
 struct RegulatoryRule {
   std::uint8_t flags;
@@ -100,6 +102,10 @@ std::optional<LegalChannel> find_legal_channel(const RegulatoryDomain& domain,
 std::vector<LegalChannel> list_outdoor_channels(ByteSpan database, std::string_view country) {
   const RegulatoryDomain domain = find_domain(database, country);
   std::vector<LegalChannel> channels;
+  for (const int number : k2GhzChannelNumbers) {
+    if (const auto legal = find_legal_channel(domain, country, {number}))
+      channels.push_back(*legal);
+  }
   for (const int width_mhz : {20, 40, 80}) {
     for (const auto& [first_number, last_number] : kChannelBands) {
       for (WifiChannel channel{first_number, width_mhz};

@@ -27,14 +27,14 @@ std::string format_backbone_settings(const WifiPlan& plan, std::size_t radio_ind
   // The fleet updates a second radio through the first, and a lone pole has no mesh to find.
   const bool does_search = radio_index == 0 && plan.poles.size() > 1;
   std::vector<std::string> search_channels;
-  for (const LegalChannel& channel : plan.outdoor_channels) {
-    if (does_search && channel.radar_check != RadarCheck::weather)
-      search_channels.push_back(format_wifi_channel(channel));
+  const std::vector<LegalChannel> usable_channels = list_backbone_channels(plan.outdoor_channels);
+  for (const LegalChannel& channel : usable_channels) {
+    if (does_search) search_channels.push_back(format_wifi_channel(channel));
   }
   const LegalChannel& channel = plan.channels.backbone_channels[radio_index];
   const MeshPower power = plan.backbone.power;
   const MeshPower search_power =
-      get_search_power(power, plan.outdoor_channels, plan.settings.antenna_gain_dbi);
+      get_search_power(power, usable_channels, plan.settings.antenna_gain_dbi);
   return fill_template(
       "backbone-settings.conf",
       {{"interface", fmt::format("mesh{}", radio_index)},
@@ -49,11 +49,11 @@ std::string format_backbone_settings(const WifiPlan& plan, std::size_t radio_ind
         fmt::to_string(does_search ? compute_min_route_count(plan.poles.size()) : 0)}});
 }
 
-/// Lists the 20 MHz channels of the access channels that need no 10-minute check.
+/// Lists the 20 MHz channels of the 5 GHz access channels that need no 10-minute check.
 std::string format_fallback_channels(const WifiPlan& plan) {
   std::vector<int> numbers;
   for (const LegalChannel& channel : plan.channels.access_channels) {
-    if (channel.radar_check == RadarCheck::weather) continue;
+    if (channel.is_2ghz() || channel.radar_check == RadarCheck::weather) continue;
     for (int index = 0; index < channel.width_mhz / 20; ++index)
       numbers.push_back(channel.number + 4 * index);
   }
@@ -80,7 +80,7 @@ std::string format_radio_settings(const WifiPlan& plan, const LegalChannel& chan
       {{"backbone_settings", backbone_settings},
        {"channel", format_wifi_channel(channel)},
        {"radar_check_minutes", fmt::to_string(fmt::underlying(channel.radar_check))},
-       {"fallback_channels", format_fallback_channels(plan)},
+       {"fallback_channels", channel.is_2ghz() ? "" : format_fallback_channels(plan)},
        {"power_dbm", fmt::to_string(plan_access_power(channel, plan.settings.antenna_gain_dbi))},
        {"ssid_hex", fmt::format("{:02x}", fmt::join(ssid, ""))},
        {"key_hex", derive_shared_key(plan.settings.password, ssid)}});

@@ -9,20 +9,22 @@ std::vector<AssignedChannel> assign_channels(
     std::span<const std::optional<std::size_t>> fixed_channels) {
   std::vector<AssignedChannel> assignment;
   for (const SurveyPoint pole : poles) {
+    const std::optional<std::size_t> fixed_channel = assignment.size() < fixed_channels.size()
+                                                         ? fixed_channels[assignment.size()]
+                                                         : std::nullopt;
     std::vector<AssignedChannel> candidates;
-    while (candidates.size() < channel_count) candidates.push_back({candidates.size()});
+    while (candidates.size() < (fixed_channel ? *fixed_channel + 1 : channel_count))
+      candidates.push_back({candidates.size()});
     for (std::size_t earlier = 0; earlier < assignment.size(); ++earlier) {
       const std::size_t channel = assignment[earlier].channel_index;
       const double distance_m = compute_distance(pole, poles[earlier]);
-      if (distance_m < candidates[channel].reuse_distance_m) {
+      if (channel < candidates.size() && distance_m < candidates[channel].reuse_distance_m) {
         candidates[channel] = {channel, earlier, distance_m};
       }
     }
-    const std::size_t index = assignment.size();
     assignment.push_back(
-        index < fixed_channels.size() && fixed_channels[index]
-            ? candidates.at(*fixed_channels[index])
-            : std::ranges::max(candidates, {}, &AssignedChannel::reuse_distance_m));
+        fixed_channel ? candidates.back()
+                      : std::ranges::max(candidates, {}, &AssignedChannel::reuse_distance_m));
   }
   return assignment;
 }

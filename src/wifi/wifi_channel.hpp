@@ -4,12 +4,13 @@
 
 namespace ridgecast {
 
-/// A 5 GHz channel. Its primary 20 MHz channel is its lowest.
+/// The primary 20 MHz channel of a wider channel is its lowest.
 struct WifiChannel {
   int number = 0;
   int width_mhz = 20;
 
-  int get_frequency_mhz() const { return 5000 + 5 * number; }
+  bool is_2ghz() const { return number < 36; }
+  int get_frequency_mhz() const { return (is_2ghz() ? 2407 : 5000) + 5 * number; }
   int get_start_mhz() const { return get_frequency_mhz() - 10; }
   int get_end_mhz() const { return get_start_mhz() + width_mhz; }
   int get_center_mhz() const { return get_start_mhz() + width_mhz / 2; }

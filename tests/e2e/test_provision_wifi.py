@@ -58,7 +58,7 @@ def test_the_daemon_and_the_simulator_use_the_planned_rates(site: Site) -> None:
         "backbone": dict(
             channels=1, unicast_mbps=184, broadcast_mbps=36, range_m=97, interference_range_m=137
         ),
-        "access": dict(channels=9, unicast_mbps=72, broadcast_mbps=6),
+        "access": dict(channels=9, channels_2ghz=0, unicast_mbps=72, broadcast_mbps=6),
     }
     summary = run_ridgecast_json(
         "simulate", scenario_path, "--client", "node", "-o", site.directory / "run"

@@ -50,11 +50,14 @@ find_radio() {
 # check_radio TYPE fails unless `radio` can run an interface of TYPE on the planned channel.
 check_radio() {
   radio_info=$(iw phy "$radio" info)
-  band_info=$(echo "$radio_info" | sed -n '/^\sBand 2:/,/Frequencies:/p')
+  band_number=2 band_ghz=5 hardware_mode=a
+  [ "${setting_channel%/*}" -ge 36 ] || band_number=1 band_ghz=2.4 hardware_mode=g
+  band_info=$(echo "$radio_info" | sed -n "/^\sBand $band_number:/,/Frequencies:/p")
   width=${setting_channel#*/}
   echo "$radio_info" | grep -qx "\s*\* $1" ||
     exit_with_error "radio $radio has no '$1' mode; docs/hardware.md lists chips that work"
-  [ -n "$band_info" ] || exit_with_error "radio $radio has no 5 GHz band"
+  [ -n "$band_info" ] ||
+    exit_with_error "radio $radio has no $band_ghz GHz band, which channel $setting_channel requires"
   [ "$setting_radar_check_minutes" = 0 ] ||
     echo "$radio_info" | grep -q "radar detect widths:.* $width MHz" ||
     exit_with_error "radio $radio cannot detect radar, which channel $setting_channel requires in \
@@ -118,6 +121,7 @@ format_hostapd_settings() {
   number=${setting_channel%/*}
   echo "ssid2=$setting_ssid_hex"
   [ -z "$setting_key_hex" ] || printf 'wpa=2\nrsn_pairwise=CCMP\nwpa_psk=%s\n' "$setting_key_hex"
+  echo "hw_mode=$hardware_mode"
   echo "channel=$number"
   # The channels to which hostapd may move after it detects radar.
   echo "chanlist=${setting_fallback_channels:-$number}" | tr , ' '

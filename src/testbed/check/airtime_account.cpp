@@ -58,8 +58,8 @@ AccountSum sum_nearby_accounts(const RunIndex& run, const std::vector<const Even
   return sum;
 }
 
-boost::json::value describe_accounts(const RunIndex& run, const std::vector<const Event*>& accounts,
-                                     const RadioSettings& radio) {
+boost::json::value describe_accounts(const RunIndex& run,
+                                     const std::vector<const Event*>& accounts) {
   if (accounts.empty()) return nullptr;
   AccountSum site;
   AccountSum busiest;
@@ -67,6 +67,8 @@ boost::json::value describe_accounts(const RunIndex& run, const std::vector<cons
   for (const Event* event : accounts) {
     site.add_account(std::get<AirtimeAccount>(event->data));
     if (event->node >= run.plan.pole_count) continue;
+    const RadioSettings radio =
+        run.settings.get_radio(std::get<AirtimeAccount>(event->data).channel);
     const AccountSum nearby =
         sum_nearby_accounts(run, accounts, *event, radio.interference_range_m);
     if (nearby.total.total <= busiest.total.total) continue;
@@ -88,8 +90,8 @@ boost::json::object summarise_airtime_accounts(const RunIndex& run) {
   run.history.visit_events<AirtimeAccount>([&](const Event& event, const AirtimeAccount& account) {
     (run.settings.is_backbone_channel(account.channel) ? backbone : access).push_back(&event);
   });
-  return {{"backbone", describe_accounts(run, backbone, run.settings.backbone)},
-          {"access", describe_accounts(run, access, run.settings.access)}};
+  return {{"backbone", describe_accounts(run, backbone)},
+          {"access", describe_accounts(run, access)}};
 }
 
 boost::json::array summarise_jams(const RunIndex& run) {

@@ -36,7 +36,7 @@ class AirtimeLog {
 
  private:
   Duration sum_enhancement_airtime(NodeIndex node, unsigned channel, Duration time) {
-    const RadioSettings& radio = run_.settings.get_radio(channel);
+    const RadioSettings radio = run_.settings.get_radio(channel);
     const Circle area{run_.plan.nodes[node].get_position(time), radio.interference_range_m};
     Duration total{};
     for (const Event* event : enhancement_events_[time / kAirtimeSamplePeriod]) {

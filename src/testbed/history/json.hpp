@@ -27,7 +27,8 @@ void visit_members(auto visit) {
 /// Returns true for the members of a plan that older histories lack. Their defaults describe those.
 inline bool is_later_member(std::string_view name) {
   return name == "doze" || name == "obey_ratio" || name == "inactivity" ||
-         name == "backbone_channel_count" || name == "pole_channels";
+         name == "backbone_channel_count" || name == "pole_channels" ||
+         name == "access_2ghz_channel_count";
 }
 }  // namespace detail
 

@@ -46,7 +46,7 @@ void SiteNetwork::add_radios() {
 }
 
 Radio& SiteNetwork::add_radio(NodeIndex node, std::uint16_t channel) {
-  const RadioSettings& settings = plan_.settings.get_radio(channel);
+  const RadioSettings settings = plan_.settings.get_radio(channel);
   const bool is_backbone = plan_.settings.is_backbone_channel(channel);
   Radio& radio =
       radios_.emplace_back(Radio{create_port(node, channel,

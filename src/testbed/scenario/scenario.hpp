@@ -124,6 +124,8 @@ struct SiteSettings {
   RadioSettings access{
       .range_m = 50, .interference_range_m = 70, .unicast_mbps = 150, .aggregation_frames = 32};
   unsigned access_channel_count = 12;
+  /// The first this many access channels are at 2.4 GHz, and have twice the interference range.
+  unsigned access_2ghz_channel_count = 0;
   /// 1 or 2; 1 if `access_channel_count` is 0.
   unsigned backbone_channel_count = 1;
   std::optional<UplinkSettings> uplink;
@@ -134,15 +136,18 @@ struct SiteSettings {
     return channel == 0 || channel > access_channel_count;
   }
   unsigned get_channel_count() const { return backbone_channel_count + access_channel_count; }
-  const RadioSettings& get_radio(unsigned channel) const {
-    return is_backbone_channel(channel) ? backbone : access;
+  RadioSettings get_radio(unsigned channel) const {
+    if (is_backbone_channel(channel)) return backbone;
+    RadioSettings radio = access;
+    if (channel <= access_2ghz_channel_count) radio.interference_range_m *= 2;
+    return radio;
   }
 };
 BOOST_DESCRIBE_STRUCT(SiteSettings, (),
                       (name, seed, duration, profile, relay_cache_bytes, relay_custody_bytes,
                        phone_cache_bytes, pending_limit, layer_kbps, rendition_kbps, size_jitter,
-                       backbone, access, access_channel_count, backbone_channel_count, uplink,
-                       power))
+                       backbone, access, access_channel_count, access_2ghz_channel_count,
+                       backbone_channel_count, uplink, power))
 
 struct PoleGrid {
   unsigned columns = 20;

@@ -67,7 +67,7 @@ void apply_field_profile(SiteSettings& settings) {
 
 void parse_access_radio(const TomlValue& table, RadioSettings& radio) {
   parse_radio(table,
-              {"channels", "dtim_ms", "dtim_frames", "max_stations", "phone_links",
+              {"channels", "channels_2ghz", "dtim_ms", "dtim_frames", "max_stations", "phone_links",
                "beacon_loss_ms", "retune_ms", "doze_ms", "obey_ratio", "inactivity_s"},
               radio);
   table["dtim_ms"].read_duration(radio.dtim, {0, 10'000});
@@ -89,6 +89,8 @@ void parse_radios(const TomlValue& table, SiteSettings& settings) {
   parse_radio(table["backbone"], {"channels"}, settings.backbone);
   parse_access_radio(table["access"], settings.access);
   table["access"]["channels"].read_integer(settings.access_channel_count, {0, 255});
+  table["access"]["channels_2ghz"].read_integer(
+      settings.access_2ghz_channel_count, {0, static_cast<double>(settings.access_channel_count)});
   const TomlValue backbone_channels = table["backbone"]["channels"];
   backbone_channels.read_integer(settings.backbone_channel_count, {1, 2});
   if (settings.access_channel_count > 0) return;
