@@ -33,6 +33,8 @@ On hwsim, before the random delay of up to 15 s was added: a lone pole rejoined 
 - A phone that associates resets the radar states of every radio in the shared kernel, so the radar test has no phone.
 - When one radio's check ends, Linux aborts the same check on the others. Treating that as radar kept a pole out for 25 s, in step with its neighbour's
   scan, so that neither heard the other. A pole now tries to join after any check, and scans at a random time.
+- That abort has no event of its own. A pole that waited for one stayed off the mesh until its 660 s timeout, which failed two of two guests. It now also
+  accepts another radio's result for its channel.
 - When another radio reported radar, Linux let a running check finish and then freed the channel. `run-mesh` now aborts it.
 - Five daemons made the test's guest exceed 540 s, so it has one.
 

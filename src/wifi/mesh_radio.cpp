@@ -121,10 +121,11 @@ void MeshRadio::run_radar_check(WifiChannel channel) {
   bool has_radar = false;
   wait_for_event(kRadarCheckTimeout, [&](nl_msg& event) {
     has_radar = is_radar_on_channel(channel, event);
-    // The events of this pole's other radios have no interface.
-    return has_radar || (find_attribute(event, NL80211_ATTR_IFINDEX) != nullptr &&
-                         (is_radar_event(event, NL80211_RADAR_CAC_FINISHED) ||
-                          is_radar_event(event, NL80211_RADAR_CAC_ABORTED)));
+    // If another radio finishes the same check first, Linux cancels this one without an event.
+    const bool has_passed =
+        is_radar_event(event, NL80211_RADAR_CAC_FINISHED) &&
+        find_integer<std::int32_t>(event, NL80211_ATTR_CENTER_FREQ1) == channel.get_center_mhz();
+    return has_radar || has_passed || is_radar_event(event, NL80211_RADAR_CAC_ABORTED);
   });
   // If another radio has detected it, Linux lets this check go on and then frees the channel.
   if (has_radar) throw std::runtime_error(interface_name_ + " has met radar during its check");
