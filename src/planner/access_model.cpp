@@ -15,7 +15,7 @@ constexpr double kUnsteeredRatio = 0.3;
 /// Each pole counts as this busy at least, so that an unexpected crowd finds a sane plan too.
 constexpr double kMinUtilization = 0.03;
 /// Beyond the interference range, the coupling of two poles falls to 0 over this many ranges.
-constexpr double kCouplingFadeInRanges = 1.2;
+constexpr double kCouplingFadeInRanges = 1.6;
 /// Bluetooth and hotspots also use 2.4 GHz, so a pole moves there only to avoid more load than
 /// this.
 constexpr double k2GhzForeignUtilization = 0.1;

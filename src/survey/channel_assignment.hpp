@@ -16,7 +16,7 @@ struct AssignedChannel {
 
 /// Gives each pole in turn the access channel whose nearest earlier user is farthest away, so
 /// appending a pole changes no other pole's channel. `channel_count` is at least 1. A pole with
-/// a value in `fixed_channels` gets that channel instead.
+/// a value in `fixed_channels` gets that channel instead, which may be `channel_count` or more.
 std::vector<AssignedChannel> assign_channels(
     std::span<const SurveyPoint> poles, std::size_t channel_count,
     std::span<const std::optional<std::size_t>> fixed_channels = {});

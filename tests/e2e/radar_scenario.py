@@ -1,7 +1,7 @@
 """Runs inside the guest of test_radar.py, and prints what was on the air as one line of JSON.
 
-Two poles share a backbone channel, and a third has only an access radio, on a weather radar
-channel. There is no phone, because its association would reset the shared kernel's radar states.
+Two poles share a backbone channel. Two more have only an access radio, on a weather radar channel
+and at 2.4 GHz. There is no phone, whose association would reset the shared kernel's radar states.
 """
 
 import json
@@ -17,6 +17,7 @@ RADIOS = {
     "gate": {"wlbackbone": 0, "wlaccess": 1},
     "barn": {"wlbackbone": 2, "wlaccess": 3},
     "mast": {"wlaccess": 4},
+    "shed": {"wlaccess": 5},
 }
 
 

@@ -11,8 +11,8 @@ from radar_scenario import RADIOS
 from systemd_pole import install_radios
 from wifi_guest import run_scenario
 
-SURVEY = "name,x,y,channel\ngate,0,0,116\nbarn,50,0,132\nmast,100,0,124\n"
-BACKBONE, GATE, BARN = 5500, 5580, 5660
+SURVEY = "name,x,y,channel\ngate,0,0,116\nbarn,50,0,132\nmast,100,0,124\nshed,150,0,6\n"
+BACKBONE, GATE, BARN, SHED = 5500, 5580, 5660, 2437
 
 
 @pytest.fixture(scope="module")
@@ -22,7 +22,7 @@ def observations(module_site: Site) -> Any:
     provision_site(site, SURVEY, *options.split())
     for label, radios in RADIOS.items():
         install_radios(guest_directory / label, site.directory / "poles" / label, radios)
-    return run_scenario(guest_directory, radar_scenario, radio_count=5)
+    return run_scenario(guest_directory, radar_scenario, radio_count=6)
 
 
 def list_frequencies(frames: Any) -> set[int]:
@@ -33,11 +33,11 @@ def test_access_beacons_use_the_lowest_rate(observations: Any) -> None:
     rates = {
         frame["frequency"]: frame["mbps"] for frame in observations["before"] if frame["is_beacon"]
     }
-    assert rates == {BACKBONE: 54, GATE: 6, BARN: 6}
+    assert rates == {BACKBONE: 54, GATE: 6, BARN: 6, SHED: 6}
 
 
 def test_no_pole_follows_a_channel_switch_to_an_indoor_channel(observations: Any) -> None:
-    assert list_frequencies(observations["after_switch"]) == {BACKBONE, GATE, BARN}
+    assert list_frequencies(observations["after_switch"]) == {BACKBONE, GATE, BARN, SHED}
     assert "refuses to follow" in observations["barn_log"]
     assert "ESTAB" in observations["peers_after_switch"]
 
@@ -54,7 +54,8 @@ def test_after_radar_only_the_access_radio_moves_and_its_device_knows_where(
 ) -> None:
     new_frequency = observations["access_frequency"]
     assert new_frequency in (BARN, 5680, 5700)
-    assert list_frequencies(observations["after_radar"]) - {BACKBONE, GATE} == {BARN, new_frequency}
+    frequencies = list_frequencies(observations["after_radar"])
+    assert frequencies - {BACKBONE, GATE} == {BARN, SHED, new_frequency}
 
 
 def test_the_check_of_a_weather_radar_channel_outlasts_the_first_minute(observations: Any) -> None:

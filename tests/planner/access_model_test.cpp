@@ -25,6 +25,26 @@ TEST(AccessModel, BusyPolesGetChannelsOfTheirOwnAndIdleOnesShare) {
   EXPECT_EQ(channels[0], channels[1]);
 }
 
+TEST(AccessModel, Uses2GhzOnlyToAvoidSharingAndGivesItTwiceTheRange) {
+  const auto create_model = [](const std::vector<SurveyPoint>& poles, std::size_t channel_count) {
+    std::vector<ViewerCluster> crowd;
+    crowd.reserve(poles.size());
+    for (const SurveyPoint pole : poles) crowd.push_back({pole, 100});
+    return AccessModel(poles, crowd, {channel_count, 100, 10, 70, /*channel_count_2ghz=*/1});
+  };
+  EXPECT_THAT(create_model({{0, 0}, {130, 0}}, 2).get_channels(), testing::ElementsAre(0, 0));
+  EXPECT_THAT(create_model({{0, 0}, {60, 0}}, 2).get_channels(),
+              testing::UnorderedElementsAre(0, 1));
+  EXPECT_NEAR(create_model({{0, 0}, {130, 0}}, 1).estimate_served_ratio(), 0.5, 0.01);
+}
+
+TEST(AccessModel, AddsAPoleOnceASimulationHasShownLessCapacity) {
+  AccessModel model({{0, 0}}, {{{10, 0}, 99}}, create_limits(3));
+  model.calibrate_capacity(0.8);
+  EXPECT_NEAR(model.estimate_served_ratio(), 0.79, 0.01);
+  EXPECT_TRUE(model.add_best_pole());
+}
+
 TEST(AccessModel, AddsPolesUntilTheSpectrumIsTheLimit) {
   AccessModel model({{0, 0}}, {{{-20, 0}, 200}, {{20, 0}, 200}}, create_limits(3));
   while (model.add_best_pole()) {

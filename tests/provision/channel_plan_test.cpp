@@ -177,6 +177,19 @@ TEST(ChannelPlan, KeepsTheChannelsOfInstalledPolesWhileTheyAreLegal) {
   EXPECT_THAT(list_assigned_numbers(), ElementsAre(116, 132, 136));
 }
 
+TEST(ChannelPlan, Assigns2GhzOnlyOnRequestAndNeverToTheBackbone) {
+  const auto channels = list_outdoor_channels(
+      encode_database(kEtsi, {{2400, 2483, 40, 20}, {5470, 5550, 20, 27, kRadar}}, "GB"), "GB");
+  std::vector<SurveyedPole> poles = create_grid(50);
+  poles.resize(6);
+  const ChannelPlan plan = plan_channels(channels, poles, {20, 20, 1, {{"P2", 6}}});
+  EXPECT_THAT(list_numbers(plan.backbone_channels, 20), ElementsAre(100));
+  EXPECT_THAT(list_numbers(plan.access_channels, 20), ElementsAre(104, 108, 1, 6, 11));
+  EXPECT_THAT(list_numbers(plan.list_active_access_channels(), 20), ElementsAre(104, 108, 6));
+  for (std::size_t pole = 0; pole < poles.size(); ++pole)
+    EXPECT_EQ(plan.get_access_channel(pole).is_2ghz(), pole == 2);
+}
+
 TEST(ChannelPlan, RefusesAPlanThatDoesNotFit) {
   EXPECT_THAT(
       [] {

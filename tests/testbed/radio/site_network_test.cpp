@@ -29,6 +29,26 @@ TEST(ChannelSelection, PoleTakesChannelWhoseNearestUserIsFarthest) {
   EXPECT_THAT(assign_pole_channels(site.plan), ElementsAre(1, 2, 3, 3, 1));
 }
 
+TEST(ChannelSelection, A2GhzChannelHasTwiceTheInterferenceRange) {
+  const auto is_airtime_shared = [](double distance_m, std::uint16_t channel) {
+    TestSite site({0, distance_m});
+    for (const double x : {0.0, distance_m}) site.add_node(DeviceRole::phone, {{0s, {x, 0}}});
+    site.plan.settings.access_2ghz_channel_count = 1;
+    site.plan.pole_channels = {channel, channel};
+    site.start_idle_network();
+    for (const NodeIndex pole : {0, 1}) {
+      site.send_frames(pole, pole + 2, 30, 1);
+      site.run_for(100us);
+    }
+    site.run_for(50ms);
+    EXPECT_THAT(site.received_counts, ElementsAre(0, 0, 30, 30));
+    return site.receptions.back().time - site.receptions.front().time > 2ms;
+  };
+  EXPECT_TRUE(is_airtime_shared(139, 1));
+  EXPECT_FALSE(is_airtime_shared(141, 1));
+  EXPECT_FALSE(is_airtime_shared(139, 2));
+}
+
 TEST(ChannelSelection, WalkingPhoneRetunesToNearestPoleAndReceivesNothingMeanwhile) {
   TestSite site({0, 41});
   const NodeIndex phone = site.add_node(DeviceRole::phone, {{0s, {0, 0}}, {4s, {40, 0}}});
