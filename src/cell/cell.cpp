@@ -43,7 +43,7 @@ Admission Cell::admit_browser(const Client& client, double byte_rate, bool is_pl
     if (compute_load(other_rate) > 1e-9 &&
         !is_admissible(standing, compute_load(total_rate), is_late())) {
       if (standing != Standing::refused && viewer->station &&
-          try_turn_away(*viewer->station, /*is_playing=*/true, 0))
+          try_turn_away(*viewer->station, standing != Standing::starting, 0))
         return Admission::moved;
       if (!is_upgrade) viewer->byte_rate = 0;
       viewer->refused_at = now;
@@ -102,15 +102,16 @@ void Cell::offer_move(const Client& client) {
   }
 }
 
-void Cell::record_transfer(const Client& client, Duration elapsed, bool is_complete) {
+void Cell::record_transfer(const Client& client, Duration elapsed, TransferState state) {
   const bool is_slow = elapsed > kTuning.slow_transfer_time &&
                        to_seconds(elapsed) > kTuning.slow_transfer_factor * mean_transfer_seconds_;
-  if (is_complete)
+  if (state == TransferState::complete)
     mean_transfer_seconds_ = std::lerp(mean_transfer_seconds_, to_seconds(elapsed), 0.05);
   const Viewer* viewer = viewers_.find_viewer(client.id);
   if (!is_slow || viewer == nullptr || !viewer->station || !balancer_.has_neighbors() ||
       !stations_.try_record_disassociation(*viewer->station, environment_.now()))
     return;
+  if (state != TransferState::unanswered) face_.get_estimator().record_starved_station();
   environment_.counters.increment("cell.slow_phones");
   disassociate_station(*viewer->station);
 }
@@ -171,8 +172,9 @@ void Cell::on_station_event(const StationEvent& event) {
   if (event.is_associated) {
     const TimePoint now = environment_.now();
     stations_.record_association(event.station, now);
-    try_turn_away(event.station, stations_.was_admitted_nearby(event.station, now),
-                  kTuning.gate_load);
+    const bool is_playing = stations_.was_admitted_nearby(event.station, now);
+    try_turn_away(event.station, is_playing,
+                  is_playing ? kTuning.shedding_load : kTuning.gate_load);
     return;
   }
   if (stations_.has_departed(event.station)) return;

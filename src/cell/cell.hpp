@@ -24,6 +24,13 @@ enum class Admission : std::uint8_t {
   refused,
 };
 
+enum class TransferState : std::uint8_t {
+  /// The phone has been silent since the transfer began, so it may have left.
+  unanswered,
+  incomplete,
+  complete,
+};
+
 /// A pole's access radio as its viewers share it. It admits nodes and browsers by one load, and
 /// moves browsers to emptier poles.
 class Cell {
@@ -52,7 +59,7 @@ class Cell {
   void offer_move(const Client& client);
   /// Reports for how long a segment has been in transit to `client`. A phone that is far slower
   /// than the others hears a hidden pole or has a weak signal, so it is sent to another pole.
-  void record_transfer(const Client& client, Duration elapsed, bool is_complete);
+  void record_transfer(const Client& client, Duration elapsed, TransferState state);
   bool has_departed(const Client& client);
 
   Face& get_face() { return face_; }

@@ -27,14 +27,15 @@ struct Tuning {
   /// Above this load, a phone that ignores such a request for `move_timeout` is disassociated.
   double disassociation_load = 0.8;
   Duration move_timeout = 200ms;
-  /// Above this load, a phone that associates is turned away at once.
+  /// Above this load, a phone that associates is turned away at once. One that is playing could not
+  /// afford a second move, and has `shedding_load` instead.
   double gate_load = 0.92;
   /// The probability of a move at each opportunity, for each unit of relative excess. About one
   /// request in four succeeds, and every disassociation does, so the loop gain stays below 1.
   double request_gain = 3;
   double disassociation_gain = 0.75;
   /// A transfer is slow once it has taken this long, and this many times as long as the usual one.
-  Duration slow_transfer_time = 900ms;
+  Duration slow_transfer_time = 1500ms;
   double slow_transfer_factor = 3;
   /// Nodes' base layers take this many times their nominal airtime, with requests and repair.
   double node_airtime_factor = 1.5;

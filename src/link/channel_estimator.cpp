@@ -23,6 +23,10 @@ constexpr double kBeaconCapacityDrift = 0.003;
 /// Until TCP has been measured for this long, its usual rate stands in for the rest.
 constexpr double kTcpPriorSeconds = 2;
 constexpr double kTcpDecaySeconds = 5;
+/// Each starved phone risks a freeze, so the room for hidden poles grows fast and shrinks slowly.
+constexpr double kHiddenLoadStep = 0.5;
+constexpr double kMaxHiddenLoad = 3;
+constexpr double kHiddenDecaySeconds = 60;
 
 }  // namespace
 
@@ -56,8 +60,12 @@ void ChannelEstimator::record_tcp_delivery(double frame_count,
     tcp_seconds_ += to_seconds(*saturated_time);
   }
   totals_.queues[0].frame_count += frame_count;
-  totals_.queues[0].backlog_seconds += frame_count * state_.tcp_frame_seconds;
+  totals_.queues[0].backlog_seconds += frame_count * state_.tcp_frame_seconds * (1 + hidden_load_);
   record_use(TransmitMode::unicast, FrameUse::allocated, frame_count);
+}
+
+void ChannelEstimator::record_starved_station() {
+  hidden_load_ = std::min(hidden_load_ + kHiddenLoadStep, kMaxHiddenLoad);
 }
 
 void ChannelEstimator::add_report(LinkAddress neighbor, const AirtimeReport& report,
@@ -79,6 +87,7 @@ const ChannelState& ChannelEstimator::get_state(const LinkProperties& link, Time
     const double decay = std::exp(-interval / kTcpDecaySeconds);
     tcp_frame_count_ *= decay;
     tcp_seconds_ *= decay;
+    hidden_load_ *= std::exp(-interval / kHiddenDecaySeconds);
   }
   const double prior_seconds = std::max(kTcpPriorSeconds - tcp_seconds_, 0.0);
   state_.tcp_frame_seconds = (tcp_seconds_ + prior_seconds) /

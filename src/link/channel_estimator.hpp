@@ -41,6 +41,9 @@ class ChannelEstimator {
   /// Counts playback that the gateway's TCP, which bypasses the face, has delivered. If it kept the
   /// radio saturated meanwhile, `saturated_time` is how long that took.
   void record_tcp_delivery(double frame_count, std::optional<Duration> saturated_time);
+  /// Counts a phone that gets far less than the others. That is the only sign of a pole on this
+  /// channel that phones hear and this one does not, and each of the two must leave the other room.
+  void record_starved_station();
   /// Counts the time for which a wire has been receiving. It has no busy time.
   void record_reception_time(double seconds) { totals_.reception_seconds += seconds; }
   void add_report(LinkAddress neighbor, const AirtimeReport& report, TimePoint now);
@@ -80,6 +83,8 @@ class ChannelEstimator {
   /// Decaying sums over the times in which TCP saturated the radio.
   double tcp_frame_count_ = 0;
   double tcp_seconds_ = 0;
+  /// The airtime that is left to hidden poles, for each second that TCP takes.
+  double hidden_load_ = 0;
   Totals totals_;
   boost::circular_buffer_space_optimized<Totals> window_{9};
   boost::container::flat_map<LinkAddress, std::pair<AirtimeReport, TimePoint>> reports_;

@@ -11,7 +11,8 @@ constexpr Milliseconds kSegmentTime = 2000;
 constexpr Milliseconds kIdlePingPeriod = 4000;
 /// A page that needs video pings when its buffer is down to what a reconnection takes, after a
 /// silence within these limits. A ping costs a tenth of a base layer's airtime, so on a pole that
-/// is late, pings between the segments would only make it later.
+/// is late, pings between the segments would only make it later. With half of that buffer, half of
+/// the silence is enough.
 constexpr Milliseconds kReconnectionTime = 1300;
 constexpr Milliseconds kMinSilence = 2400;
 constexpr Milliseconds kMaxSilence = 3000;
@@ -186,7 +187,10 @@ Milliseconds PlayerPolicy::get_ping_time() const {
     return get_max(heard_at_, sent_at_) + (is_refused_ ? 2 : 1) * kIdlePingPeriod;
   if (state_ == ViewerState::starting && start_at_ == kNever)
     return heard_at_ + clamp((heard_at_ - changed_at_) / 2, kStartSilence, kMaxSilence);
-  return clamp(buffer_end_ - kReconnectionTime, heard_at_ + kMinSilence, heard_at_ + kMaxSilence);
+  const Milliseconds last_chance =
+      get_max(buffer_end_ - kReconnectionTime / 2, heard_at_ + kMinSilence / 2);
+  return get_min(last_chance, clamp(buffer_end_ - kReconnectionTime, heard_at_ + kMinSilence,
+                                    heard_at_ + kMaxSilence));
 }
 
 Milliseconds PlayerPolicy::get_reply_timeout(Milliseconds now) const {

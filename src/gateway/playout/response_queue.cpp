@@ -73,6 +73,14 @@ Duration ResponseQueue::get_window_time() const {
   return std::max(kTuning.window_time, estimator_.get_beacon_period() * 5 / 4);
 }
 
+double ResponseQueue::compute_window_share(Duration remaining_time) {
+  const double utilization = estimator_.get_state(link_, scheduler_.now()).unicast.allocated_rate *
+                             compute_tcp_seconds(link_);
+  const double urgency = 1 - to_seconds(remaining_time - kTuning.deadline_margin) /
+                                 to_seconds(kTuning.window_ramp_time);
+  return std::clamp(std::max(utilization, urgency), kTuning.min_window_share, 1.0);
+}
+
 void ResponseQueue::start_responses() {
   const TimePoint now = scheduler_.now();
   const Duration window_time = get_window_time();
@@ -84,7 +92,7 @@ void ResponseQueue::start_responses() {
   double counted_bytes = 0;
   const auto count_response = [&](const Entry& entry) {
     const bool is_video = entry.category == AccessCategory::video;
-    if (now >= entry.progressed_at + 2 * window_time ||
+    if (now >= entry.progressed_at + 3 * window_time ||
         now >= entry.started_at + kTuning.max_window_stay) {
       // Best effort starves where many phones contend, and further responses would only wake more.
       if (!is_video) best_effort_share += kMinResponseShare;
@@ -103,9 +111,10 @@ void ResponseQueue::start_responses() {
   report_delivery();
   while (!waiting_.empty()) {
     Entry& entry = *waiting_.begin();
+    const double max_share = compute_window_share(entry.response.deadline - now);
     const bool is_best_effort =
-        best_effort_share < kTuning.best_effort_ratio * std::min(video_share, 1.0);
-    if (!is_best_effort && video_share >= 1) break;
+        best_effort_share < kTuning.best_effort_ratio * std::min(video_share, max_share);
+    if (!is_best_effort && video_share >= max_share) break;
     entry.SetHook::unlink();
     in_flight_.push_back(entry);
     entry.category = is_best_effort ? AccessCategory::best_effort : AccessCategory::video;

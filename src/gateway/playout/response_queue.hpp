@@ -57,6 +57,8 @@ class ResponseQueue {
   };
 
   Duration get_window_time() const;
+  /// Returns the part of the window that a response with `remaining_time` to its deadline may use.
+  double compute_window_share(Duration remaining_time);
   void start_responses();
   void record_file(const Entry& entry);
   void poll_socket(Entry& entry);

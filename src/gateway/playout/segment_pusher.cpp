@@ -318,8 +318,13 @@ bool SegmentPusher::poll_acknowledgement() {
   if (outstanding_bytes < std::exchange(transfer_->outstanding_bytes, outstanding_bytes))
     transfer_->progressed_at = now();
   if (client_) {
+    using enum cell::TransferState;
+    const bool is_answered =
+        std::max(transfer_->progressed_at, reported_at_) > transfer_->started_at;
     context_.cell->record_transfer(*client_, now() - transfer_->started_at,
-                                   /*is_complete=*/outstanding_bytes == 0);
+                                   outstanding_bytes == 0 ? complete
+                                   : is_answered          ? incomplete
+                                                          : unanswered);
   }
   if (outstanding_bytes > 0) {
     const Duration silence = now() - transfer_->progressed_at;

@@ -11,7 +11,11 @@ struct Tuning {
   /// up to 102 ms for a beacon, so less would leave the radio idle, and more would delay urgent
   /// ones.
   Duration window_time = 130ms;
-  /// A response leaves the window once it has made no progress for two windows, or has been in it
+  /// A phone's backoff hardly advances while the pole saturates the channel. So responses use only
+  /// this part of the window, unless the traffic needs more or their deadlines are near.
+  double min_window_share = 0.5;
+  Duration window_ramp_time = 3s;
+  /// A response leaves the window once it has made no progress for three windows, or has been in it
   /// for this long. Its client has then left or reads slowly.
   Duration max_window_stay = 1s;
   /// The size of a second window, relative to the first. It goes as best effort, and uses the
@@ -27,7 +31,7 @@ struct Tuning {
   /// neither a slow mesh nor a client's claim looks like overload.
   Duration deadline_margin = 900ms;
   /// A segment waits for its enhancement layers until the viewer has this much left.
-  Duration enhancement_reserve = 1500ms;
+  Duration enhancement_reserve = 2500ms;
   /// Enhancement layers leave the waiting responses this much slack, for viewers who arrive
   /// meanwhile.
   Duration reserved_slack = 1s;
@@ -39,7 +43,7 @@ struct Tuning {
   /// Delays from the camera. A page starts with the segment that is at most `start_delay` old, and
   /// waits a moment if it can for `target_delay`, since that is all the time that later segments
   /// have. Beyond `max_delay` it skips ahead.
-  Duration start_delay = 7200ms;
+  Duration start_delay = 6800ms;
   Duration target_delay = 6900ms;
   Duration max_delay = 8s;
   /// How often a subscription that makes no progress is retried, and checked for a new version.
