@@ -3,6 +3,8 @@ import { readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { fileURLToPath } from "node:url";
 import { gzipSync } from "node:zlib";
+import { compileCpp } from "./plugins/compile_cpp.js";
+import { inlinePage } from "./plugins/inline_page.js";
 
 const resolvePath = (path) => fileURLToPath(new URL(path, import.meta.url));
 
@@ -29,14 +31,9 @@ const emitServiceWorker = {
   name: "emit-service-worker",
   enforce: "post",
   generateBundle(_, bundle) {
-    const assets = Object.keys(bundle).filter((file) => file.startsWith("assets/"));
-    const paths = JSON.stringify(["/", ...assets.map((file) => `/${file}`)]);
-    const hash = createHash("sha256").update(paths).update(bundle["index.html"].source);
-    const source = [
-      `const CACHE_NAME = "${hash.digest("hex")}";`,
-      `const CACHED_PATHS = ${paths};`,
-      readFileSync(resolvePath("src/attendee/service_worker.js")),
-    ].join("\n");
+    const hash = createHash("sha256").update(bundle["index.html"].source).digest("hex");
+    const script = readFileSync(resolvePath("src/attendee/service_worker.js"));
+    const source = `const CACHE_NAME = "${hash}";\n${script}`;
     this.emitFile({ type: "asset", fileName: "service_worker.js", source });
   },
 };
@@ -51,12 +48,23 @@ const precompressFiles = {
   },
 };
 
-export default {
-  plugins: [bundleLicenses, emitServiceWorker, precompressFiles],
+/** The attendee's page shares no chunk with the others, so it has a build of its own. */
+const attendeeConfig = {
+  plugins: [compileCpp, inlinePage, emitServiceWorker, precompressFiles],
   build: {
-    assetsInlineLimit: 0,
-    rollupOptions: {
-      input: ["index.html", "operator.html", "poster.html", "404.html"].map(resolvePath),
-    },
+    emptyOutDir: false,
+    modulePreload: false,
+    assetsInlineLimit: (path) => path.endsWith(".svg"),
+    rollupOptions: { input: resolvePath("index.html") },
   },
 };
+
+const crewConfig = {
+  plugins: [compileCpp, bundleLicenses, precompressFiles],
+  build: {
+    assetsInlineLimit: 0,
+    rollupOptions: { input: ["operator.html", "poster.html", "404.html"].map(resolvePath) },
+  },
+};
+
+export default ({ mode }) => (mode === "attendee" ? attendeeConfig : crewConfig);

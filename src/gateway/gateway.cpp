@@ -5,6 +5,7 @@
 #include "gateway/http/tls_certificates.hpp"
 #include "gateway/metrics.hpp"
 #include "gateway/operator_routes.hpp"
+#include "gateway/page_socket.hpp"
 #include "gateway/portal_routes.hpp"
 #include "gateway/responses.hpp"
 #include "interest/interest_plane.hpp"
@@ -63,15 +64,17 @@ Gateway::Gateway(EventLoop& loop, Node& node, GatewayConfig config, telemetry::C
       config_(std::move(config)),
       collector_(collector),
       static_files_(config_.web_root),
+      media_files_(node.get_environment().counters, node.get_directory()),
       playout_(node.get_environment(), node.get_consumer(), node.get_transport()),
       viewer_scheduler_(node.get_environment(), playout_, node.get_transport(), node.get_cell()),
       catalog_routes_(node.get_environment().scheduler, node.get_directory(), playout_),
-      hls_routes_(node.get_environment(), node.get_directory(), node.get_consumer(), playout_,
+      hls_routes_(media_files_, node.get_directory(), node.get_consumer(), playout_,
                   viewer_scheduler_),
-      copy_routes_(node.get_transport().get_phone_copies(), config_.max_connections / 4),
+      pages_(node, viewer_scheduler_),
       server_(loop, node.get_environment().counters, config_.listen.host, config_.listen.port,
               {.max_connections = config_.max_connections,
-               .max_connections_per_address = config_.max_connections_per_address},
+               .max_connections_per_address = config_.max_connections_per_address,
+               .is_airtime_shared = node.get_cell() != nullptr},
               std::bind_front(&Gateway::route_request, this), load_certificates(config_)) {}
 
 std::size_t Gateway::estimate_viewer_count() { return viewer_scheduler_.count_viewers(); }
@@ -102,7 +105,10 @@ void Gateway::route_request(http::Exchange& exchange) {
     return exchange.send_response(describe_portal(config_.player_url));
   }
   if (path == "/metrics") return serve_metrics(exchange);
-  if (path == "/copies") return copy_routes_.open_session(exchange);
+  if (path == "/channel") {
+    return open_page_socket(exchange, pages_, media_files_,
+                            node_.get_transport().get_phone_copies());
+  }
   if (path == "/ndn") return open_ndn_face(exchange);
   serve_page(exchange);
 }

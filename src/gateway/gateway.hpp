@@ -1,17 +1,17 @@
 #pragma once
 
 #include "gateway/catalog_routes.hpp"
-#include "gateway/copy_routes.hpp"
 #include "gateway/hls_routes.hpp"
 #include "gateway/http/server.hpp"
+#include "gateway/playout/page_session.hpp"
 #include "gateway/static_files.hpp"
 #include "runtime/config.hpp"
 #include "telemetry/collector.hpp"
 
 namespace ridgecast::gateway {
 
-/// A node's HTTP interface: pages, catalogue, HLS, the WebSocket face, metrics and the operator's
-/// map.
+/// A node's HTTP interface: pages, their channels, catalogue, HLS, the WebSocket face, metrics and
+/// the operator's map.
 class Gateway {
  public:
   /// `collector` is null unless `node` is a pole. Throws Failure if the address or `web_root` is
@@ -34,11 +34,12 @@ class Gateway {
   GatewayConfig config_;
   telemetry::Collector* collector_;
   StaticFiles static_files_;
+  MediaFiles media_files_;
   PlayoutService playout_;
   ViewerScheduler viewer_scheduler_;
   CatalogRoutes catalog_routes_;
   HlsRoutes hls_routes_;
-  CopyRoutes copy_routes_;
+  PageService pages_;
   http::Server server_;  ///< Last: its connections hold operations of the members above.
 };
 

@@ -8,8 +8,6 @@
 #include "gateway/playout/thumbnail_fetch.hpp"
 #include "gateway/responses.hpp"
 #include "media/format/fragmented_mp4.hpp"
-#include "media/format/signed_mp4.hpp"
-#include "sharing/copy_format.hpp"
 
 namespace ridgecast::gateway {
 namespace {
@@ -63,12 +61,13 @@ void serve_multivariant_playlist(http::Exchange& exchange, const ndn::Name& name
 
 }  // namespace
 
-HlsRoutes::HlsRoutes(Environment& environment, const Directory& directory, Consumer& consumer,
+HlsRoutes::HlsRoutes(MediaFiles& media_files, const Directory& directory, Consumer& consumer,
                      PlayoutService& playout, ViewerScheduler& scheduler)
-    : directory_(directory),
+    : media_files_(media_files),
+      directory_(directory),
       consumer_(consumer),
       playout_(playout),
-      segments_(environment.counters, playout, scheduler) {}
+      segments_(media_files, playout, scheduler) {}
 
 void HlsRoutes::serve_path(http::Exchange& exchange, std::string_view path) {
   const std::string_view directory = path.substr(0, path.rfind('/') + 1);
@@ -96,18 +95,17 @@ void HlsRoutes::serve_file(http::Exchange& exchange, const ndn::Name& name, cons
   }
   if (file_name == "media.m3u8") return serve_media_playlist(exchange, name, stream);
   const bool has_version = name == stream->versioned_name;
-  if (file_name == "init.mp4") {
-    Bytes init_segment = media::build_init_segment(*parameters);
-    media::append_signed_packets(init_segment, sharing::encode_record_copy(directory_, *stream));
-    return exchange.send_response(create_mp4_response(
-        std::move(init_segment), has_version ? kImmutableCacheControl : "no-store"));
-  }
-  if (!has_version) return send_not_found("has no version, so it has only playlists and init.mp4");
-  if (file_name == "init.m4a") {
-    http::Response response =
-        create_mp4_response(media::build_sound_init_segment(), kImmutableCacheControl);
-    response.content_type = "audio/mp4";
-    return exchange.send_response(std::move(response));
+  if (!has_version && file_name != "init.mp4")
+    return send_not_found("has no version, so it has only playlists and init.mp4");
+  if (file_name == "init.mp4" || file_name == "init.m4a") {
+    const bool is_sound_only = file_name == "init.m4a";
+    const auto send_init_segment = [&](const http::Body& body) {
+      exchange.send_response({.content_type = is_sound_only ? "audio/mp4" : "video/mp4",
+                              .body = body,
+                              .cache_control = has_version ? kImmutableCacheControl : "no-store"});
+    };
+    return on_success(exchange,
+                      send_init_segment)(media_files_.build_init_segment(*stream, is_sound_only));
   }
   if (file_name == "thumbnail.mp4") return serve_thumbnail(exchange, stream);
   const bool is_sound_only = file_name.ends_with(".m4a");

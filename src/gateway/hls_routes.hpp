@@ -11,7 +11,7 @@ namespace ridgecast::gateway {
 /// version.
 class HlsRoutes {
  public:
-  HlsRoutes(Environment& environment, const Directory& directory, Consumer& consumer,
+  HlsRoutes(MediaFiles& media_files, const Directory& directory, Consumer& consumer,
             PlayoutService& playout, ViewerScheduler& scheduler);
 
   /// `path` is the part after kHlsPathPrefix.
@@ -26,6 +26,7 @@ class HlsRoutes {
                             const StreamPtr& stream);
   void serve_thumbnail(http::Exchange& exchange, const StreamPtr& stream);
 
+  MediaFiles& media_files_;
   const Directory& directory_;
   Consumer& consumer_;
   PlayoutService& playout_;

@@ -10,13 +10,8 @@
 namespace ridgecast::gateway {
 namespace {
 
-constexpr std::size_t kFragmentCacheBytes = 16 << 20;
 constexpr SegmentNumber kMaxSegmentNumber = 1'000'000'000;
 constexpr Duration kMaxReportedBuffer = 60s;
-constexpr std::array<std::string_view, kMaxLayerCount + 1> kSegmentCounterNames{
-    "gateway.segments_with_sound_only", "gateway.segments_with_1_layer",
-    "gateway.segments_with_2_layers", "gateway.segments_with_3_layers",
-    "gateway.segments_with_4_layers"};
 
 struct SegmentQuery : PlayerRequest {
   SegmentNumber timeline_index = 0;
@@ -55,12 +50,9 @@ std::optional<cell::Client> describe_client(const http::Request& request) {
                       }};
 }
 
-SegmentRoutes::SegmentRoutes(Counters& counters, PlayoutService& playout,
+SegmentRoutes::SegmentRoutes(MediaFiles& media_files, PlayoutService& playout,
                              ViewerScheduler& scheduler)
-    : counters_(counters),
-      playout_(playout),
-      scheduler_(scheduler),
-      fragments_(kFragmentCacheBytes) {}
+    : media_files_(media_files), playout_(playout), scheduler_(scheduler) {}
 
 void SegmentRoutes::serve_segment(http::Exchange& exchange, const StreamPtr& stream,
                                   std::string_view number, bool is_sound_only) {
@@ -88,11 +80,9 @@ void SegmentRoutes::serve_segment(http::Exchange& exchange, const StreamPtr& str
 Result<http::Response> SegmentRoutes::build_response(const PlayerRequest& request,
                                                      SegmentNumber timeline_index,
                                                      const Segment& segment) {
-  const Result<Fragment> fragment = request.is_sound_only
-                                        ? fragments_.get_sound_fragment(segment, timeline_index)
-                                        : fragments_.get_fragment(segment, timeline_index);
+  const Result<Fragment> fragment =
+      media_files_.get_fragment(segment, timeline_index, request.is_sound_only);
   if (!fragment) return tl::unexpected(fragment.error());
-  counters_.increment(kSegmentCounterNames[fragment->layer_count]);
   http::Response response{.content_type = request.is_sound_only ? "audio/mp4" : "video/mp4",
                           .body = fragment->body,
                           .headers = {{"Ridgecast-Layers", std::to_string(fragment->layer_count)},

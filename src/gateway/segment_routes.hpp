@@ -1,6 +1,6 @@
 #pragma once
 
-#include "gateway/fragment_cache.hpp"
+#include "gateway/media_files.hpp"
 #include "gateway/playout/viewer_scheduler.hpp"
 
 namespace ridgecast::gateway {
@@ -11,7 +11,7 @@ std::optional<cell::Client> describe_client(const http::Request& request);
 /// Serves NUMBER.m4s and NUMBER.m4a through the ViewerScheduler.
 class SegmentRoutes {
  public:
-  SegmentRoutes(Counters& counters, PlayoutService& playout, ViewerScheduler& scheduler);
+  SegmentRoutes(MediaFiles& media_files, PlayoutService& playout, ViewerScheduler& scheduler);
 
   void serve_segment(http::Exchange& exchange, const StreamPtr& stream, std::string_view number,
                      bool is_sound_only);
@@ -20,10 +20,9 @@ class SegmentRoutes {
   Result<http::Response> build_response(const PlayerRequest& request, SegmentNumber timeline_index,
                                         const Segment& segment);
 
-  Counters& counters_;
+  MediaFiles& media_files_;
   PlayoutService& playout_;
   ViewerScheduler& scheduler_;
-  FragmentCache fragments_;
 };
 
 }  // namespace ridgecast::gateway

@@ -1,5 +1,7 @@
 #include "gateway/static_files.hpp"
 
+#include <boost/crc.hpp>
+
 #include "gateway/responses.hpp"
 #include "runtime/failure.hpp"
 #include "runtime/files.hpp"
@@ -43,13 +45,25 @@ StaticFiles::StaticFiles(const std::filesystem::path& root) {
   }
 }
 
+const StaticFiles::File* StaticFiles::load_file(const std::string& path) {
+  const auto found = files_by_path_.find(path);
+  if (found == files_by_path_.end()) return nullptr;
+  File& file = found->second;
+  if (!file.body) {
+    file.body = http::create_body(read_small_file(file.path));
+    boost::crc_32_type checksum;
+    checksum.process_bytes(file.body->data(), file.body->size());
+    file.entity_tag = fmt::format("\"{:08x}\"", checksum.checksum());
+  }
+  return &file;
+}
+
 void StaticFiles::serve_path(http::Exchange& exchange, std::string_view path) {
   std::string file_path(path == "/" ? "/index" : path);
   if (!files_by_path_.contains(file_path)) file_path += ".html";
   const bool is_missing = !files_by_path_.contains(file_path);
   if (is_missing && !path.starts_with("/api/")) file_path = "/404.html";
-  auto file = files_by_path_.find(file_path);
-  if (file == files_by_path_.end()) {
+  if (!files_by_path_.contains(file_path)) {
     return send_error(exchange, {ErrorCode::not_found, fmt::format("no page at {}", path)});
   }
   // The file names under /assets/ contain a hash or a version.
@@ -57,20 +71,28 @@ void StaticFiles::serve_path(http::Exchange& exchange, std::string_view path) {
       .status = is_missing ? 404U : 200U,
       .content_type = get_content_type(file_path),
       .cache_control = file_path.starts_with("/assets/") ? kImmutableCacheControl : "no-cache",
-      .headers = {{"Content-Security-Policy", kContentSecurityPolicy},
-                  {"Vary", "Accept-Encoding"}}};
-  const auto compressed_file = files_by_path_.find(file_path + ".gz");
-  if (exchange.get_request().accepts_gzip && compressed_file != files_by_path_.end()) {
-    file = compressed_file;
-    response.headers.emplace_back("Content-Encoding", "gzip");
-  }
-  auto& [source_path, body] = file->second;
+      .headers = {{"Vary", "Accept-Encoding"}}};
+  // Chromium opens a spare connection with the page, which then serves the thumbnails.
+  response.is_last_on_connection = file_path == "/index.html";
+  const http::Request& request = exchange.get_request();
+  const bool is_compressed = request.accepts_gzip && files_by_path_.contains(file_path + ".gz");
+  if (is_compressed) response.headers.emplace_back("Content-Encoding", "gzip");
   try {
-    if (!body) body = http::create_body(read_small_file(source_path));
+    const File* policy = load_file(file_path + ".csp");
+    response.headers.emplace_back("Content-Security-Policy",
+                                  policy != nullptr
+                                      ? std::string(policy->body->begin(), policy->body->end())
+                                      : kContentSecurityPolicy);
+    const File& file = *load_file(is_compressed ? file_path + ".gz" : file_path);
+    response.headers.emplace_back("ETag", file.entity_tag);
+    response.body = file.body;
+    if (!is_missing && request.if_none_match.find(file.entity_tag) != std::string::npos) {
+      response.status = 304;
+      response.body = http::create_body("");
+    }
   } catch (const Failure&) {
     return send_error(exchange, {ErrorCode::storage_failure, fmt::format("cannot read {}", path)});
   }
-  response.body = *body;
   exchange.send_response(std::move(response));
 }
 

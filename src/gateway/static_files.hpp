@@ -1,7 +1,6 @@
 #pragma once
 
 #include <filesystem>
-#include <optional>
 
 #include "gateway/http/exchange.hpp"
 
@@ -14,14 +13,19 @@ class StaticFiles {
   /// Throws Failure if `root` has no index.html. With an empty `root`, there are no pages.
   explicit StaticFiles(const std::filesystem::path& root);
 
-  /// "/" is index.html, and "/NAME" is also NAME.html.
+  /// "/" is index.html, and "/NAME" is also NAME.html. A file FILE.gz is the compressed form
+  /// of FILE, and FILE.csp replaces its default Content-Security-Policy.
   void serve_path(http::Exchange& exchange, std::string_view path);
 
  private:
   struct File {
     std::filesystem::path path;
-    std::optional<http::Body> body;
+    http::Body body;
+    std::string entity_tag;
   };
+
+  /// Returns null if there is no file at `path`. Throws Failure if it cannot be read.
+  const File* load_file(const std::string& path);
 
   std::map<std::string, File> files_by_path_;
 };

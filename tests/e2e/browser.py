@@ -2,7 +2,7 @@
 
 import json
 import subprocess
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from functools import partial
 from pathlib import Path
@@ -13,6 +13,7 @@ from programs import ROOT, wait_until
 WEB_ROOT = ROOT / "web/dist"
 PHONE = {"width": 390, "height": 844}
 DESKTOP = {"width": 1360, "height": 850}
+BATTERY_SAVER_SCRIPT = """localStorage.settings = '{"isBatterySaverOn": true}'"""
 HAS_VISIBLE_PIXELS = """(canvas => canvas?.width > 0 && canvas.getContext("2d")
   .getImageData(0, 0, canvas.width, canvas.height).data.some((v, i) => i % 4 < 3 && v > 100))"""
 
@@ -64,6 +65,10 @@ class Page:
         """Returns the measurements of tests/web/playback_recorder.js."""
         return self.evaluate_script("recording")
 
+    def get_channel_log(self) -> list[Any]:
+        """Returns the messages that tests/web/channel_recorder.js has logged."""
+        return list(self.evaluate_script("channelLog"))
+
     def wait_for_playback(self, seconds: float = 1) -> float:
         """Waits until `seconds` more video have been presented, and returns the position."""
         self.wait_for_script(f"recording.frameCount > {self.get_recording()['frameCount'] + 3}")
@@ -78,12 +83,15 @@ class Page:
 
 
 @contextmanager
-def open_page(browser: str = "chromium", viewport: dict[str, int] = PHONE) -> Iterator[Page]:
-    command = ["node", str(ROOT / "tests/web/page_driver.mjs"), browser]
+def open_page(
+    browser: str = "chromium", viewport: dict[str, int] = PHONE, command_prefix: Sequence[str] = ()
+) -> Iterator[Page]:
+    command = [*command_prefix, "node", str(ROOT / "tests/web/page_driver.mjs"), browser]
     with subprocess.Popen(
         command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True
     ) as driver:
         page = Page(driver)
         page.call_method("setViewport", viewport)
-        page.add_startup_script((ROOT / "tests/web/playback_recorder.js").read_text())
+        for recorder in ("playback_recorder.js", "channel_recorder.js"):
+            page.add_startup_script((ROOT / "tests/web" / recorder).read_text())
         yield page

@@ -80,9 +80,9 @@ class GatewaySite:
         self.crew.publish_clip(CLIP, "--title", CLIP_TITLE)
         self.gateway.wait_for_name(CLIP)
 
-    def start_camera(self) -> subprocess.Popen[bytes]:
+    def start_camera(self, video: Path = SAMPLE_VIDEO) -> subprocess.Popen[bytes]:
         return self.crew.start_command(
-            *("publish", FEED, SAMPLE_VIDEO, "--live", "--loop"),
+            *("publish", FEED, video, "--live", "--loop"),
             *("--preset", "light", "--title", "Main stage"),
         )
 

@@ -79,6 +79,17 @@ def test_only_public_routes_allow_other_origins(festival: GatewaySite) -> None:
         assert (response.status, response.headers["Access-Control-Allow-Origin"]) == expected
 
 
+def test_the_page_is_one_small_response_that_is_not_sent_twice(festival: GatewaySite) -> None:
+    headers = {"Accept-Encoding": "gzip"}
+    response = fetch_url(
+        f"{festival.url}/?source=poster|gate&tags[]={{a}}&off=10%", headers=headers
+    )
+    assert response.status == 200 and len(response.body) < 40_000
+    assert "script-src 'self' 'sha256-" in response.headers["Content-Security-Policy"]
+    headers["If-None-Match"] = response.headers["ETag"]
+    assert fetch_url(festival.url, headers=headers).status == 304
+
+
 def test_the_rewind_window_is_selectable(festival: GatewaySite) -> None:
     festival.wait_for_segments(4)
     url = f"{festival.url}/hls{FEED}/index.m3u8"

@@ -17,6 +17,9 @@ DENY_UNMUTED_AUTOPLAY = """const play = HTMLMediaElement.prototype.play;
 HTMLMediaElement.prototype.play = function () {
   return this.muted ? play.call(this) : Promise.reject(new DOMException("", "NotAllowedError"));
 };"""
+IMITATE_IPHONE_FULLSCREEN = """delete Document.prototype.fullscreenEnabled;
+delete Element.prototype.requestFullscreen;
+HTMLVideoElement.prototype.webkitEnterFullscreen = () => window.hasEnteredFullscreen = true;"""
 
 
 def get_position_label(page: Page) -> str:
@@ -113,3 +116,68 @@ def test_the_page_is_a_web_app_in_a_secure_context(festival: GatewaySite) -> Non
             page.wait_for_text("The festival network is out of reach")
         finally:
             festival.gateway.start()
+
+
+def test_a_tap_on_the_top_of_pause_does_not_seek(festival: GatewaySite) -> None:
+    with open_page(viewport={**PHONE, "hasTouch": True}) as page:
+        page.load_url(f"{festival.url}/#{FEED}")
+        page.wait_for_playback(0)
+        box = page.evaluate_script(
+            "document.querySelector('[aria-label=Pause]').getBoundingClientRect().toJSON()"
+        )
+        page.call_method("touchscreen.tap", box["x"] + box["width"] / 2, box["top"] + 1)
+        page.wait_for_element("[data-phase=paused]")
+        assert page.evaluate_script("channelLog.findLast(m => m.isSent && m.request).request") == 1
+
+
+def test_the_share_switch_says_what_it_does_and_why_it_is_locked(
+    festival: GatewaySite, tmp_path: Path
+) -> None:
+    get_label = "document.querySelector('[role=switch]').textContent"
+    with open_page(viewport={"width": 320, "height": 553}) as page:
+        page.load_url(f"{festival.url}/#{CLIP}")
+        assert "to people nearby" in page.evaluate_script(get_label)
+        page.click_element(".caption .button")
+        page.wait_for_script(f"{get_label}.includes('Battery saver keeps it off')")
+        page.save_screenshot(tmp_path / "share.png")
+
+
+@pytest.mark.parametrize(
+    "decoder_script, is_fullscreen",
+    [
+        ("", "window.hasEnteredFullscreen"),
+        ("delete window.MediaSource", "document.querySelector('.viewport').clientHeight == 844"),
+    ],
+)
+def test_an_iphone_has_a_full_screen_button(
+    festival: GatewaySite, decoder_script: str, is_fullscreen: str
+) -> None:
+    with open_page() as page:
+        page.add_startup_script(IMITATE_IPHONE_FULLSCREEN + decoder_script)
+        page.load_url(f"{festival.url}/#{FEED}")
+        page.wait_for_element("[data-phase=playing]")
+        assert not page.evaluate_script(is_fullscreen)
+        page.click_element("[aria-label='Full screen']")
+        page.wait_for_script(is_fullscreen)
+
+
+def test_an_announcement_is_text_over_the_video_until_it_is_cleared(
+    festival: GatewaySite, tmp_path: Path
+) -> None:
+    text = "<b>Storm</b> & lightning\nLeave by the north gate"
+    key_option = ("--key", festival.crew.site.key_directory / "site.key")
+    get_text = "document.querySelector('[role=alert]').innerText"
+    with open_page() as page:
+        page.load_url(f"{festival.url}/#{FEED}")
+        page.wait_for_playback(0)
+        festival.crew.run_command("safety", "announce", text, *key_option)
+        assert page.wait_for_script(get_text) == text
+        page.save_screenshot(tmp_path / "announcement.png")
+        assert page.evaluate_script(
+            "(box => document.elementFromPoint(box.x + 30, box.y + 15).closest('[role=alert]'))"
+            "(document.querySelector('video').getBoundingClientRect()) !== null"
+        )
+        page.load_url(f"{festival.url}/?later")
+        assert page.wait_for_script(get_text) == text
+        festival.crew.run_command("safety", "clear", "--all", *key_option)
+        page.wait_for_script(f"{get_text} === ''")

@@ -6,14 +6,12 @@ from pathlib import Path
 
 import pytest
 
-from browser import open_page
+from browser import BATTERY_SAVER_SCRIPT, open_page
 from gateway_site import CLIP, FEED, GatewaySite, decode_hls
 from mesh import Site
 from programs import ROOT, run_ridgecast
 
-RECORD_SOCKETS = """window.sockets = [];
-window.WebSocket = class extends WebSocket { constructor(url) { sockets.push(super(url)); } };"""
-IS_CONNECTED = "sockets.some(socket => socket.readyState == WebSocket.OPEN)"
+OFFERED_RANGE_COUNT = "channelLog.findLast(m => m.isSent && m.bytes?.[0] === 0)?.bytes[1]"
 VISIT_STORED_COPIES = """visit => new Promise(resolve => {
   indexedDB.open("copies").onsuccess = ({target}) => {
     const transaction = target.result.transaction("index", "readwrite");
@@ -42,14 +40,13 @@ def test_a_browser_plays_a_clip_whose_only_copy_is_in_another_browser(
     festival = GatewaySite(site)
     festival.publish_clip()
     with open_page() as holder, open_page() as viewer:
-        holder.add_startup_script(RECORD_SOCKETS)
         holder.load_url(f"{festival.url}/#{CLIP}")
         holder.wait_for_element("[data-phase=ended]")
         for selector in (".caption .button", "[role=switch]"):
-            holder.wait_for_script(IS_CONNECTED)
+            holder.wait_for_script(f"{OFFERED_RANGE_COUNT} > 0")
             holder.click_element(selector)
             holder.wait_for_element("[role=switch][aria-checked=false]")
-            assert not holder.evaluate_script(IS_CONNECTED)
+            assert holder.evaluate_script(OFFERED_RANGE_COUNT) == 0
             holder.click_element(selector)
 
         for node in [festival.crew, *festival.poles]:
@@ -117,6 +114,47 @@ def test_offline_playback_skips_a_segment_that_is_not_stored(festival: GatewaySi
             "(document.querySelector('video'))"
         )
         assert played_starts == [0, 4]
+
+
+def test_saved_videos_are_listed_online_with_their_stored_length(festival: GatewaySite) -> None:
+    with open_page() as page:
+        page.load_url(f"{festival.url}/#{CLIP}")
+        page.wait_for_text("0:08 of 0:08 saved")
+        page.evaluate_script(DELETE_SEGMENT_1)
+        page.load_url(f"{festival.url}/?reloaded")
+        page.wait_for_text("0:06 of 0:08 saved")
+
+
+def test_what_is_saved_after_a_delete_during_playback_plays_offline(festival: GatewaySite) -> None:
+    with open_page() as page:
+        page.load_url(f"{festival.url}/#{FEED}")
+        page.wait_for_playback(1)
+        page.wait_for_element(".storage-note button")
+        page.evaluate_script("document.querySelector('.storage-note button').click()")
+        page.wait_for_playback(4)
+        page.wait_for_element(".saved .card")
+        page.load_url(f"{festival.url}/?reloaded")
+        festival.gateway.stop()
+        try:
+            page.wait_for_text("The festival network is out of reach")
+            page.click_element(".saved .card")
+            page.wait_for_playback(1)
+        finally:
+            festival.gateway.start()
+
+
+def test_a_replay_that_is_stored_with_one_layer_is_upgraded(festival: GatewaySite) -> None:
+    with open_page() as page:
+        page.load_url(festival.url)
+        page.evaluate_script(BATTERY_SAVER_SCRIPT)
+        page.load_url(f"{festival.url}/?saving#{CLIP}")
+        page.wait_for_text("0:08 of 0:08 saved")
+        assert page.evaluate_script("channelLog.every(({layers}) => !(layers > 1))")
+        page.evaluate_script("localStorage.clear()")
+        page.call_method("reload")
+        page.wait_for_text("4 of 4 layers")
+        page.call_method("reload")
+        page.wait_for_script("channelLog.some(({layers, size}) => layers === 4 && size === 0)")
 
 
 @pytest.mark.parametrize("client", ["node", "browser"])

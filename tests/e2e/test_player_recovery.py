@@ -13,8 +13,7 @@ const hls = new Hls({{enableWorker: false}});
 hls.loadSource("/hls{FEED}/index.m3u8");
 hls.attachMedia(document.body.appendChild(video));
 video.play()"""
-LAST_REQUESTED_SEGMENT = r"""Math.max(...performance.getEntriesByType("resource")
-  .map(entry => /(\d+)\.m4s/.exec(entry.name)?.[1] ?? 0))"""
+LAST_RECEIVED_SEGMENT = "channelLog.findLast(message => message.type === 'segment').number"
 
 
 def test_every_player_follows_a_restarted_camera(site: Site) -> None:
@@ -79,7 +78,7 @@ def test_a_paused_viewer_keeps_the_position_while_the_feed_restarts_and_ends(sit
         page.wait_for_element("[aria-label='Return to live']")
         position = page.evaluate_script("video.currentTime")
         festival.wait_for_segments(int(position / 2) + 8)
-        assert page.evaluate_script(LAST_REQUESTED_SEGMENT) <= position / 2 + 4
+        assert page.evaluate_script(LAST_RECEIVED_SEGMENT) <= position / 2 + 4
 
         camera.kill()
         camera = festival.start_camera()
@@ -93,6 +92,17 @@ def test_a_paused_viewer_keeps_the_position_while_the_feed_restarts_and_ends(sit
         camera.terminate()
         page.wait_for_text("This live feed has ended")
         page.wait_for_text("No stage is live right now")
+
+
+def test_a_stage_whose_camera_is_dead_is_not_listed_as_live(site: Site) -> None:
+    festival = GatewaySite(site)
+    festival.start_camera()
+    with open_page() as page:
+        page.load_url(festival.url)
+        page.wait_for_element(".stages .card")
+        festival.crew.kill()
+        page.wait_for_text("No stage is live right now")
+        page.wait_for_text("No signal from the camera")
 
 
 def test_the_map_needs_the_token_and_names_the_pole_to_visit(site: Site, tmp_path: Path) -> None:

@@ -72,3 +72,11 @@ class DecodedVideo:
             next(index for index in frames if self.background_levels[index] > 180) / 30,
             next(index for index in samples if self.samples[index] > 2000) / 48000,
         )
+
+
+def create_noise(path: Path) -> Path:
+    """Creates 10 s of video that is hard to compress, so that its layers have their nominal rates."""
+    picture = "testsrc2=640x360:30:10,noise=alls=20:allf=t"
+    sources = ("-f", "lavfi", "-i", picture, "-f", "lavfi", "-i", "sine=d=10")
+    run_program("ffmpeg", "-v", "error", *sources, "-preset", "ultrafast", path)
+    return path

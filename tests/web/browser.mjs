@@ -6,7 +6,11 @@ const LAUNCH_OPTIONS = {
     command: "chromium",
     browser: "chrome",
     // Chromium refuses to start as root with its sandbox on.
-    args: ["--disable-component-update", ...(process.getuid() === 0 ? ["--no-sandbox"] : [])],
+    args: [
+      "--disable-component-update",
+      "--host-resolver-rules=MAP pole.test 127.0.0.1",
+      ...(process.getuid() === 0 ? ["--no-sandbox"] : []),
+    ],
   },
   firefox: { command: "firefox-esr", browser: "firefox" },
 };

@@ -30,6 +30,8 @@ struct ServerContext {
   Server::Handler handler;
   std::shared_ptr<const TlsCertificates> certificates;
   std::shared_ptr<CpuLimiter> cpu_limiter = std::make_shared<CpuLimiter>(loop, counters);
+  TokenBucketTable byte_budgets{4096,
+                                {limits.unscheduled_byte_interval, limits.unscheduled_burst_bytes}};
   std::map<std::shared_ptr<Connection>, boost::asio::ip::address> open_connections;
 };
 
@@ -37,7 +39,8 @@ struct ServerContext {
 /// Server.
 class Connection : public std::enable_shared_from_this<Connection> {
  public:
-  Connection(ServerContext& context, Peer peer) : context_(&context), peer_(std::move(peer)) {}
+  Connection(ServerContext& context, Peer peer)
+      : context_(&context), peer_(std::move(peer)), pacing_timer_(context.loop.get_io_context()) {}
   virtual ~Connection() = default;
 
   void close_connection() {
@@ -45,6 +48,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
     const auto self = shared_from_this();
     ServerContext& context = *std::exchange(context_, nullptr);
     context.open_connections.erase(self);
+    pacing_timer_.cancel();
     context.loop.call_node([this] { release_resources(); });
   }
 
@@ -65,12 +69,27 @@ class Connection : public std::enable_shared_from_this<Connection> {
     };
   }
 
+  /// Calls `write` once the client's budget for unscheduled bytes is not overdrawn, and charges it
+  /// `byte_count`.
+  void pace_write(std::size_t byte_count, const auto& write) {
+    if (!context_->limits.is_airtime_shared || !peer_.key) return write();
+    TokenBucket& budget = context_->byte_budgets.get_bucket(*peer_.key);
+    const TimePoint now = EventLoop::read_clock();
+    const TimePoint write_time = budget.reserve_token(now);
+    budget.consume_tokens(static_cast<double>(byte_count), now);
+    if (write_time <= now) return write();
+    context_->counters.increment("gateway.paced_writes");
+    pacing_timer_.expires_after(write_time - now);
+    pacing_timer_.async_wait(bind_handler([write](const error_code&) { write(); }));
+  }
+
   /// Closes the socket and destroys everything that refers to the node.
   virtual void release_resources() = 0;
 
  private:
   ServerContext* context_;
   Peer peer_;
+  boost::asio::steady_timer pacing_timer_;
 };
 
 using RequestMessage = boost::beast::http::request<boost::beast::http::string_body>;

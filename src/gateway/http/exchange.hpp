@@ -44,6 +44,7 @@ struct Response {
   std::vector<std::pair<std::string, std::string>> headers;
   /// Absent: video for a short body, which then never waits behind segments, else best effort.
   std::optional<AccessCategory> category;
+  bool is_last_on_connection = false;
 };
 
 struct WebSocketMessage {
@@ -72,8 +73,6 @@ class WebSocketSession {
  public:
   virtual ~WebSocketSession() = default;
   virtual void on_message_received(ByteSpan message, bool is_text) = 0;
-  /// With a value, the server sends no pings, and closes the connection after that long a silence.
-  virtual std::optional<Duration> get_silence_timeout() const { return std::nullopt; }
 };
 using WebSocketFactory = std::function<std::unique_ptr<WebSocketSession>(WebSocket&)>;
 

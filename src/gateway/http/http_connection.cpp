@@ -95,11 +95,10 @@ class HttpConnection final : public Connection, public Exchange {
     set_access_category(
         stream_.get_descriptor(),
         response.category.value_or(is_short ? AccessCategory::video : AccessCategory::best_effort));
+    const bool is_scheduled = response.category.has_value();
     build_response_message(std::move(response));
-    stream_.next_layer().expires_after(get_context().limits.response_timeout);
-    stream_.begin_transfer(response_.body().size());
-    beast::http::async_write(stream_, response_,
-                             bind_handler([this](const error_code& error) { on_written(error); }));
+    if (is_scheduled) return write_response();
+    pace_write(response_.body().size(), [this] { write_response(); });
   }
 
   void accept_websocket(std::size_t max_message_size, WebSocketFactory create_session) override {
@@ -183,7 +182,7 @@ class HttpConnection final : public Connection, public Exchange {
     response_ = {};
     response_.version(request_message_.version());
     response_.result(response.status);
-    response_.keep_alive(request_message_.keep_alive());
+    response_.keep_alive(request_message_.keep_alive() && !response.is_last_on_connection);
     response_.set(field::content_type, response.content_type);
     response_.set(field::cache_control, response.cache_control);
     response_.set("X-Content-Type-Options", "nosniff");
@@ -196,6 +195,13 @@ class HttpConnection final : public Connection, public Exchange {
     if (request_message_.method() != beast::http::verb::head) {
       response_.body() = {body.data(), body.size()};
     }
+  }
+
+  void write_response() {
+    stream_.next_layer().expires_after(get_context().limits.response_timeout);
+    stream_.begin_transfer(response_.body().size());
+    beast::http::async_write(stream_, response_,
+                             bind_handler([this](const error_code& error) { on_written(error); }));
   }
 
   void on_written(const error_code& error) {

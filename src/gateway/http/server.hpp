@@ -23,6 +23,11 @@ struct ServerLimits {
   Duration response_timeout = 20s;
   /// Shared bodies do not count.
   std::size_t max_websocket_queue_bytes = 256 << 10;
+  /// Limits the rate at which one client is sent bytes that have no access category, and so have
+  /// passed through no scheduler.
+  bool is_airtime_shared = false;
+  Duration unscheduled_byte_interval = 2us;
+  unsigned unscheduled_burst_bytes = 2 << 20;
 };
 
 /// An HTTP/1.1 and WebSocket server. It keeps no log.

@@ -56,7 +56,7 @@ class WebSocketConnection final : public Connection, public WebSocket {
     unwritten_bytes_ += get_frame_size(message);
     output_queue_.push_back(std::move(message));
     // The messages of one turn of the loop share packets.
-    if (output_queue_.size() == 1) post_task([this] { write_message(); });
+    if (output_queue_.size() == 1) post_task([this] { schedule_write(); });
     return true;
   }
 
@@ -88,12 +88,6 @@ class WebSocketConnection final : public Connection, public WebSocket {
   }
 
   void read_message() {
-    if (const auto silence_timeout = session_ ? session_->get_silence_timeout() : std::nullopt) {
-      stream_.set_option(
-          websocket::stream_base::timeout{.handshake_timeout = get_context().limits.request_timeout,
-                                          .idle_timeout = *silence_timeout,
-                                          .keep_alive_pings = false});
-    }
     const auto on_read = [this](const error_code& error) {
       // The kernel would go on retransmitting to a client that has left.
       if (error == boost::beast::error::timeout) return reset_connection();
@@ -107,13 +101,18 @@ class WebSocketConnection final : public Connection, public WebSocket {
     stream_.async_read(input_, bind_handler(on_read));
   }
 
+  void schedule_write() {
+    if (category_) return write_message();
+    pace_write(get_frame_size(output_queue_.front()), [this] { write_message(); });
+  }
+
   void write_message() {
     const auto on_written = [this](const error_code& error) {
       if (error) return close_connection();
       stream_.next_layer().end_transfer();
       queue_memory_size_ -= get_memory_size(output_queue_.front());
       output_queue_.pop_front();
-      if (!output_queue_.empty()) return write_message();
+      if (!output_queue_.empty()) return schedule_write();
       if (std::exchange(is_corked_, false)) set_cork(get_descriptor(), false);
     };
     if (output_queue_.size() > 1 && !std::exchange(is_corked_, true))

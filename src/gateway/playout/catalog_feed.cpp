@@ -11,6 +11,8 @@ namespace {
 
 constexpr Duration kCheckPeriod = 1s;
 constexpr Duration kCatalogTimeout = 4s;
+/// Longer than a change of route takes, since each change is sent to every open page.
+constexpr Duration kSilenceTimeout = 8s;
 
 /// Leaves out what a page does not show, since every open page is sent each change.
 Json summarize_page(const CatalogPage& page) {
@@ -26,8 +28,11 @@ Json summarize_page(const CatalogPage& page) {
 }  // namespace
 
 CatalogFeed::CatalogFeed(Scheduler& scheduler, Directory& directory,
-                         std::function<void()> on_change)
-    : scheduler_(scheduler), directory_(directory), on_change_(std::move(on_change)) {}
+                         std::function<bool(NodeId)> is_reachable, std::function<void()> on_change)
+    : scheduler_(scheduler),
+      directory_(directory),
+      is_reachable_(std::move(is_reachable)),
+      on_change_(std::move(on_change)) {}
 
 const CatalogFeed::Catalog& CatalogFeed::get_catalog() {
   if (!query_ && scheduler_.now() >= next_check_at_) {
@@ -49,10 +54,25 @@ void CatalogFeed::list_streams(StreamKind kind) {
                                    });
 }
 
+Json CatalogFeed::check_stages() {
+  const TimePoint now = scheduler_.now();
+  Json summary = summarize_page(stages_);
+  auto previous_times = std::exchange(reachable_at_, {});
+  for (std::size_t index = 0; index < stages_.streams.size(); ++index) {
+    const Stream& stream = *stages_.streams[index];
+    if (!stream.is_running_feed()) continue;
+    const TimePoint reachable_at = reachable_at_[stream.id] =
+        is_reachable_(stream.origin)
+            ? now
+            : previous_times.try_emplace(stream.id, TimePoint::min()).first->second;
+    if (reachable_at < now - kSilenceTimeout) summary["streams"][index]["is_silent"] = true;
+  }
+  return summary;
+}
+
 void CatalogFeed::update_catalog(const CatalogPage& replays) {
-  Json message{{"type", "catalog"},
-               {"stages", summarize_page(stages_)},
-               {"replays", summarize_page(replays)}};
+  Json message{
+      {"type", "catalog"}, {"stages", check_stages()}, {"replays", summarize_page(replays)}};
   const std::string content = format_json(message);
   boost::crc_32_type checksum;
   checksum.process_bytes(content.data(), content.size());

@@ -12,6 +12,13 @@ constexpr unsigned kMessageBurstCount = 100;
 /// Any other message answers a page as well, and the kernel delays its acknowledgement for longer.
 constexpr Duration kPongDelay = 30ms;
 
+/// A phone has no routes, so it cannot tell.
+bool is_reachable(Node& node, NodeId destination) {
+  const auto& identity = node.get_config().identity;
+  return !identity || identity->get_id() == destination ||
+         node.get_router().find_route(destination);
+}
+
 }  // namespace
 
 PageSession::PageSession(PageService& service, PageLink& link, std::optional<cell::Client> client)
@@ -108,13 +115,14 @@ PageService::PageService(Node& node, PlayerService& players)
                players,
                node.get_cell()},
       // The other pages get the change with their next message, which spreads its airtime.
-      catalog_(context_.environment.scheduler, node.get_directory(), [this] {
-        for (PageSession& session : sessions_) {
-          if (session.catalog_tag_ == "" ||
-              context_.environment.now() < session.catalog_sent_at_ + 1s)
-            session.send_catalog();
-        }
-      }) {
+      catalog_(context_.environment.scheduler, node.get_directory(),
+               std::bind_front(is_reachable, std::ref(node)), [this] {
+                 for (PageSession& session : sessions_) {
+                   if (session.catalog_tag_ == "" ||
+                       context_.environment.now() < session.catalog_sent_at_ + 1s)
+                     session.send_catalog();
+                 }
+               }) {
   node.get_announcements().set_change_listener([this] {
     for (PageSession& session : sessions_) session.queue_announcements();
   });

@@ -121,8 +121,7 @@ void SegmentPusher::on_stream_resolved(const Result<StreamPtr>& result) {
   timer_.start_after(0s);
   if (stream_ && stream->version > stream_->version) {
     if (!subscription_.is_live) {
-      // A camera that lost power has published no final record.
-      end_segment_ = end_segment_.value_or(live_edge_ + 1);
+      is_superseded_ = true;
       live_origin_.reset();
       if (!transfer_) request_.reset();
       return;
@@ -131,6 +130,7 @@ void SegmentPusher::on_stream_resolved(const Result<StreamPtr>& result) {
     live_origin_.reset();
     subscription_.revision.reset();
     end_segment_.reset();
+    is_superseded_ = false;
     max_live_delay_ = kTuning.max_delay;
     is_jump_ = has_sent_segment_;
   } else if (!stream_ && !parse_version(subscription_.name)) {
@@ -152,6 +152,8 @@ void SegmentPusher::find_live_edge() {
 }
 
 void SegmentPusher::on_live_edge(const Result<SegmentNumber>& edge) {
+  // A camera that lost power has published no final record.
+  if (is_superseded_ && !end_segment_) end_segment_ = std::max(edge.value_or(0), live_edge_) + 1;
   if (!edge) {
     report_error(edge.error().code);
     skip_count_ = 0;
@@ -165,8 +167,8 @@ void SegmentPusher::on_live_edge(const Result<SegmentNumber>& edge) {
       stream_, *edge, context_.transport.estimate_publication_time({stream_->id, *edge}));
   live_origin_ = now() - position;
   if (next_segment_ && skip_count_ == 0) return;
-  // A page that is playing another version loses nothing by waiting for the usual delay.
-  if (is_jump_ && position < kTuning.start_delay - kSegmentDuration) {
+  // A page that started closer to a new feed's camera would never have time for enhancement layers.
+  if (position < kTuning.start_delay - kSegmentDuration) {
     retry_at_ = now() + kTuning.start_delay - kSegmentDuration - position;
   }
   const SegmentNumber start = std::min<SegmentNumber>(

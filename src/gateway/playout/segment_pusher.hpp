@@ -81,6 +81,8 @@ class SegmentPusher {
   StreamPtr stream_;
   /// Known once a feed has ended, or has been replaced without a final record.
   std::optional<SegmentNumber> end_segment_;
+  /// The feed has a newer version, to which the page has not subscribed.
+  bool is_superseded_ = false;
   /// When the live position was zero.
   std::optional<TimePoint> live_origin_;
   SegmentNumber live_edge_ = 0;

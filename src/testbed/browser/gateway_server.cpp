@@ -7,7 +7,7 @@ namespace ridgecast::testbed {
 namespace {
 
 /// The gzipped attendee page, and a key frame of a base layer.
-constexpr std::size_t kDocumentSize = 42'000;
+constexpr std::size_t kDocumentSize = 29'500;
 constexpr std::size_t kThumbnailSize = 9000;
 /// A connection with no request for this long is closed, and so is a silent channel.
 constexpr Duration kIdleTimeout = 30s;
@@ -23,9 +23,12 @@ class GatewayServer::Connection final : public gateway::PageLink {
         node_(server.host_.node),
         socket_(std::move(socket)),
         end_timer_(server.host_.get_scheduler(), on_ended) {
-    socket_->set_handlers(
-        {.on_message = [this](const Slices& slices) { on_message(decode_message(slices)); },
-         .on_closed = on_ended});
+    socket_->set_handlers({.on_message =
+                               [this](const Slices& slices) {
+                                 get_counters().increment("page.sent_bytes", count_bytes(slices));
+                                 on_message(decode_message(slices));
+                               },
+                           .on_closed = on_ended});
     end_timer_.start_after(kIdleTimeout);
   }
 
@@ -54,6 +57,8 @@ class GatewayServer::Connection final : public gateway::PageLink {
     MessageBody body = server_.backend_.build_body(response);
     header.layer_count = body.layer_count;
     header.size = body.get_size();
+    get_counters().increment("page.segments");
+    get_counters().increment("page.segment_bytes", header.size);
     socket_->set_category(response.category);
     send_message({MessageKind::segment, encode_pole_message(header), std::move(body)});
     return header;
@@ -67,8 +72,14 @@ class GatewayServer::Connection final : public gateway::PageLink {
   }
 
  private:
+  Counters& get_counters() { return node_.get_environment().counters; }
+
   void send_message(const Message& message) {
-    socket_->write(encode_message(message, server_.host_.slice_size));
+    TcpMessage encoded = encode_message(message, server_.host_.slice_size);
+    const std::size_t segment_size = message.body.layer_count > 0 ? message.body.get_size() : 0;
+    get_counters().increment("page.other_received_bytes",
+                             count_bytes(encoded.slices) - segment_size);
+    socket_->write(std::move(encoded));
   }
 
   void send_response(const Message& response) {
@@ -93,6 +104,9 @@ class GatewayServer::Connection final : public gateway::PageLink {
 
   void on_message(const Message& message) {
     end_timer_.start_after(kIdleTimeout);
+    if (message.kind <= MessageKind::upgrade_request)
+      get_counters().increment("page.http_requests");
+    if (message.kind >= MessageKind::text) get_counters().increment("page.sent_messages");
     switch (message.kind) {
       case MessageKind::document_request:
         return send_file(kDocumentSize, gateway::kPageFileDelay);
@@ -120,12 +134,14 @@ class GatewayServer::Connection final : public gateway::PageLink {
         node_.get_consumer(), node_.get_directory(),
         server_.backend_.get_players().get_live_edges(), *stream,
         [this](const Result<Segment>& segment) {
+          if (segment) get_counters().increment("page.thumbnail_bytes", kThumbnailSize);
           segment ? send_file(kThumbnailSize, gateway::kThumbnailDelay)
                   : send_response({MessageKind::response});
         });
   }
 
   void open_channel() {
+    get_counters().increment("page.channels");
     send_message({MessageKind::response});
     const Neighbor peer = socket_->get_peer();
     const cell::Client client{static_cast<ViewerId>(peer.address), [peer] { return peer.address; }};

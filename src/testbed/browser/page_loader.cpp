@@ -51,7 +51,11 @@ void PageLoader::send_request() {
 void PageLoader::on_response(const Message& response) {
   const Message request = *std::exchange(request_, std::nullopt);
   timer_.start_after(response.body.parts.empty() ? kRetryDelay : 0s);
-  if (on_loaded_) return std::exchange(on_loaded_, {})();
+  if (on_loaded_) {
+    // The gateway closes the connection of the document.
+    socket_.reset();
+    return std::exchange(on_loaded_, {})();
+  }
   if (!response.body.parts.empty()) loaded_ids_.push_back(request.text);
 }
 

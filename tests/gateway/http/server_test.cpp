@@ -196,6 +196,24 @@ TEST_F(ServerTest, AFloodOfWebSocketPingsIsLimited) {
   });
 }
 
+TEST_F(ServerTest, PacesOnlyTheResponsesThatHaveNoCategory) {
+  handle_request = [](Exchange& exchange) {
+    Response response{.body = std::make_shared<Bytes>(2000)};
+    if (exchange.get_request().path == "/segment") response.category = AccessCategory::video;
+    exchange.send_response(response);
+  };
+  start_server({.is_airtime_shared = true,
+                .unscheduled_byte_interval = 100us,
+                .unscheduled_burst_bytes = 1000});
+  for (int index = 0; index < 3; ++index)
+    read_until_closed(send_request("GET /segment HTTP/1.0\r\n\r\n"));
+  EXPECT_EQ(counters.get_value("gateway.paced_writes"), 0);
+  const TimePoint started_at = EventLoop::read_clock();
+  for (int index = 0; index < 3; ++index)
+    EXPECT_GT(read_until_closed(send_request("GET /page HTTP/1.0\r\n\r\n")).size(), 2000);
+  EXPECT_GE(EventLoop::read_clock() - started_at, (2 * 2000 - 1000) * 100us);
+}
+
 TEST_F(ServerTest, RejectsMalformedAndOversizedRequests) {
   start_server({.max_header_bytes = 200});
   const std::map<std::string, std::string> statuses_by_request{

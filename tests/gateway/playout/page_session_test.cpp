@@ -133,6 +133,31 @@ TEST_F(PageSessionTest, SendsTheCatalogOnlyWhenItDiffers) {
   EXPECT_EQ(link.list_values("catalog", "replays")[0]["total_count"], 1);
 }
 
+TEST_F(PageSessionTest, MarksAStageAsSilentWhileItsCameraIsUnreachable) {
+  const test::Camera camera(mesh, nodes[0]);
+  session.on_text(R"({"state":"idle","catalog":""})");
+  const auto is_silent_after = [&](int ping_count) {
+    for (int index = 0; index < ping_count; ++index) {
+      mesh.run_for(3s);
+      session.on_text(R"({"state":"idle"})");
+    }
+    return link.list_values("catalog", "stages").back()["streams"].at(0).contains("is_silent");
+  };
+  EXPECT_FALSE(is_silent_after(3));
+  mesh.set_link(nodes[0], nodes[1], 1);
+  EXPECT_TRUE(is_silent_after(15));
+  mesh.set_link(nodes[0], nodes[1], 0);
+  EXPECT_FALSE(is_silent_after(15));
+}
+
+TEST_F(PageSessionTest, WaitsUntilANewFeedAllowsTheUsualDelay) {
+  const test::Camera camera(mesh, nodes[0]);
+  start_watching();
+  ASSERT_TRUE(mesh.run_until([&] { return !link.list_values("segment", "number").empty(); }));
+  EXPECT_EQ(link.list_values("segment", "number")[0], 0);
+  EXPECT_GE(link.list_values("segment", "live_ms")[0], 5000);
+}
+
 TEST_F(PageSessionTest, ReportsAMissingNameOnceAndStartsWhenItAppears) {
   start_watching();
   mesh.run_for(5s);

@@ -1,36 +1,49 @@
-import { useState } from "preact/hooks";
-import { fetchCatalog, isLive, type Stream } from "../common/api";
+import { useEffect, useState } from "preact/hooks";
+import { getChannel } from "../channel/channel";
+import { fetchCatalog, isLive, type CatalogPage, type Stream } from "../common/api";
 import { formatAge, formatDuration, formatTitle } from "../common/format";
 import { useObservable } from "../common/observable";
-import { usePolling } from "../common/use_polling";
 import { copies } from "../copies/copy_store";
 import { listSavedStreams } from "../copies/saved_streams";
 import { StorageNote } from "./saved_videos";
 import { Thumbnail } from "./thumbnail";
 
-const BROWSING_REFRESH_MS = 3000;
-const WATCHING_REFRESH_MS = 15_000;
-const MAX_STAGE_COUNT = 100;
+/** The channel carries the first page. */
 const REPLAY_PAGE_SIZE = 12;
 
-function StreamCard({ stream, selectedName }: { stream: Stream; selectedName?: string }) {
+interface StreamCardProps {
+  stream: Stream;
+  selectedName?: string;
+  /** Present if the card stands for a stored copy. */
+  storedSeconds?: number;
+}
+
+function describeStream({ stream, storedSeconds }: StreamCardProps): string {
+  if (storedSeconds !== undefined)
+    return `${formatDuration(storedSeconds)} of ${formatDuration(stream.duration)} saved`;
+  if (stream.is_silent) return "No signal from the camera";
+  return stream.kind === "live" ? "Ended" : formatAge(stream.published_at);
+}
+
+function isOnAir(stream: Stream): boolean {
+  return isLive(stream) && !stream.is_silent;
+}
+
+function StreamCard(props: StreamCardProps) {
+  const { stream, selectedName, storedSeconds } = props;
+  const isReachable = useObservable(getChannel().isReachable);
   return (
     <a class="card" href={`#${stream.name}`} aria-current={stream.name === selectedName}>
       <div class="thumbnail">
-        <Thumbnail stream={stream} />
-        {isLive(stream) ? (
-          <span class="badge live">LIVE</span>
-        ) : (
-          <span class="badge">{formatDuration(stream.duration)}</span>
+        <Thumbnail stream={stream} isEnabled={!selectedName && isReachable} />
+        {isOnAir(stream) && <span class="badge live">LIVE</span>}
+        {!isLive(stream) && (
+          <span class="badge">{formatDuration(storedSeconds ?? stream.duration)}</span>
         )}
       </div>
       <div>
         <h3>{formatTitle(stream)}</h3>
-        {!isLive(stream) && (
-          <p class="secondary">
-            {stream.kind === "live" ? "Ended" : formatAge(stream.published_at)}
-          </p>
-        )}
+        {!isOnAir(stream) && <p class="secondary">{describeStream(props)}</p>}
       </div>
     </a>
   );
@@ -38,12 +51,13 @@ function StreamCard({ stream, selectedName }: { stream: Stream; selectedName?: s
 
 function SavedStreams({ selectedName }: { selectedName?: string }) {
   const savedStreams = listSavedStreams(useObservable(copies));
+  if (savedStreams.length === 0) return null;
   return (
     <>
-      {savedStreams.length > 0 && <h2>Saved on this phone</h2>}
-      <div class="replays">
-        {savedStreams.map(({ stream }) => (
-          <StreamCard key={stream.id} stream={stream} selectedName={selectedName} />
+      <h2>Saved on this phone</h2>
+      <div class="replays saved">
+        {savedStreams.map(({ stream, storedSeconds }) => (
+          <StreamCard key={stream.id} {...{ stream, selectedName, storedSeconds }} />
         ))}
       </div>
     </>
@@ -78,21 +92,39 @@ function Pager({ offset, totalCount, onChange }: PagerProps) {
   );
 }
 
+/** Returns the replays from `offset` on, or after a failure the page that it returned before. */
+function useReplayPage(firstPage?: CatalogPage) {
+  const [requestedPage, requestPage] = useState({ offset: 0 });
+  const [laterPage, setLaterPage] = useState<CatalogPage & { offset: number }>();
+  useEffect(() => {
+    const { offset } = requestedPage;
+    if (offset === 0) return setLaterPage(undefined);
+    let isCurrent = true;
+    fetchCatalog("clip", offset, REPLAY_PAGE_SIZE).then(
+      (page) => isCurrent && setLaterPage({ ...page, offset }),
+      console.warn,
+    );
+    return () => (isCurrent = false);
+  }, [requestedPage]);
+  return {
+    replays: laterPage ?? firstPage,
+    offset: laterPage?.offset ?? 0,
+    setOffset: (offset: number) => requestPage({ offset }),
+  };
+}
+
 export function Catalog({ selectedName }: { selectedName?: string }) {
-  const [offset, setOffset] = useState(0);
-  const intervalMs = selectedName ? WATCHING_REFRESH_MS : BROWSING_REFRESH_MS;
-  const stages = usePolling(() => fetchCatalog("live", 0, MAX_STAGE_COUNT), intervalMs, []);
-  const replays = usePolling(() => fetchCatalog("clip", offset, REPLAY_PAGE_SIZE), intervalMs, [
-    offset,
-  ]);
+  const catalog = useObservable(getChannel().catalog);
+  const isReachable = useObservable(getChannel().isReachable);
+  const { replays, offset, setOffset } = useReplayPage(catalog?.replays);
   const renderCard = (stream: Stream) => (
     <StreamCard key={stream.name} stream={stream} selectedName={selectedName} />
   );
-  const liveStages = stages.value?.streams.filter(isLive);
-  const endedStages = stages.value?.streams.filter((stream) => !isLive(stream)) ?? [];
+  const liveStages = catalog?.stages.streams.filter(isOnAir);
+  const endedStages = catalog?.stages.streams.filter((stream) => !isOnAir(stream)) ?? [];
   return (
     <nav class="catalog">
-      {stages.error !== undefined && (
+      {!isReachable && (
         <>
           <p class="notice">The festival network is out of reach. Reconnecting…</p>
           <SavedStreams selectedName={selectedName} />
@@ -102,11 +134,12 @@ export function Catalog({ selectedName }: { selectedName?: string }) {
       <div class="stages">{liveStages?.map(renderCard)}</div>
       {liveStages?.length === 0 && <p class="secondary">No stage is live right now.</p>}
       <h2>Newest replays</h2>
-      <div class="replays">{replays.value?.streams.map(renderCard)}</div>
-      {replays.value?.total_count === 0 && <p class="secondary">No replays yet.</p>}
-      <Pager offset={offset} totalCount={replays.value?.total_count ?? 0} onChange={setOffset} />
+      <div class="replays">{replays?.streams.map(renderCard)}</div>
+      {replays?.total_count === 0 && <p class="secondary">No replays yet.</p>}
+      <Pager offset={offset} totalCount={replays?.total_count ?? 0} onChange={setOffset} />
       {endedStages.length > 0 && <h2>Earlier on stage</h2>}
       <div class="replays">{endedStages.map(renderCard)}</div>
+      {isReachable && <SavedStreams selectedName={selectedName} />}
       <StorageNote />
     </nav>
   );

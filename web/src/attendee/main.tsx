@@ -1,8 +1,10 @@
 import "../common/base.css";
 import { render } from "preact";
+import { getChannel } from "../channel/channel";
 import { Header } from "../common/header";
 import { startSharing } from "../copies/copy_sharing";
 import { canDecodeNatively } from "../playback/decoder_probe";
+import { Announcements } from "../player/announcements";
 import { Player } from "../player/player";
 import { Catalog } from "./catalog";
 import { SharingSwitch } from "./saved_videos";
@@ -15,6 +17,7 @@ function AttendeePage({ name }: { name?: string }) {
         <SharingSwitch />
       </Header>
       <main>
+        {!name && <Announcements />}
         {name ? (
           <Player key={name} name={name} />
         ) : (
@@ -37,8 +40,16 @@ function renderPage(): void {
 
 addEventListener("hashchange", renderPage);
 renderPage();
-startSharing();
+startSharing(getChannel());
 // The probe has finished by the time of the first tap.
 void canDecodeNatively();
-// Browsers offer service workers only under HTTPS. A failed registration is repeated at the next visit.
-navigator.serviceWorker?.register("/service_worker.js").catch(console.warn);
+// Browsers install a web app only under HTTPS. A failed registration is repeated at the next visit.
+if (isSecureContext) {
+  document.head.append(
+    Object.assign(document.createElement("link"), {
+      rel: "manifest",
+      href: "/manifest.webmanifest",
+    }),
+  );
+  navigator.serviceWorker?.register("/service_worker.js").catch(console.warn);
+}

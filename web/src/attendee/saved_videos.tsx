@@ -14,7 +14,14 @@ export function SharingSwitch() {
       disabled={currentSettings.isBatterySaverOn}
       onClick={() => updateSettings({ isSharingAllowed: !isOn })}
     >
-      Share
+      <span>
+        Share
+        <small>
+          {currentSettings.isBatterySaverOn
+            ? "Battery saver keeps it off"
+            : "Passes video on to people nearby"}
+        </small>
+      </span>
     </button>
   );
 }

@@ -1,9 +1,10 @@
-// Serves the attendee's page from a cache, so that it opens with no network. The build prepends
-// CACHE_NAME, which changes with any file's content, and CACHED_PATHS.
-/* global CACHE_NAME, CACHED_PATHS */
+// Serves the attendee's page from a cache, so that it opens with no network. The WebAssembly
+// decoders join the cache only once a browser has needed them. The build prepends CACHE_NAME, which
+// changes with the page.
+/* global CACHE_NAME */
 
-async function fillCache() {
-  await (await caches.open(CACHE_NAME)).addAll(CACHED_PATHS);
+async function cachePage() {
+  await (await caches.open(CACHE_NAME)).add("/");
   await self.skipWaiting();
 }
 
@@ -11,11 +12,20 @@ async function deleteOtherCaches() {
   for (const name of await caches.keys()) if (name !== CACHE_NAME) await caches.delete(name);
 }
 
-addEventListener("install", (event) => event.waitUntil(fillCache()));
+/** The cache is optional: its failure must not fail the request. */
+async function fetchThroughCache(request, path) {
+  const cache = await caches.open(CACHE_NAME).catch(() => undefined);
+  const cached = await cache?.match(path, { ignoreVary: true }).catch(() => undefined);
+  if (cached) return cached;
+  const response = await fetch(request);
+  if (response.ok) cache?.put(path, response.clone()).catch(console.warn);
+  return response;
+}
+
+addEventListener("install", (event) => event.waitUntil(cachePage()));
 addEventListener("activate", (event) => event.waitUntil(deleteOtherCaches()));
 addEventListener("fetch", (event) => {
   const { pathname } = new URL(event.request.url);
-  if (!CACHED_PATHS.includes(pathname)) return;
-  const cached = caches.match(pathname, { cacheName: CACHE_NAME, ignoreVary: true });
-  event.respondWith(cached.then((response) => response ?? fetch(event.request)));
+  if (pathname === "/" || pathname.startsWith("/assets/"))
+    event.respondWith(fetchThroughCache(event.request, pathname));
 });

@@ -1,55 +1,75 @@
 import { useEffect, useRef } from "preact/hooks";
-import { fetchBytes, getMediaUrl, isLive, waitForCapacity, type Stream } from "../common/api";
+import { fetchBytes, isLive, type Stream } from "../common/api";
+import { MseSink } from "../playback/mse_sink";
+import { drawNativePicture } from "../playback/picture_decoder";
 import { demuxFragment } from "../playback/wasm/mp4_demuxer";
 import { drawImage, WasmDecoder } from "../playback/wasm/wasm_decoder";
 
 const LIVE_REFRESH_MS = 60_000;
-const RETRY_DELAY_MS = 5000;
+const MIN_RETRY_DELAY_MS = 5000;
+/** With this many undecodable thumbnails in a row, the browser has no working decoder. */
+const MAX_DECODE_FAILURE_COUNT = 3;
 
-let sharedDecoder: WasmDecoder | undefined;
+let wasmDecoder: WasmDecoder | undefined;
+let decodeFailureCount = 0;
+/** Thumbnails load one at a time, so they need one connection. */
+let taskQueue = Promise.resolve();
+
+function canDecodeThumbnails(): boolean {
+  const hasDecoder = MseSink.isSupported() || WasmDecoder.isSupported();
+  return hasDecoder && decodeFailureCount < MAX_DECODE_FAILURE_COUNT;
+}
 
 /** A pole has no decoder, so a thumbnail is one VP9 key frame. */
-async function fetchThumbnail(stream: Stream): Promise<ImageData> {
-  await waitForCapacity();
-  const { body } = await fetchBytes(getMediaUrl(stream, "thumbnail.mp4"), { priority: "low" });
-  return (sharedDecoder ??= new WasmDecoder()).decodeFrame(demuxFragment(body)[0]!.samples[0]!);
+async function drawThumbnail(canvas: HTMLCanvasElement, file: ArrayBuffer): Promise<void> {
+  try {
+    await drawNativePicture(canvas, file, "picture").catch(async () => {
+      wasmDecoder ??= new WasmDecoder();
+      drawImage(canvas, await wasmDecoder.decodeFrame(demuxFragment(file)[0]!.samples[0]!));
+    });
+    canvas.classList.add("loaded");
+    decodeFailureCount = 0;
+  } catch {
+    decodeFailureCount++;
+  }
 }
 
-/** A browser opens six connections to a host. Thumbnails take two, so video never waits for one. */
-const taskQueues = [Promise.resolve(), Promise.resolve()];
-
-function enqueueTask(task: () => Promise<void>): void {
-  taskQueues.push(taskQueues.shift()!.then(task));
-}
-
-/** Loads only while it is on screen, because each thumbnail costs airtime. */
-export function Thumbnail({ stream }: { stream: Stream }) {
+/** Loads only while it is on screen and `isEnabled`, because each thumbnail costs airtime. */
+export function Thumbnail({ stream, isEnabled }: { stream: Stream; isEnabled: boolean }) {
   const canvasRef = useRef<HTMLCanvasElement>(null);
+  const loadedName = useRef<string>();
   useEffect(() => {
+    if (!isEnabled) return;
     const canvas = canvasRef.current!;
+    let isActive = true;
     let timer: number | undefined;
+    let retryDelayMs = MIN_RETRY_DELAY_MS;
     const observeAfter = (delayMs: number) => {
-      if (canvas.isConnected) timer = setTimeout(() => observer.observe(canvas), delayMs);
+      if (isActive) timer = setTimeout(() => observer.observe(canvas), delayMs);
     };
     const loadThumbnail = async () => {
+      if (!isActive || !canDecodeThumbnails()) return;
       try {
-        drawImage(canvas, await fetchThumbnail(stream));
-        canvas.classList.add("loaded");
+        await drawThumbnail(canvas, await fetchBytes(`/hls${stream.versioned_name}/thumbnail.mp4`));
+        loadedName.current = stream.versioned_name;
         if (isLive(stream)) observeAfter(LIVE_REFRESH_MS);
       } catch {
-        observeAfter(RETRY_DELAY_MS);
+        observeAfter(retryDelayMs);
+        retryDelayMs *= 2;
       }
     };
     const observer = new IntersectionObserver((entries) => {
       if (!entries.some((entry) => entry.isIntersecting)) return;
       observer.disconnect();
-      enqueueTask(loadThumbnail);
+      taskQueue = taskQueue.then(loadThumbnail);
     });
-    observer.observe(canvas);
+    if (loadedName.current !== stream.versioned_name) observer.observe(canvas);
+    else if (isLive(stream)) observeAfter(LIVE_REFRESH_MS);
     return () => {
+      isActive = false;
       clearTimeout(timer);
       observer.disconnect();
     };
-  }, [stream.versioned_name]);
+  }, [stream.versioned_name, isEnabled]);
   return <canvas ref={canvasRef} />;
 }

@@ -1,13 +1,7 @@
-import { sleep } from "./async";
-
 export const SEGMENT_SECONDS = 2;
 export const MAX_LAYER_COUNT = 4;
 /** The gateway ends every request within 10 s. */
 const REQUEST_TIMEOUT_MS = 12_000;
-const QUIET_MARGIN_MS = 2000;
-
-/** After a refusal, optional requests wait until this time, which is after the retry. */
-let quietUntil = 0;
 
 export interface Stream {
   id: string;
@@ -15,23 +9,20 @@ export interface Stream {
   versioned_name: string;
   kind: "live" | "clip";
   title: string;
-  layer_kbps: number[];
   /** Null while a live feed runs. */
   segment_count: number | null;
   duration: number;
   published_at: number;
+  /** In the channel's catalogue: the feed has not ended, but its camera sends nothing. */
+  is_silent?: true;
   cut: { source: string; first_segment: number } | null;
 }
 
 export interface ResolvedStream extends Stream {
-  published_segment_count: number;
+  revision: number;
+  layer_kbps: number[];
   /** The segments before this one have expired, or are about to. */
   start_segment?: number;
-}
-
-export interface RunningFeed extends ResolvedStream {
-  /** How many seconds the camera has captured. */
-  live_position: number;
 }
 
 export interface CatalogPage {
@@ -44,8 +35,6 @@ export class GatewayError extends Error {
   constructor(
     readonly code: string,
     message: string,
-    /** From the Retry-After header; 0 without one. */
-    readonly retryAfterMs: number,
   ) {
     super(message);
   }
@@ -59,25 +48,6 @@ function parseJson<Value>(body: ArrayBuffer): Value {
   return JSON.parse(new TextDecoder().decode(body)) as Value;
 }
 
-export interface Timeouts {
-  headerMs?: number;
-  /** The longest silence within the body. */
-  idleMs?: number;
-  totalMs?: number;
-}
-
-/** Calls `onProgress` before each wait for more of the body. */
-async function readBody(response: Response, onProgress: () => void): Promise<ArrayBuffer> {
-  const reader = response.body!.getReader();
-  const chunks = [];
-  for (;;) {
-    onProgress();
-    const { value } = await reader.read();
-    if (!value) return joinBytes(chunks).buffer;
-    chunks.push(value);
-  }
-}
-
 export function joinBytes(parts: Uint8Array[]): Uint8Array<ArrayBuffer> {
   const bytes = new Uint8Array(parts.reduce((size, part) => size + part.length, 0));
   let offset = 0;
@@ -88,68 +58,34 @@ export function joinBytes(parts: Uint8Array[]): Uint8Array<ArrayBuffer> {
   return bytes;
 }
 
-export async function fetchBytes(
-  url: string,
-  options: RequestInit = {},
-  { headerMs = REQUEST_TIMEOUT_MS, totalMs = REQUEST_TIMEOUT_MS, idleMs = totalMs }: Timeouts = {},
-) {
-  // AbortSignal.any() would do this, but Safari has it only from 17.4.
+export async function fetchBytes(url: string, options: RequestInit = {}): Promise<ArrayBuffer> {
+  // AbortSignal.timeout() would do this, but Safari has it only from 16.
   const request = new AbortController();
-  const abortRequest = () => request.abort();
-  let idleTimer = setTimeout(abortRequest, headerMs);
-  const totalTimer = setTimeout(abortRequest, totalMs);
-  options.signal?.addEventListener("abort", abortRequest);
+  const timer = setTimeout(() => request.abort(), REQUEST_TIMEOUT_MS);
   try {
     const response = await fetch(url, { ...options, signal: request.signal });
-    const headersReceivedAt = performance.now();
-    const body = await readBody(response, () => {
-      clearTimeout(idleTimer);
-      idleTimer = setTimeout(abortRequest, idleMs);
-    });
-    options.signal?.throwIfAborted();
-    const transferMs = performance.now() - headersReceivedAt;
-    if (response.ok) return { body, headers: response.headers, transferMs };
+    const body = await response.arrayBuffer();
+    if (response.ok) return body;
     const { error } = parseJson<{ error: { code: string; message: string } }>(body);
-    const retryAfterMs = 1000 * Number(response.headers.get("Retry-After"));
-    if (retryAfterMs > 0) quietUntil = performance.now() + retryAfterMs + QUIET_MARGIN_MS;
-    throw new GatewayError(error.code, error.message, retryAfterMs);
+    throw new GatewayError(error.code, error.message);
   } finally {
-    clearTimeout(idleTimer);
-    clearTimeout(totalTimer);
-    options.signal?.removeEventListener("abort", abortRequest);
+    clearTimeout(timer);
   }
 }
 
-export async function fetchJson<Value>(
-  url: string,
-  options?: RequestInit,
-  timeouts?: Timeouts,
-): Promise<Value> {
-  return parseJson((await fetchBytes(url, options, timeouts)).body);
+export async function fetchJson<Value>(url: string, options?: RequestInit): Promise<Value> {
+  return parseJson(await fetchBytes(url, options));
 }
 
-/** Resolves once the pole no longer refuses this page, so that a full pole gets no optional requests. */
-export async function waitForCapacity(): Promise<void> {
-  while (performance.now() < quietUntil) await sleep(quietUntil - performance.now());
-}
-
-export async function fetchCatalog(kind: Stream["kind"], offset: number, limit: number) {
-  await waitForCapacity();
+export function fetchCatalog(kind: Stream["kind"], offset: number, limit: number) {
   return fetchJson<CatalogPage>(`/api/catalog?kind=${kind}&offset=${offset}&limit=${limit}`);
 }
 
-export function getMediaUrl(stream: Stream, fileName: string): string {
-  return `/hls${stream.versioned_name}/${fileName}`;
-}
-
-export function isLive(stream: ResolvedStream): stream is RunningFeed;
-export function isLive(stream: Stream): boolean;
 export function isLive(stream: Stream): boolean {
   return stream.segment_count === null;
 }
 
-/** Returns the live `stream` as if it had ended after its published segments. */
-export function toEndedStream(stream: ResolvedStream): ResolvedStream {
-  const duration = stream.published_segment_count * SEGMENT_SECONDS;
-  return { ...stream, segment_count: stream.published_segment_count, duration };
+/** Returns the live `stream` as if it had ended after `segmentCount` segments. */
+export function toEndedStream(stream: ResolvedStream, segmentCount: number): ResolvedStream {
+  return { ...stream, segment_count: segmentCount, duration: segmentCount * SEGMENT_SECONDS };
 }

@@ -11,3 +11,16 @@ export function waitForEvent(target: EventTarget, type: string): Promise<void> {
     target.addEventListener("error", () => reject(new Error(`error before ${type}`)), options);
   }).finally(() => listeners.abort());
 }
+
+export class TimeoutError extends Error {}
+
+/** Settles like `promise`, or rejects with a TimeoutError after `timeoutMs`. */
+export function withTimeout<Value>(promise: Promise<Value>, timeoutMs: number): Promise<Value> {
+  return new Promise((resolve, reject) => {
+    const timer = setTimeout(
+      () => reject(new TimeoutError(`no result in ${timeoutMs} ms`)),
+      timeoutMs,
+    );
+    promise.then(resolve, reject).finally(() => clearTimeout(timer));
+  });
+}

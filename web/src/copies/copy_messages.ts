@@ -71,11 +71,11 @@ export function encodeChunks(
     );
 }
 
-export function decodePoleMessage(message: ArrayBuffer): {
+export function decodePoleMessage(message: Uint8Array): {
   nextOfferDelayMs?: number;
   read?: ReadRequest;
 } {
-  const view = new DataView(message);
+  const view = new DataView(message.buffer, message.byteOffset, message.length);
   if (view.getUint8(0) === OFFER_REPLY) return { nextOfferDelayMs: 1000 * view.getUint16(1) };
   if (view.getUint8(0) !== READ_REQUEST) return {};
   return {

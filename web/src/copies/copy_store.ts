@@ -1,12 +1,16 @@
 import type { ResolvedStream } from "../common/api";
-import { waitForEvent } from "../common/async";
+import { sleep, waitForEvent, withTimeout } from "../common/async";
 import { Observable } from "../common/observable";
 
 export const MAX_STORE_BYTES = 256 * 2 ** 20;
 /** The segment number of a stream's initialisation segment, which has its signed records. */
 export const INIT_SEGMENT = 0xffff_ffff;
+/** IndexedDB can hang. Playback then goes on without it, and its backlog stays bounded. */
+const INDEX_TIMEOUT_MS = 500;
+const READ_TIMEOUT_MS = 3000;
+const MAX_PENDING_CHANGE_COUNT = 32;
 
-/** Describes one stored response of the gateway. */
+/** Describes one stored segment. */
 export interface Copy {
   stream: ResolvedStream;
   segment: number;
@@ -69,17 +73,19 @@ async function loadIndex(): Promise<void> {
 
 /** Changes run one at a time, so that each sees the index that the previous one left. */
 let changeQueue = loadIndex();
+let pendingChangeCount = 0;
+const indexLoaded = Promise.race([changeQueue, sleep(INDEX_TIMEOUT_MS)]);
 
 function enqueueChange(change: () => Promise<void>): void {
-  changeQueue = changeQueue.then(change);
+  pendingChangeCount++;
+  changeQueue = changeQueue.then(change).finally(() => pendingChangeCount--);
 }
 
 // Another tab may have changed the store.
 addEventListener("visibilitychange", () => enqueueChange(loadIndex));
 
-export async function listCopies(): Promise<Copy[]> {
-  await changeQueue;
-  return copies.value;
+export function waitForIndex(): Promise<void> {
+  return indexLoaded;
 }
 
 export function countBytes(selected: Copy[]): number {
@@ -91,10 +97,11 @@ export function findCopy(stream: ResolvedStream, segment: number): Copy | undefi
 }
 
 export function readBody({ stream, segment }: Copy): Promise<ArrayBuffer | undefined> {
-  return runTransaction(
+  const body = runTransaction(
     "readonly",
     (_, bodies) => bodies.get(formatKey(stream, segment)) as IDBRequest<ArrayBuffer>,
   );
+  return withTimeout(body, READ_TIMEOUT_MS).catch(() => undefined);
 }
 
 async function eraseCopies(isSelected: (copy: Copy) => boolean): Promise<void> {
@@ -123,6 +130,7 @@ async function evictCopies(maxByteCount: number, keptStreamId: string): Promise<
   await eraseCopies(({ stream }) => !usedIds.has(stream.id));
 }
 
+/** Replaces a stored copy only if it has fewer layers. */
 export function saveCopy(
   stream: ResolvedStream,
   segment: number,
@@ -130,14 +138,16 @@ export function saveCopy(
   body: ArrayBuffer,
 ): void {
   const copy = { stream, segment, layerCount, byteCount: body.byteLength, savedAt: Date.now() };
+  if (pendingChangeCount >= MAX_PENDING_CHANGE_COUNT) return;
   enqueueChange(async () => {
-    if (findCopy(stream, segment)) return;
+    const replaced = findCopy(stream, segment);
+    if (replaced && replaced.layerCount >= layerCount) return;
     await evictCopies(MAX_STORE_BYTES - copy.byteCount, stream.id);
     const savedKey = await runTransaction("readwrite", (index, bodies) => {
       bodies.put(body, formatKey(stream, segment));
       return index.put(copy, formatKey(stream, segment));
     });
-    if (savedKey) copies.value = [...copies.value, copy];
+    if (savedKey) copies.value = [...copies.value.filter((other) => other !== replaced), copy];
     // The browser's quota is below MAX_STORE_BYTES.
     else await evictCopies(countBytes(copies.value) - 2 * copy.byteCount, stream.id);
   });

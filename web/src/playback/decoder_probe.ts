@@ -1,45 +1,41 @@
-import { fetchBytes } from "../common/api";
-import { sleep, waitForEvent } from "../common/async";
+import { TimeoutError } from "../common/async";
+import type { SinkFactory } from "./media_sink";
 import { MseSink } from "./mse_sink";
+import { drawNativePicture } from "./picture_decoder";
 // Six four-layer frames, 360 lines at the top, that turn from red to green. See docs/gateway.md.
-import probeUrl from "./probe.mp4";
+import probeUrl from "./probe.mp4?inline";
+import { WasmDecoder } from "./wasm/wasm_decoder";
+import { WasmSink } from "./wasm/wasm_sink";
 
-const PROBE_TIMEOUT_MS = 3000;
 const PROBE_RESOLUTION = 360;
 const PROBE_POSITION = 0.15;
 
-/** Resolves to true if `sink` shows the top layer of an inter frame, in the right colour. */
-async function decodeProbe(sink: MseSink, probe: ArrayBuffer): Promise<boolean> {
-  const video = sink.element;
-  // WebKitGTK fails a seek that precedes the first decoded frame.
-  await Promise.all([waitForEvent(video, "loadeddata"), sink.openStream(probe, "video")]);
-  sink.endStream();
-  video.currentTime = PROBE_POSITION;
-  await waitForEvent(video, "seeked");
-  const context = document.createElement("canvas").getContext("2d")!;
-  context.drawImage(video, 0, 0, 1, 1);
-  const [red = 0, green = 0] = context.getImageData(0, 0, 1, 1).data;
-  return sink.getStatus().resolution === PROBE_RESOLUTION && green > 200 && red < 60;
-}
-
+/** Resolves to true if the browser shows the top layer of an inter frame, in the right colour. */
 async function probeNativeDecoder(): Promise<boolean> {
   if (!MseSink.isSupported()) return false;
-  const { body } = await fetchBytes(probeUrl);
-  // A hidden page decodes nothing, and gets no animation frames.
-  await new Promise(requestAnimationFrame);
-  const sink = new MseSink();
-  const isDecoded = decodeProbe(sink, body).catch(() => false);
-  const timeout = sleep(PROBE_TIMEOUT_MS).then(() => false);
-  return Promise.race([isDecoded, timeout]).finally(() => sink.close());
+  const probe = Uint8Array.from(atob(probeUrl.split(",")[1]!), (byte) => byte.charCodeAt(0));
+  const canvas = document.createElement("canvas");
+  const context = await drawNativePicture(canvas, probe.buffer, "video", PROBE_POSITION);
+  const [red = 0, green = 0] = context.getImageData(0, 0, 1, 1).data;
+  return canvas.height === PROBE_RESOLUTION && green > 200 && red < 60;
 }
 
 let probeResult: Promise<boolean> | undefined;
 
-/** Runs the probe once. If it cannot be fetched, the next call tries again. */
+/** Runs the probe once. After a timeout the next call tries again, since a tap may be what it lacked. */
 export function canDecodeNatively(): Promise<boolean> {
-  probeResult ??= probeNativeDecoder().catch(() => {
-    probeResult = undefined;
-    return true;
-  });
-  return probeResult;
+  return (probeResult ??= probeNativeDecoder().catch((error: unknown) => {
+    if (error instanceof TimeoutError) probeResult = undefined;
+    return false;
+  }));
+}
+
+/** Resolves to the sinks that this browser has, the best first. */
+export async function listSinkFactories(): Promise<SinkFactory[]> {
+  const factories: SinkFactory[] = [];
+  if (await canDecodeNatively()) factories.push(() => new MseSink());
+  if (WasmDecoder.isSupported()) factories.push(() => new WasmSink());
+  // The base layer alone is ordinary VP9.
+  if (MseSink.isSupported()) factories.push(() => new MseSink(1));
+  return factories;
 }

@@ -1,5 +1,5 @@
-/** "video" includes the sound. */
-export type MediaType = "video" | "audio";
+/** "video" includes the sound, and "picture" has none. */
+export type MediaType = "video" | "audio" | "picture";
 
 /**
  * Decodes and presents fMP4 segments. Positions are seconds on the timeline of the stream. Calls of
@@ -21,6 +21,9 @@ export interface MediaSink {
   setMuted(isMuted: boolean): void;
   close(): void;
 }
+
+/** Throws if the browser denies a facility that the sink needs. */
+export type SinkFactory = () => MediaSink;
 
 export interface SinkStatus {
   position: number;

@@ -3,13 +3,15 @@ import { waitForEvent } from "../common/async";
 import type { MediaSink, MediaType, SinkStatus } from "./media_sink";
 
 const BACK_BUFFER_SECONDS = 10;
+const VIDEO_CODEC = "vp09.00.31.08";
 
 type MediaSourceClasses = Partial<Record<"MediaSource" | "ManagedMediaSource", typeof MediaSource>>;
 const classes: MediaSourceClasses = window;
 const MediaSourceClass = classes.MediaSource ?? classes.ManagedMediaSource;
 
 function findMimeType(mediaType: MediaType): string | undefined {
-  const videoCodec = mediaType === "video" ? "vp09.00.31.08," : "";
+  if (mediaType === "picture") return `video/mp4; codecs="${VIDEO_CODEC}"`;
+  const videoCodec = mediaType === "video" ? `${VIDEO_CODEC},` : "";
   // Safari accepts only the name of the MP4 sample entry, "Opus", and WebKitGTK only "opus".
   return ["Opus", "opus"]
     .map((audioCodec) => `${mediaType}/mp4; codecs="${videoCodec}${audioCodec}"`)
@@ -19,30 +21,36 @@ function findMimeType(mediaType: MediaType): string | undefined {
 /** Plays through the browser's own decoders, with Media Source Extensions. */
 export class MseSink implements MediaSink {
   readonly element = document.createElement("video");
-  readonly maxLayerCount = MAX_LAYER_COUNT;
   #source!: MediaSource;
   #buffer!: SourceBuffer;
   #initSegment!: ArrayBuffer;
   /** A video element can seek only to a position that is already buffered. */
   #pendingPosition?: number;
   #isPaused = false;
+  #hasDecodedFrame = false;
+  #isEndPending = false;
 
   static isSupported(): boolean {
     return findMimeType("video") !== undefined;
   }
 
-  constructor() {
+  constructor(readonly maxLayerCount = MAX_LAYER_COUNT) {
     this.element.playsInline = true;
     this.element.preload = "auto";
     // Safari opens a ManagedMediaSource only if AirPlay is disabled.
     this.element.disableRemotePlayback = true;
+    this.element.onloadeddata = () => {
+      this.#hasDecodedFrame = true;
+      if (this.#isEndPending) this.endStream();
+    };
     // The operating system pauses and resumes too, such as for a phone call.
     this.element.onpause = this.element.onplay = () => {
-      this.#isPaused = this.element.paused && !this.element.ended && !this.element.error;
+      if (!this.element.error) this.#isPaused = this.element.paused && !this.element.ended;
     };
   }
 
   async openStream(initSegment: ArrayBuffer, mediaType: MediaType): Promise<void> {
+    this.#hasDecodedFrame = this.#isEndPending = false;
     this.#source = new MediaSourceClass!();
     this.element.src = URL.createObjectURL(this.#source);
     await waitForEvent(this.#source, "sourceopen");
@@ -55,6 +63,7 @@ export class MseSink implements MediaSink {
 
   async seekTo(position: number): Promise<void> {
     this.#pendingPosition = position;
+    this.#isEndPending = false;
     await this.#removeBefore(Infinity);
     // Until it is reset, WebKitGTK's demuxer mistimes every segment before the first that it parsed.
     this.#buffer.abort();
@@ -76,7 +85,12 @@ export class MseSink implements MediaSink {
   }
 
   endStream(): void {
-    if (this.#source.readyState === "open") this.#source.endOfStream();
+    // WebKitGTK crashes if the stream ends before it has decoded the first frame.
+    if (!this.#hasDecodedFrame) {
+      this.#isEndPending = true;
+    } else if (this.#source.readyState === "open" && !this.#buffer.updating) {
+      this.#source.endOfStream();
+    }
   }
 
   getStatus(): SinkStatus {

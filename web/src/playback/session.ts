@@ -1,271 +1,378 @@
-import {
-  fetchJson,
-  hasErrorCode,
-  isLive,
-  SEGMENT_SECONDS,
-  toEndedStream,
-  type ResolvedStream,
-  type RunningFeed,
-} from "../common/api";
-import { sleep } from "../common/async";
-import { copies, deleteCopies, listCopies } from "../copies/copy_store";
-import { findNextSavedPosition, listSavedStreams } from "../copies/saved_streams";
-import type { MediaSink, SinkStatus } from "./media_sink";
-import { SegmentLoader } from "./segment_loader";
+import type { Channel, Subscriber } from "../channel/channel";
+import type { Subscription } from "../channel/messages";
+import { DEFAULT_SEGMENT, VIEWER_STATES } from "../channel/player_policy";
+import type { ReceivedSegment, Rendition } from "../channel/segment_assembler";
+import { isLive, SEGMENT_SECONDS, toEndedStream, type ResolvedStream } from "../common/api";
+import { settings } from "../common/settings";
+import type { SinkFactory, SinkStatus } from "./media_sink";
+import { SINK_TIMEOUT_MS, SinkDriver } from "./sink_driver";
+import { StoredVideo } from "./stored_video";
 
-const RESOLVE_INTERVAL_MS = 2000;
-/** A stored video plays if the pole takes longer to name its latest version. */
-const SAVED_RESOLVE_TIMEOUT_MS = 1500;
-/** While a live viewer gets segments this often, the name is not resolved again. */
-const LIVE_POSITION_LIFETIME_MS = 3500;
-/** With less delay, the buffer would be too short ever to wait for enhancement layers. */
-const MIN_LIVE_DELAY_SECONDS = 4.7;
-/** A live viewer who falls this far behind, as in an outage, skips forward. */
-const MAX_LIVE_DELAY_SECONDS = 7.9;
+/** A stored video plays if the pole takes longer to send its first segment. */
+const SAVED_OPEN_DELAY_MS = 1500;
+/** The end of a live seek bar is this far behind the camera. */
+const LIVE_DELAY_SECONDS = 6;
 /** A picture that is frozen for this long is reported as an outage. */
 const OUTAGE_THRESHOLD_MS = 3000;
 const STALL_THRESHOLD_MS = 500;
+/** A sink stops a few frames before the end of its buffer. */
+const EMPTY_BUFFER_MS = 500;
 
 export type Failure = "not_found" | "withdrawn" | "undecodable";
 export type Phase = "loading" | "playing" | "paused" | "ended" | "outage" | "refused" | Failure;
 
 export interface SessionStatus extends SinkStatus {
   phase: Phase;
+  element?: HTMLElement;
   stream?: ResolvedStream;
   /** The last position to which the viewer can seek. */
   endPosition: number;
   isFollowingLive: boolean;
   /** The feed has restarted, and the viewer is still at a position in its previous version. */
   hasNewerVersion: boolean;
+  acceptsSoundOnly: boolean;
   isSoundOnly: boolean;
   layerCount: number;
 }
 
-/** One viewer watching one name. It follows a live name to each new version. */
-export class Session {
-  readonly #loader: SegmentLoader;
-  readonly #lifetime = new AbortController();
-  #stream?: ResolvedStream;
-  #newerVersion?: ResolvedStream;
+/** One viewer watching one name: it joins the channel, the sink, the store and the controls. */
+export class Session implements Subscriber {
+  readonly #sink: SinkDriver;
+  readonly #stored: StoredVideo;
+  /** The layer count of each buffered segment, by segment number. */
+  readonly #layerCounts = new Map<number, number>();
+  readonly #openedAt = performance.now();
+  #rendition?: Rendition;
   #failure?: Failure;
+  /** The subscription names the version of `#rendition`, not whichever is the latest. */
+  #isPinned = false;
   #isFollowingLive = true;
-  /** No pole resolved the name, so `#stream` describes the stored copies. */
+  #acceptsSoundOnly = false;
+  /** No pole has sent `#rendition`, so it describes the stored copies. */
   #isOpenedFromStore = false;
-  #livePositionExpiresAt = 0;
-  #streamUpdatedAt = 0;
-  #lastPosition = 0;
+  /** The browser, not the viewer, has paused the video because the page is hidden. */
+  #isSuspended = false;
+  /** The reading of performance.now() at which the live position was 0. */
+  #liveOrigin = 0;
+  #maxLayerCount = 0;
+  #lastStatus?: SinkStatus;
   #progressedAt = performance.now();
+  #starvedAt = performance.now();
 
   constructor(
     private readonly name: string,
-    readonly sink: MediaSink,
+    private readonly channel: Channel,
+    sinkFactories: SinkFactory[],
   ) {
-    this.#loader = new SegmentLoader(sink, {
-      getStream: () => this.#stream!,
-      onLivePosition: (livePosition) => this.#updateLivePosition(livePosition),
-      onFailure: (error) =>
-        hasErrorCode(error, "withdrawn")
-          ? void this.#skipExpiredSegments()
-          : this.#failSession("undecodable"),
-    });
-    void this.#followName(name);
+    this.#stored = new StoredVideo(name);
+    this.#sink = new SinkDriver(sinkFactories, () => this.#resumePlayback());
+    channel.subscriber = this;
+    this.#resumePlayback();
   }
 
   seekTo(position: number): void {
-    if (!this.#stream || this.#failure) return;
+    const stream = this.#rendition?.stream;
+    if (!stream || this.#failure) return;
     const endPosition = this.#getEndPosition();
-    this.#isFollowingLive = isLive(this.#stream) && position > endPosition - SEGMENT_SECONDS;
-    const startPosition = (this.#stream.start_segment ?? 0) * SEGMENT_SECONDS;
+    if (isLive(stream) && position > endPosition - SEGMENT_SECONDS) return this.#requestLatest();
+    this.#isFollowingLive = false;
+    const startPosition = (stream.start_segment ?? 0) * SEGMENT_SECONDS;
     // The very end of a clip has no frame.
-    const clampedPosition = Math.max(startPosition, Math.min(position, endPosition - 0.1));
-    this.#loader.loadFrom(this.#isFollowingLive ? endPosition : clampedPosition);
+    this.#requestPosition(Math.max(startPosition, Math.min(position, endPosition - 0.1)));
   }
 
   returnToLive(): void {
-    this.#openNewerVersion();
-    this.seekTo(Infinity);
-    this.sink.setPaused(false);
+    this.#sink.setPaused(false);
+    this.#requestLatest();
   }
 
   playSoundOnly(): void {
-    this.#loader.selectSoundOnly();
-    this.#progressedAt = performance.now();
-    this.seekTo(this.#isFollowingLive ? Infinity : this.sink.getStatus().position);
+    this.#acceptsSoundOnly = true;
+    this.channel.policy.onSubscriptionChanged();
+    this.channel.runPolicy();
   }
 
   setPaused(isPaused: boolean): void {
-    if (!isPaused && this.sink.getStatus().hasEnded) this.seekTo(0);
-    this.sink.setPaused(isPaused);
+    if (!isPaused && this.#sink.pollStatus().hasEnded) this.seekTo(0);
+    this.#sink.setPaused(isPaused);
   }
 
-  /** Call several times a second: the calls also detect a frozen picture. */
+  setMuted(isMuted: boolean): void {
+    this.#sink.setMuted(isMuted);
+  }
+
+  /** Call several times a second: the calls also tell the policy how playback is going. */
   pollStatus(): SessionStatus {
-    const status = this.sink.getStatus();
-    if (status.hasDecodeError) this.#failSession("undecodable");
-    // The lock screen, a headset or a phone call can pause the sink too.
-    if (status.isPaused) this.#isFollowingLive = false;
-    if (status.hasEnded && this.#openNewerVersion()) this.seekTo(0);
-    if (status.position !== this.#lastPosition || status.isPaused || status.hasEnded) {
-      this.#lastPosition = status.position;
-      this.#progressedAt = performance.now();
-    }
-    const layerCount = this.#loader.getLayerCount(status.position);
-    const phase = this.#failure ?? this.#getPhase(status, layerCount !== undefined);
+    const status = this.#sink.pollStatus();
+    const hasNewerVersion = this.#hasNewerVersion();
+    const bufferedMs = this.#getBufferedMs(status.position);
+    this.#trackProgress(status, bufferedMs);
+    const phase = this.#failure ?? this.#getPhase(status, bufferedMs);
+    if (!this.#failure) this.#updatePolicy(status, bufferedMs);
+    if (status.hasEnded && hasNewerVersion && !this.#failure) this.#requestLatest();
     if (phase === "outage" && this.#isOpenedFromStore) this.#skipUnsavedSegments(status.position);
+    if (!this.#rendition && this.#shouldOpenFromStore()) void this.#openFromStore();
     return {
       ...status,
       phase,
-      stream: this.#stream,
+      element: this.#sink.getElement(),
+      stream: this.#rendition?.stream,
       endPosition: this.#getEndPosition(),
-      isFollowingLive: this.#isFollowingLive,
-      hasNewerVersion: this.#newerVersion !== undefined,
-      isSoundOnly: this.#loader.isSoundOnly(),
-      layerCount: layerCount ?? 0,
+      isFollowingLive: this.#isFollowingLive && this.#isRunningFeed(),
+      hasNewerVersion,
+      acceptsSoundOnly: this.#acceptsSoundOnly,
+      isSoundOnly: this.#rendition?.isSoundOnly ?? false,
+      layerCount: this.#layerCounts.get(toSegment(status.position)) ?? 0,
     };
   }
 
   close(): void {
-    this.#lifetime.abort();
-    this.#loader.stopLoading();
-    this.sink.close();
+    this.#sink.close();
+    if (this.channel.subscriber !== this) return;
+    this.channel.subscriber = undefined;
+    this.channel.policy.stopWatching();
+    this.channel.runPolicy();
   }
 
-  /** The gateway reports an expired segment as withdrawn, although later ones may still play. */
-  async #skipExpiredSegments(): Promise<void> {
-    const { signal } = this.#lifetime;
-    const url = `/api/streams${this.#stream!.versioned_name}`;
-    const stream = await fetchJson<ResolvedStream>(url, { signal }).catch(() => undefined);
-    if (signal.aborted) return;
-    if (
-      !stream?.start_segment ||
-      stream.start_segment * SEGMENT_SECONDS <= this.sink.getStatus().position
-    )
-      return this.#failSession("withdrawn");
-    this.#updateStream(stream);
-    this.seekTo(0);
+  getSubscription(): Subscription {
+    const rendition = this.#isPinned ? this.#rendition : undefined;
+    const nextSegment = this.channel.policy.getNextSegment();
+    this.#maxLayerCount = this.#chooseMaxLayerCount();
+    return {
+      name: rendition?.stream.versioned_name ?? this.name,
+      revision: this.#isOpenedFromStore ? undefined : rendition?.stream.revision,
+      is_live: this.#isFollowingLive,
+      max_layers: this.#maxLayerCount,
+      received_layers: this.#layerCounts.get(nextSegment - 1) ?? 0,
+      accepts_sound_only: this.#acceptsSoundOnly || undefined,
+      is_sound_only: rendition?.isSoundOnly || undefined,
+      copies: this.#stored.describeCopies(rendition?.stream, nextSegment),
+    };
   }
 
-  /** A seek, an outage or a change of stage leaves a gap between the stored segments. */
-  #skipUnsavedSegments(position: number): void {
-    const nextPosition = findNextSavedPosition(copies.value, this.#stream!, position);
-    if (nextPosition === undefined) return;
-    this.#progressedAt = performance.now();
-    this.seekTo(nextPosition);
+  hasCopy(segment: number): boolean {
+    return this.#isPinned && this.#stored.getLayerCount(this.#rendition!, segment) > 0;
+  }
+
+  loadCopy(segment: number): void {
+    const layerCount = this.#stored.getLayerCount(this.#rendition!, segment);
+    this.#addSegment(segment, layerCount, false, performance.now());
+  }
+
+  startPlayback(): void {
+    this.#sink.releaseHold();
+  }
+
+  onSegment({ header, headerReceivedAt, body, rendition }: ReceivedSegment): void {
+    const next = rendition ?? this.#rendition;
+    if (!next) return;
+    if (!body && this.#stored.getLayerCount(next, header.number) === 0)
+      return this.channel.policy.onCopyMissing();
+    const isSameVersion = next.stream.versioned_name === this.#rendition?.stream.versioned_name;
+    this.#rendition = next;
+    if (rendition) this.#isOpenedFromStore = false;
+    if (!isSameVersion || !this.#isPinned) this.#discardBuffer(header.number * SEGMENT_SECONDS);
+    this.#isPinned = true;
+    this.#failure = undefined;
+    this.#liveOrigin = headerReceivedAt - header.live_ms;
+    if (body) this.#stored.saveSegment(next, header.number, header.layers, body);
+    const startTime = headerReceivedAt + header.hold_ms;
+    this.#addSegment(header.number, header.layers, header.is_jump, startTime, body);
+  }
+
+  onEnd(segmentCount: number): void {
+    const rendition = this.#rendition;
+    if (!rendition || !this.#isPinned) return this.#failSession("not_found");
+    if (isLive(rendition.stream))
+      this.#rendition = { ...rendition, stream: toEndedStream(rendition.stream, segmentCount) };
+    this.#endPlayback();
+  }
+
+  onError(code: string): void {
+    if (code === "over_capacity") {
+      this.#failure = undefined;
+      this.channel.policy.onRefusal();
+    } else if (code === "withdrawn") {
+      this.#stored.deleteCopies();
+      this.#failSession("withdrawn");
+    } else if (!this.#rendition) {
+      // The subscription stays in force, and a later segment clears the failure.
+      this.#failure = "not_found";
+      this.channel.policy.onRefusal();
+    }
+  }
+
+  /** Lets the pole choose the version and the position. */
+  #requestLatest(): void {
+    this.#isFollowingLive = true;
+    this.#isPinned = false;
+    this.#discardBuffer(this.#getEndPosition());
+    this.#startRequest(DEFAULT_SEGMENT);
+  }
+
+  #requestPosition(position: number): void {
+    this.#isPinned = true;
+    this.#discardBuffer(position);
+    this.#startRequest(toSegment(position));
+  }
+
+  #startRequest(firstSegment: number): void {
+    const now = (this.#progressedAt = performance.now());
+    this.channel.policy.startWatching(now, firstSegment);
+    if (this.#sink.pollStatus().isPaused) this.channel.policy.updatePlayback(now, 0, true, false);
+    this.channel.runPolicy();
+  }
+
+  /** Requests the media at the current position again. */
+  #resumePlayback(): void {
+    if (!this.#sink.hasSink()) this.#failSession("undecodable");
+    else if (this.#isPinned) this.#requestPosition(this.#sink.pollStatus().position);
+    else this.#requestLatest();
+  }
+
+  #discardBuffer(position: number): void {
+    this.#layerCounts.clear();
+    this.#sink.seekTo(position, this.#rendition);
+  }
+
+  /** Without `body`, it plays the stored copy. */
+  #addSegment(
+    segment: number,
+    layerCount: number,
+    isJump: boolean,
+    startTime: number,
+    body?: ArrayBuffer,
+  ): void {
+    const { policy } = this.channel;
+    const { position } = this.#sink.pollStatus();
+    const isFirst = this.#layerCounts.size === 0;
+    if (isFirst || isJump)
+      this.#discardBuffer(toSegment(position) === segment ? position : segment * SEGMENT_SECONDS);
+    policy.onSegment(performance.now(), segment, isJump, startTime);
+    if ((isFirst || isJump) && VIEWER_STATES[policy.getState()] === "starting")
+      this.#sink.holdPlayback();
+    for (const key of this.#layerCounts.keys())
+      if (key < toSegment(position)) this.#layerCounts.delete(key);
+    this.#layerCounts.set(segment, layerCount);
+    this.#sink.appendSegment(body ?? this.#readCopy(segment));
+    if (segment + 1 === this.#rendition!.stream.segment_count) this.#endPlayback();
+  }
+
+  async #readCopy(segment: number): Promise<ArrayBuffer | undefined> {
+    const body = await this.#stored.readSegment(this.#rendition!.stream, segment);
+    if (!body && this.#layerCounts.has(segment) && !this.#failure) this.#resumePlayback();
+    return body;
+  }
+
+  #endPlayback(): void {
+    this.channel.policy.onEnd();
+    this.#sink.endStream();
   }
 
   #failSession(failure: Failure): void {
     this.#failure = failure;
-    if (failure === "withdrawn")
-      deleteCopies(({ stream }) => [stream.name, stream.versioned_name].includes(this.name));
     this.close();
   }
 
-  #getPhase(status: SinkStatus, isBuffered: boolean): Phase {
+  #shouldOpenFromStore(): boolean {
+    if (this.channel.subscriber !== this) return false;
+    const hasWaited = performance.now() - this.#openedAt >= SAVED_OPEN_DELAY_MS;
+    const isUnavailable = !this.channel.isReachable.value || this.#failure === "not_found";
+    return hasWaited || isUnavailable || this.#stored.isSavedFeed();
+  }
+
+  async #openFromStore(): Promise<void> {
+    const saved = await this.#stored.openSavedVideo();
+    if (!saved || this.#rendition || this.channel.subscriber !== this) return;
+    this.#rendition = saved.rendition;
+    this.#isOpenedFromStore = true;
+    this.#failure = undefined;
+    this.seekTo(saved.startPosition);
+  }
+
+  /** A seek, an outage or a change of stage leaves a gap between the stored segments. */
+  #skipUnsavedSegments(position: number): void {
+    const nextPosition = this.#stored.findNextPosition(this.#rendition!.stream, position);
+    if (nextPosition !== undefined) this.seekTo(nextPosition);
+  }
+
+  /** An ended or paused page is sent no records, so it learns this from the catalogue. */
+  #hasNewerVersion(): boolean {
+    const playingName = this.#isPinned ? this.#rendition?.stream.versioned_name : undefined;
+    return (this.channel.catalog.value?.stages.streams ?? []).some(
+      ({ name, versioned_name: versionedName }) =>
+        name === this.name &&
+        playingName !== undefined &&
+        versionedName.localeCompare(playingName, "en", { numeric: true }) > 0,
+    );
+  }
+
+  #trackProgress(status: SinkStatus, bufferedMs: number): void {
+    const now = performance.now();
+    const previous = this.#lastStatus;
+    this.#lastStatus = status;
+    if (status.position !== previous?.position || status.isPaused || status.hasEnded)
+      this.#progressedAt = now;
+    if (bufferedMs < EMPTY_BUFFER_MS || document.hidden) this.#starvedAt = now;
+    if (now - Math.max(this.#progressedAt, this.#starvedAt) > SINK_TIMEOUT_MS && !this.#failure)
+      this.#sink.replaceSink();
+
+    if (status.isPaused && !previous?.isPaused) {
+      // The lock screen, a headset or a phone call can pause the sink too.
+      this.#isSuspended = document.hidden && status.isMuted;
+      if (!this.#isSuspended && this.#isFollowingLive) {
+        this.#isFollowingLive = false;
+        this.channel.policy.onSubscriptionChanged();
+      }
+    } else if (this.#isSuspended && !document.hidden) {
+      this.#isSuspended = false;
+      if (this.#isFollowingLive && this.#isRunningFeed()) this.returnToLive();
+    }
+  }
+
+  #updatePolicy(status: SinkStatus, bufferedMs: number): void {
+    const { policy } = this.channel;
+    const now = performance.now();
+    if (VIEWER_STATES[policy.getState()] === "idle") return;
+    const isFrozen = bufferedMs < EMPTY_BUFFER_MS && now - this.#progressedAt > STALL_THRESHOLD_MS;
+    if (status.hasEnded) policy.stopWatching();
+    else policy.updatePlayback(now, bufferedMs, status.isPaused, isFrozen);
+    if (this.#chooseMaxLayerCount() !== this.#maxLayerCount) {
+      this.#maxLayerCount = this.#chooseMaxLayerCount();
+      policy.onSubscriptionChanged();
+    }
+    this.channel.runPolicy();
+  }
+
+  #chooseMaxLayerCount(): number {
+    return settings.value.isBatterySaverOn || document.hidden ? 1 : this.#sink.getMaxLayerCount();
+  }
+
+  #getBufferedMs(position: number): number {
+    if (this.#layerCounts.size === 0) return 0;
+    return 1000 * Math.max(0, this.channel.policy.getNextSegment() * SEGMENT_SECONDS - position);
+  }
+
+  #getPhase(status: SinkStatus, bufferedMs: number): Phase {
     const frozenMs = performance.now() - this.#progressedAt;
     if (status.hasEnded) return "ended";
     if (status.isPaused) return "paused";
-    if (isBuffered && frozenMs <= STALL_THRESHOLD_MS) return "playing";
-    if (this.#loader.isRefused()) return "refused";
-    if (frozenMs > OUTAGE_THRESHOLD_MS) return "outage";
-    return "loading";
+    if (bufferedMs > 0 && !this.#sink.isSeeking() && frozenMs <= STALL_THRESHOLD_MS)
+      return "playing";
+    if (this.channel.policy.isRefused() && this.channel.isReachable.value) return "refused";
+    return frozenMs > OUTAGE_THRESHOLD_MS ? "outage" : "loading";
+  }
+
+  #isRunningFeed(): boolean {
+    return this.#rendition !== undefined && isLive(this.#rendition.stream);
   }
 
   #getEndPosition(): number {
-    if (!this.#stream) return 0;
-    if (!isLive(this.#stream)) return this.#stream.duration;
-    const segment = Math.min(
-      Math.floor((this.#stream.live_position - MIN_LIVE_DELAY_SECONDS) / SEGMENT_SECONDS),
-      this.#stream.published_segment_count - 1,
-    );
-    return Math.max(0, segment * SEGMENT_SECONDS);
+    if (!this.#isRunningFeed()) return this.#rendition?.stream.duration ?? 0;
+    return Math.max(0, (performance.now() - this.#liveOrigin) / 1000 - LIVE_DELAY_SECONDS);
   }
+}
 
-  /** Resolves a clip once, so that it keeps its version, and a live name repeatedly. */
-  async #followName(name: string): Promise<void> {
-    const { signal } = this.#lifetime;
-    while (!signal.aborted && this.#stream?.kind !== "clip") {
-      const isIdle = document.hidden && this.sink.getStatus().isPaused;
-      const now = performance.now();
-      if (this.#stream && this.#loader.isRefused()) {
-        // A full pole has no airtime for polls.
-        const elapsedSeconds = (now - this.#streamUpdatedAt) / 1000;
-        if (isLive(this.#stream))
-          this.#updateLivePosition(this.#stream.live_position + elapsedSeconds);
-      } else if (!isIdle && now >= this.#livePositionExpiresAt) {
-        await this.#resolveName(name, signal);
-      }
-      await sleep(RESOLVE_INTERVAL_MS);
-    }
-  }
-
-  async #resolveName(name: string, signal: AbortSignal): Promise<void> {
-    const saved = this.#stream
-      ? undefined
-      : listSavedStreams(await listCopies()).find(({ stream }) => stream.name === name);
-    try {
-      const timeouts = saved && { totalMs: SAVED_RESOLVE_TIMEOUT_MS };
-      this.#updateStream(await fetchJson(`/api/streams${name}`, { signal }, timeouts));
-    } catch (error) {
-      if (hasErrorCode(error, "withdrawn")) {
-        this.#failSession("withdrawn");
-      } else if (saved && !signal.aborted) {
-        this.#stream = saved.stream;
-        this.#isOpenedFromStore = true;
-        this.seekTo(saved.startPosition);
-      } else if (hasErrorCode(error, "not_found", "invalid_input") && !this.#stream) {
-        this.#failure = "not_found";
-      }
-    }
-  }
-
-  #updateLivePosition(livePosition: number): void {
-    if (!this.#isFollowingLive || livePosition === 0) return;
-    this.#livePositionExpiresAt = performance.now() + LIVE_POSITION_LIFETIME_MS;
-    const feed: RunningFeed = {
-      ...this.#stream!,
-      live_position: livePosition,
-      published_segment_count: Math.floor(livePosition / SEGMENT_SECONDS),
-    };
-    this.#updateStream(feed);
-  }
-
-  /** Returns false if there is no newer version. */
-  #openNewerVersion(): boolean {
-    if (!this.#newerVersion) return false;
-    this.#stream = this.#newerVersion;
-    this.#newerVersion = undefined;
-    return true;
-  }
-
-  #updateStream(stream: ResolvedStream): void {
-    this.#failure = undefined;
-    this.#streamUpdatedAt = performance.now();
-    if (stream.versioned_name !== this.#stream?.versioned_name) return this.#addVersion(stream);
-    const hasFeedEnded = stream.segment_count !== this.#stream.segment_count;
-    this.#stream = stream;
-    const { position } = this.sink.getStatus();
-    if (hasFeedEnded) {
-      // The pending request is for a segment that will never exist.
-      this.seekTo(position);
-    } else if (
-      this.#isFollowingLive &&
-      isLive(stream) &&
-      stream.live_position - position > MAX_LIVE_DELAY_SECONDS &&
-      this.#getEndPosition() > position
-    ) {
-      this.seekTo(Infinity);
-    }
-  }
-
-  #addVersion(stream: ResolvedStream): void {
-    if (isLive(stream) && stream.live_position < MIN_LIVE_DELAY_SECONDS) return;
-    this.#newerVersion = stream;
-    if (!this.#stream || this.#isFollowingLive || this.sink.getStatus().hasEnded) {
-      this.#openNewerVersion();
-      this.seekTo(isLive(stream) ? Infinity : 0);
-    } else if (isLive(this.#stream)) {
-      // A camera that lost power has published no final record.
-      this.#updateStream(toEndedStream(this.#stream));
-    }
-  }
+function toSegment(position: number): number {
+  return Math.floor(position / SEGMENT_SECONDS);
 }

@@ -12,9 +12,10 @@ function PositionLabel({ session, status, dragPosition }: Playback & { dragPosit
   const { stream, endPosition } = status;
   const position = dragPosition ?? status.position;
   const isLiveStream = stream && isLive(stream);
-  const time = isLiveStream
-    ? `−${formatDuration(endPosition - position)}`
-    : formatDuration(position);
+  const time =
+    isLiveStream && !status.hasNewerVersion
+      ? `−${formatDuration(endPosition - position)}`
+      : formatDuration(position);
   if (!isLiveStream && !status.hasNewerVersion) {
     return (
       <span>
@@ -63,9 +64,7 @@ export function Controls(props: Playback & { onToggleFullscreen: () => void }) {
         label={status.isMuted ? "Unmute" : "Mute"}
         onClick={() => updateSettings({ isMuted: !status.isMuted })}
       />
-      {document.fullscreenEnabled && (
-        <IconButton icon="fullscreen" label="Full screen" onClick={props.onToggleFullscreen} />
-      )}
+      <IconButton icon="fullscreen" label="Full screen" onClick={props.onToggleFullscreen} />
     </div>
   );
 }

@@ -30,7 +30,7 @@ export function Overlay({ playback }: { playback?: Playback }) {
       <div class="overlay" role="status">
         {(phase === "loading" || phase === "outage") && <i class="spinner" />}
         {status && getMessage(status)}
-        {phase === "refused" && !status?.isSoundOnly && (
+        {phase === "refused" && !status?.acceptsSoundOnly && (
           <button class="button primary" onClick={() => playback?.session.playSoundOnly()}>
             Play sound only
           </button>

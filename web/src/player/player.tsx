@@ -2,9 +2,11 @@ import { useLayoutEffect, useRef } from "preact/hooks";
 import { formatTitle } from "../common/format";
 import { useObservable } from "../common/observable";
 import { settings, updateSettings } from "../common/settings";
+import { Announcements } from "./announcements";
 import { Controls } from "./controls";
 import { LayerMeter } from "./layer_meter";
 import { Overlay } from "./overlay";
+import { useFullscreen } from "./use_fullscreen";
 import { useSession, type Playback } from "./use_session";
 import { useWakeLock } from "./use_wake_lock";
 import "./player.css";
@@ -32,21 +34,19 @@ export function Player({ name }: { name: string }) {
   const playback = useSession(name);
   const viewport = useRef<HTMLDivElement>(null);
   const surface = useRef<HTMLDivElement>(null);
-  const element = playback?.session.sink.element;
+  const element = playback?.status.element;
   useLayoutEffect(() => element && surface.current?.replaceChildren(element), [element]);
 
-  const toggleFullscreen = () =>
-    void (document.fullscreenElement
-      ? document.exitFullscreen()
-      : viewport.current?.requestFullscreen());
+  const { isExpanded, toggleFullscreen } = useFullscreen(viewport, element);
   const phase = playback?.status.phase ?? "loading";
   // The browser releases the lock of a hidden page.
   useWakeLock(ACTIVE_PHASES.includes(phase) && !document.hidden);
   return (
     <section class="player" data-phase={phase}>
-      <div class="viewport" ref={viewport}>
+      <div class={isExpanded ? "viewport expanded" : "viewport"} ref={viewport}>
         <div class="surface" ref={surface} />
         <Overlay playback={playback} />
+        <Announcements />
         {playback && <Controls {...playback} onToggleFullscreen={toggleFullscreen} />}
       </div>
       <div class="caption">{playback && <Caption {...playback} />}</div>

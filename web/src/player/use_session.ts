@@ -1,9 +1,9 @@
 import { useEffect, useState } from "preact/hooks";
+import { getChannel } from "../channel/channel";
 import { settings } from "../common/settings";
-import { canDecodeNatively } from "../playback/decoder_probe";
-import { MseSink } from "../playback/mse_sink";
+import { waitForIndex } from "../copies/copy_store";
+import { listSinkFactories } from "../playback/decoder_probe";
 import { Session, type SessionStatus } from "../playback/session";
-import { WasmSink } from "../playback/wasm/wasm_sink";
 
 const STATUS_INTERVAL_MS = 100;
 
@@ -15,26 +15,26 @@ export interface Playback {
 /** Plays `name` while the component is mounted. */
 export function useSession(name: string): Playback | undefined {
   const [playback, setPlayback] = useState<Playback>();
-  const [hasNativeDecoderFailed, setNativeDecoderFailed] = useState(false);
   useEffect(() => {
-    const started = canDecodeNatively().then((hasPassedProbe) => {
-      const sink = hasPassedProbe && !hasNativeDecoderFailed ? new MseSink() : new WasmSink();
-      const session = new Session(name, sink);
-      const publishStatus = () => {
-        const status = session.pollStatus();
-        if (status.phase === "undecodable") setNativeDecoderFailed(true);
-        setPlayback({ session, status });
-      };
-      const removeListener = settings.addListener(({ isMuted }) => sink.setMuted(isMuted));
+    let isMounted = true;
+    let stopSession: (() => void) | undefined;
+    void Promise.all([listSinkFactories(), waitForIndex()]).then(([sinkFactories]) => {
+      if (!isMounted) return;
+      const session = new Session(name, getChannel(), sinkFactories);
+      const publishStatus = () => setPlayback({ session, status: session.pollStatus() });
+      const removeListener = settings.addListener(({ isMuted }) => session.setMuted(isMuted));
+      const timer = setInterval(publishStatus, STATUS_INTERVAL_MS);
       publishStatus();
-      return { session, removeListener, timer: setInterval(publishStatus, STATUS_INTERVAL_MS) };
-    });
-    return () =>
-      void started.then(({ session, removeListener, timer }) => {
+      stopSession = () => {
         removeListener();
         clearInterval(timer);
         session.close();
-      });
-  }, [name, hasNativeDecoderFailed]);
+      };
+    });
+    return () => {
+      isMounted = false;
+      stopSession?.();
+    };
+  }, [name]);
   return playback;
 }

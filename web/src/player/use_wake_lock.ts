@@ -6,6 +6,6 @@ export function useWakeLock(isActive: boolean): void {
     if (!isActive || !("wakeLock" in navigator)) return;
     // The request is rejected when the battery is low.
     const lock = navigator.wakeLock.request("screen").catch(() => undefined);
-    return () => void lock.then((sentinel) => sentinel?.release());
+    return () => void lock.then((sentinel) => sentinel?.release()).catch(console.warn);
   }, [isActive]);
 }

@@ -1,11 +1,26 @@
+import { withTimeout } from "../../common/async";
 import type { DecodeRequest } from "./decoder_worker";
+
+/** The first request also downloads the decoder. */
+const REPLY_TIMEOUT_MS = 20_000;
 
 /** One VP9 decoder and one Opus decoder in a worker. */
 export class WasmDecoder {
   readonly #worker = new Worker(new URL("./decoder_worker.ts", import.meta.url));
   readonly #replyHandlers: ((reply: unknown) => void)[] = [];
 
+  #hasFailed = false;
+
+  static isSupported(): boolean {
+    return "WebAssembly" in window && "Worker" in window;
+  }
+
   constructor() {
+    this.#worker.onerror = (event) => {
+      event.preventDefault();
+      this.#hasFailed = true;
+      for (const handleReply of this.#replyHandlers.splice(0)) handleReply(null);
+    };
     this.#worker.onmessage = ({ data }) => this.#replyHandlers.shift()?.(data);
   }
 
@@ -24,7 +39,8 @@ export class WasmDecoder {
 
   async #sendRequest<Reply>(request: DecodeRequest): Promise<Reply> {
     this.#worker.postMessage(request);
-    const reply = await new Promise((resolve) => this.#replyHandlers.push(resolve));
+    const pendingReply = new Promise((resolve) => this.#replyHandlers.push(resolve));
+    const reply = this.#hasFailed ? null : await withTimeout(pendingReply, REPLY_TIMEOUT_MS);
     if (reply === null) throw new Error("the WebAssembly decoder failed");
     return reply as Reply;
   }

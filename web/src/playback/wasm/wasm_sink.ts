@@ -114,6 +114,10 @@ export class WasmSink implements MediaSink {
     );
     this.#frames.splice(0, skippedCount);
     const frame = this.#frames.shift();
-    return frame && { position: frame.position, image: this.#decoder.decodeFrame(frame.data) };
+    if (!frame) return;
+    const image = this.#decoder.decodeFrame(frame.data);
+    // A seek can discard the picture before anything awaits it.
+    image.catch(() => (this.#hasDecodeError = true));
+    return { position: frame.position, image };
   }
 }

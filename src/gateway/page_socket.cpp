@@ -1,0 +1,105 @@
+#include "gateway/page_socket.hpp"
+
+#include "gateway/segment_routes.hpp"
+#include "media/format/signed_mp4.hpp"
+
+namespace ridgecast::gateway {
+namespace {
+
+constexpr std::uint16_t kUploadChunkSize = 16 << 10;
+
+class PageSocket final : public http::WebSocketSession, PageLink {
+ public:
+  PageSocket(http::WebSocket& socket, PageService& pages, MediaFiles& media_files,
+             sharing::PhoneCopies* phones, std::optional<cell::Client> client)
+      : socket_(socket), media_files_(media_files), phones_(phones) {
+    session_.emplace(pages, static_cast<PageLink&>(*this), std::move(client));
+  }
+
+  ~PageSocket() override {
+    session_.reset();
+    if (phones_ != nullptr) phones_->remove_phone(this);
+  }
+
+  void on_message_received(ByteSpan message, bool is_text) override {
+    if (is_text) {
+      session_->on_text({reinterpret_cast<const char*>(message.data()), message.size()});
+    } else if (phones_ != nullptr) {
+      phones_->on_message(this,
+                          {std::bind_front(&PageSocket::send_copy_message, this), kUploadChunkSize,
+                           /*is_reliable=*/true, media::extract_signed_content},
+                          message);
+    }
+  }
+
+ private:
+  void send_text(const std::string& text) override {
+    // A change of category would reorder the packets of a segment that is in flight.
+    if (socket_.get_outstanding_bytes() == 0) socket_.set_access_category(AccessCategory::video);
+    queue_text(text);
+  }
+
+  Result<> send_init_segment(const StreamPtr& stream, bool is_sound_only) override {
+    return media_files_.build_init_segment(*stream, is_sound_only).map([&](const http::Body& body) {
+      queue_binary(BinaryType::init_segment, body, *body);
+    });
+  }
+
+  Result<SegmentMessage> send_segment(SegmentMessage header, const PlayerResponse& response,
+                                      bool is_sound_only) override {
+    const auto fragment =
+        media_files_.get_fragment(*response.segment, header.number, is_sound_only);
+    if (!fragment) return tl::unexpected(fragment.error());
+    const ByteSpan bytes = *fragment->body;
+    header.layer_count = fragment->layer_count;
+    header.size = bytes.size();
+    socket_.set_access_category(response.category);
+    queue_text(encode_pole_message(header));
+    for (std::size_t offset = 0; offset < bytes.size(); offset += kMaxPartSize) {
+      queue_binary(BinaryType::segment_part, fragment->body,
+                   bytes.subspan(offset, std::min(kMaxPartSize, bytes.size() - offset)));
+    }
+    return header;
+  }
+
+  std::size_t get_outstanding_bytes() override { return socket_.get_outstanding_bytes(); }
+  void abort_connection() override { socket_.abort_connection(); }
+
+  void send_copy_message(const sharing::Message& message) {
+    const auto body = std::make_shared<const Bytes>(sharing::encode_message(message));
+    queue_binary(BinaryType::copy_message, body, *body);
+  }
+
+  void queue_text(const std::string& text) {
+    queue_message({.is_text = true, .prefix = Bytes(text.begin(), text.end())});
+  }
+
+  void queue_binary(BinaryType type, const http::Body& body, ByteSpan part) {
+    queue_message({.prefix = {static_cast<std::uint8_t>(type)}, .body = body, .body_part = part});
+  }
+
+  /// The page would misread the messages after a dropped one.
+  void queue_message(http::WebSocketMessage message) {
+    if (!socket_.send_message(std::move(message))) socket_.abort_connection();
+  }
+
+  http::WebSocket& socket_;
+  MediaFiles& media_files_;
+  sharing::PhoneCopies* phones_;
+  /// It uses the members above from its construction to its destruction.
+  std::optional<PageSession> session_;
+};
+
+}  // namespace
+
+void open_page_socket(http::Exchange& exchange, PageService& pages, MediaFiles& media_files,
+                      sharing::PhoneCopies* phones) {
+  exchange.accept_websocket(
+      sharing::kChunkHeaderSize + kUploadChunkSize,
+      [&pages, &media_files, phones,
+       client = describe_client(exchange.get_request())](http::WebSocket& socket) {
+        return std::make_unique<PageSocket>(socket, pages, media_files, phones, client);
+      });
+}
+
+}  // namespace ridgecast::gateway

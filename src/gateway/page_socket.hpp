@@ -1,0 +1,15 @@
+#pragma once
+
+#include "gateway/media_files.hpp"
+#include "gateway/playout/page_session.hpp"
+#include "sharing/phone_copies.hpp"
+
+namespace ridgecast::gateway {
+
+/// Serves /channel: it upgrades `exchange` to a WebSocket that carries one PageSession and the
+/// page's copy messages. `phones` is null on a node that takes no uploads. The other arguments
+/// outlive the connection.
+void open_page_socket(http::Exchange& exchange, PageService& pages, MediaFiles& media_files,
+                      sharing::PhoneCopies* phones);
+
+}  // namespace ridgecast::gateway

@@ -1,0 +1,167 @@
+import { Observable } from "../common/observable";
+import {
+  COPY_MESSAGE_TYPE,
+  type Announcement,
+  type CatalogMessage,
+  type PoleMessage,
+  type Subscription,
+} from "./messages";
+import { ACTIONS, createPlayerPolicy, VIEWER_STATES } from "./player_policy";
+import { SegmentAssembler, type ReceivedSegment } from "./segment_assembler";
+
+/** The pole counts as unreachable when attempts to connect have failed for this long. */
+const OUTAGE_THRESHOLD_MS = 1500;
+const MAX_TIMER_DELAY_MS = 60_000;
+
+/** The video that a channel carries. It gets only the messages of its latest request. */
+export interface Subscriber {
+  getSubscription(): Subscription;
+  hasCopy(segment: number): boolean;
+  loadCopy(segment: number): void;
+  startPlayback(): void;
+  onSegment(segment: ReceivedSegment): void;
+  onEnd(segmentCount: number): void;
+  onError(code: string): void;
+}
+
+/** The page's connection to its pole. PlayerPolicy makes the decisions, and this class the I/O. */
+export class Channel {
+  readonly policy = createPlayerPolicy();
+  readonly catalog = new Observable<CatalogMessage | undefined>(undefined);
+  readonly announcements = new Observable<Announcement[]>([]);
+  readonly isReachable = new Observable(true);
+  /** Rises with each connection, which may lead to another pole. */
+  readonly connectionCount = new Observable(0);
+  subscriber?: Subscriber;
+  onCopyMessage?: (message: Uint8Array) => void;
+
+  #socket?: WebSocket;
+  #openingSocket?: WebSocket;
+  #hasSentCatalogTag = false;
+  #policyTimer?: number;
+  #outageTimer?: number;
+  #isPolling = false;
+
+  constructor(private readonly createSocket: () => WebSocket) {
+    this.runPolicy();
+  }
+
+  /** Carries out the actions that are due. Call it after each event that `policy` is told of. */
+  runPolicy(): void {
+    if (this.#isPolling) return;
+    this.#isPolling = true;
+    try {
+      while (this.#runNextAction());
+    } finally {
+      this.#isPolling = false;
+      clearTimeout(this.#policyTimer);
+      const delayMs = Math.min(this.policy.getTimeout() - performance.now(), MAX_TIMER_DELAY_MS);
+      this.#policyTimer = setTimeout(() => this.runPolicy(), Math.max(1, Math.ceil(delayMs)));
+    }
+  }
+
+  sendCopyMessage(message: Uint8Array): void {
+    this.#socket?.send(message);
+  }
+
+  /** Returns false if no action is due. */
+  #runNextAction(): boolean {
+    const segment = this.policy.getNextSegment();
+    const hasCopy = this.subscriber?.hasCopy(segment) ?? false;
+    const action = ACTIONS[this.policy.pollAction(performance.now(), hasCopy)];
+    if (action === "open_connection") this.#openConnection();
+    if (action === "cancel_connection") this.#cancelConnection();
+    if (action === "send_status") this.#sendStatus();
+    if (action === "send_subscription") this.#sendStatus(this.subscriber?.getSubscription());
+    if (action === "start_playback") this.subscriber?.startPlayback();
+    if (action === "load_copy") this.subscriber?.loadCopy(segment);
+    return action !== "none";
+  }
+
+  #openConnection(): void {
+    this.#cancelConnection();
+    this.#outageTimer ??= setTimeout(() => (this.isReachable.value = false), OUTAGE_THRESHOLD_MS);
+    const socket = (this.#openingSocket = this.createSocket());
+    socket.binaryType = "arraybuffer";
+    socket.onopen = () => this.#adoptConnection(socket);
+  }
+
+  #cancelConnection(): void {
+    closeSocket(this.#openingSocket);
+    this.#openingSocket = undefined;
+  }
+
+  #adoptConnection(socket: WebSocket): void {
+    closeSocket(this.#socket);
+    this.#socket = socket;
+    this.#openingSocket = undefined;
+    this.#hasSentCatalogTag = false;
+    const assembler = new SegmentAssembler((segment) =>
+      this.#findSubscriber(segment.header)?.onSegment(segment),
+    );
+    socket.onmessage = ({ data }: MessageEvent<string | ArrayBuffer>) => {
+      this.policy.onMessage(performance.now());
+      clearTimeout(this.#outageTimer);
+      this.#outageTimer = undefined;
+      if (!this.isReachable.value) this.isReachable.value = true;
+      if (typeof data === "string") this.#onText(JSON.parse(data) as PoleMessage, assembler);
+      else this.#onBinary(new Uint8Array(data), assembler);
+      this.runPolicy();
+    };
+    socket.onclose = () => {
+      this.#socket = undefined;
+      this.policy.onConnectionClosed();
+      this.runPolicy();
+    };
+    this.policy.onConnectionOpened(performance.now());
+    this.runPolicy();
+    this.connectionCount.value++;
+  }
+
+  #onText(message: PoleMessage, assembler: SegmentAssembler): void {
+    if (message.type === "catalog") this.catalog.value = message;
+    if (message.type === "announcements") this.announcements.value = message.announcements;
+    if (message.type === "stream" || message.type === "segment") assembler.addHeader(message);
+    if (message.type === "end") this.#findSubscriber(message)?.onEnd(message.segment_count);
+    if (message.type === "error") this.#findSubscriber(message)?.onError(message.code);
+  }
+
+  #onBinary(message: Uint8Array, assembler: SegmentAssembler): void {
+    if (message[0] === COPY_MESSAGE_TYPE) this.onCopyMessage?.(message.subarray(1));
+    else assembler.addBytes(message[0]!, message.subarray(1));
+  }
+
+  #findSubscriber({ request }: { request: number }): Subscriber | undefined {
+    return request === this.policy.getRequestId() ? this.subscriber : undefined;
+  }
+
+  #sendStatus(subscription?: Subscription): void {
+    const { policy } = this;
+    const now = performance.now();
+    const state = VIEWER_STATES[policy.getState()];
+    const playback = state !== "idle" && {
+      request: policy.getRequestId(),
+      segment: policy.getNextSegment(),
+      buffer_ms: Math.round(policy.getBufferedTime(now)),
+      waited_ms: Math.round(policy.getWaitedTime(now)),
+      watch: subscription,
+    };
+    const catalog = this.#hasSentCatalogTag ? undefined : (this.catalog.value?.tag ?? "");
+    this.#hasSentCatalogTag = true;
+    this.#socket?.send(JSON.stringify({ state, ...playback, catalog }));
+  }
+}
+
+function closeSocket(socket?: WebSocket): void {
+  if (!socket) return;
+  socket.onopen = socket.onmessage = socket.onclose = null;
+  socket.close();
+}
+
+let pageChannel: Channel | undefined;
+
+/** Returns the one channel of this page, which the first call opens. */
+export function getChannel(): Channel {
+  const url = `${location.origin.replace("http", "ws")}/channel`;
+  return (pageChannel ??= new Channel(() => new WebSocket(url)));
+}

@@ -1,0 +1,4 @@
+/** See web/plugins/compile_cpp.js. */
+declare module "*.cpp" {
+  export default function instantiateModule(): unknown;
+}

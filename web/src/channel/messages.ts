@@ -1,0 +1,59 @@
+// The messages of /channel. docs/page-channel.md defines them.
+import type { CatalogPage, ResolvedStream } from "../common/api";
+
+/** The first byte of a binary message from the pole. */
+export const [INIT_SEGMENT_TYPE, SEGMENT_PART_TYPE, COPY_MESSAGE_TYPE] = [0, 1, 2];
+
+export interface Subscription {
+  name: string;
+  revision?: number;
+  is_live: boolean;
+  max_layers: number;
+  received_layers: number;
+  accepts_sound_only?: true;
+  is_sound_only?: true;
+  copies?: { id: string; first: number; layers: string };
+}
+
+export interface CatalogMessage {
+  type: "catalog";
+  tag: string;
+  stages: CatalogPage;
+  replays: CatalogPage;
+}
+
+export interface Announcement {
+  id: string;
+  text: string;
+}
+
+export interface StreamMessage {
+  type: "stream";
+  request: number;
+  stream: ResolvedStream;
+  is_sound_only: boolean;
+}
+
+export interface SegmentMessage {
+  type: "segment";
+  request: number;
+  number: number;
+  layers: number;
+  /** 0 if the page is to play its stored copy. */
+  size: number;
+  live_ms: number;
+  is_jump: boolean;
+  hold_ms: number;
+}
+
+export type PlaybackMessage =
+  | StreamMessage
+  | SegmentMessage
+  | { type: "end"; request: number; segment_count: number }
+  | { type: "error"; request: number; code: string };
+
+export type PoleMessage =
+  | PlaybackMessage
+  | CatalogMessage
+  | { type: "announcements"; announcements: Announcement[] }
+  | { type: "pong" };

@@ -1,0 +1,44 @@
+// The page's view of src/player/player_policy.hpp, which documents each function. Times are
+// readings of performance.now().
+import instantiatePolicy from "./policy_bindings.cpp";
+
+export const DEFAULT_SEGMENT = -1;
+/** In the order of the C++ enumerators. */
+export const VIEWER_STATES = ["idle", "starting", "playing", "stalled", "paused"] as const;
+export const ACTIONS = [
+  "none",
+  "open_connection",
+  "cancel_connection",
+  "send_status",
+  "send_subscription",
+  "start_playback",
+  "load_copy",
+] as const;
+
+export interface PlayerPolicy {
+  startWatching(now: number, firstSegment: number): void;
+  stopWatching(): void;
+  onSubscriptionChanged(): void;
+  updatePlayback(now: number, bufferedMs: number, isPaused: boolean, isFrozen: boolean): void;
+  onConnectionOpened(now: number): void;
+  onConnectionClosed(): void;
+  onMessage(now: number): void;
+  onSegment(now: number, segment: number, isJump: boolean, startTime: number): void;
+  onCopyMissing(): void;
+  onRefusal(): void;
+  onEnd(): void;
+  /** Returns an index into ACTIONS. */
+  pollAction(now: number, hasNextCopy: boolean): number;
+  getTimeout(): number;
+  isRefused(): 0 | 1;
+  /** Returns an index into VIEWER_STATES. */
+  getState(): number;
+  getRequestId(): number;
+  getNextSegment(): number;
+  getBufferedTime(now: number): number;
+  getWaitedTime(now: number): number;
+}
+
+export function createPlayerPolicy(): PlayerPolicy {
+  return instantiatePolicy() as PlayerPolicy;
+}

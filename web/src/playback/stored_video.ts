@@ -1,0 +1,93 @@
+import type { Subscription } from "../channel/messages";
+import type { Rendition } from "../channel/segment_assembler";
+import { SEGMENT_SECONDS, type ResolvedStream } from "../common/api";
+import {
+  copies,
+  deleteCopies,
+  findCopy,
+  INIT_SEGMENT,
+  readBody,
+  saveCopy,
+} from "../copies/copy_store";
+import { listSavedStreams, type SavedStream } from "../copies/saved_streams";
+
+/** A subscription describes the copies of at most this many segments. */
+const MAX_COPY_COUNT = 1800;
+/** After a failed read, playback does without the store for this long. */
+const READ_RETRY_DELAY_MS = 15_000;
+
+/** One session's use of the store. */
+export class StoredVideo {
+  #retryAt = 0;
+
+  constructor(private readonly name: string) {}
+
+  saveSegment(rendition: Rendition, segment: number, layerCount: number, body: ArrayBuffer): void {
+    if (rendition.isSoundOnly) return;
+    // The viewer may have deleted the store since the previous segment.
+    saveCopy(rendition.stream, INIT_SEGMENT, 1, rendition.initSegment);
+    saveCopy(rendition.stream, segment, layerCount, body);
+  }
+
+  deleteCopies(): void {
+    deleteCopies(({ stream }) => [stream.name, stream.versioned_name].includes(this.name));
+  }
+
+  /** Returns 0 if `segment` cannot be played from the store. */
+  getLayerCount({ stream, isSoundOnly }: Rendition, segment: number): number {
+    return isSoundOnly || !this.#isUsable() ? 0 : (findCopy(stream, segment)?.layerCount ?? 0);
+  }
+
+  async readSegment(stream: ResolvedStream, segment: number): Promise<ArrayBuffer | undefined> {
+    const copy = findCopy(stream, segment);
+    const body = copy && (await readBody(copy));
+    if (!body) this.#retryAt = performance.now() + READ_RETRY_DELAY_MS;
+    return body;
+  }
+
+  /** Without `stream`, it describes the version that was last watched under this name. */
+  describeCopies(stream: ResolvedStream | undefined, nextSegment: number): Subscription["copies"] {
+    const id = (stream ?? this.#findSavedStream()?.stream)?.id;
+    const first = Math.max(0, nextSegment);
+    const layerCounts: number[] = [];
+    for (const { stream, segment, layerCount } of copies.value) {
+      if (stream.id === id && segment >= first && segment < first + MAX_COPY_COUNT)
+        layerCounts[segment - first] = layerCount;
+    }
+    if (!id || layerCounts.length === 0 || !this.#isUsable()) return;
+    return { id, first, layers: Array.from(layerCounts, (count) => count ?? 0).join("") };
+  }
+
+  /** Returns true if the name is that of a card under "Saved on this phone" for a past feed. */
+  isSavedFeed(): boolean {
+    return this.#findSavedStream()?.stream.versioned_name === this.name;
+  }
+
+  async openSavedVideo(): Promise<{ rendition: Rendition; startPosition: number } | undefined> {
+    const saved = this.#isUsable() ? this.#findSavedStream() : undefined;
+    const initSegment = saved && (await this.readSegment(saved.stream, INIT_SEGMENT));
+    if (!initSegment) return;
+    const { stream, startPosition } = saved;
+    return { rendition: { stream, isSoundOnly: false, initSegment }, startPosition };
+  }
+
+  /** Returns the start of the first stored segment of `stream` that starts after `position`. */
+  findNextPosition(stream: ResolvedStream, position: number): number | undefined {
+    const positions = copies.value
+      .filter((copy) => copy.stream.id === stream.id && copy.segment !== INIT_SEGMENT)
+      .map(({ segment }) => segment * SEGMENT_SECONDS)
+      .filter((start) => start > position);
+    return positions.length > 0 ? Math.min(...positions) : undefined;
+  }
+
+  #isUsable(): boolean {
+    return performance.now() >= this.#retryAt;
+  }
+
+  #findSavedStream(): SavedStream | undefined {
+    const namedCopies = copies.value.filter(({ stream }) =>
+      [stream.name, stream.versioned_name].includes(this.name),
+    );
+    return listSavedStreams(namedCopies).find(({ stream }) => stream.name === this.name);
+  }
+}
