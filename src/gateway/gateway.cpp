@@ -73,9 +73,19 @@ Gateway::Gateway(EventLoop& loop, Node& node, GatewayConfig config, telemetry::C
       pages_(node, viewer_scheduler_),
       server_(loop, node.get_environment().counters, config_.listen.host, config_.listen.port,
               {.max_connections = config_.max_connections,
-               .max_connections_per_address = config_.max_connections_per_address,
-               .is_airtime_shared = node.get_cell() != nullptr},
-              std::bind_front(&Gateway::route_request, this), load_certificates(config_)) {}
+               .max_connections_per_address = config_.max_connections_per_address},
+              std::bind_front(&Gateway::route_request, this), load_certificates(config_)) {
+  if (viewer_scheduler_.get_response_queue() != nullptr)
+    server_.set_response_scheduler(std::bind_front(&Gateway::queue_response, this));
+}
+
+OperationHandle Gateway::queue_response(http::Exchange& exchange,
+                                        std::function<void(AccessCategory)> write_response) {
+  const bool is_thumbnail = exchange.get_request().path.ends_with("/thumbnail.mp4");
+  return viewer_scheduler_.get_response_queue()->add_response(
+      {node_.get_environment().now() + (is_thumbnail ? kThumbnailDelay : kPageFileDelay),
+       std::move(write_response), [&exchange] { return exchange.get_outstanding_bytes(); }});
+}
 
 std::size_t Gateway::estimate_viewer_count() { return viewer_scheduler_.count_viewers(); }
 

@@ -22,6 +22,8 @@ class Gateway {
   std::size_t estimate_viewer_count();
 
  private:
+  OperationHandle queue_response(http::Exchange& exchange,
+                                 std::function<void(AccessCategory)> write_response);
   void route_request(http::Exchange& exchange);
   void route_operator_request(http::Exchange& exchange, std::string_view path);
   void serve_page(http::Exchange& exchange);

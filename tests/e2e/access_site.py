@@ -117,7 +117,7 @@ class AccessSite:
             stderr=subprocess.DEVNULL,
         )
         wait_until(
-            lambda: self.crew.get_publication(FEED).get("segment_count", 0) >= 4,
+            lambda: int(self.crew.get_publication(FEED).get("segment_count", 0)) >= 4,
             "4 live segments",
         )
 

@@ -23,6 +23,11 @@ HTMLVideoElement.prototype.addEventListener = function (type, listener, options)
 WRONG_PICTURE_SIZE = (
     "Object.defineProperty(HTMLVideoElement.prototype, 'videoHeight', {value: 180})"
 )
+# A transaction that always has another request never completes.
+HANG_READS = """const get = IDBObjectStore.prototype.get;
+IDBObjectStore.prototype.get = function repeat(key) {
+  get.call(this, key).onsuccess = () => repeat.call(this, key);
+};"""
 WITHOUT_MSE = "delete window.MediaSource;"
 THUMBNAIL_REQUEST_COUNT = (
     "performance.getEntriesByType('resource').filter(e => e.name.includes('thumbnail')).length"
@@ -59,10 +64,7 @@ def test_a_stored_clip_plays_from_the_pole_when_reads_hang(festival: GatewaySite
     with open_page() as page:
         page.load_url(f"{festival.url}/#{CLIP}")
         page.wait_for_text("0:08 of 0:08 saved")
-        page.add_startup_script(
-            "const get = IDBObjectStore.prototype.get; IDBObjectStore.prototype.get = function (key) {"
-            "const repeat = () => { get.call(this, key).onsuccess = repeat; }; repeat(); }"
-        )
+        page.add_startup_script(HANG_READS)
         page.call_method("reload")
         page.wait_for_playback(2)
 

@@ -75,7 +75,7 @@ class DecodedVideo:
 
 
 def create_noise(path: Path) -> Path:
-    """Creates 10 s of video that is hard to compress, so that its layers have their nominal rates."""
+    """Creates 10 s of video that is hard to compress, so its layers reach their nominal rates."""
     picture = "testsrc2=640x360:30:10,noise=alls=20:allf=t"
     sources = ("-f", "lavfi", "-i", picture, "-f", "lavfi", "-i", "sine=d=10")
     run_program("ffmpeg", "-v", "error", *sources, "-preset", "ultrafast", path)

@@ -29,6 +29,7 @@ struct ServerContext {
   ServerLimits limits;
   Server::Handler handler;
   std::shared_ptr<const TlsCertificates> certificates;
+  Server::ResponseScheduler schedule_response;
   std::shared_ptr<CpuLimiter> cpu_limiter = std::make_shared<CpuLimiter>(loop, counters);
   TokenBucketTable byte_budgets{4096,
                                 {limits.unscheduled_byte_interval, limits.unscheduled_burst_bytes}};
@@ -56,6 +57,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   bool is_open() const { return context_ != nullptr; }
   ServerContext& get_context() const { return *context_; }
   const Peer& get_peer() const { return peer_; }
+  bool is_airtime_shared() const { return context_->schedule_response && peer_.key; }
 
   /// Returns an I/O handler that owns this connection and calls `function`, within the
   /// client's share of the CPU, if it is still open.
@@ -72,7 +74,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   /// Calls `write` once the client's budget for unscheduled bytes is not overdrawn, and charges it
   /// `byte_count`.
   void pace_write(std::size_t byte_count, const auto& write) {
-    if (!context_->limits.is_airtime_shared || !peer_.key) return write();
+    if (!is_airtime_shared()) return write();
     TokenBucket& budget = context_->byte_budgets.get_bucket(*peer_.key);
     const TimePoint now = EventLoop::read_clock();
     const TimePoint write_time = budget.reserve_token(now);

@@ -42,7 +42,8 @@ struct Response {
   Body body;
   std::string cache_control = "no-store";
   std::vector<std::pair<std::string, std::string>> headers;
-  /// Absent: video for a short body, which then never waits behind segments, else best effort.
+  /// Set it for a response that has already waited for its turn. If it is absent, a short body goes
+  /// at once as video, and any other waits for the Server's ResponseScheduler.
   std::optional<AccessCategory> category;
   bool is_last_on_connection = false;
 };

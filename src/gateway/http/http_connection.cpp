@@ -91,14 +91,10 @@ class HttpConnection final : public Connection, public Exchange {
     is_response_pending_ = false;
     error_code ignored_error;
     stream_.next_layer().socket().cancel(ignored_error);
-    const bool is_short = response.body->size() <= kMaxShortBodySize;
-    set_access_category(
-        stream_.get_descriptor(),
-        response.category.value_or(is_short ? AccessCategory::video : AccessCategory::best_effort));
-    const bool is_scheduled = response.category.has_value();
+    const std::optional<AccessCategory> category = response.category;
     build_response_message(std::move(response));
-    if (is_scheduled) return write_response();
-    pace_write(response_.body().size(), [this] { write_response(); });
+    if (category) return write_response(*category);
+    pace_write(response_.body().size(), [this] { schedule_response(); });
   }
 
   void accept_websocket(std::size_t max_message_size, WebSocketFactory create_session) override {
@@ -197,7 +193,18 @@ class HttpConnection final : public Connection, public Exchange {
     }
   }
 
-  void write_response() {
+  void schedule_response() {
+    if (response_.body().size() <= kMaxShortBodySize) return write_response(AccessCategory::video);
+    if (!is_airtime_shared()) return write_response(AccessCategory::best_effort);
+    ServerContext& context = get_context();
+    context.loop.call_node([&] {
+      hold_operation(
+          context.schedule_response(*this, std::bind_front(&HttpConnection::write_response, this)));
+    });
+  }
+
+  void write_response(AccessCategory category) {
+    set_access_category(stream_.get_descriptor(), category);
     stream_.next_layer().expires_after(get_context().limits.response_timeout);
     stream_.begin_transfer(response_.body().size());
     beast::http::async_write(stream_, response_,
@@ -205,10 +212,25 @@ class HttpConnection final : public Connection, public Exchange {
   }
 
   void on_written(const error_code& error) {
-    if (error || !response_.keep_alive()) return close_connection();
+    if (error) return close_connection();
     stream_.end_transfer();
     response_body_.reset();
-    read_request();
+    if (response_.keep_alive()) return read_request();
+    error_code ignored_error;
+    stream_.next_layer().socket().shutdown(tcp::socket::shutdown_send, ignored_error);
+    stream_.next_layer().expires_after(get_context().limits.request_timeout);
+    wait_for_close();
+  }
+
+  /// Until the client closes, its operations can still see what it has acknowledged, and unread
+  /// input causes no reset that would discard the response (RFC 9112, section 9.6).
+  void wait_for_close() {
+    input_.clear();
+    const auto on_discarded = [this](const error_code& error) {
+      error ? close_connection() : wait_for_close();
+    };
+    stream_.next_layer().async_read_some(input_.prepare(get_context().limits.max_body_bytes),
+                                         bind_handler(on_discarded));
   }
 
   void release_resources() override {

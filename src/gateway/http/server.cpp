@@ -99,6 +99,10 @@ Server::~Server() {
   while (!connections.empty()) connections.begin()->first->close_connection();
 }
 
+void Server::set_response_scheduler(ResponseScheduler scheduler) {
+  context_->schedule_response = std::move(scheduler);
+}
+
 std::string Server::get_url() const {
   return fmt::format("http://{}/", fmt::streamed(listeners_.front()->get_endpoint()));
 }

@@ -23,9 +23,7 @@ struct ServerLimits {
   Duration response_timeout = 20s;
   /// Shared bodies do not count.
   std::size_t max_websocket_queue_bytes = 256 << 10;
-  /// Limits the rate at which one client is sent bytes that have no access category, and so have
-  /// passed through no scheduler.
-  bool is_airtime_shared = false;
+  /// One client's rate of bytes that have no access category; see Server::set_response_scheduler().
   Duration unscheduled_byte_interval = 2us;
   unsigned unscheduled_burst_bytes = 2 << 20;
 };
@@ -36,6 +34,11 @@ class Server {
   /// Runs inside EventLoop::call_node().
   using Handler = std::function<void(Exchange&)>;
 
+  /// Calls `write_response` when the response to the Exchange may be sent. The result is kept until
+  /// the client's next request, or until it disconnects.
+  using ResponseScheduler =
+      std::function<OperationHandle(Exchange&, std::function<void(AccessCategory)> write_response)>;
+
   /// With `certificates`, `port` accepts TLS too, and a server on port 80 also listens on 443.
   /// Throws Failure if `host` and `port` cannot be bound.
   Server(EventLoop& loop, Counters& counters, const std::string& host, std::uint16_t port,
@@ -44,6 +47,9 @@ class Server {
   /// Closes every connection and destroys its operations.
   ~Server();
 
+  /// From now on, a long response that has no access category waits for `scheduler`, and such bytes
+  /// are paced for each client. Clients on this host are exempt.
+  void set_response_scheduler(ResponseScheduler scheduler);
   /// Returns "http://ADDRESS:PORT/", with the port that was bound.
   std::string get_url() const;
   std::size_t get_connection_count() const;

@@ -202,9 +202,8 @@ TEST_F(ServerTest, PacesOnlyTheResponsesThatHaveNoCategory) {
     if (exchange.get_request().path == "/segment") response.category = AccessCategory::video;
     exchange.send_response(response);
   };
-  start_server({.is_airtime_shared = true,
-                .unscheduled_byte_interval = 100us,
-                .unscheduled_burst_bytes = 1000});
+  start_server({.unscheduled_byte_interval = 100us, .unscheduled_burst_bytes = 1000});
+  server->set_response_scheduler([](Exchange&, const auto&) { return nullptr; });
   for (int index = 0; index < 3; ++index)
     read_until_closed(send_request("GET /segment HTTP/1.0\r\n\r\n"));
   EXPECT_EQ(counters.get_value("gateway.paced_writes"), 0);
@@ -212,6 +211,28 @@ TEST_F(ServerTest, PacesOnlyTheResponsesThatHaveNoCategory) {
   for (int index = 0; index < 3; ++index)
     EXPECT_GT(read_until_closed(send_request("GET /page HTTP/1.0\r\n\r\n")).size(), 2000);
   EXPECT_GE(EventLoop::read_clock() - started_at, (2 * 2000 - 1000) * 100us);
+}
+
+TEST_F(ServerTest, ALongResponseWaitsForTheSchedulerWhichKeepsItUntilTheClientCloses) {
+  handle_request = [](Exchange& exchange) {
+    exchange.send_response(
+        {.body = std::make_shared<Bytes>(30'000), .is_last_on_connection = true});
+  };
+  start_server();
+  std::function<void(AccessCategory)> write_response;
+  server->set_response_scheduler([&](Exchange& exchange, const auto& write) {
+    EXPECT_EQ(exchange.get_outstanding_bytes(), 0);
+    write_response = write;
+    return std::make_unique<TrackedOperation>(operation_token);
+  });
+  tcp::socket socket = send_request("GET / HTTP/1.1\r\n\r\n");
+  wait_for_operation_count(2);
+  EXPECT_EQ(socket.available(), 0);
+  write_response(AccessCategory::video);
+  loop.get_io_context().poll();
+  EXPECT_EQ(operation_token.use_count(), 3);
+  EXPECT_GT(read_until_closed(std::move(socket)).size(), 30'000);
+  wait_for_operation_count(0);
 }
 
 TEST_F(ServerTest, RejectsMalformedAndOversizedRequests) {
