@@ -116,8 +116,9 @@ void Gateway::route_request(http::Exchange& exchange) {
   }
   if (path == "/metrics") return serve_metrics(exchange);
   if (path == "/channel") {
-    return open_page_socket(exchange, pages_, media_files_,
-                            node_.get_transport().get_phone_copies());
+    return open_page_socket(
+        exchange, pages_, media_files_, node_.get_transport().get_phone_copies(),
+        node_.get_cell() != nullptr ? describe_client(exchange.get_request()) : std::nullopt);
   }
   if (path == "/ndn") return open_ndn_face(exchange);
   serve_page(exchange);

@@ -1,18 +1,23 @@
 #include "gateway/page_socket.hpp"
 
-#include "gateway/segment_routes.hpp"
+#include <deque>
+#include <numeric>
+
 #include "media/format/signed_mp4.hpp"
 
 namespace ridgecast::gateway {
 namespace {
 
 constexpr std::uint16_t kUploadChunkSize = 16 << 10;
+constexpr std::size_t kMaxUnconfirmedCount = 16;
+/// The pole sends this after a segment, and the page returns it.
+constexpr std::string_view kReceipt = R"({"type":"receipt"})";
 
 class PageSocket final : public http::WebSocketSession, PageLink {
  public:
   PageSocket(http::WebSocket& socket, PageService& pages, MediaFiles& media_files,
              sharing::PhoneCopies* phones, std::optional<cell::Client> client)
-      : socket_(socket), media_files_(media_files), phones_(phones) {
+      : socket_(socket), media_files_(media_files), phones_(phones), needs_receipts_(!client) {
     session_.emplace(pages, static_cast<PageLink&>(*this), std::move(client));
   }
 
@@ -22,8 +27,11 @@ class PageSocket final : public http::WebSocketSession, PageLink {
   }
 
   void on_message_received(ByteSpan message, bool is_text) override {
-    if (is_text) {
-      session_->on_text({reinterpret_cast<const char*>(message.data()), message.size()});
+    const std::string_view text(reinterpret_cast<const char*>(message.data()), message.size());
+    if (is_text && text == kReceipt) {
+      if (!unconfirmed_sizes_.empty()) unconfirmed_sizes_.pop_front();
+    } else if (is_text) {
+      session_->on_text(text);
     } else if (phones_ != nullptr) {
       phones_->on_message(this,
                           {std::bind_front(&PageSocket::send_copy_message, this), kUploadChunkSize,
@@ -59,10 +67,19 @@ class PageSocket final : public http::WebSocketSession, PageLink {
       queue_binary(BinaryType::segment_part, fragment->body,
                    bytes.subspan(offset, std::min(kMaxPartSize, bytes.size() - offset)));
     }
+    if (needs_receipts_) {
+      if (unconfirmed_sizes_.size() == kMaxUnconfirmedCount) unconfirmed_sizes_.pop_front();
+      unconfirmed_sizes_.push_back(bytes.size());
+      queue_text(std::string(kReceipt));
+    }
     return header;
   }
 
-  std::size_t get_outstanding_bytes() override { return socket_.get_outstanding_bytes(); }
+  std::size_t get_outstanding_bytes() override {
+    return std::reduce(unconfirmed_sizes_.begin(), unconfirmed_sizes_.end(),
+                       socket_.get_outstanding_bytes());
+  }
+
   void abort_connection() override { socket_.abort_connection(); }
 
   void send_copy_message(const sharing::Message& message) {
@@ -86,6 +103,9 @@ class PageSocket final : public http::WebSocketSession, PageLink {
   http::WebSocket& socket_;
   MediaFiles& media_files_;
   sharing::PhoneCopies* phones_;
+  /// Off the access radio, TCP's acknowledgements may come from a proxy, which hides a slow link.
+  bool needs_receipts_;
+  std::deque<std::size_t> unconfirmed_sizes_;
   /// It uses the members above from its construction to its destruction.
   std::optional<PageSession> session_;
 };
@@ -93,11 +113,10 @@ class PageSocket final : public http::WebSocketSession, PageLink {
 }  // namespace
 
 void open_page_socket(http::Exchange& exchange, PageService& pages, MediaFiles& media_files,
-                      sharing::PhoneCopies* phones) {
+                      sharing::PhoneCopies* phones, std::optional<cell::Client> client) {
   exchange.accept_websocket(
       sharing::kChunkHeaderSize + kUploadChunkSize,
-      [&pages, &media_files, phones,
-       client = describe_client(exchange.get_request())](http::WebSocket& socket) {
+      [&pages, &media_files, phones, client = std::move(client)](http::WebSocket& socket) {
         return std::make_unique<PageSocket>(socket, pages, media_files, phones, client);
       });
 }

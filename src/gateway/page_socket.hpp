@@ -7,9 +7,9 @@
 namespace ridgecast::gateway {
 
 /// Serves /channel: it upgrades `exchange` to a WebSocket that carries one PageSession and the
-/// page's copy messages. `phones` is null on a node that takes no uploads. The other arguments
-/// outlive the connection.
+/// page's copy messages. `phones` is null on a node that takes no uploads. `client` is absent
+/// unless the page is on the access radio. The other arguments outlive the connection.
 void open_page_socket(http::Exchange& exchange, PageService& pages, MediaFiles& media_files,
-                      sharing::PhoneCopies* phones);
+                      sharing::PhoneCopies* phones, std::optional<cell::Client> client);
 
 }  // namespace ridgecast::gateway

@@ -17,6 +17,7 @@ from video import create_noise
 
 BROWSING_S = 10
 WATCHING_S = 50
+MASKED_HEADER_SIZE = 6
 # The simulated page opens at a random time, 5 to 15 s before its tap.
 SCENARIO = f"""
 duration_s = {15 + WATCHING_S}
@@ -67,6 +68,11 @@ def measure_traffic(site: Site) -> dict[str, float]:
             assert sum(connection.is_open for connection in proxy.connections) <= 2
             time.sleep(0.1)
         log = page.get_channel_log()
+    # This gateway has no access radio, so it asks for receipts that the simulated one does not.
+    receipts = [message for message in log if message.get("type") == "receipt"]
+    sent_receipt_sizes = [
+        item["byteCount"] + MASKED_HEADER_SIZE for item in receipts if item["isSent"]
+    ]
     requests = b"".join(connection.uploaded for connection in proxy.connections)
     paths = re.findall(rb"GET (\S+) HTTP/1.1\r\n", requests)
     segments = [message for message in log if message.get("type") == "segment"]
@@ -75,8 +81,8 @@ def measure_traffic(site: Site) -> dict[str, float]:
     return {
         "http_requests": len(paths),
         "channels": paths.count(b"/channel"),
-        "sent_messages": sum(message["isSent"] for message in log),
-        "sent_bytes": len(requests),
+        "sent_messages": sum(message["isSent"] for message in log) - len(sent_receipt_sizes),
+        "sent_bytes": len(requests) - sum(sent_receipt_sizes),
         "segments": len(segments),
         "full_segment_bytes": mean(item["size"] for item in segments if item["layers"] == 4),
         "other_received_bytes": downloaded_bytes - segment_bytes,

@@ -53,16 +53,15 @@ class HttpConnection final : public Connection, public Exchange {
 
   /// Every port serves both protocols: no HTTP request starts with the byte of a TLS handshake.
   void detect_protocol() {
-    if (!certificates_) return read_request();
     ServerContext& context = get_context();
     context.loop.call_node([&] {
       first_byte_timer_.emplace(context.loop.get_scheduler(), [this] { stream_.close_socket(); })
-          .start_after(context.limits.request_timeout);
+          .start_after(context.limits.first_byte_timeout);
     });
     peek_byte([this](const error_code& error) {
       first_byte_timer_.reset();
       if (error) return close_connection();
-      peeked_byte_[0] == SSL3_RT_HANDSHAKE ? accept_tls() : read_request();
+      certificates_&& peeked_byte_[0] == SSL3_RT_HANDSHAKE ? accept_tls() : read_request();
     });
   }
 

@@ -18,7 +18,9 @@ struct ServerLimits {
   std::size_t max_connections_per_address = 32;
   std::uint32_t max_header_bytes = 32 << 10;
   std::size_t max_body_bytes = 1024;
-  /// From the previous response, or the accept, to the end of the next request.
+  /// Browsers open spare connections, which they may never use.
+  Duration first_byte_timeout = 5s;
+  /// From the previous response, or the first byte, to the end of the next request.
   Duration request_timeout = 15s;
   Duration response_timeout = 20s;
   /// Shared bodies do not count.

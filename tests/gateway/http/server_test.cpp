@@ -255,6 +255,11 @@ TEST_F(ServerTest, ClosesConnectionsAboveTheLimit) {
   EXPECT_EQ(counters.get_value("drop.gateway_connection_limit"), 1);
 }
 
+TEST_F(ServerTest, ClosesAConnectionThatIsNeverUsed) {
+  start_server({.first_byte_timeout = 50ms, .request_timeout = 1h});
+  EXPECT_EQ(read_until_closed(send_request("")), "");
+}
+
 TEST_F(ServerTest, ClosesAConnectionWhoseRequestIsIncomplete) {
   start_server({.request_timeout = 50ms});
   EXPECT_EQ(read_until_closed(send_request("GET / HT")), "");

@@ -119,6 +119,7 @@ export class Channel {
   }
 
   #onText(message: PoleMessage, assembler: SegmentAssembler): void {
+    if (message.type === "receipt") this.#socket?.send(JSON.stringify(message));
     if (message.type === "catalog") this.catalog.value = message;
     if (message.type === "announcements") this.announcements.value = message.announcements;
     if (message.type === "stream" || message.type === "segment") assembler.addHeader(message);

@@ -56,4 +56,4 @@ export type PoleMessage =
   | PlaybackMessage
   | CatalogMessage
   | { type: "announcements"; announcements: Announcement[] }
-  | { type: "pong" };
+  | { type: "pong" | "receipt" };
