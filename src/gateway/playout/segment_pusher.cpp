@@ -216,7 +216,9 @@ void SegmentPusher::request_segment() {
       .stream = stream_,
       .segment = *next_segment_,
       .max_layer_count = is_sound_only ? 1 : count_fitting_layers(),
-      .enhancement_timeout = std::max(buffered_time - kTuning.enhancement_reserve, 0us),
+      .enhancement_timeout = buffered_time < kTuning.min_enhancement_buffered_time
+                                 ? 0us
+                                 : buffered_time - kTuning.enhancement_reserve,
       .buffered_time = buffered_time,
       .stalled_time = std::max(now() - buffer_end_, 0us),
       .is_playing = has_sent_segment_ || state_ != ViewerState::starting,

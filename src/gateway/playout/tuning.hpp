@@ -31,7 +31,9 @@ struct Tuning {
   /// neither a slow mesh nor a client's claim looks like overload.
   Duration deadline_margin = 900ms;
   /// A segment waits for its enhancement layers until the viewer has this much left.
-  Duration enhancement_reserve = 2500ms;
+  Duration enhancement_reserve = 2s;
+  /// A viewer with less gets the base layer alone, since a long transfer could not be repeated.
+  Duration min_enhancement_buffered_time = 2500ms;
   /// Enhancement layers leave the waiting responses this much slack, for viewers who arrive
   /// meanwhile.
   Duration reserved_slack = 1s;

@@ -11,12 +11,13 @@ using testing::ElementsAre;
 
 class ResponseQueueTest : public testing::Test {
  protected:
-  /// `deadline_s` also identifies the response.
-  void add_response(int deadline_s, std::size_t size = 1'000'000) {
-    outstanding_bytes[deadline_s] = size;
-    handles[deadline_s] = queue.add_response(
-        {TimePoint(deadline_s * 1s), [=, this](AccessCategory) { written.push_back(deadline_s); },
-         [=, this] { return outstanding_bytes[deadline_s]; }, size});
+  /// `deadline` also identifies the response.
+  void add_response(int deadline, std::size_t size = 1'000'000) {
+    outstanding_bytes[deadline] = size;
+    handles[deadline] =
+        queue.add_response({TimePoint(deadline * time_unit),
+                            [=, this](AccessCategory) { written.push_back(deadline); },
+                            [=, this] { return outstanding_bytes[deadline]; }, size});
   }
   void run_for(Duration duration) { scheduler.run_until(scheduler.now() + duration); }
 
@@ -33,6 +34,8 @@ class ResponseQueueTest : public testing::Test {
     }
   }
 
+  /// A test whose responses are all urgent shortens it.
+  Duration time_unit = 1s;
   Scheduler scheduler;
   ChannelEstimator estimator;
   LinkProperties link{.is_access = true, .unicast_mbps = 150, .aggregation_frames = 32};
@@ -44,7 +47,8 @@ class ResponseQueueTest : public testing::Test {
 };
 
 TEST_F(ResponseQueueTest, StartsTheEarliestDeadlineWhenAnEarlierResponseDrains) {
-  for (const int deadline_s : {8, 7, 5, 2, 4, 1, 3, 6}) add_response(deadline_s);
+  time_unit = 1ms;
+  for (const int deadline : {8, 7, 5, 2, 4, 1, 3, 6}) add_response(deadline);
   handles.erase(3);
   run_for(100ms);
   EXPECT_THAT(written, ElementsAre(1, 2, 4, 5, 6));
@@ -54,7 +58,7 @@ TEST_F(ResponseQueueTest, StartsTheEarliestDeadlineWhenAnEarlierResponseDrains) 
 }
 
 TEST_F(ResponseQueueTest, MeasuresTheRateAtWhichASaturatedRadioDelivers) {
-  for (int deadline_s = 1; deadline_s < 1000; ++deadline_s) add_response(deadline_s, 75'000);
+  for (int deadline = 1; deadline < 1000; ++deadline) add_response(deadline, 75'000);
   deliver_for(10s, 5e6);
   EXPECT_NEAR(queue.get_byte_capacity(), 5e6, 0.05e6);
 }
@@ -72,22 +76,33 @@ TEST_F(ResponseQueueTest, MeasuresTheRateOfPageFilesWithoutThumbnails) {
 }
 
 TEST_F(ResponseQueueTest, PhonesThatHaveLeftHoldTheWindowOnlyBriefly) {
-  for (const int deadline_s : {1, 2, 3, 4, 5, 6}) add_response(deadline_s);
-  run_for(250ms);
+  time_unit = 1ms;
+  for (const int deadline : {1, 2, 3, 4, 5, 6}) add_response(deadline);
+  run_for(385ms);
   EXPECT_EQ(written.size(), 5);
   run_for(20ms);
   EXPECT_EQ(written.size(), 6);
 }
 
 TEST_F(ResponseQueueTest, WakesOnlyAFewDozenPhonesAtOnce) {
-  for (int deadline_s = 1; deadline_s <= 500; ++deadline_s) add_response(deadline_s, 100);
+  time_unit = 1ms;
+  for (int deadline = 1; deadline <= 500; ++deadline) add_response(deadline, 100);
   run_for(100ms);
   EXPECT_THAT(written.size(), testing::AllOf(testing::Ge(30), testing::Le(40)));
 }
 
+TEST_F(ResponseQueueTest, ResponsesWithTimeLeaveHalfOfTheWindowToUrgentOnes) {
+  for (int deadline = 4; deadline <= 20; ++deadline) add_response(deadline);
+  run_for(100ms);
+  EXPECT_THAT(written, ElementsAre(4, 5, 6));
+  add_response(1);
+  run_for(20ms);
+  EXPECT_THAT(written, ElementsAre(4, 5, 6, 1));
+}
+
 TEST_F(ResponseQueueTest, ASlowReaderCostsOthersNothing) {
   add_response(1);
-  for (int deadline_s = 2; deadline_s <= 101; ++deadline_s) add_response(deadline_s, 75'000);
+  for (int deadline = 2; deadline <= 101; ++deadline) add_response(deadline, 75'000);
   for (int step = 0; step < 11; ++step) {
     outstanding_bytes[1] -= 1000;
     deliver_for(100ms, 7.5e6, /*first_reader=*/1);
@@ -97,7 +112,7 @@ TEST_F(ResponseQueueTest, ASlowReaderCostsOthersNothing) {
 
 TEST_F(ResponseQueueTest, SlackIsThatOfTheResponseClosestToItsDeadline) {
   const auto one_second_size = static_cast<std::size_t>(queue.get_byte_capacity());
-  for (const int deadline_s : {3, 4, 9}) add_response(deadline_s, 2 * one_second_size);
+  for (const int deadline : {3, 4, 9}) add_response(deadline, 2 * one_second_size);
   EXPECT_NEAR(to_seconds(queue.compute_slack()), 0, 1e-3);
 }
 
