@@ -22,7 +22,7 @@ constexpr bool is_admissible(Standing standing, double load, bool is_late) {
     case Standing::roaming:
       return load <= kTuning.roaming_load;
     case Standing::starting:
-      return load <= kTuning.start_load - (is_late ? kTuning.load_margin : 0);
+      return load <= kTuning.start_load;
     case Standing::refused:
       return load <= (is_late ? kTuning.late_retry_load : kTuning.retry_load);
   }

@@ -19,8 +19,8 @@ struct Tuning {
   /// A viewer who arrives playing stays up to this load, since buffers absorb the excess until the
   /// balancer has moved others on.
   double roaming_load = 1.25;
-  /// Late base layers lower `start_load` by this much, and a neighbour must be emptier by
-  /// this much to be named in a move. Less would make the two decisions flap.
+  /// A neighbour must be emptier by this much to be named in a move, or phones would move back and
+  /// forth.
   double load_margin = 0.08;
   /// Above this load, phones are asked to move to emptier neighbours.
   double steering_load = 0.5;

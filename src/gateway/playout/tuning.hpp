@@ -45,7 +45,7 @@ struct Tuning {
   /// Delays from the camera. A page starts with the segment that is at most `start_delay` old, and
   /// waits a moment if it can for `target_delay`, since that is all the time that later segments
   /// have. Beyond `max_delay` it skips ahead.
-  Duration start_delay = 6800ms;
+  Duration start_delay = 7s;
   Duration target_delay = 6900ms;
   Duration max_delay = 8s;
   /// How often a subscription that makes no progress is retried, and checked for a new version.
