@@ -1,0 +1,59 @@
+# Admission and steering
+
+## Problem
+
+At the main stage four poles were full while the next ring was three-quarters idle. The gateway had its own capacity estimate and six load
+thresholds, beside the forwarder's. `Cell` replaces both admission paths with one load and one function. Figures are from seed 1.
+
+## Steering
+
+Phones diffuse: each chance to move one is taken with a probability proportional to the difference in load. A pole knows no positions, so it weighs
+neighbours by the phones that it has seen move there.
+
+| step | main-stage | front-row |
+| --- | --- | --- |
+| the reference, 91a0309 (seed 301) | 0.132 | 0.033 |
+| [the channel](page-channel.md), 802.11v requests, reports of departures | 0.949 | 0.055 |
+| the page's files in the response queue | | 0.48 |
+| disassociating phones that ignore a request, and those that join a full pole | | 0.81 |
+| 4,096 connections, since departed pages leave theirs open; moving starved phones | 0.989 | 0.990 |
+
+- We first moved a phone whose transfer had lasted 0.9 s. Traces then showed that move in most bad sessions: the transfer would usually have ended, and
+  the move cost more than the buffer held. At 1.5 s, 50 s of front-row went from 0.942 to 0.983, and grandstand from 0.973 to 0.990. Without any
+  such move, harsh-radio falls from 0.79 to 0.45.
+- With a retune of 2 s, a playing phone that a second pole turns away always freezes. Letting it in up to a load of 1.06, not 0.92, took 56 s of
+  reluctant-phones from 0.953 to 0.968.
+- A lower limit for new viewers while responses were late refused viewers for whom there was room, since every burst of arrivals is briefly late.
+  Without it layer-herding went from 0.86 to 0.91.
+
+## Hidden poles
+
+harsh-radio has three channels, so poles on one channel stand 71 m apart and just fail to hear each other. With base layers alone it had 0.989
+good sessions, and with all layers 0.79: each pole filled 70% of the time, and phones between them starved. Neither pole's busy time or goodput showed it.
+The share of transfers over 0.9 s did not either (3.3% against 4.0%). The count of phones moved for a transfer of 1.5 s did: about 300, against
+5 to 50 on other sites. Each such phone, if it showed any sign of life, now raises the price of the pole's own enhancement layers.
+
+| 80 s of harsh-radio | good | kbps |
+| --- | --- | --- |
+| no room for hidden poles | 0.83 | 796 |
+| a step of 0.2 for each starved phone, at most 2 | 0.92 | 658 |
+| a step of 0.5, at most 3, with the base layer alone below 2.5 s of buffer | 0.975 to 0.988 | 655 |
+
+On narrow-channels base layers alone keep hidden poles busy. No design reached the `admitted_good_ratio` of 0.97 that we wanted:
+
+| 56 s of narrow-channels | good | admitted good |
+| --- | --- | --- |
+| the measured load (kept) | 0.571 | 0.686 |
+| base layers alone | 0.580 | 0.679 |
+| the load counted 1.6 times, as if neighbours' loads were added | 0.494 | 0.672 |
+| the same, twice | 0.479 | 0.697 |
+| no steering, which otherwise sends phones towards hidden poles | 0.608 | 0.736 |
+| no steering, and the load counted 2.2 times | 0.496 | 0.786 |
+
+Fewer viewers hardly help, because all poles receive a feed's segment at the same moment and then send in bursts that overlap. In the last row most bad
+admitted sessions are nodes', whose broadcasts have no RTS/CTS and who are never moved. What is left to try is turns between the poles of one channel.
+
+## A pole that is exactly full
+
+layer-herding puts 200 browsers on each of two poles within 2 s. A pole's measured capacity is 205 to 215 once everyone plays, but about 170 while phones
+connect and fetch their first segments, so a tenth are refused for a few seconds. `cdn`'s lowest rendition takes 62% of our base layer's bytes, and fits.

@@ -1,0 +1,54 @@
+# One connection on which the pole sends
+
+## Problem
+
+With dozing phones, TCP and the page's real traffic in the model (91a0309), main-stage had 0.13 good sessions and front-row 0.03. The page's policy
+existed twice, in TypeScript and in the simulator. Figures below are from seed 1 unless stated.
+
+## Requests or a subscription
+
+Both transports ran on the same `PlayerPolicy`, admission and queue. The commit "Prototype requests for each segment, and waking a phone first" has
+them. 220 browsers at one pole, means of three seeds:
+
+| transport | admitted | good sessions |
+| --- | --- | --- |
+| the pole sends | 175 | 0.794 |
+| a request for each segment, when it is due to exist | 165 | 0.745 |
+| the same with jitter | 172 | 0.649 |
+| the pole wakes the phone with a few bytes, and sends once they are acknowledged | 95 to 153 | |
+
+We expected waking to win, as it had in an earlier trial. It costs two more uplink frames for each segment, and an uplink frame is expensive: half
+of them are lost, and a ping with its answer takes a tenth of a base layer's airtime. A window longer than a beacon period hides the doze for nothing.
+We kept the subscription. It also moves most decisions to the pole, which leaves `PlayerPolicy` 200 lines.
+
+## What each change gained
+
+| change | measurement |
+| --- | --- |
+| RTS threshold on the access radio of 0, 500, 1,600, 3,100, 6,000, 12,000 bytes | 191, 186, 192, 193, 200, 201 admitted at one pole. We use 9,000 |
+| A second window in best effort, 0.25, 0.4, 0.6 of the first | 0.997, 0.975, 0.588 good with 212 viewers. Only for responses that are not urgent: 0.719 |
+| The page's files in the same queue, and at most about 40 phones in the window | front-row 0.055 to 0.48. Hundreds of phones woke at one beacon, and collided until they dozed again |
+| A playing page pings after 2.4 s of silence, not 0.7 s | `admitted_good_ratio` 0.56 to 0.96 with 400 at one pole. Pings had made a late pole later |
+| It also pings with 0.65 s of buffer left, after 1.2 s of silence | 50 s of front-row 0.942 to 0.959, grandstand 0.973 to 0.985 |
+| Half of the window | front-row 0.983 to 0.993, grandstand 0.993 to 0.998 |
+| The base layer alone below 2.5 s of buffer | 80 s of harsh-radio 0.919 to 0.944; it costs festival-1000 about 3% of its picture |
+
+A window that followed the measured goodput limited that goodput, and shrank without end. It now follows the nominal rate.
+
+## The tail of transfer times
+
+On a full pole, 5% of base layers took over 0.5 s and 0.5% over 0.9 s, against a mean of 0.2 s. We blamed TCP's timers. As a diagnosis, a minimum
+retransmission timeout of 30 ms, and then a congestion window that never shrank, left that tail unchanged (5.2% and 5.6%). What remains is the phone's backoff:
+beside a saturated video queue it advances by two or three slots for each 3 ms aggregate, so a few failures in a row cost half a second.
+Idle gaps help, and a smaller window creates them:
+
+| | over 0.5 s | front-row | layer-herding, with 200 at each pole |
+| --- | --- | --- | --- |
+| the whole window | 5.4% | 0.983 | 0.865 |
+| 0.75 of it | 4.5% | 0.990 | 0.847 |
+| 0.55 of it | 3.3% | 0.993 | 0.027 |
+| paced at the nominal goodput | 3.8% | 0.996 | 0.825 |
+| paced at 0.91 of it | 3.2% | 0.997 | 0.197 |
+
+So the window is half while the traffic allows it, and whole for a full pole or a near deadline. Less than half gained nothing. A real access point
+could also lower phones' largest contention window through WMM, which the radio model fixes at 1,023.
