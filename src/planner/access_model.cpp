@@ -31,7 +31,7 @@ constexpr double kMinPoleGain = 0.04;
 
 }  // namespace
 
-AccessModel::AccessModel(std::vector<SurveyPoint> poles, std::vector<ViewerCluster> clusters,
+AccessModel::AccessModel(const std::vector<SurveyPoint>& poles, std::vector<ViewerCluster> clusters,
                          AccessLimits limits)
     : clusters_(std::move(clusters)), limits_(limits), shares_(clusters_.size()) {
   // With a channel each, the first spread is that of poles that do not interfere.

@@ -29,7 +29,7 @@ struct ViewerCluster {
 class AccessModel {
  public:
   /// Chooses the channels.
-  AccessModel(std::vector<SurveyPoint> poles, std::vector<ViewerCluster> clusters,
+  AccessModel(const std::vector<SurveyPoint>& poles, std::vector<ViewerCluster> clusters,
               AccessLimits limits);
 
   const std::vector<SurveyPoint>& get_poles() const { return poles_; }

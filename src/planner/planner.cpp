@@ -18,6 +18,7 @@ constexpr double kMinSuggestedGain = 0.01;
 constexpr double kSeedMargin = 0.005;
 /// The base-layer airtime at which sessions begin to fail: 1 Mbit/s of link rate carries this many.
 constexpr double kBaseKbpsPerMbps = 320;
+constexpr std::size_t kFirstAddedPoleCount = 5;
 constexpr double kClusterSizeMetres = 8;
 
 class TemporaryDirectory {
@@ -101,7 +102,7 @@ class Planner {
   }
 
   PlannerResult plan_site() {
-    simulate_widths(site_, 0);
+    simulate_widths();
     result_.chosen_index = best_index_;
     if (options_.max_added_pole_count > 0) {
       add_poles_for_coverage();
@@ -162,10 +163,17 @@ class Planner {
   }
 
   /// A wider backbone gives a better picture, so the first that clears the target wins.
-  void simulate_widths(const Design& base, double min_gain) {
-    for (const Design& design : list_designs(base)) {
-      const Candidate candidate = create_candidate(design);
-      simulate_design(complete_design(candidate), min_gain);
+  void simulate_widths() {
+    for (const Design& design : list_designs(site_)) {
+      // If half the backbone's width has not helped, a quarter will not.
+      if (!result_.trials.empty() &&
+          4 * design.plan.settings.backbone_width_mhz <=
+              get_best_trial().design.plan.settings.backbone_width_mhz &&
+          result_.trials.back().good_session_ratio + kMinSuggestedGain <
+              get_best_trial().good_session_ratio) {
+        return;
+      }
+      simulate_design(complete_design(create_candidate(design)), 0);
       if (get_best_trial().good_session_ratio >= kTargetGoodRatio + kSeedMargin) return;
     }
   }
@@ -206,6 +214,7 @@ class Planner {
     }
   }
 
+  /// Each pole also loads the backbone, so their number doubles only while the simulation improves.
   void add_poles_for_capacity() {
     if (has_reached_target() || get_best_trial().advice.bad_session_causes.full_access_count == 0)
       return;
@@ -213,9 +222,17 @@ class Planner {
     Candidate candidate = create_candidate(base);
     candidate.model.calibrate_capacity(get_best_trial().good_session_ratio);
     std::size_t added_count = 0;
-    while (added_count < count_addable_poles(base) && candidate.model.add_best_pole())
-      ++added_count;
-    if (added_count > 0) simulate_design(complete_design(candidate), kMinSuggestedGain);
+    double previous_ratio = get_best_trial().good_session_ratio;
+    for (std::size_t limit = kFirstAddedPoleCount; !has_reached_target(); limit *= 2) {
+      const std::size_t previous_count = added_count;
+      while (added_count < std::min(limit, count_addable_poles(base)) &&
+             candidate.model.add_best_pole())
+        ++added_count;
+      if (added_count == previous_count) return;
+      simulate_design(complete_design(candidate), kMinSuggestedGain);
+      const double ratio = result_.trials.back().good_session_ratio;
+      if (ratio <= std::exchange(previous_ratio, ratio)) return;
+    }
   }
 
   const Design& site_;
