@@ -11,6 +11,8 @@ constexpr std::string_view kOrderKey = "fleet-order/1";
 constexpr std::string_view kBlockCountPrefix = "fleet-file/1/";
 /// With its name, its signature and the database's overhead.
 constexpr std::size_t kMaxStoredChunkSize = kChunkSize + 400;
+/// Until its next checkpoint, the database's log has a second copy of what was written.
+constexpr std::size_t kMaxLogBytes = 8 << 20;
 /// Longer than a sync takes, so that an eviction shows in the free space before the next one.
 constexpr Duration kReservationInterval = 2s;
 
@@ -205,7 +207,8 @@ void FileStore::reserve_space(FileId file) {
   next_reservation_at_ = environment_.now() + kReservationInterval;
   const std::size_t stored_count =
       std::min(get_block_count(file) * kChunksPerBlock, file.get_chunk_count());
-  free_disk_space_((file.get_chunk_count() - stored_count) * kMaxStoredChunkSize);
+  const std::size_t missing_bytes = (file.get_chunk_count() - stored_count) * kMaxStoredChunkSize;
+  free_disk_space_(missing_bytes + std::min(missing_bytes, kMaxLogBytes));
 }
 
 void FileStore::load_block_counts() {
