@@ -21,12 +21,17 @@ struct Fixture : BusyMesh {
 
   std::size_t sender_index = add_node(NodeRole::relay);
   Node& sender = get_node(sender_index);
+  Environment& environment = sender.get_environment();
+  MessageLink& message_link = sender.get_link_layer();
+  Identity identity = sender.get_config().identity.value();
   routing::NeighborTable neighbors;
-  routing::Authenticator authenticator{sender.get_environment(), sender.get_link_layer(),
-                                       sender.get_trust_store(),
-                                       sender.get_config().identity.value(), neighbors};
-  routing::SecureLink link{sender.get_environment(), sender.get_link_layer(), neighbors,
-                           authenticator, true};
+  routing::ControlBudget budget{environment, message_link};
+  routing::RouteTable routes{environment, neighbors, identity.get_id(), true};
+  routing::Authenticator authenticator{environment, message_link, sender.get_trust_store(),
+                                       identity,    neighbors,    budget};
+  routing::NeighborSelector selector{environment, message_link,  neighbors,
+                                     routes,      authenticator, budget};
+  routing::SecureLink link{environment, message_link, neighbors, selector, budget, true};
 };
 
 }  // namespace
@@ -57,7 +62,8 @@ std::vector<Buffer> create_seed_inputs() {
 // The input is the records of one authenticated routing message.
 void run_input(ByteSpan input) {
   auto& fixture = get_shared_mesh<Fixture>();
-  fixture.link.send_records({0, LinkAddress{kPole}}, input);
+  // The budget never refuses a reply.
+  fixture.link.send_records({0, LinkAddress{kPole}}, input, routing::ControlClass::reply);
   fixture.run_for(2ms);
 }
 
