@@ -24,7 +24,7 @@ constexpr bool is_admissible(Standing standing, double load, bool is_late) {
     case Standing::starting:
       return load <= kTuning.start_load;
     case Standing::refused:
-      return load <= (is_late ? kTuning.late_retry_load : kTuning.retry_load);
+      return load <= kTuning.retry_load;
   }
   return false;
 }

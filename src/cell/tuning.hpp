@@ -11,9 +11,8 @@ struct Tuning {
   /// No session starts above this load. The rest is for first segments, moves and fades.
   double start_load = 1;
   /// A refused viewer needs a lower load, so that it does not take the airtime that a roaming one
-  /// has just freed, and a lower one still while base layers are late.
+  /// has just freed.
   double retry_load = 0.98;
-  double late_retry_load = 0.95;
   /// Above this load, late base layers end the newest sessions. It exceeds the estimate's noise.
   double shedding_load = 1.06;
   /// A viewer who arrives playing stays up to this load, since buffers absorb the excess until the
