@@ -31,6 +31,7 @@ BackboneRouter::BackboneRouter(Environment& environment, MessageLink& link, Trus
   neighbors_.add_observer([this](AdjacencyEvent event, const Adjacency& adjacency) {
     if (event == AdjacencyEvent::reachable) get_listeners().notify_neighbor(adjacency.get_info());
   });
+  neighbor_selector_.set_hello_predicate(std::bind_front(&BackboneRouter::is_hello_useful, this));
   start_beacons(environment, link, identity);
 }
 
@@ -90,6 +91,11 @@ void BackboneRouter::start_beacons(Environment& environment, MessageLink& link,
   });
   // Poles that share an access channel receive each other's beacons.
   link.set_handler(MessageType::beacon, [](Neighbor, ByteSpan) {});
+}
+
+bool BackboneRouter::is_hello_useful(ByteSpan records) const {
+  const std::optional<ByteReader> offers = find_record(records, RecordType::tree_offers);
+  return offers && trees_.could_save_link(*offers);
 }
 
 Bytes BackboneRouter::encode_hello(FaceId face) {

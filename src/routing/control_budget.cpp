@@ -14,7 +14,7 @@ namespace {
 std::optional<ControlClass> classify_message(MessageType type, bool is_broadcast) {
   switch (type) {
     case MessageType::directory_push:
-      return is_broadcast ? ControlClass::flood : ControlClass::background;
+      return is_broadcast ? ControlClass::route : ControlClass::background;
     case MessageType::directory_summary:
       return ControlClass::discovery;
     case MessageType::directory_request:

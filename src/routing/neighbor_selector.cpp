@@ -3,6 +3,8 @@
 #include <cmath>
 #include <utility>
 
+#include "routing/hello.hpp"
+
 namespace ridgecast::routing {
 
 NeighborSelector::NeighborSelector(Environment& environment, const MessageLink& link,
@@ -23,7 +25,7 @@ NeighborSelector::NeighborSelector(Environment& environment, const MessageLink& 
 }
 
 void NeighborSelector::on_unauthenticated_message(Neighbor sender, bool is_pole,
-                                                  std::optional<NodeId> claimed_id) {
+                                                  ByteSpan records) {
   const TimePoint now = environment_.now();
   if (!neighbors_.find_adjacency(sender)) record_stranger(sender);
   if (authenticator_.has_begun_handshake(sender)) {
@@ -33,8 +35,11 @@ void NeighborSelector::on_unauthenticated_message(Neighbor sender, bool is_pole,
   if (!budget_.has_room(sender.face, ControlClass::discovery)) return;
   // One handshake at a time, so that a site that starts at once slows down with its channel.
   if (now < handshake_deadline_ && strangers_.contains(chosen_stranger_)) return;
-  const bool is_needed = !is_pole || !routes_.is_pole() || needs_more_poles(sender.face) ||
-                         (claimed_id && is_shortcut(*claimed_id));
+  const std::size_t pole_count = count_poles(sender.face);
+  // The second half of the preferred count only improves paths, so it waits for everything else.
+  const bool is_preferred = 2 * pole_count < kTuning.preferred_neighbor_count ||
+      (pole_count < 16 && budget_.has_room(sender.face, ControlClass::background));
+  const bool is_needed = is_preferred || !is_pole || !routes_.is_pole() || is_shortcut(records) || is_useful_(records);
   if (!is_needed || !authenticator_.start_handshake(sender)) return;
   chosen_stranger_ = sender;
   handshake_deadline_ = now + kTuning.round_trip_timeout;
@@ -49,21 +54,20 @@ void NeighborSelector::record_stranger(Neighbor neighbor) {
     update_contender_count(neighbor.face);
 }
 
-bool NeighborSelector::needs_more_poles(FaceId face) const {
-  const std::size_t pole_count =
-      std::ranges::count_if(neighbors_.get_adjacencies(), [&](const auto& entry) {
-        return entry.first.face == face && entry.second.is_pole() && entry.second.is_reachable();
-      });
-  return pole_count < kTuning.preferred_neighbor_count;
+std::size_t NeighborSelector::count_poles(FaceId face) const {
+  return std::ranges::count_if(neighbors_.get_adjacencies(), [&](const auto& entry) {
+    return entry.first.face == face && entry.second.is_pole() && entry.second.is_reachable();
+  });
 }
 
 bool NeighborSelector::is_table_complete() const {
   return environment_.now() >= table_grew_at_ + kTuning.route_settling_time;
 }
 
-bool NeighborSelector::is_shortcut(NodeId pole) const {
-  if (!is_table_complete()) return false;
-  const Route* route = routes_.find_route(pole);
+bool NeighborSelector::is_shortcut(ByteSpan records) const {
+  std::optional<ByteReader> header = find_record(records, RecordType::hello_header);
+  if (!header || !is_table_complete()) return false;
+  const Route* route = routes_.find_route(read_hello_header(*header).sender);
   // Unlike the cost, the feasibility distance has no penalties for recent outages.
   return !route || !route->next_hop ||
          route->distance.cost > 3 * route->next_hop->estimator.get_nominal_cost();
@@ -73,8 +77,9 @@ void NeighborSelector::update_contender_count(FaceId face) {
   const double stranger_count = static_cast<double>(std::ranges::count_if(
       strangers_, [&](const auto& entry) { return entry.first.face == face; }));
   const auto adjacency_count = static_cast<double>(neighbors_.count_adjacencies(face));
-  double other_count =
-      (adjacency_count + stranger_count) * std::pow(kTuning.interference_range_ratio, 2);
+  double other_count = adjacency_count + stranger_count;
+  // Publishers are far fewer than poles, so few nodes send what one of them does.
+  if (routes_.is_pole()) other_count *= std::pow(kTuning.interference_range_ratio, 2);
   // The site's size is also what bounds the effect of forged addresses.
   if (has_known_site_size_)
     other_count = std::min(other_count, static_cast<double>(routes_.get_routes().size()));

@@ -56,9 +56,7 @@ RouteExchange::RouteExchange(Environment& environment, SecureLink& link, Neighbo
   table.add_change_listener(std::bind_front(&RouteExchange::on_route_changed, this));
   neighbors.add_observer(std::bind_front(&RouteExchange::on_adjacency_event, this));
   link.set_handler(RecordType::route_update, std::bind_front(&RouteExchange::on_update, this));
-  link.set_handler(RecordType::route_digest, [this](const Adjacency& sender, ByteReader& value) {
-    replicas_[sender.neighbor].digest = value.read_integer<std::uint32_t>();
-  });
+  link.set_handler(RecordType::route_digest, std::bind_front(&RouteExchange::on_digest, this));
   link.set_handler(RecordType::repair_request,
                    std::bind_front(&RouteExchange::on_repair_request, this));
 }
@@ -78,7 +76,9 @@ void RouteExchange::append_summary(Bytes& records) const {
   ByteWriter(records).write_bytes(encode_update({version, version}, routes));
   if (!table_.is_pole()) return;
   Bytes digest;
-  ByteWriter(digest).write_integer(table_.get_digest());
+  ByteWriter writer(digest);
+  writer.write_integer(table_.get_digest().count);
+  writer.write_integer(table_.get_digest().hash);
   append_record(records, RecordType::route_digest, digest);
 }
 
@@ -200,6 +200,22 @@ unsigned RouteExchange::count_copies() const {
                                  kTuning.update_copy_count);
 }
 
+void RouteExchange::on_digest(const Adjacency& sender, ByteReader& value) {
+  const RouteDigest digest{value.read_integer<std::uint16_t>(), value.read_integer<std::uint32_t>()};
+  Replica& replica = replicas_[sender.neighbor];
+  if (std::exchange(replica.digest, digest) != digest || digest == table_.get_digest()) replica.differs_since = environment_.now();
+}
+
+bool RouteExchange::needs_repair(const Replica& replica) const {
+  if (!replica.digest || replicas_.size() <= kTuning.sparse_neighbor_count) return true;
+  const RouteDigest digest = table_.get_digest();
+  if (replica.digest == digest) return false;
+  // A neighbour with fewer routes is usually behind, but this node may have missed a retraction.
+  const bool has_full_copies = count_copies() > kTuning.update_copy_count / 2;
+  return has_full_copies || (replica.digest->count > digest.count && !broadcast_timer_.is_running()) ||
+         environment_.now() > replica.differs_since + kTuning.route_settling_time * (replica.digest->count > digest.count ? 1 : 3);
+}
+
 Bytes RouteExchange::encode_gaps(const Replica& replica) {
   Bytes request;
   ByteWriter writer(request);
@@ -213,11 +229,9 @@ Bytes RouteExchange::encode_gaps(const Replica& replica) {
 
 void RouteExchange::request_repairs() {
   const TimePoint now = environment_.now();
-  const bool is_sparse = replicas_.size() <= kTuning.sparse_neighbor_count;
   for (auto& [neighbor, replica] : replicas_) {
-    const bool is_needed = is_sparse || replica.digest != table_.get_digest();
     const Bytes request =
-        is_needed || now >= next_optional_repair_at_ ? encode_gaps(replica) : Bytes{};
+        needs_repair(replica) || now >= next_optional_repair_at_ ? encode_gaps(replica) : Bytes{};
     if (!request.empty() && std::exchange(replica.is_heard, false) &&
         link_.send_records(neighbor, encode_record(RecordType::repair_request, request),
                            ControlClass::background)) {

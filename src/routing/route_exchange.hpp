@@ -36,8 +36,9 @@ class RouteExchange {
     TableVersion repairable_version = 0;
     /// An update has arrived since the last repair request. A dead neighbour gets no more requests.
     bool is_heard = false;
-    /// RouteTable::get_digest() of the neighbour.
-    std::optional<std::uint32_t> digest;
+    std::optional<RouteDigest> digest;
+    /// Since when the digest has been the same, and has differed from this node's.
+    TimePoint differs_since;
   };
 
   void on_route_changed(const Route& route);
@@ -53,6 +54,8 @@ class RouteExchange {
   /// Returns how often each change is broadcast: the fewer times, the more neighbours can pass it
   /// on.
   unsigned count_copies() const;
+  void on_digest(const Adjacency& sender, ByteReader& value);
+  bool needs_repair(const Replica& replica) const;
   /// Returns the ranges to request from `replica`, or no bytes.
   static Bytes encode_gaps(const Replica& replica);
   void request_repairs();

@@ -179,8 +179,10 @@ void RouteTable::select_route(Route& route) {
     route.distance = {};
   }
   const Candidate* best = find_best_candidate(route);
-  if ((best == nullptr) != (route.next_hop == nullptr))
-    digest_ ^= static_cast<std::uint32_t>(route.destination);
+  if ((best == nullptr) != (route.next_hop == nullptr)) {
+    digest_.count += best ? 1 : -1;
+    digest_.hash ^= static_cast<std::uint32_t>(route.destination);
+  }
   route.next_hop = best ? best->adjacency : nullptr;
   route.cost = kInfiniteCost;
   if (best) {

@@ -60,6 +60,14 @@ struct Route : Advertisement {
   bool is_refinement = false;
 };
 
+/// Describes the set of destinations that a node reaches, itself included.
+struct RouteDigest {
+  std::uint16_t count = 0;
+  std::uint32_t hash = 0;
+
+  bool operator==(const RouteDigest&) const = default;
+};
+
 /// Returns the cheapest of `successors`, which is not empty. The route's next hop wins a tie.
 const Adjacency& select_cheapest(const Route& route, std::span<const Candidate> successors);
 
@@ -80,8 +88,7 @@ class RouteTable {
   NodeId get_local_id() const { return local_id_; }
   bool is_pole() const { return is_pole_; }
   TableVersion get_version() const { return version_; }
-  /// Returns a hash of the set of reachable destinations, this node included.
-  std::uint32_t get_digest() const { return digest_; }
+  RouteDigest get_digest() const { return digest_; }
   /// The result includes the route to this node, which has no next hop.
   const Routes& get_routes() const { return routes_; }
   const Route* find_route(NodeId destination) const;
@@ -117,7 +124,7 @@ class RouteTable {
   bool is_pole_;
   bool is_battery_low_ = false;
   TableVersion version_ = 0;
-  std::uint32_t digest_ = static_cast<std::uint32_t>(local_id_);
+  RouteDigest digest_{1, static_cast<std::uint32_t>(local_id_)};
   Routes routes_;
   std::vector<std::function<void(const Route&)>> change_listeners_;
 };

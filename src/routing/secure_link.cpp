@@ -1,7 +1,5 @@
 #include "routing/secure_link.hpp"
 
-#include "routing/hello.hpp"
-
 namespace ridgecast::routing {
 namespace {
 
@@ -14,14 +12,6 @@ bool contains_tag(ByteReader tags, Tag expected) {
     if (tags.read_integer<Tag>() == expected) return true;
   }
   return false;
-}
-
-/// Returns the sender's identifier if `records` are a hello.
-std::optional<NodeId> read_claimed_id(ByteSpan records) {
-  const ByteReader::Element record = ByteReader(records).read_element();
-  if (record.type != static_cast<std::uint8_t>(RecordType::hello_header)) return std::nullopt;
-  ByteReader value(record.value);
-  return read_hello_header(value).sender;
 }
 
 bool accept_broadcast(Adjacency& sender, std::uint64_t counter) {
@@ -144,7 +134,7 @@ void SecureLink::on_message(Neighbor sender, ByteSpan message) {
       !contains_tag(reader, compute_tag(adjacency->session.receive_key, compute_sha256(covered)))) {
     environment_.counters.increment("drop.routing_unauthenticated");
     return selector_.on_unauthenticated_message(sender, !(flags & kPublisherFlag),
-                                                read_claimed_id(records));
+                                                records);
   }
   if (flags & kAcknowledgeFlag) send_acknowledgement(sender, counter);
   const bool is_fresh = flags & kBroadcastFlag

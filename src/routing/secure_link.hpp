@@ -4,35 +4,6 @@
 
 namespace ridgecast::routing {
 
-/// The TLV types inside an authenticated message. Receivers skip types that they do not know.
-enum class RecordType : std::uint8_t {
-  acknowledgement = 1,
-  probe = 2,
-  probe_reply = 3,
-  airtime_report = 4,
-  route_update = 5,
-  repair_request = 6,
-  seqno_request = 7,
-  tree_offers = 8,
-  holder_query = 9,
-  holder_answer = 10,
-  datagram = 11,
-  load_factor = 12,
-  hello_header = 13,
-  route_digest = 14,
-  cell_report = 20,
-};
-
-inline void append_record(Bytes& records, RecordType type, ByteSpan value) {
-  ByteWriter(records).write_element(static_cast<std::uint8_t>(type), value);
-}
-
-inline Bytes encode_record(RecordType type, ByteSpan value) {
-  Bytes records;
-  append_record(records, type, value);
-  return records;
-}
-
 /// Exchanges authenticated, replay-protected records with adjacencies. A broadcast carries one tag
 /// for each adjacency on its face, so no key is shared by more than two nodes.
 class SecureLink {

@@ -15,6 +15,7 @@ StreamTrees::StreamTrees(Environment& environment, SecureLink& link, NeighborTab
                          const RouteTable& table)
     : environment_(environment), table_(table) {
   link.set_handler(RecordType::tree_offers, std::bind_front(&StreamTrees::on_offers, this));
+  tmp_.start_after(10s);
   neighbors.add_observer([this](AdjacencyEvent event, const Adjacency& adjacency) {
     if (event == AdjacencyEvent::removed || !adjacency.is_reachable())
       remove_offers(adjacency.neighbor);
@@ -35,7 +36,7 @@ Neighbor StreamTrees::select_parent(StreamId stream, const Route& route,
   if (parent && parent->adjacency->estimator.get_penalty_factor() <=
                     best.adjacency->estimator.get_penalty_factor()) {
     const double saving = parent->score - best.score;
-    const double hysteresis = kTuning.min_saved_link_count * best.path.front().cost *
+    const double hysteresis = 0.5 * best.path.front().cost *
                               estimate_relative_rate(tree->viewer_count);
     if (!confirm_change(*tree, saving > hysteresis)) return *tree->parent;
   }
@@ -110,6 +111,27 @@ StreamTrees::Tree* StreamTrees::find_or_create_tree(TreeKey key) {
   return nullptr;
 }
 
+std::pair<StreamTrees::TreeKey, StreamTrees::Offer> StreamTrees::read_offer(ByteReader& reader) {
+  const TreeKey key{reader.read_integer<NodeId>(), reader.read_integer<std::uint32_t>()};
+  return {key, Offer{read_path(reader), reader.read_integer<ShortId>(), read_cost(reader)}};
+}
+
+bool StreamTrees::could_save_link(ByteReader offers) const {
+  while (offers.has_more()) {
+    const auto [key, offer] = read_offer(offers);
+    const auto tree = trees_.find(key);
+    if (tree == trees_.end() || !tree->second.parent || environment_.now() >= tree->second.carried_until) continue;
+    const auto current = tree->second.offers.find(*tree->second.parent);
+    if (current == tree->second.offers.end() || current->second.path.empty() || offer.path.empty()) continue;
+    const TreeHop& parent_hop = current->second.path.front();
+    // A pole much deeper in the tree is rarely a successor.
+    if (!parent_hop.is_junction && offer.path.front().is_carried && offer.path.size() <= current->second.path.size() + 1 &&
+        std::ranges::count(offer.path, parent_hop.receiver, &TreeHop::receiver) == 0)
+      return true;
+  }
+  return false;
+}
+
 void StreamTrees::remove_offers(Neighbor sender) {
   for (auto& [key, tree] : trees_) tree.offers.erase(sender);
 }
@@ -118,8 +140,7 @@ void StreamTrees::on_offers(const Adjacency& sender, ByteReader& value) {
   // The list is complete. An offer that outlived its branch would attract new ones.
   remove_offers(sender.neighbor);
   while (value.has_more()) {
-    const TreeKey key{value.read_integer<NodeId>(), value.read_integer<std::uint32_t>()};
-    const Offer offer{read_path(value), value.read_integer<ShortId>(), read_cost(value)};
+    const auto [key, offer] = read_offer(value);
     if (!sender.is_pole() && key.first != sender.get_id())
       return environment_.counters.increment("drop.route_unauthorized");
     Tree* tree = value.is_valid() ? find_or_create_tree(key) : nullptr;
@@ -155,7 +176,7 @@ std::vector<StreamTrees::Option> StreamTrees::list_options(
     const PathEstimate estimate =
         evaluate_path(option.path, current_path, tree.viewer_count, parent ? tree.layer_count : 0);
     option.score =
-        estimate.added_cost - kTuning.shared_rate_value * link_cost * estimate.shared_rate;
+        estimate.added_cost - 0.5 * link_cost * estimate.shared_rate;
   }
   return options;
 }

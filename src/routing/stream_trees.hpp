@@ -27,6 +27,9 @@ class StreamTrees {
   void set_demand(StreamId stream, NodeId origin, double viewer_count, unsigned layer_count);
   /// Removes unused trees, then appends this node's offers to a hello.
   void append_offers(Bytes& records);
+  /// Returns true if the sender of `offers` carries a stream that this node gets from a parent with
+  /// no other use for it.
+  bool could_save_link(ByteReader offers) const;
 
  private:
   /// The origin and the low 32 bits of the StreamId.
@@ -59,6 +62,7 @@ class StreamTrees {
 
   Tree* find_or_create_tree(TreeKey key);
   bool confirm_change(Tree& tree, bool has_saving);
+  static std::pair<TreeKey, Offer> read_offer(ByteReader& reader);
   void remove_offers(Neighbor sender);
   void on_offers(const Adjacency& sender, ByteReader& value);
   std::vector<Option> list_options(const Tree& tree, std::span<const Candidate> successors) const;
@@ -70,6 +74,7 @@ class StreamTrees {
   Environment& environment_;
   const RouteTable& table_;
   std::map<TreeKey, Tree> trees_;
+  Timer tmp_{environment_.scheduler, [this] { tmp_.start_after(10s); static const char* n[]={"tmp.l0","tmp.l1","tmp.l2","tmp.l3","tmp.l4","tmp.l5"}; static const char* w[]={"tmp.w0","tmp.w1","tmp.w2","tmp.w3","tmp.w4","tmp.w5"}; auto i=std::min<long>(5,environment_.now().time_since_epoch()/10s); for (auto& [k,t]:trees_) if (t.parent && environment_.now()<t.carried_until) { environment_.counters.increment(n[i]); if (environment_.now()<t.watched_until) environment_.counters.increment(w[i]);} }};
 };
 
 }  // namespace ridgecast::routing
