@@ -39,6 +39,7 @@ class FestivalSite(random.Random):
         drawn_ratio = self.choice([0, 1, self.random(), self.random(), self.uniform(0.8, 1)])
         self._browser_ratio = drawn_ratio if browser_ratio is None else browser_ratio
         self._fault_actions = self.choices(["jam", "loss", "kill"], k=self.choice([0, 1, 1, 2, 3]))
+        self._backbone.update(self._draw_backbone_ranges())
         self.seed(f"{seed}/{attempt}")
         self._layout = ValleyLayout(self, field_pole_count)
         self._duration_s = self.randint(70, 100)
@@ -84,6 +85,12 @@ class FestivalSite(random.Random):
         return dict(
             zip(["unicast_mbps", "aggregation_frames", "broadcast_mbps"], self.choice(radios))
         )
+
+    def _draw_backbone_ranges(self) -> Table:
+        """Draws from the default, which needs obstacles, to full power with line of sight."""
+        range_m = self.choice([90, self.randint(90, 200)])
+        ratio = self.uniform(130 / 90, 275 / 90)
+        return {"range_m": range_m, "interference_range_m": min(round(range_m * ratio), 500)}
 
     def _draw_field(self) -> Field:
         fields = self._layout.fields

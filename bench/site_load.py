@@ -55,13 +55,13 @@ class Site:
         self.origins = {entry["name"]: entry["publisher"] for entry in plan["publications"]}
         for name, origin in self.origins.items():
             self.origins[name] = origin if origin in self.positions else plan["uplink_pole"]
-        self.neighbors = self._find_neighbors(self.settings["backbone"]["range_m"])
+        self.neighbors = self.find_neighbors(self.settings["backbone"]["range_m"])
         self.interferers = {
-            radio: self._find_neighbors(self.settings[radio]["interference_range_m"])
+            radio: self.find_neighbors(self.settings[radio]["interference_range_m"])
             for radio in ("backbone", "access")
         }
 
-    def _find_neighbors(self, range_m: float) -> dict[int, set[int]]:
+    def find_neighbors(self, range_m: float) -> dict[int, set[int]]:
         positions = self.positions
         return {
             node: {other for other in positions if math.dist(position, positions[other]) <= range_m}

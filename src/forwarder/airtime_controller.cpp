@@ -102,7 +102,12 @@ void AirtimeController::set_prices(AirtimeReport& report) {
           compute_pause_load();
   // The price is proportional to the viewers nearby, so the load settles at the same point for any
   // audience. It has no state that could wind up.
-  report.price = tuning_.hop_budget * (report.viewer_count + channel_.neighbor_total.viewer_count) *
+  const double reported_count =
+      std::max(static_cast<double>(channel_.neighbor_count), tuning_.max_sender_count);
+  const double unreported_count =
+      tuning_.viewers_per_contender * std::max(channel_.contender_count - reported_count, 0.0);
+  report.price = tuning_.hop_budget *
+                 (unreported_count + report.viewer_count + channel_.neighbor_total.viewer_count) *
                  std::exp((std::min(load_, 2.0) - tuning_.target_load) / tuning_.price_scale);
   // A busy ratio cannot show demand beyond saturation, so the price rises faster just below it.
   const double idle_ratio = tuning_.saturated_busy_ratio - busy_ratio +
@@ -194,7 +199,10 @@ double AirtimeController::compute_transfer_share(const AirtimeReport& report) co
   const double slack_factor = std::clamp(
       std::min(2 - base_airtime / tuning_.heavy_base_airtime, 1 - 2 * channel_.pause_ratio), 0.01,
       1.0);
-  return slack_factor * (tuning_.min_transfer_share + std::max(free_airtime, 0.0)) /
+  // The senders beyond the neighbours take as much again, and their base layers are in no report.
+  const double locality = channel_.compute_locality();
+  return slack_factor * locality *
+         (locality * tuning_.min_transfer_share + std::max(free_airtime, 0.0)) /
          (1 + neighbors.transfer_sender_count);
 }
 

@@ -17,6 +17,10 @@ constexpr Duration kMaxUsualTransitTime = 700ms;
 /// On a saturated channel, the wait for a reply or for the rest of a burst, and the frames ahead.
 constexpr Duration kReplyTimeout = 120ms;
 constexpr double kReplyFrameCount = 20;
+/// See compute_contention_factor().
+constexpr double kUncontendedIdleRatio = 0.6;
+constexpr double kMaxContentionFactor = 4;
+constexpr double kUncontendedSenderCount = 20;
 /// How many times longer a layer can be queued upstream before it begins.
 constexpr unsigned kBaseQueueFactor = 3;
 constexpr unsigned kEnhancementQueueFactor = 8;
@@ -35,6 +39,18 @@ Duration back_off(Duration timeout, double factor, unsigned exponent) {
   if (exponent == 0) return timeout;
   return from_seconds(std::min(to_seconds(timeout) * std::pow(factor, exponent),
                                to_seconds(2 * timeout + kMaxBackoffTime)));
+}
+
+/// Returns how many times longer than kReplyTimeout a backbone request waits for the channel. With
+/// many senders, retries at a fixed rate would fill the channel, and then keep it full.
+double compute_contention_factor(Face& face) {
+  if (face.get_gate() != nullptr) return 1;
+  const ChannelState& channel = face.get_channel();
+  const double idle_ratio =
+      1 - std::max(channel.recent_busy_ratio, channel.neighbor_total.busy_ratio);
+  return std::clamp(std::min(kUncontendedIdleRatio / idle_ratio,
+                             channel.contender_count / kUncontendedSenderCount),
+                    1.0, kMaxContentionFactor);
 }
 
 /// Returns the time before which a live segment that has not begun to arrive is not late.
@@ -62,7 +78,10 @@ TimePoint RequestTimer::get_retry_time(const UpstreamRequest& upstream) const {
   const Duration timeout =
       scale_timeout(kReplyTimeout / (upstream.is_urgent ? 2 : 1), kReplyFrameCount);
   return add_crowd_delay(
-      environment_.now() + back_off(timeout, 1.15, upstream.unanswered_count - 1), upstream);
+      environment_.now() + back_off(timeout,
+                                    std::clamp(compute_contention_factor(face_), 1.15, 1.5),
+                                    upstream.unanswered_count - 1),
+      upstream);
 }
 
 TimePoint RequestTimer::get_repair_time(const PendingEntry& entry) const {
@@ -93,8 +112,11 @@ bool RequestTimer::is_neighbor_silent(const PendingEntry& entry) const {
   // A neighbour cannot answer while it receives the base layers of a hidden sender.
   const Duration burst_time =
       compute_base_burst_time(*entry.state.stream, face_.get_channel().unicast.frame_seconds);
-  const TimePoint start = environment_.now() - kSilenceTimeout -
-                          scale_timeout(kSaturatedSilenceTimeout, 0) - 4 * burst_time;
+  // Contention slows retries down, but not the detection of a dead neighbour.
+  const Duration silence_timeout =
+      from_seconds(to_seconds(kSaturatedSilenceTimeout) / compute_contention_factor(face_));
+  const TimePoint start =
+      environment_.now() - kSilenceTimeout - scale_timeout(silence_timeout, 0) - 4 * burst_time;
   // A neighbour that this node hears is merely busy, and looking for another would add to the load.
   return upstream.waiting_since <= start &&
          (upstream.unanswered_count >= 4 * kSilentRequestCount ||
@@ -112,7 +134,8 @@ Duration RequestTimer::scale_timeout(Duration saturated_timeout, double frame_co
   const double load_factor =
       std::sqrt(channel.recent_busy_ratio) * (face_.get_gate() != nullptr ? 2 : 1);
   return std::max({round_trip_timeout, face_.get_retry_time(),
-                   from_seconds(to_seconds(saturated_timeout) * load_factor)}) +
+                   from_seconds(to_seconds(saturated_timeout) * load_factor *
+                                compute_contention_factor(face_))}) +
          from_seconds(face_.has_radio_statistics() ? frame_count * channel.unicast.frame_seconds
                                                    : 0);
 }

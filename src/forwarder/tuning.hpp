@@ -12,6 +12,9 @@ struct Tuning {
   /// The rise of the load that multiplies the price by e. A steeper curve oscillates, and a flatter
   /// one leaves airtime unused.
   double price_scale = 0.18;
+  /// The price counts this many viewers for each pole that shares the channel but is no neighbour.
+  /// Otherwise a crowd's first viewers take airtime that the next ones need for base layers.
+  double viewers_per_contender = 4;
   /// The share of its bid that an average viewer pays for one hop at the target load.
   double hop_budget = 0.3;
   /// A new layer must be worth its price at a load that is higher by `add_margin`, and by

@@ -46,6 +46,7 @@ class ChannelEstimator {
   void record_starved_station();
   /// Counts the time for which a wire has been receiving. It has no busy time.
   void record_reception_time(double seconds) { totals_.reception_seconds += seconds; }
+  void set_contender_count(double count) { state_.contender_count = count; }
   void add_report(LinkAddress neighbor, const AirtimeReport& report, TimePoint now);
   /// Takes the total time for which enhancement layers have been paused.
   void record_pause_time(Duration total) { totals_.pause_seconds = to_seconds(total); }

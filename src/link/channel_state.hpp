@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+
 #include "link/airtime_report.hpp"
 
 namespace ridgecast {
@@ -36,10 +38,20 @@ struct ChannelState {
   double recent_busy_ratio = 0;
   /// The share of the time in which enhancement layers were paused.
   double pause_ratio = 0;
+  /// The estimated number of other backbone nodes in interference range.
+  double contender_count = 0;
   /// How many neighbours have sent a report, and the sum of their reports, with the highest busy
   /// ratio.
   std::size_t neighbor_count = 0;
   AirtimeReport neighbor_total;
+
+  /// Returns 1 where a detour can avoid a busy area. It falls with the square of the contenders
+  /// beyond those of 16 neighbours with line of sight: a detour then stays on the same channel.
+  double compute_locality() const {
+    const double ratio = std::max(contender_count / kMaxLocalContenderCount, 1.0);
+    return 1 / (ratio * ratio);
+  }
+  static constexpr double kMaxLocalContenderCount = 144;
 };
 
 }  // namespace ridgecast

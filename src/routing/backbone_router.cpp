@@ -23,7 +23,7 @@ BackboneRouter::BackboneRouter(Environment& environment, MessageLink& link, Trus
       load_(link, link_, get_listeners()),
       exchange_(environment, link_, neighbors_, routes_, budget_),
       requester_(environment, link_, routes_, exchange_),
-      trees_(environment, link_, neighbors_, routes_),
+      trees_(environment, link, link_, neighbors_, routes_),
       selector_(routes_, requester_, trees_),
       datagrams_(environment, link_, routes_, selector_),
       search_(environment, link_, neighbors_, routes_),
@@ -31,7 +31,6 @@ BackboneRouter::BackboneRouter(Environment& environment, MessageLink& link, Trus
   neighbors_.add_observer([this](AdjacencyEvent event, const Adjacency& adjacency) {
     if (event == AdjacencyEvent::reachable) get_listeners().notify_neighbor(adjacency.get_info());
   });
-  neighbor_selector_.set_hello_predicate(std::bind_front(&BackboneRouter::is_hello_useful, this));
   start_beacons(environment, link, identity);
 }
 
@@ -91,11 +90,6 @@ void BackboneRouter::start_beacons(Environment& environment, MessageLink& link,
   });
   // Poles that share an access channel receive each other's beacons.
   link.set_handler(MessageType::beacon, [](Neighbor, ByteSpan) {});
-}
-
-bool BackboneRouter::is_hello_useful(ByteSpan records) const {
-  const std::optional<ByteReader> offers = find_record(records, RecordType::tree_offers);
-  return offers && trees_.could_save_link(*offers);
 }
 
 Bytes BackboneRouter::encode_hello(FaceId face) {

@@ -77,7 +77,6 @@ class BackboneRouter final : public RouterBase {
 
  private:
   void start_beacons(Environment& environment, MessageLink& link, const Identity& identity);
-  bool is_hello_useful(ByteSpan records) const;
   Bytes encode_hello(FaceId face);
 
   NeighborTable neighbors_;

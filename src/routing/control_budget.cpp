@@ -33,6 +33,12 @@ bool is_sent_along_one_path(ControlClass control_class) {
          control_class == ControlClass::exchange || control_class == ControlClass::query;
 }
 
+/// These classes can wait, so they spend savings no faster than the channel has idle time.
+bool is_paced(ControlClass control_class) {
+  return control_class == ControlClass::query || control_class == ControlClass::discovery ||
+         control_class == ControlClass::background;
+}
+
 /// Returns the share of the bucket that `control_class` leaves unspent. It grows in equal steps to
 /// half for `background`.
 double get_reserve_share(ControlClass control_class) {
@@ -87,14 +93,27 @@ bool ControlBudget::try_charge(Neighbor destination, std::size_t size, ControlCl
     seconds *= kTuning.unicast_attempt_count;
   }
   seconds *= message_count * estimate_sender_count(face, control_class);
+  if (control_class >= ControlClass::urgent && compute_deficit(bucket, control_class) > 0) {
+    const double quota_share =
+        kTuning.control_share / static_cast<double>(ControlClass::background);
+    TimePoint& spent_until =
+        bucket.quota_spent_until.try_emplace(control_class, TimePoint::min()).first->second;
+    spent_until = std::max(spent_until, now - 2 * kTuning.neighbor_timeout) +
+                  from_seconds(seconds / quota_share);
+  }
   bucket.spent_seconds =
       std::min(bucket.spent_seconds + seconds, to_seconds(kTuning.control_burst));
-  if (control_class >= ControlClass::query || control_class == ControlClass::periodic) {
+  if (is_paced(control_class) || control_class == ControlClass::periodic) {
     const double idle_ratio = std::max(1 - get_busy_ratio(face), kTuning.control_share);
     bucket.paced_until = std::max(bucket.paced_until, now - kTuning.max_update_interval) +
                          from_seconds(seconds / idle_ratio);
   }
   return true;
+}
+
+double ControlBudget::compute_deficit(const Bucket& bucket, ControlClass control_class) {
+  return bucket.spent_seconds -
+         to_seconds(kTuning.control_burst) * (1 - get_reserve_share(control_class));
 }
 
 double ControlBudget::estimate_sender_count(FaceId face, ControlClass control_class) const {
@@ -123,10 +142,13 @@ Duration ControlBudget::estimate_wait(FaceId face, ControlClass control_class) {
   const double elapsed = to_seconds(now - std::exchange(bucket.refilled_at, now));
   bucket.spent_seconds = std::max(bucket.spent_seconds - elapsed * share, 0.0);
   if (control_class < ControlClass::urgent) return 0s;
-  const double deficit = bucket.spent_seconds -
-                         to_seconds(kTuning.control_burst) * (1 - get_reserve_share(control_class));
+  const auto quota = bucket.quota_spent_until.find(control_class);
+  const bool has_quota = control_class != ControlClass::pause &&
+                         control_class != ControlClass::background &&
+                         (quota == bucket.quota_spent_until.end() || quota->second <= now);
+  const double deficit = has_quota ? 0 : compute_deficit(bucket, control_class);
   return std::max({from_seconds(deficit / share), Duration{},
-                   control_class >= ControlClass::query ? bucket.paced_until - now : Duration{}});
+                   is_paced(control_class) ? bucket.paced_until - now : Duration{}});
 }
 
 double ControlBudget::get_channel_share(FaceId face) const {

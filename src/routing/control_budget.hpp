@@ -6,18 +6,24 @@
 namespace ridgecast::routing {
 
 /// What a control message is for. As a budget runs out, the classes are refused from the last to
-/// the first.
+/// the first. All but `pause` and `background` keep a small quota, so that none starves.
 enum class ControlClass : std::uint8_t {
   reply,       ///< Probe replies and acknowledgements. Never refused: their requests were paid for.
   periodic,    ///< Hellos and route updates. Never refused: their senders pace them.
-  urgent,      ///< Datagrams, probes after a silence report, and seqno requests.
-  route,       ///< The first copy of a retraction or of a route to a publisher.
+  urgent,      ///< Datagrams, and probes of a publisher or after a silence report.
+  route,       ///< Records, and seqno requests and urgent routes for publishers.
+  pause,       ///< Pauses and other urgent airtime reports.
   exchange,    ///< Handshake replies, directory records, inventories and nearby copies.
-  flood,       ///< First copies of searches and records, and pauses.
+  flood,       ///< First copies of searches, and probes after missed hellos.
   query,       ///< Requests for directory records.
   discovery,   ///< The start of a handshake, and directory summaries.
+  pole_route,  ///< Seqno requests and urgent routes for poles, which are many.
   background,  ///< Further copies, and repairs.
 };
+
+constexpr ControlClass classify_route(bool is_to_pole) {
+  return is_to_pole ? ControlClass::pole_route : ControlClass::route;
+}
 
 /// Returns the time for which one attempt to send `payload_size` bytes keeps the channel busy.
 Duration compute_control_airtime(LinkProperties link, bool is_broadcast, std::size_t payload_size);
@@ -57,14 +63,17 @@ class ControlBudget {
     /// The channel time that has been spent and not yet refilled.
     double spent_seconds = 0;
     TimePoint refilled_at;
-    /// The classes from `query` on can wait, so they spend savings no faster than the channel has
-    /// idle time.
+    /// See is_paced().
     TimePoint paced_until;
+    /// By class, the time until which its quota has been spent.
+    std::map<ControlClass, TimePoint> quota_spent_until{};
     /// The latest unicast. Others to its destination at the same time share its transmission.
     std::pair<LinkAddress, TimePoint> last_unicast{};
   };
 
   double get_busy_ratio(FaceId face) const { return link_.get_channel(face).recent_busy_ratio; }
+  /// Returns the channel time that `bucket` must regain before it has room for `control_class`.
+  static double compute_deficit(const Bucket& bucket, ControlClass control_class);
   double estimate_sender_count(FaceId face, ControlClass control_class) const;
 
   Environment& environment_;

@@ -53,7 +53,8 @@ void DatagramService::forward_datagram(const Header& header, ByteSpan body) {
   writer.write_integer(header.port);
   writer.write_integer(header.hop_limit);
   writer.write_bytes(body);
-  link_.send_with_retries(*next_hop, encode_record(RecordType::datagram, value));
+  link_.send_with_retries(*next_hop, encode_record(RecordType::datagram, value),
+                          ControlClass::urgent);
 }
 
 void DatagramService::deliver_datagram(NodeId source, DatagramPort port, ByteSpan body) {

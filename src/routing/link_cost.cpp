@@ -40,8 +40,10 @@ void LinkCostEstimator::record_unicasts(const LinkStatistics::Station& station) 
 
 void LinkCostEstimator::record_channel(const ChannelState& channel, double peer_busy_ratio,
                                        TimePoint now) {
-  latest_busy_ratio_ = std::max(channel.busy_ratio, peer_busy_ratio);
-  if (!unsaturated_at_ || channel.recent_busy_ratio <= kTuning.saturated_busy_ratio)
+  // Detours that cannot leave a saturated area would keep it saturated.
+  const bool can_detour = channel.compute_locality() == 1;
+  latest_busy_ratio_ = can_detour ? std::max(channel.busy_ratio, peer_busy_ratio) : 0;
+  if (!can_detour || !unsaturated_at_ || channel.recent_busy_ratio <= kTuning.saturated_busy_ratio)
     unsaturated_at_ = now;
   // A shorter saturation can be the burst of one segment.
   is_overloaded_ = now > *unsaturated_at_ + kTuning.hello_interval &&

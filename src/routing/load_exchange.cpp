@@ -10,9 +10,10 @@ double compute_load_factor(const ChannelState& channel, double own_price) {
   const QueueState& queue = channel.unicast;
   const double utilization =
       std::min((queue.allocated_rate + queue.other_rate) * queue.service_seconds, 1.0);
-  return kTuning.idle_load_factor *
-         std::pow(1 + price / kTuning.price_floor, kTuning.price_exponent) *
-         std::exp(kTuning.busy_gain * channel.busy_ratio) *
+  const double channel_factor = kTuning.idle_load_factor *
+                                std::pow(1 + price / kTuning.price_floor, kTuning.price_exponent) *
+                                std::exp(kTuning.busy_gain * channel.busy_ratio);
+  return std::pow(channel_factor, channel.compute_locality()) *
          (1 + kTuning.utilization_weight * utilization * utilization);
 }
 
@@ -35,7 +36,7 @@ LoadExchange::LoadExchange(MessageLink& link, SecureLink& secure_link,
 void LoadExchange::set_report(FaceId face, Bytes report, bool is_urgent) {
   if (is_urgent)
     secure_link_.broadcast_on_face(face, encode_record(RecordType::airtime_report, report),
-                                   ControlClass::flood);
+                                   ControlClass::pause);
   reports_[face] = std::move(report);
 }
 

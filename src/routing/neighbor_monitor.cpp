@@ -46,7 +46,11 @@ void NeighborMonitor::report_silence(Neighbor neighbor) {
   Adjacency* adjacency = neighbors_.find_adjacency(neighbor);
   if (!adjacency || adjacency->liveness != Liveness::up) return;
   environment_.counters.increment("routing.silence_reports");
-  neighbors_.set_liveness(*adjacency, Liveness::suspect);
+  // If the node is dead, its other radio is no alternate. If not, that radio's probe clears it.
+  for (auto& [other_neighbor, other] : neighbors_.get_adjacencies()) {
+    if (other.get_id() != adjacency->get_id() || other.liveness != Liveness::up) continue;
+    neighbors_.set_liveness(other, Liveness::suspect);
+  }
   probe_timer_.start_after(0ms);
 }
 
@@ -127,8 +131,10 @@ void NeighborMonitor::probe_adjacency(Adjacency& adjacency) {
     return neighbors_.set_liveness(adjacency, Liveness::down);
   }
   // Hellos are missed on all links at once, so the first probe for that costs as much as a flood.
-  const bool is_urgent = adjacency.liveness == Liveness::suspect ||
-                         (adjacency.is_reachable() && adjacency.unanswered_probe_count > 0);
+  // Publishers are few, and a dead one attracts requests until its last neighbour has probed it.
+  const bool is_urgent =
+      adjacency.liveness == Liveness::suspect ||
+      (adjacency.is_reachable() && (adjacency.unanswered_probe_count > 0 || !adjacency.is_pole()));
   if (!secure_link_.send_records(adjacency.neighbor, encode_record(RecordType::probe, {}),
                                  is_urgent ? ControlClass::urgent : ControlClass::flood))
     return;

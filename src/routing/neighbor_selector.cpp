@@ -7,7 +7,7 @@
 
 namespace ridgecast::routing {
 
-NeighborSelector::NeighborSelector(Environment& environment, const MessageLink& link,
+NeighborSelector::NeighborSelector(Environment& environment, MessageLink& link,
                                    NeighborTable& neighbors, const RouteTable& routes,
                                    Authenticator& authenticator, ControlBudget& budget)
     : environment_(environment),
@@ -24,8 +24,7 @@ NeighborSelector::NeighborSelector(Environment& environment, const MessageLink& 
   maintenance_timer_.start_after(kTuning.maintenance_interval);
 }
 
-void NeighborSelector::on_unauthenticated_message(Neighbor sender, bool is_pole,
-                                                  ByteSpan records) {
+void NeighborSelector::on_unauthenticated_message(Neighbor sender, bool is_pole, ByteSpan records) {
   const TimePoint now = environment_.now();
   if (!neighbors_.find_adjacency(sender)) record_stranger(sender);
   if (authenticator_.has_begun_handshake(sender)) {
@@ -36,10 +35,11 @@ void NeighborSelector::on_unauthenticated_message(Neighbor sender, bool is_pole,
   // One handshake at a time, so that a site that starts at once slows down with its channel.
   if (now < handshake_deadline_ && strangers_.contains(chosen_stranger_)) return;
   const std::size_t pole_count = count_poles(sender.face);
-  // The second half of the preferred count only improves paths, so it waits for everything else.
+  // Further neighbours only improve paths, so they wait for all other control traffic.
   const bool is_preferred = 2 * pole_count < kTuning.preferred_neighbor_count ||
-      (pole_count < 16 && budget_.has_room(sender.face, ControlClass::background));
-  const bool is_needed = is_preferred || !is_pole || !routes_.is_pole() || is_shortcut(records) || is_useful_(records);
+                            (pole_count < 2 * kTuning.preferred_neighbor_count &&
+                             budget_.has_room(sender.face, ControlClass::background));
+  const bool is_needed = is_preferred || !is_pole || !routes_.is_pole() || is_shortcut(records);
   if (!is_needed || !authenticator_.start_handshake(sender)) return;
   chosen_stranger_ = sender;
   handshake_deadline_ = now + kTuning.round_trip_timeout;
@@ -77,14 +77,17 @@ void NeighborSelector::update_contender_count(FaceId face) {
   const double stranger_count = static_cast<double>(std::ranges::count_if(
       strangers_, [&](const auto& entry) { return entry.first.face == face; }));
   const auto adjacency_count = static_cast<double>(neighbors_.count_adjacencies(face));
-  double other_count = adjacency_count + stranger_count;
-  // Publishers are far fewer than poles, so few nodes send what one of them does.
-  if (routes_.is_pole()) other_count *= std::pow(kTuning.interference_range_ratio, 2);
+  const double node_count =
+      link_.get_properties(face).is_point_to_point ? 0 : adjacency_count + stranger_count;
+  const double area_ratio = std::pow(kTuning.interference_range_ratio, 2);
+  double other_count = node_count * area_ratio;
   // The site's size is also what bounds the effect of forged addresses.
   if (has_known_site_size_)
     other_count = std::min(other_count, static_cast<double>(routes_.get_routes().size()));
-  budget_.set_contender_count(face,
-                              1 + (link_.get_properties(face).is_point_to_point ? 0 : other_count));
+  // Publishers are far fewer than poles, so few nodes send what one of them does.
+  budget_.set_contender_count(
+      face, 1 + (routes_.is_pole() ? other_count : std::min(node_count, other_count)));
+  link_.set_contender_count(face, other_count);
 }
 
 void NeighborSelector::update_estimates() {

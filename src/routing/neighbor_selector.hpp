@@ -8,19 +8,17 @@ namespace ridgecast::routing {
 
 /// Chooses the nodes in range with which this node starts a handshake, and estimates from their
 /// number how many share each channel. It takes all of them up to a preferred count. Beyond that it
-/// takes publishers, the poles to which it has no route of at most three links, and those whose
-/// hellos offer something that it needs. So the chosen links connect whatever the radios connect.
+/// takes publishers, and the poles to which it has no route of at most three links. So the chosen
+/// links connect whatever the radios connect.
 class NeighborSelector {
  public:
   static constexpr std::size_t kMaxStrangerCount = 256;
 
-  NeighborSelector(Environment& environment, const MessageLink& link, NeighborTable& neighbors,
+  NeighborSelector(Environment& environment, MessageLink& link, NeighborTable& neighbors,
                    const RouteTable& routes, Authenticator& authenticator, ControlBudget& budget);
 
   /// Handles a message that failed authentication. `is_pole` and `records` are unverified.
   void on_unauthenticated_message(Neighbor sender, bool is_pole, ByteSpan records);
-  /// `is_useful` gets the unverified records of a pole that would otherwise be left out.
-  void set_hello_predicate(std::function<bool(ByteSpan records)> is_useful) { is_useful_ = std::move(is_useful); }
 
  private:
   void record_stranger(Neighbor neighbor);
@@ -31,7 +29,7 @@ class NeighborSelector {
   void update_estimates();
 
   Environment& environment_;
-  const MessageLink& link_;
+  MessageLink& link_;
   NeighborTable& neighbors_;
   const RouteTable& routes_;
   Authenticator& authenticator_;
@@ -41,7 +39,6 @@ class NeighborSelector {
   /// The latest handshake that this node started, and until when it delays the next.
   Neighbor chosen_stranger_;
   TimePoint handshake_deadline_ = TimePoint::min();
-  std::function<bool(ByteSpan)> is_useful_ = [](ByteSpan) { return false; };
   std::size_t route_count_ = 0;
   TimePoint table_grew_at_ = environment_.now();
   bool has_known_site_size_ = false;

@@ -39,7 +39,8 @@ inline Bytes encode_record(RecordType type, ByteSpan value) {
 inline std::optional<ByteReader> find_record(ByteSpan records, RecordType type) {
   for (ByteReader reader(records); reader.has_more();) {
     const ByteReader::Element record = reader.read_element();
-    if (reader.is_valid() && record.type == static_cast<std::uint8_t>(type)) return ByteReader(record.value);
+    if (reader.is_valid() && record.type == static_cast<std::uint8_t>(type))
+      return ByteReader(record.value);
   }
   return std::nullopt;
 }

@@ -82,16 +82,20 @@ void RouteExchange::append_summary(Bytes& records) const {
   append_record(records, RecordType::route_digest, digest);
 }
 
-void RouteExchange::advertise_urgently(NodeId destination) {
-  if (urgent_counts_.size() >= kMaxUpdateRouteCount) return;
-  urgent_counts_[destination] = 0;
+void RouteExchange::advertise_urgently(const Route& route) {
+  CopyCounts& counts = urgent_counts_[classify_route(route.is_pole)];
+  if (counts.size() >= kMaxUpdateRouteCount) return;
+  counts[route.destination] = 0;
   if (urgent_timer_.is_running()) return;
   urgent_timer_.start_after(draw_forwarding_delay(environment_.random));
 }
 
+void RouteExchange::send_answers(Neighbor requester, std::span<const Route* const> routes) {
+  link_.send_records(requester, encode_update({0, 0}, routes), ControlClass::reply);
+}
+
 void RouteExchange::on_route_changed(const Route& route) {
-  if (route.is_pole ? route.cost == kInfiniteCost : !route.is_refinement)
-    advertise_urgently(route.destination);
+  if (route.is_pole ? route.cost == kInfiniteCost : !route.is_refinement) advertise_urgently(route);
   if (!route.is_pole) refresh_until_ = environment_.now() + kTuning.neighbor_timeout;
   if (broadcast_timer_.is_running()) return;
   broadcast_timer_.start_after(environment_.random.draw_duration(0ms, get_broadcast_interval()));
@@ -105,7 +109,7 @@ void RouteExchange::on_adjacency_event(AdjacencyEvent event, const Adjacency& ad
     if (count_copies() == kTuning.update_copy_count || !adjacency.is_pole())
       send_range(adjacency.neighbor, {0, table_.get_version()}, ControlClass::background);
     // That unicast is dropped if it overtakes the handshake's last message.
-    if (!table_.is_pole()) advertise_urgently(table_.get_local_id());
+    if (!table_.is_pole()) advertise_urgently(*table_.find_route(table_.get_local_id()));
   }
 }
 
@@ -180,18 +184,33 @@ Duration RouteExchange::compute_pacing_delay(std::size_t size, bool may_use_savi
 }
 
 void RouteExchange::broadcast_urgent_routes() {
+  for (auto& [route_class, counts] : urgent_counts_) broadcast_next_copy(route_class, counts);
+  std::erase_if(urgent_counts_, [](const auto& entry) { return entry.second.empty(); });
+  if (!urgent_counts_.empty())
+    urgent_timer_.start_after(draw_repetition_delay(environment_.random));
+}
+
+void RouteExchange::broadcast_next_copy(ControlClass route_class, CopyCounts& counts) {
   std::vector<const Route*> routes;
   ControlClass control_class = ControlClass::background;
-  for (auto& [destination, sent_count] : urgent_counts_) {
-    if (sent_count++ == 0) control_class = ControlClass::route;
+  // Any neighbour's copy supplies a route, but a retraction must arrive from every successor.
+  const auto count_required_copies = [&](NodeId destination) {
+    const Route* route = table_.find_route(destination);
+    return route && route->cost == kInfiniteCost ? kTuning.update_copy_count : count_copies();
+  };
+  for (const auto& [destination, sent_count] : counts) {
+    if (sent_count + count_copies() <= count_required_copies(destination))
+      control_class = route_class;
     if (const Route* route = table_.find_route(destination)) routes.push_back(route);
   }
-  link_.broadcast_records(encode_update({0, 0}, routes), control_class);
+  if (link_.broadcast_records(encode_update({0, 0}, routes), control_class) ||
+      control_class == ControlClass::background) {
+    for (auto& [destination, sent_count] : counts) ++sent_count;
+  }
   // An urgent route has no time for a repair, so it gets twice the copies.
-  std::erase_if(urgent_counts_,
-                [&](const auto& entry) { return entry.second >= 2 * count_copies(); });
-  if (urgent_counts_.empty()) return;
-  urgent_timer_.start_after(draw_repetition_delay(environment_.random));
+  std::erase_if(counts, [&](const auto& entry) {
+    return entry.second >= 2 * count_required_copies(entry.first);
+  });
 }
 
 unsigned RouteExchange::count_copies() const {
@@ -201,9 +220,11 @@ unsigned RouteExchange::count_copies() const {
 }
 
 void RouteExchange::on_digest(const Adjacency& sender, ByteReader& value) {
-  const RouteDigest digest{value.read_integer<std::uint16_t>(), value.read_integer<std::uint32_t>()};
+  const RouteDigest digest{value.read_integer<std::uint16_t>(),
+                           value.read_integer<std::uint32_t>()};
   Replica& replica = replicas_[sender.neighbor];
-  if (std::exchange(replica.digest, digest) != digest || digest == table_.get_digest()) replica.differs_since = environment_.now();
+  if (std::exchange(replica.digest, digest) != digest || digest == table_.get_digest())
+    replica.differs_since = environment_.now();
 }
 
 bool RouteExchange::needs_repair(const Replica& replica) const {
@@ -212,8 +233,11 @@ bool RouteExchange::needs_repair(const Replica& replica) const {
   if (replica.digest == digest) return false;
   // A neighbour with fewer routes is usually behind, but this node may have missed a retraction.
   const bool has_full_copies = count_copies() > kTuning.update_copy_count / 2;
-  return has_full_copies || (replica.digest->count > digest.count && !broadcast_timer_.is_running()) ||
-         environment_.now() > replica.differs_since + kTuning.route_settling_time * (replica.digest->count > digest.count ? 1 : 3);
+  return has_full_copies ||
+         (replica.digest->count > digest.count && !broadcast_timer_.is_running()) ||
+         environment_.now() >
+             replica.differs_since +
+                 kTuning.route_settling_time * (replica.digest->count > digest.count ? 1 : 3);
 }
 
 Bytes RouteExchange::encode_gaps(const Replica& replica) {

@@ -22,7 +22,9 @@ class RouteExchange {
   /// after a change it also has the routes to publishers, which must not wait for a repair.
   void append_summary(Bytes& records) const;
   /// Broadcasts the advertisement for `destination` within milliseconds.
-  void advertise_urgently(NodeId destination);
+  void advertise_urgently(const Route& route);
+  /// Advertises `routes` by unicast in reply to the seqno requests of `requester`.
+  void send_answers(Neighbor requester, std::span<const Route* const> routes);
 
  private:
   /// The table versions in (lower, upper].
@@ -41,6 +43,9 @@ class RouteExchange {
     TimePoint differs_since;
   };
 
+  /// By destination, the copies of an urgent route that have been broadcast.
+  using CopyCounts = std::map<NodeId, unsigned>;
+
   void on_route_changed(const Route& route);
   void on_adjacency_event(AdjacencyEvent event, const Adjacency& adjacency);
   void on_update(const Adjacency& sender, ByteReader& value);
@@ -48,6 +53,7 @@ class RouteExchange {
   Duration get_broadcast_interval() const;
   void broadcast_changes();
   void broadcast_urgent_routes();
+  void broadcast_next_copy(ControlClass route_class, CopyCounts& counts);
   /// Returns the time that the budget needs after an update of `size` bytes. Savings only speed up
   /// a round; between rounds, a wait lets more changes share a frame.
   Duration compute_pacing_delay(std::size_t size, bool may_use_savings);
@@ -76,8 +82,7 @@ class RouteExchange {
   TimePoint refresh_until_ = TimePoint::min();
   /// The table version from which each of the next rounds starts.
   std::array<TableVersion, kTuning.update_copy_count> broadcast_versions_{};
-  /// The number of urgent broadcasts that each destination has had.
-  std::map<NodeId, unsigned> urgent_counts_;
+  std::map<ControlClass, CopyCounts> urgent_counts_;
   /// The earliest time for a repair from a neighbour that reaches the same destinations.
   TimePoint next_optional_repair_at_ = environment_.now() + kTuning.neighbor_timeout;
   Timer broadcast_timer_;

@@ -49,20 +49,21 @@ bool SecureLink::send_records(Neighbor neighbor, ByteSpan records, ControlClass 
          transmit_message(neighbor, seal_unicast(adjacency->session, 0, records), control_class);
 }
 
-void SecureLink::send_with_retries(Neighbor neighbor, ByteSpan records) {
+void SecureLink::send_with_retries(Neighbor neighbor, ByteSpan records,
+                                   ControlClass control_class) {
   Adjacency* adjacency = neighbors_.find_adjacency(neighbor);
   if (!adjacency || unacknowledged_.size() >= kMaxUnacknowledgedCount) {
-    send_records(neighbor, records, ControlClass::urgent);
+    send_records(neighbor, records, control_class);
     return;
   }
   Bytes message = seal_unicast(adjacency->session, kAcknowledgeFlag, records);
-  transmit_message(neighbor, message, ControlClass::urgent);
+  transmit_message(neighbor, message, control_class);
   const bool is_point_to_point = link_.get_properties(neighbor.face).is_point_to_point;
   const Duration timeout =
       is_point_to_point ? kTuning.round_trip_timeout : adjacency->estimator.get_reply_timeout();
   const TimePoint retransmit_at = environment_.now() + timeout;
-  unacknowledged_[{neighbor, adjacency->session.sent_unicast_counter}] = {std::move(message),
-                                                                          timeout, retransmit_at};
+  unacknowledged_[{neighbor, adjacency->session.sent_unicast_counter}] = {
+      std::move(message), control_class, timeout, retransmit_at};
   retransmission_timer_.start_no_later_than(retransmit_at);
 }
 
@@ -133,8 +134,7 @@ void SecureLink::on_message(Neighbor sender, ByteSpan message) {
   if (!adjacency ||
       !contains_tag(reader, compute_tag(adjacency->session.receive_key, compute_sha256(covered)))) {
     environment_.counters.increment("drop.routing_unauthenticated");
-    return selector_.on_unauthenticated_message(sender, !(flags & kPublisherFlag),
-                                                records);
+    return selector_.on_unauthenticated_message(sender, !(flags & kPublisherFlag), records);
   }
   if (flags & kAcknowledgeFlag) send_acknowledgement(sender, counter);
   const bool is_fresh = flags & kBroadcastFlag
@@ -166,7 +166,7 @@ void SecureLink::retransmit_messages() {
   const TimePoint now = environment_.now();
   for (auto& [key, entry] : unacknowledged_) {
     if (entry.retransmit_at <= now) {
-      transmit_message(key.first, entry.message, ControlClass::urgent);
+      transmit_message(key.first, entry.message, entry.control_class);
       entry.retransmit_at = now + entry.timeout * ++entry.transmission_count;
     }
     retransmission_timer_.start_no_later_than(entry.retransmit_at);

@@ -22,7 +22,7 @@ class SecureLink {
   /// Each function that sends returns false if the budget refused the message.
   bool send_records(Neighbor neighbor, ByteSpan records, ControlClass control_class);
   /// Retransmits a few times until acknowledged, because a fade can outlast the radio's retries.
-  void send_with_retries(Neighbor neighbor, ByteSpan records);
+  void send_with_retries(Neighbor neighbor, ByteSpan records, ControlClass control_class);
   bool broadcast_on_face(FaceId face, ByteSpan records, ControlClass control_class);
   /// Broadcasts on each face that has an adjacency.
   bool broadcast_records(ByteSpan records, ControlClass control_class);
@@ -32,6 +32,7 @@ class SecureLink {
  private:
   struct Unacknowledged {
     Bytes message;
+    ControlClass control_class{};
     /// The delay after transmission n is n times this value.
     Duration timeout{};
     TimePoint retransmit_at;

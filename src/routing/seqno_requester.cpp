@@ -51,18 +51,25 @@ void SeqnoRequester::request_seqno(const Route& route) {
 
 void SeqnoRequester::on_requests(const Adjacency& sender, ByteReader& value) {
   if (!sender.is_pole()) return environment_.counters.increment("drop.route_unauthorized");
+  std::vector<const Route*> answers;
   while (value.has_more()) {
     const Request request{value.read_integer<NodeId>(), value.read_var_number(),
                           value.read_integer<std::uint8_t>()};
-    if (value.is_valid()) on_request(sender, request);
+    if (!value.is_valid()) break;
+    on_request(sender, request);
+    const Route* route = table_.find_route(request.destination);
+    if (route && (route->cost == kInfiniteCost || route->seqno >= request.seqno))
+      answers.push_back(route);
   }
+  // The sender has missed these broadcasts, and would ask until the budget has room for a repair.
+  if (!answers.empty()) exchange_.send_answers(sender.neighbor, answers);
 }
 
 void SeqnoRequester::on_request(const Adjacency& sender, Request request) {
   if (request.destination == table_.get_local_id()) table_.raise_local_seqno(request.seqno);
   const Route* route = table_.find_route(request.destination);
   if (!route) return;
-  if (route->seqno >= request.seqno) return exchange_.advertise_urgently(request.destination);
+  if (route->seqno >= request.seqno) return exchange_.advertise_urgently(*route);
   const std::vector<Candidate> successors = table_.list_successors(*route, {&sender.neighbor, 1});
   if (successors.empty()) return request_seqno(*route);
   if (request.hop_limit-- == 0) return;
@@ -75,7 +82,7 @@ void SeqnoRequester::on_route_changed(const Route& route) {
   const auto pending = pending_.find(route.destination);
   if (pending == pending_.end() || route.seqno < pending->second.seqno) return;
   pending_.erase(pending);
-  exchange_.advertise_urgently(route.destination);
+  exchange_.advertise_urgently(route);
 }
 
 void SeqnoRequester::enqueue_request(const Adjacency& next_hop, const Request& request) {
@@ -85,20 +92,19 @@ void SeqnoRequester::enqueue_request(const Adjacency& next_hop, const Request& r
   pending = {request.seqno, now};
   environment_.counters.increment("routing.seqno_requests");
 
-  Bytes& batch = batches_[next_hop.neighbor];
+  const bool is_pole = table_.find_route(request.destination)->is_pole;
+  Bytes& batch = batches_[{next_hop.neighbor, classify_route(is_pole)}];
   ByteWriter writer(batch);
   writer.write_integer(request.destination);
   writer.write_var_number(request.seqno);
   writer.write_integer(request.hop_limit);
   if (batch.size() >= kTuning.max_records_size) return flush_requests();
-  const bool is_pole = table_.find_route(request.destination)->is_pole;
   flush_timer_.start_no_later_than(now + (is_pole ? kTuning.repetition_delay : 0ms));
 }
 
 void SeqnoRequester::flush_requests() {
-  for (const auto& [neighbor, batch] : batches_) {
-    link_.send_with_retries(neighbor, encode_record(RecordType::seqno_request, batch));
-  }
+  for (const auto& [key, batch] : batches_)
+    link_.send_with_retries(key.first, encode_record(RecordType::seqno_request, batch), key.second);
   batches_.clear();
 }
 

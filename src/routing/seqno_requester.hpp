@@ -40,7 +40,7 @@ class SeqnoRequester {
   RouteExchange& exchange_;
   /// Holds at most one entry for each route.
   std::map<NodeId, PendingRequest> pending_;
-  std::map<Neighbor, Bytes> batches_;
+  std::map<std::pair<Neighbor, ControlClass>, Bytes> batches_;
   Timer flush_timer_;
   Timer scan_timer_;
 };

@@ -1,5 +1,6 @@
 #include "routing/stream_trees.hpp"
 
+#include <boost/container/flat_set.hpp>
 #include <cmath>
 
 namespace ridgecast::routing {
@@ -11,11 +12,10 @@ std::pair<NodeId, std::uint32_t> to_tree_key(StreamId stream, NodeId origin) {
 
 }  // namespace
 
-StreamTrees::StreamTrees(Environment& environment, SecureLink& link, NeighborTable& neighbors,
-                         const RouteTable& table)
-    : environment_(environment), table_(table) {
-  link.set_handler(RecordType::tree_offers, std::bind_front(&StreamTrees::on_offers, this));
-  tmp_.start_after(10s);
+StreamTrees::StreamTrees(Environment& environment, MessageLink& link, SecureLink& secure_link,
+                         NeighborTable& neighbors, const RouteTable& table)
+    : environment_(environment), link_(link), table_(table) {
+  secure_link.set_handler(RecordType::tree_offers, std::bind_front(&StreamTrees::on_offers, this));
   neighbors.add_observer([this](AdjacencyEvent event, const Adjacency& adjacency) {
     if (event == AdjacencyEvent::removed || !adjacency.is_reachable())
       remove_offers(adjacency.neighbor);
@@ -36,7 +36,7 @@ Neighbor StreamTrees::select_parent(StreamId stream, const Route& route,
   if (parent && parent->adjacency->estimator.get_penalty_factor() <=
                     best.adjacency->estimator.get_penalty_factor()) {
     const double saving = parent->score - best.score;
-    const double hysteresis = 0.5 * best.path.front().cost *
+    const double hysteresis = kTuning.min_saved_link_count * best.path.front().cost *
                               estimate_relative_rate(tree->viewer_count);
     if (!confirm_change(*tree, saving > hysteresis)) return *tree->parent;
   }
@@ -116,22 +116,6 @@ std::pair<StreamTrees::TreeKey, StreamTrees::Offer> StreamTrees::read_offer(Byte
   return {key, Offer{read_path(reader), reader.read_integer<ShortId>(), read_cost(reader)}};
 }
 
-bool StreamTrees::could_save_link(ByteReader offers) const {
-  while (offers.has_more()) {
-    const auto [key, offer] = read_offer(offers);
-    const auto tree = trees_.find(key);
-    if (tree == trees_.end() || !tree->second.parent || environment_.now() >= tree->second.carried_until) continue;
-    const auto current = tree->second.offers.find(*tree->second.parent);
-    if (current == tree->second.offers.end() || current->second.path.empty() || offer.path.empty()) continue;
-    const TreeHop& parent_hop = current->second.path.front();
-    // A pole much deeper in the tree is rarely a successor.
-    if (!parent_hop.is_junction && offer.path.front().is_carried && offer.path.size() <= current->second.path.size() + 1 &&
-        std::ranges::count(offer.path, parent_hop.receiver, &TreeHop::receiver) == 0)
-      return true;
-  }
-  return false;
-}
-
 void StreamTrees::remove_offers(Neighbor sender) {
   for (auto& [key, tree] : trees_) tree.offers.erase(sender);
 }
@@ -175,8 +159,9 @@ std::vector<StreamTrees::Option> StreamTrees::list_options(
   for (Option& option : options) {
     const PathEstimate estimate =
         evaluate_path(option.path, current_path, tree.viewer_count, parent ? tree.layer_count : 0);
-    option.score =
-        estimate.added_cost - 0.5 * link_cost * estimate.shared_rate;
+    const double locality = link_.get_channel(option.adjacency->neighbor.face).compute_locality();
+    option.score = estimate.added_cost -
+                   locality * kTuning.shared_rate_value * link_cost * estimate.shared_rate;
   }
   return options;
 }
@@ -212,10 +197,14 @@ std::optional<StreamTrees::Offer> StreamTrees::compute_offer(NodeId origin,
   }
   Offer offer{parent->path, to_short_id(parent->adjacency->get_id()), penalty};
   TreeHop& hop = offer.path.front();
-  const auto child_count = std::ranges::count(
-      tree.offers, hop.receiver, [](const auto& entry) { return entry.second.parent; });
+  // A child with two radios sends its offer on both.
+  boost::container::flat_set<ShortId> children;
+  for (const auto& [neighbor, other] : tree.offers) {
+    if (other.parent == hop.receiver && !other.path.empty())
+      children.insert(other.path.front().receiver);
+  }
   hop.is_carried = true;
-  hop.is_junction = now < tree.watched_until || child_count > 1;
+  hop.is_junction = now < tree.watched_until || children.size() > 1;
   hop.viewer_count = static_cast<float>(tree.viewer_count);
   hop.layer_count = tree.layer_count;
   return offer;

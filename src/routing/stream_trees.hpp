@@ -16,8 +16,8 @@ class StreamTrees {
  public:
   static constexpr std::size_t kMaxTreeCount = 256;
 
-  StreamTrees(Environment& environment, SecureLink& link, NeighborTable& neighbors,
-              const RouteTable& table);
+  StreamTrees(Environment& environment, MessageLink& link, SecureLink& secure_link,
+              NeighborTable& neighbors, const RouteTable& table);
 
   /// Returns the parent among `successors`, which is not empty.
   Neighbor select_parent(StreamId stream, const Route& route,
@@ -27,9 +27,6 @@ class StreamTrees {
   void set_demand(StreamId stream, NodeId origin, double viewer_count, unsigned layer_count);
   /// Removes unused trees, then appends this node's offers to a hello.
   void append_offers(Bytes& records);
-  /// Returns true if the sender of `offers` carries a stream that this node gets from a parent with
-  /// no other use for it.
-  bool could_save_link(ByteReader offers) const;
 
  private:
   /// The origin and the low 32 bits of the StreamId.
@@ -72,9 +69,9 @@ class StreamTrees {
   void remove_unused_trees();
 
   Environment& environment_;
+  MessageLink& link_;
   const RouteTable& table_;
   std::map<TreeKey, Tree> trees_;
-  Timer tmp_{environment_.scheduler, [this] { tmp_.start_after(10s); static const char* n[]={"tmp.l0","tmp.l1","tmp.l2","tmp.l3","tmp.l4","tmp.l5"}; static const char* w[]={"tmp.w0","tmp.w1","tmp.w2","tmp.w3","tmp.w4","tmp.w5"}; auto i=std::min<long>(5,environment_.now().time_since_epoch()/10s); for (auto& [k,t]:trees_) if (t.parent && environment_.now()<t.carried_until) { environment_.counters.increment(n[i]); if (environment_.now()<t.watched_until) environment_.counters.increment(w[i]);} }};
 };
 
 }  // namespace ridgecast::routing

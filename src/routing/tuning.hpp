@@ -30,23 +30,24 @@ struct Tuning {
 
   /// The share of a loaded channel for the control traffic of all nodes in interference range. It
   /// leaves room for `control_burst` within a mean of 10%.
-  double control_share = 0.06;
+  double control_share = 0.035;
   /// On an idler channel, the share is this busy ratio less the measured one. Random access
   /// collides little below it.
-  double idle_control_share = 0.5;
+  double idle_control_share = 0.35;
   /// The channel time that can be saved up: enough to rebuild the routes around many dead poles.
   Duration control_burst = 3s;
   /// Carrier sense reaches up to this many times as far as a link, with line of sight.
   double interference_range_ratio = 3;
   /// The part of `control_share` for hellos. Route updates are guaranteed half of the rest.
-  double hello_budget_share = 0.5;
+  double hello_budget_share = 0.6;
   /// The radio's mean attempts for a short unicast, of which one fade takes several.
   double unicast_attempt_count = 2;
 
   // Neighbours.
 
-  /// The adjacencies with poles on one face, beyond which only shortcuts are added. More give
-  /// smaller trees, but each costs a handshake, repairs and a tag in every broadcast.
+  /// A pole authenticates half this many poles on each face at once, and up
+  /// to twice as many as the budget allows. More give smaller trees, but each costs a handshake,
+  /// repairs and a tag in every broadcast.
   std::size_t preferred_neighbor_count = 16;
   /// The time in which routes spread over a few hops. Before it, a missing route means nothing.
   Duration route_settling_time = 3s;

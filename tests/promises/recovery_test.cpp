@@ -68,7 +68,7 @@ TEST_P(RecoveryTest, AllViewersPlayWithin10Seconds) {
 INSTANTIATE_TEST_SUITE_P(
     Faults, RecoveryTest,
     testing::Combine(
-        testing::Values(RecoveryCase{"Restart", R"(action = "kill", target.role = "relay")", 3s},
+        testing::Values(RecoveryCase{"Restart", R"(action = "kill", target.role = "relay")", 6s},
                         RecoveryCase{"Jam", R"(action = "jam", rate = 1, target.role = "relay")",
                                      20s},
                         RecoveryCase{"Partition",

@@ -82,6 +82,9 @@ class RouterNode : public MessageLink {
   void set_link_lossy(Neighbor neighbor, bool is_lossy) override {
     lossy_flags[neighbor] = is_lossy;
   }
+  void set_contender_count(FaceId, double contender_count) override {
+    channel.contender_count = contender_count;
+  }
   void run_timers();
 
   RouterMesh& mesh_;
