@@ -11,7 +11,7 @@ enum class ControlClass : std::uint8_t {
   reply,       ///< Probe replies and acknowledgements. Never refused: their requests were paid for.
   periodic,    ///< Hellos and route updates. Never refused: their senders pace them.
   urgent,      ///< Datagrams, and probes of a publisher or after a silence report.
-  route,       ///< Records, and seqno requests and urgent routes for publishers.
+  route,       ///< Records, search answers, and publishers' seqno requests and urgent routes.
   pause,       ///< Pauses and other urgent airtime reports.
   exchange,    ///< Handshake replies, directory records, inventories and nearby copies.
   flood,       ///< First copies of searches, and probes after missed hellos.

@@ -191,7 +191,7 @@ bool HolderSearch::send_query(Entry& entry, const Flood& flood) {
   writer.write_integer(flood.hop_limit);
   environment_.counters.increment("routing.search_queries");
   broadcaster_.enqueue_record(encode_record(RecordType::holder_query, value),
-                              kRings[flood.ring_index].copy_count);
+                              kRings[flood.ring_index].copy_count, ControlClass::flood);
   return true;
 }
 
@@ -204,8 +204,9 @@ void HolderSearch::send_answer(const HolderQuery& query, const Answer& answer,
   writer.write_integer(answer.holder.layer_count);
   writer.write_var_number(answer.nominal_cost);
   writer.write_integer<std::uint16_t>((answer.expires_at - environment_.now()) / 1ms);
+  // The query may have spent the last room of its own class.
   broadcaster_.enqueue_record(encode_record(RecordType::holder_answer, value),
-                              kRings[ring_index].copy_count);
+                              kRings[ring_index].copy_count, ControlClass::route);
 }
 
 Cost HolderSearch::get_penalty(const Answer& answer) const {

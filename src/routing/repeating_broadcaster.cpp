@@ -11,10 +11,11 @@ RepeatingBroadcaster::RepeatingBroadcaster(Environment& environment, SecureLink&
       neighbors_(neighbors),
       timer_(environment.scheduler, [this] { broadcast_frame(); }) {}
 
-void RepeatingBroadcaster::enqueue_record(Bytes record, unsigned copy_count) {
+void RepeatingBroadcaster::enqueue_record(Bytes record, unsigned copy_count,
+                                          ControlClass first_copy_class) {
   if (neighbors_.get_adjacencies().size() <= kTuning.sparse_neighbor_count) copy_count *= 2;
-  queue_.emplace(0,
-                 Entry{std::move(record), copy_count, environment_.now() + kTuning.flood_lifetime});
+  queue_.emplace(0, Entry{std::move(record), copy_count, first_copy_class,
+                          environment_.now() + kTuning.flood_lifetime});
   if (queue_.size() > kMaxQueueLength) {
     queue_.erase(std::prev(queue_.end()));
     environment_.counters.increment("drop.search_queue_full");
@@ -25,11 +26,11 @@ void RepeatingBroadcaster::enqueue_record(Bytes record, unsigned copy_count) {
 void RepeatingBroadcaster::broadcast_frame() {
   Bytes records;
   decltype(queue_) sent;
-  const ControlClass control_class =
-      queue_.contains(0) ? ControlClass::flood : ControlClass::background;
+  ControlClass control_class = ControlClass::background;
   while (!queue_.empty() && records.size() < kTuning.max_records_size) {
     auto node = queue_.extract(queue_.begin());
     if (environment_.now() > node.mapped().expires_at) continue;
+    if (node.key() == 0) control_class = std::min(control_class, node.mapped().first_copy_class);
     ByteWriter(records).write_bytes(node.mapped().record);
     sent.insert(std::move(node));
   }

@@ -15,7 +15,7 @@ class RepeatingBroadcaster {
   RepeatingBroadcaster(Environment& environment, SecureLink& link, const NeighborTable& neighbors);
 
   /// A node with few neighbours doubles `copy_count`, because few other nodes repeat its flood.
-  void enqueue_record(Bytes record, unsigned copy_count);
+  void enqueue_record(Bytes record, unsigned copy_count, ControlClass first_copy_class);
   /// Returns the last time at which the queue exceeded one frame or the budget, so that
   /// copies were delayed.
   TimePoint get_backlog_time() const { return backlog_at_; }
@@ -24,6 +24,7 @@ class RepeatingBroadcaster {
   struct Entry {
     Bytes record;
     unsigned copy_count = 0;
+    ControlClass first_copy_class{};
     TimePoint expires_at;
   };
 
