@@ -56,4 +56,4 @@ admitted sessions are nodes', whose broadcasts have no RTS/CTS and who are never
 ## A pole that is exactly full
 
 layer-herding puts 200 browsers on each of two poles within 2 s. A pole's measured capacity is 205 to 215 once everyone plays, but about 170 while phones
-connect and fetch their first segments, so a tenth are refused for a few seconds. `cdn`'s lowest rendition takes 62% of our base layer's bytes, and fits.
+connect and fetch their first segments, so a tenth are refused for a few seconds.

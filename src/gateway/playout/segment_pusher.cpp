@@ -248,6 +248,13 @@ void SegmentPusher::on_response(const PlayerResponse& response, bool is_sound_on
     return;
   }
   if (is_following_live()) {
+    // A page that resumed at the live edge would freeze again whenever a segment took longer.
+    if (const Duration hold_time =
+            kSegmentDuration + kTuning.deadline_margin - compute_live_delay();
+        hold_time > kTuning.window_time && has_sent_segment_ && get_buffered_time() == 0s) {
+      retry_at_ = now() + hold_time;
+      return;
+    }
     // A first segment has yet to be delivered, while any other must only be in time.
     const Duration margin = has_sent_segment_ && !is_jump_ ? 0s : kTuning.window_time * 2;
     if (const Duration delay = compute_live_delay(); delay + margin > max_live_delay_) {
