@@ -43,7 +43,12 @@ helper. A third file in the order was rejected, because older poles would not re
 are a table at the end of the configuration, so trial, rollback and repair apply unchanged; the cost is that each pole downloads every pole's settings.
 With new settings, routes count only after 15 s, since the daemon starts before the radio has left its old channel.
 
+On hwsim, a pole that was off during a move from channel 36/80 to 40/20 found the mesh 31 s after its start and ran its new settings after 45 s (one run).
+The search weakens the trial: a trial pole with no peer returns to the old mesh within the timeout, and its routes count. The daemon does not compare the
+radio's channel with the plan. This follows from the code; no test has an unusable channel.
+
 ## A full disk
 
 Eviction frees pages inside `store.db`, which is enough for the download but not for unpacking. SQLite's incremental vacuum would return them, but an existing
 database cannot turn it on without a full copy, and it moves pages on a disk that may be damaged. Video leaves a share of the disk free instead.
+A download reserves up to 8 MiB more than its chunks, because the database's log holds a second copy until its checkpoint.

@@ -7,10 +7,13 @@ from typing import Any
 from browser import WEB_ROOT
 from mesh import Node, Site
 from namespaces import Network, run_ip
-from programs import BIN, run_program, run_ridgecast_json
+from programs import BIN, ROOT, run_program, run_ridgecast_json
 
 SERVICE_ADDRESS = "198.18.0.1"
 TWO_POLES = "name,x,y\ngate,0,0\nbarn,50,0\n"
+RADAR_CHANNELS = ",".join(map(str, [*range(52, 68, 4), *range(100, 144, 4)]))
+# Moves the backbone of prepare_hwsim_options() from channel 36/80 to 40/20.
+NARROW_BACKBONE_OPTIONS = ["--backbone-width", "20", "--exclude-channels", f"36,{RADAR_CHANNELS}"]
 
 
 def provision_site(site: Site, survey: str, *options: object, expected_status: int = 0) -> Any:
@@ -21,6 +24,17 @@ def provision_site(site: Site, survey: str, *options: object, expected_status: i
         *options,
         expected_status=expected_status,
     )
+
+
+def prepare_hwsim_options(site: Site) -> list[object]:
+    """Returns options for a plan with no radar check, and a template whose daemon ignores ap0."""
+    template_path = site.directory / "template.toml"
+    template = (ROOT / "packaging/ridgecastd.toml").read_text()
+    template_path.write_text(template[: template.index('[[interfaces]]\nname = "ap0"')])
+    return [
+        *("--country", "US", "--exclude-channels", RADAR_CHANNELS, "--template", template_path),
+        *("--backbone-radio", "wlbackbone", "--access-radio", "wlaccess"),
+    ]
 
 
 def read_pole_config(site: Site, label: str) -> Any:

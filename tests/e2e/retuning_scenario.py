@@ -31,6 +31,12 @@ PHONE_ADDRESS = "02:00:00:00:04:00"
 LINK_GAIN_DB = -75
 
 
+def boot_mesh_pole(label: str, radios: dict[str, int]) -> None:
+    debug_directory = Path(f"/sys/kernel/debug/ieee80211/phy{radios['wlbackbone']}/hwsim")
+    (debug_directory / "rx_rssi").write_text(str(LINK_GAIN_DB % 2**64))  # Unsigned.
+    boot_pole(Path(label), radios)
+
+
 def describe_mesh(label: str, interface: str = "mesh0") -> list[Any]:
     """Returns the channel, its width and the number of peers."""
     text = run_on_node(label, f"(iw {interface} info; iw {interface} station dump) || true")
@@ -115,9 +121,7 @@ def run_with_lesser_radio(capability: str) -> str:
 def main() -> None:
     start_time = time.monotonic()
     for label, radios in RADIOS.items():
-        debug_directory = Path(f"/sys/kernel/debug/ieee80211/phy{radios['wlbackbone']}/hwsim")
-        (debug_directory / "rx_rssi").write_text(str(LINK_GAIN_DB % 2**64))  # Unsigned.
-        boot_pole(Path(label), radios)
+        boot_mesh_pole(label, radios)
     wait_for_mesh("lake", [36, 80, 1])
     observations = observe_stations()
     observations["second_mesh"] = describe_mesh("gate", "mesh1")

@@ -7,24 +7,18 @@ import pytest
 
 import retuning_scenario
 from mesh import Site
-from programs import ROOT
-from provisioned_site import provision_site
+from provisioned_site import NARROW_BACKBONE_OPTIONS, prepare_hwsim_options, provision_site
 from retuning_scenario import OLD_POLES, PASSWORD, PHONE_ADDRESS, RADIOS
 from roaming_scenario import BSSIDS, SSID
 from systemd_pole import install_radios
 from wifi_guest import run_scenario
 
 SURVEY = "name,x,y\n" + "".join(f"{label},{50 * index},0\n" for index, label in enumerate(RADIOS))
-RADAR_CHANNELS = ",".join(map(str, [*range(52, 68, 4), *range(100, 144, 4)]))
 
 
 @pytest.fixture(scope="module")
 def observations(module_site: Site) -> Any:
     site, guest_directory = module_site, module_site.directory / "guest"
-    # The daemons leave the access radios to the probes.
-    template_path = site.directory / "template.toml"
-    template = (ROOT / "packaging/ridgecastd.toml").read_text()
-    template_path.write_text(template[: template.index('[[interfaces]]\nname = "ap0"')])
 
     def install_poles(labels: list[str], *options: object) -> None:
         provision_site(site, SURVEY, *options)
@@ -34,14 +28,10 @@ def observations(module_site: Site) -> Any:
             directory = site.directory / "poles" / label
             install_radios(guest_directory / label, directory, RADIOS[label], has_daemon)
 
-    install_poles(
-        OLD_POLES,
-        *("--country", "US", "--exclude-channels", RADAR_CHANNELS, "--template", template_path),
-        *("--backbone-radio", "wlbackbone", "--access-radio", "wlaccess"),
-    )
+    install_poles(OLD_POLES, *prepare_hwsim_options(site))
     install_poles(
         [label for label in RADIOS if label not in OLD_POLES],
-        *("--backbone-width", 20, "--exclude-channels", f"36,{RADAR_CHANNELS}"),
+        *NARROW_BACKBONE_OPTIONS,
         *("--second-backbone-radio", "wlsecond", "--ssid", SSID, "--wifi-password", PASSWORD),
     )
     return run_scenario(guest_directory, retuning_scenario, radio_count=10)
