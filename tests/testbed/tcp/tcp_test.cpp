@@ -105,7 +105,7 @@ class TcpTest : public testing::Test {
     client_port.send_times.clear();
   }
   Bytes write_message(std::size_t frame_count) {
-    const Bytes body = test::make_payloads(++message_count, {frame_count * kSliceSize})[0];
+    Bytes body = test::make_payloads(++message_count, {frame_count * kSliceSize})[0];
     accepted->write({split_into_slices(body, kSliceSize)});
     return body;
   }
