@@ -7,7 +7,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from browser import WEB_ROOT, Page
-from gateway_site import FEED
+from gateway_site import FEED, OPERATOR_TOKEN, OPERATOR_TOKEN_DIGEST
 from mesh import Node, Site
 from namespaces import Network, run_ip
 from programs import ROOT, SAMPLE_VIDEO, run_program, wait_until
@@ -16,7 +16,8 @@ from programs import ROOT, SAMPLE_VIDEO, run_program, wait_until
 GATEWAY_ADDRESS = "10.0.0.1"
 GATEWAY_MAC_ADDRESS = "02:00:00:00:00:01"
 GATEWAY_URL = f"http://{GATEWAY_ADDRESS}"
-CROWD_ADDRESS_PREFIX = "10.1"
+# A full Ethernet frame carries 1,448 bytes of a TCP stream.
+TCP_PAYLOAD_RATIO = 1448 / 1514
 
 
 @dataclass
@@ -65,6 +66,7 @@ class AccessSite:
         for pole in self.poles[:gateway_count]:
             self.add_cell(pole, link_mbps)
             pole.config["gateway"] = {"listen": f"{GATEWAY_ADDRESS}:80", "web_root": WEB_ROOT}
+            pole.config["operator_token_sha256"] = OPERATOR_TOKEN_DIGEST
             pole.config["interfaces"].append(
                 {"name": "ap0", "link": "access", "unicast_mbps": unicast_mbps}
             )
@@ -75,6 +77,8 @@ class AccessSite:
         self.add_port(f"{pole.label}-ap", pole, pole.command_prefix, "ap0")
         run_ip(pole.command_prefix, f"link set ap0 address {GATEWAY_MAC_ADDRESS} gso_max_segs 1")
         run_ip(pole.command_prefix, f"address add {GATEWAY_ADDRESS}/16 dev ap0")
+        # A pole has Debian's congestion control, whatever this host's default is.
+        run_ip(pole.command_prefix, "route replace 10.0.0.0/16 dev ap0 congctl cubic")
         queue = f"tbf rate {link_mbps}mbit burst 32k latency 100ms"
         run_program(
             *pole.command_prefix, "/usr/sbin/tc", *f"qdisc add dev ap0 root {queue}".split()
@@ -97,6 +101,23 @@ class AccessSite:
         run_ip(prefix, f"address add 10.0.1.{self.phone_count}/16 dev wlan0")
         run_ip(prefix, f"route add default via {GATEWAY_ADDRESS}")
         return phone
+
+    def add_stations(self, phone: Phone, count: int) -> list[str]:
+        """Gives `phone` `count` more IP addresses, each with its own MAC address."""
+        addresses = [f"10.0.{2 + index // 250}.{1 + index % 250}" for index in range(count)]
+        settings = ["net.ipv4.conf.all.arp_ignore=1", "net.ipv4.conf.all.arp_announce=2"]
+        settings += ["net.ipv4.conf.all.rp_filter=2", "net.ipv6.conf.default.disable_ipv6=1"]
+        run_program(*phone.command_prefix, "/usr/sbin/sysctl", *settings)
+        batch_path = self.site.directory / "stations.batch"
+        batch_path.write_text(
+            "".join(
+                f"link add sta{index} link wlan0 up type macvlan\n"
+                f"address add {address} dev sta{index}\n"
+                for index, address in enumerate(addresses)
+            )
+        )
+        run_ip(phone.command_prefix, f"-batch {batch_path}")
+        return addresses
 
     def move_phone(self, phone: Phone, pole: Node, gap_s: float) -> None:
         """The phone's interface stays up, so its browser learns nothing of the move."""
@@ -126,12 +147,9 @@ class AccessSite:
     ) -> subprocess.Popen[bytes]:
         """Each viewer opens the page at its arrival time, and taps `name` a second later."""
         phone = self.add_phone()
-        addresses = f"{CROWD_ADDRESS_PREFIX}.0.0/16"
-        run_ip(phone.command_prefix, f"route add local {addresses} dev lo")
-        run_ip(self.poles[0].command_prefix, f"route add {addresses} via 10.0.1.{self.phone_count}")
         options = {
             "url": GATEWAY_URL,
-            "address_prefix": CROWD_ADDRESS_PREFIX,
+            "addresses": self.add_stations(phone, len(arrival_times_s)),
             "name": name,
             "arrival_times_s": arrival_times_s,
             "browse_s": 1,

@@ -9,6 +9,7 @@ import { WebSocket } from "ws";
 
 const SEGMENT_SECONDS = 2;
 const STATUS_INTERVAL_MS = 100;
+const REQUEST_TIMEOUT_MS = 12_000;
 
 /** Plays in real time whatever has been appended, and measures the time that it was frozen. */
 class ModelSink {
@@ -68,17 +69,18 @@ async function loadPageModules() {
   return { Channel, Session };
 }
 
-function downloadPage(url, localAddress) {
+function downloadFile(url, localAddress) {
+  const signal = AbortSignal.timeout(REQUEST_TIMEOUT_MS);
   return new Promise((resolve, reject) => {
-    const options = { localAddress, agent: false, headers: { "Accept-Encoding": "gzip" } };
+    const options = { localAddress, signal, agent: false, headers: { "Accept-Encoding": "gzip" } };
     get(url, options, (response) => response.resume().on("end", resolve)).on("error", reject);
   });
 }
 
 async function runViewer({ Channel, Session }, options, index, endsAt) {
-  const localAddress = `${options.address_prefix}.${1 + Math.floor(index / 250)}.${1 + (index % 250)}`;
+  const localAddress = options.addresses[index];
   await sleep(1000 * options.arrival_times_s[index]);
-  await downloadPage(options.url, localAddress);
+  await downloadFile(options.url, localAddress);
   const result = { connection_count: 0, layer_sum: 0, segment_count: 0, max_delay_s: 0 };
   let liveOrigin;
   const channel = new Channel(() => {
@@ -95,6 +97,15 @@ async function runViewer({ Channel, Session }, options, index, endsAt) {
         liveOrigin = Math.min(liveOrigin ?? Infinity, performance.now() - message.live_ms);
     });
     return socket;
+  });
+  let hasRequestedThumbnails = false;
+  channel.catalog.addListener((catalog) => {
+    if (!catalog || hasRequestedThumbnails) return;
+    hasRequestedThumbnails = true;
+    for (const stage of catalog.stages.streams) {
+      const url = `${options.url}/hls${stage.versioned_name}/thumbnail.mp4`;
+      downloadFile(url, localAddress).catch(() => {});
+    }
   });
   await sleep(1000 * options.browse_s);
 
