@@ -1,42 +1,68 @@
 #!/usr/bin/python3
-"""Measures a real pole with a crowd behind a 74 Mbit/s link, and a browser that changes poles."""
+"""Measures a real pole with a crowd behind a limited link, and a browser that changes poles."""
 
 import argparse
+import os
 import random
+import re
 import statistics
 import sys
 import tempfile
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
+from itertools import pairwise
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "tests/e2e"))
 
-from access_site import GATEWAY_URL, AccessSite, roam_between_poles, wait_for_crowd  # noqa: E402
+from access_site import (  # noqa: E402
+    GATEWAY_URL,
+    TCP_PAYLOAD_RATIO,
+    AccessSite,
+    roam_between_poles,
+    wait_for_crowd,
+)
 from browser import BATTERY_SAVER_SCRIPT, open_page  # noqa: E402
 from gateway_site import FEED  # noqa: E402
-from mesh import Site  # noqa: E402
+from mesh import Node, Site  # noqa: E402
 from video import create_noise  # noqa: E402
 
-LINK_MBPS = 74
-# A full Ethernet frame carries 1,448 bytes of a TCP stream.
-PAYLOAD_SHARE = 1448 / 1514
-CLIENT_COUNT = 400
 ARRIVAL_PERIOD_S = 20
-CROWD_DURATION_S = 80
+CROWD_DURATION_S = 120
+CPU_SAMPLE_PERIOD_S = 4
 MOVE_COUNT = 20
 
 
-def measure_crowd(site: Site, generator: random.Random) -> None:
-    festival = AccessSite(site, LINK_MBPS)
+def read_process_file(node: Node, name: str) -> str:
+    assert node.process
+    return Path(f"/proc/{node.process.pid}/{name}").read_text()
+
+
+def measure_cpu_percentages(node: Node) -> list[float]:
+    """Returns the load of `node` on one core, for each sample period of the crowd's duration."""
+    tick_counts = []
+    for index in range(CROWD_DURATION_S // CPU_SAMPLE_PERIOD_S + 1):
+        time.sleep(CPU_SAMPLE_PERIOD_S if index > 0 else 0)
+        user_ticks, system_ticks = read_process_file(node, "stat").split()[13:15]
+        tick_counts.append(int(user_ticks) + int(system_ticks))
+    period_ticks = CPU_SAMPLE_PERIOD_S * os.sysconf("SC_CLK_TCK")
+    return [100 * (end - start) / period_ticks for start, end in pairwise(tick_counts)]
+
+
+def measure_crowd(site: Site, arguments: argparse.Namespace) -> None:
+    generator = random.Random(arguments.seed)
+    festival = AccessSite(site, arguments.link_mbps)
     festival.start_camera(create_noise(site.directory / "noise.mp4"))
     with ExitStack() as stack:
         pages = [
             stack.enter_context(open_page(command_prefix=festival.add_phone().command_prefix))
             for _ in range(3)
         ]
-        arrival_times_s = [generator.uniform(0, ARRIVAL_PERIOD_S) for _ in range(CLIENT_COUNT)]
-        crowd = festival.start_crowd(FEED, arrival_times_s, CROWD_DURATION_S)
+        arrival_times_s = [generator.uniform(0, ARRIVAL_PERIOD_S) for _ in range(arguments.clients)]
+        crowd = festival.start_crowd(FEED, arrival_times_s, CROWD_DURATION_S, [arguments.client])
+        executor = stack.enter_context(ThreadPoolExecutor())
+        cpu_measurement = executor.submit(measure_cpu_percentages, festival.poles[0])
         for page in pages:
             time.sleep(2)
             page.load_url(GATEWAY_URL)
@@ -46,7 +72,7 @@ def measure_crowd(site: Site, generator: random.Random) -> None:
             print("Chromium:", page.get_recording())
         sizes = [item["size"] for item in pages[0].get_channel_log() if item.get("layers") == 1]
     base_kbps = statistics.mean(sizes) * 8 / 2 / 1000
-    capacity = 1000 * LINK_MBPS * PAYLOAD_SHARE / base_kbps
+    capacity = 1000 * arguments.link_mbps * TCP_PAYLOAD_RATIO / base_kbps
     admitted = [result for result in results if result.is_admitted()]
     playing = [result for result in results if result.startup_s is not None]
     frozen = [result for result in playing if result.frozen_s > 0.01 * result.watched_s]
@@ -56,13 +82,16 @@ def measure_crowd(site: Site, generator: random.Random) -> None:
     print(
         f"{len(frozen)} frozen for over 1%,",
         f"{sum(not result.has_started_in_time() for result in admitted)} started after 2 s,",
-        f"longest delay {max(result.max_delay_s for result in playing):.1f} s,",
-        f"{sum(result.connection_count for result in results)} connections",
+        f"longest delay {max(result.max_delay_s for result in playing):.1f} s",
     )
+    percentages = cpu_measurement.result()
+    print(f"CPU: mean {statistics.mean(percentages):.1f}%, peak {max(percentages):.1f}%")
+    print(*re.findall("VmHWM.*", read_process_file(festival.poles[0], "status")))
 
 
-def measure_roams(site: Site, generator: random.Random) -> None:
-    festival = AccessSite(site, LINK_MBPS, gateway_count=2)
+def measure_roams(site: Site, arguments: argparse.Namespace) -> None:
+    generator = random.Random(arguments.seed)
+    festival = AccessSite(site, arguments.link_mbps, gateway_count=2)
     festival.start_camera(create_noise(site.directory / "noise.mp4"))
     phone = festival.add_phone()
     with open_page(command_prefix=phone.command_prefix) as page:
@@ -86,9 +115,12 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("benchmark", choices=benchmarks)
     parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--link-mbps", type=float, default=74)
+    parser.add_argument("--clients", type=int, default=400)
+    parser.add_argument("--client", choices=["page", "hls"], default="page")
     arguments = parser.parse_args()
     with tempfile.TemporaryDirectory() as directory, Site(Path(directory)) as site:
-        benchmarks[arguments.benchmark](site, random.Random(arguments.seed))
+        benchmarks[arguments.benchmark](site, arguments)
 
 
 if __name__ == "__main__":

@@ -3,6 +3,7 @@
 import json
 import subprocess
 import time
+from collections.abc import Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -36,8 +37,6 @@ class ViewerResult:
     frozen_s: float
     max_delay_s: float
     segment_count: int
-    layer_sum: int
-    connection_count: int
 
     def has_started_in_time(self) -> bool:
         return self.startup_s is not None and self.startup_s <= 2
@@ -48,7 +47,8 @@ class ViewerResult:
     def is_good(self) -> bool:
         """The definition of a good session in docs/scenarios.md."""
         is_smooth = self.frozen_s <= 0.01 * self.watched_s
-        return self.has_started_in_time() and is_smooth and self.max_delay_s <= 8
+        is_timely = self.has_started_in_time() and self.max_delay_s <= 8
+        return is_timely and is_smooth and not self.was_refused
 
 
 class AccessSite:
@@ -143,15 +143,20 @@ class AccessSite:
         )
 
     def start_crowd(
-        self, name: str, arrival_times_s: list[float], duration_s: float
+        self,
+        name: str,
+        arrival_times_s: list[float],
+        duration_s: float,
+        client_kinds: Sequence[str] = ("page",),
     ) -> subprocess.Popen[bytes]:
-        """Each viewer opens the page at its arrival time, and taps `name` a second later."""
+        """Each viewer starts `name` 1 s after its arrival. Viewers cycle through `client_kinds`."""
         phone = self.add_phone()
         options = {
             "url": GATEWAY_URL,
             "addresses": self.add_stations(phone, len(arrival_times_s)),
             "name": name,
             "arrival_times_s": arrival_times_s,
+            "client_kinds": client_kinds,
             "browse_s": 1,
             "duration_s": duration_s,
         }

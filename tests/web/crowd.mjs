@@ -1,7 +1,10 @@
-// Runs many viewers in one process, each from its own address. A viewer downloads the page, and
-// then runs the page's own Channel, Session and PlayerPolicy; only its decoder is a model.
+// Runs many viewers in one process, each from its own address. A "page" client downloads the page,
+// and then runs the page's own Channel, Session and PlayerPolicy; only its decoder is a model. An
+// "hls" client follows the live playlist, as a stock player does.
 // Usage: node crowd.mjs OPTIONS_JSON; tests/e2e/access_site.py describes the options and the output.
-import { get } from "node:http";
+import { once } from "node:events";
+import { Agent, get } from "node:http";
+import { buffer } from "node:stream/consumers";
 import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
 import { createServer } from "vite";
@@ -10,6 +13,7 @@ import { WebSocket } from "ws";
 const SEGMENT_SECONDS = 2;
 const STATUS_INTERVAL_MS = 100;
 const REQUEST_TIMEOUT_MS = 12_000;
+const IDLE_CONNECTION_TIMEOUT_MS = 5000;
 
 /** Plays in real time whatever has been appended, and measures the time that it was frozen. */
 class ModelSink {
@@ -69,47 +73,69 @@ async function loadPageModules() {
   return { Channel, Session };
 }
 
-function downloadFile(url, localAddress) {
+async function fetchFile(url, agent) {
   const signal = AbortSignal.timeout(REQUEST_TIMEOUT_MS);
-  return new Promise((resolve, reject) => {
-    const options = { localAddress, signal, agent: false, headers: { "Accept-Encoding": "gzip" } };
-    get(url, options, (response) => response.resume().on("end", resolve)).on("error", reject);
-  });
+  const request = get(url, { agent, signal, headers: { "Accept-Encoding": "gzip" } });
+  const [response] = await once(request, "response");
+  // The response's stream reports any later error too.
+  request.on("error", () => {});
+  return { status: response.statusCode, body: await buffer(response) };
 }
 
-async function runViewer({ Channel, Session }, options, index, endsAt) {
-  const localAddress = options.addresses[index];
-  await sleep(1000 * options.arrival_times_s[index]);
-  await downloadFile(options.url, localAddress);
-  const result = { connection_count: 0, layer_sum: 0, segment_count: 0, max_delay_s: 0 };
+async function fetchPlaylistUrls(url, agent) {
+  const { status, body } = await fetchFile(url, agent);
+  if (status !== 200) throw new Error(`${url} returned status ${status}: ${body}`);
+  const lines = String(body).split("\n");
+  return lines.filter((line) => /^[^#]/.test(line)).map((line) => new URL(line, url).href);
+}
+
+async function runHlsClient({ agent, sink, result }) {
+  await sleep(1000 * options.browse_s);
+  const tappedAt = performance.now();
+  const [mediaUrl] = await fetchPlaylistUrls(`${options.url}/hls${options.name}/index.m3u8`, agent);
+  let lastUrl;
+  while (performance.now() < endsAt) {
+    const urls = await fetchPlaylistUrls(mediaUrl, agent);
+    // RFC 8216, section 6.3.3: playback starts three segments before the end.
+    for (lastUrl of urls.slice(lastUrl ? urls.indexOf(lastUrl) + 1 : -3)) {
+      const { status, body } = await fetchFile(lastUrl, agent);
+      result.was_refused = status === 503 && body.includes("over_capacity");
+      if (result.was_refused) return tappedAt;
+      if (status !== 200) continue;
+      await sink.appendSegment();
+      result.segment_count++;
+    }
+    await sleep((1000 * SEGMENT_SECONDS) / 2);
+  }
+  return tappedAt;
+}
+
+async function runPageClient({ agent, sink, result }) {
+  await fetchFile(options.url, agent);
   let liveOrigin;
   const channel = new Channel(() => {
-    result.connection_count++;
+    const { localAddress } = agent.options;
     const socket = new WebSocket(`${options.url}/channel`, { localAddress });
     socket.on("error", () => {});
     socket.on("message", (data, isBinary) => {
       const message = isBinary ? {} : JSON.parse(data);
       if (message.code === "over_capacity") result.was_refused = true;
       if (message.type !== "segment") return;
-      result.layer_sum += message.layers;
       result.segment_count++;
       if (message.live_ms > 0)
         liveOrigin = Math.min(liveOrigin ?? Infinity, performance.now() - message.live_ms);
     });
     return socket;
   });
-  let hasRequestedThumbnails = false;
-  channel.catalog.addListener((catalog) => {
-    if (!catalog || hasRequestedThumbnails) return;
-    hasRequestedThumbnails = true;
-    for (const stage of catalog.stages.streams) {
-      const url = `${options.url}/hls${stage.versioned_name}/thumbnail.mp4`;
-      downloadFile(url, localAddress).catch(() => {});
-    }
+  const removeListener = channel.catalog.addListener((catalog) => {
+    if (!catalog) return;
+    removeListener();
+    // A full pole has no airtime for thumbnails, so their requests may time out.
+    for (const stage of catalog.stages.streams)
+      fetchFile(`${options.url}/hls${stage.versioned_name}/thumbnail.mp4`, agent).catch(() => {});
   });
   await sleep(1000 * options.browse_s);
 
-  const sink = new ModelSink();
   const tappedAt = performance.now();
   const session = new Session(options.name, channel, [() => sink]);
   while (performance.now() < endsAt) {
@@ -119,21 +145,30 @@ async function runViewer({ Channel, Session }, options, index, endsAt) {
     const delaySeconds = (performance.now() - liveOrigin) / 1000 - position;
     result.max_delay_s = Math.max(result.max_delay_s, delaySeconds);
   }
+  return tappedAt;
+}
+
+async function runViewer(localAddress, index) {
+  await sleep(1000 * options.arrival_times_s[index]);
+  const agent = new Agent({ localAddress, keepAlive: true, timeout: IDLE_CONNECTION_TIMEOUT_MS });
+  const sink = new ModelSink();
+  const result = { was_refused: false, segment_count: 0, max_delay_s: 0 };
+  const clientKind = options.client_kinds[index % options.client_kinds.length];
+  const runClient = { page: runPageClient, hls: runHlsClient }[clientKind];
+  const tappedAt = await runClient({ agent, sink, result });
+  sink.getStatus();
   const hasStarted = sink.startedAt !== null;
   return {
     ...result,
-    was_refused: result.was_refused ?? false,
     startup_s: hasStarted ? (sink.startedAt - tappedAt) / 1000 : null,
-    watched_s: hasStarted ? (endsAt - sink.startedAt) / 1000 : 0,
+    watched_s: hasStarted ? (performance.now() - sink.startedAt) / 1000 : 0,
     frozen_s: sink.frozenSeconds,
   };
 }
 
 const options = JSON.parse(process.argv[2]);
-const modules = await loadPageModules();
+const { Channel, Session } = await loadPageModules();
 const endsAt = performance.now() + 1000 * options.duration_s;
-const results = await Promise.all(
-  options.arrival_times_s.map((_, index) => runViewer(modules, options, index, endsAt)),
-);
+const results = await Promise.all(options.addresses.map(runViewer));
 // The channels would keep the process alive.
 process.stdout.write(JSON.stringify(results), () => process.exit());
