@@ -17,7 +17,10 @@ from video import create_noise
 
 BROWSING_S = 10
 WATCHING_S = 50
+# Headers of WebSocket frames.
 MASKED_HEADER_SIZE = 6
+LONG_HEADER_SIZE = 4
+SEGMENT_PART_TYPE = 1
 # The simulated page opens at a random time, 5 to 15 s before its tap.
 SCENARIO = f"""
 duration_s = {15 + WATCHING_S}
@@ -76,7 +79,8 @@ def measure_traffic(site: Site) -> dict[str, float]:
     requests = b"".join(connection.uploaded for connection in proxy.connections)
     paths = re.findall(rb"GET (\S+) HTTP/1.1\r\n", requests)
     segments = [message for message in log if message.get("type") == "segment"]
-    segment_bytes = sum(message["size"] for message in segments)
+    parts = [message for message in log if message.get("bytes", [None])[0] == SEGMENT_PART_TYPE]
+    segment_bytes = sum(part["byteCount"] + LONG_HEADER_SIZE for part in parts)
     downloaded_bytes = sum(len(connection.downloaded) for connection in proxy.connections)
     return {
         "http_requests": len(paths),
