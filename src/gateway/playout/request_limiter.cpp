@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "base/token_bucket.hpp"
+#include "content/stream.hpp"
 #include "gateway/playout/waiter_list.hpp"
 
 namespace ridgecast::gateway {
@@ -27,6 +28,8 @@ struct RequestLimiter::Client {
       : timer(scheduler, std::move(on_timer)) {}
 
   TokenBucket bucket{kRequestInterval, kBurstRequestCount};
+  /// When a player would run out if each request had brought a segment at once.
+  TimePoint buffer_end;
   WaiterList<Ticket> tickets;
   Timer timer;
 };
@@ -48,7 +51,13 @@ OperationHandle RequestLimiter::wait_for_turn(ViewerId viewer,
 }
 
 void RequestLimiter::refund_request(ViewerId viewer) {
-  clients_.at(viewer)->bucket.consume_tokens(-1, scheduler_.now());
+  Client& client = *clients_.at(viewer);
+  client.bucket.consume_tokens(-1, scheduler_.now());
+  client.buffer_end -= kSegmentDuration;
+}
+
+Duration RequestLimiter::estimate_buffered_time(ViewerId viewer) const {
+  return std::max(clients_.at(viewer)->buffer_end - kSegmentDuration - scheduler_.now(), 0us);
 }
 
 void RequestLimiter::serve_client(ViewerId viewer) {
@@ -64,6 +73,7 @@ void RequestLimiter::serve_client(ViewerId viewer) {
     client.timer.start_after(std::chrono::ceil<Duration>((1 - token_count) * kRequestInterval));
   } else {
     client.timer.start_after(0s);
+    client.buffer_end = std::max(client.buffer_end, scheduler_.now()) + kSegmentDuration;
     const double excess_count = kBurstRequestCount - kStartRequestCount - token_count;
     std::exchange(ticket->on_turn,
                   {})(std::chrono::ceil<Duration>(std::max(excess_count, 0.0) * kRequestInterval));

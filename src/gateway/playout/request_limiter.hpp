@@ -22,6 +22,8 @@ class RequestLimiter {
                                               std::function<void(Duration lead)> on_turn);
   /// Takes back the charge for a request that got no segment.
   void refund_request(ViewerId viewer);
+  /// Returns how long the segments of the earlier requests still play. Call it in `on_turn`.
+  Duration estimate_buffered_time(ViewerId viewer) const;
 
  private:
   struct Client;

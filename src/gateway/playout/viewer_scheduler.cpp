@@ -55,10 +55,18 @@ class ViewerScheduler::ScheduledRequest final : public Operation {
       owner_.limiter_.refund_request(connection_.client->id);
       return send_error(to_error(admission));
     }
+    if (!request_.buffered_time) limit_deadline();
     deadline_ += lead;
     if (!request_.is_sound_only) limit_layers();
     fetch_ = owner_.playout_.fetch_segment(
         request_, std::bind_front(&ScheduledRequest::queue_response, this));
+  }
+
+  /// A stock player reports no buffer, but cannot have more than it has asked for.
+  void limit_deadline() {
+    const PlayerRequest estimate{
+        .buffered_time = owner_.limiter_.estimate_buffered_time(connection_.client->id)};
+    deadline_ = std::min(deadline_, compute_deadline(estimate, owner_.environment_.now()));
   }
 
   void limit_layers() {

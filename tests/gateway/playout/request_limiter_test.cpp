@@ -34,6 +34,18 @@ TEST_F(RequestLimiterTest, AFloodGetsABurstAndThenOneSegmentEveryInterval) {
   EXPECT_EQ(send_request(ViewerId{2}, 0s), 0s);
 }
 
+TEST_F(RequestLimiterTest, EstimatesTheBufferFromTheRequestsThatGotASegment) {
+  std::vector<Duration> estimates;
+  for (int index = 0; index < 4; ++index) {
+    const OperationHandle ticket = limiter.wait_for_turn(ViewerId{1}, [&](Duration) {
+      estimates.push_back(limiter.estimate_buffered_time(ViewerId{1}));
+      if (index == 2) limiter.refund_request(ViewerId{1});
+    });
+    scheduler.run_until(scheduler.now() + 500ms);
+  }
+  EXPECT_EQ(estimates, (std::vector<Duration>{0s, 1500ms, 3s, 2500ms}));
+}
+
 TEST_F(RequestLimiterTest, AClientHasAtMostThreeUnansweredRequests) {
   std::array<OperationHandle, 4> tickets;
   for (OperationHandle& ticket : tickets)
