@@ -8,7 +8,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from browser import WEB_ROOT, Page
-from gateway_site import FEED, OPERATOR_TOKEN, OPERATOR_TOKEN_DIGEST
+from gateway_site import FEED
 from mesh import Node, Site
 from namespaces import Network, run_ip
 from programs import ROOT, SAMPLE_VIDEO, run_program, wait_until
@@ -66,7 +66,6 @@ class AccessSite:
         for pole in self.poles[:gateway_count]:
             self.add_cell(pole, link_mbps)
             pole.config["gateway"] = {"listen": f"{GATEWAY_ADDRESS}:80", "web_root": WEB_ROOT}
-            pole.config["operator_token_sha256"] = OPERATOR_TOKEN_DIGEST
             pole.config["interfaces"].append(
                 {"name": "ap0", "link": "access", "unicast_mbps": unicast_mbps}
             )
