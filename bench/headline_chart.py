@@ -45,7 +45,7 @@ def plot_results(results: dict[str, dict[str, list[Summary]]], path: Path) -> No
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    add_runner_arguments(parser, "results/scenarios")
+    add_runner_arguments(parser, "out/bench")
     parser.add_argument("scenarios", type=Path, nargs="+")
     parser.add_argument("--seeds", type=int, nargs="+", default=[1])
     parser.add_argument("--plot", type=Path, default=REPOSITORY_ROOT / "docs/images/results.png")
