@@ -190,8 +190,11 @@ bool HolderSearch::send_query(Entry& entry, const Flood& flood) {
   writer.write_integer(flood.ring_index);
   writer.write_integer(flood.hop_limit);
   environment_.counters.increment("routing.search_queries");
+  // Other poles make up for a forwarder that has no room, but not for the searcher or the holder.
+  const bool is_searcher = flood.searcher == table_.get_local_id();
   broadcaster_.enqueue_record(encode_record(RecordType::holder_query, value),
-                              kRings[flood.ring_index].copy_count, ControlClass::flood);
+                              kRings[flood.ring_index].copy_count,
+                              is_searcher ? ControlClass::urgent : ControlClass::flood);
   return true;
 }
 
@@ -204,9 +207,11 @@ void HolderSearch::send_answer(const HolderQuery& query, const Answer& answer,
   writer.write_integer(answer.holder.layer_count);
   writer.write_var_number(answer.nominal_cost);
   writer.write_integer<std::uint16_t>((answer.expires_at - environment_.now()) / 1ms);
+  const bool is_holder = answer.holder.id == table_.get_local_id();
   // The query may have spent the last room of its own class.
   broadcaster_.enqueue_record(encode_record(RecordType::holder_answer, value),
-                              kRings[ring_index].copy_count, ControlClass::route);
+                              kRings[ring_index].copy_count,
+                              is_holder ? ControlClass::urgent : ControlClass::route);
 }
 
 Cost HolderSearch::get_penalty(const Answer& answer) const {
