@@ -67,7 +67,7 @@ HlsRoutes::HlsRoutes(MediaFiles& media_files, const Directory& directory, Consum
       directory_(directory),
       consumer_(consumer),
       playout_(playout),
-      segments_(media_files, playout, scheduler) {}
+      segments_(media_files, scheduler) {}
 
 void HlsRoutes::serve_path(http::Exchange& exchange, std::string_view path) {
   const std::string_view directory = path.substr(0, path.rfind('/') + 1);

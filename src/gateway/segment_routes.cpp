@@ -11,7 +11,6 @@ namespace ridgecast::gateway {
 namespace {
 
 constexpr SegmentNumber kMaxSegmentNumber = 1'000'000'000;
-constexpr Duration kMaxReportedBuffer = 60s;
 
 struct SegmentQuery : PlayerRequest {
   SegmentNumber timeline_index = 0;
@@ -24,18 +23,12 @@ Result<SegmentQuery> parse_segment_query(const http::Request& request, const Str
                                                         segment, *stream->segment_count));
   }
   QueryReader reader(request);
-  SegmentQuery query{{.stream = stream, .segment = segment}};
+  SegmentQuery query{{.stream = stream, .segment = segment, .is_playing = true}};
   query.max_layer_count = reader.read_number("layers", 1, kMaxLayerCount).value_or(kMaxLayerCount);
   query.timeline_index = reader.read_number("at", 0, kMaxSegmentNumber).value_or(segment);
   if (const auto wait_ms = reader.read_number("wait_ms", 0, kMaxRequestLifetime / 1ms)) {
     query.enhancement_timeout = *wait_ms * 1ms;
   }
-  if (const auto buffer_ms = reader.read_number("buffer_ms", 0, kMaxReportedBuffer / 1ms)) {
-    query.buffered_time = *buffer_ms * 1ms;
-  }
-  query.is_playing = query.buffered_time != 0s;
-  query.stalled_time =
-      reader.read_number("stalled_ms", 0, kMaxReportedBuffer / 1ms).value_or(0) * 1ms;
   return reader.check_result(query);
 }
 
@@ -50,9 +43,8 @@ std::optional<cell::Client> describe_client(const http::Request& request) {
                       }};
 }
 
-SegmentRoutes::SegmentRoutes(MediaFiles& media_files, PlayoutService& playout,
-                             ViewerScheduler& scheduler)
-    : media_files_(media_files), playout_(playout), scheduler_(scheduler) {}
+SegmentRoutes::SegmentRoutes(MediaFiles& media_files, ViewerScheduler& scheduler)
+    : media_files_(media_files), scheduler_(scheduler) {}
 
 void SegmentRoutes::serve_segment(http::Exchange& exchange, const StreamPtr& stream,
                                   std::string_view number, bool is_sound_only) {
@@ -83,16 +75,10 @@ Result<http::Response> SegmentRoutes::build_response(const PlayerRequest& reques
   const Result<Fragment> fragment =
       media_files_.get_fragment(segment, timeline_index, request.is_sound_only);
   if (!fragment) return tl::unexpected(fragment.error());
-  http::Response response{.content_type = request.is_sound_only ? "audio/mp4" : "video/mp4",
-                          .body = fragment->body,
-                          .headers = {{"Ridgecast-Layers", std::to_string(fragment->layer_count)},
-                                      {"ETag", fmt::format("\"{}\"", fragment->layer_count)}}};
-  if (request.stream->is_running_feed()) {
-    const Duration position = playout_.estimate_live_position(request.stream, request.segment);
-    response.headers.emplace_back("Ridgecast-Live-Position",
-                                  fmt::format("{:.3f}", to_seconds(position)));
-  }
-  return response;
+  return http::Response{.content_type = request.is_sound_only ? "audio/mp4" : "video/mp4",
+                        .body = fragment->body,
+                        .headers = {{"Ridgecast-Layers", std::to_string(fragment->layer_count)},
+                                    {"ETag", fmt::format("\"{}\"", fragment->layer_count)}}};
 }
 
 }  // namespace ridgecast::gateway

@@ -11,7 +11,7 @@ std::optional<cell::Client> describe_client(const http::Request& request);
 /// Serves NUMBER.m4s and NUMBER.m4a through the ViewerScheduler.
 class SegmentRoutes {
  public:
-  SegmentRoutes(MediaFiles& media_files, PlayoutService& playout, ViewerScheduler& scheduler);
+  SegmentRoutes(MediaFiles& media_files, ViewerScheduler& scheduler);
 
   void serve_segment(http::Exchange& exchange, const StreamPtr& stream, std::string_view number,
                      bool is_sound_only);
@@ -21,7 +21,6 @@ class SegmentRoutes {
                                         const Segment& segment);
 
   MediaFiles& media_files_;
-  PlayoutService& playout_;
   ViewerScheduler& scheduler_;
 };
 

@@ -176,6 +176,3 @@ def test_sound_only_has_the_audio_track_alone(festival: GatewaySite, tmp_path: P
 def test_a_live_feed_tells_its_live_position(festival: GatewaySite) -> None:
     stream = festival.describe_stream(FEED)
     assert 0 <= stream["live_position"] - 2 * stream["published_segment_count"] <= 4
-    number = stream["published_segment_count"]
-    response = fetch_url(f"{get_version_url(festival, FEED)}/{number}.m4s?buffer_ms=3000")
-    assert float(response.headers["Ridgecast-Live-Position"]) >= 2 * (number + 1)
