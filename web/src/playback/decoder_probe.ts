@@ -15,9 +15,9 @@ async function probeNativeDecoder(): Promise<boolean> {
   if (!MseSink.isSupported()) return false;
   const probe = Uint8Array.from(atob(probeUrl.split(",")[1]!), (byte) => byte.charCodeAt(0));
   const canvas = document.createElement("canvas");
-  const context = await drawNativePicture(canvas, probe.buffer, "video", PROBE_POSITION);
-  const [red = 0, green = 0] = context.getImageData(0, 0, 1, 1).data;
-  return canvas.height === PROBE_RESOLUTION && green > 200 && red < 60;
+  const isGreen = ([red = 0, green = 0]: Uint8ClampedArray) => green > 200 && red < 60;
+  const isDrawn = await drawNativePicture(canvas, probe.buffer, "video", PROBE_POSITION, isGreen);
+  return isDrawn && canvas.height === PROBE_RESOLUTION;
 }
 
 let probeResult: Promise<boolean> | undefined;

@@ -3,7 +3,7 @@ import type { MediaType } from "./media_sink";
 import { MseSink } from "./mse_sink";
 
 const DECODE_TIMEOUT_MS = 3000;
-/** A frame can reach drawImage() a moment after its event, and until then the picture is black. */
+/** A frame can reach drawImage() a moment after its event. Until then it draws black or an older one. */
 const DRAW_ATTEMPT_COUNT = 10;
 const DRAW_RETRY_DELAY_MS = 50;
 
@@ -21,13 +21,21 @@ async function showFrame(sink: MseSink, file: ArrayBuffer, mediaType: MediaType,
   await waitForEvent(video, "seeked");
 }
 
-/** Draws the frame of the fMP4 `file` at `position` with the browser's own decoder. */
+function hasNonBlackPixel(pixels: Uint8ClampedArray): boolean {
+  return pixels.some((value, index) => value > 0 && index % 4 < 3);
+}
+
+/**
+ * Draws the frame of the fMP4 `file` at `position` with the browser's own decoder, and resolves to
+ * whether its RGBA pixels satisfy `isExpected`.
+ */
 export async function drawNativePicture(
   canvas: HTMLCanvasElement,
   file: ArrayBuffer,
   mediaType: MediaType,
   position = 0,
-): Promise<CanvasRenderingContext2D> {
+  isExpected = hasNonBlackPixel,
+): Promise<boolean> {
   // A hidden page decodes nothing, and gets no animation frames.
   await new Promise(requestAnimationFrame);
   const sink = new MseSink();
@@ -39,10 +47,10 @@ export async function drawNativePicture(
     for (let attempt = 0; attempt < DRAW_ATTEMPT_COUNT; attempt++) {
       context.drawImage(sink.element, 0, 0);
       const { data } = context.getImageData(0, 0, canvas.width, canvas.height);
-      if (data.some((value, index) => value > 0 && index % 4 < 3)) break;
+      if (isExpected(data)) return true;
       await sleep(DRAW_RETRY_DELAY_MS);
     }
-    return context;
+    return false;
   } finally {
     sink.close();
   }
