@@ -26,6 +26,7 @@ def test_a_refused_viewer_gets_sound_and_then_video(
         page.add_startup_script(decoder_script)
         page.load_url(f"{GATEWAY_URL}/#{FEED}")
         page.wait_for_text("Too many people are watching here")
+        page.wait_for_script("document.querySelector('.caption h1').textContent")
         festival.crew.run_command(
             "safety", "announce", "Gate 2 is closed", "--key", site.key_directory / "site.key"
         )

@@ -130,10 +130,10 @@ export function Catalog({ selectedName }: { selectedName?: string }) {
           <SavedStreams selectedName={selectedName} />
         </>
       )}
-      <h2>Live now</h2>
+      {catalog && <h2>Live now</h2>}
       <div class="stages">{liveStages?.map(renderCard)}</div>
       {liveStages?.length === 0 && <p class="secondary">No stage is live right now.</p>}
-      <h2>Newest replays</h2>
+      {catalog && <h2>Newest replays</h2>}
       <div class="replays">{replays?.streams.map(renderCard)}</div>
       {replays?.total_count === 0 && <p class="secondary">No replays yet.</p>}
       <Pager offset={offset} totalCount={replays?.total_count ?? 0} onChange={setOffset} />

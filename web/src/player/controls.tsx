@@ -11,7 +11,8 @@ const REWIND_SECONDS = 10;
 function PositionLabel({ session, status, dragPosition }: Playback & { dragPosition?: number }) {
   const { stream, endPosition } = status;
   const position = dragPosition ?? status.position;
-  const isLiveStream = stream && isLive(stream);
+  if (!stream) return null;
+  const isLiveStream = isLive(stream);
   const time =
     isLiveStream && !status.hasNewerVersion
       ? `−${formatDuration(endPosition - position)}`

@@ -1,4 +1,5 @@
 import { useLayoutEffect, useRef } from "preact/hooks";
+import { getChannel } from "../channel/channel";
 import { formatTitle } from "../common/format";
 import { useObservable } from "../common/observable";
 import { settings, updateSettings } from "../common/settings";
@@ -13,11 +14,16 @@ import "./player.css";
 
 const ACTIVE_PHASES = ["loading", "playing", "outage", "refused"];
 
-function Caption({ status }: Playback) {
+function Caption({ status, name }: Playback & { name: string }) {
+  const catalog = useObservable(getChannel().catalog);
+  // A refused page gets no record with its subscription.
+  const stream =
+    status.stream ??
+    catalog?.stages.streams.concat(catalog.replays.streams).find((entry) => entry.name === name);
   const { isBatterySaverOn } = useObservable(settings);
   return (
     <>
-      <h1>{status.stream && formatTitle(status.stream)}</h1>
+      <h1>{stream && formatTitle(stream)}</h1>
       <button
         class="button"
         aria-pressed={isBatterySaverOn}
@@ -49,7 +55,7 @@ export function Player({ name }: { name: string }) {
         <Announcements />
         {playback && <Controls {...playback} onToggleFullscreen={toggleFullscreen} />}
       </div>
-      <div class="caption">{playback && <Caption {...playback} />}</div>
+      <div class="caption">{playback && <Caption {...playback} name={name} />}</div>
     </section>
   );
 }
