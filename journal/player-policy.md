@@ -22,3 +22,5 @@ the frame from before the seek, although `seeked` had fired, and fell back to tw
 
 **A skip to live froze a slow link.** At 800 kbit/s a base segment takes 1.15 s. If the first segment is 6.9 s old, it plays over 8 s behind, and the
 pole skips ahead with 0.26 s of buffer left. The first guess, too many layers, was wrong: the logs had one layer throughout.
+The skip now starts earlier by the measured transfer time. Taps at that moment froze 2 of 2 times before, and 0 of 3 after; main-stage's main group
+(seed 7) went from 0.9873 to 0.9897 good sessions.

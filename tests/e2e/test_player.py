@@ -1,11 +1,12 @@
 """The attendee's page, in real browsers."""
 
+import time
 from pathlib import Path
 
 import pytest
 
 from browser import DESKTOP, PHONE, open_page
-from gateway_site import CLIP, CLIP_TITLE, GatewaySite, fetch_url
+from gateway_site import CLIP, CLIP_TITLE, FEED, GatewaySite, fetch_url
 from programs import run_program
 
 
@@ -99,6 +100,10 @@ def test_a_weak_wifi_link_gets_the_layers_that_fit_it(festival: GatewaySite) -> 
         page.wait_for_picture(".stages .loaded")
         link = {"download": 800_000 // 8, "upload": 200_000 // 8, "latency": 30}
         page.call_method("emulateNetworkConditions", link)
+        # The first segment is then 6.9 s old, so its transfer exceeds the delay limit of 8 s,
+        # and the pole must skip ahead before the buffer ends.
+        festival.wait_for_segments(3)
+        time.sleep((0.85 - festival.describe_stream(FEED)["live_position"]) % 2)
         page.click_element(".stages .card")
         page.wait_for_playback(14)
         assert page.get_recording()["stallCount"] == 0

@@ -171,8 +171,11 @@ void SegmentPusher::on_live_edge(const Result<SegmentNumber>& edge) {
   if (position < kTuning.start_delay - kSegmentDuration) {
     retry_at_ = now() + kTuning.start_delay - kSegmentDuration - position;
   }
+  const Duration arrival_position =
+      position + std::min(estimate_base_transfer_time(), get_buffered_time());
   const SegmentNumber start = std::min<SegmentNumber>(
-      std::max(position - kTuning.start_delay + kSegmentDuration - 1us, 0us) / kSegmentDuration,
+      std::max(arrival_position - kTuning.start_delay + kSegmentDuration - 1us, 0us) /
+          kSegmentDuration,
       *edge);
   if (next_segment_ && start <= *next_segment_) return;
   is_jump_ = has_sent_segment_;
@@ -259,8 +262,9 @@ void SegmentPusher::on_response(const PlayerResponse& response, bool is_sound_on
     const Duration margin = has_sent_segment_ && !is_jump_ ? 0s : kTuning.window_time * 2;
     if (const Duration delay = compute_live_delay(); delay + margin > max_live_delay_) {
       if (skip_count_++ < kMaxSkipCount) {
-        // A jump replaces the buffer, so the page first plays most of what it has.
-        retry_at_ = now() + get_buffered_time() - 2 * kTuning.window_time;
+        // A jump replaces the buffer, so the page first plays all but what the transfer takes.
+        retry_at_ =
+            now() + get_buffered_time() - 2 * kTuning.window_time - estimate_base_transfer_time();
         return live_origin_.reset();
       }
       if (is_jump_) max_live_delay_ = delay + kSegmentDuration;
@@ -361,12 +365,22 @@ bool SegmentPusher::poll_acknowledgement() {
 
 unsigned SegmentPusher::count_fitting_layers() const {
   if (transfer_seconds_ == 0) return subscription_.max_layer_count;
-  double spare_kbps = kMaxLinkUtilization * transferred_bytes_ * 8e-3 / transfer_seconds_;
+  double spare_kbps = estimate_usable_kbps();
   const auto count = std::ranges::count_if(
       stream_->layer_kbps, [&](std::uint32_t kbps) { return (spare_kbps -= kbps) >= 0; });
   return std::cmp_equal(count, stream_->layer_kbps.size())
              ? subscription_.max_layer_count
              : std::clamp<unsigned>(count, 1, subscription_.max_layer_count);
+}
+
+Duration SegmentPusher::estimate_base_transfer_time() const {
+  if (transfer_seconds_ == 0 || stream_->layer_kbps.empty()) return 0s;
+  return from_seconds(to_seconds(kSegmentDuration) * stream_->layer_kbps.front() /
+                      estimate_usable_kbps());
+}
+
+double SegmentPusher::estimate_usable_kbps() const {
+  return kMaxLinkUtilization * transferred_bytes_ * 8e-3 / transfer_seconds_;
 }
 
 void SegmentPusher::report_error(ErrorCode code) {

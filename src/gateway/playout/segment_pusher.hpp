@@ -53,6 +53,10 @@ class SegmentPusher {
   /// Returns true once the phone has acknowledged the segment that was sent last.
   bool poll_acknowledgement();
   unsigned count_fitting_layers() const;
+  /// Returns how long the phone's own link needs for a base layer, beyond the wait in the window.
+  Duration estimate_base_transfer_time() const;
+  /// Requires `transfer_seconds_` > 0.
+  double estimate_usable_kbps() const;
   void report_error(ErrorCode code);
 
   TimePoint now() const { return context_.environment.now(); }
