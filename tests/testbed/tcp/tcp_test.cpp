@@ -142,8 +142,7 @@ TEST_F(TcpTest, SendsEachFrameOnceWithOneAckForEveryTwo) {
 
 TEST_F(TcpTest, ReportsTheInOrderBytesOfAnIncompleteMessage) {
   establish_connection();
-  int frame_index = 0;
-  server_port.is_next_frame_lost = [&] { return ++frame_index == 2; };
+  server_port.is_next_frame_lost = [frame_index = 0]() mutable { return ++frame_index == 2; };
   write_message(3);
   mesh.run_for(10ms);
   EXPECT_THAT(partial_sizes, ElementsAre(kSliceSize));
