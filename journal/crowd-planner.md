@@ -41,3 +41,6 @@ The main stage has about 2,500 viewers within 100 m. A 72 Mbit/s channel carries
 three times into that circle and a 2.4 GHz channel once or twice, there are 24 to 27: an estimate with no room for uneven cells. Poles at the edge help because
 they stretch the reuse distance. Poles in the middle add no spectrum, and each one needs its own copy of the feeds: with 40, 2,968 sessions failed although
 their access channel had room. Moving poles and a lower access power for small cells were not tried.
+
+The cut misled me. With the last hop's changes, the planner reported 0.928, and 0.971 with 5 more poles. The whole 120 s with idle phones gave 0.867 to 0.873
+and 0.918 to 0.922 on seeds 411 to 413, so 0.92 on the site's own poles is missed too. I did not separate the duration's effect from the idle phones'.
