@@ -1,9 +1,5 @@
 #include "consumer/live_start.hpp"
 
-#include <cstdlib>
-#ifndef KN
-#define KN(n, d) ([] { static const double v = getenv(n) ? atof(getenv(n)) : (d); return v; }())
-#endif
 #include <cmath>
 
 // journal/slow-links.md has the measurements behind these constants.
@@ -43,7 +39,7 @@ Duration compute_target_lag(LivePath path) {
     return std::clamp(kMinTargetLag + path.transit_time - kUsualTransitTime, kMinTargetLag,
                       kMaxInitialLag + kFastStartDelay);
   }
-  return std::min(compute_burst_lag(path), path.transit_time > from_seconds(KN("TT", 99)) ? from_seconds(KN("ML", 8)) : kMaxTargetLag);
+  return std::min(compute_burst_lag(path), kMaxTargetLag);
 }
 
 }  // namespace
@@ -58,7 +54,7 @@ bool is_slow_path(LivePath path) {
 
 Duration compute_max_lag(LivePath path) {
   return is_fast_path(path) ? kMaxPlaybackLag
-                            : std::max(kMaxPlaybackLag, compute_burst_lag(path)) + from_seconds(KN("SKIP", 2));
+                            : std::max(kMaxPlaybackLag, compute_burst_lag(path)) + kSegmentDuration;
 }
 
 LiveStart::LiveStart(SegmentNumber reference, TimePoint published_at, LivePath path)
@@ -67,11 +63,11 @@ LiveStart::LiveStart(SegmentNumber reference, TimePoint published_at, LivePath p
       target_lag_(compute_target_lag(path)) {}
 
 std::int64_t LiveStart::choose_segment(TimePoint now) const {
-  const Duration lag = std::min(target_lag_ - kFastStartDelay, std::max<Duration>(kMaxInitialLag, target_lag_ - 2s));
+  const Duration lag = std::min(target_lag_ - kFastStartDelay, kMaxInitialLag);
   const auto segment = static_cast<std::int64_t>(
       std::floor(to_seconds(now - lag - origin_time_) / to_seconds(kSegmentDuration)));
   // The viewer waits for the lag in place of fetching a backlog.
-  return !KN("BACK", 0) && is_slow_path(path_) && segment < path_.first_segment ? segment + 1 : segment;
+  return is_slow_path(path_) && segment < path_.first_segment ? segment + 1 : segment;
 }
 
 StartWindow LiveStart::choose_window(std::int64_t segment, TimePoint requested_at,
@@ -84,7 +80,7 @@ StartWindow LiveStart::choose_window(std::int64_t segment, TimePoint requested_a
           : std::clamp(target_lag_ - kMaxInitialLag, kFastStartDelay, kMaxStartDelay);
   // Without the jitter, all delayed sessions would request each segment at the same instant.
   const Duration lag =
-      std::min(target_lag_ + random.draw_duration(0s, kFastStartDelay), std::max(target_lag_, kMaxTargetLag));
+      std::min(target_lag_ + random.draw_duration(0s, kFastStartDelay), kMaxTargetLag);
   return {
       std::clamp(requested_at + max_delay, published_at + kMinFirstSegmentLag, published_at + lag),
       is_cold ? requested_at + kMaxColdStartDelay : TimePoint{},

@@ -1,6 +1,5 @@
 #include "forwarder/unicast_queue.hpp"
 
-#include <set>
 #include "forwarder/segment_rate.hpp"
 #include "link/airtime.hpp"
 
@@ -27,8 +26,6 @@ constexpr unsigned kBlockingHopCount = 2;
 /// Below a segment's duration, so that a path with fewer hops can catch up too.
 constexpr Duration kMaxBurstInterval = kSegmentDuration - 20ms;
 
-double knob(const char* name, double fallback) { const char* v = getenv(name); return v ? atof(v) : fallback; }
-const double kMode = knob("MODE", 0), kGap = knob("GAP", 3), kPeriod = knob("PERIOD", 1.85), kActual = knob("ACTUAL", 1), kLog = knob("LOG", 0), kShare = knob("SHARE", 1), kOld = knob("OLD", 0);
 /// Returns the time by which base layers are ordered.
 TimePoint get_due_time(const UnicastDelivery& delivery) {
   // Deadlines and urgency change as a pole renews its request, which would interleave bursts.
@@ -188,14 +185,6 @@ bool UnicastQueue::is_burst_source(const UnicastDelivery& delivery) const {
          entry.segment_number != kAnySegment;
 }
 
-bool UnicastQueue::is_paced(const UnicastDelivery& delivery) const {
-  const PendingEntry& entry = delivery.get_entry();
-  return !delivery.is_for_phone && face_.get_properties().is_backbone_radio() &&
-         entry.segment->published_at && entry.segment_number != kAnySegment &&
-         (kMode != 1 || !entry.upstream.neighbor) &&
-         compute_base_burst_time(*entry.state.stream, compute_unicast_seconds(face_.get_properties())) >= 50ms;
-}
-
 void UnicastQueue::delay_next_burst(const PendingEntry& entry) {
   const TimePoint now = environment_.now();
   StreamState::Burst& burst = entry.state.burst;
@@ -218,13 +207,8 @@ std::optional<UnicastQueue::Batch> UnicastQueue::plan_batch(UnicastDelivery& del
   if (layer > 0 || !is_playback) start = std::max(start, face_.get_pause().get_end());
   if (layer > 0 && !is_playback) start = std::max(start, get_next_transfer_time());
   if (const PendingEntry& entry = delivery.get_entry();
-      (kMode == 0 || kOld) && layer == 0 && is_burst_source(delivery) && entry.segment_number > entry.state.burst.segment)
+      layer == 0 && is_burst_source(delivery) && entry.segment_number > entry.state.burst.segment)
     start = std::max(start, entry.state.burst.next_at);
-  if (kMode > 0 && layer == 0 && is_paced(delivery)) {
-    BurstState& b = bursts_[delivery.receiver];
-    const SegmentKey key = delivery.get_entry().get_key();
-    if (std::ranges::none_of(b.begun, [&](auto& e) { return e.first == key; })) start = std::max(start, b.next_at);
-  }
   if (start > now) {
     face_.schedule_poll(start);
     return std::nullopt;
@@ -278,23 +262,6 @@ void UnicastQueue::send_batch(std::size_t max_frame_count) {
     charge_quota(*delivery, frame_count / static_cast<double>(packet_count));
   }
   if (layer == 0 && is_burst_source(*delivery)) delay_next_burst(delivery->get_entry());
-  if (layer == 0 && is_paced(*delivery)) {
-    BurstState& b = bursts_[delivery->receiver];
-    const SegmentKey key = delivery->get_entry().get_key();
-    if (std::ranges::none_of(b.begun, [&](auto& e) { return e.first == key; })) {
-      b.begun.emplace_back(key, now);
-      if (b.begun.size() > 12) b.begun.pop_front();
-    }
-    if (kLog) fprintf(stderr, "B %.3f %d %d %d %d %u\n", to_seconds(now.time_since_epoch()), int(face_.get_properties().local_address) - 1, int(delivery->receiver) - 1, int(uint64_t(key.stream) % 97), int(key.segment), frame_count);
-    if (b.begun.back().first == key) {
-      std::set<StreamId> streams;
-      for (auto& e : b.begun) if (e.second > now - 6s) streams.insert(e.first.stream);
-      const TimePoint started = b.begun.back().second;
-      const Duration nominal = compute_base_burst_time(*delivery->get_entry().state.stream, compute_unicast_seconds(face_.get_properties()));
-      const Duration d = kActual ? std::max(now - started, nominal) : nominal;
-      b.next_at = std::min(now + from_seconds(kGap * to_seconds(d)), started + from_seconds(kPeriod / (kShare ? std::max<double>(1, streams.size()) : 1)));
-    }
-  }
   if (layer == 0 && !is_spare)
     face_.get_estimator().record_use(TransmitMode::unicast, FrameUse::base_layer, frame_count);
   // These frames take only the airtime that playback leaves, so they must not lower its ceilings.

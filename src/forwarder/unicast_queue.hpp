@@ -1,7 +1,5 @@
 #pragma once
 
-#include <deque>
-#include <map>
 #include "forwarder/unicast_delivery.hpp"
 
 namespace ridgecast {
@@ -74,14 +72,6 @@ class UnicastQueue final : public TrafficSource {
   std::vector<UnicastDelivery*> active_deliveries_;
   std::optional<Batch> selected_;
 
-  struct BurstState {
-    std::deque<std::pair<SegmentKey, TimePoint>> begun;
-    TimePoint next_at;
-    TimePoint last_at;
-    Duration active{};
-  };
-  std::map<LinkAddress, BurstState> bursts_;
-  bool is_paced(const UnicastDelivery& delivery) const;
   /// A token stands for one segment.
   TokenBucketTable quotas_;
   double transfer_share_ = 1;

@@ -1,9 +1,5 @@
 #include "routing/link_cost.hpp"
 
-#include <cstdlib>
-#ifndef KN
-#define KN(n, d) ([] { static const double v = getenv(n) ? atof(getenv(n)) : (d); return v; }())
-#endif
 #include <cmath>
 #include <utility>
 
@@ -50,7 +46,7 @@ void LinkCostEstimator::record_channel(const ChannelState& channel, double peer_
   if (!can_detour || !unsaturated_at_ || channel.recent_busy_ratio <= kTuning.saturated_busy_ratio)
     unsaturated_at_ = now;
   // A shorter saturation can be the burst of one segment.
-  is_overloaded_ = !KN("NOOVER", 0) && now > *unsaturated_at_ + kTuning.hello_interval &&
+  is_overloaded_ = now > *unsaturated_at_ + kTuning.hello_interval &&
                    channel.pause_ratio > kTuning.min_pause_ratio;
   if (is_overloaded_ && damper_.get_penalty_factor() == 1)
     damper_.record_outage(kTuning.suppress_score);
@@ -63,7 +59,7 @@ void LinkCostEstimator::set_reported_load_factor(double factor) {
 void LinkCostEstimator::update_cost() {
   damper_.decay_score();
   busy_ratio_ = std::lerp(latest_busy_ratio_, busy_ratio_, kTuning.load_decay);
-  if (!KN("NOSAT", 0) && busy_ratio_ > kTuning.saturated_busy_ratio) record_outage();
+  if (busy_ratio_ > kTuning.saturated_busy_ratio) record_outage();
   if (is_overloaded_) damper_.record_outage(kTuning.suppress_score);
   const double nominal = to_transmission_count(kTuning.nominal_loss_ratio);
   const double measured = to_transmission_count(get_loss_ratio());

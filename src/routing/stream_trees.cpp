@@ -40,9 +40,6 @@ Neighbor StreamTrees::select_parent(StreamId stream, const Route& route,
                               estimate_relative_rate(tree->viewer_count);
     if (!confirm_change(*tree, saving > hysteresis)) return *tree->parent;
   }
-  if (getenv("LOG")) { fprintf(stderr, "P %.3f node %x parent %d -> %d has_parent_option %d:", to_seconds(now.time_since_epoch()), unsigned(to_short_id(table_.get_local_id())), tree->parent ? int(tree->parent->address) - 1 : -1, int(best.adjacency->neighbor.address) - 1, parent != nullptr);
-    for (auto& o : options) fprintf(stderr, " [%d offer %d score %.0f pen %u loss %.2f cost %.0f len %zu]", int(o.adjacency->neighbor.address) - 1, o.has_offer, o.score, o.adjacency->estimator.get_penalty_factor(), o.adjacency->estimator.get_loss_ratio(), o.path.front().cost, o.path.size());
-    fprintf(stderr, "\n"); }
   if (tree->parent) environment_.counters.increment("routing.parent_changes");
   tree->parent = best.adjacency->neighbor;
   tree->change_parent_at.reset();
