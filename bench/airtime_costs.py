@@ -18,6 +18,9 @@ PREAMBLE_TIME = 20
 ACKNOWLEDGEMENT_TIME = 60
 HANDSHAKE_TIME = 128
 FAILED_HANDSHAKE_TIME = 102
+# The mean over seven consecutive failures, with contention windows of 15 to 1,023 slots.
+RETRY_INTERVAL = 34 + 4.5 * sum(2**power - 1 for power in range(4, 11)) / 7 + FAILED_HANDSHAKE_TIME
+JAM_BURST_TIME = 2000
 
 
 def convert_to_cost(microseconds: float, video_bytes: float, loss: float) -> float:
@@ -42,6 +45,21 @@ def compute_unicast_cost(radio: Record, loss: float, is_tcp: bool = False) -> fl
         microseconds += min(frame_count / 2, 1) * (BEST_EFFORT_WAIT + reply_time)
     header_bytes = TCP_HEADER_BYTES if is_tcp else PROTOCOL_BYTES_PER_FRAME
     return convert_to_cost(microseconds, frame_count * (radio["mtu"] - header_bytes), loss)
+
+
+def compute_hidden_jam_factor(radio: Record, loss: float, jam_rate: float) -> float:
+    """Returns the factor on the unicast cost for a `jam_rate` that only the receiver senses.
+
+    The jammer does not defer, so a burst destroys the rest of an aggregate. The sender does not
+    defer either, so the receiver's channel stays idle until a retry happens to reach it.
+    """
+    if jam_rate == 0:
+        return 1
+    aggregate_time = compute_aggregate_time(radio, radio["aggregation_frames"], radio["mtu"])
+    burst_count = jam_rate * aggregate_time / JAM_BURST_TIME
+    delivered_ratio = -math.expm1(-burst_count) / burst_count
+    idle_time = jam_rate * RETRY_INTERVAL / (1 - loss)
+    return float(1 + idle_time / aggregate_time) / delivered_ratio
 
 
 def compute_broadcast_cost(radio: Record, loss: float) -> float:

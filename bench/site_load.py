@@ -11,6 +11,7 @@ from typing import Literal, NamedTuple
 from airtime_costs import (
     Record,
     compute_broadcast_cost,
+    compute_hidden_jam_factor,
     compute_max_broadcast_kbps,
     compute_unicast_cost,
 )
@@ -150,15 +151,18 @@ class SiteLoad:
 
     def _get_free_share(self, radio: str, node: int) -> float:
         """Returns the share of the time that jammers leave to `radio` of `node`."""
-        nearby = self._list_contenders(radio, node)
-        return max(
-            0.0,
-            1.0
-            - sum(
-                float(fault["rate"]) * len(fault["targets"] & nearby)
-                for fault in self._list_faults("jam")
-            ),
-        )
+        return 1 - self._sum_jam_rates(self._list_contenders(radio, node))
+
+    def _sum_jam_rates(self, nodes: set[int]) -> float:
+        jams = self._list_faults("jam")
+        return min(1.0, sum(float(jam["rate"]) * len(jam["targets"] & nodes) for jam in jams))
+
+    def _compute_link_cost(self, link: Link) -> float:
+        radio = self._site.settings["backbone"]
+        loss = self._get_loss("backbone", link)
+        interferers = self._site.interferers["backbone"]
+        jam_rate = self._sum_jam_rates(interferers[link[1]] - interferers[link[0]])
+        return compute_unicast_cost(radio, loss) * compute_hidden_jam_factor(radio, loss, jam_rate)
 
     def _list_contenders(self, radio: str, node: int) -> set[int]:
         nearby = self._site.interferers[radio][node]
@@ -208,8 +212,7 @@ class SiteLoad:
         for flow, parent in self.parents.items():
             if flow != parent:
                 link = (parent.node, flow.node)
-                loss = self._get_loss("backbone", link)
-                link_loads[link][flow] = compute_unicast_cost(settings["backbone"], loss)
+                link_loads[link][flow] = self._compute_link_cost(link)
         # With one radio, a pole's cell is one more link on the backbone's channel.
         has_one_radio = settings["access_channel_count"] == 0
         cell_loads: dict[Link, Load] = link_loads if has_one_radio else defaultdict(dict)
