@@ -19,7 +19,9 @@ ACKNOWLEDGEMENT_TIME = 60
 HANDSHAKE_TIME = 128
 FAILED_HANDSHAKE_TIME = 102
 # The mean over seven consecutive failures, with contention windows of 15 to 1,023 slots.
-RETRY_INTERVAL = 34 + 4.5 * sum(2**power - 1 for power in range(4, 11)) / 7 + FAILED_HANDSHAKE_TIME
+RETRY_INTERVAL = (
+    34 + 4.5 * sum(2**power - 1 for power in range(4, 11)) / 7 + FAILED_HANDSHAKE_TIME
+)
 JAM_BURST_TIME = 2000
 
 

@@ -73,3 +73,27 @@ alone, only 99 of 120 sites had no stall, so less control traffic cannot reach t
 The final custody audit failed on layer-herding, jammed-bridge and grandstand. With no route to the origin, a pole tried each phone that had offered
 the segment, 450 ms for each absent one, until the deadline, and never searched for a custodian. A neighbour that was asked for its phones' copy
 did the same. Commit c18ac64 starts uploads for only a quarter of the deadline, unless a search has failed.
+
+## Browsers, with all flows calibrated at once
+
+Seeds 1 to 96, which were used for tuning, one run each. The target of 114 of 120 is missed, and no fresh seeds were run.
+
+| design | no stall | collapsed | mean p99 stall ratio | mean `good_session_ratio` |
+| --- | --- | --- | --- | --- |
+| nodes | 88 | 1 | 0.012 | 0.565 |
+| browsers, before | 56 | 7 | 0.071 | 0.754 |
+| the same with no routing penalty for saturation (`NOSAT`, `NOOVER`) | 56 | 5 | 0.049 | 0.753 |
+| the same with each hop waiting two measured burst times (`MODE=2 GAP=2`) | 53 | 5 | 0.064 | 0.754 |
+| pages start by a node's `LiveStart`, and the pole prefetches at each request | 84 | 5 | 0.036 | 0.511 |
+| the same, but every viewer behind a slow path waits up to 3.8 s | 83 | 4 | 0.035 | 0.400 |
+| **kept:** the wait ends before a delay of 8 s, and a page keeps an arriving backlog | 80 | 3 | 0.030 | 0.702 |
+| that with no routing penalty for saturation | 81 | 2 | 0.020 | 0.716 |
+| that with each hop waiting | 75 | 3 | 0.021 | 0.681 |
+
+"Prototype paced bursts, longer lags and stable routes near capacity" has the variables in brackets. The kept design also lets a slow path's first
+viewer wait for the second segment; that was not measured on these sites.
+
+We expected crossing flows to be the problem, but most stalls came right after a page's first segment. The wait at each hop, which needs no
+synchronised clocks, changed the crossing sites with no stall from 12 to 11 of 16. The kept design costs good sessions, since a start after 2 s is not good.
+
+The three collapses are all `longer-path` sites. On site 23 the tree takes the lossy pole, because noisy loss estimates score it 5% lower.

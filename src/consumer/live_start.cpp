@@ -29,6 +29,10 @@ constexpr Duration kSlowTransitTime = 1200ms;
 /// With a segment's own duration, the delay from the camera is at most 8 s. The rest is for the
 /// error in a node's estimate of the publication time.
 constexpr Duration kMaxPlaybackLag = 5800ms;
+/// A skip discards the segments in transit, so a viewer keeps a backlog up to this lag, unless no
+/// segment arrives for kBacklogTimeout.
+constexpr Duration kMaxBacklogLag = 30s;
+constexpr Duration kBacklogTimeout = 6s;
 
 Duration compute_burst_lag(LivePath path) {
   return kMinTargetLag + kLagPerTransitTime * (path.transit_time - kFastTransitTime);
@@ -55,6 +59,11 @@ bool is_slow_path(LivePath path) {
 Duration compute_max_lag(LivePath path) {
   return is_fast_path(path) ? kMaxPlaybackLag
                             : std::max(kMaxPlaybackLag, compute_burst_lag(path)) + kSegmentDuration;
+}
+
+Duration compute_max_backlog_lag(LivePath path, Duration silence) {
+  // While a slow path delivers its backlog, newer segments would only queue behind it.
+  return !is_fast_path(path) && silence < kBacklogTimeout ? kMaxBacklogLag : compute_max_lag(path);
 }
 
 LiveStart::LiveStart(SegmentNumber reference, TimePoint published_at, LivePath path)

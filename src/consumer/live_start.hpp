@@ -12,6 +12,8 @@ bool is_slow_path(LivePath path);
 
 /// Returns the lag from which a viewer can skip a segment and still receive the next ones in time.
 Duration compute_max_lag(LivePath path);
+/// Returns that lag for a viewer who awaits a backlog, and has received nothing for `silence`.
+Duration compute_max_backlog_lag(LivePath path, Duration silence);
 
 /// A viewer regards a slower start as a fault.
 inline constexpr Duration kMaxStartDelay = 1850ms;

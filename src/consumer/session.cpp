@@ -17,8 +17,6 @@ constexpr Duration kVersionCheckInterval = 500ms;
 constexpr Duration kMaxExcessLag = 1s;
 /// On a slow path, skipping more often would abandon each segment before it arrives.
 constexpr Duration kMinJoinInterval = 6s;
-/// A skip discards the segments in transit, so it is rare on a path that stays overloaded.
-constexpr Duration kMaxBacklogLag = 30s;
 
 }  // namespace
 
@@ -150,11 +148,8 @@ void Session::skip_if_far_behind() {
   const SegmentNumber number = playout_->get_next_number();
   const auto published_at = context_.transport.estimate_publication_time({stream_->id, number});
   const LivePath path = context_.transport.get_live_path(stream_->id);
-  // While a slow path delivers its backlog, newer segments would only queue behind it.
-  const bool is_backlog_arriving =
-      !is_fast_path(path) &&
-      context_.environment.now() < playout_->get_last_arrival_time() + kMinJoinInterval;
-  const Duration max_lag = is_backlog_arriving ? kMaxBacklogLag : compute_max_lag(path);
+  const Duration max_lag =
+      compute_max_backlog_lag(path, context_.environment.now() - playout_->get_last_arrival_time());
   if (published_at && context_.environment.now() - *published_at > max_lag + kMaxExcessLag)
     join_live_feed(number, *published_at, kAnySegment - 1);
 }

@@ -32,5 +32,32 @@ TEST(LiveDelayTest, CdnBrowserReturnsBelowEightSecondsAfterAnOutage) {
   expect_live_delay_recovery("browser", "cdn");
 }
 
+/// The parameters are a fault's action and target, and its duration in seconds.
+class PageOutageTest : public testing::TestWithParam<std::tuple<std::string, int>> {};
+
+TEST_P(PageOutageTest, NoSegmentPlaysOverEightSecondsLate) {
+  const auto& [action, outage_s] = GetParam();
+  const std::string fault = fmt::format("{{ at_s = 30, for_s = {}, {} }}", outage_s, action);
+  for (const char* strategy : {"ridgecast", "cdn"}) {
+    SCOPED_TRACE(strategy);
+    const CheckResult result =
+        simulate_and_check(build_ladder_plan("browser", "/site/live", fault), {}, strategy);
+    EXPECT_TRUE(result.has_passed());
+    ASSERT_FALSE(result.sessions.empty());
+    for (const Session& session : result.sessions) {
+      ASSERT_FALSE(session.playbacks.empty());
+      EXPECT_EQ(session.playbacks.back().period.end, 70s);
+      EXPECT_LE(session.compute_max_live_delay(), 8s);
+    }
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    Outages, PageOutageTest,
+    testing::Combine(testing::Values("action = 'partition', target.role = 'publisher'",
+                                     "action = 'partition', target.role = 'phone'",
+                                     "action = 'kill', target.role = 'relay'"),
+                     testing::Values(3, 4, 5, 6, 8, 12)));
+
 }  // namespace
 }  // namespace ridgecast::testbed

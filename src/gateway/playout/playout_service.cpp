@@ -4,6 +4,7 @@
 
 #include <utility>
 
+#include "consumer/live_start.hpp"
 #include "gateway/playout/waiter_list.hpp"
 
 namespace ridgecast::gateway {
@@ -145,6 +146,8 @@ OperationHandle PlayoutService::fetch_segment(const PlayerRequest& request,
       fetch->is_running_or_complete() ? kDefaultEnhancementTimeout : 0s);
   const bool is_urgent = enhancement_timeout == 0s;
   fetch->request_layers(is_urgent ? 1 : choose_layer_count(request), is_urgent);
+  // The next segments would be published before this one has arrived.
+  if (is_slow_path(transport_.get_live_path(request.stream->id))) prefetch_after(request);
   auto waiter =
       std::make_unique<Waiter>(*this, request, fetch, enhancement_timeout, std::move(on_done));
   fetch->add_waiter(*waiter);

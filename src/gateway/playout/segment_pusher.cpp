@@ -173,10 +173,18 @@ void SegmentPusher::on_live_edge(const Result<SegmentNumber>& edge) {
   }
   const Duration arrival_position =
       position + std::min(estimate_base_transfer_time(), get_buffered_time());
-  const SegmentNumber start = std::min<SegmentNumber>(
+  SegmentNumber start = std::min<SegmentNumber>(
       std::max(arrival_position - kTuning.start_delay + kSegmentDuration - 1us, 0us) /
           kSegmentDuration,
       *edge);
+  if (const LivePath path = context_.transport.get_live_path(stream_->id);
+      !is_fast_path(path) && !has_sent_segment_) {
+    // The page needs the same lag as a node, and the path may have no room for older segments.
+    const LiveStart live_start(0, *live_origin_ + kSegmentDuration, path);
+    start = std::clamp<std::int64_t>(live_start.choose_segment(now()), start,
+                                     *edge + (is_slow_path(path) ? 1 : 0));
+    start_window_ = live_start.choose_window(start, buffer_end_, context_.environment.random);
+  }
   if (next_segment_ && start <= *next_segment_) return;
   is_jump_ = has_sent_segment_;
   next_segment_ = start;
@@ -258,9 +266,10 @@ void SegmentPusher::on_response(const PlayerResponse& response, bool is_sound_on
       retry_at_ = now() + hold_time;
       return;
     }
-    // A first segment has yet to be delivered, while any other must only be in time.
-    const Duration margin = has_sent_segment_ && !is_jump_ ? 0s : kTuning.window_time * 2;
-    if (const Duration delay = compute_live_delay(); delay + margin > max_live_delay_) {
+    // The transfer adds to the delay as far as the page's buffer does not cover it.
+    const Duration margin =
+        std::max(2 * kTuning.window_time - (is_jump_ ? 0s : get_buffered_time()), 0us);
+    if (const Duration delay = compute_live_delay(); delay + margin > compute_max_live_delay()) {
       if (skip_count_++ < kMaxSkipCount) {
         // A jump replaces the buffer, so the page first plays all but what the transfer takes.
         retry_at_ =
@@ -269,6 +278,10 @@ void SegmentPusher::on_response(const PlayerResponse& response, bool is_sound_on
       }
       if (is_jump_) max_live_delay_ = delay + kSegmentDuration;
     }
+  }
+  if (const Duration wait_time = compute_start_wait(); wait_time > 0s) {
+    retry_at_ = now() + std::min(wait_time, kTuning.window_time);
+    return;
   }
   const Result<SegmentMessage> header = announce_stream(is_sound_only).and_then([&] {
     return link_.send_segment(create_header(), response, is_sound_only);
@@ -297,7 +310,8 @@ void SegmentPusher::on_request_failed(ErrorCode code, bool is_sound_only) {
   }
   report_error(code);
   // The feed moves on meanwhile.
-  if (is_following_live() && get_buffered_time() == 0s && compute_live_delay() > max_live_delay_) {
+  if (is_following_live() && get_buffered_time() == 0s &&
+      compute_live_delay() > compute_max_live_delay()) {
     skip_count_ = 1;
     live_origin_.reset();
   }
@@ -343,7 +357,13 @@ bool SegmentPusher::poll_acknowledgement() {
   }
   if (outstanding_bytes > 0) {
     const Duration silence = now() - transfer_->progressed_at;
-    if (silence >= kTuning.acknowledgement_timeout ||
+    transfer_->was_interrupted |= silence >= kTuning.max_window_stay;
+    // Otherwise the page would resume with this segment, however late the kernel delivers it.
+    const bool is_stale =
+        transfer_->was_interrupted && is_following_live() &&
+        now() + 2 * kTuning.window_time >
+            *live_origin_ + (*next_segment_ - 1) * kSegmentDuration + compute_max_live_delay();
+    if (is_stale || silence >= kTuning.acknowledgement_timeout ||
         (client_ && context_.cell->has_departed(*client_))) {
       context_.environment.counters.increment("gateway.abandoned_pages");
       link_.abort_connection();
@@ -400,6 +420,30 @@ Duration SegmentPusher::get_buffered_time() const {
 Duration SegmentPusher::compute_live_delay() const {
   return now() - *live_origin_ + (is_jump_ ? 0s : get_buffered_time()) -
          *next_segment_ * kSegmentDuration;
+}
+
+Duration SegmentPusher::compute_start_wait() const {
+  if (has_sent_segment_ || !start_window_ || !is_following_live()) return 0s;
+  Duration wait_time = std::min(start_window_->earliest - now(),
+                                kTuning.max_delay - kTuning.window_time - compute_live_delay());
+  if (!is_successor_cached() && is_slow_path(context_.transport.get_live_path(stream_->id)))
+    wait_time = std::max(wait_time, start_window_->latest - now());
+  return wait_time - 2 * kTuning.window_time;
+}
+
+bool SegmentPusher::is_successor_cached() const {
+  return context_.transport.get_cached_layer_count({stream_->id, *next_segment_ + 1}) > 0;
+}
+
+Duration SegmentPusher::compute_max_live_delay() const {
+  const LivePath path = context_.transport.get_live_path(stream_->id);
+  const bool has_backlog = !is_successor_cached();
+  if (!has_backlog && !has_sent_segment_) return max_live_delay_;
+  const Duration silence =
+      now() - (has_sent_segment_ ? std::max(sent_at_, TimePoint{}) : buffer_end_);
+  const Duration max_lag =
+      has_backlog ? compute_max_backlog_lag(path, silence) : compute_max_lag(path);
+  return std::max(max_live_delay_, max_lag + kSegmentDuration);
 }
 
 bool SegmentPusher::is_following_live() const {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "consumer/live_start.hpp"
 #include "directory/directory.hpp"
 #include "gateway/playout/page_link.hpp"
 
@@ -63,6 +64,12 @@ class SegmentPusher {
   Duration get_buffered_time() const;
   /// Returns the delay from the camera at which `next_segment_` would play.
   Duration compute_live_delay() const;
+  /// Returns the delay from the camera beyond which the page skips ahead.
+  Duration compute_max_live_delay() const;
+  /// Returns how long to withhold the first segment, since a page waits only for kMaxStartTime.
+  Duration compute_start_wait() const;
+  /// Returns true if this node has the segment after `next_segment_`.
+  bool is_successor_cached() const;
   bool is_following_live() const;
 
   const PageContext& context_;
@@ -92,6 +99,8 @@ class SegmentPusher {
   SegmentNumber live_edge_ = 0;
   /// Rises if a skip does not help, since the path is then too slow for the usual delay.
   Duration max_live_delay_;
+  /// When the first segment is to play. Absent on a fast path.
+  std::optional<StartWindow> start_window_;
   /// The attempts to skip ahead since a segment was last sent.
   unsigned skip_count_ = 0;
   bool is_finished_ = false;
@@ -103,6 +112,7 @@ class SegmentPusher {
     TimePoint progressed_at;
     std::size_t size = 0;
     std::size_t outstanding_bytes = 0;
+    bool was_interrupted = false;
   };
   std::optional<Transfer> transfer_;
   /// Decaying sums over the page's transfers, for the rate of its own link.
