@@ -141,6 +141,12 @@ Action PlayerPolicy::poll_connection(Milliseconds now) {
   if (is_open_ && is_answered)
     return is_due(now, get_ping_time()) ? send_message(now, Action::send_status) : Action::none;
   if (is_open_ && !is_due(now, unanswered_since_ + get_reply_timeout(now))) return Action::none;
+  // The pole's driver can hold a segment from before the outage, which would play too late.
+  if (is_open_ && state_ == ViewerState::stalled &&
+      is_due(now, heard_at_ + kMaxSilence + 2 * kMaxReplyTimeout)) {
+    is_open_ = false;
+    return Action::close_connection;
+  }
   if (!is_due(now, next_attempt_at_)) return Action::none;
   unanswered_since_ = get_min(unanswered_since_, now);
   // The attempts thin out as an outage goes on.

@@ -36,6 +36,8 @@ enum class Action : unsigned char {
   open_connection,
   /// Close the connection that is still opening.
   cancel_connection,
+  /// Close the open connection. Its remaining messages must not be delivered.
+  close_connection,
   /// Send get_status() on the open connection.
   send_status,
   /// Send it together with the name and the rest of the subscription.

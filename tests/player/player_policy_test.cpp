@@ -89,6 +89,11 @@ TEST_F(PlayerPolicyTest, KeepsAConnectionThatAnswersLate) {
   EXPECT_THAT(run_until(now), ElementsAre(TimedAction(3200, Action::cancel_connection)));
 }
 
+TEST_F(PlayerPolicyTest, AStalledPageClosesAConnectionAfterFiveSecondsOfSilence) {
+  start_playing(2);
+  EXPECT_THAT(run_until(6000), testing::Contains(TimedAction(5000, Action::close_connection)));
+}
+
 TEST_F(PlayerPolicyTest, ReconnectsAtOnceAfterAReset) {
   start_playing(3);
   run_until(1500);

@@ -76,6 +76,9 @@ void Page::run_policy() {
       case Action::cancel_connection:
         channel_.cancel_connection();
         break;
+      case Action::close_connection:
+        channel_.close_connection();
+        break;
       case Action::send_status:
       case Action::send_subscription:
         send_status(action == Action::send_subscription);

@@ -21,6 +21,7 @@ class PageChannel {
 
   void open_connection();
   void cancel_connection() { opening_socket_.reset(); }
+  void close_connection() { socket_.reset(); }
   /// Does nothing without an open connection.
   void send_message(const Message& message);
 

@@ -71,6 +71,7 @@ export class Channel {
     const action = ACTIONS[this.policy.pollAction(performance.now(), hasCopy)];
     if (action === "open_connection") this.#openConnection();
     if (action === "cancel_connection") this.#cancelConnection();
+    if (action === "close_connection") this.#closeConnection();
     if (action === "send_status") this.#sendStatus();
     if (action === "send_subscription") this.#sendStatus(this.subscriber?.getSubscription());
     if (action === "start_playback") this.subscriber?.startPlayback();
@@ -91,8 +92,13 @@ export class Channel {
     this.#openingSocket = undefined;
   }
 
-  #adoptConnection(socket: WebSocket): void {
+  #closeConnection(): void {
     closeSocket(this.#socket);
+    this.#socket = undefined;
+  }
+
+  #adoptConnection(socket: WebSocket): void {
+    this.#closeConnection();
     this.#socket = socket;
     this.#openingSocket = undefined;
     this.#hasSentCatalogTag = false;

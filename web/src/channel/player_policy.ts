@@ -9,6 +9,7 @@ export const ACTIONS = [
   "none",
   "open_connection",
   "cancel_connection",
+  "close_connection",
   "send_status",
   "send_subscription",
   "start_playback",
