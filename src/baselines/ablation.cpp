@@ -11,8 +11,8 @@
 namespace ridgecast::baselines {
 namespace {
 
-/// Ridgecast's receiver without its hold time, miss tolerance and randomised backoff: it follows
-/// the ceiling at once, drops layers on the first timeout and probes at a fixed interval.
+/// Ridgecast's receiver without its miss tolerance and randomised backoff: it drops layers on the
+/// first timeout and probes at a fixed interval.
 class UndampedPolicy final : public LayerPolicy {
  public:
   UndampedPolicy(Environment& environment, const StreamPtr& stream)

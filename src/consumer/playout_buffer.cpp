@@ -11,6 +11,8 @@ constexpr Duration kStartupFetchInterval = 900ms;
 /// the excess, and no longer than kMaxStartupWait in all.
 constexpr unsigned kStartupWaitFactor = 3;
 constexpr Duration kMaxStartupWait = 3100ms;
+/// If newer segments are just as late, the path has no room to catch up, and the late one plays.
+constexpr unsigned kMaxSkipCount = 2;
 constexpr Duration kRetryInterval = 100ms;
 constexpr Duration kMaxRetryInterval = 1s;
 
@@ -52,12 +54,37 @@ TimePoint PlayoutBuffer::get_last_arrival_time() const {
 std::optional<Segment> PlayoutBuffer::take_segment() {
   if (slots_.empty() || !slots_.front().segment || slots_.front().fetch) return std::nullopt;
   if (context_.environment.now() < get_start_time()) return std::nullopt;
+  if (try_skip_stale_segments()) return take_segment();
+  skip_count_ = 0;
   std::optional<Segment> segment = std::move(slots_.front().segment);
   slots_.pop_front();
   ++next_number_;
   has_started_ = true;
   next_due_at_ = std::max(next_due_at_, context_.environment.now()) + kSegmentDuration;
   return segment;
+}
+
+Duration PlayoutBuffer::compute_excess_lag(LivePath path) const {
+  const auto published_at =
+      context_.transport.estimate_publication_time({stream_->id, next_number_});
+  if (!published_at || !stream_->is_running_feed()) return 0s;
+  return std::max(next_due_at_, context_.environment.now()) - *published_at - compute_max_lag(path);
+}
+
+void PlayoutBuffer::skip_segments(Duration excess_lag) {
+  const auto count = static_cast<SegmentNumber>(1 + excess_lag / kSegmentDuration);
+  for (SegmentNumber index = 0; index < count && !slots_.empty(); ++index) slots_.pop_front();
+  next_number_ += count;
+}
+
+bool PlayoutBuffer::try_skip_stale_segments() {
+  const LivePath path = context_.transport.get_live_path(stream_->id);
+  const Duration excess = compute_excess_lag(path);
+  if (excess <= 0s || !is_stalled() || !is_fast_path(path) || skip_count_ >= kMaxSkipCount)
+    return false;
+  ++skip_count_;
+  skip_segments(excess);
+  return true;
 }
 
 void PlayoutBuffer::limit_live_lag() {
@@ -69,14 +96,8 @@ void PlayoutBuffer::limit_live_lag() {
       slots_.empty() ||
       (slots_.size() == 1 && is_fast_path(path) &&
        context_.transport.get_cached_layer_count({stream_->id, next_number_}) > 0);
-  if (!is_caught_up) return;
-  const auto published_at =
-      context_.transport.estimate_publication_time({stream_->id, next_number_});
-  const Duration excess =
-      next_due_at_ - published_at.value_or(next_due_at_) - compute_max_lag(path);
-  if (excess <= 0s) return;
-  slots_.clear();
-  next_number_ += 1 + excess / kSegmentDuration;
+  if (const Duration excess = compute_excess_lag(path); is_caught_up && excess > 0s)
+    skip_segments(excess);
 }
 
 TimePoint PlayoutBuffer::start_fetches() {

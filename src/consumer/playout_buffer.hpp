@@ -43,6 +43,11 @@ class PlayoutBuffer {
     unsigned failure_count = 0;
   };
 
+  /// Returns by how much the next segment would play beyond the greatest lag for `path`.
+  Duration compute_excess_lag(LivePath path) const;
+  void skip_segments(Duration excess_lag);
+  /// Skips the segment that ends a stall, and those after it, if they would play too late.
+  bool try_skip_stale_segments();
   /// Skips the live segments by which a stall has left the playout clock too far behind.
   void limit_live_lag();
   /// Returns the time before which the first segment is held back.
@@ -56,6 +61,7 @@ class PlayoutBuffer {
   std::unique_ptr<LayerPolicy> policy_;
   std::function<void()> on_change_;
   SegmentNumber next_number_;
+  unsigned skip_count_ = 0;
   bool has_started_ = false;
   bool is_refused_ = false;
   TimePoint created_at_;

@@ -1,5 +1,6 @@
 #include "consumer/consumer_context.hpp"
 
+#include "base/knob.hpp"
 namespace ridgecast {
 namespace {
 
@@ -7,10 +8,6 @@ namespace {
 constexpr Duration kRequestLead = 5500ms;
 /// In a session's first seconds its segments have less time, and ceilings are still settling.
 constexpr Duration kSettlingTime = 10s;
-/// After a lower ceiling the receiver ignores higher ones for one to two times this long, so
-/// that the picture does not flicker.
-constexpr Duration kMinHoldTime = 10s;
-constexpr Duration kMaxHoldTime = 2 * kMinHoldTime;
 /// One miss can be a handover or a long fade, so a layer is dropped on the second in a row.
 constexpr unsigned kMaxMissCount = 2;
 constexpr Duration kMinProbeDelay = 6s;
@@ -26,19 +23,11 @@ class ResidualLossPolicy final : public LayerPolicy {
       ++layer_count_;
       next_probe_at_ = draw_time_after(probe_delay_);
     }
-    if (ceiling < held_ceiling_ || (ceiling > held_ceiling_ && now >= hold_until_)) {
-      if (now > settled_at_ && ceiling < std::min(held_ceiling_, received_layer_count_)) {
-        hold_until_ = draw_time_after(hold_time_);
-        hold_time_ = std::min(2 * hold_time_, kMaxHoldTime);
-      }
-      held_ceiling_ = ceiling;
-    }
-    return std::min(layer_count_, held_ceiling_);
+    return KNOB(NOPOL,1) > 0 ? ceiling : std::min(layer_count_, ceiling);
   }
 
   void record_fetch(const FetchReport& report) override {
     if (!report.has_timed_out) {
-      received_layer_count_ = report.received_layer_count;
       miss_count_ = 0;
       probe_delay_ = std::max(probe_delay_ - 1s, kMinProbeDelay);
       return;
@@ -65,11 +54,7 @@ class ResidualLossPolicy final : public LayerPolicy {
 
   Environment& environment_;
   TimePoint settled_at_ = environment_.now() + kSettlingTime;
-  unsigned held_ceiling_ = kMaxLayerCount;
-  TimePoint hold_until_;
-  Duration hold_time_ = kMinHoldTime;
   unsigned layer_count_ = kMaxLayerCount;
-  unsigned received_layer_count_ = 0;
   unsigned miss_count_ = 0;
   Duration probe_delay_ = kMinProbeDelay;
   TimePoint next_probe_at_;

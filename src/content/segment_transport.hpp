@@ -64,9 +64,10 @@ class SegmentTransport {
   /// Returns how many layers of `stream` the network admits for playback at this node.
   virtual unsigned get_layer_ceiling(const Stream& stream) const = 0;
   /// Counts one segment request by the browser `viewer` as a demand on the access radio, and
-  /// returns how many of the `max_layer_count` layers that it accepts it may get.
+  /// returns how many of the `max_layer_count` layers that it accepts it may get. It has been
+  /// getting `received_layer_count`, perhaps from another pole.
   virtual unsigned admit_viewer(ViewerId /*viewer*/, const StreamPtr& /*stream*/,
-                                unsigned max_layer_count) {
+                                unsigned max_layer_count, unsigned /*received_layer_count*/) {
     return max_layer_count;
   }
   /// Returns when a live segment was or will be published, if the transport can tell.

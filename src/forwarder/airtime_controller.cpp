@@ -3,6 +3,7 @@
 #include <cmath>
 #include <numeric>
 
+#include "base/knob.hpp"
 namespace ridgecast {
 namespace {
 
@@ -51,8 +52,8 @@ Allocation AirtimeController::allocate_airtime() {
   for (std::size_t index = 0; index < demands_.size(); ++index) {
     Grant& grant = plan.grants[index];
     for (unsigned layer = 1; layer < kMaxLayerCount; ++layer)
-      grant.charges[layer] +=
-          price * compute_unit_charge(demands_[index], layer, grant.is_broadcast);
+      grant.charges[layer] += price * compute_price_factor(demands_[index], layer) *
+                              compute_unit_charge(demands_[index], layer, grant.is_broadcast);
   }
   const double airtime = compute_airtime(plan.rates);
   allocation.report.base_airtime =
@@ -95,7 +96,7 @@ void AirtimeController::set_prices(AirtimeReport& report) {
   report.busy_ratio = channel_.busy_ratio;
   // Measurements lag by seconds, so the changes that they do not show yet are added.
   const double change = channel_.neighbor_total.airtime_change + used_airtime_ - replaced_airtime_;
-  const double busy_ratio = channel_.busy_ratio + change;
+  const double busy_ratio = channel_.busy_ratio + change + (channel_.neighbor_count == 0 ? KNOB(AL,0) : 0);
   // A sender that starves between hidden neighbours finds the channel less busy than its queue.
   load_ = std::max(busy_ratio, compute_utilization(rates, false) * tuning_.target_load /
                                    tuning_.max_utilization) +
@@ -120,7 +121,10 @@ void AirtimeController::set_prices(AirtimeReport& report) {
   price_ = std::max(price_, report.price);
   const double foreign_load = std::clamp(busy_ratio - used_airtime_, 0.0, 1.0);
   foreign_factor_ = std::exp(tuning_.foreign_margin * foreign_load / tuning_.price_scale);
-  add_factor_ = foreign_factor_ * std::exp(tuning_.add_margin / tuning_.price_scale);
+  const double congestion =
+      (std::max(load_, channel_.neighbor_total.busy_ratio + change) - tuning_.min_priced_load) /
+      (KNOB(KW,2) * (tuning_.target_load - tuning_.min_priced_load));
+  keep_factor_ = std::pow(std::clamp(congestion, 1e-3, 1.0), 2);
 }
 
 AirtimeController::Plan AirtimeController::plan_layers(
@@ -131,8 +135,7 @@ AirtimeController::Plan AirtimeController::plan_layers(
   struct Candidate {
     /// The highest price that the layer and those below it can pay.
     double max_price;
-    /// The same without the margin for others' load, which must not decide among this face's
-    /// layers.
+    /// Orders this face's layers, in which others' load has no say.
     double rank;
     std::size_t index;
     unsigned layer;
@@ -146,8 +149,11 @@ AirtimeController::Plan AirtimeController::plan_layers(
     double rank = HUGE_VAL;
     for (unsigned layer = 1; layer < kMaxLayerCount; ++layer) {
       const double price = demand.bids[layer] / compute_unit_charge(demand, layer, is_broadcast);
-      max_price = std::min(max_price, price);
-      rank = std::min(rank, price * (layer < demand.used_layer_count ? 1 : foreign_factor_));
+      max_price = std::min(max_price, price / compute_price_factor(demand, layer));
+      // A layer displaces one in use only if it is worth several times as much.
+      const double margin =
+          layer < demand.used_layer_count ? 0 : tuning_.raise_margin + get_raise_margin(demand);
+      rank = std::min(rank, price * std::exp(-margin / tuning_.price_scale));
       candidates.push_back({max_price, rank, index, layer});
     }
   }
@@ -164,16 +170,22 @@ AirtimeController::Plan AirtimeController::plan_layers(
     const FrameRates reserved =
         add_layers(reserved_rates, demand, std::min(grant.ceiling, demand.expected_layer_count),
                    layer + 1, grant.is_broadcast);
+    const double margin = layer < demand.used_layer_count
+                              ? 0
+                              : tuning_.add_utilization_margin + get_raise_margin(demand);
     const double excess = compute_utilization(reserved, grant.is_broadcast) + compute_pause_load() +
-                          (layer < demand.used_layer_count ? 0 : tuning_.add_utilization_margin) -
-                          tuning_.max_utilization;
+                          margin - tuning_.max_utilization + (grant.is_broadcast ? KNOB(BU,0.15) : channel_.neighbor_count == 0 ? KNOB(AMU,0) : KNOB(BMU,0));
     // A layer that does not fit costs more than its bid, the more the less it fits.
     if (excess > 0)
       grant.charges[layer] =
           demand.bids[layer] * std::exp(std::min(excess, 1.0) / tuning_.price_scale);
     if (layer >= demand.max_ceiling) grant.charges[layer] = HUGE_VAL;
+    // The delay of a drop filters measurements. It does not apply to a certain overload, such as
+    // new viewers' base layers cause.
+    const bool may_drop =
+        layer >= demand.min_ceiling || compute_airtime(reserved) > tuning_.target_load || excess > (grant.is_broadcast ? KNOB(BEXC,0.15) : KNOB(EXC,99));
     if (layer != grant.ceiling || layer >= demand.max_ceiling ||
-        (layer >= demand.min_ceiling && (excess > 0 || max_price <= compute_price(rates))))
+        (may_drop && (excess > 0 || max_price <= compute_price(rates))))
       continue;
     ++grant.ceiling;
     if (layer < demand.supplied_layer_count) plan.rates = rates;
@@ -225,12 +237,16 @@ double AirtimeController::compute_price(const FrameRates& rates) const {
 
 double AirtimeController::compute_unit_charge(const Demand& demand, unsigned layer,
                                               bool is_broadcast) const {
-  const double frame_rate = sum_frame_rates(demand, 0, layer + 1);
-  const double charged_rate =
-      tuning_.reference_frame_rate *
-      std::pow(frame_rate / tuning_.reference_frame_rate, tuning_.charge_exponent);
-  return (layer < demand.used_layer_count ? 1 : add_factor_) * charged_rate *
-         get_copy_count(demand, is_broadcast) * get_queue(channel_, is_broadcast).frame_seconds;
+  // The charge follows the rate up to the layer, so each doubling of a viewer's rate is worth the
+  // same.
+  return sum_frame_rates(demand, 0, layer + 1) * get_copy_count(demand, is_broadcast) *
+         get_queue(channel_, is_broadcast).frame_seconds;
+}
+
+double AirtimeController::compute_price_factor(const Demand& demand, unsigned layer) const {
+  return layer < demand.used_layer_count
+             ? keep_factor_
+             : foreign_factor_ * std::exp(get_raise_margin(demand) / tuning_.price_scale);
 }
 
 }  // namespace ridgecast

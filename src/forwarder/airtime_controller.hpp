@@ -26,6 +26,8 @@ struct Demand {
   /// How many layers are being sent, and how.
   unsigned used_layer_count = 1;
   bool is_broadcast = false;
+  /// The flow's viewers are used to its layers, so a change would be visible.
+  bool is_settled = false;
   /// The range within which the price may move the ceiling.
   unsigned min_ceiling = 1;
   unsigned max_ceiling = kMaxLayerCount;
@@ -80,6 +82,11 @@ class AirtimeController {
   double compute_price(const FrameRates& rates) const;
   /// Returns the charge for a layer at a price of 1.
   double compute_unit_charge(const Demand& demand, unsigned layer, bool is_broadcast) const;
+  /// Returns the multiple of the price that a layer pays. It is the loop's hysteresis.
+  double compute_price_factor(const Demand& demand, unsigned layer) const;
+  double get_raise_margin(const Demand& demand) const {
+    return demand.is_settled ? tuning_.raise_margin : 0;
+  }
 
   const ChannelState& channel_;
   std::span<const Demand> demands_;
@@ -93,9 +100,8 @@ class AirtimeController {
   double used_airtime_ = 0;
   double load_ = 0;
   double price_ = 0;
-  /// How many times more a new layer pays than one in use, and the part that is due to others'
-  /// load.
-  double add_factor_ = 1;
+  /// The multiples of the price that a layer in use pays, and a new one because of others' load.
+  double keep_factor_ = 1;
   double foreign_factor_ = 1;
 };
 

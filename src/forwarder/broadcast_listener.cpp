@@ -7,7 +7,7 @@ namespace {
 
 /// At most this many viewers of a cell send a request for each segment although it is broadcast.
 constexpr double kSampledViewerCount = 80;
-/// An enhancement layer that lacks more than one packet in this many is not repaired.
+/// An enhancement layer that lacks more than one packet in this many needs a copy, not a repair.
 constexpr int kRepairableLossDivisor = 3;
 
 }  // namespace
@@ -64,14 +64,17 @@ unsigned count_repairable_layers(const PendingEntry& entry,
          spare_counts.begin();
 }
 
-bool is_beyond_repair(const PendingEntry& entry, const RequestTerms& terms,
+bool is_layer_unheard(const PendingEntry& entry, const RequestTerms& terms,
                       const BlockAssembler& assembler) {
   const unsigned layer_count = entry.get_complete_layer_count();
   if (!entry.upstream.is_broadcast || entry.upstream.corrupt_count > 0 || layer_count == 0 ||
       terms.transfer_layer_count > 0)
     return false;
-  return count_repairable_layers(
-             entry, assembler.list_missing_packets(*entry.segment, layer_count + 1)) <= layer_count;
+  std::size_t missing_count = 0;
+  for (const auto& [block, mask] : assembler.list_missing_packets(*entry.segment, layer_count + 1))
+    missing_count += std::popcount(mask);
+  return layer_count < entry.segment->get_layer_count() &&
+         missing_count == entry.segment->get_manifest()->get_packet_count(layer_count);
 }
 
 }  // namespace ridgecast

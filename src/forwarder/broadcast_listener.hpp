@@ -24,9 +24,9 @@ bool join_broadcast(PendingEntry& entry, RequestTerms& terms, double crowd_size,
 unsigned count_repairable_layers(const PendingEntry& entry,
                                  std::span<const BlockRequest::MissingPackets> missing);
 
-/// Returns true if the pole would not repair the next layer of `entry`, so that it can only wait
-/// for the broadcast. When a layer is held up, this keeps a whole crowd from asking for it.
-bool is_beyond_repair(const PendingEntry& entry, const RequestTerms& terms,
+/// Returns true if nothing of the next enhancement layer of `entry` has arrived, so that its
+/// broadcast has probably not begun. When a layer is held up, this keeps a whole crowd from asking.
+bool is_layer_unheard(const PendingEntry& entry, const RequestTerms& terms,
                       const BlockAssembler& assembler);
 
 }  // namespace ridgecast

@@ -3,6 +3,7 @@
 #include <bit>
 #include <cmath>
 
+#include "base/knob.hpp"
 namespace ridgecast {
 namespace {
 
@@ -21,6 +22,8 @@ constexpr double kMaxRedundancy = 1.9;
 /// Whatever destroyed a broadcast may destroy its repair too. So up to this much more channel time
 /// is spent on unicasts, which the radio itself retries and which wait for no beacon.
 constexpr double kRepairPenaltySeconds = 0.03;
+/// A layer is spread over this time, which is many fades long and leaves time for its repair.
+constexpr Duration kLayerSpan = 1200ms;
 /// Where poles share the radio, they wait to relay a layer, so it is spread over no longer a time.
 constexpr Duration kRelayedLayerSpan = 100ms;
 
@@ -221,7 +224,7 @@ void BroadcastQueue::on_delivery_failed(BroadcastDelivery& delivery, ErrorCode r
 
 BroadcastDelivery* BroadcastQueue::create_delivery(const PendingEntry& entry) {
   auto delivery = std::make_unique<BroadcastDelivery>(
-      *this, face_.get_properties().is_backbone ? kRelayedLayerSpan : kSegmentDuration);
+      *this, face_.get_properties().is_backbone ? kRelayedLayerSpan : from_seconds(KNOB(SPAN,1.2)));
   if (!table_.attach_waiter(*delivery, entry.state.stream, entry.segment_number,
                             sizeof(BroadcastDelivery) + 2 * kMaxSegmentBlocks))
     return nullptr;

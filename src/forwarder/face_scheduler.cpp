@@ -7,6 +7,8 @@ namespace {
 
 /// Each urgent report can destroy a hidden sender's frame, so at least this many lie between two.
 constexpr double kMinFramesPerReport = 100;
+/// A pending table with fewer free entries has no room for the requests of one more viewer.
+constexpr std::size_t kMinFreeEntryCount = 4;
 /// About the time that the broadcast of a base layer takes.
 constexpr Duration kRequestCountWindow = 500ms;
 
@@ -39,7 +41,7 @@ FaceScheduler::FaceScheduler(Environment& environment, PendingTable& table,
       publish_report_(std::move(publish_report)),
       flows_(environment, streams, options, std::bind_front(&Face::get_channel, &face)),
       broadcasts_(environment, table, face),
-      unicasts_(environment, table, face, max_kbps),
+      unicasts_(environment, table, face, max_kbps, options.tuning.layer_interval),
       timer_(environment.scheduler, [this] { update_allocation(); }) {}
 
 void FaceScheduler::start_updates() {
@@ -57,6 +59,11 @@ void FaceScheduler::on_report(LinkAddress sender, const AirtimeReport& report) {
 void FaceScheduler::on_pause(Duration pause) {
   face_.get_pause().record_neighbor_pause(pause, environment_.now());
   announce_pause();
+}
+
+void FaceScheduler::on_base_layer_refused() {
+  if (options_.use_admission)
+    face_.get_pause().record_lateness(PauseController::kMaxPause, environment_.now());
 }
 
 std::uint16_t FaceScheduler::get_congested_channel() {
@@ -152,9 +159,16 @@ Duration FaceScheduler::measure_lateness() {
     if (upstream.neighbor && upstream.neighbor->face == face_.get_id() &&
         (upstream.playback_layer_count > 0 || is_urgent) &&
         entry->get_complete_layer_count() == 0 &&
-        (upstream.manifest_received_at || upstream.unanswered_count > 0))
-      waits.push_back({upstream.manifest_received_at.value_or(upstream.waiting_since),
+        (upstream.manifest_received_at || upstream.unanswered_count > 0)) {
+      // An unanswered request delays nothing before its segment exists.
+      const TimePoint published_at =
+          entry->state.estimate_publication_time(key.segment).value_or(TimePoint{});
+      const TimePoint needed_at = key.segment == kAnySegment
+                                      ? upstream.waiting_since
+                                      : std::max(upstream.waiting_since, published_at);
+      waits.push_back({upstream.manifest_received_at.value_or(needed_at),
                        is_urgent ? TimePoint{} : upstream.expiry});
+    }
   }
   const TimePoint now = environment_.now();
   const double busy_ratio = face_.get_channel().recent_busy_ratio;
@@ -165,8 +179,12 @@ Duration FaceScheduler::measure_lateness() {
 }
 
 Duration FaceScheduler::estimate_request_lateness() {
+  if (table_.get_free_count() < kMinFreeEntryCount && !table_.get_entries().empty())
+    return PauseController::kMaxPause;
+  // Browsers make no requests, and TCP saturates the radio with each burst.
   const bool is_saturated =
-      !face_.get_properties().is_backbone && face_.has_radio_statistics() &&
+      !face_.get_properties().is_backbone && flows_.has_node_flows() &&
+      face_.has_radio_statistics() &&
       face_.get_channel().recent_busy_ratio > options_.tuning.max_access_busy_ratio;
   return is_saturated ? PauseController::kCheckInterval / 2 : 0s;
 }
@@ -179,6 +197,8 @@ void FaceScheduler::update_allocation() {
     face_.get_pause().record_lateness(std::max(measure_lateness(), estimate_request_lateness()),
                                       now);
   announce_pause();
+  // A hello would otherwise repeat a pause that has ended.
+  if (now < announced_pause_end_ + PauseController::kCheckInterval) publish_report(false);
   if (now < next_allocation_at_) return;
   next_allocation_at_ = now + SegmentRate::kInterval;
   flows_.advance_interval();

@@ -27,6 +27,8 @@ class FaceScheduler {
   void on_report(LinkAddress sender, const AirtimeReport& report);
   /// Obeys a pause of enhancement layers that a backbone neighbour asks for.
   void on_pause(Duration pause);
+  /// A base layer that was refused for lack of capacity counts as very late.
+  void on_base_layer_refused();
   /// See AirtimeReport::congested_channel_id.
   std::uint16_t get_congested_channel();
   void on_congested_channel(std::uint16_t channel_id);
@@ -44,7 +46,8 @@ class FaceScheduler {
  private:
   /// Returns the most by which a base layer has waited too long to cross this face, either way.
   Duration measure_lateness();
-  /// Returns the lateness of phones' requests, which wait where the pole cannot measure it.
+  /// Returns the lateness of the requests that this node cannot see: those that wait for a
+  /// saturated access radio, and those for which its pending table is about to have no room.
   Duration estimate_request_lateness();
   void report_node_airtime();
   void update_allocation();

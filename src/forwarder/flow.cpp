@@ -13,7 +13,11 @@ bool Flow::record_request(const FlowRequest& request, TimePoint now) {
   for (unsigned layer = 0; layer < kMaxLayerCount; ++layer)
     unit_bids_[layer] = std::lerp(unit_bids_[layer], request.bids[layer], weight);
   // A flow that moves from another link adds no load to the area.
-  if (!granted_bid_) grant_.ceiling = std::max(request.established_layer_count, 1U);
+  if (!granted_bid_) {
+    created_at_ = now;
+    initial_layer_count_ = request.established_layer_count;
+    grant_.ceiling = std::max(initial_layer_count_, 1U);
+  }
   const bool was_catching_up = std::exchange(is_catching_up_, catch_up_count_ > 0);
   if (is_catching_up_) catch_up_count_ -= request.copy_count;
   return !granted_bid_ || was_catching_up != is_catching_up_ || get_bids()[0] > 2 * *granted_bid_;
@@ -38,15 +42,16 @@ Demand Flow::compute_demand(unsigned upstream_ceiling, double redundancy, TimePo
                 .is_broadcast = grant_.is_broadcast};
   for (unsigned layer = 0; layer < kMaxLayerCount; ++layer)
     demand.frame_rates[layer] = compute_frame_rate(*stream_, layer);
-  // A new branch catches up on a few segments at once, but then takes one at a time.
   const bool is_live = stream_->is_running_feed();
-  if (kind_ == FlowKind::pole) demand.unicast_copy_count = 1;
+  // A new branch or browser fetches a few segments at once, but then takes one at a time.
+  if (kind_ == FlowKind::pole || kind_ == FlowKind::browser) demand.unicast_copy_count = 1;
   if (kind_ == FlowKind::audience)
     demand.broadcast_copy_count = std::max(is_live ? 0 : broadcast_copies_.get_rate(), redundancy);
   demand.used_layer_count = std::min(grant_.ceiling, demand.supplied_layer_count);
   if (demand.supplied_layer_count < grant_.ceiling && now > raised_at_ + 2 * kSegmentDuration)
     demand.expected_layer_count = demand.supplied_layer_count;
-  if (granted_bid_) demand.min_ceiling = demand.used_layer_count - (now < drop_at_ ? 0 : 1);
+  demand.is_settled = initial_layer_count_ > 1 || now > created_at_ + 3 * kSegmentDuration;
+  if (granted_bid_ && now < drop_at_) demand.min_ceiling = demand.used_layer_count;
   if (now < raise_at_ || is_catching_up_) demand.max_ceiling = grant_.ceiling;
   return demand;
 }
@@ -55,19 +60,12 @@ void Flow::apply_grant(const Demand& demand, const Grant& grant, const Tuning& t
                        Random& random, TimePoint now) {
   const unsigned top_layer = demand.used_layer_count - 1;
   const bool is_dropped = grant.ceiling <= top_layer;
-  if (is_dropped && granted_bid_ && demand.bids[grant.ceiling] > 0) {
-    if (now >= raise_at_)
-      raise_delay_ = std::clamp(3 * raise_delay_ - (now - raise_at_) / 2, tuning.raise_delay,
-                                tuning.max_raise_delay);
-    raise_at_ = now + random.draw_duration(raise_delay_, 2 * raise_delay_);
-  }
+  if (is_dropped && granted_bid_ && demand.bids[grant.ceiling] > 0)
+    raise_at_ = now + random.draw_duration(tuning.raise_delay, 2 * tuning.raise_delay);
   if (is_dropped || demand.bids[top_layer] > grant.charges[top_layer]) {
     drop_at_ = TimePoint::max();
-  } else if (demand.bids[top_layer] > 0 &&
-             tuning.max_unpaid_ratio * demand.bids[top_layer] < grant.charges[top_layer]) {
-    drop_at_ = now;
   } else if (drop_at_ == TimePoint::max()) {
-    drop_at_ = now + random.draw_duration(tuning.drop_delay, 2 * tuning.drop_delay);
+    drop_at_ = now + random.draw_duration(tuning.drop_delay, tuning.drop_delay + kSegmentDuration);
   }
   if (grant.ceiling > grant_.ceiling && demand.expected_layer_count == kMaxLayerCount)
     raised_at_ = now;

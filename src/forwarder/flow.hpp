@@ -46,10 +46,16 @@ class Flow {
   TimePoint get_request_time() const { return requested_at_; }
   double get_copy_count() const { return copies_.get_rate(); }
   LayerValues get_bids() const;
+  /// Returns how many layers a new flow had over another link, and 0 once it is no longer new.
+  unsigned get_initial_layer_count(TimePoint now) const {
+    return now < created_at_ + kSegmentDuration ? initial_layer_count_ : 0;
+  }
 
  private:
   StreamPtr stream_;
   FlowKind kind_;
+  TimePoint created_at_;
+  unsigned initial_layer_count_ = 0;
   TimePoint requested_at_;
   SegmentRate copies_;
   SegmentRate broadcast_copies_;
@@ -62,12 +68,10 @@ class Flow {
   Grant grant_;
   /// The demand's first bid when it got `grant_`; nothing until then.
   std::optional<double> granted_bid_;
-  /// When the top layer goes, unless it is paid for again.
+  /// When the unpaid layers go, unless the top one is paid for again.
   TimePoint drop_at_ = TimePoint::max();
   TimePoint raise_at_;
   TimePoint raised_at_;
-  /// Grows with each drop, so that a layer that does not fit is tried ever more rarely.
-  Duration raise_delay_{};
 };
 
 }  // namespace ridgecast

@@ -65,6 +65,14 @@ double FlowTable::sum_browser_base_rates() const {
   return frame_rate;
 }
 
+unsigned FlowTable::count_arriving_layers(StreamId stream) const {
+  unsigned layer_count = 0;
+  for (auto item = flows_.lower_bound({stream, FlowKind::browser});
+       item != flows_.end() && item->first.stream == stream; ++item)
+    layer_count = std::max(layer_count, item->second.get_initial_layer_count(environment_.now()));
+  return layer_count;
+}
+
 LayerValues FlowTable::compute_upstream_bids(StreamId stream, bool is_last_hop) const {
   LayerValues sum{};
   bool is_live = false;

@@ -49,6 +49,8 @@ class FlowTable {
   }
   /// Returns the frames a second that browsers' base layers need.
   double sum_browser_base_rates() const;
+  /// Returns the most layers of `stream` that a browser which has just roamed here was getting.
+  unsigned count_arriving_layers(StreamId stream) const;
   /// Returns what is left of the bids for `stream` once this hop is paid. `is_last_hop` weights
   /// them by the stream's share of the audience.
   LayerValues compute_upstream_bids(StreamId stream, bool is_last_hop) const;

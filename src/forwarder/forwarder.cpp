@@ -101,9 +101,10 @@ class Forwarder final : public SegmentTransport {
     return state != nullptr ? state->get_ceiling(environment_.now()) : kMaxLayerCount;
   }
 
-  unsigned admit_viewer(ViewerId viewer, const StreamPtr& stream,
-                        unsigned max_layer_count) override {
-    FlowRequest request{.copy_count = 1};
+  unsigned admit_viewer(ViewerId viewer, const StreamPtr& stream, unsigned max_layer_count,
+                        unsigned received_layer_count) override {
+    FlowRequest request{.copy_count = 1,
+                        .established_layer_count = std::min(received_layer_count, max_layer_count)};
     std::fill_n(request.bids.begin(), max_layer_count, 1);
     for (const auto& face : faces_) {
       const LinkProperties& link = face->scheduler.get_face().get_properties();
@@ -269,12 +270,18 @@ class Forwarder final : public SegmentTransport {
       if (entry.get_complete_layer_count() > 0) assembler_.discard_symbols(entry.get_key());
       return table_.erase_entry(entry);
     }
-    if (const RequestTerms terms = entry.merge_terms(); !entry.is_satisfied(terms)) {
+    if (RequestTerms terms = entry.merge_terms(); !entry.is_satisfied(terms)) {
       const bool had_manifest = entry.segment != nullptr;
       local_content_.load_segment(entry, terms);
       if (!had_manifest && entry.segment != nullptr) assembler_.verify_held_symbols(*entry.segment);
       if (!entry.is_satisfied(terms) && !entry.prefetch) {
         if (!is_phone_) entry.state.bids = sum_bids(entry);
+        // A new branch for a browser that has roamed here continues with its layers.
+        for (const auto& face : faces_) {
+          terms.established_layer_count =
+              std::max<unsigned>(terms.established_layer_count,
+                                 face->flows.count_arriving_layers(entry.get_key().stream));
+        }
         requester_.update_request(entry, terms);
       }
       notify_waiters(entry);
@@ -325,12 +332,14 @@ class Forwarder final : public SegmentTransport {
     return is_active ? state : nullptr;
   }
 
+  /// A congested access channel is urgent too, since only backbone reports can name it.
   void publish_report(FaceId face, AirtimeReport report, bool is_urgent) {
     for (const auto& parts : faces_)
       report.congested_channel_id =
           std::max(report.congested_channel_id, parts->scheduler.get_congested_channel());
     if (node_.link.get_properties(face).is_backbone_radio())
-      node_.router.set_airtime_report(face, encode_airtime_report(report), is_urgent);
+      node_.router.set_airtime_report(face, encode_airtime_report(report),
+                                      is_urgent || report.congested_channel_id != 0);
     node_.router.set_viewer_count(get_usage().viewer_count);
   }
 

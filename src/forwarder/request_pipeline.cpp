@@ -104,8 +104,10 @@ tl::expected<UnicastDelivery*, ErrorCode> RequestPipeline::accept_request(
   delivery = is_refused ? nullptr : create_delivery(sender, *stream, request);
   if (delivery == nullptr) {
     environment_.counters.increment(is_refused ? "drop.over_capacity" : "drop.pending_table_full");
-    if (request.playback_layer_count > 0 || request.transfer_layer_count == 0)
+    if (request.playback_layer_count > 0 || request.transfer_layer_count == 0) {
       environment_.observer.on_base_layer_dropped({request.key, scheduler_.get_face().get_id()});
+      scheduler_.on_base_layer_refused();
+    }
     return tl::unexpected(ErrorCode::congestion);
   }
   delivery->is_for_phone = is_phone;
@@ -164,14 +166,15 @@ void RequestPipeline::admit_layers(UnicastDelivery& delivery, const BlockRequest
   if (!delivery.is_for_phone || !grant.is_broadcast || !scheduler_.has_broadcast_begun(entry))
     return;
 
-  // The flow pays for one broadcast and its repair. A phone that missed it needs a copy of its own.
+  // The flow pays for one broadcast and its repair. A phone that missed it, or has just roamed
+  // here, needs a copy of its own.
   const unsigned shared_count = scheduler_.count_shared_layers(entry, request);
   if (shared_count >= grant.ceiling || request.is_unicast_only) return;
   delivery.admitted_layer_count = shared_count;
-  if (!delivery.is_allocated) return;
+  if (!delivery.is_allocated && request.established_layer_count <= shared_count) return;
+  delivery.is_allocated = true;
   delivery.flow_kind = FlowKind::latecomers;
   flow_request.copy_count = 1;
-  flow_request.established_layer_count = 0;
   delivery.admitted_layer_count = std::clamp(
       flows.admit_request(delivery.get_flow_key(), entry.state.stream, flow_request).ceiling,
       shared_count, grant.ceiling);

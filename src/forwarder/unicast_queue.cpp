@@ -37,11 +37,12 @@ TimePoint get_due_time(const UnicastDelivery& delivery) {
 }  // namespace
 
 UnicastQueue::UnicastQueue(Environment& environment, PendingTable& table, Face& face,
-                           double max_kbps)
+                           double max_kbps, Duration layer_interval)
     : environment_(environment),
       table_(table),
       face_(face),
       max_kbps_(max_kbps),
+      layer_interval_(layer_interval),
       quotas_(kPhoneBucketCount, {kSegmentDuration / kMaxPlaybackSpeed, 4 * kMaxPlaybackSpeed}) {
   face.add_source(*this);
 }
@@ -86,7 +87,11 @@ void UnicastQueue::erase_delivery(UnicastDelivery& delivery) {
 bool UnicastQueue::try_shed_enhancement() {
   for (const auto& [receiver, deliveries] : deliveries_by_receiver_) {
     for (const auto& [key, delivery] : deliveries) {
-      if (delivery->get_entry().segment == nullptr || delivery->find_unsent_layer() == 0U) continue;
+      const RequestTerms& terms = delivery->terms;
+      const bool is_transfer = terms.playback_layer_count == 0 && terms.transfer_layer_count > 0;
+      if (!is_transfer &&
+          (delivery->get_entry().segment == nullptr || delivery->find_unsent_layer() == 0U))
+        continue;
       environment_.counters.increment("drop.enhancement_shed");
       erase_delivery(*delivery);
       return true;
@@ -209,6 +214,8 @@ std::optional<UnicastQueue::Batch> UnicastQueue::plan_batch(UnicastDelivery& del
   if (const PendingEntry& entry = delivery.get_entry();
       layer == 0 && is_burst_source(delivery) && entry.segment_number > entry.state.burst.segment)
     start = std::max(start, entry.state.burst.next_at);
+  if (layer > 0 && is_playback && is_burst_source(delivery))
+    start = std::max(start, *delivery.get_entry().segment->published_at + layer * layer_interval_);
   if (start > now) {
     face_.schedule_poll(start);
     return std::nullopt;

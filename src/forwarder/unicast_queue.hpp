@@ -8,8 +8,9 @@ namespace ridgecast {
 /// and each enhancement layer by viewers.
 class UnicastQueue final : public TrafficSource {
  public:
-  /// `max_kbps` limits what a phone shares.
-  UnicastQueue(Environment& environment, PendingTable& table, Face& face, double max_kbps);
+  /// `max_kbps` limits what a phone shares. See Tuning for `layer_interval`.
+  UnicastQueue(Environment& environment, PendingTable& table, Face& face, double max_kbps,
+               Duration layer_interval = {});
   ~UnicastQueue() override { face_.remove_source(*this); }
 
   const Face& get_face() const { return face_; }
@@ -20,7 +21,8 @@ class UnicastQueue final : public TrafficSource {
   /// Returns null if the pending table is full.
   UnicastDelivery* create_delivery(LinkAddress receiver, const StreamPtr& stream,
                                    const BlockRequest& request);
-  /// Erases one delivery that has only enhancement layers left. Returns false if there is none.
+  /// Erases one transfer, or one delivery that has only enhancement layers left. Returns false if
+  /// there is none.
   bool try_shed_enhancement();
   void erase_delivery(UnicastDelivery& delivery);
   void send_status(UnicastDelivery& delivery);
@@ -50,7 +52,7 @@ class UnicastQueue final : public TrafficSource {
   };
 
   bool is_layer_ready(const UnicastDelivery& delivery, unsigned layer) const;
-  /// Returns true if `delivery` starts a live base layer on its way over the backbone's radios.
+  /// Returns true if `delivery` starts a live segment on its way over the backbone's radios.
   bool is_burst_source(const UnicastDelivery& delivery) const;
   /// Leaves the next two hops the time to pass on the base layer that `entry` is sending.
   void delay_next_burst(const PendingEntry& entry);
@@ -66,6 +68,7 @@ class UnicastQueue final : public TrafficSource {
   PendingTable& table_;
   Face& face_;
   double max_kbps_;
+  Duration layer_interval_;
   using Deliveries = boost::unordered_flat_map<SegmentKey, std::unique_ptr<UnicastDelivery>>;
   boost::unordered_flat_map<LinkAddress, Deliveries> deliveries_by_receiver_;
   /// The deliveries that may have something to send.

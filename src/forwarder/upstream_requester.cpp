@@ -109,7 +109,7 @@ void UpstreamRequester::advance_request(PendingEntry& entry, const RequestTerms&
   const bool is_suppressed =
       is_new_neighbor ? gate != nullptr && join_broadcast(entry, sent_terms, gate->get_crowd_size(),
                                                           environment_.random)
-                      : is_beyond_repair(entry, terms, assembler_);
+                      : is_layer_unheard(entry, terms, assembler_);
   if (!is_suppressed) return send_request(entry, sent_terms);
   upstream.retry_at = get_timer(entry).get_repair_time(entry);
 }
@@ -259,8 +259,8 @@ void UpstreamRequester::on_reception(Neighbor sender, const Reception& reception
     return;
   }
   if (reception.symbol_layer > entry.get_complete_layer_count()) {
-    // The enhancement layers of a broadcast take longer, and must not postpone the base's repair.
-    if (upstream.is_broadcast && entry.get_complete_layer_count() == 0) return;
+    // The higher layers of a broadcast end later, and must not postpone a lower one's repair.
+    if (upstream.is_broadcast) return;
     // A unicast sender finishes each layer before it starts the next.
     if (!link_.get_properties(sender.face).is_access) return on_gap_detected(entry);
   }

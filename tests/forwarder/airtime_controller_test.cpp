@@ -52,7 +52,7 @@ TEST_F(AirtimeControllerTest, CrowdDisplacesTheTopLayersOfALoneViewer) {
   add_demand(1, 4);
   EXPECT_THAT(compute_ceilings(), ElementsAre(4));
   add_demand(100);
-  EXPECT_THAT(compute_ceilings(), ElementsAre(1, 4));
+  EXPECT_THAT(compute_ceilings(), ElementsAre(2, 4));
 }
 
 TEST_F(AirtimeControllerTest, LayerIsKeptAtALoadAtWhichItWouldNotBeAdded) {
@@ -67,13 +67,42 @@ TEST_F(AirtimeControllerTest, LayerIsKeptAtALoadAtWhichItWouldNotBeAdded) {
   EXPECT_THAT(compute_ceilings(), ElementsAre(3));
 }
 
-TEST_F(AirtimeControllerTest, OtherSendersLoadDoesNotProtectALessValuableLayerInAFullQueue) {
+TEST_F(AirtimeControllerTest, LayerInAFullQueueYieldsOnlyToOneWorthSeveralTimesAsMuch) {
   channel.busy_ratio = 0.5;
   channel.unicast.service_seconds = 2.2e-3;
   channel.unicast.allocated_rate = 300;
   add_demand(30, 3);
   add_demand(10, 3);
+  EXPECT_THAT(compute_ceilings(), ElementsAre(3, 3));
+  demands[0].bids.fill(60);
   EXPECT_THAT(compute_ceilings(), ElementsAre(4, 2));
+}
+
+TEST_F(AirtimeControllerTest, LayerInUseIsFreeUntilTheChannelIsCongested) {
+  channel.neighbor_count = 3;
+  channel.neighbor_total.viewer_count = 1000;
+  channel.unicast.allocated_rate = 300;
+  add_demand(1, 4);
+  channel.busy_ratio = tuning.min_priced_load;
+  EXPECT_THAT(compute_ceilings(), ElementsAre(4));
+  channel.busy_ratio = tuning.target_load;
+  EXPECT_THAT(compute_ceilings(), ElementsAre(3));
+}
+
+TEST_F(AirtimeControllerTest, NewFlowGetsRoomThatASettledOneLeaves) {
+  channel.unicast.service_seconds = 2.8e-3;
+  add_demand(100, 3);
+  EXPECT_THAT(compute_ceilings(), ElementsAre(4));
+  demands[0].is_settled = true;
+  EXPECT_THAT(compute_ceilings(), ElementsAre(3));
+}
+
+TEST_F(AirtimeControllerTest, NewBaseLayersDisplaceOthersAtOnceButASlowerQueueDoesNot) {
+  add_demand(1, 4).min_ceiling = 4;
+  channel.unicast.service_seconds = 5e-3;
+  EXPECT_THAT(compute_ceilings(), ElementsAre(4));
+  for (int index = 0; index < 26; ++index) add_demand(1);
+  EXPECT_THAT(compute_ceilings(), testing::Each(1));
 }
 
 TEST_F(AirtimeControllerTest, JammedChannelCarriesOnlyBaseLayers) {

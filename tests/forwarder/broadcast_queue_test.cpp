@@ -34,8 +34,8 @@ TEST_F(BroadcastQueueTest, SpreadsRedundantSymbolsAndEndsTheBaseLayerFirst) {
   }
   const auto last_base = std::find_if(symbols.rbegin(), symbols.rend(),
                                       [](const SentSymbol& symbol) { return symbol.layer == 0; });
-  EXPECT_NEAR(to_seconds(last_base->time - start), 1, 0.1);
-  EXPECT_NEAR(to_seconds(symbols.back().time - start), 2, 0.1);
+  EXPECT_NEAR(to_seconds(last_base->time - start), 0.6, 0.1);
+  EXPECT_NEAR(to_seconds(symbols.back().time - start), 1.2, 0.1);
   EXPECT_TRUE(statuses.back().is_broadcast);
 }
 

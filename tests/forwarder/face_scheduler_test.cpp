@@ -61,19 +61,44 @@ TEST_F(FaceSchedulerTest, BaseLayerThatStopsArrivingCausesAPauseButAnUnpublished
   EXPECT_GT(get_pause(), 0s);
 }
 
-TEST_F(FaceSchedulerTest, SaturatedAccessRadioPausesItsEnhancementLayers) {
+TEST_F(FaceSchedulerTest, SaturatedAccessRadioPausesOnlyIfNodesMakeRequestsOnIt) {
   use_access_radio();
-  const auto run_at_busy_ratio = [&](double busy_ratio) {
+  const auto run_at_busy_ratio = [&](double busy_ratio, FlowKind kind) {
+    face_scheduler.get_flows().admit_request({stream->id, kind}, stream, {.copy_count = 1});
     for (int sample = 0; sample < 20; ++sample) {
       run_for(100ms);
       radio.statistics.sampled_at = scheduler.now();
       radio.statistics.busy_time += from_seconds(0.1 * busy_ratio);
     }
   };
-  run_at_busy_ratio(0.8);
+  run_at_busy_ratio(0.96, FlowKind::browser);
   EXPECT_EQ(get_pause(), 0s);
-  run_at_busy_ratio(0.96);
+  run_at_busy_ratio(0.8, FlowKind::audience);
+  EXPECT_EQ(get_pause(), 0s);
+  run_at_busy_ratio(0.96, FlowKind::audience);
   EXPECT_GT(get_pause(), 0s);
+}
+
+TEST_F(FaceSchedulerTest, UnansweredRequestIsLateOnlyOnceItsSegmentExists) {
+  PendingEntry& entry = add_delivery(queue, 1, create_request(0)).get_entry();
+  entry.state.advance_edge(0, scheduler.now() + 2s);
+  entry.upstream.neighbor = Neighbor{0, LinkAddress{2}};
+  entry.upstream.playback_layer_count = entry.upstream.unanswered_count = 1;
+  entry.upstream.expiry = scheduler.now() + 5s;
+  run_for(2500ms);
+  EXPECT_TRUE(reported_pauses.empty());
+  run_for(500ms);
+  EXPECT_GT(get_pause(), 0s);
+}
+
+TEST_F(FaceSchedulerTest, PendingTableThatIsAboutToRefuseBaseLayersCausesAPause) {
+  SegmentNumber number = 0;
+  while (table.get_free_count() > 8) add_delivery(queue, 1, create_request(number++));
+  run_for(1s);
+  EXPECT_EQ(get_pause(), 0s);
+  while (table.get_free_count() > 2) add_delivery(queue, 1, create_request(number++));
+  run_for(200ms);
+  EXPECT_THAT(reported_pauses, testing::Contains(PauseController::kMaxPause));
 }
 
 TEST_F(FaceSchedulerTest, TransferThatWaitsCausesNoPause) {

@@ -22,10 +22,11 @@ class FlowTableTest : public StageTest {
   FlowKey key{stream->id, FlowKind::pole, 1};
 };
 
-TEST_F(FlowTableTest, DropsLayersQuicklyAndAddsThemAfterADelay) {
+TEST_F(FlowTableTest, DropsUnpaidLayersInOneStepAndAddsThemAfterADelay) {
   EXPECT_EQ(request_for(2s), 4);
   channel.unicast.service_seconds = 0.025;
-  EXPECT_EQ(request_for(3s), 1);
+  EXPECT_EQ(request_for(options.tuning.drop_delay), 4);
+  EXPECT_EQ(request_for(kSegmentDuration + 1s), 1);
   EXPECT_THAT(flows.compute_upstream_bids(stream->id, false), testing::ElementsAre(10, 0, 0, 0));
   channel.unicast.service_seconds = 1e-4;
   EXPECT_EQ(request_for(options.tuning.raise_delay / 2), 1);
@@ -90,6 +91,26 @@ TEST_F(FlowTableTest, BrowserBaseRateLeavesOutOtherFlows) {
   for (const std::uint64_t viewer : {1, 2})
     flows.admit_request({stream->id, FlowKind::browser, viewer}, stream, {.copy_count = 1});
   EXPECT_EQ(flows.sum_browser_base_rates(), 2 * compute_frame_rate(*stream, 0));
+}
+
+TEST_F(FlowTableTest, BrowserThatFillsItsBufferCountsAsOneCopy) {
+  for (int segment = 0; segment < 4; ++segment)
+    flows.admit_request({stream->id, FlowKind::browser, 1}, stream, {.copy_count = 1});
+  flows.advance_interval();
+  EXPECT_DOUBLE_EQ(flows.get_allocation().report.base_airtime,
+                   compute_frame_rate(*stream, 0) * channel.unicast.frame_seconds);
+}
+
+TEST_F(FlowTableTest, BrowserThatRoamsHereKeepsLayersThatWouldNotBeAdded) {
+  channel.busy_ratio = 0.5;
+  channel.neighbor_total.viewer_count = 1000;
+  FlowRequest request{.copy_count = 1, .bids = {1, 1, 1, 1}};
+  EXPECT_EQ(flows.admit_request({stream->id, FlowKind::browser, 1}, stream, request).ceiling, 1);
+  request.established_layer_count = 3;
+  EXPECT_EQ(flows.admit_request({stream->id, FlowKind::browser, 2}, stream, request).ceiling, 3);
+  EXPECT_EQ(flows.count_arriving_layers(stream->id), 3);
+  run_blocked_for(kSegmentDuration);
+  EXPECT_EQ(flows.count_arriving_layers(stream->id), 0);
 }
 
 TEST_F(FlowTableTest, FlowEndsWithItsRequests) {

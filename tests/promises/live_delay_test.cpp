@@ -15,7 +15,8 @@ void expect_live_delay_recovery(std::string_view client, const std::string& stra
     ASSERT_FALSE(result.sessions.empty());
     for (const Session& session : result.sessions) {
       EXPECT_EQ(session.playbacks.back().period.end, 70s);
-      EXPECT_LE(to_seconds(session.playbacks.back().live_delay), 8);
+      const Playback latest = std::ranges::max(session.playbacks, {}, &Playback::live_delay);
+      EXPECT_LE(to_seconds(latest.live_delay), 8) << "at " << to_seconds(latest.period.start);
     }
   }
 }

@@ -70,8 +70,9 @@ class ViewerScheduler::ScheduledRequest final : public Operation {
   }
 
   void limit_layers() {
-    const unsigned ceiling = owner_.transport_.admit_viewer(connection_.client->id, request_.stream,
-                                                            request_.max_layer_count);
+    const unsigned ceiling =
+        owner_.transport_.admit_viewer(connection_.client->id, request_.stream,
+                                       request_.max_layer_count, request_.received_layer_count);
     if (request_.max_layer_count == kMaxLayerCount) owner_.layer_limit_ = ceiling;
     request_.prefetch_layer_count = ceiling;
     request_.max_layer_count = request_.enhancement_timeout == 0s ? 1 : ceiling;
