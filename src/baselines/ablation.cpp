@@ -11,12 +11,12 @@
 namespace ridgecast::baselines {
 namespace {
 
-/// Ridgecast's receiver without its miss tolerance and randomised backoff: it drops layers on the
-/// first timeout and probes at a fixed interval.
+/// A receiver with a control loop of its own: it drops layers on the first timeout and probes at a
+/// fixed interval.
 class UndampedPolicy final : public LayerPolicy {
  public:
   UndampedPolicy(Environment& environment, const StreamPtr& stream)
-      : default_policy_(create_residual_loss_policy(environment, stream)) {}
+      : default_policy_(create_ceiling_policy(environment, stream)) {}
 
   unsigned choose_layer_count(unsigned ceiling, Duration /*time_until_due*/) override {
     return std::min(layer_count_, ceiling);

@@ -19,9 +19,9 @@ struct ConsumerContext {
 
 std::unique_ptr<Consumer> create_consumer(ConsumerContext context);
 
-/// Ridgecast's receiver policy. Repair hides radio loss, so a layer that was admitted and still
-/// missed its deadline means congestion: the receiver drops it, and probes again ever more slowly.
-std::unique_ptr<LayerPolicy> create_residual_loss_policy(Environment& environment,
-                                                         const StreamPtr& stream);
+/// Ridgecast's receiver policy. It requests every layer that the airtime controllers on its path
+/// admit, since a second control loop in each receiver would make a crowd oscillate.
+std::unique_ptr<LayerPolicy> create_ceiling_policy(Environment& environment,
+                                                   const StreamPtr& stream);
 
 }  // namespace ridgecast

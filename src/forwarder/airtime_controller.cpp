@@ -3,7 +3,6 @@
 #include <cmath>
 #include <numeric>
 
-#include "base/knob.hpp"
 namespace ridgecast {
 namespace {
 
@@ -96,7 +95,7 @@ void AirtimeController::set_prices(AirtimeReport& report) {
   report.busy_ratio = channel_.busy_ratio;
   // Measurements lag by seconds, so the changes that they do not show yet are added.
   const double change = channel_.neighbor_total.airtime_change + used_airtime_ - replaced_airtime_;
-  const double busy_ratio = channel_.busy_ratio + change + (channel_.neighbor_count == 0 ? KNOB(AL,0) : 0);
+  const double busy_ratio = channel_.busy_ratio + change;
   // A sender that starves between hidden neighbours finds the channel less busy than its queue.
   load_ = std::max(busy_ratio, compute_utilization(rates, false) * tuning_.target_load /
                                    tuning_.max_utilization) +
@@ -123,7 +122,7 @@ void AirtimeController::set_prices(AirtimeReport& report) {
   foreign_factor_ = std::exp(tuning_.foreign_margin * foreign_load / tuning_.price_scale);
   const double congestion =
       (std::max(load_, channel_.neighbor_total.busy_ratio + change) - tuning_.min_priced_load) /
-      (KNOB(KW,2) * (tuning_.target_load - tuning_.min_priced_load));
+      (2 * (tuning_.target_load - tuning_.min_priced_load));
   keep_factor_ = std::pow(std::clamp(congestion, 1e-3, 1.0), 2);
 }
 
@@ -173,8 +172,10 @@ AirtimeController::Plan AirtimeController::plan_layers(
     const double margin = layer < demand.used_layer_count
                               ? 0
                               : tuning_.add_utilization_margin + get_raise_margin(demand);
-    const double excess = compute_utilization(reserved, grant.is_broadcast) + compute_pause_load() +
-                          margin - tuning_.max_utilization + (grant.is_broadcast ? KNOB(BU,0.15) : channel_.neighbor_count == 0 ? KNOB(AMU,0) : KNOB(BMU,0));
+    const double utilization = compute_utilization(reserved, grant.is_broadcast);
+    // Beacons must keep room for repairs, and for the copies of viewers who arrive late.
+    const double excess = utilization + compute_pause_load() + margin -
+                          (grant.is_broadcast ? tuning_.target_load : tuning_.max_utilization);
     // A layer that does not fit costs more than its bid, the more the less it fits.
     if (excess > 0)
       grant.charges[layer] =
@@ -182,8 +183,9 @@ AirtimeController::Plan AirtimeController::plan_layers(
     if (layer >= demand.max_ceiling) grant.charges[layer] = HUGE_VAL;
     // The delay of a drop filters measurements. It does not apply to a certain overload, such as
     // new viewers' base layers cause.
-    const bool may_drop =
-        layer >= demand.min_ceiling || compute_airtime(reserved) > tuning_.target_load || excess > (grant.is_broadcast ? KNOB(BEXC,0.15) : KNOB(EXC,99));
+    const bool may_drop = layer >= demand.min_ceiling ||
+                          compute_airtime(reserved) > tuning_.target_load ||
+                          (grant.is_broadcast && utilization > tuning_.max_utilization);
     if (layer != grant.ceiling || layer >= demand.max_ceiling ||
         (may_drop && (excess > 0 || max_price <= compute_price(rates))))
       continue;

@@ -3,7 +3,6 @@
 #include <bit>
 #include <cmath>
 
-#include "base/knob.hpp"
 namespace ridgecast {
 namespace {
 
@@ -224,7 +223,7 @@ void BroadcastQueue::on_delivery_failed(BroadcastDelivery& delivery, ErrorCode r
 
 BroadcastDelivery* BroadcastQueue::create_delivery(const PendingEntry& entry) {
   auto delivery = std::make_unique<BroadcastDelivery>(
-      *this, face_.get_properties().is_backbone ? kRelayedLayerSpan : from_seconds(KNOB(SPAN,1.2)));
+      *this, face_.get_properties().is_backbone ? kRelayedLayerSpan : kLayerSpan);
   if (!table_.attach_waiter(*delivery, entry.state.stream, entry.segment_number,
                             sizeof(BroadcastDelivery) + 2 * kMaxSegmentBlocks))
     return nullptr;

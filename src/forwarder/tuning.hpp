@@ -2,7 +2,6 @@
 
 #include "base/time.hpp"
 
-#include "base/knob.hpp"
 namespace ridgecast {
 
 /// The constants of airtime allocation, the same on every site and link. A load or a utilization is
@@ -18,27 +17,27 @@ struct Tuning {
   /// Otherwise a crowd's first viewers take airtime that the next ones need for base layers.
   double viewers_per_contender = 4;
   /// The share of its bid that an average viewer pays for one hop at the target load.
-  double hop_budget = KNOB(HB, 0.3);
+  double hop_budget = 0.3;
   /// A layer in use pays nothing below this load, and the whole price as far above the target. So
   /// only congestion removes it, and not a mere change in the number of viewers.
-  double min_priced_load = KNOB(MINP, 0.65);
+  double min_priced_load = 0.65;
   /// A new layer must be worth its price at a load that is higher by this many times the load that
   /// this face does not control. The margin is the room for a burst of new viewers.
-  double foreign_margin = KNOB(FM, 0.45);
+  double foreign_margin = 0.45;
   /// A flow that has settled gets another layer only with this much more load and utilization to
   /// spare, so that free airtime goes to new flows first and a climb is seldom undone.
-  double raise_margin = KNOB(RM, 0.16);
+  double raise_margin = 0.16;
   /// How many senders nearby, this one included, relay a layer or decide alike at the same time.
   double max_sender_count = 8;
   /// The most utilization of a driver queue with the layers that are kept. New ones need
   /// `add_utilization_margin` more room.
-  double max_utilization = KNOB(MU, 0.96);
-  double add_utilization_margin = KNOB(AU, 0.04);
+  double max_utilization = 0.96;
+  double add_utilization_margin = 0.04;
   /// Within `barrier_width` of the highest busy ratio that a radio reports, the price also grows
   /// with the inverse square of the distance, by at most `max_barrier_factor`.
   double saturated_busy_ratio = 0.97;
   double barrier_width = 0.12;
-  double max_barrier_factor = KNOB(BAR, 25);
+  double max_barrier_factor = 25;
   /// Neighbours learn at once of a change in this face's airtime by more than this share.
   double urgent_airtime_change = 0.02;
   /// A feed's bid at a pole grows with this power of its viewers there, so that popular feeds do
@@ -46,7 +45,7 @@ struct Tuning {
   double audience_exponent = 0.5;
   double typical_audience_share = 0.25;
   /// The most that one viewer of a clip bids, because later viewers find its segments in the cache.
-  double max_clip_bid = KNOB(CLIP, 3);
+  double max_clip_bid = 3;
   /// The share of the channel that transfers get under any load, so that custody keeps up with a
   /// camera.
   double min_transfer_share = 0.05;
@@ -58,10 +57,10 @@ struct Tuning {
 
   /// A layer is dropped once it has been unpaid for this long, and up to a segment duration more. A
   /// pulse of 1 s has then left the estimator's window of 4 s.
-  Duration drop_delay = from_seconds(KNOB(DD,5));
+  Duration drop_delay = 5s;
   /// A dropped layer is not added again for one to two times this long, which is several times the
   /// loop's whole delay.
-  Duration raise_delay = from_seconds(KNOB(RD,15));
+  Duration raise_delay = 15s;
   /// A camera starts each enhancement layer this long after the one below it. Sent at once, they
   /// would saturate the channel while the base layer is still on its way.
   Duration layer_interval = 250ms;
@@ -69,13 +68,13 @@ struct Tuning {
   /// channel is idle, one gets a base-only segment for each `catch_up_airtime` that its base layer
   /// takes.
   double catch_up_airtime = 0.002;
-  double max_catch_up_count = KNOB(CU, 2);
+  double max_catch_up_count = 2;
 
   /// Above this recent busy ratio, phones' requests for base layers count as late. Broadcasts go
   /// before them, so a sudden interferer leaves them no airtime.
-  double max_access_busy_ratio = KNOB(MAB, 0.9);
+  double max_access_busy_ratio = 0.9;
   /// The load that a constant pause adds. It grows with the square of the paused share of the time.
-  double pause_load = KNOB(PL, 0.5);
+  double pause_load = 0.5;
 };
 
 }  // namespace ridgecast

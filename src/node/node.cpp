@@ -39,9 +39,9 @@ struct Node::Parts {
     transport = strategy.create_transport ? strategy.create_transport(transport_context)
                                           : create_forwarder(transport_context);
     directory->add_removal_listener([this](StreamId stream) { transport->purge_stream(stream); });
-    consumer = create_consumer({environment, *directory, *transport,
-                                strategy.create_layer_policy ? strategy.create_layer_policy
-                                                             : create_residual_loss_policy});
+    consumer = create_consumer(
+        {environment, *directory, *transport,
+         strategy.create_layer_policy ? strategy.create_layer_policy : create_ceiling_policy});
     interest_plane =
         create_interest_plane({environment, link, *router, *router, *directory, *transport, trust,
                                config.identity, config.pending_limit});

@@ -99,6 +99,8 @@ class ViewerScheduler::ScheduledRequest final : public Operation {
           [&](const Manifest::Layer& layer) { return (spare_bytes -= layer.payload_size) >= 0; });
       segment_.layers.resize(std::clamp<std::size_t>(fitting_count, 1, segment_.layers.size()));
     }
+    // Phones acknowledge as best effort, and would starve behind long responses sent as video.
+    if (segment_.layers.size() > 1) category = AccessCategory::best_effort;
     ticket_.reset();
     const auto published_at = owner_.transport_.estimate_publication_time(segment_.manifest->key);
     connection_.send_response({std::move(segment_), category, {}, published_at});
