@@ -136,7 +136,8 @@ TEST_F(AirtimeControllerTest, AudienceIsBroadcastOnlyIfThatSavesAirtime) {
 
 TEST_F(AirtimeControllerTest, SmallAudienceLeavesFullBeaconsToALargeOne) {
   channel = {.unicast = {.frame_seconds = 1e-4, .service_seconds = 1e-4},
-             .broadcast = {.frame_seconds = 3e-4, .service_seconds = 2e-3}};
+             .broadcast = {.frame_seconds = 3e-4, .service_seconds = 2e-3 / 1.2}};
+  // One audience's layers take 0.75 of the beacons, just below the limit for a new layer.
   add_audience(8);
   add_audience(200);
   EXPECT_THAT(compute_ceilings(), ElementsAre(4, 4));
