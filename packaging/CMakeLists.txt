@@ -2,7 +2,7 @@ configure_file(ridgecastd.service.in ridgecastd.service @ONLY)
 install(FILES ${CMAKE_CURRENT_BINARY_DIR}/ridgecastd.service DESTINATION lib/systemd/system)
 install(FILES 60-ridgecast.conf DESTINATION lib/sysctl.d)
 install(DIRECTORY ../web/dist/ DESTINATION share/ridgecast/web)
-install(DIRECTORY ../scenarios DESTINATION share/ridgecast)
+install(DIRECTORY ../scenarios monitoring DESTINATION share/ridgecast)
 install(DIRECTORY ../docs/ ../examples TYPE DOC)
 install(FILES ridgecastd.toml DESTINATION ${CMAKE_INSTALL_DOCDIR}/examples)
 

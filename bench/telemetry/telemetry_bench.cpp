@@ -1,5 +1,6 @@
 // Simulates a scenario with and without an operator at one pole, and compares the busy time of the
 // backbone channel. Cameras and viewers are removed, because their variance would hide the effect.
+// Each pole is given sessions of kStageCount stages, so that its report has the size of a busy one.
 
 #include <fmt/format.h>
 
@@ -13,6 +14,7 @@ namespace ridgecast::testbed {
 namespace {
 
 constexpr Interval kWatchPeriod{30s, 210s};
+constexpr std::uint32_t kStageCount = 9;
 
 /// Returns the percentage of kWatchPeriod in which each pole's backbone channel was busy.
 std::vector<double> measure_busy_percentages(const SitePlan& plan,
@@ -21,7 +23,12 @@ std::vector<double> measure_busy_percentages(const SitePlan& plan,
   AlertLog log{.pole = operator_pole, .start = kWatchPeriod.start};
   run_simulation(
       plan, {.output_directory = output_directory, .is_audit_enabled = false, .thread_count = 1},
-      create_telemetry_factory(log));
+      [&](NodeIndex index, Node& node) {
+        for (std::uint32_t stage = 1; stage <= kStageCount; ++stage)
+          node.get_audience().add_ended_session(stage,
+                                                {audience::StageId{stage}, {.has_started = true}});
+        return create_telemetry_factory(log)(index, node);
+      });
   if (operator_pole) {
     fmt::print("{} of {} poles have a current report; {} alerts\n",
                std::ranges::count_if(log.last_nodes, &telemetry::PoleStatus::has_current_report),

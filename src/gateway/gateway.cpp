@@ -8,6 +8,7 @@
 #include "gateway/page_socket.hpp"
 #include "gateway/portal_routes.hpp"
 #include "gateway/responses.hpp"
+#include "gateway/site_metrics.hpp"
 #include "interest/interest_plane.hpp"
 
 namespace ridgecast::gateway {
@@ -160,11 +161,18 @@ void Gateway::route_operator_request(http::Exchange& exchange, std::string_view 
 void Gateway::serve_metrics(http::Exchange& exchange) {
   const auto access = authorize_operator(exchange.get_request(), config_.operator_token_digest);
   if (!access) return send_error(exchange, access.error());
+  const std::string_view scope =
+      QueryReader(exchange.get_request()).read_text("scope").value_or("site");
+  if (scope != "site" && scope != "node")
+    return send_error(exchange, {ErrorCode::invalid_input, "scope must be site or node"});
   const GatewayUsage usage{server_.get_connection_count(), estimate_viewer_count(),
                            viewer_scheduler_.get_layer_limit(),
                            viewer_scheduler_.estimate_byte_capacity()};
-  exchange.send_response({.content_type = "text/plain; version=0.0.4",
-                          .body = http::create_body(format_metrics(collect_status(node_), usage))});
+  MetricList metrics;
+  add_local_metrics(metrics, collect_status(node_), usage);
+  if (collector_ != nullptr && scope == "site") add_site_metrics(metrics, *collector_);
+  exchange.send_response(
+      {.content_type = "text/plain; version=0.0.4", .body = http::create_body(metrics.to_text())});
 }
 
 void Gateway::open_ndn_face(http::Exchange& exchange) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "control/status.hpp"
+#include "gateway/metric_list.hpp"
 
 namespace ridgecast::gateway {
 
@@ -11,7 +12,7 @@ struct GatewayUsage {
   double byte_capacity = 0;
 };
 
-/// Returns the metrics in the Prometheus text format. None names a stream or a client.
-std::string format_metrics(const NodeStatus& status, const GatewayUsage& gateway);
+/// Adds the metrics of this node alone. None names a stream or a client.
+void add_local_metrics(MetricList& metrics, const NodeStatus& status, const GatewayUsage& gateway);
 
 }  // namespace ridgecast::gateway

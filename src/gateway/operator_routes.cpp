@@ -55,6 +55,7 @@ void serve_site_map(http::Exchange& exchange, telemetry::Collector& collector,
   exchange.send_response(
       create_json_response({{"poles", poles},
                             {"cameras", cameras},
+                            {"audience", sum_site_audience(nodes, collector.get_feeds())},
                             {"alerts", telemetry::find_alerts(nodes, collector.estimate_date())},
                             {"can_inject_faults", can_inject_faults}}));
 }

@@ -5,12 +5,15 @@
 
 #include "control/json.hpp"
 #include "telemetry/alerts.hpp"
+#include "telemetry/site_audience.hpp"
 
 namespace ridgecast::telemetry {
 
 BOOST_DESCRIBE_STRUCT(PoleStatus, (),
-                      (id, label, is_local, is_silent, is_cut_off, is_stale, report, report_age,
-                       feeds, key_expires_at))
+                      (id, label, position, is_local, is_silent, is_dead, is_cut_off, is_stale,
+                       report, report_age, feeds, key_expires_at))
+BOOST_DESCRIBE_STRUCT(StageSummary, (), (name, title, counts))
+BOOST_DESCRIBE_STRUCT(SiteAudience, (), (total, stages))
 BOOST_DESCRIBE_STRUCT(Alert, (), (pole, cause, is_critical, message))
 
 inline void to_json(Json& json, ReleaseState state) {
@@ -29,3 +32,8 @@ void to_json(Json& json, const Struct& value) {
 }
 
 }  // namespace ridgecast::telemetry
+
+namespace ridgecast::audience {
+// nlohmann::json finds it by argument-dependent lookup.
+using telemetry::to_json;
+}  // namespace ridgecast::audience

@@ -1,7 +1,5 @@
 #include "gateway/web_services.hpp"
 
-#include <cmath>
-
 #include "runtime/files.hpp"
 
 namespace ridgecast::gateway {
@@ -14,10 +12,7 @@ WebServices::WebServices(EventLoop& loop, Node& node, const DaemonConfig& config
     }};
     details.get_release_report = std::move(get_release_report);
     details.has_battery = !config.battery_path.empty();
-    if (const auto& position = config.node.position) {
-      details.position = {static_cast<std::int32_t>(std::round(position->x)),
-                          static_cast<std::int32_t>(std::round(position->y))};
-    }
+    details.position = telemetry::to_map_position(config.node.position);
     telemetry_.emplace(node, std::move(details));
   }
   if (config.gateway) {

@@ -70,6 +70,7 @@ struct Node::Parts {
   std::unique_ptr<Router> router;
   std::unique_ptr<Directory> directory;
   LocalAnnouncements announcements;
+  audience::AudienceLedger audience{environment};
   SegmentStore segment_store;
   std::unique_ptr<cell::Cell> cell;
   std::unique_ptr<SegmentTransport> transport;
@@ -124,6 +125,7 @@ Consumer& Node::get_consumer() { return *parts_->consumer; }
 Producer* Node::get_producer() { return parts_->producer.get(); }
 Directory& Node::get_directory() { return *parts_->directory; }
 LocalAnnouncements& Node::get_announcements() { return parts_->announcements; }
+audience::AudienceLedger& Node::get_audience() { return parts_->audience; }
 InventoryService& Node::get_inventory_service() { return *parts_->inventory_service; }
 Router& Node::get_router() { return *parts_->router; }
 TrustStore& Node::get_trust_store() { return parts_->trust; }

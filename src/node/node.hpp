@@ -1,5 +1,6 @@
 #pragma once
 
+#include "audience/ledger.hpp"
 #include "cell/cell.hpp"
 #include "consumer/consumer.hpp"
 #include "consumer/layer_policy.hpp"
@@ -58,6 +59,7 @@ class Node {
   Producer* get_producer();
   Directory& get_directory();
   LocalAnnouncements& get_announcements();
+  audience::AudienceLedger& get_audience();
   InventoryService& get_inventory_service();
   Router& get_router();
   TrustStore& get_trust_store();

@@ -36,16 +36,22 @@ Milliseconds clamp(Milliseconds value, Milliseconds low, Milliseconds high) {
 }  // namespace
 
 void PlayerPolicy::start_watching(Milliseconds now, int first_segment) {
-  stop_watching();
-  state_ = ViewerState::starting;
+  begin_request(ViewerState::starting, now);
   next_segment_ = first_segment;
   buffer_end_ = changed_at_ = now;
   next_attempt_at_ = get_min(next_attempt_at_, now + kMinReplyTimeout);
 }
 
-void PlayerPolicy::stop_watching() {
+void PlayerPolicy::stop_watching(Milliseconds now) { begin_request(ViewerState::idle, now); }
+
+void PlayerPolicy::set_state(ViewerState state, Milliseconds time) {
+  state_ = state;
+  meter_.set_state(state, time);
+}
+
+void PlayerPolicy::begin_request(ViewerState state, Milliseconds now) {
   ++request_id_;
-  state_ = ViewerState::idle;
+  set_state(state, now);
   start_at_ = kNever;
   is_refused_ = has_ended_ = false;
   is_subscription_due_ = true;
@@ -64,7 +70,7 @@ void PlayerPolicy::update_playback(Milliseconds now, Milliseconds buffered_time,
       state_ == ViewerState::stalled)
     return;
   if (state != state_ || is_paused) changed_at_ = now;
-  state_ = state;
+  set_state(state, now);
   buffer_end_ = now + buffered_time;
   is_status_due_ = true;
 }
@@ -72,12 +78,14 @@ void PlayerPolicy::update_playback(Milliseconds now, Milliseconds buffered_time,
 void PlayerPolicy::on_connection_opened(Milliseconds now) {
   is_open_ = is_subscription_due_ = true;
   is_opening_ = false;
+  meter_.on_connection_opened();
   on_message(now);
 }
 
 void PlayerPolicy::on_connection_closed() { is_open_ = false; }
 
 void PlayerPolicy::on_message(Milliseconds now) {
+  meter_.on_message();
   heard_at_ = now;
   unanswered_since_ = kNever;
 }
@@ -85,6 +93,8 @@ void PlayerPolicy::on_message(Milliseconds now) {
 void PlayerPolicy::on_segment(Milliseconds now, int number, bool is_jump, Milliseconds start_time) {
   if (state_ == ViewerState::idle) return;
   is_refused_ = false;
+  if (is_jump && next_segment_ != kDefaultSegment && number > next_segment_)
+    meter_.record_skip((number - next_segment_) * kSegmentTime);
   next_segment_ = number + 1;
   if (state_ == ViewerState::paused) {
     buffer_end_ = (is_jump ? changed_at_ : buffer_end_) + kSegmentTime;
@@ -93,7 +103,7 @@ void PlayerPolicy::on_segment(Milliseconds now, int number, bool is_jump, Millis
   if (state_ == ViewerState::starting && start_at_ == kNever)
     buffer_end_ = start_at_ = clamp(start_time, now, changed_at_ + kMaxStartTime);
   if (state_ == ViewerState::stalled) {
-    state_ = ViewerState::playing;
+    set_state(ViewerState::playing, now);
     is_status_due_ = true;
   }
   const bool is_replaced = is_jump && state_ != ViewerState::starting;
@@ -110,7 +120,7 @@ Action PlayerPolicy::poll_playback(Milliseconds now, bool has_next_copy) {
   if (state_ == ViewerState::idle) return Action::none;
   if (is_due(now, start_at_)) {
     start_at_ = kNever;
-    if (state_ == ViewerState::starting) state_ = ViewerState::playing;
+    if (state_ == ViewerState::starting) set_state(ViewerState::playing, now);
     is_status_due_ = true;
     return Action::start_playback;
   }
@@ -123,7 +133,7 @@ Action PlayerPolicy::poll_playback(Milliseconds now, bool has_next_copy) {
     return Action::load_copy;
   }
   if (state_ == ViewerState::playing && !has_ended_ && is_due(now, buffer_end_)) {
-    state_ = ViewerState::stalled;
+    set_state(ViewerState::stalled, buffer_end_);
     changed_at_ = buffer_end_;
     is_status_due_ = true;
   }

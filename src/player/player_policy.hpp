@@ -1,10 +1,9 @@
 #pragma once
 
+#include "player/session_meter.hpp"
+
 // This module is also compiled to JavaScript for the page, so it includes no library header.
 namespace ridgecast::player {
-
-/// A time on the page's monotonic clock, or a duration.
-using Milliseconds = double;
 
 /// The segment number with which a page lets the pole choose where to start.
 inline constexpr int kDefaultSegment = -1;
@@ -15,8 +14,6 @@ inline constexpr Milliseconds kMaxStartTime = 1500;
 /// A pole answers a page that needs no video only if it has sent it nothing for nearly this long.
 /// A reset reveals a roam just as well, and saves a third of a ping's airtime.
 inline constexpr Milliseconds kIdleAnswerTime = 15'000;
-
-enum class ViewerState : unsigned char { idle, starting, playing, stalled, paused };
 
 /// What a page tells its pole in every message.
 struct PlayerStatus {
@@ -54,7 +51,7 @@ class PlayerPolicy {
  public:
   /// Starts a video or seeks in it. The caller discards what it has buffered.
   void start_watching(Milliseconds now, int first_segment);
-  void stop_watching();
+  void stop_watching(Milliseconds now);
   /// The subscription has changed in another way, such as its layer limit.
   void on_subscription_changed() { is_subscription_due_ = true; }
   /// Corrects the policy's own model of playback, which assumes real time. `is_frozen` is true if
@@ -78,7 +75,10 @@ class PlayerPolicy {
     is_subscription_due_ = true;
   }
   /// The pole has no room. It starts the video by itself when it has.
-  void on_refusal() { is_refused_ = true; }
+  void on_refusal() {
+    is_refused_ = true;
+    meter_.record_refusal();
+  }
   /// The pole has sent the last segment.
   void on_end() { has_ended_ = true; }
 
@@ -88,10 +88,14 @@ class PlayerPolicy {
   Milliseconds get_timeout() const { return timeout_; }
   PlayerStatus get_status(Milliseconds now) const;
   bool is_refused() const { return is_refused_; }
+  /// Each message also carries the running session and the ended ones, from this meter.
+  SessionMeter& get_meter() { return meter_; }
 
  private:
   static constexpr Milliseconds kNever = 1e300;
 
+  void begin_request(ViewerState state, Milliseconds now);
+  void set_state(ViewerState state, Milliseconds time);
   Action poll_playback(Milliseconds now, bool has_next_copy);
   Action poll_connection(Milliseconds now);
   Action send_message(Milliseconds now, Action action);
@@ -113,6 +117,7 @@ class PlayerPolicy {
   Milliseconds start_at_ = kNever;
   bool is_refused_ = false;
   bool has_ended_ = false;
+  SessionMeter meter_;
 
   ViewerState reported_state_ = ViewerState::idle;
   bool is_open_ = false;

@@ -19,6 +19,9 @@ constexpr Duration kMaxBaseBacklog = 30s;
 /// Enhancement layers yield to viewers, so they may wait longer.
 constexpr Duration kMaxBacklog = 5min;
 constexpr SiteTime kKeyExpiryWarningPeriod = 48h;
+/// A pole's sessions raise an alert beyond both of these limits.
+constexpr std::int64_t kMaxBadSessionCount = 9;
+constexpr std::int64_t kMaxBadSessionPercent = 10;
 constexpr std::size_t kMaxListedLabelCount = 5;
 
 using NodeGroup = std::vector<const PoleStatus*>;
@@ -40,12 +43,17 @@ void append_silence_alerts(std::vector<Alert>& alerts, const std::vector<PoleSta
   NodeGroup cut_off_nodes;
   for (const PoleStatus& node : nodes) {
     const std::string feeds = fmt::to_string(fmt::join(node.feeds, ", "));
+    const Percent battery_percent = node.report ? node.report->battery_percent.value_or(100) : 100;
     if (node.is_cut_off && node.is_pole) {
       cut_off_nodes.push_back(&node);
     } else if (node.is_cut_off) {
       alerts.push_back(
           {node.id, cut_off, false,
            fmt::format("Cut off, with its feed {}. Restore the dead poles first.", feeds)});
+    } else if (node.is_dead && node.is_pole && battery_percent < kCriticalBatteryPercent) {
+      alerts.push_back({node.id, flat_battery, true,
+                        fmt::format("Silent, with its battery last at {}%. Swap the battery.",
+                                    battery_percent)});
     } else if (node.is_dead && node.is_pole) {
       alerts.push_back(
           {node.id, dead_pole, true, "Silent. Check its power and its backbone antenna."});
@@ -174,6 +182,17 @@ std::vector<Alert> find_report_alerts(NodeId id, const PoleReport& report) {
         refused_viewers, false,
         fmt::format("Refused viewers: {} of their requests in a minute. Add a pole beside it.",
                     report.refusal_count));
+  }
+  // Refusals have their own alert.
+  const AudienceCounts audience = sum_stages(report.audience);
+  const std::int64_t admitted_count = std::int64_t{audience.session_count} - audience.refused_count;
+  if (const std::int64_t bad_count = admitted_count - audience.good_count;
+      bad_count > kMaxBadSessionCount && 100 * bad_count > kMaxBadSessionPercent * admitted_count) {
+    add_alert(
+        bad_sessions, false,
+        fmt::format("Poor video: {} of {} sessions started slowly, froze or ran late. Check its "
+                    "airtime and its links.",
+                    bad_count, admitted_count));
   }
   return alerts;
 }

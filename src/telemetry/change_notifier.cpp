@@ -17,6 +17,9 @@ void ChangeNotifier::spread_subscription(const Subscription& subscription,
       renew_subscriber(subscription.collector, std::chrono::seconds(subscription.lifetime_seconds));
   if (!subscriber || std::exchange(subscriber->nonce, subscription.nonce) == subscription.nonce)
     return;
+  // A collector subscribes again after a restart, when it has forgotten the earlier notices.
+  subscriber->summary = {};
+  subscriber->change = ReportChange::none;
   if ((sender && !is_pole_) || !floods_.try_consume(environment_.now())) return;
   const Bytes body = encode_subscription(subscription);
   for (const NeighborInfo& neighbor : neighbors_.list_neighbors()) {

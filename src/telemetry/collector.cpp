@@ -17,11 +17,14 @@ constexpr unsigned kMaxEarlyBatchSize = 15;
 constexpr unsigned kMaxEarlyPollCount = 100;
 constexpr unsigned kRepaymentCount = 2;
 constexpr Duration kMinPollInterval = 2s;
+/// A subscription does not reach the nodes that have no route, and they could not answer it.
+constexpr double kResubscriptionGrowth = 1.25;
 constexpr Duration kLifetimeMargin = 10s;
-constexpr Duration kActivePeriod = 5s;
 constexpr unsigned kMaxUnansweredCount = 4;
 /// How long the notices of a dead node's neighbours may lag behind the retraction of its route.
 constexpr Duration kDiagnosisDelay = 2s;
+/// A pole that has just started takes this long to learn its routes.
+constexpr Duration kConvergenceTime = 8s;
 
 }  // namespace
 
@@ -36,15 +39,19 @@ Collector::Collector(Environment& environment, RouteView& routes, DatagramTransp
       local_id_(local_id),
       subscribe_(std::move(subscribe)),
       early_polls_(kBatchInterval / kRepaymentCount, kMaxEarlyPollCount),
-      poll_timer_(environment.scheduler, [this] { poll_due_nodes(); }) {}
+      poll_timer_(environment.scheduler, [this] { poll_due_nodes(); }) {
+  for (const auto& [id, placement] : layout_.get_placements()) {
+    if (placement.is_pole) find_or_add_entry(id);
+  }
+}
 
-std::vector<PoleStatus> Collector::list_nodes() {
+std::vector<PoleStatus> Collector::list_nodes(Duration active_period) {
   const TimePoint now = environment_.now();
   refresh_entries();
-  active_until_ = now + kActivePeriod;
+  active_until_ = std::max(active_until_, now + active_period);
   if (!poll_timer_.is_running()) {
     poll_timer_.start_after(0s);
-    subscribe_(get_report_lifetime());
+    subscribed_count_ = 0;
   }
 
   std::set<NodeId> lost_poles;
@@ -54,6 +61,9 @@ std::vector<PoleStatus> Collector::list_nodes() {
   std::vector<PoleStatus> nodes;
   for (const auto& [id, entry] : entries_) {
     PoleStatus& node = nodes.emplace_back(entry.status);
+    SiteLayout::Placement placement = layout_.get_placement(id);
+    node.position = placement.position;
+    if (node.label.empty()) node.label = std::move(placement.label);
     if (const CertificatePtr certificate = trust_.find_certificate(id)) {
       node.label = certificate->label;
       node.key_expires_at = certificate->not_after;
@@ -62,7 +72,8 @@ std::vector<PoleStatus> Collector::list_nodes() {
     if (node.report) node.report_age = now - entry.received_at;
     node.is_stale = node.is_silent || node.report_age > get_report_lifetime();
     if (node.has_route) continue;
-    const bool is_settled = now >= entry.last_routed_at + kBatchInterval + kDiagnosisDelay;
+    const bool is_settled = now >= std::max(entry.last_routed_at + kBatchInterval + kDiagnosisDelay,
+                                            started_at_ + kConvergenceTime);
     node.is_dead = node.is_pole ? lost_poles.contains(id)
                                 : is_settled && (!node.report || has_reachable_neighbor(node));
     node.is_cut_off = is_settled && !node.is_dead;
@@ -99,9 +110,7 @@ void Collector::on_notice_received(NodeId source, const ChangeNotice& notice) {
   entry.lost_poles = notice.lost_poles;
   for (const NodeId id : notice.lost_poles) {
     // Only a report has the label.
-    const auto lost = entries_.find(id);
-    if (lost == entries_.end() || lost->second.status.label.empty())
-      entry.change = ReportChange::alerts;
+    if (layout_.get_placement(id).label.empty()) entry.change = ReportChange::alerts;
   }
 }
 
@@ -131,14 +140,28 @@ void Collector::refresh_entries() {
     const bool has_route = id == local_id_ || routes_.find_route(id);
     if (has_route) entry.last_routed_at = environment_.now();
     if (std::exchange(entry.status.has_route, has_route) == has_route) continue;
-    entry.change = ReportChange::alerts;
+    // The first routes after a restart must not use up the early Interests.
+    if (environment_.now() >= started_at_ + kConvergenceTime) entry.change = ReportChange::alerts;
     entry.unanswered_count = 0;
     entry.lost_poles.clear();
   }
   std::erase_if(entries_, [this](const auto& item) {
     const PoleStatus& node = item.second.status;
-    return trust_.is_revoked(node.id) || (!node.is_pole && !node.has_route && node.feeds.empty());
+    const bool is_gone =
+        trust_.is_revoked(node.id) || (!node.is_pole && !node.has_route && node.feeds.empty());
+    if (is_gone) layout_.erase_placement(node.id);
+    return is_gone;
   });
+}
+
+void Collector::renew_subscription() {
+  const std::ptrdiff_t routed_count = std::ssize(routes_.list_routes()) + 1;
+  subscribed_count_ = std::min(subscribed_count_, routed_count);
+  if (routed_count <= kResubscriptionGrowth * static_cast<double>(subscribed_count_) ||
+      !subscriptions_.try_consume(environment_.now()))
+    return;
+  subscribed_count_ = routed_count;
+  subscribe_(get_report_lifetime());
 }
 
 Duration Collector::get_report_lifetime() const {
@@ -155,6 +178,10 @@ void Collector::poll_due_nodes() {
   const TimePoint now = environment_.now();
   if (now >= active_until_) return;
   poll_timer_.start_after(kBatchInterval);
+  refresh_entries();
+  renew_subscription();
+  for (const auto& [id, entry] : entries_)
+    if (!entry.status.is_pole) locate_publisher(entry.status);
   catalog_query_ = directory_.list_catalog({.kind = StreamKind::live}, kBatchInterval,
                                            [this](const Result<CatalogPage>& page) {
                                              if (page) live_streams_ = page->streams;
@@ -199,7 +226,7 @@ void Collector::send_interest(Entry& entry) {
     entry.pending_names.erase(entry.pending_names.begin());
   entry.pending_names.push_back(
       make_report_prefix(trust_.get_site_certificate()->prefix, entry.status.id)
-          .append_number(ndn::component_type::kGeneric, environment_.random.draw_bits()));
+          .append_number(kExtendedNonceType, environment_.random.draw_bits()));
   const auto lifetime = duration_cast<std::chrono::milliseconds>(get_report_lifetime());
   datagrams_.send_datagram(
       entry.status.id, DatagramPort::telemetry,
@@ -221,12 +248,39 @@ void Collector::accept_report(Entry& entry, const ndn::Data& data) {
   entry.change = ReportChange::none;
   entry.unanswered_count = 0;
   entry.pending_names.clear();
+  const PoleReport& report = content->report;
+  if (entry.status.is_pole || report.position)
+    layout_.set_placement(entry.status.id, {signer->label, entry.status.is_pole, report.position});
   if (!entry.status.is_pole) return;
-  entry.lost_poles = list_lost_pole_ids(content->report);
-  for (const LostPole& lost_pole : content->report.lost_poles) {
-    Entry* lost_entry = find_or_add_entry(lost_pole.id);
-    if (lost_entry && lost_entry->status.label.empty()) lost_entry->status.label = lost_pole.label;
+  entry.lost_poles = list_lost_pole_ids(report);
+  add_lost_poles(report);
+}
+
+void Collector::add_lost_poles(const PoleReport& report) {
+  for (std::size_t index = 0; index < report.lost_poles.size(); ++index) {
+    const auto& [id, label] = report.lost_poles[index];
+    if (trust_.is_revoked(id) || !find_or_add_entry(id)) continue;
+    SiteLayout::Placement placement = layout_.get_placement(id);
+    if (placement.label.empty()) placement.label = label;
+    if (!placement.position && index < report.lost_positions.size())
+      placement.position = report.lost_positions[index];
+    layout_.set_placement(id, placement);
   }
+}
+
+void Collector::locate_publisher(const PoleStatus& publisher) {
+  if (!publisher.report || publisher.report->position) return;
+  bool is_waiting = false;
+  for (const LinkReport& link : publisher.report->links) {
+    const auto found = entries_.find(link.neighbor);
+    if (found == entries_.end() || layout_.get_placement(link.neighbor).position) continue;
+    Entry& pole = found->second;
+    if (pole.status.report || !pole.status.has_route || pole.unanswered_count > 1) continue;
+    pole.change = std::max(pole.change, ReportChange::load);
+    is_waiting = true;
+  }
+  if (!is_waiting)
+    layout_.estimate_placement(publisher.id, publisher.label, publisher.report->links);
 }
 
 }  // namespace ridgecast::telemetry

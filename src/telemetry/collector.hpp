@@ -6,6 +6,7 @@
 #include "directory/directory.hpp"
 #include "ndn/data.hpp"
 #include "telemetry/pole_status.hpp"
+#include "telemetry/site_layout.hpp"
 
 namespace ridgecast::telemetry {
 
@@ -19,10 +20,12 @@ class Collector {
             std::function<void(Duration lifetime)> subscribe);
 
   /// Returns every known pole, every reachable publisher and the publisher of every running feed.
-  /// It keeps the collection running for a few seconds.
-  std::vector<PoleStatus> list_nodes();
+  /// It keeps the collection running for `active_period`.
+  std::vector<PoleStatus> list_nodes(Duration active_period = 5s);
   /// As list_nodes(), without the publishers.
   std::vector<PoleStatus> list_poles();
+  /// Returns the latest version of each feed, as of the last second of collection.
+  const std::vector<StreamPtr>& get_feeds() const { return live_streams_; }
   /// Returns site time or the local wall clock, whichever is later.
   SiteTime estimate_date() const;
 
@@ -46,6 +49,8 @@ class Collector {
   /// Returns null if the table is full.
   Entry* find_or_add_entry(NodeId id, bool is_pole = true);
   void refresh_entries();
+  /// Subscribes at the start of a collection, and again once much more of the site is reachable.
+  void renew_subscription();
   /// Returns the time within which each reachable node is asked again, with a margin.
   Duration get_report_lifetime() const;
   /// Returns true if a pole to which `status` has reported a link has a route.
@@ -55,6 +60,9 @@ class Collector {
   Entry* select_next_entry(ReportChange min_change);
   void send_interest(Entry& entry);
   void accept_report(Entry& entry, const ndn::Data& data);
+  void add_lost_poles(const PoleReport& report);
+  /// Estimates the position of a publisher once the poles around it have reported theirs.
+  void locate_publisher(const PoleStatus& publisher);
 
   Environment& environment_;
   RouteView& routes_;
@@ -63,12 +71,17 @@ class Collector {
   TrustStore& trust_;
   std::optional<NodeId> local_id_;
   std::function<void(Duration)> subscribe_;
+  SiteLayout layout_{environment_};
   std::map<NodeId, Entry> entries_;
+  /// The fewest nodes that have had a route since the last subscription.
+  std::ptrdiff_t subscribed_count_ = 0;
+  TokenBucket subscriptions_{5s, 2};
   std::vector<StreamPtr> live_streams_;
   OperationHandle catalog_query_;
   TokenBucket early_polls_;
   /// The early Interests that the regular ones have yet to make up for.
   unsigned borrowed_count_ = 0;
+  TimePoint started_at_ = environment_.now();
   TimePoint active_until_;
   Timer poll_timer_;
 };

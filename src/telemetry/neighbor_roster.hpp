@@ -5,20 +5,38 @@
 
 namespace ridgecast::telemetry {
 
-/// The poles that have been neighbours of this one, kept on disk. Through it, an operator learns of
-/// a pole that failed while nobody was collecting telemetry.
+/// The poles that have been neighbours of this one, kept on disk. Through it, an operator learns
+/// the name and the position of a pole that failed while nobody was collecting telemetry.
 class NeighborRoster {
  public:
-  NeighborRoster(Environment& environment, const TrustStore& trust);
+  /// `position` is that of this node; absent if it has none or is not a pole.
+  NeighborRoster(Environment& environment, const TrustStore& trust, Router& router,
+                 std::optional<MapPosition> position);
 
-  void add_neighbor(const NeighborInfo& neighbor);
-  /// Returns the poles of the roster that have no route and whose key is not revoked.
-  std::vector<LostPole> list_lost_poles(const RouteView& routes) const;
+  /// Asks one neighbour whose position has not arrived since this node started. Call it once a
+  /// second.
+  void request_position();
+  void on_position_received(NodeId source, const PositionMessage& message);
+  /// Adds the poles of the roster that have no route and whose key is not revoked.
+  void report_lost_poles(PoleReport& report) const;
 
  private:
+  struct Entry {
+    std::string label;
+    std::optional<MapPosition> position;
+    bool is_position_current = false;
+    unsigned remaining_request_count = 0;
+  };
+
+  void add_neighbor(const NeighborInfo& neighbor);
+  void store_entry(NodeId id, const Entry& entry);
+  void send_position(NodeId destination, bool needs_reply);
+
   Environment& environment_;
   const TrustStore& trust_;
-  std::map<NodeId, std::string> labels_;
+  Router& router_;
+  std::optional<MapPosition> position_;
+  std::map<NodeId, Entry> entries_;
 };
 
 }  // namespace ridgecast::telemetry

@@ -1,55 +1,22 @@
 #include "telemetry/pole_report.hpp"
 
-#include <boost/describe/members.hpp>
-#include <boost/mp11/algorithm.hpp>
-
-#include "base/wire.hpp"
+#include "telemetry/struct_codec.hpp"
 
 namespace ridgecast::telemetry {
 namespace {
 
-constexpr std::uint8_t kFormatVersion = 2;
 /// The first bytes of datagrams. Those of an Interest and a Data packet are 5 and 6.
 constexpr std::uint8_t kSubscriptionType = 1;
 constexpr std::uint8_t kNoticeType = 2;
+constexpr std::uint8_t kPositionType = 4;
 
-template <typename Struct>
-using Members = boost::describe::describe_members<Struct, boost::describe::mod_public>;
-
-/// Writes a big-endian integer, a structure's members, or a count byte and that many elements.
-template <typename Value>
-void write_value(ByteWriter<>& writer, const Value& value) {
-  if constexpr (std::is_same_v<Value, bool>) {
-    writer.write_integer<std::uint8_t>(value);
-  } else if constexpr (std::is_scalar_v<Value>) {
-    writer.write_integer(value);
-  } else if constexpr (std::ranges::range<Value>) {
-    writer.write_integer<std::uint8_t>(value.size());
-    for (const auto& element : value) write_value(writer, element);
-  } else if constexpr (requires { value.has_value(); }) {
-    writer.write_integer<std::uint8_t>(value.has_value());
-    if (value) write_value(writer, *value);
-  } else {
-    boost::mp11::mp_for_each<Members<Value>>(
-        [&](auto member) { write_value(writer, value.*member.pointer); });
-  }
-}
-
-template <typename Value>
-void read_value(ByteReader& reader, Value& value) {
-  if constexpr (std::is_same_v<Value, bool>) {
-    value = reader.read_integer<std::uint8_t>() != 0;
-  } else if constexpr (std::is_scalar_v<Value>) {
-    value = reader.read_integer<Value>();
-  } else if constexpr (std::ranges::range<Value>) {
-    value.resize(reader.read_integer<std::uint8_t>());
-    for (auto& element : value) read_value(reader, element);
-  } else if constexpr (requires { value.has_value(); }) {
-    if (reader.read_integer<std::uint8_t>() != 0) read_value(reader, value.emplace());
-  } else {
-    boost::mp11::mp_for_each<Members<Value>>(
-        [&](auto member) { read_value(reader, value.*member.pointer); });
-  }
+/// Visits the members of PoleReport that `format` has.
+void visit_report_members(ReportFormat format, const auto& visit) {
+  using namespace boost::mp11;
+  using AllMembers = Members<PoleReport>;
+  constexpr std::size_t kBasicCount = mp_size<AllMembers>::value - 2;
+  mp_for_each<mp_take_c<AllMembers, kBasicCount>>(visit);
+  if (format == ReportFormat::extended) mp_for_each<mp_drop_c<AllMembers, kBasicCount>>(visit);
 }
 
 template <typename Message>
@@ -71,19 +38,31 @@ std::optional<Message> decode_message(std::uint8_t type, ByteSpan bytes) {
 
 }  // namespace
 
-Bytes encode_report(const ReportContent& content) {
-  Bytes bytes = encode_message(kFormatVersion, content.report);
-  ByteWriter(bytes).write_bytes(content.certificate);
+Bytes encode_report(const ReportContent& content, ReportFormat format) {
+  Bytes bytes;
+  ByteWriter writer(bytes);
+  writer.write_integer(format);
+  visit_report_members(format,
+                       [&](auto member) { write_value(writer, content.report.*member.pointer); });
+  writer.write_bytes(content.certificate);
   return bytes;
 }
 
 std::optional<ReportContent> decode_report(ByteSpan bytes) {
   ByteReader reader(bytes);
-  if (reader.read_integer<std::uint8_t>() != kFormatVersion) return std::nullopt;
+  const auto format = reader.read_integer<ReportFormat>();
+  if (format != ReportFormat::basic && format != ReportFormat::extended) return std::nullopt;
   PoleReport report;
-  read_value(reader, report);
+  visit_report_members(format, [&](auto member) { read_value(reader, report.*member.pointer); });
   if (!reader.is_valid()) return std::nullopt;
   return ReportContent{std::move(report), Buffer(reader.get_remaining())};
+}
+
+bool shrink_report(PoleReport& report) {
+  if (merge_smallest_stage(report.audience)) return true;
+  if (report.lost_positions.empty()) return !std::exchange(report.audience, {}).empty();
+  report.lost_positions.pop_back();
+  return true;
 }
 
 Bytes encode_subscription(const Subscription& subscription) {
@@ -98,6 +77,14 @@ Bytes encode_notice(const ChangeNotice& notice) { return encode_message(kNoticeT
 
 std::optional<ChangeNotice> decode_notice(ByteSpan bytes) {
   return decode_message<ChangeNotice>(kNoticeType, bytes);
+}
+
+Bytes encode_position(const PositionMessage& message) {
+  return encode_message(kPositionType, message);
+}
+
+std::optional<PositionMessage> decode_position(ByteSpan bytes) {
+  return decode_message<PositionMessage>(kPositionType, bytes);
 }
 
 std::vector<NodeId> list_lost_pole_ids(const PoleReport& report) {

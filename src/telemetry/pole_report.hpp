@@ -3,12 +3,13 @@
 #include <boost/describe/class.hpp>
 #include <boost/describe/enum.hpp>
 
+#include "audience/counts.hpp"
 #include "base/identifiers.hpp"
 #include "ndn/name.hpp"
 
 namespace ridgecast::telemetry {
 
-// These limits keep a signed report within one routed datagram.
+// These limits, and shrink_report(), keep a signed report within one routed datagram.
 inline constexpr std::size_t kMaxReportedLinks = 12;
 inline constexpr std::size_t kMaxReportedLostPoles = 8;
 /// Further lost poles are reported without their labels.
@@ -16,6 +17,7 @@ inline constexpr std::size_t kMaxLabeledLostPoles = 3;
 inline constexpr std::size_t kMaxReportedLabelSize = 40;
 inline constexpr std::size_t kMaxReportedErrorSize = 160;
 
+using audience::AudienceCounts;
 using Percent = std::uint8_t;
 
 /// Metres east and north of the site's origin.
@@ -104,6 +106,10 @@ struct PoleReport {
   std::vector<LostPole> lost_poles;
   PublishingReport publishing;
   ReleaseReport release;
+  // ReportFormat::basic ends here.
+  std::vector<audience::StageAudience> audience;
+  /// The positions of `lost_poles`, or of the first ones.
+  std::vector<std::optional<MapPosition>> lost_positions;
 
   bool operator==(const PoleReport&) const = default;
 };
@@ -113,7 +119,8 @@ BOOST_DESCRIBE_STRUCT(PoleReport, (),
                        access_transmit_percent, loss_percent, has_high_loss, viewer_count,
                        refusal_count, min_layer_count, max_layer_count, cache_used_bytes,
                        cache_limit_bytes, custody_used_bytes, custody_limit_bytes,
-                       lost_segment_count, links, lost_poles, publishing, release))
+                       lost_segment_count, links, lost_poles, publishing, release, audience,
+                       lost_positions))
 
 /// The content of a report's Data packet. Carrying the signer's certificate costs less airtime than
 /// fetching it would.
@@ -122,8 +129,16 @@ struct ReportContent {
   Buffer certificate;
 };
 
-Bytes encode_report(const ReportContent& content);
+/// A report's first byte. Poles of different releases must read each other's reports during a
+/// rollout, so an Interest asks for `extended` by ending in a component of kExtendedNonceType. A
+/// pole that does not know that format ignores the type.
+enum class ReportFormat : std::uint8_t { basic = 2, extended = 3 };
+inline constexpr std::uint16_t kExtendedNonceType = ndn::component_type::kSequenceNumber;
+
+Bytes encode_report(const ReportContent& content, ReportFormat format = ReportFormat::extended);
 std::optional<ReportContent> decode_report(ByteSpan bytes);
+/// Removes the least useful detail of the extended members. Returns false if none is left.
+bool shrink_report(PoleReport& report);
 
 /// Asks every node to send ChangeNotices to `collector`. Poles pass it on to their neighbours.
 struct Subscription {
@@ -143,6 +158,13 @@ struct ChangeNotice {
 };
 BOOST_DESCRIBE_STRUCT(ChangeNotice, (), (change, lost_poles))
 
+/// Tells a neighbouring pole where the sender stands.
+struct PositionMessage {
+  std::optional<MapPosition> position;
+  bool needs_reply = false;
+};
+BOOST_DESCRIBE_STRUCT(PositionMessage, (), (position, needs_reply))
+
 /// The whole datagram that asks a neighbour for one second of Router::broadcast_loss_probe().
 inline constexpr std::array<std::uint8_t, 1> kLossProbeRequest{3};
 
@@ -150,6 +172,8 @@ Bytes encode_subscription(const Subscription& subscription);
 std::optional<Subscription> decode_subscription(ByteSpan bytes);
 Bytes encode_notice(const ChangeNotice& notice);
 std::optional<ChangeNotice> decode_notice(ByteSpan bytes);
+Bytes encode_position(const PositionMessage& message);
+std::optional<PositionMessage> decode_position(ByteSpan bytes);
 
 std::vector<NodeId> list_lost_pole_ids(const PoleReport& report);
 

@@ -34,11 +34,14 @@ UnicastTotals sum_backbone_unicasts(LinkLayer& link) {
 
 }  // namespace
 
-PoleSampler::PoleSampler(Node& node, PoleDetails details)
-    : node_(node),
-      details_(std::move(details)),
-      roster_(node.get_environment(), node.get_trust_store()) {
-  node.get_router().add_neighbor_listener(std::bind_front(&NeighborRoster::add_neighbor, &roster_));
+std::optional<MapPosition> to_map_position(const std::optional<SitePosition>& position) {
+  if (!position) return std::nullopt;
+  return MapPosition{static_cast<std::int32_t>(std::round(position->x)),
+                     static_cast<std::int32_t>(std::round(position->y))};
+}
+
+PoleSampler::PoleSampler(Node& node, const NeighborRoster& roster, PoleDetails details)
+    : node_(node), details_(std::move(details)), roster_(roster) {
   record_samples();
 }
 
@@ -58,8 +61,12 @@ PoleReport PoleSampler::sample_pole(const std::vector<StreamPtr>& live_streams) 
                     .cache_limit_bytes = node_.get_config().cache_bytes,
                     .custody_used_bytes = node_.get_custody_used_bytes(),
                     .custody_limit_bytes = node_.get_config().custody_bytes,
-                    .lost_poles = roster_.list_lost_poles(node_.get_router())};
-  report.viewer_count = usage.viewer_count + details_.count_browser_viewers();
+                    .audience = node_.get_audience().count_sessions()};
+  roster_.report_lost_poles(report);
+  // The gateway's estimate includes HLS players, but only those on the access radio.
+  report.viewer_count =
+      usage.viewer_count + std::max<std::size_t>(details_.count_browser_viewers(),
+                                                 sum_stages(report.audience).viewer_count);
   report.lost_segment_count = node_.get_environment().counters.get_value(kLostSegmentCounter);
   if (const auto level = node_.get_battery_level()) report.battery_percent = to_percent(*level);
   report.release = details_.get_release_report();

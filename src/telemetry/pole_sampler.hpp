@@ -14,10 +14,12 @@ struct PoleDetails {
   bool has_battery = false;
 };
 
+std::optional<MapPosition> to_map_position(const std::optional<SitePosition>& position);
+
 /// Measures the local pole or publisher.
 class PoleSampler {
  public:
-  PoleSampler(Node& node, PoleDetails details);
+  PoleSampler(Node& node, const NeighborRoster& roster, PoleDetails details);
 
   /// Advances the windows of recent samples. Call it once a second.
   void record_samples();
@@ -32,7 +34,7 @@ class PoleSampler {
 
   Node& node_;
   PoleDetails details_;
-  NeighborRoster roster_;
+  const NeighborRoster& roster_;
   LossWindow loss_window_;
   boost::circular_buffer<Percent> backbone_busy_percents_{3};
   boost::circular_buffer<std::uint64_t> refusal_totals_{60};

@@ -9,6 +9,8 @@ namespace ridgecast::telemetry {
 struct PoleStatus {
   NodeId id{};
   std::string label;  ///< Empty until a certificate or a neighbour's report gives it.
+  /// The last known one, even while it is silent. That of a publisher may be an estimate.
+  std::optional<MapPosition> position;
   bool is_pole = true;
   bool is_local = false;
   /// The node has no route, or has not answered its last few Interests.

@@ -1,5 +1,6 @@
 #include "telemetry/telemetry_service.hpp"
 
+#include "routing/datagram_service.hpp"
 #include "security/signed_data.hpp"
 
 namespace ridgecast::telemetry {
@@ -14,7 +15,9 @@ constexpr Duration kSampleInterval = 1s;
 TelemetryService::TelemetryService(Node& node, PoleDetails details)
     : node_(node),
       identity_(*node.get_config().identity),
-      sampler_(node, std::move(details)),
+      roster_(node.get_environment(), node.get_trust_store(), node.get_router(),
+              node.get_config().role == NodeRole::relay ? details.position : std::nullopt),
+      sampler_(node, roster_, std::move(details)),
       notifier_(node.get_environment(), node.get_router(), node.get_router(),
                 node.get_config().role == NodeRole::relay),
       collector_(node.get_environment(), node.get_router(), node.get_router(), node.get_directory(),
@@ -43,6 +46,8 @@ void TelemetryService::on_datagram_received(NodeId source, ByteSpan body) {
     notifier_.spread_subscription(*subscription, source);
   } else if (const auto notice = decode_notice(body)) {
     collector_.on_notice_received(source, *notice);
+  } else if (const auto position = decode_position(body)) {
+    roster_.on_position_received(source, *position);
   } else if (std::ranges::equal(body, kLossProbeRequest)) {
     prober_.start_probes();
   } else {
@@ -71,6 +76,7 @@ void TelemetryService::on_interest_received(NodeId source, const ndn::Interest& 
 void TelemetryService::check_for_changes() {
   sample_timer_.start_after(kSampleInterval);
   sampler_.record_samples();
+  roster_.request_position();
   if (!notifier_.check_subscriptions()) return;
   if (sampler_.needs_loss_probes()) prober_.request_probes();
   notifier_.send_notices(sampler_.sample_pole({}));
@@ -78,12 +84,29 @@ void TelemetryService::check_for_changes() {
 
 void TelemetryService::send_reports(const std::vector<StreamPtr>& live_streams) {
   const PoleReport report = sampler_.sample_pole(live_streams);
-  const Bytes content = encode_report({report, identity_.certificate->packet});
   for (const auto& [requester, interest] : std::exchange(pending_interests_, {})) {
     notifier_.record_report(requester, report, interest.lifetime);
-    node_.get_router().send_datagram(
-        requester, DatagramPort::telemetry,
-        sign_data({.name = interest.name, .content = content}, identity_));
+    node_.get_router().send_datagram(requester, DatagramPort::telemetry,
+                                     sign_report(interest.name, report));
+  }
+}
+
+Buffer TelemetryService::sign_report(const ndn::Name& name, PoleReport report) const {
+  const ReportFormat format = name.get_component(name.size() - 1).type == kExtendedNonceType
+                                  ? ReportFormat::extended
+                                  : ReportFormat::basic;
+  const auto encode_content = [&] {
+    return encode_report({report, identity_.certificate->packet}, format);
+  };
+  while (true) {
+    const Bytes content = encode_content();
+    Buffer packet = sign_data({.name = name, .content = content}, identity_);
+    const std::size_t overhead = packet.size() - content.size();
+    bool has_shrunk = false;
+    while (encode_content().size() + overhead > routing::DatagramService::kMaxBodySize &&
+           shrink_report(report))
+      has_shrunk = true;
+    if (!has_shrunk) return packet;
   }
 }
 

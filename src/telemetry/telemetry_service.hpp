@@ -9,7 +9,8 @@
 namespace ridgecast::telemetry {
 
 /// A node's telemetry: it answers Interests for its own report and, for an operator, collects those
-/// of all others. It does no I/O, and sends nothing unless an operator has looked recently.
+/// of all others. It does no I/O. Unless an operator has looked recently, it sends only its
+/// position, once to each neighbour.
 class TelemetryService {
  public:
   /// `node` is a pole or a publisher. It must get no further event once this
@@ -23,9 +24,12 @@ class TelemetryService {
   void on_interest_received(NodeId source, const ndn::Interest& interest);
   void check_for_changes();
   void send_reports(const std::vector<StreamPtr>& live_streams);
+  /// Returns a Data packet that fits in one datagram.
+  Buffer sign_report(const ndn::Name& name, PoleReport report) const;
 
   Node& node_;
   const Identity& identity_;
+  NeighborRoster roster_;
   PoleSampler sampler_;
   LossProber prober_{node_.get_environment(), node_.get_router()};
   ChangeNotifier notifier_;

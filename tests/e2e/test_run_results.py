@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 
-from browser import open_page
+from browser import DESKTOP, open_page
 from programs import SAMPLE_VIDEO, run_ridgecast, run_ridgecast_json, wait_until
 
 GROUP_NAME = "</script><b>crowd</b>"
@@ -86,11 +86,42 @@ def test_report_names_the_failed_pole_in_a_browser(output_directory: Path) -> No
         text = page.evaluate_script("document.body.innerText")
         assert page.evaluate_script("document.getElementById('verdict').className") == "failed"
     assert "0% good sessions · no violation" in text
+    assert re.search(r"Does it work\?\s+No\s.*last\?\s+No\s.*critical\?\s+[^\n]*Barn", text, re.S)
     assert "Access channel around Café" in text
     assert GROUP_NAME in text
     assert "Batteries: 3 of 3 run out" in text and "60 Wh\tempty in night 2" in text
     assert "Barn\t3\t1\t" in text
     assert re.search(r"Café\t.*\tfault\t3\t36\n", text)
+
+
+@pytest.mark.parametrize(
+    "battery_wh, expected_answer, expected_grade",
+    [(40, "No", "failed"), (70, "Not with a reserve", "warning"), (200, "Yes", "passed")],
+)
+def test_the_verdict_is_green_only_if_the_batteries_keep_a_reserve(
+    tmp_path: Path, battery_wh: int, expected_answer: str, expected_grade: str
+) -> None:
+    (tmp_path / "site.toml").write_text(
+        f"""
+        duration_s = 26
+        relays.positions = [[0, 0], [30, 0], [15, 25]]
+        power = {{ panel_w = 100, battery_wh = {battery_wh}, idle_w = 5, transmit_w = 3 }}
+        cameras = [{{ name = "/site/live", position = [15, 9] }}]
+        [[audience]]
+        count = 3
+        area = {{ center = [15, 9], radius_m = 3 }}
+        watch = ["/site/live"]
+        start_s = [13, 15]
+        """
+    )
+    run_ridgecast("simulate", tmp_path / "site.toml", "--threads", 1, "--output", tmp_path)
+    with open_page(viewport=DESKTOP) as page:
+        page.load_url((tmp_path / "report.html").as_uri())
+        page.save_screenshot(tmp_path / "report.png")
+        assert page.evaluate_script(
+            "[...document.querySelectorAll('main > :first-child strong')].map(e => e.textContent)"
+        ) == ["Yes", expected_answer, "None"]
+        assert page.evaluate_script("verdict.className") == expected_grade
 
 
 def test_the_next_pole_of_a_survey_in_degrees_can_be_added_as_printed(tmp_path: Path) -> None:

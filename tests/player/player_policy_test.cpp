@@ -153,5 +153,39 @@ TEST_F(PlayerPolicyTest, PlaysStoredCopiesWithNoPole) {
   EXPECT_EQ(policy.get_status(now).next_segment, 5);
 }
 
+TEST_F(PlayerPolicyTest, AnOutcomeHasStallsAndSkipsButNoPausesOrQuickSeeks) {
+  start_playing(1);
+  run_until(3000);
+  policy.on_segment(now, 3, /*is_jump=*/true, now);
+  run_until(4000);
+  policy.update_playback(now, 1000, /*is_paused=*/true, false);
+  run_until(60'000);
+  policy.start_watching(now, 50);
+  run_until(61'000);
+  policy.on_segment(now, 50, false, now);
+  run_until(62'000);
+  const SessionOutcome outcome = policy.get_meter().get_outcome(0, now);
+  EXPECT_EQ(outcome.watched_time, 5000);
+  EXPECT_EQ(outcome.frozen_time, 1000 + 4000);
+  EXPECT_EQ(policy.get_meter().take_ended_number(), -1);
+}
+
+TEST_F(PlayerPolicyTest, AnEndedSessionIsSentOnEachConnectionUntilAPoleAnswers) {
+  open_connection();
+  SessionMeter& meter = policy.get_meter();
+  policy.start_watching(0, kDefaultSegment);
+  policy.on_refusal();
+  policy.stop_watching(5000);
+  EXPECT_EQ(meter.take_ended_number(), 0);
+  EXPECT_EQ(meter.take_ended_number(), -1);
+  policy.on_connection_opened(6000);
+  EXPECT_EQ(meter.take_ended_number(), 0);
+  EXPECT_EQ(meter.get_outcome(0, 6000).startup_time, 5000);
+  EXPECT_TRUE(meter.get_outcome(0, 6000).was_refused);
+  policy.on_message(6100);
+  policy.on_connection_opened(7000);
+  EXPECT_EQ(meter.take_ended_number(), -1);
+}
+
 }  // namespace
 }  // namespace ridgecast::player

@@ -10,10 +10,10 @@ class TelemetryHost final : public Operation {
   /// `log` is null unless the operator is at `node`.
   TelemetryHost(Node& node, AlertLog* log)
       : scheduler_(node.get_environment().scheduler),
-        service_(node, {.position = telemetry::MapPosition{}}),
+        service_(node, {.position = telemetry::to_map_position(node.get_config().position)}),
         log_(log),
         timer_(scheduler_, [this] { read_map(); }) {
-    if (log) timer_.start_at(TimePoint(log->start));
+    if (log) timer_.start_at(std::max(TimePoint(log->start), scheduler_.now()));
   }
 
  private:
@@ -22,6 +22,7 @@ class TelemetryHost final : public Operation {
     const Duration now = scheduler_.now().time_since_epoch();
     telemetry::Collector& collector = service_.get_collector();
     const auto& nodes = log_->last_nodes = collector.list_nodes();
+    log_->last_audience = sum_site_audience(nodes, collector.get_feeds());
     for (const telemetry::Alert& alert : find_alerts(nodes, collector.estimate_date())) {
       auto logged = std::ranges::find_if(log_->alerts, [&](const LoggedAlert& other) {
         return other.alert.pole == alert.pole && other.alert.cause == alert.cause &&

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "telemetry/alerts.hpp"
+#include "telemetry/site_audience.hpp"
 #include "testbed/simulator/simulator.hpp"
 
 namespace ridgecast::testbed {
@@ -18,6 +19,7 @@ struct AlertLog {
   Duration start{};
   std::vector<LoggedAlert> alerts;
   std::vector<telemetry::PoleStatus> last_nodes;
+  telemetry::SiteAudience last_audience;
 };
 
 /// Returns a factory that runs telemetry on the poles and publishers, and fills `log`.

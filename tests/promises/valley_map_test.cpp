@@ -92,5 +92,22 @@ TEST_F(ValleyMapTest, ACameraBehindADeadPoleIsOnlyCutOff) {
               UnorderedElementsAre("pole-1 dead_pole", "pole-2 cut_off", "camera-0 cut_off"));
 }
 
+TEST_F(ValleyMapTest, NamesDeadPolesSoonAfterItsOwnPoleRestarts) {
+  simulate_and_check(build_test_plan(parse_scenario(R"(
+    duration_s = 60
+    relays.grid = { columns = 20, rows = 10, spacing_m = 60, jitter_m = 2 }
+    faults = [{ at_s = 25, action = "kill", target.poles = ["pole-110", "pole-199"] },
+              { at_s = 40, for_s = 3, action = "kill", target.poles = ["pole-0"] }])")),
+                     create_telemetry_factory(log));
+  std::vector<std::string> labels;
+  for (const auto& [label, alert, period] : log.alerts) {
+    if (period.start < 43s) continue;
+    labels.push_back(label);
+    EXPECT_EQ(alert.cause, telemetry::AlertCause::dead_pole) << label;
+    EXPECT_LE(period.start / 1s, 53) << label;
+  }
+  EXPECT_THAT(labels, UnorderedElementsAre("pole-110", "pole-199"));
+}
+
 }  // namespace
 }  // namespace ridgecast::testbed

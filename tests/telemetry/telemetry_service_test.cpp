@@ -109,6 +109,7 @@ TEST_F(TelemetryServiceTest, NamesAPoleThatFailedBeforeTheMapWasOpened) {
   const PoleStatus status = watch_pole(pole);
   EXPECT_TRUE(status.is_dead);
   EXPECT_EQ(status.label, pole.certificate->label);
+  EXPECT_EQ(status.position, (MapPosition{150, -7}));
 
   mesh.start_node(3);
   start_service(3);
@@ -196,6 +197,75 @@ TEST_F(TelemetryServiceTest, TheLargestReportArrivesUnchanged) {
   replace_responder(
       [&](const ndn::Name& name) { return sign_report(name, report, get_identity(3)); });
   EXPECT_EQ(watch_pole(get_identity(3)).report, report);
+}
+
+TEST_F(TelemetryServiceTest, RemembersACutOffPoleAcrossItsOwnRestart) {
+  const Identity pole = get_identity(3);
+  watch_pole(pole, 10s);
+  for (const int index : {1, 2}) {
+    services.erase(index);
+    mesh.kill_node(index);
+  }
+  mesh.start_node(1);
+  start_service(1);
+  const PoleStatus status = watch_pole(pole, 1s);
+  EXPECT_TRUE(status.is_silent);
+  EXPECT_FALSE(status.is_cut_off);
+  EXPECT_EQ(status.label, pole.certificate->label);
+  EXPECT_EQ(status.position, (MapPosition{150, -7}));
+  EXPECT_EQ(watch_alerts(10s), (std::vector{AlertCause::dead_pole, AlertCause::cut_off}));
+}
+
+TEST_F(TelemetryServiceTest, ACameraMovesOnlyOnceItHasLostAllItsPoles) {
+  SiteLayout layout(mesh.get_node(2).get_environment());
+  for (const int index : {1, 2, 3})
+    layout.set_placement(static_cast<NodeId>(index), {.position = MapPosition{100 * index, 0}});
+  const auto estimate_position = [&](const std::vector<LinkReport>& links) {
+    layout.estimate_placement(NodeId{9}, "camera", links);
+    return layout.get_placement(NodeId{9}).position;
+  };
+  EXPECT_EQ(estimate_position({{NodeId{1}}, {NodeId{2}}}), (MapPosition{150, 0}));
+  EXPECT_EQ(estimate_position({{NodeId{2}}, {NodeId{3}}}), (MapPosition{150, 0}));
+  EXPECT_EQ(estimate_position({}), (MapPosition{150, 0}));
+  EXPECT_EQ(estimate_position({{NodeId{3}}}), (MapPosition{300, 0}));
+}
+
+TEST_F(TelemetryServiceTest, AReportWithTooManyStagesKeepsTheLargestAndTheTotal) {
+  audience::AudienceLedger& ledger = mesh.get_node(3).get_audience();
+  for (std::uint32_t index = 0; index < 300; ++index)
+    ledger.add_ended_session(index,
+                             {audience::StageId{std::max(index, 9U)}, {.has_started = true}});
+  const auto stages = watch_pole(get_identity(3)).report.value().audience;
+  EXPECT_EQ(sum_stages(stages).good_count, 300);
+  EXPECT_EQ(stages.at(0).stage, audience::StageId{9});
+  EXPECT_EQ(stages.at(0).counts.good_count, 10);
+}
+
+TEST_F(TelemetryServiceTest, ManyBadSessionsRaiseAnAlert) {
+  for (std::uint32_t index = 0; index < 10; ++index) {
+    EXPECT_TRUE(watch_alerts().empty());
+    mesh.get_node(3).get_audience().add_ended_session(index, {.outcome = {.startup_time = 3000}});
+  }
+  EXPECT_EQ(watch_alerts(), std::vector{AlertCause::bad_sessions});
+}
+
+TEST_F(TelemetryServiceTest, AnEarlierReleaseIsAnsweredInItsOwnFormat) {
+  Router& router = mesh.get_node(2).get_router();
+  Bytes content;
+  router.set_datagram_handler(DatagramPort::telemetry, [&](NodeId, ByteSpan body) {
+    const ndn::Data data = ndn::decode_data(Buffer(body)).value();
+    content.assign(data.content.begin(), data.content.end());
+  });
+  const NodeId pole = get_identity(3).get_id();
+  const ndn::Name name =
+      make_report_prefix(mesh.get_node(2).get_config().site_certificate->prefix, pole)
+          .append_number(ndn::component_type::kGeneric, 7);
+  router.send_datagram(pole, DatagramPort::telemetry, ndn::encode_interest({.name = name}));
+  mesh.run_for(2s);
+  EXPECT_EQ(content.at(0), 2);
+  const ReportContent decoded = decode_report(content).value();
+  EXPECT_EQ(decoded.report.viewer_count, 12);
+  EXPECT_TRUE(std::ranges::equal(decoded.certificate, get_identity(3).certificate->packet));
 }
 
 TEST(PoleReportTest, EveryTruncationIsRejected) {

@@ -16,6 +16,7 @@ namespace {
 
 constexpr std::int64_t kMaxSegmentNumber = 1'000'000'000;
 constexpr std::int64_t kMaxReportedMs = 60'000;
+constexpr double kMaxSessionMs = 1e9;
 
 /// Returns `fallback` if `key` is absent, and clamps any other number.
 std::int64_t read_number(const Json& json, const char* key, std::int64_t fallback, std::int64_t low,
@@ -57,6 +58,23 @@ Json write_subscription(const Subscription& subscription) {
   return json;
 }
 
+player::SessionOutcome read_outcome(const Json& json) {
+  const auto read_element = [&](std::size_t index) {
+    return std::clamp(json.at(index).get<double>(), 0.0, kMaxSessionMs);
+  };
+  const int flags = static_cast<int>(read_element(3));
+  return {read_element(0), read_element(1), read_element(2),
+          (flags & player::SessionOutcome::kStartedFlag) != 0,
+          (flags & player::SessionOutcome::kRefusedFlag) != 0};
+}
+
+Json write_outcome(const player::SessionOutcome& outcome) {
+  Json json;
+  for (int index = 0; index < player::SessionOutcome::kElementCount; ++index)
+    json.push_back(std::lround(outcome.get_element(index)));
+  return json;
+}
+
 PageMessage read_page_message(const Json& json) {
   PageMessage message;
   player::PlayerStatus& status = message.status;
@@ -70,6 +88,12 @@ PageMessage read_page_message(const Json& json) {
   status.waited_time = static_cast<double>(read_number(json, "waited_ms", 0, 0, kMaxReportedMs));
   if (json.contains("watch")) message.subscription = read_subscription(json["watch"]);
   if (json.contains("catalog")) message.catalog_tag = json["catalog"].get<std::string>();
+  if (json.contains("session")) message.session = read_outcome(json["session"]);
+  for (const Json& ended : json.value("ended", Json::array()))
+    message.ended_sessions.push_back({ended.at(0), read_outcome(ended.at(1))});
+  if (message.ended_sessions.size() > player::SessionMeter::kMaxEndedCount) {
+    throw_invalid_input("ended has at most {} sessions", player::SessionMeter::kMaxEndedCount);
+  }
   return message;
 }
 
@@ -89,7 +113,10 @@ std::string encode_page_message(const PageMessage& message) {
                  {"segment", status.next_segment},
                  {"buffer_ms", std::lround(status.buffered_time)},
                  {"waited_ms", std::lround(status.waited_time)}});
+    if (message.session) json["session"] = write_outcome(*message.session);
   }
+  for (const auto& [name, outcome] : message.ended_sessions)
+    json["ended"].push_back(Json::array({name, write_outcome(outcome)}));
   if (message.subscription) json["watch"] = write_subscription(*message.subscription);
   if (message.catalog_tag) json["catalog"] = *message.catalog_tag;
   return format_json(json);

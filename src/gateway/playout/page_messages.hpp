@@ -13,7 +13,8 @@ namespace ridgecast::gateway {
 enum class BinaryType : std::uint8_t { init_segment, segment_part, copy_message };
 /// A segment is sent in parts of at most this size, so that a page sees a slow transfer progress.
 inline constexpr std::size_t kMaxPartSize = 16 << 10;
-inline constexpr std::size_t kMaxPageMessageSize = 4096;
+/// Fits the copies, and the longest names of a subscription and of all ended sessions.
+inline constexpr std::size_t kMaxPageMessageSize = 8192;
 /// A subscription describes the stored copies of at most this many segments.
 inline constexpr std::size_t kMaxCopyCount = 1800;
 
@@ -44,12 +45,20 @@ struct Subscription {
   StoredCopies copies;
 };
 
+struct EndedSession {
+  ndn::Name name;
+  player::SessionOutcome outcome;
+};
+
 struct PageMessage {
   player::PlayerStatus status;
   /// Absent if it is unchanged, or if the page is idle.
   std::optional<Subscription> subscription;
   /// The tag of the catalogue that the page holds; sent in the first message of a connection.
   std::optional<std::string> catalog_tag;
+  /// The outcome so far of the running session.
+  std::optional<player::SessionOutcome> session;
+  std::vector<EndedSession> ended_sessions;
 };
 
 /// Answers a page's message when the pole has nothing else to say.

@@ -26,7 +26,8 @@ PageSession::PageSession(PageService& service, PageLink& link, std::optional<cel
       link_(link),
       client_(service.context_.cell != nullptr ? std::move(client) : std::nullopt),
       message_budget_(kMessageInterval, kMessageBurstCount),
-      pong_timer_(service.context_.environment.scheduler, [this] { send_pong(); }) {
+      pong_timer_(service.context_.environment.scheduler, [this] { send_pong(); }),
+      tracker_(service.context_, service.node_.get_audience(), client_, pusher_) {
   service.sessions_.push_back(*this);
   link_.send_text(service.encode_announcements());
 }
@@ -41,6 +42,7 @@ void PageSession::on_text(std::string_view text) {
     pusher_.reset();
     return link_.abort_connection();
   }
+  tracker_.on_message(*message);
   if (message->catalog_tag) catalog_tag_ = message->catalog_tag;
   const bool was_watching = pusher_.has_value();
   const bool was_inactive = !pusher_ || pusher_->is_inactive();

@@ -2,6 +2,7 @@
 
 #include "gateway/playout/catalog_feed.hpp"
 #include "gateway/playout/segment_pusher.hpp"
+#include "gateway/playout/session_tracker.hpp"
 #include "gateway/playout/waiter_list.hpp"
 #include "node/node.hpp"
 
@@ -40,6 +41,7 @@ class PageSession : public WaiterHook {
   Timer pong_timer_;
   OperationHandle announcement_;
   std::optional<SegmentPusher> pusher_;
+  SessionTracker tracker_;
 };
 
 /// Serves all the open pages of one node.

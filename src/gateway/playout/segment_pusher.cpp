@@ -1,5 +1,7 @@
 #include "gateway/playout/segment_pusher.hpp"
 
+#include <numeric>
+
 #include "content/naming.hpp"
 #include "gateway/playout/tuning.hpp"
 
@@ -59,6 +61,14 @@ void SegmentPusher::update_subscription(const Subscription& subscription) {
 
 bool SegmentPusher::is_inactive() const {
   return is_finished_ || is_refused() || (state_ == ViewerState::paused && !request_);
+}
+
+std::uint32_t SegmentPusher::get_video_kbps() const {
+  if (!stream_ || subscription_.is_sound_only) return 0;
+  const std::span<const std::uint32_t> rates = stream_->layer_kbps;
+  const auto received_rates =
+      rates.first(std::min<std::size_t>(subscription_.received_layer_count, rates.size()));
+  return std::reduce(received_rates.begin(), received_rates.end());
 }
 
 void SegmentPusher::advance() {
@@ -338,6 +348,7 @@ void SegmentPusher::record_sent_segment(const SegmentMessage& header) {
   has_sent_segment_ = true;
   sent_at_ = now();
   is_jump_ = false;
+  if (is_following_live()) highest_delay_ = std::max(highest_delay_, compute_live_delay());
   skip_count_ = 0;
   error_.reset();
 }

@@ -35,6 +35,12 @@ class SegmentPusher {
   bool is_refused() const { return error_ == ErrorCode::over_capacity; }
   /// Returns true if the page will be sent nothing for now, and so can move at no cost.
   bool is_inactive() const;
+  /// Returns null until the name has been resolved.
+  const StreamPtr& get_stream() const { return stream_; }
+  /// Returns the nominal rate of the page's latest segment, or 0 if that had no picture.
+  std::uint32_t get_video_kbps() const;
+  /// Returns the highest live delay of a segment that has been sent.
+  Duration get_highest_delay() const { return highest_delay_; }
 
  private:
   void advance();
@@ -101,6 +107,7 @@ class SegmentPusher {
   Duration max_live_delay_;
   /// When the first segment is to play. Absent on a fast path.
   std::optional<StartWindow> start_window_;
+  Duration highest_delay_{};
   /// The attempts to skip ahead since a segment was last sent.
   unsigned skip_count_ = 0;
   bool is_finished_ = false;

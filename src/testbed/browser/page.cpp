@@ -18,7 +18,7 @@ class Page::SessionHandle final : public Operation {
   explicit SessionHandle(Page& page) : page_(page) {}
   ~SessionHandle() override {
     page_.session_.reset();
-    page_.policy_.stop_watching();
+    page_.policy_.stop_watching(page_.now());
     page_.loader_.set_watching(false);
     page_.timer_.start_after(0s);
   }

@@ -185,5 +185,34 @@ TEST_F(PageSessionTest, ResetsAConnectionThatSendsMalformedMessages) {
   }
 }
 
+TEST_F(PageSessionTest, CountsTheWholeSessionOfAPageThatHasRoamedHere) {
+  publish_clip();
+  const auto count_sessions = [&] { return sum_stages(pole.get_audience().count_sessions()); };
+  session.on_text(R"({"state":"playing","request":1,"segment":1,"buffer_ms":2000,
+    "session":[1000,40000,500,1],"watch":{"name":"/site/video"}})");
+  mesh.run_for(5s);
+  EXPECT_EQ(count_sessions().frozen_count, 1);
+  EXPECT_EQ(count_sessions().viewer_count, 1);
+  mesh.run_for(6s);
+  EXPECT_EQ(count_sessions().good_count, 1);
+  session.on_text(R"({"state":"idle",
+    "ended":[["/site/video",[1e99,-1,0,3]],["/site/missing",[0,1,0,1]]]})");
+  EXPECT_EQ(count_sessions(), (audience::AudienceCounts{.session_count = 1,
+                                                        .refused_count = 1,
+                                                        .slow_start_count = 1,
+                                                        .startup_deciseconds = 300}));
+}
+
+TEST(PageMessageTest, RejectsMalformedOutcomes) {
+  const Json ended = Json::parse(R"(["/site/video",[0,0,0,1]])");
+  EXPECT_TRUE(
+      decode_page_message(Json{{"state", "idle"}, {"ended", std::vector(4, ended)}}.dump()));
+  EXPECT_FALSE(
+      decode_page_message(Json{{"state", "idle"}, {"ended", std::vector(5, ended)}}.dump()));
+  for (const std::string member : {R"("session":[1,2,3])", R"("session":["1",2,3,4])",
+                                   R"("session":{})", R"("ended":7)", R"("ended":[[3,[0,0,0,1]]])"})
+    EXPECT_FALSE(decode_page_message(R"({"state":"idle",)" + member + "}")) << member;
+}
+
 }  // namespace
 }  // namespace ridgecast::gateway

@@ -8,6 +8,7 @@ import {
 } from "./messages";
 import { ACTIONS, createPlayerPolicy, VIEWER_STATES } from "./player_policy";
 import { SegmentAssembler, type ReceivedSegment } from "./segment_assembler";
+import { SessionReporter } from "./session_reporter";
 
 /** The pole counts as unreachable when attempts to connect have failed for this long. */
 const OUTAGE_THRESHOLD_MS = 1500;
@@ -27,6 +28,7 @@ export interface Subscriber {
 /** The page's connection to its pole. PlayerPolicy makes the decisions, and this class the I/O. */
 export class Channel {
   readonly policy = createPlayerPolicy();
+  readonly reporter = new SessionReporter(this.policy);
   readonly catalog = new Observable<CatalogMessage | undefined>(undefined);
   readonly announcements = new Observable<Announcement[]>([]);
   readonly isReachable = new Observable(true);
@@ -58,6 +60,12 @@ export class Channel {
       const delayMs = Math.min(this.policy.getTimeout() - performance.now(), MAX_TIMER_DELAY_MS);
       this.#policyTimer = setTimeout(() => this.runPolicy(), Math.max(1, Math.ceil(delayMs)));
     }
+  }
+
+  stopWatching(): void {
+    this.subscriber = undefined;
+    this.policy.stopWatching(performance.now());
+    this.runPolicy();
   }
 
   sendCopyMessage(message: Uint8Array): void {
@@ -151,11 +159,13 @@ export class Channel {
       segment: policy.getNextSegment(),
       buffer_ms: Math.round(policy.getBufferedTime(now)),
       waited_ms: Math.round(policy.getWaitedTime(now)),
+      session: this.reporter.getOutcome(now),
       watch: subscription,
     };
     const catalog = this.#hasSentCatalogTag ? undefined : (this.catalog.value?.tag ?? "");
     this.#hasSentCatalogTag = true;
-    this.#socket?.send(JSON.stringify({ state, ...playback, catalog }));
+    const ended = this.reporter.takeEndedSessions(now);
+    this.#socket?.send(JSON.stringify({ state, ...playback, ended, catalog }));
   }
 }
 

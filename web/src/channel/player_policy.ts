@@ -18,7 +18,7 @@ export const ACTIONS = [
 
 export interface PlayerPolicy {
   startWatching(now: number, firstSegment: number): void;
-  stopWatching(): void;
+  stopWatching(now: number): void;
   onSubscriptionChanged(): void;
   updatePlayback(now: number, bufferedMs: number, isPaused: boolean, isFrozen: boolean): void;
   onConnectionOpened(now: number): void;
@@ -38,6 +38,10 @@ export interface PlayerPolicy {
   getNextSegment(): number;
   getBufferedTime(now: number): number;
   getWaitedTime(now: number): number;
+  // See src/player/session_meter.hpp.
+  getSessionNumber(): number;
+  takeEndedNumber(): number;
+  getOutcomeElement(sessionNumber: number, now: number, index: number): number;
 }
 
 export function createPlayerPolicy(): PlayerPolicy {

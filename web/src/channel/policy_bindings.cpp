@@ -15,7 +15,7 @@ constinit ridgecast::player::PlayerPolicy policy;
 EXPORT_FUNCTION(startWatching)(Milliseconds now, int first_segment) {
   policy.start_watching(now, first_segment);
 }
-EXPORT_FUNCTION(stopWatching)() { policy.stop_watching(); }
+EXPORT_FUNCTION(stopWatching)(Milliseconds now) { policy.stop_watching(now); }
 EXPORT_FUNCTION(onSubscriptionChanged)() { policy.on_subscription_changed(); }
 EXPORT_FUNCTION(updatePlayback)
 (Milliseconds now, Milliseconds buffered_time, bool is_paused, bool is_frozen) {
@@ -40,3 +40,8 @@ EXPORT_FUNCTION(getRequestId)() { return policy.get_status(0).request_id; }
 EXPORT_FUNCTION(getNextSegment)() { return policy.get_status(0).next_segment; }
 EXPORT_FUNCTION(getBufferedTime)(Milliseconds now) { return policy.get_status(now).buffered_time; }
 EXPORT_FUNCTION(getWaitedTime)(Milliseconds now) { return policy.get_status(now).waited_time; }
+EXPORT_FUNCTION(getSessionNumber)() { return policy.get_meter().get_current_number(); }
+EXPORT_FUNCTION(takeEndedNumber)() { return policy.get_meter().take_ended_number(); }
+EXPORT_FUNCTION(getOutcomeElement)(int number, Milliseconds now, int index) {
+  return policy.get_meter().get_outcome(number, now).get_element(index);
+}

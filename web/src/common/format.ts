@@ -3,7 +3,7 @@ import type { Stream } from "./api";
 const MAX_CLOCK_SKEW_MINUTES = 2;
 
 /** Returns the title of `stream` or, if it has none, the last component of its name. */
-export function formatTitle(stream: Stream): string {
+export function formatTitle(stream: Pick<Stream, "name" | "title">): string {
   // Unlike decodeURIComponent(), URLSearchParams accepts bytes that are not UTF-8.
   return stream.title || new URLSearchParams(`n=${stream.name.split("/").at(-1)}`).get("n")!;
 }

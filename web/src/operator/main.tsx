@@ -4,6 +4,8 @@ import { useEffect, useState } from "preact/hooks";
 import { hasErrorCode } from "../common/api";
 import { Header } from "../common/header";
 import { usePolling } from "../common/use_polling";
+import { AUDIENCE_METRICS } from "./audience_metrics";
+import { AudiencePanel } from "./audience_panel";
 import { AlertList, FeedMonitor, PoleDetails } from "./panels";
 import { createSiteFetcher, getCurrentReport, markSiteStale, type Site } from "./site";
 import { ValleyMap } from "./valley_map";
@@ -13,7 +15,7 @@ const TOKEN_KEY = "operator-token";
 const REFRESH_INTERVAL_MS = 1000;
 const MAX_SITE_AGE_SECONDS = 4;
 /** A narrow screen shows one of these panels at a time. */
-const TABS = ["Alerts", "Details", "Feeds"] as const;
+const TABS = ["Alerts", "Audience", "Details", "Feeds"] as const;
 
 function SignIn({ message }: { message?: string }) {
   const submitToken = (event: SubmitEvent) => {
@@ -46,6 +48,8 @@ function SiteSummary({ site }: { site: Site }) {
   return (
     <>
       {reports.length} of {site.poles.length} poles reporting · {viewerCount}&nbsp;watching
+      {site.audience.total.session_count > 0 &&
+        ` · ${AUDIENCE_METRICS["Good sessions"](site.audience.total).text}\u00a0good`}
     </>
   );
 }
@@ -109,7 +113,7 @@ function Dashboard({ token }: { token: string }) {
             onSelect={setChosenId}
           />
           <aside>
-            <FeedMonitor shouldAutoplay={site.can_inject_faults} />
+            <AudiencePanel site={site} />
             {node && (
               <PoleDetails
                 pole={node}
@@ -117,6 +121,7 @@ function Dashboard({ token }: { token: string }) {
                 faultToken={site.can_inject_faults ? token : undefined}
               />
             )}
+            <FeedMonitor shouldAutoplay={site.can_inject_faults} />
           </aside>
         </main>
       )}

@@ -12,6 +12,8 @@ const CAMERA_CLEARANCE = 68;
 
 export interface MapLayout {
   positions: Map<string, Position>;
+  /** The top left corner of the rows of nodes that have no known position, if there are any. */
+  unplacedOrigin?: Position;
   bounds: Position & { width: number; height: number };
 }
 
@@ -34,51 +36,51 @@ function findBounds(points: Position[]) {
   };
 }
 
-/** Returns a free position among the poles that `camera` has links to. */
-function findCameraPosition(camera: Pole, positions: Map<string, Position>): Position | undefined {
-  const neighbors = camera.report?.links.flatMap(({ neighbor }) => positions.get(neighbor) ?? []);
-  if (!neighbors?.length) return undefined;
-  const { left, right, top, bottom } = findBounds(neighbors);
-  const occupied = [...positions.values()];
-  const candidates = CAMERA_OFFSETS.map(({ x, y }) => ({
-    x: x + (left + right) / 2,
-    y: y + (top + bottom) / 2,
-  }));
+/** Returns the position nearest to `center` at which a camera's icon hides nothing. */
+function findFreePosition(center: Position, occupied: Position[]): Position {
+  const candidates = CAMERA_OFFSETS.map(({ x, y }) => ({ x: x + center.x, y: y + center.y }));
   const clearances = candidates.map(({ x, y }) =>
     occupied.reduce(
       (least, other) => Math.min(least, (other.x - x) ** 2 + (other.y - y) ** 2),
       CAMERA_CLEARANCE ** 2,
     ),
   );
-  return candidates[clearances.indexOf(Math.max(...clearances))];
+  return candidates[clearances.indexOf(Math.max(...clearances))]!;
 }
 
 /** Puts each node at its position, north up, and those with no known position in rows below. */
 export function layOutSite(poles: Pole[], cameras: Pole[]): MapLayout {
-  const surveyed = poles.flatMap(({ id, report }) =>
-    report?.position ? { id, ...report.position } : [],
-  );
+  const surveyed = poles.flatMap(({ id, position }) => (position ? { id, ...position } : []));
   const scale = POLE_SPACING / findMedianSpacing(surveyed);
-  const positions = new Map(surveyed.map(({ id, x, y }) => [id, { x: x * scale, y: -y * scale }]));
-  for (const camera of cameras) {
-    const position = findCameraPosition(camera, positions);
-    if (position) positions.set(camera.id, position);
-  }
+  const toMapUnits = ({ x, y }: Position) => ({ x: x * scale, y: -y * scale });
+  const positions = new Map(surveyed.map((pole) => [pole.id, toMapUnits(pole)]));
+  for (const { id, position } of cameras)
+    if (position)
+      positions.set(id, findFreePosition(toMapUnits(position), [...positions.values()]));
 
   const site = findBounds([...positions.values()]);
   const rowLength = Math.max(MIN_ROW_LENGTH, Math.ceil(Math.sqrt(poles.length)));
-  [...poles, ...cameras]
-    .filter(({ id, is_silent, report }) => !positions.has(id) && (is_silent || report))
-    .forEach(({ id }, index) =>
-      positions.set(id, {
-        x: site.left + POLE_SPACING * (index % rowLength),
-        y: site.bottom + POLE_SPACING * (1 + Math.floor(index / rowLength)),
-      }),
-    );
+  const unplacedNodes = [...poles, ...cameras].filter(
+    ({ id, is_silent, report }) => !positions.has(id) && (is_silent || report),
+  );
+  unplacedNodes.forEach(({ id }, index) =>
+    positions.set(id, {
+      x: site.left + POLE_SPACING * (index % rowLength),
+      y: site.bottom + POLE_SPACING * (1.7 + Math.floor(index / rowLength)),
+    }),
+  );
+  const unplacedOrigin = unplacedNodes[0] && {
+    x: site.left - POLE_SPACING / 2,
+    y: site.bottom + 1.1 * POLE_SPACING,
+  };
 
   const { left, right, top, bottom } = findBounds([...positions.values()]);
-  const margin = 0.6 * POLE_SPACING;
+  const margin = 0.7 * POLE_SPACING;
   const width = right - left + 2 * margin;
   const height = bottom - top + 2 * margin;
-  return { positions, bounds: { x: left - margin, y: top - margin, width, height } };
+  return {
+    positions,
+    unplacedOrigin,
+    bounds: { x: left - margin, y: top - margin, width, height },
+  };
 }

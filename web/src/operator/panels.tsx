@@ -3,8 +3,15 @@ import { fetchCatalog } from "../common/api";
 import { formatDuration, formatTitle } from "../common/format";
 import { usePolling } from "../common/use_polling";
 import { Player } from "../player/player";
-import { METRIC_NAMES, POLE_METRICS } from "./pole_metrics";
-import { getPoleName, injectFault, type Pole, type PoleReport } from "./site";
+import { METRIC_NAMES, readPoleMetric } from "./pole_metrics";
+import {
+  countUnknownPoles,
+  getPoleName,
+  injectFault,
+  type Pole,
+  type PoleReport,
+  type Site,
+} from "./site";
 import type { SelectionProps } from "./valley_map";
 
 const FAULT_SECONDS = 30;
@@ -15,6 +22,17 @@ const FAULTS = {
 };
 const CATALOG_INTERVAL_MS = 5000;
 const MAX_FEED_COUNT = 8;
+/** A longer reading takes both columns. */
+const MAX_NARROW_TEXT_LENGTH = 18;
+
+/** Says what the list of alerts may lack. */
+function describeCoverage(site: Site): string {
+  const unknownCount = countUnknownPoles(site);
+  if (unknownCount > 0)
+    return `Still checking: no current report from ${unknownCount} of ${site.poles.length} poles.`;
+  if (site.poles.length === 1) return "This pole has not reached any other.";
+  return site.alerts.length === 0 ? "None. No pole reports a problem." : "";
+}
 
 export function AlertList({
   site,
@@ -30,9 +48,7 @@ export function AlertList({
       <h2>
         {isOffline ? "Last known alerts" : "Alerts"} ({site.alerts.length})
       </h2>
-      {site.alerts.length === 0 && !isOffline && (
-        <p class="secondary">None. No pole reports a problem.</p>
-      )}
+      {!isOffline && <p class="secondary coverage">{describeCoverage(site)}</p>}
       {site.alerts.map(({ pole, is_critical, message }) => (
         <button
           class={`alert ${is_critical ? "critical" : "warning"}`}
@@ -78,13 +94,13 @@ function listReadings(
   report: PoleReport,
   isCamera: boolean,
 ): [string, { ratio?: number; text: string }][] {
-  if (!isCamera) return METRIC_NAMES.map((name) => [name, POLE_METRICS[name](report)]);
+  if (!isCamera) return METRIC_NAMES.map((name) => [name, readPoleMetric(name, report)]);
   const { lost_source_seconds: lostSeconds, base_backlog_count, backlog_count } = report.publishing;
   return [
     ["Source", { text: lostSeconds > 0 ? `Lost for ${formatDuration(lostSeconds)}` : "Not lost" }],
     ["Custody backlog", { text: `${backlog_count} segments; base layers: ${base_backlog_count}` }],
-    ["Battery", POLE_METRICS.Battery(report)],
-    ["Loss", POLE_METRICS.Loss(report)],
+    ["Battery", readPoleMetric("Battery", report)],
+    ["Loss", readPoleMetric("Loss", report)],
   ];
 }
 
@@ -107,7 +123,10 @@ export function PoleDetails({ pole, isCamera, faultToken }: PoleDetailsProps) {
       {pole.feeds.length > 0 && <p class="secondary">Feeds: {pole.feeds.join(", ")}</p>}
       {report &&
         listReadings(report, isCamera).map(([name, { ratio = 0, text }]) => (
-          <p class="reading-row" style={{ "--ratio": `${100 * ratio}%` }}>
+          <p
+            class={`reading-row ${text.length > MAX_NARROW_TEXT_LENGTH ? "wide" : ""}`}
+            style={{ "--ratio": `${100 * ratio}%` }}
+          >
             {name} <span class="secondary">{text}</span>
           </p>
         ))}

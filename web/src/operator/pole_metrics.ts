@@ -1,17 +1,15 @@
 import { MAX_LAYER_COUNT } from "../common/api";
 import { formatBytes } from "../common/format";
+import {
+  AUDIENCE_METRIC_NAMES,
+  readPoleAudience,
+  type AudienceMetricName,
+  type Reading,
+} from "./audience_metrics";
 import type { PoleReport } from "./site";
 
 /** The design limit of one pole. */
 const MAX_VIEWER_COUNT = 800;
-
-export interface Reading {
-  /** How full the gauge is, from 0 to 1. */
-  ratio: number;
-  /** At most four characters. */
-  shortText: string;
-  text: string;
-}
 
 function readPercent(percent: number, text = `${percent}%`): Reading {
   return { ratio: percent / 100, shortText: `${percent}%`, text };
@@ -22,7 +20,7 @@ function readSpace(usedBytes: number, limitBytes: number): Reading {
   return readPercent(percent, `${formatBytes(usedBytes)} of ${formatBytes(limitBytes)}`);
 }
 
-export const POLE_METRICS = {
+const DEVICE_METRICS = {
   Battery: ({ battery_percent: percent, is_battery_unreadable }) => {
     if (is_battery_unreadable) return { ratio: 0, shortText: "?", text: "Unreadable" };
     return percent === null
@@ -46,5 +44,15 @@ export const POLE_METRICS = {
   Custody: (report) => readSpace(report.custody_used_bytes, report.custody_limit_bytes),
 } satisfies Record<string, (report: PoleReport) => Reading>;
 
-export type MetricName = keyof typeof POLE_METRICS;
-export const METRIC_NAMES = Object.keys(POLE_METRICS) as MetricName[];
+type DeviceMetricName = keyof typeof DEVICE_METRICS;
+export type MetricName = AudienceMetricName | DeviceMetricName;
+export const METRIC_NAMES = [
+  ...AUDIENCE_METRIC_NAMES,
+  ...Object.keys(DEVICE_METRICS),
+] as MetricName[];
+
+export function readPoleMetric(name: MetricName, report: PoleReport): Reading {
+  return name in DEVICE_METRICS
+    ? DEVICE_METRICS[name as DeviceMetricName](report)
+    : readPoleAudience(name as AudienceMetricName, report);
+}

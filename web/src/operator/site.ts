@@ -9,8 +9,20 @@ export interface Position {
   y: number;
 }
 
+/** See src/audience/counts.hpp. */
+export interface AudienceCounts {
+  session_count: number;
+  good_count: number;
+  refused_count: number;
+  slow_start_count: number;
+  frozen_count: number;
+  startup_deciseconds: number;
+  viewer_count: number;
+  total_kbps: number;
+}
+
 export interface PoleReport {
-  position: Position | null;
+  audience: { counts: AudienceCounts }[];
   battery_percent: number | null;
   is_battery_unreadable: boolean;
   backbone_busy_percent: number;
@@ -32,8 +44,10 @@ export interface PoleReport {
 export interface Pole {
   id: string;
   label: string;
+  position: Position | null;
   is_local: boolean;
   is_silent: boolean;
+  is_dead: boolean;
   is_cut_off: boolean;
   is_stale: boolean;
   feeds: string[];
@@ -44,7 +58,11 @@ export interface Pole {
 export interface Site {
   poles: Pole[];
   cameras: Pole[];
-  alerts: { pole: string; is_critical: boolean; message: string }[];
+  audience: {
+    total: AudienceCounts;
+    stages: { name: string; title: string; counts: AudienceCounts }[];
+  };
+  alerts: { pole: string; cause: string; is_critical: boolean; message: string }[];
   can_inject_faults: boolean;
   /** The value of Date.now() when the request was sent. */
   requestedAt: number;
@@ -98,6 +116,12 @@ export function markSiteStale(site: Site, seconds: number): Site {
 
 export function getCurrentReport(pole: Pole): PoleReport | null {
   return pole.is_stale ? null : pole.report;
+}
+
+/** Counts the poles that have neither a current report nor a known reason for its absence. */
+export function countUnknownPoles(site: Site): number {
+  return site.poles.filter((pole) => !getCurrentReport(pole) && !pole.is_dead && !pole.is_cut_off)
+    .length;
 }
 
 export function injectFault(token: string, fault: Fault): Promise<unknown> {

@@ -1,15 +1,19 @@
 import { useLayoutEffect, useMemo, useRef, useState } from "preact/hooks";
+import type { Reading } from "./audience_metrics";
 import { layOutSite, POLE_SPACING } from "./map_layout";
-import { METRIC_NAMES, POLE_METRICS, type MetricName } from "./pole_metrics";
+import { PoleLabel } from "./pole_label";
+import { METRIC_NAMES, readPoleMetric, type MetricName } from "./pole_metrics";
+import { PoleSearch } from "./pole_search";
+import { getPoleState, Legend, StateSymbol, type PoleState } from "./pole_states";
 import { getCurrentReport, getPoleName, type Pole, type Position, type Site } from "./site";
+import { useViewport } from "./use_viewport";
 
 const HIGH_LOSS_PERCENT = 55;
 /** In pixels for each map unit. Below it, readings would be under 11 px, so poles are shaded dots. */
 const MIN_GAUGE_SCALE = 0.7;
 const MIN_LABEL_SCALE = 0.45;
-const LABEL_FONT_PIXELS = 11;
+const CAPTION_FONT_PIXELS = 13;
 const MAX_SCALE = 1.4;
-const MAX_LABEL_LENGTH = 12;
 
 export interface SelectionProps {
   site: Site;
@@ -37,76 +41,74 @@ function Links({ nodes, positions }: { nodes: Pole[]; positions: Map<string, Pos
   );
 }
 
-function PoleMarker({ pole, metric, isDot }: { pole: Pole; metric: MetricName; isDot: boolean }) {
-  const report = getCurrentReport(pole);
-  const reading = report && POLE_METRICS[metric](report);
-  if (isDot)
-    return <circle class="dot" r="30" fill-opacity={0.25 + 0.75 * (reading?.ratio ?? 0.3)} />;
+interface PoleMarkerProps {
+  state: PoleState;
+  reading: Reading | null;
+  isOverview: boolean;
+}
+
+function PoleMarker({ state, reading, isOverview }: PoleMarkerProps) {
+  if (isOverview || !reading) {
+    return (
+      <g opacity={reading && state === "healthy" ? 0.3 + 0.7 * reading.ratio : 1}>
+        <StateSymbol state={state} transform={`scale(${isOverview ? 4 : 2.8})`} />
+      </g>
+    );
+  }
   return (
     <>
       <circle class="disc" r="25" />
-      <circle class="gauge" r="25" pathLength="1" stroke-dasharray={`${reading?.ratio ?? 1} 1`} />
+      <circle class="gauge" r="25" pathLength="1" stroke-dasharray={`${reading.ratio} 1`} />
       <text class="reading" y="5.5">
-        {reading?.shortText ?? (pole.is_silent && !pole.is_cut_off ? "×" : "?")}
+        {reading.shortText.replace("100%", "100")}
       </text>
+      {state !== "healthy" && (
+        <StateSymbol state={state} transform="translate(28 -22) scale(1.4)" />
+      )}
     </>
   );
 }
 
-function getSeverity(site: Site, node: Pole): string {
-  if (node.is_cut_off) return "unknown";
-  const alert = site.alerts.find(({ pole }) => pole === node.id);
-  if (alert) return alert.is_critical ? "critical" : "warning";
-  return getCurrentReport(node) ? "healthy" : "unknown";
-}
-
-function shortenLabel(label: string): string {
-  const characters = [...label];
-  if (characters.length <= MAX_LABEL_LENGTH) return label;
-  const halfLength = MAX_LABEL_LENGTH / 2 - 1;
-  return [...characters.slice(0, halfLength), "…", ...characters.slice(-halfLength)].join("");
-}
-
-function useViewport() {
-  const viewportRef = useRef<HTMLDivElement>(null);
-  const [size, setSize] = useState({ width: 1, height: 1 });
-  useLayoutEffect(() => {
-    const observer = new ResizeObserver(([entry]) => setSize(entry!.contentRect));
-    observer.observe(viewportRef.current!);
-    return () => observer.disconnect();
-  }, []);
-  return { viewportRef, size };
-}
-
 export function ValleyMap({ site, selectedId, onSelect }: SelectionProps) {
-  const [metric, setMetric] = useState<MetricName>("Airtime");
-  const [chosenScale, setChosenScale] = useState(0);
+  const [metric, setMetric] = useState<MetricName>("Good sessions");
+  // Each zoom is a new object, so a search centres its result even if the scale stays the same.
+  const [zoom, setZoom] = useState({ scale: 0 });
+  const setChosenScale = (scale: number) => setZoom({ scale });
   const { viewportRef, size } = useViewport();
-  const { positions, bounds } = useMemo(() => layOutSite(site.poles, site.cameras), [site]);
+  const { positions, unplacedOrigin, bounds } = useMemo(
+    () => layOutSite(site.poles, site.cameras),
+    [site],
+  );
   const fittedScale = Math.min(size.width / bounds.width, size.height / bounds.height, MAX_SCALE);
-  const scale = Math.max(fittedScale, chosenScale);
+  const scale = Math.max(fittedScale, zoom.scale);
   const isOverview = scale < MIN_GAUGE_SCALE;
   const hasLabels = scale >= MIN_LABEL_SCALE;
   const width = Math.max(size.width, scale * bounds.width);
   const height = Math.max(size.height, scale * bounds.height);
 
   // Scrolls to the selected node after a zoom, and when a node that is out of view is selected.
-  const previousScale = useRef(chosenScale);
+  const previousZoom = useRef(zoom);
   useLayoutEffect(() => {
-    const alignment = previousScale.current === chosenScale ? "nearest" : "center";
-    previousScale.current = chosenScale;
+    const alignment = previousZoom.current === zoom ? "nearest" : "center";
+    previousZoom.current = zoom;
     viewportRef.current
       ?.querySelector("[aria-pressed=true]")
       ?.scrollIntoView({ block: alignment, inline: alignment });
-  }, [selectedId, chosenScale]);
+  }, [selectedId, zoom]);
 
+  const zoomToNode = (id: string) => {
+    onSelect(id);
+    setChosenScale(Math.max(scale, MIN_GAUGE_SCALE));
+  };
   const renderNode = (node: Pole, isCamera: boolean) => {
     const position = positions.get(node.id);
     if (!position) return null;
+    const state = getPoleState(site, node);
+    const report = getCurrentReport(node);
     return (
       <g
         key={node.id}
-        class={`pole ${getSeverity(site, node)}`}
+        class={`pole ${state}`}
         transform={`translate(${position.x} ${position.y})`}
         role="button"
         tabindex={0}
@@ -124,17 +126,19 @@ export function ValleyMap({ site, selectedId, onSelect }: SelectionProps) {
             transform={`scale(${hasLabels ? 1 : 2})`}
           />
         ) : (
-          <PoleMarker pole={node} metric={metric} isDot={isOverview} />
+          <PoleMarker
+            state={state}
+            reading={report && readPoleMetric(metric, report)}
+            isOverview={isOverview}
+          />
         )}
         {hasLabels && (
-          <text
-            class="name"
-            font-size={Math.max(LABEL_FONT_PIXELS, LABEL_FONT_PIXELS / scale)}
-            y={isCamera ? 29 : 47}
-            text-decoration={node.is_local ? "underline" : "none"}
-          >
-            {shortenLabel(getPoleName(node))}
-          </text>
+          <PoleLabel
+            name={getPoleName(node)}
+            scale={scale}
+            markerRadius={isCamera ? 15 : isOverview ? 34 : 26}
+            isLocal={node.is_local}
+          />
         )}
       </g>
     );
@@ -142,6 +146,7 @@ export function ValleyMap({ site, selectedId, onSelect }: SelectionProps) {
   return (
     <section class="panel map">
       <div class="toolbar">
+        <PoleSearch site={site} metric={metric} onSelect={zoomToNode} />
         <select
           class="button metric"
           aria-label="Reading"
@@ -154,17 +159,19 @@ export function ValleyMap({ site, selectedId, onSelect }: SelectionProps) {
         </select>
         <button
           class="button"
+          aria-label="Zoom out"
           disabled={scale === fittedScale}
           onClick={() => setChosenScale(scale > MIN_GAUGE_SCALE ? MIN_GAUGE_SCALE : 0)}
         >
-          Zoom out
+          −
         </button>
         <button
           class="button"
+          aria-label="Zoom in"
           disabled={scale === MAX_SCALE}
           onClick={() => setChosenScale(isOverview ? MIN_GAUGE_SCALE : MAX_SCALE)}
         >
-          Zoom in
+          +
         </button>
       </div>
       <div class="map-viewport" ref={viewportRef}>
@@ -176,8 +183,14 @@ export function ValleyMap({ site, selectedId, onSelect }: SelectionProps) {
           <Links nodes={[...site.poles, ...site.cameras]} positions={positions} />
           {site.poles.map((pole) => renderNode(pole, false))}
           {site.cameras.map((camera) => renderNode(camera, true))}
+          {unplacedOrigin && (
+            <text class="caption" {...unplacedOrigin} font-size={CAPTION_FONT_PIXELS / scale}>
+              Position unknown:
+            </text>
+          )}
         </svg>
       </div>
+      <Legend site={site} />
     </section>
   );
 }

@@ -128,10 +128,7 @@ export class Session implements Subscriber {
 
   close(): void {
     this.#sink.close();
-    if (this.channel.subscriber !== this) return;
-    this.channel.subscriber = undefined;
-    this.channel.policy.stopWatching();
-    this.channel.runPolicy();
+    if (this.channel.subscriber === this) this.channel.stopWatching();
   }
 
   getSubscription(): Subscription {
@@ -219,6 +216,7 @@ export class Session implements Subscriber {
   #startRequest(firstSegment: number): void {
     const now = (this.#progressedAt = performance.now());
     this.channel.policy.startWatching(now, firstSegment);
+    this.channel.reporter.setSessionName(this.name);
     if (this.#sink.pollStatus().isPaused) this.channel.policy.updatePlayback(now, 0, true, false);
     this.channel.runPolicy();
   }
@@ -335,7 +333,7 @@ export class Session implements Subscriber {
     const now = performance.now();
     if (VIEWER_STATES[policy.getState()] === "idle") return;
     const isFrozen = bufferedMs < EMPTY_BUFFER_MS && now - this.#progressedAt > STALL_THRESHOLD_MS;
-    if (status.hasEnded) policy.stopWatching();
+    if (status.hasEnded) policy.stopWatching(now);
     else policy.updatePlayback(now, bufferedMs, status.isPaused, isFrozen);
     if (this.#chooseMaxLayerCount() !== this.#maxLayerCount) {
       this.#maxLayerCount = this.#chooseMaxLayerCount();

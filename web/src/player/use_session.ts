@@ -15,6 +15,8 @@ export interface Playback {
 /** Plays `name` while the component is mounted. */
 export function useSession(name: string): Playback | undefined {
   const [playback, setPlayback] = useState<Playback>();
+  // How often the browser has restored the page from its back/forward cache.
+  const [restoreCount, setRestoreCount] = useState(0);
   useEffect(() => {
     let isMounted = true;
     let stopSession: (() => void) | undefined;
@@ -31,10 +33,18 @@ export function useSession(name: string): Playback | undefined {
         session.close();
       };
     });
-    return () => {
+    const endPlayback = () => {
       isMounted = false;
       stopSession?.();
+      removeEventListener("pagehide", handlePageHide);
     };
-  }, [name]);
+    // A pole takes a connection that just closes for a roam, and would not count its session.
+    const handlePageHide = () => {
+      endPlayback();
+      addEventListener("pageshow", () => setRestoreCount(restoreCount + 1), { once: true });
+    };
+    addEventListener("pagehide", handlePageHide);
+    return endPlayback;
+  }, [name, restoreCount]);
   return playback;
 }

@@ -8,6 +8,8 @@ import "./poster.css";
 
 /** In UTF-8, two fields of this many characters always fit a QR code. */
 const MAX_TEXT_LENGTH = 300;
+const MAX_SSID_BYTES = 32;
+const PASSPHRASE_PATTERN = /^[ -~]{8,63}$/;
 const LOOPBACK_HOST_PATTERN = /^((.+\.)?localhost\.?|127\.[\d.]+|0\.0\.0\.0|\[::1?\])$/;
 
 function QrCode({ text, caption, detail }: Record<"text" | "caption" | "detail", string>) {
@@ -61,15 +63,26 @@ function findUrlProblem(url: string): string | undefined {
   }
 }
 
-type SiteDetails = Partial<Record<"player_url" | "wifi_ssid", string | null>>;
+/** Returns the reason why no Wi-Fi network can have `ssid` and `password`, if there is one. */
+function findWifiProblem(ssid: string, password: string): string | undefined {
+  if (new TextEncoder().encode(ssid).length > MAX_SSID_BYTES)
+    return `A Wi-Fi network's name has at most ${MAX_SSID_BYTES} bytes.`;
+  if (password && !ssid) return "A Wi-Fi password needs the name of its network.";
+  if (password && !PASSPHRASE_PATTERN.test(password))
+    return "A Wi-Fi password has 8 to 63 ASCII characters: letters without accents, digits, spaces and punctuation.";
+}
+
+type SiteDetails = Partial<Record<"player_url" | "wifi_ssid" | "wifi_password", string | null>>;
 
 function JoiningHints() {
   return (
     <dl>
+      <dt>This Wi-Fi has no internet, and joining it can cut off your mobile data.</dt>
+      <dd>Messages and other apps may stop working until you leave the network.</dd>
       <dt>Android says “no internet” or “limited connectivity”?</dt>
       <dd>Tap the notice, then “Don’t ask again” and “Yes” or “Connect anyway”.</dd>
-      <dt>Your iPhone asks about the network?</dt>
-      <dd>Tap “Use Without Internet” or “Keep Trying Wi-Fi”.</dd>
+      <dt>Your iPhone will say that there is no internet, and ask whether to use mobile data.</dt>
+      <dd>Tap “Keep Trying Wi-Fi” or “Use Without Internet”, not “Use Mobile Data”.</dd>
       <dt>The page does not open?</dt>
       <dd>Turn off VPN, Private DNS and mobile data.</dd>
     </dl>
@@ -79,12 +92,13 @@ function JoiningHints() {
 function PosterPage({ site }: { site: SiteDetails }) {
   const [url, setUrl] = useState(site.player_url ?? `${location.origin}/`);
   const [ssid, setSsid] = useState(site.wifi_ssid ?? "");
-  const [password, setPassword] = useState("");
-  const urlProblem = findUrlProblem(url);
+  const [password, setPassword] = useState(site.wifi_password ?? "");
+  const wifiProblem = findWifiProblem(ssid, password);
+  const problems = [findUrlProblem(url), wifiProblem].filter(Boolean);
   return (
     <>
       <Header>
-        <button class="button primary" onClick={() => print()}>
+        <button class="button primary" disabled={wifiProblem !== undefined} onClick={() => print()}>
           Print
         </button>
       </Header>
@@ -93,16 +107,16 @@ function PosterPage({ site }: { site: SiteDetails }) {
         <TextField label="Wi-Fi network (optional)" value={ssid} onInput={setSsid} />
         <TextField label="Wi-Fi password (optional)" value={password} onInput={setPassword} />
       </div>
-      {urlProblem && (
+      {problems.map((problem) => (
         <p class="notice" role="alert">
-          {urlProblem}
+          {problem}
         </p>
-      )}
+      ))}
       <main class="poster">
         <h1>Watch every stage, live</h1>
-        <p>And replay what you missed. No app and no mobile data.</p>
+        <p>And replay what you missed. No app, and it uses none of your data allowance.</p>
         <div class="codes">
-          {ssid && (
+          {ssid && !wifiProblem && (
             <QrCode
               text={formatWifiCode(ssid, password)}
               caption="First, join the Wi-Fi"

@@ -1,4 +1,4 @@
-// The files of this directory are concatenated into one module: elements, charts, map, sections.
+// The scripts of this directory are concatenated into one module; see page_sources.inc.in.
 
 export const getElement = (id) => document.getElementById(id);
 

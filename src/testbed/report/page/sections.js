@@ -1,11 +1,10 @@
 /* global PHONE_STATES, computeSum, createElement, createHistogram, createLegend, createNote,
    createPanel, createStackedChart, createTable, formatNumber, formatPercent, formatPosition,
-   getElement, getPhoneState, showMap */
+   getElement, getPhoneState, showAnswers, showMap */
 
 const data = JSON.parse(getElement("data").textContent);
 const { summary } = data;
 
-const TARGET_GOOD_RATIO = 0.99;
 const MAX_ROW_COUNT = 8;
 
 const formatSeconds = (seconds) => formatNumber(seconds, 2, " s");
@@ -34,31 +33,6 @@ function showHeader() {
     (example) =>
       `${example.promise} at ${formatSeconds(example.time_s)}: ${example.node} ${example.description}`,
   );
-  const violationCount = computeSum(Object.values(summary.violations));
-  const verdict = getElement("verdict");
-  const goodRatio = summary.good_session_ratio;
-  // Rounding down keeps a ratio just below the target from being shown as the target.
-  const goodText =
-    goodRatio === null
-      ? "No sessions"
-      : `${formatPercent(Math.floor(goodRatio * 1000) / 1000, 1)} good sessions`;
-  verdict.textContent = `${goodText} · ${violationCount > 0 ? `violations: ${violationCount}` : "no violation"}`;
-  if (goodRatio !== null && goodRatio < TARGET_GOOD_RATIO) {
-    const counts = summary.bad_session_counts;
-    problems.unshift(
-      `Fewer than ${formatPercent(TARGET_GOOD_RATIO)} of the sessions were good: ` +
-        `${counts.refused} were refused, ${counts.never_started} never started, ` +
-        `${counts.startup} started late, ${counts.stall} froze and ${counts.delay} fell behind live.`,
-    );
-  }
-  if (!summary.valid) {
-    verdict.textContent = "Not valid";
-    problems.unshift(
-      `The host was too small or too busy (p99 lag ${formatNumber(summary.lag_p99_ms, 1)} ms, ` +
-        `${summary.host_drop_count} frames dropped), so these figures do not describe the radio.`,
-    );
-  }
-  verdict.classList.toggle("failed", problems.length > 0 || goodRatio === null);
   getElement("problems").append(...problems.map((text) => createElement("li", {}, text)));
 }
 
@@ -301,6 +275,7 @@ function showPlanning({
 
 const siteStates = countStates(data.phones);
 showHeader();
+showAnswers(summary);
 showHeadline();
 showGroups();
 showDistributions();

@@ -1,0 +1,1 @@
+ridgecast_add_module(audience ridgecast_base ridgecast_content ridgecast_player)
