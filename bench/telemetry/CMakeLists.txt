@@ -1,6 +1,6 @@
-foreach(name alert_bench telemetry_bench)
+foreach(name alert_bench audience_bench telemetry_bench)
   add_executable(${name} ${name}.cpp ${PROJECT_SOURCE_DIR}/tests/promises/alert_log.cpp)
   target_include_directories(${name} PRIVATE ${PROJECT_SOURCE_DIR}/tests)
-  target_link_libraries(${name} PRIVATE ridgecast_simulator ridgecast_telemetry)
+  target_link_libraries(${name} PRIVATE ridgecast_check ridgecast_simulator ridgecast_telemetry)
   set_target_properties(${name} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bench-bin)
 endforeach()

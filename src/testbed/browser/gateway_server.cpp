@@ -7,7 +7,7 @@ namespace ridgecast::testbed {
 namespace {
 
 /// The gzipped attendee page, and a key frame of a base layer.
-constexpr std::size_t kDocumentSize = 29'500;
+constexpr std::size_t kDocumentSize = 30'300;
 constexpr std::size_t kThumbnailSize = 9000;
 /// A connection with no request for this long is closed, and so is a silent channel.
 constexpr Duration kIdleTimeout = 30s;

@@ -55,6 +55,7 @@ Page::Page(HttpHost& host, TimePoint open_at, std::size_t store_bytes,
 OperationHandle Page::start_session(const ndn::Name& name, PageObserver& observer) {
   session_.emplace(Session{name, observer});
   policy_.start_watching(now(), player::kDefaultSegment);
+  session_names_[policy_.get_meter().get_current_number() % session_names_.size()] = name;
   loader_.set_watching(true);
   timer_.start_after(0s);
   return std::make_unique<SessionHandle>(*this);
@@ -103,6 +104,12 @@ const MessageBody* Page::find_next_copy() const {
 
 void Page::send_status(bool has_subscription) {
   gateway::PageMessage message{policy_.get_status(now())};
+  player::SessionMeter& meter = policy_.get_meter();
+  message.session = meter.get_outcome(meter.get_current_number(), now());
+  for (int number = meter.take_ended_number(); number >= 0; number = meter.take_ended_number()) {
+    message.ended_sessions.push_back(
+        {session_names_[number % session_names_.size()], meter.get_outcome(number, now())});
+  }
   if (has_subscription && session_)
     message.subscription = create_subscription(message.status.next_segment);
   if (std::exchange(is_first_message_, false)) message.catalog_tag = catalog_tag_;

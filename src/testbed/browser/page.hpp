@@ -71,6 +71,8 @@ class Page {
   bool is_first_message_ = false;
   /// The latest version of each name that the page has played.
   std::map<ndn::Name, StreamId> stream_ids_;
+  /// By session number, modulo the size.
+  std::array<ndn::Name, player::SessionMeter::kMaxEndedCount + 1> session_names_;
   std::optional<Session> session_;
   Timer timer_;
 };
