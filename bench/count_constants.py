@@ -34,8 +34,8 @@ FIELD = re.compile(r"(\w+)( =[^;]*|\{[^;]*);")
 NUMBER = re.compile(r"(?<![\w.])\d[\w.']*")
 # Values that a wire format, a standard or a file format fixes.
 IDENTIFIER_NAME = re.compile(
-    r"(Flag|Mask|Port|Prefix|Version|BitCount|(?<!Backoff)Unit|Overhead|HeaderSize|_SEGMENT|HEADER_SIZE)$"
-    r"|Magnitude|^kUnknownAge$|^kDefaultSegment$|^kUnitsPer|^SAMPLE|^kSymbolCount$"
+    r"(Flag|Mask|Port|Prefix|Version|BitCount|(?<!Backoff)Unit|Overhead|HeaderSize|HEADER_SIZE)$"
+    r"|_SEGMENT$|Magnitude|^kUnknownAge$|^kDefaultSegment$|^kUnitsPer|^SAMPLE|^kSymbolCount$"
 )
 
 

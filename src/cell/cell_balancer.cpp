@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "cell/tuning.hpp"
+#include "link/site_limits.hpp"
 
 namespace ridgecast::cell {
 namespace {
@@ -21,7 +22,7 @@ void CellBalancer::record_report(const CellReport& report, std::size_t departure
   std::erase_if(neighbors_,
                 [&](const auto& item) { return now >= item.second.expiry + kTuning.memory_time; });
   const LinkAddress address = report.access_point.address;
-  if (neighbors_.size() >= kMaxNeighborCount && !neighbors_.contains(address)) return;
+  if (neighbors_.size() >= kMaxNearbyNodeCount && !neighbors_.contains(address)) return;
   NeighborCell& neighbor = neighbors_[address];
   neighbor = {report.access_point, report.load, now + kTuning.report_timeout,
               std::clamp(neighbor.overlap + kUnknownOverlap * static_cast<double>(departure_count),

@@ -19,8 +19,6 @@ struct Move {
 /// neighbours with a probability that is proportional to the difference in load.
 class CellBalancer {
  public:
-  static constexpr std::size_t kMaxNeighborCount = 256;
-
   /// `departure_count` phones have moved from this pole to the sender since its previous report.
   void record_report(const CellReport& report, std::size_t departure_count, TimePoint now);
   /// Returns true if this pole, at `load`, or one of its neighbours is about to move phones.

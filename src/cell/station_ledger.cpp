@@ -1,6 +1,7 @@
 #include "cell/station_ledger.hpp"
 
 #include "cell/tuning.hpp"
+#include "link/site_limits.hpp"
 
 namespace ridgecast::cell {
 namespace {
@@ -15,7 +16,7 @@ constexpr std::size_t kRefreshEntryCount = 12;
 
 StationLedger::Station* StationLedger::acquire_station(LinkAddress address) {
   const StationTag tag = compute_station_tag(address);
-  if (stations_.size() >= kMaxStationCount && !stations_.contains(tag)) return nullptr;
+  if (stations_.size() >= kMaxPhoneCount && !stations_.contains(tag)) return nullptr;
   Station& station = stations_[tag];
   station.address = address;
   return &station;

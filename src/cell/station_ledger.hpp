@@ -11,7 +11,6 @@ namespace ridgecast::cell {
 /// phone leaves without a word, so only a neighbour's report shows that it has gone.
 class StationLedger {
  public:
-  static constexpr std::size_t kMaxStationCount = 2048;
   static constexpr std::size_t kMaxRemoteCount = 8192;
 
   void record_association(LinkAddress station, TimePoint now);

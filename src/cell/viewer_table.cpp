@@ -1,5 +1,7 @@
 #include "cell/viewer_table.hpp"
 
+#include "link/site_limits.hpp"
+
 namespace ridgecast::cell {
 
 Viewer* ViewerTable::acquire_viewer(ViewerId id, TimePoint now) {
@@ -9,7 +11,7 @@ Viewer* ViewerTable::acquire_viewer(ViewerId id, TimePoint now) {
       return now >= item.second.heard_at + kTuning.memory_time;
     });
   }
-  if (viewers_.size() >= kMaxViewerCount && !viewers_.contains(id)) return nullptr;
+  if (viewers_.size() >= kMaxPhoneCount && !viewers_.contains(id)) return nullptr;
   Viewer& viewer = viewers_[id];
   viewer.heard_at = now;
   return &viewer;

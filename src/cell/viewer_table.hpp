@@ -37,8 +37,6 @@ struct ViewerTotals {
 /// The gateway's clients, and what their base layers need.
 class ViewerTable {
  public:
-  static constexpr std::size_t kMaxViewerCount = 4096;
-
   /// Returns null if the table is full. The pointer is valid until the next call.
   Viewer* acquire_viewer(ViewerId id, TimePoint now);
   const Viewer* find_viewer(ViewerId id) const;

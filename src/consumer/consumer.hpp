@@ -4,6 +4,11 @@
 
 namespace ridgecast {
 
+/// The timeout of a player's lookup of a name or a live edge, which it repeats on failure.
+inline constexpr Duration kLookupTimeout = 2s;
+/// The first delay before a player repeats a failed request.
+inline constexpr Duration kMinRetryDelay = 100ms;
+
 /// Receives one viewing session. Only on_session_ended() may destroy the session's handle.
 class SessionObserver {
  public:

@@ -13,8 +13,6 @@ constexpr Duration kUsualTransitTime = 1s;
 /// A long burst may have to wait for the one ahead of it at each hop.
 constexpr Duration kFastTransitTime = 400ms;
 constexpr int kLagPerTransitTime = 3;
-/// With a segment's own duration, the delay from the camera stays under 8 s.
-constexpr Duration kMaxTargetLag = 5800ms;
 /// Starting on a segment boundary adds up to one segment duration to this lag.
 constexpr Duration kMaxInitialLag = 3800ms;
 /// The first segment of a new feed waits only this long, since the viewer is waiting too.
@@ -43,7 +41,7 @@ Duration compute_target_lag(LivePath path) {
     return std::clamp(kMinTargetLag + path.transit_time - kUsualTransitTime, kMinTargetLag,
                       kMaxInitialLag + kFastStartDelay);
   }
-  return std::min(compute_burst_lag(path), kMaxTargetLag);
+  return std::min(compute_burst_lag(path), kMaxPlaybackLag);
 }
 
 }  // namespace
@@ -89,7 +87,7 @@ StartWindow LiveStart::choose_window(std::int64_t segment, TimePoint requested_a
           : std::clamp(target_lag_ - kMaxInitialLag, kFastStartDelay, kMaxStartDelay);
   // Without the jitter, all delayed sessions would request each segment at the same instant.
   const Duration lag =
-      std::min(target_lag_ + random.draw_duration(0s, kFastStartDelay), kMaxTargetLag);
+      std::min(target_lag_ + random.draw_duration(0s, kFastStartDelay), kMaxPlaybackLag);
   return {
       std::clamp(requested_at + max_delay, published_at + kMinFirstSegmentLag, published_at + lag),
       is_cold ? requested_at + kMaxColdStartDelay : TimePoint{},

@@ -13,7 +13,6 @@ constexpr unsigned kStartupWaitFactor = 3;
 constexpr Duration kMaxStartupWait = 3100ms;
 /// If newer segments are just as late, the path has no room to catch up, and the late one plays.
 constexpr unsigned kMaxSkipCount = 2;
-constexpr Duration kRetryInterval = 100ms;
 constexpr Duration kMaxRetryInterval = 1s;
 
 }  // namespace
@@ -187,7 +186,7 @@ void PlayoutBuffer::start_fetch(Slot& slot, SegmentNumber number, Duration time_
           last_arrival_at_ = now;
         } else if (result.error().code != ErrorCode::timeout) {
           is_refused_ = !has_started_ && result.error().code == ErrorCode::congestion;
-          slot.retry_at = now + std::min(++slot.failure_count * kRetryInterval, kMaxRetryInterval);
+          slot.retry_at = now + std::min(++slot.failure_count * kMinRetryDelay, kMaxRetryInterval);
         }
         on_change_();
         slot.fetch.reset();

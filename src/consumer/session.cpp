@@ -5,10 +5,8 @@
 namespace ridgecast {
 namespace {
 
-constexpr Duration kLookupTimeout = 2s;
 /// A name that was published a moment ago may not have reached this pole yet.
 constexpr Duration kNameTimeout = 3s;
-constexpr Duration kLookupRetryDelay = 100ms;
 /// With no new segment for this long, the name may have a new version or be withdrawn.
 constexpr Duration kArrivalTimeout = kSegmentDuration + 1500ms;
 constexpr Duration kMaxRevalidationDelay = 3s;
@@ -164,7 +162,7 @@ void Session::schedule_lookup() {
   const Duration delay =
       playout_ ? std::min((context_.environment.now() - playout_->get_last_arrival_time()) / 3,
                           kMaxRevalidationDelay)
-               : std::min(kLookupRetryDelay + (context_.environment.now() - started_at_) / 3,
+               : std::min(kMinRetryDelay + (context_.environment.now() - started_at_) / 3,
                           kMaxRevalidationDelay / 4);
   next_lookup_at_ =
       context_.environment.now() + context_.environment.random.draw_duration(delay, 2 * delay);

@@ -1,6 +1,7 @@
 #include "forwarder/request_pipeline.hpp"
 
 #include "forwarder/broadcast_listener.hpp"
+#include "link/site_limits.hpp"
 
 namespace ridgecast {
 namespace {
@@ -16,7 +17,6 @@ constexpr std::size_t kMaxSharedEntryCount = 16;
 constexpr std::size_t kPlaybackReserveDivisor = 8;
 /// An honest phone averages one viewer in each segment duration, but claims many in a sample.
 constexpr Duration kViewerTokenInterval = kSegmentDuration / 2;
-constexpr std::size_t kQuotaBucketCount = 4093;
 
 /// Returns true if the data can go out at once and a status would tell the phone nothing new. Each
 /// small unicast costs a pole about a millisecond, because one in a fade holds up the queue.
@@ -38,7 +38,7 @@ RequestPipeline::RequestPipeline(Environment& environment, const TransportConfig
       streams_(streams),
       scheduler_(scheduler),
       find_stream_(std::move(find_stream)),
-      viewer_quotas_(kQuotaBucketCount, {kViewerTokenInterval, kMaxPhoneViewerCount + 4}) {}
+      viewer_quotas_(kMaxPhoneCount, {kViewerTokenInterval, kMaxPhoneViewerCount + 4}) {}
 
 std::optional<ErrorCode> RequestPipeline::on_request(LinkAddress sender, bool is_phone,
                                                      BlockRequest request) {

@@ -2,6 +2,7 @@
 
 #include "forwarder/segment_rate.hpp"
 #include "link/airtime.hpp"
+#include "link/site_limits.hpp"
 
 namespace ridgecast {
 namespace {
@@ -17,7 +18,6 @@ constexpr Duration kPacingBurst = 200ms;
 constexpr Duration kTransferBurst = 10s;
 /// A phone that takes more segments than this many viewers would is served after all others.
 constexpr unsigned kMaxPlaybackSpeed = 3;
-constexpr std::size_t kPhoneBucketCount = 4093;
 /// A hidden sender's long burst may have ended by then. Beside short ones, a pause only loses
 /// turns.
 constexpr Duration kUnreachablePause = 80ms;
@@ -43,7 +43,7 @@ UnicastQueue::UnicastQueue(Environment& environment, PendingTable& table, Face& 
       face_(face),
       max_kbps_(max_kbps),
       layer_interval_(layer_interval),
-      quotas_(kPhoneBucketCount, {kSegmentDuration / kMaxPlaybackSpeed, 4 * kMaxPlaybackSpeed}) {
+      quotas_(kMaxPhoneCount, {kSegmentDuration / kMaxPlaybackSpeed, 4 * kMaxPlaybackSpeed}) {
   face.add_source(*this);
 }
 

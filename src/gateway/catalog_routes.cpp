@@ -1,24 +1,21 @@
 #include "gateway/catalog_routes.hpp"
 
 #include "control/json.hpp"
+#include "gateway/playout/catalog_feed.hpp"
 #include "gateway/playout/page_messages.hpp"
+#include "gateway/playout/tuning.hpp"
 #include "gateway/responses.hpp"
 
 namespace ridgecast::gateway {
 namespace {
-
-constexpr std::uint32_t kMaxPageSize = 100;
-constexpr std::uint32_t kMaxOffset = 1'000'000;
-constexpr std::size_t kMaxRecentPageCount = 16;
-constexpr Duration kPageLifetime = 1s;
 
 Result<CatalogQuery> parse_catalog_query(const http::Request& request) {
   QueryReader reader(request);
   const auto prefix = ndn::Name::parse_uri(reader.read_text("prefix").value_or("/"));
   if (!prefix) return tl::unexpected(prefix.error());
   CatalogQuery query{.prefix = *prefix};
-  query.offset = reader.read_number("offset", 0, kMaxOffset).value_or(query.offset);
-  query.limit = reader.read_number("limit", 1, kMaxPageSize).value_or(query.limit);
+  query.offset = reader.read_number("offset", 0, UINT32_MAX).value_or(query.offset);
+  query.limit = reader.read_number("limit", 1, CatalogFeed::kMaxPageSize).value_or(query.limit);
   if (const auto kind = reader.read_text("kind")) {
     if (kind != "live" && kind != "clip") {
       return make_error(ErrorCode::invalid_input, "kind must be 'live' or 'clip'");
@@ -30,26 +27,17 @@ Result<CatalogQuery> parse_catalog_query(const http::Request& request) {
 
 }  // namespace
 
-CatalogRoutes::CatalogRoutes(Scheduler& scheduler, Directory& directory, PlayoutService& playout)
-    : directory_(directory),
-      playout_(playout),
-      expiry_timer_(scheduler, [this] { recent_pages_.clear(); }) {}
+CatalogRoutes::CatalogRoutes(Directory& directory, PlayoutService& playout)
+    : directory_(directory), playout_(playout) {}
 
 void CatalogRoutes::serve_catalog(http::Exchange& exchange) {
-  const auto recent_page = recent_pages_.find(exchange.get_request().query);
-  if (recent_page != recent_pages_.end()) return exchange.send_response(recent_page->second);
   const auto query = parse_catalog_query(exchange.get_request());
   if (!query) return send_error(exchange, query.error());
-  const auto send_page = [this, &exchange](const CatalogPage& page) {
-    const http::Response response = create_json_response(page);
-    if (recent_pages_.empty()) expiry_timer_.start_after(kPageLifetime);
-    if (recent_pages_.size() < kMaxRecentPageCount) {
-      recent_pages_.emplace(exchange.get_request().query, response);
-    }
-    exchange.send_response(response);
+  const auto send_page = [&exchange](const CatalogPage& page) {
+    exchange.send_response(create_json_response(page));
   };
   exchange.hold_operation(
-      directory_.list_catalog(*query, kDirectoryTimeout, on_success(exchange, send_page)));
+      directory_.list_catalog(*query, kTuning.query_timeout, on_success(exchange, send_page)));
 }
 
 void CatalogRoutes::serve_stream(http::Exchange& exchange, std::string_view name_uri) {
@@ -68,7 +56,7 @@ void CatalogRoutes::serve_stream(http::Exchange& exchange, std::string_view name
         stream, on_success(exchange, [=](SegmentNumber edge) { send_description(edge + 1); })));
   };
   exchange.hold_operation(
-      directory_.resolve_name(*name, kDirectoryTimeout, on_success(exchange, on_resolved)));
+      directory_.resolve_name(*name, kTuning.query_timeout, on_success(exchange, on_resolved)));
 }
 
 }  // namespace ridgecast::gateway

@@ -9,7 +9,7 @@ namespace ridgecast::gateway {
 /// Serves the directory's stream records as JSON.
 class CatalogRoutes {
  public:
-  CatalogRoutes(Scheduler& scheduler, Directory& directory, PlayoutService& playout);
+  CatalogRoutes(Directory& directory, PlayoutService& playout);
 
   /// Serves one page of the catalogue, selected by `prefix`, `kind`, `offset` and `limit`.
   void serve_catalog(http::Exchange& exchange);
@@ -20,9 +20,6 @@ class CatalogRoutes {
  private:
   Directory& directory_;
   PlayoutService& playout_;
-  /// The pages of the last second. A whole crowd polls the same few.
-  std::map<http::Query, http::Response> recent_pages_;
-  Timer expiry_timer_;
 };
 
 }  // namespace ridgecast::gateway

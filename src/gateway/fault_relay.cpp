@@ -13,7 +13,6 @@ namespace {
 
 using boost::system::error_code;
 
-constexpr Duration kReplyTimeout = 5s;
 constexpr std::size_t kMaxReplySize = 4096;
 
 /// The state of one call, shared with its pending read.
@@ -38,7 +37,7 @@ class FaultOperation final : public Operation {
  public:
   FaultOperation(Scheduler& scheduler, std::shared_ptr<FaultCall> call)
       : call_(std::move(call)), timer_(scheduler, [this] { close_socket(); }) {
-    timer_.start_after(kReplyTimeout);
+    timer_.start_after(kMaxRequestLifetime);
   }
   ~FaultOperation() override {
     call_->exchange = nullptr;

@@ -68,7 +68,7 @@ Gateway::Gateway(EventLoop& loop, Node& node, GatewayConfig config, telemetry::C
       media_files_(node.get_environment().counters, node.get_directory()),
       playout_(node.get_environment(), node.get_consumer(), node.get_transport()),
       viewer_scheduler_(node.get_environment(), playout_, node.get_transport(), node.get_cell()),
-      catalog_routes_(node.get_environment().scheduler, node.get_directory(), playout_),
+      catalog_routes_(node.get_directory(), playout_),
       hls_routes_(media_files_, node.get_directory(), node.get_consumer(), playout_,
                   viewer_scheduler_),
       pages_(node, viewer_scheduler_),

@@ -6,6 +6,7 @@
 
 #include "content/naming.hpp"
 #include "gateway/playout/thumbnail_fetch.hpp"
+#include "gateway/playout/tuning.hpp"
 #include "gateway/responses.hpp"
 #include "media/format/fragmented_mp4.hpp"
 
@@ -78,7 +79,7 @@ void HlsRoutes::serve_path(http::Exchange& exchange, std::string_view path) {
     serve_file(exchange, name, stream, file_name);
   };
   exchange.hold_operation(
-      consumer_.resolve_name(*name, kDirectoryTimeout, on_success(exchange, on_resolved)));
+      consumer_.resolve_name(*name, kTuning.query_timeout, on_success(exchange, on_resolved)));
 }
 
 void HlsRoutes::serve_file(http::Exchange& exchange, const ndn::Name& name, const StreamPtr& stream,
@@ -155,7 +156,7 @@ void HlsRoutes::serve_live_playlist(http::Exchange& exchange, const LivePlaylist
   }
   // The player began at another gateway, and its first version may have ended there.
   exchange.hold_operation(consumer_.resolve_name(make_versioned_name(stream->name, key.second),
-                                                 kDirectoryTimeout,
+                                                 kTuning.query_timeout,
                                                  on_success(exchange, extend_timeline)));
 }
 

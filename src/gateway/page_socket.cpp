@@ -8,7 +8,6 @@
 namespace ridgecast::gateway {
 namespace {
 
-constexpr std::uint16_t kUploadChunkSize = 16 << 10;
 constexpr std::size_t kMaxUnconfirmedCount = 16;
 /// The pole sends this after a segment, and the page returns it.
 constexpr std::string_view kReceipt = R"({"type":"receipt"})";
@@ -34,7 +33,7 @@ class PageSocket final : public http::WebSocketSession, PageLink {
       session_->on_text(text);
     } else if (phones_ != nullptr) {
       phones_->on_message(this,
-                          {std::bind_front(&PageSocket::send_copy_message, this), kUploadChunkSize,
+                          {std::bind_front(&PageSocket::send_copy_message, this), kMaxPartSize,
                            /*is_reliable=*/true, media::extract_signed_content},
                           message);
     }
@@ -115,7 +114,7 @@ class PageSocket final : public http::WebSocketSession, PageLink {
 void open_page_socket(http::Exchange& exchange, PageService& pages, MediaFiles& media_files,
                       sharing::PhoneCopies* phones, std::optional<cell::Client> client) {
   exchange.accept_websocket(
-      sharing::kChunkHeaderSize + kUploadChunkSize,
+      sharing::kChunkHeaderSize + kMaxPartSize,
       [&pages, &media_files, phones, client = std::move(client)](http::WebSocket& socket) {
         return std::make_unique<PageSocket>(socket, pages, media_files, phones, client);
       });

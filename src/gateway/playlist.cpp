@@ -4,6 +4,7 @@
 
 #include <numeric>
 
+#include "link/site_limits.hpp"
 #include "media/format/fragmented_mp4.hpp"
 
 namespace ridgecast::gateway {
@@ -13,7 +14,6 @@ using Period = LivePlaylists::Period;
 
 constexpr std::string_view kPlaylistHeader =
     "#EXTM3U\n#EXT-X-VERSION:7\n#EXT-X-INDEPENDENT-SEGMENTS\n";
-constexpr std::size_t kMaxTimelineCount = 256;
 constexpr std::size_t kMaxPeriodCount = 8;
 /// Players join a new version this many segments before its end, however long it has run.
 constexpr SegmentNumber kJoinSegmentCount = 3;
@@ -113,7 +113,7 @@ std::string LivePlaylists::build_playlist(const TimelineKey& key, const StreamPt
 }
 
 LivePlaylists::Timeline& LivePlaylists::get_timeline(const TimelineKey& key) {
-  if (!has_timeline(key) && timelines_.size() >= kMaxTimelineCount) {
+  if (!has_timeline(key) && timelines_.size() >= kMaxFeedCount) {
     timelines_.erase(std::ranges::min_element(
         timelines_, {}, [](const auto& entry) { return entry.second.last_request_index; }));
   }

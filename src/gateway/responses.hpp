@@ -8,8 +8,6 @@
 
 namespace ridgecast::gateway {
 
-/// How long a request waits for the directory.
-inline constexpr std::chrono::seconds kDirectoryTimeout{4};
 inline constexpr const char* kImmutableCacheControl = "max-age=31536000, immutable";
 
 http::Response create_json_response(const nlohmann::json& json);

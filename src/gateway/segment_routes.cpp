@@ -4,13 +4,12 @@
 
 #include <fstream>
 
+#include "gateway/playout/page_messages.hpp"
 #include "gateway/responses.hpp"
 #include "runtime/station_address.hpp"
 
 namespace ridgecast::gateway {
 namespace {
-
-constexpr SegmentNumber kMaxSegmentNumber = 1'000'000'000;
 
 struct SegmentQuery : PlayerRequest {
   SegmentNumber timeline_index = 0;

@@ -4,11 +4,11 @@
 #include <optional>
 
 #include "base/wire.hpp"
+#include "ndn/tlv.hpp"
 
 namespace ridgecast {
 
-/// The largest NDN packet, and the largest message body.
-inline constexpr std::size_t kMaxPacketSize = 8800;
+using ndn::kMaxPacketSize;
 
 /// The first byte of every message. A node drops and counts messages of another version.
 inline constexpr std::uint8_t kProtocolVersion = 4;

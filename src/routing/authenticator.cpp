@@ -1,5 +1,7 @@
 #include "routing/authenticator.hpp"
 
+#include "link/site_limits.hpp"
+
 namespace ridgecast::routing {
 
 struct Authenticator::Message {
@@ -140,7 +142,7 @@ Authenticator::Challenge& Authenticator::get_challenge(Neighbor neighbor) {
   const TimePoint now = environment_.now();
   const auto found = challenges_.find(neighbor);
   if (found != challenges_.end() && now < found->second.expires_at) return found->second;
-  if (challenges_.size() >= kMaxChallengeCount) {
+  if (challenges_.size() >= kMaxNearbyNodeCount) {
     challenges_.erase(std::ranges::min_element(
         challenges_, {}, [](const auto& entry) { return entry.second.expires_at; }));
   }

@@ -10,8 +10,6 @@ namespace ridgecast::routing {
 /// The handshake has no timers: each message that fails authentication resumes it.
 class Authenticator {
  public:
-  static constexpr std::size_t kMaxChallengeCount = 256;
-
   Authenticator(Environment& environment, MessageLink& link, TrustStore& trust, Identity identity,
                 NeighborTable& neighbors, ControlBudget& budget);
 

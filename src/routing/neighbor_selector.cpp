@@ -3,6 +3,7 @@
 #include <cmath>
 #include <utility>
 
+#include "link/site_limits.hpp"
 #include "routing/hello.hpp"
 
 namespace ridgecast::routing {
@@ -46,7 +47,7 @@ void NeighborSelector::on_unauthenticated_message(Neighbor sender, bool is_pole,
 }
 
 void NeighborSelector::record_stranger(Neighbor neighbor) {
-  if (strangers_.size() >= kMaxStrangerCount && !strangers_.contains(neighbor)) {
+  if (strangers_.size() >= kMaxNearbyNodeCount && !strangers_.contains(neighbor)) {
     strangers_.erase(
         std::ranges::min_element(strangers_, {}, [](const auto& entry) { return entry.second; }));
   }

@@ -12,8 +12,6 @@ namespace ridgecast::routing {
 /// links connect whatever the radios connect.
 class NeighborSelector {
  public:
-  static constexpr std::size_t kMaxStrangerCount = 256;
-
   NeighborSelector(Environment& environment, MessageLink& link, NeighborTable& neighbors,
                    const RouteTable& routes, Authenticator& authenticator, ControlBudget& budget);
 

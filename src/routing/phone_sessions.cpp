@@ -1,5 +1,7 @@
 #include "routing/phone_sessions.hpp"
 
+#include "link/site_limits.hpp"
+
 namespace ridgecast::routing {
 
 PhoneSessions::PhoneSessions(Environment& environment, PrivateKey key)
@@ -19,7 +21,7 @@ std::optional<LinkAddress> PhoneSessions::verify_credential(const Endpoint& pole
   }
   auto channel = derive_channel(pole, claim.sender.address, x_coordinate);
   if (!channel || !channel->verify_tag(credential, claim.digest)) return std::nullopt;
-  if (sessions_.size() == kMaxSessionCount) evict_oldest_session();
+  if (sessions_.size() == kMaxPhoneCount) evict_oldest_session();
   sessions_.emplace(alias, PhoneSession{claim.sender.address, *channel, environment_.now()});
   return alias;
 }

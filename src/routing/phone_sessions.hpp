@@ -12,8 +12,6 @@ namespace ridgecast::routing {
 /// creates it again under the same alias after an eviction.
 class PhoneSessions {
  public:
-  static constexpr std::size_t kMaxSessionCount = 3072;
-
   PhoneSessions(Environment& environment, PrivateKey key);
 
   /// `credential` is the part after the kind. Returns the sender's alias if it is valid.

@@ -3,6 +3,8 @@
 #include <boost/container/flat_set.hpp>
 #include <cmath>
 
+#include "link/site_limits.hpp"
+
 namespace ridgecast::routing {
 namespace {
 
@@ -106,7 +108,7 @@ void StreamTrees::append_offers(Bytes& records) {
 }
 
 StreamTrees::Tree* StreamTrees::find_or_create_tree(TreeKey key) {
-  if (trees_.size() < kMaxTreeCount || trees_.contains(key)) return &trees_[key];
+  if (trees_.size() < kMaxFeedCount || trees_.contains(key)) return &trees_[key];
   environment_.counters.increment("drop.tree_table_full");
   return nullptr;
 }

@@ -14,8 +14,6 @@ namespace ridgecast::routing {
 /// loop-free and never lead away from the origin.
 class StreamTrees {
  public:
-  static constexpr std::size_t kMaxTreeCount = 256;
-
   StreamTrees(Environment& environment, MessageLink& link, SecureLink& secure_link,
               NeighborTable& neighbors, const RouteTable& table);
 

@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "link/link_layer.hpp"
+#include "link/site_limits.hpp"
 #include "routing/phone_sessions.hpp"
 #include "support/test_mesh.hpp"
 
@@ -117,7 +118,7 @@ TEST_F(CredentialTest, EvictedPhoneGetsItsAliasBackAndAcceptsReplies) {
            channel.verify_tag(ByteReader(ByteSpan(credential).subspan(1)), {});
   };
   EXPECT_TRUE(is_reply_accepted());
-  for (std::size_t index = 0; index < PhoneSessions::kMaxSessionCount; ++index) {
+  for (std::size_t index = 0; index < kMaxPhoneCount; ++index) {
     MessageChannel other(shared_key, {.address = LinkAddress{2 + index}}, {});
     send_request(other, LinkAddress{2 + index});
   }

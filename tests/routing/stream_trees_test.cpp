@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "link/site_limits.hpp"
 #include "routing/test_tree.hpp"
 
 namespace ridgecast::routing::test {
@@ -123,11 +124,11 @@ TEST_F(StreamTreesTest, FullTableStillRoutesAndEmptiesAgain) {
       ASSERT_TRUE(pole.get_router().select_next_hop(tree.origin, StreamId{stream}, {}));
     }
   };
-  select_next_hops(0, StreamTrees::kMaxTreeCount + 10);
+  select_next_hops(0, kMaxFeedCount + 10);
   EXPECT_EQ(pole.get_counter("drop.tree_table_full"), 10);
   mesh.run_for(15s);
   const std::uint64_t drop_count = pole.get_counter("drop.tree_table_full");
-  select_next_hops(1000, StreamTrees::kMaxTreeCount);
+  select_next_hops(1000, kMaxFeedCount);
   EXPECT_EQ(pole.get_counter("drop.tree_table_full"), drop_count);
 }
 

@@ -2,10 +2,11 @@
 
 #include <ctime>
 
+#include "link/site_limits.hpp"
+
 namespace ridgecast::http {
 namespace {
 
-constexpr std::size_t kBudgetCount = 4096;
 /// A client gets 1 us of CPU time in each interval: 2% of the core, after a burst of 50 ms.
 constexpr Duration kClientInterval = 50us;
 constexpr unsigned kClientBurstCount = 50'000;
@@ -19,7 +20,7 @@ CpuLimiter::CpuLimiter(EventLoop& loop, Counters& counters, CpuClock read_cpu_ti
     : loop_(loop),
       counters_(counters),
       read_cpu_time_(std::move(read_cpu_time)),
-      client_budgets_(kBudgetCount, {kClientInterval, kClientBurstCount}),
+      client_budgets_(kMaxPhoneCount, {kClientInterval, kClientBurstCount}),
       shared_budget_(kSharedInterval, kSharedBurstCount),
       turn_timer_(loop.get_io_context()) {}
 

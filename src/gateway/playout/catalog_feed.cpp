@@ -5,12 +5,12 @@
 #include <boost/crc.hpp>
 
 #include "control/json.hpp"
+#include "gateway/playout/tuning.hpp"
 
 namespace ridgecast::gateway {
 namespace {
 
 constexpr Duration kCheckPeriod = 1s;
-constexpr Duration kCatalogTimeout = 4s;
 /// Longer than a change of route takes, since each change is sent to every open page.
 constexpr Duration kSilenceTimeout = 8s;
 
@@ -44,14 +44,15 @@ const CatalogFeed::Catalog& CatalogFeed::get_catalog() {
 
 void CatalogFeed::list_streams(StreamKind kind) {
   const bool is_live = kind == StreamKind::live;
-  query_ = directory_.list_catalog({.kind = kind, .limit = is_live ? kMaxStageCount : kReplayCount},
-                                   kCatalogTimeout, [this, is_live](Result<CatalogPage> page) {
-                                     const OperationHandle finished_query = std::move(query_);
-                                     if (!page) return;
-                                     if (!is_live) return update_catalog(*page);
-                                     stages_ = std::move(*page);
-                                     list_streams(StreamKind::clip);
-                                   });
+  query_ =
+      directory_.list_catalog({.kind = kind, .limit = is_live ? kMaxPageSize : kReplayCount},
+                              kTuning.query_timeout, [this, is_live](Result<CatalogPage> page) {
+                                const OperationHandle finished_query = std::move(query_);
+                                if (!page) return;
+                                if (!is_live) return update_catalog(*page);
+                                stages_ = std::move(*page);
+                                list_streams(StreamKind::clip);
+                              });
 }
 
 Json CatalogFeed::check_stages() {

@@ -10,7 +10,8 @@ namespace ridgecast::gateway {
 /// Keeps the message with the first screen of the catalogue, which is the same for all pages.
 class CatalogFeed {
  public:
-  static constexpr std::size_t kMaxStageCount = 100;
+  /// The most streams in one page of the catalogue.
+  static constexpr std::size_t kMaxPageSize = 100;
   static constexpr std::size_t kReplayCount = 12;
 
   struct Catalog {

@@ -2,13 +2,13 @@
 
 #include <utility>
 
+#include "gateway/playout/tuning.hpp"
 #include "gateway/playout/waiter_list.hpp"
+#include "link/site_limits.hpp"
 
 namespace ridgecast::gateway {
 namespace {
 
-constexpr std::size_t kMaxFeedCount = 256;
-constexpr Duration kQueryTimeout = 4s;
 /// An edge that was confirmed this recently is answered without waiting for a query.
 constexpr Duration kFreshnessPeriod = kSegmentDuration;
 constexpr Duration kIdleTimeout = 30s;
@@ -56,7 +56,8 @@ LiveEdgeTracker::~LiveEdgeTracker() = default;
 OperationHandle LiveEdgeTracker::find_live_edge(const StreamPtr& stream,
                                                 Callback<SegmentNumber> on_done) {
   Feed* const found = acquire_feed(stream->id);
-  if (found == nullptr) return consumer_.find_live_edge(stream, kQueryTimeout, std::move(on_done));
+  if (found == nullptr)
+    return consumer_.find_live_edge(stream, kTuning.query_timeout, std::move(on_done));
   Feed& feed = *found;
   auto waiter = std::make_unique<Waiter>(environment_.scheduler, std::move(on_done));
   if (feed.edge && environment_.now() < feed.fresh_until) {
@@ -113,8 +114,8 @@ LiveEdgeTracker::Feed* LiveEdgeTracker::acquire_feed(StreamId stream) {
 
 void LiveEdgeTracker::query_live_edge(const StreamPtr& stream, Feed& feed) {
   feed.queried_at = environment_.now();
-  feed.query =
-      consumer_.find_live_edge(stream, kQueryTimeout, [this, &feed](Result<SegmentNumber> result) {
+  feed.query = consumer_.find_live_edge(
+      stream, kTuning.query_timeout, [this, &feed](Result<SegmentNumber> result) {
         if (result) {
           result = std::max(*result, feed.edge.value_or(0));
           feed.edge = *result;

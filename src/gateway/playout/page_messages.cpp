@@ -14,7 +14,6 @@ BOOST_DESCRIBE_ENUM(ViewerState, idle, starting, playing, stalled, paused)
 namespace ridgecast::gateway {
 namespace {
 
-constexpr std::int64_t kMaxSegmentNumber = 1'000'000'000;
 constexpr std::int64_t kMaxReportedMs = 60'000;
 constexpr double kMaxSessionMs = 1e9;
 

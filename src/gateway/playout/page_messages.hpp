@@ -15,6 +15,8 @@ enum class BinaryType : std::uint8_t { init_segment, segment_part, copy_message 
 inline constexpr std::size_t kMaxPartSize = 16 << 10;
 /// Fits the copies, and the longest names of a subscription and of all ended sessions.
 inline constexpr std::size_t kMaxPageMessageSize = 8192;
+/// The highest segment number that a client may name.
+inline constexpr SegmentNumber kMaxSegmentNumber = 1'000'000'000;
 /// A subscription describes the stored copies of at most this many segments.
 inline constexpr std::size_t kMaxCopyCount = 1800;
 

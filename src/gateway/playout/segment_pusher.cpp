@@ -10,7 +10,6 @@ namespace {
 
 using player::ViewerState;
 
-constexpr Duration kLookupTimeout = 2s;
 /// A segment that is late after this many skips in a row is sent all the same.
 constexpr unsigned kMaxSkipCount = 2;
 /// The weight of earlier transfers in the estimate of a phone's own link.

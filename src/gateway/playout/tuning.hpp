@@ -50,6 +50,8 @@ struct Tuning {
   Duration max_delay = 8s;
   /// How often a subscription that makes no progress is retried, and checked for a new version.
   Duration retry_period = 500ms;
+  /// The timeout of a query of the directory or for a live edge, if no caller repeats it.
+  Duration query_timeout = 4s;
   /// A page that is watching gets a changed catalogue at most this often.
   Duration catalog_period = 15s;
 };

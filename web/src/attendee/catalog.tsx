@@ -8,9 +8,6 @@ import { listSavedStreams } from "../copies/saved_streams";
 import { StorageNote } from "./saved_videos";
 import { Thumbnail } from "./thumbnail";
 
-/** The channel carries the first page. */
-const REPLAY_PAGE_SIZE = 12;
-
 interface StreamCardProps {
   stream: Stream;
   selectedName?: string;
@@ -66,19 +63,20 @@ function SavedStreams({ selectedName }: { selectedName?: string }) {
 
 interface PagerProps {
   offset: number;
+  pageSize: number;
   totalCount: number;
   onChange: (offset: number) => void;
 }
 
-function Pager({ offset, totalCount, onChange }: PagerProps) {
-  const end = Math.min(offset + REPLAY_PAGE_SIZE, totalCount);
+function Pager({ offset, pageSize, totalCount, onChange }: PagerProps) {
+  const end = Math.min(offset + pageSize, totalCount);
   if (offset === 0 && end === totalCount) return null;
   return (
     <div class="pager">
       <button
         class="button"
         disabled={offset === 0}
-        onClick={() => onChange(offset - REPLAY_PAGE_SIZE)}
+        onClick={() => onChange(Math.max(offset - pageSize, 0))}
       >
         Newer
       </button>
@@ -94,13 +92,15 @@ function Pager({ offset, totalCount, onChange }: PagerProps) {
 
 /** Returns the replays from `offset` on, or after a failure the page that it returned before. */
 function useReplayPage(firstPage?: CatalogPage) {
+  // The channel carries the first page, which is full if there is a second.
+  const pageSize = firstPage?.streams.length ?? 0;
   const [requestedPage, requestPage] = useState({ offset: 0 });
   const [laterPage, setLaterPage] = useState<CatalogPage & { offset: number }>();
   useEffect(() => {
     const { offset } = requestedPage;
     if (offset === 0) return setLaterPage(undefined);
     let isCurrent = true;
-    fetchCatalog("clip", offset, REPLAY_PAGE_SIZE).then(
+    fetchCatalog("clip", offset, pageSize).then(
       (page) => isCurrent && setLaterPage({ ...page, offset }),
       console.warn,
     );
@@ -108,6 +108,7 @@ function useReplayPage(firstPage?: CatalogPage) {
   }, [requestedPage]);
   return {
     replays: laterPage ?? firstPage,
+    pageSize,
     offset: laterPage?.offset ?? 0,
     setOffset: (offset: number) => requestPage({ offset }),
   };
@@ -116,7 +117,7 @@ function useReplayPage(firstPage?: CatalogPage) {
 export function Catalog({ selectedName }: { selectedName?: string }) {
   const catalog = useObservable(getChannel().catalog);
   const isReachable = useObservable(getChannel().isReachable);
-  const { replays, offset, setOffset } = useReplayPage(catalog?.replays);
+  const { replays, offset, pageSize, setOffset } = useReplayPage(catalog?.replays);
   const renderCard = (stream: Stream) => (
     <StreamCard key={stream.name} stream={stream} selectedName={selectedName} />
   );
@@ -136,7 +137,11 @@ export function Catalog({ selectedName }: { selectedName?: string }) {
       {catalog && <h2>Newest replays</h2>}
       <div class="replays">{replays?.streams.map(renderCard)}</div>
       {replays?.total_count === 0 && <p class="secondary">No replays yet.</p>}
-      <Pager offset={offset} totalCount={replays?.total_count ?? 0} onChange={setOffset} />
+      <Pager
+        {...{ offset, pageSize }}
+        totalCount={replays?.total_count ?? 0}
+        onChange={setOffset}
+      />
       {endedStages.length > 0 && <h2>Earlier on stage</h2>}
       <div class="replays">{endedStages.map(renderCard)}</div>
       {isReachable && <SavedStreams selectedName={selectedName} />}

@@ -1,8 +1,6 @@
 import { useEffect, useState, type Inputs } from "preact/hooks";
 import { sleep } from "./async";
 
-const RETRY_INTERVAL_MS = 2000;
-
 /** Calls `load` every `intervalMs` while the page is visible. An error keeps the previous value. */
 export function usePolling<Value>(load: () => Promise<Value>, intervalMs: number, inputs: Inputs) {
   const [state, setState] = useState<{ value?: Value; error?: unknown }>({});
@@ -15,7 +13,7 @@ export function usePolling<Value>(load: () => Promise<Value>, intervalMs: number
           (error: unknown) => ({ error }),
         );
         if (isActive) setState((previous) => ({ ...previous, ...update }));
-        await sleep(update.error === undefined ? intervalMs : RETRY_INTERVAL_MS);
+        await sleep(intervalMs);
         // A hidden page gets no animation frames.
         await new Promise(requestAnimationFrame);
       }
