@@ -2,6 +2,7 @@
 
 import socket
 import threading
+from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass, field
 
@@ -31,19 +32,26 @@ class CountingProxy:
                 connection = ProxiedConnection()
                 self.connections.append(connection)
                 for arguments in [
-                    (connection, client, server, connection.uploaded),
-                    (connection, server, client, connection.downloaded),
+                    (connection, client, server, connection.uploaded, socket.socket.sendall),
+                    (connection, server, client, connection.downloaded, self.send_downstream),
                 ]:
                     threading.Thread(target=forward_bytes, args=arguments, daemon=True).start()
 
+    def send_downstream(self, client: socket.socket, data: bytes) -> None:
+        client.sendall(data)
+
 
 def forward_bytes(
-    connection: ProxiedConnection, source: socket.socket, sink: socket.socket, log: bytearray
+    connection: ProxiedConnection,
+    source: socket.socket,
+    sink: socket.socket,
+    log: bytearray,
+    send_bytes: Callable[[socket.socket, bytes], None],
 ) -> None:
     with suppress(OSError):
         sink.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         while data := source.recv(65536):
             log += data
-            sink.sendall(data)
+            send_bytes(sink, data)
         sink.shutdown(socket.SHUT_WR)
     connection.is_open = False

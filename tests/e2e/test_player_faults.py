@@ -1,9 +1,15 @@
 """The page while facilities of its browser fail or hang. Startup scripts inject the faults."""
 
+import json
+import time
+
 import pytest
 
-from browser import Page, open_page
+from browser import WEB_ROOT, Page, open_page
 from gateway_site import CLIP, FEED, GatewaySite
+from mesh import Site, parse_address
+from stalling_proxy import StallingProxy
+from video import create_noise
 
 RECORD_MEDIA_SOURCE = """const addSourceBuffer = MediaSource.prototype.addSourceBuffer;
 MediaSource.prototype.addSourceBuffer = function (type) {
@@ -28,6 +34,22 @@ HANG_READS = """const get = IDBObjectStore.prototype.get;
 IDBObjectStore.prototype.get = function repeat(key) {
   get.call(this, key).onsuccess = () => repeat.call(this, key);
 };"""
+# Pauses the video, and gives it an error in the task that completes the next segment.
+FAIL_BEFORE_NEXT_SEGMENT = """const socket = sockets.at(-1), {onmessage} = socket;
+const video = document.querySelector("video");
+socket.onmessage = event => {
+  const [type] = typeof event.data === "string" ? [] : new Uint8Array(event.data);
+  if (type !== 1 || event.data.byteLength > 16384 || window.failed) return onmessage(event);
+  document.querySelector("[aria-label=Pause]").click();
+  Object.assign(window, {failed: video, failedPosition: video.currentTime});
+  const events = [event];
+  socket.onmessage = later => events.push(later);
+  setTimeout(() => {
+    Object.defineProperty(video, "error", {value: {}});
+    events.forEach(socket.onmessage = onmessage);
+  }, 300);
+};
+undefined"""
 WITHOUT_MSE = "delete window.MediaSource;"
 THUMBNAIL_REQUEST_COUNT = (
     "performance.getEntriesByType('resource').filter(e => e.name.includes('thumbnail')).length"
@@ -47,10 +69,11 @@ def get_position(page: Page) -> float:
         ("delete window.WebAssembly; delete window.Worker", "video"),
         (LOAD_ONLY_AFTER_PLAY, "video"),
         (HANG_SEGMENT_APPENDS, "canvas"),
+        ("HTMLCanvasElement.prototype.getContext = () => null", "video"),
         (f"{WRONG_PICTURE_SIZE}; window.Worker = function () {{ throw new Error() }}", "video"),
         (f"{WRONG_PICTURE_SIZE}; Worker.prototype.postMessage = () => {{}}", "video"),
     ],
-    ids=range(8),
+    ids=range(9),
 )
 def test_a_clip_plays_despite_a_fault(festival: GatewaySite, fault: str, element: str) -> None:
     with open_page() as page:
@@ -89,6 +112,17 @@ def test_a_decode_error_keeps_the_position_and_the_pause(festival: GatewaySite) 
         page.wait_for_script(f"recording.position > {position + 1}")
 
 
+def test_a_decode_error_just_before_a_segment_keeps_the_position(festival: GatewaySite) -> None:
+    with open_page() as page:
+        page.load_url(f"{festival.url}/#{FEED}")
+        page.wait_for_playback(1)
+        page.evaluate_script(FAIL_BEFORE_NEXT_SEGMENT)
+        page.wait_for_script("window.failed && document.querySelector('video') !== failed")
+        page.wait_for_script("document.querySelector('video').readyState >= 2")
+        position = page.evaluate_script("document.querySelector('video').currentTime")
+        assert position == pytest.approx(page.evaluate_script("failedPosition"), abs=0.3)
+
+
 def test_a_browser_with_no_decoder_says_so_and_downloads_no_thumbnail(
     festival: GatewaySite,
 ) -> None:
@@ -120,3 +154,62 @@ def test_a_muted_feed_returns_to_live_from_a_background_tab(festival: GatewaySit
         page.wait_for_playback(0)
         assert page.evaluate_script("channelLog.findLast(m => m.watch).watch.is_live")
         assert page.evaluate_script("channelLog.findLast(m => m.watch).request") == 2
+
+
+def test_a_frozen_page_returns_to_live_without_playing_its_old_buffer(
+    festival: GatewaySite,
+) -> None:
+    with open_page() as page:
+        page.load_url(f"{festival.url}/#{FEED}")
+        page.wait_for_playback(1)
+        # A phone stops both the scripts and the video of a background tab, with no event.
+        frozen_position = page.evaluate_script(
+            "const video = document.querySelector('video'); video.playbackRate = 0;"
+            "for (const end = Date.now() + 12_000; Date.now() < end;);"
+            "video.playbackRate = 1; video.currentTime"
+        )
+        page.wait_for_script("channelLog.findLast(m => m.watch).request > 1")
+        assert page.evaluate_script("channelLog.findLast(m => m.watch).segment") == -1
+        page.wait_for_script(f"recording.position > {frozen_position + 10}")
+
+
+def test_a_link_with_a_query_plays_and_an_invalid_name_is_not_found(festival: GatewaySite) -> None:
+    with open_page() as page:
+        page.load_url(f"{festival.url}/#/hartwell/../.")
+        page.wait_for_text("Nothing is published under this name yet")
+        page.load_url(f"{festival.url}/#{CLIP}?utm_source=chat")
+        page.wait_for_playback(1)
+
+
+def test_the_service_worker_uses_the_network_when_its_cache_hangs(festival: GatewaySite) -> None:
+    script = (WEB_ROOT / "service_worker.js").read_text()
+    with open_page() as page:
+        page.load_url(f"{festival.url}/poster")
+        status = page.evaluate_script(
+            f"""const listeners = {{}};
+            Function("caches", "addEventListener", {json.dumps(script)})(
+              {{open: () => new Promise(() => {{}})}},
+              (type, listener) => listeners[type] = listener);
+            const response = new Promise(respondWith =>
+              listeners.fetch({{request: new Request("/"), respondWith}}));
+            Promise.race([response.then(({{status}}) => status),
+                          new Promise(resolve => setTimeout(resolve, 30_000))])"""
+        )
+        assert status == 200
+
+
+def test_a_link_that_stalls_plays_on_and_carries_no_segment_twice(site: Site) -> None:
+    festival = GatewaySite(site)
+    video = create_noise(site.directory / "noise.mp4")
+    festival.crew.run_command(
+        "publish", CLIP, video, "--preset", "light", "--loop", "--duration", 50
+    )
+    proxy = StallingProxy(site, parse_address(festival.gateway.config["gateway"]["listen"]))
+    with open_page() as page:
+        page.load_url(f"http://pole.test:{proxy.port}/#{CLIP}")
+        page.wait_for_element("[data-phase=playing]")
+        time.sleep(40)
+        assert get_position(page) >= 36
+        log = page.get_channel_log()
+    numbers = [message["number"] for message in log if message.get("type") == "segment"]
+    assert numbers == list(range(len(numbers)))

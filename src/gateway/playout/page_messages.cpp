@@ -24,8 +24,13 @@ std::int64_t read_number(const Json& json, const char* key, std::int64_t fallbac
                                               static_cast<double>(low), static_cast<double>(high)));
 }
 
+/// A name comes from the page's URL, so an invalid one becomes "/", which is not found.
+ndn::Name read_name(const Json& json) {
+  return ndn::Name::parse_uri(json.get<std::string>()).value_or(ndn::Name());
+}
+
 Subscription read_subscription(const Json& json) {
-  Subscription subscription{.name = json.at("name")};
+  Subscription subscription{.name = read_name(json.at("name"))};
   if (json.contains("revision"))
     subscription.revision = read_number(json, "revision", 0, 0, UINT32_MAX);
   subscription.is_live = json.value("is_live", true);
@@ -89,7 +94,7 @@ PageMessage read_page_message(const Json& json) {
   if (json.contains("catalog")) message.catalog_tag = json["catalog"].get<std::string>();
   if (json.contains("session")) message.session = read_outcome(json["session"]);
   for (const Json& ended : json.value("ended", Json::array()))
-    message.ended_sessions.push_back({ended.at(0), read_outcome(ended.at(1))});
+    message.ended_sessions.push_back({read_name(ended.at(0)), read_outcome(ended.at(1))});
   if (message.ended_sessions.size() > player::SessionMeter::kMaxEndedCount) {
     throw_invalid_input("ended has at most {} sessions", player::SessionMeter::kMaxEndedCount);
   }

@@ -32,9 +32,9 @@ function AttendeePage({ name }: { name?: string }) {
   );
 }
 
-/** The URL fragment is the NDN name to play. */
+/** The URL fragment is the NDN name to play. Apps that share a link may append a query to it. */
 function renderPage(): void {
-  const name = location.hash.startsWith("#/") ? location.hash.slice(1) : undefined;
+  const name = location.hash.startsWith("#/") ? location.hash.slice(1).split("?")[0] : undefined;
   render(<AttendeePage name={name} />, document.body);
 }
 

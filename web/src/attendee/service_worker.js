@@ -3,6 +3,8 @@
 // changes with the page.
 /* global CACHE_NAME */
 
+const CACHE_TIMEOUT_MS = 1000;
+
 async function cachePage() {
   await (await caches.open(CACHE_NAME)).add("/");
   await self.skipWaiting();
@@ -12,14 +14,27 @@ async function deleteOtherCaches() {
   for (const name of await caches.keys()) if (name !== CACHE_NAME) await caches.delete(name);
 }
 
-/** The cache is optional: its failure must not fail the request. */
+async function readCache(path) {
+  return await (await caches.open(CACHE_NAME)).match(path, { ignoreVary: true });
+}
+
+async function writeCache(path, response) {
+  await (await caches.open(CACHE_NAME)).put(path, response);
+}
+
+/** The cache is optional: its failure or delay must not fail the request. */
 async function fetchThroughCache(request, path) {
-  const cache = await caches.open(CACHE_NAME).catch(() => undefined);
-  const cached = await cache?.match(path, { ignoreVary: true }).catch(() => undefined);
+  const pendingCached = readCache(path).catch(() => undefined);
+  const timeout = new Promise((resolve) => setTimeout(resolve, CACHE_TIMEOUT_MS));
+  const cached = await Promise.race([pendingCached, timeout]);
   if (cached) return cached;
-  const response = await fetch(request);
-  if (response.ok) cache?.put(path, response.clone()).catch(console.warn);
-  return response;
+  try {
+    const response = await fetch(request);
+    if (response.ok) writeCache(path, response.clone()).catch(console.warn);
+    return response;
+  } catch {
+    return (await pendingCached) ?? Response.error();
+  }
 }
 
 addEventListener("install", (event) => event.waitUntil(cachePage()));

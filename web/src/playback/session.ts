@@ -50,12 +50,13 @@ export class Session implements Subscriber {
   #acceptsSoundOnly = false;
   /** No pole has sent `#rendition`, so it describes the stored copies. */
   #isOpenedFromStore = false;
-  /** The browser, not the viewer, has paused the video because the page is hidden. */
+  /** The browser, not the viewer, has paused the video or frozen the page while it was hidden. */
   #isSuspended = false;
   /** The reading of performance.now() at which the live position was 0. */
   #liveOrigin = 0;
   #maxLayerCount = 0;
   #lastStatus?: SinkStatus;
+  #polledAt = performance.now();
   #progressedAt = performance.now();
   #starvedAt = performance.now();
 
@@ -103,6 +104,7 @@ export class Session implements Subscriber {
 
   /** Call several times a second: the calls also tell the policy how playback is going. */
   pollStatus(): SessionStatus {
+    if (this.#sink.pollStatus().hasDecodeError && !this.#failure) this.#sink.replaceSink();
     const status = this.#sink.pollStatus();
     const hasNewerVersion = this.#hasNewerVersion();
     const bufferedMs = this.#getBufferedMs(status.position);
@@ -309,6 +311,12 @@ export class Session implements Subscriber {
     const now = performance.now();
     const previous = this.#lastStatus;
     this.#lastStatus = status;
+    if (now - this.#polledAt > OUTAGE_THRESHOLD_MS) {
+      // The page was frozen, so the sink is not to blame for its lack of progress.
+      this.#starvedAt = now;
+      this.#isSuspended ||= status.position < this.#getEndPosition() - 2 * SEGMENT_SECONDS;
+    }
+    this.#polledAt = now;
     if (status.position !== previous?.position || status.isPaused || status.hasEnded)
       this.#progressedAt = now;
     if (bufferedMs < EMPTY_BUFFER_MS || document.hidden) this.#starvedAt = now;

@@ -8,8 +8,8 @@ export const SINK_TIMEOUT_MS = 8000;
 const FAILURE_MEMORY_MS = 30_000;
 
 /**
- * Calls a sink in order, and replaces it when it fails or hangs. The viewer's position, pause and
- * mute survive a replacement.
+ * Calls a sink in order, and replaces it when a call fails or hangs. The viewer's position, pause
+ * and mute survive a replacement.
  */
 export class SinkDriver {
   #sink?: MediaSink;
@@ -56,9 +56,10 @@ export class SinkDriver {
     return this.#sink?.maxLayerCount ?? 1;
   }
 
+  /** Never replaces the sink, so a caller's request cannot change in the middle of its work. */
   pollStatus(): SinkStatus {
     const status = this.#sink?.getStatus();
-    if (status?.hasDecodeError) this.replaceSink();
+    if (status?.hasDecodeError) this.#status = { ...this.#status, hasDecodeError: true };
     else if (status && !this.#isSeeking) this.#status = status;
     else if (status) this.#status = { ...status, position: this.#status.position, hasEnded: false };
     return this.#status;
@@ -119,6 +120,7 @@ export class SinkDriver {
     this.#failedAt = now;
     this.close();
     this.#isSeeking = true;
+    this.#status = { ...this.#status, hasDecodeError: false };
     this.#createSink();
     this.onReplaced();
   }

@@ -46,9 +46,10 @@ export class WasmDecoder {
   }
 }
 
+/** Throws if the browser denies a drawing context, as iOS does when it is short of memory. */
 export function drawImage(canvas: HTMLCanvasElement, image: ImageData): void {
   if (canvas.width !== image.width) canvas.width = image.width;
   if (canvas.height !== image.height) canvas.height = image.height;
   // WebKitGTK can leave a GPU-backed canvas blank. The option keeps the pixels in main memory.
-  canvas.getContext("2d", { willReadFrequently: true })?.putImageData(image, 0, 0);
+  canvas.getContext("2d", { willReadFrequently: true })!.putImageData(image, 0, 0);
 }
