@@ -81,6 +81,8 @@ def measure_traffic(site: Site) -> dict[str, float]:
     segments = [message for message in log if message.get("type") == "segment"]
     parts = [message for message in log if message.get("bytes", [None])[0] == SEGMENT_PART_TYPE]
     segment_bytes = sum(part["byteCount"] + LONG_HEADER_SIZE for part in parts)
+    # The simulator omits the framing of parts, so it must be negligible.
+    assert segment_bytes <= 1.001 * sum(message["size"] for message in segments)
     downloaded_bytes = sum(len(connection.downloaded) for connection in proxy.connections)
     return {
         "http_requests": len(paths),
