@@ -73,7 +73,9 @@ void remove_annotation_rows(SurveyLayout& layout) {
     }
     rows.erase(rows.begin());
   }
-  if (ends_with_totals(layout)) rows.pop_back();
+  if (!ends_with_totals(layout)) return;
+  layout.ignored_rows.push_back(std::move(rows.back()));
+  rows.pop_back();
 }
 
 std::optional<SurveyLayout> match_header(const CsvRow& header, CoordinateSystem system) {
@@ -124,6 +126,20 @@ bool has_degrees(const SurveyLayout& layout) {
          2 * adjacent_count > points.size();
 }
 
+/// In geodesy X is the latitude, which would mirror the site. Well-known text has no such variant.
+void assume_degrees(SurveyLayout& layout) {
+  layout.system = CoordinateSystem::degrees;
+  const std::string_view heading = layout.header.get_cell(layout.east_column);
+  const double x = parse_plain_number(layout.rows[0].get_cell(layout.east_column)).value_or(0);
+  if (split_words(heading) != std::vector<std::string>{"x"} ||
+      std::abs(x) > kLatitude.limit_degrees ||
+      std::ranges::any_of(layout.header.cells, is_angle_part_heading))
+    return;
+  layout.warnings.push_back(fmt::format(
+      R"("{}" is read as longitude and "{}" as latitude; rename these columns to confirm that)",
+      heading, layout.header.get_cell(layout.north_column)));
+}
+
 /// Replaces a column of well-known text with the columns x, y and srid.
 std::vector<CsvRow> expand_wkt_column(std::vector<CsvRow> rows) {
   const auto first_row = std::ranges::find_if(
@@ -165,7 +181,7 @@ std::optional<SurveyLayout> match_rows_with_header(const std::vector<CsvRow>& ro
       (row.is_comment || &row < &header ? layout->ignored_rows : layout->rows).push_back(row);
     }
     remove_annotation_rows(*layout);
-    if (has_degrees(*layout)) layout->system = CoordinateSystem::degrees;
+    if (layout->system == CoordinateSystem::metres && has_degrees(*layout)) assume_degrees(*layout);
     return layout;
   }
   return std::nullopt;
@@ -248,8 +264,8 @@ void report_ignored_rows(SurveyLayout& layout) {
   }
   if (lines.empty()) return;
   layout.warnings.push_back(fmt::format(
-      "line {} has coordinates but is not read as a pole, because it is a comment or precedes the "
-      "header",
+      "line {} has coordinates but is not read as a pole, because it is a comment or a row of "
+      "totals, or precedes the header",
       fmt::join(lines, ", line ")));
 }
 

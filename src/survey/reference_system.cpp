@@ -83,7 +83,8 @@ Result<> check_headings(const SurveyLayout& layout) {
         has_word(heading, {"mmss", "mmsss", "mmssss", "ddmm", "dddmm", "ddmmss"})) {
       return reject_survey("column \"{}\" must be in metres or degrees", heading);
     }
-    if (!is_geographic && has_word(heading, {"west", "w", "south", "s", "down"})) {
+    if (!is_geographic && has_word(heading, {"west", "w", "westing", "westings", "south", "s",
+                                             "southing", "southings", "down"})) {
       return reject_survey("column \"{}\" must increase to the east or north", heading);
     }
   }
@@ -194,6 +195,22 @@ void report_implausible_metres(SurveyLayout& layout) {
                   layout.rows[0].line, east, north));
 }
 
+/// A title such as "All longitudes are west" cannot be told from a place's name with certainty.
+void report_stated_hemispheres(SurveyLayout& layout) {
+  for (const CsvRow& row : layout.ignored_rows) {
+    const std::string text = join_cells(row);
+    if (!has_word(text, {"west", "western", "south", "southern"}) ||
+        !has_word(text, {"longitude", "longitudes", "latitude", "latitudes", "degrees",
+                         "hemisphere", "coordinates"})) {
+      continue;
+    }
+    layout.warnings.push_back(fmt::format(
+        "line {}: \"{:.80}\" is not applied; unsigned angles are read as north and east, unless "
+        "their heading or a column states another hemisphere",
+        row.line, text));
+  }
+}
+
 }  // namespace
 
 bool is_unit_name(std::string_view text) {
@@ -203,7 +220,10 @@ bool is_unit_name(std::string_view text) {
 
 Result<> resolve_reference_system(SurveyLayout& layout) {
   if (Result<> result = check_headings(layout); !result) return result;
-  if (layout.system == CoordinateSystem::degrees) return {};
+  if (layout.system == CoordinateSystem::degrees) {
+    report_stated_hemispheres(layout);
+    return {};
+  }
   if (find_stated_codes(layout).empty()) report_implausible_metres(layout);
   return check_stated_units(layout).and_then([&] { return apply_stated_codes(layout); });
 }

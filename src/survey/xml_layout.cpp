@@ -51,10 +51,11 @@ class PointCollector : public pugi::xml_tree_walker {
     } else if (name == "Placemark") {
       label_ = get_child_text(element, "name");
       point_count_ = 0;
-      if (find_descendant(element, "Point").empty()) skip_feature(element);
+      if (find_descendant(element, "Point").empty() || has_other_geometry(element))
+        skip_feature(element);
     } else if (name == "Point" && is_in_placemark(element)) {
       add_kml_point(element);
-    } else if (name == "rte" || name == "trk" ||
+    } else if (name == "rte" || name == "trk" || name == "PhotoOverlay" ||
                (name == "NetworkLink" && !is_in_archive(element))) {
       skip_feature(element);
     }
@@ -77,6 +78,12 @@ class PointCollector : public pugi::xml_tree_walker {
   static bool is_in_placemark(pugi::xml_node point) {
     const std::string_view parent = get_local_name(point.parent());
     return parent == "Placemark" || parent == "MultiGeometry";
+  }
+
+  static bool has_other_geometry(pugi::xml_node placemark) {
+    return std::ranges::any_of(
+        std::array{"LineString", "LinearRing", "Model", "Track"},
+        [&](const char* name) { return !find_descendant(placemark, name).empty(); });
   }
 
   bool is_in_archive(pugi::xml_node link) const {

@@ -141,6 +141,12 @@ TEST(Survey, WarnsOfWhatItLeavesOutOrAssumes) {
   for (const auto& [text, expected] : std::vector<std::pair<const char*, const char*>>{
            {"id,x,y\nA,0,0\n# 2,50,0\nC,9,9\n", "line 3 has coordinates but is not read"},
            {"A,50,0\nid,x,y\nB,0,0\n", "line 1 has coordinates but is not read"},
+           {"id,x,y\nA,0,0\nB,50,0\nTotal,50,0\n", "line 4 has coordinates but is not read"},
+           {"X,Y\n45,-2.01\n45.01,-2\n", R"("X" is read as longitude and "Y" as latitude)"},
+           {"Longitudes are west\nlat,lon\n45,2\n", "\"Longitudes are west\" is not applied"},
+           {"<kml><Placemark><name>A</name><MultiGeometry><Point><coordinates>1,1</coordinates>"
+            "</Point><LineString/></MultiGeometry></Placemark><PhotoOverlay/></kml>",
+            R"(2 of the features: Placemark "A" on line 1, PhotoOverlay)"},
            {"A,0,0\nB,50,0\n", "read as metres east, then north"},
            {"45,-2.01\n45.01,-2\n", "read as latitude, then longitude"},
            {"lat,lon,side\n45,2,W\n45.01,2.01,W\n", "if its W is the hemisphere of \"lon\""},
@@ -213,6 +219,7 @@ TEST(Survey, NamesTheCauseOfEachError) {
            {"lat,lon,EW\n45,2,W\n45,2.001,O\n", "line 3: the hemisphere \"O\" must be E or W"},
            {"lat,lon\n45.5 30,2\n", "is not an angle"},
            {"x (west),y\n1,2\n", "must increase to the east or north"},
+           {"x (westing),y (southing)\n1,2\n", "must increase to the east or north"},
            {"EastingFt,NorthingFt\n1,2\n", "must be in metres"},
            {"lat (dd.mmss),lon (dd.mmss)\n45.3,2.1\n", "must be in metres or degrees"},
            {"Units: US survey feet\nx,y\n1,2\n", "line 1: \"Units: US survey feet\" states a unit"},
