@@ -131,7 +131,9 @@ def boot_kernel(kernel: Path, initramfs: Path) -> str:
     for index, path in enumerate(SHARED_DIRECTORIES):
         share = f"local,path={path},mount_tag=share{index},security_model=none,readonly=on"
         arguments += ["-virtfs", f"{share},multidevs=remap"]
-    arguments += ["-append", "console=ttyS0 quiet panic=-1 mitigations=off cryptomgr.notests"]
+    # QEMU caches translated code by virtual address, so randomised addresses defeat the cache.
+    parameters = "console=ttyS0 quiet panic=-1 mitigations=off cryptomgr.notests norandmaps"
+    arguments += ["-append", parameters]
     return run_program(
         "qemu-system-x86_64", *arguments, "-kernel", kernel, "-initrd", initramfs, timeout=540
     ).stdout
