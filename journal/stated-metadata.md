@@ -19,6 +19,6 @@ The rule is: apply what is unambiguous, refuse what would scale or mirror the si
   failed on a file from ffmpeg's own `h264_metadata`: the decoder reported only the first of its messages. So a message that is seen once describes the whole stream.
 - libavformat 59 ignores the pose of a rectangular Matroska projection, so we read that element ourselves.
 - `avformat_find_stream_info` overwrites the container's ambisonic layout with the decoder's, so it and the field order are saved around the probe.
-- libavcodec flags an HEVC picture as interlaced only if it is a single field. Two are woven and then deinterlaced. Interlaced HEVC that is coded as frames has no flag that we can see.
+- libavcodec flags an HEVC picture as interlaced only if it is a single field. Two are woven and then deinterlaced. For interlaced HEVC that is coded as frames we read the profile's source flags ourselves. The picture timing message would also give the field order, but only after a parse of the whole SPS.
 - libswresample rejects ambisonic, asymmetric and rear-only layouts, so these, and layouts with height or wide channels, get a matrix of our own.
 - With Opus's phase inversion, about 15% of the windows between 5 and 11 kHz cancelled in mono, and now 0%. It is off in the input's decoder too.

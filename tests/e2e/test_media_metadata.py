@@ -13,6 +13,11 @@ from video import create_pattern, decode_track
 
 # A tone on the left, in first-order ambisonics: W and Y are equal.
 AMBISONIC_LEFT = "pan=4.0|c0=c0|c1=c0"
+# Whole frames, which only the flags of the profile and a timing message declare as interlaced.
+HEVC_INTERLACED_FRAMES = (
+    "-vf interlace=lowpass=0,setfield=prog -pix_fmt yuv420p -c:v libx265 "
+    "-x265-params interlace=tff:field=1:log-level=0"
+)
 
 
 def measure_channel_powers(path: Path, audio_filter: str = "anull") -> list[float]:
@@ -71,6 +76,8 @@ def test_orientation_in_a_matroska_pose(
             "-vf interlace=lowpass=0,separatefields -pix_fmt yuv420p -c:v libx265 "
             "-x265-params interlace=tff:log-level=0",
         ),
+        ("source-flag.mp4", HEVC_INTERLACED_FRAMES),
+        ("source-flag.ts", HEVC_INTERLACED_FRAMES),
     ],
 )
 def test_interlaced_video_has_its_shape_and_no_combing(

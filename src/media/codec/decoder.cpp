@@ -4,12 +4,24 @@
 #include <span>
 
 #include "media/codec/codec_names.hpp"
+#include "media/codec/hevc_source_flags.hpp"
 
 extern "C" {
 #include <libavutil/opt.h>
 }
 
 namespace ridgecast::media {
+namespace {
+
+AVFieldOrder find_field_order(const AVCodecParameters& codec) {
+  // Only one field of each frame is kept, so a wrong order shifts the picture by one field's time.
+  const bool is_interlaced_hevc =
+      codec.codec_id == AV_CODEC_ID_HEVC && codec.field_order <= AV_FIELD_PROGRESSIVE &&
+      has_interlaced_hevc_source({codec.extradata, static_cast<std::size_t>(codec.extradata_size)});
+  return is_interlaced_hevc ? AV_FIELD_TT : codec.field_order;
+}
+
+}  // namespace
 
 Decoder::Decoder(const AVStream& stream, unsigned thread_count, FrameHandler on_frame,
                  const AVCodec* codec)
@@ -99,7 +111,7 @@ void Decoder::complete_orientation(AVFrame& picture) {
 void Decoder::complete_field_order(AVFrame& picture) {
   // Once a bitstream has flagged a picture, it is trusted for each of them.
   has_interlaced_picture_ = has_interlaced_picture_ || picture.interlaced_frame != 0;
-  const AVFieldOrder order = stream_.codecpar->field_order;
+  const AVFieldOrder order = find_field_order(*stream_.codecpar);
   if (has_interlaced_picture_ || order == AV_FIELD_UNKNOWN || order == AV_FIELD_PROGRESSIVE) return;
   picture.interlaced_frame = 1;
   picture.top_field_first = order == AV_FIELD_TT || order == AV_FIELD_TB ? 1 : 0;
