@@ -26,6 +26,22 @@ neighbours by the phones that it has seen move there.
 - A lower limit for new viewers while responses were late refused viewers for whom there was room, since every burst of arrivals is briefly late.
   Without it layer-herding went from 0.86 to 0.91.
 
+## Phones that ignore requests
+
+On reluctant-phones a move takes 2 s, so a second one soon after the first always freezes. Traces showed two sources of churn: phones return to
+the central poles when their 60 s of avoidance end, and a phone that is disassociated blindly lands on another full pole, which turns it away.
+
+| reluctant-phones | seeds 1 and 2 |
+| --- | --- |
+| before | 0.941, 0.914 |
+| turning playing phones away only above 1.2 | 0.864, 0.802 |
+| renewing a phone's stay with an 802.11v request that names its own pole | 0.931, 0.909 |
+| disassociating only above 0.95 | 0.932, 0.929 |
+| comparing with the load of the phone's previous pole, known from reports | 0.955, 0.954 |
+| also disassociating those phones four times as readily | 0.970, 0.970 |
+| also one threshold of 1.06 at association, not 0.92 for idle phones (kept) | 0.977, 0.979 |
+| no threshold at association | 0.979, 0.972 |
+
 ## Hidden poles
 
 harsh-radio has three channels, so poles on one channel stand 71 m apart and just fail to hear each other. With base layers alone it had 0.989

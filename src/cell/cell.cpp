@@ -90,8 +90,9 @@ void Cell::offer_move(const Client& client) {
   Viewer* viewer = acquire_viewer(client);
   if (viewer == nullptr || !viewer->station) return;
   const TimePoint now = environment_.now();
-  const Move move =
-      balancer_.choose_move(get_load(), viewer->is_admitted(now), environment_.random, now);
+  const Move move = balancer_.choose_move(
+      get_load(), {viewer->is_admitted(now), stations_.find_previous_pole(*viewer->station)},
+      environment_.random, now);
   if (!move.candidates.empty()) {
     environment_.counters.increment("cell.move_requests");
     face_.get_device().request_station_move(*viewer->station, move.candidates);
@@ -125,7 +126,8 @@ void Cell::enforce_moves() {
 
 bool Cell::try_turn_away(LinkAddress station, bool is_playing, double min_load) {
   const TimePoint now = environment_.now();
-  if (balancer_.compute_excess(get_load(), is_playing, min_load, now) <= 0 ||
+  if (balancer_.compute_excess(get_load(), {is_playing, stations_.find_previous_pole(station)},
+                               min_load, now) <= 0 ||
       !stations_.try_record_disassociation(station, now))
     return false;
   environment_.counters.increment("cell.disassociations");
@@ -172,9 +174,8 @@ void Cell::on_station_event(const StationEvent& event) {
   if (event.is_associated) {
     const TimePoint now = environment_.now();
     stations_.record_association(event.station, now);
-    const bool is_playing = stations_.was_admitted_nearby(event.station, now);
-    try_turn_away(event.station, is_playing,
-                  is_playing ? kTuning.shedding_load : kTuning.gate_load);
+    try_turn_away(event.station, stations_.was_admitted_nearby(event.station, now),
+                  kTuning.shedding_load);
     return;
   }
   if (stations_.has_departed(event.station)) return;
@@ -185,8 +186,7 @@ void Cell::on_station_event(const StationEvent& event) {
 void Cell::on_report(ByteSpan bytes) {
   const std::optional<CellReport> report = decode_cell_report(bytes);
   if (!report) return environment_.counters.increment("drop.malformed_cell_report");
-  const std::vector<LinkAddress> departures =
-      stations_.record_report(report->stations, environment_.now());
+  const std::vector<LinkAddress> departures = stations_.record_report(*report, environment_.now());
   for (const LinkAddress station : departures) disassociate_station(station);
   environment_.counters.increment("cell.departures", departures.size());
   balancer_.record_report(*report, departures.size(), environment_.now());

@@ -36,8 +36,9 @@ bool CellBalancer::is_load_needed(CellLoad load, TimePoint now) const {
          });
 }
 
-Move CellBalancer::choose_move(CellLoad load, bool is_playing, Random& random,
+Move CellBalancer::choose_move(CellLoad load, MoveSubject phone, Random& random,
                                TimePoint now) const {
+  const bool is_playing = phone.is_playing;
   const double own_load = select_load(load, is_playing);
   if (own_load <= kTuning.steering_load) return {};
 
@@ -47,8 +48,10 @@ Move CellBalancer::choose_move(CellLoad load, bool is_playing, Random& random,
     AccessPointId access_point;
   };
   std::vector<Candidate> candidates;
+  double overlap_sum = 0;
   for (const auto& [address, neighbor] : neighbors_) {
     if (now >= neighbor.expiry) continue;
+    overlap_sum += neighbor.overlap;
     const double excess =
         own_load - std::max(select_load(neighbor.load, is_playing) + kTuning.load_margin,
                             kTuning.steering_load);
@@ -62,9 +65,12 @@ Move CellBalancer::choose_move(CellLoad load, bool is_playing, Random& random,
 
   std::ranges::sort(candidates, {}, &Candidate::rank);
   candidates.resize(std::min(candidates.size(), kMaxMoveCandidates));
-  const double forced_excess = compute_excess(load, is_playing, kTuning.disassociation_load, now);
-  Move move{.is_forced =
-                random.draw_fraction() < kTuning.disassociation_gain * forced_excess / own_load};
+  const double forced_excess = compute_excess(load, phone, kTuning.disassociation_load, now);
+  // Unless its way back is known, a phone may hear none of the neighbours, or only a full one.
+  const double forced_gain = phone.previous_pole
+                                 ? kTuning.request_gain
+                                 : kTuning.disassociation_gain * std::min(1.0, overlap_sum);
+  Move move{.is_forced = random.draw_fraction() < forced_gain * forced_excess / own_load};
   const double threshold =
       move.is_forced ? 0 : random.draw_fraction() * own_load / kTuning.request_gain;
   for (const Candidate& candidate : candidates) {
@@ -73,12 +79,16 @@ Move CellBalancer::choose_move(CellLoad load, bool is_playing, Random& random,
   return move;
 }
 
-double CellBalancer::compute_excess(CellLoad load, bool is_playing, double min_load,
+double CellBalancer::compute_excess(CellLoad load, MoveSubject phone, double min_load,
                                     TimePoint now) const {
+  const bool is_playing = phone.is_playing;
+  const auto previous =
+      phone.previous_pole ? neighbors_.find(*phone.previous_pole) : neighbors_.end();
+  const bool is_known = previous != neighbors_.end() && now < previous->second.expiry;
   double overlap_sum = 0;
   double weighted_load = 0;
   for (const auto& [address, neighbor] : neighbors_) {
-    if (now >= neighbor.expiry) continue;
+    if (now >= neighbor.expiry || (is_known && address != phone.previous_pole)) continue;
     overlap_sum += neighbor.overlap;
     weighted_load += neighbor.overlap * select_load(neighbor.load, is_playing);
   }

@@ -15,6 +15,15 @@ struct Move {
   bool is_forced = false;
 };
 
+/// What a pole knows of a phone that it might move.
+struct MoveSubject {
+  /// A playing phone follows the current load. Any other moves at no cost, so it follows the
+  /// potential one.
+  bool is_playing = false;
+  /// Where it has been before, and will probably go if it is disassociated.
+  std::optional<LinkAddress> previous_pole;
+};
+
 /// Spreads a crowd by diffusion: each phone that can afford a move is sent towards emptier
 /// neighbours with a probability that is proportional to the difference in load.
 class CellBalancer {
@@ -25,12 +34,10 @@ class CellBalancer {
   bool is_load_needed(CellLoad load, TimePoint now) const;
   /// Returns true if another pole with an access radio has been heard lately.
   bool has_neighbors() const { return !neighbors_.empty(); }
-  /// A playing phone follows the current load. Any other moves at no cost, so it follows the
-  /// potential one.
-  Move choose_move(CellLoad load, bool is_playing, Random& random, TimePoint now) const;
+  Move choose_move(CellLoad load, MoveSubject phone, Random& random, TimePoint now) const;
   /// Returns by how much this pole is fuller than both `min_load` and the pole that a disassociated
   /// phone can be expected to take. It is not positive if there is no such pole.
-  double compute_excess(CellLoad load, bool is_playing, double min_load, TimePoint now) const;
+  double compute_excess(CellLoad load, MoveSubject phone, double min_load, TimePoint now) const;
 
  private:
   struct NeighborCell {

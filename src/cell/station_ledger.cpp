@@ -27,7 +27,10 @@ void StationLedger::record_association(LinkAddress address, TimePoint now) {
   if (station == nullptr) return;
   station->associated_at = now;
   station->departed_at.reset();
-  arrivals_[compute_station_tag(address)] = now;
+  const StationTag tag = compute_station_tag(address);
+  if (const auto remote = remote_stations_.find(tag); remote != remote_stations_.end())
+    station->previous_pole = remote->second.pole;
+  arrivals_[tag] = now;
   station->repeat_count = kReportRepeatCount;
 }
 
@@ -58,8 +61,8 @@ std::vector<CellReport::Station> StationLedger::take_report_entries(TimePoint no
   std::erase_if(stations_, [&](const auto& item) {
     return item.second.departed_at && now >= *item.second.departed_at + kTuning.memory_time;
   });
-  boost::unordered::erase_if(remote_admissions_,
-                             [&](const auto& item) { return now >= item.second; });
+  boost::unordered::erase_if(remote_stations_,
+                             [&](const auto& item) { return now >= item.second.expiry; });
   std::vector<CellReport::Station> entries;
   std::size_t change_count = 0;
   auto item = stations_.upper_bound(cursor_);
@@ -83,13 +86,14 @@ std::vector<CellReport::Station> StationLedger::take_report_entries(TimePoint no
   return entries;
 }
 
-std::vector<LinkAddress> StationLedger::record_report(std::span<const CellReport::Station> entries,
-                                                      TimePoint now) {
+std::vector<LinkAddress> StationLedger::record_report(const CellReport& report, TimePoint now) {
   std::vector<LinkAddress> departures;
-  for (const CellReport::Station& entry : entries) {
-    if (entry.is_admitted &&
-        (remote_admissions_.size() < kMaxRemoteCount || remote_admissions_.contains(entry.tag)))
-      remote_admissions_[entry.tag] = now + kTuning.memory_time;
+  for (const CellReport::Station& entry : report.stations) {
+    if (remote_stations_.size() < kMaxRemoteCount || remote_stations_.contains(entry.tag)) {
+      RemoteStation& remote = remote_stations_[entry.tag];
+      remote = {report.access_point.address, now + kTuning.memory_time,
+                remote.was_admitted || entry.is_admitted};
+    }
     const auto found = stations_.find(entry.tag);
     // A phone that has come back since is still here, whatever the neighbour believes.
     if (found != stations_.end() && !found->second.departed_at && entry.age &&
@@ -103,7 +107,8 @@ StationLedger::Arrivals StationLedger::count_arrivals(TimePoint now) {
   boost::unordered::erase_if(
       arrivals_, [&](const auto& item) { return now >= item.second + kTuning.viewer_timeout; });
   Arrivals arrivals{arrivals_.size()};
-  for (const auto& [tag, time] : arrivals_) arrivals.playing_count += remote_admissions_.count(tag);
+  for (const auto& [tag, time] : arrivals_)
+    arrivals.playing_count += was_admitted_nearby(tag, now) ? 1 : 0;
   return arrivals;
 }
 
@@ -112,9 +117,15 @@ bool StationLedger::has_departed(LinkAddress address) const {
   return found != stations_.end() && found->second.departed_at;
 }
 
-bool StationLedger::was_admitted_nearby(LinkAddress address, TimePoint now) const {
-  const auto found = remote_admissions_.find(compute_station_tag(address));
-  return found != remote_admissions_.end() && now < found->second;
+bool StationLedger::was_admitted_nearby(StationTag tag, TimePoint now) const {
+  const auto found = remote_stations_.find(tag);
+  return found != remote_stations_.end() && found->second.was_admitted &&
+         now < found->second.expiry;
+}
+
+std::optional<LinkAddress> StationLedger::find_previous_pole(LinkAddress address) const {
+  const auto found = stations_.find(compute_station_tag(address));
+  return found != stations_.end() ? found->second.previous_pole : std::nullopt;
 }
 
 }  // namespace ridgecast::cell

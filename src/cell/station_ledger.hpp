@@ -24,9 +24,8 @@ class StationLedger {
 
   /// Returns the stations for this pole's next report.
   std::vector<CellReport::Station> take_report_entries(TimePoint now);
-  /// Takes a neighbour's entries, and returns the stations that have moved there from this pole.
-  std::vector<LinkAddress> record_report(std::span<const CellReport::Station> entries,
-                                         TimePoint now);
+  /// Takes a neighbour's report, and returns the stations that have moved there from this pole.
+  std::vector<LinkAddress> record_report(const CellReport& report, TimePoint now);
 
   struct Arrivals {
     std::size_t count = 0;
@@ -36,7 +35,11 @@ class StationLedger {
   /// Counts the phones that have just associated, and whose pages have yet to notice.
   Arrivals count_arrivals(TimePoint now);
   bool has_departed(LinkAddress station) const;
-  bool was_admitted_nearby(LinkAddress station, TimePoint now) const;
+  bool was_admitted_nearby(LinkAddress station, TimePoint now) const {
+    return was_admitted_nearby(compute_station_tag(station), now);
+  }
+  /// Returns the neighbour from which `station` came, and which it can therefore hear.
+  std::optional<LinkAddress> find_previous_pole(LinkAddress station) const;
 
  private:
   struct Station {
@@ -45,20 +48,28 @@ class StationLedger {
     TimePoint admitted_until = TimePoint::min();
     TimePoint disassociated_at = TimePoint::min();
     std::optional<TimePoint> departed_at;
+    std::optional<LinkAddress> previous_pole;
     /// How many more reports list it ahead of its turn.
     unsigned repeat_count = 0;
   };
 
+  /// A neighbour's latest report of a station.
+  struct RemoteStation {
+    LinkAddress pole{};
+    TimePoint expiry;
+    bool was_admitted = false;
+  };
+
   /// Returns null if the table is full.
   Station* acquire_station(LinkAddress address);
+  bool was_admitted_nearby(StationTag tag, TimePoint now) const;
 
   std::map<StationTag, Station> stations_;
   /// By station, when it associated.
   boost::unordered_flat_map<StationTag, TimePoint> arrivals_;
   /// The last station that a report listed in its turn.
   StationTag cursor_{};
-  /// When each neighbour's admission is forgotten.
-  boost::unordered_flat_map<StationTag, TimePoint> remote_admissions_;
+  boost::unordered_flat_map<StationTag, RemoteStation> remote_stations_;
 };
 
 }  // namespace ridgecast::cell

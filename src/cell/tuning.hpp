@@ -13,7 +13,8 @@ struct Tuning {
   /// A refused viewer needs a lower load, so that it does not take the airtime that a roaming one
   /// has just freed.
   double retry_load = 0.98;
-  /// Above this load, late base layers end the newest sessions. It exceeds the estimate's noise.
+  /// Above this load, late base layers end the newest sessions, and a phone that associates is
+  /// turned away. It exceeds the estimate's noise.
   double shedding_load = 1.06;
   /// A viewer who arrives playing stays up to this load, since buffers absorb the excess until the
   /// balancer has moved others on.
@@ -26,11 +27,9 @@ struct Tuning {
   /// Above this load, a phone that ignores such a request for `move_timeout` is disassociated.
   double disassociation_load = 0.8;
   Duration move_timeout = 200ms;
-  /// Above this load, a phone that associates is turned away at once. One that is playing could not
-  /// afford a second move, and has `shedding_load` instead.
-  double gate_load = 0.92;
   /// The probability of a move at each opportunity, for each unit of relative excess. About one
-  /// request in four succeeds, and every disassociation does, so the loop gain stays below 1.
+  /// request in four succeeds, and every disassociation does, so the loop gain stays below 1. Few
+  /// phones have a known way back, so those are disassociated with the higher gain.
   double request_gain = 3;
   double disassociation_gain = 0.75;
   /// A transfer is slow once it has taken this long, and this many times as long as the usual one.

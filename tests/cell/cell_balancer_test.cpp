@@ -18,10 +18,11 @@ class CellBalancerTest : public testing::Test {
     balancer.record_report({{LinkAddress{address}, 36}, load}, departure_count, now);
   }
 
-  MoveCounts count_moves(CellLoad load, bool is_playing) {
+  MoveCounts count_moves(CellLoad load, bool is_playing,
+                         std::optional<LinkAddress> previous_pole = {}) {
     MoveCounts counts;
     for (int trial = 0; trial < 10'000; ++trial) {
-      const Move move = balancer.choose_move(load, is_playing, random, now);
+      const Move move = balancer.choose_move(load, {is_playing, previous_pole}, random, now);
       EXPECT_LE(move.candidates.size(), kMaxMoveCandidates);
       counts.disassociation_count += move.is_forced ? 1 : 0;
       for (const AccessPointId& id : move.candidates)
@@ -55,7 +56,7 @@ TEST_F(CellBalancerTest, OpenPagesMoveOnlyIdlePhones) {
 }
 
 TEST_F(CellBalancerTest, ForcesMovesOnlyOnAFullPole) {
-  report_load(1, {0.2, 0.2});
+  report_load(1, {0.2, 0.2}, 10);
   EXPECT_EQ(count_moves({0.7, 0.7}, true).disassociation_count, 0);
   EXPECT_GT(count_moves({1.6, 1.6}, true).disassociation_count, 2000);
 }
@@ -63,6 +64,20 @@ TEST_F(CellBalancerTest, ForcesMovesOnlyOnAFullPole) {
 TEST_F(CellBalancerTest, DisassociatesNobodyIfAllNeighborsAreAsFull) {
   report_load(1, {1.6, 1.6});
   EXPECT_EQ(count_moves({1.6, 1.6}, true).disassociation_count, 0);
+}
+
+TEST_F(CellBalancerTest, ForcesAPhoneBackOnlyIfItsPreviousPoleHasRoom) {
+  report_load(1, {0.2, 0.2}, 10);
+  report_load(2, {1.2, 1.2}, 10);
+  EXPECT_EQ(count_moves({1.3, 1.3}, true, LinkAddress{1}).disassociation_count, 10'000);
+  EXPECT_EQ(count_moves({1.2, 1.2}, true, LinkAddress{2}).disassociation_count, 0);
+}
+
+TEST_F(CellBalancerTest, ForcesFewMovesUntilPhonesHaveReachedANeighbor) {
+  report_load(1, {0.2, 0.2});
+  const int initial_count = count_moves({1.6, 1.6}, true).disassociation_count;
+  report_load(1, {0.2, 0.2}, 10);
+  EXPECT_GT(count_moves({1.6, 1.6}, true).disassociation_count, 5 * initial_count);
 }
 
 TEST_F(CellBalancerTest, PrefersNeighborsToWhichPhonesHaveMoved) {

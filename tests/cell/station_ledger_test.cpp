@@ -6,13 +6,15 @@ namespace ridgecast::cell {
 namespace {
 
 constexpr LinkAddress kPhone{0x0211'22ff'fe33'4455};
+constexpr LinkAddress kSender{7};
 
 class StationLedgerTest : public testing::Test {
  protected:
   /// Passes one report over the air, and returns the stations that have left `receiver`.
   std::vector<LinkAddress> send_report(StationLedger& sender, StationLedger& receiver) {
-    const Bytes bytes = encode_cell_report({.stations = sender.take_report_entries(now)});
-    return receiver.record_report(decode_cell_report(bytes).value().stations, now);
+    const Bytes bytes = encode_cell_report(
+        {.access_point = {kSender}, .stations = sender.take_report_entries(now)});
+    return receiver.record_report(decode_cell_report(bytes).value(), now);
   }
 
   TimePoint now{100s};
@@ -26,6 +28,14 @@ TEST_F(StationLedgerTest, ALaterAssociationElsewhereIsADeparture) {
   second.record_association(kPhone, now);
   EXPECT_THAT(send_report(first, second), testing::IsEmpty());
   EXPECT_THAT(send_report(second, first), testing::ElementsAre(kPhone));
+}
+
+TEST_F(StationLedgerTest, RemembersThePoleFromWhichAPhoneCame) {
+  first.record_association(kPhone, now);
+  send_report(first, second);
+  second.record_association(kPhone, now + 1s);
+  EXPECT_EQ(second.find_previous_pole(kPhone), kSender);
+  EXPECT_EQ(first.find_previous_pole(kPhone), std::nullopt);
 }
 
 TEST_F(StationLedgerTest, APhoneThatHasComeBackIsNotDisassociated) {
