@@ -1,10 +1,8 @@
 #include "consumer/consumer_context.hpp"
+#include "consumer/tuning.hpp"
 
 namespace ridgecast {
 namespace {
-
-/// A live request then reaches the camera before its segment is published.
-constexpr Duration kRequestLead = 5500ms;
 
 class CeilingPolicy final : public LayerPolicy {
  public:
@@ -18,7 +16,7 @@ class CeilingPolicy final : public LayerPolicy {
     if (report.has_timed_out) environment_.counters.increment("consumer.late_segments");
   }
 
-  Duration get_request_lead() const override { return kRequestLead; }
+  Duration get_request_lead() const override { return kConsumerTuning.request_lead; }
   unsigned get_max_concurrent_fetches() const override { return 4; }
 
  private:

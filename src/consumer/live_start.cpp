@@ -2,66 +2,48 @@
 
 #include <cmath>
 
-// journal/slow-links.md has the measurements behind these constants.
+#include "consumer/tuning.hpp"
 
 namespace ridgecast {
 namespace {
 
-/// Enough for a segment to cross the mesh in kUsualTransitTime, and to survive a failover.
-constexpr Duration kMinTargetLag = 3400ms;
-constexpr Duration kUsualTransitTime = 1s;
-/// A long burst may have to wait for the one ahead of it at each hop.
-constexpr Duration kFastTransitTime = 400ms;
-constexpr int kLagPerTransitTime = 3;
-/// Starting on a segment boundary adds up to one segment duration to this lag.
-constexpr Duration kMaxInitialLag = 3800ms;
-/// The first segment of a new feed waits only this long, since the viewer is waiting too.
-constexpr Duration kMinFirstSegmentLag = 1200ms;
-
-/// How long a viewer waits for the target lag: on a fast path, and as the first viewer behind a
-/// slow path.
-constexpr Duration kFastStartDelay = 700ms;
-constexpr Duration kMaxColdStartDelay = 3800ms;
-constexpr Duration kSlowTransitTime = 1200ms;
-
-/// With a segment's own duration, the delay from the camera is at most 8 s. The rest is for the
-/// error in a node's estimate of the publication time.
-constexpr Duration kMaxPlaybackLag = 5800ms;
-/// A skip discards the segments in transit, so a viewer keeps a backlog up to this lag, unless no
-/// segment arrives for kBacklogTimeout.
-constexpr Duration kMaxBacklogLag = 30s;
-constexpr Duration kBacklogTimeout = 6s;
-
 Duration compute_burst_lag(LivePath path) {
-  return kMinTargetLag + kLagPerTransitTime * (path.transit_time - kFastTransitTime);
+  return kConsumerTuning.min_target_lag +
+         kConsumerTuning.lag_per_transit_time *
+             (path.transit_time - kConsumerTuning.fast_transit_time);
 }
 
 Duration compute_target_lag(LivePath path) {
   if (is_fast_path(path)) {
-    return std::clamp(kMinTargetLag + path.transit_time - kUsualTransitTime, kMinTargetLag,
-                      kMaxInitialLag + kFastStartDelay);
+    return std::clamp(
+        kConsumerTuning.min_target_lag + path.transit_time - kConsumerTuning.usual_transit_time,
+        kConsumerTuning.min_target_lag,
+        kConsumerTuning.max_initial_lag + kConsumerTuning.fast_start_delay);
   }
-  return std::min(compute_burst_lag(path), kMaxPlaybackLag);
+  return std::min(compute_burst_lag(path), kConsumerTuning.max_playback_lag);
 }
 
 }  // namespace
 
 bool is_fast_path(LivePath path) {
-  return !path.has_long_bursts || path.transit_time <= kFastTransitTime;
+  return !path.has_long_bursts || path.transit_time <= kConsumerTuning.fast_transit_time;
 }
 
 bool is_slow_path(LivePath path) {
-  return path.has_long_bursts && path.transit_time > kSlowTransitTime;
+  return path.has_long_bursts && path.transit_time > kConsumerTuning.slow_transit_time;
 }
 
 Duration compute_max_lag(LivePath path) {
-  return is_fast_path(path) ? kMaxPlaybackLag
-                            : std::max(kMaxPlaybackLag, compute_burst_lag(path)) + kSegmentDuration;
+  return is_fast_path(path) ? kConsumerTuning.max_playback_lag
+                            : std::max(kConsumerTuning.max_playback_lag, compute_burst_lag(path)) +
+                                  kSegmentDuration;
 }
 
 Duration compute_max_backlog_lag(LivePath path, Duration silence) {
   // While a slow path delivers its backlog, newer segments would only queue behind it.
-  return !is_fast_path(path) && silence < kBacklogTimeout ? kMaxBacklogLag : compute_max_lag(path);
+  return !is_fast_path(path) && silence < kConsumerTuning.backlog_timeout
+             ? kConsumerTuning.max_backlog_lag
+             : compute_max_lag(path);
 }
 
 LiveStart::LiveStart(SegmentNumber reference, TimePoint published_at, LivePath path)
@@ -70,7 +52,8 @@ LiveStart::LiveStart(SegmentNumber reference, TimePoint published_at, LivePath p
       target_lag_(compute_target_lag(path)) {}
 
 std::int64_t LiveStart::choose_segment(TimePoint now) const {
-  const Duration lag = std::min(target_lag_ - kFastStartDelay, kMaxInitialLag);
+  const Duration lag =
+      std::min(target_lag_ - kConsumerTuning.fast_start_delay, kConsumerTuning.max_initial_lag);
   const auto segment = static_cast<std::int64_t>(
       std::floor(to_seconds(now - lag - origin_time_) / to_seconds(kSegmentDuration)));
   // The viewer waits for the lag in place of fetching a backlog.
@@ -81,17 +64,18 @@ StartWindow LiveStart::choose_window(std::int64_t segment, TimePoint requested_a
                                      Random& random) const {
   const TimePoint published_at = origin_time_ + segment * kSegmentDuration;
   const bool is_cold = segment <= path_.first_segment && !is_fast_path(path_);
-  const Duration max_delay =
-      is_cold && is_slow_path(path_)
-          ? kMaxColdStartDelay
-          : std::clamp(target_lag_ - kMaxInitialLag, kFastStartDelay, kMaxStartDelay);
+  const Duration max_delay = is_cold && is_slow_path(path_)
+                                 ? kConsumerTuning.max_cold_start_delay
+                                 : std::clamp(target_lag_ - kConsumerTuning.max_initial_lag,
+                                              kConsumerTuning.fast_start_delay, kMaxStartDelay);
   // Without the jitter, all delayed sessions would request each segment at the same instant.
   const Duration lag =
-      std::min(target_lag_ + random.draw_duration(0s, kFastStartDelay), kMaxPlaybackLag);
-  return {
-      std::clamp(requested_at + max_delay, published_at + kMinFirstSegmentLag, published_at + lag),
-      is_cold ? requested_at + kMaxColdStartDelay : TimePoint{},
-      is_fast_path(path_) ? requested_at + kMaxStartDelay : TimePoint{}};
+      std::min(target_lag_ + random.draw_duration(0s, kConsumerTuning.fast_start_delay),
+               kConsumerTuning.max_playback_lag);
+  return {std::clamp(requested_at + max_delay, published_at + kConsumerTuning.min_first_segment_lag,
+                     published_at + lag),
+          is_cold ? requested_at + kConsumerTuning.max_cold_start_delay : TimePoint{},
+          is_fast_path(path_) ? requested_at + kMaxStartDelay : TimePoint{}};
 }
 
 }  // namespace ridgecast

@@ -1,21 +1,8 @@
 #include "consumer/playout_buffer.hpp"
 
+#include "consumer/tuning.hpp"
+
 namespace ridgecast {
-namespace {
-
-/// A segment is released this long before it is due, so that it reaches the player in time.
-constexpr Duration kDeliveryMargin = 60ms;
-constexpr Duration kUrgentTimeout = 3s;
-constexpr Duration kStartupFetchInterval = 900ms;
-/// After a first segment that took longer, the player waits for the second: at most this many times
-/// the excess, and no longer than kMaxStartupWait in all.
-constexpr unsigned kStartupWaitFactor = 3;
-constexpr Duration kMaxStartupWait = 3100ms;
-/// If newer segments are just as late, the path has no room to catch up, and the late one plays.
-constexpr unsigned kMaxSkipCount = 2;
-constexpr Duration kMaxRetryInterval = 1s;
-
-}  // namespace
 
 FetchReport create_fetch_report(const FetchRequest& request, const Result<Segment>& result,
                                 Duration elapsed) {
@@ -79,7 +66,8 @@ void PlayoutBuffer::skip_segments(Duration excess_lag) {
 bool PlayoutBuffer::try_skip_stale_segments() {
   const LivePath path = context_.transport.get_live_path(stream_->id);
   const Duration excess = compute_excess_lag(path);
-  if (excess <= 0s || !is_stalled() || !is_fast_path(path) || skip_count_ >= kMaxSkipCount)
+  if (excess <= 0s || !is_stalled() || !is_fast_path(path) ||
+      skip_count_ >= kConsumerTuning.max_skip_count)
     return false;
   ++skip_count_;
   skip_segments(excess);
@@ -122,7 +110,8 @@ TimePoint PlayoutBuffer::start_fetches() {
     // Later segments would compete with the first, unless the path is so long that they must
     // overlap.
     if (!has_started_) {
-      const TimePoint overlap_at = created_at_ + (offset + 1) * kStartupFetchInterval;
+      const TimePoint overlap_at =
+          created_at_ + (offset + 1) * kConsumerTuning.startup_fetch_interval;
       if (now < overlap_at) return std::min(next_call_at, overlap_at);
     }
     fetch_count += slot.fetch ? 1 : 0;
@@ -137,12 +126,13 @@ TimePoint PlayoutBuffer::get_start_time() const {
       context_.transport.get_cached_layer_count({stream_->id, next_number_ + 1}) > 0 ||
       slots_[1].segment)
     return next_due_at_;
-  const Duration lateness = slots_[0].arrived_at - created_at_ - kStartupFetchInterval;
-  return std::max(
-      {next_due_at_, start_.latest,
-       std::min(slots_[0].arrived_at + kStartupWaitFactor * lateness,
-                slots_[0].arrived_at < start_.prompt_limit ? start_.prompt_limit
-                                                           : created_at_ + kMaxStartupWait)});
+  const Duration lateness =
+      slots_[0].arrived_at - created_at_ - kConsumerTuning.startup_fetch_interval;
+  return std::max({next_due_at_, start_.latest,
+                   std::min(slots_[0].arrived_at + kConsumerTuning.startup_wait_factor * lateness,
+                            slots_[0].arrived_at < start_.prompt_limit
+                                ? start_.prompt_limit
+                                : created_at_ + kConsumerTuning.max_startup_wait)});
 }
 
 TimePoint PlayoutBuffer::get_request_time(SegmentNumber number, TimePoint due_at) const {
@@ -159,16 +149,16 @@ void PlayoutBuffer::start_fetch(Slot& slot, SegmentNumber number, Duration time_
   FetchRequest request{.stream = stream_,
                        .segment = number,
                        .layer_count = 1,
-                       .timeout = time_until_due + kUrgentTimeout,
+                       .timeout = time_until_due + kConsumerTuning.urgent_timeout,
                        .is_urgent = (!has_started_ && number == next_number_) ||
-                                    time_until_due <= 2 * kDeliveryMargin};
+                                    time_until_due <= 2 * kConsumerTuning.delivery_margin};
   if (request.is_urgent) {
     request.layer_count =
         std::max(1U, context_.transport.get_cached_layer_count({stream_->id, number}));
   } else {
     request.layer_count =
         policy_->choose_layer_count(context_.transport.get_layer_ceiling(*stream_), time_until_due);
-    request.timeout = time_until_due - kDeliveryMargin;
+    request.timeout = time_until_due - kConsumerTuning.delivery_margin;
   }
   const TimePoint started_at = context_.environment.now();
   slot.fetch =
@@ -186,7 +176,8 @@ void PlayoutBuffer::start_fetch(Slot& slot, SegmentNumber number, Duration time_
           last_arrival_at_ = now;
         } else if (result.error().code != ErrorCode::timeout) {
           is_refused_ = !has_started_ && result.error().code == ErrorCode::congestion;
-          slot.retry_at = now + std::min(++slot.failure_count * kMinRetryDelay, kMaxRetryInterval);
+          slot.retry_at = now + std::min(++slot.failure_count * kMinRetryDelay,
+                                         kConsumerTuning.max_retry_interval);
         }
         on_change_();
         slot.fetch.reset();

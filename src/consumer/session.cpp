@@ -1,22 +1,9 @@
 #include "consumer/session.hpp"
 
 #include "consumer/live_start.hpp"
+#include "consumer/tuning.hpp"
 
 namespace ridgecast {
-namespace {
-
-/// A name that was published a moment ago may not have reached this pole yet.
-constexpr Duration kNameTimeout = 3s;
-/// With no new segment for this long, the name may have a new version or be withdrawn.
-constexpr Duration kArrivalTimeout = kSegmentDuration + 1500ms;
-constexpr Duration kMaxRevalidationDelay = 3s;
-constexpr Duration kVersionCheckInterval = 500ms;
-/// A stalled session that has fallen this far beyond its path's greatest lag skips ahead.
-constexpr Duration kMaxExcessLag = 1s;
-/// On a slow path, skipping more often would abandon each segment before it arrives.
-constexpr Duration kMinJoinInterval = 6s;
-
-}  // namespace
 
 Session::Session(const ConsumerContext& context, Consumer& consumer, ndn::Name name,
                  SessionObserver& observer)
@@ -38,9 +25,9 @@ void Session::advance_session() {
     return observer_.on_session_ended(Result<>(*result_));
   }
   if (lookup_) return;
-  const TimePoint lookup_at =
-      std::max(next_lookup_at_,
-               playout_ ? playout_->get_last_arrival_time() + kArrivalTimeout : TimePoint{});
+  const TimePoint lookup_at = std::max(
+      next_lookup_at_,
+      playout_ ? playout_->get_last_arrival_time() + kConsumerTuning.arrival_timeout : TimePoint{});
   // Poles broadcast new versions, so this check costs no airtime.
   const bool has_new_version =
       playout_ && stream_->is_running_feed() &&
@@ -48,7 +35,7 @@ void Session::advance_session() {
   if (has_new_version) checked_version_ = context_.directory.get_highest_version(name_);
   if (context_.environment.now() < lookup_at && !has_new_version) {
     timer_.start_no_later_than(
-        std::min(lookup_at, context_.environment.now() + kVersionCheckInterval));
+        std::min(lookup_at, context_.environment.now() + kConsumerTuning.version_check_interval));
   } else {
     resolve_stream();
   }
@@ -81,7 +68,8 @@ void Session::resolve_stream() {
 void Session::on_stream_resolved(const Result<StreamPtr>& stream) {
   schedule_lookup();
   if (!stream) {
-    const bool is_overdue = !stream_ && context_.environment.now() - started_at_ >= kNameTimeout;
+    const bool is_overdue =
+        !stream_ && context_.environment.now() - started_at_ >= kConsumerTuning.name_timeout;
     if (is_overdue || stream.error().code == ErrorCode::withdrawn)
       result_ = tl::unexpected(stream.error());
     return;
@@ -141,14 +129,15 @@ void Session::join_live_feed(SegmentNumber reference, TimePoint published_at,
 
 void Session::skip_if_far_behind() {
   if (!stream_->is_running_feed() || !playout_->is_stalled() ||
-      context_.environment.now() < joined_at_ + kMinJoinInterval)
+      context_.environment.now() < joined_at_ + kConsumerTuning.min_join_interval)
     return;
   const SegmentNumber number = playout_->get_next_number();
   const auto published_at = context_.transport.estimate_publication_time({stream_->id, number});
   const LivePath path = context_.transport.get_live_path(stream_->id);
   const Duration max_lag =
       compute_max_backlog_lag(path, context_.environment.now() - playout_->get_last_arrival_time());
-  if (published_at && context_.environment.now() - *published_at > max_lag + kMaxExcessLag)
+  if (published_at &&
+      context_.environment.now() - *published_at > max_lag + kConsumerTuning.max_excess_lag)
     join_live_feed(number, *published_at, kAnySegment - 1);
 }
 
@@ -161,9 +150,9 @@ void Session::schedule_lookup() {
   // A whole crowd can stall at once, so its lookups thin out as the outage goes on.
   const Duration delay =
       playout_ ? std::min((context_.environment.now() - playout_->get_last_arrival_time()) / 3,
-                          kMaxRevalidationDelay)
+                          kConsumerTuning.max_revalidation_delay)
                : std::min(kMinRetryDelay + (context_.environment.now() - started_at_) / 3,
-                          kMaxRevalidationDelay / 4);
+                          kConsumerTuning.max_revalidation_delay / 4);
   next_lookup_at_ =
       context_.environment.now() + context_.environment.random.draw_duration(delay, 2 * delay);
   timer_.start_after(0s);

@@ -1,12 +1,9 @@
 #include "forwarder/segment_rate.hpp"
+#include "forwarder/transport_tuning.hpp"
 #include "forwarder/upstream_selector.hpp"
 
 namespace ridgecast {
 namespace {
-
-/// Routing usually finds another path within this time after a pole fails.
-constexpr Duration kRouteTimeout = 800ms;
-constexpr Duration kHolderLifetime = 10s;
 
 bool is_for_viewers(const PendingEntry& entry, const RequestTerms& terms) {
   return terms.playback_layer_count > 0 || entry.segment_number == kAnySegment;
@@ -151,8 +148,9 @@ class BackboneSelector final : public UpstreamSelector {
 
   bool should_wait_for_route(const PendingEntry& entry, const RequestTerms& terms) const {
     const bool had_route = terms.target != NodeId{} || entry.state.stream->is_running_feed();
-    return had_route && (entry.upstream.neighbor ||
-                         environment_.now() - entry.upstream.waiting_since < kRouteTimeout);
+    return had_route &&
+           (entry.upstream.neighbor ||
+            environment_.now() - entry.upstream.waiting_since < kTransportTuning.route_timeout);
   }
 
   void start_holder_search(PendingEntry& entry) {
@@ -163,7 +161,7 @@ class BackboneSelector final : public UpstreamSelector {
       entry.upstream.has_search_failed = !holder;
       if (holder && !holder->is_degraded) {
         entry.state.holder = holder->id;
-        entry.state.holder_expiry = environment_.now() + kHolderLifetime;
+        entry.state.holder_expiry = environment_.now() + kTransportTuning.holder_lifetime;
       }
       entry.upstream.holder_search.reset();
     };

@@ -1,20 +1,10 @@
 #include "forwarder/broadcast_delivery.hpp"
 
 #include "forwarder/broadcast_queue.hpp"
+#include "forwarder/transport_tuning.hpp"
 #include "link/erasure_code.hpp"
 
 namespace ridgecast {
-namespace {
-
-/// A finished broadcast stays this long, to continue its symbol sequence for phones that lost more.
-constexpr Duration kLingerTime = 2s;
-/// Time that a receiver needs before its deadline to ask for what it lost.
-constexpr Duration kRepairAllowance = 800ms;
-/// The code does not protect the manifest, and a phone without it needs two round trips.
-constexpr unsigned kManifestCopyCount = 8;
-constexpr unsigned kEncodingBatchSize = 6;
-
-}  // namespace
 
 void BroadcastDelivery::on_entry_updated() { queue_.on_delivery_updated(*this); }
 
@@ -26,8 +16,8 @@ void BroadcastDelivery::merge_terms(std::span<UnicastDelivery* const> deliveries
   if (is_finished() || deadline < now) deadline = TimePoint::max();
   for (const UnicastDelivery* delivery : deliveries) {
     const RequestTerms& merged = delivery->terms;
-    terms.expiry =
-        std::max(terms.expiry, std::min(merged.expiry + kLingerTime, now + kMaxRequestLifetime));
+    terms.expiry = std::max(terms.expiry, std::min(merged.expiry + kTransportTuning.linger_time,
+                                                   now + kMaxRequestLifetime));
     terms.viewer_count = std::max(terms.viewer_count, merged.viewer_count);
     terms.playback_layer_count = std::max(terms.playback_layer_count, merged.playback_layer_count);
     has_phones |= delivery->is_for_phone;
@@ -37,7 +27,8 @@ void BroadcastDelivery::merge_terms(std::span<UnicastDelivery* const> deliveries
     admitted_layer_count = std::max(admitted_layer_count, delivery->admitted_layer_count);
     if (delivery->flow_kind == FlowKind::latecomers)
       repeat_layer_count = delivery->admitted_layer_count;
-    if (delivery->is_for_phone && delivery->needs_manifest()) manifest_count_ = kManifestCopyCount;
+    if (delivery->is_for_phone && delivery->needs_manifest())
+      manifest_count_ = kTransportTuning.manifest_copy_count;
   }
 }
 
@@ -71,7 +62,7 @@ std::optional<TimePoint> BroadcastDelivery::get_due_time(unsigned layer, TimePoi
         kMaxBlockPackets * get_entry().segment->get_manifest()->layers[layer].block_count;
     const Duration max_span =
         from_seconds(to_seconds(max_span_) * std::min(1.0, state.planned_count / full_count));
-    Duration span = std::min(deadline - kRepairAllowance - now, max_span);
+    Duration span = std::min(deadline - kTransportTuning.repair_allowance - now, max_span);
     // A base layer leaves time for more than one repair.
     if (layer == 0) span = terms.is_urgent ? 0s : span / 2;
     state.finish_at = now + std::max(span, max_span / 8);
@@ -83,7 +74,7 @@ std::optional<TimePoint> BroadcastDelivery::get_due_time(unsigned layer, TimePoi
 Frame BroadcastDelivery::build_next_frame(unsigned layer, TimePoint now) {
   if (manifest_count_ > 0 && now >= next_manifest_at_) {
     --manifest_count_;
-    next_manifest_at_ = now + max_span_ / (2 * kManifestCopyCount);
+    next_manifest_at_ = now + max_span_ / (2 * kTransportTuning.manifest_copy_count);
     return build_manifest_reply(get_entry(), now);
   }
   const CachedSegment& segment = *get_entry().segment;
@@ -112,7 +103,8 @@ Frame BroadcastDelivery::build_next_symbol(unsigned block) {
   if (symbol == kSymbolCount - 1) state.next_symbol = packets.size();
   if (state.encoded_symbols.empty()) {
     state.encoded_symbols = encode_repair_symbols(
-        packets, symbol, std::min({planned_count, kEncodingBatchSize, kSymbolCount - symbol}));
+        packets, symbol,
+        std::min({planned_count, kTransportTuning.encoding_batch_size, kSymbolCount - symbol}));
     std::ranges::reverse(state.encoded_symbols);
   }
   Frame frame = build_symbol_reply(*segment.get_manifest(), block, symbol,

@@ -2,15 +2,9 @@
 
 #include <bit>
 
+#include "forwarder/transport_tuning.hpp"
+
 namespace ridgecast {
-namespace {
-
-/// At most this many viewers of a cell send a request for each segment although it is broadcast.
-constexpr double kSampledViewerCount = 80;
-/// An enhancement layer that lacks more than one packet in this many needs a copy, not a repair.
-constexpr int kRepairableLossDivisor = 3;
-
-}  // namespace
 
 void record_notice(StreamState& state, const BlockStatus& status, TimePoint now) {
   state.record_ceiling(status.key.segment, status.ceiling, now);
@@ -35,8 +29,8 @@ bool is_unrelated_notice(const PendingEntry& entry, const BlockStatus& status) {
 bool join_broadcast(PendingEntry& entry, RequestTerms& terms, double crowd_size, Random& random) {
   const StreamState::BroadcastNotice* notice = entry.state.find_notice(entry.segment_number);
   if (notice == nullptr || terms.is_urgent || terms.transfer_layer_count > 0) return false;
-  const unsigned sample_interval = std::bit_ceil(static_cast<unsigned>(
-      std::clamp<double>(crowd_size / kSampledViewerCount, 4, kMaxPhoneViewerCount)));
+  const unsigned sample_interval = std::bit_ceil(static_cast<unsigned>(std::clamp<double>(
+      crowd_size / kTransportTuning.sampled_viewer_count, 4, kMaxPhoneViewerCount)));
   // A fixed period makes the pole's count exact over that many segments.
   std::optional<std::uint8_t>& phase = entry.state.sample_phase;
   if (!phase) phase = random.draw_index(kMaxPhoneViewerCount);
@@ -57,7 +51,8 @@ unsigned count_repairable_layers(const PendingEntry& entry,
   for (const Manifest::Block& block : blocks) spare_counts[block.layer] += block.packet_count;
   for (const auto& [block, mask] : missing) {
     if (block < blocks.size())
-      spare_counts[blocks[block].layer] -= kRepairableLossDivisor * std::popcount(mask);
+      spare_counts[blocks[block].layer] -=
+          kTransportTuning.repairable_loss_divisor * std::popcount(mask);
   }
   return std::find_if(spare_counts.begin() + 1, spare_counts.end(),
                       [](int count) { return count < 0; }) -

@@ -3,28 +3,10 @@
 #include <bit>
 #include <cmath>
 
+#include "forwarder/transport_tuning.hpp"
+
 namespace ridgecast {
 namespace {
-
-constexpr std::uint8_t kNoticeCopyCount = 3;
-/// Longer than a fade.
-constexpr Duration kNoticeInterval = 50ms;
-/// Frames that fall due within this time share one wake-up.
-constexpr Duration kPacingQuantum = 5ms;
-/// Each unicast burst costs a status, and now and then the wait for a fade to end.
-constexpr double kBurstOverheadSeconds = 1.5e-3;
-/// The redundancy settles where this many phones lack the average block after its broadcast.
-constexpr double kShortfallTarget = 2;
-constexpr double kRedundancyStep = 0.008;
-constexpr double kMinRedundancy = 1.25;
-constexpr double kMaxRedundancy = 1.9;
-/// Whatever destroyed a broadcast may destroy its repair too. So up to this much more channel time
-/// is spent on unicasts, which the radio itself retries and which wait for no beacon.
-constexpr double kRepairPenaltySeconds = 0.03;
-/// A layer is spread over this time, which is many fades long and leaves time for its repair.
-constexpr Duration kLayerSpan = 1200ms;
-/// Where poles share the radio, they wait to relay a layer, so it is spread over no longer a time.
-constexpr Duration kRelayedLayerSpan = 100ms;
 
 /// While DTIM beacons are nearly full, a broadcast frame displaces more than its own airtime.
 double compute_symbol_cost(const QueueState& queue) {
@@ -77,9 +59,10 @@ void record_shortfall(BroadcastDelivery& delivery,
                            entry.segment->get_block_count(delivery.get_granted_layer_count());
   // One disturbed broadcast, or one lying phone, moves the redundancy by a few steps at most.
   delivery.shortfall += shortfall;
-  if (delivery.shortfall > 4 * kShortfallTarget) return;
+  if (delivery.shortfall > 4 * kTransportTuning.shortfall_target) return;
   entry.state.base_redundancy =
-      std::min<double>(entry.state.base_redundancy + kRedundancyStep * shortfall, kMaxRedundancy);
+      std::min<double>(entry.state.base_redundancy + kTransportTuning.redundancy_step * shortfall,
+                       kTransportTuning.max_redundancy);
 }
 
 }  // namespace
@@ -111,10 +94,10 @@ BroadcastDelivery* BroadcastQueue::merge_deliveries(std::span<UnicastDelivery* c
   }
   const ChannelState& channel = face_.get_channel();
   const double unicast_seconds = plan.unicast_frame_count * channel.unicast.frame_seconds +
-                                 (delivery_count - 1) * kBurstOverheadSeconds;
+                                 (delivery_count - 1) * kTransportTuning.burst_overhead_seconds;
   const double broadcast_seconds =
       plan.added_symbol_count * compute_symbol_cost(channel.broadcast) +
-      (broadcast != nullptr ? kRepairPenaltySeconds : 0);
+      (broadcast != nullptr ? kTransportTuning.repair_penalty_seconds : 0);
   if (plan.added_symbol_count > 0 &&
       broadcast_seconds >= unicast_seconds * std::max(expected_count / delivery_count, 1.0))
     return nullptr;
@@ -176,7 +159,7 @@ std::optional<Priority> BroadcastQueue::select_batch() {
       const TimePoint rank =
           *due_at + (layer == 0 ? -kMaxRequestLifetime : layer * kSegmentDuration / 8);
       if (start > now) {
-        face_.schedule_poll(start + kPacingQuantum);
+        face_.schedule_poll(start + kTransportTuning.pacing_quantum);
       } else if (!best_rank || rank < best_rank) {
         best_rank = rank;
         selected_delivery_ = delivery;
@@ -199,8 +182,10 @@ void BroadcastQueue::on_delivery_updated(BroadcastDelivery& delivery) {
   const PendingEntry& entry = delivery.get_entry();
   if (entry.segment == nullptr) return;
   if (std::exchange(delivery.needs_plan, false)) {
-    entry.state.base_redundancy = std::max<double>(
-        entry.state.base_redundancy - kRedundancyStep * kShortfallTarget, kMinRedundancy);
+    entry.state.base_redundancy =
+        std::max<double>(entry.state.base_redundancy -
+                             kTransportTuning.redundancy_step * kTransportTuning.shortfall_target,
+                         kTransportTuning.min_redundancy);
     const std::vector<Manifest::Block>& blocks = entry.segment->get_manifest()->blocks;
     for (unsigned block = 0; block < blocks.size(); ++block)
       delivery.plan_symbols(block, get_symbol_count(entry, blocks[block].packet_count));
@@ -223,7 +208,8 @@ void BroadcastQueue::on_delivery_failed(BroadcastDelivery& delivery, ErrorCode r
 
 BroadcastDelivery* BroadcastQueue::create_delivery(const PendingEntry& entry) {
   auto delivery = std::make_unique<BroadcastDelivery>(
-      *this, face_.get_properties().is_backbone ? kRelayedLayerSpan : kLayerSpan);
+      *this, face_.get_properties().is_backbone ? kTransportTuning.relayed_layer_span
+                                                : kTransportTuning.layer_span);
   if (!table_.attach_waiter(*delivery, entry.state.stream, entry.segment_number,
                             sizeof(BroadcastDelivery) + 2 * kMaxSegmentBlocks))
     return nullptr;
@@ -234,12 +220,12 @@ BroadcastDelivery* BroadcastQueue::create_delivery(const PendingEntry& entry) {
 void BroadcastQueue::schedule_notice(BroadcastDelivery& delivery) {
   if (!delivery.has_phones) return;
   delivery.notified_ceiling = delivery.get_ceiling();
-  delivery.notice_count = kNoticeCopyCount;
+  delivery.notice_count = kTransportTuning.notice_copy_count;
   notice_timer_.start_no_later_than(next_notice_at_);
 }
 
 void BroadcastQueue::send_due_notices() {
-  next_notice_at_ = environment_.now() + kNoticeInterval;
+  next_notice_at_ = environment_.now() + kTransportTuning.notice_interval;
   for (const auto& [key, delivery] : deliveries_) {
     if (delivery->notice_count == 0) continue;
     const BlockStatus status{

@@ -1,22 +1,16 @@
 #include "forwarder/face_scheduler.hpp"
 
 #include "forwarder/broadcast_listener.hpp"
+#include "forwarder/transport_tuning.hpp"
 
 namespace ridgecast {
 namespace {
 
-/// Each urgent report can destroy a hidden sender's frame, so at least this many lie between two.
-constexpr double kMinFramesPerReport = 100;
-/// A pending table with fewer free entries has no room for the requests of one more viewer.
-constexpr std::size_t kMinFreeEntryCount = 4;
-/// About the time that the broadcast of a base layer takes.
-constexpr Duration kRequestCountWindow = 500ms;
-
-/// Returns how many phones ask for `segment` within kRequestCountWindow. One phone's retries would
-/// pass for a crowd, so only a request with `is_first` counts.
+/// Returns how many phones ask for `segment` within `request_count_window`. One phone's retries
+/// would pass for a crowd, so only a request with `is_first` counts.
 double count_request(CachedSegment& segment, bool is_first, TimePoint now) {
   const double elapsed = to_seconds(now - std::exchange(segment.last_requested_at, now));
-  const double decay = std::exp(-elapsed / to_seconds(kRequestCountWindow));
+  const double decay = std::exp(-elapsed / to_seconds(kTransportTuning.request_count_window));
   return segment.recent_request_count = (is_first ? 1 : 0) + segment.recent_request_count * decay;
 }
 
@@ -179,7 +173,8 @@ Duration FaceScheduler::measure_lateness() {
 }
 
 Duration FaceScheduler::estimate_request_lateness() {
-  if (table_.get_free_count() < kMinFreeEntryCount && !table_.get_entries().empty())
+  if (table_.get_free_count() < kTransportTuning.min_free_entry_count &&
+      !table_.get_entries().empty())
     return PauseController::kMaxPause;
   // Browsers make no requests, and TCP saturates the radio with each burst.
   const bool is_saturated =
@@ -215,9 +210,9 @@ void FaceScheduler::announce_pause() {
       now < next_urgent_report_at_)
     return;
   environment_.counters.increment("forwarder.enhancement_pauses");
-  next_urgent_report_at_ =
-      now + std::max(PauseController::kCheckInterval,
-                     from_seconds(kMinFramesPerReport * face_.get_channel().unicast.frame_seconds));
+  next_urgent_report_at_ = now + std::max(PauseController::kCheckInterval,
+                                          from_seconds(kTransportTuning.min_frames_per_report *
+                                                       face_.get_channel().unicast.frame_seconds));
   publish_report(true);
 }
 

@@ -5,6 +5,7 @@
 #include "forwarder/local_fetch.hpp"
 #include "forwarder/overheard_frames.hpp"
 #include "forwarder/request_pipeline.hpp"
+#include "forwarder/transport_tuning.hpp"
 #include "forwarder/upstream_requester.hpp"
 #include "sharing/copy_locator.hpp"
 #include "sharing/phone_sharing.hpp"
@@ -12,10 +13,7 @@
 namespace ridgecast {
 namespace {
 
-constexpr unsigned kLowBatteryLayerCount = 2;
 constexpr std::size_t kMaxOverheardBytes = std::size_t{16} << 20;
-/// A playing session makes a request at least this often.
-constexpr Duration kStreamIdleTime = kSegmentDuration + 500ms;
 
 /// Tells each waiter of `entry` what a pipeline has changed.
 void notify_waiters(PendingEntry& entry) {
@@ -152,7 +150,8 @@ class Forwarder final : public SegmentTransport {
   void set_battery_low(bool is_low) override {
     if (phone_sharing_) phone_sharing_->set_battery_low(is_low);
     for (const auto& face : faces_)
-      face->flows.set_max_layer_count(is_low ? kLowBatteryLayerCount : kMaxLayerCount);
+      face->flows.set_max_layer_count(is_low ? kTransportTuning.low_battery_layer_count
+                                             : kMaxLayerCount);
   }
 
   TransportUsage get_usage() const override {
@@ -327,8 +326,8 @@ class Forwarder final : public SegmentTransport {
   StreamState* find_active_stream(StreamId id) {
     StreamState* state = streams_.find_state(id);
     const bool is_active =
-        state != nullptr &&
-        (state->pending_count > 0 || environment_.now() - state->last_used_at < kStreamIdleTime);
+        state != nullptr && (state->pending_count > 0 || environment_.now() - state->last_used_at <
+                                                             kTransportTuning.stream_idle_time);
     return is_active ? state : nullptr;
   }
 

@@ -1,19 +1,14 @@
 #include "forwarder/local_content.hpp"
 
+#include "forwarder/transport_tuning.hpp"
+
 namespace ridgecast {
-namespace {
-
-/// Beyond this age a newer segment probably exists. Replies carry the age, so that a viewer can
-/// allow for a segment that is still in transit.
-constexpr Duration kMaxEdgeAge = kSegmentDuration + 1s;
-
-}  // namespace
 
 std::optional<SegmentNumber> LocalContent::find_live_edge(const PendingEntry& entry,
                                                           const RequestTerms& terms) {
   const StreamState& state = entry.state;
-  if (state.edge &&
-      scheduler_.now() - state.edge->published_at < kMaxEdgeAge + state.path.transit_time)
+  if (state.edge && scheduler_.now() - state.edge->published_at <
+                        kTransportTuning.max_edge_age + state.path.transit_time)
     return state.edge->segment;
   const bool is_last_resort = state.stream->origin == local_id_ || terms.target == local_id_ ||
                               entry.upstream.has_search_failed;

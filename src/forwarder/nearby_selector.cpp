@@ -1,11 +1,9 @@
+#include "forwarder/transport_tuning.hpp"
 #include "forwarder/upstream_selector.hpp"
 #include "sharing/copy_locator.hpp"
 
 namespace ridgecast {
 namespace {
-
-/// With no route, an entry asks this many neighbours in turn; with a route, one.
-constexpr unsigned kMaxCopyRequestCount = 3;
 
 class NearbySelector final : public UpstreamSelector {
  public:
@@ -80,8 +78,9 @@ class NearbySelector final : public UpstreamSelector {
          .held_layer_count = entry.get_complete_layer_count(),
          .layer_count = layer_count,
          .route = route,
-         .may_ask_neighbors = target != local_id_ &&
-                              upstream.copy_request_count < (route ? 1 : kMaxCopyRequestCount),
+         .may_ask_neighbors =
+             target != local_id_ &&
+             upstream.copy_request_count < (route ? 1 : kTransportTuning.max_copy_request_count),
          .may_ask_phones = route ? has_time && !terms.is_urgent : has_time || may_overrun});
   }
 

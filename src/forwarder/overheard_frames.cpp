@@ -1,14 +1,8 @@
 #include "forwarder/overheard_frames.hpp"
 
+#include "forwarder/transport_tuning.hpp"
+
 namespace ridgecast {
-namespace {
-
-/// A live session starts with a segment of at most this age.
-constexpr Duration kRetentionTime = 5s;
-/// One copy of a repeated manifest or notice is retained in each such interval.
-constexpr Duration kCopyInterval = 500ms;
-
-}  // namespace
 
 void OverheardFrames::retain_message(StreamId stream, Neighbor sender, MessageType type,
                                      ByteSpan body, const Buffer& fragment, Buffer section) {
@@ -25,7 +19,8 @@ void OverheardFrames::retain_message(StreamId stream, Neighbor sender, MessageTy
   std::ranges::copy(body, message.body.begin());
   byte_count_ += sizeof(Message) + fragment.size() + message.section.size();
   while (!messages_.empty() &&
-         (byte_count_ > max_bytes_ || now - messages_.front().received_at > kRetentionTime)) {
+         (byte_count_ > max_bytes_ ||
+          now - messages_.front().received_at > kTransportTuning.overheard_lifetime)) {
     byte_count_ -=
         sizeof(Message) + messages_.front().fragment.size() + messages_.front().section.size();
     messages_.pop_front();
@@ -35,7 +30,8 @@ void OverheardFrames::retain_message(StreamId stream, Neighbor sender, MessageTy
 void OverheardFrames::retain_signed_message(const UnverifiedMessage& message) {
   const auto retain_once = [&](SegmentKey key, unsigned ceiling) {
     const std::size_t hash = boost::hash_value(std::tuple(
-        message.sender, key, ceiling, message.received_at.time_since_epoch() / kCopyInterval));
+        message.sender, key, ceiling,
+        message.received_at.time_since_epoch() / kTransportTuning.overheard_copy_interval));
     if (std::ranges::count(recent_hashes_, hash) > 0) return;
     recent_hashes_.push_back(hash);
     retain_message(key.stream, message.sender, message.type, message.body, message.fragment,
@@ -52,7 +48,8 @@ void OverheardFrames::retain_signed_message(const UnverifiedMessage& message) {
 
 void OverheardFrames::replay_messages(StreamId stream) {
   for (const Message& message : messages_) {
-    if (message.stream == stream && scheduler_.now() - message.received_at <= kRetentionTime)
+    if (message.stream == stream &&
+        scheduler_.now() - message.received_at <= kTransportTuning.overheard_lifetime)
       replay_message(message);
   }
 }

@@ -1,11 +1,9 @@
 #include "forwarder/peer_discovery.hpp"
 
+#include "forwarder/transport_tuning.hpp"
+
 namespace ridgecast {
 namespace {
-
-constexpr Duration kQueryInterval = 120ms;
-constexpr Duration kHolderOfferDelay = 40ms;
-constexpr Duration kForwarderOfferDelay = 100ms;
 
 void broadcast_message(LinkLayer& link, MessageType type, ByteSpan body) {
   for (FaceId face = 0; face < static_cast<FaceId>(link.get_face_count()); ++face) {
@@ -33,7 +31,9 @@ PeerDiscovery::PeerDiscovery(Environment& environment, LinkLayer& link, Router& 
 std::optional<Neighbor> PeerDiscovery::find_peer(SegmentKey key, bool accepts_forwarder) {
   const TimePoint now = environment_.now();
   if (!peer_ && now >= next_query_at_) {
-    next_query_at_ = now + environment_.random.draw_duration(kQueryInterval, 2 * kQueryInterval);
+    next_query_at_ =
+        now + environment_.random.draw_duration(kTransportTuning.peer_query_interval,
+                                                2 * kTransportTuning.peer_query_interval);
     queried_key_ = key;
     PeerMessage query{key, accepts_forwarder};
     for (const Rejection& rejection : rejections_) {
@@ -60,9 +60,10 @@ void PeerDiscovery::on_query(Neighbor sender, ByteSpan body) {
   Random& random = environment_.random;
   offered_key_ = query->key;
   if (holds_segment(query->key)) {
-    offer_timer_.start_after(random.draw_duration(0ms, kHolderOfferDelay));
+    offer_timer_.start_after(random.draw_duration(0ms, kTransportTuning.holder_offer_delay));
   } else if (query->accepts_forwarder && router_.find_pole()) {
-    offer_timer_.start_after(random.draw_duration(kHolderOfferDelay, kForwarderOfferDelay));
+    offer_timer_.start_after(random.draw_duration(kTransportTuning.holder_offer_delay,
+                                                  kTransportTuning.forwarder_offer_delay));
   }
 }
 

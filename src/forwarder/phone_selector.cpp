@@ -1,13 +1,9 @@
 #include "forwarder/peer_discovery.hpp"
+#include "forwarder/transport_tuning.hpp"
 #include "forwarder/upstream_selector.hpp"
 
 namespace ridgecast {
 namespace {
-
-/// A pole answers a solicitation within this time, so a handover causes no peer query.
-constexpr Duration kPoleTimeout = 150ms;
-/// How long a phone looks for a peer once its pole has refused.
-constexpr Duration kPeerTimeout = 700ms;
 
 class PhoneSelector final : public UpstreamSelector {
  public:
@@ -21,9 +17,10 @@ class PhoneSelector final : public UpstreamSelector {
     const std::optional<Neighbor> pole = router_.find_pole();
     const Duration waited = environment_.now() - entry.upstream.waiting_since;
     if (pole && !entry.upstream.failed_target) return pole;
-    if (pole && waited > kPeerTimeout && !entry.upstream.neighbor)
+    if (pole && waited > kTransportTuning.peer_timeout && !entry.upstream.neighbor)
       return tl::unexpected(ErrorCode::no_route);
-    if (!pole && !entry.upstream.neighbor && waited < kPoleTimeout && !peers_.has_peer())
+    if (!pole && !entry.upstream.neighbor && waited < kTransportTuning.pole_timeout &&
+        !peers_.has_peer())
       return std::nullopt;
     const std::optional<Neighbor> peer = peers_.find_peer(entry.get_key(), !pole);
     if (peer) entry.upstream.target = to_peer_target(peer->address);

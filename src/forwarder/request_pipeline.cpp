@@ -1,22 +1,11 @@
 #include "forwarder/request_pipeline.hpp"
 
 #include "forwarder/broadcast_listener.hpp"
+#include "forwarder/transport_tuning.hpp"
 #include "link/site_limits.hpp"
 
 namespace ridgecast {
 namespace {
-
-/// A neighbour may hold this fraction of the free pending entries, so quotas shrink as the table
-/// fills and some room always remains for a newcomer.
-constexpr std::size_t kPhoneQuotaDivisor = 16;
-constexpr std::size_t kPoleQuotaDivisor = 2;
-constexpr std::size_t kMaxPhoneQuota = 24;
-/// A phone's requests for its peers count against its own quota, of which it must keep a part.
-constexpr std::size_t kMaxSharedEntryCount = 16;
-/// The last part of the pending table is reserved for playback.
-constexpr std::size_t kPlaybackReserveDivisor = 8;
-/// An honest phone averages one viewer in each segment duration, but claims many in a sample.
-constexpr Duration kViewerTokenInterval = kSegmentDuration / 2;
 
 /// Returns true if the data can go out at once and a status would tell the phone nothing new. Each
 /// small unicast costs a pole about a millisecond, because one in a fade holds up the queue.
@@ -38,7 +27,8 @@ RequestPipeline::RequestPipeline(Environment& environment, const TransportConfig
       streams_(streams),
       scheduler_(scheduler),
       find_stream_(std::move(find_stream)),
-      viewer_quotas_(kMaxPhoneCount, {kViewerTokenInterval, kMaxPhoneViewerCount + 4}) {}
+      viewer_quotas_(kMaxPhoneCount,
+                     {kTransportTuning.viewer_token_interval, kMaxPhoneViewerCount + 4}) {}
 
 std::optional<ErrorCode> RequestPipeline::on_request(LinkAddress sender, bool is_phone,
                                                      BlockRequest request) {
@@ -119,22 +109,26 @@ tl::expected<UnicastDelivery*, ErrorCode> RequestPipeline::accept_request(
 
 bool RequestPipeline::is_within_quota(LinkAddress sender, bool is_phone, SegmentKey key) const {
   const bool is_sharing_full =
-      table_.find_entry(key) == nullptr && table_.get_entries().size() >= kMaxSharedEntryCount;
+      table_.find_entry(key) == nullptr &&
+      table_.get_entries().size() >= kTransportTuning.max_shared_entry_count;
   if (config_.is_phone() && (is_sharing_full || config_.sharing_kbps == 0)) return false;
   const std::size_t free_count = table_.get_free_count();
   const std::size_t used_count = unicasts_.get_delivery_count(sender);
-  if (is_phone) return used_count <= std::min(free_count / kPhoneQuotaDivisor, kMaxPhoneQuota);
+  if (is_phone)
+    return used_count <= std::min(free_count / kTransportTuning.phone_quota_divisor,
+                                  kTransportTuning.max_phone_quota);
   // Phones can use up their pole's quota, so a feed whose segments are arriving has a larger one.
   const StreamState* state = streams_.find_state(key.stream);
   const bool is_arriving = state != nullptr && state->edge &&
                            environment_.now() - state->edge->published_at < kMaxRequestLifetime;
-  return used_count <= free_count / (is_arriving ? 1 : kPoleQuotaDivisor);
+  return used_count <= free_count / (is_arriving ? 1 : kTransportTuning.pole_quota_divisor);
 }
 
 UnicastDelivery* RequestPipeline::create_delivery(LinkAddress sender, const StreamPtr& stream,
                                                   const BlockRequest& request) {
   if (request.transfer_layer_count > 0 && request.playback_layer_count == 0) {
-    const bool has_room = table_.get_free_count() > config_.pending_limit / kPlaybackReserveDivisor;
+    const bool has_room =
+        table_.get_free_count() > config_.pending_limit / kTransportTuning.playback_reserve_divisor;
     return has_room ? unicasts_.create_delivery(sender, stream, request) : nullptr;
   }
   UnicastDelivery* delivery = unicasts_.create_delivery(sender, stream, request);

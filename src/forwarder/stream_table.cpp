@@ -1,11 +1,8 @@
 #include "forwarder/stream_table.hpp"
 
+#include "forwarder/transport_tuning.hpp"
+
 namespace ridgecast {
-namespace {
-
-constexpr Duration kMaxRequestGap = 10s;
-
-}  // namespace
 
 void StreamState::advance_edge(SegmentNumber segment, TimePoint published_at) {
   if (!edge || segment > edge->segment) edge = {segment, published_at};
@@ -18,9 +15,9 @@ std::optional<TimePoint> StreamState::estimate_publication_time(SegmentNumber se
 
 void StreamState::record_request(SegmentNumber segment, Duration expected_time, TimePoint now) {
   path.transit_time = std::clamp(expected_time, path.transit_time, LivePath::kMaxTransitTime);
-  if (now - last_requested_at > kMaxRequestGap) path.first_segment = kAnySegment;
+  if (now - last_requested_at > kTransportTuning.max_request_gap) path.first_segment = kAnySegment;
   if (segment == kAnySegment ||
-      estimate_publication_time(segment).value_or(now) < now - kMaxRequestGap)
+      estimate_publication_time(segment).value_or(now) < now - kTransportTuning.max_request_gap)
     return;
   path.first_segment = std::min(path.first_segment, segment);
   last_requested_at = now;

@@ -1,30 +1,12 @@
 #include "forwarder/unicast_queue.hpp"
 
 #include "forwarder/segment_rate.hpp"
+#include "forwarder/transport_tuning.hpp"
 #include "link/airtime.hpp"
 #include "link/site_limits.hpp"
 
 namespace ridgecast {
 namespace {
-
-/// On a channel that is less busy than this, packets are passed on as they arrive. Otherwise a
-/// layer waits until it is complete, which fills aggregates and keeps successive hops apart.
-constexpr double kCutThroughBusyRatio = 0.02;
-/// A base layer that expires after a shorter wait came too late, whatever the capacity.
-constexpr Duration kMinCapacityWait = 100ms;
-/// A paced sender may run this far ahead of its average rate.
-constexpr Duration kPacingBurst = 200ms;
-/// Transfers save their share for this long, so that a clip reaches custody quickly.
-constexpr Duration kTransferBurst = 10s;
-/// A phone that takes more segments than this many viewers would is served after all others.
-constexpr unsigned kMaxPlaybackSpeed = 3;
-/// A hidden sender's long burst may have ended by then. Beside short ones, a pause only loses
-/// turns.
-constexpr Duration kUnreachablePause = 80ms;
-/// A hop cannot send while either of the next two does.
-constexpr unsigned kBlockingHopCount = 2;
-/// Below a segment's duration, so that a path with fewer hops can catch up too.
-constexpr Duration kMaxBurstInterval = kSegmentDuration - 20ms;
 
 /// Returns the time by which base layers are ordered.
 TimePoint get_due_time(const UnicastDelivery& delivery) {
@@ -43,7 +25,8 @@ UnicastQueue::UnicastQueue(Environment& environment, PendingTable& table, Face& 
       face_(face),
       max_kbps_(max_kbps),
       layer_interval_(layer_interval),
-      quotas_(kMaxPhoneCount, {kSegmentDuration / kMaxPlaybackSpeed, 4 * kMaxPlaybackSpeed}) {
+      quotas_(kMaxPhoneCount, {kSegmentDuration / kTransportTuning.max_playback_speed,
+                               4 * kTransportTuning.max_playback_speed}) {
   face.add_source(*this);
 }
 
@@ -157,7 +140,8 @@ std::optional<Priority> UnicastQueue::select_batch() {
     // layer, and has to request enhancement layers again.
     if (is_unreachable) {
       const bool has_long_bursts = delivery->get_entry().state.path.has_long_bursts;
-      delivery->not_before = environment_.now() + (has_long_bursts ? kUnreachablePause : 0ms);
+      delivery->not_before =
+          environment_.now() + (has_long_bursts ? kTransportTuning.unreachable_pause : 0ms);
     }
     delivery->is_active = is_layer_ready(*delivery, *layer);
     if (!delivery->is_active) return true;
@@ -176,7 +160,7 @@ bool UnicastQueue::is_layer_ready(const UnicastDelivery& delivery, unsigned laye
   const PendingEntry& entry = delivery.get_entry();
   if (entry.get_complete_layer_count() >= std::min(layer + 1, delivery.get_granted_layer_count()))
     return true;
-  if (face_.get_channel().recent_busy_ratio < kCutThroughBusyRatio &&
+  if (face_.get_channel().recent_busy_ratio < kTransportTuning.cut_through_busy_ratio &&
       !(entry.state.path.has_long_bursts && face_.get_properties().is_backbone))
     return delivery.get_sendable_count(layer) > 0;
   // A large layer would otherwise take its whole transmission time at each hop.
@@ -197,8 +181,8 @@ void UnicastQueue::delay_next_burst(const PendingEntry& entry) {
   if (entry.segment_number > burst.segment) burst = {entry.segment_number, now};
   const Duration burst_time =
       compute_base_burst_time(*entry.state.stream, compute_unicast_seconds(face_.get_properties()));
-  burst.next_at =
-      std::min(now + kBlockingHopCount * burst_time, burst.started_at + kMaxBurstInterval);
+  burst.next_at = std::min(now + kTransportTuning.blocking_hop_count * burst_time,
+                           burst.started_at + kTransportTuning.max_burst_interval);
 }
 
 std::optional<UnicastQueue::Batch> UnicastQueue::plan_batch(UnicastDelivery& delivery,
@@ -278,12 +262,12 @@ void UnicastQueue::send_batch(std::size_t max_frame_count) {
     face_.get_estimator().record_use(TransmitMode::unicast, FrameUse::allocated, frame_count);
   }
   if (priority == Priority::paced_transfer) {
-    last_transfer_at_ = std::max(get_next_transfer_time(), now - kTransferBurst);
+    last_transfer_at_ = std::max(get_next_transfer_time(), now - kTransportTuning.transfer_burst);
     last_transfer_seconds_ = frame_count * face_.get_channel().unicast.frame_seconds;
   }
   const double kilobits = static_cast<double>(frame_count * face_.get_properties().mtu) * 8e-3;
-  next_batch_at_ =
-      std::max(next_batch_at_, now - kPacingBurst) + from_seconds(kilobits / max_kbps_);
+  next_batch_at_ = std::max(next_batch_at_, now - kTransportTuning.pacing_burst) +
+                   from_seconds(kilobits / max_kbps_);
 }
 
 void UnicastQueue::on_delivery_updated(UnicastDelivery& delivery) {
@@ -306,7 +290,7 @@ void UnicastQueue::on_delivery_failed(UnicastDelivery& delivery, ErrorCode reaso
         delivery.terms.playback_layer_count > 0 && delivery.find_unsent_layer() == 0U;
     environment_.counters.increment("drop.deadline_passed");
     if (is_base_unsent && !delivery.has_expired_in_suspension(environment_.now()) &&
-        environment_.now() - delivery.ready_at > kMinCapacityWait) {
+        environment_.now() - delivery.ready_at > kTransportTuning.min_capacity_wait) {
       environment_.observer.on_base_layer_dropped({key, face_.get_id(),
                                                    face_.get_link_address(delivery.receiver),
                                                    environment_.now() - delivery.ready_at});

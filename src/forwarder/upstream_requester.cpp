@@ -2,25 +2,11 @@
 
 #include "forwarder/broadcast_listener.hpp"
 #include "forwarder/segment_rate.hpp"
+#include "forwarder/transport_tuning.hpp"
 #include "link/airtime.hpp"
 
 namespace ridgecast {
 namespace {
-
-constexpr Duration kSelectionInterval = 50ms;
-/// The radio's retries let later frames overtake earlier ones by up to this time.
-constexpr Duration kReorderTime = 25ms;
-/// A request that a later waiter outlives is renewed this long before it expires.
-constexpr Duration kRenewalLead = 500ms;
-/// A base layer that takes this long on one hop makes neighbouring hops take turns.
-constexpr Duration kMinLongBurstTime = 50ms;
-constexpr unsigned kMaxSegmentsInFlight = 3;
-constexpr unsigned kMaxRefusalCount = 6;
-/// After this many corrupt frames of one segment, the node prefers another neighbour.
-constexpr unsigned kMaxCorruptCount = 4;
-constexpr Duration kPolluterPenalty = 20s;
-constexpr Duration kFailurePenalty = 500ms;
-constexpr Duration kAdmissionRetryDelay = 1s;
 
 void increment_saturating(std::uint8_t& count) { count += count < 255 ? 1 : 0; }
 
@@ -55,8 +41,9 @@ UpstreamRequester::UpstreamRequester(Environment& environment, LinkLayer& link,
 void UpstreamRequester::update_request(PendingEntry& entry, const RequestTerms& terms) {
   UpstreamRequest& upstream = entry.upstream;
   if (!is_phone_ && upstream.neighbor && terms.expiry > upstream.expiry) {
-    upstream.retry_at = std::min(upstream.retry_at, std::max(upstream.expiry - kRenewalLead,
-                                                             upstream.sent_at + kRenewalLead / 2));
+    upstream.retry_at =
+        std::min(upstream.retry_at, std::max(upstream.expiry - kTransportTuning.renewal_lead,
+                                             upstream.sent_at + kTransportTuning.renewal_lead / 2));
   }
   if (environment_.now() >= upstream.retry_at || exceeds_request(terms, upstream))
     advance_request(entry, terms);
@@ -69,7 +56,7 @@ void UpstreamRequester::expire_waiters(PendingEntry& entry) {
     waiter.failure = ErrorCode::timeout;
     // A peer that has lost its own pole goes on accepting requests, so it is never silent.
     if (is_phone_ && entry.upstream.neighbor && entry.get_complete_layer_count() == 0)
-      selector_.avoid_neighbor(*entry.upstream.neighbor, kFailurePenalty);
+      selector_.avoid_neighbor(*entry.upstream.neighbor, kTransportTuning.failure_penalty);
   }
 }
 
@@ -78,13 +65,13 @@ void UpstreamRequester::advance_request(PendingEntry& entry, const RequestTerms&
   upstream.playback_layer_count = terms.playback_layer_count;
   upstream.transfer_layer_count = terms.transfer_layer_count;
   upstream.is_urgent = terms.is_urgent;
-  upstream.retry_at = environment_.now() + kSelectionInterval;
+  upstream.retry_at = environment_.now() + kTransportTuning.selection_interval;
   if (environment_.now() < next_admission_at_ && is_new_viewer(entry)) return;
 
   if (upstream.neighbor && get_timer(entry).is_neighbor_silent(entry)) {
     environment_.counters.increment("forwarder.upstream_silent");
     selector_.report_liveness(*upstream.neighbor, false);
-    selector_.avoid_neighbor(*upstream.neighbor, kFailurePenalty);
+    selector_.avoid_neighbor(*upstream.neighbor, kTransportTuning.failure_penalty);
     entry.state.holder_expiry = {};
     change_neighbor(entry, std::nullopt);
   }
@@ -150,7 +137,7 @@ void UpstreamRequester::send_request(PendingEntry& entry, const RequestTerms& te
   entry.state.path.has_long_bursts =
       !is_phone_ && link.is_backbone_radio() &&
       compute_base_burst_time(*entry.state.stream, compute_unicast_seconds(link)) >=
-          kMinLongBurstTime;
+          kTransportTuning.min_long_burst_time;
   if (request.is_unicast_only) upstream.is_broadcast = false;
   if (upstream.unanswered_count == 0) upstream.waiting_since = now;
   increment_saturating(upstream.unanswered_count);
@@ -173,7 +160,8 @@ std::uint8_t UpstreamRequester::count_established_layers(const PendingEntry& ent
   if (!has_ceiling && !is_phone_) return 0;
   // A phone also learns ceilings from notices about other segments, which do not admit its session.
   unsigned layer_count = is_phone_ && !entry.upstream.has_status ? 0 : 1;
-  for (SegmentNumber distance = 1; distance <= kMaxSegmentsInFlight; ++distance) {
+  for (SegmentNumber distance = 1; distance <= kTransportTuning.max_segments_in_flight;
+       ++distance) {
     if (const CachedSegment* segment =
             store_.find_segment({entry.get_key().stream, entry.segment_number - distance}))
       layer_count = std::max(layer_count, segment->get_complete_layer_count());
@@ -233,16 +221,18 @@ void UpstreamRequester::on_refusal(PendingEntry& entry, ErrorCode reason) {
   const bool is_final = reason == ErrorCode::congestion && is_new_viewer(entry);
   if (is_final)
     next_admission_at_ = environment_.now() + environment_.random.draw_duration(
-                                                  kAdmissionRetryDelay, 2 * kAdmissionRetryDelay);
+                                                  kTransportTuning.admission_retry_delay,
+                                                  2 * kTransportTuning.admission_retry_delay);
   const bool is_absent = reason == ErrorCode::not_found || reason == ErrorCode::no_route;
   if (is_absent && upstream.copy_layer_count == 0) upstream.failed_target = upstream.target;
   // Another neighbour may be able to answer, so one refusal ends nothing.
-  if (!is_absent || is_phone_) selector_.avoid_neighbor(*upstream.neighbor, kFailurePenalty);
+  if (!is_absent || is_phone_)
+    selector_.avoid_neighbor(*upstream.neighbor, kTransportTuning.failure_penalty);
   change_neighbor(entry, std::nullopt);
   increment_saturating(upstream.refusal_count);
-  upstream.retry_at =
-      environment_.now() + (is_absent ? 0 : upstream.refusal_count) * kSelectionInterval;
-  if (!is_final && upstream.refusal_count < kMaxRefusalCount) return;
+  upstream.retry_at = environment_.now() + (is_absent ? 0 : upstream.refusal_count) *
+                                               kTransportTuning.selection_interval;
+  if (!is_final && upstream.refusal_count < kTransportTuning.max_refusal_count) return;
   for (Waiter& waiter : entry.waiters) {
     if (!entry.is_satisfied(waiter.terms)) waiter.failure = reason;
   }
@@ -254,8 +244,8 @@ void UpstreamRequester::on_reception(Neighbor sender, const Reception& reception
   if (upstream.neighbor != sender) return;
   if (reception.outcome == BlockAssembler::Outcome::corrupt) {
     increment_saturating(upstream.corrupt_count);
-    if (upstream.corrupt_count % kMaxCorruptCount == 0)
-      selector_.avoid_neighbor(sender, kPolluterPenalty);
+    if (upstream.corrupt_count % kTransportTuning.max_corrupt_count == 0)
+      selector_.avoid_neighbor(sender, kTransportTuning.polluter_penalty);
     return;
   }
   if (reception.symbol_layer > entry.get_complete_layer_count()) {
@@ -286,8 +276,9 @@ void UpstreamRequester::on_reception(Neighbor sender, const Reception& reception
 void UpstreamRequester::on_gap_detected(PendingEntry& entry) {
   UpstreamRequest& upstream = entry.upstream;
   if (upstream.unanswered_count > 0) return;
-  upstream.retry_at = std::min(upstream.retry_at, std::max(environment_.now() + kReorderTime,
-                                                           upstream.sent_at + 4 * kReorderTime));
+  upstream.retry_at =
+      std::min(upstream.retry_at, std::max(environment_.now() + kTransportTuning.reorder_time,
+                                           upstream.sent_at + 4 * kTransportTuning.reorder_time));
   entry.table.schedule_service(entry, upstream.retry_at);
 }
 

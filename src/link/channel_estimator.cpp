@@ -4,31 +4,9 @@
 #include <utility>
 
 #include "link/airtime.hpp"
+#include "link/tuning.hpp"
 
 namespace ridgecast {
-namespace {
-
-constexpr Duration kStateLifetime = 100ms;
-/// Video arrives in bursts with a period of 2 s, so the window is a multiple of that.
-constexpr Duration kWindowTime = 4s;
-constexpr Duration kWindowStep = kWindowTime / 8;
-constexpr Duration kRecentTimeConstant = 400ms;
-constexpr Duration kReportLifetime = 10s;
-/// A service time starts from this many frames at the nominal rate, so that one small frame in a
-/// fade does not decide it.
-constexpr double kPriorFrameCount = 200;
-constexpr double kBeaconCapacityGain = 0.3;
-/// An estimate that is too low causes no backlog that could correct it, so it drifts upwards.
-constexpr double kBeaconCapacityDrift = 0.003;
-/// Until TCP has been measured for this long, its usual rate stands in for the rest.
-constexpr double kTcpPriorSeconds = 2;
-constexpr double kTcpDecaySeconds = 5;
-/// Each starved phone risks a freeze, so the room for hidden poles grows fast and shrinks slowly.
-constexpr double kHiddenLoadStep = 0.5;
-constexpr double kMaxHiddenLoad = 3;
-constexpr double kHiddenDecaySeconds = 60;
-
-}  // namespace
 
 void ChannelEstimator::add_statistics(const LinkStatistics& statistics) {
   if (!busy_time_.add_sample(statistics.sampled_at, statistics.busy_time)) return;
@@ -65,16 +43,16 @@ void ChannelEstimator::record_tcp_delivery(double frame_count,
 }
 
 void ChannelEstimator::record_starved_station() {
-  hidden_load_ = std::min(hidden_load_ + kHiddenLoadStep, kMaxHiddenLoad);
+  hidden_load_ = std::min(hidden_load_ + kLinkTuning.hidden_load_step, kLinkTuning.max_hidden_load);
 }
 
 void ChannelEstimator::add_report(LinkAddress neighbor, const AirtimeReport& report,
                                   TimePoint now) {
-  reports_[neighbor] = {report, now + kReportLifetime};
+  reports_[neighbor] = {report, now + kLinkTuning.report_lifetime};
 }
 
 const ChannelState& ChannelEstimator::get_state(const LinkProperties& link, TimePoint now) {
-  if (previous_totals_ && now < previous_totals_->time + kStateLifetime) return state_;
+  if (previous_totals_ && now < previous_totals_->time + kLinkTuning.state_lifetime) return state_;
   record_depths(depths_, now);
   const Totals totals = totals_;
   if (const std::optional<Totals> previous = std::exchange(previous_totals_, totals)) {
@@ -83,21 +61,21 @@ const ChannelState& ChannelEstimator::get_state(const LinkProperties& link, Time
                                 previous->busy_seconds - previous->reception_seconds;
     state_.recent_busy_ratio =
         std::lerp(std::clamp(busy_seconds / interval, 0.0, 1.0), state_.recent_busy_ratio,
-                  std::exp(-interval / to_seconds(kRecentTimeConstant)));
-    const double decay = std::exp(-interval / kTcpDecaySeconds);
+                  std::exp(-interval / to_seconds(kLinkTuning.recent_time_constant)));
+    const double decay = std::exp(-interval / kLinkTuning.tcp_decay_seconds);
     tcp_frame_count_ *= decay;
     tcp_seconds_ *= decay;
-    hidden_load_ *= std::exp(-interval / kHiddenDecaySeconds);
+    hidden_load_ *= std::exp(-interval / kLinkTuning.hidden_decay_seconds);
   }
-  const double prior_seconds = std::max(kTcpPriorSeconds - tcp_seconds_, 0.0);
+  const double prior_seconds = std::max(kLinkTuning.tcp_prior_seconds - tcp_seconds_, 0.0);
   state_.tcp_frame_seconds = (tcp_seconds_ + prior_seconds) /
                              (tcp_frame_count_ + prior_seconds / compute_tcp_seconds(link));
   sum_reports(now);
-  if (!window_.empty() && now < window_.back().time + kWindowStep) return state_;
+  if (!window_.empty() && now < window_.back().time + kLinkTuning.window_step) return state_;
 
   advance_window(totals);
   const Totals& start = window_.front();
-  const double elapsed = to_seconds(std::max(now - start.time, kWindowTime / 2));
+  const double elapsed = to_seconds(std::max(now - start.time, kLinkTuning.window_time / 2));
   state_.unicast = compute_queue_state(
       TransmitMode::unicast, compute_unicast_seconds(link) / (1 - stations_.get_failure_ratio()),
       elapsed);
@@ -124,12 +102,14 @@ void ChannelEstimator::advance_window(const Totals& totals) {
         to_seconds(totals.time - window_.back().time) / to_seconds(depths_.beacon_period);
     const double frame_count = totals.queues[1].frame_count - window_.back().queues[1].frame_count;
     frames_per_beacon_ =
-        std::lerp(frames_per_beacon_, frame_count / beacon_count, kBeaconCapacityGain);
+        std::lerp(frames_per_beacon_, frame_count / beacon_count, kLinkTuning.beacon_capacity_gain);
   } else {
-    frames_per_beacon_ = std::lerp(frames_per_beacon_, kMaxHeldFrameCount, kBeaconCapacityDrift);
+    frames_per_beacon_ =
+        std::lerp(frames_per_beacon_, kMaxHeldFrameCount, kLinkTuning.beacon_capacity_drift);
   }
   window_.push_back(totals);
-  while (window_.size() > 2 && totals.time - window_[1].time >= kWindowTime) window_.pop_front();
+  while (window_.size() > 2 && totals.time - window_[1].time >= kLinkTuning.window_time)
+    window_.pop_front();
 }
 
 QueueState ChannelEstimator::compute_queue_state(TransmitMode mode, double frame_seconds,
@@ -137,9 +117,9 @@ QueueState ChannelEstimator::compute_queue_state(TransmitMode mode, double frame
   const QueueTotals& start = window_.front().queues[static_cast<std::size_t>(mode)];
   const QueueTotals& end = window_.back().queues[static_cast<std::size_t>(mode)];
   const double frame_count = end.frame_count - start.frame_count;
-  const double service_seconds =
-      (end.backlog_seconds - start.backlog_seconds + kPriorFrameCount * frame_seconds) /
-      (frame_count + kPriorFrameCount);
+  const double service_seconds = (end.backlog_seconds - start.backlog_seconds +
+                                  kLinkTuning.prior_frame_count * frame_seconds) /
+                                 (frame_count + kLinkTuning.prior_frame_count);
   QueueState state{.frame_seconds = frame_seconds,
                    .service_seconds = service_seconds,
                    .allocated_rate = (end.use_counts[0] - start.use_counts[0]) / elapsed,

@@ -1,23 +1,13 @@
 #include "link/control_outbox.hpp"
 
 #include "link/face.hpp"
+#include "link/tuning.hpp"
 
 namespace ridgecast {
 namespace {
 
 constexpr std::size_t kQueueBytes = std::size_t{512} << 10;
-/// A backlog is mostly retries and replies to retries, of which the newest are enough.
-constexpr std::size_t kMaxPoleBacklog = 64;
-/// Replies take turns with aggregates of base layers, and this many take about as long as one.
-constexpr std::size_t kRepliesPerTurn = 4;
-/// Every sender has retransmitted by then, and an old backlog makes healthy neighbours seem silent.
-constexpr Duration kFrameLifetime = 200ms;
-/// A request that has waited longer at the gate probably asks for what has since arrived, and the
-/// phone that a reply is for has asked again or left.
-constexpr Duration kAccessFrameLifetime = 600ms;
 constexpr std::size_t kAddresseeSize = 5 + sizeof(LinkAddress);
-constexpr Duration kUnicastReplyInterval = 14ms;
-constexpr unsigned kUnicastReplyBurst = 20;
 
 /// Returns true if a backbone radio gets too little of its channel for its control frames. They
 /// then wait here, where they merge and expire, so that new ones are not seconds late.
@@ -35,7 +25,7 @@ ControlOutbox::ControlOutbox(Face& face, Environment& environment, NodeRole role
   if (role == NodeRole::phone) {
     gate_.emplace();
   } else if (face.get_properties().is_access) {
-    budget_.emplace(kUnicastReplyInterval, kUnicastReplyBurst);
+    budget_.emplace(kLinkTuning.unicast_reply_interval, kLinkTuning.unicast_reply_burst);
   }
 }
 
@@ -46,7 +36,8 @@ void ControlOutbox::push_frame(LinkAddress destination, Frame frame) {
     return;
   if (!queue_.push_frame(
           destination, std::move(frame),
-          environment_.now() + (gate_ || budget_ ? kAccessFrameLifetime : kFrameLifetime)))
+          environment_.now() + (gate_ || budget_ ? kLinkTuning.access_frame_lifetime
+                                                 : kLinkTuning.control_frame_lifetime)))
     environment_.counters.increment("drop.control_queue_full");
 }
 
@@ -72,11 +63,12 @@ std::optional<Priority> ControlOutbox::select_batch() {
 }
 
 void ControlOutbox::send_batch(std::size_t max_frame_count) {
-  drop_oldest_frames(kMaxPoleBacklog);
+  drop_oldest_frames(kLinkTuning.max_pole_backlog);
   // A held reply would come after several retries, and unicasts cannot starve held video.
   if (face_.are_broadcasts_held()) {
-    for (std::size_t count = std::min({kRepliesPerTurn, queue_.size(), max_frame_count}); count > 0;
-         --count)
+    for (std::size_t count =
+             std::min({kLinkTuning.replies_per_turn, queue_.size(), max_frame_count});
+         count > 0; --count)
       transmit_front();
     return;
   }

@@ -3,14 +3,12 @@
 #include "link/airtime.hpp"
 #include "link/fragmentation.hpp"
 #include "link/frame_section.hpp"
+#include "link/tuning.hpp"
 
 namespace ridgecast {
 namespace {
 
 constexpr std::size_t kPacketQueueBytes = std::size_t{4} << 20;
-/// Enough queued channel time to keep the radio busy until the node hears that the queue drained.
-constexpr double kQueueTargetSeconds = 3.5e-3;
-constexpr double kQueueTargetAggregateCount = 1.1;
 
 auto find_addressee(auto& addressees, LinkAddress address) {
   return std::find_if(addressees.begin(), addressees.end(),
@@ -140,15 +138,16 @@ bool Face::has_room(AccessCategory category, bool is_broadcast) const {
   const LinkProperties& link = get_properties();
   if (is_broadcast) {
     const std::size_t depth = device_.get_broadcast_queue_depth();
-    return are_broadcasts_held()
-               ? depth < ChannelEstimator::kMaxHeldFrameCount
-               : static_cast<double>(depth) * compute_broadcast_seconds(link) < kQueueTargetSeconds;
+    return are_broadcasts_held() ? depth < ChannelEstimator::kMaxHeldFrameCount
+                                 : static_cast<double>(depth) * compute_broadcast_seconds(link) <
+                                       kLinkTuning.queue_target_seconds;
   }
   const auto depth =
       static_cast<double>(link.has_access_categories ? device_.get_queue_depth(category)
                                                      : device_.get_unicast_queue_depth());
-  return depth < kQueueTargetAggregateCount * static_cast<double>(link.aggregation_frames) ||
-         depth * compute_unicast_seconds(link) < kQueueTargetSeconds;
+  return depth < kLinkTuning.queue_target_aggregate_count *
+                     static_cast<double>(link.aggregation_frames) ||
+         depth * compute_unicast_seconds(link) < kLinkTuning.queue_target_seconds;
 }
 
 AccessCategory Face::choose_category(Priority priority) const {

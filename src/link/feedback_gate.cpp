@@ -2,36 +2,27 @@
 
 #include <algorithm>
 
+#include "link/tuning.hpp"
+
 namespace ridgecast {
-namespace {
-
-/// With their retries, this many control frames a second take about a seventh of the channel.
-constexpr double kCellFrameRate = 600;
-/// Enough for a name lookup, the live edge, a first segment and their retries.
-constexpr int kBurstFrameCount = 6;
-/// An overloaded pole misses requests and counts too few viewers, so a lower count applies slowly.
-constexpr double kCrowdDecay = 0.97;
-/// Both apply to a saturated channel, and shrink with the square of the busy ratio.
-constexpr Duration kMinGateBackoff = 80ms;
-constexpr Duration kMaxGateBackoff = 8s;
-
-}  // namespace
 
 Duration FeedbackGate::get_share_interval() const {
-  return from_seconds(crowd_size_ / kCellFrameRate);
+  return from_seconds(crowd_size_ / kLinkTuning.cell_frame_rate);
 }
 
 void FeedbackGate::record_crowd_size(double viewer_count) {
-  crowd_size_ = std::max(viewer_count, kCrowdDecay * crowd_size_);
+  crowd_size_ = std::max(viewer_count, kLinkTuning.crowd_decay * crowd_size_);
 }
 
 void FeedbackGate::record_transmission(TimePoint now, double busy_ratio, Random& random) {
   const Duration interval = get_share_interval();
   share_available_at_ =
-      std::max(share_available_at_, now - (kBurstFrameCount - 1) * interval) + interval;
+      std::max(share_available_at_, now - (kLinkTuning.burst_frame_count - 1) * interval) +
+      interval;
 
   const bool was_idle = now - backoff_end_ > 1s;
-  backoff_ = std::clamp(was_idle ? Duration{} : 2 * backoff_, kMinGateBackoff, kMaxGateBackoff);
+  backoff_ = std::clamp(was_idle ? Duration{} : 2 * backoff_, kLinkTuning.min_gate_backoff,
+                        kLinkTuning.max_gate_backoff);
   backoff_end_ = now + from_seconds(to_seconds(backoff_) * busy_ratio * busy_ratio *
                                     (0.5 + random.draw_fraction()));
 }

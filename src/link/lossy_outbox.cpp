@@ -1,13 +1,12 @@
 #include "link/lossy_outbox.hpp"
 
 #include "link/face.hpp"
+#include "link/tuning.hpp"
 
 namespace ridgecast {
 namespace {
 
 constexpr std::size_t kLossyQueueBytes = std::size_t{16} << 10;
-constexpr Duration kDeferredFrameLifetime = 300ms;
-constexpr Duration kFailureLifetime = 1s;
 
 }  // namespace
 
@@ -24,7 +23,7 @@ bool LossyOutbox::needs_retries(LinkAddress neighbor) const {
   if (is_lossy(neighbor)) return true;
   // A phone's feedback gate already limits its unanswered frames.
   return face_.get_properties().is_backbone_radio() && face_.get_gate() == nullptr &&
-         face_.has_failed_since(neighbor, environment_.now() - kFailureLifetime);
+         face_.has_failed_since(neighbor, environment_.now() - kLinkTuning.failure_lifetime);
 }
 
 bool LossyOutbox::try_defer_frame(LinkAddress destination, Frame& frame) {
@@ -34,7 +33,7 @@ bool LossyOutbox::try_defer_frame(LinkAddress destination, Frame& frame) {
   if (frame.fragment.empty() &&
       queue.merge_messages(destination, frame, face_.get_properties().mtu - kMaxCredentialSize))
     return true;
-  if (!queue.push_frame(destination, std::move(frame), now + kDeferredFrameLifetime))
+  if (!queue.push_frame(destination, std::move(frame), now + kLinkTuning.deferred_frame_lifetime))
     environment_.counters.increment("drop.control_queue_full");
   return true;
 }

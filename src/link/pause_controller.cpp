@@ -1,21 +1,14 @@
 #include "link/pause_controller.hpp"
 
+#include "link/tuning.hpp"
+
 namespace ridgecast {
-namespace {
-
-/// A base layer may wait at one hop for the channel's idle share of the time that it has left,
-/// within these bounds, because a hidden sender gets only the idle time.
-constexpr double kMinSlackShare = 0.05;
-constexpr double kMaxSlackShare = 0.3;
-/// The bounds of the time that a base layer counts as having left.
-constexpr Duration kMinSlack = 400ms;
-constexpr Duration kMaxSlack = 3s;
-
-}  // namespace
 
 Duration PauseController::compute_lateness(const BaseWait& wait, double busy_ratio, TimePoint now) {
-  const double slack_share = std::clamp(1 - busy_ratio, kMinSlackShare, kMaxSlackShare);
-  const Duration slack = std::clamp(wait.deadline - now, kMinSlack, kMaxSlack);
+  const double slack_share =
+      std::clamp(1 - busy_ratio, kLinkTuning.min_slack_share, kLinkTuning.max_slack_share);
+  const Duration slack =
+      std::clamp(wait.deadline - now, kLinkTuning.min_slack, kLinkTuning.max_slack);
   return std::max(now - wait.start - from_seconds(slack_share * to_seconds(slack)), Duration{});
 }
 

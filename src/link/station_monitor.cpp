@@ -3,20 +3,15 @@
 #include <cmath>
 #include <utility>
 
+#include "link/tuning.hpp"
+
 namespace ridgecast {
-namespace {
-
-constexpr Duration kFailureTimeConstant = 8s;
-/// Three samples span at least 100 ms, which few fades outlast.
-constexpr unsigned kUnreachableSampleCount = 3;
-constexpr std::uint64_t kUnreachableAttemptCount = 32;
-
-}  // namespace
 
 void StationMonitor::add_sample(std::span<const LinkStatistics::Station> stations,
                                 TimePoint sampled_at) {
   const Duration elapsed = sampled_at - std::exchange(sampled_at_, sampled_at);
-  const double decay = std::exp(-to_seconds(elapsed) / to_seconds(kFailureTimeConstant));
+  const double decay =
+      std::exp(-to_seconds(elapsed) / to_seconds(kLinkTuning.failure_time_constant));
   attempt_count_ *= decay;
   failure_count_ *= decay;
   // The driver bounds its station list; following it bounds this one.
@@ -43,8 +38,9 @@ bool StationMonitor::has_failed_since(LinkAddress address, TimePoint time) const
   const auto found = stations_.find(address);
   if (found == stations_.end()) return false;
   const Station& station = found->second;
-  return station.failed_sample_count >= kUnreachableSampleCount &&
-         station.failed_attempt_count >= kUnreachableAttemptCount && station.last_failed_at > time;
+  return station.failed_sample_count >= kLinkTuning.unreachable_sample_count &&
+         station.failed_attempt_count >= kLinkTuning.unreachable_attempt_count &&
+         station.last_failed_at > time;
 }
 
 }  // namespace ridgecast

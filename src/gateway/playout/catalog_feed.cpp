@@ -10,10 +10,6 @@
 namespace ridgecast::gateway {
 namespace {
 
-constexpr Duration kCheckPeriod = 1s;
-/// Longer than a change of route takes, since each change is sent to every open page.
-constexpr Duration kSilenceTimeout = 8s;
-
 /// Leaves out what a page does not show, since every open page is sent each change.
 Json summarize_page(const CatalogPage& page) {
   Json summary = page;
@@ -36,7 +32,7 @@ CatalogFeed::CatalogFeed(Scheduler& scheduler, Directory& directory,
 
 const CatalogFeed::Catalog& CatalogFeed::get_catalog() {
   if (!query_ && scheduler_.now() >= next_check_at_) {
-    next_check_at_ = scheduler_.now() + kCheckPeriod;
+    next_check_at_ = scheduler_.now() + kTuning.catalog_check_period;
     list_streams(StreamKind::live);
   }
   return catalog_;
@@ -66,7 +62,8 @@ Json CatalogFeed::check_stages() {
         is_reachable_(stream.origin)
             ? now
             : previous_times.try_emplace(stream.id, TimePoint::min()).first->second;
-    if (reachable_at < now - kSilenceTimeout) summary["streams"][index]["is_silent"] = true;
+    if (reachable_at < now - kTuning.silent_feed_timeout)
+      summary["streams"][index]["is_silent"] = true;
   }
   return summary;
 }

@@ -7,16 +7,6 @@
 #include "link/site_limits.hpp"
 
 namespace ridgecast::gateway {
-namespace {
-
-/// An edge that was confirmed this recently is answered without waiting for a query.
-constexpr Duration kFreshnessPeriod = kSegmentDuration;
-constexpr Duration kIdleTimeout = 30s;
-/// The live position stops this long after the newest segment, so that the players of a camera that
-/// has stopped do not skip past its last segment.
-constexpr Duration kMaxEdgeAge = 4s;
-
-}  // namespace
 
 class LiveEdgeTracker::Waiter final : public Operation, public WaiterHook {
  public:
@@ -66,8 +56,8 @@ OperationHandle LiveEdgeTracker::find_live_edge(const StreamPtr& stream,
     feed.waiters.push_back(*waiter);
   }
   // Arrivals alone can lag behind the camera after an outage, so a fresh edge is queried too.
-  if (!feed.query &&
-      (!feed.waiters.empty() || environment_.now() >= feed.queried_at + 3 * kFreshnessPeriod)) {
+  if (!feed.query && (!feed.waiters.empty() ||
+                      environment_.now() >= feed.queried_at + 3 * kTuning.edge_freshness_period)) {
     query_live_edge(stream, feed);
   }
   return waiter;
@@ -80,8 +70,8 @@ void LiveEdgeTracker::record_arrival(SegmentKey key, std::optional<TimePoint> pu
   if (!feed.edge || key.segment <= *feed.edge) return;
   feed.edge = key.segment;
   // A segment that an outage has delayed is no longer the newest.
-  feed.fresh_until = std::min(environment_.now() + kFreshnessPeriod,
-                              published_at.value_or(environment_.now()) + kMaxEdgeAge);
+  feed.fresh_until = std::min(environment_.now() + kTuning.edge_freshness_period,
+                              published_at.value_or(environment_.now()) + kTuning.max_edge_age);
 }
 
 Duration LiveEdgeTracker::estimate_live_position(const StreamPtr& stream, SegmentNumber segment,
@@ -92,10 +82,10 @@ Duration LiveEdgeTracker::estimate_live_position(const StreamPtr& stream, Segmen
       (segment + 1) * kSegmentDuration + std::max(now - published_at.value_or(now), 0us);
   Feed* feed = acquire_feed(stream->id);
   const SegmentNumber newest = std::max(segment, feed != nullptr ? feed->edge.value_or(0) : 0);
-  const Duration max_position = (newest + 1) * kSegmentDuration + kMaxEdgeAge;
+  const Duration max_position = (newest + 1) * kSegmentDuration + kTuning.max_edge_age;
   // After an outage, the camera is ahead of every segment that has arrived.
   if (position > max_position && feed != nullptr && !feed->query &&
-      now >= feed->queried_at + kFreshnessPeriod) {
+      now >= feed->queried_at + kTuning.edge_freshness_period) {
     query_live_edge(stream, *feed);
   }
   return std::min(position, max_position);
@@ -108,7 +98,7 @@ LiveEdgeTracker::Feed* LiveEdgeTracker::acquire_feed(StreamId stream) {
         std::make_unique<Feed>(environment_.scheduler, [this, stream] { feeds_.erase(stream); });
   }
   Feed& feed = *feeds_[stream];
-  feed.idle_timer.start_after(kIdleTimeout);
+  feed.idle_timer.start_after(kTuning.idle_feed_timeout);
   return &feed;
 }
 
@@ -119,7 +109,7 @@ void LiveEdgeTracker::query_live_edge(const StreamPtr& stream, Feed& feed) {
         if (result) {
           result = std::max(*result, feed.edge.value_or(0));
           feed.edge = *result;
-          feed.fresh_until = environment_.now() + kFreshnessPeriod;
+          feed.fresh_until = environment_.now() + kTuning.edge_freshness_period;
         }
         while (!feed.waiters.empty()) feed.waiters.front().set_result(result);
         feed.query.reset();

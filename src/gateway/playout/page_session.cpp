@@ -6,12 +6,6 @@
 namespace ridgecast::gateway {
 namespace {
 
-/// Far more than a viewer who drags the seek bar causes.
-constexpr Duration kMessageInterval = 100ms;
-constexpr unsigned kMessageBurstCount = 100;
-/// Any other message answers a page as well, and the kernel delays its acknowledgement for longer.
-constexpr Duration kPongDelay = 30ms;
-
 /// A phone has no routes, so it cannot tell.
 bool is_reachable(Node& node, NodeId destination) {
   const auto& identity = node.get_config().identity;
@@ -25,7 +19,7 @@ PageSession::PageSession(PageService& service, PageLink& link, std::optional<cel
     : service_(service),
       link_(link),
       client_(service.context_.cell != nullptr ? std::move(client) : std::nullopt),
-      message_budget_(kMessageInterval, kMessageBurstCount),
+      message_budget_(kTuning.message_interval, kTuning.message_burst_count),
       pong_timer_(service.context_.environment.scheduler, [this] { send_pong(); }),
       tracker_(service.context_, service.node_.get_audience(), client_, pusher_) {
   service.sessions_.push_back(*this);
@@ -58,7 +52,7 @@ void PageSession::on_text(std::string_view text) {
   const bool needs_answer = is_plain_ping
                                 ? now >= asked_at_ + from_seconds(player::kIdleAnswerTime * 0.75e-3)
                                 : !has_begun_playing;
-  if (!send_catalog() && needs_answer) pong_timer_.start_no_later_than(now + kPongDelay);
+  if (!send_catalog() && needs_answer) pong_timer_.start_no_later_than(now + kTuning.pong_delay);
   if (needs_answer) asked_at_ = now;
   if (!client_) return;
   context.cell->record_page(*client_, /*is_waiting=*/!is_inactive);

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "consumer/live_start.hpp"
+#include "gateway/playout/tuning.hpp"
 #include "gateway/playout/waiter_list.hpp"
 
 namespace ridgecast::gateway {
@@ -12,10 +13,6 @@ namespace {
 
 /// Further fetches are neither shared nor retained; the players' connections bound them.
 constexpr std::size_t kMaxSharedFetchCount = 256;
-constexpr SegmentNumber kPrefetchCount = 2;
-constexpr Duration kDefaultEnhancementTimeout = 1s;
-/// How long a fetched segment stays available to the other players of its stream.
-constexpr Duration kRetentionPeriod = 10s;
 
 }  // namespace
 
@@ -79,7 +76,7 @@ class PlayoutService::SharedFetch {
         [this](Result<Segment> result) {
           const OperationHandle finished_operation = std::move(operation_);
           if (!result) requested_layer_count_ = 0;
-          expiry_timer_.start_after(result ? kRetentionPeriod : 0s);
+          expiry_timer_.start_after(result ? kTuning.retention_period : 0s);
           store_result(std::move(result));
         });
   }
@@ -143,7 +140,7 @@ OperationHandle PlayoutService::fetch_segment(const PlayerRequest& request,
                                               Callback<Segment> on_done) {
   const std::shared_ptr<SharedFetch> fetch = get_fetch(request.stream, request.segment);
   const Duration enhancement_timeout = request.enhancement_timeout.value_or(
-      fetch->is_running_or_complete() ? kDefaultEnhancementTimeout : 0s);
+      fetch->is_running_or_complete() ? kTuning.default_enhancement_timeout : 0s);
   const bool is_urgent = enhancement_timeout == 0s;
   fetch->request_layers(is_urgent ? 1 : choose_layer_count(request), is_urgent);
   // The next segments would be published before this one has arrived.
@@ -169,7 +166,7 @@ std::shared_ptr<PlayoutService::SharedFetch> PlayoutService::get_fetch(const Str
 
 void PlayoutService::prefetch_after(PlayerRequest request) {
   request.max_layer_count = request.prefetch_layer_count.value_or(request.max_layer_count);
-  const SegmentNumber end = std::min(request.segment + 1 + kPrefetchCount,
+  const SegmentNumber end = std::min(request.segment + 1 + kTuning.prefetch_count,
                                      request.stream->segment_count.value_or(~SegmentNumber{0}));
   for (SegmentNumber segment = request.segment + 1; segment < end; ++segment) {
     if (fetches_.size() >= kMaxSharedFetchCount) {

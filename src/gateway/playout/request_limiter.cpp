@@ -4,19 +4,10 @@
 
 #include "base/token_bucket.hpp"
 #include "content/stream.hpp"
+#include "gateway/playout/tuning.hpp"
 #include "gateway/playout/waiter_list.hpp"
 
 namespace ridgecast::gateway {
-namespace {
-
-/// A third faster than real time, so that a player can refill its buffer.
-constexpr Duration kRequestInterval = 1500ms;
-/// Three starts or seeks in a row.
-constexpr unsigned kStartRequestCount = 6;
-constexpr unsigned kBurstRequestCount = 3 * kStartRequestCount;
-constexpr std::size_t kMaxUnansweredCount = 3;
-
-}  // namespace
 
 struct RequestLimiter::Ticket final : Operation, WaiterHook {
   /// Empty once the request has had its turn.
@@ -27,7 +18,7 @@ struct RequestLimiter::Client {
   Client(Scheduler& scheduler, std::function<void()> on_timer)
       : timer(scheduler, std::move(on_timer)) {}
 
-  TokenBucket bucket{kRequestInterval, kBurstRequestCount};
+  TokenBucket bucket{kTuning.request_interval, kTuning.burst_request_count};
   /// When a player would run out if each request had brought a segment at once.
   TimePoint buffer_end;
   WaiterList<Ticket> tickets;
@@ -42,7 +33,7 @@ OperationHandle RequestLimiter::wait_for_turn(ViewerId viewer,
                                               std::function<void(Duration)> on_turn) {
   std::unique_ptr<Client>& client = clients_[viewer];
   if (!client) client = std::make_unique<Client>(scheduler_, [=, this] { serve_client(viewer); });
-  if (client->tickets.size() >= kMaxUnansweredCount) return nullptr;
+  if (client->tickets.size() >= kTuning.max_unanswered_count) return nullptr;
   auto ticket = std::make_unique<Ticket>();
   ticket->on_turn = std::move(on_turn);
   client->tickets.push_back(*ticket);
@@ -65,18 +56,20 @@ void RequestLimiter::serve_client(ViewerId viewer) {
   const double token_count = client.bucket.get_token_count(scheduler_.now());
   const auto ticket = std::ranges::find_if(
       client.tickets, [](const Ticket& candidate) { return candidate.on_turn != nullptr; });
-  if (client.tickets.empty() && token_count >= kBurstRequestCount) {
+  if (client.tickets.empty() && token_count >= kTuning.burst_request_count) {
     clients_.erase(viewer);
   } else if (ticket == client.tickets.end()) {
-    client.timer.start_after(kBurstRequestCount * kRequestInterval);
+    client.timer.start_after(kTuning.burst_request_count * kTuning.request_interval);
   } else if (!client.bucket.try_consume(scheduler_.now())) {
-    client.timer.start_after(std::chrono::ceil<Duration>((1 - token_count) * kRequestInterval));
+    client.timer.start_after(
+        std::chrono::ceil<Duration>((1 - token_count) * kTuning.request_interval));
   } else {
     client.timer.start_after(0s);
     client.buffer_end = std::max(client.buffer_end, scheduler_.now()) + kSegmentDuration;
-    const double excess_count = kBurstRequestCount - kStartRequestCount - token_count;
-    std::exchange(ticket->on_turn,
-                  {})(std::chrono::ceil<Duration>(std::max(excess_count, 0.0) * kRequestInterval));
+    const double excess_count =
+        kTuning.burst_request_count - kTuning.start_request_count - token_count;
+    std::exchange(ticket->on_turn, {})(
+        std::chrono::ceil<Duration>(std::max(excess_count, 0.0) * kTuning.request_interval));
   }
 }
 

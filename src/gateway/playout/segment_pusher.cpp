@@ -10,13 +10,6 @@ namespace {
 
 using player::ViewerState;
 
-/// A segment that is late after this many skips in a row is sent all the same.
-constexpr unsigned kMaxSkipCount = 2;
-/// The weight of earlier transfers in the estimate of a phone's own link.
-constexpr double kTransferMemory = 0.7;
-/// The share of that link's rate that the layers may take.
-constexpr double kMaxLinkUtilization = 0.8;
-
 Duration from_milliseconds(player::Milliseconds time) { return from_seconds(time / 1000); }
 
 }  // namespace
@@ -279,7 +272,7 @@ void SegmentPusher::on_response(const PlayerResponse& response, bool is_sound_on
     const Duration margin =
         std::max(2 * kTuning.window_time - (is_jump_ ? 0s : get_buffered_time()), 0us);
     if (const Duration delay = compute_live_delay(); delay + margin > compute_max_live_delay()) {
-      if (skip_count_++ < kMaxSkipCount) {
+      if (skip_count_++ < kTuning.max_skip_count) {
         // A jump replaces the buffer, so the page first plays all but what the transfer takes.
         retry_at_ =
             now() + get_buffered_time() - 2 * kTuning.window_time - estimate_base_transfer_time();
@@ -385,8 +378,10 @@ bool SegmentPusher::poll_acknowledgement() {
   }
   // Any response can wait for a beacon and for the others in the window.
   const Duration own_time = now() - transfer_->started_at - 2 * kTuning.window_time;
-  transferred_bytes_ = kTransferMemory * transferred_bytes_ + static_cast<double>(transfer_->size);
-  transfer_seconds_ = kTransferMemory * transfer_seconds_ + to_seconds(std::max(own_time, 0us));
+  transferred_bytes_ =
+      kTuning.transfer_memory * transferred_bytes_ + static_cast<double>(transfer_->size);
+  transfer_seconds_ =
+      kTuning.transfer_memory * transfer_seconds_ + to_seconds(std::max(own_time, 0us));
   transfer_.reset();
   if (client_ && get_buffered_time() >= kTuning.min_move_buffered_time)
     context_.cell->offer_move(*client_);
@@ -410,7 +405,7 @@ Duration SegmentPusher::estimate_base_transfer_time() const {
 }
 
 double SegmentPusher::estimate_usable_kbps() const {
-  return kMaxLinkUtilization * transferred_bytes_ * 8e-3 / transfer_seconds_;
+  return kTuning.max_link_utilization * transferred_bytes_ * 8e-3 / transfer_seconds_;
 }
 
 void SegmentPusher::report_error(ErrorCode code) {

@@ -1,10 +1,9 @@
 #include "gateway/playout/thumbnail_fetch.hpp"
 
+#include "gateway/playout/tuning.hpp"
+
 namespace ridgecast::gateway {
 namespace {
-
-/// All gateways take a live thumbnail from a multiple of this number, so that caches share it.
-constexpr SegmentNumber kThumbnailInterval = 15;
 
 struct ThumbnailFetch final : Operation {
   OperationHandle edge_query;
@@ -20,8 +19,9 @@ OperationHandle fetch_thumbnail_segment(Consumer& consumer, const Directory& dir
   auto fetch_base_layer = [&consumer, &directory, &fetch = operation->fetch, stream,
                            on_done = std::move(on_done)](const Result<SegmentNumber>& newest) {
     if (!newest) return on_done(tl::unexpected(newest.error()));
-    const SegmentNumber segment = std::clamp(directory.get_playback_start(*stream),
-                                             *newest - *newest % kThumbnailInterval, *newest);
+    const SegmentNumber segment =
+        std::clamp(directory.get_playback_start(*stream),
+                   *newest - *newest % kTuning.thumbnail_interval, *newest);
     fetch = consumer.fetch_segment(
         {.stream = stream, .segment = segment, .layer_count = 1, .purpose = Purpose::transfer},
         on_done);

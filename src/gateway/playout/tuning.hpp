@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/time.hpp"
+#include "content/stream.hpp"
 
 namespace ridgecast::gateway {
 
@@ -54,6 +55,64 @@ struct Tuning {
   Duration query_timeout = 4s;
   /// A page that is watching gets a changed catalogue at most this often.
   Duration catalog_period = 15s;
+
+  // Admission.
+
+  /// Opus at 48 kbit/s, whose short responses take twice the airtime that their size suggests.
+  double sound_byte_rate = 12'000;
+  /// What a layer's nominal rate leaves out: MP4 boxes, the signed manifest and message headers.
+  double overhead_byte_rate = 1000;
+  /// Only a stock player repeats a refused request, after one to two times this long.
+  Duration refusal_delay = 2s;
+
+  // One client's requests and messages.
+
+  /// A third faster than real time, so that a player can refill its buffer.
+  Duration request_interval = 1500ms;
+  /// Three starts or seeks in a row.
+  unsigned start_request_count = 6;
+  unsigned burst_request_count = 3 * start_request_count;
+  /// Further requests are refused, so that one client cannot fill the pole's tables.
+  std::size_t max_unanswered_count = 3;
+  /// Far more than a viewer who drags the seek bar causes.
+  Duration message_interval = 100ms;
+  unsigned message_burst_count = 100;
+  /// Any other message answers a page as well, and the kernel delays its acknowledgement for
+  /// longer.
+  Duration pong_delay = 30ms;
+
+  // Fetches from the mesh.
+
+  /// The segments that are fetched ahead of a request, so that their enhancement layers arrive in
+  /// time.
+  SegmentNumber prefetch_count = 2;
+  /// How long a stock player, which reports no buffer, waits for the enhancement layers of a
+  /// prefetched segment.
+  Duration default_enhancement_timeout = 1s;
+  /// How long a fetched segment stays available to the other players of its stream.
+  Duration retention_period = 10s;
+  /// An edge that was confirmed this recently is answered without waiting for a query.
+  Duration edge_freshness_period = kSegmentDuration;
+  /// A feed's live edge is forgotten after this long without a player.
+  Duration idle_feed_timeout = 30s;
+  /// The live position stops this long after the newest segment, so that the players of a camera
+  /// that has stopped do not skip past its last segment.
+  Duration max_edge_age = 4s;
+  /// All gateways take a live thumbnail from a multiple of this number, so that caches share it.
+  SegmentNumber thumbnail_interval = 15;
+  /// All pages share one query of the directory in each such period.
+  Duration catalog_check_period = 1s;
+  /// Longer than a change of route takes, since each change is sent to every open page.
+  Duration silent_feed_timeout = 8s;
+
+  // A page's own link.
+
+  /// A segment that is late after this many skips in a row is sent all the same.
+  unsigned max_skip_count = 2;
+  /// The weight of earlier transfers in the estimate of a phone's own link.
+  double transfer_memory = 0.7;
+  /// The share of that link's rate that the layers may take.
+  double max_link_utilization = 0.8;
 };
 
 inline constexpr Tuning kTuning;

@@ -7,13 +7,7 @@
 namespace ridgecast::gateway {
 namespace {
 
-/// Opus at 48 kbit/s, whose short responses take twice the airtime that their size suggests.
-constexpr double kSoundByteRate = 12'000;
 constexpr double kBytesPerKilobit = 125;
-/// What a layer's nominal rate leaves out: MP4 boxes, the signed manifest and message headers.
-constexpr double kOverheadByteRate = 1000;
-/// Only a stock player repeats a refused request, after one to two times this long.
-constexpr Duration kRefusalDelay = 2s;
 
 TimePoint compute_deadline(const PlayerRequest& request, TimePoint now) {
   // A stock player buffers at least one segment.
@@ -42,8 +36,8 @@ class ViewerScheduler::ScheduledRequest final : public Operation {
  private:
   double get_min_byte_rate() const {
     const double base_rate =
-        request_.stream->layer_kbps.at(0) * kBytesPerKilobit + kOverheadByteRate;
-    return request_.is_sound_only ? std::min(kSoundByteRate, base_rate) : base_rate;
+        request_.stream->layer_kbps.at(0) * kBytesPerKilobit + kTuning.overhead_byte_rate;
+    return request_.is_sound_only ? std::min(kTuning.sound_byte_rate, base_rate) : base_rate;
   }
 
   void admit_request(Duration lead) {
@@ -110,9 +104,9 @@ class ViewerScheduler::ScheduledRequest final : public Operation {
     ticket_.reset();
     const bool is_refusal =
         error.code == ErrorCode::over_capacity || error.code == ErrorCode::quota_exceeded;
-    const Duration delay =
-        is_refusal ? owner_.environment_.random.draw_duration(kRefusalDelay, 2 * kRefusalDelay)
-                   : 0s;
+    const Duration delay = is_refusal ? owner_.environment_.random.draw_duration(
+                                            kTuning.refusal_delay, 2 * kTuning.refusal_delay)
+                                      : 0s;
     connection_.send_response({.segment = tl::unexpected(error),
                                .retry_after = std::chrono::round<std::chrono::seconds>(delay)});
   }

@@ -1,0 +1,193 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+#include "base/time.hpp"
+#include "content/stream.hpp"
+
+namespace ridgecast {
+
+/// The constants of requests and deliveries. Those of airtime allocation are in `Tuning`, which is
+/// an argument of the controller, and the caps of tables are beside those tables.
+struct TransportTuning {
+  // Request timeouts.
+
+  /// The round-trip time before the first sample, and the least margin above it (RFC 6298).
+  Duration initial_round_trip = 20ms;
+  Duration min_timeout_margin = 2ms;
+  /// A timeout backs off to at most twice its initial value plus this time.
+  Duration max_backoff_time = 500ms;
+  /// How long after its usual arrival a live segment is overdue.
+  Duration transit_allowance = 450ms;
+  /// With short bursts, a longer transit time came from losses, and must not delay the next repair.
+  Duration max_usual_transit_time = 700ms;
+  /// On a saturated channel, the wait for a reply or for the rest of a burst, and the frames ahead.
+  Duration reply_timeout = 120ms;
+  double reply_frame_count = 20;
+  /// Backbone timeouts grow, by at most `max_contention_factor`, on a channel that has both a lower
+  /// idle ratio and more senders. Retries at a fixed rate would keep it full.
+  double uncontended_idle_ratio = 0.6;
+  double max_contention_factor = 4;
+  double uncontended_sender_count = 20;
+  /// How many times longer a layer can be queued upstream before it begins.
+  unsigned base_queue_factor = 3;
+  unsigned enhancement_queue_factor = 8;
+  /// The frames that can be queued ahead of a transfer, which has the lowest priority.
+  double transfer_frame_count = 4000;
+  /// A paced broadcast that has been quiet for this long has ended; above one DTIM period.
+  Duration broadcast_quiet_time = 230ms;
+  /// A phone that lacks a base layer repeats its request three times in this period before it is
+  /// due.
+  Duration final_repair_time = 500ms;
+  /// A neighbour is silent after this long with no reply, and this much longer on a saturated
+  /// channel.
+  Duration silence_timeout = 200ms;
+  Duration saturated_silence_timeout = 1s;
+  /// It must also have left this many requests unanswered, since any one can be lost.
+  unsigned silent_request_count = 3;
+
+  // Upstream requests.
+
+  /// An entry with no usable neighbour asks its selector again after this long.
+  Duration selection_interval = 50ms;
+  /// The radio's retries let later frames overtake earlier ones by up to this time.
+  Duration reorder_time = 25ms;
+  /// A request that a later waiter outlives is renewed this long before it expires.
+  Duration renewal_lead = 500ms;
+  /// A base layer that takes this long on one hop makes neighbouring hops take turns.
+  Duration min_long_burst_time = 50ms;
+  /// This many earlier segments show which layers a stream has been getting.
+  unsigned max_segments_in_flight = 3;
+  /// Another neighbour may be able to answer, so a request fails only after this many refusals.
+  unsigned max_refusal_count = 6;
+  /// After this many corrupt frames of one segment, the node prefers another neighbour.
+  unsigned max_corrupt_count = 4;
+  /// How long a neighbour is avoided after corrupt frames, and after a refusal or a silence.
+  Duration polluter_penalty = 20s;
+  Duration failure_penalty = 500ms;
+  /// A refused phone waits one to two times this long, since each refusal costs a full pole
+  /// airtime.
+  Duration admission_retry_delay = 1s;
+
+  // The choice of a neighbour.
+
+  /// Routing usually finds another path within this time after a pole fails.
+  Duration route_timeout = 800ms;
+  /// A holder that a search has found is asked for the stream's next segments for this long.
+  Duration holder_lifetime = 10s;
+  /// With no route, an entry asks this many neighbours in turn; with a route, one.
+  unsigned max_copy_request_count = 3;
+  /// A pole answers a solicitation within this time, so a handover causes no peer query.
+  Duration pole_timeout = 150ms;
+  /// How long a phone looks for a peer once its pole has refused.
+  Duration peer_timeout = 700ms;
+  /// A phone with no pole queries its peers every one to two times this long.
+  Duration peer_query_interval = 120ms;
+  /// A peer offers after a random delay, so that the first offer suppresses the rest. Those that
+  /// hold the segment offer before those that would forward the request.
+  Duration holder_offer_delay = 40ms;
+  Duration forwarder_offer_delay = 100ms;
+
+  // Quotas.
+
+  /// A neighbour may hold this fraction of the free pending entries, so quotas shrink as the table
+  /// fills and some room always remains for a newcomer.
+  std::size_t phone_quota_divisor = 16;
+  std::size_t pole_quota_divisor = 2;
+  /// The most requests of one phone, however empty the table.
+  std::size_t max_phone_quota = 24;
+  /// A phone's requests for its peers count against its own quota, of which it must keep a part.
+  std::size_t max_shared_entry_count = 16;
+  /// The last part of the pending table is reserved for playback.
+  std::size_t playback_reserve_divisor = 8;
+  /// An honest phone averages one viewer in each segment duration, but claims many in a sample.
+  Duration viewer_token_interval = kSegmentDuration / 2;
+
+  // The scheduler of a face.
+
+  /// Each urgent report can destroy a hidden sender's frame, so at least this many lie between two.
+  double min_frames_per_report = 100;
+  /// A pending table with fewer free entries has no room for the requests of one more viewer.
+  std::size_t min_free_entry_count = 4;
+  /// About the time that the broadcast of a base layer takes.
+  Duration request_count_window = 500ms;
+
+  // Unicasts.
+
+  /// On a channel that is less busy than this, packets are passed on as they arrive. Otherwise a
+  /// layer waits until it is complete, which fills aggregates and keeps successive hops apart.
+  double cut_through_busy_ratio = 0.02;
+  /// A base layer that expires after a shorter wait came too late, whatever the capacity.
+  Duration min_capacity_wait = 100ms;
+  /// A paced sender may run this far ahead of its average rate.
+  Duration pacing_burst = 200ms;
+  /// Transfers save their share for this long, so that a clip reaches custody quickly.
+  Duration transfer_burst = 10s;
+  /// A phone that takes more segments than this many viewers would is served after all others.
+  unsigned max_playback_speed = 3;
+  /// A hidden sender's long burst may have ended by then. Beside short ones, a pause only loses
+  /// turns.
+  Duration unreachable_pause = 80ms;
+  /// A hop cannot send while either of the next two does.
+  unsigned blocking_hop_count = 2;
+  /// Below a segment's duration, so that a path with fewer hops can catch up too.
+  Duration max_burst_interval = kSegmentDuration - 20ms;
+
+  // Broadcasts.
+
+  /// A notice of a broadcast is itself a broadcast, which the radio does not retry.
+  std::uint8_t notice_copy_count = 3;
+  /// Longer than a fade.
+  Duration notice_interval = 50ms;
+  /// Frames that fall due within this time share one wake-up.
+  Duration pacing_quantum = 5ms;
+  /// Each unicast burst costs a status, and now and then the wait for a fade to end.
+  double burst_overhead_seconds = 1.5e-3;
+  /// The redundancy settles where this many phones lack the average block after its broadcast.
+  double shortfall_target = 2;
+  double redundancy_step = 0.008;
+  double min_redundancy = 1.25;
+  double max_redundancy = 1.9;
+  /// Whatever destroyed a broadcast may destroy its repair too. So up to this much more channel
+  /// time is spent on unicasts, which the radio itself retries and which wait for no beacon.
+  double repair_penalty_seconds = 0.03;
+  /// A layer is spread over this time, which is many fades long and leaves time for its repair.
+  Duration layer_span = 1200ms;
+  /// Where poles share the radio, they wait to relay a layer, so it is spread over no longer a
+  /// time.
+  Duration relayed_layer_span = 100ms;
+  /// A finished broadcast stays this long, to continue its symbol sequence for phones that lost
+  /// more.
+  Duration linger_time = 2s;
+  /// Time that a receiver needs before its deadline to ask for what it lost.
+  Duration repair_allowance = 800ms;
+  /// The code does not protect the manifest, and a phone without it needs two round trips.
+  unsigned manifest_copy_count = 8;
+  /// The repair symbols that one pass over a block computes.
+  unsigned encoding_batch_size = 6;
+  /// At most this many viewers of a cell send a request for each segment although it is broadcast.
+  double sampled_viewer_count = 80;
+  /// An enhancement layer that lacks more than one packet in this many needs a copy, not a repair.
+  int repairable_loss_divisor = 3;
+  /// A live session starts with a segment of at most this age.
+  Duration overheard_lifetime = 5s;
+  /// One copy of a repeated manifest or notice is retained in each such interval.
+  Duration overheard_copy_interval = 500ms;
+
+  // The state of a stream.
+
+  /// A node with a low battery sends at most this many layers.
+  unsigned low_battery_layer_count = 2;
+  /// A playing session makes a request at least this often.
+  Duration stream_idle_time = kSegmentDuration + 500ms;
+  /// Beyond this age a newer segment probably exists. Replies carry the age, so that a viewer can
+  /// allow for a segment that is still in transit.
+  Duration max_edge_age = kSegmentDuration + 1s;
+  /// After this long without a request, a feed's path counts as new again.
+  Duration max_request_gap = 10s;
+};
+
+inline constexpr TransportTuning kTransportTuning;
+
+}  // namespace ridgecast
