@@ -33,7 +33,6 @@ class DeviceKernel {
   virtual void send_transition_request(LinkAddress /*station*/,
                                        std::span<const AccessPointId> /*candidates*/) {}
   virtual void send_disassociation(LinkAddress /*station*/) {}
-  virtual void write_station_limit(std::optional<std::size_t> /*count*/) {}
 };
 
 }  // namespace ridgecast

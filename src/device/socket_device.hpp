@@ -40,9 +40,6 @@ class SocketDevice : public LinkDevice {
         station, candidates.first(std::min(candidates.size(), kMaxMoveCandidates)));
   }
   void disassociate_station(LinkAddress station) final { kernel_.send_disassociation(station); }
-  void set_station_limit(std::optional<std::size_t> count) final {
-    kernel_.write_station_limit(count);
-  }
   std::size_t get_station_count() const final { return stations_.size(); }
   void set_station_event_handler(StationEventHandler&& handler) final {
     station_event_handler_ = std::move(handler);

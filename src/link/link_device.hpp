@@ -106,9 +106,6 @@ class LinkDevice {
                                     std::span<const AccessPointId> /*candidates*/) {}
   /// Frees the slot of `station`, and drops the frames that are held or queued for it.
   virtual void disassociate_station(LinkAddress /*station*/) {}
-  /// Sets max_num_sta: new stations are refused while `count` are associated. Nobody is
-  /// disassociated. Without a value, only the driver's own limit applies.
-  virtual void set_station_limit(std::optional<std::size_t> /*count*/) {}
   /// Includes the stations that have left but still hold a slot.
   virtual std::size_t get_station_count() const { return 0; }
   /// Replaces the handler. The driver calls it, after get_station_count() reflects the event.

@@ -14,8 +14,6 @@ constexpr Duration kStatusPollInterval = 1s;
 constexpr Duration kStationListingInterval = 30s;
 constexpr Duration kNeighborLifetime = 60s;
 constexpr std::size_t kMaxReportedNeighborCount = 8;
-/// hostapd's default, and the number of association identifiers.
-constexpr std::size_t kMaxStationCount = 2007;
 /// Reachable, with the same security and key scope, QoS, HT and VHT (IEEE 802.11, figure 9-337).
 constexpr std::uint32_t kBssidInformation = 0x182f;
 constexpr unsigned kVhtPhyType = 9;
@@ -77,15 +75,6 @@ void HostapdClient::disassociate_station(LinkAddress station) {
   send_counted_command(fmt::format("DEAUTHENTICATE {} reason=5", format_mac_address(station)));
 }
 
-void HostapdClient::set_station_limit(std::optional<std::size_t> count) {
-  if (std::exchange(station_limit_, count) != count) send_station_limit();
-}
-
-void HostapdClient::send_station_limit() {
-  const std::size_t count = std::min(station_limit_.value_or(kMaxStationCount), kMaxStationCount);
-  send_counted_command(fmt::format("SET max_num_sta {}", count));
-}
-
 void HostapdClient::poll_hostapd() {
   poll_timer_.start_after(kStatusPollInterval);
   if (!socket_->get_failure().empty()) {
@@ -106,8 +95,6 @@ void HostapdClient::connect_socket() {
   if (!socket_->get_failure().empty()) return;
   next_listing_time_ = {};
   neighbors_.clear();
-  // hostapd may have restarted, or may still have the limit of this daemon's previous run.
-  send_station_limit();
 }
 
 void HostapdClient::handle_status(std::string_view status) {

@@ -21,7 +21,6 @@ class HostapdClient {
   /// Also lists `candidates` in the 802.11k neighbour report for a minute.
   void request_station_move(LinkAddress station, std::span<const AccessPointId> candidates);
   void disassociate_station(LinkAddress station);
-  void set_station_limit(std::optional<std::size_t> count);
 
  private:
   struct ReportedNeighbor {
@@ -40,7 +39,6 @@ class HostapdClient {
   void handle_neighbor_list(std::string_view reply);
   void report_neighbor(const AccessPointId& neighbor);
   void remove_expired_neighbors();
-  void send_station_limit();
   /// Counts the outcome of a command whose reply is "OK".
   void send_counted_command(std::string command);
   void record_failure(std::string_view reason);
@@ -51,7 +49,6 @@ class HostapdClient {
   StationEventHandler on_station_event_;
   std::optional<HostapdSocket> socket_;
   std::optional<AccessPointId> access_point_id_;
-  std::optional<std::size_t> station_limit_;
   /// hostapd's table has at most 2,007 stations.
   std::set<LinkAddress> stations_;
   /// The members of `stations_` that the current listing has not reached.

@@ -153,7 +153,6 @@ class InterfaceDevice final : public HostDevice {
     if (sample.is_access_point && !hostapd_) {
       hostapd_.emplace(get_context().loop, get_context().counters, "/run/hostapd/" + config_.name,
                        std::bind_front(&InterfaceDevice::on_station_event, this));
-      hostapd_->set_station_limit(station_limit_);
     }
     statistics_.add_sample(std::move(sample));
   }
@@ -205,11 +204,6 @@ class InterfaceDevice final : public HostDevice {
     if (hostapd_) hostapd_->disassociate_station(station);
   }
 
-  void write_station_limit(std::optional<std::size_t> count) override {
-    station_limit_ = count;
-    if (hostapd_) hostapd_->set_station_limit(count);
-  }
-
   void on_datagram_received(const Udp::endpoint& sender, ByteSpan datagram) {
     const auto address = to_link_address(sender.data());
     if (!address) return get_context().counters.increment("drop.sender_not_link_local");
@@ -225,7 +219,6 @@ class InterfaceDevice final : public HostDevice {
   WirelessMonitor monitor_;
   /// Absent until the interface is first seen to be an access point.
   std::optional<HostapdClient> hostapd_;
-  std::optional<std::size_t> station_limit_;
   Timer interface_timer_;
 };
 

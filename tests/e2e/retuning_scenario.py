@@ -1,7 +1,7 @@
 """Runs inside the guest of test_retuning.py, and prints what it observed as one line of JSON.
 
 Three poles have a new backbone channel and width. Two were off at the time, and boot with the old
-ones. While they search, a phone is moved, refused and disassociated at two of the others.
+ones. While they search, a phone is moved and disassociated at two of the others.
 """
 
 import json
@@ -80,24 +80,14 @@ def observe_stations() -> dict[str, Any]:
     barn.wait_for_value("station_count")
     observations["moved_barn"] = barn.run_command("status")
 
-    barn.run_command("limit 0")
+    # The phone could otherwise return to the barn at once.
+    run_supplicant_command("bssid", "0", BSSIDS["gate"])
     barn.run_command(f"disassociate {PHONE_ADDRESS}")
     wait_for_pole("gate")
     wait_until(lambda: "COMPLETED" in run_supplicant_command("status"), "the handshake")
     observations["emptied_barn"] = barn.run_command("status")
     run_supplicant_command("neighbor_rep_request")
-    time.sleep(6)  # hostapd frees the slot after 5 s.
-
-    def request_roam() -> str:
-        run_supplicant_command("roam", BSSIDS["barn"])
-        time.sleep(1)
-        return run_supplicant_command("status")
-
-    request_roam()
-    observations["full_barn"] = barn.run_command("status")
-    barn.run_command("limit")
-    wait_until(lambda: BSSIDS["barn"] in request_roam(), "the roam to the open pole")
-    observations["open_barn"] = barn.run_command("status")
+    wait_until(lambda: "REP-RECEIVED" in Path("phone.log").read_text(), "the neighbour report")
     observations["gate"] = gate.run_command("status")
     observations["phone_log"] = Path("phone.log").read_text()
     return observations

@@ -88,10 +88,6 @@ def test_the_neighbor_report_lists_the_candidates(observations: Any) -> None:
     assert {"02:52:43:01:00:08", BSSIDS["barn"], "02:52:43:01:00:09"} <= set(reported)
 
 
-def test_a_disassociated_phone_is_refused_until_the_limit_is_lifted(observations: Any) -> None:
+def test_a_disassociated_phone_no_longer_counts_as_a_station(observations: Any) -> None:
     assert observations["emptied_barn"]["events"][-1] == [PHONE_ADDRESS, False]
-    counts = [
-        observations[f"{state}_barn"]["station_count"] for state in ("emptied", "full", "open")
-    ]
-    assert counts == [0, 0, 1]
-    assert re.search(f"AUTH-REJECT {BSSIDS['barn']} .*status_code=17", observations["phone_log"])
+    assert observations["emptied_barn"]["station_count"] == 0

@@ -95,15 +95,11 @@ TEST_F(HostapdClientTest, ReportsTheStationsThatWereThereAndThoseThatComeAndGo) 
               ElementsAre("+02:00:00:00:01:01", "+02:11:22:33:44:55", "-02:00:00:00:01:01"));
 }
 
-TEST_F(HostapdClientTest, ARestartedHostapdGetsTheLimitAgainAndHasLostItsStations) {
-  loop.call_node([&] { client->set_station_limit(200); });
-  exchange_messages();
-  commands.clear();
+TEST_F(HostapdClientTest, ARestartedHostapdHasLostItsStations) {
   replies["STA-FIRST"] = "";
   start_hostapd();
   run_until([&] { return events.size() == 2; });
   EXPECT_EQ(events.back(), "-02:00:00:00:01:01");
-  EXPECT_THAT(commands, Contains("SET max_num_sta 200"));
 }
 
 TEST_F(HostapdClientTest, AHostapdThatDoesNotReadCostsOnlyDroppedCommands) {

@@ -6,7 +6,6 @@
 //     send STATION                         one frame in each access category
 //     move STATION [BSSID FREQUENCY]...
 //     disassociate STATION
-//     limit [COUNT]
 //     status
 
 #include <fmt/format.h>
@@ -38,8 +37,6 @@ void run_command(LinkDevice& device, std::istringstream words) {
     device.request_station_move(station, candidates);
   }
   if (command == "disassociate") device.disassociate_station(station);
-  if (command == "limit")
-    device.set_station_limit(argument.empty() ? std::nullopt : std::optional(std::stoul(argument)));
 }
 
 void serve_commands(const std::string& interface_name) {

@@ -34,14 +34,10 @@ class ModelKernel : public DeviceKernel, public KernelPort {
   }
   void send_transition_request(LinkAddress station,
                                std::span<const AccessPointId> candidates) final {
-    submit_command(station,
-                   {StationCommand::Type::move, {}, {candidates.begin(), candidates.end()}});
+    submit_command(station, {StationCommand::Type::move, {candidates.begin(), candidates.end()}});
   }
   void send_disassociation(LinkAddress station) final {
     submit_command(station, {StationCommand::Type::disassociate});
-  }
-  void write_station_limit(std::optional<std::size_t> count) final {
-    submit_command(settings_.properties.local_address, {StationCommand::Type::set_limit, count});
   }
 
   void send_tcp_frame(LinkAddress destination, Frame frame, AccessCategory category) final {

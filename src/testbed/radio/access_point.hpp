@@ -32,8 +32,6 @@ struct AccessPoint {
   /// Nodes with a lower index are poles.
   NodeIndex pole_count = 0;
   boost::unordered_flat_map<NodeIndex, Station> stations;
-  /// The daemon's max_num_sta.
-  std::optional<std::size_t> station_limit;
   /// In the order of their turns.
   std::vector<HeldFrames> held_frames;
   bool is_beacon_scheduled = false;

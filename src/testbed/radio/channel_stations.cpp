@@ -20,9 +20,7 @@ auto find_held_frames(AccessPoint& access_point, NodeIndex station) {
 
 bool Channel::try_associate(Radio& pole, NodeIndex phone) {
   AccessPoint& access_point = *pole.access_point;
-  const std::size_t limit =
-      std::min(settings_.max_stations == 0 ? SIZE_MAX : settings_.max_stations,
-               access_point.station_limit.value_or(SIZE_MAX));
+  const std::size_t limit = settings_.max_stations == 0 ? SIZE_MAX : settings_.max_stations;
   if (!access_point.stations.contains(phone) && access_point.stations.size() >= limit) return false;
   access_point.stations[phone] = {now()};
   notify_station_event(pole, settings_.delay, Notification::Type::station_associated, phone);
@@ -45,14 +43,10 @@ void Channel::drop_queued_frames(Radio& phone) {
 bool Channel::try_run_command(Radio& pole, const ModelFrame& frame) {
   const StationCommand command = decode_station_command(*frame.contents);
   const AccessPoint::Station* station = pole.access_point->find_station(frame.destination);
-  if (command.type == StationCommand::Type::set_limit) {
-    pole.access_point->station_limit = command.station_limit;
-  } else if (station != nullptr && command.type == StationCommand::Type::move) {
-    return false;
-  } else if (station != nullptr) {
-    if (!station->has_left()) radios_by_node_.at(frame.destination)->is_disassociated = true;
-    remove_station(pole, frame.destination);
-  }
+  if (station == nullptr) return true;
+  if (command.type == StationCommand::Type::move) return false;
+  if (!station->has_left()) radios_by_node_.at(frame.destination)->is_disassociated = true;
+  remove_station(pole, frame.destination);
   return true;
 }
 

@@ -14,8 +14,6 @@ Frame encode_station_command(const StationCommand& command) {
   Bytes body;
   ByteWriter writer(body);
   writer.write_integer(command.type);
-  writer.write_integer<std::uint8_t>(command.station_limit.has_value());
-  writer.write_integer<std::uint64_t>(command.station_limit.value_or(0));
   writer.write_integer<std::uint8_t>(command.candidates.size());
   for (const auto& [address, channel_id] : command.candidates) {
     writer.write_integer(address);
@@ -35,9 +33,6 @@ bool is_station_command(const Frame& frame) {
 StationCommand decode_station_command(const Frame& frame) {
   ByteReader reader(ByteReader(frame.get_fields()).read_element().value);
   StationCommand command{reader.read_integer<StationCommand::Type>()};
-  const bool has_limit = reader.read_integer<std::uint8_t>() != 0;
-  const auto limit = reader.read_integer<std::uint64_t>();
-  if (has_limit) command.station_limit = limit;
   command.candidates.resize(reader.read_integer<std::uint8_t>());
   for (AccessPointId& candidate : command.candidates)
     candidate = {reader.read_integer<LinkAddress>(), reader.read_integer<std::uint16_t>()};

@@ -7,10 +7,9 @@ namespace ridgecast::testbed {
 /// A command to hostapd. It travels from a node to its radio as a frame addressed to the station,
 /// so that it keeps its order among the node's other frames. Only `move` is then transmitted.
 struct StationCommand {
-  enum class Type : std::uint8_t { move, disassociate, set_limit };
+  enum class Type : std::uint8_t { move, disassociate };
 
   Type type{};
-  std::optional<std::size_t> station_limit;
   std::vector<AccessPointId> candidates;
 };
 

@@ -81,16 +81,6 @@ TEST(Stations, ADepartedPhoneKeepsItsSlotUntilTheInactivityTimerExpires) {
   EXPECT_THAT(site.list_event_times(0, station_disassociated), ElementsAre(61101));
 }
 
-TEST(Stations, TheDaemonsLimitRefusesOnlyNewStations) {
-  StationSite site({0, 30}, 5);
-  site.start_network();
-  site.send_command(0, 0, {StationCommand::Type::set_limit, 3});
-  site.run_for(1s);
-  site.send_command(0, 0, {StationCommand::Type::set_limit, 1});
-  site.run_for(1s);
-  EXPECT_THAT(site.list_poles(), ElementsAre(0, 0, 0, 1, 1));
-}
-
 TEST(Stations, DisassociationDropsHeldFramesAndCountsAsARefusal) {
   StationSite site({0, 30}, 1);
   site.enable_power_save();
