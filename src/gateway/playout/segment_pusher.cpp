@@ -174,7 +174,8 @@ void SegmentPusher::on_live_edge(const Result<SegmentNumber>& edge) {
     retry_at_ = now() + kTuning.start_delay - kSegmentDuration - position;
   }
   const Duration arrival_position =
-      position + std::min(estimate_base_transfer_time(), get_buffered_time());
+      position +
+      std::min(link_rate_.estimate_base_transfer_time(stream_->layer_kbps), get_buffered_time());
   SegmentNumber start = std::min<SegmentNumber>(
       std::max(arrival_position - kTuning.start_delay + kSegmentDuration - 1us, 0us) /
           kSegmentDuration,
@@ -228,7 +229,9 @@ void SegmentPusher::request_segment() {
   const PlayerRequest request{
       .stream = stream_,
       .segment = *next_segment_,
-      .max_layer_count = is_sound_only ? 1 : count_fitting_layers(),
+      .max_layer_count = is_sound_only ? 1
+                                       : link_rate_.count_fitting_layers(
+                                             stream_->layer_kbps, subscription_.max_layer_count),
       .enhancement_timeout = buffered_time < kTuning.min_enhancement_buffered_time
                                  ? 0us
                                  : buffered_time - kTuning.enhancement_reserve,
@@ -274,8 +277,8 @@ void SegmentPusher::on_response(const PlayerResponse& response, bool is_sound_on
     if (const Duration delay = compute_live_delay(); delay + margin > compute_max_live_delay()) {
       if (skip_count_++ < kTuning.max_skip_count) {
         // A jump replaces the buffer, so the page first plays all but what the transfer takes.
-        retry_at_ =
-            now() + get_buffered_time() - 2 * kTuning.window_time - estimate_base_transfer_time();
+        retry_at_ = now() + get_buffered_time() - 2 * kTuning.window_time -
+                    link_rate_.estimate_base_transfer_time(stream_->layer_kbps);
         return live_origin_.reset();
       }
       if (is_jump_) max_live_delay_ = delay + kSegmentDuration;
@@ -376,36 +379,11 @@ bool SegmentPusher::poll_acknowledgement() {
     }
     return false;
   }
-  // Any response can wait for a beacon and for the others in the window.
-  const Duration own_time = now() - transfer_->started_at - 2 * kTuning.window_time;
-  transferred_bytes_ =
-      kTuning.transfer_memory * transferred_bytes_ + static_cast<double>(transfer_->size);
-  transfer_seconds_ =
-      kTuning.transfer_memory * transfer_seconds_ + to_seconds(std::max(own_time, 0us));
+  link_rate_.record_transfer(transfer_->size, now() - transfer_->started_at);
   transfer_.reset();
   if (client_ && get_buffered_time() >= kTuning.min_move_buffered_time)
     context_.cell->offer_move(*client_);
   return true;
-}
-
-unsigned SegmentPusher::count_fitting_layers() const {
-  if (transfer_seconds_ == 0) return subscription_.max_layer_count;
-  double spare_kbps = estimate_usable_kbps();
-  const auto count = std::ranges::count_if(
-      stream_->layer_kbps, [&](std::uint32_t kbps) { return (spare_kbps -= kbps) >= 0; });
-  return std::cmp_equal(count, stream_->layer_kbps.size())
-             ? subscription_.max_layer_count
-             : std::clamp<unsigned>(count, 1, subscription_.max_layer_count);
-}
-
-Duration SegmentPusher::estimate_base_transfer_time() const {
-  if (transfer_seconds_ == 0 || stream_->layer_kbps.empty()) return 0s;
-  return from_seconds(to_seconds(kSegmentDuration) * stream_->layer_kbps.front() /
-                      estimate_usable_kbps());
-}
-
-double SegmentPusher::estimate_usable_kbps() const {
-  return kTuning.max_link_utilization * transferred_bytes_ * 8e-3 / transfer_seconds_;
 }
 
 void SegmentPusher::report_error(ErrorCode code) {

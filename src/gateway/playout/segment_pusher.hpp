@@ -2,6 +2,7 @@
 
 #include "consumer/live_start.hpp"
 #include "directory/directory.hpp"
+#include "gateway/playout/link_rate_estimator.hpp"
 #include "gateway/playout/page_link.hpp"
 
 namespace ridgecast::gateway {
@@ -59,11 +60,6 @@ class SegmentPusher {
   void record_sent_segment(const SegmentMessage& header);
   /// Returns true once the phone has acknowledged the segment that was sent last.
   bool poll_acknowledgement();
-  unsigned count_fitting_layers() const;
-  /// Returns how long the phone's own link needs for a base layer, beyond the wait in the window.
-  Duration estimate_base_transfer_time() const;
-  /// Requires `transfer_seconds_` > 0.
-  double estimate_usable_kbps() const;
   void report_error(ErrorCode code);
 
   TimePoint now() const { return context_.environment.now(); }
@@ -122,9 +118,7 @@ class SegmentPusher {
     bool was_interrupted = false;
   };
   std::optional<Transfer> transfer_;
-  /// Decaying sums over the page's transfers, for the rate of its own link.
-  double transferred_bytes_ = 0;
-  double transfer_seconds_ = 0;
+  LinkRateEstimator link_rate_;
 
   OperationHandle lookup_;
   OperationHandle request_;
