@@ -17,44 +17,44 @@ FetchReport create_fetch_report(const FetchRequest& request, const Result<Segmen
   return report;
 }
 
-PlayoutBuffer::PlayoutBuffer(const ConsumerContext& context, Consumer& consumer, StreamPtr stream,
-                             SegmentNumber first_segment, StartWindow start,
+PlayoutBuffer::PlayoutBuffer(Environment& environment, const SegmentTransport& transport,
+                             Consumer& consumer, std::unique_ptr<LayerPolicy> policy,
+                             StreamPtr stream, SegmentNumber first_segment, StartWindow start,
                              std::function<void()> on_change)
-    : context_(context),
+    : environment_(environment),
+      transport_(transport),
       consumer_(consumer),
       stream_(std::move(stream)),
-      policy_(context.create_layer_policy(context.environment, stream_)),
+      policy_(std::move(policy)),
       on_change_(std::move(on_change)),
       next_number_(first_segment),
-      created_at_(context.environment.now()),
+      created_at_(environment.now()),
       next_due_at_(std::max(created_at_, start.earliest)),
       start_(start),
       last_arrival_at_(created_at_) {}
 
 TimePoint PlayoutBuffer::get_last_arrival_time() const {
-  const bool has_next_base =
-      context_.transport.get_cached_layer_count({stream_->id, next_number_}) > 0;
-  return has_next_base ? context_.environment.now() : last_arrival_at_;
+  const bool has_next_base = transport_.get_cached_layer_count({stream_->id, next_number_}) > 0;
+  return has_next_base ? environment_.now() : last_arrival_at_;
 }
 
 std::optional<Segment> PlayoutBuffer::take_segment() {
   if (slots_.empty() || !slots_.front().segment || slots_.front().fetch) return std::nullopt;
-  if (context_.environment.now() < get_start_time()) return std::nullopt;
+  if (environment_.now() < get_start_time()) return std::nullopt;
   if (try_skip_stale_segments()) return take_segment();
   skip_count_ = 0;
   std::optional<Segment> segment = std::move(slots_.front().segment);
   slots_.pop_front();
   ++next_number_;
   has_started_ = true;
-  next_due_at_ = std::max(next_due_at_, context_.environment.now()) + kSegmentDuration;
+  next_due_at_ = std::max(next_due_at_, environment_.now()) + kSegmentDuration;
   return segment;
 }
 
 Duration PlayoutBuffer::compute_excess_lag(LivePath path) const {
-  const auto published_at =
-      context_.transport.estimate_publication_time({stream_->id, next_number_});
+  const auto published_at = transport_.estimate_publication_time({stream_->id, next_number_});
   if (!published_at || !stream_->is_running_feed()) return 0s;
-  return std::max(next_due_at_, context_.environment.now()) - *published_at - compute_max_lag(path);
+  return std::max(next_due_at_, environment_.now()) - *published_at - compute_max_lag(path);
 }
 
 void PlayoutBuffer::skip_segments(Duration excess_lag) {
@@ -64,7 +64,7 @@ void PlayoutBuffer::skip_segments(Duration excess_lag) {
 }
 
 bool PlayoutBuffer::try_skip_stale_segments() {
-  const LivePath path = context_.transport.get_live_path(stream_->id);
+  const LivePath path = transport_.get_live_path(stream_->id);
   const Duration excess = compute_excess_lag(path);
   if (excess <= 0s || !is_stalled() || !is_fast_path(path) ||
       skip_count_ >= kConsumerTuning.max_skip_count)
@@ -76,20 +76,19 @@ bool PlayoutBuffer::try_skip_stale_segments() {
 
 void PlayoutBuffer::limit_live_lag() {
   if (!has_started_ || !stream_->is_running_feed()) return;
-  const LivePath path = context_.transport.get_live_path(stream_->id);
+  const LivePath path = transport_.get_live_path(stream_->id);
   // While fetches are outstanding, the path may have no room to catch up. But a broadcast's
   // enhancement layers last until the next request, however fast the path.
   const bool is_caught_up =
-      slots_.empty() ||
-      (slots_.size() == 1 && is_fast_path(path) &&
-       context_.transport.get_cached_layer_count({stream_->id, next_number_}) > 0);
+      slots_.empty() || (slots_.size() == 1 && is_fast_path(path) &&
+                         transport_.get_cached_layer_count({stream_->id, next_number_}) > 0);
   if (const Duration excess = compute_excess_lag(path); is_caught_up && excess > 0s)
     skip_segments(excess);
 }
 
 TimePoint PlayoutBuffer::start_fetches() {
   limit_live_lag();
-  const TimePoint now = context_.environment.now();
+  const TimePoint now = environment_.now();
   TimePoint next_call_at = get_start_time() > now ? get_start_time() : TimePoint::max();
   unsigned fetch_count = 0;
   for (SegmentNumber offset = 0; stream_->can_have_segment(next_number_ + offset) &&
@@ -123,8 +122,7 @@ TimePoint PlayoutBuffer::get_start_time() const {
   if (has_started_) return {};
   if (slots_.size() < 2) return std::max(next_due_at_, start_.latest);
   if (!slots_[0].segment ||
-      context_.transport.get_cached_layer_count({stream_->id, next_number_ + 1}) > 0 ||
-      slots_[1].segment)
+      transport_.get_cached_layer_count({stream_->id, next_number_ + 1}) > 0 || slots_[1].segment)
     return next_due_at_;
   const Duration lateness =
       slots_[0].arrived_at - created_at_ - kConsumerTuning.startup_fetch_interval;
@@ -137,8 +135,8 @@ TimePoint PlayoutBuffer::get_start_time() const {
 
 TimePoint PlayoutBuffer::get_request_time(SegmentNumber number, TimePoint due_at) const {
   TimePoint time = due_at - policy_->get_request_lead();
-  const LivePath path = context_.transport.get_live_path(stream_->id);
-  const auto published_at = context_.transport.estimate_publication_time({stream_->id, number});
+  const LivePath path = transport_.get_live_path(stream_->id);
+  const auto published_at = transport_.estimate_publication_time({stream_->id, number});
   // A longer lag helps only if the request still reaches the camera in time.
   if (published_at && !is_fast_path(path))
     time = std::min(time, *published_at - path.transit_time / 2);
@@ -153,35 +151,33 @@ void PlayoutBuffer::start_fetch(Slot& slot, SegmentNumber number, Duration time_
                        .is_urgent = (!has_started_ && number == next_number_) ||
                                     time_until_due <= 2 * kConsumerTuning.delivery_margin};
   if (request.is_urgent) {
-    request.layer_count =
-        std::max(1U, context_.transport.get_cached_layer_count({stream_->id, number}));
+    request.layer_count = std::max(1U, transport_.get_cached_layer_count({stream_->id, number}));
   } else {
     request.layer_count =
-        policy_->choose_layer_count(context_.transport.get_layer_ceiling(*stream_), time_until_due);
+        policy_->choose_layer_count(transport_.get_layer_ceiling(*stream_), time_until_due);
     request.timeout = time_until_due - kConsumerTuning.delivery_margin;
   }
-  const TimePoint started_at = context_.environment.now();
-  slot.fetch =
-      consumer_.fetch_segment(request, [this, &slot, request, started_at](Result<Segment> result) {
-        const TimePoint now = context_.environment.now();
-        FetchReport report = create_fetch_report(request, result, now - started_at);
-        const auto published_at =
-            context_.transport.estimate_publication_time({stream_->id, request.segment});
-        report.publication_wait =
-            std::clamp(published_at.value_or(started_at), started_at, now) - started_at;
-        policy_->record_fetch(report);
-        if (result) {
-          slot.segment = std::move(*result);
-          slot.arrived_at = now;
-          last_arrival_at_ = now;
-        } else if (result.error().code != ErrorCode::timeout) {
-          is_refused_ = !has_started_ && result.error().code == ErrorCode::congestion;
-          slot.retry_at = now + std::min(++slot.failure_count * kMinRetryDelay,
-                                         kConsumerTuning.max_retry_interval);
-        }
-        on_change_();
-        slot.fetch.reset();
-      });
+  const TimePoint started_at = environment_.now();
+  slot.fetch = consumer_.fetch_segment(request, [this, &slot, request,
+                                                 started_at](Result<Segment> result) {
+    const TimePoint now = environment_.now();
+    FetchReport report = create_fetch_report(request, result, now - started_at);
+    const auto published_at = transport_.estimate_publication_time({stream_->id, request.segment});
+    report.publication_wait =
+        std::clamp(published_at.value_or(started_at), started_at, now) - started_at;
+    policy_->record_fetch(report);
+    if (result) {
+      slot.segment = std::move(*result);
+      slot.arrived_at = now;
+      last_arrival_at_ = now;
+    } else if (result.error().code != ErrorCode::timeout) {
+      is_refused_ = !has_started_ && result.error().code == ErrorCode::congestion;
+      slot.retry_at =
+          now + std::min(++slot.failure_count * kMinRetryDelay, kConsumerTuning.max_retry_interval);
+    }
+    on_change_();
+    slot.fetch.reset();
+  });
 }
 
 }  // namespace ridgecast

@@ -2,7 +2,9 @@
 
 #include <deque>
 
-#include "consumer/consumer_context.hpp"
+#include "base/environment.hpp"
+#include "consumer/consumer.hpp"
+#include "consumer/layer_policy.hpp"
 #include "consumer/live_start.hpp"
 
 namespace ridgecast {
@@ -16,8 +18,9 @@ FetchReport create_fetch_report(const FetchRequest& request, const Result<Segmen
 class PlayoutBuffer {
  public:
   /// `on_change` runs when a fetch ends; the owner should then call the functions below.
-  PlayoutBuffer(const ConsumerContext& context, Consumer& consumer, StreamPtr stream,
-                SegmentNumber first_segment, StartWindow start, std::function<void()> on_change);
+  PlayoutBuffer(Environment& environment, const SegmentTransport& transport, Consumer& consumer,
+                std::unique_ptr<LayerPolicy> policy, StreamPtr stream, SegmentNumber first_segment,
+                StartWindow start, std::function<void()> on_change);
 
   /// Takes a newer revision of the stream, which may give its length.
   void set_stream(StreamPtr stream) { stream_ = std::move(stream); }
@@ -25,7 +28,7 @@ class PlayoutBuffer {
   bool is_finished() const { return !stream_->can_have_segment(next_number_); }
   /// Returns true if the network has no capacity for the first segment.
   bool is_refused() const { return is_refused_ && !has_started_; }
-  bool is_stalled() const { return context_.environment.now() > next_due_at_; }
+  bool is_stalled() const { return environment_.now() > next_due_at_; }
   /// Returns when the base layer of a new segment last arrived.
   TimePoint get_last_arrival_time() const;
 
@@ -55,7 +58,8 @@ class PlayoutBuffer {
   TimePoint get_request_time(SegmentNumber number, TimePoint due_at) const;
   void start_fetch(Slot& slot, SegmentNumber number, Duration time_until_due);
 
-  const ConsumerContext& context_;
+  Environment& environment_;
+  const SegmentTransport& transport_;
   Consumer& consumer_;
   StreamPtr stream_;
   std::unique_ptr<LayerPolicy> policy_;

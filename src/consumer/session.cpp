@@ -142,8 +142,9 @@ void Session::skip_if_far_behind() {
 }
 
 void Session::start_playout(SegmentNumber first_segment, StartWindow start) {
-  playout_.emplace(context_, consumer_, stream_, first_segment, start,
-                   [this] { timer_.start_after(0s); });
+  playout_.emplace(context_.environment, context_.transport, consumer_,
+                   context_.create_layer_policy(context_.environment, stream_), stream_,
+                   first_segment, start, [this] { timer_.start_after(0s); });
 }
 
 void Session::schedule_lookup() {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "consumer/consumer_context.hpp"
 #include "consumer/playout_buffer.hpp"
 
 namespace ridgecast {

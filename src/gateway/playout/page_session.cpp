@@ -21,7 +21,8 @@ PageSession::PageSession(PageService& service, PageLink& link, std::optional<cel
       client_(service.context_.cell != nullptr ? std::move(client) : std::nullopt),
       message_budget_(kTuning.message_interval, kTuning.message_burst_count),
       pong_timer_(service.context_.environment.scheduler, [this] { send_pong(); }),
-      tracker_(service.context_, service.node_.get_audience(), client_, pusher_) {
+      tracker_(service.context_.environment.scheduler, service.context_.directory,
+               service.context_.cell, service.node_.get_audience(), client_, pusher_) {
   service.sessions_.push_back(*this);
   link_.send_text(service.encode_announcements());
 }

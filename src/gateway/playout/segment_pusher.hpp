@@ -7,7 +7,7 @@
 
 namespace ridgecast::gateway {
 
-/// What all the pages of a pole share.
+/// The collaborators of a SegmentPusher, which are the same for all the pages of a pole.
 struct PageContext {
   Environment& environment;
   Consumer& consumer;

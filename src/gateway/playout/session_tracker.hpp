@@ -9,8 +9,8 @@ namespace ridgecast::gateway {
 class SessionTracker final : public audience::AudienceMember {
  public:
   /// All arguments outlive the tracker. `pusher` is that of the connection's current subscription.
-  SessionTracker(const PageContext& context, audience::AudienceLedger& ledger,
-                 const std::optional<cell::Client>& client,
+  SessionTracker(const Scheduler& scheduler, Directory& directory, cell::Cell* cell,
+                 audience::AudienceLedger& ledger, const std::optional<cell::Client>& client,
                  const std::optional<SegmentPusher>& pusher);
 
   /// Call it before `message` changes the pusher.
@@ -22,7 +22,10 @@ class SessionTracker final : public audience::AudienceMember {
  private:
   Duration get_max_live_delay() const;
 
-  const PageContext& context_;
+  const Scheduler& scheduler_;
+  Directory& directory_;
+  /// Null if there is no access radio.
+  cell::Cell* cell_;
   audience::AudienceLedger& ledger_;
   const std::optional<cell::Client>& client_;
   const std::optional<SegmentPusher>& pusher_;
