@@ -59,6 +59,29 @@ TEST_F(ChannelEstimatorTest, LearnsHowManyBroadcastsABeaconReleases) {
   EXPECT_NEAR(1 / state.broadcast.service_seconds, 500, 10);
 }
 
+TEST_F(ChannelEstimatorTest, OnlyASaturatedRadioChangesTheTcpCapacity) {
+  const double nominal_seconds = compute_tcp_seconds(link);
+  const auto deliver_unsaturated = [&] { estimator.record_tcp_delivery(1, std::nullopt); };
+  EXPECT_NEAR(run_for(10s, deliver_unsaturated).tcp_frame_seconds / nominal_seconds, 1, 1e-9);
+  const auto deliver_at_half_rate = [&] {
+    estimator.record_tcp_delivery(0.1 / (2 * nominal_seconds), 100ms);
+  };
+  EXPECT_NEAR(run_for(10s, deliver_at_half_rate).tcp_frame_seconds / nominal_seconds, 2, 0.01);
+  EXPECT_NEAR(run_for(60s).tcp_frame_seconds / nominal_seconds, 1, 0.01);
+}
+
+TEST_F(ChannelEstimatorTest, AStarvedStationRaisesTheServiceTimeButNotTheTcpCapacity) {
+  const auto deliver_frames = [&] { estimator.record_tcp_delivery(200, std::nullopt); };
+  const ChannelState initial = run_for(5s, deliver_frames);
+  estimator.record_starved_station();
+  const ChannelState starved = run_for(5s, deliver_frames);
+  EXPECT_GT(starved.unicast.service_seconds, 1.3 * initial.unicast.service_seconds);
+  EXPECT_DOUBLE_EQ(starved.tcp_frame_seconds, initial.tcp_frame_seconds);
+  EXPECT_NEAR(
+      run_for(300s, deliver_frames).unicast.service_seconds / initial.unicast.service_seconds, 1,
+      0.02);
+}
+
 TEST_F(ChannelEstimatorTest, PauseRatioIsThePausedShareOfTheWindow) {
   const ChannelState state =
       run_for(8s, [&] { estimator.record_pause_time(now.time_since_epoch() / 4); });

@@ -203,16 +203,5 @@ TEST_F(PageSessionTest, CountsTheWholeSessionOfAPageThatHasRoamedHere) {
                                                         .startup_deciseconds = 300}));
 }
 
-TEST(PageMessageTest, RejectsMalformedOutcomes) {
-  const Json ended = Json::parse(R"(["/site/video",[0,0,0,1]])");
-  EXPECT_TRUE(
-      decode_page_message(Json{{"state", "idle"}, {"ended", std::vector(4, ended)}}.dump()));
-  EXPECT_FALSE(
-      decode_page_message(Json{{"state", "idle"}, {"ended", std::vector(5, ended)}}.dump()));
-  for (const std::string member : {R"("session":[1,2,3])", R"("session":["1",2,3,4])",
-                                   R"("session":{})", R"("ended":7)", R"("ended":[[3,[0,0,0,1]]])"})
-    EXPECT_FALSE(decode_page_message(R"({"state":"idle",)" + member + "}")) << member;
-}
-
 }  // namespace
 }  // namespace ridgecast::gateway

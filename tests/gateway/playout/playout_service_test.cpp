@@ -3,6 +3,8 @@
 #include <gmock/gmock.h>
 
 #include "base/memory_storage.hpp"
+#include "gateway/playout/thumbnail_fetch.hpp"
+#include "gateway/playout/tuning.hpp"
 #include "support/test_mesh.hpp"
 
 namespace ridgecast::gateway {
@@ -160,6 +162,35 @@ TEST_F(PlayoutServiceTest, LiveEdgeQueriesAreMergedAndArrivalsAdvanceTheEdge) {
   consumer.edge_queries.at(1)(51);
   run_for(0s);
   EXPECT_EQ(answers.back(), 51);
+}
+
+TEST_F(PlayoutServiceTest, TheLivePositionStopsSoonAfterTheNewestSegmentAndQueriesTheEdge) {
+  stream->kind = StreamKind::live;
+  run_for(1min);
+  const TimePoint published_at = scheduler.now();
+  const auto estimate_position = [&] {
+    return service.get_live_edges().estimate_live_position(stream, 9, published_at);
+  };
+  run_for(500ms);
+  EXPECT_EQ(estimate_position(), 20'500ms);
+  EXPECT_TRUE(consumer.edge_queries.empty());
+  run_for(9500ms);
+  EXPECT_EQ(estimate_position(), 20s + kTuning.max_edge_age);
+  consumer.edge_queries.at(0)(14);
+  EXPECT_EQ(estimate_position(), 30s);
+}
+
+TEST_F(PlayoutServiceTest, ALiveThumbnailIsABaseLayerThatAllGatewaysShare) {
+  stream->kind = StreamKind::live;
+  operations.push_back(fetch_thumbnail_segment(consumer, mesh.get_node(0).get_directory(),
+                                               service.get_live_edges(), stream,
+                                               [](const Result<Segment>&) {}));
+  consumer.edge_queries.at(0)(3 * kTuning.thumbnail_interval - 1);
+  run_for(0s);
+  const FetchRequest& request = consumer.fetches.at(0).request;
+  EXPECT_EQ(request.segment, 2 * kTuning.thumbnail_interval);
+  EXPECT_EQ(request.layer_count, 1);
+  EXPECT_EQ(request.purpose, Purpose::transfer);
 }
 
 }  // namespace

@@ -1,0 +1,86 @@
+#include "gateway/playout/viewer_scheduler.hpp"
+
+#include <gtest/gtest.h>
+
+#include "gateway/playout/tuning.hpp"
+#include "support/test_mesh.hpp"
+
+namespace ridgecast::gateway {
+namespace {
+
+class ViewerSchedulerTest : public testing::Test {
+ protected:
+  ViewerSchedulerTest() {
+    mesh.run_for(3s);
+    clip = mesh.publish_clip(nodes[0], "/site/video",
+                             std::vector(10, test::make_payloads(1, {800, 1200, 2000, 7000})));
+  }
+
+  /// Returns the response to `request`, which is for a viewer with a full buffer by default.
+  PlayerResponse fetch_response(std::optional<ViewerId> viewer,
+                                PlayerRequest request = {.enhancement_timeout = 3s,
+                                                         .buffered_time = 6s}) {
+    request.stream = clip;
+    std::optional<cell::Client> client;
+    if (viewer) client = {*viewer, [] { return std::nullopt; }};
+    std::optional<PlayerResponse> response;
+    const OperationHandle operation = scheduler.serve_request(
+        request,
+        {client, [&](const PlayerResponse& value) { response = value; }, [] { return 0; }});
+    mesh.run_until([&] { return response.has_value(); });
+    return response.value();
+  }
+  /// Admits one viewer that takes all of the radio.
+  void occupy_radio() {
+    ASSERT_EQ(cell.admit_browser({ViewerId{99}, [] { return std::nullopt; }},
+                                 2 * scheduler.estimate_byte_capacity(), false),
+              cell::Admission::admitted);
+  }
+
+  test::TestMesh mesh;
+  std::vector<std::size_t> nodes = mesh.add_chain(1);
+  Node& pole = mesh.get_node(nodes.back());
+  cell::Cell& cell = *pole.get_cell();
+  PlayoutService playout{pole.get_environment(), pole.get_consumer(), pole.get_transport()};
+  ViewerScheduler scheduler{pole.get_environment(), playout, pole.get_transport(), &cell};
+  StreamPtr clip;
+};
+
+TEST_F(ViewerSchedulerTest, SendsEnhancementLayersAsBestEffort) {
+  const PlayerResponse response = fetch_response(ViewerId{1});
+  EXPECT_EQ(response.segment.value().layers.size(), 4);
+  EXPECT_EQ(response.category, AccessCategory::best_effort);
+  EXPECT_EQ(scheduler.count_viewers(), 1);
+}
+
+TEST_F(ViewerSchedulerTest, AViewerThatCannotWaitGetsTheBaseLayerAsVideo) {
+  fetch_response(ViewerId{1});
+  const PlayerResponse response =
+      fetch_response(ViewerId{2}, {.enhancement_timeout = 0s, .buffered_time = 0s});
+  EXPECT_EQ(response.segment.value().layers.size(), 1);
+  EXPECT_EQ(response.category, AccessCategory::video);
+}
+
+TEST_F(ViewerSchedulerTest, APauseOfTheRadioRemovesCachedEnhancementLayers) {
+  fetch_response(ViewerId{1});
+  cell.get_face().get_pause().extend_pause(PauseController::kMaxPause, mesh.scheduler.now());
+  EXPECT_EQ(fetch_response(ViewerId{1}).segment.value().layers.size(), 1);
+}
+
+TEST_F(ViewerSchedulerTest, AFullRadioRefusesANewViewerWithARetryDelay) {
+  occupy_radio();
+  const PlayerResponse response = fetch_response(ViewerId{1});
+  ASSERT_FALSE(response.segment);
+  EXPECT_EQ(response.segment.error().code, ErrorCode::over_capacity);
+  EXPECT_GE(response.retry_after, kTuning.refusal_delay);
+  EXPECT_LE(response.retry_after, 2 * kTuning.refusal_delay);
+}
+
+TEST_F(ViewerSchedulerTest, APlayerOnThisDeviceBypassesAdmission) {
+  occupy_radio();
+  EXPECT_TRUE(fetch_response(std::nullopt).segment);
+  EXPECT_EQ(scheduler.count_viewers(), 1);
+}
+
+}  // namespace
+}  // namespace ridgecast::gateway
