@@ -42,7 +42,7 @@ Strategy create_ndn_strategy() {
 std::unique_ptr<LayerPolicy> create_rendition_policy(const StreamPtr& stream,
                                                      std::vector<std::uint32_t> rendition_kbps) {
   return create_player_policy(*stream, std::move(rendition_kbps),
-                              {.live_buffer = 4500ms,
+                              {.live_buffer = 6s,
                                .clip_buffer = 6s,
                                .reservoir = 500ms,
                                .safety_factor = 0.3,

@@ -115,6 +115,7 @@ class GatewayServer::Connection final : public gateway::PageLink {
       case MessageKind::upgrade_request:
         return open_channel();
       case MessageKind::rendition_request:
+        socket_->set_settings(kProxyTcpSettings);
         operation_ =
             server_.backend_.serve_pole(message, std::bind_front(&Connection::send_response, this));
         return;

@@ -5,6 +5,13 @@
 
 namespace ridgecast::testbed {
 
+/// Both ends of a connection between `cdn`'s proxies, as a vendor's own transport would be tuned:
+/// a mesh loses frames to fades and jamming, not to full queues. See journal/baseline-tuning.md.
+inline constexpr TcpSettings kProxyTcpSettings{.syn_timeout = 100ms,
+                                               .min_retransmission_timeout = 150ms,
+                                               .max_retransmission_timeout = 300ms,
+                                               .is_loss_congestion = false};
+
 /// A device that sends or serves HTTP requests.
 struct HttpHost {
   HttpHost(Node& own_node, std::vector<KernelPort*> own_ports, std::size_t max_slice_size)

@@ -12,7 +12,7 @@ namespace {
 constexpr Duration kUpstreamCheckPeriod = 100ms;
 constexpr Duration kUpstreamKeepalivePeriod = 700ms;
 /// A neighbour that leaves a request or keepalive unanswered for this long is reported as silent.
-constexpr Duration kUpstreamTimeout = 700ms;
+constexpr Duration kUpstreamTimeout = 1s;
 
 }  // namespace
 
@@ -56,7 +56,7 @@ void UpstreamFetch::check_upstream() {
   }
   const auto next_hop = router_.select_next_hop(stream_->origin, stream_->id, {});
   if (!next_hop) return fetch_from_custody();
-  // A new connection does not wait for the retransmission of a lost SYN.
+  // A handshake that has timed out starts again, because its retries are limited.
   if (!socket_ || socket_->get_peer() != next_hop || !socket_->is_connected())
     return send_request(*next_hop);
   timer_.start_after(kUpstreamTimeout);
@@ -64,7 +64,7 @@ void UpstreamFetch::check_upstream() {
 
 void UpstreamFetch::send_request(Neighbor next_hop) {
   socket_ = pools_[next_hop].take_socket();
-  if (!socket_) socket_ = host_.tcp.connect(next_hop);
+  if (!socket_) socket_ = host_.tcp.connect(next_hop, kProxyTcpSettings);
   response_start_.reset();
   next_keepalive_at_ = host_.now() + kUpstreamKeepalivePeriod;
   const auto on_progress = [this] {

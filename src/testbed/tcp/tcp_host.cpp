@@ -30,9 +30,10 @@ void TcpHost::listen(AcceptHandler handler, AccessCategory category) {
   half_open_sockets_.clear();
 }
 
-std::unique_ptr<TcpSocket> TcpHost::connect(Neighbor server, AccessCategory category) {
-  return std::unique_ptr<TcpSocket>(
-      new TcpSocket(*this, TcpSocket::Role::client, server, next_connection_id_++, category));
+std::unique_ptr<TcpSocket> TcpHost::connect(Neighbor server, const TcpSettings& settings) {
+  return std::unique_ptr<TcpSocket>(new TcpSocket(*this, TcpSocket::Role::client, server,
+                                                  next_connection_id_++,
+                                                  AccessCategory::best_effort, settings));
 }
 
 std::unique_ptr<TcpSocket> TcpHost::connect_to_pole() {

@@ -23,8 +23,8 @@ class TcpHost {
 
   /// Each accepted socket inherits `category`. An empty `handler` stops listening.
   void listen(AcceptHandler handler, AccessCategory category = AccessCategory::best_effort);
-  [[nodiscard]] std::unique_ptr<TcpSocket> connect(
-      Neighbor server, AccessCategory category = AccessCategory::best_effort);
+  [[nodiscard]] std::unique_ptr<TcpSocket> connect(Neighbor server,
+                                                   const TcpSettings& settings = {});
   /// Connects to the address that all poles share. Each frame goes to the pole with which the phone
   /// is then associated, so after a roam the socket is silent until it sends and is reset.
   [[nodiscard]] std::unique_ptr<TcpSocket> connect_to_pole();

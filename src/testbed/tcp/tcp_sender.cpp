@@ -5,8 +5,6 @@
 namespace ridgecast::testbed {
 namespace {
 
-constexpr Duration kMinRetransmissionTimeout = 200ms;
-constexpr Duration kMaxRetransmissionTimeout = 120s;
 constexpr Duration kInitialRoundTrip = 333ms;  ///< Gives the initial timeout of 1 s.
 /// The radio's own retries of one aggregate can take this long. A real receiver's block
 /// acknowledgement buffer hides them from TCP, and the radio model has none.
@@ -128,7 +126,7 @@ void TcpSender::update_recovery(const TcpHeader& ack) {
   first_lost.reset();
   if (ack.echo_number > recovery_->transmission_number) return;
   // The original transmission arrived, so the frames were only late.
-  window_.undo_loss();
+  if (settings_.is_loss_congestion) window_.undo_loss();
   recovery_.reset();
   for (std::uint32_t index = acked_end_; index < sent_end_; ++index) {
     if (get_frame(index).state == FrameState::lost)
@@ -144,22 +142,24 @@ void TcpSender::mark_lost(std::uint32_t transmission_number) {
     set_state(frame, FrameState::lost);
     if (recovery_) continue;
     recovery_ = {sent_end_, transmission_count_, index};
-    window_.record_loss();
+    if (settings_.is_loss_congestion) window_.record_loss();
     is_probe_due_ = true;  // The fast retransmission.
   }
 }
 
 Duration TcpSender::get_retransmission_timeout() const {
-  const Duration timeout = round_trip_ == 0s ? 3 * kInitialRoundTrip
-                                             : round_trip_ + std::max(4 * round_trip_deviation_,
-                                                                      kMinRetransmissionTimeout);
+  const Duration timeout =
+      round_trip_ == 0s
+          ? 3 * kInitialRoundTrip
+          : round_trip_ + std::max(4 * round_trip_deviation_, settings_.min_retransmission_timeout);
   return std::min(timeout * (1 << std::min(timeout_count_, kMaxBackoffExponent)),
-                  kMaxRetransmissionTimeout);
+                  settings_.max_retransmission_timeout);
 }
 
 Duration TcpSender::get_probe_timeout() const {
   // The acknowledgement of a single frame can be a delayed one.
-  const Duration margin = count_frames(FrameState::in_flight) == 1 ? kMinRetransmissionTimeout : 0s;
+  const Duration margin =
+      count_frames(FrameState::in_flight) == 1 ? settings_.min_retransmission_timeout : 0s;
   return std::min(std::max(2 * round_trip_ + margin, kLinkRetryTime), get_retransmission_timeout());
 }
 
@@ -181,7 +181,8 @@ void TcpSender::on_timer(TimePoint now, bool are_frames_held) {
     ++timeout_count_;
     mark_lost(transmission_count_);
     if (recovery_) recovery_->is_timeout = true;
-    return window_.record_timeout();
+    if (settings_.is_loss_congestion) window_.record_timeout();
+    return;
   }
   // The probe is a new frame if there is one, and otherwise the last frame in flight.
   for (std::uint32_t end = sent_end_; !can_send() && end > acked_end_; --end) {

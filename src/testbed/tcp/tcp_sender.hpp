@@ -2,6 +2,7 @@
 
 #include "testbed/tcp/congestion_window.hpp"
 #include "testbed/tcp/tcp_header.hpp"
+#include "testbed/tcp/tcp_settings.hpp"
 
 namespace ridgecast::testbed {
 
@@ -16,6 +17,9 @@ struct TcpMessage {
 /// tail loss probe, retransmission timeouts and the undoing of spurious ones).
 class TcpSender {
  public:
+  void set_settings(const TcpSettings& settings) { settings_ = settings; }
+  const TcpSettings& get_settings() const { return settings_; }
+
   void append_message(TcpMessage message);
   bool can_send() const;
   /// Fills the `data` fields of `header` and returns the payload of the next frame, a lost one
@@ -74,6 +78,7 @@ class TcpSender {
   Duration get_retransmission_timeout() const;
   Duration get_probe_timeout() const;
 
+  TcpSettings settings_;
   /// From `first_index_`, which is at most `acked_end_`.
   std::vector<QueuedFrame> frames_;
   std::uint32_t first_index_ = 0;

@@ -11,14 +11,12 @@ using Type = TcpHeader::Type;
 
 constexpr unsigned kFramesPerAck = 2;
 constexpr Duration kDelayedAckTimeout = 40ms;
-/// It doubles with each retry.
-constexpr Duration kSynTimeout = 1s;
 constexpr unsigned kMaxSynRetries = 6;
 
 }  // namespace
 
 TcpSocket::TcpSocket(TcpHost& host, Role role, Neighbor peer, std::uint32_t id,
-                     AccessCategory category)
+                     AccessCategory category, const TcpSettings& settings)
     : host_(host),
       role_(role),
       category_(category),
@@ -26,9 +24,10 @@ TcpSocket::TcpSocket(TcpHost& host, Role role, Neighbor peer, std::uint32_t id,
       id_(id),
       handshake_start_(now()),
       timer_(host.scheduler_, [this] { on_timer(); }) {
+  set_settings(settings);
   host_.sockets_.emplace(TcpHost::get_key(*this), this);
   send_frame({role == Role::server ? Type::syn_ack : Type::syn});
-  timer_.start_after(kSynTimeout);
+  timer_.start_after(settings.syn_timeout);
 }
 
 TcpSocket::~TcpSocket() {
@@ -141,7 +140,9 @@ void TcpSocket::on_handshake_timer() {
     return;
   }
   send_frame({role_ == Role::server ? Type::syn_ack : Type::syn});
-  timer_.start_after(kSynTimeout * (1 << ++handshake_retry_count_));
+  const TcpSettings& settings = sender_.get_settings();
+  timer_.start_after(std::min(settings.syn_timeout * (1 << ++handshake_retry_count_),
+                              settings.max_retransmission_timeout));
 }
 
 void TcpSocket::finish_handshake() {

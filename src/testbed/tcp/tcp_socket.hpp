@@ -37,6 +37,8 @@ class TcpSocket final : TcpFlow {
   void write(TcpMessage message);
   /// As IP_TOS: applies to every frame from now on.
   void set_category(AccessCategory category) { category_ = category; }
+  /// Applies to every timer that starts from now on.
+  void set_settings(const TcpSettings& settings) { sender_.set_settings(settings); }
   /// As TCP_USER_TIMEOUT: closes the socket once get_unanswered_time() reaches `timeout`.
   void set_user_timeout(Duration timeout);
   /// Sends a reset and drops what is queued, apart from the frames that the radio already has.
@@ -61,7 +63,8 @@ class TcpSocket final : TcpFlow {
   enum class Role : std::uint8_t { server, client, pole_client };
 
   /// Sends the SYN or the SYN-ACK.
-  TcpSocket(TcpHost& host, Role role, Neighbor peer, std::uint32_t id, AccessCategory category);
+  TcpSocket(TcpHost& host, Role role, Neighbor peer, std::uint32_t id, AccessCategory category,
+            const TcpSettings& settings = {});
 
   bool send_frames(std::size_t max_frame_count) override;
   LinkAddress get_destination() const override { return peer_.address; }

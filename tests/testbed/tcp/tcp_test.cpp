@@ -184,6 +184,24 @@ TEST_F(TcpTest, ProbesOnceAndThenDoublesItsTimeout) {
   EXPECT_TRUE(accepted->is_closed());
 }
 
+TEST_F(TcpTest, SettingsLimitTheSynTimeout) {
+  client_port.drop_all_frames();
+  socket = client.connect(*pole, {.syn_timeout = 100ms, .max_retransmission_timeout = 300ms});
+  mesh.run_for(10s);
+  EXPECT_THAT(client_port.list_intervals(Type::syn), ElementsAre(100, 200, 300, 300, 300, 300));
+}
+
+TEST_F(TcpTest, SettingsLimitTheRetransmissionTimeoutAndKeepTheWindow) {
+  establish_connection();
+  accepted->set_settings({.max_retransmission_timeout = 300ms, .is_loss_congestion = false});
+  server_port.drop_all_frames();
+  write_message(1);
+  mesh.run_for(1100ms);
+  EXPECT_THAT(server_port.list_intervals(Type::data), ElementsAre(202, 202, 300, 300));
+  write_message(50);
+  EXPECT_EQ(server_port.count_frames(Type::data), 5 + 9);
+}
+
 TEST_F(TcpTest, AReplyCarriesTheAckOfItsRequest) {
   establish_connection();
   accepted->set_handlers({.on_message = [this](const Slices&) { write_message(2); }});
