@@ -208,3 +208,37 @@ slow-backbone shows the price of independent renditions: a late download is wort
 
 `ndn` stays best effort. Video on the backbone took fest from 0.997 to 0.32. On access it took p100 from 0.81 to 0.75, and
 layer-herding at scale 0.3 from 0.98 to 0.88.
+
+## The transport between proxies
+
+Behind the page's channel, `cdn` had 0.19 on jammed-bridge, where an earlier trial had 0.89, and fell short of 0.99 on festival-1000 with any second
+rendition. A trace of the upstream fetches showed two causes, both in stock TCP.
+
+Under the jam, losses collapsed CUBIC's window and the timeouts doubled until one segment took 5 s over the bridge. The campsite stalls as one,
+so a run has either about 0.19 or nearly 1, and each figure is a mean of seeds from 11 on, with one rendition.
+
+| jammed-bridge | seeds | good sessions |
+| --- | --- | --- |
+| before | 4 | 0.28 |
+| a loss does not shrink the window | 4 | 0.46 |
+| nor does a timeout | 4 | 0.65 |
+| and a live lead of 6 s in place of 4.5 s (8 s: 0.39) | 4 | 0.78 |
+| and timeouts of at most 1 / 0.3 / 0.15 / 0.08 s | 6 | 0.49 / 0.93 / 0.79 / 0.19 |
+| at most 0.3 s and at least 0.15 s, a SYN timeout of 0.1 s, failover after 0.7 / 1 s (chosen) | 8 | 0.93 / 0.94 |
+
+Added to the fourth row, these made it worse: prefetching the next segment (0.24), responses as video (0.19), requests as video (0.23), a new connection
+every 0.3 s in place of a lost SYN (0.41), and failover after 2 s (0.50).
+
+On festival-1000, 312 of 2,322 handshakes between poles timed out, because a fade outlasts the radio's retries of a short frame. Each cost 0.7 s,
+and 26 of 29 bad sessions had started late. These are its first 50 s:
+
+| festival-1000 | renditions | good sessions / kbps |
+| --- | --- | --- |
+| a lost SYN is replaced after 0.7 s / after 0.1 s, seed 11 | 2 | 0.966 / 613, 1.000 / 649 |
+| the new transport, safety factor 0.3 / 0.2 (chosen), seeds 11 to 13 | 4 | 0.976 / 1012, 0.998 / 920 |
+
+Linux cannot cap a timeout below 1 s, and even BBR restarts from one frame after a timeout, so this is a transport that a vendor would have to write.
+It is not free either: slow-backbone with two renditions has 0.976 where a window that shrinks has 0.991, and the longer lead takes layer-herding from 0.85 to 0.82.
+
+peak-faults had 0.965, and 0.985 without its fault that corrupts half of the frames of 3% of the phones. With Ridgecast those phones are nodes, and with `cdn` they are browsers
+whose TCP acknowledgements are lost. No setting of the proxies helps them, so that scenario's comparison is biased by about 0.02.

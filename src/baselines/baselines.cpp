@@ -45,7 +45,7 @@ std::unique_ptr<LayerPolicy> create_rendition_policy(const StreamPtr& stream,
                               {.live_buffer = 6s,
                                .clip_buffer = 6s,
                                .reservoir = 500ms,
-                               .safety_factor = 0.3,
+                               .safety_factor = 0.2,
                                .throughput_sample_count = 8,
                                .uses_lowest_throughput = true});
 }
