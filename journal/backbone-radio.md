@@ -36,7 +36,10 @@ On hwsim, before the random delay of up to 15 s was added: a lone pole rejoined 
 - That abort has no event of its own. A pole that waited for one stayed off the mesh until its 660 s timeout, which failed two of two guests. It now also
   accepts another radio's result for its channel.
 - When another radio reported radar, Linux let a running check finish and then freed the channel. `run-mesh` now aborts it.
-- Five daemons made the test's guest exceed 540 s, so it has one.
+- Five daemons made the test's guest exceed 540 s, so it has one. Most of that time was QEMU translating the same libraries at new addresses: `norandmaps`
+  lowered the guest's CPU time from 301 s to 120 s (one run each, of which the first also waited 150 s longer).
+- A scan of 0.6 s seemed certain to hear a beacon that is sent every 512 ms. But Linux listens for only about 110 ms of each 128 ms scan, and the poles' beacons
+  were simultaneous, so one scan heard neither of two neighbours. Beacons now come every 307 ms, which puts two into each scan at different phases.
 
 ## Stations
 

@@ -24,3 +24,9 @@ the frame from before the seek, although `seeked` had fired, and fell back to tw
 pole skips ahead with 0.26 s of buffer left. The first guess, too many layers, was wrong: the logs had one layer throughout.
 The skip now starts earlier by the measured transfer time. Taps at that moment froze 2 of 2 times before, and 0 of 3 after; main-stage's main group
 (seed 7) went from 0.9873 to 0.9897 good sessions.
+
+**A decode error moved a paused page by 5 s,** in 1 of 24 trials. Reading the sink's status also replaced a failed sink and began a new request. When that read came from
+the handler of a segment, the old request's segment became the first of the new one. Only the periodic poll replaces a sink now.
+
+**A frozen tab played its old buffer.** After 25 s under SIGSTOP the page was 32 s behind for over 3 s, because the pole lets a buffer play out before it skips. The page now notices the
+gap between two polls and asks for live at once.

@@ -14,9 +14,10 @@
 namespace ridgecast {
 namespace {
 
-/// In units of 1,024 us. The beacons of 20 poles then take under 1% of a channel.
-constexpr std::uint32_t kBeaconInterval = 500;
-constexpr Duration kScanDuration = 1024us * kBeaconInterval * 6 / 5;
+/// In units of 1,024 us. The beacons of 20 poles then take about 1% of a channel.
+constexpr std::uint32_t kBeaconInterval = 300;
+/// Linux is deaf for about 20 ms of each 128 ms scan, which can hide one beacon but not the next.
+constexpr Duration kScanDuration = 1024us * kBeaconInterval * 2;
 constexpr Duration kScanTimeout = 10s;
 /// Longer than any regulator's check, which the kernel times.
 constexpr Duration kRadarCheckTimeout = 660s;
