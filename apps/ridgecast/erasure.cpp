@@ -50,23 +50,31 @@ CLI::Option* ErasureOptions::add_erasure_options(CLI::App& command, const std::s
   return erase_option;
 }
 
-std::vector<ndn::Name> list_erased_versions(control::Client& client,
-                                            std::span<const ndn::Name> versioned_names) {
+Erasure add_dependent_cuts(control::Client& client, Erasure ordered) {
+  const auto compute_id = [](const ndn::Name& name) {
+    return compute_stream_id(get_content_name(name), *parse_version(name));
+  };
   std::set<StreamId> ordered_ids;
-  for (const ndn::Name& name : versioned_names)
-    ordered_ids.insert(compute_stream_id(get_content_name(name), *parse_version(name)));
+  for (const ndn::Name& name : std::exchange(ordered.versions, {}))
+    ordered_ids.insert(compute_id(name));
+  std::map<StreamId, SegmentNumber> tail_starts;
+  for (const auto& [name, segment] : ordered.feed_tails) tail_starts[compute_id(name)] = segment;
   const auto is_ordered = [&](StreamId id) { return ordered_ids.contains(id); };
-  std::vector<ndn::Name> names;
+  const auto reaches_into_tail = [&](const VersionHistory& cut) {
+    const auto tail =
+        cut.ancestors.empty() ? tail_starts.end() : tail_starts.find(cut.ancestors[0]);
+    return tail != tail_starts.end() && cut.source_end_segment > tail->second;
+  };
   client.visit_history({}, [&](const NameHistory& history, Duration /*now*/) {
     for (const VersionHistory& version : history.versions) {
       if (version.state != VersionState::erased &&
           (is_ordered(compute_stream_id(history.name, version.version)) ||
-           std::ranges::any_of(version.ancestors, is_ordered))) {
-        names.push_back(make_versioned_name(history.name, version.version));
+           std::ranges::any_of(version.ancestors, is_ordered) || reaches_into_tail(version))) {
+        ordered.versions.push_back(make_versioned_name(history.name, version.version));
       }
     }
   });
-  return names;
+  return ordered;
 }
 
 Erasure confirm_erasure(RecordSession& session, const ErasureOptions& options,

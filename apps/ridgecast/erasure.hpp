@@ -23,9 +23,9 @@ struct Erasure {
   bool operator==(const Erasure&) const = default;
 };
 
-/// Returns `versioned_names` and all their cuts, without those that are erased already.
-std::vector<ndn::Name> list_erased_versions(control::Client& client,
-                                            std::span<const ndn::Name> versioned_names);
+/// Completes `ordered` with the cuts of its versions and the cuts that reach into its feeds' tails,
+/// and leaves out the versions that are erased already.
+Erasure add_dependent_cuts(control::Client& client, Erasure ordered);
 
 /// Lists what `plan_erasure` returns, and returns it once the user has confirmed it. Throws Failure
 /// if they do not, if the node may not know all cuts, or if the plan changes meanwhile.

@@ -95,10 +95,10 @@ Erasure plan_erasure(control::Client& client, const RevocationPlan& plan) {
         "--keep-before, or first revoke without --erase",
         plan.previously_kept_versions.size(), plan.previously_kept_versions.front().to_uri());
   }
-  Erasure erasure{list_erased_versions(client, plan.voided_versions)};
+  Erasure erasure{plan.voided_versions};
   for (const auto& [name, feed] : plan.running_feeds)
     erasure.feed_tails[name] = feed.record.segment_limit;
-  return erasure;
+  return add_dependent_cuts(client, std::move(erasure));
 }
 
 void publish_revocation(RecordSession& session, Revocation revocation,

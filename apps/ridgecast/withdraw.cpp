@@ -36,9 +36,8 @@ void withdraw_name(const WithdrawOptions& options) {
     versioned_names.reserve(versions.size());
     for (const std::uint64_t version : versions)
       versioned_names.push_back(make_versioned_name(name, version));
-    erasure = confirm_erasure(session, options, [&] {
-      return Erasure{list_erased_versions(session.client, versioned_names)};
-    });
+    erasure = confirm_erasure(
+        session, options, [&] { return add_dependent_cuts(session.client, {versioned_names}); });
   }
   session.withdraw_versions(name, versions, !is_erased);
   session.print_result(

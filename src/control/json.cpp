@@ -24,7 +24,7 @@ BOOST_DESCRIBE_STRUCT(RecordHistory, (),
                        segment_count, kept_segment_limit))
 BOOST_DESCRIBE_STRUCT(VersionHistory, (),
                       (version, state, revisions, is_kept_by_revocation, has_expired_key,
-                       is_after_revocation_cutoff, kind, ancestors))
+                       is_after_revocation_cutoff, kind, ancestors, source_end_segment))
 BOOST_DESCRIBE_STRUCT(NameHistory, (), (name, versions, withdrawals))
 BOOST_DESCRIBE_STRUCT(Generations, (), (site_time, revocation))
 BOOST_DESCRIBE_STRUCT(CatalogQuery, (), (prefix, kind, offset, limit))

@@ -50,6 +50,8 @@ struct VersionHistory {
   StreamKind kind = StreamKind::clip;
   /// For a cut: its source, then its parents.
   std::vector<StreamId> ancestors;
+  /// For a cut: the segment of its source that follows its last one.
+  SegmentNumber source_end_segment = 0;
 };
 
 /// All that the directory holds about one name.

@@ -312,6 +312,8 @@ std::vector<NameHistory> RecordIndex::list_history(const HistoryQuery& query) co
           is_void(current) && revocations_.has_kept_records(current.signer);
       version.kind = entry->get_revision().kind;
       version.ancestors = entry->get_revision().ancestors;
+      version.source_end_segment =
+          entry->get_revision().start_segment + entry->get_revision().segment_count.value_or(0);
       for (const Revision& revision : entry->revisions) {
         RecordHistory& record =
             version.revisions.emplace_back(describe_record(revision.provenance));

@@ -121,6 +121,27 @@ def test_repeated_revocation_with_an_earlier_time_erases_no_kept_segment(chain: 
     assert len(list(raw_directory.glob("*.layer0"))) == 2
 
 
+def test_revocation_lists_the_cuts_of_the_feed_end_that_it_erases(chain: list[Node]) -> None:
+    feed, publisher, pole = "/hartwell/tower/feed", chain[0], chain[-1]
+    key = pole.site.issue_key("publisher", "tower", feed)
+    camera = start_feed(publisher, feed, key)
+    wait_for_acknowledgements(publisher, feed, 2)
+    publisher.run_command("cut", feed, "/hartwell/tower/early", "--start", 0, "--duration", 2)
+    cutoff = datetime.now(timezone.utc).isoformat()
+    cutoff_count = publisher.get_publication(feed)["fully_acknowledged_count"]
+    wait_for_acknowledgements(publisher, feed, cutoff_count + 6)
+    publisher.run_command("cut", feed, "/hartwell/tower/late", "--last", 2)
+    camera.terminate()
+    pole.wait_for_name("/hartwell/tower/late")
+    refusal = pole.run_command(
+        *("revoke", key.with_suffix(".cert"), "--key", pole.site.key_directory / "site.key"),
+        *("--keep-before", cutoff, "--erase"),
+        expected_status=2,
+    )
+    names = [line.split("/v=")[0][2:] for line in refusal.stderr.splitlines() if line[:3] == "  /"]
+    assert names == ["/hartwell/tower/late", feed]
+
+
 def test_revocation_keeps_the_recording_and_undoes_the_theft(chain: list[Node]) -> None:
     clip, feed, publisher, pole = "/hartwell/crew/clip", "/hartwell/crew/feed", chain[0], chain[-1]
     key = pole.site.issue_key("publisher", "crew", "/hartwell/crew")
