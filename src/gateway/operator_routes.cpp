@@ -1,5 +1,7 @@
 #include "gateway/operator_routes.hpp"
 
+#include <boost/algorithm/string/predicate.hpp>
+
 #include "gateway/pole_json.hpp"
 #include "gateway/responses.hpp"
 
@@ -33,7 +35,7 @@ Result<> authorize_operator(const http::Request& request,
   }
   // The time that comparing digests takes reveals nothing about the token.
   const std::string_view header = request.authorization;
-  if (!header.starts_with(kScheme) ||
+  if (!boost::istarts_with(header, kScheme) ||
       compute_sha256(to_bytes(header.substr(kScheme.size()))) != *token_digest) {
     return make_error(ErrorCode::unauthorized, "the operator token is missing or wrong");
   }

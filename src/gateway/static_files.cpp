@@ -1,5 +1,6 @@
 #include "gateway/static_files.hpp"
 
+#include <boost/algorithm/string.hpp>
 #include <boost/crc.hpp>
 
 #include "gateway/responses.hpp"
@@ -59,6 +60,13 @@ const StaticFiles::File* StaticFiles::load_file(const std::string& path) {
 }
 
 void StaticFiles::serve_path(http::Exchange& exchange, std::string_view path) {
+  // Links that were joined from parts often have a repeated or a final slash.
+  const std::string trimmed_path =
+      '/' + boost::trim_copy_if(std::string(path), boost::is_any_of("/"));
+  if (trimmed_path != path &&
+      (trimmed_path == "/" || files_by_path_.contains(trimmed_path + ".html"))) {
+    return exchange.send_response(create_redirect(trimmed_path));
+  }
   std::string file_path(path == "/" ? "/index" : path);
   if (!files_by_path_.contains(file_path)) file_path += ".html";
   const bool is_missing = !files_by_path_.contains(file_path);

@@ -90,6 +90,13 @@ def test_the_page_is_one_small_response_that_is_not_sent_twice(festival: Gateway
     assert fetch_url(festival.url, headers=headers).status == 304
 
 
+def test_equivalent_forms_of_a_request_get_the_same_response(festival: GatewaySite) -> None:
+    for path, plain_path in [("//", "/"), ("/poster/", "/poster"), ("/%70oster", "/poster")]:
+        assert fetch_url(festival.url + path).body == fetch_url(festival.url + plain_path).body
+    headers = {"Authorization": f"bearer {OPERATOR_TOKEN}"}
+    assert fetch_url(f"{festival.url}/metrics?scope=node", headers=headers).status == 200
+
+
 def test_the_rewind_window_is_selectable(festival: GatewaySite) -> None:
     festival.wait_for_segments(4)
     url = f"{festival.url}/hls{FEED}/index.m3u8"

@@ -1,3 +1,4 @@
+#include <boost/asio/write.hpp>
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/http/parser.hpp>
 #include <boost/beast/http/read.hpp>
@@ -71,8 +72,10 @@ class HttpConnection final : public Connection, public Exchange {
     parser_->header_limit(limits.max_header_bytes);
     parser_->body_limit(limits.max_body_bytes);
     stream_.next_layer().expires_after(limits.request_timeout);
-    beast::http::async_read(stream_, input_, *parser_,
-                            bind_handler([this](const error_code& error) { on_read(error); }));
+    beast::http::async_read_header(stream_, input_, *parser_,
+                                   bind_handler([this](const error_code& error) {
+                                     error || parser_->is_done() ? on_read(error) : request_body();
+                                   }));
   }
 
   const Request& get_request() const override { return request_; }
@@ -116,6 +119,23 @@ class HttpConnection final : public Connection, public Exchange {
     };
     stream_.next_layer().expires_after(get_context().limits.request_timeout);
     stream_.start_tls(certificates_->create_session(), bind_handler(on_handshake));
+  }
+
+  /// RFC 9110, section 10.1.1: a client may wait for an interim response before it sends its body.
+  void request_body() {
+    static constexpr std::string_view kContinue = "HTTP/1.1 100 Continue\r\n\r\n";
+    const RequestMessage& message = parser_->get();
+    if (message.version() < 11 || !beast::iequals(message[field::expect], "100-continue"))
+      return read_body();
+    boost::asio::async_write(stream_, boost::asio::buffer(kContinue),
+                             bind_handler([this](const error_code& error) {
+                               error ? close_connection() : read_body();
+                             }));
+  }
+
+  void read_body() {
+    beast::http::async_read(stream_, input_, *parser_,
+                            bind_handler([this](const error_code& error) { on_read(error); }));
   }
 
   void on_read(const error_code& error) {

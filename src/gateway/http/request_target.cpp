@@ -5,6 +5,7 @@
 #include <boost/url/grammar/hexdig_chars.hpp>
 #include <boost/url/parse.hpp>
 #include <boost/url/rfc/pchars.hpp>
+#include <boost/url/rfc/unreserved_chars.hpp>
 
 namespace ridgecast::http {
 namespace {
@@ -26,6 +27,22 @@ std::string escape_invalid_characters(std::string_view text) {
   return escaped;
 }
 
+/// RFC 3986, section 6.2.2.2: "%61" and "a" are the same. Each '%' of `path` has two hex digits.
+std::string decode_unreserved_characters(std::string_view path) {
+  using boost::urls::grammar::hexdig_value;
+  std::string decoded;
+  for (std::size_t index = 0; index < path.size(); ++index) {
+    decoded += path[index];
+    if (path[index] != '%') continue;
+    const auto character =
+        static_cast<char>(16 * hexdig_value(path[index + 1]) + hexdig_value(path[index + 2]));
+    if (!boost::urls::unreserved_chars(character)) continue;
+    decoded.back() = character;
+    index += 2;
+  }
+  return decoded;
+}
+
 }  // namespace
 
 std::optional<RequestTarget> parse_request_target(std::string_view target) {
@@ -44,7 +61,7 @@ std::optional<RequestTarget> parse_request_target(std::string_view target) {
       (target.starts_with('/') ? "" : "/") + escape_invalid_characters(target);
   const auto url = boost::urls::parse_origin_form(origin_form);
   if (!url) return std::nullopt;
-  result.path = std::string(url->encoded_path());
+  result.path = decode_unreserved_characters(url->encoded_path());
   for (const auto& parameter : url->params()) result.query[parameter.key] = parameter.value;
   return result;
 }

@@ -12,6 +12,10 @@ TEST(RequestTargetTest, KeepsTheCharactersThatBrowsersLeaveUnescaped) {
   EXPECT_EQ(target.query, (Query{{"tags[]", "{x}"}, {"off", "10%"}, {"t", "é"}}));
 }
 
+TEST(RequestTargetTest, DecodesOnlyUnreservedCharactersInThePath) {
+  EXPECT_EQ(parse_request_target("/%61pi/%7e%2F%3D%2561%").value().path, "/api/~%2F%3D%2561%25");
+}
+
 TEST(RequestTargetTest, TakesTheHostFromTheAbsoluteForm) {
   const RequestTarget target = parse_request_target("http://[::1]:80?a=b").value();
   EXPECT_EQ(target.host, "[::1]:80");

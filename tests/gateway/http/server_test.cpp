@@ -235,6 +235,17 @@ TEST_F(ServerTest, ALongResponseWaitsForTheSchedulerWhichKeepsItUntilTheClientCl
   wait_for_operation_count(0);
 }
 
+TEST_F(ServerTest, AsksForTheBodyOfARequestThatExpectsIt) {
+  start_server();
+  tcp::socket socket = send_request(
+      "POST /?text=ok HTTP/1.1\r\nExpect: 100-Continue\r\nContent-Length: 2\r\n"
+      "Connection: close\r\n\r\n");
+  run_until([&] { return socket.available() > 0; });
+  write(socket, boost::asio::buffer("{}", 2));
+  EXPECT_THAT(read_until_closed(std::move(socket)),
+              StartsWith("HTTP/1.1 100 Continue\r\n\r\nHTTP/1.1 200"));
+}
+
 TEST_F(ServerTest, RejectsMalformedAndOversizedRequests) {
   start_server({.max_header_bytes = 200});
   const std::map<std::string, std::string> statuses_by_request{
