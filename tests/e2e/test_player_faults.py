@@ -66,6 +66,9 @@ def get_position(page: Page) -> float:
         ("IDBFactory.prototype.open = () => new EventTarget()", "video"),
         ("IDBDatabase.prototype.transaction = () => { throw new Error() }", "video"),
         ("Object.defineProperty(window, 'localStorage', {get() { throw new Error() }})", "video"),
+        ("Object.defineProperty(navigator, 'serviceWorker', {get() { throw Error() }})", "video"),
+        ("navigator.wakeLock.request = () => { throw new Error() }", "video"),
+        ("MediaSource.isTypeSupported = () => { throw new Error() }", "canvas"),
         ("delete window.WebAssembly; delete window.Worker", "video"),
         (LOAD_ONLY_AFTER_PLAY, "video"),
         (HANG_SEGMENT_APPENDS, "canvas"),
@@ -73,7 +76,7 @@ def get_position(page: Page) -> float:
         (f"{WRONG_PICTURE_SIZE}; window.Worker = function () {{ throw new Error() }}", "video"),
         (f"{WRONG_PICTURE_SIZE}; Worker.prototype.postMessage = () => {{}}", "video"),
     ],
-    ids=range(9),
+    ids=range(12),
 )
 def test_a_clip_plays_despite_a_fault(festival: GatewaySite, fault: str, element: str) -> None:
     with open_page() as page:

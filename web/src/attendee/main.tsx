@@ -51,5 +51,7 @@ if (isSecureContext) {
       href: "/manifest.webmanifest",
     }),
   );
-  navigator.serviceWorker?.register("/service_worker.js").catch(console.warn);
+  // Where the browser denies storage, reading the property throws.
+  const registerWorker = async () => await navigator.serviceWorker?.register("/service_worker.js");
+  registerWorker().catch(console.warn);
 }

@@ -31,7 +31,11 @@ export class MseSink implements MediaSink {
   #isEndPending = false;
 
   static isSupported(): boolean {
-    return findMimeType("video") !== undefined;
+    try {
+      return findMimeType("video") !== undefined;
+    } catch {
+      return false;
+    }
   }
 
   constructor(readonly maxLayerCount = MAX_LAYER_COUNT) {

@@ -5,7 +5,8 @@ export function useWakeLock(isActive: boolean): void {
   useEffect(() => {
     if (!isActive || !("wakeLock" in navigator)) return;
     // The request is rejected when the battery is low.
-    const lock = navigator.wakeLock.request("screen").catch(() => undefined);
+    const requestLock = async () => await navigator.wakeLock.request("screen");
+    const lock = requestLock().catch(() => undefined);
     return () => void lock.then((sentinel) => sentinel?.release()).catch(console.warn);
   }, [isActive]);
 }
