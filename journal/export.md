@@ -27,3 +27,6 @@ output is written again. Three runs each on a loaded 32-core machine, from the l
 Over one 400 Mbit/s hop the same export takes 4.3 s, of which the link needs 3.6 s. `export --all` of 1,200 short clips takes 8.6 s, and 1.2 s when all are there.
 
 An archive has one file for each version and run, not one for each feed. Rewriting a joined file would lose what has expired since the last run.
+
+**A cut-off node.** `export --all` on a laptop that had left the mesh found each name that it knew in the archive, and exited 0 without the clips published since.
+It now takes one inventory and applies the same rule of three silent poles. Requiring only one neighbour would have passed the smaller side of a partition.

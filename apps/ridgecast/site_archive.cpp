@@ -35,6 +35,7 @@ std::map<ndn::Name, StreamPtr> list_names(control::Client& client, const ndn::Na
 struct ArchivePlan {
   std::vector<StreamPtr> streams;
   std::vector<media::SkippedVersion> skipped_versions;
+  std::optional<std::string> coverage_error;
 };
 
 /// Plans from the history, because the catalogue hides video that is in custody.
@@ -68,6 +69,19 @@ ArchivePlan plan_from_catalog(control::Client& client, const ndn::Name& prefix) 
   return plan;
 }
 
+/// Returns why the node's list of names may lack acknowledged video, or nothing if it cannot.
+/// An inventory of any `stream` counts the poles that do not answer.
+std::optional<std::string> check_pole_coverage(control::Client& client, const Stream& stream) {
+  try {
+    const Inventory inventory = client.take_inventory(stream);
+    if (inventory.is_complete()) return std::nullopt;
+    return fmt::format("{} poles did not answer, and may hold video that this node does not list",
+                       inventory.unreachable_pole_count);
+  } catch (const Failure& failure) {
+    return fmt::format("cannot tell whether this node lists all video: {}", failure.what());
+  }
+}
+
 ArchivePlan plan_archive(control::Client& client, const ndn::Name& prefix) {
   ArchivePlan plan = client.get_status().at("role") == "phone" ? plan_from_catalog(client, prefix)
                                                                : plan_from_history(client, prefix);
@@ -75,6 +89,7 @@ ArchivePlan plan_archive(control::Client& client, const ndn::Name& prefix) {
     throw Failure(ErrorCode::not_found,
                   fmt::format("the catalogue has no video under {}", prefix.to_uri()));
   }
+  if (!plan.streams.empty()) plan.coverage_error = check_pole_coverage(client, *plan.streams[0]);
   return plan;
 }
 
@@ -182,9 +197,13 @@ void archive_site(const DownloadOptions& options) {
   }
   const auto incomplete_count = std::count_if(
       files.begin(), files.end(), [](const Json& file) { return file.at("is_complete") == false; });
-  const bool is_complete = incomplete_count == 0 && failures.empty();
+  const bool is_complete = incomplete_count == 0 && failures.empty() && !plan.coverage_error;
+  if (plan.coverage_error) fmt::print(stderr, "warning: {}\n", *plan.coverage_error);
   options.print_result(
-      {{"files", files}, {"failures", failures}, {"is_complete", is_complete}},
+      {{"files", files},
+       {"failures", failures},
+       {"is_list_complete", !plan.coverage_error},
+       {"is_complete", is_complete}},
       fmt::format("{} has {} video files, {} of them with gaps; {} versions were skipped.",
                   options.video_path.string(), files.size(), incomplete_count, failures.size()));
   if (!is_complete) throw CLI::RuntimeError(kExitIncomplete);

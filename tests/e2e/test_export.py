@@ -152,3 +152,17 @@ def test_export_all_adds_only_what_the_archive_lacks(
     assert [count_video_frames(tmp_path / file["file"]) for file in files] == [30, 180, 120, 120]
     assert clip_path.stat().st_mtime_ns == written_at
     assert len(list(tmp_path.iterdir())) == 8
+
+
+def test_export_all_is_incomplete_on_a_node_that_reaches_no_pole(site: Site) -> None:
+    publisher, *poles = site.add_chain()
+    site.start()
+    video = create_pattern(site.directory / "input.mp4", size="64x64", duration=2)
+    publisher.run_command("publish", CLIP, video)
+    arguments = ["export", "--all", "-o", site.directory / "archive", "--copy"]
+    assert publisher.run_json(*arguments)["is_list_complete"]
+    for pole in poles:
+        pole.stop()
+    result = publisher.run_json(*arguments, expected_status=3)
+    assert [file["is_complete"] for file in result["files"]] == [True]
+    assert (result["is_list_complete"], result["is_complete"]) == (False, False)
