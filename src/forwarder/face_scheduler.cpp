@@ -83,7 +83,11 @@ bool FaceScheduler::has_room_for_viewer(const Stream& stream) {
                            face_.get_channel().unicast.frame_seconds))
       return false;
   }
-  return flows_.get_allocation().spare_frame_rate > 0 || measure_lateness() == 0s;
+  if (flows_.get_allocation().spare_frame_rate > 0 || measure_lateness() == 0s) return true;
+  if (!options_.use_admission) return false;
+  // Enhancement layers go before viewers, so base layers first get their airtime for one segment.
+  face_.get_pause().record_lateness(PauseController::kMaxPause, environment_.now());
+  return face_.get_pause().get_elapsed_time(environment_.now()) < kSegmentDuration;
 }
 
 void FaceScheduler::report_node_airtime() {
@@ -176,6 +180,9 @@ Duration FaceScheduler::estimate_request_lateness() {
   if (table_.get_free_count() < kTransportTuning.min_free_entry_count &&
       !table_.get_entries().empty())
     return PauseController::kMaxPause;
+  if (cell_ != nullptr && flows_.has_node_flows() &&
+      !cell_->admit_node(kTransportTuning.admission_reserve_airtime))
+    return PauseController::kCheckInterval / 2;
   // Browsers make no requests, and TCP saturates the radio with each burst.
   const bool is_saturated =
       !face_.get_properties().is_backbone && flows_.has_node_flows() &&

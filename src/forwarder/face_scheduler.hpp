@@ -33,7 +33,7 @@ class FaceScheduler {
   std::uint16_t get_congested_channel();
   void on_congested_channel(std::uint16_t channel_id);
   /// Returns false if base layers alone fill the face, and one more viewer of `stream` would add to
-  /// them.
+  /// them. Before that, it pauses the enhancement layers.
   bool has_room_for_viewer(const Stream& stream);
   /// Returns true if a request for `entry` is too late for the start of its broadcast.
   bool has_broadcast_begun(const PendingEntry& entry) const;

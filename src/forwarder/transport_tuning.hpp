@@ -110,6 +110,9 @@ struct TransportTuning {
   double min_frames_per_report = 100;
   /// A pending table with fewer free entries has no room for the requests of one more viewer.
   std::size_t min_free_entry_count = 4;
+  /// Enhancement layers pause once admission has less room than this share of the time, so that
+  /// they have stopped before the first refusal.
+  double admission_reserve_airtime = 0.13;
   /// About the time that the broadcast of a base layer takes.
   Duration request_count_window = 500ms;
 

@@ -28,6 +28,7 @@ void PauseController::record_neighbor_pause(Duration pause, TimePoint now) {
 void PauseController::extend_pause(Duration pause, TimePoint now) {
   const TimePoint start = std::max(end_, now);
   if (now + pause <= start) return;
+  if (end_ < now) start_ = now;
   end_ = now + pause;
   total_time_ += end_ - start;
 }

@@ -35,10 +35,13 @@ class PauseController {
   TimePoint get_end() const { return end_; }
   /// Returns until when the neighbours must pause.
   TimePoint get_neighbor_end() const { return neighbor_end_; }
+  /// Returns for how long the face has been paused without interruption at `now`.
+  Duration get_elapsed_time(TimePoint now) const { return end_ > now ? now - start_ : 0s; }
   /// Returns for how long the face has been paused in all, up to `now`.
   Duration get_total_time(TimePoint now) const { return total_time_ - (std::max(end_, now) - now); }
 
  private:
+  TimePoint start_;
   TimePoint end_;
   TimePoint neighbor_end_;
   Duration total_time_{};
