@@ -12,16 +12,23 @@ namespace {
 
 constexpr double kCapacityFactor = 1.1;
 constexpr double kRelativeTolerance = 0.01;
+constexpr unsigned kCoarsePaceStride = 12;
 
 /// Returns the rate of base-layer packets that each path can carry while all carry it.
 double find_max_packet_kbps(const SitePlan& plan, const std::vector<Path>& paths,
                             AccessCategory category) {
+  const auto is_sustained = [&](double kbps, unsigned pace_stride) {
+    return has_raw_goodput(plan, paths, kCapacityFactor * kbps, category, pace_stride);
+  };
+  const auto get_tolerance = [](double kbps) { return std::max(kRelativeTolerance * kbps, 1.0); };
+  // A rate that fails is simulated at every pace, so the bisection finds a lower bound with few.
   double low = 0;
   double high = 1e3 * plan.settings.backbone.unicast_mbps / 2;
-  while (high - low > std::max(kRelativeTolerance * high, 1.0)) {
+  while (high - low > get_tolerance(high)) {
     const double kbps = (low + high) / 2;
-    (has_raw_goodput(plan, paths, kCapacityFactor * kbps, category) ? low : high) = kbps;
+    (is_sustained(kbps, kCoarsePaceStride) ? low : high) = kbps;
   }
+  while (is_sustained(low + get_tolerance(low), /*pace_stride=*/1)) low += get_tolerance(low);
   return low;
 }
 

@@ -126,9 +126,9 @@ double compute_base_layer_kbps(const SitePlan& plan) {
 }
 
 bool has_raw_goodput(const SitePlan& plan, const std::vector<Path>& paths, double kbps,
-                     AccessCategory category) {
-  double pace_kbps = kFirstPaceFactor * kbps;
-  for (unsigned step = 0; step < kPaceCount; ++step, pace_kbps *= kPaceFactor) {
+                     AccessCategory category, unsigned pace_stride) {
+  for (unsigned step = 0; step < kPaceCount; step += pace_stride) {
+    const double pace_kbps = kFirstPaceFactor * std::pow(kPaceFactor, step) * kbps;
     for (const Duration interval : kForwardingIntervals) {
       if (is_goodput_sustained(plan, paths, {pace_kbps, interval, category}, kbps)) return true;
     }
