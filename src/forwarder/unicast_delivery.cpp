@@ -26,6 +26,7 @@ std::size_t UnicastDelivery::get_byte_count(const BlockRequest& request) {
 }
 
 void UnicastDelivery::apply_request(const BlockRequest& request, TimePoint now) {
+  const bool is_first_request = terms.expiry == TimePoint{};
   // A repair of the base layer has not waited as long as the enhancement layers.
   if (is_active && find_unsent_layer() != 0U && !is_base_in_flight()) ready_at = now;
   terms = {
@@ -44,7 +45,11 @@ void UnicastDelivery::apply_request(const BlockRequest& request, TimePoint now) 
   is_unicast_only = request.is_unicast_only;
   // A receiver keeps the symbols that arrive without their manifest, so they are not sent again.
   needs_manifest_ = !request.has_manifest;
-  if (needs_manifest_) return;
+  if (needs_manifest_) {
+    // An earlier delivery, which has ended, sent the symbols.
+    if (is_first_request && !request.missing.empty()) skip_symbols();
+    return;
+  }
   std::vector<MissingPackets> missing = request.missing;
   if (is_in_flight()) {
     for (auto& [block, mask] : missing) {

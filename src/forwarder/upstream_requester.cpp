@@ -131,6 +131,8 @@ void UpstreamRequester::send_request(PendingEntry& entry, const RequestTerms& te
   }
   if (entry.segment != nullptr) {
     request.missing = assembler_.list_missing_packets(*entry.segment, layer_count);
+  } else if (!is_phone_ && upstream.has_symbols) {
+    request.missing.emplace_back();
   }
   link_.send_message(*upstream.neighbor, MessageType::block_request, encode_block_request(request));
   const LinkProperties& link = link_.get_properties(upstream.neighbor->face);
@@ -259,9 +261,10 @@ void UpstreamRequester::on_reception(Neighbor sender, const Reception& reception
   if (reception.symbol_layer == 0U && !std::exchange(upstream.has_symbols, true))
     entry.state.record_arrival(entry.segment_number, upstream.created_at, environment_.now());
   if (!reception.symbol_layer) upstream.manifest_received_at = environment_.now();
-  // The manifest that the phone has just asked for lets it say which packets it lacks.
+  // The manifest that the node has just asked for lets it say which packets it lacks.
   const bool can_list_losses =
-      upstream.is_broadcast && upstream.unanswered_count > 0 && !reception.symbol_layer;
+      !reception.symbol_layer && ((upstream.is_broadcast && upstream.unanswered_count > 0) ||
+                                  (!is_phone_ && upstream.has_symbols && upstream.sequence > 1));
   record_reply(entry);
   // A repair request can wait in the driver for a whole burst, and would then fetch it again.
   if (!is_phone_ && reception.symbol_layer && is_request_satisfied(entry) &&

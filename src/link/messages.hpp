@@ -63,7 +63,8 @@ struct BlockRequest {
   bool is_unicast_only = false;
   /// The sender listened to the broadcast of the segment, and asks for what it lost.
   bool is_after_broadcast = false;
-  /// If true, only `missing` is requested; otherwise the manifest and every block.
+  /// If true, only `missing` is requested. Otherwise the manifest is, and every block unless
+  /// `missing` has an element: the sender then holds symbols, which it cannot list yet.
   bool has_manifest = false;
   /// Zero cancels the request.
   Duration lifetime{};

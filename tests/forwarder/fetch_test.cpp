@@ -93,6 +93,24 @@ TEST_F(FetchTest, DeliversEveryLayerOverFiveHopsAtFortyPercentLoss) {
   EXPECT_EQ(assemble_layers(download_clip(add_phone(chain.back(), 0.4))), payloads);
 }
 
+TEST_F(FetchTest, RepairsALostManifestWithoutRepeatingTheSymbols) {
+  publish_on_chain(5);
+  mesh.run_for(20s);
+  std::size_t manifest_count = 0;
+  std::size_t symbol_count = 0;
+  mesh.frame_filter = [&](std::size_t, std::size_t receiver, Bytes& wire) {
+    if (receiver != chain.back()) return true;
+    symbol_count += has_message(wire, MessageType::block_symbol) ? 1 : 0;
+    return !has_message(wire, MessageType::manifest) || ++manifest_count > 1;
+  };
+  const Result<Segment> segment = download_clip(chain.back());
+  ASSERT_EQ(assemble_layers(segment), payloads);
+  std::size_t packet_count = 0;
+  for (const auto& packets : segment->layers) packet_count += packets.size();
+  EXPECT_GE(manifest_count, 2U);
+  EXPECT_EQ(symbol_count, packet_count);
+}
+
 TEST_F(FetchTest, DeliversOverASmallMtu) {
   mesh.mtu = 600;
   publish_on_chain(5, 0.1);
