@@ -45,6 +45,10 @@ struct ChannelState {
   std::size_t neighbor_count = 0;
   AirtimeReport neighbor_total;
 
+  /// Returns the share of the channel that this node's and its neighbours' base layers take.
+  double compute_base_airtime() const {
+    return unicast.base_rate * unicast.frame_seconds + neighbor_total.base_airtime;
+  }
   /// Returns 1 where a detour can avoid a busy area. It falls with the square of the contenders
   /// beyond those of 16 neighbours with line of sight: a detour then stays on the same channel.
   double compute_locality() const {

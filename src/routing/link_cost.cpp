@@ -40,8 +40,9 @@ void LinkCostEstimator::record_unicasts(const LinkStatistics::Station& station) 
 
 void LinkCostEstimator::record_channel(const ChannelState& channel, double peer_busy_ratio,
                                        TimePoint now) {
-  // Detours that cannot leave a saturated area would keep it saturated.
-  const bool can_detour = channel.compute_locality() == 1;
+  // Detours that cannot leave a saturated area, or that take its load along, keep it saturated.
+  const bool can_detour = channel.compute_locality() == 1 &&
+                          channel.compute_base_airtime() < kTuning.max_detour_base_airtime;
   latest_busy_ratio_ = can_detour ? std::max(channel.busy_ratio, peer_busy_ratio) : 0;
   if (!can_detour || !unsaturated_at_ || channel.recent_busy_ratio <= kTuning.saturated_busy_ratio)
     unsaturated_at_ = now;
@@ -72,9 +73,12 @@ void LinkCostEstimator::update_cost() {
   load_factor_ = std::lerp(reported_load_factor_.value_or(1), load_factor_, kTuning.load_decay);
   const double loss_exponent = std::min(1 + frame_airtime_us_ / (kTuning.slow_frame_airtime / 1us),
                                         kTuning.max_loss_exponent);
+  // The load of a slow link is mostly that of the stream itself, and would follow it to any other.
+  const double speed = std::min((kTuning.slow_frame_airtime / 1us) / frame_airtime_us_, 1.0);
+  const double load_factor = std::pow(load_factor_, speed * speed);
   const double loaded_cost = frame_airtime_us_ * nominal *
                              std::pow(measured / nominal, loss_exponent) * get_penalty_factor() *
-                             load_factor_;
+                             load_factor;
   loaded_cost_ = static_cast<Cost>(std::min<double>(1 + loaded_cost, kInfiniteCost - 1));
   is_sending_reliably_ =
       attempt_weight_ < nominal * kTuning.heavy_loss_factor *

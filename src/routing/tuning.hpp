@@ -101,6 +101,8 @@ struct Tuning {
   double max_loss_exponent = 3;
   /// Each second above this busy ratio counts as an outage.
   double saturated_busy_ratio = 0.9;
+  /// Saturation does not count where the base layers of a node and its neighbours take this share.
+  double max_detour_base_airtime = 0.3;
   /// If enhancement layers are also paused for this share of the time, no ceiling will relieve the
   /// channel. The penalty then starts at once, while viewers still have a buffer.
   double min_pause_ratio = 0.05;

@@ -92,6 +92,18 @@ TEST_F(LinkCostTest, ChannelThatStaysSaturatedDuringAPauseIsPenalizedAtOnce) {
   EXPECT_GT(estimator.get_cost(), 7 * nominal_cost);
 }
 
+TEST_F(LinkCostTest, ChannelThatBaseLayersSaturateIsNotPenalized) {
+  const ChannelState channel{.busy_ratio = 0.95,
+                             .recent_busy_ratio = 0.95,
+                             .pause_ratio = 0.5,
+                             .neighbor_total = {.base_airtime = 0.6}};
+  for (int second = 1; second < 60; ++second) {
+    estimator.record_channel(channel, 0.95, TimePoint(1s * second));
+    estimator.update_cost();
+  }
+  EXPECT_EQ(estimator.get_cost(), nominal_cost);
+}
+
 TEST_F(LinkCostTest, BurstsOfSegmentsAreNotPenalized) {
   for (int tick = 0; tick < 80; ++tick) {
     estimator.record_channel({.recent_busy_ratio = tick % 8 < 2 ? 0.95 : 0.6, .pause_ratio = 0.1},
