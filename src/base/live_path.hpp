@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+
 #include "base/identifiers.hpp"
 #include "base/time.hpp"
 
@@ -9,6 +11,8 @@ namespace ridgecast {
 struct LivePath {
   /// A longer wait was an outage, and says nothing about the path.
   static constexpr Duration kMaxTransitTime = 2500ms;
+  /// Long bursts cross one hop at a time, so their transit time can grow up to this.
+  static constexpr Duration kMaxBurstTransitTime = 8s;
 
   /// About the longest recent time from a segment's publication to its arrival.
   Duration transit_time{};
@@ -16,6 +20,12 @@ struct LivePath {
   SegmentNumber first_segment = kAnySegment;
   /// The links are so slow that a base layer alone keeps neighbouring hops waiting.
   bool has_long_bursts = false;
+
+  Duration get_max_transit_time() const {
+    return has_long_bursts ? kMaxBurstTransitTime : kMaxTransitTime;
+  }
+  /// Returns the transit time from which timeouts and margins are derived.
+  Duration get_bounded_transit_time() const { return std::min(transit_time, kMaxTransitTime); }
 };
 
 }  // namespace ridgecast

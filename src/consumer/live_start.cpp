@@ -10,7 +10,7 @@ namespace {
 Duration compute_burst_lag(LivePath path) {
   return kConsumerTuning.min_target_lag +
          kConsumerTuning.lag_per_transit_time *
-             (path.transit_time - kConsumerTuning.fast_transit_time);
+             (path.get_bounded_transit_time() - kConsumerTuning.fast_transit_time);
 }
 
 Duration compute_target_lag(LivePath path) {
@@ -20,7 +20,8 @@ Duration compute_target_lag(LivePath path) {
         kConsumerTuning.min_target_lag,
         kConsumerTuning.max_initial_lag + kConsumerTuning.fast_start_delay);
   }
-  return std::min(compute_burst_lag(path), kConsumerTuning.max_playback_lag);
+  return std::max(std::min(compute_burst_lag(path), kConsumerTuning.max_playback_lag),
+                  path.transit_time + kConsumerTuning.min_transit_reserve);
 }
 
 }  // namespace
@@ -39,6 +40,12 @@ Duration compute_max_lag(LivePath path) {
                                   kSegmentDuration;
 }
 
+Duration compute_retained_lag(LivePath path, Duration initial_lag) {
+  return !is_fast_path(path) && initial_lag > kConsumerTuning.max_playback_lag
+             ? initial_lag + kSegmentDuration / 2
+             : 0s;
+}
+
 Duration compute_max_backlog_lag(LivePath path, Duration silence) {
   // While a slow path delivers its backlog, newer segments would only queue behind it.
   return !is_fast_path(path) && silence < kConsumerTuning.backlog_timeout
@@ -54,10 +61,15 @@ LiveStart::LiveStart(SegmentNumber reference, TimePoint published_at, LivePath p
 std::int64_t LiveStart::choose_segment(TimePoint now) const {
   const Duration lag =
       std::min(target_lag_ - kConsumerTuning.fast_start_delay, kConsumerTuning.max_initial_lag);
-  const auto segment = static_cast<std::int64_t>(
-      std::floor(to_seconds(now - lag - origin_time_) / to_seconds(kSegmentDuration)));
+  const auto find_segment = [&](Duration age) {
+    return static_cast<std::int64_t>(
+        std::floor(to_seconds(now - age - origin_time_) / to_seconds(kSegmentDuration)));
+  };
+  if (!is_slow_path(path_)) return find_segment(lag);
   // The viewer waits for the lag in place of fetching a backlog.
-  return is_slow_path(path_) && segment < path_.first_segment ? segment + 1 : segment;
+  return std::clamp<std::int64_t>(path_.first_segment,
+                                  find_segment(std::max(lag, target_lag_ - kSegmentDuration)),
+                                  find_segment(lag) + 1);
 }
 
 StartWindow LiveStart::choose_window(std::int64_t segment, TimePoint requested_at,
@@ -71,7 +83,7 @@ StartWindow LiveStart::choose_window(std::int64_t segment, TimePoint requested_a
   // Without the jitter, all delayed sessions would request each segment at the same instant.
   const Duration lag =
       std::min(target_lag_ + random.draw_duration(0s, kConsumerTuning.fast_start_delay),
-               kConsumerTuning.max_playback_lag);
+               std::max(kConsumerTuning.max_playback_lag, target_lag_));
   return {std::clamp(requested_at + max_delay, published_at + kConsumerTuning.min_first_segment_lag,
                      published_at + lag),
           is_cold ? requested_at + kConsumerTuning.max_cold_start_delay : TimePoint{},

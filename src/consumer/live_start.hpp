@@ -14,6 +14,9 @@ bool is_slow_path(LivePath path);
 Duration compute_max_lag(LivePath path);
 /// Returns that lag for a viewer who awaits a backlog, and has received nothing for `silence`.
 Duration compute_max_backlog_lag(LivePath path, Duration silence);
+/// Returns the lag up to which a viewer who started at `initial_lag` on `path` never skips. A path
+/// that needed a long lag once is likely to need it again.
+Duration compute_retained_lag(LivePath path, Duration initial_lag);
 
 /// A viewer regards a slower start as a fault.
 inline constexpr Duration kMaxStartDelay = 1850ms;
@@ -38,6 +41,7 @@ class LiveStart {
   std::int64_t choose_segment(TimePoint now) const;
   /// Returns when to play `segment`, for a viewer who has waited since `requested_at`.
   StartWindow choose_window(std::int64_t segment, TimePoint requested_at, Random& random) const;
+  Duration get_target_lag() const { return target_lag_; }
 
  private:
   /// The publication time of segment 0.

@@ -44,6 +44,10 @@ std::optional<Segment> PlayoutBuffer::take_segment() {
   if (try_skip_stale_segments()) return take_segment();
   skip_count_ = 0;
   std::optional<Segment> segment = std::move(slots_.front().segment);
+  if (const auto published_at = transport_.estimate_publication_time({stream_->id, next_number_});
+      published_at && !has_started_)
+    retained_lag_ = compute_retained_lag(transport_.get_live_path(stream_->id),
+                                         environment_.now() - *published_at);
   slots_.pop_front();
   ++next_number_;
   has_started_ = true;
@@ -54,7 +58,8 @@ std::optional<Segment> PlayoutBuffer::take_segment() {
 Duration PlayoutBuffer::compute_excess_lag(LivePath path) const {
   const auto published_at = transport_.estimate_publication_time({stream_->id, next_number_});
   if (!published_at || !stream_->is_running_feed()) return 0s;
-  return std::max(next_due_at_, environment_.now()) - *published_at - compute_max_lag(path);
+  return std::max(next_due_at_, environment_.now()) - *published_at -
+         std::max(compute_max_lag(path), retained_lag_);
 }
 
 void PlayoutBuffer::skip_segments(Duration excess_lag) {

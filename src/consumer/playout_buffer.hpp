@@ -68,6 +68,7 @@ class PlayoutBuffer {
   unsigned skip_count_ = 0;
   bool has_started_ = false;
   bool is_refused_ = false;
+  Duration retained_lag_{};
   TimePoint created_at_;
   TimePoint next_due_at_;
   StartWindow start_;

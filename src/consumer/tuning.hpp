@@ -27,6 +27,8 @@ struct ConsumerTuning {
   /// With a segment's own duration, the delay from the camera is at most 8 s. The rest is for the
   /// error in a node's estimate of the publication time.
   Duration max_playback_lag = 5800ms;
+  /// On a path that is too slow for that, the lag exceeds the transit time by this much.
+  Duration min_transit_reserve = 1500ms;
   /// A skip discards the segments in transit, so a viewer keeps a backlog up to this lag, unless no
   /// segment arrives for `backlog_timeout`.
   Duration max_backlog_lag = 30s;

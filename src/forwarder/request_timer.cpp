@@ -34,7 +34,7 @@ TimePoint get_overdue_time(const PendingEntry& entry) {
   // Long bursts wait for each other, so their transit time varies by as much again.
   const LivePath& path = entry.state.path;
   const Duration transit_time =
-      path.has_long_bursts ? 2 * path.transit_time
+      path.has_long_bursts ? 2 * path.get_bounded_transit_time()
                            : std::min(path.transit_time, kTransportTuning.max_usual_transit_time);
   return published_at ? *published_at + transit_time + kTransportTuning.transit_allowance
                       : TimePoint{};

@@ -14,7 +14,8 @@ std::optional<TimePoint> StreamState::estimate_publication_time(SegmentNumber se
 }
 
 void StreamState::record_request(SegmentNumber segment, Duration expected_time, TimePoint now) {
-  path.transit_time = std::clamp(expected_time, path.transit_time, LivePath::kMaxTransitTime);
+  path.transit_time =
+      std::max(path.transit_time, std::min(expected_time, LivePath::kMaxTransitTime));
   if (now - last_requested_at > kTransportTuning.max_request_gap) path.first_segment = kAnySegment;
   if (segment == kAnySegment ||
       estimate_publication_time(segment).value_or(now) < now - kTransportTuning.max_request_gap)
@@ -26,8 +27,11 @@ void StreamState::record_request(SegmentNumber segment, Duration expected_time, 
 void StreamState::record_arrival(SegmentNumber segment, TimePoint needed_at, TimePoint now) {
   const auto published_at = estimate_publication_time(segment);
   if (!published_at) return;
-  path.transit_time = std::clamp(now - std::max(*published_at, needed_at),
-                                 path.transit_time * 3 / 4, LivePath::kMaxTransitTime);
+  // The upper bound rises gradually, so that one outage does not pass for the path's transit time.
+  const Duration max_time = std::clamp(path.transit_time + kSegmentDuration / 2,
+                                       LivePath::kMaxTransitTime, path.get_max_transit_time());
+  path.transit_time = std::min(
+      std::max(now - std::max(*published_at, needed_at), path.transit_time * 3 / 4), max_time);
 }
 
 StreamState::BroadcastNotice* StreamState::find_notice(SegmentNumber segment) {

@@ -87,7 +87,7 @@ std::optional<ManifestHeader> decode_manifest_header(ByteSpan body) {
                         read_milliseconds(reader),
                         {read_milliseconds(reader), reader.read_integer<SegmentNumber>(),
                          reader.read_integer<std::uint8_t>() != 0}};
-  header.path.transit_time = std::min(header.path.transit_time, LivePath::kMaxTransitTime);
+  header.path.transit_time = std::min(header.path.transit_time, header.path.get_max_transit_time());
   if (header.age == kUnknownAge) header.age.reset();
   return accept_if_complete(reader, header);
 }

@@ -55,6 +55,20 @@ TEST(LiveStartTest, SlowPathThatCarriesTheFeedGetsTheLongestLagOfAGoodSession) {
                  Field(&StartChoice::lag, AllOf(Ge(5600ms), Lt(6s))))));
 }
 
+TEST(LiveStartTest, PathTooSlowForAGoodSessionGetsAReserveAboveItsTransitTime) {
+  EXPECT_THAT(
+      list_start_choices({.transit_time = 6s, .first_segment = 10, .has_long_bursts = true}),
+      Each(AllOf(Field(&StartChoice::latest_startup, Lt(2s)),
+                 Field(&StartChoice::lag, AllOf(Ge(7300ms), Le(7500ms))))));
+}
+
+TEST(LiveStartTest, OnlyALongLagOnASlowPathIsRetained) {
+  const LivePath slow_path{.transit_time = 2s, .has_long_bursts = true};
+  EXPECT_GT(compute_retained_lag(slow_path, 7s), 7s);
+  EXPECT_EQ(compute_retained_lag(slow_path, 5s), 0s);
+  EXPECT_EQ(compute_retained_lag({.transit_time = 2s}, 7s), 0s);
+}
+
 TEST(LiveStartTest, FirstViewerOfASlowPathWaitsInPlaceOfFetchingABacklog) {
   EXPECT_THAT(
       list_start_choices({.transit_time = 2s, .has_long_bursts = true}),

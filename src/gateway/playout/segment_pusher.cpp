@@ -184,6 +184,10 @@ void SegmentPusher::on_live_edge(const Result<SegmentNumber>& edge) {
       !is_fast_path(path) && !has_sent_segment_) {
     // The page needs the same lag as a node, and the path may have no room for older segments.
     const LiveStart live_start(0, *live_origin_ + kSegmentDuration, path);
+    if (live_start.get_target_lag() + kSegmentDuration > kTuning.max_delay) {
+      retain_lag(live_start.get_target_lag() + kSegmentDuration / 2);
+      start = 0;
+    }
     start = std::clamp<std::int64_t>(live_start.choose_segment(now()), start,
                                      *edge + (is_slow_path(path) ? 1 : 0));
     start_window_ = live_start.choose_window(start, buffer_end_, context_.environment.random);
@@ -334,6 +338,7 @@ SegmentMessage SegmentPusher::create_header() const {
 void SegmentPusher::record_sent_segment(const SegmentMessage& header) {
   const TimePoint base = state_ == ViewerState::paused ? reported_at_ : now();
   if (!has_sent_segment_) {
+    if (is_following_live()) retain_lag(compute_live_delay() - kSegmentDuration);
     buffer_end_ =
         std::min(base + header.hold_time, buffer_end_ + from_milliseconds(player::kMaxStartTime));
   }
@@ -408,10 +413,16 @@ Duration SegmentPusher::compute_live_delay() const {
 Duration SegmentPusher::compute_start_wait() const {
   if (has_sent_segment_ || !start_window_ || !is_following_live()) return 0s;
   Duration wait_time = std::min(start_window_->earliest - now(),
-                                kTuning.max_delay - kTuning.window_time - compute_live_delay());
+                                max_live_delay_ - kTuning.window_time - compute_live_delay());
   if (!is_successor_cached() && is_slow_path(context_.transport.get_live_path(stream_->id)))
     wait_time = std::max(wait_time, start_window_->latest - now());
   return wait_time - 2 * kTuning.window_time;
+}
+
+void SegmentPusher::retain_lag(Duration initial_lag) {
+  const LivePath path = context_.transport.get_live_path(stream_->id);
+  max_live_delay_ =
+      std::max(max_live_delay_, compute_retained_lag(path, initial_lag) + kSegmentDuration);
 }
 
 bool SegmentPusher::is_successor_cached() const {

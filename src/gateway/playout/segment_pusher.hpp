@@ -66,6 +66,8 @@ class SegmentPusher {
   Duration get_buffered_time() const;
   /// Returns the delay from the camera at which `next_segment_` would play.
   Duration compute_live_delay() const;
+  /// Raises `max_live_delay_`, so that a page behind a slow path keeps `initial_lag`.
+  void retain_lag(Duration initial_lag);
   /// Returns the delay from the camera beyond which the page skips ahead.
   Duration compute_max_live_delay() const;
   /// Returns how long to withhold the first segment, since a page waits only for kMaxStartTime.
