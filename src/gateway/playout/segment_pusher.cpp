@@ -276,8 +276,9 @@ void SegmentPusher::on_response(const PlayerResponse& response, bool is_sound_on
       return;
     }
     // The transfer adds to the delay as far as the page's buffer does not cover it.
-    const Duration margin =
-        std::max(2 * kTuning.window_time - (is_jump_ ? 0s : get_buffered_time()), 0us);
+    const bool is_outage = has_sent_segment_ && now() - buffer_end_ > kTuning.min_outage_time;
+    const Duration transfer_time = is_outage ? kTuning.max_window_stay : 2 * kTuning.window_time;
+    const Duration margin = std::max(transfer_time - (is_jump_ ? 0s : get_buffered_time()), 0us);
     if (const Duration delay = compute_live_delay(); delay + margin > compute_max_live_delay()) {
       if (skip_count_++ < kTuning.max_skip_count) {
         // A jump replaces the buffer, so the page first plays all but what the transfer takes.
