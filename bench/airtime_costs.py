@@ -49,6 +49,11 @@ def compute_unicast_cost(radio: Record, loss: float, is_tcp: bool = False) -> fl
     return convert_to_cost(microseconds, frame_count * (radio["mtu"] - header_bytes), loss)
 
 
+def compute_jam_free_share(jam_rate: float) -> float:
+    """Returns the share of the time that is left by bursts, and by the idle wait before each."""
+    return max(1 - jam_rate * (1 + VIDEO_WAIT / JAM_BURST_TIME), 0)
+
+
 def compute_hidden_jam_factor(radio: Record, loss: float, jam_rate: float) -> float:
     """Returns the factor on the unicast cost for a `jam_rate` that only the receiver senses.
 

@@ -12,6 +12,7 @@ from airtime_costs import (
     Record,
     compute_broadcast_cost,
     compute_hidden_jam_factor,
+    compute_jam_free_share,
     compute_max_broadcast_kbps,
     compute_unicast_cost,
 )
@@ -151,7 +152,7 @@ class SiteLoad:
 
     def _get_free_share(self, radio: str, node: int) -> float:
         """Returns the share of the time that jammers leave to `radio` of `node`."""
-        return 1 - self._sum_jam_rates(self._list_contenders(radio, node))
+        return compute_jam_free_share(self._sum_jam_rates(self._list_contenders(radio, node)))
 
     def _sum_jam_rates(self, nodes: set[int]) -> float:
         jams = self._list_faults("jam")
