@@ -190,6 +190,8 @@ void Cell::on_report(ByteSpan bytes) {
   for (const LinkAddress station : departures) disassociate_station(station);
   environment_.counters.increment("cell.departures", departures.size());
   balancer_.record_report(*report, departures.size(), environment_.now());
+  face_.get_estimator().set_cochannel_neighbor(
+      balancer_.has_neighbor_on_channel(face_.get_properties().channel_id));
 }
 
 Bytes Cell::create_report() {

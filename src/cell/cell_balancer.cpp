@@ -36,6 +36,12 @@ bool CellBalancer::is_load_needed(CellLoad load, TimePoint now) const {
          });
 }
 
+bool CellBalancer::has_neighbor_on_channel(std::uint16_t channel_id) const {
+  return std::ranges::any_of(neighbors_, [&](const auto& item) {
+    return item.second.access_point.channel_id == channel_id;
+  });
+}
+
 Move CellBalancer::choose_move(CellLoad load, MoveSubject phone, Random& random,
                                TimePoint now) const {
   const bool is_playing = phone.is_playing;

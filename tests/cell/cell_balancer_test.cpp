@@ -36,6 +36,12 @@ class CellBalancerTest : public testing::Test {
   CellBalancer balancer;
 };
 
+TEST_F(CellBalancerTest, KnowsTheChannelsOfItsNeighbors) {
+  report_load(1, {0.3, 0.3});
+  EXPECT_TRUE(balancer.has_neighbor_on_channel(36));
+  EXPECT_FALSE(balancer.has_neighbor_on_channel(40));
+}
+
 TEST_F(CellBalancerTest, NamesOnlyEmptierNeighbors) {
   report_load(1, {0.3, 0.3});
   report_load(2, {0.88, 0.88});

@@ -70,9 +70,20 @@ TEST_F(ChannelEstimatorTest, OnlyASaturatedRadioChangesTheTcpCapacity) {
   EXPECT_NEAR(run_for(60s).tcp_frame_seconds / nominal_seconds, 1, 0.01);
 }
 
+TEST_F(ChannelEstimatorTest, WithoutACochannelNeighborOnlyRepeatedStarvationMarksTheChannelShared) {
+  run_for(1s);
+  for (int index = 0; index < 3; ++index) estimator.record_starved_station();
+  EXPECT_FALSE(estimator.is_channel_shared());
+  estimator.record_starved_station();
+  EXPECT_TRUE(estimator.is_channel_shared());
+  run_for(60s);
+  EXPECT_FALSE(estimator.is_channel_shared());
+}
+
 TEST_F(ChannelEstimatorTest, AStarvedStationRaisesTheServiceTimeButNotTheTcpCapacity) {
   const auto deliver_frames = [&] { estimator.record_tcp_delivery(200, std::nullopt); };
   const ChannelState initial = run_for(5s, deliver_frames);
+  estimator.set_cochannel_neighbor(true);
   estimator.record_starved_station();
   const ChannelState starved = run_for(5s, deliver_frames);
   EXPECT_GT(starved.unicast.service_seconds, 1.3 * initial.unicast.service_seconds);

@@ -142,7 +142,11 @@ OperationHandle PlayoutService::fetch_segment(const PlayerRequest& request,
   const Duration enhancement_timeout = request.enhancement_timeout.value_or(
       fetch->is_running_or_complete() ? kTuning.default_enhancement_timeout : 0s);
   const bool is_urgent = enhancement_timeout == 0s;
-  fetch->request_layers(is_urgent ? 1 : choose_layer_count(request), is_urgent);
+  const unsigned cached_count =
+      transport_.get_cached_layer_count({request.stream->id, request.segment});
+  fetch->request_layers(is_urgent ? std::max(std::min(cached_count, request.max_layer_count), 1U)
+                                  : choose_layer_count(request),
+                        is_urgent);
   // The next segments would be published before this one has arrived.
   if (is_slow_path(transport_.get_live_path(request.stream->id))) prefetch_after(request);
   auto waiter =

@@ -10,8 +10,9 @@
 namespace ridgecast::gateway {
 namespace {
 
-/// So that a few clients never hold the whole window, however large their responses.
-constexpr double kMaxResponseShare = 0.25;
+/// So that a few clients never hold the whole window, however large their responses. A lower
+/// value starts more long transfers at once, whose acknowledgements collide.
+constexpr double kMaxResponseShare = 0.4;
 /// All the dozing phones in the window wake at one beacon, and more than about 40 would collide for
 /// so long that they doze again.
 constexpr double kMinResponseShare = 1.0 / 30;

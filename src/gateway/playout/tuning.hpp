@@ -33,8 +33,11 @@ struct Tuning {
   Duration deadline_margin = 900ms;
   /// A segment waits for its enhancement layers until the viewer has this much left.
   Duration enhancement_reserve = 2s;
-  /// A viewer with less gets the base layer alone, since a long transfer could not be repeated.
+  /// A viewer with less waits for no enhancement layer. On a shared channel it gets the base layer
+  /// alone, since a long transfer could not be repeated.
   Duration min_enhancement_buffered_time = 2500ms;
+  /// On other channels it gets cached layers down to this buffer. Under 1% of transfers take 1 s.
+  Duration min_cached_layers_buffered_time = 1500ms;
   /// Enhancement layers leave the waiting responses this much slack, for viewers who arrive
   /// meanwhile.
   Duration reserved_slack = 1s;

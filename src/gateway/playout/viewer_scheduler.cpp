@@ -69,7 +69,20 @@ class ViewerScheduler::ScheduledRequest final : public Operation {
                                        request_.max_layer_count, request_.received_layer_count);
     if (request_.max_layer_count == kMaxLayerCount) owner_.layer_limit_ = ceiling;
     request_.prefetch_layer_count = ceiling;
-    request_.max_layer_count = request_.enhancement_timeout == 0s ? 1 : ceiling;
+    request_.max_layer_count = std::min(ceiling, count_timely_layers());
+  }
+
+  /// A viewer that cannot wait keeps its layer count if a transfer of cached layers fits its
+  /// buffer.
+  unsigned count_timely_layers() const {
+    if (request_.enhancement_timeout != 0s) return kMaxLayerCount;
+    const bool has_time =
+        request_.buffered_time > kTuning.min_cached_layers_buffered_time && !is_channel_shared();
+    return has_time ? std::max(request_.received_layer_count, 1U) : 1;
+  }
+
+  bool is_channel_shared() const {
+    return owner_.cell_->get_face().get_estimator().is_channel_shared();
   }
 
   void queue_response(Result<Segment> segment) {
@@ -93,8 +106,9 @@ class ViewerScheduler::ScheduledRequest final : public Operation {
           [&](const Manifest::Layer& layer) { return (spare_bytes -= layer.payload_size) >= 0; });
       segment_.layers.resize(std::clamp<std::size_t>(fitting_count, 1, segment_.layers.size()));
     }
-    // Phones acknowledge as best effort, and would starve behind long responses sent as video.
-    if (segment_.layers.size() > 1) category = AccessCategory::best_effort;
+    // Phones acknowledge as best effort, and would starve behind two poles' long responses sent as
+    // video. A pole that has the channel to itself delivers a third more as video.
+    if (segment_.layers.size() > 1 && is_channel_shared()) category = AccessCategory::best_effort;
     ticket_.reset();
     const auto published_at = owner_.transport_.estimate_publication_time(segment_.manifest->key);
     connection_.send_response({std::move(segment_), category, {}, published_at});

@@ -51,10 +51,10 @@ TEST_F(ResponseQueueTest, StartsTheEarliestDeadlineWhenAnEarlierResponseDrains) 
   for (const int deadline : {8, 7, 5, 2, 4, 1, 3, 6}) add_response(deadline);
   handles.erase(3);
   run_for(100ms);
-  EXPECT_THAT(written, ElementsAre(1, 2, 4, 5, 6));
+  EXPECT_THAT(written, ElementsAre(1, 2, 4, 5));
   outstanding_bytes[2] = 0;
   run_for(20ms);
-  EXPECT_THAT(written, ElementsAre(1, 2, 4, 5, 6, 7));
+  EXPECT_THAT(written, ElementsAre(1, 2, 4, 5, 6));
 }
 
 TEST_F(ResponseQueueTest, MeasuresTheRateAtWhichASaturatedRadioDelivers) {
@@ -77,11 +77,11 @@ TEST_F(ResponseQueueTest, MeasuresTheRateOfPageFilesWithoutThumbnails) {
 
 TEST_F(ResponseQueueTest, PhonesThatHaveLeftHoldTheWindowOnlyBriefly) {
   time_unit = 1ms;
-  for (const int deadline : {1, 2, 3, 4, 5, 6}) add_response(deadline);
+  for (const int deadline : {1, 2, 3, 4, 5}) add_response(deadline);
   run_for(385ms);
-  EXPECT_EQ(written.size(), 5);
+  EXPECT_EQ(written.size(), 4);
   run_for(20ms);
-  EXPECT_EQ(written.size(), 6);
+  EXPECT_EQ(written.size(), 5);
 }
 
 TEST_F(ResponseQueueTest, WakesOnlyAFewDozenPhonesAtOnce) {

@@ -46,7 +46,22 @@ class ViewerSchedulerTest : public testing::Test {
   StreamPtr clip;
 };
 
-TEST_F(ViewerSchedulerTest, SendsEnhancementLayersAsBestEffort) {
+TEST_F(ViewerSchedulerTest, SendsEnhancementLayersAsVideoOnAnUnsharedChannel) {
+  const PlayerResponse response = fetch_response(ViewerId{1});
+  EXPECT_EQ(response.segment.value().layers.size(), 4);
+  EXPECT_EQ(response.category, AccessCategory::video);
+}
+
+TEST_F(ViewerSchedulerTest, AViewerWithAShortBufferKeepsCachedLayersOnlyOnAnUnsharedChannel) {
+  const PlayerRequest request{
+      .enhancement_timeout = 0s, .buffered_time = 2s, .received_layer_count = 3};
+  EXPECT_EQ(fetch_response(ViewerId{1}, request).segment.value().layers.size(), 3);
+  cell.get_face().get_estimator().set_cochannel_neighbor(true);
+  EXPECT_EQ(fetch_response(ViewerId{1}, request).segment.value().layers.size(), 1);
+}
+
+TEST_F(ViewerSchedulerTest, SendsEnhancementLayersAsBestEffortOnASharedChannel) {
+  cell.get_face().get_estimator().set_cochannel_neighbor(true);
   const PlayerResponse response = fetch_response(ViewerId{1});
   EXPECT_EQ(response.segment.value().layers.size(), 4);
   EXPECT_EQ(response.category, AccessCategory::best_effort);
