@@ -27,8 +27,8 @@ class LayerControlTest : public StageTest {
 
   LayerControlTest() {
     for (std::size_t index = 0; index < kSenderCount; ++index) {
-      tables.emplace_back(seeded_environment, streams, options,
-                          [this, index]() -> const ChannelState& { return channels[index]; });
+      tables_.emplace_back(seeded_environment_, streams, options,
+                           [this, index]() -> const ChannelState& { return channels_[index]; });
     }
     run_loop(60s);
   }
@@ -37,19 +37,19 @@ class LayerControlTest : public StageTest {
   Response run_loop(Duration duration) {
     Response response;
     for (Duration elapsed{}; elapsed < duration;) {
-      const Ceilings previous = ceilings;
+      const Ceilings previous = ceilings_;
       run_interval();
       elapsed += SegmentRate::kInterval;
-      for (std::size_t flow = 0; flow < ceilings.size(); ++flow) {
-        response.raise_count += ceilings[flow] > previous[flow] ? 1 : 0;
-        response.drop_count += ceilings[flow] < previous[flow] ? 1 : 0;
+      for (std::size_t flow = 0; flow < ceilings_.size(); ++flow) {
+        response.raise_count += ceilings_[flow] > previous[flow] ? 1 : 0;
+        response.drop_count += ceilings_[flow] < previous[flow] ? 1 : 0;
       }
-      if (ceilings != previous) response.settling_time = elapsed;
+      if (ceilings_ != previous) response.settling_time = elapsed;
     }
     return response;
   }
 
-  double get_busy_ratio() const { return channels[0].busy_ratio; }
+  double get_busy_ratio() const { return channels_[0].busy_ratio; }
 
   double interference = 0;
   double viewer_scale = 1;
@@ -59,34 +59,34 @@ class LayerControlTest : public StageTest {
     const bool is_new_segment = scheduler.now().time_since_epoch() % kSegmentDuration == 0s;
     std::array<double, kSenderCount + 1> airtimes{};
     airtimes.back() = interference;
-    for (std::size_t flow = 0; flow < ceilings.size(); ++flow) {
+    for (std::size_t flow = 0; flow < ceilings_.size(); ++flow) {
       const std::size_t sender = flow % kSenderCount;
       const FlowKey key{stream->id, FlowKind::pole, flow};
       const double bid = viewer_scale * static_cast<double>(4 + 2 * flow);
       measure_channel(sender);
       if (is_new_segment)
-        tables[sender].admit_request(key, stream, {.copy_count = 1, .bids = {bid, bid, bid, bid}});
-      if (flow < kSenderCount) tables[sender].advance_interval();
-      ceilings[flow] = tables[sender].find_flow(key)->get_grant().ceiling;
-      for (unsigned layer = 0; layer < ceilings[flow]; ++layer)
+        tables_[sender].admit_request(key, stream, {.copy_count = 1, .bids = {bid, bid, bid, bid}});
+      if (flow < kSenderCount) tables_[sender].advance_interval();
+      ceilings_[flow] = tables_[sender].find_flow(key)->get_grant().ceiling;
+      for (unsigned layer = 0; layer < ceilings_[flow]; ++layer)
         airtimes[sender] += compute_frame_rate(*stream, layer) * kFrameSeconds;
     }
-    window.push_back(airtimes);
-    if (window.size() > kWindowLength) window.pop_front();
+    window_.push_back(airtimes);
+    if (window_.size() > kWindowLength) window_.pop_front();
     run_blocked_for(SegmentRate::kInterval);
   }
 
   void measure_channel(std::size_t sender) {
-    ChannelState& channel = channels[sender] = {.neighbor_count = kSenderCount - 1};
+    ChannelState& channel = channels_[sender] = {.neighbor_count = kSenderCount - 1};
     channel.unicast.frame_seconds = channel.unicast.service_seconds = kFrameSeconds;
-    for (const auto& airtimes : window) {
+    for (const auto& airtimes : window_) {
       channel.busy_ratio +=
           std::min(std::accumulate(airtimes.begin(), airtimes.end(), 0.0), 0.97) / kWindowLength;
       channel.unicast.allocated_rate += airtimes[sender] / kFrameSeconds / kWindowLength;
     }
     for (std::size_t other = 0; other < kSenderCount; ++other) {
       if (other == sender) continue;
-      const AirtimeReport& report = tables[other].get_allocation().report;
+      const AirtimeReport& report = tables_[other].get_allocation().report;
       channel.neighbor_total.price += report.price;
       channel.neighbor_total.viewer_count += report.viewer_count;
       channel.neighbor_total.airtime_change += report.airtime_change;
@@ -94,13 +94,13 @@ class LayerControlTest : public StageTest {
     }
   }
 
-  SeededRandom random{get_test_seed()};
-  Environment seeded_environment{scheduler, random, storage, observer};
-  std::array<ChannelState, kSenderCount> channels;
-  std::deque<FlowTable> tables;
+  SeededRandom random_{get_test_seed()};
+  Environment seeded_environment_{scheduler, random_, storage, observer};
+  std::array<ChannelState, kSenderCount> channels_;
+  std::deque<FlowTable> tables_;
   /// By interval, the airtime of each sender and then of the interferer.
-  std::deque<std::array<double, kSenderCount + 1>> window;
-  Ceilings ceilings{};
+  std::deque<std::array<double, kSenderCount + 1>> window_;
+  Ceilings ceilings_{};
 };
 
 TEST_F(LayerControlTest, SteadyDemandCausesNoChange) {
