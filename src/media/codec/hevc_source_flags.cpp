@@ -9,10 +9,12 @@ namespace {
 /// Returns the payload of the first sequence parameter set, without emulation prevention bytes.
 Bytes read_sequence_parameters(ByteSpan stream) {
   constexpr std::array<std::uint8_t, 5> kStartCodeAndHeader{0, 0, 1, 0x42, 1};
+  const auto start = std::search(stream.begin(), stream.end(), kStartCodeAndHeader.begin(),
+                                 kStartCodeAndHeader.end());
+  if (start == stream.end()) return {};
   Bytes payload;
   unsigned zero_count = 0;
-  for (const std::uint8_t byte :
-       ByteSpan(std::ranges::search(stream, kStartCodeAndHeader).end(), stream.end())) {
+  for (const std::uint8_t byte : ByteSpan(start + kStartCodeAndHeader.size(), stream.end())) {
     if (zero_count < 2 || byte != 3) payload.push_back(byte);
     zero_count = byte == 0 ? zero_count + 1 : 0;
   }
