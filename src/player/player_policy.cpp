@@ -6,8 +6,8 @@ namespace {
 // journal/page-channel.md has the measurements behind these constants.
 constexpr Milliseconds kSegmentTime = 2000;
 /// A page is not told that its phone has moved to another pole, which resets the connection only
-/// when the page sends on it. So an idle page pings this often, which lets an announcement arrive
-/// within 5 s. A refused page pings half as often, because its pole has no airtime to spare.
+/// when the page sends on it. So an idle, paused or refused page pings this often, which lets an
+/// announcement arrive within 5 s.
 constexpr Milliseconds kIdlePingPeriod = 4000;
 /// A page that needs video pings when its buffer is down to what a reconnection takes, after a
 /// silence within these limits. A ping costs a tenth of a base layer's airtime, so on a pole that
@@ -199,8 +199,7 @@ bool PlayerPolicy::is_waiting_for_video() const {
 }
 
 Milliseconds PlayerPolicy::get_ping_time() const {
-  if (!is_waiting_for_video())
-    return get_max(heard_at_, sent_at_) + (is_refused_ ? 2 : 1) * kIdlePingPeriod;
+  if (!is_waiting_for_video()) return get_max(heard_at_, sent_at_) + kIdlePingPeriod;
   if (state_ == ViewerState::starting && start_at_ == kNever)
     return heard_at_ + clamp((heard_at_ - changed_at_) / 2, kStartSilence, kMaxSilence);
   const Milliseconds last_chance =

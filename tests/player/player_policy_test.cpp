@@ -60,6 +60,16 @@ TEST_F(PlayerPolicyTest, AnIdlePagePingsEveryFourSecondsAndSeldomNeedsAnAnswer) 
                                              TimedAction(17'000, Action::open_connection)));
 }
 
+TEST_F(PlayerPolicyTest, ARefusedPagePingsAsOftenAsAnIdleOne) {
+  open_connection();
+  policy.start_watching(now, kDefaultSegment);
+  run_until(now);
+  policy.on_message(now);
+  policy.on_refusal();
+  EXPECT_THAT(run_until(9000), ElementsAre(TimedAction(4000, Action::send_status),
+                                           TimedAction(8000, Action::send_status)));
+}
+
 TEST_F(PlayerPolicyTest, SendsNothingWhileSegmentsArriveOnTime) {
   start_playing(3);
   for (int segment = 3; segment < 30; ++segment) {

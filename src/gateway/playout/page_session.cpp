@@ -17,8 +17,9 @@ bool is_reachable(Node& node, NodeId destination) {
 
 PageSession::PageSession(PageService& service, PageLink& link, std::optional<cell::Client> client)
     : service_(service),
-      link_(link),
       client_(service.context_.cell != nullptr ? std::move(client) : std::nullopt),
+      link_(link, service.context_.environment.scheduler,
+            client_ ? service.context_.players.get_response_queue() : nullptr),
       message_budget_(kTuning.message_interval, kTuning.message_burst_count),
       pong_timer_(service.context_.environment.scheduler, [this] { send_pong(); }),
       tracker_(service.context_.environment.scheduler, service.context_.directory,
@@ -37,6 +38,8 @@ void PageSession::on_text(std::string_view text) {
     pusher_.reset();
     return link_.abort_connection();
   }
+  // The phone is awake, so this costs no further wake-up.
+  link_.flush_announcements();
   tracker_.on_message(*message);
   if (message->catalog_tag) catalog_tag_ = message->catalog_tag;
   const bool was_watching = pusher_.has_value();
@@ -78,18 +81,12 @@ void PageSession::send_pong() {
   if (!has_answered) link_.send_text(encode_pole_message(PongMessage{}));
 }
 
-void PageSession::queue_announcements() {
-  const auto send_announcements = [this](AccessCategory) {
-    link_.send_text(service_.encode_announcements());
-  };
-  ResponseQueue* queue = service_.context_.players.get_response_queue();
-  if (!client_) return send_announcements({});
-  // A segment in flight on this connection already counts in the window.
-  const auto get_outstanding_bytes = [this] {
-    return std::min<std::size_t>(link_.get_outstanding_bytes(), 1);
-  };
-  announcement_ = queue->add_response({service_.context_.environment.now() + kAnnouncementDelay,
-                                       send_announcements, get_outstanding_bytes});
+void PageSession::send_announcements(const std::shared_ptr<const std::string>& message) {
+  Duration max_delay = kTuning.max_announcement_wait;
+  // No segment will take the message along, so such pages are woken at different times.
+  if (!pusher_ || pusher_->is_inactive())
+    max_delay = service_.context_.environment.random.draw_duration(0s, max_delay);
+  link_.queue_announcements(message, max_delay);
 }
 
 bool PageSession::send_catalog() {
@@ -121,7 +118,8 @@ PageService::PageService(Node& node, PlayerService& players)
                  }
                }) {
   node.get_announcements().set_change_listener([this] {
-    for (PageSession& session : sessions_) session.queue_announcements();
+    const auto message = std::make_shared<const std::string>(encode_announcements());
+    for (PageSession& session : sessions_) session.send_announcements(message);
   });
 }
 

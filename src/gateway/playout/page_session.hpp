@@ -1,5 +1,6 @@
 #pragma once
 
+#include "gateway/playout/announcing_link.hpp"
 #include "gateway/playout/catalog_feed.hpp"
 #include "gateway/playout/segment_pusher.hpp"
 #include "gateway/playout/session_tracker.hpp"
@@ -24,13 +25,13 @@ class PageSession : public WaiterHook {
 
   void update_subscription(const PageMessage& message);
   void send_pong();
-  void queue_announcements();
+  void send_announcements(const std::shared_ptr<const std::string>& message);
   /// Returns true if it has sent a catalogue that the page lacked.
   bool send_catalog();
 
   PageService& service_;
-  PageLink& link_;
   std::optional<cell::Client> client_;
+  AnnouncingLink link_;
   TokenBucket message_budget_;
   /// Absent until the page's first message.
   std::optional<std::string> catalog_tag_;
@@ -39,7 +40,6 @@ class PageSession : public WaiterHook {
   /// When the page last sent a message that needs an answer.
   TimePoint asked_at_;
   Timer pong_timer_;
-  OperationHandle announcement_;
   std::optional<SegmentPusher> pusher_;
   SessionTracker tracker_;
 };

@@ -61,6 +61,9 @@ struct Tuning {
   Duration query_timeout = 4s;
   /// A page that is watching gets a changed catalogue at most this often.
   Duration catalog_period = 15s;
+  /// On a busy radio, an announcement waits this long for a page's next segment or ping, whose
+  /// wake-up it can share. It is a little more than the time between two segments.
+  Duration max_announcement_wait = 2200ms;
 
   // Admission.
 

@@ -1,0 +1,57 @@
+#include "gateway/playout/announcing_link.hpp"
+
+#include <utility>
+
+#include "gateway/playout/response_queue.hpp"
+
+namespace ridgecast::gateway {
+
+AnnouncingLink::AnnouncingLink(PageLink& link, Scheduler& scheduler, ResponseQueue* queue)
+    : link_(link), scheduler_(scheduler), queue_(queue), priority_timer_(scheduler, [this] {
+        if (pending_message_) add_queue_entry(kAnnouncementDelay);
+      }) {}
+
+void AnnouncingLink::queue_announcements(std::shared_ptr<const std::string> message,
+                                         Duration max_delay) {
+  if (std::exchange(pending_message_, std::move(message))) return;
+  if (queue_ == nullptr) return flush_announcements();
+  priority_timer_.start_after(max_delay);
+  add_queue_entry(kThumbnailDelay);
+}
+
+void AnnouncingLink::add_queue_entry(Duration delay) {
+  const auto write_message = [this](AccessCategory) {
+    link_.send_text(*std::exchange(pending_message_, nullptr));
+  };
+  // A segment in flight on this connection already counts in the window.
+  const auto get_outstanding_bytes = [this] {
+    return std::min<std::size_t>(link_.get_outstanding_bytes(), 1);
+  };
+  queue_entry_ =
+      queue_->add_response({scheduler_.now() + delay, write_message, get_outstanding_bytes});
+}
+
+void AnnouncingLink::flush_announcements() {
+  if (!pending_message_) return;
+  queue_entry_.reset();
+  link_.send_text(*std::exchange(pending_message_, nullptr));
+}
+
+void AnnouncingLink::send_text(const std::string& text) {
+  flush_announcements();
+  link_.send_text(text);
+}
+
+Result<> AnnouncingLink::send_init_segment(const StreamPtr& stream, bool is_sound_only) {
+  flush_announcements();
+  return link_.send_init_segment(stream, is_sound_only);
+}
+
+Result<SegmentMessage> AnnouncingLink::send_segment(SegmentMessage header,
+                                                    const PlayerResponse& response,
+                                                    bool is_sound_only) {
+  flush_announcements();
+  return link_.send_segment(header, response, is_sound_only);
+}
+
+}  // namespace ridgecast::gateway

@@ -1,0 +1,40 @@
+#pragma once
+
+#include "gateway/playout/page_link.hpp"
+
+namespace ridgecast::gateway {
+
+/// A PageLink that sends pending safety announcements ahead of any other message. They then share
+/// that message's wake-up of a dozing phone. A separate wake-up of every phone at once would freeze
+/// most viewers of a full pole (journal/safety-announcements.md).
+class AnnouncingLink final : public PageLink {
+ public:
+  /// `queue` is null if the page does not use the access radio. The arguments outlive this object.
+  AnnouncingLink(PageLink& link, Scheduler& scheduler, ResponseQueue* queue);
+
+  /// Replaces the pending `announcements` message. Unless another message takes it along, it is
+  /// sent as soon as the radio is idle, and after `max_delay` ahead of all waiting segments.
+  void queue_announcements(std::shared_ptr<const std::string> message, Duration max_delay);
+  /// Sends the pending message, if any.
+  void flush_announcements();
+
+  void send_text(const std::string& text) override;
+  Result<> send_init_segment(const StreamPtr& stream, bool is_sound_only) override;
+  Result<SegmentMessage> send_segment(SegmentMessage header, const PlayerResponse& response,
+                                      bool is_sound_only) override;
+  std::size_t get_outstanding_bytes() override { return link_.get_outstanding_bytes(); }
+  void abort_connection() override { link_.abort_connection(); }
+
+ private:
+  /// Replaces `queue_entry_` with one whose deadline is `delay` from now.
+  void add_queue_entry(Duration delay);
+
+  PageLink& link_;
+  Scheduler& scheduler_;
+  ResponseQueue* queue_;
+  std::shared_ptr<const std::string> pending_message_;
+  OperationHandle queue_entry_;
+  Timer priority_timer_;
+};
+
+}  // namespace ridgecast::gateway
