@@ -1,6 +1,5 @@
 #include "cell/cell.hpp"
 
-#include "base/dbg.hpp"  // DBGLINE
 #include "link/airtime.hpp"
 
 namespace ridgecast::cell {
@@ -88,7 +87,6 @@ void Cell::record_page(const Client& client, bool is_waiting) {
 }
 
 void Cell::offer_move(const Client& client) {
-  if (P(steer,1) == 0) return;
   Viewer* viewer = acquire_viewer(client);
   if (viewer == nullptr || !viewer->station) return;
   const TimePoint now = environment_.now();
@@ -106,7 +104,7 @@ void Cell::offer_move(const Client& client) {
 }
 
 void Cell::record_transfer(const Client& client, Duration elapsed, TransferState state) {
-  const bool is_slow = P(slow,1) > 0 && elapsed > kTuning.slow_transfer_time &&
+  const bool is_slow = elapsed > kTuning.slow_transfer_time &&
                        to_seconds(elapsed) > kTuning.slow_transfer_factor * mean_transfer_seconds_;
   if (state == TransferState::complete)
     mean_transfer_seconds_ = std::lerp(mean_transfer_seconds_, to_seconds(elapsed), 0.05);
@@ -127,7 +125,6 @@ void Cell::enforce_moves() {
 }
 
 bool Cell::try_turn_away(LinkAddress station, bool is_playing, double min_load) {
-  if (P(turn,1) == 0) return false;
   const TimePoint now = environment_.now();
   if (balancer_.compute_excess(get_load(), {is_playing, stations_.find_previous_pole(station)},
                                min_load, now) <= 0 ||
@@ -169,9 +166,7 @@ Viewer* Cell::acquire_viewer(const Client& client) {
 }
 
 double Cell::compute_load(double browser_byte_rate) {
-  const auto ap = face_.get_device().get_access_point_id();
-  const double m = P(lm,1) * (1 + P(co,0) * (ap ? std::min<double>(balancer_.count_cochannel(*ap, environment_.now()), 1) : 0));
-  return m * browser_byte_rate / kVideoBytesPerFrame * face_.get_channel().tcp_frame_seconds +
+  return browser_byte_rate / kVideoBytesPerFrame * face_.get_channel().tcp_frame_seconds +
          kTuning.node_airtime_factor * node_airtime_;
 }
 
@@ -204,12 +199,6 @@ Bytes Cell::create_report() {
   if (!access_point) return {};
   const TimePoint now = environment_.now();
   const CellReport report{*access_point, get_load(), stations_.take_report_entries(now)};
-  { auto& turn = face_.get_estimator().turn; const auto partner = balancer_.find_partner(*access_point, now);
-    if (P(turns,0) > 0 && partner && std::min(partner->second, report.load.potential) > P(minl,0.8)) {
-      const Duration period = from_seconds(0.1024 * P(turns,0));
-      turn = {TimePoint{} + (partner->first < access_point->address ? period / 2 : 0s), period, 0.5};
-    } }
-  TR("L %.1f %d %.2f %.2f %zu %.0f %d node %.2f\n", to_seconds(now.time_since_epoch()), (int)(uint64_t)access_point->address, report.load.current, report.load.potential, count_browsers(), 1 / (compute_load(38500)-compute_load(0)), is_late(), compute_load(0));  // DBGLINE
   const bool is_useful = !report.stations.empty() || balancer_.is_load_needed(report.load, now);
   return is_useful ? encode_cell_report(report) : Bytes();
 }

@@ -41,8 +41,6 @@ class CellBalancer {
   /// phone can be expected to take. It is not positive if there is no such pole.
   double compute_excess(CellLoad load, MoveSubject phone, double min_load, TimePoint now) const;
 
-  int count_cochannel(AccessPointId own, TimePoint now) const { return std::ranges::count_if(neighbors_, [&](const auto& i) { return now < i.second.expiry && i.second.access_point.channel_id == own.channel_id && i.second.load.potential > 0.2; }); }
-  std::optional<std::pair<LinkAddress, double>> find_partner(AccessPointId own, TimePoint now) const { std::optional<std::pair<LinkAddress, double>> best; for (const auto& [a, n] : neighbors_) if (now < n.expiry && n.access_point.channel_id == own.channel_id && n.load.potential > (best ? best->second : 0)) best = {a, n.load.potential}; return best; }
  private:
   struct NeighborCell {
     AccessPointId access_point;

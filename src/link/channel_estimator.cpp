@@ -79,7 +79,7 @@ const ChannelState& ChannelEstimator::get_state(const LinkProperties& link, Time
   }
   const double prior_seconds = std::max(kLinkTuning.tcp_prior_seconds - tcp_seconds_, 0.0);
   state_.tcp_frame_seconds = (tcp_seconds_ + prior_seconds) /
-                             (tcp_frame_count_ + prior_seconds * (turn.share < 1 ? turn.share * P(eff,0.7) : 1) / compute_tcp_seconds(link));
+                             (tcp_frame_count_ + prior_seconds / compute_tcp_seconds(link));
   sum_reports(now);
   if (!window_.empty() && now < window_.back().time + kLinkTuning.window_step) return state_;
 

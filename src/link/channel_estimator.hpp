@@ -1,6 +1,4 @@
 #pragma once
-#include "base/dbg.hpp"
-#include "link/channel_turns.hpp"
 
 #include <boost/circular_buffer.hpp>
 #include <boost/container/flat_map.hpp>
@@ -59,7 +57,6 @@ class ChannelEstimator {
   void record_pause_time(Duration total) { totals_.pause_seconds = to_seconds(total); }
 
   /// Returns zero unless broadcasts have been seen to wait for DTIM beacons.
-  ChannelTurn turn;
   Duration get_beacon_period() const { return depths_.beacon_period; }
   const StationMonitor& get_stations() const { return stations_; }
   /// The result can be 100 ms old.

@@ -165,15 +165,6 @@ TrafficSource* Face::select_source() {
   for (auto source = sources_.begin(); source != sources_.end(); ++source) {
     const std::optional<Priority> priority = (*source)->select_batch();
     if (!priority) continue;
-    if (*source != &control_outbox_ && *source != &lossy_outbox_ && estimator_.turn.share < 1) {
-      const TimePoint now = environment_.now();
-      Duration wait = P(gu,1) > 0 ? estimator_.turn.compute_wait(now, 0s, 10ms) : 0s;
-      if (const auto beacon = device_.get_beacon_schedule(); beacon && (*source)->is_broadcast()) {
-        const Duration next = beacon->period - (now - beacon->last_beacon) % beacon->period;
-        wait = estimator_.turn.compute_wait(now, next, next + from_seconds(P(btail,0.0))) > 0s ? next + 1ms : 0s;
-      }
-      if (wait > 0s) { schedule_poll(now + wait); continue; }
-    }
     if (!has_room(choose_category(*priority), (*source)->is_broadcast())) {
       if (!(*source)->is_broadcast())
         blocked_priority = std::min(*priority, blocked_priority.value_or(*priority));

@@ -110,8 +110,7 @@ void ResponseQueue::start_responses() {
     if (entry.outstanding_bytes > 0) count_response(entry);
   }
   report_delivery();
-  const bool is_turn = estimator_.turn.compute_wait(now, from_seconds(P(lead,0.02)), from_seconds(P(tail,0.12))) == 0s;
-  while (!waiting_.empty() && is_turn) {
+  while (!waiting_.empty()) {
     Entry& entry = *waiting_.begin();
     const double max_share = compute_window_share(entry.response.deadline - now);
     const bool is_best_effort =
@@ -127,7 +126,7 @@ void ResponseQueue::start_responses() {
     if (entry.outstanding_bytes > 0) count_response(entry);
   }
   // A window of short messages does not saturate the radio.
-  const bool is_full = !waiting_.empty() && (counted_bytes >= window_bytes * 3 / 4 || (!is_turn && backlog_start_));
+  const bool is_full = !waiting_.empty() && counted_bytes >= window_bytes * 3 / 4;
   backlog_start_ = is_full ? std::optional(backlog_start_.value_or(now)) : std::nullopt;
   if (!waiting_.empty()) {
     timer_.start_after(kTuning.socket_poll_period);
