@@ -67,7 +67,31 @@ On narrow-channels base layers alone keep hidden poles busy. No design reached t
 | no steering, and the load counted 2.2 times | 0.496 | 0.786 |
 
 Fewer viewers hardly help, because all poles receive a feed's segment at the same moment and then send in bursts that overlap. In the last row most bad
-admitted sessions are nodes', whose broadcasts have no RTS/CTS and who are never moved. What is left to try is turns between the poles of one channel.
+admitted sessions are nodes', whose broadcasts have no RTS/CTS and who are never moved.
+
+The damage is in three pairs of poles, 79 to 84 m apart. There 45% of the pole's unicasts collide, against 10% elsewhere, and the nodes' requests for repair
+take a quarter of the channel. Nodes at the other poles are 98% good. Later designs, on a commit whose starting point was lower:
+
+| 56 s of narrow-channels | good | admitted good |
+| --- | --- | --- |
+| before | 0.538 | 0.633 |
+| no moves of any kind | 0.617 | 0.747 |
+| that, with turns of 205, 307 or 410 ms between the poles of a pair, on a perfect common clock | 0.56 to 0.57 | 0.70 to 0.71 |
+| that, with no turns, and six times the load wherever a neighbour has the same channel | 0.622 | 0.877 |
+| the same with base layers alone | 0.700 | 0.944 |
+| no browsers at all, but one for each pole | 0.455 | 0.947 |
+| reporting a higher load while phones starve, so that none are sent there | 0.623 | 0.740 |
+| adding the neighbours' load on the same channel, in proportion to the starvation | 0.663 | 0.832 |
+| adding twice that load, by the cube of the starvation | 0.667 | 0.839 |
+| three times, leaving out what the neighbour has itself added (kept) | 0.679 | 0.818 |
+
+- Turns ("Prototype turns between hidden poles on one channel") schedule only the poles. The collisions stayed at 44%, because the phones of both cells go on
+  transmitting, and the longer waits made nodes ask more often.
+- Every rule that acts without evidence harms sites whose backbone reaches distant poles on the same channel. With a backbone range of 170 m, 60 s of main-stage
+  fell from 0.995 to 0.968 with the linear rule, and has 0.991 with the cube. Reporting starvation with no neighbour on the channel took main-stage to 0.81.
+- While neighbours counted each other's additions, the loads fed back, and harsh-radio refused viewers at a third of its capacity (0.963 to 0.998 on four seeds).
+  Now it has 0.987 to 1.000 on six. Pricing enhancement layers by the number of neighbours on the channel, before any phone starves, changed nothing.
+- The evidence takes a few seconds, in which a pole admits 40 browsers where 20 fit. Those, and the nodes beside them, are most of what remains.
 
 ## A pole that is exactly full
 

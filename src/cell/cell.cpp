@@ -167,7 +167,7 @@ Viewer* Cell::acquire_viewer(const Client& client) {
 
 double Cell::compute_load(double browser_byte_rate) {
   return browser_byte_rate / kVideoBytesPerFrame * face_.get_channel().tcp_frame_seconds +
-         kTuning.node_airtime_factor * node_airtime_;
+         kTuning.node_airtime_factor * node_airtime_ + shared_load_;
 }
 
 void Cell::on_station_event(const StationEvent& event) {
@@ -198,7 +198,10 @@ Bytes Cell::create_report() {
   const std::optional<AccessPointId> access_point = face_.get_device().get_access_point_id();
   if (!access_point) return {};
   const TimePoint now = environment_.now();
-  const CellReport report{*access_point, get_load(), stations_.take_report_entries(now)};
+  shared_load_ = balancer_.compute_shared_load(access_point->channel_id,
+                                               face_.get_estimator().get_starvation(), now);
+  const CellReport report{*access_point, get_load(), stations_.take_report_entries(now),
+                          shared_load_};
   const bool is_useful = !report.stations.empty() || balancer_.is_load_needed(report.load, now);
   return is_useful ? encode_cell_report(report) : Bytes();
 }

@@ -86,6 +86,8 @@ class Cell {
   StationLedger stations_;
   CellBalancer balancer_;
   double node_airtime_ = 0;
+  /// What hidden poles on this channel add to the load.
+  double shared_load_ = 0;
   double file_byte_rate_ = 0;
   double mean_transfer_seconds_ = 0;
   TimePoint late_until_ = TimePoint::min();

@@ -26,7 +26,8 @@ void CellBalancer::record_report(const CellReport& report, std::size_t departure
   NeighborCell& neighbor = neighbors_[address];
   neighbor = {report.access_point, report.load, now + kTuning.report_timeout,
               std::clamp(neighbor.overlap + kUnknownOverlap * static_cast<double>(departure_count),
-                         kUnknownOverlap, 1.0)};
+                         kUnknownOverlap, 1.0),
+              std::clamp(report.load.current - report.shared_load, 0.0, 1.0)};
 }
 
 bool CellBalancer::is_load_needed(CellLoad load, TimePoint now) const {
@@ -40,6 +41,18 @@ bool CellBalancer::has_neighbor_on_channel(std::uint16_t channel_id) const {
   return std::ranges::any_of(neighbors_, [&](const auto& item) {
     return item.second.access_point.channel_id == channel_id;
   });
+}
+
+double CellBalancer::compute_shared_load(std::uint16_t channel_id, double starvation,
+                                         TimePoint now) const {
+  double busy_ratio = 0;
+  for (const auto& [address, neighbor] : neighbors_) {
+    if (now < neighbor.expiry && neighbor.access_point.channel_id == channel_id)
+      busy_ratio += neighbor.busy_ratio;
+  }
+  // As in pure ALOHA, a hidden pole costs twice its airtime, and its phones and retries add half of
+  // that. Weak signals starve a few phones too, so the first ones count for little.
+  return 3 * busy_ratio * std::pow(starvation, 3);
 }
 
 Move CellBalancer::choose_move(CellLoad load, MoveSubject phone, Random& random,

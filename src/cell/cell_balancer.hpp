@@ -40,6 +40,9 @@ class CellBalancer {
   /// Returns by how much this pole is fuller than both `min_load` and the pole that a disassociated
   /// phone can be expected to take. It is not positive if there is no such pole.
   double compute_excess(CellLoad load, MoveSubject phone, double min_load, TimePoint now) const;
+  /// Returns the load that the neighbours on `channel_id` add to this pole's. A pole knows no
+  /// distances, so they count only as far as `starvation`, from 0 to 1, shows that they interfere.
+  double compute_shared_load(std::uint16_t channel_id, double starvation, TimePoint now) const;
 
  private:
   struct NeighborCell {
@@ -49,6 +52,8 @@ class CellBalancer {
     /// Grows with the phones that have moved there. A pole knows no positions, so this is its only
     /// evidence of whose coverage overlaps its own.
     double overlap = 0;
+    /// The share of the time in which its base layers occupy its channel.
+    double busy_ratio = 0;
   };
 
   std::map<LinkAddress, NeighborCell> neighbors_;

@@ -28,6 +28,8 @@ struct CellReport {
   CellLoad load;
   /// Those that have just associated or been admitted, and some of the other admitted ones in turn.
   std::vector<Station> stations;
+  /// The part of `load` that stands for other poles on the channel.
+  double shared_load = 0;
 };
 
 Bytes encode_cell_report(const CellReport& report);

@@ -56,6 +56,10 @@ double ChannelEstimator::compute_hidden_load() const {
   return std::max(starvation_sum_ - get_hidden_load_threshold(), 0.0);
 }
 
+double ChannelEstimator::get_starvation() const {
+  return compute_hidden_load() / kLinkTuning.max_hidden_load;
+}
+
 void ChannelEstimator::add_report(LinkAddress neighbor, const AirtimeReport& report,
                                   TimePoint now) {
   reports_[neighbor] = {report, now + kLinkTuning.report_lifetime};

@@ -49,6 +49,8 @@ class ChannelEstimator {
   /// Returns true if a neighbour's report or the rate of starved phones shows that another pole
   /// uses this channel.
   bool is_channel_shared() const { return has_cochannel_neighbor_ || compute_hidden_load() > 0; }
+  /// Returns 0 if no station has starved lately, and 1 if they do all the time.
+  double get_starvation() const;
   /// Counts the time for which a wire has been receiving. It has no busy time.
   void record_reception_time(double seconds) { totals_.reception_seconds += seconds; }
   void set_contender_count(double count) { state_.contender_count = count; }
