@@ -41,7 +41,6 @@ class LiveStart {
   std::int64_t choose_segment(TimePoint now) const;
   /// Returns when to play `segment`, for a viewer who has waited since `requested_at`.
   StartWindow choose_window(std::int64_t segment, TimePoint requested_at, Random& random) const;
-  Duration get_target_lag() const { return target_lag_; }
 
  private:
   /// The publication time of segment 0.

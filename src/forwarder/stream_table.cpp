@@ -16,19 +16,29 @@ std::optional<TimePoint> StreamState::estimate_publication_time(SegmentNumber se
 void StreamState::record_request(SegmentNumber segment, Duration expected_time, TimePoint now) {
   path.transit_time =
       std::max(path.transit_time, std::min(expected_time, LivePath::kMaxTransitTime));
-  if (now - last_requested_at > kTransportTuning.max_request_gap) path.first_segment = kAnySegment;
+  // A pole that has fetched only a thumbnail's segment is not carrying the feed.
+  const bool is_behind = estimate_publication_time(last_requested_segment).value_or(now) <
+                         now - kTransportTuning.max_request_age;
+  if (now - last_requested_at > kTransportTuning.max_request_gap ||
+      (is_behind && segment == kAnySegment))
+    path.first_segment = kAnySegment;
   if (segment == kAnySegment ||
       estimate_publication_time(segment).value_or(now) < now - kTransportTuning.max_request_gap)
     return;
   path.first_segment = std::min(path.first_segment, segment);
+  last_requested_segment = std::max(last_requested_segment, segment);
   last_requested_at = now;
 }
 
 void StreamState::record_arrival(SegmentNumber segment, TimePoint needed_at, TimePoint now) {
   const auto published_at = estimate_publication_time(segment);
   if (!published_at) return;
+  // A path this slow hardly catches up, so even a segment that was requested late shows its lag.
+  if (path.has_long_bursts && path.transit_time >= LivePath::kMaxTransitTime &&
+      segment >= edge->segment)
+    needed_at = {};
   // The upper bound rises gradually, so that one outage does not pass for the path's transit time.
-  const Duration max_time = std::clamp(path.transit_time + kSegmentDuration / 2,
+  const Duration max_time = std::clamp(path.transit_time + kSegmentDuration,
                                        LivePath::kMaxTransitTime, path.get_max_transit_time());
   path.transit_time = std::min(
       std::max(now - std::max(*published_at, needed_at), path.transit_time * 3 / 4), max_time);

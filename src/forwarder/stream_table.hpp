@@ -55,6 +55,7 @@ struct StreamState {
   LivePath path;
   LivePath pole_path;
   TimePoint last_requested_at;
+  SegmentNumber last_requested_segment = 0;
   Burst burst;
   /// The ceiling that an upstream neighbour last reported.
   std::uint8_t ceiling = kMaxLayerCount;

@@ -189,6 +189,8 @@ struct TransportTuning {
   Duration max_edge_age = kSegmentDuration + 1s;
   /// After this long without a request, a feed's path counts as new again.
   Duration max_request_gap = 10s;
+  /// Nor is it while the newest segment that it has requested is older than this.
+  Duration max_request_age = 6s;
 };
 
 inline constexpr TransportTuning kTransportTuning;

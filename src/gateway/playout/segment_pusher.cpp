@@ -183,14 +183,17 @@ void SegmentPusher::on_live_edge(const Result<SegmentNumber>& edge) {
   if (const LivePath path = context_.transport.get_live_path(stream_->id);
       !is_fast_path(path) && !has_sent_segment_) {
     // The page needs the same lag as a node, and the path may have no room for older segments.
-    const LiveStart live_start(0, *live_origin_ + kSegmentDuration, path);
-    if (live_start.get_target_lag() + kSegmentDuration > kTuning.max_delay) {
-      retain_lag(live_start.get_target_lag() + kSegmentDuration / 2);
-      start = 0;
-    }
-    start = std::clamp<std::int64_t>(live_start.choose_segment(now()), start,
-                                     *edge + (is_slow_path(path) ? 1 : 0));
+    // `live_origin_` stops soon after the newest segment, which a slow path delivers much later.
+    const TimePoint published_at =
+        context_.transport.estimate_publication_time({stream_->id, *edge})
+            .value_or(*live_origin_ + (*edge + 1) * kSegmentDuration);
+    const LiveStart live_start(*edge, published_at, path);
+    const bool is_slow = is_slow_path(path);
+    start = std::clamp<std::int64_t>(live_start.choose_segment(now()), is_slow ? 0 : start,
+                                     *edge + (is_slow ? 1 : 0));
     start_window_ = live_start.choose_window(start, buffer_end_, context_.environment.random);
+    retain_lag(std::max(start_window_->earliest, start_window_->latest) - published_at -
+               (std::int64_t{start} - *edge) * kSegmentDuration);
   }
   if (next_segment_ && start <= *next_segment_) return;
   is_jump_ = has_sent_segment_;
