@@ -74,7 +74,7 @@ void LinkCostEstimator::update_cost() {
   const double loss_exponent = std::min(1 + frame_airtime_us_ / (kTuning.slow_frame_airtime / 1us),
                                         kTuning.max_loss_exponent);
   // The load of a slow link is mostly that of the stream itself, and would follow it to any other.
-  const double speed = std::min((kTuning.slow_frame_airtime / 1us) / frame_airtime_us_, 1.0);
+  const double speed = std::min((kTuning.slow_frame_airtime / 2us) / frame_airtime_us_, 1.0);
   const double load_factor = std::pow(load_factor_, speed * speed);
   const double loaded_cost = frame_airtime_us_ * nominal *
                              std::pow(measured / nominal, loss_exponent) * get_penalty_factor() *
