@@ -100,6 +100,9 @@ void AirtimeController::set_prices(AirtimeReport& report) {
   load_ = std::max(busy_ratio, compute_utilization(rates, false) * tuning_.target_load /
                                    tuning_.max_utilization) +
           compute_pause_load();
+  // Heavy base layers need idle time to get past senders that no pause reaches.
+  if (channel_.neighbor_count > 0)
+    load_ += std::max(channel_.compute_base_airtime() - 2 * tuning_.heavy_base_airtime, 0.0);
   // The price is proportional to the viewers nearby, so the load settles at the same point for any
   // audience. It has no state that could wind up.
   const double reported_count =

@@ -52,7 +52,7 @@ struct Tuning {
   /// Transfers take more while the load is below this value, where they delay nothing.
   double transfer_load = 0.4;
   /// Base layers that take more of a shared channel need its idle time to get past hidden senders.
-  /// At twice this airtime, transfers all but stop.
+  /// At twice this airtime, transfers all but stop, and any more counts twice in the load.
   double heavy_base_airtime = 0.15;
 
   /// A layer is dropped once it has been unpaid for this long, and up to a segment duration more. A
