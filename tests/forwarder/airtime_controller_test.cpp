@@ -67,6 +67,17 @@ TEST_F(AirtimeControllerTest, LayerIsKeptAtALoadAtWhichItWouldNotBeAdded) {
   EXPECT_THAT(compute_ceilings(), ElementsAre(3));
 }
 
+TEST_F(AirtimeControllerTest, HeavyBaseLayersNearbyRaiseThePriceAtTheSameBusyRatio) {
+  channel.neighbor_count = 2;
+  channel.busy_ratio = 0.7;
+  add_demand(10);
+  const double price = compute_allocation().report.price;
+  channel.neighbor_total.base_airtime = 0.25;
+  EXPECT_DOUBLE_EQ(compute_allocation().report.price, price);
+  channel.neighbor_total.base_airtime = 0.6;
+  EXPECT_GT(compute_allocation().report.price, 4 * price);
+}
+
 TEST_F(AirtimeControllerTest, LayerInAFullQueueYieldsOnlyToOneWorthSeveralTimesAsMuch) {
   channel.busy_ratio = 0.5;
   channel.unicast.service_seconds = 2.2e-3;
