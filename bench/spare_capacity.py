@@ -33,7 +33,9 @@ def measure_site(runner: Runner, options: argparse.Namespace, seed: int) -> dict
     summaries = {}
     for percent in options.percentages:
         scenario = write_scenario(options, seed, percent, capacity_kbps // (100 + percent))
-        summaries[percent] = runner.execute_run(Run(scenario, "ridgecast", seed))
+        summaries[percent] = runner.execute_run(
+            Run(scenario, "ridgecast", seed, client=options.client)
+        )
     return summaries
 
 
@@ -53,6 +55,7 @@ def main() -> None:
     parser.add_argument("--first-seed", type=int, default=1)
     parser.add_argument("--count", type=int, default=60)
     parser.add_argument("--percentages", type=int, nargs="+", default=[CALIBRATED_PERCENT])
+    parser.add_argument("--client", choices=["browser", "node"], default="browser")
     add_runner_arguments(parser, "out/spare-capacity")
     options = parser.parse_args()
     options.output.mkdir(parents=True, exist_ok=True)
