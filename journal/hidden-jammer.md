@@ -20,4 +20,10 @@ The opposite direction carries 12.1. `compute_hidden_jam_factor` now charges tha
 The site's limit falls only to 400 kbps, so it still passes the screening of `bench/site_sweep.py`, which needs 390. The roofline counts neither collisions
 among poles nor the retry limit.
 
-**Open.** With no routing penalty for saturated links, one run had 0.90 good sessions, against 0.82 with it on a slightly later commit.
+**Second correction.** The idle wait before each of the jammer's bursts takes 2.1% of the time, which is 8% of what the jam leaves. Counting it lowers the
+limit to 366 kbps, so the screening now rejects the site. That is still 14% above the 320 kbps of video that raw frames carry with 100 retries.
+Counting hidden poles as further jammers changed nothing: the binding limit is the 50 hops that share the free quarter of the time.
+
+**What remains.** On seeds 51, 52 and 53 the site has 0.85, 0.81 and 0.83 good sessions, and 0.99, 0.79 and 0.95 with base layers alone. On seed 51, enhancement
+layers stop 5 s after the jam begins, and the stalls come 5 to 12 s later. The jammed field then sends 190 to 350 ms of data a second, and 80 to 160 ms of requests and control.
+Dropping the routing penalty where base layers take 30% of the channel made no difference beyond the noise between seeds (0.68 to 0.90, against 0.82 to 0.93).
