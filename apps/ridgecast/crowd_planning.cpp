@@ -13,10 +13,13 @@ constexpr const char* kSuggestedSurveyFile = "plan-suggested.csv";
 
 std::string format_design(const planner::Design& design) {
   const provision::ChannelPlan& channels = design.plan.channels;
-  return fmt::format("{} poles, backbone {} x {} MHz, access {} x {} MHz", design.plan.poles.size(),
-                     channels.backbone_channels.size(), channels.backbone_channels[0].width_mhz,
-                     channels.list_active_access_channels().size(),
-                     channels.access_channels[0].width_mhz);
+  const std::vector<provision::LegalChannel> access = channels.list_active_access_channels();
+  const auto count_2ghz = std::ranges::count_if(access, &WifiChannel::is_2ghz);
+  return fmt::format("{} poles, backbone {} x {} MHz, access {} x {} MHz{}",
+                     design.plan.poles.size(), channels.backbone_channels.size(),
+                     channels.backbone_channels[0].width_mhz, std::ssize(access) - count_2ghz,
+                     access[0].width_mhz,
+                     count_2ghz > 0 ? fmt::format(" + {} at 2.4 GHz", count_2ghz) : "");
 }
 
 /// Returns the arguments of `ridgecast` that adopt `design`.

@@ -65,6 +65,17 @@ std::string format_channels(const std::vector<provision::LegalChannel>& channels
   return fmt::format("{}({} MHz, {} Mbit/s)", text, channels[0].width_mhz, mbps);
 }
 
+std::string format_access_channels(const provision::ChannelPlan& plan) {
+  std::map<int, std::vector<provision::LegalChannel>, std::greater<>> channels_by_width;
+  for (const provision::LegalChannel& channel : plan.list_active_access_channels())
+    channels_by_width[channel.width_mhz].push_back(channel);
+  std::vector<std::string> parts;
+  parts.reserve(channels_by_width.size());
+  for (const auto& [width_mhz, channels] : channels_by_width)
+    parts.push_back(format_channels(channels, get_access_mbps(channels[0])));
+  return fmt::to_string(fmt::join(parts, ", "));
+}
+
 std::string format_wifi_plan(const provision::WifiPlan& plan,
                              const std::filesystem::path& scenario_path) {
   const provision::ChannelPlan& channels = plan.channels;
@@ -73,8 +84,7 @@ std::string format_wifi_plan(const provision::WifiPlan& plan,
        {"player", plan.player_url},
        {"backbone channel",
         format_channels(channels.backbone_channels, channels.get_backbone_mbps())},
-       {"access channels",
-        format_channels(channels.list_active_access_channels(), channels.get_access_mbps())},
+       {"access channels", format_access_channels(channels)},
        {"", "* listens for radar for 1 minute at each start, ** for 10 minutes"},
        {"backbone power",
         fmt::format("{} dBm; peers down to {} dBm, about {:.0f} m; interferes to about {:.0f} m",

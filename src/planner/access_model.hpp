@@ -6,14 +6,20 @@
 
 namespace ridgecast::planner {
 
+struct AccessChannel {
+  /// The base-layer viewers that fill the channel.
+  double viewer_count = 0;
+  /// It has twice AccessLimits::interference_range_m.
+  bool is_2ghz = false;
+
+  /// Bluetooth and hotspots also use 2.4 GHz, so a pole moves there only to avoid more load.
+  double get_foreign_utilization() const { return is_2ghz ? 0.1 : 0; }
+};
+
 struct AccessLimits {
-  std::size_t channel_count = 1;
-  /// The base-layer viewers that fill one channel.
-  double channel_viewer_count = 0;
+  std::vector<AccessChannel> channels;
   double range_m = 0;
   double interference_range_m = 0;
-  /// The last this many channels are at 2.4 GHz, and have twice `interference_range_m`.
-  std::size_t channel_count_2ghz = 0;
 };
 
 struct ViewerCluster {
@@ -21,29 +27,40 @@ struct ViewerCluster {
   double viewer_count = 0;
 };
 
-/// A fluid model of the access radios, fast enough to search with. It proposes plans, and the
-/// simulator judges them. See journal/crowd-planner.md.
+/// A fluid model of the access radios, fast enough to search with. It rates plans, and the
+/// simulator judges the best of them. See journal/crowd-planner.md.
 ///
 /// A pole's *utilization* is its own viewers plus those of the poles that share its channel,
-/// weighted by distance, over `channel_viewer_count`. Viewers spread over the poles in their range.
+/// weighted by distance, over the channel's `viewer_count`. Viewers prefer near and idle poles.
 class AccessModel {
  public:
-  /// Chooses the channels.
-  AccessModel(const std::vector<SurveyPoint>& poles, std::vector<ViewerCluster> clusters,
-              AccessLimits limits);
+  AccessModel(std::vector<ViewerCluster> clusters, AccessLimits limits);
 
+  /// These three leave the loads as they are, until balance_viewers().
+  void add_pole(SurveyPoint position, std::size_t channel);
+  void move_pole(std::size_t pole, SurveyPoint position);
+  void set_channel(std::size_t pole, std::size_t channel) { channels_[pole] = channel; }
+
+  /// Takes `step_count` steps from the present loads towards the equilibrium of steering.
+  void balance_viewers(int step_count);
+  /// The viewers of each pole. Setting earlier ones undoes balance_viewers().
+  const std::vector<double>& get_loads() const { return loads_; }
+  void set_loads(const std::vector<double>& loads) { loads_ = loads; }
+
+  /// Multiplies the `viewer_count` of every channel by `factor`.
+  void scale_capacity(double factor);
+
+  const AccessLimits& get_limits() const { return limits_; }
   const std::vector<SurveyPoint>& get_poles() const { return poles_; }
   const std::vector<std::size_t>& get_channels() const { return channels_; }
-  /// Returns the share of the viewers in range of a pole whose base layers fit.
-  double estimate_served_ratio() const;
-  /// Returns the mean over all viewers.
-  double compute_mean_utilization() const;
-  /// Lowers `channel_viewer_count` until estimate_served_ratio() is at most `served_ratio`, or by
-  /// half at most.
-  void calibrate_capacity(double served_ratio);
-  /// Appends the pole that serves the most additional viewers, and retunes the others around it.
-  /// Returns false, and changes nothing, if no position is worth a pole.
-  bool add_best_pole();
+  double compute_utilization(std::size_t pole) const;
+  /// Returns, for each channel, the viewers of the other poles that `pole` would share it with.
+  std::vector<double> sum_channel_loads(std::size_t pole) const;
+  /// The cost that the searches minimize: the viewers near or above the capacity of their channel.
+  double estimate_bad_count(std::size_t pole) const;
+  double estimate_bad_count() const;
+  /// Returns the share of the viewers in range of a pole whose base layers do not fit.
+  double estimate_overload_ratio() const;
 
  private:
   struct Coupling {
@@ -52,40 +69,23 @@ class AccessModel {
     double weight_5ghz = 0;
     double weight_2ghz = 0;
   };
-  struct Share {
+  struct Preference {
     std::size_t pole = 0;
-    double viewer_count = 0;
-  };
-  struct PoleCandidate {
-    double score = 0;
-    SurveyPoint position;
-    std::size_t channel = 0;
+    /// Falls with the distance from the cluster.
+    double weight = 0;
   };
 
-  bool is_2ghz(std::size_t channel) const {
-    return channel + limits_.channel_count_2ghz >= limits_.channel_count;
-  }
-  double get_weight(const Coupling& coupling) const {
-    return is_2ghz(channels_[coupling.pole]) ? coupling.weight_2ghz : coupling.weight_5ghz;
-  }
-  void add_pole(SurveyPoint position, std::size_t channel);
-  std::vector<Coupling> list_couplings(SurveyPoint position) const;
-  /// Returns the weighted viewers of `couplings` on each channel.
-  std::vector<double> sum_channel_loads(const std::vector<Coupling>& couplings) const;
-  double compute_utilization(std::size_t pole) const;
-  /// Moves viewers towards the least utilized pole in their range.
-  void balance_viewers();
-  /// Simulated annealing of the sum of all viewers' utilizations, from `start_temperature`.
-  void anneal_channels(double start_temperature, int sweep_count);
-  std::vector<PoleCandidate> list_pole_candidates() const;
+  double compute_coupled_load(const Coupling& coupling) const;
+  /// Enters `pole` into `couplings_` and `preferences_`.
+  void link_pole(std::size_t pole);
 
-  std::vector<SurveyPoint> poles_;
   std::vector<ViewerCluster> clusters_;
   AccessLimits limits_;
+  std::vector<SurveyPoint> poles_;
   std::vector<std::size_t> channels_;
-  std::vector<double> loads_;                     ///< Viewers, by pole.
-  std::vector<std::vector<Coupling>> couplings_;  ///< By pole.
-  std::vector<std::vector<Share>> shares_;        ///< By cluster, nearest pole first.
+  std::vector<double> loads_;
+  std::vector<std::vector<Coupling>> couplings_;      ///< By pole.
+  std::vector<std::vector<Preference>> preferences_;  ///< By cluster: the poles in range.
 };
 
 }  // namespace ridgecast::planner

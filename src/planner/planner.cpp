@@ -2,9 +2,9 @@
 
 #include <fmt/format.h>
 
-#include <set>
+#include <limits>
 
-#include "planner/access_model.hpp"
+#include "planner/access_search.hpp"
 
 namespace ridgecast::planner {
 namespace {
@@ -14,11 +14,21 @@ using testbed::SitePlan;
 
 /// A suggestion must gain more than two seeds differ by, or reach the target.
 constexpr double kMinSuggestedGain = 0.01;
-/// A plan that passes by less than this may fail on another seed, so other widths are tried too.
+/// A plan that passes by less than this may fail on another seed, so other plans are tried too.
 constexpr double kSeedMargin = 0.005;
-/// The base-layer airtime at which sessions begin to fail: 1 Mbit/s of link rate carries this many.
-constexpr double kBaseKbpsPerMbps = 320;
-constexpr std::size_t kFirstAddedPoleCount = 5;
+/// A full access channel carries base layers at this share of its link rate, in series with
+/// overheads that would limit an infinitely fast link to `kOverheadLimitMbps`.
+constexpr double kPayloadRatio = 0.63;
+constexpr double kOverheadLimitMbps = 189;
+/// Plans whose bad counts in the model differ by less than this factor are rated as equal.
+constexpr double kEqualRatingFactor = 1.03;
+/// An overloaded plan is not simulated if a simulated one, with as wide a backbone, is rated this
+/// much better.
+constexpr double kDominatedRatingFactor = 1.2;
+/// Each viewer that does not fit makes about this many sessions bad.
+constexpr double kBadSessionsPerExcessViewer = 2;
+/// The number of added poles doubles, until it grows by this many.
+constexpr std::size_t kMaxPoleStepCount = 4;
 constexpr double kClusterSizeMetres = 8;
 
 class TemporaryDirectory {
@@ -75,6 +85,11 @@ void add_pole(SurveyPoint position, Design& design) {
 struct Candidate {
   Design design;
   AccessModel model;
+
+  double estimate_bad_count() const { return model.estimate_bad_count(); }
+  bool does_crowd_fit() const {
+    return kBadSessionsPerExcessViewer * model.estimate_overload_ratio() < 1 - kTargetGoodRatio;
+  }
 };
 
 /// Copies the model's new poles and its channels to the design.
@@ -83,12 +98,14 @@ Design complete_design(const Candidate& candidate) {
   const std::vector<SurveyPoint>& positions = candidate.model.get_poles();
   while (design.plan.poles.size() < positions.size())
     add_pole(positions[design.plan.poles.size()], design);
-  const std::vector<std::size_t>& indices = candidate.model.get_channels();
-  ChannelPlan channels = design.plan.channels;
-  channels.assignment =
-      assign_channels(positions, channels.access_channels.size(),
-                      std::vector<std::optional<std::size_t>>(indices.begin(), indices.end()));
-  provision::apply_channels(std::move(channels), design.plan);
+  provision::ChannelRequest request = get_channel_request(design.plan.settings);
+  for (std::size_t pole = 0; pole < positions.size(); ++pole) {
+    request.access_numbers[design.plan.poles[pole].label] =
+        design.plan.channels.access_channels[candidate.model.get_channels()[pole]].number;
+  }
+  // As a later run of `provision` derives the plan from these numbers.
+  apply_channels(plan_channels(design.plan.outdoor_channels, design.plan.poles, request),
+                 design.plan);
   return design;
 }
 
@@ -117,6 +134,9 @@ class Planner {
   const Trial& get_best_trial() const { return result_.trials[best_index_]; }
   bool has_reached_target() const {
     return !result_.trials.empty() && get_best_trial().good_session_ratio >= kTargetGoodRatio;
+  }
+  bool has_cleared_target() const {
+    return get_best_trial().good_session_ratio >= kTargetGoodRatio + kSeedMargin;
   }
   std::size_t count_addable_poles(const Design& design) const {
     return site_.plan.poles.size() + options_.max_added_pole_count - design.plan.poles.size();
@@ -151,30 +171,61 @@ class Planner {
   }
 
   /// Chooses the channels of `design`, which has its widths, for its present poles.
+  Candidate create_candidate(Design design, bool uses_extended_spectrum) const {
+    provision::ChannelRequest request = get_channel_request(design.plan.settings);
+    request.access_numbers.clear();
+    request.uses_extended_spectrum = uses_extended_spectrum;
+    apply_channels(list_channel_plans(design.plan.outdoor_channels, design.plan.poles, request)[0],
+                   design.plan);
+    AccessLimits limits{{}, settings_.access.range_m, settings_.access.interference_range_m};
+    for (const provision::LegalChannel& channel : design.plan.channels.access_channels) {
+      const double mbps =
+          1 / (1 / (kPayloadRatio * get_access_mbps(channel)) + 1 / kOverheadLimitMbps);
+      limits.channels.push_back({1000 * mbps / settings_.layer_kbps[0], channel.is_2ghz()});
+    }
+    AccessModel model = choose_channels(list_positions(design.plan.poles), clusters_, limits);
+    return {std::move(design), std::move(model)};
+  }
+
+  /// Fewer devices support the extended spectrum, so it must be clearly better.
   Candidate create_candidate(const Design& design) const {
-    const ChannelPlan& channels = design.plan.channels;
-    const AccessLimits limits{
-        channels.access_channels.size(),
-        kBaseKbpsPerMbps * channels.get_access_mbps() / settings_.layer_kbps[0],
-        settings_.access.range_m, settings_.access.interference_range_m,
-        static_cast<std::size_t>(
-            std::ranges::count_if(channels.access_channels, &WifiChannel::is_2ghz))};
-    return {design, {list_positions(design.plan.poles), clusters_, limits}};
+    Candidate standard = create_candidate(design, /*uses_extended_spectrum=*/false);
+    Candidate extended = create_candidate(design, /*uses_extended_spectrum=*/true);
+    return kEqualRatingFactor * extended.estimate_bad_count() < standard.estimate_bad_count()
+               ? extended
+               : standard;
+  }
+
+  /// Returns a candidate for each access width beside that backbone, the best rated first.
+  std::vector<Candidate> list_candidates(const Design& design, int backbone_width_mhz) const {
+    std::vector<Candidate> candidates;
+    for (const Design& variant : list_designs(design)) {
+      if (variant.plan.settings.backbone_width_mhz == backbone_width_mhz)
+        candidates.push_back(create_candidate(variant));
+    }
+    std::ranges::stable_sort(candidates, {}, &Candidate::estimate_bad_count);
+    return candidates;
   }
 
   /// A wider backbone gives a better picture, so the first that clears the target wins.
   void simulate_widths() {
-    for (const Design& design : list_designs(site_)) {
+    double min_bad_count = std::numeric_limits<double>::infinity();
+    for (const int width_mhz : {80, 40, 20}) {
       // If half the backbone's width has not helped, a quarter will not.
       if (!result_.trials.empty() &&
-          4 * design.plan.settings.backbone_width_mhz <=
-              get_best_trial().design.plan.settings.backbone_width_mhz &&
+          4 * width_mhz <= get_best_trial().design.plan.settings.backbone_width_mhz &&
           result_.trials.back().good_session_ratio + kMinSuggestedGain <
               get_best_trial().good_session_ratio) {
         return;
       }
-      simulate_design(complete_design(create_candidate(design)), 0);
-      if (get_best_trial().good_session_ratio >= kTargetGoodRatio + kSeedMargin) return;
+      for (const Candidate& candidate : list_candidates(site_, width_mhz)) {
+        if (!candidate.does_crowd_fit() &&
+            candidate.estimate_bad_count() > kDominatedRatingFactor * min_bad_count)
+          continue;
+        min_bad_count = std::min(min_bad_count, candidate.estimate_bad_count());
+        simulate_design(complete_design(candidate), 0);
+        if (has_cleared_target()) return;
+      }
     }
   }
 
@@ -214,22 +265,47 @@ class Planner {
     }
   }
 
-  /// Each pole also loads the backbone, so their number doubles only while the simulation improves.
+  /// Lowers the capacity in `candidates`, by half at most, until the first explains the best trial.
+  void calibrate_capacity(std::vector<Candidate>& candidates) const {
+    constexpr double kStepFactor = 0.95;
+    constexpr int kMaxStepCount = 13;
+    const double overload_ratio =
+        (1 - get_best_trial().good_session_ratio) / kBadSessionsPerExcessViewer;
+    for (int step = 0;
+         step < kMaxStepCount && candidates[0].model.estimate_overload_ratio() < overload_ratio;
+         ++step) {
+      for (Candidate& candidate : candidates) {
+        candidate.model.scale_capacity(kStepFactor);
+        candidate.model.balance_viewers(/*step_count=*/10);
+      }
+    }
+  }
+
+  /// Each pole also loads the backbone, so their number grows only while the simulation improves.
+  /// More poles can favour another access width.
   void add_poles_for_capacity() {
     if (has_reached_target() || get_best_trial().advice.bad_session_causes.full_access_count == 0)
       return;
     const Design base = get_best_trial().design;
-    Candidate candidate = create_candidate(base);
-    candidate.model.calibrate_capacity(get_best_trial().good_session_ratio);
-    std::size_t added_count = 0;
+    std::vector<Candidate> candidates =
+        list_candidates(base, base.plan.settings.backbone_width_mhz);
+    calibrate_capacity(candidates);
+    const std::size_t max_count = count_addable_poles(base);
     double previous_ratio = get_best_trial().good_session_ratio;
-    for (std::size_t limit = kFirstAddedPoleCount; !has_reached_target(); limit *= 2) {
-      const std::size_t previous_count = added_count;
-      while (added_count < std::min(limit, count_addable_poles(base)) &&
-             candidate.model.add_best_pole())
-        ++added_count;
-      if (added_count == previous_count) return;
-      simulate_design(complete_design(candidate), kMinSuggestedGain);
+    for (std::size_t added_count = 0; added_count < max_count && !has_cleared_target();) {
+      const std::size_t step_count = std::min(
+          std::clamp<std::size_t>(added_count, 1, kMaxPoleStepCount), max_count - added_count);
+      added_count += step_count;
+      bool is_improving = false;
+      for (Candidate& candidate : candidates) {
+        const double previous_count = candidate.estimate_bad_count();
+        add_poles(step_count, base.plan.poles.size(), candidate.model);
+        is_improving |= kEqualRatingFactor * candidate.estimate_bad_count() < previous_count;
+      }
+      const Candidate& best =
+          *std::ranges::min_element(candidates, {}, &Candidate::estimate_bad_count);
+      if (!best.does_crowd_fit() && is_improving && added_count < max_count) continue;
+      simulate_design(complete_design(best), kMinSuggestedGain);
       const double ratio = result_.trials.back().good_session_ratio;
       if (ratio <= std::exchange(previous_ratio, ratio)) return;
     }

@@ -15,13 +15,35 @@ int count_data_subcarriers(int width_mhz) {
 std::vector<LegalChannel> list_free_channels(std::vector<LegalChannel> channels, int width_mhz,
                                              const std::vector<LegalChannel>& used_channels) {
   std::erase_if(channels, [&](const LegalChannel& channel) {
-    return channel.width_mhz != width_mhz ||
+    return channel.is_2ghz() || channel.width_mhz != width_mhz ||
            std::ranges::any_of(used_channels, std::bind_front(&WifiChannel::overlaps, channel));
   });
-  std::ranges::stable_sort(channels, {}, [](const LegalChannel& channel) {
-    return std::pair(channel.is_2ghz(), channel.radar_check);
+  std::ranges::stable_sort(channels, {}, &LegalChannel::radar_check);
+  return channels;
+}
+
+/// Returns `channels` with one set of disjoint channels at 2.4 GHz.
+std::vector<LegalChannel> select_spectrum(std::vector<LegalChannel> channels, bool is_extended) {
+  const auto count_2ghz = [&](int spacing) {
+    return std::ranges::count_if(channels, [&](const LegalChannel& channel) {
+      return channel.is_2ghz() && channel.number % spacing == 1;
+    });
+  };
+  // 1, 5, 9 and 13, or else 1, 6 and 11, which phones from every country support.
+  const int spacing = is_extended && count_2ghz(4) > count_2ghz(5) ? 4 : 5;
+  std::erase_if(channels, [&](const LegalChannel& channel) {
+    return channel.is_2ghz() ? channel.number % spacing != 1
+                             : !is_extended && channel.overlaps(kChannel144);
   });
   return channels;
+}
+
+std::vector<LegalChannel> list_access_channels(const std::vector<LegalChannel>& channels,
+                                               int width_mhz, std::vector<LegalChannel> backbone) {
+  backbone.push_back({kChannel144});
+  std::vector<LegalChannel> access_channels = list_free_channels(channels, width_mhz, backbone);
+  std::ranges::copy_if(channels, std::back_inserter(access_channels), &WifiChannel::is_2ghz);
+  return access_channels;
 }
 
 std::size_t count_5ghz_channels(const std::vector<LegalChannel>& channels, int width_mhz) {
@@ -41,10 +63,11 @@ bool add_backbone_channel(const std::vector<LegalChannel>& channels, const Chann
   backbone.push_back(std::ranges::min(candidates, {}, [&](const LegalChannel& channel) {
     std::vector<LegalChannel> used_channels = backbone;
     used_channels.push_back(channel);
-    return std::tuple(channel.radar_check,
-                      -std::ssize(list_free_channels(channels, request.access_mhz, used_channels)),
-                      std::abs(channel.get_center_mhz() - used_channels[0].get_center_mhz()) ==
-                          channel.width_mhz);
+    return std::tuple(
+        channel.radar_check,
+        -std::ssize(list_access_channels(channels, request.access_mhz, used_channels)),
+        std::abs(channel.get_center_mhz() - used_channels[0].get_center_mhz()) ==
+            channel.width_mhz);
   }));
   return true;
 }
@@ -64,14 +87,15 @@ std::vector<std::optional<std::size_t>> find_fixed_channels(
   return indices;
 }
 
-std::optional<ChannelPlan> build_plan(const std::vector<LegalChannel>& channels,
+std::optional<ChannelPlan> build_plan(const std::vector<LegalChannel>& legal_channels,
                                       const std::vector<SurveyedPole>& poles,
                                       const ChannelRequest& request) {
+  const auto channels = select_spectrum(legal_channels, request.uses_extended_spectrum);
   ChannelPlan plan;
   while (plan.backbone_channels.size() < request.backbone_count) {
     if (!add_backbone_channel(channels, request, plan.backbone_channels)) return std::nullopt;
   }
-  plan.access_channels = list_free_channels(channels, request.access_mhz, plan.backbone_channels);
+  plan.access_channels = list_access_channels(channels, request.access_mhz, plan.backbone_channels);
   const std::size_t assignable_count =
       count_5ghz_channels(plan.access_channels, request.access_mhz);
   if (assignable_count == 0) return std::nullopt;
@@ -79,6 +103,21 @@ std::optional<ChannelPlan> build_plan(const std::vector<LegalChannel>& channels,
       assign_channels(list_positions(poles), assignable_count,
                       find_fixed_channels(plan.access_channels, poles, request.access_numbers));
   return plan;
+}
+
+/// Extends the spectrum of `request` if only that keeps its `access_numbers`.
+std::optional<ChannelPlan> build_keeping_plan(const std::vector<LegalChannel>& channels,
+                                              const std::vector<SurveyedPole>& poles,
+                                              ChannelRequest request) {
+  const auto keeps_channels = [&](const std::optional<ChannelPlan>& plan) {
+    return plan &&
+           !find_fixed_channels(plan->access_channels, poles, request.access_numbers).empty();
+  };
+  std::optional<ChannelPlan> plan = build_plan(channels, poles, request);
+  if (request.access_numbers.empty() || keeps_channels(plan)) return plan;
+  request.uses_extended_spectrum = true;
+  std::optional<ChannelPlan> extended_plan = build_plan(channels, poles, request);
+  return keeps_channels(extended_plan) ? extended_plan : plan;
 }
 
 /// Wide access channels are chosen only if the cells of each are disjoint, and none waits for 10
@@ -130,8 +169,8 @@ int ChannelPlan::get_backbone_mbps() const {
   return 400 * count_data_subcarriers(backbone_channels[0].width_mhz) / count_data_subcarriers(80);
 }
 
-int ChannelPlan::get_access_mbps() const {
-  return 150 * count_data_subcarriers(access_channels[0].width_mhz) / count_data_subcarriers(40);
+int get_access_mbps(const WifiChannel& channel) {
+  return 150 * count_data_subcarriers(channel.width_mhz) / count_data_subcarriers(40);
 }
 
 std::vector<ChannelPlan> list_channel_plans(const std::vector<LegalChannel>& channels,
@@ -140,9 +179,10 @@ std::vector<ChannelPlan> list_channel_plans(const std::vector<LegalChannel>& cha
   std::vector<ChannelPlan> plans;
   for (const int backbone_mhz : list_widths(request.backbone_mhz, {80, 40, 20})) {
     for (const int access_mhz : list_widths(request.access_mhz, {40, 20})) {
-      auto plan =
-          build_plan(channels, poles,
-                     {backbone_mhz, access_mhz, request.backbone_count, request.access_numbers});
+      ChannelRequest widths_request = request;
+      widths_request.backbone_mhz = backbone_mhz;
+      widths_request.access_mhz = access_mhz;
+      auto plan = build_keeping_plan(channels, poles, widths_request);
       if (plan) plans.push_back(std::move(*plan));
     }
   }

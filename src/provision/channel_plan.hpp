@@ -21,13 +21,16 @@ struct ChannelRequest {
   std::size_t backbone_count = 1;
   /// By label. Poles keep these channels, unless one of them is not in the plan.
   std::map<std::string, int> access_numbers;
+  /// Permits channel 144 for the backbone, and four channels at 2.4 GHz. Without it, a plan has
+  /// them only if `access_numbers` needs them.
+  bool uses_extended_spectrum = false;
 };
 
 struct ChannelPlan {
   /// One for each backbone radio, all of one width.
   std::vector<LegalChannel> backbone_channels;
-  /// All of one width. No two channels of a plan overlap. Those at 2.4 GHz come last, and only
-  /// the crowd planner or the survey assigns them.
+  /// No two channels of a plan overlap. Those at 5 GHz have one width. Those at 2.4 GHz have
+  /// 20 MHz and come last, and only the crowd planner or the survey assigns them.
   std::vector<LegalChannel> access_channels;
   std::vector<AssignedChannel> assignment;  ///< By pole.
 
@@ -39,8 +42,9 @@ struct ChannelPlan {
   /// Counts the poles whose `nearest_user` is closer than `range_m`, and those users.
   std::size_t count_sharing_poles(double range_m = kInterferenceRangeMetres) const;
   int get_backbone_mbps() const;
-  int get_access_mbps() const;
 };
+
+int get_access_mbps(const WifiChannel& channel);
 
 /// Returns those of `channels` that a backbone radio may use.
 std::vector<LegalChannel> list_backbone_channels(std::vector<LegalChannel> channels);

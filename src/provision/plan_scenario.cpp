@@ -90,7 +90,10 @@ toml::table build_plan_scenario(const WifiPlan& plan, const PlanInputs& inputs,
   access.insert_or_assign("channels", std::ssize(access_channels));
   access.insert_or_assign("channels_2ghz",
                           std::ranges::count_if(access_channels, &WifiChannel::is_2ghz));
-  access.insert_or_assign("unicast_mbps", channels.get_access_mbps());
+  access.insert_or_assign("unicast_mbps", get_access_mbps(access_channels.front()));
+  access.erase("unicast_mbps_2ghz");
+  if (access_channels.back().is_2ghz())
+    access.insert("unicast_mbps_2ghz", get_access_mbps(access_channels.back()));
   access.insert_or_assign("broadcast_mbps", kAccessBroadcastMbps);
 
   update_file(directory / kSurveyFile, format_planned_survey(plan, inputs.survey),

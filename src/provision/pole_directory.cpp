@@ -50,7 +50,8 @@ std::string format_generated_keys(const SurveyedPole& pole, const SharedSettings
     keys.insert("player_url", wifi->player_url);
     keys.insert("wifi_ssid", wifi->settings.ssid);
     keys.insert("backbone_mbps", wifi->channels.get_backbone_mbps());
-    keys.insert("access_mbps", wifi->channels.get_access_mbps());
+    keys.insert("access_mbps",
+                get_access_mbps(wifi->access_points_by_label.at(pole.label).channel));
     keys.insert("backbone_broadcast_mbps",
                 wifi->channels.backbone_channels[0].get_mesh_broadcast_mbps());
     keys.insert("access_broadcast_mbps", kAccessBroadcastMbps);

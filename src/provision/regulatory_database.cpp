@@ -21,10 +21,9 @@ constexpr WifiChannel kWeatherRadarBand{120, 60};
 constexpr std::string_view kLowerBandCountries[] = {"AS", "CA", "GU", "IN", "MP", "PR", "US", "VI"};
 /// ETSI countries permit it too, after a 10-minute check that the database does not specify.
 constexpr std::string_view kWeatherBandCountries[] = {"AS", "GU", "JP", "MP", "PR", "US", "VI"};
-/// The first and last 20 MHz channel of each band. Older radios and phones lack channel 144.
-constexpr std::pair<int, int> kChannelBands[] = {{36, 64}, {100, 140}, {149, 165}};
-/// These do not overlap, and phones from every country support them.
-constexpr int k2GhzChannelNumbers[] = {1, 6, 11};
+/// The first and last 20 MHz channel of each band.
+constexpr std::pair<int, int> kChannelBands[] = {{36, 64}, {100, 144}, {149, 165}};
+constexpr int k2GhzChannelNumbers[] = {1, 5, 6, 9, 11, 13};
 
 struct RegulatoryRule {
   std::uint8_t flags;
@@ -111,6 +110,8 @@ std::vector<LegalChannel> list_outdoor_channels(ByteSpan database, std::string_v
       for (WifiChannel channel{first_number, width_mhz};
            channel.get_end_mhz() <= WifiChannel{last_number}.get_end_mhz();
            channel.number += width_mhz / 5) {
+        // A scan fails on a channel that the radio lacks, so it is never the primary channel.
+        if (channel == kChannel144) continue;
         if (const auto legal = find_legal_channel(domain, country, channel))
           channels.push_back(*legal);
       }

@@ -10,6 +10,9 @@ namespace ridgecast::provision {
 /// The check that a radio makes before it starts on a channel, valued in minutes.
 enum class RadarCheck { none = 0, standard = 1, weather = 10 };
 
+/// Older radios and phones lack it.
+inline constexpr WifiChannel kChannel144{144};
+
 struct LegalChannel : WifiChannel {
   RadarCheck radar_check = RadarCheck::none;
   int max_eirp_dbm = 0;

@@ -115,7 +115,9 @@ def main() -> None:
     wait_for_mesh("lake", [36, 80, 1])
     observations = observe_stations()
     observations["second_mesh"] = describe_mesh("gate", "mesh1")
-    observations["errors"] = [run_with_lesser_radio(name) for name in ("mesh point", "radar")]
+    observations["errors"] = [
+        run_with_lesser_radio(name) for name in ("mesh point", "radar", "5260")
+    ]
 
     # As a release that rolls back to an earlier plan does.
     settings = Path("camp/etc/ridgecast/radio.conf").read_text()

@@ -1,24 +1,25 @@
 """`ridgecast provision --crowd` plans by simulation, and suggests only what it has seen help."""
 
+import tomllib
 from pathlib import Path
 from typing import Any
 
 from mesh import Site
 from programs import run_ridgecast, run_ridgecast_json
-from provisioned_site import TWO_POLES, provision_site, read_files
+from provisioned_site import TWO_POLES, provision_site, read_files, read_pole_config
 
 # One pair of widths, so that each change costs one simulation.
 OPTIONS = "--country GB --backbone-width 80 --access-width 20 --threads 1".split()
 
 
-def write_crowd(site: Site, viewer_x: int, extra_text: str = "") -> Path:
+def write_crowd(site: Site, viewer_x: int, extra_text: str = "", viewer_count: int = 3) -> Path:
     crowd_path = site.directory / "crowd.toml"
     crowd_path.write_text(
         f"""duration_s = 24
         relays.grid = {{ columns = 9 }}
         cameras = [{{ name = "/site/live", position = [0, 10] }}]
         [[audience]]
-        count = 3
+        count = {viewer_count}
         area = {{ center = [{viewer_x}, 0], radius_m = 5 }}
         watch = ["/site/live"]
         start_s = [8, 9]
@@ -54,6 +55,31 @@ def test_the_printed_command_adopts_a_suggested_pole_that_helps(site: Site) -> N
     poles = run_ridgecast_json(*arguments, "--keys", site.key_directory)["poles"]
     assert [pole["label"] for pole in poles if pole["is_new"]] == ["added-1"]
     assert simulate_plan(site)["good_session_ratio"] == 1
+
+
+def test_full_channels_get_more_poles_after_a_better_simulation(site: Site) -> None:
+    # One access channel carries 12 of these base layers.
+    crowd_path = write_crowd(site, 25, "[media]\nlayer_kbps = [3000]", viewer_count=36)
+    planning = provision_site(site, TWO_POLES, *OPTIONS, "--crowd", crowd_path)["planning"]
+    chosen = planning["trials"][planning["chosen_index"]]
+    suggested = planning["trials"][planning["suggestion"]["index"]]
+    assert suggested["pole_count"] > chosen["pole_count"]
+    assert suggested["good_session_ratio"] > chosen["good_session_ratio"]
+
+    run_ridgecast_json(*planning["suggestion"]["arguments"], "--keys", site.key_directory)
+    assert simulate_plan(site)["good_session_ratio"] == suggested["good_session_ratio"]
+
+
+def test_each_pole_gets_the_width_and_rate_of_its_own_band(site: Site) -> None:
+    survey = "name,x,y,channel\ngate,0,0,100\nbarn,50,0,13\n"
+    result = provision_site(site, survey, "--country", "GB", "--access-width", 40)
+    assert result["wifi"]["backbone_channel"] == 132
+    directory = site.directory / "poles"
+    for label, channel, mbps in [("gate", "100/40", 150), ("barn", "13/20", 72)]:
+        assert f"={channel}\n" in (directory / label / "radio.conf").read_text()
+        assert read_pole_config(site, label)["access_mbps"] == mbps
+    access = tomllib.loads((directory / "plan.toml").read_text())["radio"]["access"]
+    assert (access["unicast_mbps"], access["unicast_mbps_2ghz"]) == (150, 72)
 
 
 def test_a_crowd_that_nothing_serves_gets_the_cause_and_no_suggestion(site: Site) -> None:

@@ -54,6 +54,7 @@ def test_the_second_backbone_radio_has_a_mesh_of_its_own(observations: Any) -> N
 def test_a_radio_that_lacks_a_capability_gets_a_clear_message(observations: Any) -> None:
     assert "radio phy4 has no 'mesh point' mode" in observations["errors"][0]
     assert "cannot detect radar, which channel 52/20 requires in US" in observations["errors"][1]
+    assert "radio phy4 lacks channel 52" in observations["errors"][2]
 
 
 @pytest.mark.parametrize(

@@ -2,62 +2,50 @@
 
 #include <gmock/gmock.h>
 
-#include <set>
-
 namespace ridgecast::planner {
 namespace {
 
-AccessLimits create_limits(std::size_t channel_count) { return {channel_count, 100, 50, 70}; }
+/// Two poles, each with 100 viewers that reach no other, on channels for 100.
+double estimate_pair_overload(double distance_m, bool is_2ghz, std::size_t second_channel) {
+  AccessModel model({{{0, 0}, 100}, {{distance_m, 0}, 100}},
+                    {{{100, is_2ghz}, {100, is_2ghz}}, 10, 70});
+  model.add_pole({0, 0}, 0);
+  model.add_pole({distance_m, 0}, second_channel);
+  model.balance_viewers(40);
+  return model.estimate_overload_ratio();
+}
 
 TEST(AccessModel, PolesThatHearEachOtherShareOneChannel) {
-  const std::vector<SurveyPoint> poles{{0, 0}, {40, 0}};
-  const std::vector<ViewerCluster> crowd{{{15, 0}, 100}, {{25, 0}, 100}};
-  EXPECT_NEAR(AccessModel(poles, crowd, create_limits(1)).estimate_served_ratio(), 0.5, 0.01);
-  EXPECT_NEAR(AccessModel(poles, crowd, create_limits(2)).estimate_served_ratio(), 1, 0.03);
+  EXPECT_NEAR(estimate_pair_overload(60, /*is_2ghz=*/false, 0), 0.5, 0.02);
+  EXPECT_NEAR(estimate_pair_overload(60, /*is_2ghz=*/false, 1), 0, 0.02);
 }
 
-TEST(AccessModel, BusyPolesGetChannelsOfTheirOwnAndIdleOnesShare) {
-  // All five hear each other. With a range of 10 m, only the last three have viewers.
-  const std::vector<SurveyPoint> poles{{0, 0}, {15, 0}, {30, 0}, {45, 0}, {60, 0}};
-  const AccessModel model(poles, {{{30, 0}, 90}, {{45, 0}, 90}, {{60, 0}, 90}}, {4, 100, 10, 70});
-  const std::vector<std::size_t>& channels = model.get_channels();
-  EXPECT_EQ(std::set(channels.begin() + 1, channels.end()).size(), 4);
-  EXPECT_EQ(channels[0], channels[1]);
+TEST(AccessModel, A2GhzChannelHasTwiceTheInterferenceRange) {
+  EXPECT_NEAR(estimate_pair_overload(130, /*is_2ghz=*/false, 0), 0, 0.02);
+  EXPECT_NEAR(estimate_pair_overload(130, /*is_2ghz=*/true, 0), 0.5, 0.02);
 }
 
-TEST(AccessModel, Uses2GhzOnlyToAvoidSharingAndGivesItTwiceTheRange) {
-  const auto create_model = [](const std::vector<SurveyPoint>& poles, std::size_t channel_count) {
-    std::vector<ViewerCluster> crowd;
-    crowd.reserve(poles.size());
-    for (const SurveyPoint pole : poles) crowd.push_back({pole, 100});
-    return AccessModel(poles, crowd, {channel_count, 100, 10, 70, /*channel_count_2ghz=*/1});
+TEST(AccessModel, ViewersLeaveTheNearestPoleOnlyIfItIsBusy) {
+  const auto compute_far_ratio = [](double viewer_count) {
+    AccessModel model({{{10, 0}, viewer_count}}, {{{100}, {100}}, 50, 70});
+    model.add_pole({0, 0}, 0);
+    model.add_pole({45, 0}, 1);
+    model.balance_viewers(40);
+    return model.get_loads()[1] / viewer_count;
   };
-  EXPECT_THAT(create_model({{0, 0}, {130, 0}}, 2).get_channels(), testing::ElementsAre(0, 0));
-  EXPECT_THAT(create_model({{0, 0}, {60, 0}}, 2).get_channels(),
-              testing::UnorderedElementsAre(0, 1));
-  EXPECT_NEAR(create_model({{0, 0}, {130, 0}}, 1).estimate_served_ratio(), 0.5, 0.01);
+  EXPECT_LT(compute_far_ratio(40), 0.1);
+  EXPECT_GT(compute_far_ratio(160), 0.25);
 }
 
-TEST(AccessModel, AddsAPoleOnceASimulationHasShownLessCapacity) {
-  AccessModel model({{0, 0}}, {{{10, 0}, 99}}, create_limits(3));
-  model.calibrate_capacity(0.8);
-  EXPECT_NEAR(model.estimate_served_ratio(), 0.79, 0.01);
-  EXPECT_TRUE(model.add_best_pole());
-}
-
-TEST(AccessModel, AddsPolesUntilTheSpectrumIsTheLimit) {
-  AccessModel model({{0, 0}}, {{{-20, 0}, 200}, {{20, 0}, 200}}, create_limits(3));
-  while (model.add_best_pole()) {
-  }
-  const std::vector<std::size_t>& channels = model.get_channels();
-  EXPECT_EQ(std::set(channels.begin(), channels.end()).size(), 3);
-  EXPECT_LT(channels.size(), 8);
-  EXPECT_GT(model.estimate_served_ratio(), 0.65);
-}
-
-TEST(AccessModel, AddsNoPoleForACrowdThatFits) {
-  EXPECT_FALSE(AccessModel({{0, 0}}, {{{10, 0}, 99}}, create_limits(3)).add_best_pole());
-  EXPECT_FALSE(AccessModel({{0, 0}}, {}, create_limits(3)).add_best_pole());
+TEST(AccessModel, AMovedPoleHasTheViewersAndCouplingsOfItsNewPosition) {
+  AccessModel model({{{0, 0}, 50}, {{300, 0}, 80}}, {{{100}}, 50, 70});
+  model.add_pole({0, 0}, 0);
+  model.add_pole({20, 0}, 0);
+  model.move_pole(1, {300, 0});
+  model.scale_capacity(0.5);
+  model.balance_viewers(40);
+  EXPECT_NEAR(model.compute_utilization(0), 1, 0.03);
+  EXPECT_NEAR(model.compute_utilization(1), 1.6, 0.03);
 }
 
 }  // namespace

@@ -84,8 +84,8 @@ TEST(RegulatoryDatabase, OmitsIndoorAndLowPowerChannelsAndMarksTheWeatherRadarBa
   const auto channels = list_european_channels();
   EXPECT_THAT(list_numbers(channels, 20),
               ElementsAre(100, 104, 108, 112, 116, 120, 124, 128, 132, 136, 140));
-  EXPECT_THAT(list_numbers(channels, 40), ElementsAre(100, 108, 116, 124, 132));
-  EXPECT_THAT(list_numbers(channels, 80), ElementsAre(100, 116));
+  EXPECT_THAT(list_numbers(channels, 40), ElementsAre(100, 108, 116, 124, 132, 140));
+  EXPECT_THAT(list_numbers(channels, 80), ElementsAre(100, 116, 132));
   for (const LegalChannel& channel : channels) {
     const bool is_weather = channel.get_end_mhz() > 5600 && channel.get_start_mhz() < 5650;
     EXPECT_EQ(channel.radar_check, is_weather ? RadarCheck::weather : RadarCheck::standard);
@@ -95,10 +95,11 @@ TEST(RegulatoryDatabase, OmitsIndoorAndLowPowerChannelsAndMarksTheWeatherRadarBa
 
 TEST(RegulatoryDatabase, OmitsBandsThatTheDatabaseWronglyPermits) {
   EXPECT_THAT(list_numbers(list_american_channels("CA"), 40),
-              ElementsAre(36, 44, 52, 60, 100, 108, 132, 149, 157));
+              ElementsAre(36, 44, 52, 60, 100, 108, 132, 140, 149, 157));
   EXPECT_THAT(list_numbers(list_american_channels("JP", 3), 40),
-              ElementsAre(100, 108, 116, 124, 132, 149, 157));
-  EXPECT_THAT(list_numbers(list_american_channels("MX"), 40), ElementsAre(100, 108, 132, 149, 157));
+              ElementsAre(100, 108, 116, 124, 132, 140, 149, 157));
+  EXPECT_THAT(list_numbers(list_american_channels("MX"), 40),
+              ElementsAre(100, 108, 132, 140, 149, 157));
   EXPECT_THAT(list_numbers(list_american_channels("IN", 0), 40), ElementsAre(36, 44, 149, 157));
 }
 
@@ -129,7 +130,7 @@ TEST(ChannelPlan, ChoosesTheWidestChannelsThatFit) {
   EXPECT_THAT(list_numbers(european.access_channels, 20),
               ElementsAre(116, 132, 136, 140, 120, 124, 128));
   EXPECT_EQ(european.get_backbone_mbps(), 400);
-  EXPECT_EQ(european.get_access_mbps(), 72);
+  EXPECT_EQ(get_access_mbps(european.access_channels[0]), 72);
 }
 
 TEST(ChannelPlan, NarrowsTheBackboneUntilNeighborsHaveDifferentChannels) {
@@ -173,7 +174,7 @@ TEST(ChannelPlan, KeepsTheChannelsOfInstalledPolesWhileTheyAreLegal) {
                        plan.get_access_channel(2).number};
   };
   EXPECT_THAT(list_assigned_numbers(), ElementsAre(140, 116, 132));
-  request.access_numbers["P1"] = 100;
+  request.access_numbers["P1"] = 100;  // No plan has both 100 and 140.
   EXPECT_THAT(list_assigned_numbers(), ElementsAre(116, 132, 136));
 }
 
@@ -188,6 +189,41 @@ TEST(ChannelPlan, Assigns2GhzOnlyOnRequestAndNeverToTheBackbone) {
   EXPECT_THAT(list_numbers(plan.list_active_access_channels(), 20), ElementsAre(104, 108, 6));
   for (std::size_t pole = 0; pole < poles.size(); ++pole)
     EXPECT_EQ(plan.get_access_channel(pole).is_2ghz(), pole == 2);
+}
+
+std::vector<LegalChannel> list_dual_band_channels(std::uint32_t end_2ghz_mhz) {
+  return list_outdoor_channels(
+      encode_database(kEtsi, {{2400, end_2ghz_mhz, 40, 20}, {5470, 5730, 160, 27, kRadar}}, "GB"),
+      "GB");
+}
+
+TEST(ChannelPlan, TheExtendedSpectrumHasChannel144ForTheBackboneAndFourChannelsAt2Ghz) {
+  const ChannelRequest request{
+      .backbone_mhz = 80, .access_mhz = 40, .uses_extended_spectrum = true};
+  const ChannelPlan plan =
+      list_channel_plans(list_dual_band_channels(2483), create_grid(50), request)[0];
+  EXPECT_THAT(list_numbers(plan.backbone_channels, 80), ElementsAre(132));
+  EXPECT_THAT(list_numbers(plan.access_channels, 40), ElementsAre(100, 108, 116, 124));
+  EXPECT_THAT(list_numbers(plan.access_channels, 20), ElementsAre(1, 5, 9, 13));
+  const ChannelPlan without_13 =
+      list_channel_plans(list_dual_band_channels(2472), create_grid(50), request)[0];
+  EXPECT_THAT(list_numbers(without_13.access_channels, 20), ElementsAre(1, 6, 11));
+  const ChannelPlan american =
+      list_channel_plans(list_american_channels(), create_grid(50), request)[0];
+  EXPECT_THAT(list_numbers(american.access_channels, 40), testing::Not(testing::Contains(140)));
+}
+
+TEST(ChannelPlan, ExtendsTheSpectrumOnlyIfAPolesChannelNeedsIt) {
+  const auto get_backbone_number = [](int access_number) {
+    const ChannelPlan plan = plan_channels(list_dual_band_channels(2483), create_grid(50),
+                                           {80, 20, 1, {{"P0", access_number}}});
+    EXPECT_EQ(plan.get_access_channel(0).number, access_number);
+    return plan.backbone_channels[0].number;
+  };
+  EXPECT_EQ(get_backbone_number(116), 100);
+  EXPECT_EQ(get_backbone_number(6), 100);
+  EXPECT_EQ(get_backbone_number(104), 132);
+  EXPECT_EQ(get_backbone_number(13), 132);
 }
 
 TEST(ChannelPlan, RefusesAPlanThatDoesNotFit) {

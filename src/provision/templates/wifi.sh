@@ -62,6 +62,10 @@ check_radio() {
     echo "$radio_info" | grep -q "radar detect widths:.* $width MHz" ||
     exit_with_error "radio $radio cannot detect radar, which channel $setting_channel requires in \
 @country@; use another driver, or provision with --exclude-channels"
+  last_number=$((${setting_channel%/*} + width / 5 - 4))
+  echo "$radio_info" | grep -q "MHz \[$last_number\]" ||
+    exit_with_error "radio $radio lacks channel $last_number, which channel $setting_channel \
+requires; provision with --crowd and --exclude-channels $last_number"
 }
 
 # create_interface NAME TYPE RTS_THRESHOLD_BYTES

@@ -126,6 +126,8 @@ struct SiteSettings {
   unsigned access_channel_count = 12;
   /// The first this many access channels are at 2.4 GHz, and have twice the interference range.
   unsigned access_2ghz_channel_count = 0;
+  /// Their unicast rate; 0 means that of `access`.
+  double access_2ghz_unicast_mbps = 0;
   /// 1 or 2; 1 if `access_channel_count` is 0.
   unsigned backbone_channel_count = 1;
   std::optional<UplinkSettings> uplink;
@@ -139,7 +141,9 @@ struct SiteSettings {
   RadioSettings get_radio(unsigned channel) const {
     if (is_backbone_channel(channel)) return backbone;
     RadioSettings radio = access;
-    if (channel <= access_2ghz_channel_count) radio.interference_range_m *= 2;
+    if (channel > access_2ghz_channel_count) return radio;
+    radio.interference_range_m *= 2;
+    if (access_2ghz_unicast_mbps > 0) radio.unicast_mbps = access_2ghz_unicast_mbps;
     return radio;
   }
 };
@@ -147,7 +151,7 @@ BOOST_DESCRIBE_STRUCT(SiteSettings, (),
                       (name, seed, duration, profile, relay_cache_bytes, relay_custody_bytes,
                        phone_cache_bytes, pending_limit, layer_kbps, rendition_kbps, size_jitter,
                        backbone, access, access_channel_count, access_2ghz_channel_count,
-                       backbone_channel_count, uplink, power))
+                       access_2ghz_unicast_mbps, backbone_channel_count, uplink, power))
 
 struct PoleGrid {
   unsigned columns = 20;

@@ -66,10 +66,11 @@ void apply_field_profile(SiteSettings& settings) {
 }
 
 void parse_access_radio(const TomlValue& table, RadioSettings& radio) {
-  parse_radio(table,
-              {"channels", "channels_2ghz", "dtim_ms", "dtim_frames", "max_stations", "phone_links",
-               "beacon_loss_ms", "retune_ms", "doze_ms", "obey_ratio", "inactivity_s"},
-              radio);
+  parse_radio(
+      table,
+      {"channels", "channels_2ghz", "unicast_mbps_2ghz", "dtim_ms", "dtim_frames", "max_stations",
+       "phone_links", "beacon_loss_ms", "retune_ms", "doze_ms", "obey_ratio", "inactivity_s"},
+      radio);
   table["dtim_ms"].read_duration(radio.dtim, {0, 10'000});
   table["dtim_frames"].read_integer(radio.dtim_frames, {1, 65536});
   table["max_stations"].read_integer(radio.max_stations, {0, 1e6});
@@ -91,6 +92,7 @@ void parse_radios(const TomlValue& table, SiteSettings& settings) {
   table["access"]["channels"].read_integer(settings.access_channel_count, {0, 255});
   table["access"]["channels_2ghz"].read_integer(
       settings.access_2ghz_channel_count, {0, static_cast<double>(settings.access_channel_count)});
+  table["access"]["unicast_mbps_2ghz"].read_number(settings.access_2ghz_unicast_mbps, kRateRange);
   const TomlValue backbone_channels = table["backbone"]["channels"];
   backbone_channels.read_integer(settings.backbone_channel_count, {1, 2});
   if (settings.access_channel_count > 0) return;

@@ -111,6 +111,15 @@ TEST(Scenario, ReadsEachPolesChannelFromTheSurvey) {
   std::filesystem::remove(path);
 }
 
+TEST(Scenario, OnlyThe2GhzChannelsHaveTheirOwnRate) {
+  const std::string text = "radio.access.channels_2ghz = 1\n";
+  EXPECT_EQ(parse_scenario(text).settings.get_radio(1).unicast_mbps, 150);
+  const SiteSettings settings =
+      parse_scenario(text + "radio.access.unicast_mbps_2ghz = 72").settings;
+  EXPECT_EQ(settings.get_radio(1).unicast_mbps, 72);
+  EXPECT_EQ(settings.get_radio(2).unicast_mbps, 150);
+}
+
 TEST(Scenario, UsesTheBackboneSettingsForASingleRadio) {
   const Scenario scenario =
       parse_scenario("radio.backbone.unicast_mbps = 54\nradio.access.channels = 0");
