@@ -35,6 +35,13 @@ We kept the subscription. It also moves most decisions to the pole, which leaves
 
 A window that followed the measured goodput limited that goodput, and shrank without end. It now follows the nominal rate.
 
+## A slow link that is not the access radio
+
+Only the radio's queue limited a page with a short buffer to the base layer. Through a proxy or a cable, a starting page got every cached layer: 750 kB, or
+11 s on a link of 520 kbit/s that stalls for 1.2 s in every 2.5 s. On a live feed the pole reset that transfer as stale, and the next connection again knew nothing
+about the link. In Chromium, 6 of 6 such pages had no picture after 30 s. With the same rule off the radio, 6 of 6 started; five played all of the next 41 s, and one 36 s.
+A clip had hidden this, because nobody had brought its upper layers into the cache.
+
 ## The tail of transfer times
 
 On a full pole, 5% of base layers took over 0.5 s and 0.5% over 0.9 s, against a mean of 0.2 s. We blamed TCP's timers. As a diagnosis, a minimum

@@ -17,6 +17,24 @@ TimePoint compute_deadline(const PlayerRequest& request, TimePoint now) {
                                     : buffered_time - kTuning.deadline_margin);
 }
 
+/// A viewer that cannot wait keeps its layer count if a transfer of cached layers fits its buffer.
+unsigned count_timely_layers(const PlayerRequest& request, bool is_channel_shared) {
+  if (request.enhancement_timeout != 0s) return kMaxLayerCount;
+  const bool has_time =
+      request.buffered_time > kTuning.min_cached_layers_buffered_time && !is_channel_shared;
+  return has_time ? std::max(request.received_layer_count, 1U) : 1;
+}
+
+/// A page that is not on the access radio can be behind a slow link too. With a short buffer, it
+/// would freeze on a segment with all the layers that other viewers have brought into the cache.
+PlayerRequest limit_unscheduled_layers(PlayerRequest request) {
+  if (!request.buffered_time) return request;
+  request.prefetch_layer_count = request.max_layer_count;
+  request.max_layer_count =
+      std::min(request.max_layer_count, count_timely_layers(request, /*is_channel_shared=*/false));
+  return request;
+}
+
 }  // namespace
 
 class ViewerScheduler::ScheduledRequest final : public Operation {
@@ -69,16 +87,8 @@ class ViewerScheduler::ScheduledRequest final : public Operation {
                                        request_.max_layer_count, request_.received_layer_count);
     if (request_.max_layer_count == kMaxLayerCount) owner_.layer_limit_ = ceiling;
     request_.prefetch_layer_count = ceiling;
-    request_.max_layer_count = std::min(ceiling, count_timely_layers());
-  }
-
-  /// A viewer that cannot wait keeps its layer count if a transfer of cached layers fits its
-  /// buffer.
-  unsigned count_timely_layers() const {
-    if (request_.enhancement_timeout != 0s) return kMaxLayerCount;
-    const bool has_time =
-        request_.buffered_time > kTuning.min_cached_layers_buffered_time && !is_channel_shared();
-    return has_time ? std::max(request_.received_layer_count, 1U) : 1;
+    request_.max_layer_count =
+        std::min(ceiling, count_timely_layers(request_, is_channel_shared()));
   }
 
   bool is_channel_shared() const {
@@ -153,7 +163,7 @@ OperationHandle ViewerScheduler::serve_request(const PlayerRequest& request,
     return std::make_unique<ScheduledRequest>(*this, request, std::move(connection));
   const SegmentKey key{request.stream->id, request.segment};
   return playout_.fetch_segment(
-      request,
+      limit_unscheduled_layers(request),
       [this, key, send_response = std::move(connection.send_response)](Result<Segment> segment) {
         send_response({.segment = std::move(segment),
                        .published_at = transport_.estimate_publication_time(key)});

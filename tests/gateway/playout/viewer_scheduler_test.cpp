@@ -91,6 +91,16 @@ TEST_F(ViewerSchedulerTest, AFullRadioRefusesANewViewerWithARetryDelay) {
   EXPECT_LE(response.retry_after, 2 * kTuning.refusal_delay);
 }
 
+TEST_F(ViewerSchedulerTest, APageOffTheRadioStartsWithTheBaseLayerOfACachedSegment) {
+  const auto count_layers = [&](const PlayerRequest& request) {
+    return fetch_response(std::nullopt, request).segment.value().layers.size();
+  };
+  EXPECT_EQ(count_layers({.enhancement_timeout = 3s, .buffered_time = 6s}), 4);
+  EXPECT_EQ(count_layers({.enhancement_timeout = 0s, .buffered_time = 0s}), 1);
+  // A stock player reports no buffer, and limits its layers itself.
+  EXPECT_EQ(count_layers({.enhancement_timeout = 0s}), 4);
+}
+
 TEST_F(ViewerSchedulerTest, APlayerOnThisDeviceBypassesAdmission) {
   occupy_radio();
   EXPECT_TRUE(fetch_response(std::nullopt).segment);
