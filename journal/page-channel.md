@@ -42,6 +42,9 @@ Only the radio's queue limited a page with a short buffer to the base layer. Thr
 about the link. In Chromium, 6 of 6 such pages had no picture after 30 s. With the same rule off the radio, 6 of 6 started; five played all of the next 41 s, and one 36 s.
 A clip had hidden this, because nobody had brought its upper layers into the cache.
 
+That reset also hit steady transfers of over 1 s, because a receipt shows no progress until the whole segment has arrived. The new connection had no estimate of the link, skipped
+to live too late, and froze the page, which made the test of a weak link fail at random. A transfer now counts as interrupted only where its progress is visible.
+
 ## The tail of transfer times
 
 On a full pole, 5% of base layers took over 0.5 s and 0.5% over 0.9 s, against a mean of 0.2 s. We blamed TCP's timers. As a diagnosis, a minimum

@@ -79,6 +79,8 @@ class PageSocket final : public http::WebSocketSession, PageLink {
                        socket_.get_outstanding_bytes());
   }
 
+  bool is_progress_visible() const override { return !needs_receipts_; }
+
   void abort_connection() override { socket_.abort_connection(); }
 
   void send_copy_message(const sharing::Message& message) {

@@ -372,7 +372,7 @@ bool SegmentPusher::poll_acknowledgement() {
   }
   if (outstanding_bytes > 0) {
     const Duration silence = now() - transfer_->progressed_at;
-    transfer_->was_interrupted |= silence >= kTuning.max_window_stay;
+    transfer_->was_interrupted |= link_.is_progress_visible() && silence >= kTuning.max_window_stay;
     // Otherwise the page would resume with this segment, however late the kernel delivers it.
     const bool is_stale =
         transfer_->was_interrupted && is_following_live() &&

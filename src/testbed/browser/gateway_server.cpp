@@ -66,6 +66,8 @@ class GatewayServer::Connection final : public gateway::PageLink {
 
   std::size_t get_outstanding_bytes() override { return socket_->get_outstanding_bytes(); }
 
+  bool is_progress_visible() const override { return true; }
+
   void abort_connection() override {
     socket_->abort();
     end_timer_.start_after(0s);

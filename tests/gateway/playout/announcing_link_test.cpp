@@ -34,6 +34,7 @@ class AnnouncingLinkTest : public testing::Test, private PageLink {
     return header;
   }
   std::size_t get_outstanding_bytes() override { return 0; }
+  bool is_progress_visible() const override { return true; }
   void abort_connection() override {}
 
   Scheduler scheduler;

@@ -24,6 +24,7 @@ class RecordingLink final : public PageLink {
     return header;
   }
   std::size_t get_outstanding_bytes() override { return outstanding_bytes; }
+  bool is_progress_visible() const override { return !uses_receipts; }
   void abort_connection() override { is_aborted = true; }
 
   /// Returns `key` of each message of `type`.
@@ -36,6 +37,7 @@ class RecordingLink final : public PageLink {
 
   std::vector<Json> messages;
   std::size_t outstanding_bytes = 0;
+  bool uses_receipts = false;
   bool is_aborted = false;
 };
 
@@ -174,6 +176,19 @@ TEST_F(PageSessionTest, ResetsAConnectionThatAcknowledgesNothing) {
   mesh.run_for(9s);
   EXPECT_TRUE(link.is_aborted);
   EXPECT_EQ(link.list_values("segment", "number").size(), 1);
+}
+
+TEST_F(PageSessionTest, ResetsALateTransferOnlyIfItHasVisiblyStopped) {
+  const test::Camera camera(mesh, nodes[0]);
+  mesh.run_for(20s);
+  link.outstanding_bytes = 1000;
+  link.uses_receipts = true;
+  start_watching();
+  mesh.run_for(4s);
+  EXPECT_FALSE(link.is_aborted);
+  link.uses_receipts = false;
+  mesh.run_for(300ms);
+  EXPECT_TRUE(link.is_aborted);
 }
 
 TEST_F(PageSessionTest, ResetsAConnectionThatSendsMalformedMessages) {
