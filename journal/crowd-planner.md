@@ -44,3 +44,47 @@ their access channel had room. Moving poles and a lower access power for small c
 
 The cut misled me. With the last hop's changes, the planner reported 0.928, and 0.971 with 5 more poles. The whole 120 s with idle phones gave 0.867 to 0.873
 and 0.918 to 0.922 on seeds 411 to 413, so 0.92 on the site's own poles is missed too. I did not separate the duration's effect from the idle phones'.
+
+## The poles were the limit, not the channels
+
+The estimate above was wrong about the cause. On the whole festival (0.874, seed 11), 2,156 of 2,292 bad sessions were the main stage's and 30 had room on their
+access channel, so the backbone was innocent. The twelve poles within 82 m of the stage each had a channel to themselves for 135 m or more, and still held
+130 to 279 viewers where 72 Mbit/s carries about 122. The poles beyond 110 m were idle, because few viewers can reach them.
+
+The roofline is a maximum flow from the 2,828 viewers within 200 m to the poles in their range, with no interference at all. At 122 viewers a pole, 436 have no
+place: 0.956 of the festival's viewers with a perfect assignment, whatever the number of 20 MHz channels. At 210 a pole (40 MHz) all fit. So the site's own poles
+need wide channels, and only added poles can use narrow ones.
+
+Three changes followed.
+
+- A plan can have 40 MHz at 5 GHz beside 20 MHz at 2.4 GHz. The four central poles hear everyone, so they lose nothing by the longer range of 2.4 GHz,
+  and the eight around them share four wide channels in opposite pairs.
+- The backbone moves to 132-144, since only poles need channel 144. That frees an eighth access channel, or a fourth wide one. 2.4 GHz has 1, 5, 9 and 13.
+- The model steered far better than the poles do. A logit choice between poles, `exp(-distance / 8 m - 5 * utilization)`, fits the simulated viewers of 29 poles
+  with an error of 6.5 (RMS). Channels and the added poles' positions are now annealed against that model; before, each pole was placed greedily and never moved again.
+
+These are the 55 poles around the main stage, with eight feeds and 2,701 viewers for 120 s, on seed 11. The backbone has 80 MHz unless stated.
+
+| access channels | added poles | coupling fades over (ranges) | good sessions |
+| --- | --- | --- | --- |
+| 7 x 20 MHz + 3 at 2.4 GHz, as before | 0 | 1.6 | 0.343 |
+| 3 x 40 MHz + 3 | 0 | 1.6 | 0.317 |
+| 4 x 40 MHz + 3 | 0 | 1.6 | 0.739 |
+| 4 x 40 MHz + 4 | 0 | 1.6, 1.0 | 0.761, 0.790 |
+| 5 x 40 MHz + 4, backbone of 40 MHz | 0 | 1.6 | 0.877 |
+| 4 x 40 MHz + 4 | 6 | 1.0 | 0.931 |
+| 7 x 20 MHz + 3 | 16 | 1.0 | 0.979 |
+| 8 x 20 MHz + 4 | 12 | 0.7, 1.0, 1.3, 1.6 | 0.979, 0.995, 0.995, 0.931 |
+| 8 x 20 MHz + 4 | 20 | 1.0 | 0.806 |
+| 10 x 20 MHz + 4, backbone of 40 MHz | 12 | 1.6 | 0.989 |
+| 8 x 20 MHz + 4, every pole free to move | 6 | 1.6 | 0.881 |
+
+The fade is now 1.15 ranges. The best width changes with the number of poles, so each step searches both. The model rated the plan with 20 poles above those
+with 12, which is why every suggestion is still simulated. Moving surveyed poles was dropped: the search moved all 55, the model rated that best, and the
+simulation was worse than with 12 added poles and the same fade (0.927).
+
+On the whole festival with idle phones, on seed 11, the site's own poles with 4 x 40 MHz + 4 had 0.973, and 16 or 24 more poles with 8 x 20 MHz + 4 had 0.996.
+Idle phones matter little: without them, seed 1 of the old plan had 0.879. So it was the cut to 70 s that had misled me.
+
+Skipping every plan that the model rates 20% worse took the stage of 33 poles down to a 20 MHz backbone, because wide access channels had 0.982 there and the
+narrow ones (0.996) were never tried. Only plans that the model finds overloaded are skipped now.

@@ -265,12 +265,11 @@ class Planner {
     }
   }
 
-  /// Lowers the capacity in `candidates`, by half at most, until the first explains the best trial.
-  void calibrate_capacity(std::vector<Candidate>& candidates) const {
+  /// Lowers the capacity in `candidates`, by half at most, until the first explains `trial`.
+  static void calibrate_capacity(const Trial& trial, std::vector<Candidate>& candidates) {
     constexpr double kStepFactor = 0.95;
     constexpr int kMaxStepCount = 13;
-    const double overload_ratio =
-        (1 - get_best_trial().good_session_ratio) / kBadSessionsPerExcessViewer;
+    const double overload_ratio = (1 - trial.good_session_ratio) / kBadSessionsPerExcessViewer;
     for (int step = 0;
          step < kMaxStepCount && candidates[0].model.estimate_overload_ratio() < overload_ratio;
          ++step) {
@@ -281,17 +280,26 @@ class Planner {
     }
   }
 
-  /// Each pole also loads the backbone, so their number grows only while the simulation improves.
-  /// More poles can favour another access width.
+  /// Each pole also loads the backbone, so the widest backbone is tried too.
   void add_poles_for_capacity() {
     if (has_reached_target() || get_best_trial().advice.bad_session_causes.full_access_count == 0)
       return;
-    const Design base = get_best_trial().design;
-    std::vector<Candidate> candidates =
-        list_candidates(base, base.plan.settings.backbone_width_mhz);
-    calibrate_capacity(candidates);
+    const Trial base = get_best_trial();
+    const int width_mhz = base.design.plan.settings.backbone_width_mhz;
+    const int max_width_mhz = list_designs(base.design)[0].plan.settings.backbone_width_mhz;
+    simulate_added_poles(base, width_mhz);
+    if (!has_reached_target() && max_width_mhz > width_mhz)
+      simulate_added_poles(base, max_width_mhz);
+  }
+
+  /// Adds poles to the design of `trial` while the simulation improves. More poles can favour
+  /// another access width.
+  void simulate_added_poles(const Trial& trial, int backbone_width_mhz) {
+    const Design& base = trial.design;
+    std::vector<Candidate> candidates = list_candidates(base, backbone_width_mhz);
+    calibrate_capacity(trial, candidates);
     const std::size_t max_count = count_addable_poles(base);
-    double previous_ratio = get_best_trial().good_session_ratio;
+    double previous_ratio = trial.good_session_ratio;
     for (std::size_t added_count = 0; added_count < max_count && !has_cleared_target();) {
       const std::size_t step_count = std::min(
           std::clamp<std::size_t>(added_count, 1, kMaxPoleStepCount), max_count - added_count);
