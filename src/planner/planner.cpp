@@ -87,9 +87,7 @@ struct Candidate {
   AccessModel model;
 
   double estimate_bad_count() const { return model.estimate_bad_count(); }
-  bool does_crowd_fit() const {
-    return kBadSessionsPerExcessViewer * model.estimate_overload_ratio() < 1 - kTargetGoodRatio;
-  }
+  bool does_crowd_fit() const { return model.estimate_overload_ratio() < 1 - kTargetGoodRatio; }
 };
 
 /// Copies the model's new poles and its channels to the design.
@@ -269,7 +267,11 @@ class Planner {
   static void calibrate_capacity(const Trial& trial, std::vector<Candidate>& candidates) {
     constexpr double kStepFactor = 0.95;
     constexpr int kMaxStepCount = 13;
-    const double overload_ratio = (1 - trial.good_session_ratio) / kBadSessionsPerExcessViewer;
+    const testbed::BadSessionCauses& causes = trial.advice.bad_session_causes;
+    const double overload_ratio =
+        (1 - trial.good_session_ratio) * causes.full_access_count /
+        (causes.full_access_count + causes.no_path_count + causes.other_count) /
+        kBadSessionsPerExcessViewer;
     for (int step = 0;
          step < kMaxStepCount && candidates[0].model.estimate_overload_ratio() < overload_ratio;
          ++step) {
