@@ -125,6 +125,8 @@ void UpstreamRequester::send_request(PendingEntry& entry, const RequestTerms& te
   std::uint8_t layer_count = std::max(request.playback_layer_count, terms.transfer_layer_count);
   if (upstream.copy_layer_count > 0) {
     request.target = upstream.copy_holder;
+    // The copy can have more layers than the target that was found before it.
+    request.transfer_layer_count = terms.transfer_layer_count;
     for (std::uint8_t* count :
          {&layer_count, &request.playback_layer_count, &request.transfer_layer_count})
       *count = std::min(*count, upstream.copy_layer_count);

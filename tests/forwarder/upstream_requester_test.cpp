@@ -78,6 +78,16 @@ TEST_F(UpstreamRequesterTest, AsksAgainOnlyForMissingPackets) {
   EXPECT_EQ(request.missing[0].block, layout->layers[1].first_block);
 }
 
+TEST_F(UpstreamRequesterTest, RequestsMoreLayersFromANearbyCopyThanTheEarlierTargetHad) {
+  const LocalFetch transfer(environment, table,
+                            {.stream = stream, .layer_count = 3, .purpose = Purpose::transfer},
+                            [](const auto&) {});
+  entry.upstream.target_layer_count = 1;
+  entry.upstream.copy_layer_count = 2;
+  update_for(2ms);
+  EXPECT_EQ(requests.at(0).second.transfer_layer_count, 2);
+}
+
 TEST_F(UpstreamRequesterTest, CancelsAnUnacknowledgedRequestWhenItsDataIsComplete) {
   update_for(1ms);
   receive_all_layers();
