@@ -137,3 +137,5 @@ Thousands of hits for each CPU-second, in alternating runs at a load average of 
 
 After the first change, 62% of the time was in two short functions that wait for memory, one of them with 23 prefetches of a packet that
 nobody asked for. A direct read must count as a use of the segment, but only its first chunk does, or one reader would count as 630 requests.
+
+Against NFD 24.07 in one invocation at a19dca4, hits are 39 times as fast in order (1,239,000 to 31,900) and 20 times shuffled (508,000 to 25,600).

@@ -195,6 +195,10 @@ def test_the_audience_is_shown_for_the_site_a_stage_and_a_pole(tmp_path: Path) -
         expected_row = "pitch|2,000|99.9%|0.1%|0%|0%|1.2 s|550 kbps"
         assert "|".join(list_texts(page, "tbody tr:last-child > *")) == expected_row
         page.save_screenshot(tmp_path / "audience.png")
+        table_width = page.evaluate_script("document.querySelector('table').offsetWidth")
+        assert table_width <= page.evaluate_script(
+            "document.querySelector('table').parentElement.clientWidth"
+        )
         select_pole(page, "main 70", "Main Stage 70")
         assert list_texts(page, ".reading-row")[:2] == ["Good sessions 40%", "Froze 30%"]
 

@@ -47,7 +47,8 @@ function SiteSummary({ site }: { site: Site }) {
   const viewerCount = reports.reduce((sum, report) => sum + report.viewer_count, 0);
   return (
     <>
-      {reports.length} of {site.poles.length} poles reporting · {viewerCount}&nbsp;watching
+      {reports.length} of {site.poles.length} poles reporting · {viewerCount.toLocaleString("en")}
+      &nbsp;watching
       {site.audience.total.session_count > 0 &&
         ` · ${AUDIENCE_METRICS["Good sessions"](site.audience.total).text}\u00a0good`}
     </>
