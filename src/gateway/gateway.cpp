@@ -88,8 +88,6 @@ OperationHandle Gateway::queue_response(http::Exchange& exchange,
        std::move(write_response), [&exchange] { return exchange.get_outstanding_bytes(); }});
 }
 
-std::size_t Gateway::estimate_viewer_count() { return viewer_scheduler_.count_viewers(); }
-
 void Gateway::route_request(http::Exchange& exchange) {
   const std::string_view path = exchange.get_request().path;
   if (is_public_path(path) || path == "*") {
@@ -165,7 +163,7 @@ void Gateway::serve_metrics(http::Exchange& exchange) {
       QueryReader(exchange.get_request()).read_text("scope").value_or("site");
   if (scope != "site" && scope != "node")
     return send_error(exchange, {ErrorCode::invalid_input, "scope must be site or node"});
-  const GatewayUsage usage{server_.get_connection_count(), estimate_viewer_count(),
+  const GatewayUsage usage{server_.get_connection_count(), viewer_scheduler_.count_viewers(),
                            viewer_scheduler_.get_layer_limit(),
                            viewer_scheduler_.estimate_byte_capacity()};
   MetricList metrics;

@@ -19,7 +19,6 @@ class Gateway {
   Gateway(EventLoop& loop, Node& node, GatewayConfig config, telemetry::Collector* collector);
 
   std::string get_url() const { return server_.get_url(); }
-  std::size_t estimate_viewer_count();
 
  private:
   OperationHandle queue_response(http::Exchange& exchange,

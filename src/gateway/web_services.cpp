@@ -7,9 +7,7 @@ namespace ridgecast::gateway {
 WebServices::WebServices(EventLoop& loop, Node& node, const DaemonConfig& config,
                          std::function<telemetry::ReleaseReport()> get_release_report) {
   if (config.node.identity) {
-    telemetry::PoleDetails details{.count_browser_viewers = [this] {
-      return gateway_ ? gateway_->estimate_viewer_count() : 0;
-    }};
+    telemetry::PoleDetails details;
     details.get_release_report = std::move(get_release_report);
     details.has_battery = !config.battery_path.empty();
     details.position = telemetry::to_map_position(config.node.position);

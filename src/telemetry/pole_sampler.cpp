@@ -63,10 +63,9 @@ PoleReport PoleSampler::sample_pole(const std::vector<StreamPtr>& live_streams) 
                     .custody_limit_bytes = node_.get_config().custody_bytes,
                     .audience = node_.get_audience().count_sessions()};
   roster_.report_lost_poles(report);
-  // The gateway's estimate includes HLS players, but only those on the access radio.
+  // `usage` counts the nodes, pages and HLS players on the access radio, and no other page.
   report.viewer_count =
-      usage.viewer_count + std::max<std::size_t>(details_.count_browser_viewers(),
-                                                 sum_stages(report.audience).viewer_count);
+      std::max<std::size_t>(usage.viewer_count, sum_stages(report.audience).viewer_count);
   report.lost_segment_count = node_.get_environment().counters.get_value(kLostSegmentCounter);
   if (const auto level = node_.get_battery_level()) report.battery_percent = to_percent(*level);
   report.release = details_.get_release_report();

@@ -9,7 +9,6 @@ namespace ridgecast::telemetry {
 /// What the daemon knows about a pole and its Node does not.
 struct PoleDetails {
   std::optional<MapPosition> position;
-  std::function<std::size_t()> count_browser_viewers = [] { return 0; };
   std::function<ReleaseReport()> get_release_report = [] { return ReleaseReport(); };
   bool has_battery = false;
 };

@@ -13,6 +13,26 @@ double compute_share(const AudienceCounts& counts, std::uint32_t AudienceCounts:
   return static_cast<double>(counts.*member) / counts.session_count;
 }
 
+TEST(AudienceTest, APoleReportsEachViewerOnce) {
+  AlertLog log{.pole = 0, .start = 10s};
+  simulate_and_check(build_test_plan(parse_scenario(R"(
+    duration_s = 40
+    relays.positions = [[-160, 0], [-80, 0], [0, 0]]
+    cameras = [{ name = "/site/live", position = [20, 0] }]
+    [[audience]]
+    client = "browser"
+    count = 12
+    area = { center = [0, 0], radius_m = 10 }
+    watch = ["/site/live"]
+    start_s = [15, 20])")),
+                     create_telemetry_factory(log));
+  std::uint32_t viewer_count = 0;
+  for (const telemetry::PoleStatus& node : log.last_nodes)
+    viewer_count += node.report.value().viewer_count;
+  EXPECT_EQ(viewer_count, 12);
+  EXPECT_EQ(log.last_audience.total.viewer_count, 12);
+}
+
 // Walkers roam, a crowd overloads the corner pole, and one camera is cut off for 12 s.
 TEST(AudienceTest, TheMapAgreesWithTheSummary) {
   AlertLog log{.pole = 11, .start = 10s};

@@ -22,8 +22,8 @@ class TelemetryServiceTest : public ::testing::Test {
   }
 
   void start_service(int index) {
-    services[index] = std::make_unique<TelemetryService>(
-        mesh.get_node(index), PoleDetails{MapPosition{50 * index, -7}, [] { return 12; }});
+    services[index] = std::make_unique<TelemetryService>(mesh.get_node(index),
+                                                         PoleDetails{MapPosition{50 * index, -7}});
   }
 
   Identity get_identity(int index) { return mesh.get_node(index).get_config().identity.value(); }
@@ -83,7 +83,6 @@ TEST_F(TelemetryServiceTest, CollectsTheSignedReportOfADistantPole) {
   const PoleReport& report = status.report.value();
   EXPECT_EQ(report.position, (MapPosition{150, -7}));
   EXPECT_EQ(report.battery_percent, 42);
-  EXPECT_EQ(report.viewer_count, 12);
   EXPECT_EQ(report.links.at(0).neighbor, get_identity(2).get_id());
   EXPECT_EQ(services[1]->get_collector().list_poles().size(), 3);
 }
@@ -264,7 +263,7 @@ TEST_F(TelemetryServiceTest, AnEarlierReleaseIsAnsweredInItsOwnFormat) {
   mesh.run_for(2s);
   EXPECT_EQ(content.at(0), 2);
   const ReportContent decoded = decode_report(content).value();
-  EXPECT_EQ(decoded.report.viewer_count, 12);
+  EXPECT_EQ(decoded.report.position, (MapPosition{150, -7}));
   EXPECT_TRUE(std::ranges::equal(decoded.certificate, get_identity(3).certificate->packet));
 }
 
