@@ -18,7 +18,7 @@ Duration compute_target_lag(LivePath path) {
     return std::clamp(
         kConsumerTuning.min_target_lag + path.transit_time - kConsumerTuning.usual_transit_time,
         kConsumerTuning.min_target_lag,
-        kConsumerTuning.max_initial_lag + kConsumerTuning.fast_start_delay);
+        kConsumerTuning.get_max_initial_lag() + kConsumerTuning.fast_start_delay);
   }
   return std::max(std::min(compute_burst_lag(path), kConsumerTuning.max_playback_lag),
                   path.transit_time + kConsumerTuning.min_transit_reserve);
@@ -59,8 +59,8 @@ LiveStart::LiveStart(SegmentNumber reference, TimePoint published_at, LivePath p
       target_lag_(compute_target_lag(path)) {}
 
 std::int64_t LiveStart::choose_segment(TimePoint now) const {
-  const Duration lag =
-      std::min(target_lag_ - kConsumerTuning.fast_start_delay, kConsumerTuning.max_initial_lag);
+  const Duration lag = std::min(target_lag_ - kConsumerTuning.fast_start_delay,
+                                kConsumerTuning.get_max_initial_lag());
   const auto find_segment = [&](Duration age) {
     return static_cast<std::int64_t>(
         std::floor(to_seconds(now - age - origin_time_) / to_seconds(kSegmentDuration)));
@@ -78,7 +78,7 @@ StartWindow LiveStart::choose_window(std::int64_t segment, TimePoint requested_a
   const bool is_cold = segment <= path_.first_segment && !is_fast_path(path_);
   const Duration max_delay = is_cold && is_slow_path(path_)
                                  ? kConsumerTuning.max_cold_start_delay
-                                 : std::clamp(target_lag_ - kConsumerTuning.max_initial_lag,
+                                 : std::clamp(target_lag_ - kConsumerTuning.get_max_initial_lag(),
                                               kConsumerTuning.fast_start_delay, kMaxStartDelay);
   // Without the jitter, all delayed sessions would request each segment at the same instant.
   const Duration lag =

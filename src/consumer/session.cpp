@@ -129,7 +129,7 @@ void Session::join_live_feed(SegmentNumber reference, TimePoint published_at,
 
 void Session::skip_if_far_behind() {
   if (!stream_->is_running_feed() || !playout_->is_stalled() ||
-      context_.environment.now() < joined_at_ + kConsumerTuning.min_join_interval)
+      context_.environment.now() < joined_at_ + kConsumerTuning.backlog_timeout)
     return;
   const SegmentNumber number = playout_->get_next_number();
   const auto published_at = context_.transport.estimate_publication_time({stream_->id, number});

@@ -15,8 +15,6 @@ struct ConsumerTuning {
   /// A long burst may have to wait for the one ahead of it at each hop.
   Duration fast_transit_time = 400ms;
   int lag_per_transit_time = 3;
-  /// Starting on a segment boundary adds up to one segment duration to this lag.
-  Duration max_initial_lag = 3800ms;
   /// The first segment of a new feed waits only this long, since the viewer is waiting too.
   Duration min_first_segment_lag = 1200ms;
   /// How long a viewer waits for the target lag: on a fast path, and as the first viewer behind a
@@ -32,6 +30,7 @@ struct ConsumerTuning {
   /// A skip discards the segments in transit, so a viewer keeps a backlog up to this lag, unless no
   /// segment arrives for `backlog_timeout`.
   Duration max_backlog_lag = 30s;
+  /// The longest that a slow path takes for a segment. More frequent skips would abandon each one.
   Duration backlog_timeout = 6s;
 
   // Fetches and playout.
@@ -65,8 +64,9 @@ struct ConsumerTuning {
   Duration version_check_interval = 500ms;
   /// A stalled session that has fallen this far beyond its path's greatest lag skips ahead.
   Duration max_excess_lag = 1s;
-  /// On a slow path, skipping more often would abandon each segment before it arrives.
-  Duration min_join_interval = 6s;
+
+  /// Starting on a segment boundary adds up to one segment duration to this lag.
+  constexpr Duration get_max_initial_lag() const { return max_playback_lag - kSegmentDuration; }
 };
 
 inline constexpr ConsumerTuning kConsumerTuning;

@@ -16,8 +16,9 @@ void BroadcastDelivery::merge_terms(std::span<UnicastDelivery* const> deliveries
   if (is_finished() || deadline < now) deadline = TimePoint::max();
   for (const UnicastDelivery* delivery : deliveries) {
     const RequestTerms& merged = delivery->terms;
-    terms.expiry = std::max(terms.expiry, std::min(merged.expiry + kTransportTuning.linger_time,
-                                                   now + kMaxRequestLifetime));
+    // The symbol sequence continues for phones that lost more, and play up to a segment later.
+    terms.expiry = std::max(terms.expiry,
+                            std::min(merged.expiry + kSegmentDuration, now + kMaxRequestLifetime));
     terms.viewer_count = std::max(terms.viewer_count, merged.viewer_count);
     terms.playback_layer_count = std::max(terms.playback_layer_count, merged.playback_layer_count);
     has_phones |= delivery->is_for_phone;

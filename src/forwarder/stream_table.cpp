@@ -19,11 +19,11 @@ void StreamState::record_request(SegmentNumber segment, Duration expected_time, 
   // A pole that has fetched only a thumbnail's segment is not carrying the feed.
   const bool is_behind = estimate_publication_time(last_requested_segment).value_or(now) <
                          now - kTransportTuning.max_request_age;
-  if (now - last_requested_at > kTransportTuning.max_request_gap ||
-      (is_behind && segment == kAnySegment))
+  // The path also counts as new again once no earlier request can be pending.
+  if (now - last_requested_at > kMaxRequestLifetime || (is_behind && segment == kAnySegment))
     path.first_segment = kAnySegment;
   if (segment == kAnySegment ||
-      estimate_publication_time(segment).value_or(now) < now - kTransportTuning.max_request_gap)
+      estimate_publication_time(segment).value_or(now) < now - kMaxRequestLifetime)
     return;
   path.first_segment = std::min(path.first_segment, segment);
   last_requested_segment = std::max(last_requested_segment, segment);

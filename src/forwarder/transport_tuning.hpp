@@ -160,9 +160,6 @@ struct TransportTuning {
   /// Where poles share the radio, they wait to relay a layer, so it is spread over no longer a
   /// time.
   Duration relayed_layer_span = 100ms;
-  /// A finished broadcast stays this long, to continue its symbol sequence for phones that lost
-  /// more.
-  Duration linger_time = 2s;
   /// Time that a receiver needs before its deadline to ask for what it lost.
   Duration repair_allowance = 800ms;
   /// The code does not protect the manifest, and a phone without it needs two round trips.
@@ -187,9 +184,8 @@ struct TransportTuning {
   /// Beyond this age a newer segment probably exists. Replies carry the age, so that a viewer can
   /// allow for a segment that is still in transit.
   Duration max_edge_age = kSegmentDuration + 1s;
-  /// After this long without a request, a feed's path counts as new again.
-  Duration max_request_gap = 10s;
-  /// Nor is it while the newest segment that it has requested is older than this.
+  /// A pole is not carrying a feed while the newest segment that it has requested is older than
+  /// this.
   Duration max_request_age = 6s;
 };
 

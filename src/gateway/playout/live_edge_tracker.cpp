@@ -56,8 +56,8 @@ OperationHandle LiveEdgeTracker::find_live_edge(const StreamPtr& stream,
     feed.waiters.push_back(*waiter);
   }
   // Arrivals alone can lag behind the camera after an outage, so a fresh edge is queried too.
-  if (!feed.query && (!feed.waiters.empty() ||
-                      environment_.now() >= feed.queried_at + 3 * kTuning.edge_freshness_period)) {
+  if (!feed.query &&
+      (!feed.waiters.empty() || environment_.now() >= feed.queried_at + 3 * kSegmentDuration)) {
     query_live_edge(stream, feed);
   }
   return waiter;
@@ -70,7 +70,7 @@ void LiveEdgeTracker::record_arrival(SegmentKey key, std::optional<TimePoint> pu
   if (!feed.edge || key.segment <= *feed.edge) return;
   feed.edge = key.segment;
   // A segment that an outage has delayed is no longer the newest.
-  feed.fresh_until = std::min(environment_.now() + kTuning.edge_freshness_period,
+  feed.fresh_until = std::min(environment_.now() + kSegmentDuration,
                               published_at.value_or(environment_.now()) + kTuning.max_edge_age);
 }
 
@@ -85,7 +85,7 @@ Duration LiveEdgeTracker::estimate_live_position(const StreamPtr& stream, Segmen
   const Duration max_position = (newest + 1) * kSegmentDuration + kTuning.max_edge_age;
   // After an outage, the camera is ahead of every segment that has arrived.
   if (position > max_position && feed != nullptr && !feed->query &&
-      now >= feed->queried_at + kTuning.edge_freshness_period) {
+      now >= feed->queried_at + kSegmentDuration) {
     query_live_edge(stream, *feed);
   }
   return std::min(position, max_position);
@@ -109,7 +109,7 @@ void LiveEdgeTracker::query_live_edge(const StreamPtr& stream, Feed& feed) {
         if (result) {
           result = std::max(*result, feed.edge.value_or(0));
           feed.edge = *result;
-          feed.fresh_until = environment_.now() + kTuning.edge_freshness_period;
+          feed.fresh_until = environment_.now() + kSegmentDuration;
         }
         while (!feed.waiters.empty()) feed.waiters.front().set_result(result);
         feed.query.reset();

@@ -2,6 +2,7 @@
 
 #include <numeric>
 
+#include "consumer/tuning.hpp"
 #include "content/naming.hpp"
 #include "gateway/playout/tuning.hpp"
 
@@ -283,7 +284,7 @@ void SegmentPusher::on_response(const PlayerResponse& response, bool is_sound_on
     const Duration transfer_time = is_outage ? kTuning.max_window_stay : 2 * kTuning.window_time;
     const Duration margin = std::max(transfer_time - (is_jump_ ? 0s : get_buffered_time()), 0us);
     if (const Duration delay = compute_live_delay(); delay + margin > compute_max_live_delay()) {
-      if (skip_count_++ < kTuning.max_skip_count) {
+      if (skip_count_++ < kConsumerTuning.max_skip_count) {
         // A jump replaces the buffer, so the page first plays all but what the transfer takes.
         retry_at_ = now() + get_buffered_time() - 2 * kTuning.window_time -
                     link_rate_.estimate_base_transfer_time(stream_->layer_kbps);

@@ -100,8 +100,6 @@ struct Tuning {
   Duration default_enhancement_timeout = 1s;
   /// How long a fetched segment stays available to the other players of its stream.
   Duration retention_period = 10s;
-  /// An edge that was confirmed this recently is answered without waiting for a query.
-  Duration edge_freshness_period = kSegmentDuration;
   /// A feed's live edge is forgotten after this long without a player.
   Duration idle_feed_timeout = 30s;
   /// The live position stops this long after the newest segment, so that the players of a camera
@@ -116,8 +114,6 @@ struct Tuning {
 
   // A page's own link.
 
-  /// A segment that is late after this many skips in a row is sent all the same.
-  unsigned max_skip_count = 2;
   /// The weight of earlier transfers in the estimate of a phone's own link.
   double transfer_memory = 0.7;
   /// The share of that link's rate that the layers may take.
