@@ -93,6 +93,22 @@ take a quarter of the channel. Nodes at the other poles are 98% good. Later desi
   Now it has 0.987 to 1.000 on six. Pricing enhancement layers by the number of neighbours on the channel, before any phone starves, changed nothing.
 - The evidence takes a few seconds, in which a pole admits 40 browsers where 20 fit. Those, and the nodes beside them, are most of what remains.
 
+## Moves that only raise the picture
+
+Two generated sites with six channels failed with all layers and passed with one. Nearly every bad session was a phone that had been sent from a
+pole at a load of 0.55 to a farther one, where it heard a pole 90 to 110 m from that one, which was filling its channel with enhancement layers. Those poles are
+not backbone neighbours, so neither knows of the other.
+
+| good sessions | site 48, seeds 1 and 2 | site 64 | reluctant-phones, seed 3 |
+| --- | --- | --- | --- |
+| steering from a load of 0.5; the first three starved phones ignored | 0.974, 0.986 | 0.963, 0.961 | |
+| a lightly loaded pole with a starved phone reports a load of 0.7 | 0.980, 0.990 | 0.970, 0.967 | |
+| every starved phone counts | 0.983, 0.992 | 0.953, 0.937 | 0.957 |
+| that, and steering from 0.7 | 0.997, 0.997 | 0.988, 0.996 | 0.881 |
+| that, but idle pages from 0.5 (kept) | 0.990, 0.997 | 0.982, 0.973 | 0.963 |
+
+Counting every starved phone costs these sites about 9% of their picture. Where moves are slow, idle pages must move early, since later they are playing.
+
 ## A pole that is exactly full
 
 layer-herding puts 200 browsers on each of two poles within 2 s. A pole's measured capacity is 205 to 215 once everyone plays, but about 170 while phones

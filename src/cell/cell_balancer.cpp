@@ -59,7 +59,8 @@ Move CellBalancer::choose_move(CellLoad load, MoveSubject phone, Random& random,
                                TimePoint now) const {
   const bool is_playing = phone.is_playing;
   const double own_load = select_load(load, is_playing);
-  if (own_load <= kTuning.steering_load) return {};
+  const double min_load = is_playing ? kTuning.playing_steering_load : kTuning.steering_load;
+  if (own_load <= min_load) return {};
 
   struct Candidate {
     double rank;
@@ -72,8 +73,7 @@ Move CellBalancer::choose_move(CellLoad load, MoveSubject phone, Random& random,
     if (now >= neighbor.expiry) continue;
     overlap_sum += neighbor.overlap;
     const double excess =
-        own_load - std::max(select_load(neighbor.load, is_playing) + kTuning.load_margin,
-                            kTuning.steering_load);
+        own_load - std::max(select_load(neighbor.load, is_playing) + kTuning.load_margin, min_load);
     // The lowest exponential variates are a weighted sample without replacement.
     if (excess > 0) {
       candidates.push_back({-std::log(1 - random.draw_fraction()) / (neighbor.overlap * excess),

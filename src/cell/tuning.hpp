@@ -24,6 +24,8 @@ struct Tuning {
   double load_margin = 0.08;
   /// Above this load, phones are asked to move to emptier neighbours.
   double steering_load = 0.5;
+  /// The same for a playing phone, which freezes if a hidden pole starves it at the farther one.
+  double playing_steering_load = 0.7;
   /// Above this load, a phone that ignores such a request for `move_timeout` is disassociated.
   double disassociation_load = 0.8;
   Duration move_timeout = 200ms;

@@ -38,26 +38,20 @@ void ChannelEstimator::record_tcp_delivery(double frame_count,
     tcp_seconds_ += to_seconds(*saturated_time);
   }
   totals_.queues[0].frame_count += frame_count;
-  totals_.queues[0].backlog_seconds +=
-      frame_count * state_.tcp_frame_seconds * (1 + compute_hidden_load());
+  totals_.queues[0].backlog_seconds += frame_count * state_.tcp_frame_seconds * (1 + hidden_load_);
   record_use(TransmitMode::unicast, FrameUse::allocated, frame_count);
 }
 
 void ChannelEstimator::record_starved_station() {
-  starvation_sum_ = std::min(starvation_sum_ + kLinkTuning.hidden_load_step,
-                             kLinkTuning.max_hidden_load + get_hidden_load_threshold());
+  hidden_load_ = std::min(hidden_load_ + kLinkTuning.hidden_load_step, kLinkTuning.max_hidden_load);
 }
 
-double ChannelEstimator::get_hidden_load_threshold() const {
-  return has_cochannel_neighbor_ ? 0 : kLinkTuning.hidden_load_threshold;
-}
-
-double ChannelEstimator::compute_hidden_load() const {
-  return std::max(starvation_sum_ - get_hidden_load_threshold(), 0.0);
+bool ChannelEstimator::is_channel_shared() const {
+  return has_cochannel_neighbor_ || hidden_load_ > kLinkTuning.hidden_load_step / 2;
 }
 
 double ChannelEstimator::get_starvation() const {
-  return compute_hidden_load() / kLinkTuning.max_hidden_load;
+  return hidden_load_ / kLinkTuning.max_hidden_load;
 }
 
 void ChannelEstimator::add_report(LinkAddress neighbor, const AirtimeReport& report,
@@ -79,7 +73,7 @@ const ChannelState& ChannelEstimator::get_state(const LinkProperties& link, Time
     const double decay = std::exp(-interval / kLinkTuning.tcp_decay_seconds);
     tcp_frame_count_ *= decay;
     tcp_seconds_ *= decay;
-    starvation_sum_ *= std::exp(-interval / kLinkTuning.hidden_decay_seconds);
+    hidden_load_ *= std::exp(-interval / kLinkTuning.hidden_decay_seconds);
   }
   const double prior_seconds = std::max(kLinkTuning.tcp_prior_seconds - tcp_seconds_, 0.0);
   state_.tcp_frame_seconds = (tcp_seconds_ + prior_seconds) /

@@ -46,9 +46,9 @@ class ChannelEstimator {
   void record_starved_station();
   /// Sets whether a neighbouring pole's access radio uses this channel.
   void set_cochannel_neighbor(bool exists) { has_cochannel_neighbor_ = exists; }
-  /// Returns true if a neighbour's report or the rate of starved phones shows that another pole
+  /// Returns true if a neighbour's report or a recently starved phone shows that another pole
   /// uses this channel.
-  bool is_channel_shared() const { return has_cochannel_neighbor_ || compute_hidden_load() > 0; }
+  bool is_channel_shared() const;
   /// Returns 0 if no station has starved lately, and 1 if they do all the time.
   double get_starvation() const;
   /// Counts the time for which a wire has been receiving. It has no busy time.
@@ -80,9 +80,6 @@ class ChannelEstimator {
 
   void advance_window(const Totals& totals);
   QueueState compute_queue_state(TransmitMode mode, double frame_seconds, double elapsed) const;
-  double get_hidden_load_threshold() const;
-  /// Returns the airtime that is left to hidden poles, for each second that TCP takes.
-  double compute_hidden_load() const;
   void sum_reports(TimePoint now);
 
   StationMonitor stations_;
@@ -94,8 +91,8 @@ class ChannelEstimator {
   /// Decaying sums over the times in which TCP saturated the radio.
   double tcp_frame_count_ = 0;
   double tcp_seconds_ = 0;
-  /// A decaying sum of `hidden_load_step` for each starved phone.
-  double starvation_sum_ = 0;
+  /// The airtime that is left to hidden poles, for each second that TCP takes.
+  double hidden_load_ = 0;
   bool has_cochannel_neighbor_ = false;
   Totals totals_;
   boost::circular_buffer_space_optimized<Totals> window_{9};

@@ -35,9 +35,6 @@ struct LinkTuning {
   double hidden_load_step = 0.5;
   double max_hidden_load = 3;
   double hidden_decay_seconds = 60;
-  /// Fades and departures also starve a few phones. Unless a neighbouring pole uses this channel,
-  /// only the hidden load above this value counts.
-  double hidden_load_threshold = 1.5;
   /// The smoothing of the ratio of failed attempts. It spans many fades.
   Duration failure_time_constant = 8s;
   /// Three samples span at least 100 ms, which few fades outlast.

@@ -52,7 +52,8 @@ TEST_F(CellBalancerTest, NamesOnlyEmptierNeighbors) {
 
 TEST_F(CellBalancerTest, MovesNobodyFromALightlyLoadedPole) {
   report_load(1, {0, 0});
-  EXPECT_THAT(count_moves({0.45, 0.45}, true).candidates, testing::IsEmpty());
+  EXPECT_THAT(count_moves({0.45, 0.45}, false).candidates, testing::IsEmpty());
+  EXPECT_THAT(count_moves({0.65, 0.65}, true).candidates, testing::IsEmpty());
 }
 
 TEST_F(CellBalancerTest, OpenPagesMoveOnlyIdlePhones) {

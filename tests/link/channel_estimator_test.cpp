@@ -70,9 +70,8 @@ TEST_F(ChannelEstimatorTest, OnlyASaturatedRadioChangesTheTcpCapacity) {
   EXPECT_NEAR(run_for(60s).tcp_frame_seconds / nominal_seconds, 1, 0.01);
 }
 
-TEST_F(ChannelEstimatorTest, WithoutACochannelNeighborOnlyRepeatedStarvationMarksTheChannelShared) {
+TEST_F(ChannelEstimatorTest, AStarvedStationMarksTheChannelSharedForAWhile) {
   run_for(1s);
-  for (int index = 0; index < 3; ++index) estimator.record_starved_station();
   EXPECT_FALSE(estimator.is_channel_shared());
   estimator.record_starved_station();
   EXPECT_TRUE(estimator.is_channel_shared());
