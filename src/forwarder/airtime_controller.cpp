@@ -185,9 +185,11 @@ AirtimeController::Plan AirtimeController::plan_layers(
           demand.bids[layer] * std::exp(std::min(excess, 1.0) / tuning_.price_scale);
     if (layer >= demand.max_ceiling) grant.charges[layer] = HUGE_VAL;
     // The delay of a drop filters measurements. It does not apply to a certain overload, such as
-    // new viewers' base layers cause, or a channel that was saturated for a whole window.
+    // new viewers' base layers cause, a channel that was saturated for a whole window, or
+    // repeated pauses.
     const bool may_drop = layer >= demand.min_ceiling ||
                           channel_.busy_ratio > tuning_.max_utilization ||
+                          channel_.pause_ratio > tuning_.max_pause_ratio ||
                           compute_airtime(reserved) > tuning_.target_load ||
                           (grant.is_broadcast && utilization > tuning_.max_utilization);
     if (layer != grant.ceiling || layer >= demand.max_ceiling ||

@@ -58,6 +58,9 @@ struct Tuning {
   /// A layer is dropped once it has been unpaid for this long, and up to a segment duration more. A
   /// pulse of 1 s has then left the estimator's window of 4 s.
   Duration drop_delay = 5s;
+  /// Unpaid layers go at once if pauses take more of that window. Between two pauses they would
+  /// refill the driver's queue, from which no frame can be recalled.
+  double max_pause_ratio = 0.35;
   /// A dropped layer is not added again for one to two times this long, which is several times the
   /// loop's whole delay.
   Duration raise_delay = 15s;

@@ -53,6 +53,7 @@ class LayerControlTest : public StageTest {
 
   double interference = 0;
   double viewer_scale = 1;
+  double pause_ratio = 0;
 
  private:
   void run_interval() {
@@ -77,7 +78,8 @@ class LayerControlTest : public StageTest {
   }
 
   void measure_channel(std::size_t sender) {
-    ChannelState& channel = channels_[sender] = {.neighbor_count = kSenderCount - 1};
+    ChannelState& channel =
+        channels_[sender] = {.pause_ratio = pause_ratio, .neighbor_count = kSenderCount - 1};
     channel.unicast.frame_seconds = channel.unicast.service_seconds = kFrameSeconds;
     for (const auto& airtimes : window_) {
       channel.busy_ratio +=
@@ -137,6 +139,16 @@ TEST_F(LayerControlTest, OneSecondJamsCauseNoChange) {
     interference = 0;
     EXPECT_EQ(run_loop(10500ms).settling_time, 0s);
   }
+}
+
+TEST_F(LayerControlTest, OnePauseCausesNoChange) {
+  pause_ratio = 0.25;
+  EXPECT_EQ(run_loop(4s).settling_time, 0s);
+}
+
+TEST_F(LayerControlTest, RepeatedPausesLowerCeilingsBeforeTheDropDelay) {
+  pause_ratio = 0.9;
+  EXPECT_GT(run_loop(1s).drop_count, 0);
 }
 
 TEST_F(LayerControlTest, ChangeOfTheAudienceAloneCausesNoChange) {
