@@ -169,7 +169,8 @@ void SegmentPusher::on_live_edge(const Result<SegmentNumber>& edge) {
   const Duration position = context_.players.get_live_edges().estimate_live_position(
       stream_, *edge, context_.transport.estimate_publication_time({stream_->id, *edge}));
   live_origin_ = now() - position;
-  if (next_segment_ && skip_count_ == 0) return;
+  // After an outage, all poles would otherwise fetch segments that their pages then skip.
+  if (next_segment_ && skip_count_ == 0 && !is_stalled_beyond_max_delay()) return;
   // A page that started closer to a new feed's camera would never have time for enhancement layers.
   if (position < kTuning.start_delay - kSegmentDuration) {
     retry_at_ = now() + kTuning.start_delay - kSegmentDuration - position;
@@ -324,8 +325,7 @@ void SegmentPusher::on_request_failed(ErrorCode code, bool is_sound_only) {
   }
   report_error(code);
   // The feed moves on meanwhile.
-  if (is_following_live() && get_buffered_time() == 0s &&
-      compute_live_delay() > compute_max_live_delay()) {
+  if (is_stalled_beyond_max_delay()) {
     skip_count_ = 1;
     live_origin_.reset();
   }
@@ -443,6 +443,11 @@ Duration SegmentPusher::compute_max_live_delay() const {
   const Duration max_lag =
       has_backlog ? compute_max_backlog_lag(path, silence) : compute_max_lag(path);
   return std::max(max_live_delay_, max_lag + kSegmentDuration);
+}
+
+bool SegmentPusher::is_stalled_beyond_max_delay() const {
+  return is_following_live() && get_buffered_time() == 0s &&
+         compute_live_delay() > compute_max_live_delay();
 }
 
 bool SegmentPusher::is_following_live() const {

@@ -74,6 +74,7 @@ class SegmentPusher {
   Duration compute_start_wait() const;
   /// Returns true if this node has the segment after `next_segment_`.
   bool is_successor_cached() const;
+  bool is_stalled_beyond_max_delay() const;
   bool is_following_live() const;
 
   const PageContext& context_;

@@ -9,7 +9,7 @@ namespace ridgecast::gateway {
 /// Shares a pole's access radio among its browsers. A request passes the client's RequestLimiter
 /// and the Cell's admission, gets its segment from the PlayoutService, and waits in the
 /// ResponseQueue. It loses the enhancement layers that would make any base layer late.
-class ViewerScheduler final : public PlayerService {
+class ViewerScheduler : public PlayerService {
  public:
   /// With a null `cell`, every request is answered as soon as its segment arrives.
   ViewerScheduler(Environment& environment, PlayoutService& playout, SegmentTransport& transport,

@@ -41,6 +41,19 @@ class RecordingLink final : public PageLink {
   bool is_aborted = false;
 };
 
+class RecordingScheduler final : public ViewerScheduler {
+ public:
+  using ViewerScheduler::ViewerScheduler;
+
+  OperationHandle serve_request(const PlayerRequest& request,
+                                PlayerConnection connection) override {
+    requested_segments.push_back(request.segment);
+    return ViewerScheduler::serve_request(request, std::move(connection));
+  }
+
+  std::vector<SegmentNumber> requested_segments;
+};
+
 class PageSessionTest : public testing::Test {
  protected:
   PageSessionTest() { mesh.run_for(3s); }
@@ -59,7 +72,8 @@ class PageSessionTest : public testing::Test {
   std::vector<std::size_t> nodes = mesh.add_chain(3);
   Node& pole = mesh.get_node(nodes.back());
   PlayoutService playout{pole.get_environment(), pole.get_consumer(), pole.get_transport()};
-  ViewerScheduler scheduler{pole.get_environment(), playout, pole.get_transport(), pole.get_cell()};
+  RecordingScheduler scheduler{pole.get_environment(), playout, pole.get_transport(),
+                               pole.get_cell()};
   PageService pages{pole, scheduler};
   RecordingLink link;
   PageSession session{pages, link, cell::Client{ViewerId{1}, [] { return std::nullopt; }}};
@@ -122,6 +136,16 @@ TEST_F(PageSessionTest, ResumesWithinTheDelayLimitAfterAnOutage) {
   EXPECT_LT(link.list_values("segment", "live_ms")[0].get<int>() -
                 2000 * link.list_values("segment", "number")[0].get<int>(),
             8000);
+}
+
+TEST_F(PageSessionTest, DoesNotFetchTheSegmentsThatAStalledPageSkips) {
+  constexpr SegmentNumber kStalledSegment = 1;
+  const test::Camera camera(mesh, nodes[0]);
+  mesh.run_for(20s);
+  start_watching({{"name", "/site/video"}}, kStalledSegment);
+  mesh.run_for(2s);
+  ASSERT_FALSE(scheduler.requested_segments.empty());
+  EXPECT_THAT(scheduler.requested_segments, testing::Each(testing::Gt(kStalledSegment + 3)));
 }
 
 TEST_F(PageSessionTest, SendsTheCatalogOnlyWhenItDiffers) {
