@@ -64,7 +64,9 @@ Standing Cell::get_standing(const Viewer& viewer, bool is_playing) const {
     return Standing::refused;
   const bool was_admitted = viewer.byte_rate > 0 ||
                             (viewer.station && stations_.was_admitted_nearby(*viewer.station, now));
-  return is_playing && was_admitted ? Standing::roaming : Standing::starting;
+  // After all poles have restarted, none remembers an admission.
+  const bool has_just_started = now < started_at_ + kTuning.report_timeout;
+  return is_playing && (was_admitted || has_just_started) ? Standing::roaming : Standing::starting;
 }
 
 bool Cell::admit_node(double airtime) {

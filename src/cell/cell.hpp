@@ -85,6 +85,7 @@ class Cell {
   ViewerTable viewers_;
   StationLedger stations_;
   CellBalancer balancer_;
+  TimePoint started_at_ = environment_.now();
   double node_airtime_ = 0;
   /// What hidden poles on this channel add to the load.
   double shared_load_ = 0;

@@ -36,7 +36,12 @@ TEST_F(CellTest, AdmitsUpToTheStartLoadAndKeepsThoseViewers) {
   EXPECT_EQ(count_admissions(start_count, 200), 0);
 }
 
+TEST_F(CellTest, AdmitsPlayingViewersUpToTheRoamingLoadAfterARestart) {
+  EXPECT_EQ(count_admissions(0, 200, /*is_playing=*/true), std::lround(100 * kTuning.roaming_load));
+}
+
 TEST_F(CellTest, DoesNotBelieveThatAnUnknownViewerIsPlaying) {
+  mesh.run_for(kTuning.report_timeout);
   EXPECT_EQ(count_admissions(0, 200, /*is_playing=*/true), start_count);
 }
 
