@@ -8,6 +8,7 @@
 
 #include "provision/access_network.hpp"
 #include "provision/templates.hpp"
+#include "survey/rts_threshold.hpp"
 
 namespace ridgecast::provision {
 namespace {
@@ -42,6 +43,8 @@ std::string format_backbone_settings(const WifiPlan& plan, std::size_t radio_ind
        {"radar_check_minutes", fmt::to_string(fmt::underlying(channel.radar_check))},
        {"power_dbm", fmt::to_string(power.transmit_dbm)},
        {"threshold_dbm", fmt::to_string(power.peering_threshold_dbm)},
+       {"rts_threshold",
+        fmt::to_string(compute_backbone_rts_threshold(plan.channels.get_backbone_mbps()))},
        {"search_channels", fmt::to_string(fmt::join(search_channels, ","))},
        {"search_power_dbm", fmt::to_string(search_power.transmit_dbm)},
        {"search_threshold_dbm", fmt::to_string(search_power.peering_threshold_dbm)},

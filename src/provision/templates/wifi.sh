@@ -89,7 +89,8 @@ run_backbone() {
   check_radio 'mesh point'
   # The old interface may still signal a channel switch, which prevents peering.
   [ ! -e "/sys/class/net/$1" ] || iw dev "$1" del
-  create_interface "$1" mp 500
+  # The radio.conf of an earlier release has no RTS threshold.
+  create_interface "$1" mp "${setting_rts_threshold:-500}"
   ip link set "$1" up
   exec ridgecast-pole run-mesh "$1" --mesh-id "$mesh_id" --channel "$setting_channel" \
     --power "$setting_power_dbm" --threshold "$setting_threshold_dbm" \

@@ -4,6 +4,7 @@
 #include <numeric>
 #include <set>
 
+#include "survey/rts_threshold.hpp"
 #include "survey/survey.hpp"
 #include "testbed/scenario/sections.hpp"
 
@@ -50,7 +51,6 @@ void parse_radio(const TomlValue& table, std::vector<std::string_view> keys, Rad
 }
 
 void apply_field_profile(SiteSettings& settings) {
-  settings.backbone.rts_threshold = 500;
   settings.access.rts_threshold = 9000;
   settings.backbone.has_access_categories = true;
   RadioSettings& access = settings.access;
@@ -88,6 +88,9 @@ void parse_radios(const TomlValue& table, SiteSettings& settings) {
   if (settings.profile == Profile::field) apply_field_profile(settings);
   table.check_keys({"backbone", "access"});
   parse_radio(table["backbone"], {"channels"}, settings.backbone);
+  if (settings.profile == Profile::field && !table["backbone"]["rts_threshold"])
+    settings.backbone.rts_threshold =
+        compute_backbone_rts_threshold(settings.backbone.unicast_mbps);
   parse_access_radio(table["access"], settings.access);
   table["access"]["channels"].read_integer(settings.access_channel_count, {0, 255});
   table["access"]["channels_2ghz"].read_integer(

@@ -55,7 +55,7 @@ TEST(Scenario, TakesDefaultsFromTheProfileUnlessAKeyIsSet) {
                      {.profile = Profile::field})
           .settings;
   EXPECT_THAT(get_profile_settings(settings.backbone),
-              FieldsAre(500, true, true, 0ms, _, _, _, _, _, _, _));
+              FieldsAre(3200, true, true, 0ms, _, _, _, _, _, _, _));
   EXPECT_THAT(
       get_profile_settings(settings.access),
       FieldsAre(9000, true, false, 102'400us, 128, 9, PhoneLinks::pole, 1s, 500ms, 200ms, 0.5));
