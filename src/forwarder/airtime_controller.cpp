@@ -92,10 +92,10 @@ void AirtimeController::set_prices(AirtimeReport& report) {
   replaced_airtime_ =
       compute_airtime({channel_.unicast.allocated_rate, channel_.broadcast.allocated_rate}) +
       std::max(transfer_airtime_ - tuning_.min_transfer_share, 0.0);
-  report.busy_ratio = channel_.busy_ratio;
+  report.busy_ratio = estimate_peak_busy_ratio();
   // Measurements lag by seconds, so the changes that they do not show yet are added.
   const double change = channel_.neighbor_total.airtime_change + used_airtime_ - replaced_airtime_;
-  const double busy_ratio = channel_.busy_ratio + change;
+  const double busy_ratio = report.busy_ratio + change;
   // A sender that starves between hidden neighbours finds the channel less busy than its queue.
   load_ = std::max(busy_ratio, compute_utilization(rates, false) * tuning_.target_load /
                                    tuning_.max_utilization) +
@@ -105,12 +105,11 @@ void AirtimeController::set_prices(AirtimeReport& report) {
     load_ += std::max(channel_.compute_base_airtime() - 2 * tuning_.heavy_base_airtime, 0.0);
   // The price is proportional to the viewers nearby, so the load settles at the same point for any
   // audience. It has no state that could wind up.
-  const double reported_count =
-      std::max(static_cast<double>(channel_.neighbor_count), tuning_.max_sender_count);
-  const double unreported_count =
-      tuning_.viewers_per_contender * std::max(channel_.contender_count - reported_count, 0.0);
-  report.price = tuning_.hop_budget *
-                 (unreported_count + report.viewer_count + channel_.neighbor_total.viewer_count) *
+  const double local_share = channel_.contenders.compute_local_share();
+  const double viewer_count =
+      report.viewer_count + channel_.neighbor_total.viewer_count +
+      tuning_.viewers_per_contender * (1 - local_share) * channel_.contenders.count;
+  report.price = tuning_.hop_budget * viewer_count *
                  std::exp((std::min(load_, 2.0) - tuning_.target_load) / tuning_.price_scale);
   // A busy ratio cannot show demand beyond saturation, so the price rises faster just below it.
   const double idle_ratio = tuning_.saturated_busy_ratio - busy_ratio +
@@ -121,12 +120,21 @@ void AirtimeController::set_prices(AirtimeReport& report) {
   price_ = (report.price + channel_.neighbor_total.price) /
            static_cast<double>(1 + channel_.neighbor_count);
   price_ = std::max(price_, report.price);
-  const double foreign_load = std::clamp(busy_ratio - used_airtime_, 0.0, 1.0);
+  // Among many senders, the margin would keep the first layers against any that are worth more.
+  const double foreign_load = local_share * std::clamp(busy_ratio - used_airtime_, 0.0, 1.0);
   foreign_factor_ = std::exp(tuning_.foreign_margin * foreign_load / tuning_.price_scale);
   const double congestion =
       (std::max(load_, channel_.neighbor_total.busy_ratio + change) - tuning_.min_priced_load) /
       (2 * (tuning_.target_load - tuning_.min_priced_load));
   keep_factor_ = std::pow(std::clamp(congestion, 1e-3, 1.0), 2);
+}
+
+double AirtimeController::estimate_peak_busy_ratio() const {
+  const double local_share = channel_.contenders.compute_local_share();
+  if (local_share == 1) return channel_.busy_ratio;
+  const double decrement = tuning_.busy_ratio_decrement * local_share / (1 - local_share);
+  return std::max(channel_.busy_ratio,
+                  std::min(channel_.neighbor_total.busy_ratio, 1.0) - decrement);
 }
 
 AirtimeController::Plan AirtimeController::plan_layers(

@@ -74,6 +74,9 @@ class AirtimeController {
   /// Returns the demands that take less airtime by broadcast, from the largest saving down.
   std::vector<std::size_t> list_broadcast_candidates() const;
   void set_prices(AirtimeReport& report);
+  /// Returns the highest busy ratio among the radios that this face's transmissions delay. Where
+  /// they are beyond the neighbours, it spreads through the reports and falls with each hop.
+  double estimate_peak_busy_ratio() const;
   Plan plan_layers(std::span<const std::size_t> broadcast_indices) const;
   double compute_transfer_share(const AirtimeReport& report) const;
   double compute_pause_load() const;

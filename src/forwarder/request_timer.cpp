@@ -22,7 +22,7 @@ double compute_contention_factor(Face& face) {
   const double idle_ratio =
       1 - std::max(channel.recent_busy_ratio, channel.neighbor_total.busy_ratio);
   return std::clamp(std::min(kTransportTuning.uncontended_idle_ratio / idle_ratio,
-                             channel.contender_count / kTransportTuning.uncontended_sender_count),
+                             1 / channel.contenders.compute_local_share()),
                     1.0, kTransportTuning.max_contention_factor);
 }
 

@@ -26,10 +26,9 @@ struct TransportTuning {
   Duration reply_timeout = 120ms;
   double reply_frame_count = 20;
   /// Backbone timeouts grow, by at most `max_contention_factor`, on a channel that has both a lower
-  /// idle ratio and more senders. Retries at a fixed rate would keep it full.
+  /// idle ratio and distant contenders. Retries at a fixed rate would keep it full.
   double uncontended_idle_ratio = 0.6;
   double max_contention_factor = 4;
-  double uncontended_sender_count = 20;
   /// How many times longer a layer can be queued upstream before it begins.
   unsigned base_queue_factor = 3;
   unsigned enhancement_queue_factor = 8;

@@ -13,9 +13,12 @@ struct Tuning {
   /// The rise of the load that multiplies the price by e. A steeper curve oscillates, and a flatter
   /// one leaves airtime unused.
   double price_scale = 0.18;
-  /// The price counts this many viewers for each pole that shares the channel but is no neighbour.
-  /// Otherwise a crowd's first viewers take airtime that the next ones need for base layers.
+  /// The price counts this many viewers for each distant contender. Otherwise a crowd's first
+  /// viewers take airtime that the next ones need for base layers.
   double viewers_per_contender = 4;
+  /// A neighbour's busy ratio counts, less this value times the ratio of local to distant
+  /// contenders. With a lower one, a past peak circulates in the reports for too long.
+  double busy_ratio_decrement = 0.12;
   /// The share of its bid that an average viewer pays for one hop at the target load.
   double hop_budget = 0.3;
   /// A layer in use pays nothing below this load, and the whole price as far above the target. So

@@ -98,6 +98,7 @@ const ChannelState& ChannelEstimator::get_state(const LinkProperties& link, Time
                                  (link.is_point_to_point ? 0 : kMeanBackoffSeconds);
   state_.busy_ratio =
       std::min((totals.busy_seconds - start.busy_seconds + backoff_seconds) / elapsed, 1.0);
+  state_.transmit_ratio = (totals.transmission_seconds - start.transmission_seconds) / elapsed;
   state_.pause_ratio = (totals.pause_seconds - start.pause_seconds) / elapsed;
   return state_;
 }

@@ -53,7 +53,9 @@ class ChannelEstimator {
   double get_starvation() const;
   /// Counts the time for which a wire has been receiving. It has no busy time.
   void record_reception_time(double seconds) { totals_.reception_seconds += seconds; }
-  void set_contender_count(double count) { state_.contender_count = count; }
+  /// Counts the channel time of a frame that this face has passed to the driver.
+  void record_transmission_time(double seconds) { totals_.transmission_seconds += seconds; }
+  void set_contenders(ContenderEstimate contenders) { state_.contenders = contenders; }
   void add_report(LinkAddress neighbor, const AirtimeReport& report, TimePoint now);
   /// Takes the total time for which enhancement layers have been paused.
   void record_pause_time(Duration total) { totals_.pause_seconds = to_seconds(total); }
@@ -74,6 +76,7 @@ class ChannelEstimator {
     TimePoint time;
     double busy_seconds = 0;
     double reception_seconds = 0;
+    double transmission_seconds = 0;
     double pause_seconds = 0;
     std::array<QueueTotals, 2> queues;  ///< By TransmitMode.
   };

@@ -26,6 +26,20 @@ struct QueueState {
   double compute_utilization(double rate) const { return (rate + other_rate) * service_seconds; }
 };
 
+/// The number of other backbone nodes in interference range.
+struct ContenderEstimate {
+  /// With line of sight, from the number of nodes in range.
+  double max_count = 0;
+  /// From the busy time that the neighbours' transmissions do not explain; at most `max_count`.
+  double count = 0;
+
+  /// Returns the share of the contenders that are near this node: 1 up to kOrdinaryCount.
+  double compute_local_share() const { return kOrdinaryCount / std::max(count, kOrdinaryCount); }
+
+  /// The contenders on a site whose obstacles end interference soon after a link's range.
+  static constexpr double kOrdinaryCount = 24;
+};
+
 /// One face's view of its channel over the last few seconds.
 struct ChannelState {
   QueueState unicast;
@@ -38,8 +52,9 @@ struct ChannelState {
   double recent_busy_ratio = 0;
   /// The share of the time in which enhancement layers were paused.
   double pause_ratio = 0;
-  /// The estimated number of other backbone nodes in interference range.
-  double contender_count = 0;
+  /// The estimated share of the time in which this face transmitted, without the gateway's TCP.
+  double transmit_ratio = 0;
+  ContenderEstimate contenders;
   /// How many neighbours have sent a report, and the sum of their reports, with the highest busy
   /// ratio.
   std::size_t neighbor_count = 0;
@@ -52,7 +67,7 @@ struct ChannelState {
   /// Returns 1 where a detour can avoid a busy area. It falls with the square of the contenders
   /// beyond those of 16 neighbours with line of sight: a detour then stays on the same channel.
   double compute_locality() const {
-    const double ratio = std::max(contender_count / kMaxLocalContenderCount, 1.0);
+    const double ratio = std::max(contenders.max_count / kMaxLocalContenderCount, 1.0);
     return 1 / (ratio * ratio);
   }
   static constexpr double kMaxLocalContenderCount = 144;

@@ -89,6 +89,9 @@ void Face::transmit_frame(LinkAddress destination, Frame frame) {
     }
     return;
   }
+  const bool is_aggregated = address == last_destination_ && device_.get_unicast_queue_depth() > 0;
+  estimator_.record_transmission_time(estimate_transmission_time(
+      get_properties(), address == kBroadcastAddress, frame.get_wire_size(), is_aggregated));
   if (address != kBroadcastAddress) {
     ++unicast_counts_[static_cast<std::size_t>(category_)];
     if (std::exchange(last_destination_, address) != address)

@@ -48,8 +48,8 @@ class LinkLayer final : public MessageLink {
     return get_face(destination.face).send_packet(destination.address, std::move(frame));
   }
 
-  void set_contender_count(FaceId face, double contender_count) override {
-    get_face(face).get_estimator().set_contender_count(contender_count);
+  void set_contenders(FaceId face, ContenderEstimate contenders) override {
+    get_face(face).get_estimator().set_contenders(contenders);
   }
   void set_link_lossy(Neighbor neighbor, bool is_lossy) override {
     get_face(neighbor.face).get_lossy_outbox().set_lossy(neighbor.address, is_lossy);

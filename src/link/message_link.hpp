@@ -43,8 +43,8 @@ class MessageLink {
   virtual void set_message_filter(const MessageFilter& /*filter*/) {}
   /// Reports whether the link to `neighbor` loses most frames.
   virtual void set_link_lossy(Neighbor /*neighbor*/, bool /*is_lossy*/) {}
-  /// Sets ChannelState::contender_count of `face`.
-  virtual void set_contender_count(FaceId /*face*/, double /*contender_count*/) {}
+  /// Sets ChannelState::contenders of `face`.
+  virtual void set_contenders(FaceId /*face*/, ContenderEstimate /*contenders*/) {}
   /// Returns false if `requester` has been refused so often that another refusal is not worth its
   /// airtime. Its request then ends in a timeout.
   virtual bool try_admit_refusal(Neighbor /*requester*/) { return true; }

@@ -13,7 +13,7 @@ BackboneRouter::BackboneRouter(Environment& environment, MessageLink& link, Trus
                                const Identity& identity)
     : routes_(environment, neighbors_, identity.get_id(),
               identity.certificate->role == KeyRole::pole),
-      budget_(environment, link),
+      budget_(environment, link, routes_.is_pole()),
       authenticator_(environment, link, trust, identity, neighbors_, budget_),
       neighbor_selector_(environment, link, neighbors_, routes_, authenticator_, budget_),
       link_(environment, link, neighbors_, neighbor_selector_, budget_, routes_.is_pole()),

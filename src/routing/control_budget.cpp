@@ -11,7 +11,11 @@ namespace {
 
 /// Returns the class of another module's message, or nothing if it is not backbone control traffic.
 /// The router charges its own messages.
-std::optional<ControlClass> classify_message(MessageType type, bool is_broadcast) {
+std::optional<ControlClass> classify_message(MessageType type, bool is_broadcast, bool is_pole) {
+  // No other node has a publisher's new record, and could pass it on.
+  if (!is_pole && (type == MessageType::directory_push || type == MessageType::directory_summary ||
+                   type == MessageType::directory_records))
+    return ControlClass::periodic;
   switch (type) {
     case MessageType::directory_push:
       return is_broadcast ? ControlClass::route : ControlClass::background;
@@ -58,16 +62,18 @@ Duration compute_control_airtime(LinkProperties link, bool is_broadcast, std::si
   return from_seconds(seconds - (link.is_point_to_point ? 0 : kMeanBackoffSeconds));
 }
 
-ControlBudget::ControlBudget(Environment& environment, MessageLink& link)
+ControlBudget::ControlBudget(Environment& environment, MessageLink& link, bool is_pole)
     : environment_(environment),
       link_(link),
       buckets_(link.get_face_count(),
                {.refilled_at = environment.now(), .paced_until = environment.now()}) {
-  link.set_message_filter([this](Neighbor destination, MessageType type, std::size_t size) {
-    const auto control_class = classify_message(type, destination.address == kBroadcastAddress);
-    return !control_class || !link_.get_properties(destination.face).is_backbone ||
-           try_charge(destination, size, *control_class);
-  });
+  link.set_message_filter(
+      [this, is_pole](Neighbor destination, MessageType type, std::size_t size) {
+        const auto control_class =
+            classify_message(type, destination.address == kBroadcastAddress, is_pole);
+        return !control_class || !link_.get_properties(destination.face).is_backbone ||
+               try_charge(destination, size, *control_class);
+      });
 }
 
 bool ControlBudget::has_room(FaceId face, ControlClass control_class) {
@@ -90,7 +96,7 @@ bool ControlBudget::try_charge(Neighbor destination, std::size_t size, ControlCl
     const std::pair unicast(destination.address, now);
     if (std::exchange(bucket.last_unicast, unicast) == unicast)
       seconds = compute_unicast_seconds(link, size + kMessageOverhead);
-    seconds *= kTuning.unicast_attempt_count;
+    seconds *= kTuning.unicast_attempt_count + kTuning.busy_attempt_count * get_busy_ratio(face);
   }
   seconds *= message_count * estimate_sender_count(face, control_class);
   if (control_class >= ControlClass::urgent && compute_deficit(bucket, control_class) > 0) {

@@ -9,7 +9,7 @@ namespace ridgecast::routing {
 /// the first. All but `pause` and `background` keep a small quota, so that none starves.
 enum class ControlClass : std::uint8_t {
   reply,       ///< Probe replies and acknowledgements. Never refused: their requests were paid for.
-  periodic,    ///< Hellos and route updates. Never refused: their senders pace them.
+  periodic,    ///< Hellos, route updates and publishers' records. Never refused, but paced.
   urgent,      ///< Datagrams, and probes of a publisher or after a silence report.
   route,       ///< Records, search answers, and publishers' seqno requests and urgent routes.
   pause,       ///< Pauses and other urgent airtime reports.
@@ -36,7 +36,7 @@ Duration compute_control_airtime(LinkProperties link, bool is_broadcast, std::si
 class ControlBudget {
  public:
   /// Also takes charge of the control messages that other modules send on `link`.
-  ControlBudget(Environment& environment, MessageLink& link);
+  ControlBudget(Environment& environment, MessageLink& link, bool is_pole);
   ControlBudget(const ControlBudget&) = delete;
   ControlBudget& operator=(const ControlBudget&) = delete;
   ~ControlBudget() { link_.set_message_filter({}); }

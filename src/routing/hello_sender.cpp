@@ -65,9 +65,11 @@ bool HelloSender::is_unanswered_tunnel(FaceId face) const {
 }
 
 Bytes HelloSender::encode_header(FaceId face) {
-  const double idle_ratio = 1 - link_.get_channel(face).recent_busy_ratio;
-  return encode_record(RecordType::hello_header,
-                       encode_hello_header({local_id_, steady_intervals_[face], idle_ratio}));
+  const ChannelState& channel = link_.get_channel(face);
+  return encode_record(
+      RecordType::hello_header,
+      encode_hello_header({local_id_, steady_intervals_[face], 1 - channel.recent_busy_ratio,
+                           channel.transmit_ratio}));
 }
 
 }  // namespace ridgecast::routing

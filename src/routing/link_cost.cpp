@@ -84,7 +84,7 @@ void LinkCostEstimator::update_cost() {
       attempt_weight_ < nominal * kTuning.heavy_loss_factor *
                             (attempt_weight_ - failure_weight_ - kTuning.prior_sample_count);
   for (double* weight : {&loss_weight_, &sample_weight_, &attempt_weight_, &failure_weight_})
-    *weight *= kTuning.loss_decay;
+    *weight *= kTuning.sample_decay;
 }
 
 bool LinkCostEstimator::has_ordinary_loss() const {

@@ -30,6 +30,7 @@ NeighborMonitor::NeighborMonitor(Environment& environment, MessageLink& link, Tr
     if (!value.is_valid()) return;
     sender.hello_interval = std::min(header.interval, kTuning.neighbor_timeout);
     sender.idle_ratio = header.idle_ratio;
+    sender.transmit_ratio = header.transmit_ratio;
   });
   neighbors.add_observer([this](AdjacencyEvent event, const Adjacency& adjacency) {
     link_.set_link_lossy(adjacency.neighbor,

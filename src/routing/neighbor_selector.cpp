@@ -7,6 +7,15 @@
 #include "routing/hello.hpp"
 
 namespace ridgecast::routing {
+namespace {
+
+/// Orders link addresses alike on all nodes, and independently of how they were assigned.
+std::uint64_t compute_hub_key(Neighbor neighbor) {
+  const std::uint64_t key = static_cast<std::uint64_t>(neighbor.address) * 0x9e3779b97f4a7c15;
+  return (key ^ key >> 31) * 0xbf58476d1ce4e5b9;
+}
+
+}  // namespace
 
 NeighborSelector::NeighborSelector(Environment& environment, MessageLink& link,
                                    NeighborTable& neighbors, const RouteTable& routes,
@@ -17,6 +26,7 @@ NeighborSelector::NeighborSelector(Environment& environment, MessageLink& link,
       routes_(routes),
       authenticator_(authenticator),
       budget_(budget),
+      usages_(link.get_face_count()),
       maintenance_timer_(environment.scheduler, [this] { update_estimates(); }) {
   neighbors.add_observer([this](AdjacencyEvent /*event*/, const Adjacency& adjacency) {
     strangers_.erase(adjacency.neighbor);
@@ -35,10 +45,10 @@ void NeighborSelector::on_unauthenticated_message(Neighbor sender, bool is_pole,
   if (!budget_.has_room(sender.face, ControlClass::discovery)) return;
   // One handshake at a time, so that a site that starts at once slows down with its channel.
   if (now < handshake_deadline_ && strangers_.contains(chosen_stranger_)) return;
-  const std::size_t pole_count = count_poles(sender.face);
+  const std::size_t rank = compute_hub_rank(sender);
   // Further neighbours only improve paths, so they wait for all other control traffic.
-  const bool is_preferred = 2 * pole_count < kTuning.preferred_neighbor_count ||
-                            (pole_count < 2 * kTuning.preferred_neighbor_count &&
+  const bool is_preferred = 2 * rank < kTuning.preferred_neighbor_count ||
+                            (rank < kTuning.preferred_neighbor_count &&
                              budget_.has_room(sender.face, ControlClass::background));
   const bool is_needed = is_preferred || !is_pole || !routes_.is_pole() || is_shortcut(records);
   if (!is_needed || !authenticator_.start_handshake(sender)) return;
@@ -53,12 +63,6 @@ void NeighborSelector::record_stranger(Neighbor neighbor) {
   }
   if (strangers_.insert_or_assign(neighbor, environment_.now()).second)
     update_contender_count(neighbor.face);
-}
-
-std::size_t NeighborSelector::count_poles(FaceId face) const {
-  return std::ranges::count_if(neighbors_.get_adjacencies(), [&](const auto& entry) {
-    return entry.first.face == face && entry.second.is_pole() && entry.second.is_reachable();
-  });
 }
 
 bool NeighborSelector::is_table_complete() const {
@@ -88,7 +92,35 @@ void NeighborSelector::update_contender_count(FaceId face) {
   // Publishers are far fewer than poles, so few nodes send what one of them does.
   budget_.set_contender_count(
       face, 1 + (routes_.is_pole() ? other_count : std::min(node_count, other_count)));
-  link_.set_contender_count(face, other_count);
+  const ChannelUsage& usage = usages_[face];
+  const bool is_measured = usage.busy_ratio > 0 && usage.transmit_ratio > 0;
+  const double count = is_measured ? usage.busy_ratio / usage.transmit_ratio : other_count;
+  link_.set_contenders(face, {other_count, std::min(count, other_count)});
+}
+
+void NeighborSelector::record_channel_usage(FaceId face) {
+  if (!link_.get_properties(face).is_backbone) return;
+  const ChannelState& channel = link_.get_channel(face);
+  double transmit_ratio = channel.transmit_ratio;
+  double sender_count = 1;
+  for (const auto& [neighbor, adjacency] : neighbors_.get_adjacencies()) {
+    if (neighbor.face != face || !adjacency.is_reachable()) continue;
+    transmit_ratio += adjacency.transmit_ratio;
+    ++sender_count;
+  }
+  ChannelUsage& usage = usages_[face];
+  usage.busy_ratio = kTuning.sample_decay * usage.busy_ratio + channel.busy_ratio;
+  usage.transmit_ratio =
+      kTuning.sample_decay * usage.transmit_ratio + transmit_ratio / sender_count;
+}
+
+std::size_t NeighborSelector::compute_hub_rank(Neighbor stranger) const {
+  const std::uint64_t key = compute_hub_key(stranger);
+  const auto precedes = [&](const auto& entry) {
+    return entry.first.face == stranger.face && compute_hub_key(entry.first) < key;
+  };
+  return std::ranges::count_if(strangers_, precedes) +
+         std::ranges::count_if(neighbors_.get_adjacencies(), precedes);
 }
 
 void NeighborSelector::update_estimates() {
@@ -98,7 +130,10 @@ void NeighborSelector::update_estimates() {
   const std::size_t route_count = routes_.get_routes().size();
   if (std::exchange(route_count_, route_count) < route_count) table_grew_at_ = environment_.now();
   has_known_site_size_ |= is_table_complete();
-  for (std::size_t face = 0; face < link_.get_face_count(); ++face) update_contender_count(face);
+  for (std::size_t face = 0; face < link_.get_face_count(); ++face) {
+    record_channel_usage(face);
+    update_contender_count(face);
+  }
   maintenance_timer_.start_after(kTuning.maintenance_interval);
 }
 

@@ -29,6 +29,7 @@ struct Adjacency {
   /// From the neighbour's latest HelloHeader.
   std::optional<Duration> hello_interval{};
   double idle_ratio = 1;
+  double transmit_ratio = 0;
 
   NodeId get_id() const { return session.peer.id; }
   bool is_pole() const { return certificate->role == KeyRole::pole; }

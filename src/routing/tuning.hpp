@@ -40,15 +40,16 @@ struct Tuning {
   double interference_range_ratio = 3;
   /// The part of `control_share` for hellos. Route updates are guaranteed half of the rest.
   double hello_budget_share = 0.6;
-  /// The radio's mean attempts for a short unicast, of which one fade takes several.
+  /// The radio's mean attempts for a short unicast, of which one fade takes several, and the
+  /// further ones for each unit of busy ratio, which hidden senders cause.
   double unicast_attempt_count = 2;
+  double busy_attempt_count = 1.5;
 
   // Neighbours.
 
-  /// A pole authenticates half this many poles on each face at once, and up
-  /// to twice as many as the budget allows. More give smaller trees, but each costs a handshake,
-  /// repairs and a tag in every broadcast.
-  std::size_t preferred_neighbor_count = 16;
+  /// On each face, a pole starts handshakes with half this many hubs at once, and with the rest as
+  /// the budget allows. Each costs repairs, and a tag in every broadcast.
+  std::size_t preferred_neighbor_count = 12;
   /// The time in which routes spread over a few hops. Before it, a missing route means nothing.
   Duration route_settling_time = 3s;
   /// The state for a neighbour that is down or has no session is deleted after this much silence.
@@ -80,8 +81,8 @@ struct Tuning {
   double nominal_loss_ratio = 0.3;
   /// The nominal loss counts as this many samples, so that one fade does not change a cost.
   double prior_sample_count = 4;
-  /// The decay of loss samples. Their window of 20 s holds about 40 hellos.
-  double loss_decay = 0.95;
+  /// The decay of loss and channel usage samples. Their window of 20 s holds about 40 hellos.
+  double sample_decay = 0.95;
   /// Loss is heavy once the transmission count is this many times the nominal one (72% loss), which
   /// drift and collisions do not reach. It stays heavy down to `ordinary_loss_factor` (53%).
   double heavy_loss_factor = 2.5;

@@ -78,6 +78,19 @@ TEST_F(AirtimeControllerTest, HeavyBaseLayersNearbyRaiseThePriceAtTheSameBusyRat
   EXPECT_GT(compute_allocation().report.price, 4 * price);
 }
 
+TEST_F(AirtimeControllerTest, NeighborsBusyRatioCountsOnlyWithDistantContenders) {
+  channel.neighbor_count = 3;
+  channel.busy_ratio = 0.3;
+  channel.neighbor_total.busy_ratio = 0.95;
+  add_demand(10);
+  EXPECT_EQ(compute_allocation().report.busy_ratio, 0.3);
+  channel.contenders.count = 5 * ContenderEstimate::kOrdinaryCount;
+  EXPECT_DOUBLE_EQ(compute_allocation().report.busy_ratio, 0.95 - tuning.busy_ratio_decrement / 4);
+  EXPECT_THAT(compute_ceilings(), ElementsAre(1));
+  channel.neighbor_total.busy_ratio = 0.3;
+  EXPECT_THAT(compute_ceilings(), ElementsAre(testing::Gt(1)));
+}
+
 TEST_F(AirtimeControllerTest, LayerInAFullQueueYieldsOnlyToOneWorthSeveralTimesAsMuch) {
   channel.busy_ratio = 0.5;
   channel.unicast.service_seconds = 2.2e-3;

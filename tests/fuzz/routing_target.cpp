@@ -25,7 +25,7 @@ struct Fixture : BusyMesh {
   MessageLink& message_link = sender.get_link_layer();
   Identity identity = sender.get_config().identity.value();
   routing::NeighborTable neighbors;
-  routing::ControlBudget budget{environment, message_link};
+  routing::ControlBudget budget{environment, message_link, /*is_pole=*/true};
   routing::RouteTable routes{environment, neighbors, identity.get_id(), true};
   routing::Authenticator authenticator{environment, message_link, sender.get_trust_store(),
                                        identity,    neighbors,    budget};

@@ -12,7 +12,7 @@ class HostileNeighbor {
  public:
   explicit HostileNeighbor(RouterNode& node)
       : routes_(node.get_environment(), neighbors_, node.get_id(), true),
-        budget_(node.get_environment(), node),
+        budget_(node.get_environment(), node, /*is_pole=*/true),
         authenticator_(node.get_environment(), node, node.get_trust_store(), node.get_identity(),
                        neighbors_, budget_),
         selector_(node.get_environment(), node, neighbors_, routes_, authenticator_, budget_),

@@ -2,6 +2,7 @@
 
 #include "routing/neighbor_table.hpp"
 #include "routing/router_mesh.hpp"
+#include "routing/tuning.hpp"
 
 namespace ridgecast::routing::test {
 namespace {
@@ -230,6 +231,34 @@ TEST(ReplayWindowTest, AcceptsEachCounterOnceWithinWindow) {
   EXPECT_FALSE(window.accept_counter(4));
   EXPECT_FALSE(window.accept_counter(5));
   EXPECT_TRUE(window.accept_counter(6));
+}
+
+/// 36 poles that are all in range of each other.
+class DenseSiteTest : public testing::Test {
+ protected:
+  DenseSiteTest() { mesh.add_grid(6, 6); }
+
+  RouterMesh mesh{{.range_m = 500}};
+};
+
+TEST_F(DenseSiteTest, PolesChooseTheSameHubs) {
+  mesh.run_for(30s);
+  const auto hub_count = std::ranges::count_if(mesh.nodes, [&](RouterNode& node) {
+    return node.get_router().list_neighbors().size() == mesh.nodes.size() - 1;
+  });
+  EXPECT_GE(hub_count, kTuning.preferred_neighbor_count / 2);
+  EXPECT_LE(hub_count, 2 * kTuning.preferred_neighbor_count);
+}
+
+TEST_F(DenseSiteTest, ContenderCountIsTheBusyTimeOverTheMeanTransmitTime) {
+  for (RouterNode& node : mesh.nodes) {
+    node.channel.busy_ratio = 0.2;
+    node.channel.transmit_ratio = 0.02;
+  }
+  mesh.run_for(60s);
+  const ContenderEstimate contenders = mesh.nodes.front().channel.contenders;
+  EXPECT_NEAR(contenders.count, 10, 1);
+  EXPECT_GE(contenders.max_count, 35);
 }
 
 }  // namespace

@@ -71,6 +71,8 @@ class RouterNode : public MessageLink {
   Duration airtime{};
   ChannelState channel;
   std::map<Neighbor, bool> lossy_flags;
+  /// Recorded, but not applied.
+  MessageFilter message_filter;
 
  private:
   std::size_t get_face_count() const override { return 1; }
@@ -79,11 +81,12 @@ class RouterNode : public MessageLink {
   const ChannelState& get_channel(FaceId) override { return channel; }
   void send_message(Neighbor destination, MessageType type, ByteSpan body) override;
   void set_handler(MessageType type, Handler handler) override;
+  void set_message_filter(const MessageFilter& filter) override { message_filter = filter; }
   void set_link_lossy(Neighbor neighbor, bool is_lossy) override {
     lossy_flags[neighbor] = is_lossy;
   }
-  void set_contender_count(FaceId, double contender_count) override {
-    channel.contender_count = contender_count;
+  void set_contenders(FaceId, ContenderEstimate contenders) override {
+    channel.contenders = contenders;
   }
   void run_timers();
 
