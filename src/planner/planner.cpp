@@ -195,11 +195,14 @@ class Planner {
   }
 
   /// Returns a candidate for each access width beside that backbone, the best rated first.
-  std::vector<Candidate> list_candidates(const Design& design, int backbone_width_mhz) const {
+  std::vector<Candidate> list_candidates(const Design& design, int backbone_width_mhz,
+                                         bool requires_extended_spectrum) const {
     std::vector<Candidate> candidates;
     for (const Design& variant : list_designs(design)) {
       if (variant.plan.settings.backbone_width_mhz == backbone_width_mhz)
-        candidates.push_back(create_candidate(variant));
+        candidates.push_back(requires_extended_spectrum
+                                 ? create_candidate(variant, /*uses_extended_spectrum=*/true)
+                                 : create_candidate(variant));
     }
     std::ranges::stable_sort(candidates, {}, &Candidate::estimate_bad_count);
     return candidates;
@@ -216,7 +219,8 @@ class Planner {
               get_best_trial().good_session_ratio) {
         return;
       }
-      for (const Candidate& candidate : list_candidates(site_, width_mhz)) {
+      for (const Candidate& candidate :
+           list_candidates(site_, width_mhz, /*requires_extended_spectrum=*/false)) {
         if (!candidate.does_crowd_fit() &&
             candidate.estimate_bad_count() > kDominatedRatingFactor * min_bad_count)
           continue;
@@ -298,7 +302,9 @@ class Planner {
   /// another access width.
   void simulate_added_poles(const Trial& trial, int backbone_width_mhz) {
     const Design& base = trial.design;
-    std::vector<Candidate> candidates = list_candidates(base, backbone_width_mhz);
+    // Added poles need channels for which the present ones may have no use.
+    std::vector<Candidate> candidates =
+        list_candidates(base, backbone_width_mhz, /*requires_extended_spectrum=*/true);
     calibrate_capacity(trial, candidates);
     const std::size_t max_count = count_addable_poles(base);
     double previous_ratio = trial.good_session_ratio;
