@@ -2,6 +2,7 @@
 """Measures a real pole with a crowd behind a limited link, and a browser that changes poles."""
 
 import argparse
+import json
 import os
 import random
 import re
@@ -11,6 +12,7 @@ import tempfile
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
+from dataclasses import asdict
 from itertools import pairwise
 from pathlib import Path
 
@@ -71,6 +73,8 @@ def measure_crowd(site: Site, arguments: argparse.Namespace) -> None:
         for page in pages:
             print("Chromium:", page.get_recording())
         sizes = [item["size"] for item in pages[0].get_channel_log() if item.get("layers") == 1]
+    if arguments.timelines:
+        arguments.timelines.write_text(json.dumps([asdict(result) for result in results]))
     base_kbps = statistics.mean(sizes) * 8 / 2 / 1000
     capacity = 1000 * arguments.link_mbps * TCP_PAYLOAD_RATIO / base_kbps
     admitted = [result for result in results if result.is_admitted()]
@@ -118,6 +122,7 @@ def main() -> None:
     parser.add_argument("--link-mbps", type=float, default=74)
     parser.add_argument("--clients", type=int, default=400)
     parser.add_argument("--client", choices=["page", "hls"], default="page")
+    parser.add_argument("--timelines", type=Path, help="write each client's segments to this file")
     arguments = parser.parse_args()
     with tempfile.TemporaryDirectory() as directory, Site(Path(directory)) as site:
         benchmarks[arguments.benchmark](site, arguments)

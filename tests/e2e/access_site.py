@@ -32,11 +32,14 @@ class ViewerResult:
     """One line of the output of tests/web/crowd.mjs."""
 
     was_refused: bool
+    tapped_at_s: float
     startup_s: float | None
     watched_s: float
     frozen_s: float
     max_delay_s: float
     segment_count: int
+    # For a page, each segment's header with its arrival time and the buffer at that time.
+    segments: list[dict[str, float]]
 
     def has_started_in_time(self) -> bool:
         return self.startup_s is not None and self.startup_s <= 2

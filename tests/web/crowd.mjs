@@ -49,6 +49,11 @@ class ModelSink {
     return { position: this.#position, isPaused: false, hasEnded: false };
   }
 
+  getBuffer() {
+    this.#advancePosition();
+    return this.#bufferEnd - this.#position;
+  }
+
   #advancePosition() {
     const now = performance.now();
     const elapsedSeconds = this.startedAt === null ? 0 : (now - this.#advancedAt) / 1000;
@@ -121,6 +126,9 @@ async function runPageClient({ agent, sink, result }) {
       const message = isBinary ? {} : JSON.parse(data);
       if (message.code === "over_capacity") result.was_refused = true;
       if (message.type !== "segment") return;
+      const { number, layers, size, is_jump } = message;
+      const time_s = (performance.now() - startedAt) / 1000;
+      result.segments.push({ time_s, number, layers, size, is_jump, buffer_s: sink.getBuffer() });
       result.segment_count++;
       if (message.live_ms > 0)
         liveOrigin = Math.min(liveOrigin ?? Infinity, performance.now() - message.live_ms);
@@ -152,7 +160,7 @@ async function runViewer(localAddress, index) {
   await sleep(1000 * options.arrival_times_s[index]);
   const agent = new Agent({ localAddress, keepAlive: true, timeout: IDLE_CONNECTION_TIMEOUT_MS });
   const sink = new ModelSink();
-  const result = { was_refused: false, segment_count: 0, max_delay_s: 0 };
+  const result = { was_refused: false, segment_count: 0, max_delay_s: 0, segments: [] };
   const clientKind = options.client_kinds[index % options.client_kinds.length];
   const runClient = { page: runPageClient, hls: runHlsClient }[clientKind];
   const tappedAt = await runClient({ agent, sink, result });
@@ -160,6 +168,7 @@ async function runViewer(localAddress, index) {
   const hasStarted = sink.startedAt !== null;
   return {
     ...result,
+    tapped_at_s: (tappedAt - startedAt) / 1000,
     startup_s: hasStarted ? (sink.startedAt - tappedAt) / 1000 : null,
     watched_s: hasStarted ? (performance.now() - sink.startedAt) / 1000 : 0,
     frozen_s: sink.frozenSeconds,
@@ -168,7 +177,8 @@ async function runViewer(localAddress, index) {
 
 const options = JSON.parse(process.argv[2]);
 const { Channel, Session } = await loadPageModules();
-const endsAt = performance.now() + 1000 * options.duration_s;
+const startedAt = performance.now();
+const endsAt = startedAt + 1000 * options.duration_s;
 const results = await Promise.all(options.addresses.map(runViewer));
 // The channels would keep the process alive.
 process.stdout.write(JSON.stringify(results), () => process.exit());
