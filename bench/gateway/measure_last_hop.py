@@ -88,6 +88,7 @@ def measure_crowd(site: Site, arguments: argparse.Namespace) -> None:
         f"{sum(not result.has_started_in_time() for result in admitted)} started after 2 s,",
         f"longest delay {max(result.max_delay_s for result in playing):.1f} s",
     )
+    print(f"longest stall of a client: {max(result.max_timer_lag_s for result in results):.2f} s")
     percentages = cpu_measurement.result()
     print(f"CPU: mean {statistics.mean(percentages):.1f}%, peak {max(percentages):.1f}%")
     print(*re.findall("VmHWM.*", read_process_file(festival.poles[0], "status")))

@@ -37,6 +37,8 @@ class ViewerResult:
     watched_s: float
     frozen_s: float
     max_delay_s: float
+    # How long the client's own thread stalled, which is the host's fault and not the pole's.
+    max_timer_lag_s: float
     segment_count: int
     # For a page, each segment's header with its arrival time and the buffer at that time.
     segments: list[dict[str, float]]

@@ -53,7 +53,7 @@ def repeat_request(kind: str, path: str) -> None:
 
 for index in range(8):
     paths = {
-        "segment": f"/hls{versioned_name}/{index % 4}.m4s?wait_ms=2000&buffer_ms=8000",
+        "segment": f"/hls{versioned_name}/{index % 4}.m4s?wait_ms=2000",
         "channel": "/channel",
         "catalog": "/api/catalog?offset=4000",
     }

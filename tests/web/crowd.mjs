@@ -7,6 +7,7 @@ import { Agent, get } from "node:http";
 import { buffer } from "node:stream/consumers";
 import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
+import { isMainThread, parentPort, Worker, workerData } from "node:worker_threads";
 import { createServer } from "vite";
 import { WebSocket } from "ws";
 
@@ -14,6 +15,8 @@ const SEGMENT_SECONDS = 2;
 const STATUS_INTERVAL_MS = 100;
 const REQUEST_TIMEOUT_MS = 12_000;
 const IDLE_CONNECTION_TIMEOUT_MS = 5000;
+/** One thread with 800 viewers needs most of a core, and its stalls would count as freezes. */
+const MAX_VIEWERS_PER_THREAD = 200;
 
 /** Plays in real time whatever has been appended, and measures the time that it was frozen. */
 class ModelSink {
@@ -147,7 +150,12 @@ async function runPageClient({ agent, sink, result }) {
   const tappedAt = performance.now();
   const session = new Session(options.name, channel, [() => sink]);
   while (performance.now() < endsAt) {
+    const expectedAt = performance.now() + STATUS_INTERVAL_MS;
     await sleep(STATUS_INTERVAL_MS);
+    result.max_timer_lag_s = Math.max(
+      result.max_timer_lag_s,
+      (performance.now() - expectedAt) / 1000,
+    );
     const { position } = session.pollStatus();
     if (liveOrigin === undefined || sink.startedAt === null) continue;
     const delaySeconds = (performance.now() - liveOrigin) / 1000 - position;
@@ -156,11 +164,18 @@ async function runPageClient({ agent, sink, result }) {
   return tappedAt;
 }
 
-async function runViewer(localAddress, index) {
+async function runViewer(index) {
+  const localAddress = options.addresses[index];
   await sleep(1000 * options.arrival_times_s[index]);
   const agent = new Agent({ localAddress, keepAlive: true, timeout: IDLE_CONNECTION_TIMEOUT_MS });
   const sink = new ModelSink();
-  const result = { was_refused: false, segment_count: 0, max_delay_s: 0, segments: [] };
+  const result = {
+    was_refused: false,
+    segment_count: 0,
+    max_delay_s: 0,
+    max_timer_lag_s: 0,
+    segments: [],
+  };
   const clientKind = options.client_kinds[index % options.client_kinds.length];
   const runClient = { page: runPageClient, hls: runHlsClient }[clientKind];
   const tappedAt = await runClient({ agent, sink, result });
@@ -175,10 +190,31 @@ async function runViewer(localAddress, index) {
   };
 }
 
-const options = JSON.parse(process.argv[2]);
-const { Channel, Session } = await loadPageModules();
-const startedAt = performance.now();
-const endsAt = startedAt + 1000 * options.duration_s;
-const results = await Promise.all(options.addresses.map(runViewer));
-// The channels would keep the process alive.
-process.stdout.write(JSON.stringify(results), () => process.exit());
+async function runThreads() {
+  const threadCount = Math.ceil(options.addresses.length / MAX_VIEWERS_PER_THREAD);
+  const workers = Array.from({ length: threadCount }, (_, threadIndex) => {
+    const indices = [...options.addresses.keys()].filter(
+      (index) => index % threadCount === threadIndex,
+    );
+    return new Worker(new URL(import.meta.url), { workerData: { options, indices } });
+  });
+  const receiveMessages = () => Promise.all(workers.map((worker) => once(worker, "message")));
+  await receiveMessages();
+  for (const worker of workers) worker.postMessage("start");
+  const results = (await receiveMessages()).flat(2);
+  // The channels would keep the process alive.
+  process.stdout.write(JSON.stringify(results), () => process.exit());
+}
+
+const options = isMainThread ? JSON.parse(process.argv[2]) : workerData.options;
+let Channel, Session, startedAt, endsAt;
+if (isMainThread) {
+  await runThreads();
+} else {
+  ({ Channel, Session } = await loadPageModules());
+  parentPort.postMessage("ready");
+  await once(parentPort, "message");
+  startedAt = performance.now();
+  endsAt = startedAt + 1000 * options.duration_s;
+  parentPort.postMessage(await Promise.all(workerData.indices.map(runViewer)));
+}
