@@ -10,6 +10,7 @@ import statistics
 import sys
 import tempfile
 import time
+from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from dataclasses import asdict
@@ -22,6 +23,7 @@ from access_site import (  # noqa: E402
     GATEWAY_URL,
     TCP_PAYLOAD_RATIO,
     AccessSite,
+    ViewerResult,
     roam_between_poles,
     wait_for_crowd,
 )
@@ -50,6 +52,17 @@ def measure_cpu_percentages(node: Node) -> list[float]:
         tick_counts.append(int(user_ticks) + int(system_ticks))
     period_ticks = CPU_SAMPLE_PERIOD_S * os.sysconf("SC_CLK_TCK")
     return [100 * (end - start) / period_ticks for start, end in pairwise(tick_counts)]
+
+
+def list_lowest_buffers(results: list[ViewerResult]) -> list[float]:
+    """Returns the 1st percentile of the buffer at a segment's arrival, for each arrival period."""
+    buffers_s = defaultdict(list)
+    for result in results:
+        # The first two segments only fill the buffer.
+        for segment in result.segments[2:]:
+            buffers_s[segment["time_s"] // ARRIVAL_PERIOD_S].append(segment["buffer_s"])
+    periods = [buffers_s[index] for index in range(CROWD_DURATION_S // ARRIVAL_PERIOD_S)]
+    return [statistics.quantiles(period, n=100)[0] for period in periods]
 
 
 def measure_crowd(site: Site, arguments: argparse.Namespace) -> None:
@@ -86,8 +99,10 @@ def measure_crowd(site: Site, arguments: argparse.Namespace) -> None:
     print(
         f"{len(frozen)} frozen for over 1%,",
         f"{sum(not result.has_started_in_time() for result in admitted)} started after 2 s,",
-        f"longest delay {max(result.max_delay_s for result in playing):.1f} s",
+        f"longest delay {max(result.max_delay_s for result in admitted):.1f} s",
     )
+    if arguments.client == "page":
+        print("lowest buffer in each 20 s:", *(f"{x:.1f}" for x in list_lowest_buffers(admitted)))
     print(f"longest stall of a client: {max(result.max_timer_lag_s for result in results):.2f} s")
     percentages = cpu_measurement.result()
     print(f"CPU: mean {statistics.mean(percentages):.1f}%, peak {max(percentages):.1f}%")
