@@ -80,12 +80,15 @@ Gateway::Gateway(EventLoop& loop, Node& node, GatewayConfig config, telemetry::C
     server_.set_response_scheduler(std::bind_front(&Gateway::queue_response, this));
 }
 
-OperationHandle Gateway::queue_response(http::Exchange& exchange,
+OperationHandle Gateway::queue_response(http::Exchange& exchange, std::size_t body_size,
                                         std::function<void(AccessCategory)> write_response) {
   const bool is_thumbnail = exchange.get_request().path.ends_with("/thumbnail.mp4");
   return viewer_scheduler_.get_response_queue()->add_response(
-      {node_.get_environment().now() + (is_thumbnail ? kThumbnailDelay : kPageFileDelay),
-       std::move(write_response), [&exchange] { return exchange.get_outstanding_bytes(); }});
+      {.deadline =
+           node_.get_environment().now() + (is_thumbnail ? kThumbnailDelay : kPageFileDelay),
+       .write_response = std::move(write_response),
+       .get_outstanding_bytes = [&exchange] { return exchange.get_outstanding_bytes(); },
+       .file_bytes = is_thumbnail ? 0 : body_size});
 }
 
 void Gateway::route_request(http::Exchange& exchange) {

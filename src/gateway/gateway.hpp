@@ -21,7 +21,7 @@ class Gateway {
   std::string get_url() const { return server_.get_url(); }
 
  private:
-  OperationHandle queue_response(http::Exchange& exchange,
+  OperationHandle queue_response(http::Exchange& exchange, std::size_t body_size,
                                  std::function<void(AccessCategory)> write_response);
   void route_request(http::Exchange& exchange);
   void route_operator_request(http::Exchange& exchange, std::string_view path);

@@ -64,6 +64,19 @@ TEST_F(CellTest, OnlyNewSessionsLeaveRoomForDownloadsOfThePage) {
   EXPECT_EQ(count_admissions(0, 200, true), start_count - 20);
 }
 
+TEST_F(CellTest, RefusedViewersLeaveAirtimeForABacklog) {
+  cell.set_node_airtime(0.2 / kTuning.node_airtime_factor);
+  cell.set_backlogged(true);
+  const int admitted_count = count_admissions(0, 200);
+  EXPECT_EQ(admitted_count, start_count - 20);
+  cell.set_node_airtime(0);
+  const int margin_count = static_cast<int>(std::lround(100 * kTuning.load_margin));
+  const int retry_count = static_cast<int>(std::lround(100 * kTuning.retry_load));
+  EXPECT_EQ(count_admissions(admitted_count, 200), retry_count - margin_count - admitted_count);
+  cell.set_backlogged(false);
+  EXPECT_EQ(count_admissions(retry_count, 200), margin_count);
+}
+
 TEST_F(CellTest, NodesAndBrowsersShareOneLoad) {
   cell.set_node_airtime(0.5 / kTuning.node_airtime_factor);
   EXPECT_TRUE(cell.admit_node(0.01));

@@ -217,8 +217,8 @@ class HttpConnection final : public Connection, public Exchange {
     if (!is_airtime_shared()) return write_response(AccessCategory::best_effort);
     ServerContext& context = get_context();
     context.loop.call_node([&] {
-      hold_operation(
-          context.schedule_response(*this, std::bind_front(&HttpConnection::write_response, this)));
+      hold_operation(context.schedule_response(
+          *this, response_.body().size(), std::bind_front(&HttpConnection::write_response, this)));
     });
   }
 

@@ -38,8 +38,8 @@ class Server {
 
   /// Calls `write_response` when the response to the Exchange may be sent. The result is kept until
   /// the client's next request, or until it disconnects.
-  using ResponseScheduler =
-      std::function<OperationHandle(Exchange&, std::function<void(AccessCategory)> write_response)>;
+  using ResponseScheduler = std::function<OperationHandle(
+      Exchange&, std::size_t body_size, std::function<void(AccessCategory)> write_response)>;
 
   /// With `certificates`, `port` accepts TLS too, and a server on port 80 also listens on 443.
   /// Throws Failure if `host` and `port` cannot be bound.

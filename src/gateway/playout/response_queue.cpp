@@ -33,6 +33,9 @@ ResponseQueue::Entry::~Entry() {
 }
 
 OperationHandle ResponseQueue::add_response(QueuedResponse response) {
+  file_byte_rate_ =
+      get_file_byte_rate() + static_cast<double>(response.file_bytes) / to_seconds(kPageFileDelay);
+  file_added_at_ = scheduler_.now();
   auto entry = std::make_unique<Entry>(*this, std::move(response));
   if (waiting_.empty()) timer_.start_after(0s);
   waiting_.insert(*entry);
@@ -45,15 +48,11 @@ double ResponseQueue::get_byte_capacity() {
 
 double ResponseQueue::get_file_byte_rate() const {
   return file_byte_rate_ *
-         std::exp(to_seconds(file_written_at_ - scheduler_.now()) / to_seconds(kPageFileDelay));
+         std::exp(to_seconds(file_added_at_ - scheduler_.now()) / to_seconds(kPageFileDelay));
 }
 
-void ResponseQueue::record_file(const Entry& entry) {
-  if (entry.response.min_bytes > 0 || entry.response.deadline > entry.queued_at + kPageFileDelay)
-    return;
-  file_byte_rate_ = get_file_byte_rate() +
-                    static_cast<double>(entry.outstanding_bytes) / to_seconds(kPageFileDelay);
-  file_written_at_ = scheduler_.now();
+bool ResponseQueue::is_backlogged() const {
+  return segment_wait_start_ && scheduler_.now() > *segment_wait_start_ + kSegmentDuration;
 }
 
 Duration ResponseQueue::compute_slack() {
@@ -61,13 +60,19 @@ Duration ResponseQueue::compute_slack() {
   Duration slack = Duration::max();
   TimePoint end = scheduler_.now();
   for (const Entry& entry : waiting_) {
-    if (entry.response.min_bytes == 0) continue;
+    if (!entry.is_segment()) continue;
     end += from_seconds(static_cast<double>(entry.response.min_bytes) / byte_rate);
     const TimePoint deadline =
         std::max(entry.response.deadline, entry.queued_at + kTuning.deadline_margin);
     slack = std::min(slack, deadline - end);
   }
   return slack;
+}
+
+Duration ResponseQueue::compute_backlog_time() {
+  std::size_t byte_count = 0;
+  for (const Entry& entry : waiting_) byte_count += entry.response.min_bytes;
+  return from_seconds(static_cast<double>(byte_count) / get_byte_capacity());
 }
 
 Duration ResponseQueue::get_window_time() const {
@@ -80,6 +85,15 @@ double ResponseQueue::compute_window_share(Duration remaining_time) {
   const double urgency = 1 - to_seconds(remaining_time - kTuning.deadline_margin) /
                                  to_seconds(kTuning.window_ramp_time);
   return std::clamp(std::max(utilization, urgency), kTuning.min_window_share, 1.0);
+}
+
+ResponseQueue::Entry& ResponseQueue::choose_response() {
+  Entry& first = *waiting_.begin();
+  const bool should_yield =
+      first.response.file_bytes > 0 &&
+      scheduler_.now() < first.response.deadline + kTuning.max_file_lateness &&
+      compute_slack() < 0s;
+  return should_yield ? *std::ranges::find_if(waiting_, &Entry::is_segment) : first;
 }
 
 void ResponseQueue::start_responses() {
@@ -111,7 +125,7 @@ void ResponseQueue::start_responses() {
   }
   report_delivery();
   while (!waiting_.empty()) {
-    Entry& entry = *waiting_.begin();
+    Entry& entry = choose_response();
     const double max_share = compute_window_share(entry.response.deadline - now);
     const bool is_best_effort =
         best_effort_share < kTuning.best_effort_ratio * std::min(video_share, max_share);
@@ -122,9 +136,11 @@ void ResponseQueue::start_responses() {
     entry.response.write_response(entry.category);
     entry.outstanding_bytes = entry.response.get_outstanding_bytes();
     entry.started_at = entry.progressed_at = now;
-    record_file(entry);
     if (entry.outstanding_bytes > 0) count_response(entry);
   }
+  const bool has_segment = std::ranges::any_of(waiting_, &Entry::is_segment);
+  segment_wait_start_ =
+      has_segment ? std::optional(segment_wait_start_.value_or(now)) : std::nullopt;
   // A window of short messages does not saturate the radio.
   const bool is_full = !waiting_.empty() && counted_bytes >= window_bytes * 3 / 4;
   backlog_start_ = is_full ? std::optional(backlog_start_.value_or(now)) : std::nullopt;

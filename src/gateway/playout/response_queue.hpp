@@ -18,6 +18,9 @@ struct QueuedResponse {
   std::function<std::size_t()> get_outstanding_bytes;
   /// The size of a segment without its enhancement layers; 0 for any other response.
   std::size_t min_bytes = 0;
+  /// The size of a response that competes with segments without being admitted, such as the page
+  /// itself; 0 for a segment, and for a thumbnail, which yields to segments.
+  std::size_t file_bytes = 0;
 };
 
 /// Passes responses to the kernel a window at a time, and measures how fast they are acknowledged.
@@ -33,10 +36,16 @@ class ResponseQueue {
   /// Returns how much later the waiting responses could start, and still all end by their deadlines
   /// with their `min_bytes`. It is negative if one will be late.
   Duration compute_slack();
+  /// Returns how long the radio needs for the `min_bytes` of all waiting responses.
+  Duration compute_backlog_time();
   /// Returns the radio's TCP goodput in bytes a second.
   double get_byte_capacity();
-  /// Returns the recent bytes a second of the page's files. Unlike thumbnails, they delay segments.
+  /// Returns the `file_bytes` a second that have recently been added. The rate at which they are
+  /// written would understate that, since a busy queue writes them only between bursts of segments.
   double get_file_byte_rate() const;
+  /// Returns true if segments have been waiting without a break for longer than a burst of them
+  /// lasts. Viewers' buffers are then short of their target, whatever the load.
+  bool is_backlogged() const;
 
  private:
   using SetHook =
@@ -45,6 +54,7 @@ class ResponseQueue {
     Entry(ResponseQueue& owner, QueuedResponse queued)
         : queue(owner), response(std::move(queued)) {}
     ~Entry() override;
+    bool is_segment() const { return response.min_bytes > 0; }
     bool operator<(const Entry& other) const { return response.deadline < other.response.deadline; }
 
     ResponseQueue& queue;
@@ -59,8 +69,9 @@ class ResponseQueue {
   Duration get_window_time() const;
   /// Returns the part of the window that a response with `remaining_time` to its deadline may use.
   double compute_window_share(Duration remaining_time);
+  /// Returns the response with the earliest deadline, unless that is a file and a segment is late.
+  Entry& choose_response();
   void start_responses();
-  void record_file(const Entry& entry);
   void poll_socket(Entry& entry);
   void report_delivery();
 
@@ -74,9 +85,11 @@ class ResponseQueue {
   std::optional<TimePoint> backlog_start_;
   TimePoint reported_at_;
   std::size_t newly_acknowledged_bytes_ = 0;
-  /// The value of get_file_byte_rate() at `file_written_at_`.
+  /// The value of get_file_byte_rate() at `file_added_at_`.
   double file_byte_rate_ = 0;
-  TimePoint file_written_at_;
+  TimePoint file_added_at_;
+  /// Since when a segment has always been waiting.
+  std::optional<TimePoint> segment_wait_start_;
   Timer timer_;
 };
 

@@ -176,7 +176,7 @@ void SegmentPusher::on_live_edge(const Result<SegmentNumber>& edge) {
     retry_at_ = now() + kTuning.start_delay - kSegmentDuration - position;
   }
   const Duration arrival_position =
-      position +
+      position + estimate_queue_time() +
       std::min(link_rate_.estimate_base_transfer_time(stream_->layer_kbps), get_buffered_time());
   SegmentNumber start = std::min<SegmentNumber>(
       std::max(arrival_position - kTuning.start_delay + kSegmentDuration - 1us, 0us) /
@@ -413,6 +413,12 @@ Duration SegmentPusher::get_buffered_time() const {
 Duration SegmentPusher::compute_live_delay() const {
   return now() - *live_origin_ + (is_jump_ ? 0s : get_buffered_time()) -
          *next_segment_ * kSegmentDuration;
+}
+
+Duration SegmentPusher::estimate_queue_time() const {
+  if (!client_) return 0s;
+  return std::min(context_.players.get_response_queue()->compute_backlog_time(),
+                  kTuning.deadline_margin);
 }
 
 Duration SegmentPusher::compute_start_wait() const {

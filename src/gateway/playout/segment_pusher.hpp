@@ -70,6 +70,8 @@ class SegmentPusher {
   void retain_lag(Duration initial_lag);
   /// Returns the delay from the camera beyond which the page skips ahead.
   Duration compute_max_live_delay() const;
+  /// Returns how long a first segment may wait for other pages' segments.
+  Duration estimate_queue_time() const;
   /// Returns how long to withhold the first segment, since a page waits only for kMaxStartTime.
   Duration compute_start_wait() const;
   /// Returns true if this node has the segment after `next_segment_`.

@@ -41,6 +41,9 @@ struct Tuning {
   /// Enhancement layers leave the waiting responses this much slack, for viewers who arrive
   /// meanwhile.
   Duration reserved_slack = 1s;
+  /// A file yields to late segments until this long after its deadline. Without a limit, phones
+  /// that arrive at a full pole would never get the page.
+  Duration max_file_lateness = 4s;
   /// A page is sent at most this much ahead of its position.
   Duration max_buffered_time = 8s;
   /// A move costs the phone's retune and the page's silence timeout, which must fit in its buffer.

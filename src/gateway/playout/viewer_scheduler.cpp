@@ -174,6 +174,7 @@ void ViewerScheduler::update_cell() {
   if (environment_.now() < next_update_at_) return;
   next_update_at_ = environment_.now() + kTuning.socket_poll_period;
   cell_->set_file_byte_rate(responses_->get_file_byte_rate());
+  cell_->set_backlogged(responses_->is_backlogged());
   check_slack();
 }
 

@@ -96,7 +96,10 @@ class GatewayServer::Connection final : public gateway::PageLink {
     };
     if (!is_on_radio()) return write_file(AccessCategory::best_effort);
     file_response_ = server_.backend_.get_players().get_response_queue()->add_response(
-        {server_.host_.now() + delay, write_file, [this] { return get_outstanding_bytes(); }});
+        {.deadline = server_.host_.now() + delay,
+         .write_response = write_file,
+         .get_outstanding_bytes = [this] { return get_outstanding_bytes(); },
+         .file_bytes = delay == gateway::kThumbnailDelay ? 0 : size});
   }
 
   bool is_on_radio() const {

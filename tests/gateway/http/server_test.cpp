@@ -203,7 +203,7 @@ TEST_F(ServerTest, PacesOnlyTheResponsesThatHaveNoCategory) {
     exchange.send_response(response);
   };
   start_server({.unscheduled_byte_interval = 100us, .unscheduled_burst_bytes = 1000});
-  server->set_response_scheduler([](Exchange&, const auto&) { return nullptr; });
+  server->set_response_scheduler([](Exchange&, std::size_t, const auto&) { return nullptr; });
   for (int index = 0; index < 3; ++index)
     read_until_closed(send_request("GET /segment HTTP/1.0\r\n\r\n"));
   EXPECT_EQ(counters.get_value("gateway.paced_writes"), 0);
@@ -220,7 +220,7 @@ TEST_F(ServerTest, ALongResponseWaitsForTheSchedulerWhichKeepsItUntilTheClientCl
   };
   start_server();
   std::function<void(AccessCategory)> write_response;
-  server->set_response_scheduler([&](Exchange& exchange, const auto& write) {
+  server->set_response_scheduler([&](Exchange& exchange, std::size_t, const auto& write) {
     EXPECT_EQ(exchange.get_outstanding_bytes(), 0);
     write_response = write;
     return std::make_unique<TrackedOperation>(operation_token);

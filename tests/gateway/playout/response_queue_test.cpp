@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "gateway/playout/player_service.hpp"
+#include "gateway/playout/tuning.hpp"
 
 namespace ridgecast::gateway {
 namespace {
@@ -18,6 +19,13 @@ class ResponseQueueTest : public testing::Test {
         queue.add_response({TimePoint(deadline * time_unit),
                             [=, this](AccessCategory) { written.push_back(deadline); },
                             [=, this] { return outstanding_bytes[deadline]; }, size});
+  }
+  void add_file(int id) {
+    handles[id] =
+        queue.add_response({.deadline = scheduler.now() + kPageFileDelay,
+                            .write_response = [=, this](AccessCategory) { written.push_back(id); },
+                            .get_outstanding_bytes = [] { return 0; },
+                            .file_bytes = 30'000});
   }
   void run_for(Duration duration) { scheduler.run_until(scheduler.now() + duration); }
 
@@ -63,16 +71,46 @@ TEST_F(ResponseQueueTest, MeasuresTheRateAtWhichASaturatedRadioDelivers) {
   EXPECT_NEAR(queue.get_byte_capacity(), 5e6, 0.05e6);
 }
 
-TEST_F(ResponseQueueTest, MeasuresTheRateOfPageFilesWithoutThumbnails) {
-  for (int index = 0; index < 200; ++index) {
-    const Duration delay = index % 2 == 0 ? kPageFileDelay : kThumbnailDelay;
-    const OperationHandle handle =
-        queue.add_response({scheduler.now() + delay, [](AccessCategory) {}, [] { return 30'000; }});
-    run_for(50ms);
+TEST_F(ResponseQueueTest, MeasuresTheRateOfFilesBeforeTheyAreWritten) {
+  for (int index = 0; index < 100; ++index) {
+    add_file(index);
+    handles.erase(index);
+    run_for(100ms);
   }
+  EXPECT_THAT(written, testing::IsEmpty());
   EXPECT_NEAR(queue.get_file_byte_rate(), 300'000, 10'000);
   run_for(10s);
   EXPECT_LT(queue.get_file_byte_rate(), 3000);
+}
+
+TEST_F(ResponseQueueTest, AFilePrecedesSegmentsThatHaveTime) {
+  add_response(5);
+  add_file(0);
+  run_for(100ms);
+  EXPECT_THAT(written, ElementsAre(0, 5));
+}
+
+TEST_F(ResponseQueueTest, AFileYieldsToLateSegmentsForALimitedTime) {
+  time_unit = 1ms;
+  for (int deadline = 3000; deadline < 5000; ++deadline) add_response(deadline, 75'000);
+  add_file(0);
+  deliver_for(kPageFileDelay + kTuning.max_file_lateness - 100ms, 5e6);
+  EXPECT_THAT(written, testing::Not(testing::Contains(0)));
+  deliver_for(300ms, 5e6);
+  EXPECT_THAT(written, testing::Contains(0));
+}
+
+TEST_F(ResponseQueueTest, IsBackloggedOnlyIfSegmentsWaitForLongerThanOneBurst) {
+  time_unit = 1ms;
+  for (int deadline = 1; deadline <= 200; ++deadline) add_response(deadline, 75'000);
+  EXPECT_NEAR(to_seconds(queue.compute_backlog_time()), 15e6 / queue.get_byte_capacity(), 1e-3);
+  deliver_for(1900ms, 5e6);
+  EXPECT_FALSE(queue.is_backlogged());
+  deliver_for(200ms, 5e6);
+  EXPECT_TRUE(queue.is_backlogged());
+  deliver_for(1s, 5e6);
+  EXPECT_FALSE(queue.is_backlogged());
+  EXPECT_EQ(queue.compute_backlog_time(), 0s);
 }
 
 TEST_F(ResponseQueueTest, PhonesThatHaveLeftHoldTheWindowOnlyBriefly) {
