@@ -34,12 +34,17 @@ def measure_load(directory: Path) -> None:
             (f"{segment}&layers=4", 800),
         ):
             url = festival.url + path
+            start_cpu_s = pole.read_cpu_seconds()
             report = run_program("wrk", "-t1", "-d4", "-c", connection_count, "--latency", url)
+            cpu_s = pole.read_cpu_seconds() - start_cpu_s
+            request_count = int(re.findall(r"(\d+) requests in", report.stdout)[0])
             figures = re.findall(
                 r"(?: 50%| 99%|Requests/sec|Non-2xx|Socket errors).*", report.stdout
             )
             print(f"{path}, {len(fetch_url(url).body)} bytes, {connection_count} connections:")
             print("  ", *" | ".join(figures).split())
+            # wrk is one client, which the gateway limits to a share of the core.
+            print(f"   {request_count / cpu_s:.0f} requests in a second of the daemon's CPU time")
         assert pole.process
         print(*re.findall("VmHWM.*", Path(f"/proc/{pole.process.pid}/status").read_text()))
 

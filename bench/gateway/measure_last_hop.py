@@ -3,7 +3,6 @@
 
 import argparse
 import json
-import os
 import random
 import re
 import statistics
@@ -45,13 +44,11 @@ def read_process_file(node: Node, name: str) -> str:
 
 def measure_cpu_percentages(node: Node) -> list[float]:
     """Returns the load of `node` on one core, for each sample period of the crowd's duration."""
-    tick_counts = []
+    samples_s = []
     for index in range(CROWD_DURATION_S // CPU_SAMPLE_PERIOD_S + 1):
         time.sleep(CPU_SAMPLE_PERIOD_S if index > 0 else 0)
-        user_ticks, system_ticks = read_process_file(node, "stat").split()[13:15]
-        tick_counts.append(int(user_ticks) + int(system_ticks))
-    period_ticks = CPU_SAMPLE_PERIOD_S * os.sysconf("SC_CLK_TCK")
-    return [100 * (end - start) / period_ticks for start, end in pairwise(tick_counts)]
+        samples_s.append(node.read_cpu_seconds())
+    return [100 * (end - start) / CPU_SAMPLE_PERIOD_S for start, end in pairwise(samples_s)]
 
 
 def list_lowest_buffers(results: list[ViewerResult]) -> list[float]:

@@ -1,6 +1,7 @@
 """A site of real ridgecastd processes, joined by tunnels on the loopback interface."""
 
 import json
+import os
 import signal
 import socket
 import subprocess
@@ -125,6 +126,12 @@ class Node:
         wait_until(
             lambda: bool(self.get_publication(name).get("is_safe_to_leave")), f"custody of {name}"
         )
+
+    def read_cpu_seconds(self) -> float:
+        """Returns the user and system time of the running daemon."""
+        assert self.process
+        user_ticks, system_ticks = Path(f"/proc/{self.process.pid}/stat").read_text().split()[13:15]
+        return (int(user_ticks) + int(system_ticks)) / os.sysconf("SC_CLK_TCK")
 
     def get_publication(self, name: str) -> Any:
         """Returns the status of this node's newest publication of `name`, or {}."""
