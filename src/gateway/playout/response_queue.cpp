@@ -141,8 +141,9 @@ void ResponseQueue::start_responses() {
   const bool has_segment = std::ranges::any_of(waiting_, &Entry::is_segment);
   segment_wait_start_ =
       has_segment ? std::optional(segment_wait_start_.value_or(now)) : std::nullopt;
-  // A window of short messages does not saturate the radio.
-  const bool is_full = !waiting_.empty() && counted_bytes >= window_bytes * 3 / 4;
+  // A window of short messages does not saturate the radio. Fewer bytes saturate a slow link.
+  const double full_bytes = std::min(window_bytes, get_byte_capacity() * to_seconds(window_time));
+  const bool is_full = !waiting_.empty() && counted_bytes >= full_bytes * 3 / 4;
   backlog_start_ = is_full ? std::optional(backlog_start_.value_or(now)) : std::nullopt;
   if (!waiting_.empty()) {
     timer_.start_after(kTuning.socket_poll_period);

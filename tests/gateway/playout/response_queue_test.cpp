@@ -71,6 +71,14 @@ TEST_F(ResponseQueueTest, MeasuresTheRateAtWhichASaturatedRadioDelivers) {
   EXPECT_NEAR(queue.get_byte_capacity(), 5e6, 0.05e6);
 }
 
+TEST_F(ResponseQueueTest, KeepsMeasuringASlowLinkWithHalfOfTheWindow) {
+  time_unit = 1ms;
+  for (int deadline = 1; deadline <= 400; ++deadline) add_response(deadline, 75'000);
+  for (int deadline = 100'000; deadline < 102'000; ++deadline) add_response(deadline, 75'000);
+  deliver_for(40s, 3e6);
+  EXPECT_NEAR(queue.get_byte_capacity(), 3e6, 0.05e6);
+}
+
 TEST_F(ResponseQueueTest, MeasuresTheRateOfFilesBeforeTheyAreWritten) {
   for (int index = 0; index < 100; ++index) {
     add_file(index);
