@@ -27,3 +27,7 @@ verdict holds, but the separate count was removed.
 **Not solved.** Refusals at association appear as slow starts. Viewers between two poles are missing: 753 of 800 on migrating-crowd.
 
 **Airtime.** With nine stages in each report, telemetry adds 0.83% (centre) to 1.39% (corner) at the worst pole; with none, 0.84% to 1.40%.
+
+**Found only on 400 real daemons:** the header said 58 watching beside a table with 29 viewers. A pole added its browsers to the transport's estimate, which had
+come to include them. The unit test had injected that count, and the map's test used a mock, so neither could fail. `AudienceTest` now sums the poles' reports.
+That run also had 29 `loss` alerts at sound poles. Its host was overloaded (a lag of 303 ms), and the same site has none in the simulator.
