@@ -57,3 +57,11 @@ In `cache-pressure` the replays went from 478 to 660 kbps and the live feed from
 
 A crowd's first offers are not scheduled, which is most of `front-row`'s cost. A phone that leaves a crowd keeps that cell's
 long interval, so its next pole can wait minutes to learn of it.
+
+## The simulated page offers later than the shipped one
+
+carried-copies with browsers gave the campers 0.875, 0.05 and 0.61 good sessions on seeds 101 to 103, although its test passes on seed 1. The simulated page uses a
+node's first delay of 10 to 30 s and restarts it on each connection, so a walker that roams every few seconds never offers. The shipped page waits 3 s.
+
+With 3 s in the simulator, the campers get 1.0 on seeds 1 and 101 to 105. The earlier offers cost airtime in an arrival storm: `BrowserAdmissionTest` had 170 playing
+at a large access point instead of 174, and 344 good sessions of 350 on three poles, where it needs 346. The change is not applied, and the difference remains open.
