@@ -75,7 +75,8 @@ def test_table_has_each_row_and_repeats_only_the_runs_whose_inputs_changed(tmp_p
     [
         # 32 frames of 1,440 bytes take 2,934 us with RTS/CTS, and their acknowledgements 287 us.
         ("browser", "", 1144),
-        ("browser", JAM.format(rate=0.5), 572),
+        # Each burst of 2,000 us follows a wait of 56.5 us, so the jammer takes 51.4% of the time.
+        ("browser", JAM.format(rate=0.5), 556),
         # Beacons release 1,070 kbps in 3.4% of the time; unicast at 119.5 Mbit/s has the rest.
         ("node", "radio.access.dtim_frames = 10", 2225),
         ("node", "faults = [{ at_s = 0, action = 'partition', target.role = 'publisher' }]", 0),
@@ -91,8 +92,9 @@ def test_roofline_of_one_cell_follows_the_field_rules(
 @pytest.mark.parametrize(
     "settings, is_kept",
     [
-        (JAM.format(rate=0.65), True),
-        (JAM.format(rate=0.67), False),
+        # 390 of 1,144 kbps remain at a rate of 0.641.
+        (JAM.format(rate=0.63), True),
+        (JAM.format(rate=0.65), False),
         ("radio.access.max_stations = 99", False),
     ],
 )
