@@ -120,3 +120,27 @@ We suspect the older first segments, which each new viewer needs by unicast, and
 | beacons filled to 0.8 | 724 | 0.7 |
 | a settled broadcast needs 0.04 more room, not 0.16 | 777 | 1.1 |
 | 0.08 more room, and beacons filled to 0.9 | 1,086 | 1.9 |
+
+## Result
+
+Single runs of e9bd0b5 on the generated sites with seeds 201 to 216, which were not used for tuning. *Before* is 5a57c7e, so the difference includes other changes between the two.
+
+| | sites at 0.99 good | kbps | share of the roofline | switches | sites with over one swing | `custody_ack_ratio.all` |
+| --- | --- | --- | --- | --- | --- | --- |
+| browsers, before | 15 | 766 | 0.55 | 2.11 | 3 | 0.59 |
+| browsers | 16 | 858 | 0.62 | 1.72 | 0 | 0.61 |
+| nodes | 16 | 1,195 | not computed | 1.28 | 1 | 0.63 |
+
+| seed 7 | good | kbps | switches | swings |
+| --- | --- | --- | --- | --- |
+| festival-full | 0.999 | 631 | 0.65 | 1 |
+| festival-1000 | 0.999 | 1,744 | 0.71 | 0 |
+| replay-storm | 0.992 | 923 | 1.62 | 1 |
+| grandstand | 0.997 | 687 | 3.31 | 2 |
+| layer-herding, nodes | 1.000 | 1,415 | 2.25 | 4 |
+| single-radio, nodes | 1.000 | 686 | 4.89 | 0 |
+
+Browsers miss 1.5 switches, the share of 0.70, and 700, 1,900 and 1,000 kbps on the first three scenarios. No roofline forbids those targets.
+The designs above trade one for the other. The four sites with a backbone of 72 or 117 Mbit/s and four or more feeds reach only 0.41 to 0.45 of the roofline.
+On a tuning site with eight feeds, base layers alone took 0.66 of the busiest channel, where the roofline's trees allow 947 kbps.
+On grandstand, a replay takes live viewers' layers for about 20 s and then returns them, in two or three steps.
