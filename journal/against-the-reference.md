@@ -77,3 +77,15 @@ With `RIDGECAST_TEST_SEED` from 1 to 20 at d4508dc, the routing, tree, directory
 | `HiddenPolesInPowerSaveServeOneCrowd` | 2 |
 | `GetsHighQualityOnAnIdleSite`, of `cdn` | 2 |
 | `AtLeast180PlayHoweverManyAsk` | 1; none at 9a76136 |
+
+The same seeds after the repairs of [margin-collapse.md](margin-collapse.md#traces-of-single-stalls). Three of the seven hold. A dash is a test that was not run on that commit.
+
+| test | failing seeds at 0216943 | at d452abd |
+| --- | --- | --- |
+| `SpareCapacityTest`, both sites | - | 0 |
+| `DeliversEveryLayerOverFiveHopsAtFortyPercentLoss` | 0 | - |
+| `HiddenPolesInPowerSaveServeOneCrowd` | 0 | - |
+| `AdmissionAndDampingPreventLayerHerding` | 0 | 2: the run without the mechanisms is not twice as bad |
+| `ACrowdOutbidsALoneViewerOfAnotherFeed` | 3 | 6, mostly because the lone viewer keeps three layers |
+| `GetsHighQualityOnAnIdleSite`, of `cdn` | 4 | - |
+| `AtLeast180PlayHoweverManyAsk` | 11: 166 to 178 play at the instant when the arrivals end | - |

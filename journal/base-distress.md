@@ -117,3 +117,20 @@ frames had asked a new pole 0.2 s before its deadline.
 - Alerts follow authenticated links. They miss an interferer with no short path to the sender, and phones neither send
   nor obey them.
 - In a crowd the pause comes at most 1.5 s before the deadline, which is not always a whole sample period of the check.
+
+## A later sweep
+
+At d452abd, with mixed clients and the audit, 2 of the fresh seeds 300,001 to 303,000 violate `base_priority`. Before, 3 of 505 slow sites among 11,001 to 14,000 did. The target of none is missed.
+
+| site | the dropped base layer |
+| --- | --- |
+| 301038, 12671 | crossed a partition, and so did the pause that would have stopped the enhancement layers on the other side |
+| 301852 | went to a phone that lost 87% of its frames, on a channel that was at most 65% busy |
+| 12465, 13284 | was ready only 0.45 and 0.27 s before its deadline |
+
+An earlier pause for a live segment that is merely overdue might cover 13284. We did not build it: viewers of a dead camera would again pause every feed along its tree.
+
+Seed 300361 failed its **custody** audit. A pole found a holder with one layer, and then a nearby copy with more. The holder's layer count still limited the request to the copy, so three fetches of 10 s asked only for the layer that they had.
+
+On festival-full with four 72 Mbit/s channels, a cell now pauses enhancement layers before it refuses a node. With seed 41, nodes have no violation and half nodes 25, against 39 and 211 on an earlier commit and seed.
+The 25 come from five drops, of which four were beside a pole on the same channel that is no backbone neighbour. Relaying the congested channel one more hop is untried.

@@ -27,3 +27,12 @@ Counting hidden poles as further jammers changed nothing: the binding limit is t
 **What remains.** On seeds 51, 52 and 53 the site has 0.85, 0.81 and 0.83 good sessions, and 0.99, 0.79 and 0.95 with base layers alone. On seed 51, enhancement
 layers stop 5 s after the jam begins, and the stalls come 5 to 12 s later. The jammed field then sends 190 to 350 ms of data a second, and 80 to 160 ms of requests and control.
 Dropping the routing penalty where base layers take 30% of the channel made no difference beyond the noise between seeds (0.68 to 0.90, against 0.82 to 0.93).
+
+**A one-way link.** On generated site 52, a pole's requests all collided at a parent that heard the jammer. The parent's own frames still arrived, so it never counted as silent, and one segment took 7 s.
+We tried asking another neighbour after three unanswered requests and 1.5 s. It was not kept, because the gain is within the noise between seeds:
+
+| good sessions | without | with |
+| --- | --- | --- |
+| site 52, seeds 1 and 2 | 0.728, 0.997 | 0.997, 0.996 |
+| site 59, seeds 1 and 2 | 0.92 (an earlier commit), 0.901 | 0.972, 0.842 |
+| jammed-landing, mean and range of seeds 51 to 59 | 0.80, 0.52 to 0.95 | 0.81, 0.56 to 0.98 |

@@ -97,3 +97,34 @@ We expected crossing flows to be the problem, but most stalls came right after a
 synchronised clocks, changed the crossing sites with no stall from 12 to 11 of 16. The kept design costs good sessions, since a start after 2 s is not good.
 
 The three collapses are all `longer-path` sites. On site 23 the tree takes the lossy pole, because noisy loss estimates score it 5% lower.
+
+## Traces of single stalls
+
+We printed each segment's age at each hop, and then every transmission around a late one. Four causes were plain faults. Counts are sites with no stall among seeds 1 to 48, with browsers, which had 38 before.
+
+| cause | change | gain |
+| --- | --- | --- |
+| The manifest leads a burst, so it is the frame that failed handshakes drop. The request for it came after the delivery had ended, and fetched the whole layer again | a request for the manifest alone | 43 with, 40 without |
+| A stream that filled its path made it cost up to 1,000 times as much, and moved to links with 60% loss | no saturation penalty where base layers take 30%; a damped load factor on slow links | eight `longer-path` sites, both clients: 2 collapses before, none after |
+| Later viewers chose a lag of 5.8 s on paths that took 6 s, and nodes skipped a segment when the path was briefly fast | a lag of 1.5 s above the transit time, which the viewer keeps | the reserve: mean stall ratio 0.0037 to 0.0023. Keeping the lag, nodes: 17 to 19 of the 21 hardest sites |
+| Enhancement layers took 19 s of airtime beside a hidden flow that no pause could reach | base layers above 30% count twice in the load | site 21 on one commit; slow-backbone lost about 4% of its bitrate with all four changes |
+
+Pages also started with other segments than nodes did: a thumbnail's request made the path count as carrying the feed, and the pole's clock for the feed stopped 4 s after its newest segment.
+The fix cured the sites on which we had traced it, but others then failed: seeds 1 to 96 had 84 with no stall before and after. Equivalent code differs by about 3.
+
+| not kept | runs with no stall |
+| --- | --- |
+| Backpressure: a pole requests a segment only while it has no earlier one, or at most one, to pass on | 34 and 34 of 42 runs, against 33 to 36, on the 21 hardest sites |
+| Three variants of an earlier repair of a partial base layer | 31, 34 and 33 of 42, against 33, on the 21 hardest sites |
+| Viewers whose session is already not good use the whole startup allowance | 64 of 72 with it, and 33 sites started after 4 s; 65 without |
+
+**Fresh sites.** On seeds 4001 to 4120, browsers have 103 with no stall and 3 collapses, and nodes 106 and 2. The target of 114 and none is missed. We looked at five of these
+sites after a first run with nodes (104 and 2), and changed nothing because of them.
+
+14 of the browsers' 17 failures, and all collapses, are among the 21 sites with no random loss, mostly with several feeds on one chain. Their calibration has no slack from a worst window.
+In order, hop 4 overlaps hop 1 and the chain gains 0.1 s on each segment. Once a burst is late, the first two hops keep their rate, hop 3 gets what is left, and the order does not return.
+That needs a schedule among hops. Paced cut-through, a wait at each hop and backpressure have all failed to provide one.
+
+**The calibration, checked** against the definition by someone who did not write it. All flows run at once on the run's own seed and radio. Every rate that it returns has passed the test, so the margin is
+at least 10%, and only a better pace could make a site easier than it claims. Three simplifications remain: windows start on whole seconds, all flows share one pace, and base custody adds no bytes because every path has
+three poles. The script had run only nodes, and now takes `--client`. A coarse bisection halved its time, and moved the rates of three sites by at most 1.1%.
