@@ -86,6 +86,7 @@ def test_a_second_backbone_radio_and_a_password_can_be_added_and_removed(site: S
     assert tomllib.loads(scenario_path.read_text())["radio"]["backbone"]["channels"] == 2
     settings = (directory / "radio.conf").read_text()
     assert re.findall(r"mesh\d_channel=(.*)", settings) == ["36/80", "149/80"]
+    assert re.findall(r"mesh\d_rts_threshold=(.*)", settings) == ["3200", "3200"]
     # The test vector of IEEE 802.11, annex J.4.
     assert (
         "ap0_key_hex=f42c6fc52df0ebef9ebb4b90b38a5f902e83fe1b135a70e23aed762e9710a12e" in settings
