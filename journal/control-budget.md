@@ -36,6 +36,33 @@ Charging quotas for all contenders starved records again (0.978). Viewers of fes
 
 In the first restart run, 140 of the 241 who were not playing had been refused for congestion.
 
+## Recovery after all poles restart
+
+On seed 1 only 0.900 had played within 10 s. A trace showed the backbone carrying the five segments of each feed that pages had missed, which the gateway
+fetched and only then skipped. Skipping first took the 90th percentile from 10 s to 4.8 s, and the share to 0.986. All the rest had been refused at the main stage,
+because no pole remembered an admission. On main-stage:
+
+| design | restart | partition |
+| --- | --- | --- |
+| skipping first | 0.957 | 0.971 |
+| a pole believes playing pages for its first 7 s (kept) | 0.994 | |
+| a refused phone is disassociated whenever any neighbour has room | 0.956 | 0.969 |
+| a viewer that was playing retries at the roaming load, once responses are on time | | 0.966 |
+
+After a partition the four central poles stay at a load of 1.03 for over 10 s, beside neighbours at 0.7. The likely reason is that phones avoid for 60 s the poles that turned
+them away while the survivors were full.
+
+With these changes, the hubs and the price of shared-channel.md, and other work on the last hop, festival-full had:
+
+| played within 10 s | restart | jam | partition |
+| --- | --- | --- | --- |
+| before, seed 1 | 0.900 | 0.998 | 0.983 |
+| before, seed 501 | | 0.997 | |
+| after, seed 1 | | 0.994 | |
+| after, seed 501 | 0.998 | 0.978 | 0.989 |
+
+So recovery from a jam has become slower. Those viewers were not refused, and nearly all played in the eleventh second.
+
 ## Longer hops and broadcasts
 
 `bench/backbone_reach.py` computes ideal base-layer trees on long-range. One broadcast costs 9.8 unicasts, so it was not built.

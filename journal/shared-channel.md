@@ -1,6 +1,6 @@
 # The picture on a site that is one channel
 
-long-range had 310 kbps against a target of 450, and control traffic took 10.6% at the busiest pole. It now has 370 to 390 kbps, and **450 was not
+long-range had 310 kbps against a target of 450, and control traffic took 10.6% at the busiest pole. It now has 360 to 390 kbps, and **450 was not
 reached with 0.99 good sessions**. Figures are single runs with browsers, on seed 1 unless stated. "Cut" means the first 100 s. Two runs of one design
 differ by up to 40 kbps.
 
@@ -29,6 +29,9 @@ enhancement layers, and each 0.1 bought 50 to 90 kbps. The roofline's 900 kbps c
 
 The estimate from the nodes in range said 400 contenders, where the busy time shows about 120. Hubs save 8% of the base layers' airtime. With 6 or 8 hubs in
 place of 12, the cut had 338 and 344 kbps against 360.
+
+On open-field these changes raised the picture from about 660 to 780 kbps, and may have cost sessions: seeds 501-503 have 0.9936, 0.9957 and 0.9872, where
+the worst of three earlier seeds had 0.9964.
 
 Before the busy ratio spread, the price was 290 at the centre and 22 at the edge. The edge bought layers for lone viewers, whose frames filled the centre, and the main stage's
 feed had its second layer on 2 links of 107. Spreading alone gave 307 kbps on the cut, because nobody could pay the centre's price with its margin.
