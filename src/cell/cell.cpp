@@ -39,9 +39,11 @@ Admission Cell::admit_browser(const Client& client, double byte_rate, bool is_pl
     const double other_rate = viewers_.sum_viewers(now, seniority).byte_rate - held_rate;
     const bool is_new = standing == Standing::starting || standing == Standing::refused;
     const double total_rate = other_rate + byte_rate + (is_new ? file_byte_rate_ : 0);
-    // Only spare airtime refills the buffers that a wave of arrivals has drained.
-    const double reserve =
-        standing == Standing::refused && is_backlogged_ ? kTuning.load_margin : 0;
+    // The requests of a wave of arrivals take airtime that the load leaves out.
+    if (standing == Standing::starting) arrivals_until_ = now + kTuning.arrival_gap;
+    const bool is_yielding =
+        standing == Standing::refused && is_backlogged_ && now < arrivals_until_;
+    const double reserve = is_yielding ? kTuning.load_margin : 0;
     // A lone viewer can harm nobody.
     if (compute_load(other_rate) > 1e-9 &&
         !is_admissible(standing, compute_load(total_rate) + reserve, is_late())) {

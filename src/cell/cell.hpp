@@ -50,7 +50,8 @@ class Cell {
   void set_node_airtime(double airtime) { node_airtime_ = airtime; }
   /// Sets the bytes a second that arriving phones download. A new session leaves room for them.
   void set_file_byte_rate(double byte_rate) { file_byte_rate_ = byte_rate; }
-  /// Reports whether browsers' segments have no break between bursts. Refused viewers then wait.
+  /// Reports whether browsers' segments have no break between bursts. Refused viewers then leave a
+  /// margin while new ones arrive.
   void set_backlogged(bool is_backlogged) { is_backlogged_ = is_backlogged; }
   /// Reports whether browsers' base layers are about to miss their deadlines.
   void set_late(bool is_late);
@@ -94,6 +95,7 @@ class Cell {
   double file_byte_rate_ = 0;
   bool is_backlogged_ = false;
   double mean_transfer_seconds_ = 0;
+  TimePoint arrivals_until_ = TimePoint::min();
   TimePoint late_until_ = TimePoint::min();
   /// The stations that must leave, each with the end of its time to obey.
   std::deque<std::pair<LinkAddress, TimePoint>> forced_moves_;

@@ -13,6 +13,8 @@ struct Tuning {
   /// A refused viewer needs a lower load, so that it does not take the airtime that a roaming one
   /// has just freed.
   double retry_load = 0.98;
+  /// A wave of arrivals has ended after this long without a starting viewer.
+  Duration arrival_gap = 200ms;
   /// Above this load, late base layers end the newest sessions, and a phone that associates is
   /// turned away. It exceeds the estimate's noise.
   double shedding_load = 1.06;

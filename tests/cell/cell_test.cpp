@@ -64,7 +64,7 @@ TEST_F(CellTest, OnlyNewSessionsLeaveRoomForDownloadsOfThePage) {
   EXPECT_EQ(count_admissions(0, 200, true), start_count - 20);
 }
 
-TEST_F(CellTest, RefusedViewersLeaveAirtimeForABacklog) {
+TEST_F(CellTest, RefusedViewersLeaveAirtimeForABacklogWhileOthersArrive) {
   cell.set_node_airtime(0.2 / kTuning.node_airtime_factor);
   cell.set_backlogged(true);
   const int admitted_count = count_admissions(0, 200);
@@ -73,7 +73,7 @@ TEST_F(CellTest, RefusedViewersLeaveAirtimeForABacklog) {
   const int margin_count = static_cast<int>(std::lround(100 * kTuning.load_margin));
   const int retry_count = static_cast<int>(std::lround(100 * kTuning.retry_load));
   EXPECT_EQ(count_admissions(admitted_count, 200), retry_count - margin_count - admitted_count);
-  cell.set_backlogged(false);
+  mesh.run_for(kTuning.arrival_gap);
   EXPECT_EQ(count_admissions(retry_count, 200), margin_count);
 }
 
