@@ -61,7 +61,8 @@ With these changes, the hubs and the price of shared-channel.md, and other work 
 | after, seed 1 | | 0.994 | |
 | after, seed 501 | 0.998 | 0.978 | 0.989 |
 
-So recovery from a jam has become slower. Those viewers were not refused, and nearly all played in the eleventh second.
+The late viewers after the jam were not refused, and nearly all played in the eleventh second. The cause is not known: a build with the same skip, hubs and price,
+but a fixed charge for retries and without the latest changes to the last hop and to layer control, had 0.997 on seed 501.
 
 ## Longer hops and broadcasts
 

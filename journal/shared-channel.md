@@ -31,7 +31,7 @@ The estimate from the nodes in range said 400 contenders, where the busy time sh
 place of 12, the cut had 338 and 344 kbps against 360.
 
 On open-field these changes raised the picture from about 660 to 780 kbps, and may have cost sessions: seeds 501-503 have 0.9936, 0.9957 and 0.9872, where
-the worst of three earlier seeds had 0.9964.
+the worst of three earlier seeds had 0.9964. Seed 503 had 0.995 on a slightly earlier commit, and 0.994 there with the whole margin, so that is not the cause.
 
 Before the busy ratio spread, the price was 290 at the centre and 22 at the edge. The edge bought layers for lone viewers, whose frames filled the centre, and the main stage's
 feed had its second layer on 2 links of 107. Spreading alone gave 307 kbps on the cut, because nobody could pay the centre's price with its margin.
