@@ -242,3 +242,6 @@ It is not free either: slow-backbone with two renditions has 0.976 where a windo
 
 peak-faults had 0.965, and 0.985 without its fault that corrupts half of the frames of 3% of the phones. With Ridgecast those phones are nodes, and with `cdn` they are browsers
 whose TCP acknowledgements are lost. No setting of the proxies helps them, so that scenario's comparison is biased by about 0.02.
+
+On fresh seeds, with the chosen values: jammed-bridge 0.998, 1.000 and 0.947 (seeds 31 to 33, one rendition), the whole of festival-1000 0.999 at 1,118 kbps
+(seed 31, four renditions), and peak-faults 0.970 (seed 31, one rendition).

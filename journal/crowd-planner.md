@@ -88,3 +88,11 @@ Idle phones matter little: without them, seed 1 of the old plan had 0.879. So it
 
 Skipping every plan that the model rates 20% worse took the stage of 33 poles down to a 20 MHz backbone, because wide access channels had 0.982 there and the
 narrow ones (0.996) were never tried. Only plans that the model finds overloaded are skipped now.
+
+Two whole runs of the planner then suggested nothing useful, and each showed a defect. With the festival's 120 s it chose a 40 MHz backbone (0.985, against 0.957
+at 80 MHz, 0.228 at 20 MHz and 0.955 with two radios of 40 MHz), and the first added poles that it simulated were 32, with 0.966. The model's threshold for a plan that
+fits was too strict, and added poles now also try the widest backbone. The second run went to 28 poles on wide channels, because its narrow candidate had kept
+the seven channels that suffice for the surveyed poles. Added poles now always get the extended spectrum.
+
+With both fixes, `--backbone-width 80` and a cut to 70 s, it suggested 12 poles. Over the whole 120 s that plan has 0.996 on each of seeds 421 to 423, and the
+site's own poles on the 40 MHz backbone have 0.967, 0.987 and 0.982. A whole run with no width given was not repeated after the fixes.
