@@ -42,6 +42,10 @@ the central poles when their 60 s of avoidance end, and a phone that is disassoc
 | also one threshold of 1.06 at association, not 0.92 for idle phones (kept) | 0.977, 0.979 |
 | no threshold at association | 0.979, 0.972 |
 
+Other seeds still collapsed. One pole stayed at a load of 1.05, just below the limit for shedding, for 40 s. Its viewers' buffers drained until none could
+afford a move, and then 200 froze together. Seed 4 had 0.891. Shedding at 0.98 gave 0.929, but cut layer-herding's `admitted_good_ratio` from 0.97 to 0.95, since its burst of
+arrivals is late too. Declaring lateness 0.4 s earlier gave 0.871 or 0.927, depending on the limit for roams. So the limits now fall only after 8 s of lateness.
+
 ## Hidden poles
 
 harsh-radio has three channels, so poles on one channel stand 71 m apart and just fail to hear each other. With base layers alone it had 0.989

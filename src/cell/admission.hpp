@@ -20,7 +20,7 @@ constexpr bool is_admissible(Standing standing, double load, bool is_late) {
     case Standing::admitted:
       return !is_late || load <= kTuning.shedding_load;
     case Standing::roaming:
-      return load <= kTuning.roaming_load;
+      return load <= (is_late ? kTuning.shedding_load : kTuning.roaming_load);
     case Standing::starting:
       return load <= kTuning.start_load;
     case Standing::refused:

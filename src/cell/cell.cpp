@@ -43,7 +43,10 @@ Admission Cell::admit_browser(const Client& client, double byte_rate, bool is_pl
     if (standing == Standing::starting) arrivals_until_ = now + kTuning.arrival_gap;
     const bool is_yielding =
         standing == Standing::refused && is_backlogged_ && now < arrivals_until_;
-    const double reserve = is_yielding ? kTuning.load_margin : 0;
+    // Only spare airtime refills the buffers that a long overload has drained.
+    const bool is_drained =
+        standing != Standing::refused && is_late() && now > late_since_ + kTuning.max_late_time;
+    const double reserve = is_yielding || is_drained ? kTuning.load_margin : 0;
     // A lone viewer can harm nobody.
     if (compute_load(other_rate) > 1e-9 &&
         !is_admissible(standing, compute_load(total_rate) + reserve, is_late())) {
@@ -81,6 +84,7 @@ bool Cell::admit_node(double airtime) {
 }
 
 void Cell::set_late(bool is_late) {
+  if (!this->is_late()) late_since_ = environment_.now();
   late_until_ = is_late ? environment_.now() + kTuning.viewer_timeout : TimePoint::min();
 }
 

@@ -96,6 +96,7 @@ class Cell {
   bool is_backlogged_ = false;
   double mean_transfer_seconds_ = 0;
   TimePoint arrivals_until_ = TimePoint::min();
+  TimePoint late_since_;
   TimePoint late_until_ = TimePoint::min();
   /// The stations that must leave, each with the end of its time to obey.
   std::deque<std::pair<LinkAddress, TimePoint>> forced_moves_;

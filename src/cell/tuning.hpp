@@ -18,6 +18,9 @@ struct Tuning {
   /// Above this load, late base layers end the newest sessions, and a phone that associates is
   /// turned away. It exceeds the estimate's noise.
   double shedding_load = 1.06;
+  /// A burst of arrivals makes base layers late for less time. After it, every limit falls by
+  /// `load_margin`.
+  Duration max_late_time = 8s;
   /// A viewer who arrives playing stays up to this load, since buffers absorb the excess until the
   /// balancer has moved others on.
   double roaming_load = 1.25;

@@ -27,5 +27,10 @@ TEST(AdmissionTest, OnlyLateBaseLayersEndAnAdmittedSession) {
   EXPECT_LT(find_load_limit(Standing::roaming, /*is_late=*/false), 1000);
 }
 
+TEST(AdmissionTest, ALatePoleTakesNoRoamingViewerThatItWouldShed) {
+  EXPECT_EQ(find_load_limit(Standing::roaming, /*is_late=*/true),
+            find_load_limit(Standing::admitted, /*is_late=*/true));
+}
+
 }  // namespace
 }  // namespace ridgecast::cell

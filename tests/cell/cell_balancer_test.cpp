@@ -46,7 +46,7 @@ TEST_F(CellBalancerTest, NamesOnlyEmptierNeighbors) {
   report_load(1, {0.3, 0.3});
   report_load(2, {0.88, 0.88});
   report_load(3, {1.2, 1.2});
-  EXPECT_THAT(count_moves({0.9, 0.9}, true).candidates,
+  EXPECT_THAT(count_moves({0.9, 0.9}, false).candidates,
               testing::ElementsAre(testing::Pair(1, 10'000)));
 }
 

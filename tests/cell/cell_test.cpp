@@ -55,6 +55,20 @@ TEST_F(CellTest, ShedsTheNewestViewersWhenResponsesAreLate) {
   EXPECT_EQ(count_admissions(kept_count, 90, true), 0);
 }
 
+TEST_F(CellTest, ShedsToBelowItsCapacityIfResponsesStayLate) {
+  EXPECT_EQ(count_admissions(0, 100), 100);
+  int kept_count = 0;
+  for (Duration elapsed{}; elapsed <= kTuning.max_late_time + 1s; elapsed += 1s) {
+    cell.set_late(true);
+    kept_count = count_admissions(0, 100, true);
+    if (elapsed < kTuning.max_late_time) {
+      EXPECT_EQ(kept_count, 100);
+    }
+    mesh.run_for(1s);
+  }
+  EXPECT_EQ(kept_count, 98);
+}
+
 TEST_F(CellTest, OnlyNewSessionsLeaveRoomForDownloadsOfThePage) {
   const double capacity = kVideoBytesPerFrame / cell.get_face().get_channel().tcp_frame_seconds;
   cell.set_file_byte_rate(0.2 * capacity);
