@@ -45,6 +45,9 @@ A clip had hidden this, because nobody had brought its upper layers into the cac
 That reset also hit steady transfers of over 1 s, because a receipt shows no progress until the whole segment has arrived. The new connection had no estimate of the link, skipped
 to live too late, and froze the page, which made the test of a weak link fail at random. A transfer now counts as interrupted only where its progress is visible.
 
+When such a stall hit a page's first segment, the page opened a second connection, whose handshake overtook the next 16 kB of the old one. It then
+fetched the segment again, in 1 of 6 phases of the stall. The page now waits 0.4 s for the old connection. After a roam that one is reset, so nothing waits.
+
 ## The tail of transfer times
 
 On a full pole, 5% of base layers took over 0.5 s and 0.5% over 0.9 s, against a mean of 0.2 s. We blamed TCP's timers. As a diagnosis, a minimum

@@ -12,6 +12,8 @@ import { SessionReporter } from "./session_reporter";
 
 /** The pole counts as unreachable when attempts to connect have failed for this long. */
 const OUTAGE_THRESHOLD_MS = 1500;
+/** After a stall, a handshake can overtake the next 16 kB, which take this long at 330 kbit/s. */
+const PART_TIMEOUT_MS = 400;
 const MAX_TIMER_DELAY_MS = 60_000;
 
 /** The video that a channel carries. It gets only the messages of its latest request. */
@@ -39,6 +41,9 @@ export class Channel {
 
   #socket?: WebSocket;
   #openingSocket?: WebSocket;
+  /** What `#openingSocket` has received, such as the announcements. */
+  #earlyMessages: MessageEvent[] = [];
+  #assembler?: SegmentAssembler;
   #hasSentCatalogTag = false;
   #policyTimer?: number;
   #outageTimer?: number;
@@ -88,11 +93,29 @@ export class Channel {
   }
 
   #openConnection(): void {
+    if (this.#isAdoptionPending()) return;
     this.#cancelConnection();
     this.#outageTimer ??= setTimeout(() => (this.isReachable.value = false), OUTAGE_THRESHOLD_MS);
     const socket = (this.#openingSocket = this.createSocket());
     socket.binaryType = "arraybuffer";
-    socket.onopen = () => this.#adoptConnection(socket);
+    this.#earlyMessages = [];
+    socket.onmessage = (event) => this.#earlyMessages.push(event);
+    socket.onopen = () => {
+      // If the old connection resumes meanwhile, the policy cancels this one.
+      const hasPartialSegment = this.#socket && this.#assembler?.hasPartialSegment();
+      if (!hasPartialSegment) return this.#adoptConnection(socket);
+      const adoptIfPending = () => socket === this.#openingSocket && this.#adoptPendingConnection();
+      setTimeout(adoptIfPending, PART_TIMEOUT_MS);
+    };
+  }
+
+  #isAdoptionPending(): boolean {
+    const socket = this.#openingSocket;
+    return socket !== undefined && socket.readyState === socket.OPEN;
+  }
+
+  #adoptPendingConnection(): void {
+    if (this.#isAdoptionPending()) this.#adoptConnection(this.#openingSocket!);
   }
 
   #cancelConnection(): void {
@@ -113,6 +136,7 @@ export class Channel {
     const assembler = new SegmentAssembler((segment) =>
       this.#findSubscriber(segment.header)?.onSegment(segment),
     );
+    this.#assembler = assembler;
     socket.onmessage = ({ data }: MessageEvent<string | ArrayBuffer>) => {
       this.policy.onMessage(performance.now());
       clearTimeout(this.#outageTimer);
@@ -125,11 +149,13 @@ export class Channel {
     socket.onclose = () => {
       this.#socket = undefined;
       this.policy.onConnectionClosed();
+      this.#adoptPendingConnection();
       this.runPolicy();
     };
     this.policy.onConnectionOpened(performance.now());
     this.runPolicy();
     this.connectionCount.value++;
+    for (const event of this.#earlyMessages.splice(0)) socket.onmessage(event);
   }
 
   #onText(message: PoleMessage, assembler: SegmentAssembler): void {

@@ -29,6 +29,10 @@ export class SegmentAssembler {
 
   constructor(private readonly onSegment: (segment: ReceivedSegment) => void) {}
 
+  hasPartialSegment(): boolean {
+    return (this.#segment?.header.size ?? 0) > 0;
+  }
+
   addHeader(header: StreamMessage | SegmentMessage): void {
     if (header.type === "stream") {
       this.#streamMessage = header;
@@ -49,7 +53,9 @@ export class SegmentAssembler {
       this.#parts.push(bytes);
       const size = this.#parts.reduce((sum, part) => sum + part.length, 0);
       if (size < this.#segment.header.size) return;
-      this.onSegment({ ...this.#segment, body: joinBytes(this.#parts.splice(0)).buffer });
+      const segment = { ...this.#segment, body: joinBytes(this.#parts.splice(0)).buffer };
+      this.#segment = undefined;
+      this.onSegment(segment);
     }
   }
 }
