@@ -91,6 +91,21 @@ In 80 s of festival-full without its idle phones (593 kbps), the mean ceiling is
 binds for 43 to 46% of segments: the largest crowds are limited by their poles, and the others by the mesh. With nodes, seven sites gain 9% from `hop_budget` 0.12,
 and their switches rise from 1.8 to 2.2.
 
+## Dips behind a full relay queue
+
+`AdmissionAndDampingPreventLayerHerding` has a 36 Mbit/s hop that loses 40%. Where the layers just fit, a fade starts a pause, the queue cannot catch up, and every viewer of a feed
+misses the top layer of the same segment. The controller does not see these misses, so only spare room helps.
+
+| a backbone queue is filled to | seeds of 20 with two or more swings |
+| --- | --- |
+| 0.96 | 4, one of them with 12 swings |
+| 0.96, and a new layer needs 0.1 of room, not 0.04 | 2 |
+| 0.9, also in the price | 4 |
+| 0.8, the target load (kept) | 2 |
+| 0.72 | 1 |
+
+Twenty seeds hardly separate these rows. At 0.8, six generated sites lost 0.1% of their picture. What is left to try is lowering a ceiling when its top layer misses a deadline.
+
 ## The start of a jam, with nodes
 
 During the jam of jammed-bridge the busy ratio stays at 0.93, below the 0.96 that drops layers at once. Ceilings stayed at three layers for 8 s. The table is for

@@ -184,9 +184,11 @@ AirtimeController::Plan AirtimeController::plan_layers(
                               ? 0
                               : tuning_.add_utilization_margin + get_raise_margin(demand);
     const double utilization = compute_utilization(reserved, grant.is_broadcast);
-    // Beacons must keep room for repairs, and for the copies of viewers who arrive late.
+    // Beacons must keep room for repairs, and for the copies of viewers who arrive late. A queue
+    // towards other poles must catch up after a fade, or all viewers behind it miss the top layer.
+    const bool needs_room = grant.is_broadcast || channel_.neighbor_count > 0;
     const double excess = utilization + compute_pause_load() + margin -
-                          (grant.is_broadcast ? tuning_.target_load : tuning_.max_utilization);
+                          (needs_room ? tuning_.target_load : tuning_.max_utilization);
     // A layer that does not fit costs more than its bid, the more the less it fits.
     if (excess > 0)
       grant.charges[layer] =
