@@ -64,4 +64,5 @@ carried-copies with browsers gave the campers 0.875, 0.05 and 0.61 good sessions
 node's first delay of 10 to 30 s and restarts it on each connection, so a walker that roams every few seconds never offers. The shipped page waits 3 s.
 
 With 3 s in the simulator, the campers get 1.0 on seeds 1 and 101 to 105. The earlier offers cost airtime in an arrival storm: `BrowserAdmissionTest` had 170 playing
-at a large access point instead of 174, and 344 good sessions of 350 on three poles, where it needs 346. The change is not applied, and the difference remains open.
+at a large access point instead of 174, and 344 good sessions of 350 on three poles, where it needs 346. So both pages now wait 10 to 30 s after a connection only while they play, which is when a full pole moves them.
+The campers then have 1.0 on seeds 101 to 103, and both tests pass.

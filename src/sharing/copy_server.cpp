@@ -17,10 +17,11 @@ CopyServer::CopyServer(Environment& environment, const CopyStore& store, std::ui
                      max_kbps / 8 * kUploadBurstSeconds),
       offer_timer_(environment.scheduler, [this] { send_offer(); }) {}
 
-void CopyServer::start_offers() {
+void CopyServer::start_offers(std::optional<Duration> first_delay) {
   if (offer_timer_.is_running()) return;
   offer_timer_.start_after(
-      environment_.random.draw_duration(kMinOfferInterval, 3 * kMinOfferInterval));
+      first_delay ? *first_delay
+                  : environment_.random.draw_duration(kMinOfferInterval, 3 * kMinOfferInterval));
 }
 
 void CopyServer::send_offer() {

@@ -25,7 +25,8 @@ class CopyServer {
              MessageSender send_to_pole);
 
   /// Call it once the store may hold a copy; until then the phone sends nothing.
-  void start_offers();
+  /// `first_delay` is the time until the first offer; the default is drawn from 10 to 30 s.
+  void start_offers(std::optional<Duration> first_delay = std::nullopt);
   void on_pole_message(ByteSpan bytes);
 
  private:

@@ -7,6 +7,9 @@
 namespace ridgecast::testbed {
 namespace {
 
+/// FIRST_OFFER_DELAY_MS of the shipped page, in web/src/copies/copy_sharing.ts.
+constexpr Duration kFirstOfferDelay = 3s;
+
 player::Milliseconds to_milliseconds(TimePoint time) {
   return to_seconds(time.time_since_epoch()) * 1000;
 }
@@ -138,7 +141,10 @@ void Page::on_opened() {
           const Bytes bytes = sharing::encode_message(message);
           channel_.send_message({MessageKind::copy_message, {bytes.begin(), bytes.end()}});
         });
-    copy_server_->start_offers();
+    const player::ViewerState state = policy_.get_status(now()).state;
+    const bool is_prompt = state != player::ViewerState::playing &&
+                           state != player::ViewerState::stalled && !store_.list_copies().empty();
+    copy_server_->start_offers(is_prompt ? std::optional(kFirstOfferDelay) : std::nullopt);
   }
   run_policy();
 }

@@ -1,4 +1,5 @@
 import type { Channel } from "../channel/channel";
+import { VIEWER_STATES } from "../channel/player_policy";
 import { isSharing, settings } from "../common/settings";
 import {
   decodePoleMessage,
@@ -11,6 +12,8 @@ import { copies, INIT_SEGMENT, readBody } from "./copy_store";
 
 /** Keeps the first offer out of the way of a video that is starting or resuming. */
 const FIRST_OFFER_DELAY_MS = 3000;
+/** A viewer is moved when poles are full, so it waits one to three times this long, like a node. */
+const WATCHING_OFFER_DELAY_MS = 10_000;
 /** The pole does not reply to an offer that exceeds its rate limit. */
 const OFFER_RETRY_DELAY_MS = 60_000;
 
@@ -55,7 +58,13 @@ export function startSharing(channel: Channel): void {
     if (read) void answerRead(read);
     if (nextOfferDelayMs) scheduleOffer(nextOfferDelayMs);
   };
-  channel.connectionCount.addListener(() => scheduleOffer(FIRST_OFFER_DELAY_MS));
+  channel.connectionCount.addListener(() => {
+    const state = VIEWER_STATES[channel.policy.getState()];
+    const isWatching = state === "playing" || state === "stalled";
+    scheduleOffer(
+      isWatching ? WATCHING_OFFER_DELAY_MS * (1 + 2 * Math.random()) : FIRST_OFFER_DELAY_MS,
+    );
+  });
   settings.addListener(updateOffer);
   copies.addListener(updateOffer);
 }
