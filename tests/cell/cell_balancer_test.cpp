@@ -48,6 +48,9 @@ TEST_F(CellBalancerTest, NamesOnlyEmptierNeighbors) {
   report_load(3, {1.2, 1.2});
   EXPECT_THAT(count_moves({0.9, 0.9}, false).candidates,
               testing::ElementsAre(testing::Pair(1, 10'000)));
+  EXPECT_THAT(
+      count_moves({0.9, 0.9}, true).candidates,
+      testing::ElementsAre(testing::Pair(1, testing::AllOf(testing::Gt(6400), testing::Lt(7000)))));
 }
 
 TEST_F(CellBalancerTest, MovesNobodyFromALightlyLoadedPole) {
@@ -64,7 +67,7 @@ TEST_F(CellBalancerTest, OpenPagesMoveOnlyIdlePhones) {
 
 TEST_F(CellBalancerTest, ForcesMovesOnlyOnAFullPole) {
   report_load(1, {0.2, 0.2}, 10);
-  EXPECT_EQ(count_moves({0.7, 0.7}, true).disassociation_count, 0);
+  EXPECT_EQ(count_moves({0.79, 0.79}, true).disassociation_count, 0);
   EXPECT_GT(count_moves({1.6, 1.6}, true).disassociation_count, 2000);
 }
 

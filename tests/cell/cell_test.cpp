@@ -91,6 +91,14 @@ TEST_F(CellTest, RefusedViewersLeaveAirtimeForABacklogWhileOthersArrive) {
   EXPECT_EQ(count_admissions(retry_count, 200), margin_count);
 }
 
+TEST_F(CellTest, RefusedViewersLeaveNoAirtimeWithoutABacklog) {
+  cell.set_node_airtime(0.2 / kTuning.node_airtime_factor);
+  const int admitted_count = count_admissions(0, 200);
+  cell.set_node_airtime(0);
+  EXPECT_EQ(count_admissions(admitted_count, 200),
+            std::lround(100 * kTuning.retry_load) - admitted_count);
+}
+
 TEST_F(CellTest, NodesAndBrowsersShareOneLoad) {
   cell.set_node_airtime(0.5 / kTuning.node_airtime_factor);
   EXPECT_TRUE(cell.admit_node(0.01));

@@ -82,7 +82,6 @@ TEST_F(ChannelEstimatorTest, AStarvedStationMarksTheChannelSharedForAWhile) {
 TEST_F(ChannelEstimatorTest, AStarvedStationRaisesTheServiceTimeButNotTheTcpCapacity) {
   const auto deliver_frames = [&] { estimator.record_tcp_delivery(200, std::nullopt); };
   const ChannelState initial = run_for(5s, deliver_frames);
-  estimator.set_cochannel_neighbor(true);
   estimator.record_starved_station();
   const ChannelState starved = run_for(5s, deliver_frames);
   EXPECT_GT(starved.unicast.service_seconds, 1.3 * initial.unicast.service_seconds);

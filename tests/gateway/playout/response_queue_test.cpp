@@ -83,6 +83,9 @@ TEST_F(ResponseQueueTest, MeasuresTheRateOfFilesBeforeTheyAreWritten) {
   for (int index = 0; index < 100; ++index) {
     add_file(index);
     handles.erase(index);
+    // A thumbnail has no file_bytes.
+    queue.add_response({scheduler.now() + 10s, [](AccessCategory) {}, [] { return 30'000; }})
+        .reset();
     run_for(100ms);
   }
   EXPECT_THAT(written, testing::IsEmpty());
