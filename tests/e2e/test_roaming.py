@@ -46,7 +46,7 @@ def test_the_radios_follow_the_plan(observations: Any, label: str, access_channe
     radios = observations[label]
     assert "channel 100 (5500 MHz), width: 80 MHz" in radios
     assert f"channel {access_channel} MHz), width: 20 MHz" in radios
-    assert sorted(re.findall(r"RTS threshold: (\d+)", radios)) == ["500", "9000"]
+    assert sorted(re.findall(r"RTS threshold: (\d+)", radios)) == ["3200", "9000"]
     for parameter in ("mesh_fwding = 0", "mesh_ttl = 1", "mesh_nolearn = 1"):
         assert parameter in radios.splitlines()
     assert "mesh_rssi_threshold = -73 dBm" in radios
