@@ -117,3 +117,8 @@ Counting every starved phone costs these sites about 9% of their picture. Where 
 
 layer-herding puts 200 browsers on each of two poles within 2 s. A pole's measured capacity is 205 to 215 once everyone plays, but about 170 while phones
 connect and fetch their first segments, so a tenth are refused for a few seconds.
+
+## Open
+
+On seeds 601 to 603, reluctant-phones has 0.925 to 0.978, and narrow-channels 0.477 to 0.629. Of 100 fresh sites, 88 reach 0.99, and the ten worst all have
+a killed, jammed or lossy pole. Most of those pass with base layers alone, so the next work is in the backbone's reaction to a fault, not in steering.
