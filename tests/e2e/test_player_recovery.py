@@ -60,6 +60,24 @@ def test_an_outage_shows_a_message_and_ends_by_itself(site: Site, tmp_path: Path
             wait_until(lambda: measure_live_delay(festival, page) < 8, "a live delay below 8 s")
 
 
+def test_a_page_that_reconnects_frozen_skips_ahead_with_the_same_decoder(site: Site) -> None:
+    festival = GatewaySite(site)
+    festival.start_camera()
+    with open_page() as page:
+        page.load_url(f"{festival.url}/#{FEED}")
+        page.wait_for_playback()
+        page.evaluate_script("window.video = document.querySelector('video')")
+        festival.gateway.kill()
+        next_segment: int = page.evaluate_script(LAST_RECEIVED_SEGMENT) + 1
+        wait_until(
+            lambda: int(festival.crew.get_publication(FEED)["segment_count"]) >= next_segment + 7,
+            f"7 segments from segment {next_segment} on",
+        )
+        festival.gateway.start()
+        page.wait_for_script(f"recording.position > {2 * (next_segment + 4)}")
+        assert page.evaluate_script("video.isConnected")
+
+
 def measure_live_delay(festival: GatewaySite, page: Page) -> float:
     """Waits for the next publication, when the end of the published video is the present."""
     segment_count: int = festival.describe_stream(FEED)["published_segment_count"] + 1

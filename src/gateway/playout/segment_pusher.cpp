@@ -332,7 +332,9 @@ void SegmentPusher::on_request_failed(ErrorCode code, bool is_sound_only) {
 }
 
 SegmentMessage SegmentPusher::create_header() const {
-  SegmentMessage header{.request_id = request_id_, .number = *next_segment_, .is_jump = is_jump_};
+  // A page that has reconnected with an empty buffer keeps its old position until it gets a jump.
+  const bool is_jump = is_jump_ || (!has_sent_segment_ && state_ != ViewerState::starting);
+  SegmentMessage header{.request_id = request_id_, .number = *next_segment_, .is_jump = is_jump};
   if (!live_origin_ || !stream_->is_running_feed()) return header;
   header.live_position = now() - *live_origin_;
   if (is_following_live() && !has_sent_segment_)

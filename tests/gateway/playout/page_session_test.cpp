@@ -148,6 +148,16 @@ TEST_F(PageSessionTest, DoesNotFetchTheSegmentsThatAStalledPageSkips) {
   EXPECT_THAT(scheduler.requested_segments, testing::Each(testing::Gt(kStalledSegment + 3)));
 }
 
+TEST_F(PageSessionTest, MarksTheSkipOfAPageThatReconnectsStalledAsAJump) {
+  const test::Camera camera(mesh, nodes[0]);
+  mesh.run_for(20s);
+  session.on_text(R"({"state":"stalled","request":1,"segment":1,"watch":{"name":"/site/video"}})");
+  mesh.run_for(2s);
+  EXPECT_GT(link.list_values("segment", "number").at(0), 1);
+  EXPECT_EQ(link.list_values("segment", "is_jump").at(0), true);
+  EXPECT_EQ(link.list_values("segment", "is_jump").at(1), false);
+}
+
 TEST_F(PageSessionTest, SendsTheCatalogOnlyWhenItDiffers) {
   publish_clip();
   session.on_text(R"({"state":"idle","catalog":""})");
