@@ -74,6 +74,7 @@ void SegmentPusher::advance() {
   if (lookup_) return;
   if (now() < retry_at_) return timer_.start_at(retry_at_);
   if (!stream_) return resolve_name(subscription_.name);
+  check_superseded_end();
   if (check_version() || request_) return;
   if (!next_segment_ || (stream_->is_running_feed() && !live_origin_)) return find_live_edge();
   if (end_segment_ && *next_segment_ >= *end_segment_) {
@@ -103,6 +104,17 @@ bool SegmentPusher::check_version() {
   return true;
 }
 
+void SegmentPusher::check_superseded_end() {
+  // A camera that lost power has published no final record. Its live edge comes from any one
+  // custodian, which may hold only early segments, so it is a lower bound of the end. A timeout
+  // above `max_buffered_time` would freeze the page at the true end.
+  if (!is_superseded_ || end_segment_ || !requested_at_ || *next_segment_ <= live_edge_ ||
+      now() < *requested_at_ + kTuning.max_buffered_time)
+    return;
+  end_segment_ = next_segment_;
+  request_.reset();
+}
+
 void SegmentPusher::resolve_name(const ndn::Name& name) {
   lookup_ =
       context_.consumer.resolve_name(name, kLookupTimeout, [this](const Result<StreamPtr>& stream) {
@@ -121,10 +133,12 @@ void SegmentPusher::on_stream_resolved(const Result<StreamPtr>& result) {
   if (stream_ && std::pair(stream->version, stream->revision) <=
                      std::pair(stream_->version, stream_->revision))
     return;
+  if (is_superseded_ && !subscription_.is_live && stream->version > stream_->version) return;
   timer_.start_after(0s);
   if (stream_ && stream->version > stream_->version) {
     if (!subscription_.is_live) {
       is_superseded_ = true;
+      requested_at_.reset();
       live_origin_.reset();
       if (!transfer_) request_.reset();
       return;
@@ -155,8 +169,6 @@ void SegmentPusher::find_live_edge() {
 }
 
 void SegmentPusher::on_live_edge(const Result<SegmentNumber>& edge) {
-  // A camera that lost power has published no final record.
-  if (is_superseded_ && !end_segment_) end_segment_ = std::max(edge.value_or(0), live_edge_) + 1;
   if (!edge) {
     report_error(edge.error().code);
     skip_count_ = 0;
@@ -249,6 +261,7 @@ void SegmentPusher::request_segment() {
       .is_playing = has_sent_segment_ || state_ != ViewerState::starting,
       .received_layer_count = subscription_.received_layer_count,
       .is_sound_only = is_sound_only};
+  if (!requested_at_) requested_at_ = now();
   request_ = context_.players.serve_request(
       request, {client_,
                 [this, is_sound_only](const PlayerResponse& response) {
@@ -307,6 +320,7 @@ void SegmentPusher::on_response(const PlayerResponse& response, bool is_sound_on
 }
 
 void SegmentPusher::on_request_failed(ErrorCode code, bool is_sound_only) {
+  if (code == ErrorCode::over_capacity) requested_at_.reset();
   // While a page has something to play, a full radio only postpones its next segment.
   if (code == ErrorCode::over_capacity && get_buffered_time() > 0s &&
       !subscription_.accepts_sound_only)
@@ -351,6 +365,7 @@ void SegmentPusher::record_sent_segment(const SegmentMessage& header) {
   }
   buffer_end_ = (is_jump_ ? base : std::max(buffer_end_, base)) + kSegmentDuration;
   ++*next_segment_;
+  requested_at_.reset();
   subscription_.received_layer_count = header.layer_count;
   has_sent_segment_ = true;
   sent_at_ = now();

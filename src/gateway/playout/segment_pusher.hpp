@@ -47,6 +47,8 @@ class SegmentPusher {
   void advance();
   /// Returns true if it has begun to replace `stream_`.
   bool check_version();
+  /// Ends a superseded feed of unknown length at the first segment that no node supplies.
+  void check_superseded_end();
   void resolve_name(const ndn::Name& name);
   void on_stream_resolved(const Result<StreamPtr>& stream);
   void find_live_edge();
@@ -101,6 +103,8 @@ class SegmentPusher {
   std::optional<SegmentNumber> end_segment_;
   /// The feed has a newer version, to which the page has not subscribed.
   bool is_superseded_ = false;
+  /// When `next_segment_` was first requested from the mesh.
+  std::optional<TimePoint> requested_at_;
   /// When the live position was zero.
   std::optional<TimePoint> live_origin_;
   SegmentNumber live_edge_ = 0;

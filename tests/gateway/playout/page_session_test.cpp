@@ -158,6 +158,35 @@ TEST_F(PageSessionTest, MarksTheSkipOfAPageThatReconnectsStalledAsAJump) {
   EXPECT_EQ(link.list_values("segment", "is_jump").at(1), false);
 }
 
+TEST_F(PageSessionTest, PlaysAReplacedFeedWithNoFinalRecordToItsLastSegment) {
+  auto feed = mesh.start_publication(nodes[0], "/site/video", StreamKind::live);
+  for (int index = 0; index < 6; ++index) {
+    feed->append_segment(test::make_payloads(1));
+    mesh.run_for(kSegmentDuration);
+  }
+  // This pole is the only one with segments 6 and 7, as after custody has moved.
+  const std::size_t custodian = mesh.add_node(NodeRole::relay);
+  mesh.set_link(nodes[0], nodes[1], 1);
+  mesh.set_link(nodes[0], custodian);
+  for (int index = 0; index < 2; ++index) feed->append_segment(test::make_payloads(1));
+  mesh.run_for(60s);
+  const StreamPtr replaced = mesh.resolve_name(nodes.back(), "/site/video").value();
+  feed.reset();
+  mesh.kill_node(nodes[0]);
+  const std::size_t spare = mesh.add_node(NodeRole::publisher);
+  mesh.set_link(spare, nodes[1]);
+  mesh.run_for(10s);
+  const test::Camera camera(mesh, spare);
+  mesh.run_for(10s);
+
+  start_watching({{"name", replaced->versioned_name}, {"is_live", false}}, 4);
+  mesh.run_for(4s);
+  mesh.set_link(custodian, nodes.back());
+  ASSERT_TRUE(mesh.run_until([&] { return !link.list_values("end", "request").empty(); }));
+  EXPECT_THAT(link.list_values("segment", "number"), ElementsAre(4, 5, 6, 7));
+  EXPECT_THAT(link.list_values("end", "segment_count"), ElementsAre(8));
+}
+
 TEST_F(PageSessionTest, SendsTheCatalogOnlyWhenItDiffers) {
   publish_clip();
   session.on_text(R"({"state":"idle","catalog":""})");
