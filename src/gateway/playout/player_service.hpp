@@ -26,6 +26,9 @@ struct PlayerRequest {
   std::optional<unsigned> prefetch_layer_count;
   /// The response will have only the sound of the base layer.
   bool is_sound_only = false;
+  /// The live segment exceeds the delay limit. The player may skip the next ones, so they are not
+  /// prefetched.
+  bool is_overdue = false;
 };
 
 struct PlayerResponse {

@@ -169,6 +169,7 @@ std::shared_ptr<PlayoutService::SharedFetch> PlayoutService::get_fetch(const Str
 }
 
 void PlayoutService::prefetch_after(PlayerRequest request) {
+  if (request.is_overdue) return;
   request.max_layer_count = request.prefetch_layer_count.value_or(request.max_layer_count);
   const SegmentNumber end = std::min(request.segment + 1 + kTuning.prefetch_count,
                                      request.stream->segment_count.value_or(~SegmentNumber{0}));

@@ -83,7 +83,27 @@ void SegmentPusher::advance() {
   }
   if (const Duration excess = get_buffered_time() - kTuning.max_buffered_time; excess > 0s)
     return timer_.start_after(state_ == ViewerState::paused ? kTuning.max_buffered_time : excess);
-  if (!try_offer_copy()) request_segment();
+  if (!try_offer_copy() && !try_skip_overdue_segment()) request_segment();
+}
+
+bool SegmentPusher::try_skip_overdue_segment() {
+  // If the live edge is overdue too, the camera may have stopped, so the page plays up to it.
+  if (!is_next_segment_overdue() || (skip_count_ > 0 && *next_segment_ <= live_edge_)) return false;
+  schedule_skip();
+  if (skip_count_ == 0) {
+    skip_count_ = 1;
+    timer_.start_after(0s);
+  } else {
+    resolve_name(stream_->name);
+  }
+  return true;
+}
+
+void SegmentPusher::schedule_skip() {
+  // A jump replaces the buffer, so the page first plays all but what the transfer takes.
+  retry_at_ = now() + get_buffered_time() - 2 * kTuning.window_time -
+              link_rate_.estimate_base_transfer_time(stream_->layer_kbps);
+  live_origin_.reset();
 }
 
 bool SegmentPusher::check_version() {
@@ -247,6 +267,7 @@ bool SegmentPusher::try_offer_copy() {
 void SegmentPusher::request_segment() {
   const bool is_sound_only = std::exchange(should_request_sound_, false);
   const Duration buffered_time = is_jump_ ? 0s : get_buffered_time();
+  is_request_overdue_ = is_next_segment_overdue();
   const PlayerRequest request{
       .stream = stream_,
       .segment = *next_segment_,
@@ -260,7 +281,8 @@ void SegmentPusher::request_segment() {
       .stalled_time = std::max(now() - buffer_end_, 0us),
       .is_playing = has_sent_segment_ || state_ != ViewerState::starting,
       .received_layer_count = subscription_.received_layer_count,
-      .is_sound_only = is_sound_only};
+      .is_sound_only = is_sound_only,
+      .is_overdue = is_request_overdue_};
   if (!requested_at_) requested_at_ = now();
   request_ = context_.players.serve_request(
       request, {client_,
@@ -298,13 +320,8 @@ void SegmentPusher::on_response(const PlayerResponse& response, bool is_sound_on
     const Duration transfer_time = is_outage ? kTuning.max_window_stay : 2 * kTuning.window_time;
     const Duration margin = std::max(transfer_time - (is_jump_ ? 0s : get_buffered_time()), 0us);
     if (const Duration delay = compute_live_delay(); delay + margin > compute_max_live_delay()) {
-      if (skip_count_++ < kConsumerTuning.max_skip_count) {
-        // A jump replaces the buffer, so the page first plays all but what the transfer takes.
-        retry_at_ = now() + get_buffered_time() - 2 * kTuning.window_time -
-                    link_rate_.estimate_base_transfer_time(stream_->layer_kbps);
-        return live_origin_.reset();
-      }
-      if (is_jump_) max_live_delay_ = delay + kSegmentDuration;
+      if (skip_count_++ < kConsumerTuning.max_skip_count) return schedule_skip();
+      if (is_jump_ && !is_request_overdue_) max_live_delay_ = delay + kSegmentDuration;
     }
   }
   if (const Duration wait_time = compute_start_wait(); wait_time > 0s) {
@@ -471,6 +488,14 @@ Duration SegmentPusher::compute_max_live_delay() const {
 bool SegmentPusher::is_stalled_beyond_max_delay() const {
   return is_following_live() && get_buffered_time() == 0s &&
          compute_live_delay() > compute_max_live_delay();
+}
+
+bool SegmentPusher::is_next_segment_overdue() const {
+  if (!is_following_live() || !is_fast_path(context_.transport.get_live_path(stream_->id)))
+    return false;
+  const auto published_at =
+      context_.transport.estimate_publication_time({stream_->id, *next_segment_});
+  return published_at && now() - *published_at + kSegmentDuration > compute_max_live_delay();
 }
 
 bool SegmentPusher::is_following_live() const {

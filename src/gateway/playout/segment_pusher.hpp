@@ -55,6 +55,9 @@ class SegmentPusher {
   void on_live_edge(const Result<SegmentNumber>& edge);
   Result<> announce_stream(bool is_sound_only);
   bool try_offer_copy();
+  /// Returns true if the live edge must be queried before `next_segment_` is requested.
+  bool try_skip_overdue_segment();
+  void schedule_skip();
   void request_segment();
   void on_response(const PlayerResponse& response, bool is_sound_only);
   void on_request_failed(ErrorCode code, bool is_sound_only);
@@ -79,6 +82,9 @@ class SegmentPusher {
   /// Returns true if this node has the segment after `next_segment_`.
   bool is_successor_cached() const;
   bool is_stalled_beyond_max_delay() const;
+  /// Returns true if `next_segment_` exceeds the delay limit even if it plays now. This uses its
+  /// publication time, because `live_origin_` follows the live edge, which an outage leaves stale.
+  bool is_next_segment_overdue() const;
   bool is_following_live() const;
 
   const PageContext& context_;
@@ -132,6 +138,8 @@ class SegmentPusher {
   OperationHandle lookup_;
   OperationHandle request_;
   bool is_request_answered_ = false;
+  /// The segment was overdue when it was requested, so its delay does not indicate a slow path.
+  bool is_request_overdue_ = false;
   TimePoint retry_at_;
   Timer timer_;
 };
