@@ -53,12 +53,6 @@ Admission Cell::admit_browser(const Client& client, double byte_rate, bool is_pl
       if (standing != Standing::refused && viewer->station &&
           try_turn_away(*viewer->station, standing != Standing::starting, 0))
         return Admission::moved;
-      static const double again = getenv("RC_AGAIN") ? atof(getenv("RC_AGAIN")) : 0;
-      if (again > 0 && viewer->station && !has_departed(client) && balancer_.has_neighbor_with_room(now) &&
-          stations_.try_record_disassociation(*viewer->station, now, from_seconds(again))) {
-        disassociate_station(*viewer->station);
-        return Admission::moved;
-      }
       if (!is_upgrade) viewer->byte_rate = 0;
       viewer->refused_at = now;
       return Admission::refused;
@@ -101,17 +95,6 @@ void Cell::record_page(const Client& client, bool is_waiting) {
     viewer->requested_at = environment_.now();
   // hostapd's event can be lost.
   if (has_departed(client)) stations_.record_association(*viewer->station, environment_.now());
-}
-
-void Cell::redirect_stalled_page(const Client& client) {
-  static const double min_load = getenv("RC_MIN") ? atof(getenv("RC_MIN")) : 99;
-  static const double blind = getenv("RC_BLIND") ? atof(getenv("RC_BLIND")) : 99;
-  const Viewer* viewer = acquire_viewer(client);
-  if (viewer == nullptr || !viewer->station) return;
-  if (!try_turn_away(*viewer->station, false, min_load) && get_load().potential > blind && balancer_.has_neighbors() &&
-             stations_.try_record_disassociation(*viewer->station, environment_.now())) {
-    disassociate_station(*viewer->station);
-  }
 }
 
 void Cell::offer_move(const Client& client) {
@@ -230,12 +213,7 @@ Bytes Cell::create_report() {
                                                face_.get_estimator().get_starvation(), now);
   const CellReport report{*access_point, get_load(), stations_.take_report_entries(now),
                           shared_load_};
-  if (static const bool trace = getenv("RC_TRACE"); trace) {
-    const auto t = viewers_.sum_viewers(now);
-    printf("T %.1f %llu cur %.2f pot %.2f adm %zu wait %zu cap %.0f late %d shared %.2f\n", to_seconds(now.time_since_epoch()), (unsigned long long)access_point->address & 0xffff, report.load.current, report.load.potential, t.admitted_count, t.waiting_count, 1 / (compute_load(37500) - compute_load(0)), is_late(), shared_load_);
-  }
-  static const bool always = getenv("RC_REPORT");
-  const bool is_useful = always || !report.stations.empty() || balancer_.is_load_needed(report.load, now);
+  const bool is_useful = !report.stations.empty() || balancer_.is_load_needed(report.load, now);
   return is_useful ? encode_cell_report(report) : Bytes();
 }
 

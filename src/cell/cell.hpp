@@ -58,7 +58,6 @@ class Cell {
 
   /// Counts `client` as an open page, and keeps its admission if `is_waiting` for a segment.
   void record_page(const Client& client, bool is_waiting);
-  void redirect_stalled_page(const Client& client);
   /// Tells the balancer that `client` could afford a change of pole now.
   void offer_move(const Client& client);
   /// Reports for how long a segment has been in transit to `client`. A phone that is far slower

@@ -35,7 +35,6 @@ class CellBalancer {
   /// Returns true if another pole with an access radio has been heard lately.
   bool has_neighbors() const { return !neighbors_.empty(); }
   /// Returns true if one of those poles uses `channel_id`.
-  bool has_neighbor_with_room(TimePoint now) const;
   bool has_neighbor_on_channel(std::uint16_t channel_id) const;
   Move choose_move(CellLoad load, MoveSubject phone, Random& random, TimePoint now) const;
   /// Returns by how much this pole is fuller than both `min_load` and the pole that a disassociated

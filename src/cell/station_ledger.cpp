@@ -50,11 +50,9 @@ void StationLedger::record_admission(LinkAddress address, TimePoint now) {
   station->admitted_until = now + kTuning.viewer_timeout;
 }
 
-bool StationLedger::try_record_disassociation(LinkAddress address, TimePoint now, Duration min_interval) {
+bool StationLedger::try_record_disassociation(LinkAddress address, TimePoint now) {
   Station* station = acquire_station(address);
-  if (station == nullptr || now < station->disassociated_at + min_interval) return false;
-  if (getenv("RC_TWICE") && now < station->earlier_at + kTuning.memory_time) return false;
-  station->earlier_at = station->disassociated_at;
+  if (station == nullptr || now < station->disassociated_at + kTuning.memory_time) return false;
   station->disassociated_at = now;
   return true;
 }

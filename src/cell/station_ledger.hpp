@@ -20,7 +20,7 @@ class StationLedger {
   void record_admission(LinkAddress station, TimePoint now);
   /// Returns false, and records nothing, if `station` was disassociated within the memory time. It
   /// has then come back because it has no other pole.
-  bool try_record_disassociation(LinkAddress station, TimePoint now, Duration min_interval = 50s);
+  bool try_record_disassociation(LinkAddress station, TimePoint now);
 
   /// Returns the stations for this pole's next report.
   std::vector<CellReport::Station> take_report_entries(TimePoint now);
@@ -46,7 +46,6 @@ class StationLedger {
     LinkAddress address{};
     TimePoint associated_at = TimePoint::min();
     TimePoint admitted_until = TimePoint::min();
-    TimePoint earlier_at = TimePoint::min();
     TimePoint disassociated_at = TimePoint::min();
     std::optional<TimePoint> departed_at;
     std::optional<LinkAddress> previous_pole;

@@ -268,10 +268,6 @@ void SegmentPusher::request_segment() {
   const bool is_sound_only = std::exchange(should_request_sound_, false);
   const Duration buffered_time = is_jump_ ? 0s : get_buffered_time();
   is_request_overdue_ = is_next_segment_overdue();
-  if (static const bool trace = getenv("RC_REQ"); trace && stream_->is_running_feed() && to_seconds(now().time_since_epoch()) - 2 * *next_segment_ > 14) {
-    const auto p = context_.transport.estimate_publication_time({stream_->id, *next_segment_});
-    printf("R %.2f %p seg %u edge %u overdue %d pub %.1f max %.1f skip %u follow %d fast %d jump %d\n", to_seconds(now().time_since_epoch()), (void*)this, *next_segment_, live_edge_, is_request_overdue_, p ? to_seconds(p->time_since_epoch()) : -1, to_seconds(max_live_delay_), skip_count_, is_following_live(), is_fast_path(context_.transport.get_live_path(stream_->id)), is_jump_);
-  }
   const PlayerRequest request{
       .stream = stream_,
       .segment = *next_segment_,

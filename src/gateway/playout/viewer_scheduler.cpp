@@ -61,7 +61,7 @@ class ViewerScheduler::ScheduledRequest final : public Operation {
   void admit_request(Duration lead) {
     owner_.update_cell();
     const cell::Admission admission =
-        owner_.cell_->admit_browser(*connection_.client, get_min_byte_rate(), request_.is_playing && !(getenv("RC_NEW") && request_.stalled_time > 2s));
+        owner_.cell_->admit_browser(*connection_.client, get_min_byte_rate(), request_.is_playing);
     if (admission != cell::Admission::admitted) {
       owner_.environment_.counters.increment("drop.gateway_over_capacity");
       owner_.limiter_.refund_request(connection_.client->id);
