@@ -94,6 +94,7 @@ bool SegmentPusher::try_skip_overdue_segment() {
     skip_count_ = 1;
     timer_.start_after(0s);
   } else {
+    // The feed may have a new version instead. `timer_` repeats the query of the live edge.
     resolve_name(stream_->name);
   }
   return true;

@@ -138,6 +138,42 @@ TEST_F(PageSessionTest, ResumesWithinTheDelayLimitAfterAnOutage) {
             8000);
 }
 
+TEST_F(PageSessionTest, RequestsNoOverdueSegmentDuringAnOutage) {
+  const test::Camera camera(mesh, nodes[0]);
+  mesh.run_for(20s);
+  start_watching();
+  mesh.run_for(10s);
+  mesh.set_link(nodes[1], nodes[2], 1);
+  mesh.run_for(20s);
+  scheduler.requested_segments.clear();
+  mesh.run_for(20s);
+  EXPECT_THAT(scheduler.requested_segments, testing::IsEmpty());
+  link.messages.clear();
+  mesh.set_link(nodes[1], nodes[2], 0);
+  mesh.run_for(5s);
+  EXPECT_FALSE(link.list_values("segment", "number").empty());
+}
+
+TEST_F(PageSessionTest, AJumpToAStaleLiveEdgeDoesNotRaiseTheDelayLimit) {
+  const test::Camera camera(mesh, nodes[0]);
+  mesh.run_for(20s);
+  start_watching();
+  mesh.run_for(10s);
+  mesh.set_link(nodes[1], nodes[2], 1);
+  mesh.run_for(12s);
+  mesh.set_link(nodes[0], nodes[1], 1);
+  mesh.run_for(20s);
+  // nodes[1] answers with the last segment in its custody, which is 20 s old.
+  link.messages.clear();
+  mesh.set_link(nodes[1], nodes[2], 0);
+  ASSERT_TRUE(mesh.run_until([&] { return !link.list_values("segment", "number").empty(); }));
+  mesh.set_link(nodes[0], nodes[1], 0);
+  mesh.run_for(10s);
+  EXPECT_LT(link.list_values("segment", "live_ms").back().get<int>() -
+                2000 * link.list_values("segment", "number").back().get<int>(),
+            8000);
+}
+
 TEST_F(PageSessionTest, DoesNotFetchTheSegmentsThatAStalledPageSkips) {
   constexpr SegmentNumber kStalledSegment = 1;
   const test::Camera camera(mesh, nodes[0]);
