@@ -53,6 +53,8 @@ Admission Cell::admit_browser(const Client& client, double byte_rate, bool is_pl
       if (standing != Standing::refused && viewer->station &&
           try_turn_away(*viewer->station, standing != Standing::starting, 0))
         return Admission::moved;
+      if (!is_upgrade && viewer->station && try_move_refused_station(*viewer->station))
+        return Admission::moved;
       if (!is_upgrade) viewer->byte_rate = 0;
       viewer->refused_at = now;
       return Admission::refused;
@@ -95,6 +97,12 @@ void Cell::record_page(const Client& client, bool is_waiting) {
     viewer->requested_at = environment_.now();
   // hostapd's event can be lost.
   if (has_departed(client)) stations_.record_association(*viewer->station, environment_.now());
+}
+
+void Cell::record_stalled_page(const Client& client) {
+  const Viewer* viewer = viewers_.find_viewer(client.id);
+  if (viewer != nullptr && viewer->station)
+    try_turn_away(*viewer->station, /*is_playing=*/false, kTuning.disassociation_load);
 }
 
 void Cell::offer_move(const Client& client) {
@@ -140,6 +148,16 @@ bool Cell::try_turn_away(LinkAddress station, bool is_playing, double min_load) 
   if (balancer_.compute_excess(get_load(), {is_playing, stations_.find_previous_pole(station)},
                                min_load, now) <= 0 ||
       !stations_.try_record_disassociation(station, now))
+    return false;
+  environment_.counters.increment("cell.disassociations");
+  disassociate_station(station);
+  return true;
+}
+
+bool Cell::try_move_refused_station(LinkAddress station) {
+  const TimePoint now = environment_.now();
+  if (stations_.has_departed(station) || !balancer_.has_neighbor_with_capacity(now) ||
+      !stations_.try_record_disassociation(station, now, /*may_repeat=*/true))
     return false;
   environment_.counters.increment("cell.disassociations");
   disassociate_station(station);

@@ -58,6 +58,9 @@ class Cell {
 
   /// Counts `client` as an open page, and keeps its admission if `is_waiting` for a segment.
   void record_page(const Client& client, bool is_waiting);
+  /// Reports that the page of `client` has connected after a stall, when a move costs it no buffer.
+  /// Once it plays on a full pole, its buffer would stay too short for offer_move().
+  void record_stalled_page(const Client& client);
   /// Tells the balancer that `client` could afford a change of pole now.
   void offer_move(const Client& client);
   /// Reports for how long a segment has been in transit to `client`. A phone that is far slower
@@ -80,6 +83,9 @@ class Cell {
   /// Disassociates `station` unless it has no other pole, or this one is no fuller than `min_load`
   /// or than its neighbours.
   bool try_turn_away(LinkAddress station, bool is_playing, double min_load);
+  /// Disassociates `station` instead of a refusal if any neighbour has capacity. It may do so a
+  /// second time, because the phone's other poles may have been full only during a burst.
+  bool try_move_refused_station(LinkAddress station);
   void disassociate_station(LinkAddress station);
   void enforce_moves();
 

@@ -37,6 +37,13 @@ bool CellBalancer::is_load_needed(CellLoad load, TimePoint now) const {
          });
 }
 
+bool CellBalancer::has_neighbor_with_capacity(TimePoint now) const {
+  return std::ranges::any_of(neighbors_, [&](const auto& item) {
+    return now < item.second.expiry && item.second.overlap > kUnknownOverlap &&
+           item.second.load.potential < kTuning.start_load - kTuning.load_margin;
+  });
+}
+
 bool CellBalancer::has_neighbor_on_channel(std::uint16_t channel_id) const {
   return std::ranges::any_of(neighbors_, [&](const auto& item) {
     return item.second.access_point.channel_id == channel_id;

@@ -36,6 +36,8 @@ class CellBalancer {
   bool has_neighbors() const { return !neighbors_.empty(); }
   /// Returns true if one of those poles uses `channel_id`.
   bool has_neighbor_on_channel(std::uint16_t channel_id) const;
+  /// Returns true if a neighbour to which phones have moved would admit one more viewer.
+  bool has_neighbor_with_capacity(TimePoint now) const;
   Move choose_move(CellLoad load, MoveSubject phone, Random& random, TimePoint now) const;
   /// Returns by how much this pole is fuller than both `min_load` and the pole that a disassociated
   /// phone can be expected to take. It is not positive if there is no such pole.

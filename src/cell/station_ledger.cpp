@@ -50,9 +50,13 @@ void StationLedger::record_admission(LinkAddress address, TimePoint now) {
   station->admitted_until = now + kTuning.viewer_timeout;
 }
 
-bool StationLedger::try_record_disassociation(LinkAddress address, TimePoint now) {
+bool StationLedger::try_record_disassociation(LinkAddress address, TimePoint now, bool may_repeat) {
   Station* station = acquire_station(address);
-  if (station == nullptr || now < station->disassociated_at + kTuning.memory_time) return false;
+  if (station == nullptr) return false;
+  const TimePoint counted_at =
+      may_repeat ? station->previously_disassociated_at : station->disassociated_at;
+  if (now < counted_at + kTuning.memory_time) return false;
+  station->previously_disassociated_at = station->disassociated_at;
   station->disassociated_at = now;
   return true;
 }

@@ -19,8 +19,8 @@ class StationLedger {
   void record_page(LinkAddress station);
   void record_admission(LinkAddress station, TimePoint now);
   /// Returns false, and records nothing, if `station` was disassociated within the memory time. It
-  /// has then come back because it has no other pole.
-  bool try_record_disassociation(LinkAddress station, TimePoint now);
+  /// has then come back because it has no other pole. `may_repeat` allows a second disassociation.
+  bool try_record_disassociation(LinkAddress station, TimePoint now, bool may_repeat = false);
 
   /// Returns the stations for this pole's next report.
   std::vector<CellReport::Station> take_report_entries(TimePoint now);
@@ -47,6 +47,7 @@ class StationLedger {
     TimePoint associated_at = TimePoint::min();
     TimePoint admitted_until = TimePoint::min();
     TimePoint disassociated_at = TimePoint::min();
+    TimePoint previously_disassociated_at = TimePoint::min();
     std::optional<TimePoint> departed_at;
     std::optional<LinkAddress> previous_pole;
     /// How many more reports list it ahead of its turn.

@@ -36,6 +36,15 @@ class CellBalancerTest : public testing::Test {
   CellBalancer balancer;
 };
 
+TEST_F(CellBalancerTest, FindsCapacityOnlyWherePhonesHaveMoved) {
+  report_load(1, {0.3, 0.3});
+  report_load(2, {0.5, 1}, /*departure_count=*/5);
+  EXPECT_FALSE(balancer.has_neighbor_with_capacity(now));
+  report_load(1, {0.3, 0.3}, /*departure_count=*/1);
+  EXPECT_TRUE(balancer.has_neighbor_with_capacity(now));
+  EXPECT_FALSE(balancer.has_neighbor_with_capacity(now + 10s));
+}
+
 TEST_F(CellBalancerTest, KnowsTheChannelsOfItsNeighbors) {
   report_load(1, {0.3, 0.3});
   EXPECT_TRUE(balancer.has_neighbor_on_channel(36));

@@ -78,5 +78,11 @@ TEST(CellReportTest, RejectsATruncatedReport) {
   EXPECT_FALSE(decode_cell_report(bytes));
 }
 
+TEST_F(StationLedgerTest, RepeatsADisassociationOnlyOnce) {
+  EXPECT_TRUE(first.try_record_disassociation(kPhone, now));
+  EXPECT_TRUE(first.try_record_disassociation(kPhone, now + 2s, /*may_repeat=*/true));
+  EXPECT_FALSE(first.try_record_disassociation(kPhone, now + 45s, /*may_repeat=*/true));
+}
+
 }  // namespace
 }  // namespace ridgecast::cell
