@@ -87,8 +87,12 @@ void SegmentPusher::advance() {
 }
 
 bool SegmentPusher::try_skip_overdue_segment() {
+  // A cached segment costs the mesh nothing, so on_response() decides on it.
+  if (!is_next_segment_overdue() ||
+      context_.transport.get_cached_layer_count({stream_->id, *next_segment_}) > 0)
+    return false;
   // If the live edge is overdue too, the camera may have stopped, so the page plays up to it.
-  if (!is_next_segment_overdue() || (skip_count_ > 0 && *next_segment_ <= live_edge_)) return false;
+  if (skip_count_ > 0 && *next_segment_ <= live_edge_) return false;
   schedule_skip();
   if (skip_count_ == 0) {
     skip_count_ = 1;
