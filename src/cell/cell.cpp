@@ -53,7 +53,7 @@ Admission Cell::admit_browser(const Client& client, double byte_rate, bool is_pl
       if (standing != Standing::refused && viewer->station &&
           try_turn_away(*viewer->station, standing != Standing::starting, 0))
         return Admission::moved;
-      if (!getenv("RC_ONCE") && (is_playing || !getenv("RC_PLAYING")) && !(getenv("RC_CO") && balancer_.has_neighbor_on_channel(face_.get_properties().channel_id)) && !is_upgrade && viewer->station && try_move_refused_station(*viewer->station))
+      if (!is_upgrade && viewer->station && try_move_refused_station(*viewer->station))
         return Admission::moved;
       if (!is_upgrade) viewer->byte_rate = 0;
       viewer->refused_at = now;
@@ -101,7 +101,6 @@ void Cell::record_page(const Client& client, bool is_waiting) {
 
 void Cell::record_stalled_page(const Client& client) {
   const Viewer* viewer = viewers_.find_viewer(client.id);
-  if (getenv("RC_CO") && balancer_.has_neighbor_on_channel(face_.get_properties().channel_id)) return;
   if (viewer != nullptr && viewer->station)
     try_turn_away(*viewer->station, /*is_playing=*/false, kTuning.disassociation_load);
 }
