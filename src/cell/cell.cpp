@@ -101,7 +101,7 @@ void Cell::record_page(const Client& client, bool is_waiting) {
 
 void Cell::record_stalled_page(const Client& client) {
   const Viewer* viewer = viewers_.find_viewer(client.id);
-  if (viewer != nullptr && viewer->station)
+  if (is_resuming() && viewer != nullptr && viewer->station)
     try_turn_away(*viewer->station, /*is_playing=*/false, kTuning.disassociation_load);
 }
 
@@ -125,8 +125,11 @@ void Cell::offer_move(const Client& client) {
 void Cell::record_transfer(const Client& client, Duration elapsed, TransferState state) {
   const bool is_slow = elapsed > kTuning.slow_transfer_time &&
                        to_seconds(elapsed) > kTuning.slow_transfer_factor * mean_transfer_seconds_;
-  if (state == TransferState::complete)
+  if (state == TransferState::complete) {
     mean_transfer_seconds_ = std::lerp(mean_transfer_seconds_, to_seconds(elapsed), 0.05);
+    if (environment_.now() >= serving_until_) resumed_at_ = environment_.now();
+    serving_until_ = environment_.now() + kTuning.viewer_timeout;
+  }
   const Viewer* viewer = viewers_.find_viewer(client.id);
   if (!is_slow || viewer == nullptr || !viewer->station || !balancer_.has_neighbors() ||
       !stations_.try_record_disassociation(*viewer->station, environment_.now()))
@@ -156,7 +159,8 @@ bool Cell::try_turn_away(LinkAddress station, bool is_playing, double min_load) 
 
 bool Cell::try_move_refused_station(LinkAddress station) {
   const TimePoint now = environment_.now();
-  if (stations_.has_departed(station) || !balancer_.has_neighbor_with_capacity(now) ||
+  if (!is_resuming() || stations_.has_departed(station) ||
+      !balancer_.has_neighbor_with_capacity(now) ||
       !stations_.try_record_disassociation(station, now, /*may_repeat=*/true))
     return false;
   environment_.counters.increment("cell.disassociations");
@@ -192,6 +196,11 @@ Viewer* Cell::acquire_viewer(const Client& client) {
   if (!is_current) viewer->station = client.find_station();
   if (viewer->station) stations_.record_page(*viewer->station);
   return viewer;
+}
+
+bool Cell::is_resuming() const {
+  const TimePoint now = environment_.now();
+  return now >= serving_until_ || now < resumed_at_ + kTuning.max_late_time;
 }
 
 double Cell::compute_load(double browser_byte_rate) {

@@ -77,6 +77,9 @@ class Cell {
   Standing get_standing(const Viewer& viewer, bool is_playing) const;
   double compute_load(double browser_byte_rate);
   bool is_late() const { return environment_.now() < late_until_; }
+  /// Returns true while no segment reaches a page, and during the burst of arrivals that follows.
+  /// In a lasting overload, further moves would only spread it (journal/control-budget.md).
+  bool is_resuming() const;
   void on_station_event(const StationEvent& event);
   void on_report(ByteSpan bytes);
   Bytes create_report();
@@ -100,6 +103,10 @@ class Cell {
   double shared_load_ = 0;
   double file_byte_rate_ = 0;
   bool is_backlogged_ = false;
+  /// `viewer_timeout` after the latest complete transfer.
+  TimePoint serving_until_ = TimePoint::min();
+  /// When a transfer last completed after `serving_until_`.
+  TimePoint resumed_at_;
   double mean_transfer_seconds_ = 0;
   TimePoint arrivals_until_ = TimePoint::min();
   TimePoint late_since_;

@@ -80,7 +80,7 @@ INSTANTIATE_TEST_SUITE_P(
       return fmt::format("{}With{}mRange", std::get<0>(info.param).name, std::get<1>(info.param));
     });
 
-/// All 340 phones return to the first pole, which has room for 200. Only `outer` hears another.
+/// All 260 phones return to the first pole, which has room for 200. Only `outer` hears another.
 TEST(CrowdRecoveryTest, AFullPoleKeepsThePhonesThatHaveNoOtherPole) {
   const CheckResult result = simulate_and_check(build_test_plan(parse_scenario(R"(
     duration_s = 91
@@ -89,14 +89,14 @@ TEST(CrowdRecoveryTest, AFullPoleKeepsThePhonesThatHaveNoOtherPole) {
     faults = [{ at_s = 25, for_s = 55, action = "partition", target.role = "relay" }]
     [[audience]]
     name = "inner"
-    count = 170
+    count = 120
     client = "browser"
     area = { center = [0, 0], radius_m = 15 }
     watch = ["/site/live"]
     start_s = [10, 20]
     [[audience]]
     name = "outer"
-    count = 170
+    count = 140
     client = "browser"
     area = { center = [28, 0], radius_m = 6 }
     watch = ["/site/live"]
@@ -107,7 +107,7 @@ TEST(CrowdRecoveryTest, AFullPoleKeepsThePhonesThatHaveNoOtherPole) {
   const auto is_playing = [](const Session& session) {
     return session.get_layer_count(80s + kRecoveryTimeout) > 0;
   };
-  EXPECT_GE(std::ranges::count_if(result.sessions, is_playing), 337);
+  EXPECT_GE(std::ranges::count_if(result.sessions, is_playing), 258);
 }
 
 }  // namespace
