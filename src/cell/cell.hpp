@@ -77,7 +77,7 @@ class Cell {
   Standing get_standing(const Viewer& viewer, bool is_playing) const;
   double compute_load(double browser_byte_rate);
   bool is_late() const { return environment_.now() < late_until_; }
-  /// Returns true while no segment reaches a page, and during the burst of arrivals that follows.
+  /// Returns true once all transfers have stopped, and during the burst of arrivals that follows.
   /// In a lasting overload, further moves would only spread it (journal/control-budget.md).
   bool is_resuming() const;
   void on_station_event(const StationEvent& event);
@@ -103,10 +103,10 @@ class Cell {
   double shared_load_ = 0;
   double file_byte_rate_ = 0;
   bool is_backlogged_ = false;
-  /// `viewer_timeout` after the latest complete transfer.
-  TimePoint serving_until_ = TimePoint::min();
+  /// `viewer_timeout` after the latest complete transfer, if there has been one.
+  TimePoint serving_until_ = TimePoint::max();
   /// When a transfer last completed after `serving_until_`.
-  TimePoint resumed_at_;
+  TimePoint resumed_at_ = TimePoint::min();
   double mean_transfer_seconds_ = 0;
   TimePoint arrivals_until_ = TimePoint::min();
   TimePoint late_since_;
