@@ -1,11 +1,9 @@
 #include "cell/cell.hpp"
 
 #include "link/airtime.hpp"
-#include "cell/x.hpp"
 
 namespace ridgecast::cell {
 
-#define LOG(k,s) if (X(D,0)) fprintf(stderr,"L %.2f %d %s p%d %.1f/%.1f\n",to_seconds(environment_.now()-started_at_),int(uint64_t(s)&0xffff)-1,k,int(uint64_t(face_.get_properties().local_address)&0xffff)-1,get_load().current,shared_load_)
 std::unique_ptr<Cell> Cell::create(Environment& environment, LinkLayer& link,
                                    LoadReportExchange& neighbors) {
   for (std::size_t index = 0; index < link.get_face_count(); ++index) {
@@ -51,8 +49,7 @@ Admission Cell::admit_browser(const Client& client, double byte_rate, bool is_pl
     const double reserve = is_yielding || is_drained ? kTuning.load_margin : 0;
     // A lone viewer can harm nobody.
     if (compute_load(other_rate) > 1e-9 &&
-        !is_admissible(standing, compute_load(total_rate) + reserve - (X(V,0) && !is_new ? shared_load_ : 0), is_late())) {
-      if (!is_new) LOG(standing==Standing::roaming?"roamref":"shed",*viewer->station);
+        !is_admissible(standing, compute_load(total_rate) + reserve, is_late())) {
       if (standing != Standing::refused && viewer->station &&
           try_turn_away(*viewer->station, standing != Standing::starting, 0))
         return Admission::moved;
@@ -83,7 +80,7 @@ Standing Cell::get_standing(const Viewer& viewer, bool is_playing) const {
 }
 
 bool Cell::admit_node(double airtime) {
-  const double load = get_load().current - X(K,1)*shared_load_;
+  const double load = get_load().current;
   return load == 0 ||
          is_admissible(Standing::starting, load + kTuning.node_airtime_factor * airtime, is_late());
 }
@@ -108,38 +105,18 @@ void Cell::record_stalled_page(const Client& client) {
     try_turn_away(*viewer->station, /*is_playing=*/false, kTuning.disassociation_load);
 }
 
-double Cell::get_starvation() const { return starvation_*std::exp(to_seconds(starved_at_-environment_.now())/60); }
-bool Cell::needs_pause() { return X(S,1) && environment_.now() < starved_at_ + from_seconds(X(ST,4.5)) && balancer_.has_neighbor_on_channel(face_.get_properties().channel_id); }
-
-void Cell::plan_move(const Client& client) {
-  if (!X(P,1)) return;
-  Viewer* viewer = acquire_viewer(client);
-  if (viewer == nullptr || !viewer->station || is_move_planned(client)) return;
-  const TimePoint now = environment_.now();
-  if (get_load().current < X(PL,0)) return;
-  const MoveSubject phone{viewer->is_admitted(now), stations_.find_previous_pole(*viewer->station)};
-  if (balancer_.choose_move(get_load(), phone, environment_.random, now).is_forced)
-    viewer->move_planned_until = now + kTuning.viewer_timeout;
-}
-
-bool Cell::is_move_planned(const Client& client) const {
-  const Viewer* viewer = viewers_.find_viewer(client.id);
-  return viewer != nullptr && environment_.now() < viewer->move_planned_until;
-}
-
 void Cell::offer_move(const Client& client) {
   Viewer* viewer = acquire_viewer(client);
   if (viewer == nullptr || !viewer->station) return;
   const TimePoint now = environment_.now();
   const Move move = balancer_.choose_move(
-      get_load(), {viewer->is_admitted(now), stations_.find_previous_pole(*viewer->station), is_move_planned(client)},
+      get_load(), {viewer->is_admitted(now), stations_.find_previous_pole(*viewer->station)},
       environment_.random, now);
   if (!move.candidates.empty()) {
     environment_.counters.increment("cell.move_requests");
     face_.get_device().request_station_move(*viewer->station, move.candidates);
   }
   if (move.is_forced && stations_.try_record_disassociation(*viewer->station, now)) {
-    LOG("forced",*viewer->station);
     forced_moves_.emplace_back(*viewer->station, now + kTuning.move_timeout);
     move_timer_.start_no_later_than(forced_moves_.front().second);
   }
@@ -157,13 +134,7 @@ void Cell::record_transfer(const Client& client, Duration elapsed, TransferState
   if (!is_slow || viewer == nullptr || !viewer->station || !balancer_.has_neighbors() ||
       !stations_.try_record_disassociation(*viewer->station, environment_.now()))
     return;
-  if (state != TransferState::unanswered) {
-    face_.get_estimator().record_starved_station();
-    starvation_ = std::min(1.0, get_starvation() + (face_.get_pause().get_elapsed_time(environment_.now()) >= elapsed ? 1/6. : 0));
-    starved_at_ = environment_.now();
-  }
-  if (X(Z,0) && balancer_.compute_excess({1.08,1.08}, {true, stations_.find_previous_pole(*viewer->station)}, 0, environment_.now()) <= 0) return;
-  LOG("slow",*viewer->station);
+  if (state != TransferState::unanswered) face_.get_estimator().record_starved_station();
   environment_.counters.increment("cell.slow_phones");
   disassociate_station(*viewer->station);
 }
@@ -182,7 +153,6 @@ bool Cell::try_turn_away(LinkAddress station, bool is_playing, double min_load) 
       !stations_.try_record_disassociation(station, now))
     return false;
   environment_.counters.increment("cell.disassociations");
-  LOG("away",station);
   disassociate_station(station);
   return true;
 }
@@ -267,10 +237,9 @@ Bytes Cell::create_report() {
   if (!access_point) return {};
   const TimePoint now = environment_.now();
   shared_load_ = balancer_.compute_shared_load(access_point->channel_id,
-                                               std::max(X(S,1) ? get_starvation() : face_.get_estimator().get_starvation(), node_airtime_ > 0 ? X(W,0) : 0), now);
+                                               face_.get_estimator().get_starvation(), now);
   const CellReport report{*access_point, get_load(), stations_.take_report_entries(now),
                           shared_load_};
-  if (X(D,0)) { auto& c=face_.get_channel(); fprintf(stderr,"R %.2f p%d ch%d cur %.2f pot %.2f sh %.2f node %.2f n %zu cap %.0f file %.0f starv %.2f late %d busy %.2f fail %.2f pause %.2f mt %.2f\n",to_seconds(now-started_at_),int(uint64_t(access_point->address)&0xffff),access_point->channel_id,report.load.current,report.load.potential,shared_load_,node_airtime_,count_browsers(),kVideoBytesPerFrame/c.tcp_frame_seconds/38500,file_byte_rate_/38500,get_starvation(),is_late(),c.busy_ratio,1-compute_unicast_seconds(face_.get_properties())/c.unicast.frame_seconds,c.pause_ratio,mean_transfer_seconds_);}
   const bool is_useful = !report.stations.empty() || balancer_.is_load_needed(report.load, now);
   return is_useful ? encode_cell_report(report) : Bytes();
 }

@@ -63,9 +63,6 @@ class Cell {
   void record_stalled_page(const Client& client);
   /// Tells the balancer that `client` could afford a change of pole now.
   void offer_move(const Client& client);
-  void plan_move(const Client& client);
-  bool is_move_planned(const Client& client) const;
-  bool needs_pause();
   /// Reports for how long a segment has been in transit to `client`. A phone that is far slower
   /// than the others hears a hidden pole or has a weak signal, so it is sent to another pole.
   void record_transfer(const Client& client, Duration elapsed, TransferState state);
@@ -104,9 +101,6 @@ class Cell {
   double node_airtime_ = 0;
   /// What hidden poles on this channel add to the load.
   double shared_load_ = 0;
-  double starvation_ = 0;
-  TimePoint starved_at_ = TimePoint{}-100s;
-  double get_starvation() const;
   double file_byte_rate_ = 0;
   bool is_backlogged_ = false;
   /// `viewer_timeout` after the latest complete transfer, if there has been one.

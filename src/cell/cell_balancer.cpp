@@ -5,7 +5,6 @@
 #include "cell/tuning.hpp"
 #include "link/site_limits.hpp"
 
-#include "cell/x.hpp"
 namespace ridgecast::cell {
 namespace {
 
@@ -28,7 +27,7 @@ void CellBalancer::record_report(const CellReport& report, std::size_t departure
   neighbor = {report.access_point, report.load, now + kTuning.report_timeout,
               std::clamp(neighbor.overlap + kUnknownOverlap * static_cast<double>(departure_count),
                          kUnknownOverlap, 1.0),
-              std::clamp((X(Q,1) ? report.load.potential : report.load.current) - report.shared_load, 0.0, 1.0)};
+              std::clamp(report.load.current - report.shared_load, 0.0, 1.0)};
 }
 
 bool CellBalancer::is_load_needed(CellLoad load, TimePoint now) const {
@@ -60,7 +59,7 @@ double CellBalancer::compute_shared_load(std::uint16_t channel_id, double starva
   }
   // As in pure ALOHA, a hidden pole costs twice its airtime, and its phones and retries add half of
   // that. Weak signals starve a few phones too, so the first ones count for little.
-  return std::min(X(C,99), X(G,3) * busy_ratio * std::pow(starvation, X(E,1)));
+  return 3 * busy_ratio * std::pow(starvation, 3);
 }
 
 Move CellBalancer::choose_move(CellLoad load, MoveSubject phone, Random& random,
@@ -83,7 +82,7 @@ Move CellBalancer::choose_move(CellLoad load, MoveSubject phone, Random& random,
     const double excess =
         own_load - std::max(select_load(neighbor.load, is_playing) + kTuning.load_margin, min_load);
     // The lowest exponential variates are a weighted sample without replacement.
-    if (excess > 0 && !((is_playing ? X(R,1) : X(N,1)) && neighbor.load.current > 0.92)) {
+    if (excess > 0) {
       candidates.push_back({-std::log(1 - random.draw_fraction()) / (neighbor.overlap * excess),
                             excess, neighbor.access_point});
     }
@@ -97,7 +96,7 @@ Move CellBalancer::choose_move(CellLoad load, MoveSubject phone, Random& random,
   const double forced_gain = phone.previous_pole
                                  ? kTuning.request_gain
                                  : kTuning.disassociation_gain * std::min(1.0, overlap_sum);
-  Move move{.is_forced = (phone.is_move_planned ? 0 : random.draw_fraction()) < forced_gain * forced_excess / own_load};
+  Move move{.is_forced = random.draw_fraction() < forced_gain * forced_excess / own_load};
   const double threshold =
       move.is_forced ? 0 : random.draw_fraction() * own_load / kTuning.request_gain;
   for (const Candidate& candidate : candidates) {
@@ -113,16 +112,13 @@ double CellBalancer::compute_excess(CellLoad load, MoveSubject phone, double min
       phone.previous_pole ? neighbors_.find(*phone.previous_pole) : neighbors_.end();
   const bool is_known = previous != neighbors_.end() && now < previous->second.expiry;
   double overlap_sum = 0;
-  double weighted_load = 0, cur = 0;
+  double weighted_load = 0;
   for (const auto& [address, neighbor] : neighbors_) {
     if (now >= neighbor.expiry || (is_known && address != phone.previous_pole)) continue;
     overlap_sum += neighbor.overlap;
-    if (X(M,0) && min_load > 0 && is_playing && neighbor.load.current > kTuning.roaming_load) return 0;
-    cur += neighbor.overlap*neighbor.load.current;
     weighted_load += neighbor.overlap * select_load(neighbor.load, is_playing);
   }
   if (overlap_sum == 0) return 0;
-  if (min_load > 0 && (is_playing ? X(R,1) : X(N,1)) && cur/overlap_sum > 1) return 0;
   return select_load(load, is_playing) -
          std::max(weighted_load / overlap_sum + kTuning.load_margin, min_load);
 }

@@ -22,7 +22,6 @@ struct MoveSubject {
   bool is_playing = false;
   /// Where it has been before, and will probably go if it is disassociated.
   std::optional<LinkAddress> previous_pole;
-  bool is_move_planned = false;
 };
 
 /// Spreads a crowd by diffusion: each phone that can afford a move is sent towards emptier

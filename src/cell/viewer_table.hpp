@@ -20,7 +20,6 @@ struct Viewer {
   TimePoint refused_at = TimePoint::min();
   /// When its page last showed that it is open.
   TimePoint heard_at = TimePoint::min();
-  TimePoint move_planned_until = TimePoint::min();
 
   bool is_admitted(TimePoint now) const {
     return byte_rate > 0 && now < requested_at + kTuning.viewer_timeout;

@@ -10,7 +10,6 @@
 #include "sharing/copy_locator.hpp"
 #include "sharing/phone_sharing.hpp"
 
-#include "cell/x.hpp"
 namespace ridgecast {
 namespace {
 
@@ -49,9 +48,7 @@ class Forwarder final : public SegmentTransport {
       if (!report) return environment_.counters.increment("drop.malformed_airtime_report");
       faces_[sender.face]->scheduler.on_report(sender.address, *report);
       for (const auto& face : faces_)
-        {face->scheduler.on_congested_channel(report->congested_channel_id);
-        for (auto id : report->relayed_channel_ids) face->scheduler.on_congested_channel(id);}
-      if (report->is_congestion_severe) relayed_[report->congested_channel_id] = environment_.now()+1s;
+        face->scheduler.on_congested_channel(report->congested_channel_id);
     });
   }
 
@@ -339,8 +336,6 @@ class Forwarder final : public SegmentTransport {
     for (const auto& parts : faces_)
       report.congested_channel_id =
           std::max(report.congested_channel_id, parts->scheduler.get_congested_channel());
-    for (const auto& parts : faces_) report.is_congestion_severe |= X(H,1) && parts->scheduler.get_congested_channel() && parts->scheduler.get_face().get_pause().get_neighbor_end() > environment_.now()+500ms;
-    for (auto [id, end] : relayed_) if (end > environment_.now()) report.relayed_channel_ids.push_back(id);
     if (node_.link.get_properties(face).is_backbone_radio())
       node_.router.set_airtime_report(face, encode_airtime_report(report),
                                       is_urgent || report.congested_channel_id != 0);
@@ -415,7 +410,6 @@ class Forwarder final : public SegmentTransport {
   UpstreamRequester requester_{environment_, node_.link, store_, assembler_, *selector_, is_phone_};
   std::vector<std::unique_ptr<FaceParts>> faces_;
   OperationHandle stream_lookup_;
-  std::map<std::uint16_t,TimePoint> relayed_;
 };
 
 }  // namespace

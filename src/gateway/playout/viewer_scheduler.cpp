@@ -68,7 +68,6 @@ class ViewerScheduler::ScheduledRequest final : public Operation {
       return send_error(to_error(admission));
     }
     if (!request_.buffered_time) limit_deadline();
-    if (owner_.cell_->is_move_planned(*connection_.client)) deadline_ = TimePoint{};
     deadline_ += lead;
     if (!request_.is_sound_only) limit_layers();
     fetch_ = owner_.playout_.fetch_segment(
