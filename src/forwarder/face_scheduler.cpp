@@ -60,10 +60,12 @@ void FaceScheduler::on_base_layer_refused() {
     face_.get_pause().record_lateness(PauseController::kMaxPause, environment_.now());
 }
 
-std::uint16_t FaceScheduler::get_congested_channel() {
+void FaceScheduler::add_congested_channel(AirtimeReport& report) {
   const LinkProperties& link = face_.get_properties();
-  const bool is_late = face_.get_pause().get_neighbor_end() > environment_.now();
-  return is_late && !link.is_backbone ? link.channel_id : 0;
+  const Duration pause = face_.get_pause().get_neighbor_end() - environment_.now();
+  if (pause <= 0s || link.is_backbone || link.channel_id == 0) return;
+  report.congested_channel_id = link.channel_id;
+  report.is_congestion_severe = pause > PauseController::kMaxPause / 2;
 }
 
 void FaceScheduler::on_congested_channel(std::uint16_t channel_id) {

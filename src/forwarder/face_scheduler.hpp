@@ -29,8 +29,8 @@ class FaceScheduler {
   void on_pause(Duration pause);
   /// A base layer that was refused for lack of capacity counts as very late.
   void on_base_layer_refused();
-  /// See AirtimeReport::congested_channel_id.
-  std::uint16_t get_congested_channel();
+  /// Names this face's channel in `report` if it is an access channel with a late base layer.
+  void add_congested_channel(AirtimeReport& report);
   void on_congested_channel(std::uint16_t channel_id);
   /// Returns false if base layers alone fill the face, and one more viewer of `stream` would add to
   /// them. Before that, it pauses the enhancement layers.

@@ -1,6 +1,7 @@
 #include "forwarder/forwarder.hpp"
 
 #include "forwarder/broadcast_listener.hpp"
+#include "forwarder/congestion_relay.hpp"
 #include "forwarder/local_content.hpp"
 #include "forwarder/local_fetch.hpp"
 #include "forwarder/overheard_frames.hpp"
@@ -47,8 +48,12 @@ class Forwarder final : public SegmentTransport {
       const auto report = decode_airtime_report(bytes);
       if (!report) return environment_.counters.increment("drop.malformed_airtime_report");
       faces_[sender.face]->scheduler.on_report(sender.address, *report);
-      for (const auto& face : faces_)
+      for (const auto& face : faces_) {
         face->scheduler.on_congested_channel(report->congested_channel_id);
+        for (const std::uint16_t channel_id : report->relayed_channel_ids)
+          face->scheduler.on_congested_channel(channel_id);
+      }
+      congestion_relay_.record_report(*report, environment_.now());
     });
   }
 
@@ -333,9 +338,8 @@ class Forwarder final : public SegmentTransport {
 
   /// A congested access channel is urgent too, since only backbone reports can name it.
   void publish_report(FaceId face, AirtimeReport report, bool is_urgent) {
-    for (const auto& parts : faces_)
-      report.congested_channel_id =
-          std::max(report.congested_channel_id, parts->scheduler.get_congested_channel());
+    for (const auto& parts : faces_) parts->scheduler.add_congested_channel(report);
+    report.relayed_channel_ids = congestion_relay_.list_channels(environment_.now());
     if (node_.link.get_properties(face).is_backbone_radio())
       node_.router.set_airtime_report(face, encode_airtime_report(report),
                                       is_urgent || report.congested_channel_id != 0);
@@ -409,6 +413,7 @@ class Forwarder final : public SegmentTransport {
       is_phone_};
   UpstreamRequester requester_{environment_, node_.link, store_, assembler_, *selector_, is_phone_};
   std::vector<std::unique_ptr<FaceParts>> faces_;
+  CongestionRelay congestion_relay_;
   OperationHandle stream_lookup_;
 };
 

@@ -23,19 +23,26 @@ Bytes encode_airtime_report(const AirtimeReport& report) {
   writer.write_integer(encode_magnitude(100 * report.base_airtime));
   writer.write_integer<std::uint8_t>(report.transfer_sender_count);
   writer.write_integer(report.congested_channel_id);
+  if (report.is_congestion_severe || !report.relayed_channel_ids.empty())
+    writer.write_integer<std::uint8_t>(report.is_congestion_severe ? 1 : 0);
+  for (const std::uint16_t channel_id : report.relayed_channel_ids)
+    writer.write_integer(channel_id);
   return bytes;
 }
 
 std::optional<AirtimeReport> decode_airtime_report(ByteSpan bytes) {
   ByteReader reader(bytes);
-  const AirtimeReport report{decode_magnitude(reader.read_integer<std::uint8_t>()),
-                             decode_magnitude(reader.read_integer<std::uint8_t>()),
-                             reader.read_integer<std::uint16_t>() / kUnitsPerChannel - 1,
-                             reader.read_integer<std::uint8_t>() * kPauseUnit,
-                             reader.read_integer<std::uint8_t>() / 100.0,
-                             decode_magnitude(reader.read_integer<std::uint8_t>()) / 100,
-                             reader.read_integer<std::uint8_t>(),
-                             reader.read_integer<std::uint16_t>()};
+  AirtimeReport report{decode_magnitude(reader.read_integer<std::uint8_t>()),
+                       decode_magnitude(reader.read_integer<std::uint8_t>()),
+                       reader.read_integer<std::uint16_t>() / kUnitsPerChannel - 1,
+                       reader.read_integer<std::uint8_t>() * kPauseUnit,
+                       reader.read_integer<std::uint8_t>() / 100.0,
+                       decode_magnitude(reader.read_integer<std::uint8_t>()) / 100,
+                       reader.read_integer<std::uint8_t>(),
+                       reader.read_integer<std::uint16_t>()};
+  report.is_congestion_severe = reader.has_more() && reader.read_integer<std::uint8_t>() != 0;
+  while (reader.has_more())
+    report.relayed_channel_ids.push_back(reader.read_integer<std::uint16_t>());
   if (!reader.is_complete()) return std::nullopt;
   return report;
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <vector>
 
 #include "base/buffer.hpp"
 #include "base/time.hpp"
@@ -24,6 +25,10 @@ struct AirtimeReport {
   unsigned transfer_sender_count = 0;
   /// The LinkProperties::channel_id of an access radio on which a base layer is late, or 0.
   std::uint16_t congested_channel_id = 0;
+  /// Asks the neighbours to relay `congested_channel_id`.
+  bool is_congestion_severe = false;
+  /// The channels that the sender's neighbours have asked it to relay. They are not relayed again.
+  std::vector<std::uint16_t> relayed_channel_ids;
 };
 
 Bytes encode_airtime_report(const AirtimeReport& report);

@@ -28,7 +28,9 @@ class TestMesh::Device final : public LinkDevice {
         drain_timer_(mesh.scheduler, [this] {
           queue_depths_ = {};
           if (on_drained) on_drained();
-        }) {}
+        }) {
+    if (is_access) properties_.channel_id = mesh.access_channel_id;
+  }
 
   const LinkProperties& get_properties() const override { return properties_; }
   void send_frame(LinkAddress destination, Frame frame, AccessCategory category) override {

@@ -67,6 +67,7 @@ class TestMesh {
   Duration link_delay = 2ms;
   std::size_t mtu = 1500;
   double unicast_mbps = 150;
+  std::uint16_t access_channel_id = 0;
   FrameFilter frame_filter;
   bool drops_broadcasts = false;
 
