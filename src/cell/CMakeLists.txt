@@ -1,1 +1,1 @@
-ridgecast_add_module(cell ridgecast_base ridgecast_link ridgecast_routing)
+ridgecast_add_module(cell ridgecast_base ridgecast_content ridgecast_link ridgecast_routing)

@@ -1,5 +1,6 @@
 #include "cell/cell.hpp"
 
+#include "content/stream.hpp"
 #include "link/airtime.hpp"
 
 namespace ridgecast::cell {
@@ -109,9 +110,7 @@ void Cell::offer_move(const Client& client) {
   Viewer* viewer = acquire_viewer(client);
   if (viewer == nullptr || !viewer->station) return;
   const TimePoint now = environment_.now();
-  const Move move = balancer_.choose_move(
-      get_load(), {viewer->is_admitted(now), stations_.find_previous_pole(*viewer->station)},
-      environment_.random, now);
+  const Move move = choose_move(*viewer, *viewer->station);
   if (!move.candidates.empty()) {
     environment_.counters.increment("cell.move_requests");
     face_.get_device().request_station_move(*viewer->station, move.candidates);
@@ -120,6 +119,27 @@ void Cell::offer_move(const Client& client) {
     forced_moves_.emplace_back(*viewer->station, now + kTuning.move_timeout);
     move_timer_.start_no_later_than(forced_moves_.front().second);
   }
+}
+
+void Cell::plan_move(const Client& client) {
+  Viewer* viewer = acquire_viewer(client);
+  const TimePoint now = environment_.now();
+  if (viewer != nullptr && viewer->station && now >= viewer->move_planned_until &&
+      choose_move(*viewer, *viewer->station).is_forced)
+    viewer->move_planned_until = now + kTuning.viewer_timeout;
+}
+
+TimePoint Cell::adjust_deadline(const Client& client, TimePoint deadline) const {
+  const Viewer* viewer = viewers_.find_viewer(client.id);
+  const TimePoint now = environment_.now();
+  return viewer != nullptr && now < viewer->move_planned_until ? now - kSegmentDuration : deadline;
+}
+
+Move Cell::choose_move(const Viewer& viewer, LinkAddress station) {
+  const TimePoint now = environment_.now();
+  const MoveSubject phone{viewer.is_admitted(now), stations_.find_previous_pole(station),
+                          now < viewer.move_planned_until};
+  return balancer_.choose_move(get_load(), phone, environment_.random, now);
 }
 
 void Cell::record_transfer(const Client& client, Duration elapsed, TransferState state) {

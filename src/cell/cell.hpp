@@ -63,6 +63,11 @@ class Cell {
   void record_stalled_page(const Client& client);
   /// Tells the balancer that `client` could afford a change of pole now.
   void offer_move(const Client& client);
+  /// The same for a `client` whose buffer is too short, as all are on an overloaded pole. If the
+  /// balancer selects it, its segments are sent first and its next offer_move() is forced.
+  void plan_move(const Client& client);
+  /// Returns the `deadline` of a segment for `client`, or an overdue one if its move is planned.
+  TimePoint adjust_deadline(const Client& client, TimePoint deadline) const;
   /// Reports for how long a segment has been in transit to `client`. A phone that is far slower
   /// than the others hears a hidden pole or has a weak signal, so it is sent to another pole.
   void record_transfer(const Client& client, Duration elapsed, TransferState state);
@@ -75,6 +80,7 @@ class Cell {
  private:
   Viewer* acquire_viewer(const Client& client);
   Standing get_standing(const Viewer& viewer, bool is_playing) const;
+  Move choose_move(const Viewer& viewer, LinkAddress station);
   double compute_load(double browser_byte_rate);
   bool is_late() const { return environment_.now() < late_until_; }
   /// Returns true once all transfers have stopped, and during the burst of arrivals that follows.

@@ -96,7 +96,8 @@ Move CellBalancer::choose_move(CellLoad load, MoveSubject phone, Random& random,
   const double forced_gain = phone.previous_pole
                                  ? kTuning.request_gain
                                  : kTuning.disassociation_gain * std::min(1.0, overlap_sum);
-  Move move{.is_forced = random.draw_fraction() < forced_gain * forced_excess / own_load};
+  const double variate = phone.is_move_planned ? 0 : random.draw_fraction();
+  Move move{.is_forced = variate < forced_gain * forced_excess / own_load};
   const double threshold =
       move.is_forced ? 0 : random.draw_fraction() * own_load / kTuning.request_gain;
   for (const Candidate& candidate : candidates) {

@@ -22,6 +22,8 @@ struct MoveSubject {
   bool is_playing = false;
   /// Where it has been before, and will probably go if it is disassociated.
   std::optional<LinkAddress> previous_pole;
+  /// It has already been selected for a forced move, which therefore needs only an excess.
+  bool is_move_planned = false;
 };
 
 /// Spreads a crowd by diffusion: each phone that can afford a move is sent towards emptier

@@ -20,6 +20,8 @@ struct Viewer {
   TimePoint refused_at = TimePoint::min();
   /// When its page last showed that it is open.
   TimePoint heard_at = TimePoint::min();
+  /// Until then its segments are sent first, so that its buffer can cover a move.
+  TimePoint move_planned_until = TimePoint::min();
 
   bool is_admitted(TimePoint now) const {
     return byte_rate > 0 && now < requested_at + kTuning.viewer_timeout;

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "forwarder/stage_fixture.hpp"
 #include "link/airtime.hpp"
 #include "support/test_mesh.hpp"
 
@@ -111,6 +112,68 @@ TEST_F(CellTest, AViewerThatStopsAskingFreesItsShare) {
   mesh.run_for(5s);
   EXPECT_EQ(cell.count_browsers(), 0);
   EXPECT_EQ(count_admissions(200, 400), start_count);
+}
+
+/// Gives a test the cell's side of the exchange of reports.
+struct FakeReportExchange final : LoadReportExchange {
+  void set_viewer_count(std::size_t /*viewer_count*/) override {}
+  void set_airtime_report(FaceId /*face*/, Bytes /*report*/, bool /*is_urgent*/) override {}
+  void set_airtime_report_handler(MessageLink::Handler /*handler*/) override {}
+  void set_cell_report_exchange(std::function<Bytes()> source,
+                                std::function<void(ByteSpan)> sink) override {
+    create_report = std::move(source);
+    on_report = std::move(sink);
+  }
+
+  std::function<Bytes()> create_report;
+  std::function<void(ByteSpan)> on_report;
+};
+
+class CellWithNeighborTest : public StageTest {
+ protected:
+  static constexpr std::uint16_t kChannelId = 5500;
+
+  CellWithNeighborTest() {
+    use_access_radio();
+    radio.properties.channel_id = kChannelId;
+  }
+
+  static Client create_client(std::uint64_t id) {
+    return {ViewerId{id}, [id] { return LinkAddress{id}; }};
+  }
+
+  /// The neighbour uses the same channel, and has had station 1.
+  void report_neighbor_load(CellLoad load) const {
+    exchange.on_report(encode_cell_report(
+        {{LinkAddress{1000}, kChannelId}, load, {{compute_station_tag(LinkAddress{1})}}}));
+  }
+
+  bool admit_viewer(std::uint64_t id, double load) {
+    const double capacity = kVideoBytesPerFrame / face.get_channel().tcp_frame_seconds;
+    return cell.admit_browser(create_client(id), load * capacity, false) == Admission::admitted;
+  }
+
+  FakeReportExchange exchange;
+  Cell cell{environment, face, exchange};
+};
+
+TEST_F(CellWithNeighborTest, AnOverloadedCellServesAPhoneFirstAndThenMovesIt) {
+  const Client client = create_client(1);
+  const TimePoint deadline = scheduler.now() + 1s;
+  ASSERT_TRUE(admit_viewer(1, 1.05));
+  report_neighbor_load({1.05, 1.05});
+  for (int trial = 0; trial < 2000; ++trial) cell.plan_move(client);
+  EXPECT_EQ(cell.adjust_deadline(client, deadline), deadline);
+
+  report_neighbor_load({0.2, 0.2});
+  for (int trial = 0; trial < 2000; ++trial) cell.plan_move(client);
+  EXPECT_LT(cell.adjust_deadline(client, deadline), scheduler.now());
+  run_for(1s);
+  EXPECT_FALSE(cell.has_departed(client));
+
+  cell.offer_move(client);
+  run_for(1s);
+  EXPECT_TRUE(cell.has_departed(client));
 }
 
 }  // namespace

@@ -430,8 +430,12 @@ bool SegmentPusher::poll_acknowledgement() {
   }
   link_rate_.record_transfer(transfer_->size, now() - transfer_->started_at);
   transfer_.reset();
-  if (client_ && get_buffered_time() >= kTuning.min_move_buffered_time)
+  if (!client_) return true;
+  if (get_buffered_time() >= kTuning.min_move_buffered_time) {
     context_.cell->offer_move(*client_);
+  } else {
+    context_.cell->plan_move(*client_);
+  }
   return true;
 }
 

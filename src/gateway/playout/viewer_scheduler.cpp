@@ -68,7 +68,7 @@ class ViewerScheduler::ScheduledRequest final : public Operation {
       return send_error(to_error(admission));
     }
     if (!request_.buffered_time) limit_deadline();
-    deadline_ += lead;
+    deadline_ = owner_.cell_->adjust_deadline(*connection_.client, deadline_) + lead;
     if (!request_.is_sound_only) limit_layers();
     fetch_ = owner_.playout_.fetch_segment(
         request_, std::bind_front(&ScheduledRequest::queue_response, this));

@@ -90,7 +90,9 @@ class CdnBackend::Request final : public Operation {
           RenditionResponse{{Segment{}, category, {}, stored->published_at}, stored});
     };
     if (!connection_.client) return write_response(AccessCategory::best_effort);
-    response_ = owner_.responses_->add_response({now() + kSegmentDuration, write_response,
+    const TimePoint deadline = owner_.host_.node.get_cell()->adjust_deadline(
+        *connection_.client, now() + kSegmentDuration);
+    response_ = owner_.responses_->add_response({deadline, write_response,
                                                  connection_.get_outstanding_bytes,
                                                  count_bytes((*rendition)->payload)});
   }
