@@ -81,7 +81,8 @@ Standing Cell::get_standing(const Viewer& viewer, bool is_playing) const {
 }
 
 bool Cell::admit_node(double airtime) {
-  const double load = get_load().current;
+  // Nodes share broadcasts, so only refusing browsers frees much airtime for a hidden pole.
+  const double load = get_load().current - shared_load_;
   return load == 0 ||
          is_admissible(Standing::starting, load + kTuning.node_airtime_factor * airtime, is_late());
 }
@@ -154,9 +155,19 @@ void Cell::record_transfer(const Client& client, Duration elapsed, TransferState
   if (!is_slow || viewer == nullptr || !viewer->station || !balancer_.has_neighbors() ||
       !stations_.try_record_disassociation(*viewer->station, environment_.now()))
     return;
-  if (state != TransferState::unanswered) face_.get_estimator().record_starved_station();
+  if (state != TransferState::unanswered) {
+    const TimePoint now = environment_.now();
+    face_.get_estimator().record_starved_station(face_.get_pause().get_elapsed_time(now) >=
+                                                 elapsed);
+    starved_until_ = now + kTuning.viewer_timeout;
+  }
   environment_.counters.increment("cell.slow_phones");
   disassociate_station(*viewer->station);
+}
+
+bool Cell::needs_channel_pause() const {
+  return environment_.now() < starved_until_ &&
+         balancer_.has_neighbor_on_channel(face_.get_properties().channel_id);
 }
 
 void Cell::enforce_moves() {

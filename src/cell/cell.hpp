@@ -71,6 +71,9 @@ class Cell {
   /// Reports for how long a segment has been in transit to `client`. A phone that is far slower
   /// than the others hears a hidden pole or has a weak signal, so it is sent to another pole.
   void record_transfer(const Client& client, Duration elapsed, TransferState state);
+  /// Returns true if a phone has just starved and a neighbour uses the same channel. Both poles
+  /// must then pause enhancement layers.
+  bool needs_channel_pause() const;
   bool has_departed(const Client& client);
 
   Face& get_face() { return face_; }
@@ -115,6 +118,7 @@ class Cell {
   TimePoint resumed_at_ = TimePoint::min();
   double mean_transfer_seconds_ = 0;
   TimePoint arrivals_until_ = TimePoint::min();
+  TimePoint starved_until_ = TimePoint::min();
   TimePoint late_since_;
   TimePoint late_until_ = TimePoint::min();
   /// The stations that must leave, each with the end of its time to obey.

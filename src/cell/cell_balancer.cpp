@@ -27,7 +27,7 @@ void CellBalancer::record_report(const CellReport& report, std::size_t departure
   neighbor = {report.access_point, report.load, now + kTuning.report_timeout,
               std::clamp(neighbor.overlap + kUnknownOverlap * static_cast<double>(departure_count),
                          kUnknownOverlap, 1.0),
-              std::clamp(report.load.current - report.shared_load, 0.0, 1.0)};
+              std::clamp(report.load.potential - report.shared_load, 0.0, 1.0)};
 }
 
 bool CellBalancer::is_load_needed(CellLoad load, TimePoint now) const {
@@ -58,8 +58,8 @@ double CellBalancer::compute_shared_load(std::uint16_t channel_id, double starva
       busy_ratio += neighbor.busy_ratio;
   }
   // As in pure ALOHA, a hidden pole costs twice its airtime, and its phones and retries add half of
-  // that. Weak signals starve a few phones too, so the first ones count for little.
-  return 3 * busy_ratio * std::pow(starvation, 3);
+  // that.
+  return 3 * busy_ratio * starvation;
 }
 
 Move CellBalancer::choose_move(CellLoad load, MoveSubject phone, Random& random,

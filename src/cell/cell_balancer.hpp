@@ -56,7 +56,8 @@ class CellBalancer {
     /// Grows with the phones that have moved there. A pole knows no positions, so this is its only
     /// evidence of whose coverage overlaps its own.
     double overlap = 0;
-    /// The share of the time in which its base layers occupy its channel.
+    /// The share of the time that its base layers would take if every open page played. The current
+    /// share falls when it sheds viewers, so two poles would admit and shed in turn.
     double busy_ratio = 0;
   };
 

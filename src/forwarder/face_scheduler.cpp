@@ -182,6 +182,7 @@ Duration FaceScheduler::estimate_request_lateness() {
   if (table_.get_free_count() < kTransportTuning.min_free_entry_count &&
       !table_.get_entries().empty())
     return PauseController::kMaxPause;
+  if (cell_ != nullptr && cell_->needs_channel_pause()) return PauseController::kCheckInterval / 2;
   if (cell_ != nullptr && flows_.has_node_flows() &&
       !cell_->admit_node(kTransportTuning.admission_reserve_airtime))
     return PauseController::kCheckInterval / 2;

@@ -42,8 +42,12 @@ void ChannelEstimator::record_tcp_delivery(double frame_count,
   record_use(TransmitMode::unicast, FrameUse::allocated, frame_count);
 }
 
-void ChannelEstimator::record_starved_station() {
-  hidden_load_ = std::min(hidden_load_ + kLinkTuning.hidden_load_step, kLinkTuning.max_hidden_load);
+void ChannelEstimator::record_starved_station(bool was_paused) {
+  const auto add_step = [](double& load) {
+    load = std::min(load + kLinkTuning.hidden_load_step, kLinkTuning.max_hidden_load);
+  };
+  add_step(hidden_load_);
+  if (was_paused) add_step(base_hidden_load_);
 }
 
 bool ChannelEstimator::is_channel_shared() const {
@@ -51,7 +55,7 @@ bool ChannelEstimator::is_channel_shared() const {
 }
 
 double ChannelEstimator::get_starvation() const {
-  return hidden_load_ / kLinkTuning.max_hidden_load;
+  return base_hidden_load_ / kLinkTuning.max_hidden_load;
 }
 
 void ChannelEstimator::add_report(LinkAddress neighbor, const AirtimeReport& report,
@@ -73,7 +77,9 @@ const ChannelState& ChannelEstimator::get_state(const LinkProperties& link, Time
     const double decay = std::exp(-interval / kLinkTuning.tcp_decay_seconds);
     tcp_frame_count_ *= decay;
     tcp_seconds_ *= decay;
-    hidden_load_ *= std::exp(-interval / kLinkTuning.hidden_decay_seconds);
+    const double hidden_decay = std::exp(-interval / kLinkTuning.hidden_decay_seconds);
+    hidden_load_ *= hidden_decay;
+    base_hidden_load_ *= hidden_decay;
   }
   const double prior_seconds = std::max(kLinkTuning.tcp_prior_seconds - tcp_seconds_, 0.0);
   state_.tcp_frame_seconds = (tcp_seconds_ + prior_seconds) /

@@ -43,13 +43,14 @@ class ChannelEstimator {
   void record_tcp_delivery(double frame_count, std::optional<Duration> saturated_time);
   /// Counts a phone that gets far less than the others. That is the only sign of a pole on this
   /// channel that phones hear and this one does not, and each of the two must leave the other room.
-  void record_starved_station();
+  /// `was_paused` is true if enhancement layers were paused throughout its transfer.
+  void record_starved_station(bool was_paused = false);
   /// Sets whether a neighbouring pole's access radio uses this channel.
   void set_cochannel_neighbor(bool exists) { has_cochannel_neighbor_ = exists; }
   /// Returns true if a neighbour's report or a recently starved phone shows that another pole
   /// uses this channel.
   bool is_channel_shared() const;
-  /// Returns 0 if no station has starved lately, and 1 if they do all the time.
+  /// Returns 0 if no station has lately starved during a pause, and 1 if they do all the time.
   double get_starvation() const;
   /// Counts the time for which a wire has been receiving. It has no busy time.
   void record_reception_time(double seconds) { totals_.reception_seconds += seconds; }
@@ -96,6 +97,8 @@ class ChannelEstimator {
   double tcp_seconds_ = 0;
   /// The airtime that is left to hidden poles, for each second that TCP takes.
   double hidden_load_ = 0;
+  /// The same from only the stations that starved during a pause.
+  double base_hidden_load_ = 0;
   bool has_cochannel_neighbor_ = false;
   Totals totals_;
   boost::circular_buffer_space_optimized<Totals> window_{9};

@@ -107,14 +107,15 @@ TEST_F(CellBalancerTest, PrefersNeighborsToWhichPhonesHaveMoved) {
 }
 
 TEST_F(CellBalancerTest, CountsANeighborOnTheSameChannelOnlyWhilePhonesStarve) {
-  report_load(1, {0.4, 3});
+  report_load(1, {0.1, 0.4});
   EXPECT_NEAR(balancer.compute_shared_load(36, 1, now), 1.2, 1e-9);
-  EXPECT_LT(balancer.compute_shared_load(36, 0.2, now), 0.02);
+  EXPECT_NEAR(balancer.compute_shared_load(36, 0.5, now), 0.6, 1e-9);
+  EXPECT_EQ(balancer.compute_shared_load(36, 0, now), 0);
   EXPECT_EQ(balancer.compute_shared_load(40, 1, now), 0);
   EXPECT_EQ(balancer.compute_shared_load(36, 1, now + 10s), 0);
   // Otherwise two poles would raise each other's loads without limit.
   balancer.record_report(
-      {.access_point = {LinkAddress{1}, 36}, .load = {1.2, 3}, .shared_load = 0.8}, 0, now);
+      {.access_point = {LinkAddress{1}, 36}, .load = {0.9, 1.2}, .shared_load = 0.8}, 0, now);
   EXPECT_NEAR(balancer.compute_shared_load(36, 1, now), 1.2, 1e-9);
 }
 

@@ -153,6 +153,15 @@ class CellWithNeighborTest : public StageTest {
     return cell.admit_browser(create_client(id), load * capacity, false) == Admission::admitted;
   }
 
+  /// Reports a slow transfer for six viewers from `first_id`, and updates the shared load.
+  void starve_viewers(std::uint64_t first_id) {
+    for (std::uint64_t id = first_id; id < first_id + 6; ++id) {
+      cell.record_page(create_client(id), /*is_waiting=*/true);
+      cell.record_transfer(create_client(id), 2s, TransferState::incomplete);
+    }
+    exchange.create_report();
+  }
+
   FakeReportExchange exchange;
   Cell cell{environment, face, exchange};
 };
@@ -174,6 +183,25 @@ TEST_F(CellWithNeighborTest, AnOverloadedCellServesAPhoneFirstAndThenMovesIt) {
   cell.offer_move(client);
   run_for(1s);
   EXPECT_TRUE(cell.has_departed(client));
+}
+
+TEST_F(CellWithNeighborTest, StarvationPausesEnhancementLayersBeforeItRefusesBrowsers) {
+  FaceScheduler face_scheduler(
+      environment, table, streams, face, options, HUGE_VAL, [](const AirtimeReport&, bool) {},
+      &cell);
+  face_scheduler.start_updates();
+  report_neighbor_load({0.1, 0.4});
+  starve_viewers(10);
+  EXPECT_EQ(cell.get_load().current, 0);
+  run_for(3s);
+  EXPECT_GT(face.get_pause().get_end(), scheduler.now());
+  EXPECT_TRUE(admit_viewer(1, 0.01));
+
+  starve_viewers(20);
+  EXPECT_FALSE(admit_viewer(2, 0.01));
+  EXPECT_TRUE(cell.admit_node(0.01));
+  run_for(kTuning.viewer_timeout + 1s);
+  EXPECT_LT(face.get_pause().get_end(), scheduler.now());
 }
 
 }  // namespace

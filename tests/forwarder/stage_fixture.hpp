@@ -30,6 +30,9 @@ struct FakeRadio final : LinkDevice {
     return std::ranges::count(frames, kBroadcastAddress, &SentFrame::destination);
   }
   std::optional<BeaconSchedule> get_beacon_schedule() const override { return beacon_schedule; }
+  std::optional<AccessPointId> get_access_point_id() const override {
+    return AccessPointId{properties.local_address, properties.channel_id};
+  }
   const LinkStatistics& get_statistics() override { return statistics; }
 
   LinkProperties properties{.is_backbone = true,
