@@ -82,7 +82,7 @@ Move CellBalancer::choose_move(CellLoad load, MoveSubject phone, Random& random,
     const double excess =
         own_load - std::max(select_load(neighbor.load, is_playing) + kTuning.load_margin, min_load);
     // The lowest exponential variates are a weighted sample without replacement.
-    if (excess > 0) {
+    if (excess > 0 && neighbor.load.current + kTuning.load_margin <= kTuning.start_load) {
       candidates.push_back({-std::log(1 - random.draw_fraction()) / (neighbor.overlap * excess),
                             excess, neighbor.access_point});
     }
@@ -114,12 +114,15 @@ double CellBalancer::compute_excess(CellLoad load, MoveSubject phone, double min
   const bool is_known = previous != neighbors_.end() && now < previous->second.expiry;
   double overlap_sum = 0;
   double weighted_load = 0;
+  double weighted_current_load = 0;
   for (const auto& [address, neighbor] : neighbors_) {
     if (now >= neighbor.expiry || (is_known && address != phone.previous_pole)) continue;
     overlap_sum += neighbor.overlap;
+    weighted_current_load += neighbor.overlap * neighbor.load.current;
     weighted_load += neighbor.overlap * select_load(neighbor.load, is_playing);
   }
   if (overlap_sum == 0) return 0;
+  if (min_load > 0 && weighted_current_load / overlap_sum > kTuning.start_load) return 0;
   return select_load(load, is_playing) -
          std::max(weighted_load / overlap_sum + kTuning.load_margin, min_load);
 }

@@ -42,7 +42,8 @@ class CellBalancer {
   bool has_neighbor_with_capacity(TimePoint now) const;
   Move choose_move(CellLoad load, MoveSubject phone, Random& random, TimePoint now) const;
   /// Returns by how much this pole is fuller than both `min_load` and the pole that a disassociated
-  /// phone can be expected to take. It is not positive if there is no such pole.
+  /// phone can be expected to take. It is not positive if there is no such pole, or if that pole is
+  /// full. A `min_load` of 0 is for a phone that is refused here, which may try a full pole too.
   double compute_excess(CellLoad load, MoveSubject phone, double min_load, TimePoint now) const;
   /// Returns the load that the neighbours on `channel_id` add to this pole's. A pole knows no
   /// distances, so they count only as far as `starvation`, from 0 to 1, shows that they interfere.

@@ -85,6 +85,14 @@ TEST_F(CellBalancerTest, DisassociatesNobodyIfAllNeighborsAreAsFull) {
   EXPECT_EQ(count_moves({1.6, 1.6}, true).disassociation_count, 0);
 }
 
+TEST_F(CellBalancerTest, MovesNobodyToANeighborThatIsEmptierButFull) {
+  report_load(1, {1.1, 1.1}, 10);
+  for (const bool is_playing : {false, true}) {
+    EXPECT_THAT(count_moves({2, 2}, is_playing).candidates, testing::IsEmpty());
+    EXPECT_LE(balancer.compute_excess({2, 2}, {is_playing}, /*min_load=*/1, now), 0);
+  }
+}
+
 TEST_F(CellBalancerTest, ForcesAPhoneBackOnlyIfItsPreviousPoleHasRoom) {
   report_load(1, {0.2, 0.2}, 10);
   report_load(2, {1.2, 1.2}, 10);
