@@ -14,7 +14,7 @@ constexpr Duration kPushBroadcastInterval = 30ms;
 
 /// A dense mesh has many paths to each node; a chain has only repetition.
 unsigned choose_broadcast_count(std::size_t neighbor_count) {
-  return std::clamp<std::size_t>(16 / std::max<std::size_t>(neighbor_count, 1), 2, 8);
+  return std::clamp<std::size_t>(16 / std::max<std::size_t>(neighbor_count, 1), 3, 8);
 }
 
 bool is_access_only(const LinkProperties& properties) { return !properties.is_backbone; }

@@ -18,7 +18,7 @@ std::optional<ControlClass> classify_message(MessageType type, bool is_broadcast
     return ControlClass::periodic;
   switch (type) {
     case MessageType::directory_push:
-      return is_broadcast ? ControlClass::route : ControlClass::background;
+      return is_broadcast ? ControlClass::record : ControlClass::background;
     case MessageType::directory_summary:
       return ControlClass::discovery;
     case MessageType::directory_request:

@@ -11,7 +11,8 @@ enum class ControlClass : std::uint8_t {
   reply,       ///< Probe replies and acknowledgements. Never refused: their requests were paid for.
   periodic,    ///< Hellos, route updates and publishers' records. Never refused, but paced.
   urgent,      ///< Datagrams, and probes of a publisher or after a silence report.
-  route,       ///< Records, search answers, and publishers' seqno requests and urgent routes.
+  record,      ///< Broadcasts of new directory records, which are not repeated if refused.
+  route,       ///< Search answers, and publishers' seqno requests and urgent routes.
   pause,       ///< Pauses and other urgent airtime reports.
   exchange,    ///< Handshake replies, directory records, inventories and nearby copies.
   flood,       ///< First copies of searches, and probes after missed hellos.

@@ -13,8 +13,8 @@ constexpr std::size_t kMessageSize = 200;
 constexpr Duration kStep = 10ms;
 constexpr Duration kLoadTime = 600s;
 constexpr std::array kClassesWithQuota{
-    ControlClass::urgent, ControlClass::route,     ControlClass::exchange,  ControlClass::flood,
-    ControlClass::query,  ControlClass::discovery, ControlClass::pole_route};
+    ControlClass::urgent, ControlClass::record, ControlClass::route,     ControlClass::exchange,
+    ControlClass::flood,  ControlClass::query,  ControlClass::discovery, ControlClass::pole_route};
 
 /// One node's budget on a saturated channel. The parameter is the number of contenders.
 class ControlBudgetTest : public testing::TestWithParam<int> {
@@ -100,10 +100,16 @@ TEST_P(ControlBudgetTest, EmptyBucketStillPassesOnlyAPublishersRecords) {
   for (const bool is_pole : {true, false}) {
     ControlBudget other_budget(environment, node, is_pole);
     other_budget.set_contender_count(0, GetParam());
-    while (other_budget.try_charge(kBroadcast, kMessageSize, ControlClass::route)) {
+    while (other_budget.try_charge(kBroadcast, kMessageSize, ControlClass::record)) {
     }
     EXPECT_EQ(node.message_filter(kBroadcast, MessageType::directory_push, kMessageSize), !is_pole);
   }
+}
+
+TEST_P(ControlBudgetTest, SeqnoRequestsLeaveRoomForANewRecord) {
+  while (budget.try_charge(kBroadcast, kMessageSize, ControlClass::route)) {
+  }
+  EXPECT_TRUE(node.message_filter(kBroadcast, MessageType::directory_push, kMessageSize));
 }
 
 INSTANTIATE_TEST_SUITE_P(ContenderCounts, ControlBudgetTest, testing::Values(20, 100, 1000));
