@@ -51,7 +51,8 @@ void FaceScheduler::on_report(LinkAddress sender, const AirtimeReport& report) {
 }
 
 void FaceScheduler::on_pause(Duration pause) {
-  face_.get_pause().record_neighbor_pause(pause, environment_.now());
+  face_.get_pause().record_neighbor_pause(pause, face_.get_channel().recent_busy_ratio,
+                                          environment_.now());
   announce_pause();
 }
 
@@ -220,9 +221,12 @@ void FaceScheduler::announce_pause() {
       now < next_urgent_report_at_)
     return;
   environment_.counters.increment("forwarder.enhancement_pauses");
-  next_urgent_report_at_ = now + std::max(PauseController::kCheckInterval,
-                                          from_seconds(kTransportTuning.min_frames_per_report *
-                                                       face_.get_channel().unicast.frame_seconds));
+  // A pause that goes on only needs renewing, and reports would take the airtime that it has freed.
+  const Duration renewal_time = std::min(face_.get_pause().get_elapsed_time(now), end - now) / 2;
+  next_urgent_report_at_ =
+      now + std::max({PauseController::kCheckInterval, renewal_time,
+                      from_seconds(kTransportTuning.min_frames_per_report *
+                                   face_.get_channel().unicast.frame_seconds)});
   publish_report(true);
 }
 

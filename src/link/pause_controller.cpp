@@ -19,10 +19,13 @@ void PauseController::record_lateness(Duration lateness, TimePoint now) {
   neighbor_end_ = std::max(neighbor_end_, now + pause);
 }
 
-void PauseController::record_neighbor_pause(Duration pause, TimePoint now) {
+void PauseController::record_neighbor_pause(Duration pause, double busy_ratio, TimePoint now) {
   pause = std::min(pause, kMaxPause);
   extend_pause(pause, now);
-  if (pause > kHopDecrement) neighbor_end_ = std::max(neighbor_end_, now + pause - kHopDecrement);
+  if (pause <= kMaxHopDecrement) return;
+  const Duration decrement = std::clamp(from_seconds((1 - busy_ratio) * to_seconds(kMaxPause)),
+                                        kCheckInterval, kMaxHopDecrement);
+  neighbor_end_ = std::max(neighbor_end_, now + pause - decrement);
 }
 
 void PauseController::extend_pause(Duration pause, TimePoint now) {

@@ -19,16 +19,17 @@ class PauseController {
   /// Waits are reported this often, so a pause lasts at least this long.
   static constexpr Duration kCheckInterval = 100ms;
   static constexpr Duration kMaxPause = 1s;
-  /// Each hop passes a pause on shortened by this time, so a longer one reaches further.
-  static constexpr Duration kHopDecrement = 400ms;
+  /// Each hop passes on a pause that is longer than this, shortened by at most this time.
+  static constexpr Duration kMaxHopDecrement = 400ms;
 
   /// Returns by how much `wait` exceeds its allowance on a channel that is `busy_ratio` busy, or 0.
   static Duration compute_lateness(const BaseWait& wait, double busy_ratio, TimePoint now);
 
   /// The trigger: a base layer has waited `lateness` too long. Zero has no effect.
   void record_lateness(Duration lateness, TimePoint now);
-  /// Obeys the pause that a neighbour reports, and passes on what exceeds kHopDecrement.
-  void record_neighbor_pause(Duration pause, TimePoint now);
+  /// Obeys the pause that a neighbour reports, and passes it on less the channel's idle share of
+  /// kMaxPause. So it crosses a saturated area, where senders many hops away use up the idle slots.
+  void record_neighbor_pause(Duration pause, double busy_ratio, TimePoint now);
   /// Obeys a pause that is not passed on.
   void extend_pause(Duration pause, TimePoint now);
 

@@ -114,7 +114,7 @@ TEST_F(FaceSchedulerTest, PassesOnOnlyALongPause) {
   face_scheduler.on_pause(60s);
   EXPECT_EQ(get_pause(), PauseController::kMaxPause);
   EXPECT_THAT(reported_pauses,
-              testing::ElementsAre(PauseController::kMaxPause - PauseController::kHopDecrement));
+              testing::ElementsAre(PauseController::kMaxPause - PauseController::kMaxHopDecrement));
 }
 
 TEST_F(FaceSchedulerTest, YieldsOnlyToAPoleOnItsOwnAccessChannel) {
@@ -124,6 +124,15 @@ TEST_F(FaceSchedulerTest, YieldsOnlyToAPoleOnItsOwnAccessChannel) {
   EXPECT_EQ(get_pause(), 0s);
   face_scheduler.on_congested_channel(5500);
   EXPECT_GT(get_pause(), 0s);
+}
+
+TEST_F(FaceSchedulerTest, RenewsAContinuingPauseOnlyTwiceInItsLength) {
+  for (int step = 0; step < 40; ++step) {
+    if (step == 10) reported_pauses.clear();
+    face_scheduler.on_pause(PauseController::kMaxPause);
+    run_for(100ms);
+  }
+  EXPECT_THAT(reported_pauses, testing::AllOf(testing::SizeIs(10), testing::Each(600ms)));
 }
 
 }  // namespace

@@ -34,5 +34,15 @@ TEST(PauseControllerTest, OverlappingPausesCountOnceAndOnlyUpToNow) {
   EXPECT_EQ(controller.get_total_time(kNow + 2s), 500ms);
 }
 
+TEST(PauseControllerTest, PassesOnMoreOfAPauseTheBusierTheChannel) {
+  for (const auto& [busy_ratio, expected_pause] :
+       {std::pair(0.3, 600ms), {0.75, 750ms}, {1.0, 900ms}}) {
+    PauseController controller;
+    controller.record_neighbor_pause(1s, busy_ratio, kNow);
+    EXPECT_EQ(controller.get_end(), kNow + 1s);
+    EXPECT_EQ(controller.get_neighbor_end(), kNow + expected_pause);
+  }
+}
+
 }  // namespace
 }  // namespace ridgecast
