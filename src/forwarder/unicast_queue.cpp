@@ -217,9 +217,20 @@ std::optional<UnicastQueue::Batch> UnicastQueue::plan_batch(UnicastDelivery& del
     const double seconds =
         delivery.get_sendable_count(layer) * face_.get_channel().unicast.frame_seconds;
     if (now + from_seconds(seconds) > terms.expiry) return std::nullopt;
-    batch.rank.first = -delivery.bid;
+    // A flow's bid varies between requests, which must not put a segment behind its successor.
+    batch.rank.first = -find_highest_bid(delivery);
+    if (!delivery.is_for_phone) batch.rank.second = get_due_time(delivery);
   }
   return batch;
+}
+
+double UnicastQueue::find_highest_bid(const UnicastDelivery& delivery) const {
+  double bid = 0;
+  for (const auto& [key, other] : deliveries_by_receiver_.at(delivery.receiver)) {
+    if (key.stream == delivery.get_entry().get_key().stream)
+      bid = std::max<double>(bid, other->bid);
+  }
+  return bid;
 }
 
 bool UnicastQueue::is_over_quota(const UnicastDelivery& delivery) {

@@ -54,6 +54,8 @@ class UnicastQueue final : public TrafficSource {
   bool is_layer_ready(const UnicastDelivery& delivery, unsigned layer) const;
   /// Returns true if `delivery` starts a live segment on its way over the backbone's radios.
   bool is_burst_source(const UnicastDelivery& delivery) const;
+  /// Returns the highest bid of the receiver of `delivery` for any segment of that stream.
+  double find_highest_bid(const UnicastDelivery& delivery) const;
   /// Leaves the next two hops the time to pass on the base layer that `entry` is sending.
   void delay_next_burst(const PendingEntry& entry);
   std::optional<Batch> plan_batch(UnicastDelivery& delivery, unsigned layer);
