@@ -63,7 +63,7 @@ class ChannelEstimator {
 
   /// Returns zero unless broadcasts have been seen to wait for DTIM beacons.
   Duration get_beacon_period() const { return depths_.beacon_period; }
-  const StationMonitor& get_stations() const { return stations_; }
+  StationMonitor& get_stations() { return stations_; }
   /// The result can be 100 ms old.
   const ChannelState& get_state(const LinkProperties& link, TimePoint now);
 

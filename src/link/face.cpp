@@ -89,15 +89,21 @@ void Face::transmit_frame(LinkAddress destination, Frame frame) {
     }
     return;
   }
+  // A frame for a dead pole blocks its queue through all the radio's backoffs, for over 1 s on a
+  // busy channel. The backbone's video queue is otherwise unused, and gives up within milliseconds.
+  const bool may_block = get_properties().is_backbone_radio() && !get_properties().is_access &&
+                         category_ == AccessCategory::best_effort &&
+                         estimator_.get_stations().is_silent(address, environment_.now());
+  last_category_ = may_block ? AccessCategory::video : category_;
   const bool is_aggregated = address == last_destination_ && device_.get_unicast_queue_depth() > 0;
   estimator_.record_transmission_time(estimate_transmission_time(
       get_properties(), address == kBroadcastAddress, frame.get_wire_size(), is_aggregated));
   if (address != kBroadcastAddress) {
-    ++unicast_counts_[static_cast<std::size_t>(category_)];
+    ++unicast_counts_[static_cast<std::size_t>(last_category_)];
     if (std::exchange(last_destination_, address) != address)
       estimator_.record_burst(get_properties());
   }
-  device_.send_frame(address, std::move(frame), category_);
+  device_.send_frame(address, std::move(frame), last_category_);
 }
 
 void Face::record_reply(LinkAddress sender) {
@@ -105,6 +111,7 @@ void Face::record_reply(LinkAddress sender) {
 }
 
 void Face::record_reception(LinkAddress sender, const Frame& frame) {
+  estimator_.get_stations().record_reception(sender, environment_.now());
   const auto found = find_addressee(addressees_, sender);
   if (found != addressees_.end()) found->second = environment_.now();
   if (is_wire_)

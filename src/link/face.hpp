@@ -64,7 +64,7 @@ class Face {
   /// Hands `frame` to the driver. Call it only while the face is filling the driver's queue.
   void transmit_frame(LinkAddress destination, Frame frame);
   QueuePosition get_queue_position() const {
-    return {category_, unicast_counts_[static_cast<std::size_t>(category_)]};
+    return {last_category_, unicast_counts_[static_cast<std::size_t>(last_category_)]};
   }
   /// Returns true if the unicast at `position` is probably still in the driver.
   bool is_queued(QueuePosition position) const {
@@ -113,6 +113,8 @@ class Face {
   std::vector<TrafficSource*> sources_;
   /// The category of the frames that are being transmitted.
   AccessCategory category_ = AccessCategory::best_effort;
+  /// The latest frame's. It differs from `category_` for a silent receiver.
+  AccessCategory last_category_ = category_;
   std::array<std::uint32_t, kAccessCategoryCount> unicast_counts_{};
   LinkAddress last_destination_ = kBroadcastAddress;
   std::uint64_t next_piece_sequence_;

@@ -16,9 +16,14 @@ class StationMonitor {
   /// Returns true if the attempts to `address` have all failed for a while, the last after `time`.
   bool has_failed_since(LinkAddress address, TimePoint time) const;
 
+  void record_reception(LinkAddress sender, TimePoint now);
+  /// Returns true if the driver lists `address`, but that station has probably lost power.
+  bool is_silent(LinkAddress address, TimePoint now) const;
+
  private:
   struct Station {
     LinkStatistics::Station totals;
+    TimePoint heard_at;
     /// The consecutive samples in which every attempt failed, and their attempts.
     unsigned failed_sample_count = 0;
     std::uint64_t failed_attempt_count = 0;

@@ -40,6 +40,8 @@ struct LinkTuning {
   /// Three samples span at least 100 ms, which few fades outlast.
   unsigned unreachable_sample_count = 3;
   std::uint64_t unreachable_attempt_count = 32;
+  /// Three hello intervals. One is enough if the attempts to that pole have failed too.
+  Duration max_silence = 1500ms;
 
   // The driver's queue.
 

@@ -29,6 +29,20 @@ TEST_F(UnicastQueueTest, SendsByLayerThenBaseLayersByDeadlineAndOthersByBid) {
   EXPECT_EQ(queue.get_delivery_count(LinkAddress{1}), 0);
 }
 
+TEST_F(UnicastQueueTest, RisingBidDoesNotReorderTheSegmentsOfOneFlow) {
+  cache_segment(1);
+  BlockRequest later = create_request(1);
+  later.bids.fill(2);
+  later.lifetime = 7s;
+  add_delivery(queue, 1, create_request(0));
+  add_delivery(queue, 1, later);
+  run_for(100ms);
+  ASSERT_EQ(count_symbols(3), 2 * layout->get_packet_count(3));
+  EXPECT_TRUE(std::ranges::is_sorted(symbols, {}, [](const SentSymbol& symbol) {
+    return std::pair(symbol.layer, symbol.key.segment);
+  }));
+}
+
 TEST_F(UnicastQueueTest, PauseHoldsEverythingButBaseLayersForPlayback) {
   face.get_pause().extend_pause(1s, scheduler.now());
   add_delivery(queue, 1, create_request(0, 2));
@@ -89,6 +103,22 @@ TEST_F(UnicastQueueTest, PhoneOverItsQuotaIsServedLastAndCausesNoPause) {
   run_for(100ms);
   EXPECT_TRUE(std::ranges::is_sorted(symbols, std::greater(), &SentSymbol::destination));
   EXPECT_EQ(count_symbols(0), 2 * layout->get_packet_count(0));
+}
+
+TEST_F(UnicastQueueTest, BaseLayerForASilentPoleStaysOutOfTheQueueOfTheOthers) {
+  radio.statistics.sampled_at = scheduler.now();
+  radio.statistics.stations = {{.address = LinkAddress{1}}, {.address = LinkAddress{2}}};
+  face.get_channel();
+  run_for(2s);
+  face.record_reception(LinkAddress{2}, {});
+  add_delivery(queue, 1, create_request(0, 1));
+  add_delivery(queue, 2, create_request(0, 1));
+  run_for(100ms);
+  ASSERT_EQ(symbols.size(), 2 * layout->get_packet_count(0));
+  for (const SentSymbol& symbol : symbols) {
+    EXPECT_EQ(symbol.category, symbol.destination == LinkAddress{1} ? AccessCategory::video
+                                                                    : AccessCategory::best_effort);
+  }
 }
 
 }  // namespace
