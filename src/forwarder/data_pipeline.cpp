@@ -10,8 +10,8 @@ Reception DataPipeline::on_manifest(Neighbor sender, StreamState& state,
   if (segment == nullptr) return finish_reception({entry, BlockAssembler::Outcome::corrupt});
   if (is_phone_) state.pole_path = header.path;
   if (header.age && !segment->published_at) {
-    segment->published_at = environment_.now() - *header.age;
-    state.advance_edge(segment->get_manifest()->key.segment, *segment->published_at);
+    segment->published_at =
+        state.advance_edge(segment->get_manifest()->key.segment, environment_.now() - *header.age);
   }
   if (entry != nullptr) table_.set_segment(*entry, *segment);
   return finish_reception({entry, assembler_.verify_held_symbols(*segment)});

@@ -4,8 +4,15 @@
 
 namespace ridgecast {
 
-void StreamState::advance_edge(SegmentNumber segment, TimePoint published_at) {
-  if (!edge || segment > edge->segment) edge = {segment, published_at};
+TimePoint StreamState::advance_edge(SegmentNumber segment, TimePoint published_at) {
+  if (edge && segment <= edge->segment) return published_at;
+  // An age omits the waits in drivers' queues, so a sample can only be late. One that is late by a
+  // whole segment shows that the camera has paused.
+  const Duration lateness =
+      published_at - estimate_publication_time(segment).value_or(published_at);
+  if (lateness > 0s && lateness < kSegmentDuration) published_at -= lateness * 7 / 8;
+  edge = {segment, published_at};
+  return published_at;
 }
 
 std::optional<TimePoint> StreamState::estimate_publication_time(SegmentNumber segment) const {

@@ -30,8 +30,9 @@ struct StreamState {
     TimePoint next_at;
   };
 
-  /// Records that `segment` exists. A later estimate of the same segment's time changes nothing.
-  void advance_edge(SegmentNumber segment, TimePoint published_at);
+  /// Records that `segment` exists, and returns `published_at` as corrected by earlier segments. A
+  /// later estimate of the same segment's time changes nothing.
+  TimePoint advance_edge(SegmentNumber segment, TimePoint published_at);
   /// Extrapolates from the live edge.
   std::optional<TimePoint> estimate_publication_time(SegmentNumber segment) const;
   /// Records a request for a live `segment`, on a path where it should take `expected_time`.

@@ -39,5 +39,14 @@ TEST(StreamStateTest, OnlyLongBurstsRaiseTheTransitTimeBeyondTheUsualLimit) {
   }
 }
 
+TEST(StreamStateTest, PublicationTimeFollowsEarlySamplesAndPausesButHardlyADelayedSample) {
+  StreamState state;
+  EXPECT_EQ(state.advance_edge(0, TimePoint(500ms)), TimePoint(500ms));
+  EXPECT_EQ(state.advance_edge(1, TimePoint(2s)), TimePoint(2s));
+  EXPECT_EQ(state.advance_edge(2, TimePoint(4800ms)), TimePoint(4100ms));
+  EXPECT_EQ(state.estimate_publication_time(3), TimePoint(6100ms));
+  EXPECT_EQ(state.advance_edge(3, TimePoint(9s)), TimePoint(9s));
+}
+
 }  // namespace
 }  // namespace ridgecast
