@@ -100,8 +100,11 @@ void PlayerPolicy::on_segment(Milliseconds now, int number, bool is_jump, Millis
     buffer_end_ = (is_jump ? changed_at_ : buffer_end_) + kSegmentTime;
     return;
   }
-  if (state_ == ViewerState::starting && start_at_ == kNever)
-    buffer_end_ = start_at_ = clamp(start_time, now, changed_at_ + kMaxStartTime);
+  if (state_ == ViewerState::starting) {
+    const Milliseconds held_time = start_at_ == kNever ? 0 : buffer_end_ - start_at_;
+    start_at_ = clamp(start_time, now, get_min(start_at_, changed_at_ + kMaxStartTime));
+    buffer_end_ = start_at_ + held_time;
+  }
   if (state_ == ViewerState::stalled) {
     set_state(ViewerState::playing, now);
     is_status_due_ = true;

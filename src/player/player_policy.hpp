@@ -67,7 +67,7 @@ class PlayerPolicy {
   void on_message(Milliseconds now);
   /// Segment `number` is complete. With `is_jump`, it replaces all that is buffered. If playback
   /// has yet to start, it then waits for `start_time`: the arrival of the segment's header plus its
-  /// hold time.
+  /// hold time. A later segment can only shorten that wait.
   void on_segment(Milliseconds now, int number, bool is_jump, Milliseconds start_time);
   /// The pole has asked for a copy that is no longer stored, so the subscription must start anew.
   void on_copy_missing() {

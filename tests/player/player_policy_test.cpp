@@ -130,6 +130,20 @@ TEST_F(PlayerPolicyTest, HoldsTheFirstSegmentOnlyUntilTheStartLimit) {
   }
 }
 
+TEST_F(PlayerPolicyTest, SecondSegmentCanOnlyShortenTheHold) {
+  for (const auto& [start_time, expected_time] : {std::pair(300.0, 300.0), {1400.0, 900.0}}) {
+    policy = {};
+    now = 0;
+    open_connection();
+    policy.start_watching(now, kDefaultSegment);
+    policy.on_segment(now, 0, false, 900);
+    policy.on_segment(now, 1, false, start_time);
+    EXPECT_THAT(run_until(1600),
+                testing::Contains(TimedAction(expected_time, Action::start_playback)));
+    EXPECT_EQ(policy.get_status(now).buffered_time, expected_time + 2400);
+  }
+}
+
 TEST_F(PlayerPolicyTest, ReportsAStallAndItsEnd) {
   start_playing(1);
   run_until(2300);

@@ -26,8 +26,13 @@ class PlayoutService::Waiter final : public Operation, public WaiterHook {
         fetch_(std::move(fetch)),
         enhancement_deadline_(service.environment_.now() + enhancement_timeout),
         on_done_(std::move(on_done)),
-        timer_(service.environment_.scheduler, [this] { finish_request(); }) {
+        timer_(service.environment_.scheduler, [this] { finish_request(); }),
+        prefetch_timer_(service.environment_.scheduler,
+                        [this] { service_.prefetch_after(request_); }) {
     timer_.start_after(kMaxRequestLifetime);
+    // If this segment is slow to come, the next would be too, and the player has no buffer for
+    // that.
+    if (enhancement_timeout == 0s) prefetch_timer_.start_after(kTuning.retry_period);
   }
 
   void on_fetch_changed();
@@ -41,6 +46,7 @@ class PlayoutService::Waiter final : public Operation, public WaiterHook {
   TimePoint enhancement_deadline_;
   Callback<Segment> on_done_;
   Timer timer_;
+  Timer prefetch_timer_;
 };
 
 /// The fetch of one segment, and the most layers that it has received.
@@ -119,6 +125,7 @@ void PlayoutService::Waiter::on_fetch_changed() {
 
 void PlayoutService::Waiter::finish_request() {
   unlink();
+  prefetch_timer_.cancel();
   Result<Segment> result = std::exchange(fetch_, nullptr)->get_result();
   if (result) {
     result->layers.resize(std::min<std::size_t>(result->layers.size(), request_.max_layer_count));

@@ -13,6 +13,12 @@ using player::ViewerState;
 
 Duration from_milliseconds(player::Milliseconds time) { return from_seconds(time / 1000); }
 
+/// Returns the oldest segment that is at most `start_delay` behind `live_position`.
+SegmentNumber choose_start_segment(Duration live_position) {
+  return std::max(live_position - kTuning.start_delay + kSegmentDuration - 1us, 0us) /
+         kSegmentDuration;
+}
+
 }  // namespace
 
 SegmentPusher::SegmentPusher(const PageContext& context, PageLink& link,
@@ -83,6 +89,8 @@ void SegmentPusher::advance() {
   }
   if (const Duration excess = get_buffered_time() - kTuning.max_buffered_time; excess > 0s)
     return timer_.start_after(state_ == ViewerState::paused ? kTuning.max_buffered_time : excess);
+  if (is_awaiting_successor_ && should_await_successor())
+    return timer_.start_after(kTuning.socket_poll_period);
   if (!try_offer_copy() && !try_skip_overdue_segment()) request_segment();
 }
 
@@ -191,6 +199,22 @@ void SegmentPusher::find_live_edge() {
         on_live_edge(edge);
         lookup_.reset();
       });
+  if (!next_segment_) fetch_predicted_segment();
+}
+
+void SegmentPusher::fetch_predicted_segment() {
+  const auto first_published_at = context_.transport.estimate_publication_time({stream_->id, 0});
+  if (!first_published_at || context_.transport.get_live_path(stream_->id).has_long_bursts) return;
+  // The start is chosen when the query has been answered.
+  const SegmentNumber segment =
+      choose_start_segment(now() + kTuning.retry_period - *first_published_at + kSegmentDuration);
+  if (context_.transport.get_cached_layer_count({stream_->id, segment}) > 0) return;
+  predicted_fetch_ = context_.consumer.fetch_segment({.stream = stream_,
+                                                      .segment = segment,
+                                                      .layer_count = 1,
+                                                      .timeout = kTuning.query_timeout,
+                                                      .is_urgent = true},
+                                                     [](const Result<Segment>&) {});
 }
 
 void SegmentPusher::on_live_edge(const Result<SegmentNumber>& edge) {
@@ -215,10 +239,7 @@ void SegmentPusher::on_live_edge(const Result<SegmentNumber>& edge) {
   const Duration arrival_position =
       position + estimate_queue_time() +
       std::min(link_rate_.estimate_base_transfer_time(stream_->layer_kbps), get_buffered_time());
-  SegmentNumber start = std::min<SegmentNumber>(
-      std::max(arrival_position - kTuning.start_delay + kSegmentDuration - 1us, 0us) /
-          kSegmentDuration,
-      *edge);
+  SegmentNumber start = std::min(choose_start_segment(arrival_position), *edge);
   if (const LivePath path = context_.transport.get_live_path(stream_->id);
       !is_fast_path(path) && !has_sent_segment_) {
     // The page needs the same lag as a node, and the path may have no room for older segments.
@@ -312,6 +333,8 @@ void SegmentPusher::on_response(const PlayerResponse& response, bool is_sound_on
     should_request_sound_ = is_sound_only;
     return;
   }
+  is_awaiting_successor_ = should_await_successor();
+  if (is_awaiting_successor_) return;
   if (is_following_live()) {
     // A page that resumed at the live edge would freeze again whenever a segment took longer.
     if (const Duration hold_time =
@@ -371,10 +394,15 @@ SegmentMessage SegmentPusher::create_header() const {
   // A page that has reconnected with an empty buffer keeps its old position until it gets a jump.
   const bool is_jump = is_jump_ || (!has_sent_segment_ && state_ != ViewerState::starting);
   SegmentMessage header{.request_id = request_id_, .number = *next_segment_, .is_jump = is_jump};
-  if (!live_origin_ || !stream_->is_running_feed()) return header;
-  header.live_position = now() - *live_origin_;
-  if (is_following_live() && !has_sent_segment_)
-    header.hold_time = std::max(kTuning.target_delay - compute_live_delay(), 0us);
+  if (live_origin_ && stream_->is_running_feed()) header.live_position = now() - *live_origin_;
+  if (is_following_live()) {
+    header.hold_time = std::max(
+        has_sent_segment_ ? hold_end_ - now() : kTuning.target_delay - compute_live_delay(), 0us);
+  } else if (!has_sent_segment_ && stream_->can_have_segment(*next_segment_ + 1) &&
+             !is_successor_cached()) {
+    // The mesh may be slow to bring the second segment, whose header ends the wait.
+    header.hold_time = from_milliseconds(player::kMaxStartTime);
+  }
   return header;
 }
 
@@ -382,7 +410,7 @@ void SegmentPusher::record_sent_segment(const SegmentMessage& header) {
   const TimePoint base = state_ == ViewerState::paused ? reported_at_ : now();
   if (!has_sent_segment_) {
     if (is_following_live()) retain_lag(compute_live_delay() - kSegmentDuration);
-    buffer_end_ =
+    buffer_end_ = hold_end_ =
         std::min(base + header.hold_time, buffer_end_ + from_milliseconds(player::kMaxStartTime));
   }
   buffer_end_ = (is_jump_ ? base : std::max(buffer_end_, base)) + kSegmentDuration;
@@ -481,6 +509,14 @@ void SegmentPusher::retain_lag(Duration initial_lag) {
 
 bool SegmentPusher::is_successor_cached() const {
   return context_.transport.get_cached_layer_count({stream_->id, *next_segment_ + 1}) > 0;
+}
+
+bool SegmentPusher::should_await_successor() const {
+  return !has_sent_segment_ && state_ == ViewerState::starting && is_following_live() &&
+         now() + kTuning.window_time + estimate_queue_time() <
+             buffer_end_ + from_milliseconds(player::kMaxStartTime) &&
+         !is_successor_cached() &&
+         compute_live_delay() + 2 * kTuning.window_time > compute_max_live_delay();
 }
 
 Duration SegmentPusher::compute_max_live_delay() const {

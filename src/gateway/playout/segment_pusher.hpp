@@ -52,6 +52,8 @@ class SegmentPusher {
   void resolve_name(const ndn::Name& name);
   void on_stream_resolved(const Result<StreamPtr>& stream);
   void find_live_edge();
+  /// Fetches the segment with which the page will probably start, which saves a round trip.
+  void fetch_predicted_segment();
   void on_live_edge(const Result<SegmentNumber>& edge);
   Result<> announce_stream(bool is_sound_only);
   bool try_offer_copy();
@@ -81,6 +83,8 @@ class SegmentPusher {
   Duration compute_start_wait() const;
   /// Returns true if this node has the segment after `next_segment_`.
   bool is_successor_cached() const;
+  /// Returns true if a page would start too far behind, and has time to wait for a newer segment.
+  bool should_await_successor() const;
   bool is_stalled_beyond_max_delay() const;
   /// Returns true if `next_segment_` exceeds the delay limit even if it plays now. This uses its
   /// publication time, because `live_origin_` follows the live edge, which an outage leaves stale.
@@ -98,6 +102,8 @@ class SegmentPusher {
   std::optional<SegmentNumber> next_segment_;
   /// When the page runs out of what it has been sent. While it is paused, as of `reported_at_`.
   TimePoint buffer_end_;
+  /// Until when the first segment's header has asked the page to wait.
+  TimePoint hold_end_;
   TimePoint reported_at_;
   TimePoint sent_at_ = TimePoint::min();
   bool has_sent_segment_ = false;
@@ -121,6 +127,7 @@ class SegmentPusher {
   Duration highest_delay_{};
   /// The attempts to skip ahead since a segment was last sent.
   unsigned skip_count_ = 0;
+  bool is_awaiting_successor_ = false;
   bool is_finished_ = false;
   bool should_request_sound_ = false;
   std::uint64_t checked_version_ = 0;
@@ -136,6 +143,7 @@ class SegmentPusher {
   LinkRateEstimator link_rate_;
 
   OperationHandle lookup_;
+  OperationHandle predicted_fetch_;
   OperationHandle request_;
   bool is_request_answered_ = false;
   /// The segment was overdue when it was requested, so its delay does not indicate a slow path.

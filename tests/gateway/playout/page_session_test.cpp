@@ -90,6 +90,21 @@ TEST_F(PageSessionTest, SendsAClipAsFastAsItPlaysAndThenItsEnd) {
   EXPECT_EQ(link.list_values("stream", "request").size(), 1);
 }
 
+TEST_F(PageSessionTest, HoldsAReplayUntilItsSecondSegmentUnlessThatIsCached) {
+  const auto publication = mesh.start_publication(nodes[0], "/site/video", StreamKind::live);
+  for (int index = 0; index < 9; ++index) publication->append_segment(test::make_payloads(1));
+  mesh.run_for(5s);
+  const auto list_hold_times = [&](int first_segment) {
+    session.on_text(R"({"state":"idle"})");
+    link.messages.clear();
+    start_watching({{"name", "/site/video"}, {"is_live", false}}, first_segment);
+    mesh.run_for(1s);
+    return link.list_values("segment", "hold_ms");
+  };
+  EXPECT_THAT(list_hold_times(8), ElementsAre(1500));
+  EXPECT_THAT(list_hold_times(7), ElementsAre(0, 0));
+}
+
 TEST_F(PageSessionTest, ResumesAfterARoamWithoutRepeatingTheRecord) {
   const StreamPtr clip = publish_clip();
   start_watching({{"name", clip->versioned_name}, {"revision", clip->revision}}, 8);

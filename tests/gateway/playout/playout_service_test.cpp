@@ -193,5 +193,14 @@ TEST_F(PlayoutServiceTest, ALiveThumbnailIsABaseLayerThatAllGatewaysShare) {
   EXPECT_EQ(request.purpose, Purpose::transfer);
 }
 
+TEST_F(PlayoutServiceTest, RequestsTheNextSegmentsWhileAnUrgentOneIsSlow) {
+  request_segment({.segment = 3});
+  run_for(400ms);
+  EXPECT_EQ(consumer.fetches.size(), 1);
+  run_for(200ms);
+  ASSERT_EQ(consumer.fetches.size(), 3);
+  EXPECT_EQ(consumer.fetches[1].request.segment, 4);
+}
+
 }  // namespace
 }  // namespace ridgecast::gateway
