@@ -13,9 +13,6 @@ TimePoint get_due_time(const UnicastDelivery& delivery) {
   // Deadlines and urgency change as a pole renews its request, which would interleave bursts.
   const std::optional<TimePoint> published_at = delivery.get_entry().segment->published_at;
   if (published_at && !delivery.is_for_phone) return *published_at + kSegmentDuration;
-  if (!delivery.is_for_phone)
-    return delivery.get_entry().upstream.created_at +
-           (delivery.terms.is_urgent ? 0s : kSegmentDuration);
   return delivery.terms.expiry - (delivery.terms.is_urgent ? kSegmentDuration : 0s);
 }
 
@@ -249,10 +246,6 @@ void UnicastQueue::charge_quota(const UnicastDelivery& delivery, double segment_
 void UnicastQueue::send_batch(std::size_t max_frame_count) {
   const TimePoint now = environment_.now();
   const auto [priority, rank, delivery, layer] = *selected_;
-  if (priority == Priority::base_layer && face_.get_properties().is_backbone_radio() &&
-      !delivery->is_for_phone && face_.get_channel().compute_base_airtime() < 0.3 &&
-      (delivery->terms.is_urgent || now > rank.second - 500ms))
-    face_.promote_batch();
   const unsigned frame_count = delivery->send_frames(face_, layer, max_frame_count, now);
   if (delivery->is_for_phone) {
     requested_frame_count_ += frame_count;

@@ -73,13 +73,6 @@ void UpstreamRequester::advance_request(PendingEntry& entry, const RequestTerms&
     selector_.report_liveness(*upstream.neighbor, false);
     selector_.avoid_neighbor(*upstream.neighbor, kTransportTuning.failure_penalty);
     entry.state.holder_expiry = {};
-    for (const auto& [key, other] : entry.table.get_entries()) {
-      if (is_phone_ || &*other == &entry || other->upstream.neighbor != upstream.neighbor ||
-          other->upstream.playback_layer_count == 0 || other->get_complete_layer_count() > 0)
-        continue;
-      other->upstream.retry_at = {};
-      entry.table.schedule_service(*other);
-    }
     change_neighbor(entry, std::nullopt);
   }
 

@@ -63,7 +63,6 @@ class Face {
   }
   /// Hands `frame` to the driver. Call it only while the face is filling the driver's queue.
   void transmit_frame(LinkAddress destination, Frame frame);
-  void promote_batch() { category_ = AccessCategory::video; }
   QueuePosition get_queue_position() const {
     return {last_category_, unicast_counts_[static_cast<std::size_t>(last_category_)]};
   }

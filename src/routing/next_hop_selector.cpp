@@ -8,13 +8,7 @@ std::optional<Neighbor> NextHopSelector::select_next_hop(NodeId destination,
   const Route* route = table_.find_route(destination);
   if (!route) return std::nullopt;
   requester_.on_route_used(*route);
-  std::vector<Candidate> successors = table_.list_successors(*route, excluded);
-  // A new seqno takes a round trip to the origin, which on a busy channel outlasts a viewer's
-  // buffer.
-  if (stream && (successors.empty() || successors.front().adjacency->liveness != Liveness::up)) {
-    if (auto detours = trees_.list_detours(*stream, *route, excluded); !detours.empty())
-      successors = std::move(detours);
-  }
+  const std::vector<Candidate> successors = table_.list_successors(*route, excluded);
   if (successors.empty()) return std::nullopt;
   return stream ? trees_.select_parent(*stream, *route, successors)
                 : select_cheapest(*route, successors).neighbor;

@@ -48,27 +48,6 @@ Neighbor StreamTrees::select_parent(StreamId stream, const Route& route,
   return *tree->parent;
 }
 
-std::vector<Candidate> StreamTrees::list_detours(StreamId stream, const Route& route,
-                                                 std::span<const Neighbor> excluded) const {
-  const auto tree = trees_.find(to_tree_key(stream, route.destination));
-  if (tree == trees_.end()) return {};
-  boost::container::flat_set<ShortId> avoided{to_short_id(table_.get_local_id())};
-  for (const Candidate& candidate : route.candidates) {
-    const Adjacency& adjacency = *candidate.adjacency;
-    if (adjacency.liveness != Liveness::up || candidate.cost == kInfiniteCost ||
-        std::ranges::count(excluded, adjacency.neighbor) > 0)
-      avoided.insert(to_short_id(adjacency.get_id()));
-  }
-  std::vector<Candidate> detours = route.candidates;
-  std::erase_if(detours, [&](const Candidate& candidate) {
-    const auto offer = tree->second.offers.find(candidate.adjacency->neighbor);
-    return offer == tree->second.offers.end() || offer->second.path.empty() ||
-           std::ranges::any_of(offer->second.path,
-                               [&](const TreeHop& hop) { return avoided.contains(hop.receiver); });
-  });
-  return detours;
-}
-
 bool StreamTrees::confirm_change(Tree& tree, bool has_saving) {
   if (!has_saving) {
     tree.change_parent_at.reset();

@@ -20,10 +20,6 @@ class StreamTrees {
   /// Returns the parent among `successors`, which is not empty.
   Neighbor select_parent(StreamId stream, const Route& route,
                          std::span<const Candidate> successors);
-  /// Returns the neighbours whose offered path avoids this node, and each neighbour that is silent
-  /// or in `excluded`. They need not be feasible.
-  std::vector<Candidate> list_detours(StreamId stream, const Route& route,
-                                      std::span<const Neighbor> excluded) const;
   void mark_carried(StreamId stream, NodeId origin);
   void mark_watched(StreamId stream, NodeId origin);
   void set_demand(StreamId stream, NodeId origin, double viewer_count, unsigned layer_count);
