@@ -28,7 +28,7 @@ We traced each late base layer hop by hop: its requests, its entry into each dri
 | --- | --- | --- | --- | --- |
 | before | 13 | 24.3 | 1,025 | 544 |
 | prototype of the first six rows, and the three ideas marked † below | 25 | 9.2 | 141 | 542 |
-| without the longer reach of pauses | 19 | about 14 | about 660 | |
+| without the longer reach of pauses | 19 | 14.3 | 661 | 545 |
 | without the video category for silent poles | 22 | 12.3 | 937 | 543 |
 | without the early prefetch | 25 | 10.9 | 850 | 542 |
 | without the hold of a replay | 21 | 10.9 | 404 | 542 |

@@ -137,6 +137,32 @@ TEST_F(PageSessionTest, StartsALiveFeedAtTheTargetDelay) {
   }
 }
 
+TEST_F(PageSessionTest, FetchesThePredictedSegmentDuringTheQueryForTheLiveEdge) {
+  const test::Camera camera(mesh, nodes[0]);
+  mesh.run_for(20s);
+  mesh.set_link(nodes[1], nodes[2], 1);
+  mesh.run_for(60s);
+  const std::size_t idle_count = pole.get_transport().get_usage().pending_count;
+  start_watching();
+  mesh.run_for(20ms);
+  EXPECT_EQ(pole.get_transport().get_usage().pending_count, idle_count + 2);
+}
+
+TEST_F(PageSessionTest, WaitsForANewerSegmentBeforeItStartsTooFarBehind) {
+  {
+    const test::Camera camera(mesh, nodes[0]);
+    mesh.run_for(20'500ms);
+    mesh.set_link(nodes[0], nodes[1], 1);
+  }
+  mesh.run_for(6s);
+  start_watching();
+  mesh.run_for(1300ms);
+  EXPECT_THAT(link.list_values("segment", "number"), testing::IsEmpty());
+  EXPECT_THAT(scheduler.requested_segments, ElementsAre(9));
+  mesh.run_for(600ms);
+  EXPECT_THAT(link.list_values("segment", "number"), ElementsAre(9));
+}
+
 TEST_F(PageSessionTest, ResumesWithinTheDelayLimitAfterAnOutage) {
   const test::Camera camera(mesh, nodes[0]);
   mesh.run_for(20s);
