@@ -166,6 +166,8 @@ void Cell::record_transfer(const Client& client, Duration elapsed, TransferState
 }
 
 bool Cell::needs_channel_pause() const {
+  // The pause lasts for as long as the starvation moves or refuses browsers.
+  if (shared_load_ > kTuning.steering_load) return true;
   return environment_.now() < starved_until_ &&
          balancer_.has_neighbor_on_channel(face_.get_properties().channel_id);
 }
@@ -230,6 +232,8 @@ Viewer* Cell::acquire_viewer(const Client& client) {
 }
 
 bool Cell::is_resuming() const {
+  // Transfers also stop when hidden poles leave no capacity for browsers, which is no outage.
+  if (shared_load_ > kTuning.steering_load) return false;
   const TimePoint now = environment_.now();
   return now >= serving_until_ || now < resumed_at_ + kTuning.max_late_time;
 }

@@ -71,8 +71,8 @@ class Cell {
   /// Reports for how long a segment has been in transit to `client`. A phone that is far slower
   /// than the others hears a hidden pole or has a weak signal, so it is sent to another pole.
   void record_transfer(const Client& client, Duration elapsed, TransferState state);
-  /// Returns true if a phone has just starved and a neighbour uses the same channel. Both poles
-  /// must then pause enhancement layers.
+  /// Returns true if a phone has just starved beside a neighbour on the same channel, or while such
+  /// neighbours add more than `steering_load`. All these poles must then pause enhancement layers.
   bool needs_channel_pause() const;
   bool has_departed(const Client& client);
 

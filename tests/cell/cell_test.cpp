@@ -201,7 +201,25 @@ TEST_F(CellWithNeighborTest, StarvationPausesEnhancementLayersBeforeItRefusesBro
   EXPECT_FALSE(admit_viewer(2, 0.01));
   EXPECT_TRUE(cell.admit_node(0.01));
   run_for(kTuning.viewer_timeout + 1s);
+  EXPECT_GT(face.get_pause().get_end(), scheduler.now());
+
+  report_neighbor_load({0, 0});
+  exchange.create_report();
+  run_for(1s);
   EXPECT_LT(face.get_pause().get_end(), scheduler.now());
+}
+
+TEST_F(CellWithNeighborTest, RefusingAllBrowsersForAHiddenPoleIsNoOutage) {
+  cell.record_transfer(create_client(2), 100ms, TransferState::complete);
+  for (int step = 0; step < 10; ++step) {
+    face.get_pause().extend_pause(1s, scheduler.now());
+    run_for(500ms);
+  }
+  report_neighbor_load({0.1, 0.4});
+  starve_viewers(10);
+  cell.record_page(create_client(2), /*is_waiting=*/true);
+  cell.record_stalled_page(create_client(2));
+  EXPECT_FALSE(cell.has_departed(create_client(2)));
 }
 
 }  // namespace
