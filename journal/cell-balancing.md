@@ -46,6 +46,17 @@ Other seeds still collapsed. One pole stayed at a load of 1.05, just below the l
 afford a move, and then 200 froze together. Seed 4 had 0.891. Shedding at 0.98 gave 0.929, but cut layer-herding's `admitted_good_ratio` from 0.97 to 0.95, since its burst of
 arrivals is late too. Declaring lateness 0.4 s earlier gave 0.871 or 0.927, depending on the limit for roams. So the limits now fall only after 8 s of lateness.
 
+Seed 602 still had 0.925, and 0.982 with base layers alone. One pole stayed at 1.05 for 50 s beside neighbours at 0.8: no buffer reached 3.4 s, so it moved nobody, and its
+lateness was intermittent. A phone is now selected for disassociation whatever its buffer, and is served first until it can afford the move.
+
+| reluctant-phones | seed 602 | seeds 1, 2 and 4 |
+| --- | --- | --- |
+| before | 0.925 | 0.969, 0.969, 0.967 |
+| planned moves alone (kept) | 0.968 | 0.971, 0.970, 0.970 |
+
+With the changes under "Starvation during a pause" too, seed 602 has 0.958, and seeds 5 to 7 have a mean of 0.967 against 0.968. So only the collapse gains. About half of the
+remaining bad sessions are late starts, mostly taps during a retune of 2 s.
+
 ## Hidden poles
 
 harsh-radio has three channels, so poles on one channel stand 71 m apart and just fail to hear each other. With base layers alone it had 0.989
@@ -87,7 +98,7 @@ take a quarter of the channel. Nodes at the other poles are 98% good. Later desi
 | reporting a higher load while phones starve, so that none are sent there | 0.623 | 0.740 |
 | adding the neighbours' load on the same channel, in proportion to the starvation | 0.663 | 0.832 |
 | adding twice that load, by the cube of the starvation | 0.667 | 0.839 |
-| three times, leaving out what the neighbour has itself added (kept) | 0.679 | 0.818 |
+| three times, leaving out what the neighbour has itself added | 0.679 | 0.818 |
 
 - Turns ("Prototype turns between hidden poles on one channel") schedule only the poles. The collisions stayed at 44%, because the phones of both cells go on
   transmitting, and the longer waits made nodes ask more often.
@@ -96,6 +107,52 @@ take a quarter of the channel. Nodes at the other poles are 98% good. Later desi
 - While neighbours counted each other's additions, the loads fed back, and harsh-radio refused viewers at a third of its capacity (0.963 to 0.998 on four seeds).
   Now it has 0.987 to 1.000 on six. Pricing enhancement layers by the number of neighbours on the channel, before any phone starves, changed nothing.
 - The evidence takes a few seconds, in which a pole admits 40 browsers where 20 fit. Those, and the nodes beside them, are most of what remains.
+
+## Starvation during a pause
+
+We expected enhancement layers to explain narrow-channels' 0.477, since its control run had 0.635. Those were different seeds: seed 603 has 0.523 with base layers alone.
+A trace of the loads showed two other faults.
+
+- A pole counted its neighbour's *current* load. When the neighbour shed viewers, the pole went from 3 browsers to 24 within 3 s, and its phones starved again.
+- On harsh-radio, phones starved behind four layers. That added 0.75 to a load of 0.28, so the pole disassociated playing viewers without ever pausing those layers.
+
+| narrow-channels, seed 603; all but the first row relay pauses for a second hop | good | admitted good | harsh-radio, mean of seeds 1 to 5 and 603 |
+| --- | --- | --- | --- |
+| before | 0.477 | 0.617 | 0.993 |
+| planned moves | 0.485 | 0.621 | |
+| A: the neighbour's potential load | 0.612 | 0.792 | 0.994, 597 kbps |
+| B: a starved phone pauses the channel, and counts only during a pause | | | 0.995, 528 kbps |
+| C: no move to a full neighbour | 0.548 | 0.692 | |
+| C, and a slow phone stays if the neighbours are full | 0.464 | 0.597 | |
+| A and B, with a linear weight in place of the cube | 0.636 | 0.822 | 0.998, 534 kbps |
+| that and C | 0.678 | 0.872 | |
+| that, but playing viewers ignore the neighbour's load | 0.525 | 0.670 | |
+| C, and a cell with nodes always has the full weight | 0.698 | 0.891 | |
+
+The last row acts without evidence, which had harmed long backbones, so we dropped it. The kept design is A, B and C with the linear weight, and nodes ignore the neighbour's load.
+
+| narrow-channels, mean of seeds 601 to 603 | good | admitted good |
+| --- | --- | --- |
+| before | 0.557 | 0.694 |
+| that design | 0.710 | 0.873 |
+| without the second hop | 0.675 | 0.829 |
+| without C for idle pages | 0.673 | 0.830 |
+| without C for playing ones | 0.713 | 0.876 |
+| five times the neighbour's load | 0.681 | 0.832 |
+| the neighbours add at most 1.1 | 0.701 | 0.865 |
+| no forced move while any neighbour is above 1.25 | 0.705 | 0.864 |
+| that design, with [the moves after an outage](control-budget.md) | 0.644 | 0.789 |
+| and a pole that hidden poles leave no browser has no outage (kept) | 0.684 | 0.839 |
+| and its pause lasts for as long (kept) | 0.705 | 0.860 |
+
+One seed varies by about 0.04 between nearly equal designs. "Prototype admission and steering rules for shared channels" has the variants.
+With a backbone range of 170 m and two backbone channels, 70 s of main-stage went from 0.946 and 455 kbps to 0.992 and 418 on seed 1, before the last three rows.
+
+Most admitted sessions that still fail are browsers that roam, or are disassociated as slow, onto a pole that refuses them.
+
+`base_priority` is still violated: 5 times on seed 601 and once on seed 3, and not on 602, 603 or 4. Before, seed 603 had 61 and seed 1 had 2, of six seeds. Each of the two
+is a single drop, 6 s after the first tap. On seed 601, two poles 92 m apart were 82 to 86% busy with enhancement layers, and the pause came about 1 s before the drop. A pole's own
+traffic stays below the 90% that triggers a pause; a lower limit on shared channels is untried.
 
 ## Moves that only raise the picture
 
@@ -116,9 +173,10 @@ Counting every starved phone costs these sites about 9% of their picture. Where 
 ## A pole that is exactly full
 
 layer-herding puts 200 browsers on each of two poles within 2 s. A pole's measured capacity is 205 to 215 once everyone plays, but about 170 while phones
-connect and fetch their first segments, so a tenth are refused for a few seconds.
+connect and fetch their first segments, so a tenth are refused for a few seconds. On seed 601 the steady capacity is only 196 to 210, so the crowd takes 95 to 102% of it.
 
 ## Open
 
-On seeds 601 to 603, reluctant-phones has 0.925 to 0.978, and narrow-channels 0.477 to 0.629. Of 100 fresh sites, 88 reach 0.99, and the ten worst all have
+On seeds 601 to 603, which have since been used for tuning, reluctant-phones has 0.958 to 0.978, and narrow-channels 0.658 to 0.751. carried-copies has one bad session of 92 on seed 601:
+its phone is disassociated 1.5 s after the tap. Of 100 fresh sites, 88 reach 0.99, and the ten worst all have
 a killed, jammed or lossy pole. Most of those pass with base layers alone, so the next work is in the backbone's reaction to a fault, not in steering.
