@@ -150,9 +150,12 @@ With a backbone range of 170 m and two backbone channels, 70 s of main-stage wen
 
 Most admitted sessions that still fail are browsers that roam, or are disassociated as slow, onto a pole that refuses them.
 
-`base_priority` is still violated: 5 times on seed 601 and once on seed 3, and not on 602, 603 or 4. Before, seed 603 had 61 and seed 1 had 2, of six seeds. Each of the two
+With the last row, `base_priority` was still violated: 5 times on seed 601 and once on seed 3, and not on 602, 603 or 4. Before, seed 603 had 61 and seed 1 had 2, of six seeds. Each of the two
 is a single drop, 6 s after the first tap. On seed 601, two poles 92 m apart were 82 to 86% busy with enhancement layers, and the pause came about 1 s before the drop. A pole's own
 traffic stays below the 90% that triggers a pause; a lower limit on shared channels is untried.
+
+After the merge with "Pass a pause across a saturated area, and renew it less often" and the commits around it, seeds 601 to 603 have 0.648, 0.706 and 0.642, and 0.81 admitted good. We did not
+isolate the cause of that fall. Seeds 1, 3 and 4 have 0.759, 0.710 and 0.595, against 0.583, 0.637 and 0.541 at first. None of the six has a violation, which may be only a change of timing.
 
 ## Moves that only raise the picture
 
@@ -177,6 +180,5 @@ connect and fetch their first segments, so a tenth are refused for a few seconds
 
 ## Open
 
-On seeds 601 to 603, which have since been used for tuning, reluctant-phones has 0.958 to 0.978, and narrow-channels 0.658 to 0.751. carried-copies has one bad session of 92 on seed 601:
-its phone is disassociated 1.5 s after the tap. Of 100 fresh sites, 88 reach 0.99, and the ten worst all have
+On seeds 601 to 603, which have since been used for tuning, reluctant-phones has 0.962 to 0.979, narrow-channels 0.642 to 0.706, and layer-herding 0.883 to 0.935. Of 100 fresh sites, 88 reach 0.99, and the ten worst all have
 a killed, jammed or lossy pole. Most of those pass with base layers alone, so the next work is in the backbone's reaction to a fault, not in steering.
