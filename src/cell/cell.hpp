@@ -114,8 +114,8 @@ class Cell {
   bool is_backlogged_ = false;
   /// `viewer_timeout` after the latest complete transfer, if there has been one.
   TimePoint serving_until_ = TimePoint::max();
-  /// When a transfer last completed after `serving_until_`.
-  TimePoint resumed_at_ = TimePoint::min();
+  /// When this pole started, or a transfer last completed after `serving_until_`.
+  TimePoint resumed_at_ = started_at_;
   double mean_transfer_seconds_ = 0;
   TimePoint arrivals_until_ = TimePoint::min();
   TimePoint starved_until_ = TimePoint::min();
