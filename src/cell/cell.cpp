@@ -103,11 +103,6 @@ void Cell::record_page(const Client& client, bool is_waiting) {
 
 void Cell::record_stalled_page(const Client& client) {
   const Viewer* viewer = viewers_.find_viewer(client.id);
-  const TimePoint now = environment_.now();
-  if (now > last_stalled_at_ + kTuning.viewer_timeout) first_stalled_at_ = now;
-  last_stalled_at_ = now;
-  if (viewer != nullptr && viewer->station && stations_.get_association_time(*viewer->station) > first_stalled_at_ &&
-      (getenv("RC_X") || !stations_.find_previous_pole(*viewer->station))) return;
   if (is_resuming() && viewer != nullptr && viewer->station)
     try_turn_away(*viewer->station, /*is_playing=*/false, kTuning.disassociation_load);
 }

@@ -116,7 +116,6 @@ class Cell {
   TimePoint serving_until_ = TimePoint::max();
   /// When this pole started, or a transfer last completed after `serving_until_`.
   TimePoint resumed_at_ = started_at_;
-  TimePoint first_stalled_at_, last_stalled_at_ = TimePoint::min();
   double mean_transfer_seconds_ = 0;
   TimePoint arrivals_until_ = TimePoint::min();
   TimePoint starved_until_ = TimePoint::min();

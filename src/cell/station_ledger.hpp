@@ -34,7 +34,6 @@ class StationLedger {
   };
   /// Counts the phones that have just associated, and whose pages have yet to notice.
   Arrivals count_arrivals(TimePoint now);
-  TimePoint get_association_time(LinkAddress address) { return acquire_station(address)->associated_at; }
   bool has_departed(LinkAddress station) const;
   bool was_admitted_nearby(LinkAddress station, TimePoint now) const {
     return was_admitted_nearby(compute_station_tag(station), now);
