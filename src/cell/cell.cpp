@@ -1,5 +1,7 @@
 #include "cell/cell.hpp"
 
+#include <utility>
+
 #include "content/stream.hpp"
 #include "link/airtime.hpp"
 
@@ -103,8 +105,17 @@ void Cell::record_page(const Client& client, bool is_waiting) {
 
 void Cell::record_stalled_page(const Client& client) {
   const Viewer* viewer = viewers_.find_viewer(client.id);
-  if (is_resuming() && viewer != nullptr && viewer->station)
-    try_turn_away(*viewer->station, /*is_playing=*/false, kTuning.disassociation_load);
+  const TimePoint now = environment_.now();
+  if (now > std::exchange(last_stalled_page_at_, now) + kTuning.viewer_timeout)
+    first_stalled_page_at_ = now;
+  if (!is_resuming() || viewer == nullptr || !viewer->station ||
+      get_load().potential <= kTuning.disassociation_load)
+    return;
+  // A phone that associated during the burst has probably been turned away by a fuller pole, whose
+  // report has not listed it.
+  if (!stations_.has_associated_since(*viewer->station, first_stalled_page_at_) ||
+      stations_.find_previous_pole(*viewer->station))
+    try_turn_away(*viewer->station, /*is_playing=*/false, /*min_load=*/0);
 }
 
 void Cell::offer_move(const Client& client) {

@@ -116,6 +116,9 @@ class Cell {
   TimePoint serving_until_ = TimePoint::max();
   /// When this pole started, or a transfer last completed after `serving_until_`.
   TimePoint resumed_at_ = started_at_;
+  /// The start and the end of the latest burst of record_stalled_page() calls.
+  TimePoint first_stalled_page_at_;
+  TimePoint last_stalled_page_at_ = TimePoint::min();
   double mean_transfer_seconds_ = 0;
   TimePoint arrivals_until_ = TimePoint::min();
   TimePoint starved_until_ = TimePoint::min();

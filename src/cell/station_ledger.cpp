@@ -116,6 +116,11 @@ StationLedger::Arrivals StationLedger::count_arrivals(TimePoint now) {
   return arrivals;
 }
 
+bool StationLedger::has_associated_since(LinkAddress address, TimePoint time) const {
+  const auto found = stations_.find(compute_station_tag(address));
+  return found != stations_.end() && found->second.associated_at > time;
+}
+
 bool StationLedger::has_departed(LinkAddress address) const {
   const auto found = stations_.find(compute_station_tag(address));
   return found != stations_.end() && found->second.departed_at;

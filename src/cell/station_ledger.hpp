@@ -34,6 +34,7 @@ class StationLedger {
   };
   /// Counts the phones that have just associated, and whose pages have yet to notice.
   Arrivals count_arrivals(TimePoint now);
+  bool has_associated_since(LinkAddress station, TimePoint time) const;
   bool has_departed(LinkAddress station) const;
   bool was_admitted_nearby(LinkAddress station, TimePoint now) const {
     return was_admitted_nearby(compute_station_tag(station), now);

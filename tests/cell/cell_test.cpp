@@ -222,5 +222,18 @@ TEST_F(CellWithNeighborTest, RefusingAllBrowsersForAHiddenPoleIsNoOutage) {
   EXPECT_FALSE(cell.has_departed(create_client(2)));
 }
 
+TEST_F(CellWithNeighborTest, TurnsAwayStalledPagesOnlyJustAfterAnOutage) {
+  const auto is_turned_away = [&](std::uint64_t id) {
+    report_neighbor_load({1.05, 1.05});
+    cell.record_page(create_client(id), /*is_waiting=*/true);
+    cell.record_stalled_page(create_client(id));
+    return cell.has_departed(create_client(id));
+  };
+  cell.set_node_airtime(1.5 / kTuning.node_airtime_factor);
+  EXPECT_TRUE(is_turned_away(2));
+  run_for(kTuning.max_late_time);
+  EXPECT_FALSE(is_turned_away(3));
+}
+
 }  // namespace
 }  // namespace ridgecast::cell

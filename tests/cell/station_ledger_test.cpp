@@ -78,6 +78,13 @@ TEST(CellReportTest, RejectsATruncatedReport) {
   EXPECT_FALSE(decode_cell_report(bytes));
 }
 
+TEST_F(StationLedgerTest, ComparesTheAssociationTime) {
+  EXPECT_FALSE(first.has_associated_since(kPhone, now));
+  first.record_association(kPhone, now + 1s);
+  EXPECT_TRUE(first.has_associated_since(kPhone, now));
+  EXPECT_FALSE(first.has_associated_since(kPhone, now + 1s));
+}
+
 TEST_F(StationLedgerTest, RepeatsADisassociationOnlyOnce) {
   EXPECT_TRUE(first.try_record_disassociation(kPhone, now));
   EXPECT_TRUE(first.try_record_disassociation(kPhone, now + 2s, /*may_repeat=*/true));
