@@ -357,3 +357,65 @@ Two more findings:
 ### After the last fixes
 
 The pause for a saturated access radio is in f25a21d. On that commit, the check of real processes passed with fault seeds 7111 and 7112, once each.
+
+## The check with browsers
+
+A model that had written none of the code made this check, with its own recorder and checker, which are not in the repository. It also wrote the
+two fixes below, and nobody else has reviewed them.
+
+Six poles in a ladder, four publishers and three phones with nodes ran in network namespaces, with 5% loss on the backbone. Each pole had a
+74 Mbit/s cell. The other clients were 36 pages (the shipped `Channel` and `Session` with a model decoder), 12 HLS clients, two headless Chromiums
+and six clients of the control socket. For 150 s, up to three faults of 0.3 to 18 s overlapped: kills, also of all poles, pauses, wipes, old disk
+images and partitions. Only two of the poles lost disks. Meanwhile phones roamed, one clip was withdrawn and one replaced, and a feed's camera lost power twice.
+
+| promise | what the record had to show |
+| --- | --- |
+| 1 | Each layer has the encoder's digest, and each MP4 sample that layer's bytes. Chromium's pictures show the barcode of their version and position. New versions and withdrawals apply in time |
+| 2 | Layers start at the base. Segments rise in sessions, playlists and Chromium's pictures, and a decoder gets no gap without a seek |
+| 3 | Every acknowledged layer is served with the publishers and two poles off. No `not_found`, `withdrawn` or `end` is false |
+| 4 | Requests end by their deadlines, every viewer plays within 15 s of the last fault, and tables stay within their caps. The load filled only 23 of 4,096 pending entries |
+| 5 | 20 pages play on from 10 s after their cell falls to 11 Mbit/s, of which base layers take about 60% |
+
+The checker found each of 11 faults that were planted in a record, such as one flipped bit or a picture that was one frame off.
+
+| defect, on seed 9101 | effect | fix |
+| --- | --- | --- |
+| A page that reconnected frozen was skipped ahead without `is_jump` | 33 times in one run. Chromium stayed frozen for 8 s more and replaced its decoder. The simulated page has no decoder, and played on | Such a page resumes with a jump |
+| The live edge of a replaced feed with no final record counted as its end | A pole ended a feed of 41 segments at segment 3, probably the edge of an old disk image | It ends at the first later segment that does not arrive within 8 s |
+
+| seed | commit | faults | deliveries compared | Chromium's pictures | violations of promises 1 to 4 |
+| --- | --- | --- | --- | --- | --- |
+| 9101 | d5c727b | 30 | 9,222 | 1,174 | 35, above |
+| 9102 | the fixes, with 10 s in place of 8 | 29 | 8,563 | 1,183 | 3 pages froze for over 2 s at a feed's true end |
+| 9103 | b307ca3 | 27 | 9,408 | 1,366 | 0 |
+| 9105, for 330 s | b307ca3 | 63 | 15,931 | 2,463 | 0 |
+| 9106, mostly pauses | c1b8705 | 51 | 7,364 | 1,085 | 0 |
+| 9107 | 8e7207d | 26 | 9,330 | 1,486 | 0 |
+| 9108 | 114e940 | 27 | 8,576 | 1,334 | 0 |
+| 9109 | 114e940 | 32 | 8,809 | 1,316 | 0 |
+
+The checker accepts `not_found` from a pole that is cut off just after it lost its disk or after a publication; seed 9108 had 17, from a pole that was wiped during its partition.
+That is documented, but `not_ready` would be the right answer of an empty pole. The first two runs
+also exposed three errors of the harness, and 103 deliveries of seed 9101 had no reference data. The first attempt at seed 9105 was lost, apparently
+to a SIGHUP that a paused pole got when the launching shell ended. A pole that restarts after a change of camera lowers a live playlist's
+sequence numbers; `docs/gateway.md` now says so.
+
+### Promise 5 fails after a sharp fall of a cell's rate
+
+Every run violated it, and the worst page was frozen for 9.5 to 10.5 s of 30. These are mean frozen seconds of 20 pages at b307ca3, from one run:
+
+| the rate falls from 74 Mbit/s to | 0-10 s | 10-20 s | 20-30 s | 30-70 s |
+| --- | --- | --- | --- | --- |
+| 25 Mbit/s | 0 | 0 | 0 | 0 |
+| 11 Mbit/s, base layers alone | 0 | 0 | 0 | 0 |
+| 11 Mbit/s | 3.6 | 3.8 | 0.6 | 0.2 |
+| 11 Mbit/s, with the trial below | 3.5 | 3.4 | 0.6 | 0.4 |
+
+Four-layer segments that are in the kernel take 8 s, but the pole also sends three layers 13 s after the fall. A veth reports no busy time, so
+a radio that does may fare better. `ResponseQueue` measures goodput only while responses wait, which was the first guess. Counting 12 overdue
+transfers that make progress as saturation too gained almost nothing, and was not kept. This is open.
+
+### Earlier cases and the quick start
+
+All 30 scripts that reproduce earlier faults passed unchanged at d5c727b and at 114e940. In a fresh clone of b307ca3, `scripts/demo`, the walk-through of
+`scripts/local-site` and the README's `simulate` worked as written. The build printed two compiler warnings.
