@@ -60,7 +60,7 @@ void PageSession::on_text(std::string_view text) {
   if (needs_answer) asked_at_ = now;
   if (!client_) return;
   context.cell->record_page(*client_, /*is_waiting=*/!is_inactive);
-  if (!was_watching && from_seconds(message->status.waited_time / 1000) > kSegmentDuration)
+  if (!was_watching && from_milliseconds(message->status.waited_time) > kSegmentDuration)
     context.cell->record_stalled_page(*client_);
   // A page that has just stopped watching is about to tap something else.
   if (is_inactive && was_inactive) context.cell->offer_move(*client_);

@@ -7,6 +7,8 @@
 
 namespace ridgecast::gateway {
 
+inline Duration from_milliseconds(player::Milliseconds time) { return from_seconds(time / 1000); }
+
 /// The collaborators of a SegmentPusher, which are the same for all the pages of a pole.
 struct PageContext {
   Environment& environment;
