@@ -16,6 +16,18 @@ commits outside the last hop and the testbed.
 | front-row | 0.0334 | 0.0348 | 145 | 0.622, 333 |
 | basic-drivers | 0.9865 | 0.9865 | 607 | 1.000, 714 |
 
+91a0309 and 9d1b569 then ran alternately on an otherwise idle 32-core AMD EPYC machine, on seeds 721, 722 and 723, with the four scenarios at once. No run had a violation.
+
+| scenario | good: 91a0309 | 9d1b569 | kbps: 91a0309 | 9d1b569 |
+| --- | --- | --- | --- | --- |
+| festival-full | 0.681, 0.684, 0.662 | 0.9996, 0.9991, 0.9993 | 491, 484, 502 | 557, 553, 546 |
+| main-stage | 0.121, 0.139, 0.123 | 0.9986, 0.9994, 0.9986 | 257, 280, 245 | 432, 437, 421 |
+| replay-storm | 0.621, 0.557, 0.593 | 0.9968, 0.9951, 0.9944 | 753, 760, 731 | 879, 929, 878 |
+| festival-1000 | 0.987, 0.994, 0.990 | 0.9993, 0.9993, 1 | 1,812, 1,786, 1,782 | 1,792, 1,747, 1,745 |
+
+festival-1000 has lost 2% of its picture. `custody_ack_ratio.all` on festival-full rose from 0.970, 1 and 0.916 to 0.998, 1 and 1; on main-stage it fell from 0.997 to 0.987 on one seed,
+and all others had 1. The simulator's speed is unchanged: the four took 89 to 101 s before and 84 to 95 s after.
+
 ## The reference for the forwarder: 95a59ad
 
 95a59ad is the reference: the `field` profile, the real device path and the new `cdn`, with the old forwarder. It and 17ec93c ran alternately on
