@@ -58,3 +58,9 @@ The prototype's row was a lucky draw: most single removals are within the noise 
 - A replay that is published within a second of a jam's start (6001) can take 3 to 4 s to its first picture, while routes change around the jam.
 - Three neighbouring poles that die together (6036) are found one after another, at over 1 s each.
 - On 6021 the jam and the base layers together need all of the channel, and about one run in three still collapses.
+- Steadiness paid for the longer pauses. On cache-pressure, seeds 701 to 703, herd swings rose from 4, 2 and 1 to 6, 5 and 1, and to 9, 6 and 3 once access channels' pauses reached two hops.
+
+## The control budget
+
+With these changes, control traffic took 9.6, 10.05 and 9.5% of the busiest pole's channel on long-range, seeds 701 to 703, against a limit of 10%.
+A `control_share` of 3.2% in place of 3.5% gives 9.5, 9.3 and 9.5%.

@@ -30,7 +30,7 @@ struct Tuning {
 
   /// The share of a loaded channel for the control traffic of all nodes in interference range. It
   /// leaves room for `control_burst` within a mean of 10%.
-  double control_share = 0.035;
+  double control_share = 0.032;
   /// On an idler channel, the share is this busy ratio less the measured one. Random access
   /// collides little below it.
   double idle_control_share = 0.35;
