@@ -26,7 +26,7 @@ void StationMonitor::add_sample(std::span<const LinkStatistics::Station> station
     if (failures < attempts) {
       attempt_count_ += static_cast<double>(attempts);
       failure_count_ += static_cast<double>(failures);
-      station = {totals, station.heard_at};
+      station = {totals, std::max(station.heard_at, sampled_at)};
     } else {
       ++station.failed_sample_count;
       station.failed_attempt_count += attempts;

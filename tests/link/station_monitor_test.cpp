@@ -50,5 +50,12 @@ TEST_F(StationMonitorTest, TheFailureRatioOmitsSamplesWithNoSuccess) {
   EXPECT_NEAR(monitor.get_failure_ratio(), 0.3, 1e-3);
 }
 
+TEST_F(StationMonitorTest, StationThatAcknowledgesIsNotSilent) {
+  now += 2s;
+  EXPECT_TRUE(monitor.is_silent(station.address, now));
+  add_sample(8, 7);
+  EXPECT_FALSE(monitor.is_silent(station.address, now));
+}
+
 }  // namespace
 }  // namespace ridgecast
