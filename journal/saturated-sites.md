@@ -64,3 +64,18 @@ The prototype's row was a lucky draw: most single removals are within the noise 
 
 With these changes, control traffic took 9.6, 10.05 and 9.5% of the busiest pole's channel on long-range, seeds 701 to 703, against a limit of 10%.
 A `control_share` of 3.2% in place of 3.5% gives 9.5, 9.3 and 9.5%.
+
+## Two fault sites
+
+Sites 549 and 1108 of `bench/fault_sweep.py` then failed their tests. We ran each twelve times, with its jam starting 0 to 0.11 s later.
+
+| failed runs of 12 | 549, custody | 1108, `base_priority` |
+| --- | --- | --- |
+| before this work (d5c727b) | 2 | 0 |
+| dca6a58 | 1 | 1 |
+| a pole that acknowledges frames is not silent | 0 | 1 |
+| and pauses are renewed after a third of their length (not kept) | 2 | 3 |
+| instead, transfers yield to busy time that no transfer explains | 1 | 0 |
+
+The fourth row passed both tests by chance. On 1108, a camera with no viewers nearby gave custody 28% of a channel that was 82% busy, beside a jammed pole
+whose reports could not get out. The timeout on 549 is not explained, and its rate has not measurably changed; the test's own timing passes.

@@ -219,9 +219,13 @@ AirtimeController::Plan AirtimeController::plan_layers(
 
 double AirtimeController::compute_transfer_share(const AirtimeReport& report) const {
   const AirtimeReport& neighbors = channel_.neighbor_total;
-  const double max_load = price_ > 0                    ? tuning_.transfer_load
-                          : channel_.neighbor_count > 0 ? tuning_.target_load
-                                                        : 1;
+  // Busy time that no nearby transfer explains may come from viewers whose reports cannot get out.
+  const bool has_foreign_load =
+      channel_.busy_ratio - transfer_airtime_ * (1 + neighbors.transfer_sender_count) >
+      tuning_.transfer_load;
+  const double max_load = price_ > 0 || has_foreign_load ? tuning_.transfer_load
+                          : channel_.neighbor_count > 0  ? tuning_.target_load
+                                                         : 1;
   const double free_airtime =
       max_load - std::max(channel_.busy_ratio, neighbors.busy_ratio) + transfer_airtime_;
   const double base_airtime =

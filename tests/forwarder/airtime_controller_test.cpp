@@ -187,6 +187,14 @@ TEST_F(AirtimeControllerTest, TransfersShareOneBudgetAndYieldToHeavyBaseLayers) 
   EXPECT_LT(compute_allocation().transfer_share, 0.001);
 }
 
+TEST_F(AirtimeControllerTest, TransfersYieldToUnexplainedLoadWithNoViewersNearby) {
+  channel.neighbor_count = 1;
+  channel.busy_ratio = 0.3;
+  EXPECT_GT(compute_allocation().transfer_share, 0.5);
+  channel.busy_ratio = 0.55;
+  EXPECT_DOUBLE_EQ(compute_allocation().transfer_share, tuning.min_transfer_share);
+}
+
 TEST_F(AirtimeControllerTest, EnhancementLayersNeverOverfillAQueue) {
   SeededRandom random(get_test_seed());
   for (int trial = 0; trial < 500; ++trial) {
