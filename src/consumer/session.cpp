@@ -87,6 +87,9 @@ void Session::on_stream_resolved(const Result<StreamPtr>& stream) {
              ((*stream)->revision > stream_->revision || !(*stream)->is_running_feed())) {
     stream_ = *stream;
     if (playout_) playout_->set_stream(stream_);
+    // A skip extrapolates the live edge, so it can pass an end that was not known yet.
+    if (playout_ && playout_->is_finished() && first_undelivered_number_ < stream_->segment_count)
+      start_playout(*stream_->segment_count - 1, {});
   }
   if (stream_->is_running_feed()) {
     find_live_edge();

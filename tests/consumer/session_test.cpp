@@ -94,6 +94,21 @@ TEST_F(SessionTest, SkipsToTheLiveEdgeAfterAnOutage) {
   EXPECT_LT(numbers.size(), 12);
 }
 
+TEST_F(SessionTest, PlaysTheLastSegmentOfAFeedThatEndsDuringAnOutage) {
+  Camera camera(mesh, chain[0]);
+  mesh.run_for(10s);
+  start_watching();
+  mesh.run_for(10s);
+  mesh.set_link(phone, chain.back(), 1);
+  mesh.run_for(5s);
+  const SegmentNumber last_segment = camera.finish_feed();
+  mesh.run_for(20s);
+  mesh.set_link(phone, chain.back(), 0.2);
+  ASSERT_TRUE(mesh.run_until([&] { return result.has_value(); }, 30s));
+  EXPECT_TRUE(*result);
+  EXPECT_EQ(numbers.back(), last_segment);
+}
+
 TEST_F(SessionTest, FollowsASpareCameraWithinSixSeconds) {
   std::optional<Camera> camera(std::in_place, mesh, chain[0]);
   mesh.run_for(9s);

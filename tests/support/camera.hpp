@@ -11,13 +11,22 @@ class Camera {
       : publication_(mesh.start_publication(node, "/site/video", StreamKind::live)),
         timer_(mesh.scheduler, [this] {
           publication_->append_segment(make_payloads(1));
+          ++segment_count_;
           timer_.start_after(kSegmentDuration);
         }) {
     timer_.start_after(kSegmentDuration);
   }
 
+  /// Ends the feed, and returns the number of its last segment.
+  SegmentNumber finish_feed() {
+    timer_.cancel();
+    publication_->finish_stream(kSegmentDuration * segment_count_);
+    return segment_count_ - 1;
+  }
+
  private:
   std::unique_ptr<Publication> publication_;
+  SegmentNumber segment_count_ = 0;
   Timer timer_;
 };
 
