@@ -9,8 +9,6 @@ constexpr std::size_t kTunnelExtraHeaderSize = 8;
 constexpr double kPreambleSeconds = 20e-6;
 constexpr double kAcknowledgementSeconds = 60e-6;
 constexpr double kHandshakeSeconds = 128e-6;
-/// The radio's mean attempts for a short unicast, of which one fade takes several.
-constexpr double kUnicastAttemptCount = 2;
 
 double compute_serialization_seconds(std::size_t wire_size, double mbps) {
   return static_cast<double>(wire_size + kFrameHeaderSize) * 8e-6 / mbps;

@@ -24,6 +24,9 @@ inline double compute_tcp_seconds(const LinkProperties& link) {
 double compute_broadcast_seconds(const LinkProperties& link,
                                  std::optional<std::size_t> wire_size = {});
 
+/// The radio's mean attempts for a short unicast, of which one fade takes several.
+inline constexpr double kUnicastAttemptCount = 2;
+
 /// Returns the seconds for which a frame keeps the channel busy. A unicast with `is_aggregated`
 /// shares the transmission of the one before it, and any other includes the usual retries.
 double estimate_transmission_time(const LinkProperties& link, bool is_broadcast,

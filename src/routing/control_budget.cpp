@@ -96,7 +96,7 @@ bool ControlBudget::try_charge(Neighbor destination, std::size_t size, ControlCl
     const std::pair unicast(destination.address, now);
     if (std::exchange(bucket.last_unicast, unicast) == unicast)
       seconds = compute_unicast_seconds(link, size + kMessageOverhead);
-    seconds *= kTuning.unicast_attempt_count + kTuning.busy_attempt_count * get_busy_ratio(face);
+    seconds *= kUnicastAttemptCount + kTuning.busy_attempt_count * get_busy_ratio(face);
   }
   seconds *= message_count * estimate_sender_count(face, control_class);
   if (control_class >= ControlClass::urgent && compute_deficit(bucket, control_class) > 0) {

@@ -40,9 +40,7 @@ struct Tuning {
   double interference_range_ratio = 3;
   /// The part of `control_share` for hellos. Route updates are guaranteed half of the rest.
   double hello_budget_share = 0.6;
-  /// The radio's mean attempts for a short unicast, of which one fade takes several, and the
-  /// further ones for each unit of busy ratio, which hidden senders cause.
-  double unicast_attempt_count = 2;
+  /// The attempts that hidden senders add to kUnicastAttemptCount, for each unit of busy ratio.
   double busy_attempt_count = 1.5;
 
   // Neighbours.
