@@ -394,6 +394,8 @@ The checker found each of 11 faults that were planted in a record, such as one f
 | 9108 | 114e940 | 27 | 8,576 | 1,334 | 0 |
 | 9109 | 114e940 | 32 | 8,809 | 1,316 | 0 |
 
+Seeds 9110 and 9111 at 1079b9a also had no violation of promises 1 to 4.
+
 The checker accepts `not_found` from a pole that is cut off just after it lost its disk or after a publication; seed 9108 had 17, from a pole that was wiped during its partition.
 That is documented, but `not_ready` would be the right answer of an empty pole. The first two runs
 also exposed three errors of the harness, and 103 deliveries of seed 9101 had no reference data. The first attempt at seed 9105 was lost, apparently
