@@ -162,7 +162,9 @@ AirtimeController::Plan AirtimeController::plan_layers(
       max_price = std::min(max_price, price / compute_price_factor(demand, layer));
       // A layer displaces one in use only if it is worth several times as much.
       const double margin =
-          layer < demand.used_layer_count ? 0 : tuning_.raise_margin + get_raise_margin(demand);
+          layer < demand.used_layer_count
+              ? 0
+              : tuning_.raise_margin + (is_broadcast ? 0 : get_raise_margin(demand));
       rank = std::min(rank, price * std::exp(-margin / tuning_.price_scale));
       candidates.push_back({max_price, rank, index, layer});
     }
@@ -180,15 +182,9 @@ AirtimeController::Plan AirtimeController::plan_layers(
     const FrameRates reserved =
         add_layers(reserved_rates, demand, std::min(grant.ceiling, demand.expected_layer_count),
                    layer + 1, grant.is_broadcast);
-    const double margin = layer < demand.used_layer_count
-                              ? 0
-                              : tuning_.add_utilization_margin + get_raise_margin(demand);
     const double utilization = compute_utilization(reserved, grant.is_broadcast);
-    // Beacons must keep room for repairs, and for the copies of viewers who arrive late. A queue
-    // towards other poles must catch up after a fade, or all viewers behind it miss the top layer.
-    const bool needs_room = grant.is_broadcast || channel_.neighbor_count > 0;
-    const double excess = utilization + compute_pause_load() + margin -
-                          (needs_room ? tuning_.target_load : tuning_.max_utilization);
+    const double excess = utilization + compute_pause_load() -
+                          compute_max_utilization(demand, layer, grant.is_broadcast);
     // A layer that does not fit costs more than its bid, the more the less it fits.
     if (excess > 0)
       grant.charges[layer] =
@@ -201,7 +197,8 @@ AirtimeController::Plan AirtimeController::plan_layers(
                           channel_.busy_ratio > tuning_.max_utilization ||
                           channel_.pause_ratio > tuning_.max_pause_ratio ||
                           compute_airtime(reserved) > tuning_.target_load ||
-                          (grant.is_broadcast && utilization > tuning_.max_utilization);
+                          (grant.is_broadcast && utilization > tuning_.max_beacon_utilization +
+                                                                   tuning_.add_utilization_margin);
     if (layer != grant.ceiling || layer >= demand.max_ceiling ||
         (may_drop && (excess > 0 || max_price <= compute_price(rates))))
       continue;
@@ -250,6 +247,23 @@ double AirtimeController::compute_airtime(const FrameRates& rates) const {
 
 double AirtimeController::compute_utilization(const FrameRates& rates, bool is_broadcast) const {
   return get_queue(channel_, is_broadcast).compute_utilization(rates[is_broadcast ? 1 : 0]);
+}
+
+double AirtimeController::compute_max_utilization(const Demand& demand, unsigned layer,
+                                                  bool is_broadcast) const {
+  // The demand for beacons is known exactly and no other sender shares them, so a narrow dead band
+  // is enough.
+  if (is_broadcast && channel_.neighbor_count == 0) {
+    if (layer < std::max(demand.used_layer_count, demand.offered_layer_count))
+      return tuning_.max_beacon_utilization;
+    return tuning_.target_load + (demand.is_settled ? 0 : tuning_.add_utilization_margin);
+  }
+  const double margin = layer < demand.used_layer_count
+                            ? 0
+                            : tuning_.add_utilization_margin + get_raise_margin(demand);
+  // A queue towards other poles must catch up after a fade, or all viewers behind it miss the top
+  // layer.
+  return (channel_.neighbor_count > 0 ? tuning_.target_load : tuning_.max_utilization) - margin;
 }
 
 double AirtimeController::compute_price(const FrameRates& rates) const {

@@ -28,6 +28,8 @@ struct Demand {
   bool is_broadcast = false;
   /// The flow's viewers are used to its layers, so a change would be visible.
   bool is_settled = false;
+  /// How many layers have been granted and are being sent, or are expected from upstream.
+  unsigned offered_layer_count = 1;
   /// The range within which the price may move the ceiling.
   unsigned min_ceiling = 1;
   unsigned max_ceiling = kMaxLayerCount;
@@ -82,6 +84,8 @@ class AirtimeController {
   double compute_pause_load() const;
   double compute_airtime(const FrameRates& rates) const;
   double compute_utilization(const FrameRates& rates, bool is_broadcast) const;
+  /// Returns the utilization up to which `layer` of `demand` may fill its queue.
+  double compute_max_utilization(const Demand& demand, unsigned layer, bool is_broadcast) const;
   double compute_price(const FrameRates& rates) const;
   /// Returns the charge for a layer at a price of 1.
   double compute_unit_charge(const Demand& demand, unsigned layer, bool is_broadcast) const;

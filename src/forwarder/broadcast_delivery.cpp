@@ -31,6 +31,31 @@ void BroadcastDelivery::merge_terms(std::span<UnicastDelivery* const> deliveries
     if (delivery->is_for_phone && delivery->needs_manifest())
       manifest_count_ = kTransportTuning.manifest_copy_count;
   }
+  limit_layers(max_layer_count_);
+}
+
+void BroadcastDelivery::limit_layers(unsigned layer_count) {
+  max_layer_count_ = layer_count;
+  admitted_layer_count = std::min(admitted_layer_count, max_layer_count_);
+  terms.playback_layer_count = std::min(terms.playback_layer_count, max_layer_count_);
+}
+
+unsigned BroadcastDelivery::count_started_layers() const {
+  unsigned layer_count = kMaxLayerCount;
+  while (layer_count > 0 && layers_[layer_count - 1].next_block == 0) --layer_count;
+  return layer_count;
+}
+
+unsigned BroadcastDelivery::count_useful_layers(TimePoint now) const {
+  // The playout times of an audience spread over one segment duration.
+  return now - kSegmentDuration / 2 > deadline ? 1 : get_granted_layer_count();
+}
+
+double BroadcastDelivery::count_planned_symbols(unsigned first_layer, unsigned end_layer) const {
+  double symbol_count = 0;
+  for (unsigned layer = first_layer; layer < end_layer; ++layer)
+    symbol_count += layers_[layer].planned_count;
+  return symbol_count;
 }
 
 void BroadcastDelivery::plan_symbols(unsigned block, unsigned count) {

@@ -22,6 +22,13 @@ class BroadcastDelivery final : public Waiter {
     return std::min<unsigned>(admitted_layer_count, get_entry().get_ceiling());
   }
   void merge_terms(std::span<UnicastDelivery* const> deliveries, TimePoint now);
+  /// Lowers the ceiling to `layer_count`, also for the requests that are merged later.
+  void limit_layers(unsigned layer_count);
+  /// Returns how many layers reach up to the highest of which a symbol has been sent.
+  unsigned count_started_layers() const;
+  /// Returns how many of the granted layers a phone could still play.
+  unsigned count_useful_layers(TimePoint now) const;
+  double count_planned_symbols(unsigned first_layer, unsigned end_layer) const;
   /// These functions need the manifest.
   unsigned get_planned_count(unsigned block) const {
     return block < blocks_.size() ? blocks_[block].planned_count : 0;
@@ -37,6 +44,8 @@ class BroadcastDelivery final : public Waiter {
 
   /// Returns when the next frame of `layer` is due; nothing if none is planned or held.
   std::optional<TimePoint> get_due_time(unsigned layer, TimePoint now);
+  /// Returns the time from the planned end of `layer` to the deadline.
+  Duration get_slack(unsigned layer) const { return deadline - layers_[layer].finish_at; }
   Frame build_next_frame(unsigned layer, TimePoint now);
   bool is_finished() const;
   /// Returns true once the first copy of `layer` has been sent.
@@ -50,7 +59,7 @@ class BroadcastDelivery final : public Waiter {
   bool needs_plan = false;
   /// Only phones need notices; a pole gets its own statuses.
   bool has_phones = false;
-  /// How many phones lacked the average block after its broadcast.
+  /// How many phones lacked the average block after its broadcast, as a multiple of the target.
   double shortfall = 0;
   std::uint8_t admitted_layer_count = 1;
   /// The ceiling for phones that asked after the first broadcast began.
@@ -82,6 +91,7 @@ class BroadcastDelivery final : public Waiter {
   Duration max_span_;
   std::vector<BlockState> blocks_;
   std::array<LayerState, kMaxLayerCount> layers_;
+  std::uint8_t max_layer_count_ = kMaxLayerCount;
   unsigned manifest_count_ = 0;
   TimePoint next_manifest_at_;
 };

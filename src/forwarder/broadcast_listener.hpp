@@ -19,7 +19,7 @@ bool is_unrelated_notice(const PendingEntry& entry, const BlockStatus& status);
 /// that the pole can count them; their `terms` stand for the suppressed requests too.
 bool join_broadcast(PendingEntry& entry, RequestTerms& terms, double crowd_size, Random& random);
 
-/// Returns how many layers lie below the first enhancement layer of which a third is `missing`. A
+/// Returns how many layers lie below the first enhancement layer of which half is `missing`. A
 /// phone that lacks so much did not hear the layer's broadcast, and would need a whole copy.
 unsigned count_repairable_layers(const PendingEntry& entry,
                                  std::span<const BlockRequest::MissingPackets> missing);

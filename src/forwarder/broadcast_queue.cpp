@@ -56,10 +56,11 @@ void record_shortfall(BroadcastDelivery& delivery,
                       std::span<const BlockRequest::MissingPackets> missing) {
   const PendingEntry& entry = delivery.get_entry();
   const double shortfall = static_cast<double>(missing.size()) /
+                           std::max(entry.state.shortfall_target, 1.0F) /
                            entry.segment->get_block_count(delivery.get_granted_layer_count());
   // One disturbed broadcast, or one lying phone, moves the redundancy by a few steps at most.
   delivery.shortfall += shortfall;
-  if (delivery.shortfall > 4 * kTransportTuning.shortfall_target) return;
+  if (delivery.shortfall > 4) return;
   entry.state.base_redundancy =
       std::min<double>(entry.state.base_redundancy + kTransportTuning.redundancy_step * shortfall,
                        kTransportTuning.max_redundancy);
@@ -78,6 +79,69 @@ BroadcastQueue::BroadcastQueue(Environment& environment, PendingTable& table, Fa
 BroadcastDelivery* BroadcastQueue::find_delivery(SegmentKey key) const {
   const auto found = deliveries_.find(key);
   return found == deliveries_.end() ? nullptr : found->second.get();
+}
+
+void BroadcastQueue::set_audience_size(StreamState& state, double viewer_count) {
+  const ChannelState& channel = face_.get_channel();
+  state.audience_size = std::max(viewer_count, 1.0);
+  // One more symbol saves one unicast frame for each phone that lacks its block.
+  state.shortfall_target = compute_symbol_cost(channel.broadcast) /
+                           (kTransportTuning.repair_cost_factor * channel.unicast.frame_seconds);
+}
+
+void BroadcastQueue::apply_allocation(const FlowTable& flows) {
+  for (const auto& [key, delivery] : deliveries_) {
+    const Flow* flow = flows.find_flow({key.stream, FlowKind::audience});
+    if (flow == nullptr || !delivery->is_allocated) continue;
+    lower_ceiling(*delivery, std::max(flow->get_grant().ceiling, delivery->count_started_layers()));
+  }
+  while (BroadcastDelivery* delivery = find_delivery_to_trim())
+    lower_ceiling(*delivery, delivery->get_granted_layer_count() - 1);
+}
+
+void BroadcastQueue::lower_ceiling(BroadcastDelivery& delivery, unsigned ceiling) {
+  if (ceiling >= delivery.get_ceiling()) return;
+  delivery.limit_layers(ceiling);
+  schedule_notice(delivery);
+}
+
+BroadcastDelivery* BroadcastQueue::find_delivery_to_trim() const {
+  const TimePoint now = environment_.now();
+  const double service_seconds = face_.get_channel().broadcast.service_seconds;
+  double backlog_count = 0;
+  for (const BroadcastDelivery* delivery : active_deliveries_) {
+    backlog_count += delivery->count_planned_symbols(
+        0, std::min(delivery->count_useful_layers(now),
+                    delivery->get_entry().get_complete_layer_count()));
+  }
+  // A layer that is late for another reason still serves the viewers who play it last.
+  if (backlog_count * service_seconds < to_seconds(kTransportTuning.repair_allowance))
+    return nullptr;
+
+  std::vector<BroadcastDelivery*> deliveries = active_deliveries_;
+  std::ranges::stable_sort(deliveries, {}, &BroadcastDelivery::deadline);
+  double symbol_count = 0;
+  BroadcastDelivery* cheapest = nullptr;
+  double min_value = HUGE_VAL;
+  for (BroadcastDelivery* delivery : deliveries) {
+    const unsigned layer_count = delivery->count_useful_layers(now);
+    symbol_count += delivery->count_planned_symbols(0, layer_count);
+    const StreamState& state = delivery->get_entry().state;
+    // A clip's viewers have no common deadline.
+    if (layer_count < 2 || !delivery->is_allocated || !state.stream->is_running_feed()) continue;
+    const double value =
+        state.audience_size /
+        std::max(delivery->count_planned_symbols(layer_count - 1, layer_count), 1.0);
+    if (value < min_value && delivery->count_started_layers() < layer_count) {
+      min_value = value;
+      cheapest = delivery;
+    }
+    const double seconds = symbol_count * service_seconds;
+    if (cheapest != nullptr &&
+        now + from_seconds(seconds) + kTransportTuning.final_repair_time > delivery->deadline)
+      return cheapest;
+  }
+  return nullptr;
 }
 
 BroadcastDelivery* BroadcastQueue::merge_deliveries(std::span<UnicastDelivery* const> deliveries,
@@ -147,17 +211,17 @@ std::optional<Priority> BroadcastQueue::select_batch() {
   std::erase_if(active_deliveries_, std::mem_fn(&BroadcastDelivery::is_finished));
   std::optional<TimePoint> best_rank;
   for (BroadcastDelivery* delivery : active_deliveries_) {
-    // The playout times of an audience spread over one segment duration.
-    const unsigned layer_count =
-        now - kSegmentDuration / 2 > delivery->deadline ? 1 : delivery->get_granted_layer_count();
+    const unsigned layer_count = delivery->count_useful_layers(now);
     for (unsigned layer = 0; layer < layer_count; ++layer) {
       const std::optional<TimePoint> due_at = delivery->get_due_time(layer, now);
       if (!due_at) continue;
       const TimePoint start =
           std::max(*due_at, layer > 0 ? face_.get_pause().get_end() : TimePoint{});
-      // In a short backlog the enhancement layers stay interleaved, which spreads a fade over all.
+      // In a backlog, enhancement layers with similar deadlines stay interleaved, which spreads a
+      // fade over all of them.
       const TimePoint rank =
-          *due_at + (layer == 0 ? -kMaxRequestLifetime : layer * kSegmentDuration / 8);
+          *due_at + (layer == 0 ? -kMaxRequestLifetime
+                                : layer * kSegmentDuration / 8 + delivery->get_slack(layer));
       if (start > now) {
         face_.schedule_poll(start + kTransportTuning.pacing_quantum);
       } else if (!best_rank || rank < best_rank) {
@@ -183,8 +247,7 @@ void BroadcastQueue::on_delivery_updated(BroadcastDelivery& delivery) {
   if (entry.segment == nullptr) return;
   if (std::exchange(delivery.needs_plan, false)) {
     entry.state.base_redundancy =
-        std::max<double>(entry.state.base_redundancy -
-                             kTransportTuning.redundancy_step * kTransportTuning.shortfall_target,
+        std::max<double>(entry.state.base_redundancy - kTransportTuning.redundancy_step,
                          kTransportTuning.min_redundancy);
     const std::vector<Manifest::Block>& blocks = entry.segment->get_manifest()->blocks;
     for (unsigned block = 0; block < blocks.size(); ++block)

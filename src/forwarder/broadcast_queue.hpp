@@ -1,6 +1,7 @@
 #pragma once
 
 #include "forwarder/broadcast_delivery.hpp"
+#include "forwarder/flow_table.hpp"
 
 namespace ridgecast {
 
@@ -12,6 +13,10 @@ class BroadcastQueue final : public TrafficSource {
   ~BroadcastQueue() override { face_.remove_source(*this); }
 
   BroadcastDelivery* find_delivery(SegmentKey key) const;
+  /// Sets the redundancy of the next broadcasts of `state`'s stream for `viewer_count` phones.
+  void set_audience_size(StreamState& state, double viewer_count);
+  /// Cancels the layers that have not begun, and that exceed their flow's ceiling or would be late.
+  void apply_allocation(const FlowTable& flows);
   /// Plans a broadcast that replaces `deliveries`, all of one entry. Returns null if they are
   /// cheaper as they are, even if `expected_count` phones in all come to share the broadcast.
   BroadcastDelivery* merge_deliveries(std::span<UnicastDelivery* const> deliveries,
@@ -29,6 +34,10 @@ class BroadcastQueue final : public TrafficSource {
 
  private:
   BroadcastDelivery* create_delivery(const PendingEntry& entry);
+  void lower_ceiling(BroadcastDelivery& delivery, unsigned ceiling);
+  /// If the backlog would make a live segment late, returns the delivery up to that one whose top
+  /// layer serves the fewest viewers for each symbol. Otherwise a backlog makes every layer late.
+  BroadcastDelivery* find_delivery_to_trim() const;
   /// Tells the phones, at a limited rate, that `delivery` will serve them.
   void schedule_notice(BroadcastDelivery& delivery);
   void send_due_notices();

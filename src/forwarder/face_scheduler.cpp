@@ -134,9 +134,15 @@ bool FaceScheduler::try_broadcast(UnicastDelivery& delivery) {
   });
   const bool is_for_phone = delivery.is_for_phone;
   const Flow* flow = flows_.find_flow(delivery.get_flow_key());
+  // The controller has left the beacons to other flows, whose layers this broadcast would displace.
+  if (is_for_phone && delivery.is_allocated && delivery.flow_kind == FlowKind::audience &&
+      flow != nullptr && !flow->get_grant().is_broadcast && face_.are_broadcasts_held() &&
+      entry.state.stream->is_running_feed() &&
+      broadcasts_.find_delivery(entry.get_key()) == nullptr)
+    return false;
   const bool is_allocated = delivery.is_allocated && flow != nullptr &&
                             flow->get_grant().is_broadcast && !has_broadcast_begun(entry);
-  if (is_allocated) entry.state.audience_size = std::max(flow->get_copy_count(), 1.0);
+  if (is_allocated) broadcasts_.set_audience_size(entry.state, flow->get_copy_count());
   double expected_count = is_allocated ? HUGE_VAL : 0;
   if (!is_allocated && entry.segment != nullptr && is_for_phone &&
       (delivery.is_allocated || delivery.terms.is_urgent))
@@ -210,6 +216,7 @@ void FaceScheduler::update_allocation() {
   flows_.advance_interval();
   if (cell_ != nullptr) report_node_airtime();
   unicasts_.apply_allocation(flows_);
+  broadcasts_.apply_allocation(flows_);
   publish_report(std::abs(flows_.get_allocation().report.airtime_change - reported_change_) >
                  tuning.urgent_airtime_change);
 }

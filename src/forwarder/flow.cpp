@@ -46,10 +46,12 @@ Demand Flow::compute_demand(unsigned upstream_ceiling, double redundancy, TimePo
   // A new branch or browser fetches a few segments at once, but then takes one at a time.
   if (kind_ == FlowKind::pole || kind_ == FlowKind::browser) demand.unicast_copy_count = 1;
   if (kind_ == FlowKind::audience)
-    demand.broadcast_copy_count = std::max(is_live ? 0 : broadcast_copies_.get_rate(), redundancy);
+    demand.broadcast_copy_count =
+        std::max(is_live ? 0 : broadcast_copies_.get_window_rate(), redundancy);
   demand.used_layer_count = std::min(grant_.ceiling, demand.supplied_layer_count);
   if (demand.supplied_layer_count < grant_.ceiling && now > raised_at_ + 2 * kSegmentDuration)
     demand.expected_layer_count = demand.supplied_layer_count;
+  demand.offered_layer_count = std::min(grant_.ceiling, demand.expected_layer_count);
   demand.is_settled = initial_layer_count_ > 1 || now > created_at_ + 3 * kSegmentDuration;
   if (granted_bid_ && now < drop_at_) demand.min_ceiling = demand.used_layer_count;
   if (now < raise_at_ || is_catching_up_) demand.max_ceiling = grant_.ceiling;

@@ -228,9 +228,9 @@ class Forwarder final : public SegmentTransport {
     if (!status || status->ceiling > kMaxLayerCount)
       return environment_.counters.increment("drop.malformed_status");
     StreamState* state = streams_.find_state(status->key.stream);
+    // Another pole on the same channel has other ceilings, and repairs nothing for this phone.
     if (state != nullptr && status->is_broadcast && !status->is_repeat && !status->refusal &&
-        is_phone_ && options_.use_suppression &&
-        node_.router.get_neighbor_role(sender) == KeyRole::pole)
+        is_phone_ && options_.use_suppression && node_.router.find_pole() == sender)
       record_notice(*state, *status, environment_.now());
     if (PendingEntry* entry = table_.find_entry(status->key))
       requester_.on_status(*entry, sender, *status);

@@ -21,6 +21,11 @@ double SegmentRate::get_rate() const {
                   std::accumulate(amounts_.begin(), amounts_.begin() + period, 0.0) / 2);
 }
 
+double SegmentRate::get_window_rate() const {
+  return std::accumulate(amounts_.begin() + 1, amounts_.end(), 0.0) *
+         (kSegmentDuration / kInterval) / static_cast<double>(amounts_.size() - 1);
+}
+
 double compute_frame_rate(const Stream& stream, unsigned layer) {
   constexpr double kKilobitsPerFrame = kVideoBytesPerFrame * 8e-3;
   return layer < stream.layer_kbps.size() ? (1.0 + stream.layer_kbps[layer]) / kKilobitsPerFrame

@@ -13,6 +13,8 @@ class SegmentRate {
   /// Call it once every kInterval.
   void advance_interval();
   double get_rate() const;
+  /// Returns the mean over the whole window, in which an initial burst is not extrapolated.
+  double get_window_rate() const;
 
  private:
   std::array<float, 17> amounts_{};

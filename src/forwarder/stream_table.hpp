@@ -12,7 +12,7 @@ namespace ridgecast {
 
 /// What a node has recently learned about a stream that it requests or publishes.
 struct StreamState {
-  static constexpr double kInitialRedundancy = 1.4;
+  static constexpr double kInitialRedundancy = 1.3;
 
   struct LiveEdge {
     SegmentNumber segment = 0;
@@ -43,7 +43,9 @@ struct StreamState {
   /// Keeps the ceiling of the highest recent segment, since catch-up copies have a lower one.
   void record_ceiling(SegmentNumber segment, std::uint8_t layer_count, TimePoint now);
   /// Returns the symbols to broadcast for each packet. A larger audience has a worse receiver.
-  double get_redundancy() const { return base_redundancy + 0.08 * std::log(audience_size); }
+  double get_redundancy() const {
+    return std::max(base_redundancy + 0.1 * std::log(audience_size / shortfall_target), 1.0);
+  }
   unsigned get_ceiling(TimePoint now) const {
     return now < ceiling_expiry ? ceiling : kMaxLayerCount;
   }
@@ -67,8 +69,10 @@ struct StreamState {
   /// The pole that a search last found, to be asked in place of the origin.
   NodeId holder{};
   TimePoint holder_expiry;
-  /// The viewers of its broadcasts, and the redundancy that their loss would need for one viewer.
+  /// The viewers of its broadcasts, how many of them may lack the average block afterwards, and the
+  /// redundancy that their loss would need if the two were equal.
   float audience_size = 1;
+  float shortfall_target = 1;
   float base_redundancy = kInitialRedundancy;
   /// On a phone, selects the broadcast segments that it requests all the same.
   std::optional<std::uint8_t> sample_phase;

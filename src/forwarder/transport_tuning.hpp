@@ -146,10 +146,11 @@ struct TransportTuning {
   Duration pacing_quantum = 5ms;
   /// Each unicast burst costs a status, and now and then the wait for a fade to end.
   double burst_overhead_seconds = 1.5e-3;
-  /// The redundancy settles where this many phones lack the average block after its broadcast.
-  double shortfall_target = 2;
-  double redundancy_step = 0.008;
-  double min_redundancy = 1.25;
+  /// A frame of a unicast repair costs this many times one in a full aggregate.
+  double repair_cost_factor = 1.5;
+  /// The change of the redundancy for each broadcast after which no phone lacked a block.
+  double redundancy_step = 0.016;
+  double min_redundancy = 1.15;
   double max_redundancy = 1.9;
   /// Whatever destroyed a broadcast may destroy its repair too. So up to this much more channel
   /// time is spent on unicasts, which the radio itself retries and which wait for no beacon.
@@ -168,7 +169,7 @@ struct TransportTuning {
   /// At most this many viewers of a cell send a request for each segment although it is broadcast.
   double sampled_viewer_count = 80;
   /// An enhancement layer that lacks more than one packet in this many needs a copy, not a repair.
-  int repairable_loss_divisor = 3;
+  int repairable_loss_divisor = 2;
   /// A live session starts with a segment of at most this age.
   Duration overheard_lifetime = 5s;
   /// One copy of a repeated manifest or notice is retained in each such interval.

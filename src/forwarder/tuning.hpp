@@ -36,6 +36,9 @@ struct Tuning {
   /// `add_utilization_margin` more room.
   double max_utilization = 0.96;
   double add_utilization_margin = 0.04;
+  /// The same for DTIM beacons, which keep room for segments above the nominal size and for the
+  /// copies of viewers who arrive late.
+  double max_beacon_utilization = 0.9;
   /// Within `barrier_width` of the highest busy ratio that a radio reports, the price also grows
   /// with the inverse square of the distance, by at most `max_barrier_factor`.
   double saturated_busy_ratio = 0.97;

@@ -210,5 +210,16 @@ TEST_F(AirtimeControllerTest, EnhancementLayersNeverOverfillAQueue) {
   }
 }
 
+TEST_F(AirtimeControllerTest, SettledAudienceFillsMostOfTheBeacons) {
+  channel.broadcast = {.frame_seconds = 3e-4, .service_seconds = 0.75 / 450};
+  Demand& demand = add_audience(100);
+  demand.is_settled = demand.is_broadcast = true;
+  EXPECT_THAT(compute_ceilings(), ElementsAre(4));
+  channel.broadcast.service_seconds = 0.88 / 450;
+  EXPECT_THAT(compute_ceilings(), ElementsAre(3));
+  demand.offered_layer_count = 4;
+  EXPECT_THAT(compute_ceilings(), ElementsAre(4));
+}
+
 }  // namespace
 }  // namespace ridgecast

@@ -10,8 +10,11 @@ class BroadcastQueueTest : public StageTest {
     cache_segment(0);
   }
 
-  BroadcastDelivery* merge_request(double expected_count) {
-    UnicastDelivery* delivery = &add_delivery(unicasts, 1, create_request(0));
+  BroadcastDelivery* merge_request(double expected_count, SegmentNumber number = 0,
+                                   Duration lifetime = 5s) {
+    BlockRequest request = create_request(number);
+    request.lifetime = lifetime;
+    UnicastDelivery* delivery = &add_delivery(unicasts, 1, request);
     BroadcastDelivery* broadcast = queue.merge_deliveries({&delivery, 1}, expected_count);
     unicasts.erase_delivery(*delivery);
     return broadcast;
@@ -57,6 +60,50 @@ TEST_F(BroadcastQueueTest, AbsorbsRepairRequestsOnlyWhileItIsSending) {
   const double redundancy = streams.find_state(stream->id)->get_redundancy();
   EXPECT_FALSE(queue.absorb_request(LinkAddress{2}, true, repair));
   EXPECT_GT(streams.find_state(stream->id)->get_redundancy(), redundancy);
+}
+
+TEST_F(BroadcastQueueTest, RedundancyGrowsWithTheAudienceAndTheCostOfUnicastRepair) {
+  StreamState& state = streams.acquire_state(stream, scheduler.now());
+  queue.set_audience_size(state, 6);
+  const double small_audience_redundancy = state.get_redundancy();
+  EXPECT_LT(small_audience_redundancy, 1.4);
+  queue.set_audience_size(state, 200);
+  EXPECT_GT(state.get_redundancy(), small_audience_redundancy + 0.3);
+  radio.properties.aggregation_frames = 1;
+  run_for(1s);
+  queue.set_audience_size(state, 6);
+  EXPECT_GT(state.get_redundancy(), small_audience_redundancy + 0.1);
+}
+
+TEST_F(BroadcastQueueTest, BacklogIsSentInDeadlineOrder) {
+  cache_segment(1);
+  merge_request(50, 1, 6s);
+  merge_request(50, 0, 4s);
+  run_blocked_for(1500ms);
+  run_for(1s);
+  std::erase_if(symbols, [](const SentSymbol& symbol) { return symbol.layer != 3; });
+  ASSERT_GT(symbols.size(), 2 * layout->get_packet_count(3));
+  // The first few symbols entered the driver before the backlog began.
+  EXPECT_TRUE(std::ranges::is_sorted(std::span(symbols).subspan(20), {},
+                                     [](const SentSymbol& symbol) { return symbol.key.segment; }));
+}
+
+TEST_F(BroadcastQueueTest, BacklogCancelsTheTopLayersThatWouldBeLate) {
+  use_live_feed();
+  radio.properties.broadcast_mbps = 6;
+  for (const SegmentNumber number : {1, 2, 3}) cache_segment(number);
+  BroadcastDelivery& first = *merge_request(50, 1, 3s);
+  first.is_allocated = true;
+  const FlowTable flows{environment, streams, options, std::bind_front(&Face::get_channel, &face)};
+  queue.apply_allocation(flows);
+  EXPECT_EQ(first.get_ceiling(), 4);
+  for (const SegmentNumber number : {2, 3}) merge_request(50, number, 3s)->is_allocated = true;
+  queue.apply_allocation(flows);
+  merge_request(50, 1, 3s);
+  run_for(3s);
+  EXPECT_EQ(count_symbols(3), 0);
+  EXPECT_GT(count_symbols(1), 3 * layout->get_packet_count(1));
+  EXPECT_LT(statuses.back().ceiling, 4);
 }
 
 }  // namespace

@@ -120,5 +120,12 @@ TEST_F(FlowTableTest, FlowEndsWithItsRequests) {
   EXPECT_EQ(flows.find_flow(key), nullptr);
 }
 
+TEST_F(FlowTableTest, FirstBroadcastsOfAClipAreNotExtrapolated) {
+  Flow flow(stream, FlowKind::audience);
+  for (int index = 0; index < 3; ++index) flow.record_broadcast(1.5);
+  flow.advance_interval();
+  EXPECT_EQ(flow.compute_demand(4, 1.5, scheduler.now()).broadcast_copy_count, 1.5);
+}
+
 }  // namespace
 }  // namespace ridgecast

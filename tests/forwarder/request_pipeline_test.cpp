@@ -89,5 +89,13 @@ TEST_F(RequestPipelineTest, OverloadRefusesNewViewersButNotPlayingOnes) {
   EXPECT_FALSE(send_request(11, request));
 }
 
+TEST_F(RequestPipelineTest, FeedWithAUnicastGrantLeavesTheBeaconsToOthers) {
+  use_live_feed();
+  lookup_result = stream;
+  radio.beacon_schedule = {.period = 102400us, .last_beacon = scheduler.now()};
+  for (std::uint64_t phone = 1; phone <= 4; ++phone) send_request(phone, create_request(0));
+  EXPECT_EQ(face_scheduler.get_broadcast_queue().find_delivery({stream->id, 0}), nullptr);
+}
+
 }  // namespace
 }  // namespace ridgecast

@@ -61,6 +61,13 @@ class StageTest : public testing::Test {
     radio.properties.is_access = true;
   }
 
+  void use_live_feed() {
+    StreamDescription description = SampleSite::describe_clip();
+    description.kind = StreamKind::live;
+    description.segment_count.reset();
+    stream = sign_stream(description, site.publisher).value();
+  }
+
   Segment create_segment(SegmentNumber number) {
     return package_segment(*stream, number, payloads, site.publisher).value();
   }

@@ -53,6 +53,19 @@ TEST_P(PageOutageTest, NoSegmentPlaysOverEightSecondsLate) {
   }
 }
 
+TEST_P(PageOutageTest, NoSegmentPlaysOverEightSecondsLateOnANode) {
+  const auto& [action, outage_s] = GetParam();
+  const std::string fault = fmt::format("{{ at_s = 30, for_s = {}, {} }}", outage_s, action);
+  const CheckResult result = simulate_and_check(build_ladder_plan("node", "/site/live", fault));
+  EXPECT_TRUE(result.has_passed());
+  ASSERT_FALSE(result.sessions.empty());
+  for (const Session& session : result.sessions) {
+    ASSERT_FALSE(session.playbacks.empty());
+    EXPECT_EQ(session.playbacks.back().period.end, 70s);
+    EXPECT_LE(to_seconds(session.compute_max_live_delay()), 8);
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(
     Outages, PageOutageTest,
     testing::Combine(testing::Values("action = 'partition', target.role = 'publisher'",
