@@ -183,8 +183,7 @@ AirtimeController::Plan AirtimeController::plan_layers(
         add_layers(reserved_rates, demand, std::min(grant.ceiling, demand.expected_layer_count),
                    layer + 1, grant.is_broadcast);
     const double utilization = compute_utilization(reserved, grant.is_broadcast);
-    const double excess = utilization + compute_pause_load() -
-                          compute_max_utilization(demand, layer, grant.is_broadcast);
+    const double excess = utilization - compute_max_utilization(demand, layer, grant.is_broadcast);
     // A layer that does not fit costs more than its bid, the more the less it fits.
     if (excess > 0)
       grant.charges[layer] =
@@ -252,8 +251,8 @@ double AirtimeController::compute_utilization(const FrameRates& rates, bool is_b
 double AirtimeController::compute_max_utilization(const Demand& demand, unsigned layer,
                                                   bool is_broadcast) const {
   // The demand for beacons is known exactly and no other sender shares them, so a narrow dead band
-  // is enough.
-  if (is_broadcast && channel_.neighbor_count == 0) {
+  // is enough. Their buffer drains in one period, so a pause needs no lower ceiling either.
+  if (is_broadcast && channel_.neighbor_count == 0 && !channel_.is_shared) {
     if (layer < std::max(demand.used_layer_count, demand.offered_layer_count))
       return tuning_.max_beacon_utilization;
     return tuning_.target_load + (demand.is_settled ? 0 : tuning_.add_utilization_margin);
@@ -262,8 +261,10 @@ double AirtimeController::compute_max_utilization(const Demand& demand, unsigned
                             ? 0
                             : tuning_.add_utilization_margin + get_raise_margin(demand);
   // A queue towards other poles must catch up after a fade, or all viewers behind it miss the top
-  // layer.
-  return (channel_.neighbor_count > 0 ? tuning_.target_load : tuning_.max_utilization) - margin;
+  // layer. Beacons on a shared channel must keep room for the repair of collisions.
+  const bool needs_room = is_broadcast || channel_.neighbor_count > 0;
+  return (needs_room ? tuning_.target_load : tuning_.max_utilization) - margin -
+         compute_pause_load();
 }
 
 double AirtimeController::compute_price(const FrameRates& rates) const {

@@ -84,6 +84,7 @@ const ChannelState& ChannelEstimator::get_state(const LinkProperties& link, Time
   const double prior_seconds = std::max(kLinkTuning.tcp_prior_seconds - tcp_seconds_, 0.0);
   state_.tcp_frame_seconds = (tcp_seconds_ + prior_seconds) /
                              (tcp_frame_count_ + prior_seconds / compute_tcp_seconds(link));
+  state_.is_shared = is_channel_shared();
   sum_reports(now);
   if (!window_.empty() && now < window_.back().time + kLinkTuning.window_step) return state_;
 

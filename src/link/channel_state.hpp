@@ -54,6 +54,8 @@ struct ChannelState {
   double pause_ratio = 0;
   /// The estimated share of the time in which this face transmitted, without the gateway's TCP.
   double transmit_ratio = 0;
+  /// True if another pole uses this access channel, whether or not this one hears it.
+  bool is_shared = false;
   ContenderEstimate contenders;
   /// How many neighbours have sent a report, and the sum of their reports, with the highest busy
   /// ratio.

@@ -221,5 +221,16 @@ TEST_F(AirtimeControllerTest, SettledAudienceFillsMostOfTheBeacons) {
   EXPECT_THAT(compute_ceilings(), ElementsAre(4));
 }
 
+TEST_F(AirtimeControllerTest, OnlyBeaconsOnASharedChannelKeepRoomForCollisionsAndPauses) {
+  channel.broadcast = {.frame_seconds = 3e-4, .service_seconds = 0.75 / 450};
+  Demand& demand = add_audience(100);
+  demand.is_settled = demand.is_broadcast = true;
+  channel.pause_ratio = 0.6;
+  EXPECT_THAT(compute_ceilings(), ElementsAre(4));
+  channel.pause_ratio = 0;
+  channel.is_shared = true;
+  EXPECT_THAT(compute_ceilings(), ElementsAre(3));
+}
+
 }  // namespace
 }  // namespace ridgecast
