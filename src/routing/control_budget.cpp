@@ -1,3 +1,4 @@
+#include "base/experiment.hpp"
 #include "routing/control_budget.hpp"
 
 #include <cmath>
@@ -85,6 +86,7 @@ bool ControlBudget::try_charge(Neighbor destination, std::size_t size, ControlCl
   const FaceId face = destination.face;
   if (!has_room(face, control_class)) {
     environment_.counters.increment("drop.control_budget");
+    if (control_class <= ControlClass::pause) DBG(environment_.now(), "R %p BUD%d", (void*)&environment_, int(control_class));
     return false;
   }
   const TimePoint now = environment_.now();
