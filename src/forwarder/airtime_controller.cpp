@@ -1,4 +1,3 @@
-#include "base/experiment.hpp"
 #include "forwarder/airtime_controller.hpp"
 
 #include <cmath>
@@ -103,14 +102,14 @@ void AirtimeController::set_prices(AirtimeReport& report) {
           compute_pause_load();
   // Heavy base layers need idle time to get past senders that no pause reaches.
   if (channel_.neighbor_count > 0)
-    load_ += std::max(channel_.compute_base_airtime() - 2 * (channel_.neighbor_count > 0 ? KNOB(HBA,0.15) : 0.15), 0.0);
+    load_ += std::max(channel_.compute_base_airtime() - 2 * tuning_.heavy_base_airtime, 0.0);
   // The price is proportional to the viewers nearby, so the load settles at the same point for any
   // audience. It has no state that could wind up.
   const double local_share = channel_.contenders.compute_local_share();
   const double viewer_count =
       report.viewer_count + channel_.neighbor_total.viewer_count +
       tuning_.viewers_per_contender * (1 - local_share) * channel_.contenders.count;
-  report.price = (channel_.neighbor_count > 0 ? KNOB(HB,0.3) : 0.3) * viewer_count *
+  report.price = tuning_.hop_budget * viewer_count *
                  std::exp((std::min(load_, 2.0) - tuning_.target_load) / tuning_.price_scale);
   // A busy ratio cannot show demand beyond saturation, so the price rises faster just below it.
   const double idle_ratio = tuning_.saturated_busy_ratio - busy_ratio +
@@ -123,10 +122,10 @@ void AirtimeController::set_prices(AirtimeReport& report) {
   price_ = std::max(price_, report.price);
   // Among many senders, the margin would keep the first layers against any that are worth more.
   const double foreign_load = local_share * std::clamp(busy_ratio - used_airtime_, 0.0, 1.0);
-  foreign_factor_ = std::exp((channel_.neighbor_count > 0 ? KNOB(FM,0.45) : 0.45) * foreign_load / tuning_.price_scale);
+  foreign_factor_ = std::exp(tuning_.foreign_margin * foreign_load / tuning_.price_scale);
   const double congestion =
-      (std::max(load_, channel_.neighbor_total.busy_ratio + change) - (channel_.neighbor_count > 0 ? KNOB(MPL,0.65) : 0.65)) /
-      (2 * (tuning_.target_load - (channel_.neighbor_count > 0 ? KNOB(MPL,0.65) : 0.65)));
+      (std::max(load_, channel_.neighbor_total.busy_ratio + change) - tuning_.min_priced_load) /
+      (2 * (tuning_.target_load - tuning_.min_priced_load));
   keep_factor_ = std::pow(std::clamp(congestion, 1e-3, 1.0), 2);
 }
 
@@ -228,17 +227,17 @@ double AirtimeController::compute_transfer_share(const AirtimeReport& report) co
   const double base_airtime =
       channel_.neighbor_count > 0 ? report.base_airtime + neighbors.base_airtime : 0;
   const double slack_factor = std::clamp(
-      std::min(2 - base_airtime / (channel_.neighbor_count > 0 ? KNOB(HBA,0.15) : 0.15), 1 - 2 * channel_.pause_ratio), 0.01,
+      std::min(2 - base_airtime / tuning_.heavy_base_airtime, 1 - 2 * channel_.pause_ratio), 0.01,
       1.0);
   // The senders beyond the neighbours take as much again, and their base layers are in no report.
   const double locality = channel_.compute_locality();
-  return KNOB(CUST,1) * slack_factor * locality *
+  return slack_factor * locality *
          (locality * tuning_.min_transfer_share + std::max(free_airtime, 0.0)) /
          (1 + neighbors.transfer_sender_count);
 }
 
 double AirtimeController::compute_pause_load() const {
-  return (channel_.neighbor_count > 0 ? KNOB(PL,0.5) : 0.5) * std::pow(channel_.pause_ratio, 2);
+  return tuning_.pause_load * std::pow(channel_.pause_ratio, 2);
 }
 
 double AirtimeController::compute_airtime(const FrameRates& rates) const {

@@ -1,4 +1,3 @@
-#include "base/experiment.hpp"
 #include "forwarder/face_scheduler.hpp"
 
 #include "forwarder/broadcast_listener.hpp"
@@ -215,7 +214,6 @@ void FaceScheduler::update_allocation() {
   if (now < next_allocation_at_) return;
   next_allocation_at_ = now + SegmentRate::kInterval;
   flows_.advance_interval();
-  if (face_.get_properties().is_backbone) DBG(now, "A %p %u %.2f %.2f %.3f %.3f %.1f %.1f", (void*)&environment_, unsigned(face_.get_properties().local_address), face_.get_channel().busy_ratio, face_.get_channel().pause_ratio, face_.get_channel().transmit_ratio, face_.get_channel().compute_base_airtime(), flows_.get_allocation().report.price, face_.get_channel().contenders.count);
   if (cell_ != nullptr) report_node_airtime();
   unicasts_.apply_allocation(flows_);
   broadcasts_.apply_allocation(flows_);
@@ -232,7 +230,6 @@ void FaceScheduler::announce_pause() {
   environment_.counters.increment("forwarder.enhancement_pauses");
   // A pause that goes on only needs renewing, and reports would take the airtime that it has freed.
   const Duration renewal_time = std::min(face_.get_pause().get_elapsed_time(now), end - now) / 2;
-  if (KNOB(PSUP,0) && environment_.random.draw_index(1 + face_.get_channel().neighbor_count) >= KNOB(PSUP,0) && measure_lateness() == 0s) { next_urgent_report_at_ = now + std::max(PauseController::kCheckInterval, renewal_time); return; }
   next_urgent_report_at_ =
       now + std::max({PauseController::kCheckInterval, renewal_time,
                       from_seconds(kTransportTuning.min_frames_per_report *

@@ -35,7 +35,6 @@ class Flow {
   void record_broadcast(double redundancy) { broadcast_copies_.add_amount(redundancy); }
   /// Grants only the base layer of the next `segment_count` segments.
   void start_catch_up(double segment_count) { catch_up_count_ = segment_count; }
-  void record_miss(unsigned layer, TimePoint t) { if (layer < grant_.ceiling) { grant_.ceiling = layer; raise_at_ = t; } }
   void advance_interval();
   /// `upstream_ceiling` is what the path to this node admits.
   Demand compute_demand(unsigned upstream_ceiling, double redundancy, TimePoint now) const;

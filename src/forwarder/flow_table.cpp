@@ -1,4 +1,3 @@
-#include "base/experiment.hpp"
 #include "forwarder/flow_table.hpp"
 
 #include <cmath>
@@ -112,7 +111,6 @@ void FlowTable::update_allocation() {
   for (std::size_t index = 0; auto& [key, flow] : flows_) {
     Grant& grant = allocation_.grants[index];
     if (!options_.use_admission) grant.ceiling = max_layer_count_;
-    if (key.kind == FlowKind::pole && grant.ceiling != flow.get_grant().ceiling) DBG(now, "G %p %lu %lu %u %u used %u sup %u set %d bid %.2f ch %.2f busy %.2f nb %.2f pause %.2f", (void*)&environment_, (unsigned long)key.stream, (unsigned long)key.receiver, flow.get_grant().ceiling, grant.ceiling, demands[index].used_layer_count, demands[index].supplied_layer_count, demands[index].is_settled, demands[index].bids[std::min(grant.ceiling,3U)], grant.charges[std::min(grant.ceiling,3U)], get_channel_().busy_ratio, get_channel_().neighbor_total.busy_ratio, get_channel_().pause_ratio);
     flow.apply_grant(demands[index++], grant, options_.tuning, environment_.random, now);
   }
 }

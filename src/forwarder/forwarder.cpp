@@ -1,4 +1,3 @@
-#include "base/experiment.hpp"
 #include "forwarder/forwarder.hpp"
 
 #include "forwarder/broadcast_listener.hpp"
@@ -45,7 +44,6 @@ class Forwarder final : public SegmentTransport {
                                });
     if (is_phone_) return;
     for (const auto& face : faces_) face->scheduler.start_updates();
-    if (KNOB(WAKE,1)) node.router.set_successor_listener([this] { reroute_requests(); });
     node.router.set_airtime_report_handler([this](Neighbor sender, ByteSpan bytes) {
       const auto report = decode_airtime_report(bytes);
       if (!report) return environment_.counters.increment("drop.malformed_airtime_report");
@@ -89,7 +87,6 @@ class Forwarder final : public SegmentTransport {
       store_.insert_layer(cached, layer, segment.layers[layer]);
     if (cached.is_live() && cached.uploaded_layer_count == 0) {
       cached.published_at = now;
-      DBG(now, "P 0 0 %lu %u", (unsigned long)key.stream, key.segment);
       streams_.acquire_state(stream, now).advance_edge(key.segment, now);
       node_.router.mark_stream_carried(stream->id, stream->origin);
     }
@@ -264,17 +261,6 @@ class Forwarder final : public SegmentTransport {
     streams_.clear_notices();
     for (const auto& [key, entry] : table_.get_entries()) {
       entry->upstream.retry_at = {};
-      table_.schedule_service(*entry);
-    }
-  }
-
-  void reroute_requests() {
-    for (const auto& [key, entry] : table_.get_entries()) {
-      UpstreamRequest& upstream = entry->upstream;
-      if (!upstream.neighbor || upstream.copy_layer_count > 0 || (KNOB(WAKE,2)==2 && upstream.unanswered_count == 0) ||
-          node_.router.is_successor(upstream.target, *upstream.neighbor))
-        continue;
-      upstream.retry_at = {};
       table_.schedule_service(*entry);
     }
   }

@@ -1,4 +1,3 @@
-#include "base/experiment.hpp"
 #include "forwarder/unicast_delivery.hpp"
 
 #include <bit>
@@ -45,11 +44,8 @@ void UnicastDelivery::apply_request(const BlockRequest& request, TimePoint now) 
   sequence = request.sequence;
   is_unicast_only = request.is_unicast_only;
   // A receiver keeps the symbols that arrive without their manifest, so they are not sent again.
-  needs_manifest_ = !request.has_manifest && !(KNOB(NOMAN,0) && is_base_in_flight());
-  if (!request.has_manifest) {
-    if (KNOB(RESEND,0) && request.missing.empty() && base_position_ && !is_base_in_flight() && get_unsent_mask(0) == 0) {
-      for (unsigned b = 0; b < get_entry().segment->get_block_count(1); ++b) if (get_unsent_mask(b) == 0) partial_blocks_.push_back({std::uint8_t(b), ~PacketMask{0}});
-    }
+  needs_manifest_ = !request.has_manifest;
+  if (needs_manifest_) {
     // An earlier delivery, which has ended, sent the symbols.
     if (is_first_request && !request.missing.empty()) skip_symbols();
     return;
@@ -122,14 +118,11 @@ unsigned UnicastDelivery::send_frames(Face& face, unsigned layer, std::size_t ma
                                       TimePoint now) {
   const CachedSegment& segment = *get_entry().segment;
   unsigned count = 0;
-  std::vector<Frame> copies;
-  const bool pad = KNOB(PAD,0) && layer == 0 && !is_for_phone && terms.playback_layer_count > 0 && face.get_properties().rts_threshold > 0 && !is_base_in_flight() && sequence > 1;
   if (std::exchange(needs_manifest_, false)) {
     Frame manifest = build_manifest_reply(get_entry(), now);
     if (get_granted_layer_count() == 0) {
       face.send_control_frame(receiver, std::move(manifest));
     } else {
-      if (pad) copies.push_back(manifest);
       face.transmit_frame(receiver, std::move(manifest));
     }
     ++count;
@@ -141,7 +134,6 @@ unsigned UnicastDelivery::send_frames(Face& face, unsigned layer, std::size_t ma
     PacketMask rest = sendable;
     for (; rest != 0 && count < max_frame_count; rest &= rest - 1, ++count) {
       const unsigned packet = std::countr_zero(rest);
-      if (pad && count < 3) copies.push_back(build_symbol_reply(*segment.get_manifest(), block, packet, segment.get_packets(block)[packet]));
       face.transmit_frame(receiver, build_symbol_reply(*segment.get_manifest(), block, packet,
                                                        segment.get_packets(block)[packet]));
     }
@@ -149,12 +141,6 @@ unsigned UnicastDelivery::send_frames(Face& face, unsigned layer, std::size_t ma
     mark_sent(block, sendable & ~rest);
     first_in_flight_block_ = std::max(segment.get_block_count(layer), block - std::min(block, 3U));
     (layer == 0 ? base_position_ : enhancement_position_) = face.get_queue_position();
-  }
-  if (pad && count > 0 && count < 3) {
-    std::size_t size = 0;
-    for (auto& f : copies) size += f.get_wire_size();
-    for (std::size_t i = 0; size <= face.get_properties().rts_threshold; ++i) { size += copies[i % count].get_wire_size(); face.transmit_frame(receiver, copies[i % count]); }
-    base_position_ = face.get_queue_position();
   }
   return count;
 }

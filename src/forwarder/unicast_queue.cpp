@@ -1,4 +1,3 @@
-#include "base/experiment.hpp"
 #include "forwarder/unicast_queue.hpp"
 
 #include "forwarder/segment_rate.hpp"
@@ -97,10 +96,6 @@ void UnicastQueue::apply_allocation(const FlowTable& flows) {
   for (const auto& [receiver, deliveries] : deliveries_by_receiver_) {
     for (const auto& [key, delivery] : deliveries) {
       const Flow* flow = flows.find_flow(delivery->get_flow_key());
-      if (const auto* seg = delivery->get_entry().segment; KNOB(MISS,0) && flow && !delivery->is_for_phone && delivery->is_allocated && seg && seg->published_at && environment_.now() > *seg->published_at + from_seconds(KNOB(MISS,0)) && delivery->is_active && environment_.now() > delivery->ready_at + 1s) {
-        const unsigned layer = delivery->find_unsent_layer().value_or(0);
-        if (layer > 0 && layer < delivery->terms.playback_layer_count) const_cast<Flow*>(flow)->record_miss(layer, environment_.now() + environment_.random.draw_duration(15s, 30s));
-      }
       if (flow == nullptr || flow->get_grant().ceiling >= delivery->admitted_layer_count) continue;
       delivery->admitted_layer_count = flow->get_grant().ceiling;
       delivery->terms.playback_layer_count =
@@ -199,7 +194,6 @@ std::optional<UnicastQueue::Batch> UnicastQueue::plan_batch(UnicastDelivery& del
       layer < std::min<unsigned>(terms.playback_layer_count, delivery.get_ceiling());
   TimePoint start = std::max(delivery.not_before, next_batch_at_);
   if (layer > 0 || !is_playback) start = std::max(start, face_.get_pause().get_end());
-  if ((layer > 0 || !is_playback) && face_.get_properties().is_backbone && face_.get_channel().recent_busy_ratio > (is_playback ? KNOB(GATE,.85) : layer > 0 ? KNOB(TGATE,.85) : 2) && (!is_playback || now < delivery.get_entry().segment->published_at.value_or(delivery.ready_at) + from_seconds(KNOB(GAGE,99)))) { start = std::max(start, now + 50ms); if (is_playback && KNOB(GP,1)) face_.get_pause().extend_pause(50ms, now); }
   if (layer > 0 && !is_playback) start = std::max(start, get_next_transfer_time());
   if (const PendingEntry& entry = delivery.get_entry();
       layer == 0 && is_burst_source(delivery) && entry.segment_number > entry.state.burst.segment)
@@ -253,7 +247,6 @@ void UnicastQueue::send_batch(std::size_t max_frame_count) {
   const TimePoint now = environment_.now();
   const auto [priority, rank, delivery, layer] = *selected_;
   const unsigned frame_count = delivery->send_frames(face_, layer, max_frame_count, now);
-  if (!delivery->is_for_phone) DBG(now, "tx %u %u %lu %u L%u n%u p%d q%zu", unsigned(face_.get_properties().local_address), unsigned(delivery->receiver), (unsigned long)(delivery->get_entry().get_key().stream), delivery->get_entry().segment_number, layer, frame_count, int(priority), face_.get_queue_depth());
   if (delivery->is_for_phone) {
     requested_frame_count_ += frame_count;
     if (layer < delivery->hit_layer_count) {

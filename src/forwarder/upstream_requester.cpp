@@ -1,4 +1,3 @@
-#include "base/experiment.hpp"
 #include "forwarder/upstream_requester.hpp"
 
 #include "forwarder/broadcast_listener.hpp"
@@ -139,7 +138,6 @@ void UpstreamRequester::send_request(PendingEntry& entry, const RequestTerms& te
   }
   link_.send_message(*upstream.neighbor, MessageType::block_request, encode_block_request(request));
   const LinkProperties& link = link_.get_properties(upstream.neighbor->face);
-  DBG(now, "rq %u %u %lu %u P%u T%u U%d M%d C%d", unsigned(link.local_address), unsigned(upstream.neighbor->address), (unsigned long)(entry.get_key().stream), entry.segment_number, request.playback_layer_count, request.transfer_layer_count, request.is_urgent, request.has_manifest, upstream.copy_layer_count);
   entry.state.path.has_long_bursts =
       !is_phone_ && link.is_backbone_radio() &&
       compute_base_burst_time(*entry.state.stream, compute_unicast_seconds(link)) >=
@@ -215,7 +213,6 @@ void UpstreamRequester::on_status(PendingEntry& entry, Neighbor sender, const Bl
     return;
   }
   upstream.ceiling = status.ceiling;
-  DBG(now, "B %p %lu %u %u %u %u %u", (void*)&environment_, (unsigned long)entry.get_key().stream, entry.segment_number, status.ceiling, upstream.playback_layer_count, unsigned(link_.get_properties(sender.face).local_address), unsigned(sender.address));
   // A phone that joins after a broadcast gets fewer layers than the stream's ceiling.
   const auto published_at = entry.state.estimate_publication_time(entry.segment_number);
   if (!is_phone_ || published_at.value_or(now) >= now)
@@ -224,7 +221,6 @@ void UpstreamRequester::on_status(PendingEntry& entry, Neighbor sender, const Bl
 
 void UpstreamRequester::on_refusal(PendingEntry& entry, ErrorCode reason) {
   UpstreamRequest& upstream = entry.upstream;
-  DBG(environment_.now(), "no %u %u %lu %u r%d", unsigned(link_.get_properties(upstream.neighbor->face).local_address), unsigned(upstream.neighbor->address), (unsigned long)(entry.get_key().stream), entry.segment_number, int(reason));
   // Each refusal costs a full pole airtime, and a phone has no other neighbour to ask.
   const bool is_final = reason == ErrorCode::congestion && is_new_viewer(entry);
   if (is_final)
@@ -249,7 +245,6 @@ void UpstreamRequester::on_refusal(PendingEntry& entry, ErrorCode reason) {
 void UpstreamRequester::on_reception(Neighbor sender, const Reception& reception) {
   PendingEntry& entry = *reception.entry;
   UpstreamRequest& upstream = entry.upstream;
-  if (reception.symbol_layer.value_or(0) == 0U && entry.get_complete_layer_count() > 0 && reception.outcome != BlockAssembler::Outcome::duplicate) DBG(environment_.now(), "ok %u %u %lu %u", unsigned(link_.get_properties(sender.face).local_address), unsigned(sender.address), (unsigned long)(entry.get_key().stream), entry.segment_number);
   if (upstream.neighbor != sender) return;
   if (reception.outcome == BlockAssembler::Outcome::corrupt) {
     increment_saturating(upstream.corrupt_count);

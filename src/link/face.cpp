@@ -1,4 +1,3 @@
-#include "base/experiment.hpp"
 #include "link/face.hpp"
 
 #include "link/airtime.hpp"
@@ -11,7 +10,6 @@ namespace {
 
 constexpr std::size_t kPacketQueueBytes = std::size_t{4} << 20;
 
-thread_local bool is_control_;
 auto find_addressee(auto& addressees, LinkAddress address) {
   return std::find_if(addressees.begin(), addressees.end(),
                       [&](const auto& item) { return item.first == address; });
@@ -95,7 +93,7 @@ void Face::transmit_frame(LinkAddress destination, Frame frame) {
   // busy channel. The backbone's video queue is otherwise unused, and gives up within milliseconds.
   const bool may_block = get_properties().is_backbone_radio() && !get_properties().is_access &&
                          category_ == AccessCategory::best_effort &&
-                         (estimator_.get_stations().is_silent(address, environment_.now()) || (is_control_ && (KNOB(CV,0)==1 ? address != kBroadcastAddress : KNOB(CV,0)==2 ? address == kBroadcastAddress : KNOB(CV,0)==3) && device_.get_queue_depth(AccessCategory::best_effort) > 0));
+                         estimator_.get_stations().is_silent(address, environment_.now());
   last_category_ = may_block ? AccessCategory::video : category_;
   const bool is_aggregated = address == last_destination_ && device_.get_unicast_queue_depth() > 0;
   estimator_.record_transmission_time(estimate_transmission_time(
@@ -131,7 +129,7 @@ void Face::fill_driver_queue() {
   // As video, a reply to a phone waits for no other phone's fade. On a backbone, all its retries
   // would end within one aggregate of a hidden sender.
   category_ = get_properties().is_backbone ? AccessCategory::best_effort : AccessCategory::video;
-  is_control_ = true; control_outbox_.flush_frames(); is_control_ = false;
+  control_outbox_.flush_frames();
   while (get_free_frame_count() > 0) {
     TrafficSource* source = select_source();
     if (source == nullptr) break;

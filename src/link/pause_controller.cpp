@@ -1,4 +1,3 @@
-#include "base/experiment.hpp"
 #include "link/pause_controller.hpp"
 
 #include "link/tuning.hpp"
@@ -25,7 +24,7 @@ void PauseController::record_neighbor_pause(Duration pause, double busy_ratio, T
   extend_pause(pause, now);
   if (pause <= kMaxHopDecrement) return;
   const Duration decrement = std::clamp(from_seconds((1 - busy_ratio) * to_seconds(kMaxPause)),
-                                        kCheckInterval, from_seconds(KNOB(DEC,0.4)));
+                                        kCheckInterval, kMaxHopDecrement);
   neighbor_end_ = std::max(neighbor_end_, now + pause - decrement);
 }
 

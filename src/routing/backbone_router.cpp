@@ -19,7 +19,7 @@ BackboneRouter::BackboneRouter(Environment& environment, MessageLink& link, Trus
       link_(environment, link, neighbors_, neighbor_selector_, budget_, routes_.is_pole()),
       hellos_(environment, link, link_, neighbors_, budget_, identity.get_id(),
               [this](FaceId face) { return encode_hello(face); }),
-      monitor_(environment, link, trust, link_, neighbors_, hellos_, [this] { successor_listener_(); }),
+      monitor_(environment, link, trust, link_, neighbors_, hellos_),
       load_(link, link_, get_listeners()),
       exchange_(environment, link_, neighbors_, routes_, budget_),
       requester_(environment, link_, routes_, exchange_),
@@ -30,9 +30,6 @@ BackboneRouter::BackboneRouter(Environment& environment, MessageLink& link, Trus
       credentials_(environment, link, identity, neighbors_, beacon_senders_) {
   neighbors_.add_observer([this](AdjacencyEvent event, const Adjacency& adjacency) {
     if (event == AdjacencyEvent::reachable) get_listeners().notify_neighbor(adjacency.get_info());
-  });
-  routes_.add_change_listener([this](const Route& route) {
-    if (!route.is_pole) successor_listener_();
   });
   start_beacons(environment, link, identity);
 }

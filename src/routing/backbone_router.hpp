@@ -42,10 +42,6 @@ class BackboneRouter final : public RouterBase {
   void mark_stream_watched(StreamId stream, NodeId origin) override {
     trees_.mark_watched(stream, origin);
   }
-  void set_successor_listener(std::function<void()> listener) override {
-    successor_listener_ = std::move(listener);
-  }
-  void expect_reply(Neighbor neighbor) override { monitor_.expect_reply(neighbor); }
   void report_silence(Neighbor neighbor) override { monitor_.report_silence(neighbor); }
   void report_reply(Neighbor neighbor) override { monitor_.report_reply(neighbor); }
   void on_retune(FaceId) override {}
@@ -83,7 +79,6 @@ class BackboneRouter final : public RouterBase {
   void start_beacons(Environment& environment, MessageLink& link, const Identity& identity);
   Bytes encode_hello(FaceId face);
 
-  std::function<void()> successor_listener_ = [] {};
   NeighborTable neighbors_;
   RouteTable routes_;
   ControlBudget budget_;

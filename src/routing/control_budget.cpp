@@ -1,4 +1,3 @@
-#include "base/experiment.hpp"
 #include "routing/control_budget.hpp"
 
 #include <cmath>
@@ -86,7 +85,6 @@ bool ControlBudget::try_charge(Neighbor destination, std::size_t size, ControlCl
   const FaceId face = destination.face;
   if (!has_room(face, control_class)) {
     environment_.counters.increment("drop.control_budget");
-    if (control_class <= ControlClass::pause) DBG(environment_.now(), "R %p BUD%d", (void*)&environment_, int(control_class));
     return false;
   }
   const TimePoint now = environment_.now();

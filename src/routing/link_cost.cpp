@@ -1,4 +1,3 @@
-#include "base/experiment.hpp"
 #include "routing/link_cost.hpp"
 
 #include <cmath>
@@ -42,12 +41,10 @@ void LinkCostEstimator::record_unicasts(const LinkStatistics::Station& station) 
 void LinkCostEstimator::record_channel(const ChannelState& channel, double peer_busy_ratio,
                                        TimePoint now) {
   // Detours that cannot leave a saturated area, or that take its load along, keep it saturated.
-  const bool can_detour = KNOB(SAT,1) && channel.compute_locality() == 1 &&
+  const bool can_detour = channel.compute_locality() == 1 &&
                           channel.compute_base_airtime() < kTuning.max_detour_base_airtime;
-  const double sparsity = ContenderEstimate::kOrdinaryCount / std::max(channel.contenders.max_count, ContenderEstimate::kOrdinaryCount);
-  saturated_busy_ratio_ = std::lerp(KNOB(STHR,0.97), kTuning.saturated_busy_ratio, sparsity * sparsity);
   latest_busy_ratio_ = can_detour ? std::max(channel.busy_ratio, peer_busy_ratio) : 0;
-  if (!can_detour || !unsaturated_at_ || channel.recent_busy_ratio <= saturated_busy_ratio_)
+  if (!can_detour || !unsaturated_at_ || channel.recent_busy_ratio <= kTuning.saturated_busy_ratio)
     unsaturated_at_ = now;
   // A shorter saturation can be the burst of one segment.
   is_overloaded_ = now > *unsaturated_at_ + kTuning.hello_interval &&
@@ -63,7 +60,7 @@ void LinkCostEstimator::set_reported_load_factor(double factor) {
 void LinkCostEstimator::update_cost() {
   damper_.decay_score();
   busy_ratio_ = std::lerp(latest_busy_ratio_, busy_ratio_, kTuning.load_decay);
-  if (busy_ratio_ > saturated_busy_ratio_) record_outage();
+  if (busy_ratio_ > kTuning.saturated_busy_ratio) record_outage();
   if (is_overloaded_) damper_.record_outage(kTuning.suppress_score);
   const double nominal = to_transmission_count(kTuning.nominal_loss_ratio);
   const double measured = to_transmission_count(get_loss_ratio());
@@ -78,9 +75,9 @@ void LinkCostEstimator::update_cost() {
                                         kTuning.max_loss_exponent);
   // The load of a slow link is mostly that of the stream itself, and would follow it to any other.
   const double speed = std::min((kTuning.slow_frame_airtime / 2us) / frame_airtime_us_, 1.0);
-  const double load_factor = std::pow(load_factor_, speed * speed * KNOB(LOADW,1));
+  const double load_factor = std::pow(load_factor_, speed * speed);
   const double loaded_cost = frame_airtime_us_ * nominal *
-                             std::pow(measured / nominal, loss_exponent - 1 + KNOB(LOSSW,1)) * get_penalty_factor() *
+                             std::pow(measured / nominal, loss_exponent) * get_penalty_factor() *
                              load_factor;
   loaded_cost_ = static_cast<Cost>(std::min<double>(1 + loaded_cost, kInfiniteCost - 1));
   is_sending_reliably_ =

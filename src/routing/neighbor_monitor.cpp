@@ -1,4 +1,3 @@
-#include "base/experiment.hpp"
 #include "routing/neighbor_monitor.hpp"
 
 #include <cmath>
@@ -10,14 +9,13 @@ namespace ridgecast::routing {
 
 NeighborMonitor::NeighborMonitor(Environment& environment, MessageLink& link, TrustStore& trust,
                                  SecureLink& secure_link, NeighborTable& neighbors,
-                                 HelloSender& hellos, std::function<void()> on_suspicion)
+                                 HelloSender& hellos)
     : environment_(environment),
       link_(link),
       trust_(trust),
       secure_link_(secure_link),
       neighbors_(neighbors),
       hellos_(hellos),
-      on_suspicion_(std::move(on_suspicion)),
       probe_timer_(environment.scheduler, [this] { check_adjacencies(); }),
       maintenance_timer_(environment.scheduler, [this] {
         remove_invalid_adjacencies();
@@ -38,12 +36,6 @@ NeighborMonitor::NeighborMonitor(Environment& environment, MessageLink& link, Tr
     link_.set_link_lossy(adjacency.neighbor,
                          event != AdjacencyEvent::removed && is_lossy(adjacency));
   });
-  secure_link.set_handler(RecordType::silence_notice, [this](Adjacency&, ByteReader& value) {
-    const auto id = value.read_integer<NodeId>();
-    for (auto& [neighbor, adjacency] : neighbors_.get_adjacencies()) {
-      if (adjacency.get_id() == id) { start_probes(adjacency); adjacency.credit = KNOB(NCRED,1); }
-    }
-  });
   secure_link.set_handler(RecordType::probe_reply, [this](Adjacency& sender, ByteReader&) {
     report_reply(sender.neighbor);
   });
@@ -51,38 +43,10 @@ NeighborMonitor::NeighborMonitor(Environment& environment, MessageLink& link, Tr
   maintenance_timer_.start_after(kTuning.maintenance_interval);
 }
 
-void NeighborMonitor::expect_reply(Neighbor neighbor) {
-  Adjacency* adjacency = neighbors_.find_adjacency(neighbor);
-  if (!adjacency || adjacency->reply_due_at != TimePoint::max() || !KNOB(EXP,1)) return;
-  adjacency->reply_due_at = environment_.now() + int(KNOB(EXP,1)) * compute_probe_timeout(*adjacency);
-  adjacency->credit = KNOB(ECRED,1);
-  probe_timer_.start_no_later_than(adjacency->reply_due_at);
-}
-
-void NeighborMonitor::start_probes(Adjacency& adjacency) {
-  const TimePoint now = environment_.now();
-  if (now < adjacency.last_heard_at + kTuning.hello_interval) return;
-  adjacency.reply_due_at = std::min(adjacency.reply_due_at, now);
-  probe_timer_.start_after(0ms);
-}
-
-void NeighborMonitor::suspect_adjacency(Adjacency& adjacency) {
-  DBG(environment_.now(), "R %p sus%u", (void*)&environment_, unsigned(adjacency.neighbor.address)-1);
-  environment_.counters.increment("routing.suspicions");
-  adjacency.liveness = Liveness::suspect;
-  if (KNOB(OUTAGE,0)) neighbors_.update_estimator(adjacency, [](auto& e){e.record_outage();});
-  Bytes notice;
-  ByteWriter(notice).write_integer(adjacency.get_id());
-  if (KNOB(NOTICE,1)) notices_.enqueue_record(encode_record(RecordType::silence_notice, notice), KNOB(NOTICE,1), ControlClass::urgent);
-  if (KNOB(SIB,1)) for (auto& [neighbor, other] : neighbors_.get_adjacencies()) start_probes(other);
-  on_suspicion_();
-}
-
 void NeighborMonitor::report_silence(Neighbor neighbor) {
   Adjacency* adjacency = neighbors_.find_adjacency(neighbor);
   if (!adjacency || adjacency->liveness != Liveness::up) return;
   environment_.counters.increment("routing.silence_reports");
-  DBG(environment_.now(), "R %p sil%u", (void*)&environment_, unsigned(neighbor.address)-1);
   // If the node is dead, its other radio is no alternate. If not, that radio's probe clears it.
   for (auto& [other_neighbor, other] : neighbors_.get_adjacencies()) {
     if (other.get_id() != adjacency->get_id() || other.liveness != Liveness::up) continue;
@@ -94,7 +58,6 @@ void NeighborMonitor::report_silence(Neighbor neighbor) {
 void NeighborMonitor::report_reply(Neighbor neighbor) {
   if (Adjacency* adjacency = neighbors_.find_adjacency(neighbor)) {
     adjacency->last_heard_at = environment_.now();
-    adjacency->reply_due_at = TimePoint::max(); adjacency->credit = 0;
     neighbors_.set_liveness(*adjacency, Liveness::up);
   }
 }
@@ -108,7 +71,6 @@ bool NeighborMonitor::needs_probe(const Adjacency& adjacency) const {
   const Duration silence = environment_.now() - adjacency.last_heard_at;
   // A message from a neighbour that is down proves only one direction of the link.
   if (adjacency.liveness == Liveness::down) return silence <= kTuning.round_trip_timeout;
-  if (environment_.now() >= adjacency.reply_due_at) return true;
   const Duration interval = get_hello_interval(adjacency);
   return silence > interval * kTuning.missed_hello_limit &&
          to_seconds(silence) > to_seconds(interval) * compute_missed_hello_limit(adjacency);
@@ -167,16 +129,13 @@ void NeighborMonitor::probe_adjacency(Adjacency& adjacency) {
   if (adjacency.is_reachable() &&
       adjacency.unanswered_probe_count >= kTuning.max_transmission_count) {
     environment_.counters.increment("routing.neighbors_lost");
-    DBG(environment_.now(), "R %p down%u", (void*)&environment_, unsigned(adjacency.neighbor.address)-1);
     return neighbors_.set_liveness(adjacency, Liveness::down);
   }
-  if (adjacency.liveness == Liveness::up && adjacency.unanswered_probe_count + adjacency.credit >= KNOB(SUSN,3))
-    suspect_adjacency(adjacency);
   // Hellos are missed on all links at once, so the first probe for that costs as much as a flood.
   // Publishers are few, and a dead one attracts requests until its last neighbour has probed it.
   const bool is_urgent =
       adjacency.liveness == Liveness::suspect ||
-      (adjacency.is_reachable() && (adjacency.unanswered_probe_count > 0 || !adjacency.is_pole() || environment_.now() >= adjacency.reply_due_at));
+      (adjacency.is_reachable() && (adjacency.unanswered_probe_count > 0 || !adjacency.is_pole()));
   if (!secure_link_.send_records(adjacency.neighbor, encode_record(RecordType::probe, {}),
                                  is_urgent ? ControlClass::urgent : ControlClass::flood))
     return;

@@ -1,7 +1,6 @@
 #pragma once
 
 #include "routing/hello_sender.hpp"
-#include "routing/repeating_broadcaster.hpp"
 
 namespace ridgecast::routing {
 
@@ -11,10 +10,8 @@ namespace ridgecast::routing {
 class NeighborMonitor {
  public:
   NeighborMonitor(Environment& environment, MessageLink& link, TrustStore& trust,
-                  SecureLink& secure_link, NeighborTable& neighbors, HelloSender& hellos,
-                  std::function<void()> on_suspicion);
+                  SecureLink& secure_link, NeighborTable& neighbors, HelloSender& hellos);
 
-  void expect_reply(Neighbor neighbor);
   void report_silence(Neighbor neighbor);
   void report_reply(Neighbor neighbor);
 
@@ -27,8 +24,6 @@ class NeighborMonitor {
   /// Returns true if frames to the neighbour would hold up the driver's queue with retries.
   bool is_lossy(const Adjacency& adjacency) const;
   void check_adjacencies();
-  void start_probes(Adjacency& adjacency);
-  void suspect_adjacency(Adjacency& adjacency);
   void probe_adjacency(Adjacency& adjacency);
   void update_costs();
   void remove_invalid_adjacencies();
@@ -39,8 +34,6 @@ class NeighborMonitor {
   SecureLink& secure_link_;
   NeighborTable& neighbors_;
   HelloSender& hellos_;
-  std::function<void()> on_suspicion_;
-  RepeatingBroadcaster notices_{environment_, secure_link_, neighbors_};
   Timer probe_timer_;
   Timer maintenance_timer_;
 };

@@ -1,4 +1,3 @@
-#include "base/experiment.hpp"
 #include "routing/neighbor_selector.hpp"
 
 #include <cmath>
@@ -49,7 +48,7 @@ void NeighborSelector::on_unauthenticated_message(Neighbor sender, bool is_pole,
   const std::size_t rank = compute_hub_rank(sender);
   // Further neighbours only improve paths, so they wait for all other control traffic.
   const bool is_preferred = 2 * rank < kTuning.preferred_neighbor_count ||
-                            (rank < KNOB(NB,12) &&
+                            (rank < kTuning.preferred_neighbor_count &&
                              budget_.has_room(sender.face, ControlClass::background));
   const bool is_needed = is_preferred || !is_pole || !routes_.is_pole() || is_shortcut(records);
   if (!is_needed || !authenticator_.start_handshake(sender)) return;

@@ -26,9 +26,6 @@ struct Adjacency {
   Liveness liveness = Liveness::up;
   unsigned unanswered_probe_count = 0;
   TimePoint probed_at = TimePoint::min();
-  /// Probes start at this time, unless a reply comes first.
-  TimePoint reply_due_at = TimePoint::max();
-  unsigned credit = 0;
   /// From the neighbour's latest HelloHeader.
   std::optional<Duration> hello_interval{};
   double idle_ratio = 1;

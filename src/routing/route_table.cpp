@@ -1,4 +1,3 @@
-#include "base/experiment.hpp"
 #include "routing/route_table.hpp"
 
 namespace ridgecast::routing {
@@ -196,7 +195,6 @@ void RouteTable::select_route(Route& route) {
                  {route.cost, route.is_pole ? std::uint8_t{0} : count_cheaper_candidates(route)});
   }
   if (!is_pole_ || previous == std::tuple(route.seqno, route.cost, route.distance)) return;
-  if (!route.is_pole) DBG(environment_.now(), "R %p rt%lx:%lu=%d", (void*)&environment_, (unsigned long)route.destination%256, (unsigned long)route.seqno, best ? int(best->adjacency->neighbor.address)-1 : -1);
   const auto [previous_seqno, previous_cost, previous_distance] = previous;
   route.is_refinement = route.seqno == previous_seqno && route.cost <= previous_cost &&
                         previous_cost != kInfiniteCost;

@@ -1,4 +1,3 @@
-#include "base/experiment.hpp"
 #include "routing/secure_link.hpp"
 
 namespace ridgecast::routing {
@@ -143,7 +142,6 @@ void SecureLink::on_message(Neighbor sender, ByteSpan message) {
                             : adjacency->session.received_unicasts.accept_counter(counter);
   if (!is_fresh) return environment_.counters.increment("drop.routing_duplicate");
   adjacency->last_heard_at = environment_.now();
-  if (KNOB(HEARD,1)) { adjacency->reply_due_at = TimePoint::max(); adjacency->credit = 0; }
   dispatch_records(*adjacency, records);
 }
 

@@ -1,4 +1,3 @@
-#include "base/experiment.hpp"
 #include "routing/seqno_requester.hpp"
 
 #include "routing/jitter.hpp"
@@ -94,7 +93,6 @@ void SeqnoRequester::enqueue_request(const Adjacency& next_hop, const Request& r
   environment_.counters.increment("routing.seqno_requests");
 
   const bool is_pole = table_.find_route(request.destination)->is_pole;
-  if (!is_pole) DBG(environment_.now(), "R %p sq%lx:%lu>%u", (void*)&environment_, (unsigned long)request.destination%256, (unsigned long)request.seqno, unsigned(next_hop.neighbor.address)-1);
   Bytes& batch = batches_[{next_hop.neighbor, classify_route(is_pole)}];
   ByteWriter writer(batch);
   writer.write_integer(request.destination);

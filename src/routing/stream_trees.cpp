@@ -1,4 +1,3 @@
-#include "base/experiment.hpp"
 #include "routing/stream_trees.hpp"
 
 #include <boost/container/flat_set.hpp>
@@ -39,7 +38,7 @@ Neighbor StreamTrees::select_parent(StreamId stream, const Route& route,
   if (parent && parent->adjacency->estimator.get_penalty_factor() <=
                     best.adjacency->estimator.get_penalty_factor()) {
     const double saving = parent->score - best.score;
-    const double hysteresis = KNOB(HYST,0.5) * best.path.front().cost *
+    const double hysteresis = kTuning.min_saved_link_count * best.path.front().cost *
                               estimate_relative_rate(tree->viewer_count);
     if (!confirm_change(*tree, saving > hysteresis)) return *tree->parent;
   }
@@ -164,7 +163,7 @@ std::vector<StreamTrees::Option> StreamTrees::list_options(
         evaluate_path(option.path, current_path, tree.viewer_count, parent ? tree.layer_count : 0);
     const double locality = link_.get_channel(option.adjacency->neighbor.face).compute_locality();
     option.score = estimate.added_cost -
-                   locality * KNOB(SHV,0.5) * link_cost * estimate.shared_rate;
+                   locality * kTuning.shared_rate_value * link_cost * estimate.shared_rate;
   }
   return options;
 }

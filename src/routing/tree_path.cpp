@@ -1,4 +1,3 @@
-#include "base/experiment.hpp"
 #include "routing/tree_path.hpp"
 
 #include "link/magnitude.hpp"
@@ -27,7 +26,7 @@ TreePath extend_path(const TreeHop& hop, TreePath path) {
 }
 
 double estimate_relative_rate(double viewer_count) {
-  return std::pow(1 + viewer_count, KNOB(REXP,0.25));
+  return std::pow(1 + viewer_count, kTuning.rate_exponent);
 }
 
 PathEstimate evaluate_path(const TreePath& path, const TreePath& current_path, double viewer_count,
@@ -42,9 +41,9 @@ PathEstimate evaluate_path(const TreePath& path, const TreePath& current_path, d
           hop.layer_count > 0 ? 1 - std::exp2(1.0 * hop.layer_count - layer_count) : 0;
       added_rate = std::max(
           estimate_relative_rate(other_count + viewer_count) - estimate_relative_rate(other_count),
-          KNOB(MLW,4) * missing_share * rate);
+          kTuning.missing_layer_weight * missing_share * rate);
     }
-    estimate.added_cost += hop.cost * (added_rate + KNOB(PCS,.1) * rate);
+    estimate.added_cost += hop.cost * (added_rate + kTuning.path_cost_share * rate);
     if (is_shared && estimate.shared_rate == 0)
       estimate.shared_rate = estimate_relative_rate(other_count);
   };

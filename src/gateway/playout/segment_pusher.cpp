@@ -1,4 +1,3 @@
-#include "base/experiment.hpp"
 #include "gateway/playout/segment_pusher.hpp"
 
 #include <numeric>
@@ -295,7 +294,7 @@ SegmentMessage SegmentPusher::create_header() const {
   if (live_origin_ && stream_->is_running_feed()) header.live_position = now() - *live_origin_;
   if (is_following_live()) {
     header.hold_time = std::max(
-        has_sent_segment_ ? hold_end_ - now() : (kTuning.target_delay + from_seconds(KNOB(TD,0))) - compute_live_delay(), 0us);
+        has_sent_segment_ ? hold_end_ - now() : kTuning.target_delay - compute_live_delay(), 0us);
   } else if (!has_sent_segment_ && stream_->can_have_segment(*next_segment_ + 1) &&
              !is_successor_cached()) {
     // The mesh may be slow to bring the second segment, whose header ends the wait.

@@ -1,4 +1,3 @@
-#include "base/experiment.hpp"
 // The part of SegmentPusher that chooses where a page starts in a live feed, and when it skips.
 #include "gateway/playout/segment_pusher.hpp"
 #include "gateway/playout/tuning.hpp"
@@ -8,7 +7,7 @@ namespace {
 
 /// Returns the oldest segment that is at most `start_delay` behind `live_position`.
 SegmentNumber choose_start_segment(Duration live_position) {
-  return std::max(live_position - (kTuning.start_delay + from_seconds(KNOB(SD,0))) + kSegmentDuration - 1us, 0us) /
+  return std::max(live_position - kTuning.start_delay + kSegmentDuration - 1us, 0us) /
          kSegmentDuration;
 }
 
@@ -54,8 +53,8 @@ void SegmentPusher::on_live_edge(const Result<SegmentNumber>& edge) {
   // After an outage, all poles would otherwise fetch segments that their pages then skip.
   if (next_segment_ && skip_count_ == 0 && !is_stalled_beyond_max_delay()) return;
   // A page that started closer to a new feed's camera would never have time for enhancement layers.
-  if (position < (kTuning.start_delay + from_seconds(KNOB(SD,0))) - kSegmentDuration) {
-    retry_at_ = now() + (kTuning.start_delay + from_seconds(KNOB(SD,0))) - kSegmentDuration - position;
+  if (position < kTuning.start_delay - kSegmentDuration) {
+    retry_at_ = now() + kTuning.start_delay - kSegmentDuration - position;
   }
   const Duration arrival_position =
       position + estimate_queue_time() +

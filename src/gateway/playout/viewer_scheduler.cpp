@@ -1,4 +1,3 @@
-#include "base/experiment.hpp"
 #include "gateway/playout/viewer_scheduler.hpp"
 
 #include <utility>
@@ -107,7 +106,6 @@ class ViewerScheduler::ScheduledRequest final : public Operation {
 
   void send_segment(AccessCategory category) {
     const TimePoint now = owner_.environment_.now();
-    const auto got = segment_.layers.size();  //DBG
     if (segment_.layers.size() > 1) {
       const Duration slack =
           std::min(owner_.check_slack() - kTuning.reserved_slack, deadline_ - now);
@@ -121,7 +119,6 @@ class ViewerScheduler::ScheduledRequest final : public Operation {
     // Phones acknowledge as best effort, and would starve behind two poles' long responses sent as
     // video. A pole that has the channel to itself delivers a third more as video.
     if (segment_.layers.size() > 1 && is_channel_shared()) category = AccessCategory::best_effort;
-    DBG(now, "S %p %lu %lu %u %u %u %zu %zu %d %.1f", (void*)&owner_.environment_, (unsigned long)connection_.client->id, (unsigned long)request_.stream->id, request_.segment, request_.prefetch_layer_count.value_or(0), request_.max_layer_count, got, segment_.layers.size(), request_.stream->is_running_feed(), to_seconds(request_.buffered_time.value_or(0s)));
     ticket_.reset();
     const auto published_at = owner_.transport_.estimate_publication_time(segment_.manifest->key);
     connection_.send_response({std::move(segment_), category, {}, published_at});
