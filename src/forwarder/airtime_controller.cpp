@@ -112,7 +112,7 @@ void AirtimeController::set_prices(AirtimeReport& report) {
   report.price = tuning_.hop_budget * viewer_count *
                  std::exp((std::min(load_, 2.0) - tuning_.target_load) / tuning_.price_scale);
   // A busy ratio cannot show demand beyond saturation, so the price rises faster just below it.
-  const double idle_ratio = tuning_.saturated_busy_ratio - busy_ratio +
+  const double idle_ratio = ChannelState::kMaxBusyRatio - busy_ratio +
                             std::max(channel_.neighbor_total.airtime_change, 0.0);
   report.price *= std::min(
       std::pow(tuning_.barrier_width / std::clamp(idle_ratio, 1e-3, tuning_.barrier_width), 2),

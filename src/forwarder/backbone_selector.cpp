@@ -46,6 +46,7 @@ class BackboneSelector final : public UpstreamSelector {
         if (can_serve_locally(entry, terms)) return std::nullopt;
       } else if (const auto next_hop = select_next_hop(entry, terms)) {
         if (!upstream.is_target_found) upstream.holder_search.reset();
+        router_.expect_reply(*next_hop);
         return next_hop;
       } else if (should_wait_for_route(entry, terms)) {
         return std::nullopt;

@@ -44,6 +44,7 @@ class Forwarder final : public SegmentTransport {
                                });
     if (is_phone_) return;
     for (const auto& face : faces_) face->scheduler.start_updates();
+    node.router.set_successor_listener([this] { reroute_unanswered_requests(); });
     node.router.set_airtime_report_handler([this](Neighbor sender, ByteSpan bytes) {
       const auto report = decode_airtime_report(bytes);
       if (!report) return environment_.counters.increment("drop.malformed_airtime_report");
@@ -261,6 +262,17 @@ class Forwarder final : public SegmentTransport {
     streams_.clear_notices();
     for (const auto& [key, entry] : table_.get_entries()) {
       entry->upstream.retry_at = {};
+      table_.schedule_service(*entry);
+    }
+  }
+
+  void reroute_unanswered_requests() {
+    for (const auto& [key, entry] : table_.get_entries()) {
+      UpstreamRequest& upstream = entry->upstream;
+      if (!upstream.neighbor || upstream.unanswered_count == 0 || upstream.copy_layer_count > 0 ||
+          node_.router.is_successor(upstream.target, *upstream.neighbor))
+        continue;
+      upstream.retry_at = {};
       table_.schedule_service(*entry);
     }
   }

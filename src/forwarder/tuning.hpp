@@ -41,7 +41,6 @@ struct Tuning {
   double max_beacon_utilization = 0.9;
   /// Within `barrier_width` of the highest busy ratio that a radio reports, the price also grows
   /// with the inverse square of the distance, by at most `max_barrier_factor`.
-  double saturated_busy_ratio = 0.97;
   double barrier_width = 0.12;
   double max_barrier_factor = 25;
   /// Neighbours learn at once of a change in this face's airtime by more than this share.

@@ -73,6 +73,8 @@ struct ChannelState {
     return 1 / (ratio * ratio);
   }
   static constexpr double kMaxLocalContenderCount = 144;
+  /// The highest busy ratio that a radio reports, since every transmission follows an idle wait.
+  static constexpr double kMaxBusyRatio = 0.97;
 };
 
 }  // namespace ridgecast

@@ -28,6 +28,10 @@ void PauseController::record_neighbor_pause(Duration pause, double busy_ratio, T
   neighbor_end_ = std::max(neighbor_end_, now + pause - decrement);
 }
 
+void PauseController::record_busy_ratio(double busy_ratio, TimePoint now) {
+  if (busy_ratio > kLinkTuning.max_enhancement_busy_ratio) extend_pause(kCheckInterval / 2, now);
+}
+
 void PauseController::extend_pause(Duration pause, TimePoint now) {
   const TimePoint start = std::max(end_, now);
   if (now + pause <= start) return;

@@ -12,8 +12,8 @@ struct BaseWait {
   TimePoint deadline;  ///< In the past if a viewer behind the next pole is waiting.
 };
 
-/// Decides until when one face, and its neighbours, send nothing but base layers. The only trigger
-/// is a base layer that has waited too long, here or at a neighbour.
+/// Decides until when one face, and its neighbours, send nothing but base layers. Neighbours pause
+/// only for a base layer that has waited too long.
 class PauseController {
  public:
   /// Waits are reported this often, so a pause lasts at least this long.
@@ -30,6 +30,9 @@ class PauseController {
   /// Obeys the pause that a neighbour reports, and passes it on less the channel's idle share of
   /// kMaxPause. So it crosses a saturated area, where senders many hops away use up the idle slots.
   void record_neighbor_pause(Duration pause, double busy_ratio, TimePoint now);
+  /// Pauses this face alone, briefly, if `busy_ratio` leaves too few idle slots. Enhancement layers
+  /// would take them from a base layer whose backoff has grown, before any node finds it late.
+  void record_busy_ratio(double busy_ratio, TimePoint now);
   /// Obeys a pause that is not passed on.
   void extend_pause(Duration pause, TimePoint now);
 

@@ -19,7 +19,7 @@ BackboneRouter::BackboneRouter(Environment& environment, MessageLink& link, Trus
       link_(environment, link, neighbors_, neighbor_selector_, budget_, routes_.is_pole()),
       hellos_(environment, link, link_, neighbors_, budget_, identity.get_id(),
               [this](FaceId face) { return encode_hello(face); }),
-      monitor_(environment, link, trust, link_, neighbors_, hellos_),
+      monitor_(environment, link, trust, link_, neighbors_, hellos_, get_listeners()),
       load_(link, link_, get_listeners()),
       exchange_(environment, link_, neighbors_, routes_, budget_),
       requester_(environment, link_, routes_, exchange_),

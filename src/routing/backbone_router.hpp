@@ -42,6 +42,7 @@ class BackboneRouter final : public RouterBase {
   void mark_stream_watched(StreamId stream, NodeId origin) override {
     trees_.mark_watched(stream, origin);
   }
+  void expect_reply(Neighbor neighbor) override { monitor_.expect_reply(neighbor); }
   void report_silence(Neighbor neighbor) override { monitor_.report_silence(neighbor); }
   void report_reply(Neighbor neighbor) override { monitor_.report_reply(neighbor); }
   void on_retune(FaceId) override {}

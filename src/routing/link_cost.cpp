@@ -43,8 +43,12 @@ void LinkCostEstimator::record_channel(const ChannelState& channel, double peer_
   // Detours that cannot leave a saturated area, or that take its load along, keep it saturated.
   const bool can_detour = channel.compute_locality() == 1 &&
                           channel.compute_base_airtime() < kTuning.max_detour_base_airtime;
+  const double local_share =
+      ContenderEstimate{.count = channel.contenders.max_count}.compute_local_share();
+  saturated_busy_ratio_ = std::lerp(ChannelState::kMaxBusyRatio, kTuning.saturated_busy_ratio,
+                                    local_share * local_share);
   latest_busy_ratio_ = can_detour ? std::max(channel.busy_ratio, peer_busy_ratio) : 0;
-  if (!can_detour || !unsaturated_at_ || channel.recent_busy_ratio <= kTuning.saturated_busy_ratio)
+  if (!can_detour || !unsaturated_at_ || channel.recent_busy_ratio <= saturated_busy_ratio_)
     unsaturated_at_ = now;
   // A shorter saturation can be the burst of one segment.
   is_overloaded_ = now > *unsaturated_at_ + kTuning.hello_interval &&
@@ -60,7 +64,7 @@ void LinkCostEstimator::set_reported_load_factor(double factor) {
 void LinkCostEstimator::update_cost() {
   damper_.decay_score();
   busy_ratio_ = std::lerp(latest_busy_ratio_, busy_ratio_, kTuning.load_decay);
-  if (busy_ratio_ > kTuning.saturated_busy_ratio) record_outage();
+  if (busy_ratio_ > saturated_busy_ratio_) record_outage();
   if (is_overloaded_) damper_.record_outage(kTuning.suppress_score);
   const double nominal = to_transmission_count(kTuning.nominal_loss_ratio);
   const double measured = to_transmission_count(get_loss_ratio());

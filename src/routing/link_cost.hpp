@@ -74,6 +74,7 @@ class LinkCostEstimator {
   std::optional<double> reported_load_factor_;
   double busy_ratio_ = 0;
   double latest_busy_ratio_ = 0;
+  double saturated_busy_ratio_ = kTuning.saturated_busy_ratio;
   std::optional<TimePoint> unsaturated_at_;
   bool is_overloaded_ = false;
   double sample_weight_;

@@ -9,13 +9,14 @@ namespace ridgecast::routing {
 
 NeighborMonitor::NeighborMonitor(Environment& environment, MessageLink& link, TrustStore& trust,
                                  SecureLink& secure_link, NeighborTable& neighbors,
-                                 HelloSender& hellos)
+                                 HelloSender& hellos, const RouterListeners& listeners)
     : environment_(environment),
       link_(link),
       trust_(trust),
       secure_link_(secure_link),
       neighbors_(neighbors),
       hellos_(hellos),
+      listeners_(listeners),
       probe_timer_(environment.scheduler, [this] { check_adjacencies(); }),
       maintenance_timer_(environment.scheduler, [this] {
         remove_invalid_adjacencies();
@@ -36,11 +37,23 @@ NeighborMonitor::NeighborMonitor(Environment& environment, MessageLink& link, Tr
     link_.set_link_lossy(adjacency.neighbor,
                          event != AdjacencyEvent::removed && is_lossy(adjacency));
   });
+  secure_link.set_handler(RecordType::silence_notice,
+                          [this](Adjacency&, ByteReader& value) { on_silence_notice(value); });
   secure_link.set_handler(RecordType::probe_reply, [this](Adjacency& sender, ByteReader&) {
     report_reply(sender.neighbor);
   });
   probe_timer_.start_after(kTuning.round_trip_timeout);
   maintenance_timer_.start_after(kTuning.maintenance_interval);
+}
+
+void NeighborMonitor::expect_reply(Neighbor neighbor) {
+  Adjacency* adjacency = neighbors_.find_adjacency(neighbor);
+  if (!adjacency || needs_probe(*adjacency)) return;
+  // The request stands for the first probe.
+  adjacency->is_reply_expected = true;
+  adjacency->unanswered_probe_count = 1;
+  adjacency->probed_at = environment_.now();
+  probe_timer_.start_no_later_than(adjacency->probed_at + compute_probe_timeout(*adjacency));
 }
 
 void NeighborMonitor::report_silence(Neighbor neighbor) {
@@ -53,12 +66,37 @@ void NeighborMonitor::report_silence(Neighbor neighbor) {
     neighbors_.set_liveness(other, Liveness::suspect);
   }
   probe_timer_.start_after(0ms);
+  announce_suspicion(adjacency->get_id());
 }
 
 void NeighborMonitor::report_reply(Neighbor neighbor) {
   if (Adjacency* adjacency = neighbors_.find_adjacency(neighbor)) {
-    adjacency->last_heard_at = environment_.now();
+    adjacency->record_reception(environment_.now());
     neighbors_.set_liveness(*adjacency, Liveness::up);
+  }
+}
+
+void NeighborMonitor::start_probes(Adjacency& adjacency, unsigned unanswered_count) {
+  if (environment_.now() < adjacency.last_heard_at + kTuning.hello_interval) return;
+  adjacency.is_reply_expected = true;
+  adjacency.unanswered_probe_count = std::max(adjacency.unanswered_probe_count, unanswered_count);
+  probe_timer_.start_after(0ms);
+}
+
+void NeighborMonitor::announce_suspicion(NodeId id) {
+  Bytes value;
+  ByteWriter(value).write_integer(id);
+  // Each neighbour that comes to suspect the node repeats the notice.
+  notices_.enqueue_record(encode_record(RecordType::silence_notice, value), 1,
+                          ControlClass::urgent);
+  for (auto& [neighbor, adjacency] : neighbors_.get_adjacencies()) start_probes(adjacency, 0);
+  listeners_.successor_listener();
+}
+
+void NeighborMonitor::on_silence_notice(ByteReader& value) {
+  const auto id = value.read_integer<NodeId>();
+  for (auto& [neighbor, adjacency] : neighbors_.get_adjacencies()) {
+    if (adjacency.get_id() == id) start_probes(adjacency, 1);
   }
 }
 
@@ -71,6 +109,7 @@ bool NeighborMonitor::needs_probe(const Adjacency& adjacency) const {
   const Duration silence = environment_.now() - adjacency.last_heard_at;
   // A message from a neighbour that is down proves only one direction of the link.
   if (adjacency.liveness == Liveness::down) return silence <= kTuning.round_trip_timeout;
+  if (adjacency.is_reply_expected) return true;
   const Duration interval = get_hello_interval(adjacency);
   return silence > interval * kTuning.missed_hello_limit &&
          to_seconds(silence) > to_seconds(interval) * compute_missed_hello_limit(adjacency);
@@ -131,11 +170,19 @@ void NeighborMonitor::probe_adjacency(Adjacency& adjacency) {
     environment_.counters.increment("routing.neighbors_lost");
     return neighbors_.set_liveness(adjacency, Liveness::down);
   }
+  if (adjacency.liveness == Liveness::up &&
+      adjacency.unanswered_probe_count >= kTuning.suspect_probe_count) {
+    environment_.counters.increment("routing.suspicions");
+    // A fade can last this long, so it is no outage, and the probes go on counting.
+    adjacency.liveness = Liveness::suspect;
+    announce_suspicion(adjacency.get_id());
+  }
   // Hellos are missed on all links at once, so the first probe for that costs as much as a flood.
   // Publishers are few, and a dead one attracts requests until its last neighbour has probed it.
   const bool is_urgent =
       adjacency.liveness == Liveness::suspect ||
-      (adjacency.is_reachable() && (adjacency.unanswered_probe_count > 0 || !adjacency.is_pole()));
+      (adjacency.is_reachable() && (adjacency.unanswered_probe_count > 0 || !adjacency.is_pole() ||
+                                    adjacency.is_reply_expected));
   if (!secure_link_.send_records(adjacency.neighbor, encode_record(RecordType::probe, {}),
                                  is_urgent ? ControlClass::urgent : ControlClass::flood))
     return;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <utility>
 
 #include "routing/link_cost.hpp"
 #include "routing/router.hpp"
@@ -10,7 +11,7 @@ namespace ridgecast::routing {
 
 enum class Liveness : std::uint8_t {
   up,
-  suspect,  ///< Reported silent and being probed. Used only where there is no alternate.
+  suspect,  ///< Silent and being probed. Used only where there is no alternate.
   down,     ///< Carries no routes. The session is kept for a while, in case it returns.
 };
 
@@ -24,6 +25,8 @@ struct Adjacency {
   LinkCostEstimator estimator;
   TimePoint last_heard_at;
   Liveness liveness = Liveness::up;
+  /// The neighbour is probed until it is heard again.
+  bool is_reply_expected = false;
   unsigned unanswered_probe_count = 0;
   TimePoint probed_at = TimePoint::min();
   /// From the neighbour's latest HelloHeader.
@@ -31,6 +34,11 @@ struct Adjacency {
   double idle_ratio = 1;
   double transmit_ratio = 0;
 
+  void record_reception(TimePoint now) {
+    last_heard_at = now;
+    if (std::exchange(is_reply_expected, false) && liveness == Liveness::up)
+      unanswered_probe_count = 0;
+  }
   NodeId get_id() const { return session.peer.id; }
   bool is_pole() const { return certificate->role == KeyRole::pole; }
   bool is_reachable() const { return liveness != Liveness::down; }

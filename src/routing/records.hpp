@@ -22,6 +22,7 @@ enum class RecordType : std::uint8_t {
   load_factor = 12,
   hello_header = 13,
   route_digest = 14,
+  silence_notice = 15,
   cell_report = 20,
 };
 

@@ -71,6 +71,8 @@ class LivenessObserver {
  public:
   virtual ~LivenessObserver() = default;
 
+  /// Reports a request that `neighbor` must answer at once. If it does not, it is probed.
+  virtual void expect_reply(Neighbor /*neighbor*/) {}
   /// Reports that repeated requests to `neighbor` got no reply. It is avoided until it answers
   /// a probe or solicitation. Repeated reports raise the cost of its link.
   virtual void report_silence(Neighbor neighbor) = 0;
@@ -106,6 +108,8 @@ class NextHopPolicy {
                                                   std::span<const Neighbor> excluded) = 0;
   /// Returns true if `neighbor` is one of the next hops that select_next_hop() chooses among.
   virtual bool is_successor(NodeId destination, Neighbor neighbor) const = 0;
+  /// `listener` runs when a neighbour becomes suspect, or the route to a publisher changes.
+  virtual void set_successor_listener(std::function<void()> listener) = 0;
   /// Records that this node receives or originates `stream`. The record lasts a few seconds.
   virtual void mark_stream_carried(StreamId stream, NodeId origin) = 0;
   /// Records that phones or local clients watch `stream` here, so that this node stays in the tree

@@ -7,6 +7,7 @@ namespace ridgecast::routing {
 /// The callbacks that a Router's users have registered.
 struct RouterListeners {
   std::vector<std::function<void(const NeighborInfo&)>> neighbor_listeners;
+  std::function<void()> successor_listener = [] {};
   MessageLink::Handler airtime_report_handler = [](Neighbor, ByteSpan) {};
   std::function<Bytes()> create_cell_report = [] { return Bytes(); };
   std::function<void(ByteSpan)> cell_report_handler = [](ByteSpan) {};
@@ -21,6 +22,9 @@ class RouterBase : public Router {
  public:
   void add_neighbor_listener(std::function<void(const NeighborInfo&)> listener) final {
     listeners_.neighbor_listeners.push_back(std::move(listener));
+  }
+  void set_successor_listener(std::function<void()> listener) final {
+    listeners_.successor_listener = std::move(listener);
   }
   void set_airtime_report_handler(MessageLink::Handler handler) final {
     listeners_.airtime_report_handler = std::move(handler);

@@ -141,7 +141,7 @@ void SecureLink::on_message(Neighbor sender, ByteSpan message) {
                             ? accept_broadcast(*adjacency, counter)
                             : adjacency->session.received_unicasts.accept_counter(counter);
   if (!is_fresh) return environment_.counters.increment("drop.routing_duplicate");
-  adjacency->last_heard_at = environment_.now();
+  adjacency->record_reception(environment_.now());
   dispatch_records(*adjacency, records);
 }
 

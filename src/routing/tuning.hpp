@@ -70,6 +70,8 @@ struct Tuning {
   double min_idle_ratio = 0.3;
   /// The transmissions of a probe or an acknowledged message. Together they outlast any fade.
   unsigned max_transmission_count = 7;
+  /// Requests leave a neighbour after this many probes. With fewer, they would move in every jam.
+  unsigned suspect_probe_count = 3;
   /// Certificate checks; they bound the CPU time that forged handshakes take.
   TokenBucket handshake_verification_limit{5ms, 512};
 
@@ -98,7 +100,8 @@ struct Tuning {
   /// `max_loss_exponent`.
   Duration slow_frame_airtime = 500us;
   double max_loss_exponent = 3;
-  /// Each second above this busy ratio counts as an outage.
+  /// Each second above this busy ratio counts as an outage. Many contenders reach it with base
+  /// layers alone, which detours would add to, so with their number it approaches the highest.
   double saturated_busy_ratio = 0.9;
   /// Saturation does not count where the base layers of a node and its neighbours take this share.
   double max_detour_base_airtime = 0.3;

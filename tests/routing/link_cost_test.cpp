@@ -104,6 +104,17 @@ TEST_F(LinkCostTest, ChannelThatBaseLayersSaturateIsNotPenalized) {
   EXPECT_EQ(estimator.get_cost(), nominal_cost);
 }
 
+TEST_F(LinkCostTest, ChannelWithManyContendersIsPenalizedOnlyWithoutIdleTime) {
+  ChannelState channel{
+      .recent_busy_ratio = 0.95, .pause_ratio = 0.5, .contenders = {.max_count = 72}};
+  estimator.record_channel(channel, 0, TimePoint(1s));
+  estimator.record_channel(channel, 0, TimePoint(2s));
+  EXPECT_EQ(estimator.get_cost(), nominal_cost);
+  channel.recent_busy_ratio = 0.97;
+  estimator.record_channel(channel, 0, TimePoint(3s));
+  EXPECT_GT(estimator.get_cost(), 7 * nominal_cost);
+}
+
 TEST_F(LinkCostTest, BurstsOfSegmentsAreNotPenalized) {
   for (int tick = 0; tick < 80; ++tick) {
     estimator.record_channel({.recent_busy_ratio = tick % 8 < 2 ? 0.95 : 0.6, .pause_ratio = 0.1},

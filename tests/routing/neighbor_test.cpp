@@ -158,6 +158,37 @@ TEST_F(NeighborTest, FalseSilenceReportKeepsNeighbor) {
   EXPECT_EQ(count_neighbors(), 1);
 }
 
+TEST_F(NeighborTest, AnsweredRequestCausesNoProbe) {
+  pole.get_router().expect_reply(peer.to_neighbor());
+  pole.get_router().report_reply(peer.to_neighbor());
+  mesh.run_for(2s);
+  EXPECT_EQ(pole.get_counter("routing.probes"), 0);
+}
+
+TEST_F(NeighborTest, OneUnansweredRequestRevealsAllDeadPolesToAllTheirNeighbors) {
+  RouterNode& other_peer = mesh.add_pole({50, 10});
+  RouterNode& near_pole = mesh.add_pole({50, 60});
+  RouterNode& far_pole = mesh.add_pole({110, 20});
+  mesh.run_for(5s);
+  peer.kill_router();
+  other_peer.kill_router();
+  mesh.run_for(500ms);
+  pole.get_router().expect_reply(peer.to_neighbor());
+  // Missed hellos would start the first probe only after this time.
+  mesh.run_for(900ms);
+  for (const RouterNode* node : {&pole, &near_pole, &far_pole})
+    EXPECT_EQ(node->get_counter("routing.suspicions"), 2);
+}
+
+TEST_F(NeighborTest, SuspicionNotifiesTheSuccessorListener) {
+  int call_count = 0;
+  pole.get_router().set_successor_listener([&] { ++call_count; });
+  peer.kill_router();
+  pole.get_router().expect_reply(peer.to_neighbor());
+  mesh.run_for(400ms);
+  EXPECT_EQ(call_count, 1);
+}
+
 TEST_F(NeighborTest, OneWayLinkStaysDownUntilItHeals) {
   bool is_broken = true;
   mesh.filter_message = [&](SentMessage& message) {
