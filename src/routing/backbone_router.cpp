@@ -31,6 +31,9 @@ BackboneRouter::BackboneRouter(Environment& environment, MessageLink& link, Trus
   neighbors_.add_observer([this](AdjacencyEvent event, const Adjacency& adjacency) {
     if (event == AdjacencyEvent::reachable) get_listeners().notify_neighbor(adjacency.get_info());
   });
+  routes_.add_change_listener([this](const Route& route) {
+    if (!route.is_pole) get_listeners().successor_listener();
+  });
   start_beacons(environment, link, identity);
 }
 

@@ -53,6 +53,19 @@ TEST_F(UnicastQueueTest, PauseHoldsEverythingButBaseLayersForPlayback) {
   EXPECT_EQ(symbols.size(), 2 * layout->get_packet_count(0) + layout->get_packet_count(1));
 }
 
+TEST_F(UnicastQueueTest, EnhancementLayersWaitForIdleTimeBetweenPoles) {
+  for (int tick = 0; tick < 20; ++tick) {
+    if (tick == 15) add_delivery(queue, 1, create_request(0, 2));
+    radio.statistics.sampled_at = scheduler.now();
+    radio.statistics.busy_time = tick * 96ms;
+    face.get_channel();
+    run_for(100ms);
+  }
+  EXPECT_EQ(symbols.size(), layout->get_packet_count(0));
+  run_for(400ms);
+  EXPECT_EQ(count_symbols(1), layout->get_packet_count(1));
+}
+
 TEST_F(UnicastQueueTest, ShedsADeliveryThatAwaitsOnlyEnhancementLayers) {
   const Segment segment = create_segment(1);
   store.insert_layer(store.insert_manifest(*stream, segment.manifest), 0, segment.layers[0]);
