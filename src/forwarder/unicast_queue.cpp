@@ -195,7 +195,7 @@ std::optional<UnicastQueue::Batch> UnicastQueue::plan_batch(UnicastDelivery& del
   TimePoint start = std::max(delivery.not_before, next_batch_at_);
   if (layer > 0 && is_playback && face_.get_properties().is_backbone_radio() &&
       !face_.get_properties().is_access)
-    face_.get_pause().record_busy_ratio(face_.get_channel().recent_busy_ratio, now);
+    face_.get_pause().record_channel(face_.get_channel(), now);
   if (layer > 0 || !is_playback) start = std::max(start, face_.get_pause().get_end());
   if (layer > 0 && !is_playback) start = std::max(start, get_next_transfer_time());
   if (const PendingEntry& entry = delivery.get_entry();

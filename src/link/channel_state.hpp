@@ -35,6 +35,11 @@ struct ContenderEstimate {
 
   /// Returns the share of the contenders that are near this node: 1 up to kOrdinaryCount.
   double compute_local_share() const { return kOrdinaryCount / std::max(count, kOrdinaryCount); }
+  /// Returns 1 if there can be no more than kOrdinaryCount, and falls with the square beyond it.
+  double compute_sparsity() const {
+    const double ratio = kOrdinaryCount / std::max(max_count, kOrdinaryCount);
+    return ratio * ratio;
+  }
 
   /// The contenders on a site whose obstacles end interference soon after a link's range.
   static constexpr double kOrdinaryCount = 24;

@@ -1,5 +1,7 @@
 #include "link/pause_controller.hpp"
 
+#include <cmath>
+
 #include "link/tuning.hpp"
 
 namespace ridgecast {
@@ -28,8 +30,10 @@ void PauseController::record_neighbor_pause(Duration pause, double busy_ratio, T
   neighbor_end_ = std::max(neighbor_end_, now + pause - decrement);
 }
 
-void PauseController::record_busy_ratio(double busy_ratio, TimePoint now) {
-  if (busy_ratio > kLinkTuning.max_enhancement_busy_ratio) extend_pause(kCheckInterval / 2, now);
+void PauseController::record_channel(const ChannelState& channel, TimePoint now) {
+  const double max_busy_ratio =
+      std::lerp(kLinkTuning.max_enhancement_busy_ratio, 1.0, channel.contenders.compute_sparsity());
+  if (channel.recent_busy_ratio > max_busy_ratio) extend_pause(kCheckInterval / 2, now);
 }
 
 void PauseController::extend_pause(Duration pause, TimePoint now) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/time.hpp"
+#include "link/channel_state.hpp"
 
 namespace ridgecast {
 
@@ -30,9 +31,9 @@ class PauseController {
   /// Obeys the pause that a neighbour reports, and passes it on less the channel's idle share of
   /// kMaxPause. So it crosses a saturated area, where senders many hops away use up the idle slots.
   void record_neighbor_pause(Duration pause, double busy_ratio, TimePoint now);
-  /// Pauses this face alone, briefly, if `busy_ratio` leaves too few idle slots. Enhancement layers
+  /// Pauses this face alone, briefly, if `channel` has too few idle slots. Enhancement layers
   /// would take them from a base layer whose backoff has grown, before any node finds it late.
-  void record_busy_ratio(double busy_ratio, TimePoint now);
+  void record_channel(const ChannelState& channel, TimePoint now);
   /// Obeys a pause that is not passed on.
   void extend_pause(Duration pause, TimePoint now);
 

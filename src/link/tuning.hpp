@@ -91,8 +91,9 @@ struct LinkTuning {
   /// The bounds of the time that a base layer counts as having left.
   Duration min_slack = 400ms;
   Duration max_slack = 3s;
-  /// Between poles, enhancement layers wait while the recent busy ratio is higher.
-  double max_enhancement_busy_ratio = 0.85;
+  /// Between poles, enhancement layers wait while the recent busy ratio is higher. The limit rises
+  /// towards 1 with fewer contenders, whose own backoffs leave idle slots.
+  double max_enhancement_busy_ratio = 0.82;
 };
 
 inline constexpr LinkTuning kLinkTuning;

@@ -43,10 +43,8 @@ void LinkCostEstimator::record_channel(const ChannelState& channel, double peer_
   // Detours that cannot leave a saturated area, or that take its load along, keep it saturated.
   const bool can_detour = channel.compute_locality() == 1 &&
                           channel.compute_base_airtime() < kTuning.max_detour_base_airtime;
-  const double local_share =
-      ContenderEstimate{.count = channel.contenders.max_count}.compute_local_share();
   saturated_busy_ratio_ = std::lerp(ChannelState::kMaxBusyRatio, kTuning.saturated_busy_ratio,
-                                    local_share * local_share);
+                                    channel.contenders.compute_sparsity());
   latest_busy_ratio_ = can_detour ? std::max(channel.busy_ratio, peer_busy_ratio) : 0;
   if (!can_detour || !unsaturated_at_ || channel.recent_busy_ratio <= saturated_busy_ratio_)
     unsaturated_at_ = now;

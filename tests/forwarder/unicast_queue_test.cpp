@@ -54,6 +54,7 @@ TEST_F(UnicastQueueTest, PauseHoldsEverythingButBaseLayersForPlayback) {
 }
 
 TEST_F(UnicastQueueTest, EnhancementLayersWaitForIdleTimeBetweenPoles) {
+  link.set_contenders(0, {.max_count = 100});
   for (int tick = 0; tick < 20; ++tick) {
     if (tick == 15) add_delivery(queue, 1, create_request(0, 2));
     radio.statistics.sampled_at = scheduler.now();
