@@ -1,4 +1,3 @@
-#include "base/knob.hpp"
 #include "cell/cell.hpp"
 
 #include <utility>
@@ -53,7 +52,7 @@ Admission Cell::admit_browser(const Client& client, double byte_rate, bool is_pl
     const double reserve = is_yielding || is_drained ? kTuning.load_margin : 0;
     // A lone viewer can harm nobody.
     if (compute_load(other_rate) > 1e-9 &&
-        !is_admissible(standing, compute_load(total_rate) + reserve - KNOB(OVER,0), is_late())) {
+        !is_admissible(standing, compute_load(total_rate) + reserve, is_late())) {
       if (standing != Standing::refused && viewer->station &&
           try_turn_away(*viewer->station, standing != Standing::starting, 0))
         return Admission::moved;
@@ -156,11 +155,10 @@ Move Cell::choose_move(const Viewer& viewer, LinkAddress station) {
 }
 
 void Cell::record_transfer(const Client& client, Duration elapsed, TransferState state) {
-  const bool is_slow = elapsed > from_seconds(KNOB(SLOW,1.5)) &&
+  const bool is_slow = elapsed > kTuning.slow_transfer_time &&
                        to_seconds(elapsed) > kTuning.slow_transfer_factor * mean_transfer_seconds_;
   if (state == TransferState::complete) {
     mean_transfer_seconds_ = std::lerp(mean_transfer_seconds_, to_seconds(elapsed), 0.05);
-    face_.get_estimator().record_timely_transfer();
     if (environment_.now() >= serving_until_) resumed_at_ = environment_.now();
     serving_until_ = environment_.now() + kTuning.viewer_timeout;
   }
@@ -168,7 +166,6 @@ void Cell::record_transfer(const Client& client, Duration elapsed, TransferState
   if (!is_slow || viewer == nullptr || !viewer->station || !balancer_.has_neighbors() ||
       !stations_.try_record_disassociation(*viewer->station, environment_.now()))
     return;
-  DBG(environment_.now(), "SLOW %p v%llu state%d cochannel%d load%.2f", (void*)this, (unsigned long long)client.id, (int)state, balancer_.has_neighbor_on_channel(face_.get_properties().channel_id), get_load().current); //DBG
   if (state != TransferState::unanswered) {
     const TimePoint now = environment_.now();
     face_.get_estimator().record_starved_station(face_.get_pause().get_elapsed_time(now) >=

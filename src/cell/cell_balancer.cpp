@@ -1,4 +1,3 @@
-#include "base/knob.hpp"
 #include "cell/cell_balancer.hpp"
 
 #include <cmath>
@@ -68,7 +67,7 @@ Move CellBalancer::choose_move(CellLoad load, MoveSubject phone, Random& random,
   const bool is_playing = phone.is_playing;
   const double own_load = select_load(load, is_playing);
   const double min_load = is_playing ? kTuning.playing_steering_load : kTuning.steering_load;
-  if (own_load <= min_load || KNOB(NOSTEER,0)) return {};
+  if (own_load <= min_load) return {};
 
   struct Candidate {
     double rank;
@@ -122,7 +121,7 @@ double CellBalancer::compute_excess(CellLoad load, MoveSubject phone, double min
     weighted_current_load += neighbor.overlap * neighbor.load.current;
     weighted_load += neighbor.overlap * select_load(neighbor.load, is_playing);
   }
-  if (overlap_sum == 0 || KNOB(NOSTEER,0)) return 0;
+  if (overlap_sum == 0) return 0;
   if (min_load > 0 && weighted_current_load / overlap_sum > kTuning.start_load) return 0;
   return select_load(load, is_playing) -
          std::max(weighted_load / overlap_sum + kTuning.load_margin, min_load);

@@ -1,4 +1,3 @@
-#include "base/knob.hpp"
 #include "player/player_policy.hpp"
 
 namespace ridgecast::player {
@@ -94,8 +93,6 @@ void PlayerPolicy::on_message(Milliseconds now) {
 void PlayerPolicy::on_segment(Milliseconds now, int number, bool is_jump, Milliseconds start_time) {
   if (state_ == ViewerState::idle) return;
   is_refused_ = false;
-  is_paced_ = state_ != ViewerState::starting && now > segment_at_ + kMinSilence / 2;
-  segment_at_ = now;
   if (is_jump && next_segment_ != kDefaultSegment && number > next_segment_)
     meter_.record_skip((number - next_segment_) * kSegmentTime);
   next_segment_ = number + 1;
@@ -207,16 +204,16 @@ bool PlayerPolicy::is_waiting_for_video() const {
 Milliseconds PlayerPolicy::get_ping_time() const {
   if (!is_waiting_for_video()) return get_max(heard_at_, sent_at_) + kIdlePingPeriod;
   if (state_ == ViewerState::starting && start_at_ == kNever)
-    return heard_at_ + clamp((heard_at_ - changed_at_) / 2, KNOB(SS,600), kMaxSilence);
+    return heard_at_ + clamp((heard_at_ - changed_at_) / 2, kStartSilence, kMaxSilence);
   const Milliseconds last_chance =
-      get_max(buffer_end_ - kReconnectionTime / 2, heard_at_ + (KNOB(LC,0)==1 || (KNOB(LC,0)==2 && is_paced_) ? kMinSilence : kMinSilence / 2));
+      get_max(buffer_end_ - kReconnectionTime / 2, heard_at_ + kMinSilence / 2);
   return get_min(last_chance, clamp(buffer_end_ - kReconnectionTime, heard_at_ + kMinSilence,
                                     heard_at_ + kMaxSilence));
 }
 
 Milliseconds PlayerPolicy::get_reply_timeout(Milliseconds now) const {
   if (!is_waiting_for_video()) return kMaxReplyTimeout;
-  return clamp((buffer_end_ - get_min(unanswered_since_, now)) / 4, KNOB(RT,400),
+  return clamp((buffer_end_ - get_min(unanswered_since_, now)) / 4, kMinReplyTimeout,
                kMaxReplyTimeout);
 }
 

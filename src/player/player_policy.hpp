@@ -117,8 +117,6 @@ class PlayerPolicy {
   Milliseconds start_at_ = kNever;
   bool is_refused_ = false;
   bool has_ended_ = false;
-  Milliseconds segment_at_ = 0;
-  bool is_paced_ = false;
   SessionMeter meter_;
 
   ViewerState reported_state_ = ViewerState::idle;

@@ -29,7 +29,6 @@ struct PlayerRequest {
   /// The live segment exceeds the delay limit. The player may skip the next ones, so they are not
   /// prefetched.
   bool is_overdue = false;
-  bool is_pipelined = false;
 };
 
 struct PlayerResponse {

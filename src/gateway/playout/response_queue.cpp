@@ -1,4 +1,3 @@
-#include "base/knob.hpp"
 #include "gateway/playout/response_queue.hpp"
 
 #include <cmath>
@@ -56,7 +55,8 @@ bool ResponseQueue::is_backlogged() const {
   return segment_wait_start_ && scheduler_.now() > *segment_wait_start_ + kSegmentDuration;
 }
 
-Duration ResponseQueue::compute_slack(double byte_rate) const {
+Duration ResponseQueue::compute_slack() {
+  const double byte_rate = get_byte_capacity();
   Duration slack = Duration::max();
   TimePoint end = scheduler_.now();
   for (const Entry& entry : waiting_) {
@@ -75,22 +75,8 @@ Duration ResponseQueue::compute_backlog_time() {
   return from_seconds(static_cast<double>(byte_count) / get_byte_capacity());
 }
 
-double ResponseQueue::compute_spare_bytes(TimePoint deadline) {
-  const ChannelState& channel = estimator_.get_state(link_, scheduler_.now());
-  const double byte_rate =
-      kVideoBytesPerFrame / std::max(channel.tcp_frame_seconds, channel.recent_tcp_frame_seconds);
-  double byte_count = byte_rate * to_seconds(std::min(compute_slack(byte_rate) - kTuning.reserved_slack, deadline - scheduler_.now()));
-  for (const Entry& entry : in_flight_)
-    if (is_progressing(entry)) byte_count -= static_cast<double>(entry.outstanding_bytes);
-  return byte_count;
-}
-
-bool ResponseQueue::is_progressing(const Entry& entry) const {
-  return scheduler_.now() < entry.progressed_at + 3 * get_window_time();
-}
-
 Duration ResponseQueue::get_window_time() const {
-  return std::max(from_seconds(KNOB(WT,0.13)), estimator_.get_beacon_period() * 5 / 4);
+  return std::max(kTuning.window_time, estimator_.get_beacon_period() * 5 / 4);
 }
 
 double ResponseQueue::compute_window_share(Duration remaining_time) {
@@ -118,19 +104,17 @@ void ResponseQueue::start_responses() {
       kVideoBytesPerFrame * to_seconds(window_time) / compute_tcp_seconds(link_);
   double video_share = 0;
   double best_effort_share = 0;
-  double bg_share = 0;
   double counted_bytes = 0;
-  unsigned response_count = 0;
   const auto count_response = [&](const Entry& entry) {
     const bool is_video = entry.category == AccessCategory::video;
-    if (!is_progressing(entry) || now >= entry.started_at + kTuning.max_window_stay) {
+    if (now >= entry.progressed_at + 3 * window_time ||
+        now >= entry.started_at + kTuning.max_window_stay) {
       // Best effort starves where many phones contend, and further responses would only wake more.
-      if (!is_video) (entry.category == AccessCategory::background ? bg_share : best_effort_share) += kMinResponseShare;
+      if (!is_video) best_effort_share += kMinResponseShare;
       return;
     }
-    ++response_count;
     counted_bytes += static_cast<double>(entry.outstanding_bytes);
-    (is_video ? video_share : entry.category == AccessCategory::background ? bg_share : best_effort_share) +=
+    (is_video ? video_share : best_effort_share) +=
         std::clamp(static_cast<double>(entry.outstanding_bytes) / window_bytes, kMinResponseShare,
                    kMaxResponseShare);
   };
@@ -144,28 +128,25 @@ void ResponseQueue::start_responses() {
     Entry& entry = choose_response();
     const double max_share = compute_window_share(entry.response.deadline - now);
     const bool is_best_effort =
-        best_effort_share < KNOB(BE,0.25) * std::min(video_share, max_share);
-    const bool is_bg = !is_best_effort && bg_share < KNOB(BG,0) * std::min(video_share, max_share);
-    if (!is_bg && !is_best_effort && video_share >= max_share) break;
+        best_effort_share < kTuning.best_effort_ratio * std::min(video_share, max_share);
+    if (!is_best_effort && video_share >= max_share) break;
     entry.SetHook::unlink();
     in_flight_.push_back(entry);
-    entry.category = is_best_effort ? AccessCategory::best_effort : is_bg ? AccessCategory::background : AccessCategory::video;
-    entry.response.write_response(KNOB(SHIFT,0) ? AccessCategory(int(entry.category)+1) : entry.category);
+    entry.category = is_best_effort ? AccessCategory::best_effort : AccessCategory::video;
+    entry.response.write_response(entry.category);
     entry.outstanding_bytes = entry.response.get_outstanding_bytes();
-    if (entry.response.is_first_segment) start_airtime_ += from_seconds(KNOB(SA,0)/1e3);
     entry.started_at = entry.progressed_at = now;
     if (entry.outstanding_bytes > 0) count_response(entry);
   }
   const bool has_segment = std::ranges::any_of(waiting_, &Entry::is_segment);
   segment_wait_start_ =
       has_segment ? std::optional(segment_wait_start_.value_or(now)) : std::nullopt;
-  // A window of short messages does not saturate the radio. Fewer bytes saturate a slow link, even
-  // with no response waiting, unless they belong to so few clients that those could be the limit.
+  // A window of short messages does not saturate the radio. Fewer bytes saturate a slow link.
   const double full_bytes = std::min(window_bytes, get_byte_capacity() * to_seconds(window_time));
-  const bool is_full = (!waiting_.empty() || response_count * kMaxResponseShare >= 1) && counted_bytes >= full_bytes * 3 / 4;
+  const bool is_full = !waiting_.empty() && counted_bytes >= full_bytes * 3 / 4;
   backlog_start_ = is_full ? std::optional(backlog_start_.value_or(now)) : std::nullopt;
   if (!waiting_.empty()) {
-    timer_.start_after(from_seconds(KNOB(POLL,0.02)));
+    timer_.start_after(kTuning.socket_poll_period);
   } else if (!in_flight_.empty()) {
     timer_.start_after(window_time);
   }
@@ -185,11 +166,9 @@ void ResponseQueue::report_delivery() {
   const TimePoint start = std::exchange(reported_at_, now);
   // The first window of a burst waits for a beacon, which says nothing about the radio's capacity.
   const bool is_saturated = backlog_start_ && start >= *backlog_start_ + get_window_time();
-  const Duration start_airtime = std::min(start_airtime_, (now - start) / 2);
-  start_airtime_ -= start_airtime;
   estimator_.record_tcp_delivery(
       static_cast<double>(std::exchange(newly_acknowledged_bytes_, 0)) / kVideoBytesPerFrame,
-      is_saturated ? std::optional(now - start - start_airtime) : std::nullopt);
+      is_saturated ? std::optional(now - start) : std::nullopt);
 }
 
 }  // namespace ridgecast::gateway

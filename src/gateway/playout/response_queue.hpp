@@ -21,7 +21,6 @@ struct QueuedResponse {
   /// The size of a response that competes with segments without being admitted, such as the page
   /// itself; 0 for a segment, and for a thumbnail, which yields to segments.
   std::size_t file_bytes = 0;
-  bool is_first_segment = false;
 };
 
 /// Passes responses to the kernel a window at a time, and measures how fast they are acknowledged.
@@ -36,12 +35,9 @@ class ResponseQueue {
   [[nodiscard]] OperationHandle add_response(QueuedResponse response);
   /// Returns how much later the waiting responses could start, and still all end by their deadlines
   /// with their `min_bytes`. It is negative if one will be late.
-  Duration compute_slack() { return compute_slack(get_byte_capacity()); }
+  Duration compute_slack();
   /// Returns how long the radio needs for the `min_bytes` of all waiting responses.
   Duration compute_backlog_time();
-  /// Returns the size of the largest response that ends by `deadline` after the bytes in flight, and
-  /// leaves the waiting responses `reserved_slack`. The result can be negative.
-  double compute_spare_bytes(TimePoint deadline);
   /// Returns the radio's TCP goodput in bytes a second.
   double get_byte_capacity();
   /// Returns the `file_bytes` a second that have recently been added. The rate at which they are
@@ -70,9 +66,7 @@ class ResponseQueue {
     TimePoint progressed_at;
   };
 
-  Duration compute_slack(double byte_rate) const;
   Duration get_window_time() const;
-  bool is_progressing(const Entry& entry) const;
   /// Returns the part of the window that a response with `remaining_time` to its deadline may use.
   double compute_window_share(Duration remaining_time);
   /// Returns the response with the earliest deadline, unless that is a file and a segment is late.
@@ -90,7 +84,6 @@ class ResponseQueue {
   /// Since when the window has been full.
   std::optional<TimePoint> backlog_start_;
   TimePoint reported_at_;
-  Duration start_airtime_{};
   std::size_t newly_acknowledged_bytes_ = 0;
   /// The value of get_file_byte_rate() at `file_added_at_`.
   double file_byte_rate_ = 0;

@@ -1,4 +1,3 @@
-#include "base/knob.hpp"
 #include "gateway/playout/segment_pusher.hpp"
 
 #include <numeric>
@@ -63,11 +62,6 @@ std::uint32_t SegmentPusher::get_video_kbps() const {
 void SegmentPusher::advance() {
   if (is_finished_) return;
   timer_.start_after(kTuning.retry_period);
-  if (KNOB(PAIR,0) && transfer_ && !std::exchange(transfer_->is_pair, true) && client_ && subscription_.received_layer_count == 1 && is_successor_cached() && get_buffered_time() <= kTuning.max_buffered_time && estimate_queue_time() > 500ms && context_.players.get_response_queue()->compute_slack() > from_seconds(KNOB(PS,0))) {
-    is_request_answered_ = false;
-    request_.reset();
-    return request_segment();
-  }
   if (transfer_ && !poll_acknowledgement()) return;
   if (is_request_answered_) request_.reset();
   is_request_answered_ = false;
@@ -211,7 +205,7 @@ void SegmentPusher::request_segment() {
       .is_playing = has_sent_segment_ || state_ != ViewerState::starting,
       .received_layer_count = subscription_.received_layer_count,
       .is_sound_only = is_sound_only,
-      .is_overdue = is_request_overdue_, .is_pipelined = transfer_.has_value()};
+      .is_overdue = is_request_overdue_};
   if (!requested_at_) requested_at_ = now();
   request_ = context_.players.serve_request(
       request, {client_,
@@ -264,7 +258,7 @@ void SegmentPusher::on_response(const PlayerResponse& response, bool is_sound_on
   });
   if (!header) return report_error(header.error().code);
   record_sent_segment(*header);
-  transfer_ = {now(), now(), header->size, link_.get_outstanding_bytes(), false, transfer_.has_value()};
+  transfer_ = {now(), now(), header->size, link_.get_outstanding_bytes()};
 }
 
 void SegmentPusher::on_request_failed(ErrorCode code, bool is_sound_only) {
@@ -349,10 +343,7 @@ bool SegmentPusher::poll_acknowledgement() {
         transfer_->was_interrupted && is_following_live() &&
         now() + 2 * kTuning.window_time >
             *live_origin_ + (*next_segment_ - 1) * kSegmentDuration + compute_max_live_delay();
-    if (should_cancel_enhancement_layers()) {
-      context_.environment.counters.increment("gateway.cancelled_transfers");
-      link_.abort_connection();
-    } else if (is_stale || silence >= kTuning.acknowledgement_timeout ||
+    if (is_stale || silence >= kTuning.acknowledgement_timeout ||
         (client_ && context_.cell->has_departed(*client_))) {
       context_.environment.counters.increment("gateway.abandoned_pages");
       link_.abort_connection();
@@ -371,22 +362,6 @@ bool SegmentPusher::poll_acknowledgement() {
     context_.cell->plan_move(*client_);
   }
   return true;
-}
-
-bool SegmentPusher::should_cancel_enhancement_layers() const {
-  const Duration elapsed = now() - transfer_->started_at;
-  const Duration remaining_time = get_buffered_time() - kSegmentDuration;
-  if (KNOB(NOCANCEL,0)) return false; //DBG
-  if (!client_ || subscription_.received_layer_count == 1 || state_ == ViewerState::paused ||
-      elapsed < kTuning.max_window_stay || remaining_time > kTuning.min_cached_layers_buffered_time)
-    return false;
-  const auto outstanding_bytes = static_cast<double>(transfer_->outstanding_bytes);
-  const auto size = static_cast<double>(transfer_->size);
-  // The reconnection takes about as long as the base layer that follows it.
-  const double base_size = size * stream_->layer_kbps.front() / get_video_kbps();
-  return outstanding_bytes > 2 * base_size &&
-         outstanding_bytes * to_seconds(elapsed) >
-             (size - outstanding_bytes) * to_seconds(remaining_time - kTuning.deadline_margin / 2);
 }
 
 void SegmentPusher::report_error(ErrorCode code) {

@@ -1,4 +1,3 @@
-#include "base/knob.hpp"
 // The part of SegmentPusher that chooses where a page starts in a live feed, and when it skips.
 #include "gateway/playout/segment_pusher.hpp"
 #include "gateway/playout/tuning.hpp"
@@ -113,8 +112,8 @@ Duration SegmentPusher::compute_live_delay() const {
 
 Duration SegmentPusher::estimate_queue_time() const {
   if (!client_) return 0s;
-  return std::min(context_.players.get_response_queue()->compute_backlog_time()*int(KNOB(QM,1)),
-                  from_seconds(KNOB(QT,0.9)));
+  return std::min(context_.players.get_response_queue()->compute_backlog_time(),
+                  kTuning.deadline_margin);
 }
 
 Duration SegmentPusher::compute_start_wait() const {

@@ -1,4 +1,3 @@
-#include "base/knob.hpp"
 #include "gateway/playout/viewer_scheduler.hpp"
 
 #include <utility>
@@ -70,7 +69,6 @@ class ViewerScheduler::ScheduledRequest final : public Operation {
     }
     if (!request_.buffered_time) limit_deadline();
     deadline_ = owner_.cell_->adjust_deadline(*connection_.client, deadline_) + lead;
-    if (request_.is_pipelined) deadline_ = owner_.environment_.now() - 2s + lead;
     if (!request_.is_sound_only) limit_layers();
     fetch_ = owner_.playout_.fetch_segment(
         request_, std::bind_front(&ScheduledRequest::queue_response, this));
@@ -103,16 +101,16 @@ class ViewerScheduler::ScheduledRequest final : public Operation {
     response_ = owner_.responses_->add_response(
         {deadline_, std::bind_front(&ScheduledRequest::send_segment, this),
          connection_.get_outstanding_bytes,
-         static_cast<std::size_t>(get_min_byte_rate() * to_seconds(kSegmentDuration)), 0, !request_.is_playing});
+         static_cast<std::size_t>(get_min_byte_rate() * to_seconds(kSegmentDuration))});
   }
 
   void send_segment(AccessCategory category) {
     const TimePoint now = owner_.environment_.now();
-    const auto got = segment_.layers.size(); //DBG
     if (segment_.layers.size() > 1) {
-      owner_.check_slack();
+      const Duration slack =
+          std::min(owner_.check_slack() - kTuning.reserved_slack, deadline_ - now);
       const bool is_paused = owner_.cell_->get_face().get_pause().get_end() > now;
-      double spare_bytes = is_paused ? 0 : owner_.responses_->compute_spare_bytes(deadline_);
+      double spare_bytes = is_paused ? 0 : to_seconds(slack) * owner_.estimate_byte_capacity();
       const std::size_t fitting_count = std::ranges::count_if(
           segment_.manifest->layers,
           [&](const Manifest::Layer& layer) { return (spare_bytes -= layer.payload_size) >= 0; });
@@ -121,7 +119,6 @@ class ViewerScheduler::ScheduledRequest final : public Operation {
     // Phones acknowledge as best effort, and would starve behind two poles' long responses sent as
     // video. A pole that has the channel to itself delivers a third more as video.
     if (segment_.layers.size() > 1 && is_channel_shared()) category = AccessCategory::best_effort;
-    DBG(now, "S %p v%llu seg%u sent%zu got%zu ceil%u max%u link%u prev%u dl%.2f buf%.2f cap%.1f busy%.2f sh%d pz%d svc%.0f", (void*)&owner_, (unsigned long long)connection_.client->id, (unsigned)request_.segment, segment_.layers.size(), got, request_.prefetch_layer_count.value_or(0), request_.max_layer_count, link_, request_.received_layer_count, to_seconds(deadline_-now), to_seconds(request_.buffered_time.value_or(0s)), owner_.estimate_byte_capacity()*8e-6, owner_.cell_->get_face().get_channel().busy_ratio, is_channel_shared(), owner_.cell_->get_face().get_pause().get_end() > now, owner_.cell_->get_face().get_channel().unicast.service_seconds*1e6); //DBG
     ticket_.reset();
     const auto published_at = owner_.transport_.estimate_publication_time(segment_.manifest->key);
     connection_.send_response({std::move(segment_), category, {}, published_at});
@@ -141,7 +138,6 @@ class ViewerScheduler::ScheduledRequest final : public Operation {
   ViewerScheduler& owner_;
   PlayerRequest request_;
   PlayerConnection connection_;
-  unsigned link_ = request_.max_layer_count; //DBG
   TimePoint deadline_;
   OperationHandle ticket_;
   OperationHandle fetch_;
@@ -182,13 +178,14 @@ void ViewerScheduler::update_cell() {
   check_slack();
 }
 
-void ViewerScheduler::check_slack() {
+Duration ViewerScheduler::check_slack() {
   const Duration slack = responses_->compute_slack();
   cell_->set_late(slack < 0s);
   if (slack < kTuning.deadline_margin / 2) {
     cell_->get_face().get_pause().record_lateness(kTuning.deadline_margin / 2 - slack,
                                                   environment_.now());
   }
+  return slack;
 }
 
 }  // namespace ridgecast::gateway

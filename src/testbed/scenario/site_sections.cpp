@@ -1,4 +1,3 @@
-#include "base/knob.hpp"
 #include <fmt/format.h>
 
 #include <charconv>
@@ -52,7 +51,7 @@ void parse_radio(const TomlValue& table, std::vector<std::string_view> keys, Rad
 }
 
 void apply_field_profile(SiteSettings& settings) {
-  settings.access.rts_threshold = KNOB(RTS,9000);
+  settings.access.rts_threshold = 9000;
   settings.backbone.has_access_categories = true;
   RadioSettings& access = settings.access;
   access.has_access_categories = true;
