@@ -8,6 +8,17 @@
 
 namespace ridgecast {
 
+void ChannelEstimator::TcpTotals::apply_decay(double factor) {
+  frame_count *= factor;
+  seconds *= factor;
+}
+
+double ChannelEstimator::TcpTotals::estimate_frame_seconds(double prior_frame_seconds,
+                                                           double min_seconds) const {
+  const double prior_seconds = std::max(min_seconds - seconds, 0.0);
+  return (seconds + prior_seconds) / (frame_count + prior_seconds / prior_frame_seconds);
+}
+
 void ChannelEstimator::add_statistics(const LinkStatistics& statistics) {
   if (!busy_time_.add_sample(statistics.sampled_at, statistics.busy_time)) return;
   stations_.add_sample(statistics.stations, statistics.sampled_at);
@@ -34,11 +45,16 @@ void ChannelEstimator::record_use(TransmitMode mode, FrameUse use, double frame_
 void ChannelEstimator::record_tcp_delivery(double frame_count,
                                            std::optional<Duration> saturated_time) {
   if (saturated_time) {
-    tcp_frame_count_ += frame_count;
-    tcp_seconds_ += to_seconds(*saturated_time);
+    recent_tcp_totals_.apply_decay(
+        std::exp(-to_seconds(*saturated_time) / to_seconds(kLinkTuning.recent_time_constant)));
+    for (TcpTotals* totals : {&tcp_totals_, &recent_tcp_totals_}) {
+      totals->frame_count += frame_count;
+      totals->seconds += to_seconds(*saturated_time);
+    }
   }
   totals_.queues[0].frame_count += frame_count;
-  totals_.queues[0].backlog_seconds += frame_count * state_.tcp_frame_seconds * (1 + hidden_load_);
+  totals_.queues[0].backlog_seconds +=
+      frame_count * state_.recent_tcp_frame_seconds * (1 + hidden_load_);
   record_use(TransmitMode::unicast, FrameUse::allocated, frame_count);
 }
 
@@ -75,15 +91,16 @@ const ChannelState& ChannelEstimator::get_state(const LinkProperties& link, Time
         std::lerp(std::clamp(busy_seconds / interval, 0.0, 1.0), state_.recent_busy_ratio,
                   std::exp(-interval / to_seconds(kLinkTuning.recent_time_constant)));
     const double decay = std::exp(-interval / kLinkTuning.tcp_decay_seconds);
-    tcp_frame_count_ *= decay;
-    tcp_seconds_ *= decay;
+    tcp_totals_.apply_decay(decay);
+    recent_tcp_totals_.apply_decay(decay);
     const double hidden_decay = std::exp(-interval / kLinkTuning.hidden_decay_seconds);
     hidden_load_ *= hidden_decay;
     base_hidden_load_ *= hidden_decay;
   }
-  const double prior_seconds = std::max(kLinkTuning.tcp_prior_seconds - tcp_seconds_, 0.0);
-  state_.tcp_frame_seconds = (tcp_seconds_ + prior_seconds) /
-                             (tcp_frame_count_ + prior_seconds / compute_tcp_seconds(link));
+  state_.tcp_frame_seconds =
+      tcp_totals_.estimate_frame_seconds(compute_tcp_seconds(link), kLinkTuning.tcp_prior_seconds);
+  state_.recent_tcp_frame_seconds = recent_tcp_totals_.estimate_frame_seconds(
+      state_.tcp_frame_seconds, to_seconds(kLinkTuning.recent_time_constant) / 2);
   sum_reports(now);
   if (!window_.empty() && now < window_.back().time + kLinkTuning.window_step) return state_;
 

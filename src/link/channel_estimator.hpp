@@ -81,6 +81,15 @@ class ChannelEstimator {
     double pause_seconds = 0;
     std::array<QueueTotals, 2> queues;  ///< By TransmitMode.
   };
+  /// Decaying sums over the times in which TCP saturated the radio.
+  struct TcpTotals {
+    double frame_count = 0;
+    double seconds = 0;
+
+    void apply_decay(double factor);
+    /// Uses `prior_frame_seconds` for the time by which `seconds` is below `min_seconds`.
+    double estimate_frame_seconds(double prior_frame_seconds, double min_seconds) const;
+  };
 
   void advance_window(const Totals& totals);
   QueueState compute_queue_state(TransmitMode mode, double frame_seconds, double elapsed) const;
@@ -92,9 +101,8 @@ class ChannelEstimator {
   /// The least broadcast depth since the newest item of `window_`.
   std::size_t min_broadcast_depth_ = 0;
   double frames_per_beacon_ = kMaxHeldFrameCount;
-  /// Decaying sums over the times in which TCP saturated the radio.
-  double tcp_frame_count_ = 0;
-  double tcp_seconds_ = 0;
+  TcpTotals tcp_totals_;
+  TcpTotals recent_tcp_totals_;
   /// The airtime that is left to hidden poles, for each second that TCP takes.
   double hidden_load_ = 0;
   /// The same from only the stations that starved during a pause.

@@ -51,6 +51,9 @@ struct ChannelState {
   QueueState broadcast;
   /// The time that the gateway's TCP takes for each frame while it saturates the radio.
   double tcp_frame_seconds = 0;
+  /// The same over the latest `recent_time_constant` of saturation. It follows a step sooner, but
+  /// is too noisy for admission.
+  double recent_tcp_frame_seconds = 0;
   /// The share of the time in which any radio in range, this one included, occupied the channel.
   double busy_ratio = 0;
   /// The same over the last few hundred milliseconds; on a wire, for the incoming direction.

@@ -55,8 +55,7 @@ bool ResponseQueue::is_backlogged() const {
   return segment_wait_start_ && scheduler_.now() > *segment_wait_start_ + kSegmentDuration;
 }
 
-Duration ResponseQueue::compute_slack() {
-  const double byte_rate = get_byte_capacity();
+Duration ResponseQueue::compute_slack(double byte_rate) const {
   Duration slack = Duration::max();
   TimePoint end = scheduler_.now();
   for (const Entry& entry : waiting_) {
@@ -73,6 +72,22 @@ Duration ResponseQueue::compute_backlog_time() {
   std::size_t byte_count = 0;
   for (const Entry& entry : waiting_) byte_count += entry.response.min_bytes;
   return from_seconds(static_cast<double>(byte_count) / get_byte_capacity());
+}
+
+double ResponseQueue::compute_spare_bytes(TimePoint deadline) {
+  const ChannelState& channel = estimator_.get_state(link_, scheduler_.now());
+  const double byte_rate =
+      kVideoBytesPerFrame / std::max(channel.tcp_frame_seconds, channel.recent_tcp_frame_seconds);
+  double byte_count =
+      byte_rate * to_seconds(std::min(compute_slack(byte_rate) - kTuning.reserved_slack,
+                                      deadline - scheduler_.now()));
+  for (const Entry& entry : in_flight_)
+    if (is_progressing(entry)) byte_count -= static_cast<double>(entry.outstanding_bytes);
+  return byte_count;
+}
+
+bool ResponseQueue::is_progressing(const Entry& entry) const {
+  return scheduler_.now() < entry.progressed_at + 3 * get_window_time();
 }
 
 Duration ResponseQueue::get_window_time() const {
@@ -105,14 +120,15 @@ void ResponseQueue::start_responses() {
   double video_share = 0;
   double best_effort_share = 0;
   double counted_bytes = 0;
+  unsigned response_count = 0;
   const auto count_response = [&](const Entry& entry) {
     const bool is_video = entry.category == AccessCategory::video;
-    if (now >= entry.progressed_at + 3 * window_time ||
-        now >= entry.started_at + kTuning.max_window_stay) {
+    if (!is_progressing(entry) || now >= entry.started_at + kTuning.max_window_stay) {
       // Best effort starves where many phones contend, and further responses would only wake more.
       if (!is_video) best_effort_share += kMinResponseShare;
       return;
     }
+    ++response_count;
     counted_bytes += static_cast<double>(entry.outstanding_bytes);
     (is_video ? video_share : best_effort_share) +=
         std::clamp(static_cast<double>(entry.outstanding_bytes) / window_bytes, kMinResponseShare,
@@ -141,9 +157,11 @@ void ResponseQueue::start_responses() {
   const bool has_segment = std::ranges::any_of(waiting_, &Entry::is_segment);
   segment_wait_start_ =
       has_segment ? std::optional(segment_wait_start_.value_or(now)) : std::nullopt;
-  // A window of short messages does not saturate the radio. Fewer bytes saturate a slow link.
+  // A window of short messages does not saturate the radio. Fewer bytes saturate a slow link, even
+  // with no response waiting, unless they belong to so few clients that those could be the limit.
   const double full_bytes = std::min(window_bytes, get_byte_capacity() * to_seconds(window_time));
-  const bool is_full = !waiting_.empty() && counted_bytes >= full_bytes * 3 / 4;
+  const bool is_full = (!waiting_.empty() || response_count * kMaxResponseShare >= 1) &&
+                       counted_bytes >= full_bytes * 3 / 4;
   backlog_start_ = is_full ? std::optional(backlog_start_.value_or(now)) : std::nullopt;
   if (!waiting_.empty()) {
     timer_.start_after(kTuning.socket_poll_period);

@@ -35,9 +35,12 @@ class ResponseQueue {
   [[nodiscard]] OperationHandle add_response(QueuedResponse response);
   /// Returns how much later the waiting responses could start, and still all end by their deadlines
   /// with their `min_bytes`. It is negative if one will be late.
-  Duration compute_slack();
+  Duration compute_slack() { return compute_slack(get_byte_capacity()); }
   /// Returns how long the radio needs for the `min_bytes` of all waiting responses.
   Duration compute_backlog_time();
+  /// Returns the size of the largest response that ends by `deadline` after the bytes in flight,
+  /// and leaves the waiting responses `reserved_slack`. The result can be negative.
+  double compute_spare_bytes(TimePoint deadline);
   /// Returns the radio's TCP goodput in bytes a second.
   double get_byte_capacity();
   /// Returns the `file_bytes` a second that have recently been added. The rate at which they are
@@ -66,7 +69,9 @@ class ResponseQueue {
     TimePoint progressed_at;
   };
 
+  Duration compute_slack(double byte_rate) const;
   Duration get_window_time() const;
+  bool is_progressing(const Entry& entry) const;
   /// Returns the part of the window that a response with `remaining_time` to its deadline may use.
   double compute_window_share(Duration remaining_time);
   /// Returns the response with the earliest deadline, unless that is a file and a segment is late.

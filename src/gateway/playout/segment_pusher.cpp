@@ -343,8 +343,11 @@ bool SegmentPusher::poll_acknowledgement() {
         transfer_->was_interrupted && is_following_live() &&
         now() + 2 * kTuning.window_time >
             *live_origin_ + (*next_segment_ - 1) * kSegmentDuration + compute_max_live_delay();
-    if (is_stale || silence >= kTuning.acknowledgement_timeout ||
-        (client_ && context_.cell->has_departed(*client_))) {
+    if (should_cancel_enhancement_layers()) {
+      context_.environment.counters.increment("gateway.cancelled_transfers");
+      link_.abort_connection();
+    } else if (is_stale || silence >= kTuning.acknowledgement_timeout ||
+               (client_ && context_.cell->has_departed(*client_))) {
       context_.environment.counters.increment("gateway.abandoned_pages");
       link_.abort_connection();
     } else {
@@ -362,6 +365,21 @@ bool SegmentPusher::poll_acknowledgement() {
     context_.cell->plan_move(*client_);
   }
   return true;
+}
+
+bool SegmentPusher::should_cancel_enhancement_layers() const {
+  const Duration elapsed = now() - transfer_->started_at;
+  const Duration remaining_time = get_buffered_time() - kSegmentDuration;
+  if (!client_ || subscription_.received_layer_count == 1 || state_ == ViewerState::paused ||
+      elapsed < kTuning.max_window_stay || remaining_time > kTuning.min_cached_layers_buffered_time)
+    return false;
+  const auto outstanding_bytes = static_cast<double>(transfer_->outstanding_bytes);
+  const auto size = static_cast<double>(transfer_->size);
+  // The reconnection takes about as long as the base layer that follows it.
+  const double base_size = size * stream_->layer_kbps.front() / get_video_kbps();
+  return outstanding_bytes > 2 * base_size &&
+         outstanding_bytes * to_seconds(elapsed) >
+             (size - outstanding_bytes) * to_seconds(remaining_time - kTuning.deadline_margin / 2);
 }
 
 void SegmentPusher::report_error(ErrorCode code) {

@@ -69,6 +69,9 @@ class SegmentPusher {
   void record_sent_segment(const SegmentMessage& header);
   /// Returns true once the phone has acknowledged the segment that was sent last.
   bool poll_acknowledgement();
+  /// Returns true if `transfer_` will end after the page's buffer does, and a new connection would
+  /// deliver its base layer sooner. Only a reset recalls bytes from the kernel.
+  bool should_cancel_enhancement_layers() const;
   void report_error(ErrorCode code);
 
   TimePoint now() const { return context_.environment.now(); }

@@ -107,10 +107,9 @@ class ViewerScheduler::ScheduledRequest final : public Operation {
   void send_segment(AccessCategory category) {
     const TimePoint now = owner_.environment_.now();
     if (segment_.layers.size() > 1) {
-      const Duration slack =
-          std::min(owner_.check_slack() - kTuning.reserved_slack, deadline_ - now);
+      owner_.check_slack();
       const bool is_paused = owner_.cell_->get_face().get_pause().get_end() > now;
-      double spare_bytes = is_paused ? 0 : to_seconds(slack) * owner_.estimate_byte_capacity();
+      double spare_bytes = is_paused ? 0 : owner_.responses_->compute_spare_bytes(deadline_);
       const std::size_t fitting_count = std::ranges::count_if(
           segment_.manifest->layers,
           [&](const Manifest::Layer& layer) { return (spare_bytes -= layer.payload_size) >= 0; });
@@ -178,14 +177,13 @@ void ViewerScheduler::update_cell() {
   check_slack();
 }
 
-Duration ViewerScheduler::check_slack() {
+void ViewerScheduler::check_slack() {
   const Duration slack = responses_->compute_slack();
   cell_->set_late(slack < 0s);
   if (slack < kTuning.deadline_margin / 2) {
     cell_->get_face().get_pause().record_lateness(kTuning.deadline_margin / 2 - slack,
                                                   environment_.now());
   }
-  return slack;
 }
 
 }  // namespace ridgecast::gateway

@@ -34,7 +34,7 @@ class ViewerScheduler : public PlayerService {
   /// Gives the cell the state of the ResponseQueue, at most once in each socket poll period.
   void update_cell();
   /// Tells the cell, and pauses enhancement layers, if waiting responses are short of time.
-  Duration check_slack();
+  void check_slack();
 
   Environment& environment_;
   PlayoutService& playout_;

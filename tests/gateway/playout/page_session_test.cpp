@@ -20,6 +20,8 @@ class RecordingLink final : public PageLink {
                                       bool) override {
     header.layer_count = response.segment->layers.size();
     header.size = 1000;
+    if (should_stall_enhancement_layers && header.layer_count == kMaxLayerCount)
+      outstanding_bytes = header.size;
     send_text(encode_pole_message(header));
     return header;
   }
@@ -37,6 +39,7 @@ class RecordingLink final : public PageLink {
 
   std::vector<Json> messages;
   std::size_t outstanding_bytes = 0;
+  bool should_stall_enhancement_layers = false;
   bool uses_receipts = false;
   bool is_aborted = false;
 };
@@ -316,6 +319,18 @@ TEST_F(PageSessionTest, ResetsAConnectionThatAcknowledgesNothing) {
   mesh.run_for(9s);
   EXPECT_TRUE(link.is_aborted);
   EXPECT_EQ(link.list_values("segment", "number").size(), 1);
+}
+
+TEST_F(PageSessionTest, CancelsEnhancementLayersThatWouldEndAfterTheBuffer) {
+  publish_clip();
+  link.should_stall_enhancement_layers = true;
+  session.on_text(R"({"state":"playing","request":1,"segment":2,"buffer_ms":4000,)"
+                  R"("watch":{"name":"/site/video"}})");
+  mesh.run_for(2400ms);
+  ASSERT_THAT(link.list_values("segment", "layers"), ElementsAre(4));
+  EXPECT_FALSE(link.is_aborted);
+  mesh.run_for(300ms);
+  EXPECT_TRUE(link.is_aborted);
 }
 
 TEST_F(PageSessionTest, ResetsALateTransferOnlyIfItHasVisiblyStopped) {

@@ -79,6 +79,37 @@ TEST_F(ResponseQueueTest, KeepsMeasuringASlowLinkWithHalfOfTheWindow) {
   EXPECT_NEAR(queue.get_byte_capacity(), 3e6, 0.05e6);
 }
 
+TEST_F(ResponseQueueTest, MeasuresASlowLinkWhileNoResponseWaits) {
+  time_unit = 1ms;
+  for (int burst = 0; burst < 10; ++burst) {
+    for (int index = 0; index < 15; ++index) add_response(15 * burst + index, 75'000);
+    deliver_for(2s, 1.2e6);
+  }
+  EXPECT_LT(queue.get_byte_capacity(), 4e6);
+  EXPECT_NEAR(queue.compute_spare_bytes(scheduler.now() + 1s), 1.2e6, 0.1e6);
+}
+
+TEST_F(ResponseQueueTest, TwoSlowReadersDoNotLowerTheCapacityEstimate) {
+  const double capacity = queue.get_byte_capacity();
+  for (const int deadline : {1, 2}) add_response(deadline);
+  deliver_for(3s, 1e5);
+  EXPECT_DOUBLE_EQ(queue.get_byte_capacity(), capacity);
+}
+
+TEST_F(ResponseQueueTest, SpareBytesExcludeTheBytesInFlight) {
+  add_response(1, 700'000);
+  run_for(10ms);
+  EXPECT_NEAR(queue.compute_spare_bytes(scheduler.now() + 1s), queue.get_byte_capacity() - 700'000,
+              1);
+}
+
+TEST_F(ResponseQueueTest, SpareBytesFollowAFallOfTheRateWithinOneSegment) {
+  for (int deadline = 1000; deadline < 2500; ++deadline) add_response(deadline, 75'000);
+  deliver_for(10s, 9e6);
+  deliver_for(kSegmentDuration, 1.3e6);
+  EXPECT_LT(queue.compute_spare_bytes(scheduler.now() + 1s), 1.3e6);
+}
+
 TEST_F(ResponseQueueTest, MeasuresTheRateOfFilesBeforeTheyAreWritten) {
   for (int index = 0; index < 100; ++index) {
     add_file(index);
