@@ -12,7 +12,7 @@ constexpr Milliseconds kIdlePingPeriod = 4000;
 /// A page that needs video pings when its buffer is down to what a reconnection takes, after a
 /// silence within these limits. A ping costs a tenth of a base layer's airtime, so on a pole that
 /// is late, pings between the segments would only make it later. With half of that buffer, half of
-/// the silence is enough.
+/// the silence is enough, unless the previous segment also took that long.
 constexpr Milliseconds kReconnectionTime = 1300;
 constexpr Milliseconds kMinSilence = 2400;
 constexpr Milliseconds kMaxSilence = 3000;
@@ -93,6 +93,8 @@ void PlayerPolicy::on_message(Milliseconds now) {
 void PlayerPolicy::on_segment(Milliseconds now, int number, bool is_jump, Milliseconds start_time) {
   if (state_ == ViewerState::idle) return;
   is_refused_ = false;
+  is_paced_ = state_ != ViewerState::starting && now > segment_received_at_ + kMinSilence / 2;
+  segment_received_at_ = now;
   if (is_jump && next_segment_ != kDefaultSegment && number > next_segment_)
     meter_.record_skip((number - next_segment_) * kSegmentTime);
   next_segment_ = number + 1;
@@ -205,8 +207,8 @@ Milliseconds PlayerPolicy::get_ping_time() const {
   if (!is_waiting_for_video()) return get_max(heard_at_, sent_at_) + kIdlePingPeriod;
   if (state_ == ViewerState::starting && start_at_ == kNever)
     return heard_at_ + clamp((heard_at_ - changed_at_) / 2, kStartSilence, kMaxSilence);
-  const Milliseconds last_chance =
-      get_max(buffer_end_ - kReconnectionTime / 2, heard_at_ + kMinSilence / 2);
+  const Milliseconds last_chance = get_max(buffer_end_ - kReconnectionTime / 2,
+                                           heard_at_ + (is_paced_ ? kMinSilence : kMinSilence / 2));
   return get_min(last_chance, clamp(buffer_end_ - kReconnectionTime, heard_at_ + kMinSilence,
                                     heard_at_ + kMaxSilence));
 }

@@ -117,6 +117,9 @@ class PlayerPolicy {
   Milliseconds start_at_ = kNever;
   bool is_refused_ = false;
   bool has_ended_ = false;
+  Milliseconds segment_received_at_ = 0;
+  /// Segments arrive about as fast as they play, so a silence between two is no sign of a roam.
+  bool is_paced_ = false;
   SessionMeter meter_;
 
   ViewerState reported_state_ = ViewerState::idle;

@@ -79,6 +79,16 @@ TEST_F(PlayerPolicyTest, SendsNothingWhileSegmentsArriveOnTime) {
   }
 }
 
+TEST_F(PlayerPolicyTest, SendsNothingWhileSegmentsArriveRegularlyWithAShortBuffer) {
+  start_playing(1);
+  now += 1600;
+  for (int segment = 1; segment < 10; ++segment) {
+    policy.on_message(now);
+    policy.on_segment(now, segment, false, now);
+    EXPECT_THAT(run_until(now + 2000), IsEmpty());
+  }
+}
+
 TEST_F(PlayerPolicyTest, ReplacesASilentConnectionBeforeItsBufferEnds) {
   start_playing(2);
   EXPECT_THAT(run_until(3500), ElementsAre(TimedAction(2700, Action::send_status),
