@@ -155,7 +155,9 @@ Move Cell::choose_move(const Viewer& viewer, LinkAddress station) {
 }
 
 void Cell::record_transfer(const Client& client, Duration elapsed, TransferState state) {
-  const bool is_slow = elapsed > kTuning.slow_transfer_time &&
+  const bool has_cochannel_neighbor =
+      balancer_.has_neighbor_on_channel(face_.get_properties().channel_id);
+  const bool is_slow = elapsed > (has_cochannel_neighbor ? 1 : 2) * kTuning.slow_transfer_time &&
                        to_seconds(elapsed) > kTuning.slow_transfer_factor * mean_transfer_seconds_;
   if (state == TransferState::complete) {
     mean_transfer_seconds_ = std::lerp(mean_transfer_seconds_, to_seconds(elapsed), 0.05);
@@ -257,7 +259,9 @@ double Cell::compute_load(double browser_byte_rate) {
 void Cell::on_station_event(const StationEvent& event) {
   if (event.is_associated) {
     const TimePoint now = environment_.now();
+    const bool had_departed = stations_.has_departed(event.station);
     stations_.record_association(event.station, now);
+    if (had_departed && !stations_.find_previous_pole(event.station)) balancer_.record_return();
     try_turn_away(event.station, stations_.was_admitted_nearby(event.station, now),
                   kTuning.shedding_load);
     return;

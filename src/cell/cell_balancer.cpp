@@ -23,11 +23,18 @@ void CellBalancer::record_report(const CellReport& report, std::size_t departure
                 [&](const auto& item) { return now >= item.second.expiry + kTuning.memory_time; });
   const LinkAddress address = report.access_point.address;
   if (neighbors_.size() >= kMaxNearbyNodeCount && !neighbors_.contains(address)) return;
+  if (departure_count > 0 || !neighbors_.contains(address)) return_count_ = 0;
   NeighborCell& neighbor = neighbors_[address];
   neighbor = {report.access_point, report.load, now + kTuning.report_timeout,
               std::clamp(neighbor.overlap + kUnknownOverlap * static_cast<double>(departure_count),
                          kUnknownOverlap, 1.0),
               std::clamp(report.load.potential - report.shared_load, 0.0, 1.0)};
+}
+
+bool CellBalancer::is_isolated() const {
+  return return_count_ >= kTuning.max_return_count &&
+         std::ranges::none_of(
+             neighbors_, [](const auto& item) { return item.second.overlap > kUnknownOverlap; });
 }
 
 bool CellBalancer::is_load_needed(CellLoad load, TimePoint now) const {
@@ -67,7 +74,7 @@ Move CellBalancer::choose_move(CellLoad load, MoveSubject phone, Random& random,
   const bool is_playing = phone.is_playing;
   const double own_load = select_load(load, is_playing);
   const double min_load = is_playing ? kTuning.playing_steering_load : kTuning.steering_load;
-  if (own_load <= min_load) return {};
+  if (own_load <= min_load || is_isolated()) return {};
 
   struct Candidate {
     double rank;
@@ -121,7 +128,7 @@ double CellBalancer::compute_excess(CellLoad load, MoveSubject phone, double min
     weighted_current_load += neighbor.overlap * neighbor.load.current;
     weighted_load += neighbor.overlap * select_load(neighbor.load, is_playing);
   }
-  if (overlap_sum == 0) return 0;
+  if (overlap_sum == 0 || is_isolated()) return 0;
   if (min_load > 0 && weighted_current_load / overlap_sum > kTuning.start_load) return 0;
   return select_load(load, is_playing) -
          std::max(weighted_load / overlap_sum + kTuning.load_margin, min_load);

@@ -32,6 +32,8 @@ class CellBalancer {
  public:
   /// `departure_count` phones have moved from this pole to the sender since its previous report.
   void record_report(const CellReport& report, std::size_t departure_count, TimePoint now);
+  /// Counts a phone that has associated again with no report of it from another pole.
+  void record_return() { ++return_count_; }
   /// Returns true if this pole, at `load`, or one of its neighbours is about to move phones.
   bool is_load_needed(CellLoad load, TimePoint now) const;
   /// Returns true if another pole with an access radio has been heard lately.
@@ -62,7 +64,12 @@ class CellBalancer {
     double busy_ratio = 0;
   };
 
+  /// Returns true if phones have shown that they are in range of no neighbour.
+  bool is_isolated() const;
+
   std::map<LinkAddress, NeighborCell> neighbors_;
+  /// The record_return() calls since the latest departure or new neighbour.
+  std::size_t return_count_ = 0;
 };
 
 }  // namespace ridgecast::cell

@@ -127,6 +127,15 @@ TEST_F(CellBalancerTest, CountsANeighborOnTheSameChannelOnlyWhilePhonesStarve) {
   EXPECT_NEAR(balancer.compute_shared_load(36, 1, now), 1.2, 1e-9);
 }
 
+TEST_F(CellBalancerTest, StopsSteeringWhileEveryPhoneReturns) {
+  balancer.record_report({.access_point = {LinkAddress{1}, 36}}, /*departure_count=*/0, now);
+  for (unsigned count = 0; count < kTuning.max_return_count; ++count) balancer.record_return();
+  EXPECT_THAT(count_moves({1, 1}, true).candidates, testing::IsEmpty());
+  EXPECT_EQ(balancer.compute_excess({1.2, 1.2}, {}, 0, now), 0);
+  balancer.record_report({.access_point = {LinkAddress{1}, 36}}, /*departure_count=*/1, now);
+  EXPECT_THAT(count_moves({1, 1}, true).candidates, testing::Not(testing::IsEmpty()));
+}
+
 TEST_F(CellBalancerTest, DoesNotNameASilentNeighbor) {
   report_load(1, {0, 0});
   now += 10s;

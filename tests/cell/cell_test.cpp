@@ -185,6 +185,14 @@ TEST_F(CellWithNeighborTest, AnOverloadedCellServesAPhoneFirstAndThenMovesIt) {
   EXPECT_TRUE(cell.has_departed(client));
 }
 
+TEST_F(CellWithNeighborTest, StarvationTakesLongerWithNoNeighborOnTheChannel) {
+  exchange.on_report(encode_cell_report({.access_point = {LinkAddress{200}, 149}}));
+  starve_viewers(10);
+  EXPECT_FALSE(face.get_estimator().is_channel_shared());
+  cell.record_transfer(create_client(10), 3100ms, TransferState::incomplete);
+  EXPECT_TRUE(face.get_estimator().is_channel_shared());
+}
+
 TEST_F(CellWithNeighborTest, StarvationPausesEnhancementLayersBeforeItRefusesBrowsers) {
   FaceScheduler face_scheduler(
       environment, table, streams, face, options, HUGE_VAL, [](const AirtimeReport&, bool) {},
