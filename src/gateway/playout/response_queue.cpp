@@ -17,6 +17,23 @@ constexpr double kMaxResponseShare = 0.4;
 /// so long that they doze again.
 constexpr double kMinResponseShare = 1.0 / 30;
 
+/// The parts of the window that the responses in flight hold, by AccessCategory.
+using WindowShares = std::array<double, kAccessCategoryCount>;
+
+/// Returns the category of the next response, or nothing if the window is full for `max_share`.
+std::optional<AccessCategory> choose_category(const WindowShares& shares, double max_share,
+                                              bool is_channel_shared) {
+  const auto [video_share, best_effort_share, background_share] = shares;
+  const double used_share = std::min(video_share, max_share);
+  if (best_effort_share < kTuning.best_effort_ratio * used_share)
+    return AccessCategory::best_effort;
+  // Background frames would starve behind another pole's.
+  if (!is_channel_shared && background_share < kTuning.background_ratio * used_share)
+    return AccessCategory::background;
+  return video_share + background_share < max_share ? std::optional(AccessCategory::video)
+                                                    : std::nullopt;
+}
+
 }  // namespace
 
 ResponseQueue::ResponseQueue(Scheduler& scheduler, ChannelEstimator& estimator,
@@ -117,22 +134,20 @@ void ResponseQueue::start_responses() {
   // A window that followed the measured rate could limit that rate, and so shrink without end.
   const double window_bytes =
       kVideoBytesPerFrame * to_seconds(window_time) / compute_tcp_seconds(link_);
-  double video_share = 0;
-  double best_effort_share = 0;
+  WindowShares shares{};
   double counted_bytes = 0;
   unsigned response_count = 0;
   const auto count_response = [&](const Entry& entry) {
-    const bool is_video = entry.category == AccessCategory::video;
+    double& share = shares[static_cast<std::size_t>(entry.category)];
     if (!is_progressing(entry) || now >= entry.started_at + kTuning.max_window_stay) {
       // Best effort starves where many phones contend, and further responses would only wake more.
-      if (!is_video) best_effort_share += kMinResponseShare;
+      if (entry.category != AccessCategory::video) share += kMinResponseShare;
       return;
     }
     ++response_count;
     counted_bytes += static_cast<double>(entry.outstanding_bytes);
-    (is_video ? video_share : best_effort_share) +=
-        std::clamp(static_cast<double>(entry.outstanding_bytes) / window_bytes, kMinResponseShare,
-                   kMaxResponseShare);
+    share += std::clamp(static_cast<double>(entry.outstanding_bytes) / window_bytes,
+                        kMinResponseShare, kMaxResponseShare);
   };
   for (auto next = in_flight_.begin(); next != in_flight_.end();) {
     Entry& entry = *next++;
@@ -142,13 +157,16 @@ void ResponseQueue::start_responses() {
   report_delivery();
   while (!waiting_.empty()) {
     Entry& entry = choose_response();
-    const double max_share = compute_window_share(entry.response.deadline - now);
-    const bool is_best_effort =
-        best_effort_share < kTuning.best_effort_ratio * std::min(video_share, max_share);
-    if (!is_best_effort && video_share >= max_share) break;
+    const std::optional<AccessCategory> category =
+        choose_category(shares, compute_window_share(entry.response.deadline - now),
+                        estimator_.is_channel_shared());
+    if (!category) break;
     entry.SetHook::unlink();
     in_flight_.push_back(entry);
-    entry.category = is_best_effort ? AccessCategory::best_effort : AccessCategory::video;
+    entry.category = *category;
+    // A link that reports no busy time has no known cost for each transmission.
+    if (entry.response.is_first_segment && estimator_.get_state(link_, now).busy_ratio > 0)
+      unreported_start_airtime_ += kTuning.start_airtime;
     entry.response.write_response(entry.category);
     entry.outstanding_bytes = entry.response.get_outstanding_bytes();
     entry.started_at = entry.progressed_at = now;
@@ -184,9 +202,11 @@ void ResponseQueue::report_delivery() {
   const TimePoint start = std::exchange(reported_at_, now);
   // The first window of a burst waits for a beacon, which says nothing about the radio's capacity.
   const bool is_saturated = backlog_start_ && start >= *backlog_start_ + get_window_time();
+  const Duration start_airtime = std::min(unreported_start_airtime_, (now - start) / 2);
+  unreported_start_airtime_ -= start_airtime;
   estimator_.record_tcp_delivery(
       static_cast<double>(std::exchange(newly_acknowledged_bytes_, 0)) / kVideoBytesPerFrame,
-      is_saturated ? std::optional(now - start) : std::nullopt);
+      is_saturated ? std::optional(now - start - start_airtime) : std::nullopt);
 }
 
 }  // namespace ridgecast::gateway

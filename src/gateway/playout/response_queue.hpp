@@ -21,6 +21,8 @@ struct QueuedResponse {
   /// The size of a response that competes with segments without being admitted, such as the page
   /// itself; 0 for a segment, and for a thumbnail, which yields to segments.
   std::size_t file_bytes = 0;
+  /// The response starts a session, which costs `start_airtime` besides its bytes.
+  bool is_first_segment = false;
 };
 
 /// Passes responses to the kernel a window at a time, and measures how fast they are acknowledged.
@@ -89,6 +91,8 @@ class ResponseQueue {
   /// Since when the window has been full.
   std::optional<TimePoint> backlog_start_;
   TimePoint reported_at_;
+  /// The `start_airtime` that has yet to be subtracted from a measured interval.
+  Duration unreported_start_airtime_{};
   std::size_t newly_acknowledged_bytes_ = 0;
   /// The value of get_file_byte_rate() at `file_added_at_`.
   double file_byte_rate_ = 0;

@@ -22,6 +22,11 @@ struct Tuning {
   /// The size of a second window, relative to the first. It goes as best effort, and uses the
   /// channel while the video queue waits for a phone in a fade.
   double best_effort_ratio = 0.25;
+  /// This part of the first window goes as background, for when both of those queues wait.
+  double background_ratio = 0.1;
+  /// The short transmissions of a session's start: its messages, and the rounds of TCP's slow
+  /// start. They do not recur, so the measured capacity excludes them.
+  Duration start_airtime = 4ms;
   /// Linux reports no event when a socket's bytes are acknowledged.
   Duration socket_poll_period = 20ms;
   /// A page whose phone acknowledges nothing for this long has opened another connection or left.

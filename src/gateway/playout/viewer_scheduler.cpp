@@ -99,9 +99,11 @@ class ViewerScheduler::ScheduledRequest final : public Operation {
     if (!segment) return send_error(segment.error());
     segment_ = std::move(*segment);
     response_ = owner_.responses_->add_response(
-        {deadline_, std::bind_front(&ScheduledRequest::send_segment, this),
-         connection_.get_outstanding_bytes,
-         static_cast<std::size_t>(get_min_byte_rate() * to_seconds(kSegmentDuration))});
+        {.deadline = deadline_,
+         .write_response = std::bind_front(&ScheduledRequest::send_segment, this),
+         .get_outstanding_bytes = connection_.get_outstanding_bytes,
+         .min_bytes = static_cast<std::size_t>(get_min_byte_rate() * to_seconds(kSegmentDuration)),
+         .is_first_segment = !request_.is_playing});
   }
 
   void send_segment(AccessCategory category) {

@@ -92,9 +92,12 @@ class CdnBackend::Request final : public Operation {
     if (!connection_.client) return write_response(AccessCategory::best_effort);
     const TimePoint deadline = owner_.host_.node.get_cell()->adjust_deadline(
         *connection_.client, now() + kSegmentDuration);
-    response_ = owner_.responses_->add_response({deadline, write_response,
-                                                 connection_.get_outstanding_bytes,
-                                                 count_bytes((*rendition)->payload)});
+    response_ =
+        owner_.responses_->add_response({.deadline = deadline,
+                                         .write_response = write_response,
+                                         .get_outstanding_bytes = connection_.get_outstanding_bytes,
+                                         .min_bytes = count_bytes((*rendition)->payload),
+                                         .is_first_segment = !request_.is_playing});
   }
 
   CdnBackend& owner_;

@@ -15,10 +15,13 @@ class ResponseQueueTest : public testing::Test {
   /// `deadline` also identifies the response.
   void add_response(int deadline, std::size_t size = 1'000'000) {
     outstanding_bytes[deadline] = size;
-    handles[deadline] =
-        queue.add_response({TimePoint(deadline * time_unit),
-                            [=, this](AccessCategory) { written.push_back(deadline); },
-                            [=, this] { return outstanding_bytes[deadline]; }, size});
+    handles[deadline] = queue.add_response({TimePoint(deadline * time_unit),
+                                            [=, this](AccessCategory category) {
+                                              written.push_back(deadline);
+                                              categories.insert(category);
+                                            },
+                                            [=, this] { return outstanding_bytes[deadline]; }, size,
+                                            0, is_first_segment});
   }
   void add_file(int id) {
     handles[id] =
@@ -44,6 +47,8 @@ class ResponseQueueTest : public testing::Test {
 
   /// A test whose responses are all urgent shortens it.
   Duration time_unit = 1s;
+  bool is_first_segment = false;
+  std::set<AccessCategory> categories;
   Scheduler scheduler;
   ChannelEstimator estimator;
   LinkProperties link{.is_access = true, .unicast_mbps = 150, .aggregation_frames = 32};
@@ -82,7 +87,7 @@ TEST_F(ResponseQueueTest, KeepsMeasuringASlowLinkWithHalfOfTheWindow) {
 TEST_F(ResponseQueueTest, MeasuresASlowLinkWhileNoResponseWaits) {
   time_unit = 1ms;
   for (int burst = 0; burst < 10; ++burst) {
-    for (int index = 0; index < 15; ++index) add_response(15 * burst + index, 75'000);
+    for (int index = 0; index < 20; ++index) add_response(20 * burst + index, 75'000);
     deliver_for(2s, 1.2e6);
   }
   EXPECT_LT(queue.get_byte_capacity(), 4e6);
@@ -108,6 +113,22 @@ TEST_F(ResponseQueueTest, SpareBytesFollowAFallOfTheRateWithinOneSegment) {
   deliver_for(10s, 9e6);
   deliver_for(kSegmentDuration, 1.3e6);
   EXPECT_LT(queue.compute_spare_bytes(scheduler.now() + 1s), 1.3e6);
+}
+
+TEST_F(ResponseQueueTest, CapacityExcludesTheAirtimeOfSessionStarts) {
+  is_first_segment = true;
+  for (int deadline = 1; deadline < 1000; ++deadline) add_response(deadline, 75'000);
+  for (Duration elapsed{}; elapsed < 10s; elapsed += 100ms) {
+    estimator.add_statistics({.sampled_at = scheduler.now(), .busy_time = elapsed});
+    deliver_for(100ms, 5e6);
+  }
+  EXPECT_NEAR(queue.get_byte_capacity(), 75'000 / to_seconds(15ms - kTuning.start_airtime), 0.2e6);
+}
+
+TEST_F(ResponseQueueTest, UsesAllThreeAccessCategories) {
+  for (int deadline = 1; deadline < 100; ++deadline) add_response(deadline, 75'000);
+  run_for(100ms);
+  EXPECT_EQ(categories.size(), kAccessCategoryCount);
 }
 
 TEST_F(ResponseQueueTest, MeasuresTheRateOfFilesBeforeTheyAreWritten) {
