@@ -32,9 +32,9 @@ void CellBalancer::record_report(const CellReport& report, std::size_t departure
 }
 
 bool CellBalancer::is_isolated() const {
-  return return_count_ >= kTuning.max_return_count &&
-         std::ranges::none_of(
-             neighbors_, [](const auto& item) { return item.second.overlap > kUnknownOverlap; });
+  return return_count_ > 0 && std::ranges::none_of(neighbors_, [](const auto& item) {
+           return item.second.overlap > kUnknownOverlap;
+         });
 }
 
 bool CellBalancer::is_load_needed(CellLoad load, TimePoint now) const {
@@ -74,7 +74,9 @@ Move CellBalancer::choose_move(CellLoad load, MoveSubject phone, Random& random,
   const bool is_playing = phone.is_playing;
   const double own_load = select_load(load, is_playing);
   const double min_load = is_playing ? kTuning.playing_steering_load : kTuning.steering_load;
-  if (own_load <= min_load || is_isolated()) return {};
+  if (own_load <= min_load) return {};
+  // The remaining moves find the phones that do have another pole.
+  if (is_isolated() && random.draw_fraction() * static_cast<double>(return_count_) > 1) return {};
 
   struct Candidate {
     double rank;
@@ -128,7 +130,7 @@ double CellBalancer::compute_excess(CellLoad load, MoveSubject phone, double min
     weighted_current_load += neighbor.overlap * neighbor.load.current;
     weighted_load += neighbor.overlap * select_load(neighbor.load, is_playing);
   }
-  if (overlap_sum == 0 || is_isolated()) return 0;
+  if (overlap_sum == 0) return 0;
   if (min_load > 0 && weighted_current_load / overlap_sum > kTuning.start_load) return 0;
   return select_load(load, is_playing) -
          std::max(weighted_load / overlap_sum + kTuning.load_margin, min_load);

@@ -64,7 +64,7 @@ class CellBalancer {
     double busy_ratio = 0;
   };
 
-  /// Returns true if phones have shown that they are in range of no neighbour.
+  /// Returns true if phones have returned, and none has ever moved to a neighbour.
   bool is_isolated() const;
 
   std::map<LinkAddress, NeighborCell> neighbors_;

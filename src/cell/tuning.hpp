@@ -39,8 +39,6 @@ struct Tuning {
   /// phones have a known way back, so those are disassociated with the higher gain.
   double request_gain = 3;
   double disassociation_gain = 0.75;
-  /// A pole from which no phone has ever moved stops steering once this many have come back.
-  unsigned max_return_count = 8;
   /// A transfer is slow once it has taken this long, and this many times as long as the usual one.
   /// TCP's timeouts after a few fades can too, so with no neighbour on the channel the time
   /// doubles.

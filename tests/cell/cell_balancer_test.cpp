@@ -127,13 +127,18 @@ TEST_F(CellBalancerTest, CountsANeighborOnTheSameChannelOnlyWhilePhonesStarve) {
   EXPECT_NEAR(balancer.compute_shared_load(36, 1, now), 1.2, 1e-9);
 }
 
-TEST_F(CellBalancerTest, StopsSteeringWhileEveryPhoneReturns) {
-  balancer.record_report({.access_point = {LinkAddress{1}, 36}}, /*departure_count=*/0, now);
-  for (unsigned count = 0; count < kTuning.max_return_count; ++count) balancer.record_return();
-  EXPECT_THAT(count_moves({1, 1}, true).candidates, testing::IsEmpty());
-  EXPECT_EQ(balancer.compute_excess({1.2, 1.2}, {}, 0, now), 0);
-  balancer.record_report({.access_point = {LinkAddress{1}, 36}}, /*departure_count=*/1, now);
-  EXPECT_THAT(count_moves({1, 1}, true).candidates, testing::Not(testing::IsEmpty()));
+TEST_F(CellBalancerTest, SeldomSteersWhileEveryPhoneReturns) {
+  const auto count_requests = [&](std::size_t departure_count) {
+    balancer.record_report({.access_point = {LinkAddress{1}, 36}}, departure_count, now);
+    int request_count = 0;
+    for (int index = 0; index < 100; ++index)
+      request_count += balancer.choose_move({1, 1}, {}, random, now).candidates.empty() ? 0 : 1;
+    return request_count;
+  };
+  EXPECT_EQ(count_requests(0), 100);
+  for (int index = 0; index < 20; ++index) balancer.record_return();
+  EXPECT_THAT(count_requests(0), testing::AllOf(testing::Gt(0), testing::Lt(15)));
+  EXPECT_EQ(count_requests(1), 100);
 }
 
 TEST_F(CellBalancerTest, DoesNotNameASilentNeighbor) {

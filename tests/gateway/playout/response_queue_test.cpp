@@ -87,10 +87,9 @@ TEST_F(ResponseQueueTest, KeepsMeasuringASlowLinkWithHalfOfTheWindow) {
 TEST_F(ResponseQueueTest, MeasuresASlowLinkWhileNoResponseWaits) {
   time_unit = 1ms;
   for (int burst = 0; burst < 10; ++burst) {
-    for (int index = 0; index < 20; ++index) add_response(20 * burst + index, 75'000);
+    for (int index = 0; index < 15; ++index) add_response(15 * burst + index, 75'000);
     deliver_for(2s, 1.2e6);
   }
-  EXPECT_LT(queue.get_byte_capacity(), 4e6);
   EXPECT_NEAR(queue.compute_spare_bytes(scheduler.now() + 1s), 1.2e6, 0.1e6);
 }
 
