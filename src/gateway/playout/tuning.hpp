@@ -26,7 +26,7 @@ struct Tuning {
   double background_ratio = 0.1;
   /// The short transmissions of a session's start: its messages, and the rounds of TCP's slow
   /// start. They do not recur, so the measured capacity excludes them.
-  Duration start_airtime = 4ms;
+  Duration start_airtime = 3ms;
   /// Linux reports no event when a socket's bytes are acknowledged.
   Duration socket_poll_period = 20ms;
   /// A page whose phone acknowledges nothing for this long has opened another connection or left.
