@@ -16,7 +16,8 @@ void ChannelEstimator::TcpTotals::apply_decay(double factor) {
 double ChannelEstimator::TcpTotals::estimate_frame_seconds(double prior_frame_seconds,
                                                            double min_seconds) const {
   const double prior_seconds = std::max(min_seconds - seconds, 0.0);
-  return (seconds + prior_seconds) / (frame_count + prior_seconds / prior_frame_seconds);
+  return (seconds + prior_seconds) /
+         std::max(frame_count + prior_seconds / prior_frame_seconds, 1.0);
 }
 
 void ChannelEstimator::add_statistics(const LinkStatistics& statistics) {
@@ -53,8 +54,9 @@ void ChannelEstimator::record_tcp_delivery(double frame_count,
     }
   }
   totals_.queues[0].frame_count += frame_count;
-  totals_.queues[0].backlog_seconds +=
-      frame_count * state_.recent_tcp_frame_seconds * (1 + hidden_load_);
+  const double seconds =
+      saturated_time ? to_seconds(*saturated_time) : frame_count * state_.tcp_frame_seconds;
+  totals_.queues[0].backlog_seconds += seconds * (1 + hidden_load_);
   record_use(TransmitMode::unicast, FrameUse::allocated, frame_count);
 }
 
@@ -101,6 +103,7 @@ const ChannelState& ChannelEstimator::get_state(const LinkProperties& link, Time
       tcp_totals_.estimate_frame_seconds(compute_tcp_seconds(link), kLinkTuning.tcp_prior_seconds);
   state_.recent_tcp_frame_seconds = recent_tcp_totals_.estimate_frame_seconds(
       state_.tcp_frame_seconds, to_seconds(kLinkTuning.recent_time_constant) / 2);
+  state_.is_shared = is_channel_shared();
   sum_reports(now);
   if (!window_.empty() && now < window_.back().time + kLinkTuning.window_step) return state_;
 

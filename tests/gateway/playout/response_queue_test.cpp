@@ -100,6 +100,12 @@ TEST_F(ResponseQueueTest, TwoSlowReadersDoNotLowerTheCapacityEstimate) {
   EXPECT_DOUBLE_EQ(queue.get_byte_capacity(), capacity);
 }
 
+TEST_F(ResponseQueueTest, EstimatesStayFiniteIfNothingIsAcknowledged) {
+  estimator.record_tcp_delivery(0, 3s);
+  const ChannelState& channel = estimator.get_state(link, scheduler.now());
+  EXPECT_TRUE(std::isfinite(channel.tcp_frame_seconds + channel.recent_tcp_frame_seconds));
+}
+
 TEST_F(ResponseQueueTest, SpareBytesExcludeTheBytesInFlight) {
   add_response(1, 700'000);
   run_for(10ms);
