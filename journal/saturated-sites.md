@@ -56,7 +56,7 @@ The prototype's row was a lucky draw: most single removals are within the noise 
 ## Open
 
 - A replay that is published within a second of a jam's start (6001) can take 3 to 4 s to its first picture, while routes change around the jam.
-- Three neighbouring poles that die together (6036) are found one after another, at over 1 s each.
+- Three neighbouring poles that die together (6036) were found one after another, at over 1 s each. [failure-detection.md](failure-detection.md) continues this.
 - On 6021 the jam and the base layers together need all of the channel, and about one run in three still collapses.
 - Steadiness paid for the longer pauses. On cache-pressure, seeds 701 to 703, herd swings rose from 4, 2 and 1 to 6, 5 and 1, and to 9, 6 and 3 once access channels' pauses reached two hops.
 
