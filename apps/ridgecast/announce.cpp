@@ -12,7 +12,10 @@ bool is_video_name(control::Client& client, const ndn::Name& name) {
   try {
     return client.resolve_name(name)->kind != StreamKind::prefix;
   } catch (const Failure& failure) {
-    if (failure.get_code() != ErrorCode::not_found && failure.get_code() != ErrorCode::withdrawn)
+    // A pole answers not_ready until the site has its first record.
+    const ErrorCode code = failure.get_code();
+    if (code != ErrorCode::not_found && code != ErrorCode::not_ready &&
+        code != ErrorCode::withdrawn)
       throw;
     return false;
   }

@@ -13,11 +13,14 @@ struct GetOptions : DownloadOptions {
 /// `publish` waits only for three custodians, so a new name may still be on its way to this node.
 StreamPtr wait_for_name(control::Client& client, const ndn::Name& name) {
   constexpr Duration kRetryDelay = 250ms;
-  for (unsigned retry_count = 12;; --retry_count) {
+  const auto deadline = std::chrono::steady_clock::now() + 3s;
+  while (true) {
     try {
       return client.resolve_name(name);
     } catch (const Failure& failure) {
-      if (failure.get_code() != ErrorCode::not_found || retry_count == 0) throw;
+      const bool is_unknown =
+          failure.get_code() == ErrorCode::not_found || failure.get_code() == ErrorCode::not_ready;
+      if (!is_unknown || std::chrono::steady_clock::now() >= deadline) throw;
     }
     std::this_thread::sleep_for(kRetryDelay);
   }

@@ -158,6 +158,12 @@ class ReplicaDirectory final : public DirectoryBase {
     });
   }
 
+  Result<> publish_offered_record(const Buffer& record, const Buffer& certificate) override {
+    return get_context().store.add_offered_record({record, certificate}).map([&](bool is_new) {
+      if (is_new) replica_.publish_record({record, certificate});
+    });
+  }
+
  private:
   Resolver& get_resolver() override { return resolver_; }
 

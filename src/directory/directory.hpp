@@ -44,6 +44,7 @@ class Directory {
 
   /// Resolves a name to its latest version, or a versioned name to that version. Once a cut
   /// resolves, find_stream() knows its source. A pole's "not found" ends the operation at once.
+  /// An empty pole that has reached no other answers not_ready instead.
   [[nodiscard]] virtual OperationHandle resolve_name(const ndn::Name& name, Duration timeout,
                                                      Callback<StreamPtr> on_done) = 0;
   [[nodiscard]] virtual OperationHandle resolve_stream(StreamId id, Duration timeout,
@@ -75,6 +76,10 @@ class Directory {
   /// Verifies a signed record of any kind, stores it and spreads it. `certificate` is the signer's
   /// certificate packet, or empty for the site key.
   virtual Result<> publish_record(const Buffer& record, const Buffer& certificate) = 0;
+  /// As publish_record(), for the record of a clip that a phone holds.
+  virtual Result<> publish_offered_record(const Buffer& record, const Buffer& certificate) {
+    return publish_record(record, certificate);
+  }
   /// Returns false if the directory may have evicted ended streams. A record that a phone offers
   /// may then be one of those, and must not be published.
   virtual bool can_accept_phone_records() const = 0;

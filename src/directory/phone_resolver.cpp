@@ -38,7 +38,7 @@ void PhoneResolver::advance_lookup(Lookup& lookup, bool is_expired) {
   if (now < throttled_until_ && !context.store.answer_query(lookup.query)) {
     return lookup.fail_lookup(ErrorCode::quota_exceeded);
   }
-  if (lookup.is_missing_on_pole) return ask_phones(lookup, is_expired);
+  if (lookup.pole_error) return ask_phones(lookup, is_expired);
   if (const auto pole = context.neighbors.find_pole()) {
     pole_absent_since_.reset();
     return is_expired ? lookup.fail_lookup(ErrorCode::timeout) : lookup.ask_pole(*pole);
@@ -55,9 +55,10 @@ void PhoneResolver::ask_phones(Lookup& lookup, bool is_expired) {
   const Context& context = get_context();
   if (is_expired || lookup.phone_attempt_count >= kMinBroadcastCount) {
     auto page = context.store.answer_query(lookup.query);
-    if (page || page.error().code != ErrorCode::not_found || lookup.is_missing_on_pole) {
+    if (page || page.error().code != ErrorCode::not_found) {
       return lookup.finish_lookup(std::move(page));
     }
+    if (lookup.pole_error) return lookup.fail_lookup(*lookup.pole_error);
     if (is_expired) return lookup.fail_lookup(ErrorCode::timeout);
   }
   if (try_admit_broadcast()) {
@@ -83,8 +84,8 @@ void PhoneResolver::handle_reply(Lookup& lookup, Neighbor sender, const QueryRep
 }
 
 void PhoneResolver::handle_refusal(Lookup& lookup, ErrorCode reason) {
-  if (reason == ErrorCode::no_route) {
-    lookup.is_missing_on_pole = true;
+  if (reason == ErrorCode::no_route || reason == ErrorCode::not_ready) {
+    lookup.pole_error = reason == ErrorCode::no_route ? ErrorCode::not_found : reason;
     return lookup.schedule_step(0s);
   }
   if (reason == ErrorCode::quota_exceeded) {

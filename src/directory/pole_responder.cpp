@@ -35,7 +35,7 @@ void PoleResponder::on_request(Neighbor sender, const QueryRequest& request) {
     return context_.environment.counters.increment("drop.name_query_quota");
   }
   if (!readiness_.is_ready()) return relay_request(sender, request);
-  send_reply(sender, request, context_.store.answer_query(limit_to_one_reply(request.query)));
+  send_reply(sender, request, readiness_.answer_query(limit_to_one_reply(request.query)));
 }
 
 void PoleResponder::relay_request(Neighbor sender, const QueryRequest& request) {
@@ -57,8 +57,8 @@ void PoleResponder::send_reply(Neighbor requester, const QueryRequest& request,
                                const Result<CatalogPage>& result) {
   QueryReply reply = make_query_reply(context_.store, request, result, kMaxBundleSize);
   // The requester repeats its query until this pole is ready.
-  if (reply.error == ErrorCode::not_ready) return;
-  if (reply.error == ErrorCode::not_found) {
+  if (reply.error == ErrorCode::not_ready && !readiness_.is_ready()) return;
+  if (reply.error == ErrorCode::not_found || reply.error == ErrorCode::not_ready) {
     const bool is_pole = context_.is_pole(requester);
     if (!miss_quota_.try_consume(requester, context_.environment.now(),
                                  is_pole ? kPoleMissCost : 1)) {
@@ -66,7 +66,7 @@ void PoleResponder::send_reply(Neighbor requester, const QueryRequest& request,
       if (is_pole || !refusal_quota_.try_consume(requester, context_.environment.now())) return;
       if (!context_.link.try_admit_refusal(requester)) return;
       reply.error = ErrorCode::quota_exceeded;
-    } else if (context_.list_pole_neighbors().empty()) {
+    } else if (reply.error == ErrorCode::not_found && context_.list_pole_neighbors().empty()) {
       reply.error = ErrorCode::no_route;
     }
   }

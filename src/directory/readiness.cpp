@@ -42,6 +42,14 @@ void Readiness::confirm_stream(StreamId id) {
   if (catch_up_) catch_up_->confirmed_streams.insert(id);
 }
 
+Result<CatalogPage> Readiness::answer_query(const Query& query) const {
+  auto page = context_.store.answer_query(query);
+  if (!page && page.error().code == ErrorCode::not_found && !has_reconciled_ &&
+      !context_.store.has_site_records())
+    return make_query_error(ErrorCode::not_ready, query);
+  return page;
+}
+
 void Readiness::on_records_pulled() {
   if (catch_up_) catch_up_->last_pull_at = context_.environment.now();
 }
@@ -53,8 +61,9 @@ void Readiness::on_unauthenticated_neighbor_ready() {
 }
 
 void Readiness::on_reconciliation_done(const Reconciliation::Outcome& outcome) {
-  if (is_ready() || !outcome.summary || !context_.is_pole(outcome.neighbor)) return;
-  if (outcome.started_at < catch_up_->started_at) return;
+  if (!outcome.summary || !context_.is_pole(outcome.neighbor)) return;
+  has_reconciled_ = true;
+  if (is_ready() || outcome.started_at < catch_up_->started_at) return;
   if (outcome.summary->is_ready) return finish_catch_up();
   catch_up_->reconciled_neighbors.insert(outcome.neighbor);
 }

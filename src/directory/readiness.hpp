@@ -20,6 +20,9 @@ class Readiness {
   /// Returns true if the replica is ready, or a ready neighbour has vouched for `id` meanwhile.
   bool is_fresh(StreamId id) const;
   void confirm_stream(StreamId id);
+  /// Answers for a ready replica. One that has no records and has reconciled with no pole may have
+  /// lost its disk during a partition, so it reports an unknown stream as not_ready.
+  Result<CatalogPage> answer_query(const Query& query) const;
 
   void on_records_pulled();
   /// Extends a catch-up, so that a slow handshake does not look like isolation.
@@ -46,6 +49,7 @@ class Readiness {
   Events events_;
   std::optional<CatchUp> catch_up_;
   bool is_isolated_ = false;
+  bool has_reconciled_ = false;
   TimePoint last_tick_at_;
   Timer timer_;
 };

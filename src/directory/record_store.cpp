@@ -40,6 +40,10 @@ tl::unexpected<Error> make_query_error(ErrorCode code, const Query& query) {
       return make_error(code, subject + " was not found in the site's directory");
     case ErrorCode::withdrawn:
       return make_error(code, subject + " was withdrawn, has expired or has a revoked publisher");
+    case ErrorCode::not_ready:
+      return make_error(
+          code, fmt::format("cannot resolve {}: the site's directory has yet to reach this node",
+                            subject));
     default:
       return make_error(code, fmt::format("cannot resolve {}: {}", subject, to_string(code)));
   }
@@ -83,6 +87,17 @@ void RecordStore::index_record(const DecodedRecord& decoded, const ArchivedRecor
 
 Result<bool> RecordStore::add_record(const SignedRecord& record) {
   return verify_and_add(record, std::nullopt);
+}
+
+Result<bool> RecordStore::add_offered_record(const SignedRecord& record) {
+  const bool had_site_records = has_site_records();
+  Result<bool> is_new = add_record(record);
+  if (!had_site_records && is_new.value_or(false)) ++offered_record_count_;
+  return is_new;
+}
+
+bool RecordStore::has_site_records() const {
+  return index_.get_fingerprints().list_range({}).size() > offered_record_count_;
 }
 
 Result<bool> RecordStore::verify_and_add(const SignedRecord& record,

@@ -30,6 +30,8 @@ class RecordStore {
 
   /// Adds the record of a local client, whose key must be valid now. Returns true if it is new.
   Result<bool> add_record(const SignedRecord& record);
+  /// As add_record(), for the record of a clip that a phone holds.
+  Result<bool> add_offered_record(const SignedRecord& record);
   /// Adds records from a neighbour and returns the new ones. It counts the rejected ones.
   /// `sender_role` is absent for a phone, which counts as a local client. The records of revoked
   /// keys are accepted from publishers and poles, and those of expired keys from poles. The index
@@ -43,6 +45,8 @@ class RecordStore {
   std::uint8_t get_age_epoch() const { return age_correction_count_ % kAgeEpochCount; }
   /// Returns true if this node, or another that holds the same records, may have evicted streams.
   bool may_have_evicted_streams() const;
+  /// Returns false if the store holds no records but those that phones have offered.
+  bool has_site_records() const;
 
   /// Returns a record that this node replicates.
   std::optional<SignedRecord> load_record(Fingerprint fingerprint);
@@ -84,6 +88,7 @@ class RecordStore {
   SiteTime node_not_after_;
   std::size_t max_index_bytes_;
   unsigned age_correction_count_ = 0;
+  std::size_t offered_record_count_ = 0;
   Listeners listeners_;
   RecordArchive archive_;
   RecordAges ages_;

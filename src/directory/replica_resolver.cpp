@@ -10,14 +10,14 @@ constexpr Duration kReadinessPollInterval = 50ms;
 
 void ReplicaResolver::advance_lookup(Lookup& lookup, bool is_expired) {
   if (readiness_.is_ready() && (is_expired || !should_search_neighbors(lookup))) {
-    return finish_locally(lookup);
+    return lookup.finish_lookup(readiness_.answer_query(lookup.query));
   }
   if (is_expired) return lookup.fail_lookup(ErrorCode::not_ready);
   const std::vector<Neighbor> poles = get_context().list_pole_neighbors();
   if (!poles.empty()) {
     return lookup.ask_pole(poles[(lookup.nonce / 2 + lookup.pole_attempt_count) % poles.size()]);
   }
-  if (readiness_.is_ready()) return finish_locally(lookup);
+  if (readiness_.is_ready()) return lookup.finish_lookup(readiness_.answer_query(lookup.query));
   lookup.schedule_step(kReadinessPollInterval);
 }
 

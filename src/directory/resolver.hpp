@@ -39,8 +39,9 @@ class Resolver {
     /// The requests to poles, and to phones, for the current part of the answer.
     unsigned pole_attempt_count = 0;
     unsigned phone_attempt_count = 0;
-    /// A pole that is cut off from all others has answered that it lacks the record.
-    bool is_missing_on_pole = false;
+    /// The answer of an isolated or empty pole that lacks the record. It ends the lookup unless
+    /// a phone has the record.
+    std::optional<ErrorCode> pole_error;
 
    private:
     void assign_nonce();

@@ -94,7 +94,10 @@ void Pipeline::on_lookup_result(PendingEntry& entry, const Result<Buffer>& packe
     return reject_entry(entry, NackReason::no_route);
   }
   const ErrorCode code = packet.error().code;
-  if (code != ErrorCode::not_found)
+  // A local application can serve the name even if the directory is empty.
+  const bool is_unknown = code == ErrorCode::not_found ||
+                          (code == ErrorCode::not_ready && context_.directory.is_ready());
+  if (!is_unknown)
     return reject_entry(entry, is_congestion(code) ? NackReason::congestion : NackReason::no_route);
   forward_interest(entry, entry.downstreams.back());
 }

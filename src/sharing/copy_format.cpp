@@ -59,7 +59,7 @@ void publish_record_copy(Directory& directory, ByteSpan copy) {
   ByteReader reader(copy);
   for (unsigned count = 0; count < kMaxRecordCount && reader.has_more(); ++count) {
     const Buffer certificate = read_packet(reader);
-    if (!directory.publish_record(read_packet(reader), certificate)) return;
+    if (!directory.publish_offered_record(read_packet(reader), certificate)) return;
   }
 }
 

@@ -15,7 +15,7 @@ std::optional<Segment> verify_segment_copy(const Stream& stream, SegmentNumber n
 
 /// Returns the certificate and the record of `stream`, after those of its source if it is a cut.
 Bytes encode_record_copy(const Directory& directory, const Stream& stream);
-/// Passes the records in `copy` to Directory::publish_record(), which verifies them.
+/// Passes the records in `copy` to Directory::publish_offered_record(), which verifies them.
 void publish_record_copy(Directory& directory, ByteSpan copy);
 
 }  // namespace ridgecast::sharing

@@ -150,6 +150,47 @@ TEST_F(ResolutionTest, EmptyPoleBehindOtherEmptyPolesIsNotReadyEarly) {
   EXPECT_EQ(count_names(pole_count), 2500);
 }
 
+TEST_F(ResolutionTest, PoleWipedDuringAPartitionAnswersNotReady) {
+  build_site(2, 0);
+  publish_clip_records(1, 1);
+  run_for(40s);
+  stop_node(kPublisher);
+  stop_node(1);
+  wipe_node(2);
+  run_for(20s);
+  const std::size_t phone = add_phone(2);
+  EXPECT_EQ(get_error(resolve_name(2, "/site/0")), ErrorCode::not_ready);
+  EXPECT_EQ(get_error(resolve_name(phone, "/site/0")), ErrorCode::not_ready);
+
+  const Identity crew = create_publisher();
+  const StreamPtr offered = sign_stream({.name = ndn::Name::parse_uri("/site/offered").value(),
+                                         .version = 1,
+                                         .kind = StreamKind::live,
+                                         .layer_kbps = {1, 1, 1, 1}},
+                                        crew)
+                                .value();
+  ASSERT_TRUE(get_directory(2).publish_offered_record(offered->packet, crew.certificate->packet));
+  EXPECT_TRUE(resolve_name(2, "/site/offered"));
+  EXPECT_EQ(get_error(resolve_name(2, "/site/0")), ErrorCode::not_ready);
+
+  restart_node(1);
+  run_for(10s);
+  EXPECT_TRUE(resolve_name(phone, "/site/0"));
+  EXPECT_EQ(get_error(resolve_name(phone, "/site/missing")), ErrorCode::not_found);
+}
+
+TEST_F(ResolutionTest, SinglePoleAnswersNotFoundAfterItsFirstPublication) {
+  build_site(1, 0);
+  stop_node(kPublisher);
+  wipe_node(1);
+  run_for(5s);
+  ASSERT_TRUE(get_directory(1).is_ready());
+  publish_clip_records(1, 1);
+  const std::size_t phone = add_phone(1);
+  EXPECT_TRUE(resolve_name(phone, "/site/0"));
+  EXPECT_EQ(get_error(resolve_name(phone, "/site/missing")), ErrorCode::not_found);
+}
+
 TEST_F(ResolutionTest, PhoneListsACatalogLargerThanItsOwnIndex) {
   build_site(2, 0);
   publish_clip_records(1, 1000);
