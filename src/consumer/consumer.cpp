@@ -77,6 +77,7 @@ class MeshConsumer final : public Consumer {
     }
     context_.environment.observer.on_layers_requested({fetch.stream->id, fetch.segment},
                                                       fetch.layer_count);
+    fetch.is_interactive = fetch.purpose == Purpose::transfer;
     request->operation = context_.transport.fetch_segment(
         std::move(fetch), request->wrap_callback(std::move(on_done)));
     return request;

@@ -26,6 +26,9 @@ struct FetchRequest {
   Duration timeout = kMaxRequestLifetime;
   /// A player is frozen until this segment arrives, so latency matters more than airtime.
   bool is_urgent = false;
+  /// A client waits for this transfer, so it waits for a free pending entry for half of `timeout`,
+  /// and then becomes urgent.
+  bool is_interactive = false;
   /// Route towards this node instead of the stream's origin.
   std::optional<NodeId> holder;
   /// Optional. Runs when more layers are complete but the fetch goes on. It may destroy the handle.

@@ -60,6 +60,8 @@ Allocation AirtimeController::allocate_airtime() {
   allocation.report.transfer_sender_count =
       transfer_airtime_ > tuning_.min_transfer_share / 10 ? 1 : 0;
   allocation.transfer_share = compute_transfer_share(allocation.report);
+  allocation.has_idle_airtime =
+      std::max(channel_.busy_ratio, channel_.neighbor_total.busy_ratio) < tuning_.target_load;
   allocation.spare_frame_rate =
       (tuning_.max_utilization - compute_utilization(plan.base_rates, false)) /
       channel_.unicast.service_seconds;

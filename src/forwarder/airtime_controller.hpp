@@ -46,6 +46,8 @@ struct Allocation {
   std::vector<Grant> grants;  ///< One for each demand.
   /// The share of the channel for the enhancement layers of custody and downloads.
   double transfer_share = 1;
+  /// The channel is below its target load, so urgent transfers may exceed `transfer_share`.
+  bool has_idle_airtime = false;
   /// The unicast frames a second that the base layers leave. New viewers are refused beyond it.
   double spare_frame_rate = HUGE_VAL;
   AirtimeReport report;

@@ -2,13 +2,20 @@
 
 #include <fmt/core.h>
 
+#include "forwarder/transport_tuning.hpp"
+
 namespace ridgecast {
 
 LocalFetch::LocalFetch(Environment& environment, PendingTable& table, FetchRequest request,
                        Callback<Segment> on_done)
-    : on_progress_(std::move(request.on_progress)),
+    : environment_(environment),
+      table_(table),
+      stream_(std::move(request.stream)),
+      segment_number_(request.segment),
+      on_progress_(std::move(request.on_progress)),
       on_done_(std::move(on_done)),
-      callback_timer_(environment.scheduler, [this] { run_callbacks(); }) {
+      callback_timer_(environment.scheduler, [this] { run_callbacks(); }),
+      retry_timer_(environment.scheduler, [this] { on_retry_timer(); }) {
   terms = {.expiry = environment.now() + std::min(request.timeout, kMaxRequestLifetime),
            .target = request.holder.value_or(NodeId{}),
            .is_urgent = request.is_urgent,
@@ -20,15 +27,33 @@ LocalFetch::LocalFetch(Environment& environment, PendingTable& table, FetchReque
   } else {
     terms.transfer_layer_count = layer_count;
   }
-  if (!table.attach_waiter(*this, request.stream, request.segment, sizeof(*this))) {
-    environment.counters.increment("drop.pending_table_full");
+  if (request.is_interactive) late_at_ = environment.now() + (terms.expiry - environment.now()) / 2;
+  attach_to_entry();
+}
+
+void LocalFetch::attach_to_entry() {
+  if (table_.attach_waiter(*this, stream_, segment_number_, sizeof(*this))) {
+    stream_.reset();
+    if (late_at_) retry_timer_.start_at(*late_at_);
+  } else if (environment_.now() < late_at_) {
+    return retry_timer_.start_after(kTransportTuning.selection_interval);
+  } else {
+    environment_.counters.increment("drop.pending_table_full");
     result_ = make_error(ErrorCode::congestion, "the pending table is full");
   }
   callback_timer_.start_after(0s);
 }
 
+void LocalFetch::on_retry_timer() {
+  if (stream_) return attach_to_entry();
+  if (!result_) table_.schedule_service(get_entry());
+}
+
 void LocalFetch::on_entry_updated() {
   const PendingEntry& entry = get_entry();
+  // A base layer is not paced, and an urgent one would pause the viewers' enhancement layers.
+  terms.is_urgent |=
+      late_at_ && environment_.now() >= *late_at_ && entry.get_complete_layer_count() > 0;
   if (entry.segment == nullptr || callback_timer_.is_running()) return;
   if (entry.segment->get_complete_layer_count() > reported_layer_count_ ||
       entry.is_satisfied(terms)) {

@@ -15,14 +15,24 @@ class LocalFetch final : public Waiter, public Operation {
   void on_request_failed(ErrorCode reason) override;
 
  private:
+  void attach_to_entry();
+  void on_retry_timer();
   void run_callbacks();
   Result<Segment> get_result(ErrorCode reason_if_empty) const;
 
+  Environment& environment_;
+  PendingTable& table_;
+  /// Null once the fetch has a pending entry.
+  StreamPtr stream_;
+  SegmentNumber segment_number_;
   std::function<void(const Segment&)> on_progress_;
   Callback<Segment> on_done_;
   unsigned reported_layer_count_ = 0;
   std::optional<Result<Segment>> result_;
   Timer callback_timer_;
+  /// When half of the timeout of an interactive transfer has passed.
+  std::optional<TimePoint> late_at_;
+  Timer retry_timer_;
 };
 
 }  // namespace ridgecast

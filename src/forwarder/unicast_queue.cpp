@@ -101,6 +101,7 @@ void UnicastQueue::send_status(UnicastDelivery& delivery) {
 
 void UnicastQueue::apply_allocation(const FlowTable& flows) {
   transfer_share_ = flows.get_allocation().transfer_share;
+  has_idle_airtime_ = flows.get_allocation().has_idle_airtime;
   for (const auto& [receiver, deliveries] : deliveries_by_receiver_) {
     for (const auto& [key, delivery] : deliveries) {
       const Flow* flow = flows.find_flow(delivery->get_flow_key());
@@ -205,7 +206,8 @@ std::optional<UnicastQueue::Batch> UnicastQueue::plan_batch(UnicastDelivery& del
       !face_.get_properties().is_access)
     face_.get_pause().record_channel(face_.get_channel(), now);
   if (layer > 0 || !is_playback) start = std::max(start, face_.get_pause().get_end());
-  if (layer > 0 && !is_playback) start = std::max(start, get_next_transfer_time());
+  if (layer > 0 && !is_playback && !(terms.is_urgent && has_idle_airtime_))
+    start = std::max(start, get_next_transfer_time());
   if (const PendingEntry& entry = delivery.get_entry();
       layer == 0 && is_burst_source(delivery) && entry.segment_number > entry.state.burst.segment)
     start = std::max(start, entry.state.burst.next_at);
@@ -288,7 +290,8 @@ void UnicastQueue::send_batch(std::size_t max_frame_count) {
     face_.get_estimator().record_use(TransmitMode::unicast, FrameUse::allocated, frame_count);
   }
   if (priority == Priority::paced_transfer) {
-    last_transfer_at_ = std::max(get_next_transfer_time(), now - kTransportTuning.transfer_burst);
+    last_transfer_at_ =
+        std::clamp(get_next_transfer_time(), now - kTransportTuning.transfer_burst, now);
     last_transfer_seconds_ = frame_count * face_.get_channel().unicast.frame_seconds;
   }
   const double kilobits = static_cast<double>(frame_count * face_.get_properties().mtu) * 8e-3;

@@ -81,6 +81,7 @@ class UnicastQueue final : public TrafficSource {
   /// A token stands for one segment.
   TokenBucketTable quotas_;
   double transfer_share_ = 1;
+  bool has_idle_airtime_ = false;
   /// The paced start and the airtime of the latest batch of a transfer.
   TimePoint last_transfer_at_;
   double last_transfer_seconds_ = 0;

@@ -108,6 +108,7 @@ void HolderSearch::Search::complete_search(Result<FoundHolder> result) {
 HolderSearch::HolderSearch(Environment& environment, SecureLink& link,
                            const NeighborTable& neighbors, const RouteTable& table)
     : environment_(environment),
+      link_(link),
       table_(table),
       broadcaster_(environment, link, neighbors),
       expiry_timer_(environment.scheduler, [this] { remove_expired_entries(); }) {
@@ -120,9 +121,9 @@ OperationHandle HolderSearch::find_holder(HolderQuery query, Callback<FoundHolde
   return std::make_unique<Search>(*this, query, std::move(on_done), std::move(on_degraded_holder));
 }
 
-void HolderSearch::on_query(const Adjacency& /*sender*/, ByteReader& value) {
+void HolderSearch::on_query(const Adjacency& sender, ByteReader& value) {
   Flood flood{read_query(value), value.read_integer<NodeId>(), value.read_integer<std::uint8_t>(),
-              value.read_integer<std::uint8_t>()};
+              value.read_integer<std::uint8_t>(), sender.neighbor};
   if (flood.ring_index >= kRings.size() || flood.hop_limit == 0) value.invalidate();
   const NodeId local_id = table_.get_local_id();
   if (!value.is_valid() || !table_.is_pole() || flood.searcher == local_id) return;
@@ -147,7 +148,7 @@ void HolderSearch::answer_or_forward(Entry& entry, Flood flood) {
     entry.next_answer_at = now + get_answer_time(flood.ring_index);
     return send_answer(flood.query,
                        is_held ? Answer{local, 0, now + kTuning.answer_lifetime} : entry.answer,
-                       flood.ring_index);
+                       flood.ring_index, flood.previous_hop);
   }
   if (--flood.hop_limit == 0) return;
   if (send_query(entry, flood) || entry.forwarded_penalty == 0)
@@ -173,7 +174,7 @@ void HolderSearch::on_answer(const Adjacency& sender, ByteReader& value) {
     if (penalty == 0) {
       entry.next_answer_at = now + get_answer_time(entry.ring_index);
     }
-    send_answer(query, answer, entry.ring_index);
+    send_answer(query, answer, entry.ring_index, penalty == 0 ? entry.previous_hop : std::nullopt);
   }
   for (Search& search : searches_) search.on_answer(query, answer.holder, penalty);
 }
@@ -182,6 +183,7 @@ bool HolderSearch::send_query(Entry& entry, const Flood& flood) {
   const TimePoint now = environment_.now();
   if (now < entry.suppressed_until && flood.ring_index <= entry.ring_index) return false;
   entry.ring_index = flood.ring_index;
+  entry.previous_hop = flood.previous_hop;
   entry.suppressed_until = now + kFloodSuppressionTime;
   Bytes value;
   ByteWriter writer(value);
@@ -199,7 +201,7 @@ bool HolderSearch::send_query(Entry& entry, const Flood& flood) {
 }
 
 void HolderSearch::send_answer(const HolderQuery& query, const Answer& answer,
-                               std::uint8_t ring_index) {
+                               std::uint8_t ring_index, std::optional<Neighbor> previous_hop) {
   Bytes value;
   ByteWriter writer(value);
   write_query(writer, query);
@@ -212,6 +214,12 @@ void HolderSearch::send_answer(const HolderQuery& query, const Answer& answer,
   broadcaster_.enqueue_record(encode_record(RecordType::holder_answer, value),
                               kRings[ring_index].copy_count,
                               is_holder ? ControlClass::urgent : ControlClass::route);
+  // An exhausted budget sends only one copy of the broadcast, and no ring follows the last.
+  if (previous_hop && ring_index + 1U == kRings.size() &&
+      broadcaster_.get_backlog_time() > environment_.now() - kFloodSuppressionTime) {
+    link_.send_with_retries(*previous_hop, encode_record(RecordType::holder_answer, value),
+                            ControlClass::urgent);
+  }
 }
 
 Cost HolderSearch::get_penalty(const Answer& answer) const {

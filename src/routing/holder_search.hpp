@@ -54,6 +54,8 @@ class HolderSearch {
     NodeId searcher{};
     std::uint8_t ring_index = 0;
     std::uint8_t hop_limit = 0;
+    /// The neighbour that this copy came from; absent on the searcher.
+    std::optional<Neighbor> previous_hop;
   };
   struct Answer {
     FoundHolder holder;
@@ -67,6 +69,7 @@ class HolderSearch {
     /// The latest flood that this node sent, and the time until which it suppresses equal ones.
     std::uint8_t ring_index = 0;
     TimePoint suppressed_until = TimePoint::min();
+    std::optional<Neighbor> previous_hop;
     /// This node forwards an answer only if its penalty is below this one.
     Cost forwarded_penalty = 0;
     Answer answer;
@@ -79,7 +82,8 @@ class HolderSearch {
   void on_answer(const Adjacency& sender, ByteReader& value);
   /// Returns false if the flood is merged into an earlier one.
   bool send_query(Entry& entry, const Flood& flood);
-  void send_answer(const HolderQuery& query, const Answer& answer, std::uint8_t ring_index);
+  void send_answer(const HolderQuery& query, const Answer& answer, std::uint8_t ring_index,
+                   std::optional<Neighbor> previous_hop);
   /// Returns 0 for a good answer and kInfiniteCost for an unusable one. A degraded holder lies
   /// behind lossy or jammed links: its penalty is the cost of its route, and it does not stop the
   /// search.
@@ -88,6 +92,7 @@ class HolderSearch {
   void remove_expired_entries();
 
   Environment& environment_;
+  SecureLink& link_;
   const RouteTable& table_;
   RepeatingBroadcaster broadcaster_;
   HeldLayerCounter count_layers_ = [](const HolderQuery&) { return 0; };

@@ -52,6 +52,19 @@ def test_custody_audit_passes_on_lossy_and_saturated_sites(tmp_path: Path, seed:
     assert output == "0 of 1 seeds failed\n"
 
 
+@pytest.mark.parametrize("jam_start_s", [9.44, 9.51, 9.61, 9.62, 9.68])
+def test_custody_audit_of_site_549_passes_with_a_later_jam(
+    tmp_path: Path, jam_start_s: float
+) -> None:
+    arguments = ("--client", "mixed", "--first-seed", 549, "--count", 1, "--keep-history")
+    run_script("fault_sweep.py", tmp_path, *arguments)
+    scenario = next(tmp_path.rglob("site549.toml"))
+    text = scenario.read_text()
+    assert "at_s = 9.36" in text
+    scenario.write_text(text.replace("at_s = 9.36", f"at_s = {jam_start_s}"))
+    run_program(BIN / "ridgecast", "simulate", scenario, "--output", tmp_path / "later-jam")
+
+
 def test_table_has_each_row_and_repeats_only_the_runs_whose_inputs_changed(tmp_path: Path) -> None:
     scenario = tmp_path / "cell.toml"
     scenario.write_text(format_cell(3))

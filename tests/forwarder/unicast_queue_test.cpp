@@ -82,6 +82,30 @@ TEST_F(UnicastQueueTest, TopLayerThatIsAboutToPlayGoesBeforeTheNextSegmentsEnhan
   }));
 }
 
+TEST_F(UnicastQueueTest, UrgentTransferExceedsTheTransferShareOnlyBelowTheTargetLoad) {
+  ChannelState channel = face.get_channel();
+  channel.neighbor_count = 1;
+  channel.pause_ratio = 1;
+  FlowTable flows{environment, streams, options, [&]() -> const ChannelState& { return channel; }};
+  const auto count_top_layer_symbols = [&](double busy_ratio, bool is_urgent) {
+    channel.busy_ratio = busy_ratio;
+    flows.advance_interval();
+    queue.apply_allocation(flows);
+    symbols.clear();
+    add_delivery(queue, 1,
+                 {.key = {stream->id, 0},
+                  .transfer_layer_count = 4,
+                  .is_urgent = is_urgent,
+                  .lifetime = 5s});
+    run_for(1s);
+    queue.try_shed_enhancement();
+    return count_symbols(3);
+  };
+  EXPECT_EQ(count_top_layer_symbols(0.42, false), 0);
+  EXPECT_EQ(count_top_layer_symbols(0.9, true), 0);
+  EXPECT_EQ(count_top_layer_symbols(0.42, true), layout->get_packet_count(3));
+}
+
 TEST_F(UnicastQueueTest, ShedsADeliveryThatAwaitsOnlyEnhancementLayers) {
   const Segment segment = create_segment(1);
   store.insert_layer(store.insert_manifest(*stream, segment.manifest), 0, segment.layers[0]);
