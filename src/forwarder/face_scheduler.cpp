@@ -54,7 +54,7 @@ void FaceScheduler::on_report(LinkAddress sender, const AirtimeReport& report) {
 void FaceScheduler::on_pause(Duration pause) {
   face_.get_pause().record_neighbor_pause(pause, face_.get_channel().recent_busy_ratio,
                                           environment_.now());
-  announce_pause();
+  announce_pause(/*is_late=*/false);
 }
 
 void FaceScheduler::on_base_layer_refused() {
@@ -206,10 +206,10 @@ void FaceScheduler::update_allocation() {
   const TimePoint now = environment_.now();
   const Tuning& tuning = options_.tuning;
   timer_.start_after(PauseController::kCheckInterval);
-  if (options_.use_admission)
-    face_.get_pause().record_lateness(std::max(measure_lateness(), estimate_request_lateness()),
-                                      now);
-  announce_pause();
+  const Duration lateness =
+      options_.use_admission ? std::max(measure_lateness(), estimate_request_lateness()) : 0s;
+  face_.get_pause().record_lateness(lateness, now);
+  announce_pause(lateness > 0s);
   // A hello would otherwise repeat a pause that has ended.
   if (now < announced_pause_end_ + PauseController::kCheckInterval) publish_report(false);
   if (now < next_allocation_at_) return;
@@ -222,7 +222,7 @@ void FaceScheduler::update_allocation() {
                  tuning.urgent_airtime_change);
 }
 
-void FaceScheduler::announce_pause() {
+void FaceScheduler::announce_pause(bool is_late) {
   const TimePoint now = environment_.now();
   const TimePoint end = face_.get_pause().get_neighbor_end();
   if (end <= std::max(std::exchange(announced_pause_end_, end), now) ||
@@ -230,7 +230,11 @@ void FaceScheduler::announce_pause() {
     return;
   environment_.counters.increment("forwarder.enhancement_pauses");
   // A pause that goes on only needs renewing, and reports would take the airtime that it has freed.
-  const Duration renewal_time = std::min(face_.get_pause().get_elapsed_time(now), end - now) / 2;
+  // A node that is late on a channel with idle time is probably losing frames, and its reports too.
+  const double renewal_share =
+      (is_late ? std::pow(face_.get_channel().recent_busy_ratio, 2) : 1) / 2;
+  const Duration renewal_time = from_seconds(
+      renewal_share * to_seconds(std::min(face_.get_pause().get_elapsed_time(now), end - now)));
   next_urgent_report_at_ =
       now + std::max({PauseController::kCheckInterval, renewal_time,
                       from_seconds(kTransportTuning.min_frames_per_report *

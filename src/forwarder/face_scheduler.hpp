@@ -52,7 +52,8 @@ class FaceScheduler {
   void report_node_airtime();
   void update_allocation();
   /// Sends an urgent report if the neighbours' pause has been extended.
-  void announce_pause();
+  /// `is_late` is true if this node is the cause of the pause.
+  void announce_pause(bool is_late);
   void publish_report(bool is_urgent);
 
   Environment& environment_;

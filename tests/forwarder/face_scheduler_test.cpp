@@ -126,6 +126,15 @@ TEST_F(FaceSchedulerTest, YieldsOnlyToAPoleOnItsOwnAccessChannel) {
   EXPECT_GT(get_pause(), 0s);
 }
 
+TEST_F(FaceSchedulerTest, LateNodeOnAnIdleChannelRenewsItsPauseAtEachCheck) {
+  cache_segment(0);
+  add_delivery(queue, 1, create_request(0));
+  run_blocked_for(3s);
+  reported_pauses.clear();
+  run_blocked_for(1s);
+  EXPECT_THAT(reported_pauses, testing::SizeIs(10));
+}
+
 TEST_F(FaceSchedulerTest, RenewsAContinuingPauseOnlyTwiceInItsLength) {
   for (int step = 0; step < 40; ++step) {
     if (step == 10) reported_pauses.clear();
