@@ -2,8 +2,6 @@
 
 #include "consumer/session.hpp"
 
-#include "base/knob.hpp"
-#include "consumer/tuning.hpp"
 namespace ridgecast {
 namespace {
 
@@ -79,10 +77,6 @@ class MeshConsumer final : public Consumer {
     }
     context_.environment.observer.on_layers_requested({fetch.stream->id, fetch.segment},
                                                       fetch.layer_count);
-    if (KNOB(THUMB, 0) && fetch.purpose == Purpose::transfer && fetch.layer_count == 1 && context_.transport.get_live_path(fetch.stream->id).has_long_bursts && context_.transport.get_live_path(fetch.stream->id).transit_time > kConsumerTuning.slow_transit_time && context_.transport.get_cached_layer_count({fetch.stream->id, fetch.segment}) == 0) {
-      request->refuse_later(std::move(on_done), Error{ErrorCode::congestion, "slow"});
-      return request;
-    }
     fetch.is_interactive = fetch.purpose == Purpose::transfer;
     request->operation = context_.transport.fetch_segment(
         std::move(fetch), request->wrap_callback(std::move(on_done)));

@@ -4,7 +4,6 @@
 
 #include "consumer/tuning.hpp"
 
-#include "base/knob.hpp"
 namespace ridgecast {
 namespace {
 
@@ -21,8 +20,6 @@ Duration compute_target_lag(LivePath path) {
         kConsumerTuning.min_target_lag,
         kConsumerTuning.get_max_initial_lag() + kConsumerTuning.fast_start_delay);
   }
-  if (path.transit_time + kConsumerTuning.min_transit_reserve > kConsumerTuning.max_playback_lag)
-    return path.transit_time + kConsumerTuning.min_transit_reserve + from_seconds(KNOB(RES, 0));
   return std::max(std::min(compute_burst_lag(path), kConsumerTuning.max_playback_lag),
                   path.transit_time + kConsumerTuning.min_transit_reserve);
 }

@@ -2,7 +2,6 @@
 #include "forwarder/transport_tuning.hpp"
 #include "forwarder/upstream_selector.hpp"
 
-#include "base/knob.hpp"
 namespace ridgecast {
 namespace {
 
@@ -48,7 +47,6 @@ class BackboneSelector final : public UpstreamSelector {
       } else if (const auto next_hop = select_next_hop(entry, terms)) {
         if (!upstream.is_target_found) upstream.holder_search.reset();
         router_.expect_reply(*next_hop);
-        if (KNOB(PULL, 0) && should_defer(entry, *next_hop)) return std::nullopt;
         return next_hop;
       } else if (should_wait_for_route(entry, terms)) {
         return std::nullopt;
@@ -78,30 +76,6 @@ class BackboneSelector final : public UpstreamSelector {
     Neighbor neighbor;
     TimePoint expiry;
   };
-
-  bool should_defer(PendingEntry& entry, Neighbor next_hop) {
-    UpstreamRequest& upstream = entry.upstream;
-    const TimePoint now = environment_.now();
-    upstream.is_awaiting_ingress = false;
-    if (now >= entry.table.heavy_until || upstream.neighbor || upstream.has_ingress_slot || entry.segment_number == kAnySegment || !entry.state.path.has_long_bursts || entry.get_complete_layer_count() > 0 ||
-        router_.get_neighbor_role(next_hop) != KeyRole::publisher) return false;
-    const auto published_at = entry.state.estimate_publication_time(entry.segment_number);
-    if (!published_at) return false;
-    TimePoint start = std::max(*published_at - 20ms, entry.table.next_ingress_at);
-    const auto get_rank = [](const PendingEntry& item) { return std::pair(KNOB(VF, 0) && item.upstream.playback_layer_count == 0, *item.state.estimate_publication_time(item.segment_number)); };
-    for (const auto& [key, other] : entry.table.get_entries()) {
-      if (other->upstream.is_awaiting_ingress && get_rank(*other).second < now + 20ms && get_rank(*other) < get_rank(entry))
-        start = std::max(start, now + 10ms);
-    }
-    if (start <= now) {
-      upstream.has_ingress_slot = true;
-      entry.table.next_ingress_at = now + 300ms;
-      return false;
-    }
-    upstream.is_awaiting_ingress = true;
-    upstream.retry_at = std::min(start, now + 50ms);
-    return true;
-  }
 
   NodeId choose_target(const PendingEntry& entry) const {
     if (entry.upstream.is_target_found) return entry.upstream.target;

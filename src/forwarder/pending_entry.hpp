@@ -62,8 +62,6 @@ class Waiter : public boost::intrusive::list_base_hook<> {
 
 /// The one request that a node has outstanding for all the waiters of an entry.
 struct UpstreamRequest {
-  bool is_awaiting_ingress = false;
-  bool has_ingress_slot = false;
   std::optional<Neighbor> neighbor;
   NodeId target{};
   /// The target that last could not be reached or did not have the segment.

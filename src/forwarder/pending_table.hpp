@@ -42,11 +42,6 @@ class PendingTable {
   std::size_t get_free_count() const;
   const TransportUsage& get_usage() const { return usage_; }
 
-  /// When this pole may request the next long burst from a camera, and may pass one on.
-  TimePoint next_ingress_at;
-  TimePoint next_egress_at;
-  TimePoint heavy_until;
-
  private:
   friend class Waiter;
   bool reserve_bytes(std::size_t byte_count);

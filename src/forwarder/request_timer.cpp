@@ -5,7 +5,6 @@
 #include "forwarder/segment_rate.hpp"
 #include "forwarder/transport_tuning.hpp"
 
-#include "base/knob.hpp"
 namespace ridgecast {
 namespace {
 
@@ -71,8 +70,6 @@ TimePoint RequestTimer::get_repair_time(const PendingEntry& entry) const {
   TimePoint time =
       std::max(now + back_off(get_data_timeout(entry), factor, upstream.idle_retry_count),
                get_overdue_time(entry));
-  if (KNOB(NOREP, 0) && entry.state.path.has_long_bursts && entry.segment == nullptr && !upstream.has_symbols && entry.segment_number != kAnySegment)
-    time = std::max(time, now + entry.state.path.get_bounded_transit_time());
   if (entry.get_complete_layer_count() > 0) time = std::max(time, face_.get_pause().get_end());
   // The first requests of a crowd can then suppress the rest.
   if (upstream.is_broadcast)

@@ -5,15 +5,13 @@
 #include "link/airtime.hpp"
 #include "link/site_limits.hpp"
 
-#include "base/knob.hpp"
 namespace ridgecast {
 namespace {
 
 /// Returns the time by which base layers are ordered.
 TimePoint get_due_time(const UnicastDelivery& delivery) {
   // Deadlines and urgency change as a pole renews its request, which would interleave bursts.
-  std::optional<TimePoint> published_at = delivery.get_entry().segment->published_at;
-  if (KNOB(ORD, 0) && delivery.get_entry().state.path.has_long_bursts && delivery.get_entry().segment_number != kAnySegment) published_at = delivery.get_entry().state.estimate_publication_time(delivery.get_entry().segment_number);
+  const std::optional<TimePoint> published_at = delivery.get_entry().segment->published_at;
   if (published_at && !delivery.is_for_phone) return *published_at + kSegmentDuration;
   return delivery.terms.expiry - (delivery.terms.is_urgent ? kSegmentDuration : 0s);
 }
@@ -196,35 +194,6 @@ void UnicastQueue::delay_next_burst(const PendingEntry& entry) {
                            burst.started_at + kTransportTuning.max_burst_interval);
 }
 
-bool UnicastQueue::is_long_burst(const UnicastDelivery& delivery) const {
-  const PendingEntry& entry = delivery.get_entry();
-  return !delivery.is_for_phone && face_.get_properties().is_backbone_radio() &&
-         entry.state.stream->is_running_feed() && entry.segment_number != kAnySegment &&
-         delivery.get_granted_layer_count() > 0 &&
-         compute_base_burst_time(*entry.state.stream, compute_unicast_seconds(face_.get_properties())) >= kTransportTuning.min_long_burst_time;
-}
-
-void UnicastQueue::record_burst(const UnicastDelivery& delivery) {
-  const TimePoint now = environment_.now();
-  const PendingEntry& entry = delivery.get_entry();
-  const double frame_seconds = compute_unicast_seconds(face_.get_properties());
-  std::map<StreamId, double> rates;
-  for (const auto& [key, other] : deliveries_by_receiver_.at(delivery.receiver))
-    rates[key.stream] = compute_frame_rate(*other->get_entry().state.stream, 0);
-  double total = 0;
-  for (const auto& [id, rate] : rates) total += rate;
-  if (total * frame_seconds >= KNOB(GATE, 0)) entry.table.heavy_until = now + 10s;
-  if (now >= entry.table.heavy_until) return;
-  const double slot = KNOB(SLOT, 1.92) * rates[entry.get_key().stream] / total;
-  const double seconds = (KNOB(MEAS, 0) ? face_.get_channel().unicast.frame_seconds : frame_seconds) * (entry.segment->get_manifest()->get_packet_count(0) + 0.5);
-  const double gap = std::clamp(slot - seconds, 0.0, (entry.upstream.has_ingress_slot ? KNOB(K, 3) : KNOB(K2, 3)) * seconds);
-  Burst& burst = bursts_[delivery.receiver];
-  const TimePoint end = now + from_seconds(frame_seconds * face_.get_queue_depth());
-  burst.next_at = std::min(end + from_seconds(gap), std::max(end + from_seconds(std::min(gap, KNOB(KMIN, 9) * seconds)), burst.started_at + from_seconds(slot)));
-  entry.table.next_egress_at = burst.next_at;
-  entry.table.next_ingress_at = burst.next_at - from_seconds(seconds);
-}
-
 std::optional<UnicastQueue::Batch> UnicastQueue::plan_batch(UnicastDelivery& delivery,
                                                             unsigned layer) {
   const TimePoint now = environment_.now();
@@ -242,10 +211,6 @@ std::optional<UnicastQueue::Batch> UnicastQueue::plan_batch(UnicastDelivery& del
   if (const PendingEntry& entry = delivery.get_entry();
       layer == 0 && is_burst_source(delivery) && entry.segment_number > entry.state.burst.segment)
     start = std::max(start, entry.state.burst.next_at);
-  if (KNOB(GAP, 0) && layer == 0 && is_long_burst(delivery) && !(KNOB(PULL, 0) && is_burst_source(delivery) && delivery.get_entry().state.stream->origin == terms.target && !delivery.get_entry().state.path.has_long_bursts) &&
-      bursts_[delivery.receiver].key != delivery.get_entry().get_key() &&
-      delivery.get_sendable_count(0) * 2 > delivery.get_entry().segment->get_manifest()->get_packet_count(0))
-    start = std::max(start, bursts_[delivery.receiver].next_at);
   if (layer > 0 && is_playback && is_burst_source(delivery))
     start = std::max(start, *delivery.get_entry().segment->published_at + layer * layer_interval_);
   if (start > now) {
@@ -298,11 +263,7 @@ void UnicastQueue::charge_quota(const UnicastDelivery& delivery, double segment_
 void UnicastQueue::send_batch(std::size_t max_frame_count) {
   const TimePoint now = environment_.now();
   const auto [priority, rank, delivery, layer] = *selected_;
-  const bool is_long = layer == 0 && is_long_burst(*delivery);
-  if (is_long && bursts_[delivery->receiver].key != delivery->get_entry().get_key() && delivery->get_sendable_count(0) * 2 > delivery->get_entry().segment->get_manifest()->get_packet_count(0))
-    bursts_[delivery->receiver] = {delivery->get_entry().get_key(), now, now};
   const unsigned frame_count = delivery->send_frames(face_, layer, max_frame_count, now);
-  if (is_long && bursts_[delivery->receiver].key == delivery->get_entry().get_key()) record_burst(*delivery);
   if (delivery->is_for_phone) {
     requested_frame_count_ += frame_count;
     if (layer < delivery->hit_layer_count) {

@@ -86,14 +86,6 @@ class UnicastQueue final : public TrafficSource {
   TimePoint last_transfer_at_;
   double last_transfer_seconds_ = 0;
   TimePoint next_batch_at_;
-  struct Burst {
-    SegmentKey key;
-    TimePoint next_at;
-    TimePoint started_at;
-  };
-  std::map<LinkAddress, Burst> bursts_;
-  bool is_long_burst(const UnicastDelivery& delivery) const;
-  void record_burst(const UnicastDelivery& delivery);
   std::uint64_t requested_frame_count_ = 0;
   std::uint64_t hit_frame_count_ = 0;
   std::uint64_t phone_hit_frame_count_ = 0;

@@ -5,7 +5,6 @@
 #include "forwarder/transport_tuning.hpp"
 #include "link/airtime.hpp"
 
-#include "base/knob.hpp"
 namespace ridgecast {
 namespace {
 
@@ -261,8 +260,6 @@ void UpstreamRequester::on_reception(Neighbor sender, const Reception& reception
   }
   if (reception.outcome == BlockAssembler::Outcome::duplicate) return;
   upstream.idle_retry_count = 0;
-  if (reception.symbol_layer == 0U && upstream.has_ingress_slot)
-    entry.table.next_ingress_at = std::max(environment_.now(), entry.table.next_egress_at) + 100ms;
   if (reception.symbol_layer == 0U && !std::exchange(upstream.has_symbols, true))
     entry.state.record_arrival(entry.segment_number, upstream.created_at, environment_.now());
   if (!reception.symbol_layer) upstream.manifest_received_at = environment_.now();

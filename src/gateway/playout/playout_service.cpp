@@ -8,7 +8,6 @@
 #include "gateway/playout/tuning.hpp"
 #include "gateway/playout/waiter_list.hpp"
 
-#include "base/knob.hpp"
 namespace ridgecast::gateway {
 namespace {
 
@@ -179,9 +178,7 @@ std::shared_ptr<PlayoutService::SharedFetch> PlayoutService::get_fetch(const Str
 void PlayoutService::prefetch_after(PlayerRequest request) {
   if (request.is_overdue) return;
   request.max_layer_count = request.prefetch_layer_count.value_or(request.max_layer_count);
-  const LivePath path = transport_.get_live_path(request.stream->id);
-  const SegmentNumber transit_count = KNOB(PRE, 0) && is_slow_path(path) ? std::clamp<std::int64_t>((environment_.now() + from_seconds(KNOB(PL, 0.5)) - transport_.estimate_publication_time({request.stream->id, request.segment + kTuning.prefetch_count}).value_or(environment_.now())) / kSegmentDuration, 0, 2) : 0;
-  const SegmentNumber end = std::min(request.segment + 1 + kTuning.prefetch_count + transit_count,
+  const SegmentNumber end = std::min(request.segment + 1 + kTuning.prefetch_count,
                                      request.stream->segment_count.value_or(~SegmentNumber{0}));
   for (SegmentNumber segment = request.segment + 1; segment < end; ++segment) {
     if (fetches_.size() >= kMaxSharedFetchCount) {
