@@ -46,6 +46,7 @@ class BackboneSelector final : public UpstreamSelector {
         if (can_serve_locally(entry, terms)) return std::nullopt;
       } else if (const auto next_hop = select_next_hop(entry, terms)) {
         if (!upstream.is_target_found) upstream.holder_search.reset();
+        if (must_wait_for_slot(entry, *next_hop)) return std::nullopt;
         router_.expect_reply(*next_hop);
         return next_hop;
       } else if (should_wait_for_route(entry, terms)) {
@@ -76,6 +77,11 @@ class BackboneSelector final : public UpstreamSelector {
     Neighbor neighbor;
     TimePoint expiry;
   };
+
+  bool must_wait_for_slot(PendingEntry& entry, Neighbor next_hop) const {
+    return router_.get_neighbor_role(next_hop) == KeyRole::publisher &&
+           !entry.table.get_ingress_schedule().try_acquire_slot(entry, environment_.now());
+  }
 
   NodeId choose_target(const PendingEntry& entry) const {
     if (entry.upstream.is_target_found) return entry.upstream.target;

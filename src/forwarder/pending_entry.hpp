@@ -60,6 +60,9 @@ class Waiter : public boost::intrusive::list_base_hook<> {
   PendingEntry* entry_ = nullptr;
 };
 
+/// See IngressSchedule.
+enum class IngressState : std::uint8_t { none, waiting, granted };
+
 /// The one request that a node has outstanding for all the waiters of an entry.
 struct UpstreamRequest {
   std::optional<Neighbor> neighbor;
@@ -93,6 +96,7 @@ struct UpstreamRequest {
   std::uint8_t refusal_count = 0;
   std::uint8_t corrupt_count = 0;
   bool is_urgent = false;
+  IngressState ingress = IngressState::none;
   bool is_broadcast = false;
   /// `neighbor` has sent a status for the request. Data alone may be another phone's broadcast.
   bool has_status = false;

@@ -3,7 +3,7 @@
 #include "base/scheduler.hpp"
 #include "cache/content_store.hpp"
 #include "content/segment_transport.hpp"
-#include "forwarder/pending_entry.hpp"
+#include "forwarder/ingress_schedule.hpp"
 
 namespace ridgecast {
 
@@ -41,6 +41,7 @@ class PendingTable {
   /// Returns how many more entries fit, by count and by bytes.
   std::size_t get_free_count() const;
   const TransportUsage& get_usage() const { return usage_; }
+  IngressSchedule& get_ingress_schedule() { return ingress_schedule_; }
 
  private:
   friend class Waiter;
@@ -55,6 +56,7 @@ class PendingTable {
   boost::intrusive::multiset<PendingEntry, boost::intrusive::constant_time_size<false>> schedule_;
   Entries entries_;
   TransportUsage usage_;
+  IngressSchedule ingress_schedule_;
 };
 
 }  // namespace ridgecast

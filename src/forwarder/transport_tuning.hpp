@@ -137,6 +137,11 @@ struct TransportTuning {
   unsigned blocking_hop_count = 2;
   /// Below a segment's duration, so that a path with fewer hops can catch up too.
   Duration max_burst_interval = kSegmentDuration - 20ms;
+  /// A pole schedules its cameras' base layers once they take this share of one hop's time. A chain
+  /// carries at most a third, or a quarter if its poles are close together.
+  double min_scheduled_airtime = 0.2;
+  /// Each scheduled feed has one slot in this period, which is short enough to drain a backlog.
+  Duration ingress_period = kSegmentDuration - 80ms;
 
   // Broadcasts.
 

@@ -281,6 +281,14 @@ void UnicastQueue::send_batch(std::size_t max_frame_count) {
     charge_quota(*delivery, frame_count / static_cast<double>(packet_count));
   }
   if (layer == 0 && is_burst_source(*delivery)) delay_next_burst(delivery->get_entry());
+  if (layer == 0 && delivery->get_entry().upstream.ingress == IngressState::granted &&
+      !delivery->is_for_phone && face_.get_properties().is_backbone_radio()) {
+    table_.get_ingress_schedule().record_statistics(face_.get_statistics());
+    const double frame_seconds = compute_unicast_seconds(face_.get_properties());
+    table_.get_ingress_schedule().record_transmission(
+        delivery->get_entry(), frame_seconds,
+        now + from_seconds(frame_seconds * static_cast<double>(face_.get_queue_depth())));
+  }
   if (layer == 0 && !is_spare)
     face_.get_estimator().record_use(TransmitMode::unicast, FrameUse::base_layer, frame_count);
   // These frames take only the airtime that playback leaves, so they must not lower its ceilings.

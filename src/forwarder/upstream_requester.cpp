@@ -260,6 +260,8 @@ void UpstreamRequester::on_reception(Neighbor sender, const Reception& reception
   }
   if (reception.outcome == BlockAssembler::Outcome::duplicate) return;
   upstream.idle_retry_count = 0;
+  if (reception.symbol_layer == 0U)
+    entry.table.get_ingress_schedule().record_reception(entry, environment_.now());
   if (reception.symbol_layer == 0U && !std::exchange(upstream.has_symbols, true))
     entry.state.record_arrival(entry.segment_number, upstream.created_at, environment_.now());
   if (!reception.symbol_layer) upstream.manifest_received_at = environment_.now();
