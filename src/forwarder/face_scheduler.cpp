@@ -209,7 +209,9 @@ void FaceScheduler::update_allocation() {
   const Duration lateness =
       options_.use_admission ? std::max(measure_lateness(), estimate_request_lateness()) : 0s;
   face_.get_pause().record_lateness(lateness, now);
-  announce_pause(lateness > 0s);
+  // Heavy base layers explain a lateness, and need the airtime that more reports would take.
+  announce_pause(lateness > 0s &&
+                 face_.get_channel().compute_base_airtime() < 2 * tuning.heavy_base_airtime);
   // A hello would otherwise repeat a pause that has ended.
   if (now < announced_pause_end_ + PauseController::kCheckInterval) publish_report(false);
   if (now < next_allocation_at_) return;

@@ -52,7 +52,7 @@ class FaceScheduler {
   void report_node_airtime();
   void update_allocation();
   /// Sends an urgent report if the neighbours' pause has been extended.
-  /// `is_late` is true if this node is the cause of the pause.
+  /// `is_late` is true if this node causes the pause although base layers are light.
   void announce_pause(bool is_late);
   void publish_report(bool is_urgent);
 
