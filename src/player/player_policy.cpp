@@ -26,6 +26,8 @@ constexpr Milliseconds kMaxReplyTimeout = 1000;
 constexpr Milliseconds kCopyReserve = 400;
 /// The pole's model of the buffer may be wrong by this much.
 constexpr Milliseconds kMaxBufferError = 500;
+/// If a segment is still late after this many discards, the link is too slow for the delay limit.
+constexpr int kMaxDiscardCount = 2;
 
 Milliseconds get_min(Milliseconds left, Milliseconds right) { return left < right ? left : right; }
 Milliseconds get_max(Milliseconds left, Milliseconds right) { return left < right ? right : left; }
@@ -52,7 +54,7 @@ void PlayerPolicy::set_state(ViewerState state, Milliseconds time) {
 void PlayerPolicy::begin_request(ViewerState state, Milliseconds now) {
   ++request_id_;
   set_state(state, now);
-  start_at_ = kNever;
+  start_at_ = live_origin_ = kNever;
   is_refused_ = has_ended_ = false;
   is_subscription_due_ = true;
 }
@@ -88,6 +90,27 @@ void PlayerPolicy::on_message(Milliseconds now) {
   meter_.on_message();
   heard_at_ = now;
   unanswered_since_ = kNever;
+}
+
+bool PlayerPolicy::try_accept_segment(Milliseconds now, const SegmentTiming& timing) {
+  if (timing.max_delay <= 0) return true;
+  const bool is_first_header = live_origin_ == kNever;
+  const Milliseconds origin = timing.header_received_at - timing.live_position;
+  live_origin_ = get_min(live_origin_, origin);
+  if (is_first_header || (state_ != ViewerState::stalled && get_buffered_time(now) > 0)) {
+    discard_count_ = 0;
+    return true;
+  }
+  if (now - live_origin_ - timing.number * kSegmentTime <= timing.max_delay) return true;
+  if (discard_count_ == kMaxDiscardCount) {
+    // The estimate is too early if the camera has paused or its clock is slow.
+    live_origin_ = origin;
+    return true;
+  }
+  ++discard_count_;
+  ++request_id_;
+  is_subscription_due_ = true;
+  return false;
 }
 
 void PlayerPolicy::on_segment(Milliseconds now, int number, bool is_jump, Milliseconds start_time) {

@@ -27,6 +27,16 @@ struct PlayerStatus {
   Milliseconds waited_time = 0;
 };
 
+/// The timing fields of a segment's header.
+struct SegmentTiming {
+  int number = 0;
+  Milliseconds header_received_at = 0;
+  /// The camera's position when the pole wrote the header.
+  Milliseconds live_position = 0;
+  /// The highest live delay at which playback may resume with this segment, or 0 for no limit.
+  Milliseconds max_delay = 0;
+};
+
 enum class Action : unsigned char {
   none,
   /// Open a connection, in place of any that is still opening. An open one stays open.
@@ -65,6 +75,11 @@ class PlayerPolicy {
   void on_connection_closed();
   /// Call it for every message on the open connection, before the functions below.
   void on_message(Milliseconds now);
+  /// Call it for each downloaded segment, before on_segment(). Returns false if the segment would
+  /// end a stall beyond `timing.max_delay`: the caller discards it, and the page subscribes again.
+  bool try_accept_segment(Milliseconds now, const SegmentTiming& timing);
+  /// The following segments belong to another version, whose positions have another origin.
+  void on_version_changed() { live_origin_ = kNever; }
   /// Segment `number` is complete. With `is_jump`, it replaces all that is buffered. If playback
   /// has yet to start, it then waits for `start_time`: the arrival of the segment's header plus its
   /// hold time. A later segment can only shorten that wait.
@@ -115,6 +130,10 @@ class PlayerPolicy {
   /// When the state last changed.
   Milliseconds changed_at_ = 0;
   Milliseconds start_at_ = kNever;
+  /// When the live position was 0: the minimum over the headers, since an outage delays them too.
+  Milliseconds live_origin_ = kNever;
+  /// The segments discarded since one last arrived before the buffer was empty.
+  int discard_count_ = 0;
   bool is_refused_ = false;
   bool has_ended_ = false;
   Milliseconds segment_received_at_ = 0;

@@ -204,6 +204,67 @@ TEST_F(PlayerPolicyTest, AnOutcomeHasStallsAndSkipsButNoPausesOrQuickSeeks) {
   EXPECT_EQ(policy.get_meter().take_ended_number(), -1);
 }
 
+class LateSegmentTest : public PlayerPolicyTest {
+ protected:
+  /// The live position at time 0.
+  static constexpr Milliseconds kInitialPosition = 6000;
+
+  LateSegmentTest() {
+    open_connection();
+    policy.start_watching(now, kDefaultSegment);
+    deliver_segment(0, 0);
+  }
+
+  /// Delivers the header and the body at `time`. Returns false if the policy discards the segment.
+  bool deliver_segment(Milliseconds time, int number, Milliseconds transit_time = 0,
+                       Milliseconds max_delay = 8000) {
+    run_until(time);
+    policy.on_message(now);
+    const Milliseconds position = kInitialPosition + now - transit_time;
+    if (!policy.try_accept_segment(now, {number, now, position, max_delay})) return false;
+    policy.on_segment(now, number, false, now);
+    return true;
+  }
+};
+
+TEST_F(LateSegmentTest, AStalledPageResumesAtTheDelayLimit) {
+  EXPECT_TRUE(deliver_segment(4000, 1));
+}
+
+TEST_F(LateSegmentTest, AStalledPageDiscardsADelayedSegmentAndSubscribesAgain) {
+  const int request_id = policy.get_status(now).request_id;
+  EXPECT_FALSE(deliver_segment(4001, 1, /*transit_time=*/3000));
+  EXPECT_THAT(run_until(now), testing::Contains(TimedAction(now, Action::send_subscription)));
+  const PlayerStatus status = policy.get_status(now);
+  EXPECT_EQ(status.state, ViewerState::stalled);
+  EXPECT_EQ(status.request_id, request_id + 1);
+  EXPECT_EQ(status.next_segment, 1);
+  EXPECT_TRUE(deliver_segment(4200, 2));
+}
+
+TEST_F(LateSegmentTest, ThePoleCanRaiseOrDisableTheLimit) {
+  EXPECT_TRUE(deliver_segment(4500, 1, 0, /*max_delay=*/10'000));
+  EXPECT_TRUE(deliver_segment(9000, 2, 0, /*max_delay=*/0));
+}
+
+TEST_F(LateSegmentTest, DiscardsAtMostTwoSegmentsUntilOneArrivesBeforeAStall) {
+  EXPECT_FALSE(deliver_segment(4500, 1));
+  EXPECT_FALSE(deliver_segment(7000, 2));
+  EXPECT_TRUE(deliver_segment(9500, 3));
+  EXPECT_TRUE(deliver_segment(12'000, 4));
+  EXPECT_TRUE(deliver_segment(13'000, 5));
+  EXPECT_FALSE(deliver_segment(17'000, 6));
+}
+
+TEST_F(LateSegmentTest, ANewVersionResetsTheOrigin) {
+  policy.on_version_changed();
+  for (const int number : {0, 1}) {
+    run_until(4500 + number * 2500);
+    EXPECT_TRUE(policy.try_accept_segment(now, {number, now, now + 1000, 8000}));
+    policy.on_segment(now, number, number == 0, now);
+  }
+}
+
 TEST_F(PlayerPolicyTest, AnEndedSessionIsSentOnEachConnectionUntilAPoleAnswers) {
   open_connection();
   SessionMeter& meter = policy.get_meter();

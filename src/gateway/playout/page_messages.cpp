@@ -151,9 +151,10 @@ std::string encode_pole_message(const StreamMessage& message) {
 
 std::string encode_pole_message(const SegmentMessage& message) {
   return fmt::format(R"({{"type":"segment","request":{},"number":{},"layers":{},"size":{},)"
-                     R"("live_ms":{},"is_jump":{},"hold_ms":{}}})",
+                     R"("live_ms":{},"is_jump":{},"hold_ms":{},"max_delay_ms":{}}})",
                      message.request_id, message.number, message.layer_count, message.size,
-                     message.live_position / 1ms, message.is_jump, message.hold_time / 1ms);
+                     message.live_position / 1ms, message.is_jump, message.hold_time / 1ms,
+                     message.max_delay / 1ms);
 }
 
 std::string encode_pole_message(const EndMessage& message) {

@@ -87,6 +87,8 @@ struct SegmentMessage {
   /// See PlayerPolicy::on_segment().
   bool is_jump = false;
   Duration hold_time{};
+  /// See player::SegmentTiming.
+  Duration max_delay{};
 };
 
 /// The last segment has been sent.

@@ -241,8 +241,7 @@ void SegmentPusher::on_response(const PlayerResponse& response, bool is_sound_on
       return;
     }
     // The transfer adds to the delay as far as the page's buffer does not cover it.
-    const bool is_outage = has_sent_segment_ && now() - buffer_end_ > kTuning.min_outage_time;
-    const Duration transfer_time = is_outage ? kTuning.max_window_stay : 2 * kTuning.window_time;
+    const Duration transfer_time = 2 * kTuning.window_time;
     const Duration margin = std::max(transfer_time - (is_jump_ ? 0s : get_buffered_time()), 0us);
     if (const Duration delay = compute_live_delay(); delay + margin > compute_max_live_delay()) {
       if (skip_count_++ < kConsumerTuning.max_skip_count) return schedule_skip();
@@ -295,6 +294,7 @@ SegmentMessage SegmentPusher::create_header() const {
   if (is_following_live()) {
     header.hold_time = std::max(
         has_sent_segment_ ? hold_end_ - now() : kTuning.target_delay - compute_live_delay(), 0us);
+    header.max_delay = compute_max_live_delay() - kTuning.max_origin_error;
   } else if (!has_sent_segment_ && stream_->can_have_segment(*next_segment_ + 1) &&
              !is_successor_cached()) {
     // The mesh may be slow to bring the second segment, whose header ends the wait.
@@ -338,7 +338,7 @@ bool SegmentPusher::poll_acknowledgement() {
   if (outstanding_bytes > 0) {
     const Duration silence = now() - transfer_->progressed_at;
     transfer_->was_interrupted |= link_.is_progress_visible() && silence >= kTuning.max_window_stay;
-    // Otherwise the page would resume with this segment, however late the kernel delivers it.
+    // A stalled page would discard this segment, and a starting one would play it too late.
     const bool is_stale =
         transfer_->was_interrupted && is_following_live() &&
         now() + 2 * kTuning.window_time >

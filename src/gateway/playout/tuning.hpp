@@ -60,9 +60,9 @@ struct Tuning {
   Duration start_delay = 7s;
   Duration target_delay = 6900ms;
   Duration max_delay = 8s;
-  /// A page that has been frozen for longer resumes only with a segment that stays within
-  /// `max_delay` if its transfer takes `max_window_stay`. After a shorter stall, a skip costs more.
-  Duration min_outage_time = 750ms;
+  /// A page underestimates its delay by the transit time of its fastest header, so the limit in a
+  /// header is lower by this much.
+  Duration max_origin_error = 50ms;
   /// How often a subscription that makes no progress is retried, and checked for a new version.
   Duration retry_period = 500ms;
   /// The timeout of a query of the directory or for a live edge, if no caller repeats it.

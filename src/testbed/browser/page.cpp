@@ -167,7 +167,10 @@ void Page::on_text(const Json& json, const MessageBody& body, TimePoint started_
   if (type == "announcements" && on_announcements_) return on_announcements_(json.at(type));
   if (!session_ || json.value("request", -1) != policy_.get_status(now()).request_id) return;
   if (type == "stream") {
+    const StreamPtr previous_stream = session_->stream;
     session_->stream = json.at("stream");
+    if (previous_stream && previous_stream->id != session_->stream->id)
+      policy_.on_version_changed();
     stream_ids_[session_->name] = session_->stream->id;
   } else if (type == "end") {
     policy_.on_end();
@@ -179,6 +182,9 @@ void Page::on_text(const Json& json, const MessageBody& body, TimePoint started_
     const MessageBody* source = json.at("size") == 0 ? store_.find_body(key) : &body;
     // The copy has been evicted since the subscription listed it.
     if (source == nullptr) return policy_.on_copy_missing();
+    const player::SegmentTiming timing{json.at("number"), to_milliseconds(started_at),
+                                       json.at("live_ms"), json.at("max_delay_ms")};
+    if (source == &body && !policy_.try_accept_segment(now(), timing)) return;
     buffer_segment(key.segment, *source, json.at("is_jump"),
                    started_at + json.at("hold_ms").get<int>() * 1ms);
     if (source == &body) store_.save_body(key, body);

@@ -182,6 +182,17 @@ TEST_F(PageSessionTest, ResumesWithinTheDelayLimitAfterAnOutage) {
             8000);
 }
 
+TEST_F(PageSessionTest, StatesTheDelayLimitOnlyWhileThePageFollowsLive) {
+  const test::Camera camera(mesh, nodes[0]);
+  mesh.run_for(20s);
+  start_watching();
+  mesh.run_for(4s);
+  EXPECT_EQ(link.list_values("segment", "max_delay_ms").at(0), 7950);
+  start_watching({{"name", "/site/video"}, {"is_live", false}});
+  mesh.run_for(4s);
+  EXPECT_EQ(link.list_values("segment", "max_delay_ms").back(), 0);
+}
+
 TEST_F(PageSessionTest, RequestsNoOverdueSegmentDuringAnOutage) {
   const test::Camera camera(mesh, nodes[0]);
   mesh.run_for(20s);

@@ -44,6 +44,8 @@ export interface SegmentMessage {
   live_ms: number;
   is_jump: boolean;
   hold_ms: number;
+  /** Absent if the pole runs an older release. */
+  max_delay_ms?: number;
 }
 
 export type PlaybackMessage =

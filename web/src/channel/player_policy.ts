@@ -24,6 +24,14 @@ export interface PlayerPolicy {
   onConnectionOpened(now: number): void;
   onConnectionClosed(): void;
   onMessage(now: number): void;
+  tryAcceptSegment(
+    now: number,
+    segment: number,
+    headerReceivedAt: number,
+    liveMs: number,
+    maxDelayMs: number,
+  ): 0 | 1;
+  onVersionChanged(): void;
   onSegment(now: number, segment: number, isJump: boolean, startTime: number): void;
   onCopyMissing(): void;
   onRefusal(): void;

@@ -24,6 +24,12 @@ EXPORT_FUNCTION(updatePlayback)
 EXPORT_FUNCTION(onConnectionOpened)(Milliseconds now) { policy.on_connection_opened(now); }
 EXPORT_FUNCTION(onConnectionClosed)() { policy.on_connection_closed(); }
 EXPORT_FUNCTION(onMessage)(Milliseconds now) { policy.on_message(now); }
+EXPORT_FUNCTION(tryAcceptSegment)
+(Milliseconds now, int number, Milliseconds header_received_at, Milliseconds live_position,
+ Milliseconds max_delay) {
+  return policy.try_accept_segment(now, {number, header_received_at, live_position, max_delay});
+}
+EXPORT_FUNCTION(onVersionChanged)() { policy.on_version_changed(); }
 EXPORT_FUNCTION(onSegment)(Milliseconds now, int number, bool is_jump, Milliseconds start_time) {
   policy.on_segment(now, number, is_jump, start_time);
 }

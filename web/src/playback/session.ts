@@ -168,6 +168,11 @@ export class Session implements Subscriber {
     if (!body && this.#stored.getLayerCount(next, header.number) === 0)
       return this.channel.policy.onCopyMissing();
     const isSameVersion = next.stream.versioned_name === this.#rendition?.stream.versioned_name;
+    const { policy } = this.channel;
+    if (!isSameVersion) policy.onVersionChanged();
+    const { number, live_ms: liveMs, max_delay_ms: maxDelayMs = 0 } = header;
+    const now = performance.now();
+    if (body && !policy.tryAcceptSegment(now, number, headerReceivedAt, liveMs, maxDelayMs)) return;
     this.#rendition = next;
     if (rendition) this.#isOpenedFromStore = false;
     if (!isSameVersion || !this.#isPinned) this.#discardBuffer(header.number * SEGMENT_SECONDS);
