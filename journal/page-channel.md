@@ -65,3 +65,23 @@ Idle gaps help, and a smaller window creates them:
 
 So the window is half while the traffic allows it, and whole for a full pole or a near deadline. Less than half gained nothing. A real access point
 could also lower phones' largest contention window through WMM, which the radio model fixes at 1,023.
+
+## The delay after an outage
+
+`PageOutageTest.NoSegmentPlaysOverEightSecondsLate` passed on its default seed and failed on 4 of seeds 1 to 6, at 8.07 to 8.44 s. In all five traced failures the pole
+sent the segment at a delay of 7.2 to 7.7 s, and it arrived 0.33 to 1.23 s later. In four, the header alone took over 0.2 s, so its own `live_ms` understates the delay.
+The pole allowed 1 s for a transfer after a stall of over 750 ms, but only 0.26 s on a new connection. No margin bounds a TCP transfer.
+
+The page now compares the segment's arrival with the earliest origin of all its headers, and discards a late one. In those five cases its estimate was 9 to 24 ms below the
+checker's, so the pole states a limit that is 50 ms lower than its own.
+
+| design | test seeds that pass | main-stage-failure `good_session_ratio`, seeds 41, 42, 43 |
+| --- | --- | --- |
+| the pole's outage margin, and its reset of a stale transfer | 2 of 6 | 0.9980, 0.9965, 0.9937 |
+| the page discards; no outage margin (chosen) | 21 of 21 | 0.9980, 0.9965, 0.9943 |
+| the same without the reset | 9 of 9 | 0.9971, 0.9965, 0.9920 |
+
+We expected the reset to be redundant too. Without it, stalled sessions rose from 23 to 32 over the three seeds; we did not trace why. It is also the only guard of a page's
+first segment, for which there is no earlier header. It stays, as does the margin of 0.26 s, which avoids transfers that the page would discard.
+
+The limit of two discards is restored only by a segment that arrives before the buffer is empty. With a limit for each stall, a link that stalls after every segment could discard two of every three.

@@ -5,8 +5,9 @@ from pathlib import Path
 
 from browser import Page, open_page
 from gateway_site import FEED, OPERATOR_TOKEN, GatewaySite, decode_hls
-from mesh import Site
+from mesh import Site, parse_address
 from programs import ROOT, wait_until
+from stalling_proxy import SegmentDelayingProxy
 
 START_HLS_JS = f"""const video = Object.assign(document.createElement("video"), {{muted: true}});
 const hls = new Hls({{enableWorker: false}});
@@ -76,6 +77,23 @@ def test_a_page_that_reconnects_frozen_skips_ahead_with_the_same_decoder(site: S
         festival.gateway.start()
         page.wait_for_script(f"recording.position > {2 * (next_segment + 4)}")
         assert page.evaluate_script("video.isConnected")
+
+
+def test_a_stalled_page_discards_a_segment_that_arrives_too_late(site: Site) -> None:
+    festival = GatewaySite(site)
+    festival.start_camera()
+    proxy = SegmentDelayingProxy(site, parse_address(festival.gateway.config["gateway"]["listen"]))
+    with open_page() as page:
+        page.load_url(f"http://pole.test:{proxy.port}/#{FEED}")
+        page.wait_for_playback()
+        proxy.is_armed = True
+        subscription_script = "channelLog.find(m => m.watch && m.request === 2)"
+        page.wait_for_script(subscription_script)
+        subscription = page.evaluate_script(subscription_script)
+        assert subscription["state"] == "stalled"
+        page.wait_for_script(f"recording.position > {2 * subscription['segment']}")
+        assert page.get_recording()["position"] >= 2 * (subscription["segment"] + 1)
+        assert measure_live_delay(festival, page) < 8
 
 
 def measure_live_delay(festival: GatewaySite, page: Page) -> float:
