@@ -294,7 +294,9 @@ SegmentMessage SegmentPusher::create_header() const {
   if (is_following_live()) {
     header.hold_time = std::max(
         has_sent_segment_ ? hold_end_ - now() : kTuning.target_delay - compute_live_delay(), 0us);
-    header.max_delay = compute_max_live_delay() - kTuning.max_origin_error;
+    // On a backlogged radio, a discarded segment's replacement would make other pages late.
+    if (estimate_queue_time() < kTuning.deadline_margin)
+      header.max_delay = compute_max_live_delay() - kTuning.max_origin_error;
   } else if (!has_sent_segment_ && stream_->can_have_segment(*next_segment_ + 1) &&
              !is_successor_cached()) {
     // The mesh may be slow to bring the second segment, whose header ends the wait.
