@@ -88,3 +88,6 @@ The limit of two discards is restored only by a segment that arrives before the 
 
 With discards, `ALargeAccessPointRecoversFromAnArrivalStorm` failed on its default seed (179 playing, against 180). The pole now states no limit while its radio has a backlog
 of 0.9 s, and that seed passes. This is no measured gain: of seeds 0 to 5, the test passes on 4 without discards, 5 with them and 4 with this condition (the worst: 176, 179 and 168 playing).
+
+With that condition and the later last-hop changes, the outage test passes on seeds 1 to 20. main-stage-failure has 0.9954, 0.9951 and 0.9911 on seeds 41 to 43, against
+0.9977, 0.9945 and 0.9905 without this work: one seed is lower and two are higher.
