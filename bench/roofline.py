@@ -20,6 +20,8 @@ MODELS: dict[str, tuple[LinkSelector, float]] = {
     "100% busy": (Site.list_interfering_links, 1),
     "ideal schedule": (Site.find_clique, 1),
 }
+# Base layers fit only with this much to spare, because the model has no collision or retry limit.
+SPARE_RATIO = 0.3
 
 
 def count_viewers(load: SiteLoad) -> dict[Flow, int]:
@@ -104,7 +106,8 @@ def format_row(path: Path) -> str:
         summary = json.loads((path / "summary.json").read_text())
         measured = f"{summary['played_kbps']['mean'] or 0:,.0f}"
     rates = " | ".join(f"{rate:,.0f}" for rate in compute_rooflines(site, list(MODELS)))
-    return f"| {site.settings['name']} | {measured} | {rates} |"
+    fit = "yes" if can_deliver_base_layers(site, SPARE_RATIO) else "no"
+    return f"| {site.settings['name']} | {fit} | {measured} | {rates} |"
 
 
 def main() -> None:
@@ -113,8 +116,8 @@ def main() -> None:
         "paths", nargs="+", type=Path, help="scenarios, or output directories of runs"
     )
     paths = parser.parse_args().paths
-    print(f"| scenario | measured | {' | '.join(MODELS)} |")
-    print("| --- " * (2 + len(MODELS)) + "|")
+    print(f"| scenario | base layers fit | measured | {' | '.join(MODELS)} |")
+    print("| --- " * (3 + len(MODELS)) + "|")
     for path in paths:
         print(format_row(path), flush=True)
 

@@ -26,7 +26,7 @@ from comparison import (
     passes_control,
 )
 from festival_site import FestivalSite
-from roofline import can_deliver_base_layers, compute_rooflines
+from roofline import SPARE_RATIO, can_deliver_base_layers, compute_rooflines
 from runs import (
     REPOSITORY_ROOT,
     Run,
@@ -38,7 +38,6 @@ from runs import (
 )
 from site_load import Site
 
-SPARE_RATIO = 0.3
 MIN_GOOD_RATIO = 0.95
 BROWSER_RATIOS = {"mixed": None, "node": 0, "browser": 1}
 PERCENTILES = [0, 5, 25, 50, 75, 100]

@@ -128,3 +128,37 @@ That needs a schedule among hops. Paced cut-through, a wait at each hop and back
 **The calibration, checked** against the definition by someone who did not write it. All flows run at once on the run's own seed and radio. Every rate that it returns has passed the test, so the margin is
 at least 10%, and only a better pace could make a site easier than it claims. Three simplifications remain: windows start on whole seconds, all flows share one pace, and base custody adds no bytes because every path has
 three poles. The script had run only nodes, and now takes `--client`. A coarse bisection halved its time, and moved the rates of three sites by at most 1.1%.
+
+## A schedule at the first pole
+
+A burst that crosses a chain alone leaves 4 to 5% spare. The order is lost where cameras enter together, and when a first viewer or a thumbnail fetches an older segment.
+We tuned on the 48 sites with no random loss among seeds 1 to 300, with browsers. Equivalent code differs by about 3.
+"Prototype hop schedules for paths near capacity" has the variables; it was rebased, and not built again.
+
+| design | no stall | collapsed | mean p99 stall ratio |
+| --- | --- | --- | --- |
+| before | 29 | 9 | 0.126 |
+| every hop waits between bursts, across all feeds (`GAP`) | 28 | 3 | 0.033 |
+| the first pole requests one burst at a time (`PULL`) | 36 | 1 | 0.024 |
+| that, with playback before custody (`VF`) | 36 | 0 | 0.015 |
+| `PULL` and `GAP` | 31 | 0 | 0.008 |
+| 2 s more lag (`RES`), alone | 30 | 7 | 0.106 |
+| `PULL`, and a prefetch window that grows with the transit time | 36 | 8 | 0.099 |
+| `PULL`, and a prefetch of all published segments (`PRE`) | 35 | 2 | 0.042 |
+| `PULL`, and fewer repeated requests (`NOREP`) | 39 | 1 | 0.023 |
+| `PULL`, and no thumbnail over a slow path (`THUMB`) | 34 | 0 | 0.010 |
+| `PULL`, `NOREP` and `THUMB` | 32 | 1 | 0.024 |
+| all together | 37 | 2 | 0.026 |
+| **kept:** `IngressSchedule`, before its loss condition | 34 | 1 | 0.035 |
+
+With nodes it took those sites from 28 to 44. The larger window failed because requests expired in transit.
+
+On seeds 5001 to 5120 the schedule removed all 5 collapses, but the sites with no stall fell from 104 to 102: under random loss a burst outlasts its slot. A limit of 10% failed attempts
+turned the schedule off exactly while bursts collided. 30 successes in a row also occur at 10% loss, and failed `OverloadedChainFreezesViewersOnlyForItsDeficit`. It now needs half a burst of successes.
+
+| seeds 5121 to 5240: no stall, collapsed, mean ratio | browsers | nodes |
+| --- | --- | --- |
+| d30e06f | 107, 1, 0.0090 | 112, 0, 0.0060 |
+| b200927, which has other changes too | 113, 0, 0.0022 | 109, 1, 0.0046 |
+
+The target is missed, and this sample is easier than the earlier two. Most remaining stalls are between flows that enter at different poles. At 2 Mbit/s, even an orderly chain can take over 2 s for each segment.

@@ -421,3 +421,23 @@ transfers that make progress as saturation too gained almost nothing, and was no
 
 All 30 scripts that reproduce earlier faults passed unchanged at d5c727b and at 114e940. In a fresh clone of b307ca3, `scripts/demo`, the walk-through of
 `scripts/local-site` and the README's `simulate` worked as written. The build printed two compiler warnings.
+
+## An empty pole in a partition
+
+It now answers `not_ready` until it has a record or has reconciled with a pole. Refusing on every empty pole would also cover two poles that are wiped together,
+but nothing tells them from a new site, which must answer `not_found`.
+
+## Fault sites 549, 400101, 400252 and 400307
+
+Site 549 failed its audit with 5 of 48 start times of its jam, 0.01 s apart. The others are the failures among seeds 400001 to 401000 at d30e06f, where 710198 already passed.
+
+| site | cause | change |
+| --- | --- | --- |
+| 549, 3 runs | The fetch shared a transfer share of 1.7% with custody, on a channel that was 60% idle | A client's transfer becomes urgent after half of its timeout |
+| 549, 2 runs | The searcher's only good neighbour had an empty control budget, and its broadcast of the answer did not arrive | An acknowledged unicast too |
+| 400307 | A table of 32 entries refused the audit three times in 40 ms | A client's transfer waits for an entry |
+| 400101 | A late pole lost 63% of its frames, and a neighbour missed most renewals of its pause | Faster renewals on a channel with idle time |
+| 400252 | A phone lost 83% of its frames, and its pole paused over 2 s later. Each repeated request probably restarts the wait | None. It passes at b200927, probably by chance |
+
+With the first two changes, which were not measured apart, 549 failed 1 of 100 timings, by `no_route`, and at b200927 none of 48. Faster renewals raised the mean p99 stall ratio of an overloaded
+chain from 0.31 to 0.41 over eight seeds, so they apply only beside light base layers. A build with the four changes passed seeds 401001 to 402000.
