@@ -441,3 +441,40 @@ Site 549 failed its audit with 5 of 48 start times of its jam, 0.01 s apart. The
 
 With the first two changes, which were not measured apart, 549 failed 1 of 100 timings, by `no_route`, and at b200927 none of 48. Faster renewals raised the mean p99 stall ratio of an overloaded
 chain from 0.31 to 0.41 over eight seeds, so they apply only beside light base layers. A build with the four changes passed seeds 401001 to 402000.
+
+## Independent check of df3a18c
+
+A model that wrote none of the code repeated the recording of real daemons, nodes, pages, HLS clients and Chromium, and reviewed the changes since d30e06f.
+The checks cover the five promises, replacement, withdrawal, truthful refusals and recovery within 15 s. The host's load average was 40 to 60 on 32 cores; no failure was attributed to it.
+
+| seed | faults | deliveries compared | Chromium's pictures | late segments discarded | violations of promises 1 to 5 | planted faults found |
+| --- | --- | --- | --- | --- | --- | --- |
+| 9131 | 25 | 8,700 | 1,157 | 15 | 0 | 11 of 11 |
+| 9132 | 29 | 9,023 | 1,316 | 13 | 0 | 11 of 11 |
+
+No page discarded more than two segments in a row, or froze after the fall to 11 Mbit/s. The load filled at most 26 pending entries, and the checker does not enforce the 8 s live delay.
+Seed 9132 was recorded twice. The first time, the harness took a restarted camera's old version for its new one and so saved no reference data for the new one. 528 comparisons failed.
+
+### Layer herding has regressed
+
+`AdmissionAndDampingPreventLayerHerding` allows one swing, and its own seed has none. This is its site with every mechanism on, over seeds 9141 to 9190:
+
+| build | seeds with over one swing | mean swings | most swings | kbps |
+| --- | --- | --- | --- | --- |
+| before these changes | 7 | 0.52 | 4 | 1,417 |
+| 6afe10c | 6 | 0.54 | 8 | 1,412 |
+| df3a18c | 20 | 2.58 | 17 | 1,675 |
+| df3a18c without the doubled `slow_transfer_time` | 15 | 1.62 | 11 | 1,489 |
+| df3a18c without charging saturated TCP its measured time | 16 | 1.68 | 14 | 1,694 |
+| df3a18c without the background queue | 15 | 1.68 | 13 | 1,666 |
+| df3a18c without all three | 9 | 1.14 | 17 | 1,434 |
+
+Each single reversal is within the noise of 50 seeds, and the mechanism was not traced. This is open.
+
+Commit 2b4788f weakened that test's ablation after it had shown no herding on the test's seed. The test no longer needs it: with the due-layer priority and the idle-slot pause left on,
+the ablation has 24 swings on that seed. Over it and seeds 9141 to 9147, the commit raises the ablation's mean from 20 to 27 swings.
+
+### An empty pole can still answer `not_found`
+
+With real daemons, a wiped and isolated pole answered `not_ready` for an acknowledged clip. Chromium showed "No signal", and played once the other poles returned. Two cases gave a false `not_found`,
+as `docs/directory.md` allows: a restart after a phone had offered another clip's record, because `offered_record_count_` is not stored, and a second wiped pole as the only neighbour.
