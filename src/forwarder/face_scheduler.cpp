@@ -35,8 +35,7 @@ FaceScheduler::FaceScheduler(Environment& environment, PendingTable& table,
       publish_report_(std::move(publish_report)),
       flows_(environment, streams, options, std::bind_front(&Face::get_channel, &face)),
       broadcasts_(environment, table, face),
-      unicasts_(environment, table, face, max_kbps, options.tuning.layer_interval,
-                options.use_admission),
+      unicasts_(environment, table, face, max_kbps, options.tuning.layer_interval),
       timer_(environment.scheduler, [this] { update_allocation(); }) {}
 
 void FaceScheduler::start_updates() {

@@ -14,7 +14,7 @@ struct ForwarderOptions {
   bool use_suppression = true;
   /// A phone keeps the recent broadcasts of streams that it has not requested.
   bool use_overhearing = true;
-  /// Apply the airtime controller's ceilings, pauses, and the priority of layers that are due.
+  /// Apply the airtime controller's ceilings and pauses.
   bool use_admission = true;
   /// Get segments from neighbouring poles' caches and from phones; see journal/nearby-copies.md.
   bool use_nearby_copies = true;

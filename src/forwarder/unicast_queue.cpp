@@ -26,13 +26,12 @@ bool is_about_to_play(const UnicastDelivery& delivery, TimePoint now) {
 }  // namespace
 
 UnicastQueue::UnicastQueue(Environment& environment, PendingTable& table, Face& face,
-                           double max_kbps, Duration layer_interval, bool use_admission)
+                           double max_kbps, Duration layer_interval)
     : environment_(environment),
       table_(table),
       face_(face),
       max_kbps_(max_kbps),
       layer_interval_(layer_interval),
-      use_admission_(use_admission),
       quotas_(kMaxPhoneCount, {kSegmentDuration / kTransportTuning.max_playback_speed,
                                4 * kTransportTuning.max_playback_speed}) {
   face.add_source(*this);
@@ -202,7 +201,7 @@ std::optional<UnicastQueue::Batch> UnicastQueue::plan_batch(UnicastDelivery& del
       terms.transfer_layer_count == 0 ||
       layer < std::min<unsigned>(terms.playback_layer_count, delivery.get_ceiling());
   TimePoint start = std::max(delivery.not_before, next_batch_at_);
-  if (use_admission_ && layer > 0 && is_playback && face_.get_properties().is_backbone_radio() &&
+  if (layer > 0 && is_playback && face_.get_properties().is_backbone_radio() &&
       !face_.get_properties().is_access)
     face_.get_pause().record_channel(face_.get_channel(), now);
   if (layer > 0 || !is_playback) start = std::max(start, face_.get_pause().get_end());
@@ -233,7 +232,7 @@ std::optional<UnicastQueue::Batch> UnicastQueue::plan_batch(UnicastDelivery& del
     // A flow's bid varies between requests, which must not put a segment behind its successor.
     batch.rank.first = -find_highest_bid(delivery);
     if (!delivery.is_for_phone) batch.rank.second = get_due_time(delivery);
-    if (use_admission_ && is_about_to_play(delivery, now)) {
+    if (is_about_to_play(delivery, now)) {
       batch.priority = Priority::due_layer;
       batch.rank.first = static_cast<float>(layer);
     }

@@ -8,9 +8,9 @@ namespace ridgecast {
 /// and each enhancement layer by viewers.
 class UnicastQueue final : public TrafficSource {
  public:
-  /// `max_kbps` limits what a phone shares. See ForwarderOptions for the last two parameters.
+  /// `max_kbps` limits what a phone shares. See Tuning for `layer_interval`.
   UnicastQueue(Environment& environment, PendingTable& table, Face& face, double max_kbps,
-               Duration layer_interval = {}, bool use_admission = true);
+               Duration layer_interval = {});
   ~UnicastQueue() override { face_.remove_source(*this); }
 
   const Face& get_face() const { return face_; }
@@ -71,7 +71,6 @@ class UnicastQueue final : public TrafficSource {
   Face& face_;
   double max_kbps_;
   Duration layer_interval_;
-  bool use_admission_;
   using Deliveries = boost::unordered_flat_map<SegmentKey, std::unique_ptr<UnicastDelivery>>;
   boost::unordered_flat_map<LinkAddress, Deliveries> deliveries_by_receiver_;
   /// The deliveries that may have something to send.
