@@ -2,11 +2,15 @@
 
 #include <fmt/format.h>
 
+#include "base/storage_codec.hpp"
 #include "content/naming.hpp"
 #include "security/signed_data.hpp"
 
 namespace ridgecast::directory {
 namespace {
+
+/// The number is the format version.
+constexpr std::string_view kOfferedCountKey = "directory-offered/1/count";
 
 constexpr std::size_t kMaxUnusedStreamCount = 512;
 
@@ -68,6 +72,9 @@ RecordStore::RecordStore(Environment& environment, TrustStore& trust, NodeRole r
 }
 
 void RecordStore::load_index() {
+  if (const auto count =
+          is_replica_ ? environment_.storage.read_value(kOfferedCountKey) : std::nullopt)
+    offered_record_count_ = decode_checked_value(*count).read_var_number();
   archive_.scan_records([&](const ArchivedRecord& record) {
     const auto decoded = decode_record(record.packet);
     if (!decoded) return environment_.counters.increment("drop.record_corrupt_on_disk");
@@ -92,7 +99,12 @@ Result<bool> RecordStore::add_record(const SignedRecord& record) {
 Result<bool> RecordStore::add_offered_record(const SignedRecord& record) {
   const bool had_site_records = has_site_records();
   Result<bool> is_new = add_record(record);
-  if (!had_site_records && is_new.value_or(false)) ++offered_record_count_;
+  if (!had_site_records && is_new.value_or(false)) {
+    // The archive's flush of the record syncs this write too.
+    Bytes count;
+    ByteWriter(count).write_var_number(++offered_record_count_);
+    environment_.storage.write_value(kOfferedCountKey, encode_checked_value(std::move(count)));
+  }
   return is_new;
 }
 

@@ -170,6 +170,10 @@ TEST_F(ResolutionTest, PoleWipedDuringAPartitionAnswersNotReady) {
                                         crew)
                                 .value();
   ASSERT_TRUE(get_directory(2).publish_offered_record(offered->packet, crew.certificate->packet));
+  EXPECT_EQ(get_error(resolve_name(2, "/site/0")), ErrorCode::not_ready);
+  run_for(1s);
+  restart_node(2);
+  run_for(20s);
   EXPECT_TRUE(resolve_name(2, "/site/offered"));
   EXPECT_EQ(get_error(resolve_name(2, "/site/0")), ErrorCode::not_ready);
 
