@@ -21,6 +21,12 @@ bool can_broadcast(const UnicastDelivery& delivery) {
   return delivery.is_for_phone || terms.target == delivery.get_entry().state.stream->origin;
 }
 
+bool is_published(const PendingEntry& entry) {
+  const StreamState& state = entry.state;
+  return !state.stream->is_running_feed() ||
+         (state.edge && entry.segment_number <= state.edge->segment);
+}
+
 }  // namespace
 
 FaceScheduler::FaceScheduler(Environment& environment, PendingTable& table,
@@ -163,9 +169,15 @@ Duration FaceScheduler::measure_lateness() {
   for (const auto& [key, entry] : table_.get_entries()) {
     const UpstreamRequest& upstream = entry->upstream;
     const bool is_urgent = upstream.is_urgent && face_.get_properties().is_backbone;
-    if (upstream.neighbor && upstream.neighbor->face == face_.get_id() &&
-        (upstream.playback_layer_count > 0 || is_urgent) &&
-        entry->get_complete_layer_count() == 0 &&
+    if (!upstream.neighbor || upstream.neighbor->face != face_.get_id() ||
+        entry->get_complete_layer_count() > 0)
+      continue;
+    // On a long path a viewer can wait for seconds while no single hop is late. A segment that
+    // takes longer than a start may be unreachable, and must cause no lasting pause.
+    if (is_urgent && upstream.playback_layer_count > 0 && is_published(*entry) &&
+        environment_.now() < upstream.created_at + kSegmentDuration)
+      waits.push_back({upstream.created_at + PauseController::kCheckInterval, TimePoint{}});
+    if ((upstream.playback_layer_count > 0 || is_urgent) &&
         (upstream.manifest_received_at || upstream.unanswered_count > 0)) {
       // An unanswered request delays nothing before its segment exists.
       const TimePoint published_at =

@@ -76,6 +76,21 @@ TEST_F(PauseTest, PauseHoldsOnlyEnhancementLayersAndEnds) {
   EXPECT_LT(fetch_time, 2s + PauseController::kMaxPause + SegmentRate::kInterval);
 }
 
+TEST_F(PauseTest, WaitingViewerPausesItsWholePathButNotForLong) {
+  mesh.frame_filter = [](std::size_t sender, std::size_t, Bytes& wire) {
+    return sender != 1 || classify_frame(decode_frame(wire).value()) != TrafficClass::data;
+  };
+  const StreamPtr other_clip = mesh.publish_clip(0, "/site/other", {make_payloads(3)});
+  mesh.run_for(5s);
+  const OperationHandle fetch = mesh.get_node(kLastPole).get_consumer().fetch_segment(
+      {.stream = other_clip, .timeout = 8s, .is_urgent = true}, [](const auto&) {});
+  mesh.run_for(600ms);
+  EXPECT_THAT(list_paused_nodes(), testing::IsSupersetOf({2, 3, 4, 5, 6}));
+  mesh.run_for(4s);
+  EXPECT_LT(mesh.get_node(kLastPole).get_link_layer().get_face(0).get_pause().get_end(),
+            mesh.scheduler.now());
+}
+
 TEST_F(PauseTest, LateTransferCausesNoPause) {
   const OperationHandle fetch = start_starved_fetch(Purpose::transfer);
   mesh.run_for(4s);
