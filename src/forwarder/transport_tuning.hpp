@@ -122,8 +122,6 @@ struct TransportTuning {
   double cut_through_busy_ratio = 0.02;
   /// A base layer that expires after a shorter wait came too late, whatever the capacity.
   Duration min_capacity_wait = 100ms;
-  /// The first viewers play a live segment this long after its publication.
-  Duration max_enhancement_age = 3400ms;
   /// A paced sender may run this far ahead of its average rate.
   Duration pacing_burst = 200ms;
   /// Transfers save their share for this long, so that a clip reaches custody quickly.

@@ -16,13 +16,6 @@ TimePoint get_due_time(const UnicastDelivery& delivery) {
   return delivery.terms.expiry - (delivery.terms.is_urgent ? kSegmentDuration : 0s);
 }
 
-/// Returns true if a pole's live segment would miss its viewers behind the next one's layers.
-bool is_about_to_play(const UnicastDelivery& delivery, TimePoint now) {
-  const Duration age = now - delivery.get_entry().segment->published_at.value_or(now);
-  return !delivery.is_for_phone && age > kTransportTuning.max_enhancement_age / 2 &&
-         age < kTransportTuning.max_enhancement_age;
-}
-
 }  // namespace
 
 UnicastQueue::UnicastQueue(Environment& environment, PendingTable& table, Face& face,
@@ -232,10 +225,6 @@ std::optional<UnicastQueue::Batch> UnicastQueue::plan_batch(UnicastDelivery& del
     // A flow's bid varies between requests, which must not put a segment behind its successor.
     batch.rank.first = -find_highest_bid(delivery);
     if (!delivery.is_for_phone) batch.rank.second = get_due_time(delivery);
-    if (is_about_to_play(delivery, now)) {
-      batch.priority = Priority::due_layer;
-      batch.rank.first = static_cast<float>(layer);
-    }
   }
   return batch;
 }

@@ -9,8 +9,6 @@ namespace ridgecast {
 enum class Priority : std::uint8_t {
   base_layer,
   base_transfer,
-  /// Enhancement layers of a live segment that is about to play.
-  due_layer,
   /// Enhancement layers for custody and downloads. Their sender limits them to a share of airtime.
   paced_transfer,
   layer_1,

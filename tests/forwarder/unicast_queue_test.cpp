@@ -67,21 +67,6 @@ TEST_F(UnicastQueueTest, EnhancementLayersWaitForIdleTimeBetweenPoles) {
   EXPECT_EQ(count_symbols(1), layout->get_packet_count(1));
 }
 
-TEST_F(UnicastQueueTest, TopLayerThatIsAboutToPlayGoesBeforeTheNextSegmentsEnhancementLayers) {
-  for (const SegmentNumber number : {0, 1}) {
-    cache_segment(number);
-    store.find_segment({stream->id, number})->published_at =
-        scheduler.now() - 3s + number * kSegmentDuration;
-    add_delivery(queue, 1, create_request(number));
-  }
-  run_for(200ms);
-  ASSERT_EQ(count_symbols(3), 2 * layout->get_packet_count(3));
-  std::erase_if(symbols, [](const SentSymbol& symbol) { return symbol.layer == 0; });
-  EXPECT_TRUE(std::ranges::is_sorted(symbols, {}, [](const SentSymbol& symbol) {
-    return std::pair(symbol.key.segment, symbol.layer);
-  }));
-}
-
 TEST_F(UnicastQueueTest, UrgentTransferExceedsTheTransferShareOnlyBelowTheTargetLoad) {
   ChannelState channel = face.get_channel();
   channel.neighbor_count = 1;
