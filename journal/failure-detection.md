@@ -83,6 +83,9 @@ from 0.19 to 0.14 switches a minute (24 and 28 seeds), and changed nothing on th
 We turned it off in the `admission` ablation so that the test would pass. An independent review called that a weakened ablation, so we removed the priority itself, whose gain was within the noise. It is in 6afe10c.
 The same review found that with *browsers* on that site, 20 of 50 seeds now have over one swing, against 7, with 18% more picture. Three changes in [access-airtime.md](access-airtime.md) together cause it.
 
+Without the priority, the test's own seed had two swings again. The dips occur where a new flow was granted layers up to a utilization of 0.76, before the next hops relayed them. With the 0.6 of a settled flow (kept),
+1 of 24 seeds has over one swing with nodes, against 2, and 5 of 24 with browsers. That site loses 8% of its picture. The 60 sites lose none, but 9 have over one swing, against 3 to 5 in the builds before; we did not repeat that run.
+
 ## A viewer that waits at no single hop
 
 Four of the six misses among the sites 9001 to 9100 were then first viewers of a feed or replay, far along a slow backbone. Each hop took about 100 ms, just within its allowance, so nothing paused.

@@ -259,9 +259,13 @@ double AirtimeController::compute_max_utilization(const Demand& demand, unsigned
       return tuning_.max_beacon_utilization;
     return tuning_.target_load + (demand.is_settled ? 0 : tuning_.add_utilization_margin);
   }
-  const double margin = layer < demand.used_layer_count
-                            ? 0
-                            : tuning_.add_utilization_margin + get_raise_margin(demand);
+  // The next hops' relaying of a new layer will slow this queue, so between poles even a new flow
+  // needs the margin of a settled one.
+  const double raise_margin = channel_.neighbor_count > 0 && !is_broadcast
+                                  ? tuning_.raise_margin
+                                  : get_raise_margin(demand);
+  const double margin =
+      layer < demand.used_layer_count ? 0 : tuning_.add_utilization_margin + raise_margin;
   // A queue towards other poles must catch up after a fade, or all viewers behind it miss the top
   // layer. Beacons on a shared channel must keep room for the repair of collisions.
   const bool needs_room = is_broadcast || channel_.neighbor_count > 0;
