@@ -81,7 +81,7 @@ The last three variants were one line each, and were not committed.
 On the slow hop of `AdmissionAndDampingPreventLayerHerding`, each traced dip was a top layer that waited behind the next segment's lower ones. Giving it priority from 1.7 to 3.4 s took that site
 from 0.19 to 0.14 switches a minute (24 and 28 seeds), and changed nothing on the 60 sites. It also halved the swings of the test's ablation, from 49 to 25 in six seeds, and to none on the test's own.
 We turned it off in the `admission` ablation so that the test would pass. An independent review called that a weakened ablation, so we removed the priority itself, whose gain was within the noise. It is in 6afe10c.
-The same review found that with *browsers* on that site, 20 of 50 seeds now have over one swing, against 7, with 18% more picture. Three changes in [access-airtime.md](access-airtime.md) together cause it.
+The same review found that on that site, apparently with browsers, 20 of 50 seeds now have over one swing, against 7, with 18% more picture. Three changes in [access-airtime.md](access-airtime.md) together cause it.
 
 Without the priority, the test's own seed had two swings again. The dips occur where a new flow was granted layers up to a utilization of 0.76, before the next hops relayed them. With the 0.6 of a settled flow (kept),
 1 of 24 seeds has over one swing with nodes, against 2, and 5 of 24 with browsers. That site loses 8% of its picture. The 60 sites lose none, but 9 have over one swing, against 3 to 5 in the builds before; we did not repeat that run.

@@ -473,8 +473,10 @@ Each single reversal is within the noise of 50 seeds, and the mechanism was not 
 
 Commit 2b4788f weakened that test's ablation after it had shown no herding on the test's seed. The test no longer needs it: with the due-layer priority and the idle-slot pause left on,
 the ablation has 24 swings on that seed. Over it and seeds 9141 to 9147, the commit raises the ablation's mean from 20 to 27 swings.
+The test itself uses nodes, and did fail when that commit was reverted. [failure-detection.md](failure-detection.md) has what replaced it.
 
 ### An empty pole can still answer `not_found`
 
 With real daemons, a wiped and isolated pole answered `not_ready` for an acknowledged clip. Chromium showed "No signal", and played once the other poles returned. Two cases gave a false `not_found`,
 as `docs/directory.md` allows: a restart after a phone had offered another clip's record, because `offered_record_count_` is not stored, and a second wiped pole as the only neighbour.
+The count is now stored. After that fix and two to layer control, the same check of 8b8def7 on seed 9133 found no violation, and detected all 11 planted faults.
