@@ -1,0 +1,128 @@
+#!/usr/bin/python3 -B
+"""After the key that filled the directory is revoked, other keys must be able to publish again.
+
+Trigger: `revoke --erase`. Control: `revoke` without `--erase`.
+It publishes about 70,000 records through the control socket, so it takes several minutes.
+"""
+import base64
+import json
+import time
+from lifecycle_site import (
+    ControlClient,
+    Site,
+    create_video,
+    encode_element,
+    require_condition,
+    run_script,
+    wait_until,
+)
+
+CONNECTION_COUNT = 50
+MAX_RECORD_COUNT = 200_000
+
+
+def encode_number(element_type, number):
+    size = next(size for size in (1, 2, 4, 8) if number < 256**size)
+    return encode_element(element_type, number.to_bytes(size, "big"))
+
+
+def fill_directory(node, label):
+    """Publishes clip records of key `label` until `node` refuses one, and returns that error."""
+    from cryptography.hazmat.primitives import hashes, serialization
+    from cryptography.hazmat.primitives.asymmetric import ec
+
+    key = serialization.load_pem_private_key(open(f"keys/{label}.key", "rb").read(), None)
+    certificate = base64.b64decode(open(f"keys/{label}.cert").read())
+    key_name = certificate[6:24]
+    signature_info = encode_element(
+        22, encode_number(27, 3) + encode_element(28, encode_element(7, key_name))
+    )
+    version = encode_number(54, 1 << 28)
+    fields = (
+        encode_number(128, 1)
+        + encode_element(130, b"")
+        + encode_number(132, 1)
+        + encode_element(134, (300).to_bytes(4, "big"))
+        + encode_number(136, 1)
+        + encode_number(138, 2_000_000)
+        + encode_number(140, int(time.time()))
+        + encode_element(144, b"")
+    )
+
+    def sign_record(index):
+        name = encode_element(8, b"h") + encode_element(8, b"%0231d" % index)
+        signed_bytes = (
+            encode_element(
+                7, name + encode_element(32, b"metadata") + version + encode_number(50, 0)
+            )
+            + encode_element(21, encode_element(7, name + version) + fields)
+            + signature_info
+        )
+        return encode_element(
+            6, signed_bytes + encode_element(23, key.sign(signed_bytes, ec.ECDSA(hashes.SHA256())))
+        )
+
+    clients = [ControlClient(node) for _ in range(CONNECTION_COUNT)]
+    errors = []
+    for first_index in range(0, MAX_RECORD_COUNT, CONNECTION_COUNT):
+        for index, client in enumerate(clients, first_index):
+            client.send_request("publish_record", [sign_record(index), certificate])
+        if errors := [
+            reply["error"] for client in clients if "error" in (reply := client.read_message()[0])
+        ]:
+            break
+    for client in clients:
+        client.__exit__()
+    return errors[0] if errors else {}
+
+
+def run_scenario(checkout, is_control):
+    with Site(checkout, ["p1", "p2"]) as site:
+        for label in ("stolen", "crew"):
+            site.require_cli(None, "key", "publisher", label, "/h", is_quiet=True)
+        site.start_nodes("p1")
+        error = fill_directory("p1", "stolen")
+        require_condition(
+            error.get("code") == "quota_exceeded", f"the directory is not full: {error}"
+        )
+        site.log_event(error["message"])
+        revocation = site.finish_cli(
+            site.spawn_cli(
+                "p1", "revoke", "keys/stolen.cert", *([] if is_control else ["--erase", "--yes"])
+            ),
+            is_quiet=True,
+            timeout_s=900,
+        )
+        require_condition(revocation.returncode == 0, f"revoke failed: {revocation.errors[-300:]}")
+        site.log_event(revocation.output.strip())
+
+        # A node evicts ended streams when it receives a record from a neighbour.
+        site.partition_nodes("p2")
+        site.start_nodes("p2")
+        site.require_cli("p2", "safety", "announce", "Test")
+        site.heal_partitions()
+        require_condition(
+            wait_until(lambda: site.call_method("p1", "list_announcements")["result"], 240),
+            "p1 did not receive the record of p2",
+        )
+        time.sleep(5)
+        site.log_event(f"p1 now lists {len(site.list_states('p1'))} versions")
+        publication = site.run_cli(
+            "p1",
+            "publish",
+            "/h/replay/goal",
+            create_video("clip.y4m", 2),
+            "--key",
+            "keys/crew.key",
+            "--timeout",
+            "5",
+            "--json",
+        )
+        if list(site.list_states("p1", "/h/replay").values()) == ["active"]:
+            return []
+        error = json.loads(publication.output)["error"]
+        require_condition(error["code"] == "quota_exceeded", f"unexpected error: {error}")
+        return ["a valid key cannot publish: " + error["message"]]
+
+
+run_script(run_scenario)

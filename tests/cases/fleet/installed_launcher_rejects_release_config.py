@@ -1,0 +1,53 @@
+#!/usr/bin/python3 -B
+"""After a fleet upgrade, copying a newly provisioned configuration stops the pole at every start.
+Usage: PREVIOUS_CHECKOUT=DIRECTORY SCRIPT CHECKOUT [--control]
+Exit status: 1 with the fault, 0 without it, 2 if the set-up fails.
+Steps:
+  1. Provision and start three poles with the previous release, and upgrade them with `fleet`.
+  2. With the new `ridgecast`, replace the operator's token as docs/operations.md says: delete
+  its file,
+     provision again and copy the configuration. Restart p1. --control also installs the new
+     daemon on it.
+Expected: p1 starts its confirmed release, which accepts that configuration. Observed: the
+installed program exits with 2 at every start: "'access_broadcast_mbps' is an unknown key".
+"""
+
+from operator_site import Site, get_previous_checkout, run_script, wait_until
+
+
+def detect_fault(checkout, is_control):
+    with Site(get_previous_checkout(), ["p1", "p2", "p3"], ["operator-pc"]) as site:
+        site.provision_site("--country", "GB")
+        site.start_nodes(*site.poles)
+        site.start_nodes("operator-pc", checkout=checkout)
+        site.wait_for_routes("operator-pc", 3)
+        package_name = site.build_package(checkout, "release.deb", version="99")
+        site.check_cli("operator-pc", "fleet", "send", "--package", package_name, checkout=checkout)
+        site.check_cli(
+            "operator-pc",
+            "fleet",
+            "switch",
+            "--rejoin-timeout",
+            "12",
+            checkout=checkout,
+            is_quiet=False,
+        )
+
+        (site.directory / "keys/operator.token").unlink()
+        result = site.run_json(
+            None, "provision", "poles.csv", "--output", "poles", checkout=checkout
+        )
+        if "error" in result or result["warnings"]:
+            print("provision refuses or warns:", result.get("error") or result["warnings"])
+            return False
+        site.stop_nodes("p1")
+        site.install_files("p1")
+        if is_control:
+            site.checkout = checkout
+        site.supervise_node("p1")
+        is_ready = wait_until(lambda: site.get_status("p1").get("is_ready"), 40)
+        print(site.read_log("p1").splitlines()[-1][:220])
+        return not is_ready
+
+
+run_script(detect_fault)

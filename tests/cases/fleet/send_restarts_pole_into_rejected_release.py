@@ -1,0 +1,64 @@
+#!/usr/bin/python3 -B
+"""`fleet send` restarts a pole into a release from which that pole has already rolled back.
+Usage: SCRIPT CHECKOUT [--control]. Exit status: 1 with the fault, 0 without it, 2 if the set-up
+fails.
+Steps:
+  1. Switch to release 1, whose `web_root` exists on every pole but p4. p4 rolls back.
+  2. Send release 2 as a correction, and try it on p4. That trial fails too. --control omits the
+  trial.
+  3. Run only `fleet send` for release 3, and request p4's player four times a second.
+Expected (docs/fleet.md): with `send`, "nothing restarts", so it can run during a show.
+Observed: p4 restarts into release 1, and serves nothing until it has rolled back again.
+"""
+import shutil
+import time
+
+from operator_site import Site, require_condition, run_script
+
+SWITCH_ARGUMENTS = ("fleet", "switch", "--rejoin-timeout", "12", "--trial-pole")
+GATEWAY_OVERRIDE = '[gateway]\nweb_root = "festival-web"\n'
+
+
+def count_release_starts(site, node):
+    return site.read_log(node).count("fleet: starting release")
+
+
+def detect_fault(checkout, is_control):
+    with Site(checkout, ["p1", "p2", "p3", "p4"], ["operator-pc"]) as site:
+        site.provision_site()
+        for pole in ("p1", "p2", "p3"):
+            shutil.copytree(site.directory / "web", site.get_host_directory(pole) / "festival-web")
+        site.start_nodes()
+        site.supervise_node("p4")
+        site.wait_for_routes("operator-pc", 4)
+        site.send_config("operator-pc", GATEWAY_OVERRIDE)
+        site.run_cli("operator-pc", *SWITCH_ARGUMENTS, "p1", "p2", "p3")
+        state = site.get_fleet_poles("operator-pc")["p4"]["state"]
+        require_condition(state == "rolled_back", f"expected p4 to be rolled_back, got {state}")
+        site.send_config("operator-pc", "cache_mb = 100\n" + GATEWAY_OVERRIDE)
+        if not is_control:
+            exit_status = site.run_cli("operator-pc", *SWITCH_ARGUMENTS, "p4").returncode
+            require_condition(
+                exit_status == 1, f"expected the trial to exit with 1, got {exit_status}"
+            )
+        time.sleep(12)
+
+        site.fetch_path("p4", "/")
+        start_count = count_release_starts(site, "p4")
+        site.send_config("operator-pc", "cache_mb = 100\n")
+        failure_count = 0
+        for _ in range(80):
+            try:
+                site.fetch_path("p4", "/")
+            except OSError:
+                failure_count += 1
+            time.sleep(0.25)
+        restart_count = count_release_starts(site, "p4") - start_count
+        print(
+            f"After `fleet send`, p4 restarted {restart_count} times, and {failure_count} of 80"
+            " requests failed."
+        )
+        return restart_count > 0
+
+
+run_script(detect_fault)

@@ -1,0 +1,49 @@
+#!/usr/bin/python3 -B
+"""K13 (DIR4): a connected pole answers `not_found` after `publish` has exited 0.
+
+Five of the links lose 40%. The script fails only if `get`, which retries for 3 s, fails too.
+--control has no loss, and waits 5 s before `get`.
+"""
+import time
+
+from cluster import Cluster, create_video, run_scenario, wait_until
+
+
+def run_test(checkout, is_control):
+    with Cluster(
+        checkout, "c1-p1 " + " ".join(f"p{index}-p{index + 1}" for index in range(1, 6))
+    ) as cluster:
+        cluster.start_nodes()
+        cluster.wait_for_routes()
+        cluster.set_loss(
+            {
+                edge: 0 if is_control else 40
+                for link in cluster.links[1:]
+                for edge in (link, link[::-1])
+            }
+        )
+        video, deadline = create_video("clip.y4m", 2, amplitude=1), time.monotonic() + (
+            40 if is_control else 160
+        )
+        for index in range(1000):
+            name = f"/h/clip/{index}"
+            cluster.run_checked("c1", "publish", name, video)
+            published_at = time.monotonic()
+            time.sleep(5 if is_control else 0)
+            if (
+                cluster.run_cli("p6", "get", name, "--raw", f"raw-{index}")
+                .result.get("error", {})
+                .get("code")
+                == "not_found"
+            ):
+                wait_until(lambda: cluster.run_checked("p6", "ls", name)["streams"])
+                return (
+                    f"get exited 1 with not_found for clip {index}; p6 listed it"
+                    f" {time.monotonic() - published_at:.1f} s after publish exited"
+                )
+            if time.monotonic() > deadline:
+                return None
+            time.sleep(3)
+
+
+run_scenario(run_test)

@@ -1,0 +1,43 @@
+#!/usr/bin/python3 -B
+"""`check` exits 0, with `valid` true, for a history whose event file is truncated or missing.
+
+--control leaves the history intact.
+"""
+
+import subprocess
+
+from emulation_harness import start_emulation
+from mesh_harness import require_value, run_script
+
+SCENARIO = """
+duration_s = 25
+relays = { positions = [[0, 0], [50, 0], [100, 0]] }
+cameras = [{ name = "/site/live/0", position = [0, 20] }]
+audience = [{ name = "crowd", count = 4, watch = ["/site/live/0"], start_s = [10, 12] }]
+"""
+
+
+def check_behavior(checkout, is_control):
+    with start_emulation(checkout, SCENARIO, "--skip-audit") as (process, output_directory):
+        require_value(process.wait(timeout=100) == 0, "a valid run")
+
+        def run_check():
+            return subprocess.run(
+                [f"{checkout}/build/bin/ridgecast", "check", output_directory],
+                stdout=subprocess.DEVNULL,
+            ).returncode
+
+        if is_control:
+            return run_check() == 0
+        events_path, exit_statuses = output_directory / "history" / "events.jsonl", {}
+        events_path.write_text("".join(events_path.read_text().splitlines(keepends=True)[:4]))
+        exit_statuses["first 4 lines"] = run_check()
+        events_path.write_text("")
+        exit_statuses["empty"] = run_check()
+        events_path.unlink()
+        exit_statuses["missing"] = run_check()
+        print(exit_statuses)
+        return all(status in (1, 2) for status in exit_statuses.values())
+
+
+run_script(check_behavior)

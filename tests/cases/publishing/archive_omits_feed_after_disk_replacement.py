@@ -1,0 +1,61 @@
+#!/usr/bin/python3 -B
+"""EXP8, EXP4: `export --all` exits 0 without an acknowledged feed if one custodian has a new
+disk and two are off.
+The camera loses power, so the feed has no signed end. With --control, p3 keeps its disk.
+"""
+import glob
+import shutil
+
+from media_site import (
+    FRAME_RATE,
+    Site,
+    create_video,
+    format_ranges,
+    read_frame_numbers,
+    run_case,
+    wait_until,
+)
+
+ACKNOWLEDGED_SEGMENT_COUNT = 4
+
+
+def check_behaviour(checkout, is_control):
+    with Site(checkout) as site:
+        site.start_nodes()
+        publish = site.spawn_cli(
+            "camera", "publish", "/h/live", create_video("input.mp4", 60), "--live"
+        )
+        wait_until(
+            lambda: any(
+                status["fully_acknowledged_count"] >= ACKNOWLEDGED_SEGMENT_COUNT
+                for status in site.list_publications("camera")
+            )
+        )
+        site.stop_nodes("camera", "p3")
+        publish.kill()
+        if not is_control:
+            shutil.rmtree("p3")
+        site.start_nodes("p3")
+        site.stop_nodes("p1", "p2")
+        if (
+            site.run_cli(
+                "p3", "export", "--all", "--copy", "--timeout", 5, "-o", "archive"
+            ).returncode
+            != 0
+        ):
+            return []
+        observed = [
+            number
+            for path in sorted(glob.glob("archive/*.mkv"))
+            for number in read_frame_numbers(path)
+        ]
+        if set(observed) >= set(range(ACKNOWLEDGED_SEGMENT_COUNT * 2 * FRAME_RATE)):
+            return []
+        site.start_nodes("p1", "p2")
+        stored = site.export_frame_numbers("p1", "/h/live")
+        return [
+            f"exit 0 with frames {format_ranges(observed)}; p1 and p2 hold {format_ranges(stored)}"
+        ]
+
+
+run_case(check_behaviour)

@@ -1,0 +1,91 @@
+#!/usr/bin/python3 -B
+"""PUB1, PUB7, CUS3: a second daemon crash loses part of the backlog of `publish --live`, which
+still exits 0.
+The camera's daemon is stopped for 50 s. It restarts, and is killed while it takes the backlog.
+With --control, it gets SIGTERM instead. TMPDIR must be on a disk, not on a tmpfs.
+"""
+import socket
+import json
+import os
+import signal
+import time
+
+from media_site import (
+    FRAME_RATE,
+    Site,
+    create_video,
+    format_ranges,
+    read_frame_numbers,
+    run_case,
+    run_ffmpeg,
+    wait_until,
+)
+
+DURATION_S, DOWNTIME_S, CRASH_SEGMENT_COUNT = 66, 50, 22
+
+
+def count_appended_segments(socket_path):
+    """Returns the length of the longest publication. `ridgecast status` starts too slowly for
+    this."""
+    header = json.dumps({"protocol": 1, "method": "get_status"}).encode()
+    with socket.socket(socket.AF_UNIX) as connection, connection.makefile("rb") as reply:
+        connection.connect(socket_path)
+        connection.sendall(bytes([128, len(header) + 2, 129, len(header)]) + header)
+        for _ in range(2):  # The lengths of the message and of its header element.
+            size = reply.read(2)[1]
+            size = size if size < 253 else int.from_bytes(reply.read(2 ** (size - 252)), "big")
+        return max(
+            status["segment_count"]
+            for status in json.loads(reply.read(size))["result"]["publications"]
+        )
+
+
+def check_behaviour(checkout, is_control):
+    with Site(checkout) as site:
+        site.start_nodes()
+        # The noise brings the feed to its nominal 3 Mbit/s.
+        run_ffmpeg(
+            "-i",
+            create_video("numbers.mp4", DURATION_S),
+            "-threads",
+            1,
+            "-c:v",
+            "mpeg4",
+            "-q",
+            2,
+            "-vf",
+            "scale=192:192:flags=neighbor,noise=alls=60:allf=t",
+            "input.mkv",
+        )
+        publish = site.spawn_cli(
+            "camera", "publish", "/h/live", "input.mkv", "--live", "--timeout", 40
+        )
+        wait_until(
+            lambda: any(
+                status["fully_acknowledged_count"] >= 1
+                for status in site.list_publications("camera")
+            )
+        )
+        site.stop_nodes("camera", signal_number=signal.SIGTERM)
+        time.sleep(DOWNTIME_S)
+        site.start_nodes("camera", should_wait=False)
+        wait_until(lambda: os.path.exists("camera.sock"), interval_s=0.01)
+        time.sleep(0.05)
+        wait_until(
+            lambda: count_appended_segments("camera.sock") >= CRASH_SEGMENT_COUNT, interval_s=0.002
+        )
+        site.stop_nodes("camera", signal_number=signal.SIGTERM if is_control else signal.SIGKILL)
+        site.start_nodes("camera")
+        if site.finish_cli(publish).returncode != 0:
+            assert not is_control
+            return []
+        site.run_cli("p1", "export", "/h/live", "--copy", "--timeout", 5, "-o", "feed.mkv")
+        expected, observed = range(DURATION_S * FRAME_RATE), read_frame_numbers("feed.mkv")
+        print(f"sent frames {format_ranges(expected)}; published {format_ranges(observed)}")
+        missing_count = len(set(expected) - set(observed))
+        if missing_count <= 2 * FRAME_RATE:  # One segment is a documented limit.
+            return []
+        return [f"publish exits 0, but {missing_count / FRAME_RATE:.0f} s of the feed are lost"]
+
+
+run_case(check_behaviour)

@@ -1,0 +1,44 @@
+#!/usr/bin/python3 -B
+"""PUB4: a Matroska file that is truncated while `publish` encodes it is published in part, with
+exit 0.
+A recorder does this when it starts the next take at the same path. With --control, the file is
+unchanged.
+"""
+import os
+import random
+
+from media_site import FRAME_RATE, Site, create_video, format_ranges, run_case, wait_until
+
+DURATION_S = 60
+
+
+def check_behaviour(checkout, is_control):
+    with Site(checkout) as site:
+        site.start_nodes()
+        # One CPU limits how far the encoder reads ahead.
+        publish = site.spawn_cli(
+            "camera",
+            "publish",
+            "/h/clip",
+            create_video("take.mkv", DURATION_S),
+            "--digests",
+            "digests",
+            wrapper=("taskset", "-c", random.choice(list(os.sched_getaffinity(0)))),
+        )
+        wait_until(
+            lambda: os.path.exists("digests") and os.path.getsize("digests"),
+            description="the first encoded segment",
+            interval_s=0.01,
+        )
+        if not is_control:
+            os.truncate("take.mkv", 0)
+        if site.finish_cli(publish).returncode != 0:
+            assert not is_control
+            return []
+        observed = site.export_frame_numbers("p1", "/h/clip")
+        if len(observed) == DURATION_S * FRAME_RATE:
+            return []
+        return [f"exit 0 with frames {format_ranges(observed)} of 0-{DURATION_S * FRAME_RATE - 1}"]
+
+
+run_case(check_behaviour)

@@ -1,0 +1,63 @@
+#!/usr/bin/python3 -B
+"""PUB6: one sender whose colour tags the filter chain rejects ends `publish --live`.
+
+Three senders connect in turn. The second is tagged BT.2020 constant luminance with PQ; with
+--control, BT.2020 non-constant luminance with PQ.
+"""
+import signal
+import time
+
+from media_site import FRAME_RATE, Site, create_video, format_ranges, run_case
+
+SENDER_DURATION_S, LAST_SENDER_FRAME_NUMBER = 3, 2000
+
+
+def check_behaviour(checkout, is_control):
+    with Site(checkout) as site:
+        site.start_nodes()
+        colour_options = (
+            "-color_primaries",
+            "bt2020",
+            "-color_trc",
+            "smpte2084",
+            "-colorspace",
+            "bt2020nc" if is_control else "bt2020c",
+        )
+        paths = [
+            create_video("first.mp4", SENDER_DURATION_S),
+            create_video("second.mp4", SENDER_DURATION_S, 1000, colour_options),
+            create_video("third.mp4", SENDER_DURATION_S, LAST_SENDER_FRAME_NUMBER),
+        ]
+        url = f"srt://{site.get_address('camera')}:{site.port + 1}"
+        publish = site.spawn_cli("camera", "publish", "/h/live", url, "--live")
+        for path in paths:
+            time.sleep(3)
+            sender = site.spawn_process(
+                [
+                    "ffmpeg",
+                    "-nostdin",
+                    "-v",
+                    "quiet",
+                    "-re",
+                    "-i",
+                    path,
+                    "-c",
+                    "copy",
+                    "-f",
+                    "mpegts",
+                    url,
+                ]
+            )
+            print(f"sender of {path}: exit {sender.wait(30)}")
+            assert sender.returncode == 0 or path != paths[0], "the first sender could not connect"
+        has_ended_early = publish.poll() is not None
+        publish.send_signal(signal.SIGINT)
+        site.finish_cli(publish)
+        if has_ended_early:
+            return [f"publish exited with {publish.returncode} before any signal"]
+        observed = site.export_frame_numbers("p1", "/h/live")
+        assert LAST_SENDER_FRAME_NUMBER + FRAME_RATE in observed, format_ranges(observed)
+        return []
+
+
+run_case(check_behaviour)
