@@ -50,6 +50,9 @@ struct TransportUsage {
   std::size_t viewer_count = 0;
 };
 
+/// Returns the length so far of a stream that this node is writing, or nothing.
+using SegmentCounter = std::function<std::optional<SegmentNumber>(StreamId)>;
+
 /// Moves verified segments between nodes. Streams passed to it are never cuts.
 class SegmentTransport {
  public:
@@ -64,6 +67,9 @@ class SegmentTransport {
                                                        Callback<SegmentNumber> on_done) = 0;
   /// Caches a segment that this node has published and answers the requests that wait for it.
   virtual void insert_segment(const StreamPtr& stream, const Segment& segment) = 0;
+  /// A request waits at its stream's origin only for a segment that `count_segments` has yet to
+  /// count.
+  virtual void set_segment_counter(const SegmentCounter& /*count_segments*/) {}
   /// Returns how many layers of `stream` the network admits for playback at this node.
   virtual unsigned get_layer_ceiling(const Stream& stream) const = 0;
   /// Counts one segment request by the browser `viewer` as a demand on the access radio, and
