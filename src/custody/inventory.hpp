@@ -23,9 +23,25 @@ struct Inventory {
   unsigned unreachable_pole_count = 0;
   /// The stream's origin is still writing it, and has reported how many segments it has published.
   bool has_origin = false;
+  /// The poles that answered, but whose disks are newer than the last route to an unreachable pole.
+  /// Each may have lost what it acknowledged together with that pole.
+  unsigned new_disk_pole_count = 0;
+  /// The other poles that answered, and that may hold directory records that this node lacks.
+  unsigned unsynchronized_pole_count = 0;
 
-  /// Returns true if every segment that kCustodyCopyCount poles store is in a run.
-  bool is_complete() const { return unreachable_pole_count < kCustodyCopyCount; }
+  /// Returns true if every segment that kCustodyCopyCount poles have acknowledged, and that one of
+  /// them still stores, is in a run.
+  bool is_complete() const {
+    return unreachable_pole_count + new_disk_pole_count < kCustodyCopyCount;
+  }
+  /// Returns true if no pole stores a segment after the last run, acknowledged or not.
+  bool is_end_certain() const { return has_origin || unreachable_pole_count == 0; }
+  /// Returns true if this node's directory now lists all that kCustodyCopyCount poles had
+  /// acknowledged when the inventory began. For a phone, this is about its pole's directory.
+  bool is_directory_complete() const {
+    return unreachable_pole_count + new_disk_pole_count + unsynchronized_pole_count <
+           kCustodyCopyCount;
+  }
   /// Returns the number that follows the last known segment.
   SegmentNumber get_segment_count() const { return runs.empty() ? 0 : runs.back().get_end(); }
   unsigned get_layer_count(SegmentNumber segment) const {
@@ -53,10 +69,14 @@ class InventoryService {
   /// `count_segments` returns the length so far of a stream that this node is writing, or nothing.
   virtual void set_segment_counter(
       const std::function<std::optional<SegmentNumber>(StreamId)>& /*count_segments*/) {}
-  /// Asks every pole, and ends within kMaxRequestLifetime. For a cut, it lists the segments of the
-  /// source, under the source's numbers.
-  [[nodiscard]] virtual OperationHandle take_inventory(const Stream& stream,
-                                                       Callback<Inventory> on_done) = 0;
+  /// Asks every pole, and ends within `timeout`. For a cut, it lists the segments of the source,
+  /// under the source's numbers. If `stream` is null it lists no segments, and instead waits until
+  /// this node's directory has the records of the poles that answer.
+  [[nodiscard]] virtual OperationHandle start_inventory(const Stream* stream, Duration timeout,
+                                                        Callback<Inventory> on_done) = 0;
+  [[nodiscard]] OperationHandle take_inventory(const Stream& stream, Callback<Inventory> on_done) {
+    return start_inventory(&stream, kMaxRequestLifetime, std::move(on_done));
+  }
 };
 
 std::unique_ptr<InventoryService> create_inventory_service(

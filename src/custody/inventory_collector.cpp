@@ -14,7 +14,7 @@ InventoryCollector::InventoryCollector(Environment& environment, Request request
     : environment_(environment),
       request_(std::move(request)),
       nonce_(environment.random.draw_bits()),
-      deadline_(environment.now() + kMaxRequestLifetime),
+      deadline_(environment.now() + request_.timeout),
       timer_(environment.scheduler, [this] { send_due_queries(); }) {
   for (const NodeId node : request_.nodes) targets_[node].next_query_at = environment.now();
   timer_.start_after(0s);
@@ -25,6 +25,9 @@ void InventoryCollector::send_due_queries() {
   bool is_waiting = false;
   std::size_t query_count = 0;
   for (auto& [node, target] : targets_) {
+    if (target.has_answered && !target.is_finished) {
+      target.is_finished = !request_.is_answer_final || request_.is_answer_final(target.first_page);
+    }
     if (target.is_finished || now >= std::min(target.expires_at, deadline_)) continue;
     is_waiting = true;
     if (now < target.next_query_at || query_count++ >= kMaxQueriesPerRound) continue;
@@ -32,7 +35,7 @@ void InventoryCollector::send_due_queries() {
     target.expires_at = std::min(target.expires_at, now + request_.answer_timeout);
     request_.send_query(node, {nonce_, {request_.stream, target.next_segment}});
   }
-  if (is_waiting) return timer_.start_after(kQueryRoundInterval);
+  if (is_waiting) return timer_.start_at(std::min(now + kQueryRoundInterval, deadline_));
   std::exchange(request_.on_done, {})(*this);
 }
 
@@ -40,16 +43,18 @@ void InventoryCollector::on_page_received(NodeId source, const InventoryPage& pa
   const auto found = targets_.find(source);
   if (found == targets_.end() || page.query.nonce != nonce_) return;
   Target& target = found->second;
-  if (page.query.first != SegmentKey{request_.stream, target.next_segment}) return;
+  if (target.is_finished || page.query.first != SegmentKey{request_.stream, target.next_segment})
+    return;
   for (const Inventory::Run& run : page.inventory.runs) {
     layer_counts_.add({boost::icl::interval<SegmentNumber>::right_open(run.first, run.get_end()),
                        run.layer_count});
     segment_count_ = std::max(segment_count_, run.get_end());
   }
+  const bool is_last_page = page.inventory.runs.size() < kMaxRunsPerPage;
   target = {.next_segment = page.inventory.get_segment_count(),
-            .next_query_at = environment_.now(),
+            .next_query_at = is_last_page ? target.next_query_at : environment_.now(),
             .first_page = target.next_segment == 0 ? page : target.first_page,
-            .is_finished = page.inventory.runs.size() < kMaxRunsPerPage};
+            .has_answered = is_last_page};
 }
 
 std::vector<Inventory::Run> InventoryCollector::list_runs() const {
@@ -65,7 +70,7 @@ std::vector<Inventory::Run> InventoryCollector::list_runs() const {
 std::map<NodeId, InventoryPage> InventoryCollector::list_answers() const {
   std::map<NodeId, InventoryPage> answers;
   for (const auto& [node, target] : targets_) {
-    if (target.is_finished) answers[node] = target.first_page;
+    if (target.has_answered) answers[node] = target.first_page;
   }
   return answers;
 }

@@ -12,11 +12,15 @@ class InventoryCollector {
   struct Request {
     StreamId stream{};
     std::set<NodeId> nodes;
+    /// The collection ends after this long, with the answers that it has.
+    Duration timeout{};
     /// A node that leaves a query unanswered for this long is given up.
     Duration answer_timeout{};
     std::function<void(NodeId, const InventoryQuery&)> send_query;
     /// Runs once, from a timer, and may destroy the collector.
     std::function<void(const InventoryCollector&)> on_done;
+    /// Optional, for answers of one page. A node is queried again until this accepts its answer.
+    std::function<bool(const InventoryPage&)> is_answer_final;
   };
 
   InventoryCollector(Environment& environment, Request request);
@@ -32,6 +36,7 @@ class InventoryCollector {
     TimePoint next_query_at;
     TimePoint expires_at = TimePoint::max();
     InventoryPage first_page;
+    bool has_answered = false;
     bool is_finished = false;
   };
 

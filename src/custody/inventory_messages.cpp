@@ -40,6 +40,9 @@ Bytes encode_inventory_page(const InventoryPage& page) {
   writer.write_integer<std::uint16_t>(page.known_pole_count);
   writer.write_integer<std::uint16_t>(page.inventory.unreachable_pole_count);
   writer.write_integer<std::uint8_t>(page.inventory.has_origin);
+  writer.write_integer<std::uint16_t>(page.inventory.new_disk_pole_count);
+  writer.write_integer<std::uint16_t>(page.inventory.unsynchronized_pole_count);
+  writer.write_integer(page.record_set_hash);
   for (const Inventory::Run& run : page.inventory.runs) {
     writer.write_integer(run.first);
     writer.write_integer(run.count);
@@ -53,6 +56,9 @@ std::optional<InventoryPage> decode_inventory_page(ByteSpan body) {
   InventoryPage page{read_header(reader, InventoryTag::page), reader.read_integer<std::uint16_t>()};
   page.inventory.unreachable_pole_count = reader.read_integer<std::uint16_t>();
   page.inventory.has_origin = reader.read_integer<std::uint8_t>() != 0;
+  page.inventory.new_disk_pole_count = reader.read_integer<std::uint16_t>();
+  page.inventory.unsynchronized_pole_count = reader.read_integer<std::uint16_t>();
+  page.record_set_hash = reader.read_integer<std::uint64_t>();
   for (SegmentNumber end = page.query.first.segment; reader.has_more();) {
     const Inventory::Run run{reader.read_integer<SegmentNumber>(),
                              reader.read_integer<SegmentNumber>(),

@@ -8,6 +8,9 @@ namespace ridgecast::custody {
 /// The most runs that fit a datagram.
 inline constexpr std::size_t kMaxRunsPerPage = 120;
 
+/// Stands for no stream, in a query that asks only about the poles and their directories.
+inline constexpr StreamId kNoInventoryStream{};
+
 /// Asks for the stored segments of a stream from `first` on.
 struct InventoryQuery {
   std::uint32_t nonce = 0;
@@ -21,6 +24,8 @@ struct InventoryPage {
   unsigned known_pole_count = 0;
   /// To a phone: a part of the site's inventory. Otherwise only the sender's own runs.
   Inventory inventory;
+  /// From a pole or publisher to another: see Directory::get_record_set_hash().
+  std::uint64_t record_set_hash = 0;
 };
 
 Bytes encode_inventory_query(const InventoryQuery& query);

@@ -10,12 +10,18 @@ namespace {
 constexpr Duration kPoleAnswerTimeout = 3s;
 /// How long a pole answers its phones from one inventory.
 constexpr Duration kSharedInventoryLifetime = 1s;
+/// Ends a pole's inventory before the request of the phone that waits for it.
+constexpr Duration kSharedInventoryTimeout = kMaxRequestLifetime - 2s;
 /// On a phone, this identifier stands for its pole.
 constexpr NodeId kOwnPole{};
 
 struct CollectorHandle final : Operation {
   std::shared_ptr<InventoryCollector> collector;
 };
+
+StreamId get_inventory_stream(const Stream* stream) {
+  return stream ? get_stored_key(*stream, 0).stream : kNoInventoryStream;
+}
 
 Inventory select_page(Inventory inventory, SegmentNumber first) {
   auto& runs = inventory.runs;
@@ -63,10 +69,12 @@ class PhoneInventoryService final : public InventoryServiceBase {
     });
   }
 
-  OperationHandle take_inventory(const Stream& stream, Callback<Inventory> on_done) override {
-    return start_collector({get_stored_key(stream, 0).stream,
+  OperationHandle start_inventory(const Stream* stream, Duration timeout,
+                                  Callback<Inventory> on_done) override {
+    return start_collector({get_inventory_stream(stream),
                             {kOwnPole},
-                            kMaxRequestLifetime,
+                            timeout,
+                            timeout,
                             [this](NodeId, const InventoryQuery& query) { send_query(query); },
                             [on_done](const auto& collector) { on_done(get_result(collector)); }});
   }
@@ -103,23 +111,37 @@ class BackboneInventoryService final : public InventoryServiceBase {
     count_segments_ = count_segments;
   }
 
-  OperationHandle take_inventory(const Stream& stream, Callback<Inventory> on_done) override {
-    const StreamId id = get_stored_key(stream, 0).stream;
-    const auto source = context.directory.find_stream(id);
-    const NodeId origin = source ? (*source)->origin : stream.origin;
+  OperationHandle start_inventory(const Stream* stream, Duration timeout,
+                                  Callback<Inventory> on_done) override {
+    const StreamId id = get_inventory_stream(stream);
     const std::set<NodeId> poles = roster_.list_reachable_poles();
-    std::set<NodeId> nodes = poles;
-    if (origin == context.identity->get_id() || context.routes.find_route(origin)) {
-      nodes.insert(origin);
+    InventoryCollector::Request request{id, poles, timeout, kPoleAnswerTimeout};
+    std::optional<NodeId> origin;
+    if (stream) {
+      const auto source = context.directory.find_stream(id);
+      origin = source ? (*source)->origin : stream->origin;
+      if (origin == context.identity->get_id() || context.routes.find_route(*origin)) {
+        request.nodes.insert(*origin);
+      }
+    } else {
+      request.is_answer_final = [this](const InventoryPage& page) {
+        return context.directory.includes_record_set(page.record_set_hash);
+      };
     }
-    const auto send_query = [this](NodeId node, const InventoryQuery& query) {
+    // So few poles may all have lost their rosters with their disks. Publishers have rosters too.
+    if (poles.size() < kCustodyCopyCount) {
+      for (const RouteInfo& route : context.routes.list_routes()) {
+        request.nodes.insert(route.destination);
+      }
+    }
+    request.send_query = [this](NodeId node, const InventoryQuery& query) {
       context.environment.counters.increment("custody.inventory_queries");
       context.datagrams.send_datagram(node, DatagramPort::inventory, encode_inventory_query(query));
     };
-    return start_collector({id, std::move(nodes), kPoleAnswerTimeout, send_query,
-                            [=, this](const InventoryCollector& collector) {
-                              on_done(get_result(collector, poles, origin));
-                            }});
+    request.on_done = [=, this](const InventoryCollector& collector) {
+      on_done(get_result(collector, poles, origin));
+    };
+    return start_collector(std::move(request));
   }
 
  private:
@@ -130,26 +152,35 @@ class BackboneInventoryService final : public InventoryServiceBase {
   };
 
   Inventory get_result(const InventoryCollector& collector, const std::set<NodeId>& poles,
-                       NodeId origin) const {
+                       std::optional<NodeId> origin) const {
     Inventory inventory{collector.list_runs()};
-    unsigned pole_count =
-        std::max({roster_.count_poles(), static_cast<unsigned>(poles.size()), kCustodyCopyCount});
+    const std::map<NodeId, InventoryPage> answers = collector.list_answers();
+    unsigned pole_count = std::max<unsigned>(roster_.count_poles(), poles.size());
     unsigned answer_count = 0;
-    for (const auto& [node, page] : collector.list_answers()) {
+    for (const auto& [node, page] : answers) {
       pole_count = std::max(pole_count, page.known_pole_count);
       answer_count += poles.count(node);
       inventory.has_origin |= node == origin && page.inventory.has_origin;
     }
-    inventory.unreachable_pole_count = pole_count - answer_count;
+    inventory.unreachable_pole_count = std::max(pole_count, kCustodyCopyCount) - answer_count;
+    for (const auto& [node, page] : answers) {
+      if (!poles.contains(node)) continue;
+      // A roster is lost with its disk, so a short one has not seen some pole since then.
+      if (answer_count < pole_count && page.known_pole_count < pole_count) {
+        ++inventory.new_disk_pole_count;
+      } else if (!context.directory.includes_record_set(page.record_set_hash)) {
+        ++inventory.unsynchronized_pole_count;
+      }
+    }
     return inventory;
   }
 
   void on_datagram(NodeId source, ByteSpan body) {
     const auto query = decode_inventory_query(body);
     if (!query) return deliver_page(source, body);
-    context.datagrams.send_datagram(source, DatagramPort::inventory,
-                                    encode_inventory_page({*query, roster_.count_poles(),
-                                                           describe_own_segments(query->first)}));
+    const InventoryPage page{*query, roster_.count_poles(), describe_own_segments(query->first),
+                             context.directory.get_record_set_hash()};
+    context.datagrams.send_datagram(source, DatagramPort::inventory, encode_inventory_page(page));
   }
 
   Inventory describe_own_segments(SegmentKey first) {
@@ -179,11 +210,14 @@ class BackboneInventoryService final : public InventoryServiceBase {
     return runs;
   }
 
-  /// Bit rot in a key must not lengthen a feed. The store drops a segment whose manifest fails.
+  /// Bit rot in a key must not lengthen a feed. The store drops a segment whose manifest is
+  /// corrupt, and keeps one that it cannot read.
   void verify_last_segment(StreamId id) {
     const auto stream = context.directory.find_stream(id);
+    if (!stream) return;
     while (const auto last = context.store.find_last_segment(id)) {
-      if (!stream || context.store.load_manifest(**stream, *last)) return;
+      context.store.load_manifest(**stream, *last);
+      if (context.store.find_last_segment(id) == last) return;
     }
   }
 
@@ -207,12 +241,13 @@ class BackboneInventoryService final : public InventoryServiceBase {
 
   void start_shared_inventory(StreamId id) {
     const TimePoint now = context.environment.now();
-    const auto stream = context.directory.find_stream(id);
-    if (!stream || datagram_budget_.get_token_count(now) <= 0) return;
+    const StreamPtr stream = context.directory.find_stream(id).value_or(nullptr);
+    if ((!stream && id != kNoInventoryStream) || datagram_budget_.get_token_count(now) <= 0) return;
     datagram_budget_.consume_tokens(roster_.count_poles() + 1, now);
-    shared_[id].operation = take_inventory(**stream, [this, id](const Result<Inventory>& result) {
-      shared_[id] = {nullptr, *result, context.environment.now() + kSharedInventoryLifetime};
-    });
+    shared_[id].operation = start_inventory(
+        stream.get(), kSharedInventoryTimeout, [this, id](const Result<Inventory>& result) {
+          shared_[id] = {nullptr, *result, context.environment.now() + kSharedInventoryLifetime};
+        });
   }
 
   PoleRoster roster_{context};

@@ -91,6 +91,14 @@ class DirectoryBase : public Directory {
     return store_.get_index().find_stream(id) != nullptr;
   }
 
+  std::uint64_t get_record_set_hash() const override {
+    return context_.get_fingerprints().get_sum();
+  }
+
+  bool includes_record_set(std::uint64_t hash) const override {
+    return context_.get_fingerprints().has_had_sum(hash);
+  }
+
   bool can_accept_phone_records() const override { return !store_.may_have_evicted_streams(); }
 
   OperationHandle sync_records(Callback<> on_synced) override {

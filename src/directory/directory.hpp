@@ -72,6 +72,10 @@ class Directory {
   virtual bool is_segment_expired(SegmentKey key) const = 0;
   /// Returns true once this node has caught up with a neighbour, or has found that it has none.
   virtual bool is_ready() const = 0;
+  /// Returns a hash of the set of records that this node holds.
+  virtual std::uint64_t get_record_set_hash() const = 0;
+  /// Returns true if this node is known to hold every record of another node's set with `hash`.
+  virtual bool includes_record_set(std::uint64_t hash) const = 0;
 
   /// Verifies a signed record of any kind, stores it and spreads it. `certificate` is the signer's
   /// certificate packet, or empty for the site key.

@@ -5,12 +5,16 @@ namespace ridgecast::directory {
 void FingerprintSet::insert(Fingerprint fingerprint) {
   if (contains(fingerprint)) return;
   sorted_.insert(std::ranges::lower_bound(sorted_, fingerprint), fingerprint);
+  earlier_sums_.push_back(sum_);
+  sum_ += fingerprint;
   root_hash_.reset();
 }
 
 void FingerprintSet::erase(Fingerprint fingerprint) {
   if (!contains(fingerprint)) return;
   sorted_.erase(std::ranges::lower_bound(sorted_, fingerprint));
+  earlier_sums_.clear();
+  sum_ -= fingerprint;
   root_hash_.reset();
 }
 
@@ -33,6 +37,11 @@ std::uint64_t FingerprintSet::hash_range(FingerprintRange range) const {
 std::uint64_t FingerprintSet::get_root_hash() const {
   if (!root_hash_) root_hash_ = hash_range({});
   return *root_hash_;
+}
+
+bool FingerprintSet::has_had_sum(std::uint64_t sum) const {
+  return sum == sum_ ||
+         std::find(earlier_sums_.begin(), earlier_sums_.end(), sum) != earlier_sums_.end();
 }
 
 }  // namespace ridgecast::directory

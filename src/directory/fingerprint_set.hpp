@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/circular_buffer.hpp>
 #include <optional>
 
 #include "base/checksum.hpp"
@@ -39,7 +40,16 @@ class FingerprintSet {
   std::uint64_t hash_range(FingerprintRange range) const;
   std::uint64_t get_root_hash() const;
 
+  /// Identifies the set as get_root_hash() does, but takes constant time after a change.
+  std::uint64_t get_sum() const { return sum_; }
+  /// Returns true if the set had `sum` recently and has only grown since.
+  bool has_had_sum(std::uint64_t sum) const;
+
  private:
+  static constexpr std::size_t kMaxEarlierSumCount = 1024;
+
+  std::uint64_t sum_ = 0;
+  boost::circular_buffer_space_optimized<std::uint64_t> earlier_sums_{kMaxEarlierSumCount};
   std::vector<Fingerprint> sorted_;
   mutable std::optional<std::uint64_t> root_hash_;
 };

@@ -81,7 +81,14 @@ TEST_F(InventoryTest, UnreachablePolesAreCountedAfterARestartAndOnAnEmptyPole) {
   restart_node(4);
   run_for(10s);
   EXPECT_EQ(take_inventory(1).get_segment_count(), kFeedSegmentCount);
+  // Poles 5 and 6 may have shared a segment with the lost disk of pole 1.
+  EXPECT_EQ(take_inventory(2).new_disk_pole_count, 1);
+  EXPECT_FALSE(take_inventory(1).is_complete());
+
+  restart_node(5);
+  run_for(10s);
   EXPECT_TRUE(take_inventory(1).is_complete());
+  EXPECT_FALSE(take_inventory(1).is_end_certain());
 }
 
 TEST_F(InventoryTest, FragmentedStoresAreMergedAcrossPages) {
