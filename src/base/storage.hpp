@@ -15,6 +15,7 @@ class Storage {
   using Value = std::vector<Buffer>;
 
   virtual ~Storage() = default;
+  /// Also returns nothing after a read error, so a value that must exist is worth reading again.
   virtual std::optional<Value> read_value(std::string_view key) = 0;
   /// Reads `keys` in the background, so that read_value() need not wait for the disk, and then runs
   /// `on_ready` as a Callback. Returns null, and does neither, if reads never wait.

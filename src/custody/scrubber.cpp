@@ -23,7 +23,9 @@ Scrubber::Scrubber(const CustodyContext& context, Ledger& ledger, FetchQueue& fe
     cursor_ = std::next(obligations.begin(), index)->first;
   }
   for (const auto& [key, obligation] : ledger.get_obligations()) {
-    if (context.store.get_layer_count(obligation.stored_key) < obligation.layer_count) {
+    // The ledger has yet to suspend the obligations of ended video, which may have been evicted.
+    if (context.store.get_layer_count(obligation.stored_key) < obligation.layer_count &&
+        context.directory.get_custody_state(key) == CustodyState::required) {
       mark_damaged(key);
     }
   }

@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <bitset>
 #include <numeric>
 #include <utility>
 
@@ -19,6 +18,7 @@ constexpr std::string_view kPartPrefix = "segment/1/";
 constexpr std::uint64_t kBytesEvictedOnFailure = 64 << 20;
 /// One retry after evicting unpinned segments, and one after evicting retained ones.
 constexpr unsigned kWriteRetryCount = 2;
+constexpr Duration kRereadInterval = 1s;
 
 std::string make_index_key(SegmentKey key) {
   return make_storage_key(kIndexPrefix, key.stream, key.segment);
@@ -49,7 +49,8 @@ SegmentStore::SegmentStore(Environment& environment, std::uint64_t capacity_byte
     : environment_(environment),
       capacity_bytes_(capacity_bytes),
       max_unpinned_bytes_(max_unpinned_bytes),
-      eviction_timer_(environment.scheduler, [this] { reclaim_space(); }) {
+      eviction_timer_(environment.scheduler, [this] { reclaim_space(); }),
+      retry_timer_(environment.scheduler, [this] { prefetch_unreadable_part(); }) {
   load_index();
   reconcile_index();
 }
@@ -96,11 +97,17 @@ void SegmentStore::reindex_segment(SegmentKey key) {
 
 SegmentStore::PartSizes SegmentStore::get_part_sizes(SegmentKey key) const {
   const auto found = entries_.find(key);
-  return found == entries_.end() ? PartSizes{} : found->second.part_sizes;
+  if (found == entries_.end()) return {};
+  PartSizes sizes = found->second.part_sizes;
+  for (unsigned part = 0; part < kPartCount; ++part) {
+    if (found->second.unreadable_parts[part]) sizes[part] = 0;
+  }
+  return sizes;
 }
 
 std::uint64_t SegmentStore::get_segment_bytes(SegmentKey key) const {
-  return sum_sizes(get_part_sizes(key));
+  const auto found = entries_.find(key);
+  return found == entries_.end() ? 0 : sum_sizes(found->second.part_sizes);
 }
 
 unsigned SegmentStore::get_layer_count(SegmentKey key) const {
@@ -135,9 +142,9 @@ OperationHandle SegmentStore::prefetch_segment(SegmentKey key, unsigned layer_co
 
 ManifestPtr SegmentStore::load_manifest(const Stream& stream, SegmentNumber number) {
   const SegmentKey key{stream.id, number};
-  if (get_part_sizes(key)[0] == 0) return nullptr;
-  const auto value = environment_.storage.read_value(make_part_key(key, 0));
-  if (value && value->size() == 1) {
+  const auto value = read_part(key, 0);
+  if (!value) return nullptr;
+  if (value->size() == 1) {
     const auto manifest = verify_manifest(stream, value->front());
     if (manifest && (*manifest)->key == key) return *manifest;
   }
@@ -147,9 +154,9 @@ ManifestPtr SegmentStore::load_manifest(const Stream& stream, SegmentNumber numb
 
 std::optional<LayerPackets> SegmentStore::load_layer(const Manifest& manifest, unsigned layer) {
   const unsigned part = layer + 1;
-  if (layer >= kMaxLayerCount || get_part_sizes(manifest.key)[part] == 0) return std::nullopt;
-  auto packets = environment_.storage.read_value(make_part_key(manifest.key, part));
-  if (packets && verify_layer(manifest, layer, *packets)) return packets;
+  if (layer >= kMaxLayerCount) return std::nullopt;
+  auto packets = read_part(manifest.key, part);
+  if (!packets || verify_layer(manifest, layer, *packets)) return packets;
   mark_corrupt(manifest.key, part);
   return std::nullopt;
 }
@@ -304,13 +311,53 @@ void SegmentStore::update_entry(SegmentKey key, const std::function<void(Entry&)
     get_queue().bytes += size;
     entry.queued_at = &get_queue() == &retained_ ? entry.custody_ended_at : environment_.now();
     get_queue().keys.emplace(entry.queued_at, key);
-  } else {
+  } else if (entry.retain_count == 0) {
+    // An evicted entry keeps its count, which release_segment() will lower.
     entries_.erase(key);
   }
 }
 
 void SegmentStore::set_part_size(SegmentKey key, unsigned part, std::uint32_t size) {
-  update_entry(key, [&](Entry& entry) { entry.part_sizes[part] = size; });
+  update_entry(key, [&](Entry& entry) {
+    entry.part_sizes[part] = size;
+    entry.unreadable_parts.reset(part);
+  });
+}
+
+std::optional<Storage::Value> SegmentStore::read_part(SegmentKey key, unsigned part) {
+  if (get_part_sizes(key)[part] == 0) return std::nullopt;
+  auto value = environment_.storage.read_value(make_part_key(key, part));
+  if (value) return value;
+  environment_.counters.increment("drop.segment_corrupt_on_disk");
+  entries_.at(key).unreadable_parts.set(part);
+  if (unreadable_parts_.empty()) retry_timer_.start_after(kRereadInterval);
+  unreadable_parts_.emplace_back(key, part);
+  if (corruption_listener_) corruption_listener_(key);
+  return std::nullopt;
+}
+
+void SegmentStore::prefetch_unreadable_part() {
+  const auto [key, part] = unreadable_parts_.front();
+  retry_prefetch_ = environment_.storage.prefetch_values({make_part_key(key, part)},
+                                                         [this] { retry_unreadable_part(); });
+  if (!retry_prefetch_) retry_unreadable_part();
+}
+
+void SegmentStore::retry_unreadable_part() {
+  retry_prefetch_.reset();
+  const auto [key, part] = unreadable_parts_.front();
+  unreadable_parts_.pop_front();
+  Duration delay = 0s;
+  if (const auto found = entries_.find(key);
+      found != entries_.end() && found->second.unreadable_parts[part]) {
+    if (environment_.storage.read_value(make_part_key(key, part))) {
+      found->second.unreadable_parts.reset(part);
+    } else {
+      unreadable_parts_.emplace_back(key, part);
+      delay = kRereadInterval;
+    }
+  }
+  if (!unreadable_parts_.empty()) retry_timer_.start_after(delay);
 }
 
 void SegmentStore::mark_corrupt(SegmentKey key, unsigned part) {
@@ -358,7 +405,10 @@ void SegmentStore::erase_segments(std::span<const SegmentKey> keys) {
       environment_.storage.erase_value(make_part_key(key, part));
     }
     environment_.storage.erase_value(make_index_key(key));
-    update_entry(key, [](Entry& entry) { entry.part_sizes = {}; });
+    update_entry(key, [](Entry& entry) {
+      entry.part_sizes = {};
+      entry.unreadable_parts.reset();
+    });
   }
   // After a failure, the segments return unpinned at the next start.
   environment_.storage.sync_writes([](const Result<>&) {});

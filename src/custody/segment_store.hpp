@@ -1,5 +1,7 @@
 #pragma once
 
+#include <bitset>
+#include <deque>
 #include <set>
 
 #include "base/environment.hpp"
@@ -51,7 +53,8 @@ class SegmentStore final : public SegmentArchive {
   /// Erases the segments of `stream`, each once it is neither pinned nor retained.
   void discard_stream(StreamId stream);
 
-  /// `listener` runs when a load finds a part of a segment corrupt. The part then counts as absent.
+  /// `listener` runs when a load finds a part of a segment corrupt or unreadable. The part then
+  /// counts as absent: an unreadable one until a repeated read succeeds.
   void set_corruption_listener(std::function<void(SegmentKey)> listener);
 
   std::uint64_t get_segment_bytes(SegmentKey key) const;
@@ -65,6 +68,8 @@ class SegmentStore final : public SegmentArchive {
   using PartSizes = std::array<std::uint32_t, kPartCount>;
   struct Entry {
     PartSizes part_sizes{};
+    /// They still take space, but are not served.
+    std::bitset<kPartCount> unreadable_parts;
     std::uint32_t pin_count = 0;
     std::uint32_t retain_count = 0;
     bool is_discarded = false;
@@ -83,6 +88,7 @@ class SegmentStore final : public SegmentArchive {
   /// Reindexes the segments whose entries list other parts than the disk has.
   void reconcile_index();
   void reindex_segment(SegmentKey key);
+  /// Omits unreadable parts.
   PartSizes get_part_sizes(SegmentKey key) const;
   /// Applies `modify` to the entry of `key`, and keeps the byte totals and the eviction order.
   void update_entry(SegmentKey key, const std::function<void(Entry&)>& modify);
@@ -92,7 +98,11 @@ class SegmentStore final : public SegmentArchive {
                          unsigned retry_count);
   void write_parts(const Segment& segment, const PartSizes& new_sizes);
   void undo_parts(SegmentKey key, const PartSizes& new_sizes);
+  /// Returns nothing for a part that is absent, or that cannot be read and is then marked so.
+  std::optional<Storage::Value> read_part(SegmentKey key, unsigned part);
   void mark_corrupt(SegmentKey key, unsigned part);
+  void prefetch_unreadable_part();
+  void retry_unreadable_part();
   void reclaim_space();
   void evict_segments(std::uint64_t required_bytes);
   /// Returns false if `queue` is empty.
@@ -112,6 +122,10 @@ class SegmentStore final : public SegmentArchive {
   std::set<StreamId> streams_to_discard_;
   std::function<void(SegmentKey)> corruption_listener_;
   Timer eviction_timer_;
+  /// Parts by segment and index, in the order in which they are read again.
+  std::deque<std::pair<SegmentKey, unsigned>> unreadable_parts_;
+  OperationHandle retry_prefetch_;
+  Timer retry_timer_;
 };
 
 }  // namespace ridgecast

@@ -4,6 +4,7 @@
 
 #include <boost/asio/post.hpp>
 #include <fstream>
+#include <thread>
 
 #include "runtime/failure.hpp"
 #include "runtime/files.hpp"
@@ -12,37 +13,52 @@ namespace ridgecast {
 namespace {
 
 constexpr const char* kDatabaseName = "store.db";
-/// Holds the database's commit count. It is written after each commit, so it is never ahead.
+/// Holds SqliteDatabase::Header. It is written after each commit, so it is never ahead.
 constexpr const char* kCommitCountName = "commit-count";
+constexpr Duration kMaxCheckInterval = 1h;
 
-void try_repair_index(SqliteDatabase& database) {
-  try {
-    if (const auto fault = database.repair_index()) {
-      spdlog::error("the index of {} is damaged ({}); rebuilt it from its readable entries",
-                    kDatabaseName, *fault);
-    }
-  } catch (const std::runtime_error& error) {
-    spdlog::error("cannot rebuild the damaged index: {}", error.what());
-  }
+SqliteDatabase::Header read_header(const std::filesystem::path& directory) {
+  SqliteDatabase::Header header;
+  std::ifstream(directory / kCommitCountName) >> header.commit_count >> header.index_root_page;
+  return header;
 }
 
-SqliteDatabase open_or_replace_database(const std::filesystem::path& path) {
-  try {
-    SqliteDatabase database(path);
-    database.check_tables();
-    return database;
-  } catch (const CorruptDatabase& error) {
-    const auto kept_path = fmt::format("{}.corrupt-{}", path.string(),
-                                       std::chrono::system_clock::now().time_since_epoch().count());
-    spdlog::error("{}; keeping it as {} and starting with an empty store", error.what(), kept_path);
-    for (const char* suffix : {"-wal", "-shm", ""}) {
-      const std::string damaged_path = path.string() + suffix;
-      if (std::filesystem::exists(damaged_path)) {
-        std::filesystem::rename(damaged_path, kept_path + suffix);
+SqliteDatabase open_database(const std::filesystem::path& path) {
+  SqliteDatabase database(path);
+  database.check_tables();
+  return database;
+}
+
+SqliteDatabase open_or_recover_database(const std::filesystem::path& path) {
+  // SQLite reports a failed read as corruption, so the fault must persist.
+  for (auto retry_count = kReadRetryTimeout / kReadRetryInterval;; --retry_count) {
+    try {
+      return open_database(path);
+    } catch (const CorruptDatabase& error) {
+      if (retry_count > 0) {
+        std::this_thread::sleep_for(kReadRetryInterval);
+        continue;
       }
+      spdlog::error("{}", error.what());
+      break;
     }
-    return SqliteDatabase(path);
   }
+  if (SqliteDatabase::replace_first_page(path, read_header(path.parent_path()))) {
+    spdlog::error("replaced the damaged first page of {}", path.string());
+    return open_database(path);
+  }
+  const auto kept_path = fmt::format("{}.corrupt-{}", path.string(),
+                                     std::chrono::system_clock::now().time_since_epoch().count());
+  spdlog::error(
+      "no entry can be recovered; keeping the file as {} and starting with an empty store",
+      kept_path);
+  for (const char* suffix : {"-wal", "-shm", ""}) {
+    const std::string damaged_path = path.string() + suffix;
+    if (std::filesystem::exists(damaged_path)) {
+      std::filesystem::rename(damaged_path, kept_path + suffix);
+    }
+  }
+  return SqliteDatabase(path);
 }
 
 }  // namespace
@@ -51,28 +67,75 @@ DiskStorage::DiskStorage(EventLoop& loop, const std::filesystem::path& directory
     : loop_(loop),
       directory_(directory),
       directory_lock_(loop.get_io_context(), lock_directory(directory, "node")),
-      writer_(open_or_replace_database(directory / kDatabaseName)),
+      writer_(open_or_recover_database(directory / kDatabaseName)),
       reader_(directory / kDatabaseName) {
-  try_repair_index(writer_);
   report_lost_commits();
+  // It is not truncated, so that a power loss cannot empty it.
+  std::ofstream(directory / kCommitCountName, std::ios::app).close();
+  commit_count_file_.open(directory / kCommitCountName, std::ios::in | std::ios::out);
+  is_structure_intact_ = try_repair_database(CheckDepth::interior_pages, /*is_starting=*/true);
+  save_header();
+  boost::asio::post(loop.get_io_context(),
+                    loop.bind_handler(lifetime_, [this] { is_loading_ = false; }));
 }
 
 void DiskStorage::report_lost_commits() {
   // SQLite silently discards its write-ahead log from the first damaged frame on.
-  std::uint32_t expected_count = 0;
-  if (std::ifstream(directory_ / kCommitCountName) >> expected_count) {
-    const auto lost_count = static_cast<std::int32_t>(expected_count - writer_.get_commit_count());
-    if (lost_count > 0) {
-      spdlog::error("{} lost its last {} synced transactions: it is damaged or is an older copy",
-                    (directory_ / kDatabaseName).string(), lost_count);
-    }
+  const std::uint32_t expected_count = read_header(directory_).commit_count;
+  const auto lost_count = static_cast<std::int32_t>(expected_count - writer_.get_commit_count());
+  if (expected_count != 0 && lost_count > 0) {
+    spdlog::error("{} lost its last {} synced transactions: it is damaged or is an older copy",
+                  (directory_ / kDatabaseName).string(), lost_count);
   }
-  commit_count_file_.open(directory_ / kCommitCountName);
-  save_commit_count();
 }
 
-void DiskStorage::save_commit_count() {
-  commit_count_file_.seekp(0) << fmt::format("{:10}\n", writer_.get_commit_count()) << std::flush;
+void DiskStorage::save_header() {
+  commit_count_file_.clear();
+  commit_count_file_.seekp(0) << fmt::format("{:10}\n{:10}\n", writer_.get_commit_count(),
+                                             index_root_page_)
+                              << std::flush;
+}
+
+bool DiskStorage::try_repair_database(CheckDepth depth, bool is_starting) {
+  try {
+    index_root_page_ = writer_.get_index_root_page();
+    writer_.repair_database(depth, [this](const std::string& repair) {
+      spdlog::error("{}: {}", (directory_ / kDatabaseName).string(), repair);
+      index_root_page_ = writer_.get_index_root_page();
+      save_header();
+    });
+    return true;
+  } catch (const std::runtime_error& error) {
+    if (is_starting && dynamic_cast<const UnreadableDisk*>(&error)) throw;
+    spdlog::error("cannot check or repair the database: {}", error.what());
+    return false;
+  }
+}
+
+bool DiskStorage::try_read(const std::function<void()>& read) {
+  for (bool is_first_attempt = true;; is_first_attempt = false) {
+    try {
+      read();
+      return true;
+    } catch (const UnreadableDisk&) {
+      throw;
+    } catch (const std::runtime_error& error) {
+      if (is_first_attempt) continue;
+      if (is_loading_ && remaining_retry_count_-- > 0) {
+        std::this_thread::sleep_for(kReadRetryInterval);
+        continue;
+      }
+      const TimePoint now = EventLoop::read_clock();
+      if (read_error_log_limit_.try_consume(now)) spdlog::error("read failed: {}", error.what());
+      if (!is_loading_ && now >= next_check_time_) {
+        next_check_time_ = now + check_interval_;
+        check_interval_ = std::min(2 * check_interval_, kMaxCheckInterval);
+        boost::asio::post(writer_thread_,
+                          [this] { try_repair_database(CheckDepth::interior_pages); });
+      }
+      return false;
+    }
+  }
 }
 
 DiskStorage::~DiskStorage() {
@@ -80,6 +143,11 @@ DiskStorage::~DiskStorage() {
   batches_.erase(batches_.begin(), std::next(batches_.begin(), committing_count_));
   batches_.emplace_back();
   commit_batches(list_closed_batches());
+  try {
+    writer_.reserve_empty_log();
+  } catch (const std::runtime_error& error) {
+    spdlog::warn("cannot empty the write-ahead log: {}", error.what());
+  }
 }
 
 std::optional<Storage::Value> DiskStorage::read_value(std::string_view key) {
@@ -87,12 +155,11 @@ std::optional<Storage::Value> DiskStorage::read_value(std::string_view key) {
     const auto found = batch->changes.find(key);
     if (found != batch->changes.end()) return found->second;
   }
-  try {
-    return reader_.read_value(key);
-  } catch (const std::runtime_error& error) {
-    spdlog::error("read failed: {}", error.what());
-    return std::nullopt;
+  std::optional<Value> value;
+  if (!try_read([&] { value = reader_.read_value(key); }) && is_loading_) {
+    scan_keys(key, [](std::string_view) {});  // It throws unless the error is in a large value.
   }
+  return value;
 }
 
 OperationHandle DiskStorage::prefetch_values(const std::vector<std::string>& keys,
@@ -132,13 +199,17 @@ void DiskStorage::scan_index(
       if (next_change->second) visit(next_change->first, *next_change->second);
     }
   };
-  try {
-    reader_.scan_index(prefix, [&](std::string_view key, std::optional<Value> value) {
-      visit_changes_until(changes.upper_bound(key));
-      if (!changes.contains(key)) visit(key, std::move(value));
-    });
-  } catch (const std::runtime_error& error) {
-    spdlog::error("scan failed: {}", error.what());
+  std::string next_key(prefix);
+  const bool is_complete = try_read([&] {
+    reader_.scan_index(prefix, std::string(next_key),
+                       [&](std::string_view key, std::optional<Value> value) {
+                         visit_changes_until(changes.upper_bound(key));
+                         if (!changes.contains(key)) visit(key, std::move(value));
+                         next_key.assign(key).push_back('\0');
+                       });
+  });
+  if (!is_complete && is_loading_ && is_structure_intact_) {
+    throw UnreadableDisk(fmt::format("cannot read {}", (directory_ / kDatabaseName).string()));
   }
   visit_changes_until(changes.end());
 }
@@ -210,13 +281,13 @@ void DiskStorage::commit_batches(const std::vector<Batch*>& batches) {
       std::uint64_t transaction_bytes = 0;
       for (Batch* batch : batches) batch->result = apply_changes(batch->changes, transaction_bytes);
     });
-    save_commit_count();
-    is_index_checked_ = false;
+    save_header();
+    is_database_checked_ = false;
   } catch (const std::runtime_error& error) {
     spdlog::error("write failed: {}", error.what());
-    // Callers repeat failed writes, which then find an intact index.
-    if (dynamic_cast<const CorruptDatabase*>(&error) && !std::exchange(is_index_checked_, true)) {
-      try_repair_index(writer_);
+    // Callers repeat failed writes, which then find an intact database.
+    if (dynamic_cast<const CorruptDatabase*>(&error) && !is_database_checked_) {
+      is_database_checked_ = try_repair_database(CheckDepth::all_leaves);
     }
     for (Batch* batch : batches) {
       batch->result = make_error(ErrorCode::storage_failure, error.what());

@@ -6,18 +6,21 @@
 #include <list>
 #include <map>
 
+#include "base/token_bucket.hpp"
 #include "runtime/disk_prefetcher.hpp"
 
 namespace ridgecast {
 
 /// Storage in `directory`/store.db. Writes stay in memory until sync_writes() hands them to a
 /// writer thread, which commits all waiting batches with one fsync. A value that cannot be read is
-/// logged and treated as absent.
+/// logged and treated as absent. Until the event loop runs, the node is loading its state and would
+/// take an absent value for a deleted one, so reads are repeated, and throw UnreadableDisk unless
+/// the error is confined to one large value.
 class DiskStorage final : public Storage {
  public:
-  /// Throws Failure if `directory` is in use, unwritable or of another format version. A database
-  /// too damaged to open is renamed and kept, and the node starts with an empty one. A damaged
-  /// index is rebuilt. Each such loss is logged as an error.
+  /// Throws Failure if `directory` is in use, unreadable, unwritable or of another format version.
+  /// A damaged database is repaired. A file with no entry to recover is renamed and kept, and the
+  /// node starts with an empty store. Each such loss is logged as an error.
   DiskStorage(EventLoop& loop, const std::filesystem::path& directory);
   /// Commits the remaining writes without running their callbacks.
   ~DiskStorage() override;
@@ -44,7 +47,12 @@ class DiskStorage final : public Storage {
   };
 
   void report_lost_commits();
-  void save_commit_count();
+  void save_header();
+  /// Returns false if the repair fails. At the start it throws UnreadableDisk, and later it runs on
+  /// the writer thread.
+  bool try_repair_database(CheckDepth depth, bool is_starting = false);
+  /// Returns false if `read` keeps throwing.
+  bool try_read(const std::function<void()>& read);
   /// `visit` gets no value for a key whose value is outside the index.
   void scan_index(std::string_view prefix,
                   const std::function<void(std::string_view, std::optional<Value>)>& visit);
@@ -64,7 +72,17 @@ class DiskStorage final : public Storage {
   SqliteDatabase writer_;
   SqliteDatabase reader_;
   std::ofstream commit_count_file_;
-  bool is_index_checked_ = false;             ///< Since the last successful commit.
+  std::uint32_t index_root_page_ = SqliteDatabase::Header().index_root_page;
+  bool is_database_checked_ = false;  ///< Since the last successful commit.
+  bool is_loading_ = true;
+  /// False if the start found damage that it could not repair.
+  bool is_structure_intact_ = false;
+  /// All the reads that fail while loading share kReadRetryTimeout.
+  std::int64_t remaining_retry_count_ = kReadRetryTimeout / kReadRetryInterval;
+  /// A failed read starts a check of the database, at intervals that double.
+  TimePoint next_check_time_;
+  Duration check_interval_ = kReadRetryTimeout;
+  TokenBucket read_error_log_limit_{10s, 10};
   std::optional<DiskPrefetcher> prefetcher_;  ///< Started on first use.
   /// Oldest first. The last one is open for writes.
   std::list<Batch> batches_{1};

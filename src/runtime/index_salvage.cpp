@@ -1,6 +1,6 @@
 #include "runtime/index_salvage.hpp"
 
-#include "base/wire.hpp"
+#include "runtime/free_list.hpp"
 
 // The structures are those of the SQLite database file format.
 namespace ridgecast {
@@ -10,7 +10,6 @@ constexpr std::uint8_t kInteriorIndexPageType = 2;
 constexpr std::uint8_t kLeafIndexPageType = 10;
 constexpr std::size_t kCellCountOffset = 3;
 constexpr std::size_t kLeafHeaderSize = 8;
-constexpr std::size_t kFirstFreelistTrunkOffset = 32;
 
 struct IndexPage {
   std::vector<IndexRow> rows;
@@ -18,30 +17,12 @@ struct IndexPage {
   bool is_intact = false;
 };
 
-ByteReader make_reader_at(ByteSpan page, std::size_t offset) {
-  ByteReader reader(page);
-  reader.read_bytes(offset);
-  return reader;
-}
-
-/// Reads an SQLite varint of up to three bytes, which suffice for a row within one page.
-std::uint32_t read_varint(ByteReader& reader) {
-  std::uint32_t value = 0;
-  for (int index = 0; index < 3; ++index) {
-    const auto byte = reader.read_integer<std::uint8_t>();
-    value = value << 7 | (byte & 0x7f);
-    if (byte < 0x80) return value;
-  }
-  reader.invalidate();
-  return 0;
-}
-
-ByteSpan read_blob_column(ByteReader& record, std::uint32_t serial_type) {
+ByteSpan read_blob_column(ByteReader& record, std::uint64_t serial_type) {
   if (serial_type < 12 || serial_type % 2 != 0) record.invalidate();
   return record.read_bytes((serial_type - 12) / 2);
 }
 
-std::int64_t read_integer_column(ByteReader& record, std::uint32_t serial_type) {
+std::int64_t read_integer_column(ByteReader& record, std::uint64_t serial_type) {
   if (serial_type == 8 || serial_type == 9) return serial_type - 8;
   if (serial_type == 0 || serial_type > 5) record.invalidate();
   const ByteSpan bytes = record.read_bytes(serial_type == 5 ? 6 : serial_type);
@@ -51,11 +32,11 @@ std::int64_t read_integer_column(ByteReader& record, std::uint32_t serial_type) 
 }
 
 std::optional<IndexRow> parse_row(ByteReader cell) {
-  ByteReader record(cell.read_bytes(read_varint(cell)));
-  ByteReader header(record.read_bytes(read_varint(record) - 1));
-  IndexRow row{read_blob_column(record, read_varint(header))};
-  const std::uint32_t value_type = read_varint(header);
-  const std::uint32_t id_type = read_varint(header);
+  ByteReader record(cell.read_bytes(read_sqlite_varint(cell)));
+  ByteReader header(record.read_bytes(read_sqlite_varint(record) - 1));
+  IndexRow row{read_blob_column(record, read_sqlite_varint(header))};
+  const std::uint64_t value_type = read_sqlite_varint(header);
+  const std::uint64_t id_type = read_sqlite_varint(header);
   if (value_type == 0) {
     row.large_id = read_integer_column(record, id_type);
   } else {
@@ -84,8 +65,8 @@ bool has_index_page_type(ByteSpan bytes) {
 
 class IndexSalvager {
  public:
-  IndexSalvager(const PageFile& file, const std::function<void(const IndexRow&)>& visit)
-      : file_(file), visit_(visit), is_visited_(file.page_count + 1) {}
+  IndexSalvager(PageFile& file, const std::function<void(const IndexRow&)>& visit)
+      : file_(file), visit_(visit), is_visited_(file.get_page_count() + 1) {}
 
   /// Returns false if an interior page is damaged, so that some pages may not have been reached.
   bool visit_tree(std::uint32_t root_page) {
@@ -108,9 +89,9 @@ class IndexSalvager {
   }
 
   void visit_orphan_pages() {
-    skip_free_pages();
-    for (std::uint32_t number = 2; number <= file_.page_count; ++number) {
-      if (!mark_visited(number)) continue;
+    const FreeList free_list = read_free_list(file_);
+    for (std::uint32_t number = 2; file_.has_page(number); ++number) {
+      if (free_list.is_free[number] || !mark_visited(number)) continue;
       const Bytes bytes = file_.read_page(number);
       std::vector<std::uint32_t> children;
       if (has_index_page_type(bytes)) visit_page(bytes, children);
@@ -120,7 +101,7 @@ class IndexSalvager {
  private:
   /// Returns false if page `number` does not exist or was visited before.
   bool mark_visited(std::uint32_t number) {
-    if (number < 2 || number > file_.page_count || is_visited_[number]) return false;
+    if (!file_.has_page(number) || is_visited_[number]) return false;
     is_visited_[number] = true;
     return true;
   }
@@ -136,32 +117,27 @@ class IndexSalvager {
     return page.is_intact;
   }
 
-  /// A free page keeps its obsolete rows.
-  void skip_free_pages() {
-    auto trunk_number =
-        make_reader_at(file_.read_page(1), kFirstFreelistTrunkOffset).read_integer<std::uint32_t>();
-    while (mark_visited(trunk_number)) {
-      const Bytes trunk = file_.read_page(trunk_number);
-      ByteReader reader(trunk);
-      trunk_number = reader.read_integer<std::uint32_t>();
-      for (auto count = reader.read_integer<std::uint32_t>(); count > 0 && reader.has_more();
-           --count) {
-        mark_visited(reader.read_integer<std::uint32_t>());
-      }
-    }
-  }
-
-  const PageFile& file_;
+  PageFile& file_;
   const std::function<void(const IndexRow&)>& visit_;
   std::vector<bool> is_visited_;
 };
 
 }  // namespace
 
-void salvage_index_rows(const PageFile& file, std::uint32_t root_page,
+void salvage_index_rows(PageFile& file, std::uint32_t root_page,
                         const std::function<void(const IndexRow&)>& visit) {
   IndexSalvager salvager(file, visit);
   if (!salvager.visit_tree(root_page)) salvager.visit_orphan_pages();
+}
+
+bool has_index_page(PageFile& file) {
+  for (std::uint32_t number = 2; file.has_page(number); ++number) {
+    const Bytes bytes = file.read_page(number);
+    if (has_index_page_type(bytes) &&
+        parse_index_page(bytes, bytes[0] == kInteriorIndexPageType).is_intact)
+      return true;
+  }
+  return false;
 }
 
 }  // namespace ridgecast

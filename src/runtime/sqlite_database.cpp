@@ -1,18 +1,18 @@
 #include "runtime/sqlite_database.hpp"
 
-#include <sqlite3.h>
+#include <fcntl.h>
+#include <unistd.h>
 
 #include "base/wire.hpp"
 #include "runtime/failure.hpp"
+#include "runtime/sqlite_query.hpp"
 
 namespace ridgecast {
 namespace {
 
-constexpr std::uint64_t kPageSize = 8192;
+constexpr off_t kReservedLogBytes = 1 << 20;
 /// Larger values go in a table of their own, so that a scan reads consecutive small rows.
 constexpr std::size_t kMaxIndexedValueSize = 1800;
-constexpr const char* kCreateIndexSql =
-    "CREATE TABLE entries(key BLOB PRIMARY KEY, value BLOB, large_id INTEGER) WITHOUT ROWID";
 
 Bytes encode_value(const Storage::Value& value) {
   Bytes encoded;
@@ -37,45 +37,6 @@ std::optional<Storage::Value> decode_value(ByteSpan encoded) {
 
 }  // namespace
 
-/// One execution of a cached statement. `parameters` are its leading parameters, all blobs.
-class SqliteDatabase::Query {
- public:
-  Query(SqliteDatabase& database, std::string_view sql,
-        std::initializer_list<ByteSpan> parameters = {})
-      : database_(database) {
-    auto& cached = database.statements_[sql];
-    if (!cached) {
-      database.check_status(sqlite3_prepare_v2(database.connection_.get(), sql.data(), sql.size(),
-                                               &statement_, nullptr));
-      cached.reset(statement_);
-    }
-    statement_ = cached.get();
-    for (int index = 0; const ByteSpan parameter : parameters) {
-      // SQLite binds a null pointer as NULL, not as an empty blob.
-      const void* data = parameter.empty() ? static_cast<const void*>("") : parameter.data();
-      database.check_status(
-          sqlite3_bind_blob64(statement_, ++index, data, parameter.size(), nullptr));
-    }
-  }
-  Query(const Query&) = delete;
-  ~Query() { sqlite3_reset(statement_); }
-
-  void bind_integer(int index, std::int64_t value) {
-    database_.check_status(sqlite3_bind_int64(statement_, index, value));
-  }
-  /// Runs the statement up to its next row, and returns false if there is none.
-  bool step() { return database_.check_status(sqlite3_step(statement_)) == SQLITE_ROW; }
-  std::int64_t get_integer(int column) { return sqlite3_column_int64(statement_, column); }
-  ByteSpan get_blob(int column) {
-    return {static_cast<const std::uint8_t*>(sqlite3_column_blob(statement_, column)),
-            static_cast<std::size_t>(sqlite3_column_bytes(statement_, column))};
-  }
-
- private:
-  SqliteDatabase& database_;
-  sqlite3_stmt* statement_ = nullptr;
-};
-
 void SqliteDatabase::Deleter::operator()(sqlite3* connection) const { sqlite3_close(connection); }
 
 void SqliteDatabase::Deleter::operator()(sqlite3_stmt* statement) const {
@@ -87,6 +48,9 @@ SqliteDatabase::SqliteDatabase(std::filesystem::path path) : path_(std::move(pat
   const int status = sqlite3_open(path_.c_str(), &connection);
   connection_.reset(connection);
   check_status(status);
+  // SQLite would otherwise delete the log and its index, and on a full disk fail to create them.
+  int is_persistent = 1;
+  check_status(sqlite3_file_control(connection, "main", SQLITE_FCNTL_PERSIST_WAL, &is_persistent));
   const auto version = read_integer("PRAGMA user_version");
   if (version != 0 && version != kFormatVersion) {
     throw Failure(ErrorCode::storage_failure,
@@ -101,14 +65,11 @@ SqliteDatabase::SqliteDatabase(std::filesystem::path path) : path_(std::move(pat
       PRAGMA cell_size_check = ON;
       PRAGMA busy_timeout = 2000;
       PRAGMA cache_size = 64;)",
-                             kPageSize));
+                             PageFile::kPageSize));
   if (version == kFormatVersion) return;
   run_transaction([this] {
-    execute_script(fmt::format(R"(
-        {};
-        CREATE TABLE large_values(id INTEGER PRIMARY KEY, value BLOB);
-        PRAGMA user_version = {};)",
-                               kCreateIndexSql, kFormatVersion));
+    execute_script(fmt::format("{}; {}; PRAGMA user_version = {}", kCreateIndexSql, kCreateTableSql,
+                               kFormatVersion));
   });
 }
 
@@ -121,12 +82,12 @@ std::optional<Storage::Value> SqliteDatabase::read_value(std::string_view key) {
 }
 
 void SqliteDatabase::scan_index(
-    std::string_view prefix,
+    std::string_view prefix, std::string_view first_key,
     const std::function<void(std::string_view, std::optional<Storage::Value>)>& visit) {
   // A nested scan must not reset this one's statement, so the statement leaves the cache.
   constexpr std::string_view kSql = "SELECT key, value FROM entries WHERE key >= ? ORDER BY key";
   decltype(statements_)::node_type statement;
-  Query query(*this, kSql, {to_bytes(prefix)});
+  Query query(*this, kSql, {to_bytes(first_key)});
   statement = statements_.extract(kSql);
   while (query.step()) {
     const std::string_view key = to_string_view(query.get_blob(0));
@@ -139,13 +100,15 @@ void SqliteDatabase::write_value(std::string_view key, const Storage::Value& val
   erase_value(key);
   const Bytes encoded = encode_value(value);
   if (encoded.size() <= kMaxIndexedValueSize) return insert_row({to_bytes(key), encoded});
-  Query(*this,
-        is_last_page_damaged_
-            ? "INSERT INTO large_values VALUES ((SELECT min(id) - 1 FROM large_values), ?)"
-            : "INSERT INTO large_values VALUES (NULL, ?)",
-        {encoded})
-      .step();
-  insert_row({.key = to_bytes(key), .large_id = sqlite3_last_insert_rowid(connection_.get())});
+  if (!next_large_id_) {
+    next_large_id_ = 1 + std::max(read_integer("SELECT max(large_id) FROM entries"),
+                                  read_integer("SELECT max(id) FROM large_values"));
+  }
+  const std::int64_t id = (*next_large_id_)++;
+  Query query(*this, "INSERT INTO large_values VALUES (?2, ?1)", {encoded});
+  query.bind_integer(2, id);
+  query.step();
+  insert_row({.key = to_bytes(key), .large_id = id});
 }
 
 void SqliteDatabase::insert_row(const IndexRow& row) {
@@ -193,64 +156,26 @@ void SqliteDatabase::run_transaction(const std::function<void()>& write) {
 }
 
 std::uint64_t SqliteDatabase::get_reusable_bytes() {
-  return read_integer("PRAGMA freelist_count") * kPageSize;
+  return read_integer("PRAGMA freelist_count") * PageFile::kPageSize;
 }
 
 std::uint32_t SqliteDatabase::get_commit_count() { return read_integer("PRAGMA application_id"); }
 
-std::optional<std::string> SqliteDatabase::find_index_fault() {
-  try {
-    Query query(*this, "PRAGMA integrity_check(entries)");
-    query.step();
-    const std::string_view report = to_string_view(query.get_blob(0));
-    if (report == "ok") return std::nullopt;
-    return std::string(report.substr(report.rfind('\n') + 1));
-  } catch (const CorruptDatabase&) {
-    return sqlite3_errstr(SQLITE_CORRUPT);
-  }
-}
-
-std::optional<std::string> SqliteDatabase::repair_index() {
-  std::optional<std::string> fault = find_index_fault();
-  if (!fault) return fault;
-  if (read_integer("PRAGMA wal_checkpoint(FULL)") != 0) check_status(SQLITE_BUSY);
-  const PageFile file{static_cast<std::uint32_t>(read_integer("PRAGMA page_count")),
-                      std::bind_front(&SqliteDatabase::read_page, this)};
-  const auto root_page = read_integer("SELECT rootpage FROM sqlite_schema WHERE name = 'entries'");
-  run_transaction([&] {
-    // DROP TABLE fails on a damaged b-tree, so its pages are abandoned.
-    execute_script(R"(
-        PRAGMA writable_schema = ON;
-        DELETE FROM sqlite_schema WHERE name = 'entries';
-        PRAGMA writable_schema = RESET;)");
-    execute_script(kCreateIndexSql);
-    std::set<std::int64_t> used_ids;
-    salvage_index_rows(file, root_page, [&](const IndexRow& row) {
-      if (!row.large_id || used_ids.insert(*row.large_id).second) insert_row(row);
-    });
-  });
-  return fault;
-}
-
-Bytes SqliteDatabase::read_page(std::uint32_t page_number) {
-  // Closing a second descriptor of the file would release SQLite's POSIX locks.
-  sqlite3_file* file = nullptr;
-  check_status(sqlite3_file_control(connection_.get(), "main", SQLITE_FCNTL_FILE_POINTER, &file));
-  Bytes page(kPageSize);
-  const int status =
-      file->pMethods->xRead(file, page.data(), kPageSize, (page_number - 1) * kPageSize);
-  return status == SQLITE_OK ? page : Bytes();
+std::uint32_t SqliteDatabase::get_index_root_page() {
+  return read_integer("SELECT rootpage FROM sqlite_schema WHERE name = 'entries'");
 }
 
 void SqliteDatabase::check_tables() {
   execute_script(
       "SELECT key, e.value, large_id, id, l.value FROM entries e, large_values l LIMIT 0");
-  try {
-    read_integer("SELECT max(id) FROM large_values");
-  } catch (const CorruptDatabase&) {
-    read_integer("SELECT min(id) FROM large_values");
-    is_last_page_damaged_ = true;
-  }
+}
+
+void SqliteDatabase::reserve_empty_log() {
+  if (read_integer("PRAGMA wal_checkpoint(TRUNCATE)") != 0) return;
+  // SQLite takes a log that starts with zeros for an empty one, and has no lock on this file.
+  const int descriptor = open((path_.string() + "-wal").c_str(), O_WRONLY | O_CLOEXEC);
+  posix_fallocate(descriptor, 0, kReservedLogBytes);
+  close(descriptor);
 }
 
 int SqliteDatabase::check_status(int status) const {

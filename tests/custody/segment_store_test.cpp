@@ -69,6 +69,36 @@ class SegmentStoreTest : public testing::Test, public SampleSite {
   std::optional<SegmentStore> store;
 };
 
+TEST_F(SegmentStoreTest, UnreadablePartIsServedAgainOnceItCanBeRead) {
+  ASSERT_TRUE(store_and_sync(make_segment(0)));
+  const std::string key =
+      make_storage_key("segment/1/", stream->id, SegmentNumber{0}, std::uint8_t{1});
+  const Storage::Value value = storage.read_value(key).value();
+  storage.erase_value(key);
+  EXPECT_FALSE(store->verify_segment(*stream, 0, 1));
+  scheduler.run_until(scheduler.now() + 1min);
+  EXPECT_EQ(store->get_layer_count(get_key(0)), 0);
+  storage.write_value(key, value);
+  scheduler.run_until(scheduler.now() + 2s);
+  EXPECT_TRUE(store->verify_segment(*stream, 0, kMaxLayerCount));
+}
+
+TEST_F(SegmentStoreTest, ReleasingAnEvictedSegmentKeepsALaterPin) {
+  ASSERT_TRUE(store_and_sync(make_segment(0)));
+  store->retain_segment(get_key(0), scheduler.now());
+  for (const SegmentNumber number : {1, 2, 3}) {
+    store->pin_segment(get_key(number));
+    ASSERT_TRUE(store_and_sync(make_segment(number)));
+  }
+  ASSERT_THAT(list_stored_segments(), testing::ElementsAre(1, 2, 3));
+  store->unpin_segment(get_key(1));
+  store->pin_segment(get_key(0));
+  ASSERT_TRUE(store_and_sync(make_segment(0)));
+  store->release_segment(get_key(0));
+  store->discard_stream(stream->id);
+  EXPECT_THAT(list_stored_segments(), testing::ElementsAre(0, 2, 3));
+}
+
 TEST_F(SegmentStoreTest, PowerLossKeepsExactlyTheSyncedLayers) {
   EXPECT_EQ(store_and_sync(make_segment(5, 1)).value(), 1);
   EXPECT_EQ(store_and_sync(make_segment(5, 2)).value(), 2);

@@ -4,6 +4,7 @@
 #include <sqlite3.h>
 #include <sys/resource.h>
 
+#include <atomic>
 #include <csignal>
 #include <fstream>
 
@@ -211,9 +212,29 @@ class DamagedIndexTest : public DiskStorageTest {
     EXPECT_EQ(entries.size(), kEntryCount - lost_count);
     EXPECT_TRUE(std::ranges::includes(expected_entries, entries));
     EXPECT_EQ(list_entries(*storage, "old/").size(), 0);
+    expect_recovery_of_all_keys();
+  }
+
+  void expect_recovery_of_all_keys() {
     EXPECT_TRUE(write_entries("key/"));
     reopen_storage();
     EXPECT_TRUE(list_entries(*storage, "key/") == expected_entries);
+  }
+
+  /// Returns the first column of the last row.
+  std::string run_query(const std::string& sql) {
+    sqlite3* connection = nullptr;
+    sqlite3_open((directory / "store.db").c_str(), &connection);
+    std::string text;
+    sqlite3_exec(
+        connection, sql.c_str(),
+        [](void* result, int, char** columns, char**) {
+          *static_cast<std::string*>(result) = columns[0];
+          return 0;
+        },
+        &text, nullptr);
+    sqlite3_close(connection);
+    return text;
   }
 
   std::vector<std::pair<std::string, Strings>> expected_entries;
@@ -259,9 +280,140 @@ TEST_F(DamagedIndexTest, DamagedLastPageOfLargeValuesDoesNotBlockWrites) {
   expect_recovery(page.entry_count);
 }
 
+TEST_F(DamagedIndexTest, DamagedFirstPageLosesNothingAndKeepsTheFreePages) {
+  storage.reset();
+  const auto file_size = std::filesystem::file_size(directory / "store.db");
+  overwrite_database(0, kPageSize);
+  expect_recovery(0);
+  EXPECT_EQ(run_query("PRAGMA integrity_check"), "ok");
+  EXPECT_EQ(std::filesystem::file_size(directory / "store.db"), file_size);
+}
+
+TEST_F(DamagedIndexTest, DamagedFirstPageAfterARebuildOfTheIndexLosesNothing) {
+  overwrite_database(find_index_page("/").offset, 1);
+  expect_recovery(0);
+  storage->write_value("key/0", make_value(7));
+  overwrite_database(0, kPageSize);
+  reopen_storage();
+  EXPECT_EQ(to_strings(storage->read_value("key/0")), to_strings(make_value(7)));
+  expect_recovery_of_all_keys();
+}
+
+TEST_F(DamagedIndexTest, DamagedFreeListIsRebuilt) {
+  storage.reset();
+  const std::string free_count = run_query("PRAGMA freelist_count");
+  std::array<unsigned char, 4> trunk{};
+  std::ifstream(directory / "store.db").seekg(32).read(reinterpret_cast<char*>(trunk.data()), 4);
+  overwrite_database((boost::endian::load_big_u32(trunk.data()) - 1) * kPageSize, kPageSize);
+  reopen_storage();
+  EXPECT_EQ(run_query("PRAGMA freelist_count"), free_count);
+  expect_recovery(0);
+  EXPECT_EQ(run_query("PRAGMA integrity_check"), "ok");
+}
+
+TEST_F(DamagedIndexTest, DamagedLeavesOfLargeValuesLoseOnlyTheirValues) {
+  std::vector<Page> pages;
+  for (const char* order : {"ASC LIMIT 1", "DESC LIMIT 1", "DESC LIMIT 1 OFFSET 1"}) {
+    pages.push_back(find_page(
+        std::string("name = 'large_values' AND pagetype = 'leaf' ORDER BY path ") + order));
+  }
+  for (const Page& page : pages) overwrite_database(page.offset, kPageSize);
+  reopen_storage();
+  // The entries of the lost rows must not get these rows, nor erase them.
+  storage->write_value("new", make_value(5000));
+  expect_recovery(pages[0].entry_count + pages[1].entry_count + pages[2].entry_count);
+  EXPECT_EQ(to_strings(storage->read_value("new")), to_strings(make_value(5000)));
+}
+
+/// A store whose table of large values has three levels. The parameter is an interior page's path.
+class DamagedTablePageTest : public DamagedIndexTest,
+                             public ::testing::WithParamInterface<const char*> {};
+INSTANTIATE_TEST_SUITE_P(Levels, DamagedTablePageTest, ::testing::Values("/", "/001/"));
+
+TEST_P(DamagedTablePageTest, DestroyedInteriorPageLosesNothing) {
+  for (int index = 0; index < 3000; ++index) {
+    storage->write_value("video/" + std::to_string(index), make_value(5000, index));
+  }
+  ASSERT_TRUE(sync_writes());
+  const auto video = list_entries(*storage, "video/");
+  const Page page = find_page(
+      fmt::format("name = 'large_values' AND pagetype = 'internal' AND path = '{}'", GetParam()));
+  overwrite_database(page.offset, kPageSize);
+  expect_recovery(0);
+  EXPECT_TRUE(list_entries(*storage, "video/") == video);
+  EXPECT_EQ(run_query("PRAGMA integrity_check(large_values)"), "ok");
+}
+
+TEST_F(DamagedIndexTest, DestroyedFirstThreePagesLoseOnlyTheEntriesOfTheIndexRoot) {
+  const Page root = find_index_page("/");
+  overwrite_database(0, 3 * kPageSize);
+  reopen_storage();
+  const auto entries = list_entries(*storage, "key/");
+  EXPECT_EQ(entries.size(), kEntryCount - root.entry_count);
+  EXPECT_TRUE(std::ranges::includes(expected_entries, entries));
+  expect_recovery_of_all_keys();
+}
+
+/// Makes SQLite's reads fail with EIO, from read `first_index` on, `count` times.
+class ReadFault {
+ public:
+  ReadFault(int first_index, int count) {
+    next_index = -first_index;
+    failure_count = count;
+    set_read_function(reinterpret_cast<sqlite3_syscall_ptr>(&read_or_fail));
+  }
+  ReadFault(const ReadFault&) = delete;
+  ~ReadFault() { set_read_function(nullptr); }
+
+  bool has_failed() const { return next_index > 0; }
+
+ private:
+  static void set_read_function(sqlite3_syscall_ptr function) {
+    sqlite3_vfs* vfs = sqlite3_vfs_find(nullptr);
+    for (const char* name : {"pread", "pread64"}) vfs->xSetSystemCall(vfs, name, function);
+  }
+  static ssize_t read_or_fail(int descriptor, void* buffer, std::size_t size, off_t offset) {
+    const int index = next_index++;
+    if (index < 0 || index >= failure_count) return pread(descriptor, buffer, size, offset);
+    errno = EIO;
+    return -1;
+  }
+
+  static inline std::atomic<int> next_index;
+  static inline std::atomic<int> failure_count;
+};
+
+TEST_F(DamagedIndexTest, ReadErrorsAtTheStartNeverHideAnEntry) {
+  // Each start either fails or loads every entry.
+  for (const int count : {1, 3}) {
+    for (int first_index = 0;; first_index += 1 + first_index / 8) {
+      storage.reset();
+      const ReadFault fault(first_index, count);
+      try {
+        reopen_storage();
+        ASSERT_TRUE(list_entries(*storage, "") == expected_entries) << first_index;
+      } catch (const std::runtime_error&) {
+        ASSERT_TRUE(fault.has_failed());
+      }
+      if (!fault.has_failed()) break;
+    }
+  }
+  expect_recovery(0);
+}
+
+TEST_F(DamagedIndexTest, DiskThatFailsDuringTheCheckIsLeftUnchanged) {
+  storage.reset();
+  {
+    const ReadFault fault(20, std::numeric_limits<int>::max());
+    EXPECT_THROW(reopen_storage(), std::runtime_error);
+  }
+  expect_recovery(0);
+}
+
 TEST_F(DiskStorageTest, UnreadableDatabaseIsKeptAndReplaced) {
   storage->write_value("key", make_value(100'000));
-  overwrite_database(0, 100);
+  storage.reset();
+  overwrite_database(0, std::filesystem::file_size(directory / "store.db"));
   reopen_storage();
   EXPECT_FALSE(storage->read_value("key"));
   storage->write_value("key", make_value(1));
