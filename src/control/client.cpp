@@ -160,8 +160,26 @@ void Client::start_publication(const StreamDescription& description,
                            encode_identity(publisher));
 }
 
+StreamPtr Client::select_version() {
+  return connection_->call_for_result("select_version").get<StreamPtr>();
+}
+
 void Client::append_segment(const LayerPayloads& payloads, bool is_source_lost) {
   connection_->call_method("append_segment", {{"is_source_lost", is_source_lost}}, payloads);
+}
+
+void Client::resend_segment(SegmentKey key, const LayerPayloads& payloads) {
+  connection_->call_method("resend_segment", {{"id", key.stream}, {"segment", key.segment}},
+                           payloads);
+}
+
+PublicationStatus Client::finish_interrupted_feed(const StreamDescription& description,
+                                                  const std::optional<Identity>& publisher,
+                                                  SegmentNumber acknowledged_count) {
+  const Json parameters = {{"description", description},
+                           {"acknowledged_count", acknowledged_count}};
+  return connection_->call_method("finish_interrupted_feed", parameters, encode_identity(publisher))
+      .header.at("result");
 }
 
 void Client::finish_publication(Duration duration) {

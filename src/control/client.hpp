@@ -54,9 +54,17 @@ class Client {
   void start_publication(const StreamDescription& description,
                          const std::optional<Identity>& publisher,
                          std::optional<std::chrono::seconds> retention = std::nullopt);
+  /// See Publication::select_version().
+  StreamPtr select_version();
   /// See Publication::append_segment().
   void append_segment(const LayerPayloads& payloads, bool is_source_lost = false);
+  /// See Publication::resend_segment(). `key` may be in a feed of finish_interrupted_feed().
+  void resend_segment(SegmentKey key, const LayerPayloads& payloads);
   void finish_publication(Duration duration);
+  /// See Producer::finish_interrupted_feed(); `publisher` is as for start_publication().
+  PublicationStatus finish_interrupted_feed(const StreamDescription& description,
+                                            const std::optional<Identity>& publisher,
+                                            SegmentNumber acknowledged_count);
   PublicationStatus get_publication_status();
   /// See Producer::confirm_publication(); `publisher` is as for start_publication().
   bool confirm_publication(StreamId id, const std::optional<Identity>& publisher);

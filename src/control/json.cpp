@@ -31,6 +31,7 @@ BOOST_DESCRIBE_STRUCT(CatalogQuery, (), (prefix, kind, offset, limit))
 BOOST_DESCRIBE_STRUCT(CatalogPage, (), (streams, total_count))
 BOOST_DESCRIBE_STRUCT(PublicationStatus, (),
                       (stream, segment_count, base_acknowledged_count, fully_acknowledged_count,
+                       leading_acknowledged_count, durable_count, missing_count, missing_segments,
                        min_copy_count, backlog_bytes, is_safe_to_leave, storage_warning, error))
 BOOST_DESCRIBE_STRUCT(Inventory::Run, (), (first, count, layer_count))
 BOOST_DESCRIBE_STRUCT(Inventory, (), (runs, unreachable_pole_count, has_origin))

@@ -51,8 +51,11 @@ void RequestHandler::dispatch_request(Message& request) {
       {"take_inventory", &RequestHandler::take_inventory},
       {"play_session", &RequestHandler::play_session},
       {"start_publication", &RequestHandler::start_publication},
+      {"select_version", &RequestHandler::select_version},
       {"append_segment", &RequestHandler::append_segment},
+      {"resend_segment", &RequestHandler::resend_segment},
       {"finish_publication", &RequestHandler::finish_publication},
+      {"finish_interrupted_feed", &RequestHandler::finish_interrupted_feed},
       {"get_publication_status", &RequestHandler::get_publication_status},
       {"confirm_publication", &RequestHandler::confirm_publication},
       {"publish_record", &RequestHandler::publish_record},
@@ -134,21 +137,38 @@ void RequestHandler::play_session(Message& request) {
 }
 
 void RequestHandler::start_publication(Message& request) {
-  Producer* producer = node_.get_producer();
-  if (producer == nullptr) {
-    throw_invalid_input("this ridgecastd runs as a phone; only a pole or publisher can publish");
-  }
-  publication_ = get_or_throw(producer->start_publication(
+  publication_ = get_or_throw(get_producer().start_publication(
       {.description = request.header.at("description"),
        .publisher = get_publisher(request),
        .retention = request.header.at("retention").get<std::optional<std::chrono::seconds>>()}));
   send_result();
 }
 
+void RequestHandler::select_version(Message& /*request*/) {
+  send_result(get_publication().select_version());
+}
+
 void RequestHandler::append_segment(Message& request) {
   get_or_throw(get_publication().append_segment(std::move(request.attachments),
                                                 request.header.value("is_source_lost", false)));
   send_result();
+}
+
+void RequestHandler::resend_segment(Message& request) {
+  const SegmentKey key{request.header.at("id").get<StreamId>(), request.header.at("segment")};
+  const auto feed = interrupted_feeds_.find(key.stream);
+  Publication& publication = feed == interrupted_feeds_.end() ? get_publication() : *feed->second;
+  get_or_throw(publication.resend_segment(key, request.attachments));
+  send_result();
+}
+
+void RequestHandler::finish_interrupted_feed(Message& request) {
+  const StreamDescription description = request.header.at("description");
+  auto publication = get_or_throw(get_producer().finish_interrupted_feed(
+      description, get_publisher(request), request.header.at("acknowledged_count")));
+  send_result(publication->get_status());
+  interrupted_feeds_[compute_stream_id(description.name, description.version)] =
+      std::move(publication);
 }
 
 void RequestHandler::finish_publication(Message& request) {
@@ -260,6 +280,13 @@ Identity RequestHandler::get_publisher(const Message& request) const {
   if (request.attachments.empty()) return *node_.get_config().identity;
   return {get_or_throw(PrivateKey::decode_pem(to_string_view(request.attachments.front()))),
           get_or_throw(decode_certificate(Buffer(request.attachments.back())))};
+}
+
+Producer& RequestHandler::get_producer() {
+  if (node_.get_producer() == nullptr) {
+    throw_invalid_input("this ridgecastd runs as a phone; only a pole or publisher can publish");
+  }
+  return *node_.get_producer();
 }
 
 Publication& RequestHandler::get_publication() {

@@ -29,8 +29,11 @@ class RequestHandler final : private SessionObserver {
   void take_inventory(Message& request);
   void play_session(Message& request);
   void start_publication(Message& request);
+  void select_version(Message& request);
   void append_segment(Message& request);
+  void resend_segment(Message& request);
   void finish_publication(Message& request);
+  void finish_interrupted_feed(Message& request);
   void get_publication_status(Message& request);
   void confirm_publication(Message& request);
   void publish_record(Message& request);
@@ -53,6 +56,7 @@ class RequestHandler final : private SessionObserver {
   /// Throws Failure while the node catches up.
   Directory& get_ready_directory();
   Identity get_publisher(const Message& request) const;
+  Producer& get_producer();
   Publication& get_publication();
   void send_message(const Json& header, std::span<const Bytes> attachments = {});
   void send_result(const Json& result = {}, std::span<const Bytes> attachments = {});
@@ -65,6 +69,7 @@ class RequestHandler final : private SessionObserver {
   ElementStream& stream_;
   StreamPtr resolved_stream_;
   std::unique_ptr<Publication> publication_;
+  std::map<StreamId, std::unique_ptr<Publication>> interrupted_feeds_;
   OperationHandle operation_;
   Timer session_timer_;
 };

@@ -11,6 +11,13 @@ constexpr std::string_view kPublicationPrefix = "publication/1/";
 /// Beyond this many, the oldest publication that has been handed over is forgotten.
 constexpr std::size_t kRememberedPublicationCount = 32;
 
+/// Must be called in ascending order of `segment`.
+void add_missing_segment(PublicationStatus& status, SegmentNumber segment) {
+  if (++status.missing_count > PublicationStatus::kMaxListedMissingCount)
+    status.missing_segments.erase(status.missing_segments.begin());
+  status.missing_segments.push_back(segment);
+}
+
 }  // namespace
 
 Handover::Handover(const CustodyContext& context)
@@ -141,11 +148,17 @@ PublicationStatus Handover::get_status(const StreamPtr& stream, SegmentNumber se
     return status;
   }
   status.base_acknowledged_count = status.fully_acknowledged_count = segment_count;
+  status.leading_acknowledged_count = segment_count;
   status.min_copy_count = segment_count > 0 ? kCustodyCopyCount : 0;
   for (const auto& [key, obligation] :
        custody::get_stream_range(ledger_.get_obligations(), stream->id)) {
     if (obligation.is_handed_over) continue;
     --status.fully_acknowledged_count;
+    status.leading_acknowledged_count = std::min(status.leading_acknowledged_count, key.segment);
+    if (stream->kind == StreamKind::live &&
+        context_.store.get_layer_count(key) < obligation.layer_count) {
+      add_missing_segment(status, key.segment);
+    }
     if (replicator_.count_copies(obligation, 1) < kCustodyCopyCount) {
       --status.base_acknowledged_count;
     }
@@ -153,6 +166,7 @@ PublicationStatus Handover::get_status(const StreamPtr& stream, SegmentNumber se
                                      replicator_.count_copies(obligation, obligation.layer_count));
     status.backlog_bytes += context_.store.get_segment_bytes(obligation.stored_key);
   }
+  status.durable_count = status.leading_acknowledged_count;
   if (is_blocked_by_expiry(*stream)) {
     status.error = {ErrorCode::unauthorized,
                     stream->name.to_uri() + " was not handed over before its key expired"};

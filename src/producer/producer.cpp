@@ -1,5 +1,7 @@
 #include "producer/producer.hpp"
 
+#include <fmt/format.h>
+
 #include <deque>
 
 #include "producer/feed_recovery.hpp"
@@ -12,6 +14,8 @@ namespace {
 
 constexpr Duration kReadinessPollInterval = 50ms;
 constexpr Duration kFeedSourceLifetime = 1h;
+/// Two weeks of video. It bounds the obligations that finish_interrupted_feed() creates.
+constexpr SegmentNumber kMaxUnacknowledgedCount = 14 * 43'200;
 
 std::size_t choose_packet_size(const MessageLink& link) {
   std::size_t packet_size = kDefaultPacketSize;
@@ -30,14 +34,47 @@ class NodeProducer final : public Producer {
   }
 
   Result<std::unique_ptr<Publication>> start_publication(PublishRequest request) override {
-    const auto trial_stream = context_.trust.add_certificate(request.publisher.certificate->packet)
-                                  .and_then([&](const auto&) {
-                                    return sign_stream(request.description, request.publisher);
-                                  });
+    const auto trial_stream = sign_trial_stream(request.description, request.publisher);
     if (!trial_stream) return tl::unexpected(trial_stream.error());
 
     const auto writer = create_writer(std::move(request));
     if (const auto error = writer->get_status().error) return tl::unexpected(*error);
+    return std::make_unique<PublicationHandle>(*this, writer);
+  }
+
+  Result<std::unique_ptr<Publication>> finish_interrupted_feed(
+      const StreamDescription& description, const Identity& publisher,
+      SegmentNumber acknowledged_count) override {
+    if (description.kind != StreamKind::live || description.cut ||
+        description.segment_count.value_or(kAnySegment) - acknowledged_count >
+            kMaxUnacknowledgedCount) {
+      return make_error(ErrorCode::invalid_input,
+                        fmt::format("expected a feed whose segment_count exceeds "
+                                    "acknowledged_count {} by 0 to {}",
+                                    acknowledged_count, kMaxUnacknowledgedCount));
+    }
+    const auto trial_stream = sign_trial_stream(description, publisher);
+    if (!trial_stream) return tl::unexpected(trial_stream.error());
+    std::shared_ptr<StreamWriter> writer = find_writer((*trial_stream)->id);
+    const Result<StreamPtr> known =
+        writer ? writer->get_stream() : find_signed_stream((*trial_stream)->id);
+    if (!known && known.error().code != ErrorCode::not_found) return tl::unexpected(known.error());
+    const StreamPtr stream = known.value_or(*trial_stream);
+    if (stream->origin != context_.identity.get_id() ||
+        stream->publisher->public_key.get_id() != publisher.get_id()) {
+      return make_error(ErrorCode::unauthorized,
+                        stream->versioned_name.to_uri() + " was begun by another node or key");
+    }
+    if (!writer) {
+      writer = register_writer({.description = *stream, .publisher = publisher});
+      writer->reopen_feed(stream, acknowledged_count, known && stream->segment_count);
+    }
+    writer->finish_interrupted_feed(description);
+    if (std::ranges::none_of(lock_writers(), [&](const auto& other) {
+          return other->is_open_feed() && other->get_description().name == description.name;
+        })) {
+      erase_feed_source(description.name);
+    }
     return std::make_unique<PublicationHandle>(*this, writer);
   }
 
@@ -75,24 +112,35 @@ class NodeProducer final : public Producer {
       if (const auto producer = producer_.lock()) (*producer)->close_writer(writer_);
     }
 
-    Result<> append_segment(std::vector<Bytes> payloads, bool is_source_lost) override {
-      if (writer_->is_open_feed()) {
-        (*producer_.lock())->record_feed_segment(writer_->get_description().name, is_source_lost);
-      }
-      if (writer_->check_shadowed()) {
+    StreamPtr select_version() override {
+      if (!std::exchange(is_version_selected_, true) && writer_->check_shadowed()) {
         const auto previous =
             std::exchange(writer_, (*producer_.lock())->create_writer(writer_->get_request()));
         earlier_duration_ += previous->get_nominal_duration();
         previous->finish_stream(previous->get_nominal_duration());
         earlier_writers_.push_back(previous);
       }
+      return writer_->get_stream();
+    }
+
+    Result<> append_segment(std::vector<Bytes> payloads, bool is_source_lost) override {
+      if (writer_->is_open_feed()) {
+        (*producer_.lock())->record_feed_segment(writer_->get_description().name, is_source_lost);
+      }
+      select_version();
+      is_version_selected_ = false;
       return writer_->append_segment(std::move(payloads));
     }
 
+    Result<> resend_segment(SegmentKey key, std::span<const Bytes> payloads) override {
+      for (const auto& writer : earlier_writers_) {
+        if (writer->is_writing_stream(key.stream)) return writer->resend_segment(key, payloads);
+      }
+      return writer_->resend_segment(key, payloads);
+    }
+
     Result<> finish_stream(Duration duration) override {
-      std::erase_if((*producer_.lock())->feed_sources_, [this](const FeedSource& source) {
-        return source.name == writer_->get_description().name;
-      });
+      (*producer_.lock())->erase_feed_source(writer_->get_description().name);
       return writer_->finish_stream(duration - std::min(duration, earlier_duration_));
     }
 
@@ -101,7 +149,8 @@ class NodeProducer final : public Producer {
       for (const auto& writer : earlier_writers_) {
         if (!status.is_safe_to_leave) break;
         PublicationStatus earlier = writer->get_status();
-        if (!earlier.is_safe_to_leave && !earlier.error) status = std::move(earlier);
+        const bool is_withdrawn = earlier.error && earlier.error->code == ErrorCode::withdrawn;
+        if (!earlier.is_safe_to_leave && !is_withdrawn) status = std::move(earlier);
       }
       return status;
     }
@@ -112,13 +161,32 @@ class NodeProducer final : public Producer {
     /// The feed's earlier versions, and their total length.
     std::vector<std::shared_ptr<StreamWriter>> earlier_writers_;
     Duration earlier_duration_{};
+    bool is_version_selected_ = false;
   };
 
-  std::shared_ptr<StreamWriter> create_writer(PublishRequest request) {
+  Result<StreamPtr> sign_trial_stream(const StreamDescription& description,
+                                      const Identity& publisher) {
+    return context_.trust.add_certificate(publisher.certificate->packet).and_then([&](const auto&) {
+      return sign_stream(description, publisher);
+    });
+  }
+
+  /// Returns the directory's record of `id` without a length that other records have given it.
+  Result<StreamPtr> find_signed_stream(StreamId id) const {
+    return context_.directory.find_stream(id).and_then(
+        [](const StreamPtr& stream) { return verify_stream(stream->packet, stream->publisher); });
+  }
+
+  std::shared_ptr<StreamWriter> register_writer(PublishRequest request) {
     auto writer = std::make_shared<StreamWriter>(context_, handover_, std::move(request),
                                                  choose_packet_size(link_));
     std::erase_if(writers_, [](const auto& other) { return other.expired(); });
     writers_.push_back(writer);
+    return writer;
+  }
+
+  std::shared_ptr<StreamWriter> create_writer(PublishRequest request) {
+    auto writer = register_writer(std::move(request));
     unopened_writers_.push_back(writer);
     open_writers();
     return writer;
@@ -131,6 +199,10 @@ class NodeProducer final : public Producer {
     if (source == feed_sources_.end()) return feed_sources_.push_back({name, now, now});
     source->last_segment_at = now;
     if (!is_source_lost) source->last_input_at = now;
+  }
+
+  void erase_feed_source(const ndn::Name& name) {
+    std::erase_if(feed_sources_, [&](const FeedSource& source) { return source.name == name; });
   }
 
   void close_writer(const std::shared_ptr<StreamWriter>& writer) {
@@ -155,11 +227,16 @@ class NodeProducer final : public Producer {
     return writers;
   }
 
-  std::optional<SegmentNumber> count_segments(StreamId stream) const {
+  std::shared_ptr<StreamWriter> find_writer(StreamId stream) const {
     for (const auto& writer : lock_writers()) {
-      if (writer->is_writing_stream(stream)) return writer->get_written_count();
+      if (writer->is_writing_stream(stream)) return writer;
     }
-    return std::nullopt;
+    return nullptr;
+  }
+
+  std::optional<SegmentNumber> count_segments(StreamId stream) const {
+    const auto writer = find_writer(stream);
+    return writer ? std::optional(writer->get_written_count()) : std::nullopt;
   }
 
   void open_writers() {

@@ -6,12 +6,22 @@
 namespace ridgecast {
 
 struct PublicationStatus {
+  static constexpr std::size_t kMaxListedMissingCount = 16;
+
   /// Null until the version has been chosen.
   StreamPtr stream;
   SegmentNumber segment_count = 0;
   /// Segments whose base layer, and whose every layer, kCustodyCopyCount poles have acknowledged.
   SegmentNumber base_acknowledged_count = 0;
   SegmentNumber fully_acknowledged_count = 0;
+  /// Every segment below this number is fully acknowledged.
+  SegmentNumber leading_acknowledged_count = 0;
+  /// Every segment of a feed below this number is fully acknowledged or survives a power loss.
+  SegmentNumber durable_count = 0;
+  /// The segments of a feed that are neither fully acknowledged nor in this node's store, and the
+  /// highest kMaxListedMissingCount of their numbers, in ascending order.
+  SegmentNumber missing_count = 0;
+  std::vector<SegmentNumber> missing_segments;
   /// The fewest acknowledged copies of any layer of any segment.
   unsigned min_copy_count = 0;
   std::uint64_t backlog_bytes = 0;
@@ -20,7 +30,7 @@ struct PublicationStatus {
   /// Why the publication has ended without success.
   std::optional<Error> error;
   /// If not empty, why a live segment could not be stored. The feed goes on, but such a segment is
-  /// lost unless poles take it from the cache.
+  /// lost unless poles take it from the cache or the client sends it again.
   std::string storage_warning;
 };
 
@@ -31,10 +41,16 @@ struct PublicationStatus {
 class Publication {
  public:
   virtual ~Publication() = default;
+  /// Fixes the version to which the next append_segment() writes, so that the caller knows it even
+  /// if that call gets no reply. Returns null until the node has caught up with the directory.
+  virtual StreamPtr select_version() = 0;
   /// Appends the next segment, numbered from 0, with one payload for each layer. A live segment is
   /// available at once; a clip becomes visible only at finish_stream(). `is_source_lost` marks a
   /// live segment that shows the slate.
   virtual Result<> append_segment(std::vector<Bytes> payloads, bool is_source_lost = false) = 0;
+  /// Stores a missing segment of one of this feed's versions again. `payloads` must be those that
+  /// were appended, because poles may hold a part of the segment.
+  virtual Result<> resend_segment(SegmentKey key, std::span<const Bytes> payloads) = 0;
   virtual Result<> finish_stream(Duration duration) = 0;
   virtual PublicationStatus get_status() const = 0;
 };
@@ -61,6 +77,13 @@ class Producer {
  public:
   virtual ~Producer() = default;
   virtual Result<std::unique_ptr<Publication>> start_publication(PublishRequest request) = 0;
+  /// Finishes a version of a feed for a client that lost its connection while it wrote it, even if
+  /// this node has lost the version. `description` is the last that the client saw, with the
+  /// `segment_count` and `duration` of what it sent; a length that is already signed takes
+  /// precedence. The client saw the first `acknowledged_count` segments fully acknowledged.
+  virtual Result<std::unique_ptr<Publication>> finish_interrupted_feed(
+      const StreamDescription& description, const Identity& publisher,
+      SegmentNumber acknowledged_count) = 0;
   /// Makes poles acknowledge the finished publication `id` again. Returns false unless it is
   /// playable, `publisher` signed it and this node still has its segments.
   virtual bool confirm_publication(StreamId id, const Certificate& publisher) = 0;

@@ -12,6 +12,9 @@ constexpr std::size_t kMaxWaitingBytes = 256 << 20;
 constexpr SegmentNumber kMaxCutSegmentCount = 43'200;
 /// 30 s.
 constexpr SegmentNumber kMaxUnreachableCount = 15;
+/// The revisions that a writer can sign after select_version(): one in update_schedule(), and the
+/// final one.
+constexpr std::uint32_t kMaxUnseenRevisionCount = 2;
 
 }  // namespace
 
@@ -45,6 +48,36 @@ void StreamWriter::open_stream(const Result<std::uint64_t>& version) {
                     .and_then([&] { return is_clip() ? Result<>() : start_feed(); })
                     .and_then([&] { return write_waiting_segments(); }));
   try_commit_stream();
+}
+
+void StreamWriter::reopen_feed(const StreamPtr& stream, SegmentNumber acknowledged_count,
+                               bool is_length_signed) {
+  stream_ = stream;
+  is_record_published_ = true;
+  written_count_ = handed_over_count_ =
+      std::min(acknowledged_count, stream->segment_count.value_or(kAnySegment));
+  if (!is_length_signed) return;
+  extend_feed(*stream->segment_count);
+  is_finished_ = true;
+  commit_stream();
+}
+
+void StreamWriter::finish_interrupted_feed(const StreamDescription& description) {
+  if (!is_open_feed()) return;
+  extend_feed(*description.segment_count);
+  // Poles may hold revisions that neither the client nor this node's disk has.
+  request_.description.revision =
+      std::max(request_.description.revision, description.revision + kMaxUnseenRevisionCount);
+  finish_stream(description.duration);
+}
+
+void StreamWriter::extend_feed(SegmentNumber segment_count) {
+  for (; written_count_ < segment_count; ++written_count_) {
+    if (context_.store.get_layer_count({stream_->id, written_count_}) < stream_->layer_kbps.size())
+      volatile_segments_.insert(written_count_);
+  }
+  handover_.add_segments(*stream_, handed_over_count_, written_count_ - handed_over_count_);
+  handed_over_count_ = written_count_;
 }
 
 Result<> StreamWriter::resolve_cut() {
@@ -85,8 +118,8 @@ Result<> StreamWriter::start_feed() {
   revised_at_ = context_.environment.now();
   revised_at_wall_time_ = context_.environment.read_wall_clock();
   was_revised_in_isolation_ = is_isolated(context_.neighbors);
-  handover_.save_publication(stream_,
-                             std::bind_front(&StreamWriter::on_storage_result, shared_from_this()));
+  handover_.save_publication(
+      stream_, std::bind_front(&StreamWriter::on_publication_saved, shared_from_this()));
   return publish_record();
 }
 
@@ -177,23 +210,48 @@ Result<> StreamWriter::write_segment(std::span<const Bytes> payloads) {
       package_segment(*stream_, written_count_, payloads, request_.publisher, packet_size_);
   if (!segment) return tl::unexpected(segment.error());
   ++written_count_;
+  if (!is_clip()) ++handed_over_count_;
+  return store_segment(*segment);
+}
+
+Result<> StreamWriter::resend_segment(SegmentKey key, std::span<const Bytes> payloads) {
+  if (error_) return tl::unexpected(*error_);
+  if (is_clip() || !is_writing_stream(key.stream) || key.segment >= written_count_ ||
+      payloads.size() != stream_->layer_kbps.size()) {
+    return make_error(ErrorCode::invalid_input,
+                      fmt::format("this publication has no live segment {} with {} layers",
+                                  key.segment, payloads.size()));
+  }
+  return package_segment(*stream_, key.segment, payloads, request_.publisher, packet_size_)
+      .and_then([&](const Segment& segment) { return store_segment(segment); });
+}
+
+Result<> StreamWriter::store_segment(const Segment& segment) {
+  const SegmentNumber number = segment.manifest->key.segment;
   const Result<> stored = context_.store.store_segment(
-      *segment, std::bind_front(&StreamWriter::on_segment_synced, shared_from_this()));
+      segment, std::bind_front(&StreamWriter::on_segment_synced, shared_from_this(), number));
   if (stored) ++unsynced_count_;
   if (is_clip()) {
     context_.store.pin_segment({stream_->id, pinned_count_++});
   } else {
-    context_.transport.insert_segment(stream_, *segment);
-    handover_.add_segments(*stream_, handed_over_count_++, 1);
+    volatile_segments_.insert(number);
+    context_.transport.insert_segment(stream_, segment);
+    handover_.add_segments(*stream_, number, 1);
   }
   on_storage_result(stored);
   return is_clip() ? stored : Result<>();
 }
 
-void StreamWriter::on_segment_synced(const Result<unsigned>& layer_count) {
+void StreamWriter::on_segment_synced(SegmentNumber number, const Result<unsigned>& layer_count) {
   --unsynced_count_;
+  if (layer_count.value_or(0) == stream_->layer_kbps.size()) volatile_segments_.erase(number);
   on_storage_result(layer_count.map([](unsigned) {}));
   try_commit_stream();
+}
+
+void StreamWriter::on_publication_saved(const Result<>& result) {
+  is_publication_saved_ |= result.has_value();
+  on_storage_result(result);
 }
 
 void StreamWriter::on_storage_result(const Result<>& result) {
@@ -217,18 +275,25 @@ Result<> StreamWriter::finish_stream(Duration duration) {
 }
 
 void StreamWriter::try_commit_stream() {
-  if (!is_finished_ || !stream_ || error_ || unsynced_count_ > 0) return;
+  if (!is_finished_ || is_commit_started_ || !stream_ || error_) return;
+  // A feed's segments are already on air, and poles take them from the cache if the disk stalls.
+  if (is_clip() && unsynced_count_ > 0) return;
   if (!fail_on_error(check_key_expiry())) return;
   request_.description.segment_count = written_count_;
   if (!is_clip()) ++request_.description.revision;
-  if (!fail_on_error(sign_description())) return;
+  if (fail_on_error(sign_description())) commit_stream();
+}
+
+void StreamWriter::commit_stream() {
+  is_commit_started_ = true;
   handover_.add_segments(*stream_, handed_over_count_, written_count_ - handed_over_count_);
   handed_over_count_ = written_count_;
   unpin_clip_segments();
   handover_.save_publication(stream_, [this, self = shared_from_this()](const Result<>& result) {
-    on_storage_result(result);
-    is_committed_ = !error_ && fail_on_error(publish_record());
+    on_publication_saved(result);
+    is_committed_ = !error_ && (!is_clip() || fail_on_error(publish_record()));
   });
+  if (!is_clip()) fail_on_error(publish_record());
 }
 
 Result<> StreamWriter::publish_record() {
@@ -271,6 +336,11 @@ PublicationStatus StreamWriter::get_status() const {
   PublicationStatus status;
   if (stream_) status = handover_.get_status(stream_, handed_over_count_, is_committed_);
   status.segment_count = written_count_ + waiting_segments_.size();
+  if (!is_clip() && is_publication_saved_) {
+    const auto first_volatile = volatile_segments_.lower_bound(status.leading_acknowledged_count);
+    status.durable_count =
+        first_volatile == volatile_segments_.end() ? written_count_ : *first_volatile;
+  }
   status.storage_warning = storage_warning_;
   if (error_) status.error = error_;
   return status;

@@ -13,13 +13,22 @@ class StreamWriter : public std::enable_shared_from_this<StreamWriter> {
 
   /// Signs the stream and the payloads that wait for it. A failure shows in get_status().
   void open_stream(const Result<std::uint64_t>& version);
+  /// Replaces open_stream() for a version that an earlier writer began. `is_length_signed` tells
+  /// whether that writer published `stream` as its final revision.
+  void reopen_feed(const StreamPtr& stream, SegmentNumber acknowledged_count,
+                   bool is_length_signed);
   Result<> append_segment(std::vector<Bytes> payloads);
+  /// See Publication::resend_segment().
+  Result<> resend_segment(SegmentKey key, std::span<const Bytes> payloads);
   Result<> finish_stream(Duration duration);
+  /// See Producer::finish_interrupted_feed(). It has no effect on a finished feed.
+  void finish_interrupted_feed(const StreamDescription& description);
   /// Called when the client has gone. An unfinished clip is discarded.
   void close_writer();
 
   PublicationStatus get_status() const;
   const StreamDescription& get_description() const { return request_.description; }
+  const StreamPtr& get_stream() const { return stream_; }
   bool needs_version() const { return !stream_ && !error_; }
   /// Returns true for a feed that is neither finished nor failed.
   bool is_open_feed() const { return !is_clip() && check_writable(); }
@@ -45,10 +54,16 @@ class StreamWriter : public std::enable_shared_from_this<StreamWriter> {
   Result<> update_schedule();
   Result<> write_waiting_segments();
   Result<> write_segment(std::span<const Bytes> payloads);
-  void on_segment_synced(const Result<unsigned>& layer_count);
+  /// Stores `segment`, and puts a live one on air. Only a clip fails for lack of storage.
+  Result<> store_segment(const Segment& segment);
+  /// Adds the segments of a feed up to `segment_count` that no append_segment() has written.
+  void extend_feed(SegmentNumber segment_count);
+  void on_segment_synced(SegmentNumber number, const Result<unsigned>& layer_count);
+  void on_publication_saved(const Result<>& result);
   void on_storage_result(const Result<>& result);
-  /// Publishes the final record once the stream is finished and its segments are durable.
+  /// Publishes the final record once the stream is finished and, for a clip, durable.
   void try_commit_stream();
+  void commit_stream();
   Result<> publish_record();
   /// Signs the length of a feed whose key has expired, if this node's own key covers its name.
   void publish_feed_end();
@@ -67,6 +82,8 @@ class StreamWriter : public std::enable_shared_from_this<StreamWriter> {
   SegmentNumber pinned_count_ = 0;
   SegmentNumber unsynced_count_ = 0;
   SegmentNumber handed_over_count_ = 0;
+  /// The segments of a feed whose writes are in progress, have failed or were lost.
+  std::set<SegmentNumber> volatile_segments_;
   TimePoint started_at_;
   TimePoint revised_at_;
   std::chrono::seconds revised_at_wall_time_{};
@@ -75,6 +92,8 @@ class StreamWriter : public std::enable_shared_from_this<StreamWriter> {
   bool was_revised_in_isolation_ = false;
   bool is_record_published_ = false;
   bool is_finished_ = false;
+  bool is_publication_saved_ = false;
+  bool is_commit_started_ = false;
   bool is_committed_ = false;
   std::string storage_warning_;
   std::optional<Error> error_;

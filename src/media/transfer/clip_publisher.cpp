@@ -15,8 +15,13 @@ auto get_content_key(const StreamDescription& description) {
 
 std::optional<PublicationStatus> find_publication(control::Client& client,
                                                   const StreamDescription& description,
-                                                  std::optional<std::chrono::seconds> retention) {
-  for (const PublicationStatus& status : client.list_publications()) {
+                                                  std::optional<std::chrono::seconds> retention,
+                                                  const StreamPtr& awaited) {
+  const std::vector<PublicationStatus> statuses = client.list_publications();
+  for (const PublicationStatus& status : statuses) {
+    if (awaited && status.stream && status.stream->id == awaited->id) return status;
+  }
+  for (const PublicationStatus& status : statuses) {
     // An upload that still awaits its version may be this clip; the next poll decides.
     if (!status.stream && !status.error && status.segment_count > 0) return PublicationStatus{};
     if (status.stream && get_content_key(*status.stream) == get_content_key(description) &&
@@ -32,15 +37,18 @@ std::optional<PublicationStatus> find_publication(control::Client& client,
 
 PublicationStatus publish_clip(PublisherConnection& connection,
                                const StreamDescription& description, ClipSpool* spool) {
-  std::optional<StreamId> awaited_id;
+  StreamPtr awaited;
   return connection.wait_for_custody([&](control::Client& client) {
     if (!connection.has_publication()) {
       // Until then the daemon cannot tell whether an earlier version is still playable.
       if (client.get_status().at("is_ready") == false) return PublicationStatus{};
-      const auto existing = find_publication(client, description, connection.get_retention());
-      if (existing && (!existing->stream || existing->stream->id == awaited_id)) return *existing;
+      if (awaited) connection.check_not_withdrawn(*awaited);
+      const auto existing =
+          find_publication(client, description, connection.get_retention(), awaited);
+      if (existing && (!existing->stream || (awaited && existing->stream->id == awaited->id)))
+        return *existing;
       if (existing && connection.confirm_publication(existing->stream->id)) {
-        awaited_id = existing->stream->id;
+        awaited = existing->stream;
         return PublicationStatus{.segment_count = existing->segment_count};
       }
       connection.start_publication(description);
@@ -50,7 +58,7 @@ PublicationStatus publish_clip(PublisherConnection& connection,
       client.finish_publication(description.duration);
     }
     PublicationStatus status = client.get_publication_status();
-    if (status.stream) awaited_id = status.stream->id;
+    if (status.stream) awaited = status.stream;
     return status;
   });
 }

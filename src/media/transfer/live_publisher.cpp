@@ -7,73 +7,150 @@ namespace {
 
 /// 450 MB at 3 Mbit/s.
 constexpr Duration kMaxBacklog = 20min;
+/// Limits the load on a daemon whose disk stays full.
+constexpr Duration kResendInterval = 1s;
 
 }  // namespace
+
+LivePublisher::LivePublisher(PublisherConnection& connection, StreamDescription description,
+                             const MediaParameters& parameters)
+    : connection_(connection), description_(std::move(description)) {
+  description_.media_parameters = encode_media_parameters(parameters);
+}
 
 void LivePublisher::append_segment(EncodedSegment segment) {
   backlog_.push_back(std::move(segment));
   connection_.try_calls([this](control::Client& client) {
-    send_backlog(client);
-    last_status_ = client.get_publication_status();
-    connection_.report_status(last_status_);
+    synchronize_feed(client);
+    connection_.report_status(versions_.back().get_status());
   });
-  if (kSegmentDuration * std::ssize(backlog_) > kMaxBacklog) {
+  limit_memory();
+}
+
+void LivePublisher::synchronize_feed(control::Client& client) {
+  if (handled_disconnection_count_ != connection_.get_disconnection_count()) {
+    finish_interrupted_versions(client);
+    handled_disconnection_count_ = connection_.get_disconnection_count();
+  }
+  send_backlog(client);
+  update_versions(client);
+  resend_missing_segments(client);
+}
+
+void LivePublisher::finish_interrupted_versions(control::Client& client) {
+  open_frame_count_ = 0;
+  if (versions_.empty()) return;
+  client.wait_until_ready();
+  connection_.check_not_withdrawn(versions_.back().get_stream());
+  // Viewers would stop at the end of a version that has no successor yet.
+  if (!backlog_.empty()) connection_.start_publication(description_);
+  versions_.remove_if([&](FeedVersion& version) {
+    if (version.is_settled()) return false;
+    PublicationStatus status;
+    try {
+      status = client.finish_interrupted_feed(version.describe_end(), connection_.get_identity(),
+                                              version.get_acknowledged_count());
+    } catch (const Failure& failure) {
+      status.error = {failure.get_code(), failure.what()};
+    }
+    if (!update_version(version, status)) return true;
+    version.return_excess_segments(backlog_);
+    return false;
+  });
+}
+
+void LivePublisher::send_backlog(control::Client& client) {
+  while (!backlog_.empty()) {
+    if (!connection_.has_publication()) connection_.start_publication(description_);
+    const StreamPtr stream = client.select_version();
+    if (!stream) {
+      connection_.report_status(client.get_publication_status());
+      client.wait_until_ready();
+      continue;
+    }
+    if (versions_.empty() || versions_.back().get_stream().id != stream->id)
+      versions_.emplace_back(stream);
+    const EncodedSegment& segment =
+        versions_.back().add_segment(stream, std::move(backlog_.front()));
+    backlog_.pop_front();
+    open_frame_count_ += segment.frame_count;
+    client.append_segment(segment.payloads, segment.is_source_lost);
+  }
+}
+
+void LivePublisher::update_versions(control::Client& client) {
+  const std::vector<PublicationStatus> statuses = client.list_publications();
+  versions_.remove_if([&](FeedVersion& version) {
+    const auto status = std::ranges::find_if(statuses, [&](const PublicationStatus& listed) {
+      return listed.stream && listed.stream->id == version.get_stream().id;
+    });
+    return status != statuses.end() && !update_version(version, *status);
+  });
+}
+
+bool LivePublisher::update_version(FeedVersion& version, const PublicationStatus& status) {
+  if (!status.error) {
+    version.update_status(status);
+    return true;
+  }
+  if (&version == &versions_.back() && backlog_.empty()) throw Failure(*status.error);
+  // The withdrawal or the retention period of an earlier version ends its custody on purpose.
+  if (status.error->code != ErrorCode::withdrawn && !version.is_acknowledged())
+    deferred_error_ = status.error;
+  return false;
+}
+
+void LivePublisher::resend_missing_segments(control::Client& client) {
+  const auto now = std::chrono::steady_clock::now();
+  if (now < next_resend_time_) return;
+  for (const FeedVersion& version : versions_) {
+    for (const SegmentNumber number : version.get_status().missing_segments) {
+      if (const EncodedSegment* segment = version.find_segment(number)) {
+        client.resend_segment({version.get_stream().id, number}, segment->payloads);
+        next_resend_time_ = now + kResendInterval;
+      }
+    }
+  }
+}
+
+void LivePublisher::limit_memory() {
+  constexpr std::size_t kMaxSegmentCount = kMaxBacklog / kSegmentDuration;
+  if (backlog_.size() > kMaxSegmentCount) {
     throw Failure(ErrorCode::not_ready,
                   fmt::format("the daemon has been down for {} minutes, which were not published",
                               kMaxBacklog / 1min));
   }
-}
-
-void LivePublisher::count_lost_segments(control::Client& client) {
-  const auto is_last_version = [&](const PublicationStatus& status) {
-    return status.stream && status.stream->id == last_status_.stream->id;
-  };
-  if (last_status_.stream && std::ranges::none_of(client.list_publications(), is_last_version)) {
-    lost_count_ += last_status_.segment_count - last_status_.fully_acknowledged_count;
+  // A stalled disk must not end the feed. The daemon reports a dropped segment if it loses it.
+  std::size_t free_count = kMaxSegmentCount - backlog_.size();
+  for (auto version = versions_.rbegin(); version != versions_.rend(); ++version) {
+    while (version->get_kept_count() > free_count) version->drop_oldest_segment();
+    free_count -= version->get_kept_count();
   }
-  last_status_ = {};
 }
 
-void LivePublisher::start_version(control::Client& client) {
-  // A daemon knows the name's versions only after it has caught up with a neighbour.
-  client.wait_until_ready();
-  count_lost_segments(client);
-  description_.media_parameters = encode_media_parameters(parameters_);
-  connection_.start_publication(description_);
-  version_frame_count_ = 0;
-}
-
-void LivePublisher::send_backlog(control::Client& client) {
-  for (; !backlog_.empty(); backlog_.pop_front()) {
-    if (!connection_.has_publication()) start_version(client);
-    client.append_segment(backlog_.front().payloads, backlog_.front().is_source_lost);
-    version_frame_count_ += backlog_.front().frame_count;
-  }
+PublicationStatus LivePublisher::get_status() const {
+  const auto unsettled = std::ranges::find_if_not(versions_, &FeedVersion::is_settled);
+  const bool is_settled = unsettled == versions_.end();
+  PublicationStatus status = (is_settled ? versions_.back() : *unsettled).get_status();
+  status.is_safe_to_leave = is_settled;
+  return status;
 }
 
 PublicationStatus LivePublisher::finish_feed() {
   PublicationStatus final_status = connection_.wait_for_custody([this](control::Client& client) {
-    send_backlog(client);
-    std::optional<PublicationStatus> latest;
-    if (connection_.has_publication()) {
-      if (version_frame_count_ > 0) {
-        client.finish_publication(get_frames_duration(std::exchange(version_frame_count_, 0)));
-      }
-      latest = last_status_ = client.get_publication_status();
-    }
-    for (const PublicationStatus& status : client.list_publications()) {
-      if (!status.stream || status.stream->name != description_.name) continue;
-      const bool is_handing_over = status.fully_acknowledged_count < status.segment_count;
-      if (!status.error && (is_handing_over || !latest)) latest = status;
-    }
-    if (!latest) throw Failure(ErrorCode::not_found, "the daemon restarted without the feed");
-    return *latest;
+    synchronize_feed(client);
+    if (open_frame_count_ > 0)
+      client.finish_publication(get_frames_duration(std::exchange(open_frame_count_, 0)));
+    return get_status();
   });
-  if (lost_count_ > 0) {
+  if (deferred_error_) throw Failure(*deferred_error_);
+  SegmentNumber lost_count = 0;
+  for (const FeedVersion& version : versions_) lost_count += version.count_lost_segments();
+  if (lost_count > 0) {
     throw Failure(ErrorCode::storage_failure,
                   fmt::format("the daemon restarted without {} segments that had fewer than {} "
                               "custody copies, so they may be lost; the rest of {} is in custody",
-                              lost_count_, kCustodyCopyCount, description_.name.to_uri()));
+                              lost_count, kCustodyCopyCount, description_.name.to_uri()));
   }
   return final_status;
 }

@@ -37,12 +37,20 @@ void PublisherConnection::try_calls(const std::function<void(control::Client&)>&
     settings_.on_notice(fmt::format("Waiting for the daemon: {}", disconnection.what()));
     client_.reset();
     has_publication_ = false;
+    ++disconnection_count_;
   }
 }
 
 void PublisherConnection::start_publication(const StreamDescription& description) {
   client_->start_publication(description, settings_.identity, settings_.retention);
   has_publication_ = true;
+}
+
+void PublisherConnection::check_not_withdrawn(const Stream& stream) {
+  for (const VersionHistory& history : client_->get_history(stream.name).versions) {
+    if (history.version == stream.version && history.state >= VersionState::withdrawn)
+      throw Failure(ErrorCode::withdrawn, stream.name.to_uri() + " was withdrawn");
+  }
 }
 
 void PublisherConnection::report_status(const PublicationStatus& status) const {

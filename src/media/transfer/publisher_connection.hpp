@@ -24,6 +24,9 @@ class PublisherConnection {
   void try_calls(const std::function<void(control::Client&)>& make_calls);
   /// Returns true if start_publication() was called since the last disconnection.
   bool has_publication() const { return has_publication_; }
+  /// Returns how often the connection has been lost.
+  unsigned get_disconnection_count() const { return disconnection_count_; }
+  const std::optional<Identity>& get_identity() const { return settings_.identity; }
   std::optional<std::chrono::seconds> get_retention() const { return settings_.retention; }
   /// Must be called inside try_calls().
   void start_publication(const StreamDescription& description);
@@ -31,6 +34,9 @@ class PublisherConnection {
   bool confirm_publication(StreamId id) {
     return client_->confirm_publication(id, settings_.identity);
   }
+  /// Must be called inside try_calls(), once the daemon is ready. Throws Failure if the version of
+  /// `stream` has been withdrawn.
+  void check_not_withdrawn(const Stream& stream);
   /// Passes `status` to PublishSettings::on_status, or throws its error.
   void report_status(const PublicationStatus& status) const;
 
@@ -44,6 +50,7 @@ class PublisherConnection {
   PublishSettings settings_;
   std::unique_ptr<control::Client> client_;
   bool has_publication_ = false;
+  unsigned disconnection_count_ = 0;
 };
 
 }  // namespace ridgecast::media
