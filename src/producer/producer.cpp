@@ -67,6 +67,8 @@ class NodeProducer final : public Producer {
     }
     if (!writer) {
       writer = register_writer({.description = *stream, .publisher = publisher});
+      // list_publications() keeps the feed's running version last.
+      std::ranges::rotate(writers_, writers_.end() - 1);
       writer->reopen_feed(stream, acknowledged_count, known && stream->segment_count);
     }
     writer->finish_interrupted_feed(description);

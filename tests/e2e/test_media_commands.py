@@ -168,7 +168,10 @@ def test_a_feed_fails_if_its_daemon_loses_unacknowledged_segments(
     publisher.kill()
     shutil.rmtree(publisher.config["data_directory"])
     site.start()
-    wait_for_feed_custody(publisher, 1)
+    wait_until(
+        lambda: publisher.get_publication(FEED).get("leading_acknowledged_count", 0) >= 1,
+        "custody of the next version",
+    )
     command.send_signal(signal.SIGTERM)
     assert b"may be lost" in command.communicate(timeout=60)[1]
     assert command.returncode == 1

@@ -45,6 +45,12 @@ void FeedVersion::update_status(const PublicationStatus& status) {
                  is_rest_acknowledged && find_segment(status.missing_segments.back()) == nullptr);
 }
 
+void FeedVersion::abandon_version() {
+  status_.segment_count = std::min(acknowledged_count_, sent_count_);
+  status_.missing_segments.clear();
+  is_settled_ = true;
+}
+
 SegmentNumber FeedVersion::count_lost_segments() const {
   const SegmentNumber excess_count = sent_count_ - std::min(sent_count_, status_.segment_count);
   if (status_.missing_segments.empty()) return excess_count;

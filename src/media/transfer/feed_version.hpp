@@ -31,6 +31,8 @@ class FeedVersion {
 
   /// Takes the daemon's status of this version, and drops the segments that are durable.
   void update_status(const PublicationStatus& status);
+  /// Settles a version of which the daemon has nothing.
+  void abandon_version();
   /// Returns true if the version has ended, and each segment is in custody or cannot be resent.
   bool is_settled() const { return is_settled_; }
   /// For a settled version, returns an upper bound on the segments that may not be in custody.

@@ -46,6 +46,11 @@ void LivePublisher::finish_interrupted_versions(control::Client& client) {
   if (!backlog_.empty()) connection_.start_publication(description_);
   versions_.remove_if([&](FeedVersion& version) {
     if (version.is_settled()) return false;
+    // The record of a version that has no video left would only hide the earlier ones.
+    if (version.get_kept_count() == 0 && !connection_.find_version_state(version.get_stream())) {
+      version.abandon_version();
+      return false;
+    }
     PublicationStatus status;
     try {
       status = client.finish_interrupted_feed(version.describe_end(), connection_.get_identity(),

@@ -46,11 +46,16 @@ void PublisherConnection::start_publication(const StreamDescription& description
   has_publication_ = true;
 }
 
-void PublisherConnection::check_not_withdrawn(const Stream& stream) {
+std::optional<VersionState> PublisherConnection::find_version_state(const Stream& stream) {
   for (const VersionHistory& history : client_->get_history(stream.name).versions) {
-    if (history.version == stream.version && history.state >= VersionState::withdrawn)
-      throw Failure(ErrorCode::withdrawn, stream.name.to_uri() + " was withdrawn");
+    if (history.version == stream.version) return history.state;
   }
+  return std::nullopt;
+}
+
+void PublisherConnection::check_not_withdrawn(const Stream& stream) {
+  if (find_version_state(stream) >= VersionState::withdrawn)
+    throw Failure(ErrorCode::withdrawn, stream.name.to_uri() + " was withdrawn");
 }
 
 void PublisherConnection::report_status(const PublicationStatus& status) const {

@@ -34,8 +34,10 @@ class PublisherConnection {
   bool confirm_publication(StreamId id) {
     return client_->confirm_publication(id, settings_.identity);
   }
-  /// Must be called inside try_calls(), once the daemon is ready. Throws Failure if the version of
-  /// `stream` has been withdrawn.
+  /// Must be called inside try_calls(), once the daemon is ready. Returns nothing if the daemon has
+  /// no record of the version.
+  std::optional<VersionState> find_version_state(const Stream& stream);
+  /// As find_version_state(), but throws Failure if the version has been withdrawn.
   void check_not_withdrawn(const Stream& stream);
   /// Passes `status` to PublishSettings::on_status, or throws its error.
   void report_status(const PublicationStatus& status) const;
