@@ -31,6 +31,7 @@ class NodeProducer final : public Producer {
                InventoryService& inventory_service)
       : context_(context), link_(link), feed_recovery_(context_, handover_, inventory_service) {
     inventory_service.set_segment_counter(std::bind_front(&NodeProducer::count_segments, this));
+    context.transport.set_segment_counter(std::bind_front(&NodeProducer::count_segments, this));
   }
 
   Result<std::unique_ptr<Publication>> start_publication(PublishRequest request) override {
