@@ -38,6 +38,17 @@ Json fetch_announcements(control::Client& client) {
   return client.call_method("list_announcements", Json::object(), {}).header.at("result");
 }
 
+/// Pages sort by this time, so it is later than that of each announcement in force, also within one
+/// second or after one from a computer whose clock is ahead.
+std::chrono::seconds choose_issue_time(control::Client& client) {
+  std::chrono::seconds time = read_wall_clock();
+  for (const Json& announcement : fetch_announcements(client)) {
+    time =
+        std::max(time, std::chrono::seconds(announcement.at("issued_at").get<std::int64_t>() + 1));
+  }
+  return time;
+}
+
 AnnouncementArea resolve_area(const SafetyAnnounceOptions& options, const Identity& site) {
   AnnouncementArea area{options.label_patterns};
   if (!options.radius) return area;
@@ -81,7 +92,7 @@ bool has_reachable_pole(control::Client& client, const AnnouncementArea& area) {
 void send_announcement(const SafetyAnnounceOptions& options) {
   RecordSession session(options);
   const Announcement announcement{static_cast<AnnouncementId>(SystemRandom().draw_bits()),
-                                  read_wall_clock(), options.text,
+                                  choose_issue_time(session.client), options.text,
                                   resolve_area(options, session.signer)};
   // It is sent before the checks, which can take a minute on a large site.
   session.publish_record(sign_announcement(announcement, session.signer));

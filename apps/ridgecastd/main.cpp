@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <CLI/CLI.hpp>
+#include <csignal>
 
 #include "daemon/config_file.hpp"
 #include "daemon/release_config.hpp"
@@ -14,6 +15,9 @@ int main(int argc, char** argv) {
   using namespace ridgecast;
   // The daemon uses neither OpenSSL's error texts nor its providers, and loading them takes memory.
   OPENSSL_init_crypto(OPENSSL_INIT_NO_LOAD_CRYPTO_STRINGS | OPENSSL_INIT_NO_LOAD_CONFIG, nullptr);
+  // A log whose reader has gone, or that has reached its size limit, loses only its lines.
+  std::signal(SIGPIPE, SIG_IGN);
+  std::signal(SIGXFSZ, SIG_IGN);
   LaunchOptions options;
   bool is_check = false;
   std::string emulation_path;

@@ -41,7 +41,7 @@ class AudienceLedger {
  public:
   explicit AudienceLedger(Environment& environment) : environment_(environment) {}
 
-  /// Returns a key for a page that is not on the access radio, and so has no known phone.
+  /// Returns a key for a page on this host, such as one behind a proxy, whose address is unknown.
   std::uint64_t allocate_client_key() { return --last_client_key_; }
   void add_member(AudienceMember& member) { members_.push_front(member); }
   /// Drops `sample` if the phone with `client_key` reports ended sessions too often.

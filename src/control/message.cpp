@@ -11,11 +11,12 @@ constexpr std::uint64_t kAttachmentType = 130;
 /// Copying and printing JSON is recursive, so its depth is limited.
 constexpr int kMaxHeaderDepth = 16;
 
-bool check_depth(int depth, Json::parse_event_t /*event*/, Json& /*value*/) {
+void check_depth(const Json& value, int depth = 0) {
   if (depth > kMaxHeaderDepth) {
     throw_invalid_input("control message is nested more than {} levels deep", kMaxHeaderDepth);
   }
-  return true;
+  if (!value.is_structured()) return;
+  for (const Json& element : value) check_depth(element, depth + 1);
 }
 
 }  // namespace
@@ -41,11 +42,18 @@ void encode_message(const Json& header, std::span<const Bytes> attachments, Byte
   for (const Bytes& attachment : attachments) writer.write_element(kAttachmentType, attachment);
 }
 
-Message decode_message(ByteSpan wire) {
+Message decode_message(ByteSpan wire, std::size_t max_header_size) {
   const ByteReader::Element outer = ByteReader(wire).read_element();
   ByteReader reader(outer.value);
   Message message;
-  message.header = Json::parse(to_string_view(reader.read_element().value), check_depth, false);
+  const std::string_view text = to_string_view(reader.read_element().value);
+  if (text.size() > max_header_size) {
+    throw_invalid_input("control message has {} bytes of JSON; the limit is {}", text.size(),
+                        max_header_size);
+  }
+  // With a callback, the parser takes quadratic time for an array of objects.
+  message.header = Json::parse(text, nullptr, /*allow_exceptions=*/false);
+  check_depth(message.header);
   while (reader.has_more() && message.attachments.size() < kMaxLayerCount) {
     const ByteSpan attachment = reader.read_element().value;
     message.attachments.emplace_back(attachment.begin(), attachment.end());

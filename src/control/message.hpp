@@ -20,6 +20,6 @@ std::vector<Bytes> assemble_layers(const Segment& segment);
 /// Appends the wire form of a message to `output`.
 void encode_message(const Json& header, std::span<const Bytes> attachments, Bytes& output);
 /// Throws Failure (invalid_input) if `wire` is malformed.
-Message decode_message(ByteSpan wire);
+Message decode_message(ByteSpan wire, std::size_t max_header_size = kMaxMessageSize);
 
 }  // namespace ridgecast::control

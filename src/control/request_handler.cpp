@@ -8,6 +8,8 @@ namespace {
 
 /// A client that leaves this much unread gets no further replies or segments.
 constexpr std::size_t kMaxUnsentSize = kMaxMessageSize;
+/// Parsing blocks the event loop, and takes about 40 times this much memory.
+constexpr std::size_t kMaxRequestHeaderSize = 256 << 10;
 /// A session sends an empty event this often, so that its client can tell a stall from a hang.
 constexpr Duration kKeepaliveInterval = 2s;
 
@@ -33,7 +35,7 @@ void RequestHandler::handle_request(ByteSpan wire) {
     return node_.get_environment().counters.increment("drop.control_backlog");
   }
   try {
-    Message request = decode_message(wire);
+    Message request = decode_message(wire, kMaxRequestHeaderSize);
     dispatch_request(request);
   } catch (const Failure& failure) {
     send_error({failure.get_code(), failure.what()});

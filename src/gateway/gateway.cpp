@@ -83,12 +83,15 @@ Gateway::Gateway(EventLoop& loop, Node& node, GatewayConfig config, telemetry::C
 OperationHandle Gateway::queue_response(http::Exchange& exchange, std::size_t body_size,
                                         std::function<void(AccessCategory)> write_response) {
   const bool is_thumbnail = exchange.get_request().path.ends_with("/thumbnail.mp4");
+  const auto client = describe_client(exchange.get_request());
   return viewer_scheduler_.get_response_queue()->add_response(
       {.deadline =
            node_.get_environment().now() + (is_thumbnail ? kThumbnailDelay : kPageFileDelay),
        .write_response = std::move(write_response),
        .get_outstanding_bytes = [&exchange] { return exchange.get_outstanding_bytes(); },
-       .file_bytes = is_thumbnail ? 0 : body_size});
+       .file_bytes = is_thumbnail ? 0 : body_size,
+       .client = client ? std::optional(client->id) : std::nullopt,
+       .is_receiver_stalled = [&exchange] { return exchange.is_receiver_stalled(); }});
 }
 
 void Gateway::route_request(http::Exchange& exchange) {
@@ -118,9 +121,9 @@ void Gateway::route_request(http::Exchange& exchange) {
   }
   if (path == "/metrics") return serve_metrics(exchange);
   if (path == "/channel") {
-    return open_page_socket(
-        exchange, pages_, media_files_, node_.get_transport().get_phone_copies(),
-        node_.get_cell() != nullptr ? describe_client(exchange.get_request()) : std::nullopt);
+    return open_page_socket(exchange, pages_, media_files_,
+                            node_.get_transport().get_phone_copies(),
+                            describe_client(exchange.get_request()), node_.get_cell() != nullptr);
   }
   if (path == "/ndn") return open_ndn_face(exchange);
   serve_page(exchange);

@@ -15,9 +15,13 @@ constexpr std::string_view kReceipt = R"({"type":"receipt"})";
 class PageSocket final : public http::WebSocketSession, PageLink {
  public:
   PageSocket(http::WebSocket& socket, PageService& pages, MediaFiles& media_files,
-             sharing::PhoneCopies* phones, std::optional<cell::Client> client)
-      : socket_(socket), media_files_(media_files), phones_(phones), needs_receipts_(!client) {
-    session_.emplace(pages, static_cast<PageLink&>(*this), std::move(client));
+             sharing::PhoneCopies* phones, const std::optional<cell::Client>& client,
+             bool has_access_radio)
+      : socket_(socket),
+        media_files_(media_files),
+        phones_(phones),
+        needs_receipts_(!client || !has_access_radio) {
+    session_.emplace(pages, static_cast<PageLink&>(*this), client);
   }
 
   ~PageSocket() override {
@@ -79,6 +83,8 @@ class PageSocket final : public http::WebSocketSession, PageLink {
                        socket_.get_outstanding_bytes());
   }
 
+  bool is_receiver_stalled() override { return socket_.is_receiver_stalled(); }
+
   bool is_progress_visible() const override { return !needs_receipts_; }
 
   void abort_connection() override { socket_.abort_connection(); }
@@ -114,12 +120,14 @@ class PageSocket final : public http::WebSocketSession, PageLink {
 }  // namespace
 
 void open_page_socket(http::Exchange& exchange, PageService& pages, MediaFiles& media_files,
-                      sharing::PhoneCopies* phones, std::optional<cell::Client> client) {
-  exchange.accept_websocket(
-      sharing::kChunkHeaderSize + kMaxPartSize,
-      [&pages, &media_files, phones, client = std::move(client)](http::WebSocket& socket) {
-        return std::make_unique<PageSocket>(socket, pages, media_files, phones, client);
-      });
+                      sharing::PhoneCopies* phones, std::optional<cell::Client> client,
+                      bool has_access_radio) {
+  exchange.accept_websocket(sharing::kChunkHeaderSize + kMaxPartSize,
+                            [&pages, &media_files, phones, client = std::move(client),
+                             has_access_radio](http::WebSocket& socket) {
+                              return std::make_unique<PageSocket>(socket, pages, media_files,
+                                                                  phones, client, has_access_radio);
+                            });
 }
 
 }  // namespace ridgecast::gateway

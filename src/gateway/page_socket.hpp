@@ -8,8 +8,9 @@ namespace ridgecast::gateway {
 
 /// Serves /channel: it upgrades `exchange` to a WebSocket that carries one PageSession and the
 /// page's copy messages. `phones` is null on a node that takes no uploads. `client` is absent
-/// unless the page is on the access radio. The other arguments outlive the connection.
+/// for a page on this host. The other arguments outlive the connection.
 void open_page_socket(http::Exchange& exchange, PageService& pages, MediaFiles& media_files,
-                      sharing::PhoneCopies* phones, std::optional<cell::Client> client);
+                      sharing::PhoneCopies* phones, std::optional<cell::Client> client,
+                      bool has_access_radio);
 
 }  // namespace ridgecast::gateway

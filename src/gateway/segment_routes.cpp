@@ -56,7 +56,8 @@ void SegmentRoutes::serve_segment(http::Exchange& exchange, const StreamPtr& str
   if (is_sound_only) query->max_layer_count = 1;
   PlayerConnection connection{
       .client = describe_client(exchange.get_request()),
-      .get_outstanding_bytes = [&exchange] { return exchange.get_outstanding_bytes(); }};
+      .get_outstanding_bytes = [&exchange] { return exchange.get_outstanding_bytes(); },
+      .is_receiver_stalled = [&exchange] { return exchange.is_receiver_stalled(); }};
   connection.send_response = [this, &exchange, query = *query](const PlayerResponse& answer) {
     auto response = answer.segment.and_then([&](const Segment& segment) {
       return build_response(query, query.timeline_index, segment);

@@ -1,5 +1,7 @@
 #include "gateway/web_services.hpp"
 
+#include <spdlog/spdlog.h>
+
 #include "runtime/files.hpp"
 
 namespace ridgecast::gateway {
@@ -17,8 +19,12 @@ WebServices::WebServices(EventLoop& loop, Node& node, const DaemonConfig& config
     gateway_.emplace(loop, node, *config.gateway,
                      config.node.role == NodeRole::relay ? &get_collector() : nullptr);
     const std::filesystem::path url_path = config.data_directory / "gateway.url";
-    remove(url_path);
-    create_file(url_path, gateway_->get_url() + '\n', FileAccess::world_readable);
+    try {
+      remove(url_path);
+      create_file(url_path, gateway_->get_url() + '\n', FileAccess::world_readable);
+    } catch (const std::runtime_error& error) {
+      spdlog::warn("{}", error.what());  // A pole with a full disk still serves.
+    }
   }
 }
 

@@ -67,6 +67,9 @@ DatagramSocket::DatagramSocket(const DeviceContext& context, Udp::socket socket,
 
 bool DatagramSocket::connect_peer(const Udp::endpoint& peer) {
   boost::system::error_code error;
+  // The kernel selects a source address only for a socket that is not connected.
+  const sockaddr no_peer{.sa_family = AF_UNSPEC};
+  std::ignore = connect(socket_.native_handle(), &no_peer, sizeof no_peer);
   socket_.connect(peer, error);
   return !error;
 }

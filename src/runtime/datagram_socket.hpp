@@ -20,7 +20,8 @@ class DatagramSocket {
   /// `on_received` runs inside EventLoop::call_node(). `context` outlives this object.
   DatagramSocket(const DeviceContext& context, Udp::socket socket, ReceiveHandler on_received);
 
-  /// Receives from `peer` alone. Returns false if the host has no route to it.
+  /// Receives from `peer` alone, and selects a source address. Returns false if the host has no
+  /// route to it.
   bool connect_peer(const Udp::endpoint& peer);
   /// `traffic_class` applies to IPv6 only.
   void write_frame(const Udp::endpoint& destination, const Frame& frame, int traffic_class = 0);

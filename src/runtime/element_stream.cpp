@@ -1,5 +1,7 @@
 #include "runtime/element_stream.hpp"
 
+#include <spdlog/spdlog.h>
+
 #include "base/wire.hpp"
 
 namespace ridgecast {
@@ -54,7 +56,12 @@ bool ElementStream::deliver_elements() {
     const auto size = peek_element_size(bytes);
     if (size > max_element_size_) return false;
     if (!size || *size > bytes.size()) return true;
-    handlers_.on_element(bytes.first(*size));
+    try {
+      handlers_.on_element(bytes.first(*size));
+    } catch (const std::exception& error) {
+      spdlog::warn("closing a connection whose message failed: {}", error.what());
+      return false;
+    }
     input_.consume(*size);
   }
 }

@@ -17,6 +17,7 @@ StreamListener::StreamListener(EventLoop& loop, const StreamSocket::endpoint_typ
   acceptor_.set_option(boost::asio::socket_base::reuse_address(true));
   // A socket file inherits this mode, so no other user can connect before its own mode is set.
   fchmod(acceptor_.native_handle(), S_IRUSR | S_IWUSR);
+  enable_free_bind(acceptor_.native_handle());
   acceptor_.bind(endpoint);
   acceptor_.listen();
   accept_connection();

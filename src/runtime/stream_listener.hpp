@@ -6,6 +6,13 @@
 
 namespace ridgecast {
 
+/// Lets the socket `descriptor` bind an IP address that the host does not have yet, such as that of
+/// an uplink that is down. A Unix socket ignores it.
+inline void enable_free_bind(int descriptor) {
+  const int enabled = 1;
+  setsockopt(descriptor, SOL_IP, IP_FREEBIND, &enabled, sizeof enabled);
+}
+
 /// Accepts connections and passes each to `on_accepted`, inside EventLoop::call_node().
 class StreamListener {
  public:

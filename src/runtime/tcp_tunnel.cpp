@@ -1,6 +1,5 @@
 #include <spdlog/spdlog.h>
 
-#include <boost/asio/connect.hpp>
 #include <boost/asio/ip/tcp.hpp>
 
 #include "runtime/devices.hpp"
@@ -67,15 +66,28 @@ class TcpTunnel final : public HostDevice {
         });
   }
 
+  /// Each attempt takes the next of `endpoints`.
   void connect_socket(const Tcp::resolver::results_type& endpoints) {
-    boost::asio::async_connect(connecting_socket_, endpoints,
-                               [this](const error_code& error, const Tcp::endpoint&) {
-                                 if (error == boost::asio::error::operation_aborted) return;
-                                 get_context().loop.call_node([&] {
-                                   if (error) return reconnect_timer_.start_after(kReconnectDelay);
-                                   adopt_socket(std::move(connecting_socket_));
-                                 });
-                               });
+    const auto on_connected = [this, retry_time = EventLoop::read_clock() +
+                                                  kReconnectDelay](const error_code& error) {
+      if (error == boost::asio::error::operation_aborted) return;
+      get_context().loop.call_node([&] {
+        if (error) return reconnect_timer_.start_at(retry_time);
+        adopt_socket(std::move(connecting_socket_));
+      });
+    };
+    if (endpoints.empty()) return on_connected(boost::asio::error::host_not_found);
+    const Tcp::endpoint endpoint =
+        *std::next(endpoints.begin(), attempt_count_++ % endpoints.size());
+    error_code error;
+    connecting_socket_.close(error);
+    connecting_socket_.open(endpoint.protocol(), error);
+    if (error) return on_connected(error);
+    // An attempt ends after 3 s. The kernel would otherwise back off to a minute between SYNs.
+    const int retry_count = 1;
+    setsockopt(connecting_socket_.native_handle(), IPPROTO_TCP, TCP_SYNCNT, &retry_count,
+               sizeof retry_count);
+    connecting_socket_.async_connect(endpoint, on_connected);
   }
 
   void adopt_socket(StreamSocket socket) {
@@ -107,6 +119,7 @@ class TcpTunnel final : public HostDevice {
   HostPort address_;
   Tcp::resolver resolver_;
   Tcp::socket connecting_socket_;
+  std::size_t attempt_count_ = 0;
   Timer reconnect_timer_;
   std::optional<StreamListener> listener_;
   std::optional<ElementStream> stream_;

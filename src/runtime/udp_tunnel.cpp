@@ -1,6 +1,9 @@
+#include <spdlog/spdlog.h>
+
 #include "runtime/datagram_socket.hpp"
 #include "runtime/devices.hpp"
 #include "runtime/failure.hpp"
+#include "runtime/stream_listener.hpp"
 
 namespace ridgecast {
 namespace {
@@ -12,6 +15,7 @@ Udp::socket open_socket(boost::asio::io_context& io_context, const Udp::endpoint
   Udp::socket socket(io_context, remote.protocol());
   // The kernel passes each datagram on a shared port to the socket that is connected to its sender.
   socket.set_option(Udp::socket::reuse_address(listen.has_value()));
+  enable_free_bind(socket.native_handle());
   socket.bind(listen ? listen->to_endpoint<Udp>() : Udp::endpoint(remote.protocol(), 0));
   return socket;
 }
@@ -21,6 +25,9 @@ class UdpTunnel final : public HostDevice {
   UdpTunnel(const DeviceContext& context, const TunnelConfig& config)
       : HostDevice(context, config.properties),
         remote_(config.remote->to_endpoint<Udp>()),
+        local_(config.listen ? config.listen->to_endpoint<Udp>().address()
+                             : Udp::endpoint(remote_.protocol(), 0).address(),
+               0),
         socket_(get_context(), open_socket(context.loop.get_io_context(), remote_, config.listen),
                 std::bind_front(&UdpTunnel::on_datagram_received, this)),
         connect_timer_(context.loop.get_scheduler(), [this] { connect_socket(); }) {
@@ -28,9 +35,28 @@ class UdpTunnel final : public HostDevice {
   }
 
  private:
-  /// Connecting fails while the host has no route to the peer, which must not stop the node.
+  /// Connecting fixes the socket's source address, so it is repeated whenever that changes. It
+  /// fails while the host has no route to the peer, which must not stop the node.
   void connect_socket() {
-    if (!socket_.connect_peer(remote_)) connect_timer_.start_after(kConnectRetryInterval);
+    connect_timer_.start_after(kConnectRetryInterval);
+    std::optional<boost::asio::ip::address> source = find_source_address();
+    if (source && source != source_ && !socket_.connect_peer(remote_)) source.reset();
+    if (!source && (source_ || !has_tried_)) {
+      spdlog::warn("UDP tunnel to {} port {} has no route or no local address",
+                   remote_.address().to_string(), remote_.port());
+    }
+    source_ = source;
+    has_tried_ = true;
+  }
+
+  std::optional<boost::asio::ip::address> find_source_address() const {
+    boost::system::error_code error;
+    Udp::socket probe(get_context().loop.get_io_context());
+    probe.open(remote_.protocol(), error);
+    if (!error) probe.bind(local_, error);
+    if (!error) probe.connect(remote_, error);
+    if (error) return std::nullopt;
+    return probe.local_endpoint(error).address();
   }
 
   void write_frame(LinkAddress /*destination*/, Frame&& frame,
@@ -49,6 +75,11 @@ class UdpTunnel final : public HostDevice {
   }
 
   Udp::endpoint remote_;
+  /// The address of `listen`, with port 0.
+  Udp::endpoint local_;
+  /// The address from which the socket is connected.
+  std::optional<boost::asio::ip::address> source_;
+  bool has_tried_ = false;
   DatagramSocket socket_;
   Timer connect_timer_;
 };

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <spdlog/spdlog.h>
+
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/beast/http/message.hpp>
 #include <boost/beast/http/string_body.hpp>
@@ -66,9 +68,22 @@ class Connection : public std::enable_shared_from_this<Connection> {
     return [self = shared_from_this(), function](const error_code& error, std::size_t = 0) {
       if (!self->is_open()) return;
       self->context_->cpu_limiter->run_task(self->peer_.key, [self, function, error] {
-        if (self->is_open()) function(error);
+        self->run_isolated([&] { function(error); });
       });
     };
+  }
+
+  /// Runs `task` if this connection is open. An exception closes it, and affects no other.
+  void run_isolated(const auto& task) {
+    if (!is_open()) return;
+    Counters& counters = context_->counters;
+    try {
+      task();
+    } catch (const std::exception& error) {
+      counters.increment("drop.gateway_handler_failed");
+      spdlog::debug("a gateway connection failed: {}", error.what());
+      close_connection();
+    }
   }
 
   /// Calls `write` once the client's budget for unscheduled bytes is not overdrawn, and charges it

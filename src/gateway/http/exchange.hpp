@@ -64,6 +64,8 @@ class WebSocket {
   virtual bool send_message(WebSocketMessage message) = 0;
   /// Returns the bytes of all messages that the client has not acknowledged.
   virtual std::size_t get_outstanding_bytes() = 0;
+  /// Returns true if those bytes wait for the client to read, and none is on its way.
+  virtual bool is_receiver_stalled() = 0;
   virtual void set_access_category(AccessCategory category) = 0;
   /// Discards what is unsent and resets the connection. The session is destroyed after this call.
   virtual void abort_connection() = 0;
@@ -86,6 +88,8 @@ class Exchange {
   virtual void hold_operation(OperationHandle operation) = 0;
   /// Returns the bytes of the response that the client has not acknowledged.
   virtual std::size_t get_outstanding_bytes() = 0;
+  /// Returns true if those bytes wait for the client to read, and none is on its way.
+  virtual bool is_receiver_stalled() = 0;
   /// Lets a page of any origin read the response, whatever its status.
   virtual void allow_any_origin() = 0;
   /// A handler calls exactly one of these two functions, once.

@@ -88,11 +88,19 @@ class HttpConnection final : public Connection, public Exchange {
 
   void allow_any_origin() override { is_any_origin_allowed_ = true; }
 
+  bool is_receiver_stalled() override { return has_closed_window(stream_.get_descriptor()); }
+
   void send_response(Response response) override {
     if (!is_open()) return;
     is_response_pending_ = false;
     error_code ignored_error;
     stream_.next_layer().socket().cancel(ignored_error);
+    // A field can repeat the client's text, and Beast throws for one of 64 kB.
+    if (std::ranges::any_of(response.headers, [&](const auto& header) {
+          return header.second.size() > get_context().limits.max_header_bytes;
+        })) {
+      return reject_request(414, "the request target is too long");
+    }
     const std::optional<AccessCategory> category = response.category;
     build_response_message(std::move(response));
     if (category) return write_response(*category);

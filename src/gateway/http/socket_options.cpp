@@ -5,7 +5,19 @@
 #include <netinet/in.h>
 #include <sys/ioctl.h>
 
+#include <algorithm>
+
 namespace ridgecast::http {
+namespace {
+
+tcp_info read_tcp_info(int descriptor) {
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  getsockopt(descriptor, IPPROTO_TCP, TCP_INFO, &info, &size);
+  return info;
+}
+
+}  // namespace
 
 void set_access_category(int descriptor, AccessCategory category) {
   const int traffic_class = get_traffic_class(category);
@@ -31,10 +43,13 @@ std::size_t read_unacknowledged_bytes(int descriptor) {
 }
 
 std::uint64_t read_acknowledged_bytes(int descriptor) {
-  tcp_info info{};
-  socklen_t size = sizeof info;
-  getsockopt(descriptor, IPPROTO_TCP, TCP_INFO, &info, &size);
-  return info.tcpi_bytes_acked;
+  return read_tcp_info(descriptor).tcpi_bytes_acked;
+}
+
+bool has_closed_window(int descriptor) {
+  const tcp_info info = read_tcp_info(descriptor);
+  return info.tcpi_notsent_bytes > 0 && info.tcpi_unacked == 0 &&
+         info.tcpi_snd_wnd < std::min(info.tcpi_notsent_bytes, info.tcpi_snd_mss);
 }
 
 }  // namespace ridgecast::http

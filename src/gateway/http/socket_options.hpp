@@ -16,5 +16,7 @@ void enable_reset_on_close(int descriptor);
 std::size_t read_unacknowledged_bytes(int descriptor);
 /// Returns the bytes that its peer has acknowledged since the connection opened.
 std::uint64_t read_acknowledged_bytes(int descriptor);
+/// Returns true if nothing is in flight because the peer's receive window is too small.
+bool has_closed_window(int descriptor);
 
 }  // namespace ridgecast::http

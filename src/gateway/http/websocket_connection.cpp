@@ -42,7 +42,7 @@ class WebSocketConnection final : public Connection, public WebSocket {
       get_context().loop.call_node([&] { session_ = create_session(*this); });
       read_message();
     };
-    stream_.async_accept(upgrade, bind_handler(on_accepted));
+    run_isolated([&] { stream_.async_accept(upgrade, bind_handler(on_accepted)); });
   }
 
   bool send_message(WebSocketMessage message) override {
@@ -64,6 +64,8 @@ class WebSocketConnection final : public Connection, public WebSocket {
     return unwritten_bytes_ + stream_.next_layer().get_outstanding_bytes();
   }
 
+  bool is_receiver_stalled() override { return has_closed_window(get_descriptor()); }
+
   void set_access_category(AccessCategory category) override {
     if (std::exchange(category_, category) != category)
       http::set_access_category(get_descriptor(), category);
@@ -77,9 +79,8 @@ class WebSocketConnection final : public Connection, public WebSocket {
   int get_descriptor() { return stream_.next_layer().get_descriptor(); }
 
   void post_task(auto task) {
-    boost::asio::post(stream_.get_executor(), [this, self = shared_from_this(), task] {
-      if (is_open()) task();
-    });
+    boost::asio::post(stream_.get_executor(),
+                      [this, self = shared_from_this(), task] { run_isolated(task); });
   }
 
   void reset_connection() {

@@ -23,6 +23,7 @@ class AnnouncingLink final : public PageLink {
   Result<SegmentMessage> send_segment(SegmentMessage header, const PlayerResponse& response,
                                       bool is_sound_only) override;
   std::size_t get_outstanding_bytes() override { return link_.get_outstanding_bytes(); }
+  bool is_receiver_stalled() override { return link_.is_receiver_stalled(); }
   bool is_progress_visible() const override { return link_.is_progress_visible(); }
   void abort_connection() override { link_.abort_connection(); }
 

@@ -21,8 +21,9 @@ class PageLink {
                                               bool is_sound_only) = 0;
   /// See PlayerConnection.
   virtual std::size_t get_outstanding_bytes() = 0;
-  /// Returns false if that count falls only once a whole segment has arrived, so that a slow
-  /// transfer looks like an interrupted one.
+  virtual bool is_receiver_stalled() { return false; }
+  /// Returns false if the outstanding bytes fall only once a whole segment has arrived, so that a
+  /// slow transfer looks like an interrupted one.
   virtual bool is_progress_visible() const = 0;
   /// Resets the connection, which drops what is queued. The session is destroyed later.
   virtual void abort_connection() = 0;

@@ -15,15 +15,16 @@ bool is_reachable(Node& node, NodeId destination) {
 
 }  // namespace
 
-PageSession::PageSession(PageService& service, PageLink& link, std::optional<cell::Client> client)
+PageSession::PageSession(PageService& service, PageLink& link,
+                         const std::optional<cell::Client>& client)
     : service_(service),
-      client_(service.context_.cell != nullptr ? std::move(client) : std::nullopt),
+      client_(service.context_.cell != nullptr ? client : std::nullopt),
       link_(link, service.context_.environment.scheduler,
             client_ ? service.context_.players.get_response_queue() : nullptr),
       message_budget_(kTuning.message_interval, kTuning.message_burst_count),
       pong_timer_(service.context_.environment.scheduler, [this] { send_pong(); }),
       tracker_(service.context_.environment.scheduler, service.context_.directory,
-               service.context_.cell, service.node_.get_audience(), client_, pusher_) {
+               service.context_.cell, service.node_.get_audience(), client, pusher_) {
   service.sessions_.push_back(*this);
   link_.send_text(service.encode_announcements());
 }

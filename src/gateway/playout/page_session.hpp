@@ -15,7 +15,7 @@ class PageService;
 class PageSession : public WaiterHook {
  public:
   /// `client` is absent for a page on this device. Neither `service` nor `link` may end first.
-  PageSession(PageService& service, PageLink& link, std::optional<cell::Client> client);
+  PageSession(PageService& service, PageLink& link, const std::optional<cell::Client>& client);
 
   /// Aborts the connection if `text` is malformed, or the page sends far too often.
   void on_text(std::string_view text);

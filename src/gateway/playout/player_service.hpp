@@ -55,6 +55,8 @@ struct PlayerConnection {
   std::function<void(const PlayerResponse&)> send_response;
   /// Returns the bytes that the client has not acknowledged: SIOCOUTQ and what is queued before it.
   std::function<std::size_t()> get_outstanding_bytes;
+  /// Optional. Returns true if those bytes wait for the client to read, and so take no airtime.
+  std::function<bool()> is_receiver_stalled;
 };
 
 /// Answers players' segment requests: Ridgecast's ViewerScheduler, or a baseline's proxy.

@@ -1,5 +1,6 @@
 #include "gateway/playout/response_queue.hpp"
 
+#include <boost/container/small_vector.hpp>
 #include <cmath>
 #include <utility>
 
@@ -104,7 +105,8 @@ double ResponseQueue::compute_spare_bytes(TimePoint deadline) {
 }
 
 bool ResponseQueue::is_progressing(const Entry& entry) const {
-  return scheduler_.now() < entry.progressed_at + 3 * get_window_time();
+  return !entry.is_receiver_stalled &&
+         scheduler_.now() < entry.progressed_at + 3 * get_window_time();
 }
 
 Duration ResponseQueue::get_window_time() const {
@@ -136,7 +138,8 @@ void ResponseQueue::start_responses() {
       kVideoBytesPerFrame * to_seconds(window_time) / compute_tcp_seconds(link_);
   WindowShares shares{};
   double counted_bytes = 0;
-  unsigned response_count = 0;
+  unsigned client_count = 0;
+  boost::container::small_vector<ViewerId, 64> counted_clients;
   const auto count_response = [&](const Entry& entry) {
     double& share = shares[static_cast<std::size_t>(entry.category)];
     if (!is_progressing(entry) || now >= entry.started_at + kTuning.max_window_stay) {
@@ -144,7 +147,14 @@ void ResponseQueue::start_responses() {
       if (entry.category != AccessCategory::video) share += kMinResponseShare;
       return;
     }
-    ++response_count;
+    if (const auto client = entry.response.client) {
+      if (std::ranges::count(counted_clients, *client) > 0) {
+        share += kMinResponseShare;
+        return;
+      }
+      counted_clients.push_back(*client);
+    }
+    ++client_count;
     counted_bytes += static_cast<double>(entry.outstanding_bytes);
     share += std::clamp(static_cast<double>(entry.outstanding_bytes) / window_bytes,
                         kMinResponseShare, kMaxResponseShare);
@@ -178,7 +188,7 @@ void ResponseQueue::start_responses() {
   // A window of short messages does not saturate the radio. Fewer bytes saturate a slow link, even
   // with no response waiting, unless they belong to so few clients that those could be the limit.
   const double full_bytes = std::min(window_bytes, get_byte_capacity() * to_seconds(window_time));
-  const bool is_full = (!waiting_.empty() || response_count * kMaxResponseShare >= 1) &&
+  const bool is_full = (!waiting_.empty() || client_count * kMaxResponseShare >= 1) &&
                        counted_bytes >= full_bytes * 3 / 4;
   backlog_start_ = is_full ? std::optional(backlog_start_.value_or(now)) : std::nullopt;
   if (!waiting_.empty()) {
@@ -193,6 +203,8 @@ void ResponseQueue::poll_socket(Entry& entry) {
       std::min(entry.outstanding_bytes, entry.response.get_outstanding_bytes());
   if (byte_count < entry.outstanding_bytes) entry.progressed_at = scheduler_.now();
   newly_acknowledged_bytes_ += std::exchange(entry.outstanding_bytes, byte_count) - byte_count;
+  const auto& is_stalled = entry.response.is_receiver_stalled;
+  entry.is_receiver_stalled = byte_count > 0 && is_stalled && is_stalled();
   if (byte_count == 0 || scheduler_.now() >= entry.started_at + kTuning.acknowledgement_timeout)
     entry.WaiterHook::unlink();
 }

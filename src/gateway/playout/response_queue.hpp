@@ -2,6 +2,7 @@
 
 #include <boost/intrusive/set.hpp>
 
+#include "base/identifiers.hpp"
 #include "base/result.hpp"
 #include "base/scheduler.hpp"
 #include "gateway/playout/waiter_list.hpp"
@@ -23,6 +24,10 @@ struct QueuedResponse {
   std::size_t file_bytes = 0;
   /// The response starts a session, which costs `start_airtime` besides its bytes.
   bool is_first_segment = false;
+  /// The responses of one client together are evidence of that client's speed, not the radio's.
+  std::optional<ViewerId> client;
+  /// See PlayerConnection.
+  std::function<bool()> is_receiver_stalled;
 };
 
 /// Passes responses to the kernel a window at a time, and measures how fast they are acknowledged.
@@ -66,6 +71,7 @@ class ResponseQueue {
     QueuedResponse response;
     AccessCategory category{};
     std::size_t outstanding_bytes = 0;
+    bool is_receiver_stalled = false;
     TimePoint queued_at = queue.scheduler_.now();
     TimePoint started_at;
     TimePoint progressed_at;

@@ -212,7 +212,8 @@ void SegmentPusher::request_segment() {
                 [this, is_sound_only](const PlayerResponse& response) {
                   on_response(response, is_sound_only);
                 },
-                [this] { return transfer_ ? link_.get_outstanding_bytes() : 0; }});
+                [this] { return transfer_ ? link_.get_outstanding_bytes() : 0; },
+                [this] { return link_.is_receiver_stalled(); }});
 }
 
 void SegmentPusher::on_response(const PlayerResponse& response, bool is_sound_only) {

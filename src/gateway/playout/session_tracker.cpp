@@ -30,7 +30,8 @@ void SessionTracker::on_message(const PageMessage& message) {
 }
 
 std::optional<audience::SessionSample> SessionTracker::sample_session() const {
-  if (!pusher_ || !pusher_->get_stream() || (client_ && cell_->has_departed(*client_)))
+  if (!pusher_ || !pusher_->get_stream() ||
+      (client_ && cell_ != nullptr && cell_->has_departed(*client_)))
     return std::nullopt;
   audience::SessionSample sample{audience::compute_stage_id(*pusher_->get_stream()), outcome_,
                                  get_max_live_delay()};

@@ -8,7 +8,8 @@ namespace ridgecast::gateway {
 /// Puts the sessions that one connection reports into the pole's AudienceLedger.
 class SessionTracker final : public audience::AudienceMember {
  public:
-  /// All arguments outlive the tracker. `pusher` is that of the connection's current subscription.
+  /// All arguments but `client` outlive the tracker. `pusher` is that of the connection's current
+  /// subscription.
   SessionTracker(const Scheduler& scheduler, Directory& directory, cell::Cell* cell,
                  audience::AudienceLedger& ledger, const std::optional<cell::Client>& client,
                  const std::optional<SegmentPusher>& pusher);
@@ -27,7 +28,7 @@ class SessionTracker final : public audience::AudienceMember {
   /// Null if there is no access radio.
   cell::Cell* cell_;
   audience::AudienceLedger& ledger_;
-  const std::optional<cell::Client>& client_;
+  std::optional<cell::Client> client_;
   const std::optional<SegmentPusher>& pusher_;
   std::uint64_t client_key_;
 

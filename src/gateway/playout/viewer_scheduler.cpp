@@ -103,7 +103,9 @@ class ViewerScheduler::ScheduledRequest final : public Operation {
          .write_response = std::bind_front(&ScheduledRequest::send_segment, this),
          .get_outstanding_bytes = connection_.get_outstanding_bytes,
          .min_bytes = static_cast<std::size_t>(get_min_byte_rate() * to_seconds(kSegmentDuration)),
-         .is_first_segment = !request_.is_playing});
+         .is_first_segment = !request_.is_playing,
+         .client = connection_.client ? std::optional(connection_.client->id) : std::nullopt,
+         .is_receiver_stalled = connection_.is_receiver_stalled});
   }
 
   void send_segment(AccessCategory category) {

@@ -136,11 +136,21 @@ function signIn(token: string): void {
   render(token ? <Dashboard key={token} token={token.trim()} /> : <SignIn />, document.body);
 }
 
-// A link can carry the token in its fragment, which a browser never sends.
-const linkedToken = new URLSearchParams(location.hash.slice(1)).get("token");
-history.replaceState(null, "", location.pathname);
+/** A link can carry the token in its fragment, which a browser never sends. */
+function takeLinkedToken(): string | null {
+  const token = new URLSearchParams(location.hash.slice(1)).get("token");
+  history.replaceState(null, "", location.pathname);
+  return token;
+}
+
+const linkedToken = takeLinkedToken();
 if (isSecureContext) {
   signIn(linkedToken ?? sessionStorage.getItem(TOKEN_KEY) ?? "");
+  // A link that is opened in this tab changes only the fragment.
+  addEventListener("hashchange", () => {
+    const token = takeLinkedToken();
+    if (token !== null) signIn(token);
+  });
 } else {
   // The gateway serves this page only over TLS or loopback, but a proxy may relay it in plain HTTP.
   render(<p class="notice">The valley map needs HTTPS.</p>, document.body);
