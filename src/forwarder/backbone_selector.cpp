@@ -1,3 +1,4 @@
+#include "forwarder/miss_limiter.hpp"
 #include "forwarder/segment_rate.hpp"
 #include "forwarder/transport_tuning.hpp"
 #include "forwarder/upstream_selector.hpp"
@@ -13,11 +14,15 @@ bool is_for_viewers(const PendingEntry& entry, const RequestTerms& terms) {
 void pin_target(PendingEntry& entry, NodeId target, unsigned layer_count = kMaxLayerCount) {
   UpstreamRequest& upstream = entry.upstream;
   upstream.failed_target.reset();
-  upstream.target = target;
+  if (std::exchange(upstream.target, target) != target) upstream.is_target_stalled = false;
   upstream.target_layer_count = layer_count;
   upstream.is_target_found = true;
   upstream.retry_at = {};
   entry.table.schedule_service(entry);
+}
+
+HolderQuery create_holder_query(const PendingEntry& entry) {
+  return {entry.get_key(), entry.get_complete_layer_count() + 1};
 }
 
 void pin_holder(PendingEntry& entry, const HolderQuery& query, const FoundHolder& holder) {
@@ -28,22 +33,31 @@ void pin_holder(PendingEntry& entry, const HolderQuery& query, const FoundHolder
 
 class BackboneSelector final : public UpstreamSelector {
  public:
-  BackboneSelector(Environment& environment, Router& router, SegmentArchive& archive,
-                   NodeId local_id)
-      : environment_(environment), router_(router), archive_(archive), local_id_(local_id) {}
+  BackboneSelector(Environment& environment, Router& router,
+                   const SegmentCounter& count_written_segments, NodeId local_id)
+      : environment_(environment),
+        router_(router),
+        count_written_segments_(count_written_segments),
+        local_id_(local_id) {}
 
   Choice select_upstream(PendingEntry& entry, const RequestTerms& terms) override {
-    if (blocks_better_target(entry, terms)) return tl::unexpected(ErrorCode::no_route);
     UpstreamRequest& upstream = entry.upstream;
     const bool is_target_given = terms.target != NodeId{};
-    upstream.target = is_target_given ? terms.target : choose_target(entry);
-    if (needs_better_target(entry, terms)) {
+    const NodeId target = is_target_given ? terms.target : choose_target(entry);
+    if (std::exchange(upstream.target, target) != target) upstream.is_target_stalled = false;
+    if (target == local_id_) upstream.is_target_stalled = entry.prefetch != nullptr;
+    if (blocks_better_target(entry, terms) || blocks_other_target(entry, terms))
+      return tl::unexpected(ErrorCode::no_route);
+    // The request stays in place meanwhile, since a slow disk may have the only copy.
+    const bool needs_faster_disk = !is_target_given && upstream.is_target_stalled &&
+                                   std::exchange(upstream.stalled_target, target) != target;
+    if (needs_faster_disk || needs_better_target(entry, terms)) {
       start_holder_search(entry);
       pin_target(entry, upstream.target);
     }
     if (upstream.target != upstream.failed_target && !is_target_exhausted(entry)) {
       if (upstream.target == local_id_) {
-        if (can_serve_locally(entry, terms)) return std::nullopt;
+        if (entry.prefetch || can_serve_locally(entry, terms)) return std::nullopt;
       } else if (const auto next_hop = select_next_hop(entry, terms)) {
         if (!upstream.is_target_found) upstream.holder_search.reset();
         if (must_wait_for_slot(entry, *next_hop)) return std::nullopt;
@@ -55,10 +69,7 @@ class BackboneSelector final : public UpstreamSelector {
     }
     // The node where a request entered the backbone searches, so that each hop after it routes
     // towards one target and no request can loop.
-    if (is_target_given || upstream.has_search_failed) {
-      return tl::unexpected(upstream.target == local_id_ ? ErrorCode::not_found
-                                                         : ErrorCode::no_route);
-    }
+    if (is_target_given || upstream.has_search_failed) return tl::unexpected(ErrorCode::no_route);
     if (!upstream.holder_search || upstream.target != upstream.failed_target)
       start_holder_search(entry);
     return std::nullopt;
@@ -94,10 +105,10 @@ class BackboneSelector final : public UpstreamSelector {
 
   /// Returns true if this node, the target, will publish the segment or holds enough of it.
   bool can_serve_locally(PendingEntry& entry, const RequestTerms& terms) const {
-    const StreamState& state = entry.state;
     if (entry.segment == nullptr) {
-      return state.stream->is_running_feed() && state.stream->origin == local_id_ &&
-             archive_.find_last_segment(state.stream->id) < entry.segment_number;
+      const Stream& stream = *entry.state.stream;
+      const std::optional<SegmentNumber> written_count = count_written_segments_(stream.id);
+      return stream.is_running_feed() && written_count && *written_count <= entry.segment_number;
     }
     entry.upstream.ceiling = std::max(1U, entry.segment->get_complete_layer_count());
     return entry.is_satisfied(terms);
@@ -153,6 +164,15 @@ class BackboneSelector final : public UpstreamSelector {
            });
   }
 
+  /// Returns true if a request for a target with a stalled disk would hold up a merged one that can
+  /// use another target.
+  static bool blocks_other_target(const PendingEntry& entry, const RequestTerms& terms) {
+    return terms.target != NodeId{} && entry.upstream.is_target_stalled &&
+           std::ranges::any_of(entry.waiters, [&](const Waiter& waiter) {
+             return !entry.is_satisfied(waiter.terms) && waiter.terms.target != terms.target;
+           });
+  }
+
   bool should_wait_for_route(const PendingEntry& entry, const RequestTerms& terms) const {
     const bool had_route = terms.target != NodeId{} || entry.state.stream->is_running_feed();
     return had_route &&
@@ -162,9 +182,29 @@ class BackboneSelector final : public UpstreamSelector {
 
   void start_holder_search(PendingEntry& entry) {
     entry.upstream.failed_target = entry.upstream.target;
-    const HolderQuery query{entry.get_key(), entry.get_complete_layer_count() + 1};
-    const auto on_done = [this, &entry, query](const Result<FoundHolder>& holder) {
-      holder ? pin_holder(entry, query, *holder) : pin_target(entry, entry.state.stream->origin);
+    if (search_limiter_.try_acquire_token(entry.get_key().stream)) return run_holder_search(entry);
+    environment_.counters.increment("forwarder.search_delayed");
+    entry.upstream.holder_search = search_limiter_.wait_for_token(
+        create_holder_query(entry), [this, &entry] { run_holder_search(entry); });
+  }
+
+  void run_holder_search(PendingEntry& entry) {
+    const HolderQuery query = create_holder_query(entry);
+    entry.upstream.has_search_token = true;
+    const auto on_holder_found = [this, &entry, query](const FoundHolder& holder) {
+      if (std::exchange(entry.upstream.has_search_token, false))
+        search_limiter_.return_token(query.key.stream);
+      pin_holder(entry, query, holder);
+    };
+    const auto on_done = [this, &entry, on_holder_found](const Result<FoundHolder>& holder) {
+      // A full search table says nothing about holders, so the next selection searches again.
+      if (!holder && holder.error().code == ErrorCode::congestion)
+        return entry.upstream.holder_search.reset();
+      if (holder) {
+        on_holder_found(*holder);
+      } else if (!entry.upstream.is_target_stalled) {
+        pin_target(entry, entry.state.stream->origin);
+      }
       entry.upstream.has_search_failed = !holder;
       if (holder && !holder->is_degraded) {
         entry.state.holder = holder->id;
@@ -172,14 +212,14 @@ class BackboneSelector final : public UpstreamSelector {
       }
       entry.upstream.holder_search.reset();
     };
-    entry.upstream.holder_search =
-        router_.find_holder(query, on_done, std::bind_front(pin_holder, std::ref(entry), query));
+    entry.upstream.holder_search = router_.find_holder(query, on_done, on_holder_found);
   }
 
   Environment& environment_;
   Router& router_;
-  SegmentArchive& archive_;
+  const SegmentCounter& count_written_segments_;
   NodeId local_id_;
+  MissLimiter search_limiter_{environment_.scheduler};
   boost::circular_buffer<AvoidedNeighbor> avoided_{16};
 };
 
@@ -192,10 +232,10 @@ bool is_target_exhausted(const PendingEntry& entry) {
          entry.get_complete_layer_count() >= entry.upstream.target_layer_count;
 }
 
-std::unique_ptr<UpstreamSelector> create_backbone_selector(Environment& environment, Router& router,
-                                                           SegmentArchive& archive,
-                                                           NodeId local_id) {
-  return std::make_unique<BackboneSelector>(environment, router, archive, local_id);
+std::unique_ptr<UpstreamSelector> create_backbone_selector(
+    Environment& environment, Router& router, const SegmentCounter& count_written_segments,
+    NodeId local_id) {
+  return std::make_unique<BackboneSelector>(environment, router, count_written_segments, local_id);
 }
 
 }  // namespace ridgecast

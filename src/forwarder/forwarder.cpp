@@ -6,6 +6,7 @@
 #include "forwarder/local_fetch.hpp"
 #include "forwarder/overheard_frames.hpp"
 #include "forwarder/request_pipeline.hpp"
+#include "forwarder/speculation_gate.hpp"
 #include "forwarder/transport_tuning.hpp"
 #include "forwarder/upstream_requester.hpp"
 #include "sharing/copy_locator.hpp"
@@ -58,6 +59,8 @@ class Forwarder final : public SegmentTransport {
     });
   }
 
+  ~Forwarder() override { speculation_gate_.cancel_edge_lookups(); }
+
   OperationHandle fetch_segment(FetchRequest request, Callback<Segment> on_done) override {
     if (request.purpose == Purpose::playback && find_active_stream(request.stream->id) == nullptr) {
       streams_.acquire_state(request.stream, environment_.now());
@@ -98,6 +101,10 @@ class Forwarder final : public SegmentTransport {
       notify_waiters(*entry);
     }
     store_.evict_to_budget();
+  }
+
+  void set_segment_counter(const SegmentCounter& count_segments) override {
+    count_written_segments_ = count_segments;
   }
 
   unsigned get_layer_ceiling(const Stream& stream) const override {
@@ -279,6 +286,7 @@ class Forwarder final : public SegmentTransport {
 
   /// It alone erases entries, so no other call invalidates one.
   void service_entry(PendingEntry& entry) {
+    speculation_gate_.return_token_if_found(entry);
     requester_.expire_waiters(entry);
     notify_waiters(entry);
     if (entry.waiters.empty()) {
@@ -286,23 +294,29 @@ class Forwarder final : public SegmentTransport {
       if (entry.get_complete_layer_count() > 0) assembler_.discard_symbols(entry.get_key());
       return table_.erase_entry(entry);
     }
-    if (RequestTerms terms = entry.merge_terms(); !entry.is_satisfied(terms)) {
+    if (const RequestTerms terms = entry.merge_terms(); !entry.is_satisfied(terms)) {
       const bool had_manifest = entry.segment != nullptr;
       local_content_.load_segment(entry, terms);
       if (!had_manifest && entry.segment != nullptr) assembler_.verify_held_symbols(*entry.segment);
-      if (!entry.is_satisfied(terms) && !entry.prefetch) {
-        if (!is_phone_) entry.state.bids = sum_bids(entry);
-        // A new branch for a browser that has roamed here continues with its layers.
-        for (const auto& face : faces_) {
-          terms.established_layer_count =
-              std::max<unsigned>(terms.established_layer_count,
-                                 face->flows.count_arriving_layers(entry.get_key().stream));
-        }
-        requester_.update_request(entry, terms);
+      if (entry.prefetch && environment_.now() < entry.prefetch_deadline) {
+        table_.schedule_service(entry, entry.prefetch_deadline);
+      } else if (!entry.is_satisfied(terms)) {
+        request_segment(entry, terms);
       }
       notify_waiters(entry);
     }
     for (const Waiter& waiter : entry.waiters) table_.schedule_service(entry, waiter.terms.expiry);
+  }
+
+  void request_segment(PendingEntry& entry, RequestTerms terms) {
+    if (!speculation_gate_.try_admit_entry(entry)) return requester_.suspend_request(entry);
+    if (!is_phone_) entry.state.bids = sum_bids(entry);
+    // A new branch for a browser that has roamed here continues with its layers.
+    for (const auto& face : faces_) {
+      terms.established_layer_count = std::max<unsigned>(
+          terms.established_layer_count, face->flows.count_arriving_layers(entry.get_key().stream));
+    }
+    requester_.update_request(entry, terms);
   }
 
   /// The first waiter for a segment triggers the request, so the bids come from whole flows.
@@ -333,9 +347,7 @@ class Forwarder final : public SegmentTransport {
     }
     if (key.segment == kAnySegment) return *stream;
     if (node_.directory.is_segment_expired(key)) return tl::unexpected(ErrorCode::withdrawn);
-    const bool is_far_ahead =
-        estimate_publication_time(key) > environment_.now() + 6 * kMaxRequestLifetime;
-    if (is_far_ahead || !(*stream)->can_have_segment(key.segment))
+    if (!(*stream)->can_have_segment(key.segment) || !table_.is_within_share(key, false))
       return tl::unexpected(ErrorCode::not_found);
     return *stream;
   }
@@ -369,7 +381,7 @@ class Forwarder final : public SegmentTransport {
 
   std::unique_ptr<UpstreamSelector> create_selector() {
     if (!is_phone_) {
-      auto selector = create_backbone_selector(environment_, node_.router, node_.archive,
+      auto selector = create_backbone_selector(environment_, node_.router, count_written_segments_,
                                                *node_.config.local_id);
       if (!options_.use_nearby_copies) return selector;
       copy_locator_ = std::make_unique<sharing::CopyLocator>(
@@ -405,10 +417,12 @@ class Forwarder final : public SegmentTransport {
                        }};
   ContentStore store_{node_.config.cache_bytes, options_.cache_policy};
   StreamTable streams_;
+  SegmentCounter count_written_segments_ = [](StreamId) { return std::nullopt; };
   BlockAssembler assembler_{store_, environment_.interner};
   std::unique_ptr<sharing::CopyLocator> copy_locator_;
   std::unique_ptr<sharing::PhoneSharing> phone_sharing_;
   std::unique_ptr<UpstreamSelector> selector_ = create_selector();
+  SpeculationGate speculation_gate_{environment_.scheduler, *this};
   PendingTable table_{environment_.scheduler, service_timer_, store_, streams_,
                       node_.config.pending_limit};
   OverheardFrames overheard_{environment_.scheduler, node_.link,

@@ -12,7 +12,12 @@ std::optional<SegmentNumber> LocalContent::find_live_edge(const PendingEntry& en
     return state.edge->segment;
   const bool is_last_resort = state.stream->origin == local_id_ || terms.target == local_id_ ||
                               entry.upstream.has_search_failed;
-  return is_last_resort ? archive_.find_last_segment(state.stream->id) : std::nullopt;
+  if (!is_last_resort) return std::nullopt;
+  // The disk lacks the newest segments if it is full.
+  const bool is_edge_cached =
+      state.edge && store_.find_segment({state.stream->id, state.edge->segment}) != nullptr;
+  return std::max(archive_.find_last_segment(state.stream->id),
+                  is_edge_cached ? std::optional(state.edge->segment) : std::nullopt);
 }
 
 CachedSegment* LocalContent::load_manifest(const Stream& stream, SegmentNumber number) {
@@ -22,14 +27,14 @@ CachedSegment* LocalContent::load_manifest(const Stream& stream, SegmentNumber n
   return manifest ? &store_.insert_manifest(stream, std::move(manifest)) : nullptr;
 }
 
-void LocalContent::start_prefetch(PendingEntry& entry, unsigned layer_count) {
-  const unsigned stored_count =
-      std::min(archive_.get_layer_count(entry.get_key()), std::max(layer_count, 1U));
+void LocalContent::start_prefetch(PendingEntry& entry, SegmentKey key, unsigned layer_count) {
+  const unsigned stored_count = std::min(archive_.get_layer_count(key), std::max(layer_count, 1U));
   if (stored_count <=
       std::max<unsigned>(entry.get_complete_layer_count(), entry.prefetched_layer_count))
     return;
   entry.prefetched_layer_count = stored_count;
-  entry.prefetch = archive_.prefetch_segment(entry.get_key(), stored_count, [&entry] {
+  entry.prefetch_deadline = scheduler_.now() + kTransportTuning.prefetch_timeout;
+  entry.prefetch = archive_.prefetch_segment(key, stored_count, [&entry] {
     entry.table.schedule_service(entry);
     entry.prefetch.reset();
   });
@@ -37,12 +42,16 @@ void LocalContent::start_prefetch(PendingEntry& entry, unsigned layer_count) {
 
 void LocalContent::load_segment(PendingEntry& entry, const RequestTerms& terms) {
   const unsigned requested_count = std::max(terms.playback_layer_count, terms.transfer_layer_count);
-  if (!entry.prefetch) start_prefetch(entry, requested_count);
-  if (entry.prefetch) return;
+  const auto number =
+      entry.segment_number == kAnySegment ? find_live_edge(entry, terms) : entry.segment_number;
+  if (!number) return;
+  const SegmentKey key{entry.state.stream->id, *number};
+  if (requested_count > 0 || store_.find_segment(key) == nullptr) {
+    if (!entry.prefetch) start_prefetch(entry, key, requested_count);
+    if (entry.prefetch) return;
+  }
   if (entry.segment == nullptr) {
-    const auto number =
-        entry.segment_number == kAnySegment ? find_live_edge(entry, terms) : entry.segment_number;
-    CachedSegment* segment = number ? load_manifest(*entry.state.stream, *number) : nullptr;
+    CachedSegment* segment = load_manifest(*entry.state.stream, *number);
     if (segment == nullptr) return;
     entry.table.set_segment(entry, *segment);
   }

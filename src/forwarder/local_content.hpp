@@ -19,7 +19,7 @@ class LocalContent {
  private:
   std::optional<SegmentNumber> find_live_edge(const PendingEntry& entry, const RequestTerms& terms);
   CachedSegment* load_manifest(const Stream& stream, SegmentNumber number);
-  void start_prefetch(PendingEntry& entry, unsigned layer_count);
+  void start_prefetch(PendingEntry& entry, SegmentKey key, unsigned layer_count);
 
   const Scheduler& scheduler_;
   ContentStore& store_;

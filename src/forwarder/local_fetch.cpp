@@ -32,7 +32,12 @@ LocalFetch::LocalFetch(Environment& environment, PendingTable& table, FetchReque
 }
 
 void LocalFetch::attach_to_entry() {
-  if (table_.attach_waiter(*this, stream_, segment_number_, sizeof(*this))) {
+  const bool is_transfer = terms.viewer_count == 0;
+  // Custody names its holder, and bounds its own fetches.
+  const bool is_download = is_transfer && terms.target == NodeId{};
+  if ((!is_transfer || table_.has_room_for_transfer()) &&
+      table_.is_within_share({stream_->id, segment_number_}, is_download) &&
+      table_.attach_waiter(*this, stream_, segment_number_, sizeof(*this))) {
     stream_.reset();
     if (late_at_) retry_timer_.start_at(*late_at_);
   } else if (environment_.now() < late_at_) {

@@ -69,6 +69,8 @@ struct UpstreamRequest {
   NodeId target{};
   /// The target that last could not be reached or did not have the segment.
   std::optional<NodeId> failed_target;
+  /// The target to which this node last searched for an alternative, because its disk was slow.
+  NodeId stalled_target{};
   OperationHandle holder_search;
   TimePoint created_at;
   TimePoint sent_at;
@@ -105,6 +107,10 @@ struct UpstreamRequest {
   /// `target` is the result of a search for this entry.
   bool is_target_found = false;
   bool has_search_failed = false;
+  /// The search has yet to return its token to the MissLimiter.
+  bool has_search_token = false;
+  /// `target`, which may be this node, holds the segment, but its disk has yet to return it.
+  bool is_target_stalled = false;
 };
 
 /// One requested segment or, with segment kAnySegment, the newest manifest of a live stream.
@@ -138,6 +144,11 @@ struct PendingEntry
   std::uint8_t prefetched_layer_count = 0;
   /// Set while this node reads the segment from its disk.
   OperationHandle prefetch;
+  /// From this time on, the entry no longer waits for `prefetch` alone.
+  TimePoint prefetch_deadline;
+  /// See SpeculationGate: the wait for a token, and the time until which the token is valid.
+  OperationHandle token_wait;
+  TimePoint token_expiry;
   /// Pinned in the content store; null until the manifest is known.
   CachedSegment* segment = nullptr;
   boost::intrusive::list<Waiter, boost::intrusive::constant_time_size<false>> waiters;

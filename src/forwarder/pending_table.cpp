@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "forwarder/transport_tuning.hpp"
+
 namespace ridgecast {
 namespace {
 
@@ -65,6 +67,8 @@ PendingEntry* PendingTable::take_due_entry() {
 void PendingTable::set_segment(PendingEntry& entry, CachedSegment& segment) {
   entry.segment = &segment;
   store_.pin_segment(segment);
+  entry.state.highest_found_segment =
+      std::max(entry.state.highest_found_segment, segment.get_manifest()->key.segment);
 }
 
 void PendingTable::release_segment(PendingEntry& entry) {
@@ -83,6 +87,21 @@ void PendingTable::erase_entry(PendingEntry& entry) {
 std::size_t PendingTable::get_free_count() const {
   return entry_limit_ -
          std::max(entries_.size(), (usage_.pending_bytes + kBytesPerEntry - 1) / kBytesPerEntry);
+}
+
+bool PendingTable::has_room_for_transfer() const {
+  return get_free_count() > entry_limit_ / kTransportTuning.playback_reserve_divisor;
+}
+
+bool PendingTable::is_within_share(SegmentKey key, bool is_download) const {
+  const StreamState* state = streams_.find_state(key.stream);
+  if (state == nullptr || state->pending_count < kTransportTuning.guaranteed_entry_count ||
+      entries_.contains(key))
+    return true;
+  const std::size_t used_count = entry_limit_ - get_free_count();
+  if (state->is_speculative(key.segment))
+    return used_count < entry_limit_ / kTransportTuning.speculation_share_divisor;
+  return !is_download || used_count < entry_limit_ / kTransportTuning.download_share_divisor;
 }
 
 bool PendingTable::reserve_bytes(std::size_t byte_count) {

@@ -40,6 +40,11 @@ class PendingTable {
 
   /// Returns how many more entries fit, by count and by bytes.
   std::size_t get_free_count() const;
+  /// Returns false if only the part of the table that is reserved for playback is free.
+  bool has_room_for_transfer() const;
+  /// Returns false if a new entry for `key` would exceed the share of its stream. Only speculative
+  /// entries, and those for which `is_download` is true, have a share.
+  bool is_within_share(SegmentKey key, bool is_download) const;
   const TransportUsage& get_usage() const { return usage_; }
   IngressSchedule& get_ingress_schedule() { return ingress_schedule_; }
 

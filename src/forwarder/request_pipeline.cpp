@@ -16,6 +16,11 @@ bool is_answered_by_data(const UnicastDelivery& delivery, const BlockRequest& re
          delivery.get_entry().is_satisfied(delivery.terms);
 }
 
+/// A request for the manifest of a given segment alone is a transfer too.
+bool is_transfer_request(const BlockRequest& request) {
+  return request.playback_layer_count == 0 && request.key.segment != kAnySegment;
+}
+
 }  // namespace
 
 RequestPipeline::RequestPipeline(Environment& environment, const TransportConfig& config,
@@ -94,7 +99,7 @@ tl::expected<UnicastDelivery*, ErrorCode> RequestPipeline::accept_request(
   delivery = is_refused ? nullptr : create_delivery(sender, *stream, request);
   if (delivery == nullptr) {
     environment_.counters.increment(is_refused ? "drop.over_capacity" : "drop.pending_table_full");
-    if (request.playback_layer_count > 0 || request.transfer_layer_count == 0) {
+    if (!is_transfer_request(request)) {
       environment_.observer.on_base_layer_dropped({request.key, scheduler_.get_face().get_id()});
       scheduler_.on_base_layer_refused();
     }
@@ -126,11 +131,9 @@ bool RequestPipeline::is_within_quota(LinkAddress sender, bool is_phone, Segment
 
 UnicastDelivery* RequestPipeline::create_delivery(LinkAddress sender, const StreamPtr& stream,
                                                   const BlockRequest& request) {
-  if (request.transfer_layer_count > 0 && request.playback_layer_count == 0) {
-    const bool has_room =
-        table_.get_free_count() > config_.pending_limit / kTransportTuning.playback_reserve_divisor;
-    return has_room ? unicasts_.create_delivery(sender, stream, request) : nullptr;
-  }
+  if (is_transfer_request(request))
+    return table_.has_room_for_transfer() ? unicasts_.create_delivery(sender, stream, request)
+                                          : nullptr;
   UnicastDelivery* delivery = unicasts_.create_delivery(sender, stream, request);
   // Shedding frees bytes at once, but no entry.
   while (delivery == nullptr && table_.get_entries().size() < config_.pending_limit &&

@@ -15,6 +15,12 @@ TimePoint StreamState::advance_edge(SegmentNumber segment, TimePoint published_a
   return published_at;
 }
 
+bool StreamState::is_speculative(SegmentNumber segment) const {
+  const SegmentNumber highest = std::max(highest_found_segment, edge ? edge->segment : 0);
+  return stream->is_running_feed() && segment != kAnySegment && segment > highest &&
+         segment - highest > kTransportTuning.expected_segment_count;
+}
+
 std::optional<TimePoint> StreamState::estimate_publication_time(SegmentNumber segment) const {
   if (!edge) return std::nullopt;
   return edge->published_at + (std::int64_t{segment} - edge->segment) * kSegmentDuration;

@@ -33,6 +33,8 @@ struct StreamState {
   /// Records that `segment` exists, and returns `published_at` as corrected by earlier segments. A
   /// later estimate of the same segment's time changes nothing.
   TimePoint advance_edge(SegmentNumber segment, TimePoint published_at);
+  /// Returns true if `segment` of a running feed lies far beyond all that this node has seen.
+  bool is_speculative(SegmentNumber segment) const;
   /// Extrapolates from the live edge.
   std::optional<TimePoint> estimate_publication_time(SegmentNumber segment) const;
   /// Records a request for a live `segment`, on a path where it should take `expected_time`.
@@ -54,6 +56,10 @@ struct StreamState {
   unsigned pending_count = 0;
   TimePoint last_used_at;
   std::optional<LiveEdge> edge;
+  /// The highest segment that a pending entry has found.
+  SegmentNumber highest_found_segment = 0;
+  /// See SpeculationGate.
+  TimePoint next_edge_lookup_at;
   /// The path to this node and, on a phone, the path to its pole.
   LivePath path;
   LivePath pole_path;

@@ -4,6 +4,7 @@
 #include <cstdint>
 
 #include "base/time.hpp"
+#include "base/token_bucket.hpp"
 #include "content/stream.hpp"
 
 namespace ridgecast {
@@ -73,6 +74,8 @@ struct TransportTuning {
 
   /// Routing usually finds another path within this time after a pole fails.
   Duration route_timeout = 800ms;
+  /// After this long, a read from the disk goes on, but other holders are asked too.
+  Duration prefetch_timeout = 500ms;
   /// A holder that a search has found is asked for the stream's next segments for this long.
   Duration holder_lifetime = 10s;
   /// With no route, an entry asks this many neighbours in turn; with a route, one.
@@ -100,6 +103,20 @@ struct TransportTuning {
   std::size_t max_shared_entry_count = 16;
   /// The last part of the pending table is reserved for playback.
   std::size_t playback_reserve_divisor = 8;
+  /// Once this fraction of the table is in use, a stream with `guaranteed_entry_count` entries gets
+  /// no more for local downloads, or for speculative requests.
+  std::size_t download_share_divisor = 4;
+  std::size_t speculation_share_divisor = 8;
+  unsigned guaranteed_entry_count = 16;
+  /// The holder searches, and apart from them the speculative requests, that may find nothing.
+  TokenBucket stream_miss_limit{1s, 8};
+  TokenBucket node_miss_limit{125ms, 32};
+  /// A request for one of this many segments after the newest known one is not speculative.
+  SegmentNumber expected_segment_count = 30;
+  /// While speculative entries wait, how often each checks whether it still is one, and how often
+  /// the newest segment of their feed is looked up.
+  Duration speculation_check_interval = 250ms;
+  Duration edge_lookup_interval = 2 * kSegmentDuration;
   /// An honest phone averages one viewer in each segment duration, but claims many in a sample.
   Duration viewer_token_interval = kSegmentDuration / 2;
 

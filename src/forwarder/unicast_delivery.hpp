@@ -28,6 +28,11 @@ class UnicastDelivery final : public Waiter {
   unsigned get_ceiling() const {
     return std::clamp<unsigned>(admitted_layer_count, 1, get_entry().get_ceiling());
   }
+  /// A phone leaves the choice of a target to its pole, so it is not told.
+  bool is_target_stalled() const {
+    return get_entry().upstream.is_target_stalled && !is_for_phone &&
+           !get_entry().is_satisfied(terms);
+  }
   bool is_sent_by(const UnicastQueue& queue) const { return &queue == &queue_; }
   FlowKey get_flow_key() const {
     return {get_entry().get_key().stream, flow_kind,
@@ -70,6 +75,7 @@ class UnicastDelivery final : public Waiter {
   /// How many layers were cached when the request came.
   std::uint8_t hit_layer_count = 0;
   std::uint8_t reported_ceiling = 0;
+  bool has_reported_stall = false;
   bool is_for_phone = false;
   FlowKind flow_kind = FlowKind::pole;
   bool is_unicast_only = false;

@@ -85,10 +85,12 @@ bool UnicastQueue::try_shed_enhancement() {
 
 void UnicastQueue::send_status(UnicastDelivery& delivery) {
   delivery.reported_ceiling = delivery.get_ceiling();
+  delivery.has_reported_stall = delivery.is_target_stalled();
   face_.send_message(delivery.receiver, MessageType::block_status,
                      encode_block_status({.key = delivery.get_entry().get_key(),
                                           .sequence = delivery.sequence,
-                                          .ceiling = delivery.reported_ceiling}));
+                                          .ceiling = delivery.reported_ceiling,
+                                          .is_target_stalled = delivery.has_reported_stall}));
 }
 
 void UnicastQueue::apply_allocation(const FlowTable& flows) {
@@ -296,7 +298,8 @@ void UnicastQueue::send_batch(std::size_t max_frame_count) {
 }
 
 void UnicastQueue::on_delivery_updated(UnicastDelivery& delivery) {
-  if (delivery.requested_layer_count > 0 && delivery.get_ceiling() != delivery.reported_ceiling)
+  if ((delivery.requested_layer_count > 0 && delivery.get_ceiling() != delivery.reported_ceiling) ||
+      (delivery.is_target_stalled() && !delivery.has_reported_stall))
     send_status(delivery);
   if (delivery.get_entry().segment == nullptr) return;
   face_.schedule_poll();

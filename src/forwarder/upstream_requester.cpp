@@ -156,7 +156,7 @@ void UpstreamRequester::change_neighbor(PendingEntry& entry, std::optional<Neigh
   upstream.waiting_since = environment_.now();
   upstream.unanswered_count = 0;
   upstream.idle_retry_count = 0;
-  upstream.is_broadcast = upstream.has_status = false;
+  upstream.is_broadcast = upstream.has_status = upstream.is_target_stalled = false;
 }
 
 std::uint8_t UpstreamRequester::count_established_layers(const PendingEntry& entry) const {
@@ -182,6 +182,12 @@ void UpstreamRequester::cancel_request(const PendingEntry& entry) {
   if (!is_request_satisfied(entry)) send_cancellation(entry);
 }
 
+void UpstreamRequester::suspend_request(PendingEntry& entry) {
+  cancel_request(entry);
+  change_neighbor(entry, std::nullopt);
+  entry.upstream.holder_search.reset();
+}
+
 void UpstreamRequester::send_cancellation(const PendingEntry& entry) {
   const UpstreamRequest& upstream = entry.upstream;
   if (!upstream.neighbor || upstream.is_broadcast) return;
@@ -205,6 +211,13 @@ void UpstreamRequester::on_status(PendingEntry& entry, Neighbor sender, const Bl
   record_reply(entry);
   entry.table.schedule_service(entry);
   if (status.refusal) return on_refusal(entry, *status.refusal);
+  if (status.is_target_stalled && upstream.copy_layer_count > 0) {
+    send_cancellation(entry);
+    return on_refusal(entry, ErrorCode::no_route);
+  }
+  if (!std::exchange(upstream.is_target_stalled, status.is_target_stalled) &&
+      status.is_target_stalled)
+    upstream.retry_at = now;
   if (upstream.playback_layer_count == 0 || is_for_others) return;
   if (upstream.copy_layer_count > 0) {
     upstream.copy_layer_count =
@@ -237,8 +250,10 @@ void UpstreamRequester::on_refusal(PendingEntry& entry, ErrorCode reason) {
   upstream.retry_at = environment_.now() + (is_absent ? 0 : upstream.refusal_count) *
                                                kTransportTuning.selection_interval;
   if (!is_final && upstream.refusal_count < kTransportTuning.max_refusal_count) return;
+  // One neighbour's lack of a segment does not show that the segment does not exist.
   for (Waiter& waiter : entry.waiters) {
-    if (!entry.is_satisfied(waiter.terms)) waiter.failure = reason;
+    if (!entry.is_satisfied(waiter.terms))
+      waiter.failure = is_absent ? ErrorCode::no_route : reason;
   }
 }
 

@@ -19,6 +19,8 @@ class UpstreamRequester {
   /// Marks the waiters of `entry` whose deadline has passed as failed.
   void expire_waiters(PendingEntry& entry);
   void cancel_request(const PendingEntry& entry);
+  /// Cancels the request and any search, until the next call of update_request().
+  void suspend_request(PendingEntry& entry);
   void on_status(PendingEntry& entry, Neighbor sender, const BlockStatus& status);
   void on_reception(Neighbor sender, const Reception& reception);
 

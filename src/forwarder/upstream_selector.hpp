@@ -28,9 +28,10 @@ class UpstreamSelector {
 bool is_target_exhausted(const PendingEntry& entry);
 
 /// Routes towards the stream's origin or, failing that, a holder that a search finds.
-std::unique_ptr<UpstreamSelector> create_backbone_selector(Environment& environment, Router& router,
-                                                           SegmentArchive& archive,
-                                                           NodeId local_id);
+/// `count_written_segments` must outlive the selector.
+std::unique_ptr<UpstreamSelector> create_backbone_selector(
+    Environment& environment, Router& router, const SegmentCounter& count_written_segments,
+    NodeId local_id);
 /// Uses a copy on a neighbouring pole or a phone where that is cheaper than the route, and
 /// otherwise `fallback`.
 std::unique_ptr<UpstreamSelector> create_nearby_selector(

@@ -76,7 +76,7 @@ void Pipeline::on_interest_pending(const PendingTable::Insertion& insertion,
   const bool is_retry_due =
       insertion.is_retransmission &&
       context_.environment.now() >= requester.forwarded_at + kMinRetransmissionInterval;
-  if (insertion.is_new_entry || is_retry_due ||
+  if (insertion.is_new_entry || is_retry_due || requester.hop_limit > entry.forwarded_hop_limit ||
       requester.expiry > entry.upstream_expiry + kMergeTolerance)
     forward_interest(entry, requester);
 }
@@ -105,22 +105,30 @@ void Pipeline::on_lookup_result(PendingEntry& entry, const Result<Buffer>& packe
 void Pipeline::forward_interest(PendingEntry& entry, Downstream& requester) {
   const std::vector<Endpoint> applications =
       prefixes_.find_applications(entry.name, requester.endpoint);
+  // An Interest never returns to its sender, but that sender may still answer the other requesters.
+  const bool is_requester_upstream = std::ranges::count(entry.upstreams, requester.endpoint) > 0;
   entry.upstreams.assign(applications.begin(), applications.end());
-  if (requester.hop_limit > 1 && !entry.name.is_scoped()) {
+  entry.forwarded_hop_limit =
+      std::ranges::max_element(entry.downstreams, {}, &Downstream::hop_limit)->hop_limit;
+  if (entry.forwarded_hop_limit > 1 && !entry.name.is_scoped()) {
     if (const auto neighbor = select_neighbor(entry, requester.endpoint))
       entry.upstreams.emplace_back(*neighbor);
   }
-  if (entry.upstreams.empty()) return reject_entry(entry, NackReason::no_route);
+  if (entry.upstreams.empty()) {
+    if (is_requester_upstream) return entry.upstreams.push_back(requester.endpoint);
+    return reject_entry(entry, NackReason::no_route);
+  }
 
   const TimePoint now = context_.environment.now();
   requester.forwarded_at = now;
   entry.upstream_nonce = requester.nonce;
   entry.upstream_expiry = std::max(requester.expiry, now);
   ndn::Interest interest = entry.to_interest(requester.nonce);
-  interest.hop_limit = std::max(requester.hop_limit - 1, 0);
+  interest.hop_limit = std::max(entry.forwarded_hop_limit - 1, 0);
   interest.lifetime = std::chrono::ceil<std::chrono::milliseconds>(entry.upstream_expiry - now);
   const Buffer packet = ndn::encode_interest(interest);
   for (const Endpoint& upstream : entry.upstreams) faces_.send_packet(upstream, packet);
+  if (is_requester_upstream) entry.upstreams.push_back(requester.endpoint);
 }
 
 std::optional<Neighbor> Pipeline::select_neighbor(const PendingEntry& entry,

@@ -45,6 +45,7 @@ tl::expected<PendingTable::Insertion, ErrorCode> PendingTable::insert_interest(
   for (Downstream& previous : entry.downstreams) {
     if (previous.endpoint != downstream.endpoint) continue;
     downstream.expiry = std::max(downstream.expiry, previous.expiry);
+    downstream.hop_limit = std::max(downstream.hop_limit, previous.hop_limit);
     downstream.forwarded_at = previous.forwarded_at;
     previous = std::move(downstream);
     return Insertion{.entry = entry, .downstream = previous, .is_retransmission = true};
@@ -113,7 +114,9 @@ void PendingTable::remove_endpoint(const Endpoint& endpoint) {
 tl::expected<void, ErrorCode> PendingTable::reserve_units(const Endpoint& endpoint,
                                                           std::size_t unit_count) {
   const auto used = endpoint_units_.find(endpoint);
-  if (used != endpoint_units_.end() && used->second + unit_count > unit_limit_ / 4) {
+  // The quota shrinks as the table fills, so that a few endpoints cannot take all of it.
+  const std::size_t quota = std::min(unit_limit_ / 4, unit_limit_ - unit_count_);
+  if (used != endpoint_units_.end() && used->second + unit_count > quota) {
     return tl::unexpected(ErrorCode::quota_exceeded);
   }
   if (unit_count_ + unit_count > unit_limit_) return tl::unexpected(ErrorCode::congestion);

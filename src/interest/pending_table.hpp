@@ -31,6 +31,8 @@ struct PendingEntry : boost::intrusive::set_base_hook<boost::intrusive::optimize
   ndn::Name name;
   bool can_be_prefix = false;
   bool must_be_fresh = false;
+  /// The highest hop limit of the downstreams when the Interest was last forwarded.
+  std::uint8_t forwarded_hop_limit = 0;
   std::uint32_t upstream_nonce = 0;
   /// The whole Interest, kept only if it has parameters or a forwarding hint.
   std::unique_ptr<const ndn::Interest> original;
@@ -43,7 +45,8 @@ struct PendingEntry : boost::intrusive::set_base_hook<boost::intrusive::optimize
 };
 
 /// The PIT. Each downstream of an entry costs one unit, and one more for every 256 bytes of its
-/// Interest. The table holds `unit_limit` units, and one endpoint a quarter of them.
+/// Interest. The table holds `unit_limit` units, and one endpoint at most a quarter of them,
+/// and no more than are free.
 class PendingTable {
  public:
   struct Insertion {

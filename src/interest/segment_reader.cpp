@@ -37,17 +37,31 @@ Result<Buffer> extract_packet(const Segment& segment, const PacketName& name) {
 class SegmentReader::Fetch final : public Operation {
  public:
   Fetch(SegmentReader& reader, FetchRequest request, Callback<Segment> on_done)
-      : reader_(reader), request_(std::move(request)), on_done_(std::move(on_done)) {
+      : reader_(reader),
+        request_(std::move(request)),
+        on_done_(std::move(on_done)),
+        refusal_timer_(reader.context_.environment.scheduler,
+                       [this] { finish_attempt(make_expiry_error()); }) {
     start_attempt();
   }
 
  private:
+  static Result<Segment> make_expiry_error() {
+    return make_error(ErrorCode::withdrawn, "the segment has expired");
+  }
+
+  bool is_expired() const {
+    return reader_.context_.directory.is_segment_expired({request_.stream->id, request_.segment});
+  }
+
   void start_attempt() {
+    if (is_expired()) return refusal_timer_.start_after(0s);
     attempt_ = reader_.context_.transport.fetch_segment(
         request_, [this](Result<Segment> result) { finish_attempt(std::move(result)); });
   }
 
   void finish_attempt(Result<Segment> result) {
+    if (is_expired()) result = make_expiry_error();
     if (!result && result.error().code == ErrorCode::not_found)
       result.error().code = ErrorCode::no_route;
     if (!result && result.error().code == ErrorCode::timeout) return start_attempt();
@@ -61,6 +75,7 @@ class SegmentReader::Fetch final : public Operation {
   FetchRequest request_;
   Callback<Segment> on_done_;
   OperationHandle attempt_;
+  Timer refusal_timer_;
 };
 
 SegmentReader::SegmentReader(const InterestContext& context)

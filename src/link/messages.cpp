@@ -147,7 +147,8 @@ Bytes encode_block_status(const BlockStatus& status) {
   writer.write_integer(status.sequence);
   writer.write_integer(status.refusal.value_or(ErrorCode{}));
   writer.write_integer(status.ceiling);
-  writer.write_integer<std::uint8_t>(status.is_repeat ? 2 : status.is_broadcast ? 1 : 0);
+  const std::uint8_t broadcast_mode = status.is_repeat ? 2 : status.is_broadcast ? 1 : 0;
+  writer.write_integer<std::uint8_t>(status.is_target_stalled ? 3 : broadcast_mode);
   return body;
 }
 
@@ -158,11 +159,12 @@ std::optional<BlockStatus> decode_block_status(ByteSpan body) {
   if (code != ErrorCode{}) status.refusal = code;
   status.ceiling = reader.read_integer<std::uint8_t>();
   const auto mode = reader.read_integer<std::uint8_t>();
-  status.is_broadcast = mode > 0;
+  status.is_broadcast = mode == 1 || mode == 2;
   status.is_repeat = mode == 2;
+  status.is_target_stalled = mode == 3;
   // A refusal, and nothing else, has ceiling 0.
   if (code > ErrorCode::storage_failure) return std::nullopt;
-  if (mode > 2 || status.refusal.has_value() != (status.ceiling == 0)) return std::nullopt;
+  if (mode > 3 || status.refusal.has_value() != (status.ceiling == 0)) return std::nullopt;
   return accept_if_complete(reader, status);
 }
 

@@ -94,6 +94,9 @@ struct BlockStatus {
   bool is_broadcast = false;
   /// The first broadcast has begun, so `ceiling` applies only to phones that did not expect it.
   bool is_repeat = false;
+  /// The request stays pending, but its target's disk is slow to read the segment. Only a unicast
+  /// status has this flag.
+  bool is_target_stalled = false;
 };
 
 /// A phone's query for a neighbouring phone that can supply `key`, or the offer that answers it.

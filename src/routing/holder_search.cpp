@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <climits>
 #include <utility>
 
 namespace ridgecast::routing {
@@ -77,7 +78,8 @@ void HolderSearch::Search::advance_search() {
   if (!entry) {
     return complete_search(
         make_error(ErrorCode::congestion,
-                   fmt::format("the search table is full ({} entries)", kMaxEntryCount)));
+                   fmt::format("the search table is full ({} entries, or {} for one stream)",
+                               kMaxEntryCount, kMaxStreamEntryCount)));
   }
   if (owner_.get_penalty(entry->answer) == 0) {
     return complete_search(entry->answer.holder);
@@ -128,17 +130,30 @@ void HolderSearch::on_query(const Adjacency& sender, ByteReader& value) {
   const NodeId local_id = table_.get_local_id();
   if (!value.is_valid() || !table_.is_pole() || flood.searcher == local_id) return;
   Entry* entry = find_or_create_entry(flood.query);
-  if (!entry || entry->prefetch || environment_.now() < entry->next_answer_at) return;
-  if (prefetch_)
-    entry->prefetch =
-        prefetch_(flood.query, [this, entry, flood] { answer_or_forward(*entry, flood); });
-  if (!entry->prefetch) answer_or_forward(*entry, flood);
+  if (!entry || environment_.now() < entry->next_answer_at) return;
+  if (!entry->prefetch) start_prefetch(*entry, flood);
+  if (flood.ring_index > entry->waiting_flood.ring_index) entry->waiting_flood = flood;
+  if (!entry->prefetch || !entry->prefetch_timer->is_running()) answer_or_forward(*entry, flood);
+}
+
+void HolderSearch::start_prefetch(Entry& entry, const Flood& flood) {
+  if (!prefetch_) return;
+  entry.prefetch = prefetch_(flood.query, [this, &entry] {
+    const OperationHandle finished_prefetch = std::move(entry.prefetch);
+    entry.prefetch_timer.reset();
+    answer_or_forward(entry, entry.waiting_flood);
+  });
+  if (!entry.prefetch) return;
+  entry.waiting_flood = flood;
+  entry.prefetch_timer
+      .emplace(environment_.scheduler,
+               [this, &entry] { answer_or_forward(entry, entry.waiting_flood); })
+      .start_after(kTuning.holder_check_timeout);
 }
 
 void HolderSearch::answer_or_forward(Entry& entry, Flood flood) {
-  entry.prefetch.reset();
   const TimePoint now = environment_.now();
-  unsigned layer_count = count_layers_(flood.query);
+  unsigned layer_count = entry.prefetch ? 0 : count_layers_(flood.query);
   // A cache often has only the lowest layers, so it must not hide a custodian farther away.
   if (layer_count == 0 && flood.ring_index + 1U == kRings.size())
     layer_count = count_cached_layers_(flood.query);
@@ -230,7 +245,7 @@ Cost HolderSearch::get_penalty(const Answer& answer) const {
 }
 
 HolderSearch::Entry* HolderSearch::find_or_create_entry(const HolderQuery& query) {
-  if (entries_.size() >= kMaxEntryCount && !entries_.contains(query)) {
+  if (!entries_.contains(query) && !has_room_for_stream(query.key.stream)) {
     environment_.counters.increment("drop.search_table_full");
     return nullptr;
   }
@@ -238,6 +253,12 @@ HolderSearch::Entry* HolderSearch::find_or_create_entry(const HolderQuery& query
   entry.expires_at = environment_.now() + kMaxRequestLifetime;
   expiry_timer_.start_no_later_than(entry.expires_at);
   return &entry;
+}
+
+bool HolderSearch::has_room_for_stream(StreamId stream) const {
+  const auto first = entries_.lower_bound({{stream, 0}, 0});
+  const auto last = entries_.upper_bound({{stream, kAnySegment}, UINT_MAX});
+  return entries_.size() < kMaxEntryCount && std::distance(first, last) < kMaxStreamEntryCount;
 }
 
 void HolderSearch::remove_expired_entries() {

@@ -13,6 +13,7 @@ namespace ridgecast::routing {
 class HolderSearch {
  public:
   static constexpr std::size_t kMaxEntryCount = 2048;
+  static constexpr std::ptrdiff_t kMaxStreamEntryCount = kMaxEntryCount / 4;
 
   HolderSearch(Environment& environment, SecureLink& link, const NeighborTable& neighbors,
                const RouteTable& table);
@@ -74,10 +75,16 @@ class HolderSearch {
     Cost forwarded_penalty = 0;
     Answer answer;
     TimePoint next_answer_at = TimePoint::min();
+    /// While this node reads its copy: the read, the widest flood that waits for it, and the timer
+    /// after which floods no longer wait.
     OperationHandle prefetch;
+    Flood waiting_flood;
+    std::optional<Timer> prefetch_timer;
   };
 
   void on_query(const Adjacency& sender, ByteReader& value);
+  void start_prefetch(Entry& entry, const Flood& flood);
+  /// It reads the disk only if `entry` has no prefetch in progress.
   void answer_or_forward(Entry& entry, Flood flood);
   void on_answer(const Adjacency& sender, ByteReader& value);
   /// Returns false if the flood is merged into an earlier one.
@@ -89,6 +96,7 @@ class HolderSearch {
   /// search.
   Cost get_penalty(const Answer& answer) const;
   Entry* find_or_create_entry(const HolderQuery& query);
+  bool has_room_for_stream(StreamId stream) const;
   void remove_expired_entries();
 
   Environment& environment_;

@@ -161,6 +161,8 @@ struct Tuning {
   Duration flood_lifetime = 600ms;
   /// An answer serves later searchers for this long: one segment.
   Duration answer_lifetime = 2s;
+  /// A pole whose disk takes longer to check its copy passes the query on meanwhile.
+  Duration holder_check_timeout = 200ms;
   /// In hops. It keeps a search within kMaxRequestLifetime.
   unsigned max_search_radius = 64;
 

@@ -162,12 +162,23 @@ TEST_F(ForwardingTest, AbandonedInterestsReturnTheirQuota) {
 
 TEST_F(ForwardingTest, TableIsCappedAndAClosedFaceFreesItsShare) {
   std::list<TestApplication> applications;
-  for (int count = 0; count < 6; ++count)
+  for (int count = 0; count < 3; ++count)
     send_distinct_interests(applications.emplace_back(node), 10);
+  for (int count = 0; count < 30; ++count)
+    send_distinct_interests(applications.emplace_back(node), 1);
   EXPECT_EQ(mesh.get_counter(0, "drop.interest_table_full"), 20);
   applications.pop_front();
-  send_distinct_interests(consumer, 10);
-  EXPECT_THAT(producer.interests, SizeIs(50));
+  for (int count = 0; count < 11; ++count)
+    send_distinct_interests(applications.emplace_back(node), 1);
+  EXPECT_EQ(producer.interests.size(), 50);
+}
+
+TEST_F(ForwardingTest, FourFacesLeaveRoomForAnother) {
+  std::list<TestApplication> applications;
+  for (int count = 0; count < 4; ++count)
+    send_distinct_interests(applications.emplace_back(node), 10);
+  send_distinct_interests(consumer, 2);
+  EXPECT_THAT(consumer.nacks, IsEmpty());
 }
 
 TEST_F(ForwardingTest, LifetimeIsCapped) {

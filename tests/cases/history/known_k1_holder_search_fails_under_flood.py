@@ -2,7 +2,8 @@
 """K1 (B3, CUS1): fetches of an acknowledged clip end in `no_route` although its three custodians
 run.
 A chain of ten poles has 5 Mbit/s links with 40% loss, and the publisher is gone. 400 HTTP clients
-request segments of a dead camera's feed. --control has no such clients.
+request segments of a dead camera's feed. Every segment of the clip must arrive within three
+attempts. --control has no such clients.
 """
 import collections
 import contextlib
@@ -14,6 +15,7 @@ import time
 from cluster import Cluster, create_video, run_scenario
 
 LOSS_PERCENTAGE, MBPS = 40, 5
+ATTEMPT_COUNT, FETCH_TIMEOUT_S = 3, 240
 
 
 def run_test(checkout, is_control):
@@ -48,25 +50,33 @@ def run_test(checkout, is_control):
         for _ in range(0 if is_control else 400):
             threading.Thread(target=send_requests, daemon=True).start()
         time.sleep(15)
-        outcomes, deadline = collections.Counter(), time.monotonic() + 50
+        outcomes, deadline = collections.Counter(), time.monotonic() + FETCH_TIMEOUT_S
+
+        def fetch_segment(segment):
+            reply, _ = cluster.call_method(
+                "p10",
+                "fetch_segment",
+                name=clip["versioned_name"],
+                segment=segment,
+                layer_count=1,
+                is_playback=False,
+                timeout=10,
+            )
+            outcome = reply.get("error", {}).get("code", "data")
+            outcomes[outcome] += 1
+            return outcome == "data"
+
         for segment in range(clip["segment_count"]):
-            if time.monotonic() < deadline:
-                reply, _ = cluster.call_method(
-                    "p10",
-                    "fetch_segment",
-                    name=clip["versioned_name"],
-                    segment=segment,
-                    layer_count=1,
-                    is_playback=False,
-                    timeout=10,
-                )
-                outcomes[reply.get("error", {}).get("code", "data")] += 1
+            if time.monotonic() > deadline or not any(
+                fetch_segment(segment) for _ in range(ATTEMPT_COUNT)
+            ):
+                break
         print(dict(outcomes), "routes on p10:", len(cluster.get_status("p10")["routes"]))
         stop_event.set()
-        if outcomes["no_route"]:
+        if outcomes["data"] < clip["segment_count"]:
             return (
-                f"{outcomes['no_route']} of {outcomes.total()} fetches of acknowledged segments"
-                " ended in no_route"
+                f"acknowledged segment {outcomes['data']} of {clip['segment_count']} did not arrive"
+                f" within {ATTEMPT_COUNT} attempts, or {FETCH_TIMEOUT_S} s for all"
             )
 
 
