@@ -161,6 +161,41 @@ def test_an_iphone_has_a_full_screen_button(
         page.wait_for_script(is_fullscreen)
 
 
+@pytest.mark.parametrize("size", [(390, 720), (720, 390)], ids=["portrait", "landscape"])
+def test_a_new_announcement_is_in_view_and_hidden_text_is_evident(
+    festival: GatewaySite, size: tuple[int, int], tmp_path: Path
+) -> None:
+    key_option = ("--key", festival.crew.site.key_directory / "site.key")
+    box = "document.querySelector('[role=alert]')"
+    is_end_visible = (
+        f"{box}.querySelector('p:last-of-type').getBoundingClientRect().bottom"
+        f" <= Math.min(innerHeight, {box}.getBoundingClientRect().bottom) + 1"
+    )
+    with open_page(viewport={"width": size[0], "height": size[1]}) as page:
+        page.load_url(f"{festival.url}/#{FEED}")
+        page.wait_for_playback(0)
+        try:
+            festival.crew.run_command("safety", "announce", "Walk to gate B. " * 26, *key_option)
+            page.wait_for_text("Walk to gate B.")
+            assert page.evaluate_script(is_end_visible)
+            for index in range(9):
+                festival.crew.run_command("safety", "announce", f"No. {index}\na\nb", *key_option)
+            page.wait_for_text("No. 8")
+            texts = page.evaluate_script(f"[...{box}.querySelectorAll('p')].map(p => p.innerText)")
+            assert texts == [f"No. {index}\na\nb" for index in range(8, 0, -1)]
+            page.wait_for_element(".more-text button")
+            page.save_screenshot(tmp_path / "announcements.png")
+            page.click_element(".more-text button")
+            page.wait_for_script(f"{box}.scrollTop > 0")
+            page.evaluate_script(f"{box}.scrollTop = 9999")
+            page.wait_for_script(f"{is_end_visible} && !document.querySelector('.more-text')")
+            festival.crew.run_command("safety", "announce", "Correction: gate C", *key_option)
+            page.wait_for_text("Correction: gate C")
+            assert page.evaluate_script(f"{box}.scrollTop") == 0
+        finally:
+            festival.crew.run_command("safety", "clear", "--all", *key_option)
+
+
 def test_an_announcement_is_text_over_the_video_until_it_is_cleared(
     festival: GatewaySite, tmp_path: Path
 ) -> None:

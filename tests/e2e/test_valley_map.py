@@ -11,6 +11,16 @@ from programs import SAMPLE_VIDEO
 SMALL_PHONE = {"width": 390, "height": 720}
 
 
+def test_a_token_link_signs_in_a_tab_that_shows_the_page_already(site: Site) -> None:
+    festival = GatewaySite(site)
+    with open_page(viewport=SMALL_PHONE) as page:
+        page.load_url(f"{festival.url}/operator")
+        page.wait_for_element(".sign-in")
+        page.evaluate_script(f"location.hash = 'token={OPERATOR_TOKEN}'")
+        page.wait_for_text("poles reporting")
+        assert page.evaluate_script("location.hash") == ""
+
+
 def test_a_lost_source_and_a_dead_camera_raise_alerts_above_the_fold(site: Site) -> None:
     festival = GatewaySite(site)
     camera = festival.crew

@@ -94,6 +94,24 @@ class ServerTest : public LoopFixture {
   WebSocket* websocket = nullptr;
 };
 
+TEST_F(ServerTest, AnExceptionClosesOnlyItsConnection) {
+  start_server();
+  EXPECT_EQ(read_until_closed(send_request("GET /no-text-parameter HTTP/1.1\r\n\r\n")), "");
+  EXPECT_EQ(counters.get_value("drop.gateway_handler_failed"), 1);
+  EXPECT_THAT(read_until_closed(send_request("GET /?text=next HTTP/1.0\r\n\r\n")),
+              EndsWith("next"));
+}
+
+TEST_F(ServerTest, RefusesARequestWhoseResponseWouldHaveAnOversizedField) {
+  handle_request = [](Exchange& exchange) {
+    exchange.send_response(
+        {.body = create_body(""), .headers = {{"Location", std::string(70'000, 'a')}}});
+  };
+  start_server();
+  EXPECT_THAT(read_until_closed(send_request("GET / HTTP/1.1\r\n\r\n")),
+              StartsWith("HTTP/1.1 414"));
+}
+
 TEST_F(ServerTest, AnswersPipelinedRequestsInOrder) {
   start_server();
   const std::string response =

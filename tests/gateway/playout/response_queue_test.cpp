@@ -59,6 +59,23 @@ class ResponseQueueTest : public testing::Test {
   std::map<int, OperationHandle> handles;
 };
 
+TEST_F(ResponseQueueTest, SlowReadersDoNotLowerTheCapacity) {
+  const double capacity = queue.get_byte_capacity();
+  // One client that acknowledges slowly, and then many whose receive windows are closed.
+  for (int id = 0; id < 400; ++id) {
+    const bool is_stalled = id >= 200;
+    handles[id % 6] = queue.add_response(
+        {.deadline = scheduler.now(),
+         .write_response = [](AccessCategory) {},
+         .get_outstanding_bytes = [size = 1'000'000]() mutable { return --size; },
+         .file_bytes = 1'000'000,
+         .client = ViewerId{static_cast<std::uint64_t>(is_stalled ? id : 0)},
+         .is_receiver_stalled = [=] { return is_stalled; }});
+    run_for(200ms);
+    ASSERT_GT(queue.get_byte_capacity(), 0.9 * capacity) << id;
+  }
+}
+
 TEST_F(ResponseQueueTest, StartsTheEarliestDeadlineWhenAnEarlierResponseDrains) {
   time_unit = 1ms;
   for (const int deadline : {8, 7, 5, 2, 4, 1, 3, 6}) add_response(deadline);
