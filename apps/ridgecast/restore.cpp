@@ -1,6 +1,7 @@
 #include <thread>
 
 #include "content/naming.hpp"
+#include "custody/segment_keys.hpp"
 #include "media/transfer/selection.hpp"
 #include "record_options.hpp"
 #include "subcommands.hpp"
@@ -8,11 +9,51 @@
 namespace ridgecast::cli {
 namespace {
 
+/// Longer than a pole that has refused is skipped.
+constexpr Duration kHandoverStallTimeout = 40s;
+
 struct RestoreOptions : RecordOptions {
   std::string name;
 };
 
-/// Throws Failure unless the first segment of `version`, which poles evict first, can be fetched.
+/// Counts the layers of `stream` that its publisher stores and no pole does.
+std::uint64_t count_uncovered_layers(control::Client& client, const Stream& stream) {
+  const Inventory inventory = client.take_inventory(stream);
+  const Inventory poles{.runs = inventory.pole_runs};
+  const SegmentNumber first =
+      custody::get_stored_key(stream, client.get_first_segment(stream)).segment;
+  const SegmentNumber end = stream.cut
+                                ? custody::get_stored_key(stream, *stream.segment_count).segment
+                                : stream.segment_count.value_or(inventory.get_segment_count());
+  std::uint64_t count = 0;
+  for (SegmentNumber segment = first; segment < end; ++segment) {
+    count += inventory.get_layer_count(segment) - poles.get_layer_count(segment);
+  }
+  // The first segment may have come from a cache.
+  return count + (first < end && poles.get_layer_count(first) == 0 ? 1 : 0);
+}
+
+/// Waits while the publisher of `stream` hands over what poles have evicted, and throws Failure if
+/// that stalls.
+void wait_for_poles(control::Client& client, const Stream& stream) {
+  auto lowest_count = std::numeric_limits<std::uint64_t>::max();
+  std::chrono::steady_clock::time_point deadline;
+  while (const std::uint64_t count = count_uncovered_layers(client, stream)) {
+    if (count < lowest_count) {
+      lowest_count = count;
+      deadline = std::chrono::steady_clock::now() + kHandoverStallTimeout;
+    } else if (std::chrono::steady_clock::now() > deadline) {
+      throw Failure(ErrorCode::storage_failure,
+                    fmt::format("{} is in the catalogue again, but poles have evicted a part of it "
+                                "and have not taken it back; 'ridgecast export' saves what remains",
+                                stream.versioned_name.to_uri()));
+    }
+    std::this_thread::sleep_for(500ms);
+  }
+}
+
+/// Throws Failure unless the first segment of `version`, which poles evict first, can be fetched,
+/// and poles store all that its publisher does.
 void check_stored(control::Client& client, const StreamPtr& version) {
   const Stream& stream = *version;
   if (stream.kind == StreamKind::prefix || stream.segment_count == 0) return;
@@ -25,7 +66,7 @@ void check_stored(control::Client& client, const StreamPtr& version) {
   while (true) {
     try {
       client.fetch_segment(stream, client.get_first_segment(stream), 1);
-      return;
+      break;
     } catch (const Failure& failure) {
       if (std::chrono::steady_clock::now() > deadline) {
         throw Failure(
@@ -37,6 +78,9 @@ void check_stored(control::Client& client, const StreamPtr& version) {
     }
     std::this_thread::sleep_for(200ms);
   }
+  // A running feed always has a segment that is on its way to the poles.
+  if (!stream.is_running_feed() || !client.take_inventory(stream).has_origin)
+    wait_for_poles(client, stream);
 }
 
 /// Returns the versions that are active in `after` and were not in `before`, in ascending order.
@@ -57,8 +101,31 @@ std::vector<ndn::Name> list_restored_versions(const NameHistory& before, const N
   return names;
 }
 
+/// Returns the active cuts of the versions in `source`, and the active cuts of those.
+std::set<ndn::Name> list_active_cuts(control::Client& client, const NameHistory& source) {
+  std::set<StreamId> ids;
+  for (const VersionHistory& version : source.versions) {
+    ids.insert(compute_stream_id(source.name, version.version));
+  }
+  std::set<ndn::Name> cuts;
+  client.visit_history({}, [&](const NameHistory& history, Duration) {
+    for (const VersionHistory& version : history.versions) {
+      if (version.state == VersionState::active &&
+          std::ranges::any_of(version.ancestors, [&](StreamId id) { return ids.contains(id); })) {
+        cuts.insert(make_versioned_name(history.name, version.version));
+      }
+    }
+  });
+  return cuts;
+}
+
 void restore_name(const RestoreOptions& options) {
   const ndn::Name name = get_or_throw(ndn::Name::parse_uri(options.name));
+  if (parse_version(name)) {
+    throw_invalid_input(
+        "restore cancels the withdrawals of all versions, so NAME must be {}, not {}",
+        get_content_name(name).to_uri(), name.to_uri());
+  }
   RecordSession session(options);
   const NameHistory history = session.client.get_history(name);
   if (history.versions.empty()) {
@@ -68,12 +135,16 @@ void restore_name(const RestoreOptions& options) {
     throw_invalid_input("{} has no withdrawal that can be cancelled; its latest version is {}",
                         name.to_uri(), Json(history.versions.back().state).get<std::string>());
   }
+  const std::set<ndn::Name> earlier_cuts = list_active_cuts(session.client, history);
   for (const RecordHistory& withdrawal : history.withdrawals) {
     session.publish_record(sign_restoration({name, withdrawal.fingerprint}, session.signer));
   }
   const std::vector<ndn::Name> restored =
       list_restored_versions(history, session.client.get_history(name));
-  if (restored.empty()) {
+  std::vector<ndn::Name> cuts;
+  std::ranges::set_difference(list_active_cuts(session.client, history), earlier_cuts,
+                              std::back_inserter(cuts));
+  if (restored.empty() && cuts.empty()) {
     throw Failure(ErrorCode::withdrawn,
                   fmt::format("the withdrawals of {} are cancelled, but no version returned; "
                               "'ridgecast ls --all' shows their states",
@@ -87,10 +158,16 @@ void restore_name(const RestoreOptions& options) {
       check_stored(session.client, stream);
     uris.push_back(version.to_uri());
   }
-  session.print_result({{"name", name},
-                        {"version", *parse_version(restored.back())},
-                        {"restored_versions", restored}},
-                       fmt::format("Restored {}", fmt::join(uris, ", ")));
+  for (const ndn::Name& cut : cuts) {
+    if (restored.empty()) check_stored(session.client, session.client.resolve_name(cut));
+    uris.push_back(cut.to_uri());
+  }
+  session.print_result(
+      {{"name", name},
+       {"version", restored.empty() ? Json() : Json(*parse_version(restored.back()))},
+       {"restored_versions", restored},
+       {"restored_cuts", cuts}},
+      fmt::format("Restored {}", fmt::join(uris, ", ")));
 }
 
 }  // namespace

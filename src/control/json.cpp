@@ -32,9 +32,10 @@ BOOST_DESCRIBE_STRUCT(CatalogPage, (), (streams, total_count))
 BOOST_DESCRIBE_STRUCT(PublicationStatus, (),
                       (stream, segment_count, base_acknowledged_count, fully_acknowledged_count,
                        leading_acknowledged_count, durable_count, missing_count, missing_segments,
-                       min_copy_count, backlog_bytes, is_safe_to_leave, storage_warning, error))
+                       lost_count, min_copy_count, backlog_bytes, is_safe_to_leave, storage_warning,
+                       error))
 BOOST_DESCRIBE_STRUCT(Inventory::Run, (), (first, count, layer_count))
-BOOST_DESCRIBE_STRUCT(Inventory, (), (runs, unreachable_pole_count, has_origin))
+BOOST_DESCRIBE_STRUCT(Inventory, (), (runs, pole_runs, unreachable_pole_count, has_origin))
 BOOST_DESCRIBE_STRUCT(LinkProperties, (),
                       (local_address, is_backbone, is_access, is_point_to_point, unicast_mbps,
                        broadcast_mbps, mtu, has_access_categories, rts_threshold))

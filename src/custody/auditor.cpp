@@ -46,7 +46,7 @@ void Auditor::fill_batch(NodeId pole, Audit& audit) const {
        next != obligations.end() && audit.batch.size() < kAuditBatchSize; ++next) {
     Offer::Item item{audit.cursor = next->first};
     for (const Copy& copy : next->second.copies) {
-      const unsigned layer_count = peers_.count_valid_layers(copy);
+      const unsigned layer_count = peers_.count_valid_layers(next->second, copy);
       if (copy.pole == pole) {
         // A copy that no longer counts, and has been replaced, need not be restored.
         item.layer_count = layer_count > 0 || !is_settled_(next->second) ? copy.layer_count : 0;

@@ -25,11 +25,10 @@ class PoleCustodian final : public Custodian {
     context.holders.set_held_layer_counter(
         std::bind_front(&PoleCustodian::count_held_layers, this));
     context.holders.set_holder_prefetcher(std::bind_front(&PoleCustodian::prefetch_segment, this));
-    // A damaged ledger may have lost the obligations of segments that are in custody.
-    context.store.protect_unpinned_segments([&](SegmentKey key) {
-      return context.directory.is_stream_known(key.stream) &&
-             context.directory.get_custody_state(key) == CustodyState::required;
-    });
+    // A node that was cut off throughout the suspension still counts the evicted copies.
+    ledger_.set_eviction_listener([this] { receipts_.advance_epoch(); });
+    context.store.protect_unpinned_segments(
+        std::bind_front(&PoleCustodian::recover_obligation, this));
   }
 
   void set_battery_low(bool is_low) override {
@@ -38,6 +37,20 @@ class PoleCustodian final : public Custodian {
   }
 
  private:
+  /// Takes `key`, which is stored but not pinned, into custody if it requires that: a damaged
+  /// ledger has lost its obligation. Returns true instead if this pole may only have published it.
+  bool recover_obligation(SegmentKey key) {
+    const auto stream = context_.directory.find_stored_stream(key.stream);
+    if (!context_.directory.is_stream_known(key.stream) ||
+        context_.directory.get_custody_state(key) != CustodyState::required)
+      return false;
+    if (stream && (*stream)->origin == context_.identity.get_id()) return true;
+    ledger_.add_obligation(key, key).layer_count =
+        std::max(1U, context_.store.get_layer_count(key));
+    start_grace_period(key);
+    return false;
+  }
+
   SegmentKey resolve_key(SegmentKey key) const {
     if (key.segment != kAnySegment) return key;
     return {key.stream, context_.store.find_last_segment(key.stream).value_or(0)};
@@ -64,13 +77,16 @@ class PoleCustodian final : public Custodian {
   void on_datagram(NodeId source, ByteSpan body) {
     const auto offer = decode_offer(body);
     if (!offer) return replicator_.on_receipt_received(source, body);
+    // The other nodes then replace this pole, as they do a dead one.
+    if (scrubber_.is_disk_unreadable())
+      return context_.environment.counters.increment("drop.custody_disk_unreadable");
     const Offerer offerer{source, offer->is_from_custodian, offer->nonce, offer->has_certificate};
     const Duration delay = std::max<Duration>(kReceiptDelay, offer->receipt_delay);
     receipts_.queue_receipt(offerer, delay);
     for (const Offer::Item& item : offer->items) {
       receipts_.queue_receipt(offerer, delay, item.key);
       if (offer->is_audit && is_copy_lost(item)) scrubber_.record_loss(item.key);
-      on_segment_offered(offerer, item, offer->receipt_delay);
+      on_segment_offered(offerer, *offer, item);
     }
   }
 
@@ -79,21 +95,27 @@ class PoleCustodian final : public Custodian {
            context_.directory.get_custody_state(item.key) == CustodyState::required;
   }
 
-  void on_segment_offered(const Offerer& offerer, const Offer::Item& item,
-                          Duration min_receipt_delay) {
+  void on_segment_offered(const Offerer& offerer, const Offer& offer, const Offer::Item& item) {
     const SegmentKey key = item.key;
     if (Obligation* obligation = ledger_.find_obligation(key)) {
       add_other_custodians(*obligation, offerer, item);
     }
     const unsigned held_count = receipts_.count_held_layers(key);
-    if (held_count >= item.layer_count || receipts_.is_refusing(offerer)) return;
-    fetch_queue_.add_request({.key = key,
-                              .layer_count = item.layer_count,
-                              .held_layer_count = held_count,
-                              .holder = offerer.node,
-                              .not_before = context_.environment.now() + item.fetch_delay,
-                              .on_stored = std::bind_front(&PoleCustodian::on_layers_stored, this,
-                                                           offerer, item, min_receipt_delay)});
+    if (held_count >= item.layer_count || receipts_.is_refusing(item)) return;
+    std::vector<NodeId> holders = item.other_custodians;
+    holders.insert(offer.is_battery_low ? holders.end() : holders.begin(), offerer.node);
+    fetch_queue_.add_request(
+        {.key = key,
+         .layer_count = item.layer_count,
+         .held_layer_count = held_count,
+         .holder = holders.front(),
+         .fallback_holders = {holders.begin() + 1, holders.end()},
+         .is_repair = offerer.is_custodian,
+         .not_before = context_.environment.now() + item.fetch_delay,
+         .on_stored = std::bind_front(&PoleCustodian::on_layers_stored, this, offerer, item,
+                                      offer.receipt_delay),
+         // The offerer tries no other pole until it has the refusal.
+         .on_storage_failed = [=, this] { receipts_.queue_receipt(offerer, kReceiptDelay); }});
   }
 
   void on_layers_stored(const Offerer& offerer, const Offer::Item& item, Duration min_receipt_delay,
@@ -105,6 +127,10 @@ class PoleCustodian final : public Custodian {
     add_other_custodians(obligation, offerer, item);
     receipts_.queue_receipt(offerer,
                             std::max(min_receipt_delay, get_receipt_delay(item, layer_count)), key);
+    start_grace_period(key);
+  }
+
+  void start_grace_period(SegmentKey key) {
     newer_keys_.insert(key);
     if (!grace_timer_.is_running()) grace_timer_.start_after(kGracePeriod);
   }

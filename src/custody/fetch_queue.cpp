@@ -24,6 +24,8 @@ void FetchQueue::add_request(Request request) {
   if (const auto found = jobs_.find(request.key); found != jobs_.end()) {
     Request& queued = found->second.request;
     request.held_layer_count = queued.held_layer_count;
+    if (request.holder == queued.holder && request.fallback_holders == queued.fallback_holders)
+      request.failure_count = queued.failure_count;
     if (request.layer_count >= queued.layer_count) queued = std::move(request);
     return;
   }
@@ -75,19 +77,20 @@ void FetchQueue::on_stream_resolved(SegmentKey key, const Result<StreamPtr>& str
   const Duration timeout = held_count == 0 ? kBaseFetchTimeout : kMaxRequestLifetime;
   job.deadline = context_.environment.now() + timeout;
   // The publisher of a cut does not hold its segments.
-  const bool needs_search = (*stream)->cut && job.request.holder == (*stream)->origin;
+  const std::optional<NodeId> holder = job.request.get_holder();
+  const bool needs_search = (*stream)->cut && holder == (*stream)->origin;
   job.operation =
       context_.transport.fetch_segment({.stream = *source,
                                         .segment = stored_key.segment,
                                         .layer_count = held_count + 1,
                                         .purpose = Purpose::transfer,
                                         .timeout = timeout,
-                                        .holder = needs_search ? std::nullopt : job.request.holder},
+                                        .holder = needs_search ? std::nullopt : holder},
                                        std::bind_front(&FetchQueue::on_segment_fetched, this, key));
 }
 
 void FetchQueue::on_segment_fetched(SegmentKey key, const Result<Segment>& segment) {
-  const Job& job = jobs_[key];
+  Job& job = jobs_[key];
   const bool has_timed_out = context_.environment.now() >= job.deadline;
   if (job.request.held_layer_count > 0) {
     enhancement_slot_count_ =
@@ -95,6 +98,13 @@ void FetchQueue::on_segment_fetched(SegmentKey key, const Result<Segment>& segme
   }
   if (!segment || segment->layers.size() <= job.request.held_layer_count) {
     context_.environment.counters.increment("custody.fetch_failed");
+    // A publisher's timeouts mean a full channel, which further requests would only load.
+    if (job.request.failure_count < job.request.fallback_holders.size() &&
+        (job.request.is_repair || !has_timed_out)) {
+      ++job.request.failure_count;
+      job.is_running = false;
+      return start_timer_.start_after(0s);
+    }
     if (has_timed_out && job.request.held_layer_count == 0) drop_waiting_jobs(job.request.holder);
     return erase_job(key);
   }
@@ -111,7 +121,7 @@ void FetchQueue::on_segment_synced(SegmentKey key, SegmentKey stored_key,
   if (!count) {
     failed_until_ = context_.environment.now() + kStorageBackoff;
     std::erase_if(jobs_, [](const auto& item) { return !item.second.is_running; });
-    return;
+    return request.on_storage_failed();
   }
   if (*count <= request.held_layer_count) return;
   request.on_stored(stored_key, *count);

@@ -15,14 +15,27 @@ class FetchQueue {
     unsigned held_layer_count = 0;
     /// If absent, the transport searches for one.
     std::optional<NodeId> holder;
+    /// Are asked in turn if `holder` does not supply a layer.
+    std::vector<NodeId> fallback_holders;
+    /// A custodian, not a publisher, has asked for the copy.
+    bool is_repair = false;
     TimePoint not_before = TimePoint::min();
     /// Runs each time that more layers are durable. For a cut, `stored_key` is its source's.
     std::function<void(SegmentKey stored_key, unsigned layer_count)> on_stored;
+    /// Runs if the store is full or the disk fails.
+    std::function<void()> on_storage_failed = [] {};
+    /// How many holders have failed. The queue sets it.
+    std::size_t failure_count = 0;
+
+    std::optional<NodeId> get_holder() const {
+      return failure_count == 0 ? holder : fallback_holders[failure_count - 1];
+    }
   };
 
   explicit FetchQueue(const CustodyContext& context);
 
-  /// Adds `request`, or updates the one for its key. A request is dropped when its fetch fails.
+  /// Adds `request`, or updates the one for its key. A request is dropped when all its holders
+  /// fail.
   void add_request(Request request);
   /// Returns true for a while after the store was full or the disk failed.
   bool has_storage_failed() const { return context_.environment.now() < failed_until_; }

@@ -28,6 +28,9 @@ struct Inventory {
   unsigned new_disk_pole_count = 0;
   /// The other poles that answered, and that may hold directory records that this node lacks.
   unsigned unsynchronized_pole_count = 0;
+  /// As `runs`, without what only a publisher's device stores. A phone cannot tell, and repeats
+  /// `runs`.
+  std::vector<Run> pole_runs;
 
   /// Returns true if every segment that kCustodyCopyCount poles have acknowledged, and that one of
   /// them still stores, is in a run.

@@ -46,8 +46,10 @@ void InventoryCollector::on_page_received(NodeId source, const InventoryPage& pa
   if (target.is_finished || page.query.first != SegmentKey{request_.stream, target.next_segment})
     return;
   for (const Inventory::Run& run : page.inventory.runs) {
-    layer_counts_.add({boost::icl::interval<SegmentNumber>::right_open(run.first, run.get_end()),
-                       run.layer_count});
+    const LayerCounts::value_type segments{
+        boost::icl::interval<SegmentNumber>::right_open(run.first, run.get_end()), run.layer_count};
+    layer_counts_.add(segments);
+    if (source != request_.publisher) pole_layer_counts_.add(segments);
     segment_count_ = std::max(segment_count_, run.get_end());
   }
   const bool is_last_page = page.inventory.runs.size() < kMaxRunsPerPage;
@@ -57,11 +59,20 @@ void InventoryCollector::on_page_received(NodeId source, const InventoryPage& pa
             .has_answered = is_last_page};
 }
 
-std::vector<Inventory::Run> InventoryCollector::list_runs() const {
+std::vector<Inventory::Run> InventoryCollector::convert_to_runs(const LayerCounts& layer_counts) {
   std::vector<Inventory::Run> runs;
-  for (const auto& [segments, layer_count] : layer_counts_) {
+  for (const auto& [segments, layer_count] : layer_counts) {
     runs.push_back({boost::icl::first(segments), boost::icl::length(segments), layer_count});
   }
+  return runs;
+}
+
+std::vector<Inventory::Run> InventoryCollector::list_pole_runs() const {
+  return convert_to_runs(pole_layer_counts_);
+}
+
+std::vector<Inventory::Run> InventoryCollector::list_runs() const {
+  std::vector<Inventory::Run> runs = convert_to_runs(layer_counts_);
   const SegmentNumber stored_end = runs.empty() ? 0 : runs.back().get_end();
   if (stored_end < segment_count_) runs.push_back({stored_end, segment_count_ - stored_end, 0});
   return runs;

@@ -21,16 +21,23 @@ class InventoryCollector {
     std::function<void(const InventoryCollector&)> on_done;
     /// Optional, for answers of one page. A node is queried again until this accepts its answer.
     std::function<bool(const InventoryPage&)> is_answer_final;
+    /// The stream's origin, unless it is a pole.
+    std::optional<NodeId> publisher;
   };
 
   InventoryCollector(Environment& environment, Request request);
 
   void on_page_received(NodeId source, const InventoryPage& page);
   std::vector<Inventory::Run> list_runs() const;
+  /// As list_runs(), without the answer of Request::publisher.
+  std::vector<Inventory::Run> list_pole_runs() const;
   /// Returns the first page of each node that has sent all of its pages.
   std::map<NodeId, InventoryPage> list_answers() const;
 
  private:
+  using LayerCounts =
+      boost::icl::interval_map<SegmentNumber, unsigned, boost::icl::partial_absorber, std::less,
+                               boost::icl::inplace_max>;
   struct Target {
     SegmentNumber next_segment = 0;
     TimePoint next_query_at;
@@ -40,6 +47,7 @@ class InventoryCollector {
     bool is_finished = false;
   };
 
+  static std::vector<Inventory::Run> convert_to_runs(const LayerCounts& layer_counts);
   void send_due_queries();
 
   Environment& environment_;
@@ -47,9 +55,8 @@ class InventoryCollector {
   std::uint32_t nonce_;
   TimePoint deadline_;
   std::map<NodeId, Target> targets_;
-  boost::icl::interval_map<SegmentNumber, unsigned, boost::icl::partial_absorber, std::less,
-                           boost::icl::inplace_max>
-      layer_counts_;
+  LayerCounts layer_counts_;
+  LayerCounts pole_layer_counts_;
   /// The end of the last run, which may have no layers.
   SegmentNumber segment_count_ = 0;
   Timer timer_;

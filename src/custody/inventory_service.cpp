@@ -91,7 +91,7 @@ class PhoneInventoryService final : public InventoryServiceBase {
     if (answers.empty())
       return make_error(ErrorCode::timeout, "no pole answered the inventory query");
     Inventory inventory = answers.at(kOwnPole).inventory;
-    inventory.runs = collector.list_runs();
+    inventory.pole_runs = inventory.runs = collector.list_runs();
     return inventory;
   }
 };
@@ -120,6 +120,7 @@ class BackboneInventoryService final : public InventoryServiceBase {
     if (stream) {
       const auto source = context.directory.find_stream(id);
       origin = source ? (*source)->origin : stream->origin;
+      if (!poles.contains(*origin)) request.publisher = origin;
       if (origin == context.identity->get_id() || context.routes.find_route(*origin)) {
         request.nodes.insert(*origin);
       }
@@ -153,7 +154,7 @@ class BackboneInventoryService final : public InventoryServiceBase {
 
   Inventory get_result(const InventoryCollector& collector, const std::set<NodeId>& poles,
                        std::optional<NodeId> origin) const {
-    Inventory inventory{collector.list_runs()};
+    Inventory inventory{.runs = collector.list_runs(), .pole_runs = collector.list_pole_runs()};
     const std::map<NodeId, InventoryPage> answers = collector.list_answers();
     unsigned pole_count = std::max<unsigned>(roster_.count_poles(), poles.size());
     unsigned answer_count = 0;

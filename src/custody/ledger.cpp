@@ -33,8 +33,15 @@ Copy* Obligation::find_copy(NodeId pole) {
 }
 
 Copy* Obligation::add_copy(NodeId pole) {
-  if (!find_copy(pole) && copies.size() < copies.capacity()) copies.push_back({pole});
-  return find_copy(pole);
+  if (Copy* copy = find_copy(pole)) return copy;
+  if (copies.size() < copies.capacity()) return &copies.emplace_back(Copy{pole});
+  const auto empty_copy = std::ranges::find_if(
+      copies, [](const Copy& copy) { return copy.is_reported && copy.layer_count == 0; });
+  return empty_copy == copies.end() ? nullptr : &(*empty_copy = {pole});
+}
+
+void Obligation::discard_receipts() {
+  for (Copy& copy : copies) copy = {copy.pole};
 }
 
 Ledger::Ledger(const CustodyContext& context, std::string_view key_prefix)
@@ -72,6 +79,7 @@ void Ledger::load_obligation(std::string_view storage_key, const Storage::Value&
   if (!reader.is_valid()) {
     obligation.layer_count = std::max(1U, context_.store.get_layer_count(obligation.stored_key));
   }
+  obligation.durable_layer_count = obligation.layer_count;
 }
 
 Obligation* Ledger::find_obligation(SegmentKey key) {
@@ -131,12 +139,17 @@ std::set<StreamId> Ledger::list_streams() const {
 void Ledger::commit_changes(std::function<void(const Result<>&)> on_durable) {
   commit_timer_.cancel();
   if (changed_keys_.empty() && pending_commit_count_ == 0) return on_durable({});
-  write_changes();
+  auto layer_counts = write_changes();
   ++pending_commit_count_;
   context_.environment.storage.sync_writes([this, written_keys = std::exchange(changed_keys_, {}),
+                                            layer_counts = std::move(layer_counts),
                                             failed_before = failed_commit_count_,
                                             on_durable = std::move(on_durable)](Result<> result) {
     --pending_commit_count_;
+    for (const auto& [key, layer_count] : layer_counts) {
+      Obligation* obligation = find_obligation(key);
+      if (result && obligation) obligation->durable_layer_count = layer_count;
+    }
     if (!result) {
       ++failed_commit_count_;
       changed_keys_.insert(written_keys.begin(), written_keys.end());
@@ -148,12 +161,14 @@ void Ledger::commit_changes(std::function<void(const Result<>&)> on_durable) {
   });
 }
 
-void Ledger::write_changes() {
+std::map<SegmentKey, std::uint8_t> Ledger::write_changes() {
+  std::map<SegmentKey, std::uint8_t> layer_counts;
   for (const auto& [key, stored_key] : changed_keys_) {
     const std::string storage_key = make_storage_key(key_prefix_, key.stream, key.segment,
                                                      stored_key.stream, stored_key.segment);
     if (const Obligation* obligation = find_obligation(key)) {
       context_.environment.storage.write_value(storage_key, encode_obligation(*obligation));
+      layer_counts[key] = obligation->layer_count;
     } else if (suspended_obligations_.contains(key)) {
       context_.environment.storage.write_value(storage_key,
                                                encode_obligation(suspended_obligations_[key]));
@@ -161,6 +176,7 @@ void Ledger::write_changes() {
       context_.environment.storage.erase_value(storage_key);
     }
   }
+  return layer_counts;
 }
 
 }  // namespace ridgecast::custody

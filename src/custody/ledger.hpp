@@ -16,6 +16,8 @@ struct Copy {
   NodeId pole{};
   std::uint32_t disk_id = 0;
   std::uint8_t layer_count = 0;
+  /// `layer_count` is from a receipt since this node started. This is not persisted.
+  bool is_reported = false;
 };
 
 /// A segment that this node must keep, and whose copies it must maintain.
@@ -23,12 +25,22 @@ struct Obligation {
   /// The stored segment: for a cut, that of its source.
   SegmentKey stored_key;
   std::uint8_t layer_count = 0;
-  boost::container::static_vector<Copy, 6> copies;
-  /// A publisher has handed the segment over and no longer pins it. This is not persisted.
-  bool is_handed_over = false;
+  boost::container::static_vector<Copy, kMaxCopyCount> copies;
 
+  // The other fields are not persisted.
+  /// The `layer_count` that a restart would load.
+  std::uint8_t durable_layer_count = 0;
+  /// A publisher has handed the segment over and no longer pins it.
+  bool is_handed_over = false;
+  /// All its custodians have gone silent since, and too few poles have acknowledged it again.
+  bool is_orphaned = false;
+
+  bool is_acknowledged() const { return is_handed_over && !is_orphaned; }
+  /// Forgets what the poles have acknowledged, but not which were asked.
+  void discard_receipts();
   Copy* find_copy(NodeId pole);
-  /// Returns the copy of `pole`, which it creates if need be, or null if the list is full.
+  /// Returns the copy of `pole`, which it creates if need be, or null if the list is full of
+  /// poles that may hold layers.
   Copy* add_copy(NodeId pole);
 };
 
@@ -58,6 +70,10 @@ class Ledger {
   void set_resume_listener(std::function<void(SegmentKey)> listener) {
     resume_listener_ = std::move(listener);
   }
+  /// `listener` runs when custody is required again of a segment that has been evicted.
+  void set_eviction_listener(std::function<void()> listener) {
+    eviction_listener_ = std::move(listener);
+  }
 
   /// Makes all changes durable. `on_durable` runs inside the call if they already are.
   void commit_changes(std::function<void(const Result<>&)> on_durable = [](const Result<>&) {});
@@ -65,7 +81,8 @@ class Ledger {
  private:
   void load_obligation(std::string_view storage_key, const Storage::Value& value);
   void schedule_write(SegmentKey key, SegmentKey stored_key);
-  void write_changes();
+  /// Returns the layer count of each active obligation that it has written.
+  std::map<SegmentKey, std::uint8_t> write_changes();
 
   // In ledger_suspension.cpp.
   void review_all_streams();
@@ -74,6 +91,7 @@ class Ledger {
   void resume_obligation(SegmentKey key);
   void erase_suspended_obligation(SegmentKey key);
   void prune_suspended_obligations();
+  void review_evicted_segments(StreamId stream);
   TimePoint get_custody_end(SegmentKey key) const;
   /// Applies corrected record ages to the order of eviction.
   void reorder_suspended_segments();
@@ -83,6 +101,9 @@ class Ledger {
   std::map<SegmentKey, Obligation> obligations_;
   std::map<SegmentKey, Obligation> suspended_obligations_;
   std::function<void(SegmentKey)> resume_listener_ = [](SegmentKey) {};
+  /// The last evicted segment of each stream whose custody is suspended.
+  std::map<StreamId, SegmentNumber> evicted_segments_;
+  std::function<void()> eviction_listener_ = [] {};
   /// Each key, with its stored key.
   std::map<SegmentKey, SegmentKey> changed_keys_;
   unsigned pending_commit_count_ = 0;

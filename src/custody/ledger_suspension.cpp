@@ -28,6 +28,16 @@ void Ledger::review_stream(StreamId stream) {
     if (directory.get_custody_state(suspended.back().first) != CustodyState::required) break;
     resume_obligation(suspended.back().first);
   }
+  review_evicted_segments(stream);
+}
+
+void Ledger::review_evicted_segments(StreamId stream) {
+  const auto found = evicted_segments_.find(stream);
+  if (found == evicted_segments_.end()) return;
+  const CustodyState state = context_.directory.get_custody_state({stream, found->second});
+  if (state == CustodyState::suspended && context_.directory.is_stream_known(stream)) return;
+  evicted_segments_.erase(found);
+  if (state == CustodyState::required) eviction_listener_();
 }
 
 void Ledger::suspend_obligation(SegmentKey key) {
@@ -44,9 +54,9 @@ void Ledger::resume_obligation(SegmentKey key) {
   Obligation obligation = suspended_obligations_[key];
   const bool is_stored = context_.store.get_segment_bytes(obligation.stored_key) > 0;
   erase_suspended_obligation(key);
-  if (!is_stored) return;
+  if (!is_stored) return eviction_listener_();
   // The other custodians may have needed the space.
-  for (Copy& copy : obligation.copies) copy.layer_count = 0;
+  obligation.discard_receipts();
   add_obligation(key, obligation.stored_key) = obligation;
   resume_listener_(key);
 }
@@ -73,8 +83,10 @@ void Ledger::reorder_suspended_segments() {
 void Ledger::prune_suspended_obligations() {
   for (auto next = suspended_obligations_.begin(); next != suspended_obligations_.end();) {
     const auto& [key, obligation] = *next++;
-    if (context_.store.get_segment_bytes(obligation.stored_key) == 0)
-      erase_suspended_obligation(key);
+    if (context_.store.get_segment_bytes(obligation.stored_key) > 0) continue;
+    SegmentNumber& last_evicted = evicted_segments_[key.stream];
+    last_evicted = std::max(last_evicted, key.segment);
+    erase_suspended_obligation(key);
   }
   if (!suspended_obligations_.empty()) prune_timer_.start_after(kPruneInterval);
 }

@@ -7,14 +7,15 @@
 namespace ridgecast::custody {
 namespace {
 
-/// "RCO3" and "RCR3". They also separate a receipt's signature from all others made by a pole's
+/// "RCO4" and "RCR3". They also separate a receipt's signature from all others made by a pole's
 /// key.
-constexpr std::uint32_t kOfferTag = 0x52434f33;
+constexpr std::uint32_t kOfferTag = 0x52434f34;
 constexpr std::uint32_t kReceiptTag = 0x52435233;
 
 // An item's first byte has its layer count, and a flag for each field that the previous item does
 // not imply. Consecutive segments therefore take one byte each.
-constexpr unsigned kLayerCountMask = 0x0f;
+constexpr unsigned kLayerCountMask = 0x07;
+constexpr unsigned kEssentialFlag = 0x08;
 constexpr unsigned kDelayFlag = 0x10;
 constexpr unsigned kStreamFlag = 0x20;
 constexpr unsigned kSegmentFlag = 0x40;
@@ -59,7 +60,8 @@ void write_item(ByteWriter<>& writer, const Offer::Item& item, const Offer::Item
   const bool has_custodians = item.other_custodians != previous.other_custodians;
   const bool has_delay = item.fetch_delay > 0s;
   write_common_fields(writer, item, previous.key,
-                      (has_custodians ? kCustodiansFlag : 0) | (has_delay ? kDelayFlag : 0));
+                      (has_custodians ? kCustodiansFlag : 0) | (has_delay ? kDelayFlag : 0) |
+                          (item.is_essential ? kEssentialFlag : 0));
   if (has_delay) writer.write_integer(item.fetch_delay.count());
   if (!has_custodians) return;
   writer.write_integer<std::uint8_t>(item.other_custodians.size());
@@ -68,6 +70,7 @@ void write_item(ByteWriter<>& writer, const Offer::Item& item, const Offer::Item
 
 void read_item(ByteReader& reader, Offer::Item& item) {
   const unsigned flags = read_common_fields(reader, item);
+  item.is_essential = flags & kEssentialFlag;
   item.fetch_delay = Milliseconds(flags & kDelayFlag ? reader.read_integer<std::uint16_t>() : 0);
   if (!(flags & kCustodiansFlag)) return;
   item.other_custodians.resize(read_count(reader, kMaxOtherCustodianCount));
@@ -148,6 +151,7 @@ Bytes encode_offer(const Offer& offer) {
   writer.write_integer<std::uint8_t>(offer.has_certificate);
   writer.write_integer(offer.receipt_delay.count());
   writer.write_integer<std::uint8_t>(offer.is_audit);
+  writer.write_integer<std::uint8_t>(offer.is_battery_low);
   return body;
 }
 
@@ -159,6 +163,7 @@ std::optional<Offer> decode_offer(ByteSpan body) {
   offer.has_certificate = read_flag(reader);
   offer.receipt_delay = 1ms * reader.read_integer<std::uint16_t>();
   offer.is_audit = read_flag(reader);
+  offer.is_battery_low = read_flag(reader);
   if (!reader.is_valid() || !std::ranges::equal(encode_offer(offer), body)) return std::nullopt;
   return offer;
 }

@@ -5,7 +5,7 @@
 // The custody datagrams. docs/custody.md gives their encoding.
 namespace ridgecast::custody {
 
-inline constexpr std::size_t kMaxOtherCustodianCount = kCustodyCopyCount - 1;
+inline constexpr std::size_t kMaxOtherCustodianCount = kMaxCopyCount - 1;
 
 using Milliseconds = std::chrono::duration<std::uint16_t, std::milli>;
 
@@ -19,6 +19,8 @@ struct Offer {
     std::vector<NodeId> other_custodians;
     /// For a feed's upcoming segment, the expected time until it is published.
     Milliseconds fetch_delay{};
+    /// Fewer than kCustodyCopyCount poles hold the segment, so one with a low battery takes it too.
+    bool is_essential = false;
   };
 
   std::uint64_t nonce = 0;
@@ -31,6 +33,8 @@ struct Offer {
   Milliseconds receipt_delay{};
   /// The pole has acknowledged all these layers before, so it has lost any that it lacks.
   bool is_audit = false;
+  /// The pole should fetch from the other custodians if it can.
+  bool is_battery_low = false;
 };
 
 /// A pole's signed statement of the layers that it has verified and synced to its disk.
@@ -43,7 +47,7 @@ struct Receipt {
   std::uint64_t nonce = 0;
   /// Chosen at random for an empty disk. A new value voids the pole's earlier receipts.
   std::uint32_t disk_id = 0;
-  /// The pole takes no further layers from the sender of the offer for now.
+  /// The pole is full or its disk fails, so it takes no further layers for now.
   bool is_refusing = false;
   bool is_battery_low = false;
   std::vector<Item> items;

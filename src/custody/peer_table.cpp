@@ -16,6 +16,9 @@ constexpr unsigned kLostOfferCount = 5;
 /// A pole that answers, but acknowledges nothing new for this long, is treated as refusing.
 constexpr Duration kStallTimeout = 30s;
 constexpr Duration kRefusalBackoff = 30s;
+/// A search ends after this long without a first refusal. It outlasts the detection of a stall.
+constexpr Duration kPublisherSearchTimeout = 45s;
+constexpr Duration kCustodianSearchTimeout = 120s;
 /// A holder is not probed for this long after a receipt.
 constexpr Duration kReceiptLifetime = 12s;
 /// With two offer intervals, the greatest age of the receipts that complete a hand-over.
@@ -52,19 +55,30 @@ Duration PeerTable::get_offer_interval(NodeId pole, Duration min_interval) const
   return std::min(interval, kMaxOfferInterval) * (is_custodian_ ? kCustodianIntervalFactor : 1);
 }
 
-void PeerTable::record_offer(NodeId pole, const Offer& offer, Duration interval) {
+void PeerTable::record_offer(NodeId pole, bool is_transfer, Duration interval) {
   const TimePoint now = context_.environment.now();
   Peer& peer = get_or_add_peer(pole);
   record_unanswered_offer(peer, interval);
   peer.offer_interval = interval;
   peer.next_offer_at = now + apply_backoff(interval, ++peer.unproductive_count);
-  if (offer.items.empty()) return;
+  if (!is_transfer) return;
 
   if (now > peer.in_use_until) peer.last_progress_at = now;
   peer.in_use_until = peer.next_offer_at + kIdleTimeout;
   if (now > peer.last_progress_at + kStallTimeout && peer.unproductive_count > kSilentOfferCount) {
-    peer.refusing_until = now + kRefusalBackoff;
+    record_refusal(peer, /*has_failed=*/true);
   }
+}
+
+void PeerTable::record_refusal(Peer& peer, bool has_failed) {
+  const TimePoint now = context_.environment.now();
+  if (now >= search_ends_at_) search_started_at_ = now;
+  if (peer.refused_at < search_started_at_) {
+    search_ends_at_ = now + (is_custodian_ ? kCustodianSearchTimeout : kPublisherSearchTimeout);
+  }
+  peer.refused_at = now;
+  if (has_failed) peer.failed_at = now;
+  peer.is_retried = false;
 }
 
 void PeerTable::record_unanswered_offer(Peer& peer, Duration interval) {
@@ -76,7 +90,8 @@ void PeerTable::record_unanswered_offer(Peer& peer, Duration interval) {
       peer.unanswered_count > kSilentOfferCount) {
     peer.silent_until = now + kSilenceBackoff;
   }
-  if (silence > kLossTimeout && peer.unanswered_count > kLostOfferCount && !peer.is_lost) {
+  if (now > std::max(peer.first_unanswered_at, isolated_at_) + kLossTimeout &&
+      peer.unanswered_count > kLostOfferCount && !peer.is_lost) {
     peer.is_lost = has_validity_changed_ = true;
   }
 }
@@ -92,7 +107,8 @@ void PeerTable::record_receipt(NodeId pole, const Receipt& receipt) {
   peer.unanswered_count = 0;
   if (receipt.items.empty()) peer.unproductive_count = 0;
   peer.silent_until = TimePoint::min();
-  if (receipt.is_refusing) peer.refusing_until = context_.environment.now() + kRefusalBackoff;
+  if (receipt.is_refusing || (is_custodian_ && receipt.is_battery_low))
+    record_refusal(peer, receipt.is_refusing);
 }
 
 void PeerTable::record_progress(NodeId pole) {
@@ -104,11 +120,10 @@ void PeerTable::record_progress(NodeId pole) {
   peer.last_progress_at = context_.environment.now();
 }
 
-unsigned PeerTable::count_valid_layers(const Copy& copy) const {
+unsigned PeerTable::count_valid_layers(const Obligation& obligation, const Copy& copy) const {
   const Peer& peer = get_peer(copy.pole);
   const bool is_wiped = peer.disk_id.value_or(copy.disk_id) != copy.disk_id;
-  const bool is_unreliable = is_custodian_ && (peer.is_lost || peer.is_battery_low);
-  return is_wiped || is_unreliable ? 0 : copy.layer_count;
+  return is_wiped || (peer.is_lost && !obligation.is_acknowledged()) ? 0 : copy.layer_count;
 }
 
 bool PeerTable::has_recent_receipt(NodeId pole) const {
@@ -117,19 +132,35 @@ bool PeerTable::has_recent_receipt(NodeId pole) const {
          peer.last_receipt_at + kRecentReceiptAge + 2 * peer.offer_interval;
 }
 
-bool PeerTable::is_available(NodeId pole) const {
-  const Peer& peer = get_peer(pole);
-  return context_.environment.now() >= std::max(peer.silent_until, peer.refusing_until);
+bool PeerTable::is_silent(NodeId pole) const {
+  return context_.environment.now() < get_peer(pole).silent_until;
 }
 
-std::optional<NodeId> PeerTable::select_pole(Obligation& obligation) {
+bool PeerTable::is_available(NodeId pole, bool is_essential) const {
+  const TimePoint now = context_.environment.now();
+  const Peer& peer = get_peer(pole);
+  const TimePoint refused_at = is_essential ? peer.failed_at : peer.refused_at;
+  const bool is_skipped =
+      now < search_ends_at_ && refused_at >= search_started_at_ && !peer.is_retried;
+  return !is_silent(pole) && !is_skipped && now >= refused_at + kRefusalBackoff;
+}
+
+std::optional<NodeId> PeerTable::select_pole(Obligation& obligation, bool is_essential) {
   if (std::exchange(ranked_at_, context_.environment.now()) != context_.environment.now()) {
     rank_poles();
   }
+  std::optional<NodeId> retried_pole;
+  TimePoint oldest_refusal = context_.environment.now() - kRefusalBackoff;
   for (const auto& [cost, pole] : ranking_) {
-    if (is_available(pole) && !obligation.find_copy(pole)) return pole;
+    if (is_available(pole, is_essential)) {
+      if (!obligation.find_copy(pole)) return pole;
+    } else if (!is_silent(pole) && get_peer(pole).refused_at <= oldest_refusal) {
+      retried_pole = pole;
+      oldest_refusal = get_peer(pole).refused_at;
+    }
   }
-  return std::nullopt;
+  if (retried_pole) get_or_add_peer(*retried_pole).is_retried = true;
+  return retried_pole;
 }
 
 void PeerTable::rank_poles() {

@@ -14,8 +14,6 @@ inline constexpr Duration kMaxOfferInterval = 4s;
 /// which pole should take the next one, and when each may get another offer.
 class PeerTable {
  public:
-  /// A custodian does not count the copies on a pole that is lost or whose battery is low. A
-  /// publisher does: it may be the one that has left.
   PeerTable(const CustodyContext& context, bool is_custodian)
       : context_(context), is_custodian_(is_custodian) {}
 
@@ -25,21 +23,33 @@ class PeerTable {
   /// `min_interval`. It is 0 for offers that take no airtime.
   Duration get_offer_interval(NodeId pole, Duration min_interval) const;
   /// The next offer is due after `interval`, or exponentially later while offers achieve nothing.
-  void record_offer(NodeId pole, const Offer& offer, Duration interval);
+  /// `is_transfer` is false for an offer that only asks what `pole` holds.
+  void record_offer(NodeId pole, bool is_transfer, Duration interval);
   void record_receipt(NodeId pole, const Receipt& receipt);
   /// Records that `pole` has acknowledged a further layer.
   void record_progress(NodeId pole);
+  /// Records that this node reaches no pole, so that no pole's silence so far is a sign of its
+  /// loss.
+  void record_isolation() { isolated_at_ = context_.environment.now(); }
 
-  /// Returns how many of the acknowledged layers of `copy` can still be relied on.
-  unsigned count_valid_layers(const Copy& copy) const;
-  /// Returns true if count_valid_layers() may have changed since the previous call.
+  /// Returns how many of the acknowledged layers of `copy` can still be relied on. After a
+  /// hand-over a publisher still counts a lost pole, since the other custodians replace its copies.
+  unsigned count_valid_layers(const Obligation& obligation, const Copy& copy) const;
+  /// Returns true if `pole` has been silent for longer than a reboot takes.
+  bool is_lost(NodeId pole) const { return get_peer(pole).is_lost; }
+  bool is_battery_low(NodeId pole) const { return get_peer(pole).is_battery_low; }
+  /// Returns true if any of the three may have changed since the previous call.
   bool take_validity_change() { return std::exchange(has_validity_changed_, false); }
   /// Returns true if `pole` has sent a receipt about as recently as a pole in use does.
   bool has_recent_receipt(NodeId pole) const;
-  /// Returns false while `pole` is silent, refuses or makes no progress.
-  bool is_available(NodeId pole) const;
-  /// Returns the nearest available pole that is not among the copies of `obligation`.
-  std::optional<NodeId> select_pole(Obligation& obligation);
+  bool is_silent(NodeId pole) const;
+  /// Returns false while `pole` is silent, and for a while after it has refused or made no
+  /// progress. A pole whose battery is low refuses only copies that are not essential; see
+  /// Offer::Item.
+  bool is_available(NodeId pole, bool is_essential) const;
+  /// Returns the nearest available pole that is not among the copies of `obligation`. If there is
+  /// none, it makes the pole with the oldest refusal available and returns that.
+  std::optional<NodeId> select_pole(Obligation& obligation, bool is_essential);
   /// Returns the poles that hold copies and have sent no receipt recently.
   std::vector<NodeId> list_due_holders() const;
 
@@ -60,18 +70,28 @@ class PeerTable {
     TimePoint in_use_until = TimePoint::min();
     TimePoint last_progress_at;
     TimePoint silent_until = TimePoint::min();
-    TimePoint refusing_until = TimePoint::min();
+    TimePoint refused_at = TimePoint::min();
+    /// The latest refusal that was not for a low battery.
+    TimePoint failed_at = TimePoint::min();
+    /// select_pole() has made it available since `refused_at`.
+    bool is_retried = false;
   };
 
   Peer& get_or_add_peer(NodeId pole);
   const Peer& get_peer(NodeId pole) const;
   void record_unanswered_offer(Peer& peer, Duration interval);
+  void record_refusal(Peer& peer, bool has_failed);
   void rank_poles();
 
   const CustodyContext& context_;
   bool is_custodian_;
   bool has_validity_changed_ = false;
   std::map<NodeId, Peer> peers_;
+  TimePoint isolated_at_ = TimePoint::min();
+  /// A search for poles with room lasts for as long as further poles refuse. Those that have
+  /// refused since its start are skipped, or the nearest few would take turns for ever.
+  TimePoint search_started_at_ = TimePoint::max();
+  TimePoint search_ends_at_ = TimePoint::min();
   /// Route costs and poles, nearest first.
   std::vector<std::pair<std::uint32_t, NodeId>> ranking_;
   TimePoint ranked_at_ = TimePoint::min();

@@ -60,7 +60,7 @@ unsigned ReceiptSender::count_held_layers(SegmentKey key) const {
 
 Receipt ReceiptSender::make_receipt(const Offerer& offerer,
                                     const std::set<SegmentKey>& keys) const {
-  Receipt receipt{offerer.nonce, disk_id_, is_refusing(offerer), is_battery_low_};
+  Receipt receipt{offerer.nonce, disk_id_, fetch_queue_.has_storage_failed(), is_battery_low_};
   receipt.omits_certificate = offerer.has_certificate;
   receipt.epoch = epoch_;
   for (const SegmentKey key : keys) {
@@ -85,7 +85,12 @@ void ReceiptSender::send_due_receipts() {
 void ReceiptSender::on_ledger_committed(const Offerer& offerer, Receipt receipt,
                                         const Result<>& result) const {
   if (!result) {
-    receipt.items.clear();
+    // Omitting an item would leave a lost copy counted.
+    for (Receipt::Item& item : receipt.items) {
+      const Obligation* obligation = ledger_.find_obligation(item.key);
+      item.layer_count =
+          obligation ? std::min(item.layer_count, obligation->durable_layer_count) : 0;
+    }
     receipt.is_refusing = true;
   }
   const auto port = offerer.is_custodian ? DatagramPort::custodian : DatagramPort::publisher;

@@ -26,9 +26,10 @@ class ReceiptSender {
                      std::optional<SegmentKey> key = {});
   /// Returns how many layers of `key` are in this pole's custody and intact.
   unsigned count_held_layers(SegmentKey key) const;
-  /// A pole that is low on battery still takes a publisher's segments: at night, all may be low.
-  bool is_refusing(const Offerer& offerer) const {
-    return fetch_queue_.has_storage_failed() || (is_battery_low_ && offerer.is_custodian);
+  /// A pole that is low on battery takes only the copies that a segment needs to have three: at
+  /// night, all may be low.
+  bool is_refusing(const Offer::Item& item) const {
+    return fetch_queue_.has_storage_failed() || (is_battery_low_ && !item.is_essential);
   }
   void set_battery_low(bool is_low) { is_battery_low_ = is_low; }
   /// Makes the nodes that count copies on this pole audit them.

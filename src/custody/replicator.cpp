@@ -1,6 +1,7 @@
 #include "custody/replicator.hpp"
 
-#include "custody/segment_keys.hpp"
+#include <boost/range/algorithm_ext/erase.hpp>
+
 #include "routing/jitter.hpp"
 
 namespace ridgecast::custody {
@@ -14,13 +15,12 @@ constexpr Duration kFirstOfferDelay = 10ms;
 constexpr Duration kBaseReofferDelay = 1s;
 constexpr Duration kEnhancementReofferDelay = 8s;
 /// A longer backlog means a full channel. The feed's segments then share offers and receipts.
-constexpr std::ptrdiff_t kMaxFeedBacklogCount = 8;
+constexpr std::size_t kMaxFeedBacklogCount = 8;
 /// A pole takes at least this long to store a segment, so an earlier offer would only queue.
 constexpr Duration kIntervalPerItem = 12ms;
 /// How long an offer waits for its confirmation.
 constexpr Duration kReceiptTimeout = 700ms;
 constexpr Duration kProbeInterval = 5s;
-constexpr std::size_t kWindowSegmentCount = 16;
 constexpr std::size_t kMaxStreamsPerRound = 128;
 /// With this many copies outstanding, only streams that lack a base layer get further offers, and
 /// this many a round. More would overflow the poles' fetch queues.
@@ -30,26 +30,6 @@ constexpr std::size_t kMaxOutstandingCount = 384;
 TimePoint get_reoffer_time(TimePoint now, unsigned held_layer_count) {
   if (held_layer_count == 0) return now + kBaseReofferDelay;
   return now + kEnhancementReofferDelay - now.time_since_epoch() % kEnhancementReofferDelay;
-}
-
-/// Adds the newest keys of `stream`: a live feed's fresh segments never wait behind its backlog.
-void add_newest_keys(const std::set<SegmentKey>& keys, StreamId stream,
-                     std::set<SegmentKey>& window) {
-  std::size_t count = 0;
-  for (const SegmentKey key : get_reversed_stream_range(keys, stream)) {
-    if (count++ == kWindowSegmentCount) break;
-    window.insert(key);
-  }
-}
-
-std::vector<NodeId> list_other_poles(std::span<const Copy> copies, NodeId receiver) {
-  std::vector<NodeId> poles;
-  for (const Copy& copy : copies) {
-    if (copy.pole != receiver) poles.push_back(copy.pole);
-  }
-  // Equal lists are encoded once.
-  std::ranges::sort(poles);
-  return poles;
 }
 
 }  // namespace
@@ -65,11 +45,14 @@ Replicator::Replicator(const CustodyContext& context, Ledger& ledger, bool is_cu
       offer_timer_(context.environment.scheduler, [this] { run_offer_round(); }),
       probe_timer_(context.environment.scheduler, [this] { send_probes(); }) {
   for (const auto& [key, obligation] : ledger.get_obligations()) {
-    for (const Copy& copy : obligation.copies) {
-      if (copy.layer_count > 0) peers_.record_progress(copy.pole);
+    auto& copies = ledger.find_obligation(key)->copies;
+    // A disk that comes from another custodian lists this pole among the other copies.
+    if (is_custodian) {
+      boost::remove_erase_if(
+          copies, [&](const Copy& copy) { return copy.pole == context.identity.get_id(); });
     }
-    if (!is_custodian && count_copies(obligation, obligation.layer_count) >= kCustodyCopyCount) {
-      ledger.set_handed_over(*ledger.find_obligation(key), true);
+    for (const Copy& copy : copies) {
+      if (copy.layer_count > 0) peers_.record_progress(copy.pole);
     }
   }
   ledger.set_resume_listener(std::bind_front(&Replicator::review_obligation, this));
@@ -78,20 +61,43 @@ Replicator::Replicator(const CustodyContext& context, Ledger& ledger, bool is_cu
 }
 
 void Replicator::review_obligation(SegmentKey key) {
-  unsettled_keys_.erase(key);
-  unsettled_base_keys_.erase(key);
   Obligation* obligation = ledger_.find_obligation(key);
-  if (!obligation || is_evicted(key, *obligation)) return;
-  const bool needs_offers = !is_settled(*obligation);
-  if (!is_custodian_) ledger_.set_handed_over(*obligation, !needs_offers);
-  if (!needs_offers) return;
-  unsettled_keys_.insert(key);
-  if (count_copies(*obligation, 1) < get_required_copy_count()) unsettled_base_keys_.insert(key);
-  if (!offer_timer_.is_running()) offer_timer_.start_after(kFirstOfferDelay);
+  const bool is_active = obligation && !is_evicted(key, *obligation);
+  if (is_active && !is_custodian_) update_handover(key, *obligation);
+  const bool needs_offers = is_active && !is_settled(*obligation);
+  const bool is_new = needs_offers && !unsettled_keys_.contains_key(key);
+  const auto has_base = [&](const Copy& copy) {
+    return peers_.count_valid_layers(*obligation, copy) > 0;
+  };
+  unsettled_keys_.set_queued(key, needs_offers);
+  unsettled_base_keys_.set_queued(
+      key, needs_offers && !is_enough(*obligation, obligation->copies, has_base));
+  if (is_new && count_available_layers(key, *obligation) == 0) defer_key(key);
+  if (needs_offers && !offer_timer_.is_running()) offer_timer_.start_after(kFirstOfferDelay);
+}
+
+void Replicator::update_handover(SegmentKey key, Obligation& obligation) {
+  const bool was_acknowledged = obligation.is_acknowledged();
+  // The custodians may only be partitioned off, so the segment is offered again but not pinned.
+  obligation.is_orphaned |=
+      obligation.is_handed_over && count_copies(obligation, obligation.layer_count) > 0 &&
+      std::ranges::all_of(obligation.copies, [&](const Copy& copy) {
+        return peers_.count_valid_layers(obligation, copy) < obligation.layer_count ||
+               peers_.is_lost(copy.pole);
+      });
+  const bool has_enough_copies = is_settled(obligation);
+  if (has_enough_copies) obligation.is_orphaned = false;
+  if (!obligation.is_orphaned) ledger_.set_handed_over(obligation, has_enough_copies);
+  if (has_enough_copies != was_acknowledged) acknowledgement_listener_(key, has_enough_copies);
+}
+
+void Replicator::defer_key(SegmentKey key) {
+  unsettled_keys_.defer_key(key);
+  unsettled_base_keys_.defer_key(key);
 }
 
 void Replicator::discard_receipts(SegmentKey key) {
-  for (Copy& copy : ledger_.find_obligation(key)->copies) copy.layer_count = 0;
+  ledger_.find_obligation(key)->discard_receipts();
   ledger_.mark_changed(key);
   review_obligation(key);
 }
@@ -113,29 +119,65 @@ void Replicator::set_battery_low(bool is_low) {
 
 unsigned Replicator::count_copies(const Obligation& obligation, unsigned layer_count) const {
   return std::ranges::count_if(obligation.copies, [&](const Copy& copy) {
-    return peers_.count_valid_layers(copy) >= layer_count;
+    return peers_.count_valid_layers(obligation, copy) >= layer_count;
   });
 }
 
-unsigned Replicator::get_required_copy_count() const {
-  return kCustodyCopyCount - (is_custodian_ && !is_battery_low_ ? 1 : 0);
+unsigned Replicator::count_available_layers(SegmentKey key, const Obligation& obligation) const {
+  // Poles search for the segments of a publisher's cut.
+  if (!is_custodian_ && obligation.stored_key != key) return obligation.layer_count;
+  unsigned count = std::max(context_.store.get_layer_count(obligation.stored_key),
+                            context_.transport.get_cached_layer_count(obligation.stored_key));
+  for (const Copy& copy : obligation.copies) {
+    count = std::max(count, peers_.count_valid_layers(obligation, copy));
+  }
+  return std::min<unsigned>(count, obligation.layer_count);
+}
+
+bool Replicator::is_lost(SegmentKey key, const Obligation& obligation) const {
+  return !obligation.is_handed_over &&
+         std::ranges::count(obligation.copies, true, &Copy::is_reported) >= kCustodyCopyCount &&
+         count_available_layers(key, obligation) < obligation.layer_count;
+}
+
+bool Replicator::is_copy_essential(const Obligation& obligation) const {
+  return !is_custodian_ || count_copies(obligation, obligation.layer_count) + 1 < kCustodyCopyCount;
+}
+
+bool Replicator::is_enough(const Obligation& obligation, std::span<const Copy> copies,
+                           const std::function<bool(const Copy&)>& should_count) const {
+  unsigned total_count = is_custodian_ ? 1 : 0;
+  unsigned healthy_count = is_battery_low_ ? 0 : total_count;
+  for (const Copy& copy : copies) {
+    if (!should_count(copy)) continue;
+    ++total_count;
+    if (!peers_.is_battery_low(copy.pole)) ++healthy_count;
+  }
+  return healthy_count >= kCustodyCopyCount ||
+         total_count >= (is_copy_essential(obligation) ? kCustodyCopyCount : kMaxCopyCount);
+}
+
+bool Replicator::is_usable(const Obligation& obligation, const Copy& copy) const {
+  // A pole that refuses further copies may already hold this one.
+  const bool may_hold_copy = is_custodian_ && !copy.is_reported && !peers_.is_silent(copy.pole);
+  return may_hold_copy || is_complete(obligation, copy) ||
+         peers_.is_available(copy.pole, is_copy_essential(obligation));
 }
 
 bool Replicator::is_complete(const Obligation& obligation, const Copy& copy) const {
-  if (peers_.count_valid_layers(copy) < obligation.layer_count) return false;
-  return is_custodian_ || obligation.is_handed_over ||
+  if (peers_.count_valid_layers(obligation, copy) < obligation.layer_count) return false;
+  return is_custodian_ || obligation.is_acknowledged() ||
          (peers_.has_recent_receipt(copy.pole) && !auditor_.is_auditing(copy.pole)) ||
          count_copies(obligation, obligation.layer_count) < kCustodyCopyCount;
 }
 
 bool Replicator::has_precedence(const Copy& copy) const {
-  return is_custodian_ && (is_battery_low_ || copy.pole < context_.identity.get_id());
+  return is_custodian_ && copy.pole < context_.identity.get_id();
 }
 
 bool Replicator::is_settled(const Obligation& obligation) const {
-  const unsigned complete_count = std::ranges::count_if(
-      obligation.copies, [&](const Copy& copy) { return is_complete(obligation, copy); });
-  return complete_count >= get_required_copy_count() ||
+  return is_enough(obligation, obligation.copies,
+                   [&](const Copy& copy) { return is_complete(obligation, copy); }) ||
          std::ranges::any_of(obligation.copies, [&](const Copy& copy) {
            return has_precedence(copy) && is_complete(obligation, copy);
          });
@@ -154,9 +196,8 @@ void Replicator::on_receipt_received(NodeId source, ByteSpan body) {
 
 bool Replicator::is_backlogged_feed(StreamId id) const {
   const auto stream = context_.directory.find_stream(id);
-  const auto backlog = get_stream_range(unsettled_keys_, id);
   return stream && (*stream)->is_running_feed() &&
-         std::ranges::next(backlog.begin(), kMaxFeedBacklogCount, backlog.end()) != backlog.end();
+         unsettled_keys_.has_backlog(id, kMaxFeedBacklogCount);
 }
 
 void Replicator::apply_acknowledgement(NodeId pole, const Receipt& receipt,
@@ -173,12 +214,16 @@ void Replicator::apply_acknowledgement(NodeId pole, const Receipt& receipt,
   }
   const unsigned previous_count = copy->disk_id == receipt.disk_id ? copy->layer_count : 0;
   if (item.layer_count != previous_count) ledger_.mark_changed(key);
-  *copy = {pole, receipt.disk_id, item.layer_count};
+  *copy = {pole, receipt.disk_id, item.layer_count, /*is_reported=*/true};
   for (unsigned layer = previous_count; layer < item.layer_count && !is_custodian_; ++layer) {
     context_.environment.observer.on_custody_acknowledged(obligation->stored_key, layer, pole);
   }
-  const bool is_confirmation = is_whole && unsettled_keys_.contains(key);
+  const bool is_confirmation = is_whole && unsettled_keys_.contains_key(key);
   if (item.layer_count > previous_count || is_confirmation) peers_.record_progress(pole);
+  if (item.layer_count > previous_count) {
+    unsettled_keys_.record_progress(key);
+    unsettled_base_keys_.record_progress(key);
+  }
   if (item.layer_count != previous_count || is_confirmation) review_obligation(key);
 }
 
@@ -190,26 +235,25 @@ void Replicator::run_offer_round() {
                  reoffer_times_.size() + kMaxOutstandingCount, items);
   rotate_streams(unsettled_keys_, last_stream_, kMaxOutstandingCount, items);
   for (auto& [pole, pole_items] : items) send_offer(pole, std::move(pole_items));
-  if (unsettled_keys_.empty()) offer_timer_.cancel();
+  if (unsettled_keys_.is_empty()) offer_timer_.cancel();
 }
 
 void Replicator::remove_expired_entries() {
   const TimePoint now = context_.environment.now();
   std::erase_if(reoffer_times_, [&](const auto& item) {
-    return item.second <= now || !unsettled_keys_.contains(item.first.second);
+    return item.second <= now || !unsettled_keys_.contains_key(item.first.second);
   });
   std::erase_if(live_edges_, [&](const auto& item) {
     return item.second.published_at + kSegmentDuration < now;
   });
 }
 
-void Replicator::rotate_streams(const std::set<SegmentKey>& keys, StreamId& last_stream,
+void Replicator::rotate_streams(const OfferQueue& keys, StreamId& last_stream,
                                 std::size_t max_outstanding_count, ItemsByPole& items) {
   std::set<StreamId> visited_streams;
-  while (!keys.empty() && visited_streams.size() < kMaxStreamsPerRound &&
+  while (!keys.is_empty() && visited_streams.size() < kMaxStreamsPerRound &&
          reoffer_times_.size() < max_outstanding_count) {
-    const auto next = get_stream_range(keys, last_stream).end();
-    last_stream = (next == keys.end() ? keys.begin() : next)->stream;
+    last_stream = keys.get_next_stream(last_stream);
     if (!visited_streams.insert(last_stream).second) return;
     collect_due_items(last_stream, items);
   }
@@ -217,49 +261,90 @@ void Replicator::rotate_streams(const std::set<SegmentKey>& keys, StreamId& last
 
 void Replicator::collect_due_items(StreamId stream, ItemsByPole& items) {
   std::set<SegmentKey> window;
-  add_newest_keys(unsettled_base_keys_, stream, window);
-  add_newest_keys(unsettled_keys_, stream, window);
+  unsettled_base_keys_.add_window_keys(stream, window);
+  unsettled_keys_.add_window_keys(stream, window);
   const auto record = context_.directory.find_stream(stream);
   const bool is_servable = record && !context_.directory.is_record_held((*record)->packet);
   for (const SegmentKey key : window) {
     Obligation* obligation = ledger_.find_obligation(key);
     if (!obligation || is_settled(*obligation)) {
       review_obligation(key);
-      continue;
-    }
-    if (!is_servable) continue;
-    const std::span<const Copy> assigned = assign_poles(*obligation);
-    for (const Copy& copy : assigned) {
-      if (is_complete(*obligation, copy) || reoffer_times_.contains({copy.pole, key}) ||
-          !peers_.is_offer_due(copy.pole))
-        continue;
-      reoffer_times_[{copy.pole, key}] = context_.environment.now() + kReceiptTimeout;
-      items[copy.pole].push_back(
-          {key, obligation->layer_count, list_other_poles(assigned, copy.pole)});
+    } else if (is_servable && (!(*record)->can_have_segment(key.segment) ||
+                               !collect_due_copies(key, *obligation, items))) {
+      defer_key(key);
     }
   }
 }
 
+bool Replicator::collect_due_copies(SegmentKey key, Obligation& obligation, ItemsByPole& items) {
+  const TimePoint now = context_.environment.now();
+  const std::span<const Copy> assigned = assign_poles(obligation);
+  const unsigned layer_count = count_available_layers(key, obligation);
+  // With no pole in reach, no other segment could progress either.
+  bool can_progress = assigned.empty();
+  for (const Copy& copy : assigned) {
+    // An offer of layers that nobody can supply would make the pole seem stalled.
+    const bool has_available_layers = layer_count < obligation.layer_count && copy.is_reported &&
+                                      peers_.count_valid_layers(obligation, copy) >= layer_count;
+    if (has_available_layers || is_complete(obligation, copy)) continue;
+    can_progress = true;
+    if (reoffer_times_.contains({copy.pole, key}) || !peers_.is_offer_due(copy.pole)) continue;
+    reoffer_times_[{copy.pole, key}] = now + kReceiptTimeout;
+    items[copy.pole].push_back({.key = key,
+                                .layer_count = static_cast<std::uint8_t>(layer_count),
+                                .other_custodians = list_other_poles(obligation, copy.pole),
+                                .is_essential = is_copy_essential(obligation)});
+    unsettled_keys_.record_offer(key, now);
+    unsettled_base_keys_.record_offer(key, now);
+  }
+  return can_progress;
+}
+
+std::vector<NodeId> Replicator::list_other_poles(const Obligation& obligation,
+                                                 NodeId receiver) const {
+  // The receiver may be the next to restore copies, so a custodian names all that it knows of.
+  const std::size_t max_count = is_custodian_ ? kMaxOtherCustodianCount : kCustodyCopyCount - 1;
+  std::vector<NodeId> poles;
+  for (const Copy& copy : obligation.copies) {
+    if (copy.pole != receiver && poles.size() < max_count && is_usable(obligation, copy))
+      poles.push_back(copy.pole);
+  }
+  // Equal lists are encoded once.
+  std::ranges::sort(poles);
+  return poles;
+}
+
 std::span<const Copy> Replicator::assign_poles(Obligation& obligation) {
   auto& copies = obligation.copies;
-  const auto is_usable = [&](const Copy& copy) {
-    return is_complete(obligation, copy) || peers_.is_available(copy.pole);
-  };
-  std::ranges::stable_sort(copies, std::greater(), [&](const Copy& copy) {
-    return std::pair(is_usable(copy), peers_.count_valid_layers(copy));
-  });
-  std::size_t usable_count = std::ranges::count_if(copies, is_usable);
-  for (const Copy& copy : std::span(copies.data(), usable_count)) {
-    if (has_precedence(copy)) return {&copy, 1};
-  }
-  const std::size_t required_count = get_required_copy_count();
-  for (; usable_count < required_count; ++usable_count) {
-    const auto pole = peers_.select_pole(obligation);
-    if (!pole) break;
+  while (true) {
+    // The rank of a copy depends on the others, so it is computed before they move.
+    boost::container::static_vector<std::tuple<bool, unsigned, Copy>, kMaxCopyCount> ranked;
+    for (const Copy& copy : copies) {
+      ranked.emplace_back(is_usable(obligation, copy), peers_.count_valid_layers(obligation, copy),
+                          copy);
+    }
+    std::ranges::stable_sort(ranked, std::greater(), [](const auto& item) {
+      return std::pair(std::get<bool>(item), std::get<unsigned>(item));
+    });
+    std::size_t usable_count = 0;
+    for (std::size_t index = 0; index < ranked.size(); ++index) {
+      copies[index] = std::get<Copy>(ranked[index]);
+      usable_count += std::get<bool>(ranked[index]);
+    }
+    const std::span<const Copy> usable(copies.data(), usable_count);
+    for (const Copy& copy : usable) {
+      if (has_precedence(copy)) return {&copy, 1};
+    }
+    for (std::size_t count = 1; count <= usable.size(); ++count) {
+      if (is_enough(obligation, usable.first(count), [](const Copy&) { return true; }))
+        return usable.first(count);
+    }
+    const auto pole = peers_.select_pole(obligation, is_copy_essential(obligation));
+    if (!pole) return usable;
+    if (obligation.find_copy(*pole)) continue;
     if (copies.size() == copies.capacity()) copies.pop_back();
-    copies.insert(copies.begin() + usable_count, Copy{*pole});
+    copies.push_back({*pole});
   }
-  return {copies.data(), std::min(usable_count, required_count)};
 }
 
 void Replicator::add_upcoming_items(NodeId pole, Duration period, std::vector<Offer::Item>& items) {
@@ -274,8 +359,9 @@ void Replicator::add_upcoming_items(NodeId pole, Duration period, std::vector<Of
          delay += kSegmentDuration) {
       items.push_back({{stream, ++segment},
                        obligation->layer_count,
-                       list_other_poles(assigned, pole),
-                       std::chrono::ceil<Milliseconds>(delay)});
+                       list_other_poles(*obligation, pole),
+                       std::chrono::ceil<Milliseconds>(delay),
+                       /*is_essential=*/true});
     }
   }
 }
@@ -293,7 +379,9 @@ void Replicator::send_offer(NodeId pole, std::vector<Offer::Item> items) {
   Offer offer{.items = std::move(items),
               // The receipt arrives just before the next offer is due.
               .receipt_delay = std::chrono::floor<Milliseconds>(interval * 3 / 4)};
-  peers_.record_offer(pole, offer, interval);
+  peers_.record_offer(
+      pole, std::ranges::any_of(offer.items, [](const auto& item) { return item.layer_count > 0; }),
+      interval);
   transmit_offer(pole, std::move(offer));
 }
 
@@ -304,6 +392,7 @@ void Replicator::send_audit(NodeId pole, std::vector<Offer::Item> items) {
 void Replicator::transmit_offer(NodeId pole, Offer offer) {
   offer.nonce = nonce_;
   offer.is_from_custodian = is_custodian_;
+  offer.is_battery_low = is_battery_low_;
   offer.has_certificate = context_.trust.find_certificate(pole) != nullptr;
   const std::string_view counter = offer.is_audit        ? "custody.audits"
                                    : offer.items.empty() ? "custody.probes"
@@ -318,15 +407,15 @@ void Replicator::send_probes() {
   probe_timer_.start_after(routing::add_jitter(context_.environment.random, kProbeInterval));
   if (!is_custodian_) erase_evicted_obligations();
   if (ledger_.get_obligations().empty()) return;
-  for (const NodeId pole : peers_.list_due_holders()) {
-    // A publisher that is out of range must not conclude that its poles are silent.
-    if (is_custodian_ || context_.routes.find_route(pole)) send_offer(pole, {});
-  }
+  // A publisher that is out of range must not conclude that its poles are lost.
+  if (!is_custodian_ && std::ranges::none_of(context_.routes.list_routes(), &RouteInfo::is_pole))
+    return peers_.record_isolation();
+  for (const NodeId pole : peers_.list_due_holders()) send_offer(pole, {});
   if (peers_.take_validity_change()) review_all_obligations();
 }
 
 bool Replicator::is_evicted(SegmentKey key, const Obligation& obligation) const {
-  return obligation.is_handed_over && obligation.stored_key == key &&
+  return obligation.is_acknowledged() && obligation.stored_key == key &&
          context_.store.get_layer_count(key) < obligation.layer_count;
 }
 

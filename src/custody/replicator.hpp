@@ -1,14 +1,15 @@
 #pragma once
 
 #include "custody/auditor.hpp"
+#include "custody/offer_queue.hpp"
 
 namespace ridgecast::custody {
 
 /// Offers the segments of a ledger to poles until each has enough acknowledged copies.
 ///
-/// It then probes and audits the holders. The healthy custodian with the lowest identifier replaces
-/// the copies that are lost. A publisher unpins the segment, and offers it again only if a holder
-/// reports that it lacks its copy.
+/// It then probes and audits the holders. The custodian with the lowest identifier replaces the
+/// copies that are lost. A publisher unpins the segment, and offers it again only if a holder
+/// reports that it lacks its copy, or if all holders are lost.
 class Replicator {
  public:
   Replicator(const CustodyContext& context, Ledger& ledger, bool is_custodian);
@@ -20,11 +21,17 @@ class Replicator {
   /// Forgets the receipts for `key`, so that poles must acknowledge it again.
   void discard_receipts(SegmentKey key);
   void on_receipt_received(NodeId source, ByteSpan body);
-  /// While `is_low` is true, this node's own copy does not count.
+  /// While `is_low` is true, this node's own copy is not a healthy one.
   void set_battery_low(bool is_low);
+  /// `listener` runs when Obligation::is_acknowledged() has changed.
+  void set_acknowledgement_listener(std::function<void(SegmentKey, bool)> listener) {
+    acknowledgement_listener_ = std::move(listener);
+  }
 
   /// Returns how many poles have valid acknowledgements of at least `layer_count` layers.
   unsigned count_copies(const Obligation& obligation, unsigned layer_count) const;
+  /// Returns true if this node lacks layers of `key`, and so do the poles that it has asked.
+  bool is_lost(SegmentKey key, const Obligation& obligation) const;
 
  private:
   using ItemsByPole = std::map<NodeId, std::vector<Offer::Item>>;
@@ -33,23 +40,37 @@ class Replicator {
     TimePoint published_at;
   };
 
-  unsigned get_required_copy_count() const;
+  /// See Offer::Item::is_essential. A publisher's copies always are.
+  bool is_copy_essential(const Obligation& obligation) const;
+  /// Returns true if this node, and the poles of the `copies` that `should_count` selects, would be
+  /// enough holders of `obligation`.
+  bool is_enough(const Obligation& obligation, std::span<const Copy> copies,
+                 const std::function<bool(const Copy&)>& should_count) const;
+  /// Returns how many layers of `key` a pole can fetch from this node or from the known copies.
+  unsigned count_available_layers(SegmentKey key, const Obligation& obligation) const;
+  /// Returns true if `copy` is complete, or its pole may be asked for it.
+  bool is_usable(const Obligation& obligation, const Copy& copy) const;
   /// Returns true if `copy` needs no offer. The copies that would complete a hand-over must all
   /// have recent receipts.
   bool is_complete(const Obligation& obligation, const Copy& copy) const;
   /// Returns true if restoring copies would be the task of `copy`'s pole rather than this one's.
   bool has_precedence(const Copy& copy) const;
   bool is_settled(const Obligation& obligation) const;
+  void update_handover(SegmentKey key, Obligation& obligation);
   void review_all_obligations();
+  void defer_key(SegmentKey key);
   bool is_backlogged_feed(StreamId id) const;
   void apply_acknowledgement(NodeId pole, const Receipt& receipt, const Receipt::Item& item);
 
   void run_offer_round();
   void remove_expired_entries();
   /// Collects the due items of the streams in `keys` that follow `last_stream`, which it advances.
-  void rotate_streams(const std::set<SegmentKey>& keys, StreamId& last_stream,
+  void rotate_streams(const OfferQueue& keys, StreamId& last_stream,
                       std::size_t max_outstanding_count, ItemsByPole& items);
   void collect_due_items(StreamId stream, ItemsByPole& items);
+  /// Returns false if the assigned poles have all that this node can offer of `key`.
+  bool collect_due_copies(SegmentKey key, Obligation& obligation, ItemsByPole& items);
+  std::vector<NodeId> list_other_poles(const Obligation& obligation, NodeId receiver) const;
   /// Returns the copies that would settle `obligation`, after adding poles for unavailable ones.
   std::span<const Copy> assign_poles(Obligation& obligation);
   /// Adds the segments that the feeds that go to `pole` will publish during `period`.
@@ -68,11 +89,12 @@ class Replicator {
   bool is_custodian_;
   bool is_battery_low_ = false;
   std::uint64_t nonce_;
+  std::function<void(SegmentKey, bool)> acknowledgement_listener_ = [](SegmentKey, bool) {};
   PeerTable peers_;
   Auditor auditor_;
   /// The obligations with too few copies, and those of them whose base layer has too few.
-  std::set<SegmentKey> unsettled_keys_;
-  std::set<SegmentKey> unsettled_base_keys_;
+  OfferQueue unsettled_keys_;
+  OfferQueue unsettled_base_keys_;
   /// The outstanding copies, and when each may be offered again.
   std::map<std::pair<NodeId, SegmentKey>, TimePoint> reoffer_times_;
   /// Holds the feeds that have published within one segment duration.

@@ -7,6 +7,7 @@ namespace {
 constexpr Duration kScrubInterval = 2s;
 constexpr std::size_t kMaxLostKeyCount = 1 << 16;
 constexpr Duration kLostKeyLifetime = 10min;
+constexpr Duration kUnreadableDiskTimeout = 30s;
 
 }  // namespace
 
@@ -51,6 +52,10 @@ void Scrubber::record_loss(SegmentKey key) {
   ++unreported_count_;
 }
 
+bool Scrubber::is_disk_unreadable() const {
+  return failing_since_ && context_.environment.now() > *failing_since_ + kUnreadableDiskTimeout;
+}
+
 void Scrubber::report_losses() {
   if (context_.environment.now() > last_loss_at_ + kLostKeyLifetime) lost_keys_.clear();
   if (unreported_count_ == 0) return;
@@ -67,11 +72,17 @@ void Scrubber::on_tick() {
 }
 
 void Scrubber::verify_next_segment() {
+  if (prefetch_) return;
   const auto& obligations = ledger_.get_obligations();
-  if (obligations.empty() || prefetch_) return;
-  auto next = obligations.upper_bound(cursor_);
-  if (next == obligations.end()) next = obligations.begin();
+  const auto is_stored = [&](const auto& item) {
+    return context_.store.get_layer_count(item.second.stored_key) > 0;
+  };
+  auto next = std::find_if(obligations.upper_bound(cursor_), obligations.end(), is_stored);
+  if (next == obligations.end()) next = std::ranges::find_if(obligations, is_stored);
+  // Receipts already report every copy as lost.
+  if (next == obligations.end()) return failing_since_.reset();
   cursor_ = next->first;
+  failing_since_ = failing_since_.value_or(context_.environment.now());
   prefetch_ = context_.store.prefetch_segment(next->second.stored_key, next->second.layer_count,
                                               [this] { verify_current_segment(); });
   if (!prefetch_) verify_current_segment();
@@ -80,12 +91,14 @@ void Scrubber::verify_next_segment() {
 void Scrubber::verify_current_segment() {
   prefetch_.reset();
   const Obligation* obligation = ledger_.find_obligation(cursor_);
-  if (!obligation) return;
-  const auto stream = context_.directory.find_stream(obligation->stored_key.stream);
-  if (stream && !context_.store.verify_segment(**stream, obligation->stored_key.segment,
-                                               obligation->layer_count)) {
-    mark_damaged(cursor_);
+  const SegmentKey key = obligation ? obligation->stored_key : cursor_;
+  const auto stream = context_.directory.find_stored_stream(key.stream);
+  if (obligation && stream) {
+    if (!context_.store.verify_segment(**stream, key.segment, obligation->layer_count))
+      mark_damaged(cursor_);
+    if (context_.store.get_layer_count(key) == 0) return;
   }
+  failing_since_.reset();
 }
 
 bool Scrubber::request_repair(SegmentKey key) {
@@ -95,6 +108,7 @@ bool Scrubber::request_repair(SegmentKey key) {
       .key = key,
       .layer_count = obligation->layer_count,
       .held_layer_count = context_.store.get_layer_count(obligation->stored_key),
+      .is_repair = true,
       .on_stored = [](SegmentKey, unsigned) {}};
   if (request.held_layer_count >= request.layer_count) return false;
   if (const auto& copies = obligation->copies; !copies.empty()) {

@@ -15,6 +15,9 @@ class Scrubber {
 
   /// Records that this pole lacks layers of `key` that it has acknowledged.
   void record_loss(SegmentKey key);
+  /// Returns true if every read has failed or stalled for some time. A pass of the scrub would
+  /// take a day to find all the lost copies.
+  bool is_disk_unreadable() const;
 
  private:
   void on_corruption(SegmentKey stored_key);
@@ -35,6 +38,8 @@ class Scrubber {
   /// The recent losses. Several nodes' audits reveal the same ones.
   std::set<SegmentKey> lost_keys_;
   TimePoint last_loss_at_;
+  /// The start of the first read since the last that succeeded.
+  std::optional<TimePoint> failing_since_;
   std::size_t unreported_count_ = 0;
   OperationHandle prefetch_;
   Timer timer_;

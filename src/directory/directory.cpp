@@ -15,7 +15,8 @@ class DirectoryBase : public Directory {
  public:
   DirectoryBase(Environment& environment, MessageLink& link, NeighborView& neighbors,
                 TrustStore& trust, NodeRole role, SiteTime node_not_after)
-      : store_(environment, trust, role, node_not_after),
+      : trust_(trust),
+        store_(environment, trust, role, node_not_after),
         context_{environment, link, neighbors, store_} {}
 
   OperationHandle resolve_name(const ndn::Name& name, Duration timeout,
@@ -35,6 +36,25 @@ class DirectoryBase : public Directory {
 
   Result<StreamPtr> find_stream(StreamId id) const override {
     return context_.store.find_stream(id);
+  }
+
+  Result<StreamPtr> find_stored_stream(StreamId id) const override {
+    constexpr std::size_t kMaxCachedStreamCount = 512;
+    const StreamEntry* entry = store_.get_index().find_stream(id);
+    if (!entry || entry->status.state >= VersionState::withdrawn ||
+        (entry->status.is_servable() && entry->status.get_end() == kAnySegment)) {
+      return context_.store.find_stream(id);
+    }
+    const Fingerprint fingerprint = entry->status.fingerprint;
+    if (const auto found = stored_streams_.find(fingerprint); found != stored_streams_.end())
+      return found->second;
+    const auto record = context_.store.load_record(fingerprint);
+    if (!record) return make_query_error(ErrorCode::not_found, id);
+    if (stored_streams_.size() == kMaxCachedStreamCount) stored_streams_.clear();
+    return trust_.verify_issuer(record->certificate)
+        .and_then(
+            [&](const CertificatePtr& signer) { return verify_stream(record->packet, signer); })
+        .map([&](const StreamPtr& stream) { return stored_streams_[fingerprint] = stream; });
   }
 
   Result<StreamPtr> find_longest_prefix(const ndn::Name& name) const override {
@@ -138,8 +158,11 @@ class DirectoryBase : public Directory {
         });
   }
 
+  TrustStore& trust_;
   RecordStore store_;
   Context context_;
+  /// The results of find_stored_stream() that differ from those of find_stream().
+  mutable std::map<Fingerprint, StreamPtr> stored_streams_;
 };
 
 class ReplicaDirectory final : public DirectoryBase {

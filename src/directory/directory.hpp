@@ -55,6 +55,9 @@ class Directory {
   /// Returns a stream that this node may serve, from local state. Fails with not_found, withdrawn
   /// (also for a revoked publisher), or not_ready while a restarted node catches up.
   virtual Result<StreamPtr> find_stream(StreamId id) const = 0;
+  /// Returns the record of `id` as its publisher signed it, unless it is withdrawn. It may be
+  /// untrusted, stale or longer than what is served, so it is only for keeping stored video intact.
+  virtual Result<StreamPtr> find_stored_stream(StreamId id) const = 0;
   /// Returns the latest version of the longest known name that is a prefix of `name`.
   virtual Result<StreamPtr> find_longest_prefix(const ndn::Name& name) const = 0;
   /// Returns the highest version of `name` ever seen, withdrawn ones included; 0 if none.

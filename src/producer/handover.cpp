@@ -1,5 +1,7 @@
 #include "producer/handover.hpp"
 
+#include <fmt/format.h>
+
 #include "base/storage_codec.hpp"
 #include "custody/segment_keys.hpp"
 
@@ -10,6 +12,7 @@ namespace {
 constexpr std::string_view kPublicationPrefix = "publication/1/";
 /// Beyond this many, the oldest publication that has been handed over is forgotten.
 constexpr std::size_t kRememberedPublicationCount = 32;
+constexpr Duration kSaveRetryInterval = 2s;
 
 /// Must be called in ascending order of `segment`.
 void add_missing_segment(PublicationStatus& status, SegmentNumber segment) {
@@ -23,7 +26,14 @@ void add_missing_segment(PublicationStatus& status, SegmentNumber segment) {
 Handover::Handover(const CustodyContext& context)
     : context_(context),
       ledger_(context, custody::kPublisherLedgerPrefix),
-      replicator_(context, ledger_, /*is_custodian=*/false) {
+      replicator_(context, ledger_, /*is_custodian=*/false),
+      released_(context.environment),
+      save_timer_(context.environment.scheduler, [this] { repeat_failed_saves(); }) {
+  replicator_.set_acknowledgement_listener([this](SegmentKey key, bool is_acknowledged) {
+    is_acknowledged ? released_.add_segments(key.stream, key.segment, key.segment + 1)
+                    : released_.remove_segments(key.stream, key.segment, key.segment + 1);
+  });
+  context.directory.add_custody_listener(std::bind_front(&Handover::review_stream, this));
   context.datagrams.set_datagram_handler(
       DatagramPort::publisher,
       std::bind_front(&custody::Replicator::on_receipt_received, &replicator_));
@@ -31,55 +41,176 @@ Handover::Handover(const CustodyContext& context)
 }
 
 void Handover::load_publications() {
-  std::set<StreamId> unsaved_streams = ledger_.list_streams();
+  const std::set<StreamId> released_streams = released_.list_streams();
+  std::map<StreamId, StreamPtr> streams;
+  for (const StreamId id : ledger_.list_streams()) streams.try_emplace(id);
+  for (const StreamId id : released_streams) streams.try_emplace(id);
   context_.environment.storage.scan_prefix(
       kPublicationPrefix, [&](std::string_view key, const Storage::Value& value) {
         ByteReader key_reader(to_bytes(key.substr(kPublicationPrefix.size())));
-        unsaved_streams.erase(key_reader.read_integer<StreamId>());
+        StreamPtr& stream = streams[key_reader.read_integer<StreamId>()];
         if (value.size() != 2) return;
-        const auto stream = context_.trust.verify_issuer(value[1]).and_then(
-            [&](const CertificatePtr& signer) { return verify_stream(value[0], signer); });
-        if (stream && !context_.trust.is_revoked((*stream)->publisher->public_key.get_id()))
-          saved_streams_.push_back(*stream);
+        stream = context_.trust.verify_issuer(value[1])
+                     .and_then([&](const auto& signer) { return verify_stream(value[0], signer); })
+                     .value_or(nullptr);
       });
-  // These belong to clips that a crash interrupted before their records were published.
-  for (const StreamId stream : unsaved_streams) discard_segments(stream);
+  for (const auto& [id, stream] : streams) {
+    load_released_segments(id, stream, released_streams.contains(id));
+    if (stream) {
+      if (!context_.trust.is_revoked(stream->publisher->public_key.get_id()))
+        saved_streams_.push_back(stream);
+    } else if (released_streams.contains(id) || context_.directory.is_stream_known(id)) {
+      recordless_streams_.insert(id);
+    } else {
+      // A crash interrupted this clip before its record was published.
+      erase_obligations(id);
+    }
+  }
   std::ranges::stable_sort(saved_streams_, {}, &Stream::published_at);
-  for (const StreamPtr& stream : saved_streams_) {
+  for (const StreamPtr& stream : std::vector(saved_streams_)) {
     context_.directory.publish_record(stream->packet, stream->publisher->packet);
+  }
+  for (const auto& item : streams) review_stream(item.first);
+}
+
+void Handover::load_released_segments(StreamId id, const StreamPtr& stream,
+                                      bool has_released_record) {
+  // Releases that kept no such record erased an obligation only after evicting its segment.
+  if (stream && !has_released_record) released_.add_segments(id, 0, count_segments(*stream));
+  // Only for an evicted segment is the record evidence enough.
+  for (const auto& range : SegmentSet(released_.get_segments(id))) {
+    for (SegmentKey key{id, range.lower()}; key.segment < range.upper(); ++key.segment) {
+      if (custody::Obligation* obligation = ledger_.find_obligation(key)) {
+        if (replicator_.count_copies(*obligation, obligation->layer_count) >= kCustodyCopyCount) {
+          ledger_.set_handed_over(*obligation, true);
+          replicator_.review_obligation(key);
+          continue;
+        }
+      } else if (!(stream && stream->cut) && context_.store.get_layer_count(key) == 0) {
+        continue;
+      }
+      released_.remove_segments(id, key.segment, key.segment + 1);
+    }
+  }
+}
+
+void Handover::review_stream(StreamId id) {
+  const Directory& directory = context_.directory;
+  if (recordless_streams_.contains(id)) {
+    if (const auto stream = directory.find_stored_stream(id)) {
+      recordless_streams_.erase(id);
+      // The directory is still evaluating its records.
+      saved_streams_.push_back(*stream);
+      failed_saves_[id] = [](const Result<>&) {};
+      save_timer_.start_after(0s);
+    }
+  }
+  const StreamPtr stream = find_saved_stream(id);
+  if (!stream) return;
+  // Poles may evict what is out of custody, so a restoration needs a new hand-over.
+  released_.remove_segments(
+      id, 0, directory.is_custody_ended(id) ? kAnySegment : directory.get_first_segment(id));
+  add_missing_obligations(*stream);
+}
+
+void Handover::add_missing_obligations(const Stream& stream) {
+  if (context_.directory.is_custody_ended(stream.id)) return;
+  for (const auto& range : list_pending_segments(stream.id, count_segments(stream))) {
+    for (SegmentNumber segment = range.lower(); segment < range.upper(); ++segment) {
+      if (!ledger_.find_obligation({stream.id, segment})) add_obligation(stream, segment);
+    }
+  }
+}
+
+void Handover::add_obligation(const Stream& stream, SegmentNumber segment) {
+  const SegmentKey key{stream.id, segment};
+  if (!ledger_.find_obligation(key)) released_.remove_segments(stream.id, segment, segment + 1);
+  ledger_.add_obligation(key, custody::get_stored_key(stream, segment)).layer_count =
+      stream.layer_kbps.size();
+  replicator_.review_obligation(key);
+}
+
+void Handover::erase_obligations(StreamId stream) {
+  while (const auto remaining = custody::get_stream_range(ledger_.get_obligations(), stream)) {
+    ledger_.erase_obligation(remaining.front().first);
   }
 }
 
 void Handover::add_segments(const Stream& stream, SegmentNumber first, SegmentNumber count) {
+  // No power loss may keep a segment of a feed without its record.
+  repeat_failed_saves();
   for (SegmentNumber segment = first; segment < first + count; ++segment) {
-    const SegmentKey key{stream.id, segment};
-    ledger_.add_obligation(key, custody::get_stored_key(stream, segment)).layer_count =
-        stream.layer_kbps.size();
-    replicator_.review_obligation(key);
-    if (stream.is_running_feed()) replicator_.record_live_edge(key);
+    add_obligation(stream, segment);
+    if (stream.is_running_feed()) replicator_.record_live_edge({stream.id, segment});
   }
   ledger_.commit_changes();
 }
 
+void Handover::add_acknowledged_segments(StreamId stream, SegmentNumber count) {
+  for (const auto& range : list_pending_segments(stream, count)) {
+    for (SegmentNumber segment = range.lower(); segment < range.upper(); ++segment) {
+      if (!ledger_.find_obligation({stream, segment}))
+        released_.add_segments(stream, segment, segment + 1);
+    }
+  }
+}
+
 void Handover::save_publication(const StreamPtr& stream,
                                 std::function<void(const Result<>&)> on_saved) {
-  const auto on_synced = [this, stream, on_saved = std::move(on_saved)](const Result<>& result) {
-    if (!result && context_.store.evict_unpinned_segments())
-      return save_publication(stream, on_saved);
-    on_saved(result);
-  };
-  // A saved publication with no obligations counts as handed over, so they must be durable first.
-  ledger_.commit_changes([this, stream, on_synced](const Result<>& result) {
-    if (!result) return on_synced(result);
-    write_publication(stream);
-    context_.environment.storage.sync_writes(on_synced);
-  });
+  failed_saves_.erase(stream->id);
+  recordless_streams_.erase(stream->id);
+  write_publication(stream);
+  add_missing_obligations(*stream);
+  context_.environment.storage.sync_writes(
+      [this, id = stream->id, on_saved = std::move(on_saved)](const Result<>& result) {
+        const StreamPtr latest = result ? nullptr : find_saved_stream(id);
+        if (latest && context_.store.evict_unpinned_segments())
+          return save_publication(latest, on_saved);
+        if (latest && latest->kind == StreamKind::live) {
+          failed_saves_[id] = on_saved;
+          save_timer_.start_after(kSaveRetryInterval);
+        }
+        on_saved(result);
+      });
+}
+
+void Handover::repeat_failed_saves() {
+  for (auto& [id, on_saved] : std::exchange(failed_saves_, {})) {
+    if (const StreamPtr stream = find_saved_stream(id))
+      save_publication(stream, std::move(on_saved));
+  }
+}
+
+void Handover::discard_segments(StreamId stream) {
+  std::erase_if(saved_streams_, [&](const StreamPtr& saved) { return saved->id == stream; });
+  released_.erase_stream(stream);
+  ledger_.release_stream(stream);
+}
+
+StreamPtr Handover::find_saved_stream(StreamId id) const {
+  const auto found = std::ranges::find(saved_streams_, id, &Stream::id);
+  return found == saved_streams_.end() ? nullptr : *found;
+}
+
+SegmentNumber Handover::count_segments(const Stream& stream) const {
+  const auto last_stored = context_.store.find_last_segment(stream.id);
+  SegmentNumber count = stream.segment_count.value_or(last_stored ? *last_stored + 1 : 0);
+  if (const auto backlog = custody::get_stream_range(ledger_.get_obligations(), stream.id)) {
+    count = std::max(count, backlog.back().first.segment + 1);
+  }
+  const SegmentSet& released = released_.get_segments(stream.id);
+  return released.empty() ? count : std::max(count, released.rbegin()->upper());
+}
+
+SegmentSet Handover::list_pending_segments(StreamId stream, SegmentNumber count) const {
+  return SegmentSet(SegmentInterval(context_.directory.get_first_segment(stream), count)) -
+         released_.get_segments(stream);
 }
 
 bool Handover::confirm_publication(StreamId id, const Certificate& publisher) {
-  const auto found = std::ranges::find(saved_streams_, id, &Stream::id);
-  if (found == saved_streams_.end() || !is_playable(id)) return false;
-  const Stream& stream = **found;
+  const StreamPtr saved = find_saved_stream(id);
+  if (!saved || !is_playable(id)) return false;
+  const Stream& stream = *saved;
   if (!stream.segment_count || !std::ranges::equal(stream.publisher->packet, publisher.packet)) {
     return false;
   }
@@ -94,8 +225,10 @@ bool Handover::confirm_publication(StreamId id, const Certificate& publisher) {
 }
 
 bool Handover::has_backlog(StreamId stream) const {
-  return std::ranges::any_of(custody::get_stream_range(ledger_.get_obligations(), stream),
-                             [](const auto& item) { return !item.second.is_handed_over; });
+  return std::ranges::any_of(
+      custody::get_stream_range(ledger_.get_obligations(), stream), [&](const auto& item) {
+        return !item.second.is_handed_over && !replicator_.is_lost(item.first, item.second);
+      });
 }
 
 bool Handover::is_blocked_by_expiry(const Stream& stream) const {
@@ -124,14 +257,14 @@ void Handover::write_publication(const StreamPtr& stream) {
     if (saved_count < kRememberedPublicationCount || may_grow || has_backlog(saved->id)) {
       return false;
     }
-    while (const auto remaining = custody::get_stream_range(ledger_.get_obligations(), saved->id)) {
-      ledger_.erase_obligation(remaining.front().first);
-    }
+    erase_obligations(saved->id);
+    released_.erase_stream(saved->id);
     storage.erase_value(make_storage_key(kPublicationPrefix, saved->id));
     --saved_count;
     return true;
   });
   saved_streams_.push_back(stream);
+  released_.write_stream(stream->id);
   storage.write_value(make_storage_key(kPublicationPrefix, stream->id),
                       {stream->packet, stream->publisher->packet});
 }
@@ -150,21 +283,21 @@ PublicationStatus Handover::get_status(const StreamPtr& stream, SegmentNumber se
   status.base_acknowledged_count = status.fully_acknowledged_count = segment_count;
   status.leading_acknowledged_count = segment_count;
   status.min_copy_count = segment_count > 0 ? kCustodyCopyCount : 0;
-  for (const auto& [key, obligation] :
-       custody::get_stream_range(ledger_.get_obligations(), stream->id)) {
-    if (obligation.is_handed_over) continue;
-    --status.fully_acknowledged_count;
-    status.leading_acknowledged_count = std::min(status.leading_acknowledged_count, key.segment);
-    if (stream->kind == StreamKind::live &&
-        context_.store.get_layer_count(key) < obligation.layer_count) {
-      add_missing_segment(status, key.segment);
+  const custody::Obligation no_obligation{.layer_count = kMaxLayerCount};
+  const auto& obligations = ledger_.get_obligations();
+  for (const auto& range : list_pending_segments(stream->id, segment_count)) {
+    for (SegmentKey key{stream->id, range.lower()}; key.segment < range.upper(); ++key.segment) {
+      const auto found = obligations.find(key);
+      add_pending_segment(status, key, found == obligations.end() ? no_obligation : found->second);
     }
-    if (replicator_.count_copies(obligation, 1) < kCustodyCopyCount) {
-      --status.base_acknowledged_count;
-    }
-    status.min_copy_count = std::min(status.min_copy_count,
-                                     replicator_.count_copies(obligation, obligation.layer_count));
-    status.backlog_bytes += context_.store.get_segment_bytes(obligation.stored_key);
+  }
+  if (status.lost_count > 0) {
+    status.storage_warning =
+        fmt::format("{} segments of {} are lost: neither this node nor its poles have them whole",
+                    status.lost_count, stream->name.to_uri());
+    // The client of a feed may still send them again.
+    if (stream->kind != StreamKind::live)
+      status.error = {ErrorCode::storage_failure, status.storage_warning};
   }
   status.durable_count = status.leading_acknowledged_count;
   if (is_blocked_by_expiry(*stream)) {
@@ -176,16 +309,25 @@ PublicationStatus Handover::get_status(const StreamPtr& stream, SegmentNumber se
   return status;
 }
 
+void Handover::add_pending_segment(PublicationStatus& status, SegmentKey key,
+                                   const custody::Obligation& obligation) const {
+  --status.fully_acknowledged_count;
+  status.leading_acknowledged_count = std::min(status.leading_acknowledged_count, key.segment);
+  if (status.stream->kind == StreamKind::live &&
+      context_.store.get_layer_count(key) < status.stream->layer_kbps.size()) {
+    add_missing_segment(status, key.segment);
+  }
+  if (replicator_.is_lost(key, obligation)) ++status.lost_count;
+  if (replicator_.count_copies(obligation, 1) < kCustodyCopyCount) --status.base_acknowledged_count;
+  status.min_copy_count =
+      std::min(status.min_copy_count, replicator_.count_copies(obligation, obligation.layer_count));
+  status.backlog_bytes += context_.store.get_segment_bytes(obligation.stored_key);
+}
+
 std::vector<PublicationStatus> Handover::list_saved_publications() const {
   std::vector<PublicationStatus> statuses;
   for (const StreamPtr& stream : saved_streams_) {
-    // A live feed that was interrupted has no segment count in its record.
-    const auto last_stored = context_.store.find_last_segment(stream->id);
-    SegmentNumber count = stream->segment_count.value_or(last_stored ? *last_stored + 1 : 0);
-    if (const auto backlog = custody::get_stream_range(ledger_.get_obligations(), stream->id)) {
-      count = std::max(count, backlog.back().first.segment + 1);
-    }
-    statuses.push_back(get_status(stream, count, /*is_finished=*/true));
+    statuses.push_back(get_status(stream, count_segments(*stream), /*is_finished=*/true));
   }
   return statuses;
 }

@@ -2,6 +2,7 @@
 
 #include "custody/replicator.hpp"
 #include "producer/producer.hpp"
+#include "producer/released_segments.hpp"
 
 namespace ridgecast::producer {
 
@@ -13,11 +14,16 @@ class Handover {
 
   /// Keeps `count` segments of `stream`, from `first`, until enough poles have acknowledged them.
   void add_segments(const Stream& stream, SegmentNumber first, SegmentNumber count);
-  /// Makes `stream` and the segments added so far durable. A restart republishes its record.
+  /// Counts the first `count` segments of `stream` as handed over, but for those in the ledger. It
+  /// is for a feed of which this node has lost what its client saw.
+  void add_acknowledged_segments(StreamId stream, SegmentNumber count);
+  /// Makes `stream` durable. A restart republishes its record. If the write of a feed fails, it is
+  /// repeated, and `on_saved` runs again each time.
   void save_publication(const StreamPtr& stream, std::function<void(const Result<>&)> on_saved);
   /// See Producer::confirm_publication().
   bool confirm_publication(StreamId id, const Certificate& publisher);
-  void discard_segments(StreamId stream) { ledger_.release_stream(stream); }
+  /// Erases a clip that was not published, and its segments.
+  void discard_segments(StreamId stream);
 
   /// `is_finished` tells whether all the segments of `stream`, `segment_count`, have been added.
   PublicationStatus get_status(const StreamPtr& stream, SegmentNumber segment_count,
@@ -27,8 +33,24 @@ class Handover {
 
  private:
   void load_publications();
+  /// Marks the obligations of `id` that were handed over before this node started.
+  void load_released_segments(StreamId id, const StreamPtr& stream, bool has_released_record);
+  /// Follows a change of the CustodyState of `id`, or the arrival of its record.
+  void review_stream(StreamId id);
+  /// Adds the obligations that `stream` lacks for segments that need a hand-over.
+  void add_missing_obligations(const Stream& stream);
+  void add_obligation(const Stream& stream, SegmentNumber segment);
+  void erase_obligations(StreamId stream);
+  void repeat_failed_saves();
+  StreamPtr find_saved_stream(StreamId id) const;
+  /// Returns the length of `stream`; for an interrupted feed, as far as this node knows it.
+  SegmentNumber count_segments(const Stream& stream) const;
+  /// Returns those of the first `count` segments of `stream` that are neither released nor expired.
+  SegmentSet list_pending_segments(StreamId stream, SegmentNumber count) const;
   /// Returns true if a key has expired, so that poles cannot take the backlog of `stream`.
   bool is_blocked_by_expiry(const Stream& stream) const;
+  void add_pending_segment(PublicationStatus& status, SegmentKey key,
+                           const custody::Obligation& obligation) const;
   bool has_backlog(StreamId stream) const;
   bool is_playable(StreamId stream) const;
   void write_publication(const StreamPtr& stream);
@@ -36,8 +58,14 @@ class Handover {
   const CustodyContext& context_;
   custody::Ledger ledger_;
   custody::Replicator replicator_;
+  ReleasedSegments released_;
   /// Oldest first.
   std::vector<StreamPtr> saved_streams_;
+  /// The publications whose saved records were lost, until the directory has them.
+  std::set<StreamId> recordless_streams_;
+  /// The feeds whose latest save_publication() has failed, each with its callback.
+  std::map<StreamId, std::function<void(const Result<>&)>> failed_saves_;
+  Timer save_timer_;
 };
 
 }  // namespace ridgecast::producer

@@ -22,6 +22,9 @@ struct PublicationStatus {
   /// highest kMaxListedMissingCount of their numbers, in ascending order.
   SegmentNumber missing_count = 0;
   std::vector<SegmentNumber> missing_segments;
+  /// The segments that this node cannot hand over: it lacks layers, and so do the poles it has
+  /// asked.
+  SegmentNumber lost_count = 0;
   /// The fewest acknowledged copies of any layer of any segment.
   unsigned min_copy_count = 0;
   std::uint64_t backlog_bytes = 0;

@@ -56,6 +56,7 @@ void StreamWriter::reopen_feed(const StreamPtr& stream, SegmentNumber acknowledg
   is_record_published_ = true;
   written_count_ = handed_over_count_ =
       std::min(acknowledged_count, stream->segment_count.value_or(kAnySegment));
+  handover_.add_acknowledged_segments(stream->id, written_count_);
   if (!is_length_signed) return;
   extend_feed(*stream->segment_count);
   is_finished_ = true;
@@ -341,7 +342,7 @@ PublicationStatus StreamWriter::get_status() const {
     status.durable_count =
         first_volatile == volatile_segments_.end() ? written_count_ : *first_volatile;
   }
-  status.storage_warning = storage_warning_;
+  if (!storage_warning_.empty()) status.storage_warning = storage_warning_;
   if (error_) status.error = error_;
   return status;
 }

@@ -122,8 +122,10 @@ void PoleSampler::sample_publishing(PublishingReport& report) {
   }
   for (const PublicationStatus& status : producer.list_publications()) {
     if (status.error) continue;
-    report.base_backlog_count += status.segment_count - status.base_acknowledged_count;
-    report.backlog_count += status.segment_count - status.fully_acknowledged_count;
+    // No hand-over would ever clear the alert for a lost segment.
+    const SegmentNumber count = status.segment_count - status.lost_count;
+    report.base_backlog_count += count - std::min(count, status.base_acknowledged_count);
+    report.backlog_count += count - status.fully_acknowledged_count;
   }
 }
 
