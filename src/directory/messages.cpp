@@ -65,6 +65,8 @@ void write_fields(Writer& writer, const Summary& summary) {
   writer.write_integer<std::uint8_t>(summary.is_ready ? summary.age_epoch + 1 : 0);
   writer.write_integer(summary.record_count);
   writer.write_var_number(summary.mean_age.count());
+  if (!summary.is_ready)
+    writer.write_integer<std::uint8_t>(summary.remaining_wait / kSummaryWaitUnit);
 }
 
 void read_fields(ByteReader& reader, Summary& summary) {
@@ -74,6 +76,8 @@ void read_fields(ByteReader& reader, Summary& summary) {
   summary.age_epoch = summary.is_ready ? readiness - 1 : 0;
   summary.record_count = reader.read_integer<std::uint32_t>();
   summary.mean_age = Age(reader.read_var_number());
+  if (!summary.is_ready)
+    summary.remaining_wait = kSummaryWaitUnit * reader.read_integer<std::uint8_t>();
 }
 
 void write_fields(Writer& writer, const SyncRequest& request) {

@@ -41,8 +41,12 @@ struct Summary {
   Age mean_age{};
   /// Changes when the sender has corrected an age. It is sent only if `is_ready` is true.
   std::uint8_t age_epoch = 0;
+  /// How much longer the sender expects records that it has missed. It is sent, in units of
+  /// kSummaryWaitUnit, only if `is_ready` is false.
+  Duration remaining_wait{};
 };
 
+inline constexpr Duration kSummaryWaitUnit = 20ms;
 /// Summary::age_epoch is below this.
 inline constexpr unsigned kAgeEpochCount = 255;
 

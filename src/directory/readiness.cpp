@@ -9,14 +9,20 @@ constexpr Duration kCatchUpTickInterval = 100ms;
 constexpr Duration kReadyTickInterval = 1s;
 /// A longer gap between ticks means that the process was paused.
 constexpr Duration kMaxTickGap = 3s;
-/// How long a replica looks for a ready neighbour when it has only neighbours that are not.
-constexpr Duration kSiteStartDelay = 1200ms;
-/// How long it looks for any neighbour.
-constexpr Duration kIsolationTimeout = 3s;
+/// How long a replica looks for a ready neighbour, after its start and after each sign of records
+/// that it has missed. It spans about 13 summaries, so that loss does not end the wait.
+constexpr Duration kListeningPeriod = 3s;
+/// Replaces that period for a replica with neighbours and no records, which can serve nothing
+/// stale.
+constexpr Duration kNewSiteDelay = 1200ms;
 /// How long it tries neighbours that the router lists but that do not answer.
 constexpr Duration kUnresponsiveTimeout = 10s;
-/// Spans several of the summaries that a ready neighbour sends to a replica that is not.
-constexpr Duration kHandshakeAllowance = 1s;
+/// How long it waits for records that move towards it from pole to pole.
+constexpr Duration kMaxRelayedWait = 30s;
+/// A longer wait is announced at once, because it must outrun the end of the neighbours' waits.
+constexpr Duration kMinAnnouncedExtension = 500ms;
+/// Covers the time between the starts of nodes that restart together.
+constexpr Duration kStartSkewAllowance = 1s;
 /// A neighbour that is itself catching up yields new records at shorter intervals than this.
 constexpr Duration kQuietPeriod = 500ms;
 
@@ -50,14 +56,40 @@ Result<CatalogPage> Readiness::answer_query(const Query& query) const {
   return page;
 }
 
-void Readiness::on_records_pulled() {
-  if (catch_up_) catch_up_->last_pull_at = context_.environment.now();
+Duration Readiness::get_remaining_wait() const {
+  const TimePoint now = context_.environment.now();
+  return catch_up_ ? std::max(catch_up_->extended_until, now) - now : 0s;
 }
 
-void Readiness::on_unauthenticated_neighbor_ready() {
+void Readiness::on_records_pulled(const Bundle& records) {
   if (is_ready()) return;
-  catch_up_->extended_until = std::min(context_.environment.now() + kHandshakeAllowance,
-                                       catch_up_->started_at + kUnresponsiveTimeout);
+  catch_up_->last_pull_at = context_.environment.now();
+  // Records that were published since the start say nothing about those that were missed.
+  const Duration min_age = catch_up_->last_pull_at - catch_up_->started_at - kStartSkewAllowance;
+  if (std::ranges::any_of(records, [&](const auto& record) { return record.age >= min_age; })) {
+    extend_catch_up(kListeningPeriod, kMaxRelayedWait);
+  }
+}
+
+void Readiness::on_summary(Neighbor sender, const Summary& summary, bool is_hash_known) {
+  if (is_ready()) return;
+  const bool is_pole = context_.is_pole(sender);
+  if (!is_pole && context_.neighbors.get_neighbor_role(sender)) return;
+  if (summary.is_ready || (!is_hash_known && !catch_up_->reconciled_neighbors.contains(sender))) {
+    extend_catch_up(kListeningPeriod, kUnresponsiveTimeout);
+  }
+  // A relayed wait keeps its end, so a cycle of poles cannot sustain it.
+  extend_catch_up(std::min(summary.remaining_wait, kListeningPeriod),
+                  is_pole ? kMaxRelayedWait : kUnresponsiveTimeout);
+}
+
+void Readiness::extend_catch_up(Duration wait, Duration max_duration) {
+  const TimePoint now = context_.environment.now();
+  const TimePoint end = std::min(now + wait, catch_up_->started_at + max_duration);
+  const TimePoint previous_end = std::max(catch_up_->extended_until, now);
+  if (end <= previous_end) return;
+  catch_up_->extended_until = end;
+  if (end - previous_end >= kMinAnnouncedExtension) events_.on_wait_extended();
 }
 
 void Readiness::on_reconciliation_done(const Reconciliation::Outcome& outcome) {
@@ -76,7 +108,8 @@ void Readiness::start_catch_up() {
 
 void Readiness::advance_catch_up(std::vector<Neighbor> poles) {
   const TimePoint now = context_.environment.now();
-  const Duration min_duration = poles.empty() ? kIsolationTimeout : kSiteStartDelay;
+  const bool is_new_site = !poles.empty() && !context_.store.has_site_records();
+  const Duration min_duration = is_new_site ? kNewSiteDelay : kListeningPeriod;
   std::erase_if(poles,
                 [&](Neighbor pole) { return catch_up_->reconciled_neighbors.contains(pole); });
   const Duration quiet_period = poles.empty() ? kQuietPeriod : kUnresponsiveTimeout;

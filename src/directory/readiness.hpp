@@ -12,6 +12,8 @@ class Readiness {
     /// The replica should reconcile with this neighbour unless it is busy with another.
     std::function<void(Neighbor)> on_reconciliation_needed;
     std::function<void()> on_ready;
+    /// The neighbours should hear at once that get_remaining_wait() has grown.
+    std::function<void()> on_wait_extended;
   };
 
   Readiness(const Context& context, Events events);
@@ -24,9 +26,12 @@ class Readiness {
   /// lost its disk during a partition, so it reports an unknown stream as not_ready.
   Result<CatalogPage> answer_query(const Query& query) const;
 
-  void on_records_pulled();
-  /// Extends a catch-up, so that a slow handshake does not look like isolation.
-  void on_unauthenticated_neighbor_ready();
+  /// See Summary::remaining_wait.
+  Duration get_remaining_wait() const;
+
+  void on_records_pulled(const Bundle& records);
+  /// `sender` may be unauthenticated, so that a slow handshake does not look like isolation.
+  void on_summary(Neighbor sender, const Summary& summary, bool is_hash_known);
   void on_reconciliation_done(const Reconciliation::Outcome& outcome);
 
  private:
@@ -35,12 +40,15 @@ class Readiness {
     TimePoint last_pull_at;
     /// Measures the time spent listening, which excludes a slow start of the node.
     unsigned tick_count = 0;
+    /// Missed records may be on their way until then, to this node or to one that it can reach.
     TimePoint extended_until = TimePoint::min();
     std::set<Neighbor> reconciled_neighbors;
     std::set<StreamId> confirmed_streams;
   };
 
   void start_catch_up();
+  /// Makes a catch-up last for `wait` more, but at most `max_duration` in all.
+  void extend_catch_up(Duration wait, Duration max_duration);
   void advance_catch_up(std::vector<Neighbor> poles);
   void finish_catch_up();
   void on_tick();

@@ -7,6 +7,8 @@ namespace {
 constexpr Duration kMinSummaryInterval = 150ms;
 constexpr Duration kMaxSummaryInterval = 4s;
 constexpr Duration kCatchUpSummaryInterval = 300ms;
+/// Lets a longer wait cross some 100 hops before the previous one ends.
+constexpr Duration kWaitAnnouncementInterval = 20ms;
 /// For this long after a change, a neighbour with fewer records is probably just behind.
 constexpr Duration kPropagationTime = 2s;
 /// And for this long, what a neighbour has beyond this node is probably still being pushed.
@@ -23,7 +25,8 @@ Replica::Replica(const Context& context)
       pusher_(context),
       batcher_(context, std::bind_front(&Replica::on_records_released, this)),
       readiness_(context, {std::bind_front(&Replica::start_reconciliation, this),
-                           std::bind_front(&Replica::reset_summary_interval, this)}),
+                           std::bind_front(&Replica::reset_summary_interval, this),
+                           std::bind_front(&Replica::announce_wait, this)}),
       known_hashes_(kKnownHashCount),
       summary_timer_(context.environment.scheduler, [this] { broadcast_summary(); }) {
   context.set_handler<Summary>(std::bind_front(&Replica::on_summary, this));
@@ -54,11 +57,9 @@ void Replica::on_summary(Neighbor sender, const Summary& summary) {
   if (!context_.link.get_properties(sender.face).is_backbone) return;
   // A neighbour that is catching up needs to hear who is ready.
   if (!summary.is_ready && readiness_.is_ready()) reset_summary_interval();
-  if (!context_.neighbors.get_neighbor_role(sender)) {
-    if (summary.is_ready) readiness_.on_unauthenticated_neighbor_ready();
-    return;
-  }
   remember_hash(get_summary().root_hash);
+  readiness_.on_summary(sender, summary, is_known_hash(summary.root_hash));
+  if (!context_.neighbors.get_neighbor_role(sender)) return;
   age_puller_.on_summary(sender, summary);
   if (!reconciliation_ && should_reconcile(sender, summary)) start_reconciliation(sender);
 }
@@ -98,7 +99,7 @@ void Replica::on_reply(Neighbor sender, const SyncReply& reply) {
   const Bundle new_records = context_.add_records(sender, reply.records);
   if (!new_records.empty()) {
     remember_records(new_records);
-    readiness_.on_records_pulled();
+    readiness_.on_records_pulled(new_records);
     if (!reconciliation_->is_bulk_transfer()) pusher_.push_records(new_records, sender);
     reset_summary_interval();
   }
@@ -138,9 +139,12 @@ void Replica::on_reconciliation_done(const Reconciliation::Outcome& outcome) {
 
 Summary Replica::get_summary() const {
   const FingerprintSet& fingerprints = context_.get_fingerprints();
-  return {fingerprints.get_root_hash(), readiness_.is_ready(),
+  return {fingerprints.get_root_hash(),
+          readiness_.is_ready(),
           static_cast<std::uint32_t>(fingerprints.list_range({}).size()),
-          context_.store.get_ages().get_mean_age(), context_.store.get_age_epoch()};
+          context_.store.get_ages().get_mean_age(),
+          context_.store.get_age_epoch(),
+          readiness_.get_remaining_wait()};
 }
 
 bool Replica::is_known_hash(std::uint64_t root_hash) const {
@@ -153,6 +157,11 @@ void Replica::remember_hash(std::uint64_t root_hash) {
 
 void Replica::reset_summary_interval() {
   summary_interval_ = kMinSummaryInterval;
+  schedule_summary();
+}
+
+void Replica::announce_wait() {
+  summary_interval_ = kWaitAnnouncementInterval;
   schedule_summary();
 }
 

@@ -40,6 +40,7 @@ class Replica {
   bool is_known_hash(std::uint64_t root_hash) const;
   void remember_hash(std::uint64_t root_hash);
   void reset_summary_interval();
+  void announce_wait();
   void schedule_summary();
   void broadcast_summary();
 

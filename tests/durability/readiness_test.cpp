@@ -1,0 +1,95 @@
+#include "durability/site_fixture.hpp"
+
+namespace ridgecast::test {
+namespace {
+
+class ReadinessTest : public SiteFixture {
+ protected:
+  /// Links each pole only to the next. The publisher is stopped.
+  void build_chain(std::size_t count, double loss_ratio) {
+    pole_count = count;
+    add_node(NodeRole::publisher);
+    stop_node(kPublisher);
+    for (std::size_t pole = 1; pole <= count; ++pole) {
+      add_node(NodeRole::relay);
+      if (pole > 1) set_link(pole - 1, pole, loss_ratio);
+    }
+    run_for(20s);
+  }
+
+  StreamId publish_clip_record(std::size_t index) {
+    const auto name = ndn::Name::parse_uri("/site/" + std::to_string(clip_count++)).value();
+    const StreamPtr clip =
+        sign_stream({.name = name, .version = 1, .layer_kbps = {1}, .segment_count = 1}, crew)
+            .value();
+    EXPECT_TRUE(get_directory(index).publish_record(clip->packet, crew.certificate->packet));
+    return clip->id;
+  }
+
+  /// Stops the poles from `first` on, and starts them together once pole 1 has new records.
+  /// Expects that none becomes ready without those within `timeout`.
+  void expect_restart_to_catch_up(std::size_t first, std::size_t record_count, Duration timeout) {
+    for (std::size_t pole = first; pole <= pole_count; ++pole) stop_node(pole);
+    std::vector<StreamId> clips;
+    while (clips.size() < record_count) clips.push_back(publish_clip_record(1));
+    run_for(10s);
+    for (std::size_t pole = first; pole <= pole_count; ++pole) restart_node(pole);
+    for (const TimePoint start = scheduler.now(); scheduler.now() < start + timeout;
+         run_for(100ms)) {
+      for (std::size_t pole = first; pole <= pole_count; ++pole) {
+        const Directory& directory = get_directory(pole);
+        const auto is_known = std::bind_front(&Directory::is_stream_known, &directory);
+        ASSERT_TRUE(!directory.is_ready() || std::ranges::all_of(clips, is_known))
+            << "pole " << pole << ", " << to_seconds(scheduler.now() - start)
+            << " s after its start";
+      }
+    }
+    EXPECT_TRUE(wait_until_ready(5s));
+    run_for(30s);
+  }
+
+  Identity crew = create_publisher();
+  std::size_t clip_count = 0;
+};
+
+TEST_F(ReadinessTest, AChainThatRestartsWaitsForTheRecordsOfItsFirstPole) {
+  build_chain(24, 0.2);
+  for (int round = 0; round < 5; ++round) expect_restart_to_catch_up(2, 41, 30s);
+}
+
+TEST_F(ReadinessTest, PolesThatRestartBehindALossyLinkWaitForTheSite) {
+  build_chain(5, 0);
+  set_link(2, 3, 0.4);
+  // A pole gives up on a neighbour whose handshake takes 10 s.
+  for (int round = 0; round < 30; ++round) expect_restart_to_catch_up(3, 1, 10s);
+}
+
+TEST_F(ReadinessTest, ARingStopsWaitingWhenTheReadyPoleIsGone) {
+  build_chain(5, 0);
+  set_link(2, 5, 0);
+  for (std::size_t pole = 2; pole <= pole_count; ++pole) stop_node(pole);
+  publish_clip_record(1);
+  run_for(10s);
+  frame_filter = [](std::size_t sender, std::size_t, Bytes& wire) {
+    return sender != 1 || has_message(wire, MessageType::directory_summary);
+  };
+  for (std::size_t pole = 2; pole <= pole_count; ++pole) restart_node(pole);
+  run_for(4s);
+  EXPECT_FALSE(get_directory(4).is_ready());
+  stop_node(1);
+  EXPECT_TRUE(wait_until_ready(4s));
+}
+
+TEST_F(ReadinessTest, ASiteBecomesReadyWhileACrewPublishes) {
+  build_chain(12, 0.1);
+  for (std::size_t pole = 1; pole <= pole_count; ++pole) restart_node(pole);
+  Timer timer(scheduler, [&] {
+    publish_clip_record(1);
+    timer.start_after(1s);
+  });
+  timer.start_after(0s);
+  EXPECT_TRUE(wait_until_ready(10s));
+}
+
+}  // namespace
+}  // namespace ridgecast::test
