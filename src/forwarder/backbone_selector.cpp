@@ -79,6 +79,11 @@ class BackboneSelector final : public UpstreamSelector {
     avoided_.push_back({neighbor, environment_.now() + duration});
   }
 
+  void report_delivery_failure(Neighbor neighbor) override {
+    avoid_neighbor(neighbor, kTransportTuning.delivery_failure_penalty);
+    router_.report_delivery_failure(neighbor);
+  }
+
   void report_liveness(Neighbor neighbor, bool has_replied) override {
     has_replied ? router_.report_reply(neighbor) : router_.report_silence(neighbor);
   }

@@ -401,7 +401,11 @@ class Forwarder final : public SegmentTransport {
                                                                node_.router, node_.directory,
                                                                store_, node_.config.sharing_kbps);
     }
-    node_.router.add_neighbor_listener([this](const NeighborInfo&) { on_upstream_changed(); });
+    node_.router.add_neighbor_listener([this](const NeighborInfo&) {
+      // The new pole may reach what the last one could not.
+      for (const auto& [key, entry] : table_.get_entries()) entry->upstream.failed_target.reset();
+      on_upstream_changed();
+    });
     return create_phone_selector(environment_, node_.link, node_.router,
                                  node_.config.sharing_kbps > 0 ? &store_ : nullptr,
                                  [this] { on_upstream_changed(); });

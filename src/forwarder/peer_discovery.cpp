@@ -22,24 +22,24 @@ PeerDiscovery::PeerDiscovery(Environment& environment, LinkLayer& link, Router& 
       shared_store_(shared_store),
       on_peer_found_(std::move(on_peer_found)),
       offer_timer_(environment.scheduler, [this] {
-        broadcast_message(link_, MessageType::peer_offer, encode_peer_message({offered_key_}));
+        broadcast_message(link_, MessageType::peer_offer, encode_peer_message(offer_));
       }) {
   link.set_handler(MessageType::peer_query, std::bind_front(&PeerDiscovery::on_query, this));
   link.set_handler(MessageType::peer_offer, std::bind_front(&PeerDiscovery::on_offer, this));
 }
 
-std::optional<Neighbor> PeerDiscovery::find_peer(SegmentKey key, bool accepts_forwarder) {
+std::optional<Neighbor> PeerDiscovery::find_peer(const HolderQuery& query, bool accepts_forwarder) {
   const TimePoint now = environment_.now();
   if (!peer_ && now >= next_query_at_) {
     next_query_at_ =
         now + environment_.random.draw_duration(kTransportTuning.peer_query_interval,
                                                 2 * kTransportTuning.peer_query_interval);
-    queried_key_ = key;
-    PeerMessage query{key, accepts_forwarder};
+    open_query_ = query;
+    PeerMessage message{query.key, accepts_forwarder, static_cast<std::uint8_t>(query.layer_count)};
     for (const Rejection& rejection : rejections_) {
-      if (now < rejection.expiry) query.rejected_peers.push_back(rejection.address);
+      if (now < rejection.expiry) message.rejected_peers.push_back(rejection.address);
     }
-    broadcast_message(link_, MessageType::peer_query, encode_peer_message(query));
+    broadcast_message(link_, MessageType::peer_query, encode_peer_message(message));
   }
   return peer_;
 }
@@ -58,8 +58,8 @@ void PeerDiscovery::on_query(Neighbor sender, ByteSpan body) {
     return;
   }
   Random& random = environment_.random;
-  offered_key_ = query->key;
-  if (holds_segment(query->key)) {
+  offer_ = {.key = query->key, .layer_count = query->layer_count};
+  if (holds_layers({query->key, query->layer_count})) {
     offer_timer_.start_after(random.draw_duration(0ms, kTransportTuning.holder_offer_delay));
   } else if (query->accepts_forwarder && router_.find_pole()) {
     offer_timer_.start_after(random.draw_duration(kTransportTuning.holder_offer_delay,
@@ -71,19 +71,22 @@ void PeerDiscovery::on_offer(Neighbor sender, ByteSpan body) {
   const auto offer = decode_peer_message(body);
   if (!offer) return;
   // A rare offer survives suppression, so that a rejected phone cannot silence all the others.
-  if (offer->key == offered_key_ && environment_.random.draw_index(8) != 0) offer_timer_.cancel();
+  if (offer->key == offer_.key && offer->layer_count >= offer_.layer_count &&
+      environment_.random.draw_index(8) != 0)
+    offer_timer_.cancel();
   const bool is_rejected = std::ranges::any_of(rejections_, [&](const Rejection& rejection) {
     return rejection.address == sender.address && environment_.now() < rejection.expiry;
   });
-  if (offer->key != queried_key_ || is_rejected) return;
+  if (open_query_ != HolderQuery{offer->key, offer->layer_count} || is_rejected) return;
   peer_ = sender;
-  queried_key_.reset();
+  open_query_.reset();
   on_peer_found_();
 }
 
-bool PeerDiscovery::holds_segment(SegmentKey key) const {
-  const CachedSegment* segment = shared_store_->find_segment(key);
-  return segment != nullptr && segment->get_complete_layer_count() > 0;
+bool PeerDiscovery::holds_layers(const HolderQuery& query) const {
+  const CachedSegment* segment = shared_store_->find_segment(query.key);
+  return segment != nullptr &&
+         segment->get_complete_layer_count() >= std::max(query.layer_count, 1U);
 }
 
 }  // namespace ridgecast

@@ -16,7 +16,7 @@ class PeerDiscovery {
                 const ContentStore* shared_store, std::function<void()> on_peer_found);
 
   /// Returns the phone that last offered. With none, it broadcasts a query, at a limited rate.
-  std::optional<Neighbor> find_peer(SegmentKey key, bool accepts_forwarder);
+  std::optional<Neighbor> find_peer(const HolderQuery& query, bool accepts_forwarder);
   bool has_peer() const { return peer_.has_value(); }
   /// Stops using `peer`, and declines its offers for `duration`.
   void reject_peer(Neighbor peer, Duration duration);
@@ -29,7 +29,7 @@ class PeerDiscovery {
 
   void on_query(Neighbor sender, ByteSpan body);
   void on_offer(Neighbor sender, ByteSpan body);
-  bool holds_segment(SegmentKey key) const;
+  bool holds_layers(const HolderQuery& query) const;
 
   Environment& environment_;
   LinkLayer& link_;
@@ -37,10 +37,10 @@ class PeerDiscovery {
   const ContentStore* shared_store_;
   std::function<void()> on_peer_found_;
   std::optional<Neighbor> peer_;
-  std::optional<SegmentKey> queried_key_;
+  std::optional<HolderQuery> open_query_;
   TimePoint next_query_at_;
   boost::circular_buffer<Rejection> rejections_{4};
-  SegmentKey offered_key_;
+  PeerMessage offer_;
   Timer offer_timer_;
 };
 

@@ -77,6 +77,8 @@ struct UpstreamRequest {
   TimePoint expiry;
   /// Since when the request has had no reply, or no neighbour to send it to.
   TimePoint waiting_since;
+  /// When `neighbor` was chosen, came to have the base layer, or last sent data.
+  TimePoint progress_at;
   TimePoint retry_at;
   /// While `copy_layer_count` is above 0, `neighbor` is `copy_holder`, and is asked for no more
   /// layers than that, in place of `target`.
@@ -102,6 +104,8 @@ struct UpstreamRequest {
   bool is_broadcast = false;
   /// `neighbor` has sent a status for the request. Data alone may be another phone's broadcast.
   bool has_status = false;
+  /// `neighbor` has said that it has the whole base layer.
+  bool is_base_available = false;
   /// Base-layer symbols have arrived, even if their manifest has not.
   bool has_symbols = false;
   /// `target` is the result of a search for this entry.

@@ -13,7 +13,7 @@ class PhoneSelector final : public UpstreamSelector {
         router_(router),
         peers_(environment, link, router, shared_store, std::move(on_peer_found)) {}
 
-  Choice select_upstream(PendingEntry& entry, const RequestTerms& /*terms*/) override {
+  Choice select_upstream(PendingEntry& entry, const RequestTerms& terms) override {
     const std::optional<Neighbor> pole = router_.find_pole();
     const Duration waited = environment_.now() - entry.upstream.waiting_since;
     if (pole && !entry.upstream.failed_target) return pole;
@@ -22,13 +22,20 @@ class PhoneSelector final : public UpstreamSelector {
     if (!pole && !entry.upstream.neighbor && waited < kTransportTuning.pole_timeout &&
         !peers_.has_peer())
       return std::nullopt;
-    const std::optional<Neighbor> peer = peers_.find_peer(entry.get_key(), !pole);
+    // Playback can do with a peer that has only the base layer.
+    const unsigned layer_count = std::max(
+        1U, std::min<unsigned>(entry.get_complete_layer_count() + 1, terms.transfer_layer_count));
+    const std::optional<Neighbor> peer = peers_.find_peer({entry.get_key(), layer_count}, !pole);
     if (peer) entry.upstream.target = to_peer_target(peer->address);
     return peer;
   }
 
   void avoid_neighbor(Neighbor neighbor, Duration duration) override {
     peers_.reject_peer(neighbor, duration);
+  }
+
+  void report_delivery_failure(Neighbor neighbor) override {
+    router_.report_delivery_failure(neighbor);
   }
 
   void report_liveness(Neighbor neighbor, bool has_replied) override {

@@ -100,6 +100,18 @@ bool RequestTimer::is_neighbor_silent(const PendingEntry& entry) const {
           !face_.was_heard_since(upstream.neighbor->address, start));
 }
 
+bool RequestTimer::is_base_layer_stuck(const PendingEntry& entry) const {
+  const UpstreamRequest& upstream = entry.upstream;
+  const ChannelState& channel = face_.get_channel();
+  return (upstream.has_symbols || entry.segment != nullptr) &&
+         entry.get_complete_layer_count() == 0 && !upstream.is_broadcast &&
+         upstream.is_base_available &&
+         upstream.idle_retry_count >= kTransportTuning.silent_request_count &&
+         environment_.now() - upstream.progress_at > kTransportTuning.delivery_timeout &&
+         std::max(channel.recent_busy_ratio, channel.neighbor_total.busy_ratio) <
+             kTransportTuning.max_delivery_busy_ratio;
+}
+
 Duration RequestTimer::scale_timeout(Duration saturated_timeout, double frame_count) const {
   const ChannelState& channel = face_.get_channel();
   Duration round_trip_timeout =

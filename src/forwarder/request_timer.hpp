@@ -18,6 +18,9 @@ class RequestTimer {
   TimePoint get_repair_time(const PendingEntry& entry) const;
   /// Returns true if the neighbour has left so many requests unanswered that it may have failed.
   bool is_neighbor_silent(const PendingEntry& entry) const;
+  /// Returns true if a base layer has begun to arrive and then stopped, although the neighbour
+  /// has all of it and answers, and the channel has room.
+  bool is_base_layer_stuck(const PendingEntry& entry) const;
 
  private:
   /// Returns `saturated_timeout` scaled to the present load, plus the time of `frame_count` frames.

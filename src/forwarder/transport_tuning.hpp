@@ -46,6 +46,10 @@ struct TransportTuning {
   Duration saturated_silence_timeout = 1s;
   /// It must also have left this many requests unanswered, since any one can be lost.
   unsigned silent_request_count = 3;
+  /// A neighbour that answers has failed to deliver once it has sent no data for this long. On a
+  /// channel that is busier than `max_delivery_busy_ratio`, the data may merely be queued.
+  Duration delivery_timeout = 1500ms;
+  double max_delivery_busy_ratio = 0.5;
 
   // Upstream requests.
 
@@ -66,6 +70,8 @@ struct TransportTuning {
   /// How long a neighbour is avoided after corrupt frames, and after a refusal or a silence.
   Duration polluter_penalty = 20s;
   Duration failure_penalty = 500ms;
+  /// The same after it has failed to deliver. The next attempt can cost `delivery_timeout` again.
+  Duration delivery_failure_penalty = 40s;
   /// A refused phone waits one to two times this long, since each refusal costs a full pole
   /// airtime.
   Duration admission_retry_delay = 1s;

@@ -86,11 +86,13 @@ bool UnicastQueue::try_shed_enhancement() {
 void UnicastQueue::send_status(UnicastDelivery& delivery) {
   delivery.reported_ceiling = delivery.get_ceiling();
   delivery.has_reported_stall = delivery.is_target_stalled();
-  face_.send_message(delivery.receiver, MessageType::block_status,
-                     encode_block_status({.key = delivery.get_entry().get_key(),
-                                          .sequence = delivery.sequence,
-                                          .ceiling = delivery.reported_ceiling,
-                                          .is_target_stalled = delivery.has_reported_stall}));
+  face_.send_message(
+      delivery.receiver, MessageType::block_status,
+      encode_block_status({.key = delivery.get_entry().get_key(),
+                           .sequence = delivery.sequence,
+                           .ceiling = delivery.reported_ceiling,
+                           .is_target_stalled = delivery.has_reported_stall,
+                           .has_base_layer = delivery.get_entry().get_complete_layer_count() > 0}));
 }
 
 void UnicastQueue::apply_allocation(const FlowTable& flows) {

@@ -75,6 +75,7 @@ void UpstreamRequester::advance_request(PendingEntry& entry, const RequestTerms&
     entry.state.holder_expiry = {};
     change_neighbor(entry, std::nullopt);
   }
+  if (upstream.neighbor) check_delivery(entry);
 
   const UpstreamSelector::Choice choice = selector_.select_upstream(entry, terms);
   if (!choice) {
@@ -99,6 +100,24 @@ void UpstreamRequester::advance_request(PendingEntry& entry, const RequestTerms&
                       : is_layer_unheard(entry, terms, assembler_);
   if (!is_suppressed) return send_request(entry, sent_terms);
   upstream.retry_at = get_timer(entry).get_repair_time(entry);
+}
+
+void UpstreamRequester::check_delivery(PendingEntry& entry) {
+  UpstreamRequest& upstream = entry.upstream;
+  const TimePoint now = environment_.now();
+  const bool is_base_stuck = get_timer(entry).is_base_layer_stuck(entry);
+  // A peer accepts a request for layers that it lacks, and may have no way to get them.
+  const bool is_transfer_stuck =
+      entry.get_complete_layer_count() < upstream.transfer_layer_count &&
+      (entry.segment != nullptr || !entry.state.stream->is_running_feed()) &&
+      now - upstream.progress_at > kTransportTuning.delivery_timeout;
+  if (is_phone_ && (is_base_stuck || is_transfer_stuck))
+    selector_.avoid_neighbor(*upstream.neighbor, kTransportTuning.failure_penalty);
+  if (!is_base_stuck) return;
+  environment_.counters.increment("forwarder.delivery_failed");
+  upstream.progress_at = now;
+  selector_.report_delivery_failure(*upstream.neighbor);
+  if (upstream.copy_layer_count > 0) change_neighbor(entry, std::nullopt);
 }
 
 void UpstreamRequester::send_request(PendingEntry& entry, const RequestTerms& terms) {
@@ -153,10 +172,11 @@ void UpstreamRequester::send_request(PendingEntry& entry, const RequestTerms& te
 void UpstreamRequester::change_neighbor(PendingEntry& entry, std::optional<Neighbor> neighbor) {
   UpstreamRequest& upstream = entry.upstream;
   upstream.neighbor = neighbor;
-  upstream.waiting_since = environment_.now();
+  upstream.waiting_since = upstream.progress_at = environment_.now();
   upstream.unanswered_count = 0;
   upstream.idle_retry_count = 0;
-  upstream.is_broadcast = upstream.has_status = upstream.is_target_stalled = false;
+  upstream.is_broadcast = upstream.has_status = false;
+  upstream.is_target_stalled = upstream.is_base_available = false;
 }
 
 std::uint8_t UpstreamRequester::count_established_layers(const PendingEntry& entry) const {
@@ -206,6 +226,8 @@ void UpstreamRequester::on_status(PendingEntry& entry, Neighbor sender, const Bl
     increment_saturating(upstream.idle_retry_count);
   }
   upstream.has_status |= !status.refusal;
+  if (status.has_base_layer && !std::exchange(upstream.is_base_available, true))
+    upstream.progress_at = now;
   upstream.acknowledged_sequence = status.sequence;
   upstream.is_broadcast |= status.is_broadcast;
   record_reply(entry);
@@ -242,6 +264,8 @@ void UpstreamRequester::on_refusal(PendingEntry& entry, ErrorCode reason) {
                                                   2 * kTransportTuning.admission_retry_delay);
   const bool is_absent = reason == ErrorCode::not_found || reason == ErrorCode::no_route;
   if (is_absent && upstream.copy_layer_count == 0) upstream.failed_target = upstream.target;
+  if (is_phone_ && reason == ErrorCode::no_route)
+    selector_.report_delivery_failure(*upstream.neighbor);
   // Another neighbour may be able to answer, so one refusal ends nothing.
   if (!is_absent || is_phone_)
     selector_.avoid_neighbor(*upstream.neighbor, kTransportTuning.failure_penalty);
@@ -275,6 +299,7 @@ void UpstreamRequester::on_reception(Neighbor sender, const Reception& reception
   }
   if (reception.outcome == BlockAssembler::Outcome::duplicate) return;
   upstream.idle_retry_count = 0;
+  upstream.progress_at = environment_.now();
   if (reception.symbol_layer == 0U)
     entry.table.get_ingress_schedule().record_reception(entry, environment_.now());
   if (reception.symbol_layer == 0U && !std::exchange(upstream.has_symbols, true))

@@ -26,6 +26,8 @@ class UpstreamRequester {
 
  private:
   void advance_request(PendingEntry& entry, const RequestTerms& terms);
+  /// Leaves a neighbour that answers the requests of `entry` but has stopped sending its data.
+  void check_delivery(PendingEntry& entry);
   void send_request(PendingEntry& entry, const RequestTerms& terms);
   void send_cancellation(const PendingEntry& entry);
   void change_neighbor(PendingEntry& entry, std::optional<Neighbor> neighbor);

@@ -126,7 +126,14 @@ void Pipeline::forward_interest(PendingEntry& entry, Downstream& requester) {
   ndn::Interest interest = entry.to_interest(requester.nonce);
   interest.hop_limit = std::max(entry.forwarded_hop_limit - 1, 0);
   interest.lifetime = std::chrono::ceil<std::chrono::milliseconds>(entry.upstream_expiry - now);
-  const Buffer packet = ndn::encode_interest(interest);
+  Buffer packet = ndn::encode_interest(interest);
+  // A HopLimit that the client omitted can take an Interest over the size limit. Its nonce still
+  // ends a loop.
+  if (packet.size() > ndn::kMaxPacketSize && entry.forwarded_hop_limit == kDefaultHopLimit) {
+    interest.hop_limit.reset();
+    packet = ndn::encode_interest(interest);
+  }
+  if (packet.size() > ndn::kMaxPacketSize) return reject_entry(entry, NackReason::no_route);
   for (const Endpoint& upstream : entry.upstreams) faces_.send_packet(upstream, packet);
   if (is_requester_upstream) entry.upstreams.push_back(requester.endpoint);
 }

@@ -147,8 +147,8 @@ Bytes encode_block_status(const BlockStatus& status) {
   writer.write_integer(status.sequence);
   writer.write_integer(status.refusal.value_or(ErrorCode{}));
   writer.write_integer(status.ceiling);
-  const std::uint8_t broadcast_mode = status.is_repeat ? 2 : status.is_broadcast ? 1 : 0;
-  writer.write_integer<std::uint8_t>(status.is_target_stalled ? 3 : broadcast_mode);
+  const std::uint8_t unicast_mode = status.is_target_stalled ? 3 : status.has_base_layer ? 4 : 0;
+  writer.write_integer<std::uint8_t>(status.is_repeat ? 2 : status.is_broadcast ? 1 : unicast_mode);
   return body;
 }
 
@@ -162,9 +162,10 @@ std::optional<BlockStatus> decode_block_status(ByteSpan body) {
   status.is_broadcast = mode == 1 || mode == 2;
   status.is_repeat = mode == 2;
   status.is_target_stalled = mode == 3;
+  status.has_base_layer = mode == 4;
   // A refusal, and nothing else, has ceiling 0.
   if (code > ErrorCode::storage_failure) return std::nullopt;
-  if (mode > 3 || status.refusal.has_value() != (status.ceiling == 0)) return std::nullopt;
+  if (mode > 4 || status.refusal.has_value() != (status.ceiling == 0)) return std::nullopt;
   return accept_if_complete(reader, status);
 }
 
@@ -173,13 +174,15 @@ Bytes encode_peer_message(const PeerMessage& message) {
   ByteWriter writer(body);
   write_key(writer, message.key);
   writer.write_integer<std::uint8_t>(message.accepts_forwarder ? 1 : 0);
+  writer.write_integer(message.layer_count);
   for (const LinkAddress address : message.rejected_peers) writer.write_integer(address);
   return body;
 }
 
 std::optional<PeerMessage> decode_peer_message(ByteSpan body) {
   ByteReader reader(body);
-  PeerMessage message{read_key(reader), reader.read_integer<std::uint8_t>() == 1};
+  PeerMessage message{read_key(reader), reader.read_integer<std::uint8_t>() == 1,
+                      reader.read_integer<std::uint8_t>()};
   while (reader.has_more()) message.rejected_peers.push_back(reader.read_integer<LinkAddress>());
   return accept_if_complete(reader, std::move(message));
 }

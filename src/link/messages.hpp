@@ -97,6 +97,8 @@ struct BlockStatus {
   /// The request stays pending, but its target's disk is slow to read the segment. Only a unicast
   /// status has this flag.
   bool is_target_stalled = false;
+  /// The sender has the whole base layer. Only a unicast status has this flag.
+  bool has_base_layer = false;
 };
 
 /// A phone's query for a neighbouring phone that can supply `key`, or the offer that answers it.
@@ -104,6 +106,8 @@ struct PeerMessage {
   SegmentKey key;
   /// A phone that would fetch the segment from its pole may offer too.
   bool accepts_forwarder = false;
+  /// A holder must have at least this many layers. An offer repeats the value of its query.
+  std::uint8_t layer_count = 1;
   std::vector<LinkAddress> rejected_peers;
 };
 

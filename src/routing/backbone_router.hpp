@@ -45,6 +45,10 @@ class BackboneRouter final : public RouterBase {
   void expect_reply(Neighbor neighbor) override { monitor_.expect_reply(neighbor); }
   void report_silence(Neighbor neighbor) override { monitor_.report_silence(neighbor); }
   void report_reply(Neighbor neighbor) override { monitor_.report_reply(neighbor); }
+  void report_delivery_failure(Neighbor neighbor) override {
+    if (Adjacency* adjacency = neighbors_.find_adjacency(neighbor))
+      neighbors_.update_estimator(*adjacency, &LinkCostEstimator::record_outage);
+  }
   void on_retune(FaceId) override {}
   void set_viewer_count(std::size_t viewer_count) override;
   void set_battery_low(bool is_low) override { routes_.set_battery_low(is_low); }

@@ -30,6 +30,8 @@ class BeaconSource {
   /// recent at `received_at`. It needs a certificate.
   bool verify_broadcast(ByteReader credential, const Digest& digest, TimePoint received_at) const;
   void record_reply(TimePoint now) { heard_at_ = now; }
+  void record_delivery_failure(TimePoint now) { delivery_failed_at_ = now; }
+  TimePoint get_delivery_failure_time() const { return delivery_failed_at_; }
   /// Discards all evidence that the device is in range.
   void record_silence(TimePoint now);
 
@@ -48,6 +50,7 @@ class BeaconSource {
   TimePoint received_at_ = TimePoint::min();
   TimePoint heard_at_ = TimePoint::min();
   TimePoint silent_at_ = TimePoint::min();
+  TimePoint delivery_failed_at_ = TimePoint::min();
   CertificatePtr certificate_;
   std::uint64_t viewer_count_ = 0;
   Nonce epoch_{};

@@ -28,16 +28,18 @@ bool PhoneCredentials::verify_credential(const BeaconSource& pole, const SenderC
 
 MessageChannel& PhoneCredentials::find_or_create_channel(const BeaconSource& pole) {
   const Neighbor neighbor = pole.get_neighbor();
+  const LinkAddress local_address = link_.get_properties(neighbor.face).local_address;
   for (PoleSession& session : sessions_) {
-    if (session.pole == neighbor && session.epoch == pole.get_epoch()) return session.channel;
+    if (session.pole == neighbor && session.epoch == pole.get_epoch() &&
+        session.local_address == local_address)
+      return session.channel;
   }
   if (!key_) key_ = PrivateKey::generate_key(environment_.random);
   const PublicKey& pole_key = pole.get_certificate()->public_key;
-  const MessageChannel channel(key_->derive_shared_key(pole_key),
-                               {.address = link_.get_properties(neighbor.face).local_address},
+  const MessageChannel channel(key_->derive_shared_key(pole_key), {.address = local_address},
                                {pole_key.get_id(), neighbor.address, pole.get_epoch()},
                                sent_tag_count_);
-  sessions_.push_back({neighbor, pole.get_epoch(), channel});
+  sessions_.push_back({neighbor, pole.get_epoch(), local_address, channel});
   return sessions_.back().channel;
 }
 

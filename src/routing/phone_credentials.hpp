@@ -21,6 +21,8 @@ class PhoneCredentials final : public MessageAuthenticator {
   struct PoleSession {
     Neighbor pole;
     Nonce epoch{};
+    /// The keys cover it, and it can change when the interface returns.
+    LinkAddress local_address{};
     MessageChannel channel;
   };
 

@@ -14,15 +14,17 @@ std::optional<LinkAddress> PhoneSessions::verify_credential(const Endpoint& pole
                                                             ByteReader credential) {
   const ByteSpan x_coordinate = credential.read_bytes(PublicKey::kCoordinateSize);
   const LinkAddress alias = compute_alias(claim.sender, x_coordinate);
-  if (const auto found = sessions_.find(alias); found != sessions_.end()) {
+  const auto found = sessions_.find(alias);
+  if (found != sessions_.end() && found->second.pole_address == pole.address) {
     if (!found->second.channel.verify_tag(credential, claim.digest)) return std::nullopt;
     found->second.heard_at = environment_.now();
     return alias;
   }
   auto channel = derive_channel(pole, claim.sender.address, x_coordinate);
   if (!channel || !channel->verify_tag(credential, claim.digest)) return std::nullopt;
-  if (sessions_.size() == kMaxPhoneCount) evict_oldest_session();
-  sessions_.emplace(alias, PhoneSession{claim.sender.address, *channel, environment_.now()});
+  if (found == sessions_.end() && sessions_.size() == kMaxPhoneCount) evict_oldest_session();
+  sessions_.insert_or_assign(
+      alias, PhoneSession{claim.sender.address, pole.address, *channel, environment_.now()});
   return alias;
 }
 

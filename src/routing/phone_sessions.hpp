@@ -24,6 +24,8 @@ class PhoneSessions {
  private:
   struct PhoneSession {
     LinkAddress address{};
+    /// The keys cover it, and it can change when the interface returns.
+    LinkAddress pole_address{};
     MessageChannel channel;
     TimePoint heard_at;
   };

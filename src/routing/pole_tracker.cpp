@@ -51,6 +51,14 @@ void PoleTracker::report_reply(Neighbor neighbor) {
   if (source && source->get_certificate()) source->record_reply(environment_.now());
 }
 
+void PoleTracker::report_delivery_failure(Neighbor neighbor) {
+  BeaconSource* source = find_source(neighbor);
+  if (source == nullptr) return;
+  source->record_delivery_failure(environment_.now());
+  reselect_at_ = environment_.now();
+  update_attachment();
+}
+
 void PoleTracker::on_retune(FaceId face) {
   for (BeaconSource& source : sources_) {
     if (source.get_neighbor().face == face) source.record_silence(environment_.now());
@@ -147,6 +155,7 @@ void PoleTracker::select_pole() {
     const std::uint64_t hysteresis = is_current ? 1 + viewer_count / 4 : 0;
     return std::tuple(is_reachable(source),
                       is_current || source.get_silence_time() < now - kTuning.silence_penalty,
+                      source.get_delivery_failure_time() < now - kTuning.delivery_failure_penalty,
                       viewer_count + hysteresis, source.get_certificate()->public_key.get_id());
   };
   const BeaconSource* best = nullptr;

@@ -176,6 +176,9 @@ struct Tuning {
   Duration reselection_interval = 4s;
   /// For this long after a silence report, a pole is chosen only if there is no other.
   Duration silence_penalty = 10s;
+  /// The same after a pole has failed to deliver. It also bounds how often a phone changes its pole
+  /// for a segment that none can get.
+  Duration delivery_failure_penalty = 10s;
   /// A crowd that retunes together spreads its solicitations over this time. Their backoff doubles
   /// from it, up to `hello_interval`.
   Duration solicitation_window = 18ms;

@@ -147,6 +147,21 @@ TEST_F(ClientIsolationTest, ExpiredSegmentOfARunningFeedGetsNoRoute) {
   EXPECT_THAT(client.data, SizeIs(1));
 }
 
+TEST_F(ClientIsolationTest, InterestOfTheMaximumSizeCrossesTheMesh) {
+  TestApplication producer(mesh.get_node(kCamera));
+  producer.send_command("register", "/site/app", &*mesh.get_node(kCamera).get_config().identity);
+  mesh.run_for(3s);
+  const auto encode_interest = [](std::size_t text_size) {
+    return ndn::encode_interest(
+        {.name = parse_name("/site/app").append_text(std::string(text_size, 'n')), .nonce = 1});
+  };
+  const std::size_t overhead = encode_interest(8000).size() - 8000;
+  TestApplication client(mesh.get_node(kLastPole));
+  client.send_bytes(encode_interest(ndn::kMaxPacketSize - overhead));
+  mesh.run_for(1s);
+  EXPECT_EQ(producer.interests.size(), 1);
+}
+
 /// The parameter is the HopLimit of one of two clients that ask for the same name.
 class LowHopLimitTest : public ClientIsolationTest, public testing::WithParamInterface<int> {
  protected:

@@ -97,6 +97,23 @@ TEST_F(CredentialTest, SignedBroadcastIsAcceptedOnlyIntactAndWhileRecent) {
   EXPECT_FALSE(receive_frame(other_phone, pole_neighbor, wire));
 }
 
+TEST_F(CredentialTest, PhoneKeepsItsAliasWhenThePolesLinkAddressChanges) {
+  using namespace routing;
+  const PrivateKey phone_key = PrivateKey::generate_key(mesh.random);
+  const Digest shared_key = phone_key.derive_shared_key(mesh.site.key.get_public_key());
+  PhoneSessions sessions(mesh.get_node(pole).get_environment(), mesh.site.key);
+  const auto send_request = [&](const Endpoint& pole_endpoint) {
+    MessageChannel channel(shared_key, {.address = LinkAddress{1}}, pole_endpoint);
+    const Bytes credential =
+        channel.create_credential({}, phone_key.get_public_key().get_x_coordinate());
+    return sessions.verify_credential(pole_endpoint, {{0, LinkAddress{1}}},
+                                      ByteReader(ByteSpan(credential).subspan(1)));
+  };
+  const std::optional<LinkAddress> alias = send_request({.address = LinkAddress{2}});
+  ASSERT_TRUE(alias);
+  EXPECT_EQ(send_request({.address = LinkAddress{3}}), alias);
+}
+
 TEST_F(CredentialTest, EvictedPhoneGetsItsAliasBackAndAcceptsReplies) {
   using namespace routing;
   const PrivateKey phone_key = PrivateKey::generate_key(mesh.random);

@@ -1,0 +1,119 @@
+// A node leaves a link, pole or peer that answers but cannot deliver.
+
+#include <gtest/gtest.h>
+
+#include "support/test_mesh.hpp"
+
+namespace ridgecast::test {
+namespace {
+
+class FailoverTest : public testing::Test {
+ protected:
+  std::size_t add_node(NodeRole role, const std::vector<std::size_t>& neighbors) {
+    const std::size_t node = mesh.add_node(role, {.custody_bytes = 0});
+    for (const std::size_t neighbor : neighbors) mesh.set_link(node, neighbor);
+    return node;
+  }
+
+  void publish_clip() {
+    mesh.run_for(8s);
+    const std::vector<Bytes> payloads = make_payloads(0, {40000, 40000, 40000, 40000});
+    stream = mesh.publish_clip(camera, "/site/clip", {payloads, payloads});
+    mesh.run_for(20s);
+    for (const std::size_t pole : {root, left, right})
+      mesh.get_node(pole).get_transport().clear_cache();
+  }
+
+  std::size_t count_fetched_layers(std::size_t node, SegmentNumber number,
+                                   unsigned layer_count = kMaxLayerCount) {
+    const Result<Segment> segment = mesh.fetch_segment(node, {.stream = stream,
+                                                              .segment = number,
+                                                              .layer_count = layer_count,
+                                                              .purpose = Purpose::transfer});
+    return segment ? segment->layers.size() : 0;
+  }
+
+  void drop_large_frames(std::size_t sender, std::size_t receiver) {
+    mesh.frame_filter = [=](std::size_t from, std::size_t to, Bytes& wire) {
+      return from != sender || to != receiver || wire.size() <= 1200;
+    };
+  }
+
+  std::size_t find_pole(std::size_t phone) {
+    return static_cast<std::size_t>(mesh.get_node(phone).get_router().find_pole().value().address);
+  }
+
+  TestMesh mesh;
+  std::size_t camera = mesh.add_node(NodeRole::publisher);
+  std::size_t root = add_node(NodeRole::relay, {camera});
+  std::size_t left = add_node(NodeRole::relay, {root});
+  std::size_t right = add_node(NodeRole::relay, {root});
+  StreamPtr stream;
+};
+
+TEST_F(FailoverTest, PoleLeavesALinkThatDropsLargeFrames) {
+  const std::size_t pole = add_node(NodeRole::relay, {left, right});
+  publish_clip();
+  mesh.get_node(pole).get_transport().clear_cache();
+  const Neighbor next_hop = mesh.get_node(pole).get_router().find_route(stream->origin)->next_hop;
+  drop_large_frames(static_cast<std::size_t>(next_hop.address), pole);
+  EXPECT_EQ(count_fetched_layers(pole, 0), kMaxLayerCount);
+  const TimePoint start = mesh.scheduler.now();
+  EXPECT_EQ(count_fetched_layers(pole, 1), kMaxLayerCount);
+  EXPECT_LT(mesh.scheduler.now() - start, 1s);
+}
+
+TEST_F(FailoverTest, PoleTakesALongerPathThanALinkThatDropsLargeFrames) {
+  const std::size_t detour = add_node(NodeRole::relay, {add_node(NodeRole::relay, {right})});
+  mesh.set_link(left, detour);
+  const std::size_t viewer = add_node(NodeRole::relay, {left});
+  publish_clip();
+  mesh.get_node(viewer).get_transport().clear_cache();
+  drop_large_frames(root, left);
+  EXPECT_EQ(count_fetched_layers(viewer, 0), kMaxLayerCount);
+  EXPECT_EQ(count_fetched_layers(viewer, 1), kMaxLayerCount);
+  EXPECT_EQ(mesh.get_counter(viewer, "forwarder.delivery_failed"), 0);
+}
+
+TEST_F(FailoverTest, PhoneLeavesAPoleThatHasLostItsBackbone) {
+  const std::size_t phone = add_node(NodeRole::phone, {left, right});
+  publish_clip();
+  ASSERT_EQ(count_fetched_layers(phone, 0), kMaxLayerCount);
+  mesh.set_link(root, find_pole(phone), 1);
+  mesh.run_for(5s);
+  EXPECT_EQ(count_fetched_layers(phone, 1), kMaxLayerCount);
+}
+
+TEST_F(FailoverTest, PhoneGetsNoRouteAndSettlesIfNoPoleReachesTheSegment) {
+  const std::size_t phone = add_node(NodeRole::phone, {left, right});
+  publish_clip();
+  mesh.kill_node(camera);
+  mesh.run_for(5s);
+  const TimePoint start = mesh.scheduler.now();
+  while (mesh.scheduler.now() < start + 30s)
+    ASSERT_EQ(mesh.fetch_segment(phone, {.stream = stream}).error().code, ErrorCode::no_route);
+  EXPECT_LE(mesh.get_counter(phone, "routing.attachments"), 1 + 2 * 3);  // Two in 10 s.
+}
+
+TEST_F(FailoverTest, DownloadLeavesPeersThatHaveOnlyTheBaseLayer) {
+  const std::size_t base_holder = add_node(NodeRole::phone, {left});
+  const std::size_t other_base_holder = add_node(NodeRole::phone, {left, base_holder});
+  const std::size_t full_holder = add_node(NodeRole::phone, {left});
+  publish_clip();
+  for (const std::size_t holder : {base_holder, other_base_holder, full_holder})
+    ASSERT_TRUE(mesh.resolve_name(holder, "/site/clip"));
+  for (const std::size_t holder : {base_holder, other_base_holder}) {
+    ASSERT_EQ(count_fetched_layers(holder, 0, 1), 1);
+    ASSERT_EQ(count_fetched_layers(holder, 1, 1), 1);
+  }
+  ASSERT_EQ(count_fetched_layers(full_holder, 1), kMaxLayerCount);
+  mesh.kill_node(left);
+  mesh.run_for(5s);
+  const std::size_t phone = add_node(NodeRole::phone, {base_holder, other_base_holder});
+  ASSERT_EQ(count_fetched_layers(phone, 0, 1), 1);
+  mesh.set_link(phone, full_holder);
+  EXPECT_EQ(count_fetched_layers(phone, 1), kMaxLayerCount);
+}
+
+}  // namespace
+}  // namespace ridgecast::test
