@@ -1,5 +1,6 @@
 #include "content/naming.hpp"
 #include "directory/records.hpp"
+#include "feed_ends.hpp"
 #include "media_options.hpp"
 #include "record_options.hpp"
 #include "subcommands.hpp"
@@ -21,14 +22,14 @@ std::vector<ndn::Name> end_interrupted_feeds(RecordSession& session) {
   control::Client& client = session.client;
   std::vector<ndn::Name> ended_feeds;
   client.visit_history({}, [&](const NameHistory& history, Duration /*now*/) {
-    if (std::ranges::count(history.versions, StreamKind::live, &VersionHistory::kind) == 0) return;
+    if (std::ranges::none_of(history.versions, &VersionHistory::is_ended_by_expiry)) return;
     for (const StreamPtr& feed : client.list_versions(history.name)) {
-      if (!feed->is_length_estimated) continue;
-      const Inventory inventory = client.take_inventory(*feed);
-      if (!inventory.has_origin && !inventory.is_complete()) continue;
-      session.publish_record(sign_feed_end(
-          {feed->name, feed->version, inventory.get_segment_count()}, session.signer));
-      ended_feeds.push_back(feed->versioned_name);
+      const auto version =
+          std::ranges::find(history.versions, feed->version, &VersionHistory::version);
+      if (version != history.versions.end() && version->is_ended_by_expiry &&
+          feed->is_length_estimated && publish_measured_end(session, *feed)) {
+        ended_feeds.push_back(feed->versioned_name);
+      }
     }
   });
   return ended_feeds;

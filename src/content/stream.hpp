@@ -72,7 +72,8 @@ struct Stream : StreamDescription {
   ndn::Name versioned_name;
   Buffer packet;  ///< The signed record, which is also the RDR metadata packet of the name.
   CertificatePtr publisher;
-  /// The expiry of its key ended this feed, and `segment_count` is only an upper bound.
+  /// This feed has no final revision, and `segment_count` is not certain: it is an upper bound from
+  /// the schedule, or a lower bound from the poles that could be reached.
   bool is_length_estimated = false;
 };
 using StreamPtr = std::shared_ptr<const Stream>;

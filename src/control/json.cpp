@@ -21,10 +21,11 @@ BOOST_DESCRIBE_ENUM(VersionState, active, cut_source, untrusted, expired, withdr
 BOOST_DESCRIBE_STRUCT(HistoryQuery, (), (prefix, after))
 BOOST_DESCRIBE_STRUCT(RecordHistory, (),
                       (fingerprint, signer, age, wall_clock_age, published_at, next_segment,
-                       segment_count, kept_segment_limit))
+                       segment_count, kept_segment_limit, revision))
 BOOST_DESCRIBE_STRUCT(VersionHistory, (),
                       (version, state, revisions, is_kept_by_revocation, has_expired_key,
-                       is_after_revocation_cutoff, kind, ancestors, source_end_segment))
+                       is_after_revocation_cutoff, kind, ancestors, source_end_segment, origin_ends,
+                       progress_reports, is_ended_by_expiry))
 BOOST_DESCRIBE_STRUCT(NameHistory, (), (name, versions, withdrawals))
 BOOST_DESCRIBE_STRUCT(Generations, (), (site_time, revocation))
 BOOST_DESCRIBE_STRUCT(CatalogQuery, (), (prefix, kind, offset, limit))

@@ -1,5 +1,6 @@
 #include "custody/custodian.hpp"
 
+#include "custody/progress_reporter.hpp"
 #include "custody/receipt_sender.hpp"
 #include "custody/replicator.hpp"
 #include "custody/scrubber.hpp"
@@ -127,6 +128,7 @@ class PoleCustodian final : public Custodian {
     add_other_custodians(obligation, offerer, item);
     receipts_.queue_receipt(offerer,
                             std::max(min_receipt_delay, get_receipt_delay(item, layer_count)), key);
+    progress_reporter_.schedule_review(stored_key.stream);
     start_grace_period(key);
   }
 
@@ -165,6 +167,7 @@ class PoleCustodian final : public Custodian {
   ReceiptSender receipts_{context_, ledger_, fetch_queue_};
   Replicator replicator_{context_, ledger_, /*is_custodian=*/true};
   Scrubber scrubber_{context_, ledger_, fetch_queue_, [this] { receipts_.advance_epoch(); }};
+  ProgressReporter progress_reporter_{context_};
   /// The obligations that grew in the current grace period, and in the one before.
   std::set<SegmentKey> newer_keys_;
   std::set<SegmentKey> older_keys_;

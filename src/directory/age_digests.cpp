@@ -9,6 +9,18 @@ constexpr unsigned kDigestHashBitCount = 16;
 constexpr std::uint64_t kAgeSumMask = ~std::uint64_t{0} >> kDigestHashBitCount;
 /// How much the delays differ with which a record reaches two neighbours.
 constexpr Age kArrivalJitter = 100ms;
+/// Makes the neighbours copy a calendar age that decides the state of a stream.
+constexpr Age kCalendarAgeIncrement = 10s;
+
+void append_age(const RecordStore& store, Fingerprint fingerprint, SyncReply& reply) {
+  const auto [age, calendar_age] = store.get_ages().get_report(fingerprint);
+  if (calendar_age > 0s) {
+    reply.calendar_ages.resize(reply.ages.size());
+    reply.calendar_ages.push_back(std::min<std::int64_t>(calendar_age.count(), UINT32_MAX));
+  }
+  reply.fingerprints.push_back(fingerprint);
+  reply.ages.push_back(age.count());
+}
 
 std::uint64_t compute_age_digest(const RecordStore& store, FingerprintRange range) {
   std::uint64_t hash = 0;
@@ -16,6 +28,8 @@ std::uint64_t compute_age_digest(const RecordStore& store, FingerprintRange rang
   for (const Fingerprint fingerprint : store.get_index().get_fingerprints().list_range(range)) {
     hash ^= fingerprint;
     age_sum += store.get_ages().get_age(fingerprint).count();
+    if (store.get_index().depends_on_calendar_age(fingerprint))
+      age_sum += kCalendarAgeIncrement.count();
   }
   return hash << (64 - kDigestHashBitCount) | (age_sum & kAgeSumMask);
 }
@@ -53,12 +67,16 @@ void describe_ages(const RecordStore& store, const SyncRequest& request, SyncRep
   if (request.subject == SyncSubject::age_digests && contents.size() >= kAgesPerReply) {
     for (std::size_t index = 0; index < FingerprintRange::kChildCount; ++index)
       reply.child_hashes.push_back(compute_age_digest(store, request.range.get_child(index)));
+    const std::span requested = request.fingerprints;
+    for (const Fingerprint fingerprint :
+         requested.first(std::min(requested.size(), kMaxRequestedAgeCount))) {
+      if (store.get_index().get_fingerprints().contains(fingerprint))
+        append_age(store, fingerprint, reply);
+    }
     return;
   }
-  for (const Fingerprint fingerprint : contents.first(std::min(contents.size(), kAgesPerReply))) {
-    reply.fingerprints.push_back(fingerprint);
-    reply.ages.push_back(store.get_ages().get_age(fingerprint).count());
-  }
+  for (const Fingerprint fingerprint : contents.first(std::min(contents.size(), kAgesPerReply)))
+    append_age(store, fingerprint, reply);
 }
 
 std::vector<FingerprintRange> list_older_ranges(const RecordStore& store,

@@ -6,8 +6,10 @@
 // fingerprints, and its low 48 bits are the sum of their ages in milliseconds.
 namespace ridgecast::directory {
 
-/// Fits one frame.
+/// Fits one frame, unless it has calendar ages.
 inline constexpr std::size_t kAgesPerReply = 80;
+/// The most records whose ages a request for digests can ask for besides.
+inline constexpr std::size_t kMaxRequestedAgeCount = 16;
 
 /// Fills `reply` with the ages or the age digests that `request` asks for.
 void describe_ages(const RecordStore& store, const SyncRequest& request, SyncReply& reply);

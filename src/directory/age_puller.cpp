@@ -13,6 +13,17 @@ constexpr Duration kAgePageInterval = 20ms;
 constexpr Duration kAgeRetryInterval = 100ms;
 constexpr unsigned kMaxAgeAttemptCount = 20;
 
+/// Returns the records whose ages `store` takes from a pole even if they are lower. A key expires
+/// when its site time reaches the poles, but a publisher may have signed or held that earlier.
+std::vector<Fingerprint> list_adopted_records(const RecordStore& store) {
+  if (store.get_role() == NodeRole::relay) return {};
+  const auto settings = store.get_index().get_site_times().get_entries();
+  std::vector<Fingerprint> records;
+  for (const auto& setting : settings.last(std::min(settings.size(), kMaxRequestedAgeCount)))
+    records.push_back(setting.second);
+  return records;
+}
+
 }  // namespace
 
 AgePuller::AgePuller(const Context& context)
@@ -51,7 +62,9 @@ void AgePuller::start_pull(Neighbor pole, std::function<void()> on_done) {
   pole_ = pole;
   on_done_ = std::move(on_done);
   remaining_ranges_.clear();
-  request_ = {.nonce = context_.draw_nonce(), .subject = SyncSubject::age_digests};
+  request_ = {.nonce = context_.draw_nonce(),
+              .fingerprints = list_adopted_records(context_.store),
+              .subject = SyncSubject::age_digests};
   attempt_count_ = 0;
   send_request();
 }
@@ -68,7 +81,13 @@ bool AgePuller::try_handle_reply(Neighbor sender, const SyncReply& reply) {
       remaining_ranges_ = list_older_ranges(context_.store, reply.child_hashes);
   }
   for (std::size_t index = 0; index < reply.ages.size(); ++index) {
-    context_.store.raise_age(reply.fingerprints[index], Age(reply.ages[index]));
+    const Fingerprint fingerprint = reply.fingerprints[index];
+    const AgeReport report{
+        Age(reply.ages[index]),
+        std::chrono::seconds(index < reply.calendar_ages.size() ? reply.calendar_ages[index] : 0)};
+    if (std::ranges::count(request_.fingerprints, fingerprint) > 0)
+      context_.store.lower_age(fingerprint, report);
+    context_.store.raise_age(fingerprint, report);
   }
   if (reply.ages.size() == kAgesPerReply && reply.fingerprints.back() >= request_.range.first &&
       reply.fingerprints.back() < request_.range.last) {

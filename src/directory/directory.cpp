@@ -86,6 +86,14 @@ class DirectoryBase : public Directory {
 
   Generations get_generations() const override { return store_.get_index().get_generations(); }
 
+  std::optional<UnfinishedFeed> find_unfinished_feed(StreamId id) const override {
+    return store_.get_index().find_unfinished_feed(id);
+  }
+
+  std::vector<StreamId> list_unfinished_feeds() const override {
+    return store_.get_index().list_unfinished_feeds();
+  }
+
   SegmentNumber get_first_segment(StreamId id) const override {
     const StreamEntry* entry = store_.get_index().find_stream(id);
     return entry ? entry->status.first_segment : 0;
@@ -127,6 +135,10 @@ class DirectoryBase : public Directory {
 
   void add_removal_listener(std::function<void(StreamId)> listener) override {
     store_.get_listeners().on_removal.push_back(std::move(listener));
+  }
+
+  void add_description_listener(std::function<void(const StreamDescription&)> listener) override {
+    store_.get_listeners().on_description.push_back(std::move(listener));
   }
 
   void add_stream_listener(std::function<void(const StreamPtr&)> listener) override {

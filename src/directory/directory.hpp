@@ -36,6 +36,15 @@ struct HeadVersion {
   bool has_ended = false;
 };
 
+/// A feed that can be served and has no final revision.
+struct UnfinishedFeed {
+  NodeId origin{};
+  /// Void revisions count too.
+  std::uint32_t highest_revision = 0;
+  /// A pole that stores more segments than this must sign a FeedProgress.
+  SegmentNumber accounted_count = kAnySegment;
+};
+
 /// The site's signed records: stream descriptions, withdrawals, revocations and site time. Poles
 /// and publishers replicate all of them; a phone asks its pole or, with none, nearby phones.
 class Directory {
@@ -66,6 +75,8 @@ class Directory {
   /// Returns a page of names with all their versions, ended ones included; empty after the last.
   virtual std::vector<NameHistory> list_history(const HistoryQuery& query) const = 0;
   virtual Generations get_generations() const = 0;
+  virtual std::optional<UnfinishedFeed> find_unfinished_feed(StreamId id) const = 0;
+  virtual std::vector<StreamId> list_unfinished_feeds() const = 0;
   /// Returns the first segment of `id` whose retention period has not ended.
   virtual SegmentNumber get_first_segment(StreamId id) const = 0;
   /// Returns the earliest segment at which a player can start. A feed expires as fast as it plays,
@@ -96,6 +107,8 @@ class Directory {
   [[nodiscard]] virtual OperationHandle sync_records(Callback<> on_synced) = 0;
   /// `listener` runs for each stream that a withdrawal, a revocation or its retention period ends.
   virtual void add_removal_listener(std::function<void(StreamId)> listener) = 0;
+  /// `listener` runs once for each stream record that this node learns, even a void one.
+  virtual void add_description_listener(std::function<void(const StreamDescription&)> listener) = 0;
   /// `listener` runs for each new stream or revision that this node learns.
   virtual void add_stream_listener(std::function<void(const StreamPtr&)> listener) = 0;
 

@@ -1,6 +1,55 @@
 #include "directory/history.hpp"
 
+#include <boost/range/join.hpp>
+
 namespace ridgecast {
+namespace {
+
+/// Extrapolates the running `revision`, and the poles' reports that the feed was ahead of it.
+SegmentNumber estimate_count_at_cutoff(const VersionHistory& version, const RecordHistory& revision,
+                                       Duration cutoff, Duration now) {
+  const auto extrapolate_record = [&](const RecordHistory& record) {
+    const Duration elapsed = cutoff - estimate_arrival_time(record, now);
+    return elapsed < 0s ? 0 : extrapolate_segment_count(record.next_segment, elapsed);
+  };
+  SegmentNumber segment_count = extrapolate_record(revision);
+  for (const RecordHistory& report : version.progress_reports) {
+    if (report.revision >= revision.revision)
+      segment_count = std::max(segment_count, extrapolate_record(report));
+  }
+  return segment_count;
+}
+
+/// Returns the length of the feed when it signed the running revision after `revision`, if it did.
+SegmentNumber count_before_successor(const VersionHistory& version, const RecordHistory& revision) {
+  const auto successor = std::ranges::find_if(version.revisions, [&](const RecordHistory& other) {
+    return other.revision == revision.revision + 1 && other.signer == revision.signer &&
+           !other.segment_count;
+  });
+  if (successor == version.revisions.end()) return kAnySegment;
+  SegmentNumber segment_count = std::max(successor->next_segment, revision.next_segment);
+  for (const RecordHistory& report : version.progress_reports) {
+    if (report.revision < successor->revision)
+      segment_count = std::max(segment_count, report.next_segment);
+  }
+  return segment_count;
+}
+
+/// Returns the highest count that the origin or a pole had signed by `cutoff`.
+SegmentNumber count_stated_by_cutoff(const VersionHistory& version, Duration cutoff, Duration now) {
+  SegmentNumber segment_count = 0;
+  for (const RecordHistory& record : boost::join(version.origin_ends, version.progress_reports)) {
+    if (estimate_arrival_time(record, now) <= cutoff)
+      segment_count = std::max(segment_count, record.segment_count.value_or(record.next_segment));
+  }
+  return std::min(segment_count, kAnySegment - 1);
+}
+
+}  // namespace
+
+SegmentNumber extrapolate_segment_count(SegmentNumber segment_count, Duration elapsed) {
+  return std::min<std::int64_t>(segment_count + elapsed / kSegmentDuration + 1, kAnySegment - 1);
+}
 
 Duration estimate_arrival_time(const RecordHistory& record, Duration now) {
   // `age` omits any time for which all poles were off. Two wall clocks together may make up for
@@ -11,15 +60,27 @@ Duration estimate_arrival_time(const RecordHistory& record, Duration now) {
 }
 
 std::vector<KeptRecord> select_kept_records(const VersionHistory& version, NodeId signer,
-                                            Duration cutoff, Duration now) {
+                                            Duration cutoff, Duration now,
+                                            bool is_history_complete) {
   std::vector<KeptRecord> kept_records;
   for (const RecordHistory& revision : version.revisions) {
-    const Duration elapsed = cutoff - estimate_arrival_time(revision, now);
-    if (revision.signer != signer || elapsed < 0s) continue;
+    if (revision.signer != signer || estimate_arrival_time(revision, now) > cutoff) continue;
     KeptRecord& kept = kept_records.emplace_back(KeptRecord{revision.fingerprint});
     if (revision.segment_count) continue;
-    kept.segment_limit = std::min<std::int64_t>(
-        revision.next_segment + elapsed / kSegmentDuration + 1, kAnySegment - 1);
+    kept.segment_limit = estimate_count_at_cutoff(version, revision, cutoff, now);
+    if (is_history_complete)
+      kept.segment_limit = std::min(kept.segment_limit, count_before_successor(version, revision));
+    kept.segment_limit = std::max(kept.segment_limit, count_stated_by_cutoff(version, cutoff, now));
+  }
+  return kept_records;
+}
+
+std::vector<KeptRecord> select_kept_lengths(const VersionHistory& version, NodeId signer,
+                                            Duration cutoff, Duration now) {
+  std::vector<KeptRecord> kept_records;
+  for (const RecordHistory& record : boost::join(version.origin_ends, version.progress_reports)) {
+    if (record.signer == signer && estimate_arrival_time(record, now) <= cutoff)
+      kept_records.push_back({record.fingerprint});
   }
   return kept_records;
 }
@@ -43,7 +104,11 @@ std::vector<KeptRecord> extend_for_erasure(const VersionHistory& version,
     if (revision.kept_segment_limit || record != records.end())
       extended_records.push_back({revision.fingerprint, revision.segment_count ? kAnySegment : 0});
   }
-  const SegmentNumber limit = std::max(new_count, get_kept_segment_count(version));
+  // The confirmation lists no part of a version whose final revision is kept.
+  const bool is_finished =
+      !extended_records.empty() && extended_records.back().segment_limit == kAnySegment;
+  const SegmentNumber limit =
+      is_finished ? kAnySegment : std::max(new_count, get_kept_segment_count(version));
   for (KeptRecord& record : extended_records)
     record.segment_limit = std::max(record.segment_limit, limit);
   return extended_records;

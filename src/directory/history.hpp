@@ -20,7 +20,7 @@ struct HistoryQuery {
   std::optional<ndn::Name> after;
 };
 
-/// A stream record or a withdrawal, as the operator's commands need it.
+/// A stream record, a withdrawal, a FeedEnd or a FeedProgress, as the operator's commands need it.
 struct RecordHistory {
   directory::Fingerprint fingerprint = 0;
   NodeId signer{};
@@ -34,6 +34,8 @@ struct RecordHistory {
   std::optional<SegmentNumber> segment_count;
   /// If a revocation keeps this revision: its KeptRecord::segment_limit.
   std::optional<SegmentNumber> kept_segment_limit;
+  /// StreamDescription::revision or FeedProgress::revision.
+  std::uint32_t revision = 0;
 };
 
 struct VersionHistory {
@@ -52,6 +54,12 @@ struct VersionHistory {
   std::vector<StreamId> ancestors;
   /// For a cut: the segment of its source that follows its last one.
   SegmentNumber source_end_segment = 0;
+  /// The FeedEnd records of a feed's origin, each with `segment_count`.
+  std::vector<RecordHistory> origin_ends;
+  /// The FeedProgress records of a feed, each with its count in `next_segment`.
+  std::vector<RecordHistory> progress_reports;
+  /// It is a feed with no final revision, whose key has expired.
+  bool is_ended_by_expiry = false;
 };
 
 /// All that the directory holds about one name.
@@ -63,20 +71,23 @@ struct NameHistory {
   std::vector<RecordHistory> withdrawals;
 };
 
-/// The generations of the site key's current records.
-struct Generations {
-  std::uint32_t site_time = 0;
-  /// The highest of any key's revocation.
-  std::uint32_t revocation = 0;
-};
+/// Returns the length of a feed on schedule, `elapsed` after it had published `segment_count`.
+SegmentNumber extrapolate_segment_count(SegmentNumber segment_count, Duration elapsed);
 
 /// Returns the Unix time at which `record` first reached a pole, if the time is `now`. The
 /// signer's clock alone can never make the result earlier.
 Duration estimate_arrival_time(const RecordHistory& record, Duration now);
 
 /// Returns the records of `signer` in `version` that had reached a pole by the Unix time `cutoff`.
-/// A feed that was running then is limited to the segments that it had published.
+/// A feed that was running then is limited to the segments that it had published. A later revision
+/// that reports a stall lowers the limit only if `is_history_complete` is true: a thief can sign
+/// one, and only a pole's FeedProgress refutes it.
 std::vector<KeptRecord> select_kept_records(const VersionHistory& version, NodeId signer,
+                                            Duration cutoff, Duration now,
+                                            bool is_history_complete = true);
+
+/// Returns the FeedEnd and FeedProgress records of `signer` that had reached a pole by `cutoff`.
+std::vector<KeptRecord> select_kept_lengths(const VersionHistory& version, NodeId signer,
                                             Duration cutoff, Duration now);
 
 /// Returns how many segments of `version` the present revocation keeps; 0 if there is none.

@@ -10,6 +10,7 @@ using Writer = ByteWriter<>;
 constexpr std::uint64_t kCertificateElement = 1;
 constexpr std::uint64_t kRecordElement = 2;
 constexpr std::uint64_t kAgeElement = 3;
+constexpr std::uint64_t kCalendarAgeElement = 4;
 constexpr std::uint8_t kAnyKind = 0xff;
 
 enum class QueryType : std::uint8_t { name, stream, catalog, versions };
@@ -37,11 +38,14 @@ void visit_elements(const Bundle& bundle, const Visitor& visit) {
       visit(kCertificateElement, certificate);
     }
     visit(kRecordElement, record.packet);
-    if (record.age > 0s) {
+    const auto visit_age = [&](std::uint64_t type, std::int64_t value) {
+      if (value <= 0) return;
       Bytes age;
-      Writer(age).write_integer<std::int64_t>(record.age.count());
-      visit(kAgeElement, age);
-    }
+      Writer(age).write_integer(value);
+      visit(type, age);
+    };
+    visit_age(kAgeElement, record.age.count());
+    visit_age(kCalendarAgeElement, record.calendar_age.count());
   }
 }
 
@@ -57,6 +61,10 @@ void read_fields(ByteReader& reader, Bundle& bundle) {
     if (type == kRecordElement) bundle.push_back({Buffer(value), certificate});
     if (type == kAgeElement && !bundle.empty())
       bundle.back().age = Age(ByteReader(value).read_integer<std::int64_t>());
+    if (type == kCalendarAgeElement && !bundle.empty()) {
+      bundle.back().calendar_age =
+          std::chrono::seconds(ByteReader(value).read_integer<std::int64_t>());
+    }
   }
 }
 
@@ -103,6 +111,7 @@ void write_fields(Writer& writer, const SyncReply& reply) {
   write_list(writer, reply.child_hashes);
   write_list(writer, reply.fingerprints);
   write_list(writer, reply.ages);
+  write_list(writer, reply.calendar_ages);
   write_fields(writer, reply.records);
 }
 
@@ -112,6 +121,7 @@ void read_fields(ByteReader& reader, SyncReply& reply) {
   read_list(reader, reply.child_hashes);
   read_list(reader, reply.fingerprints);
   read_list(reader, reply.ages);
+  read_list(reader, reply.calendar_ages);
   if (reply.ages.size() > reply.fingerprints.size()) reader.invalidate();
   read_fields(reader, reply.records);
   if (reply.child_hashes.size() > FingerprintRange::kChildCount) reader.invalidate();

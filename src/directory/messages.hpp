@@ -23,6 +23,13 @@ struct SignedRecord {
   Buffer certificate;
   /// See RecordAges. It is not signed, and only a pole's report of it counts.
   Age age{};
+  std::chrono::seconds calendar_age{};
+
+  AgeReport get_age_report() const { return {age, calendar_age}; }
+  void set_age_report(AgeReport report) {
+    age = report.age;
+    calendar_age = report.calendar_age;
+  }
 };
 
 /// Records on the wire. Consecutive ones from one signer share a copy of its certificate.
@@ -53,7 +60,8 @@ inline constexpr unsigned kAgeEpochCount = 255;
 enum class SyncSubject : std::uint8_t {
   records,
   ages,  ///< The first fingerprints in the range, with their ages.
-  /// An age digest for each child of the range, or `ages` if one reply can list them all.
+  /// An age digest for each child of the range and the ages of the requested fingerprints, or
+  /// `ages` if one reply can list them all.
   age_digests,
 };
 
@@ -80,6 +88,8 @@ struct SyncReply {
   Bundle records;
   /// Empty, or the age of each of `fingerprints` in milliseconds.
   std::vector<std::int64_t> ages;
+  /// The AgeReport::calendar_age in seconds for the first of `ages`; it is 0 for the rest.
+  std::vector<std::uint32_t> calendar_ages;
 };
 
 /// A broadcast of new records. It is compressed, because one publisher's records differ in little

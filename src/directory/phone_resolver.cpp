@@ -12,11 +12,12 @@ constexpr Duration kBroadcastInterval = 120ms;
 /// After this many unanswered broadcasts, the phone's own records are the best answer.
 constexpr unsigned kMinBroadcastCount = 3;
 
-/// Returns false for a record about a name that `index` does not know, and for an
-/// announcement, whose clearance a phone could miss.
+/// Returns false for a record about a name that `index` does not know, for an announcement, whose
+/// clearance a phone could miss, and for an erasure order, whose streams are void already.
 bool is_relevant(const RecordIndex& index, const DecodedRecord& record) {
   if (std::holds_alternative<Announcement>(record.body) ||
-      std::holds_alternative<AnnouncementClearance>(record.body))
+      std::holds_alternative<AnnouncementClearance>(record.body) ||
+      std::holds_alternative<ErasureOrder>(record.body))
     return false;
   const ndn::Name* name = record.find_name();
   return !name || index.count_versions(*name) > 0;
@@ -73,6 +74,10 @@ void PhoneResolver::ask_phones(Lookup& lookup, bool is_expired) {
 
 void PhoneResolver::handle_reply(Lookup& lookup, Neighbor sender, const QueryReply& reply) {
   const bool is_from_pole = get_context().neighbors.find_pole() == sender;
+  if (is_from_pole) {
+    for (const SignedRecord& record : reply.records)
+      get_context().store.lower_age(get_fingerprint(record.packet), record.get_age_report());
+  }
   const auto page = verify_reply(lookup.query, sender, reply);
   if (is_from_pole && reply.error) return handle_refusal(lookup, *reply.error);
   if (!page) return;

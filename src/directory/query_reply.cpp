@@ -6,8 +6,8 @@ namespace {
 constexpr std::size_t kMaxStreamsPerReply = 20;
 
 SignedRecord get_record(const RecordStore& store, const Stream& stream) {
-  return {stream.packet, stream.publisher->packet,
-          store.get_ages().get_age(get_fingerprint(stream.packet))};
+  const auto [age, calendar_age] = store.get_ages().get_report(get_fingerprint(stream.packet));
+  return {stream.packet, stream.publisher->packet, age, calendar_age};
 }
 
 /// Returns the corrections for `id` that `sent` lacks. A phone may have missed their broadcast.
@@ -19,7 +19,8 @@ Bundle load_corrections(RecordStore& store, StreamId id, const Bundle& sent) {
     auto record = store.load_record(fingerprint);
     if (record && !contains_packet(sent, record->packet)) {
       // The site key signs all other corrections, and every node has its certificate.
-      if (!std::holds_alternative<FeedEnd>(decode_record(record->packet)->body))
+      const DecodedRecord::Body body = decode_record(record->packet)->body;
+      if (!std::holds_alternative<FeedEnd>(body) && !std::holds_alternative<FeedProgress>(body))
         record->certificate = {};
       try_append_records(records, {*record}, kMaxRecordSize);
     }

@@ -63,16 +63,22 @@ Age RecordAges::get_running_time() const {
   return std::chrono::floor<Age>(environment_.now() - running_time_origin_);
 }
 
-void RecordAges::raise_age(Fingerprint fingerprint, Age age) {
-  age = std::clamp(age, 0ms, kMaxAge);
-  const Timestamp reported{
-      get_running_time() - age,
-      environment_.read_wall_clock() - std::chrono::floor<std::chrono::seconds>(age)};
+void RecordAges::raise_age(Fingerprint fingerprint, AgeReport report) {
+  using std::chrono::seconds;
+  const Age age = std::clamp(report.age, 0ms, kMaxAge);
+  const seconds calendar_age = std::clamp(report.calendar_age, std::chrono::floor<seconds>(age),
+                                          std::chrono::floor<seconds>(kMaxAge));
+  const Timestamp reported{get_running_time() - age, environment_.read_wall_clock() - calendar_age};
   const auto [entry, is_new] = timestamps_.try_emplace(fingerprint, reported);
-  Age& known_time = entry->second.running_time;
-  if (!is_new && known_time <= reported.running_time) return;
-  running_time_sum_ += reported.running_time - (is_new ? 0ms : known_time);
-  known_time = reported.running_time;
+  Timestamp& known = entry->second;
+  // Without the tolerance, rounding errors would add up as poles copy from each other.
+  if (reported.wall_time + kCalendarAgeTolerance < known.wall_time) {
+    known.wall_time = reported.wall_time;
+    mark_dirty(fingerprint);
+  }
+  if (!is_new && known.running_time <= reported.running_time) return;
+  running_time_sum_ += reported.running_time - (is_new ? 0ms : known.running_time);
+  known.running_time = reported.running_time;
   mark_dirty(fingerprint);
 }
 
@@ -92,6 +98,17 @@ Age RecordAges::get_age(Fingerprint fingerprint) const {
 std::chrono::seconds RecordAges::get_wall_clock_age(Fingerprint fingerprint) const {
   const auto found = timestamps_.find(fingerprint);
   return found == timestamps_.end() ? 0s : environment_.read_wall_clock() - found->second.wall_time;
+}
+
+Age RecordAges::get_calendar_age(Fingerprint fingerprint) const {
+  const AgeReport report = get_report(fingerprint);
+  return std::max<Age>(report.age, report.calendar_age);
+}
+
+AgeReport RecordAges::get_report(Fingerprint fingerprint) const {
+  const Age age = get_age(fingerprint);
+  const std::chrono::seconds wall_clock_age = get_wall_clock_age(fingerprint);
+  return {age, wall_clock_age > age + kCalendarAgeTolerance ? wall_clock_age : 0s};
 }
 
 Age RecordAges::get_mean_age() const {

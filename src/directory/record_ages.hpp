@@ -14,6 +14,15 @@ using Age = std::chrono::milliseconds;
 inline constexpr Age kMaxAge = std::chrono::years(100);
 /// Nodes need not agree on an age more closely. It is more than a record takes to cross the site.
 inline constexpr Age kAgeTolerance = 1s;
+/// The same for ages by wall clocks, which are read in whole seconds.
+inline constexpr Age kCalendarAgeTolerance = 2s;
+
+/// What a pole reports about the time since a record first reached a pole.
+struct AgeReport {
+  Age age{};
+  /// RecordAges::get_calendar_age(), or 0 if that equals `age`.
+  std::chrono::seconds calendar_age{};
+};
 
 /// Holds a lower bound on the time since each record was published. It adds up readings of
 /// monotonic clocks, so no wrong wall clock can raise it. The time for which this node is off does
@@ -25,8 +34,8 @@ class RecordAges {
   /// Writes the running time, which storage commits at an orderly shutdown.
   ~RecordAges();
 
-  /// Records that the age of a record, which may be new, is at least `age`.
-  void raise_age(Fingerprint fingerprint, Age age);
+  /// Records that the ages of a record, which may be new, are at least those of `report`.
+  void raise_age(Fingerprint fingerprint, AgeReport report);
   void erase_age(Fingerprint fingerprint);
   /// Makes the present ages durable, so that a power loss cannot reverse an expiry.
   void save_checkpoint();
@@ -34,7 +43,12 @@ class RecordAges {
   Age get_age(Fingerprint fingerprint) const;
   /// Returns the age by this node's wall clock, which is wrong if that has been stepped.
   std::chrono::seconds get_wall_clock_age(Fingerprint fingerprint) const;
+  /// Returns the age with the time for which all holders were off, if wall clocks show any. They
+  /// may be wrong, so this never ends a retention period.
+  Age get_calendar_age(Fingerprint fingerprint) const;
+  AgeReport get_report(Fingerprint fingerprint) const;
   Age get_mean_age() const;
+  bool empty() const { return timestamps_.empty(); }
 
  private:
   /// When a record's age was 0.

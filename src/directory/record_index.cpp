@@ -11,9 +11,11 @@ constexpr std::size_t kHistoryPageSize = 1000;
 /// The memory that any record takes, with its age and fingerprint.
 constexpr std::size_t kBaseEntryBytes = 480;
 
+constexpr std::size_t get_list_bytes(std::size_t list_size) { return 64 * list_size; }
+
 /// The memory that a record with `list_size` identifiers takes, allocator overhead included.
 std::size_t get_entry_bytes(const ndn::Name& name, std::size_t list_size) {
-  return kBaseEntryBytes + name.get_value().size() + 64 * list_size;
+  return kBaseEntryBytes + name.get_value().size() + get_list_bytes(list_size);
 }
 
 std::size_t get_entry_bytes(const Withdrawal& withdrawal) {
@@ -32,8 +34,9 @@ bool is_before_in_catalog(const StreamEntry* left_entry, const StreamEntry* righ
   const Revision& left = left_entry->get_revision();
   const Revision& right = right_entry->get_revision();
   if (left.kind != right.kind) return left.kind < right.kind;
-  if (left.kind == StreamKind::clip && left.published_at != right.published_at) {
-    return left.published_at > right.published_at;
+  if (left.kind == StreamKind::clip &&
+      left.provenance.published_at != right.provenance.published_at) {
+    return left.provenance.published_at > right.provenance.published_at;
   }
   return *left_entry->name < *right_entry->name;
 }
@@ -119,15 +122,41 @@ void RecordIndex::insert_body(const TimeSetting& setting, const Provenance& prov
   trust_.set_site_time(site_times_.find_latest()->first.time);
 }
 
+void RecordIndex::insert_body(const RevocationCutoff& cutoff, const Provenance& provenance) {
+  revocations_.add_cutoff(cutoff, provenance.fingerprint);
+  are_all_streams_stale_ = true;
+}
+
+void RecordIndex::insert_body(const ErasureOrder& order, const Provenance& /*provenance*/) {
+  for (const StreamId id : order.streams) {
+    if (erased_streams_.insert(id).second) used_bytes_ += get_list_bytes(1);
+    if (const StreamEntry* entry = find_stream(id)) mark_stale(*entry);
+    for (const StreamEntry* cut : list_descendants(id)) mark_stale(*cut);
+  }
+}
+
 void RecordIndex::insert_body(const FeedEnd& feed_end, const Provenance& provenance) {
-  const StreamId id = compute_stream_id(feed_end.name, feed_end.version);
+  insert_feed_end(compute_stream_id(feed_end.name, feed_end.version),
+                  {.segment_count = feed_end.segment_count,
+                   .provenance = provenance,
+                   .is_lower_bound = feed_end.is_lower_bound,
+                   .is_from_origin = feed_end.is_from_origin,
+                   .generations = feed_end.generations});
+}
+
+void RecordIndex::insert_body(const FeedProgress& progress, const Provenance& provenance) {
+  insert_feed_end(compute_stream_id(progress.name, progress.version),
+                  {progress.segment_count, provenance, progress.revision});
+}
+
+void RecordIndex::insert_feed_end(StreamId id, const FeedEndEntry& feed_end) {
   std::vector<FeedEndEntry>& entries = feed_ends_[id];
   if (std::ranges::any_of(entries, [&](const FeedEndEntry& other) {
-        return other.provenance.fingerprint == provenance.fingerprint;
+        return other.provenance.fingerprint == feed_end.provenance.fingerprint;
       })) {
     return;
   }
-  entries.push_back({feed_end.segment_count, provenance});
+  entries.push_back(feed_end);
   used_bytes_ += kBaseEntryBytes;
   if (const StreamEntry* entry = find_stream(id)) mark_stale(*entry);
 }
@@ -159,6 +188,7 @@ void RecordIndex::evict_streams(const std::function<bool(const StreamEntry&)>& s
     }
     used_bytes_ -= get_entry_bytes(entry);
     expiry_queue_.erase({entry.next_expiry, entry.id});
+    unfinished_feeds_.erase(entry.id);
     std::erase(names_[*entry.name].versions, &entry);
     return true;
   });
@@ -214,8 +244,8 @@ void RecordIndex::evict_unused_records() {
   std::set<Fingerprint> required_times;
   for (const auto& [id, entry] : streams_) {
     for (const Revision& revision : entry.revisions) {
-      if (const auto time = site_times_.find_first_after(revision.provenance.signer_not_after))
-        required_times.insert(*time);
+      if (const auto* time = site_times_.find_first_after(revision.provenance.signer_not_after))
+        required_times.insert(time->second);
     }
   }
   drop_site_times(site_times_.erase_settings_except(required_times));
@@ -241,6 +271,7 @@ void RecordIndex::erase_withdrawals(
 
 void RecordIndex::drop_record(Fingerprint fingerprint) {
   fingerprints_.erase(fingerprint);
+  calendar_dependent_records_.erase(fingerprint);
   events_.on_record_dropped(fingerprint);
 }
 
@@ -292,7 +323,7 @@ std::vector<const StreamEntry*> RecordIndex::list_catalog(const CatalogQuery& qu
 std::vector<NameHistory> RecordIndex::list_history(const HistoryQuery& query) const {
   const auto describe_record = [&](const Provenance& record) {
     return RecordHistory{record.fingerprint, record.signer, ages_.get_age(record.fingerprint),
-                         ages_.get_wall_clock_age(record.fingerprint)};
+                         ages_.get_wall_clock_age(record.fingerprint), record.published_at};
   };
   std::vector<NameHistory> page;
   std::size_t item_count = 0;
@@ -317,11 +348,25 @@ std::vector<NameHistory> RecordIndex::list_history(const HistoryQuery& query) co
       for (const Revision& revision : entry->revisions) {
         RecordHistory& record =
             version.revisions.emplace_back(describe_record(revision.provenance));
-        record.published_at = revision.published_at;
+        record.revision = revision.number;
         record.next_segment = revision.segment_count.value_or(revision.start_segment);
         record.segment_count = revision.segment_count;
-        const RevocationTable::Effect effect = revocations_.get_effect(revision.provenance);
-        if (effect.revocation && !effect.is_void) record.kept_segment_limit = effect.segment_limit;
+        const RevocationTable::Effect effect = get_revocation_effect(revision.provenance);
+        if (effect.revocation && !effect.is_void)
+          record.kept_segment_limit = get_kept_limit(*entry, revision);
+      }
+      version.is_ended_by_expiry =
+          entry->get_revision().is_running_feed() && find_time_since(current.signer_not_after);
+      for (const FeedEndEntry& feed_end : get_feed_ends(entry->id)) {
+        RecordHistory record = describe_record(feed_end.provenance);
+        if (feed_end.progress_revision) {
+          record.next_segment = feed_end.segment_count;
+          record.revision = *feed_end.progress_revision;
+          version.progress_reports.push_back(record);
+        } else if (record.signer == entry->get_revision().origin) {
+          record.segment_count = feed_end.segment_count;
+          version.origin_ends.push_back(record);
+        }
       }
     }
     for (const WithdrawalEntry& withdrawal : name->second.withdrawals) {
@@ -347,6 +392,8 @@ std::set<Fingerprint> RecordIndex::list_corrections(const StreamEntry& entry) co
   const auto add_revocation = [&](const Provenance& record) {
     if (const auto revocation = revocations_.get_effect(record).revocation)
       corrections.insert(*revocation);
+    if (const auto* cutoff = revocations_.find_cutoff(record.signer))
+      corrections.insert(cutoff->fingerprint);
   };
   std::vector<StreamId> ids = entry.get_revision().ancestors;
   ids.push_back(entry.id);
@@ -355,12 +402,12 @@ std::set<Fingerprint> RecordIndex::list_corrections(const StreamEntry& entry) co
     if (!stream) continue;
     for (const Revision& revision : std::span(stream->revisions).subspan(stream->current_index)) {
       add_revocation(revision.provenance);
-      if (const auto time = site_times_.find_first_after(revision.provenance.signer_not_after))
-        corrections.insert(*time);
+      if (const auto* time = site_times_.find_first_after(revision.provenance.signer_not_after))
+        corrections.insert(time->second);
     }
-    if (const auto feed_ends = feed_ends_.find(id); feed_ends != feed_ends_.end()) {
-      for (const FeedEndEntry& feed_end : feed_ends->second)
-        corrections.insert(feed_end.provenance.fingerprint);
+    for (const Provenance& record : list_length_records(*stream)) {
+      corrections.insert(record.fingerprint);
+      add_revocation(record);
     }
     for (const WithdrawalEntry& withdrawal : get_name_entry(*stream->name).withdrawals) {
       if (!withdrawal.covers_version(stream->version)) continue;

@@ -68,6 +68,14 @@ class RecordIndex {
   std::size_t count_versions(const ndn::Name& name) const;
   std::uint64_t get_highest_version(const ndn::Name& name) const;
   Generations get_generations() const;
+  /// See Directory::find_unfinished_feed().
+  std::optional<UnfinishedFeed> find_unfinished_feed(StreamId id) const;
+  std::vector<StreamId> list_unfinished_feeds() const;
+  /// Returns true if a stream record is trusted only because of its calendar age.
+  bool depends_on_calendar_age(Fingerprint fingerprint) const {
+    return calendar_dependent_records_.contains(fingerprint);
+  }
+  const SiteTimeHistory& get_site_times() const { return site_times_; }
   const AnnouncementTable& get_announcements() const { return announcements_; }
 
   const FingerprintSet& get_fingerprints() const { return fingerprints_; }
@@ -78,9 +86,22 @@ class RecordIndex {
     Provenance provenance;
     bool is_erasure = false;
   };
+  /// A FeedEnd or a FeedProgress.
   struct FeedEndEntry {
     SegmentNumber segment_count = 0;
     Provenance provenance;
+    /// FeedProgress::revision; absent for a FeedEnd.
+    std::optional<std::uint32_t> progress_revision;
+    bool is_lower_bound = false;
+    bool is_from_origin = false;
+    Generations generations;
+  };
+  /// What the records say about the end of a feed with no final revision.
+  struct FeedLength {
+    SegmentNumber segment_count = kAnySegment;
+    bool is_certain = false;
+    /// The time since the last record that ended or lengthened the feed; absent while it runs.
+    std::optional<Age> end_age;
   };
   struct NameEntry {
     /// In descending order of version.
@@ -94,6 +115,10 @@ class RecordIndex {
   void insert_body(const Revocation& revocation, const Provenance& provenance);
   void insert_body(const TimeSetting& setting, const Provenance& provenance);
   void insert_body(const FeedEnd& feed_end, const Provenance& provenance);
+  void insert_body(const FeedProgress& progress, const Provenance& provenance);
+  void insert_body(const RevocationCutoff& cutoff, const Provenance& provenance);
+  void insert_body(const ErasureOrder& order, const Provenance& provenance);
+  void insert_feed_end(StreamId id, const FeedEndEntry& feed_end);
   void insert_body(const Announcement& announcement, const Provenance& provenance);
   void insert_body(const AnnouncementClearance& clearance, const Provenance& provenance);
   void replace_announcement(AnnouncementId id, Fingerprint fingerprint,
@@ -112,15 +137,37 @@ class RecordIndex {
   /// Returns the revisions in force of the active cuts of `source`.
   std::vector<const Revision*> list_active_cuts(StreamId source) const;
 
-  // The rules, in stream_rules.cpp.
+  // The rules for the length of a feed, in feed_length_rules.cpp.
+  std::span<const FeedEndEntry> get_feed_ends(StreamId id) const;
+  /// Returns the length of `entry` by the schedule of `revision` and by the poles' reports, at the
+  /// time that `get_elapsed_time` measures from the arrival of each record.
+  SegmentNumber estimate_segment_count(
+      const StreamEntry& entry, const Revision& revision,
+      const std::function<Duration(Fingerprint)>& get_elapsed_time) const;
+  /// Returns the limit with which a revocation keeps `revision`, or kAnySegment.
+  SegmentNumber get_kept_limit(const StreamEntry& entry, const Revision& revision) const;
+  /// Returns true if `feed_end` ends the feed that `revision` describes.
+  bool is_end_in_force(const FeedEndEntry& feed_end, const Revision& revision) const;
+  FeedLength evaluate_feed_length(const StreamEntry& entry) const;
+  /// Returns the FeedEnd and FeedProgress records that decide the length of `entry`.
+  std::vector<Provenance> list_length_records(const StreamEntry& entry) const;
+  /// Returns the fields of the status that limit the length of `entry`.
+  StreamStatus evaluate_limits(const StreamEntry& entry) const;
+
+  // The other rules, in stream_rules.cpp.
+  /// Returns the time from the arrival of `record` to `cutoff`.
+  Duration get_time_to_cutoff(Fingerprint record, const RevocationTable::Cutoff& cutoff) const;
+  /// As RevocationTable::get_effect(), but it also applies a RevocationCutoff.
+  RevocationTable::Effect get_revocation_effect(const Provenance& provenance) const;
   bool is_void(const Provenance& provenance) const;
+  /// Returns true if `revision` is over the margin younger than the expiry of its key.
+  bool is_younger_than_expiry(const Revision& revision) const;
   /// Returns the time since site time passed `time`, or nothing if it has not.
   std::optional<Age> find_time_since(SiteTime time) const;
   /// Returns true if the key of `revision` had expired when the record reached the poles.
   bool is_late(const Revision& revision) const;
   bool is_trusted(const Revision& revision) const;
-  /// Returns the fields of the status that limit the length of `entry`.
-  StreamStatus evaluate_limits(const StreamEntry& entry) const;
+  Expiry evaluate_retention(const StreamEntry& entry) const;
   /// Returns the state that `cut` gets from one of its ancestors.
   VersionState evaluate_ancestor(const Revision& cut, StreamId ancestor_id) const;
   /// Returns the age of the oldest withdrawal in force that covers `entry` itself, or 0.
@@ -149,6 +196,10 @@ class RecordIndex {
   AnnouncementTable announcements_;
   SiteTimeHistory site_times_;
   std::map<StreamId, std::vector<FeedEndEntry>> feed_ends_;
+  /// The streams of all erasure orders.
+  std::set<StreamId> erased_streams_;
+  std::set<StreamId> unfinished_feeds_;
+  std::set<Fingerprint> calendar_dependent_records_;
   FingerprintSet fingerprints_;
   std::size_t used_bytes_ = 0;
   std::set<StreamId> stale_streams_;

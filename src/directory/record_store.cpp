@@ -23,6 +23,15 @@ bool sets_time_after(const DecodedRecord& record, SiteTime limit) {
   return setting && setting->time > limit;
 }
 
+/// Returns true if an age in `report` exceeds that in `known` by more than its tolerance.
+bool is_age_correction(AgeReport known, AgeReport report) {
+  const Age known_calendar_age = std::max<Age>(known.age, known.calendar_age);
+  // The comparison is in seconds, in which no reported value overflows.
+  return report.age > known.age + kAgeTolerance ||
+         report.calendar_age >
+             std::chrono::ceil<std::chrono::seconds>(known_calendar_age + kCalendarAgeTolerance);
+}
+
 void erase_unused_streams(std::map<StreamId, StreamPtr>& streams) {
   std::erase_if(streams, [](const auto& item) { return item.second.use_count() == 1; });
 }
@@ -75,11 +84,17 @@ void RecordStore::load_index() {
   if (const auto count =
           is_replica_ ? environment_.storage.read_value(kOfferedCountKey) : std::nullopt)
     offered_record_count_ = decode_checked_value(*count).read_var_number();
-  archive_.scan_records([&](const ArchivedRecord& record) {
+  const bool has_arrival_times = !ages_.empty();
+  archive_.scan_records([&](ArchivedRecord record) {
     const auto decoded = decode_record(record.packet);
     if (!decoded) return environment_.counters.increment("drop.record_corrupt_on_disk");
     if (sets_time_after(*decoded, node_not_after_))
       return on_record_dropped(get_fingerprint(record.packet));
+    // A store from before arrival times were measured has only the publisher's clock.
+    if (const auto* stream = std::get_if<StreamDescription>(&decoded->body);
+        stream && !has_arrival_times && stream->published_at > 0s) {
+      record.calendar_age = environment_.read_wall_clock() - stream->published_at;
+    }
     index_record(*decoded, record);
   });
   index_.refresh_streams();
@@ -88,7 +103,7 @@ void RecordStore::load_index() {
 void RecordStore::index_record(const DecodedRecord& decoded, const ArchivedRecord& record) {
   const Fingerprint fingerprint = get_fingerprint(record.packet);
   if (index_.is_superseded(decoded, fingerprint)) return on_record_dropped(fingerprint);
-  ages_.raise_age(fingerprint, record.age);
+  ages_.raise_age(fingerprint, record.get_age_report());
   index_.insert_record(decoded, {fingerprint, decoded.signer, record.signer_not_after});
 }
 
@@ -116,7 +131,8 @@ Result<bool> RecordStore::verify_and_add(const SignedRecord& record,
                                          std::optional<KeyRole> sender_role) {
   const Fingerprint fingerprint = get_fingerprint(record.packet);
   if (index_.get_fingerprints().contains(fingerprint)) {
-    if (record.age > ages_.get_age(fingerprint) + kAgeTolerance) raise_age(fingerprint, record.age);
+    if (is_age_correction(ages_.get_report(fingerprint), record.get_age_report()))
+      raise_age(fingerprint, record.get_age_report());
     return false;
   }
   const auto decoded = decode_record(record.packet);
@@ -136,7 +152,8 @@ Result<bool> RecordStore::verify_and_add(const SignedRecord& record,
     return make_error(ErrorCode::unauthorized, "the signature of the directory record is invalid");
   }
 
-  ArchivedRecord archived{{record.packet, (*signer)->packet, record.age}, (*signer)->not_after};
+  ArchivedRecord archived{{record.packet, (*signer)->packet, record.age, record.calendar_age},
+                          (*signer)->not_after};
   if (find_evicted_state(*decoded) == VersionState::expired) {
     // The age tells the poles that have no tombstone that the stream has expired.
     const auto& description = std::get<StreamDescription>(decoded->body);
@@ -146,6 +163,9 @@ Result<bool> RecordStore::verify_and_add(const SignedRecord& record,
   archive_.save_record(archived);
   index_record(*decoded, archived);
   index_.refresh_streams();
+  if (const auto* description = std::get_if<StreamDescription>(&decoded->body)) {
+    for (const auto& listener : listeners_.on_description) listener(*description);
+  }
   return true;
 }
 
@@ -194,23 +214,35 @@ Bundle RecordStore::add_records(const Bundle& records, std::optional<KeyRole> se
   }
   Bundle new_records;
   for (SignedRecord record : records) {
-    if (sender_role != KeyRole::pole) record.age = {};
+    if (sender_role != KeyRole::pole) record.set_age_report({});
     const Result<bool> is_new = verify_and_add(record, sender_role);
     if (!is_new) {
       const bool is_full = is_new.error().code == ErrorCode::quota_exceeded;
       environment_.counters.increment(is_full ? "drop.directory_full" : "drop.record_invalid");
     } else if (*is_new) {
-      record.age = ages_.get_age(get_fingerprint(record.packet));
+      record.set_age_report(ages_.get_report(get_fingerprint(record.packet)));
       new_records.push_back(std::move(record));
     }
   }
   return new_records;
 }
 
-void RecordStore::raise_age(Fingerprint fingerprint, Age age) {
-  if (!index_.get_fingerprints().contains(fingerprint) || age <= ages_.get_age(fingerprint)) return;
-  const bool is_correction = age > ages_.get_age(fingerprint) + kAgeTolerance;
-  ages_.raise_age(fingerprint, age);
+void RecordStore::lower_age(Fingerprint fingerprint, AgeReport report) {
+  if (!index_.get_fingerprints().contains(fingerprint)) return;
+  report = {std::clamp(report.age, 0ms, kMaxAge),
+            std::clamp<std::chrono::seconds>(report.calendar_age, 0s, kMaxRetention)};
+  if (!is_age_correction(report, ages_.get_report(fingerprint))) return;
+  ages_.erase_age(fingerprint);
+  ages_.raise_age(fingerprint, report);
+  index_.on_ages_raised();
+  index_.refresh_streams();
+}
+
+void RecordStore::raise_age(Fingerprint fingerprint, AgeReport report) {
+  if (!index_.get_fingerprints().contains(fingerprint)) return;
+  const bool is_correction = is_age_correction(ages_.get_report(fingerprint), report);
+  if (!is_correction && report.age <= ages_.get_age(fingerprint)) return;
+  ages_.raise_age(fingerprint, report);
   index_.on_ages_raised();
   if (!is_correction) return;
   ++age_correction_count_;
@@ -254,7 +286,7 @@ void RecordStore::on_status_changed(const StreamEntry& entry, const StreamStatus
   const StreamStatus& status = entry.status;
   const bool is_revised = status.fingerprint != previous.fingerprint ||
                           status.get_end() != previous.get_end() ||
-                          status.is_expiry_limit_estimated != previous.is_expiry_limit_estimated;
+                          status.is_length_estimated != previous.is_length_estimated;
   if (status.first_segment > previous.first_segment && status.state != VersionState::active)
     ages_.save_checkpoint();
   if (is_revised || !status.is_servable()) verified_streams_.erase(entry.id);
@@ -277,7 +309,8 @@ void RecordStore::on_record_dropped(Fingerprint fingerprint) {
 std::optional<SignedRecord> RecordStore::load_record(Fingerprint fingerprint) {
   if (!index_.get_fingerprints().contains(fingerprint)) return std::nullopt;
   if (const auto record = archive_.load_record(fingerprint)) {
-    return SignedRecord{record->packet, record->certificate, ages_.get_age(fingerprint)};
+    const auto [age, calendar_age] = ages_.get_report(fingerprint);
+    return SignedRecord{record->packet, record->certificate, age, calendar_age};
   }
   environment_.counters.increment("drop.record_corrupt_on_disk");
   index_.drop_record(fingerprint);
@@ -303,7 +336,7 @@ Result<StreamPtr> RecordStore::find_stream(StreamId id) {
         Stream{std::get<StreamDescription>(decoded.body), id,
                make_versioned_name(*entry->name, entry->version), record->packet, signer});
     if (const SegmentNumber limit = entry->status.get_end(); stream->can_have_segment(limit)) {
-      stream->is_length_estimated = entry->status.is_expiry_limit_estimated;
+      stream->is_length_estimated = entry->status.is_length_estimated;
       stream->segment_count = limit;
       stream->duration = limit * kSegmentDuration;
     }

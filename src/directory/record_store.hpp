@@ -14,6 +14,7 @@ class RecordStore {
  public:
   struct Listeners {
     std::vector<std::function<void(const StreamPtr&)>> on_stream;
+    std::vector<std::function<void(const StreamDescription&)>> on_description;
     std::vector<std::function<void(StreamId)>> on_removal;
     std::vector<std::function<void(StreamId)>> on_custody_change;
     std::function<void()> on_announcements_changed = [] {};
@@ -38,7 +39,10 @@ class RecordStore {
   /// decides their effect.
   Bundle add_records(const Bundle& records, std::optional<KeyRole> sender_role);
   /// Applies a pole's report of the age of a record, if this node has it.
-  void raise_age(Fingerprint fingerprint, Age age);
+  void raise_age(Fingerprint fingerprint, AgeReport report);
+  /// Lowers the ages of a record to a pole's `report`. A node that is no pole also counts time
+  /// during which no pole had the record or was running, and would judge the record differently.
+  void lower_age(Fingerprint fingerprint, AgeReport report);
   /// Evaluates the effect of raise_age() now, instead of after a short delay.
   void apply_raised_ages() { index_.refresh_streams(); }
   /// See Summary::age_epoch.
@@ -56,6 +60,7 @@ class RecordStore {
   /// Returns the withdrawal, if any, that has ended what `query` asks for.
   std::optional<SignedRecord> find_withdrawal(const Query& query);
 
+  NodeRole get_role() const { return role_; }
   const RecordIndex& get_index() const { return index_; }
   const RecordAges& get_ages() const { return ages_; }
   RecordArchive& get_archive() { return archive_; }

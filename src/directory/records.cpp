@@ -16,6 +16,9 @@ constexpr std::string_view kRestorationKeyword = "restoration";
 constexpr std::string_view kRevocationKeyword = "revocation";
 constexpr std::string_view kTimeKeyword = "time";
 constexpr std::string_view kFeedEndKeyword = "end";
+constexpr std::string_view kFeedProgressKeyword = "progress";
+constexpr std::string_view kCutoffKeyword = "cutoff";
+constexpr std::string_view kErasureKeyword = "erasure";
 constexpr std::string_view kAnnouncementKeyword = "announcement";
 constexpr std::string_view kClearanceKeyword = "clearance";
 
@@ -57,6 +60,30 @@ Revocation read_revocation(NodeId key_id, ByteReader& content) {
   return revocation;
 }
 
+FeedEnd read_feed_end(const ndn::Name& name, std::uint64_t version, ByteReader& content) {
+  FeedEnd feed_end{name, version, content.read_integer<SegmentNumber>()};
+  if (!content.has_more()) return feed_end;
+  feed_end.is_lower_bound = content.read_integer<std::uint8_t>() != 0;
+  feed_end.is_from_origin = content.read_integer<std::uint8_t>() != 0;
+  feed_end.generations = {content.read_integer<std::uint32_t>(),
+                          content.read_integer<std::uint32_t>()};
+  return feed_end;
+}
+
+RevocationCutoff read_cutoff(NodeId key_id, ByteReader& content) {
+  const RevocationCutoff cutoff{key_id, content.read_integer<std::uint32_t>(),
+                                std::chrono::seconds(content.read_integer<std::int64_t>()),
+                                std::chrono::milliseconds(content.read_integer<std::int64_t>())};
+  if (cutoff.delay < 0s || cutoff.delay > kMaxRetention) content.invalidate();
+  return cutoff;
+}
+
+ErasureOrder read_erasure_order(StreamId first_stream, ByteReader& content) {
+  ErasureOrder order{{first_stream}};
+  while (content.has_more()) order.streams.push_back(content.read_integer<StreamId>());
+  return order;
+}
+
 std::optional<DecodedRecord::Body> read_body(const ndn::Name& name, ByteReader& content) {
   const ndn::Name subject = get_content_name(name);
   if (subject.empty() || name.size() != subject.size() + 2) return std::nullopt;
@@ -70,8 +97,13 @@ std::optional<DecodedRecord::Body> read_body(const ndn::Name& name, ByteReader& 
   if (is_withdrawal) return read_withdrawal(subject, *number, content);
   if (has_keyword(kRestorationKeyword)) return Restoration{subject, *number};
   if (has_keyword(kRevocationKeyword)) return read_revocation(NodeId{*number}, content);
-  if (has_keyword(kFeedEndKeyword))
-    return FeedEnd{subject, *number, content.read_integer<SegmentNumber>()};
+  if (has_keyword(kCutoffKeyword)) return read_cutoff(NodeId{*number}, content);
+  if (has_keyword(kErasureKeyword)) return read_erasure_order(StreamId{*number}, content);
+  if (has_keyword(kFeedEndKeyword)) return read_feed_end(subject, *number, content);
+  if (has_keyword(kFeedProgressKeyword)) {
+    return FeedProgress{subject, *number, content.read_integer<SegmentNumber>(),
+                        content.read_integer<std::uint32_t>()};
+  }
   if (has_keyword(kTimeKeyword)) return TimeSetting{read_generation(content), SiteTime(*number)};
   if (*number > UINT32_MAX) return std::nullopt;
   const auto id = static_cast<AnnouncementId>(*number);
@@ -130,6 +162,26 @@ Result<Buffer> sign_revocation(const Revocation& revocation, const Identity& sit
                      content, site);
 }
 
+Result<Buffer> sign_revocation_cutoff(const RevocationCutoff& cutoff, const Identity& site) {
+  Bytes content;
+  ByteWriter writer(content);
+  writer.write_integer(cutoff.generation);
+  writer.write_integer<std::int64_t>(cutoff.time.count());
+  writer.write_integer<std::int64_t>(cutoff.delay.count());
+  return sign_record(make_numbered_name(site.certificate->prefix, kCutoffKeyword,
+                                        static_cast<std::uint64_t>(cutoff.key_id)),
+                     content, site);
+}
+
+Result<Buffer> sign_erasure_order(const ErasureOrder& order, const Identity& site) {
+  Bytes content;
+  for (const StreamId id : std::span(order.streams).subspan(1))
+    ByteWriter(content).write_integer(id);
+  return sign_record(make_numbered_name(site.certificate->prefix, kErasureKeyword,
+                                        static_cast<std::uint64_t>(order.streams.front())),
+                     content, site);
+}
+
 Result<Buffer> sign_site_time(const TimeSetting& setting, const Identity& site) {
   Bytes content;
   ByteWriter(content).write_integer(setting.generation);
@@ -140,9 +192,23 @@ Result<Buffer> sign_site_time(const TimeSetting& setting, const Identity& site) 
 
 Result<Buffer> sign_feed_end(const FeedEnd& feed_end, const Identity& signer) {
   Bytes content;
-  ByteWriter(content).write_integer(feed_end.segment_count);
+  ByteWriter writer(content);
+  writer.write_integer(feed_end.segment_count);
+  writer.write_integer<std::uint8_t>(feed_end.is_lower_bound);
+  writer.write_integer<std::uint8_t>(feed_end.is_from_origin);
+  writer.write_integer(feed_end.generations.site_time);
+  writer.write_integer(feed_end.generations.revocation);
   return sign_record(make_numbered_name(feed_end.name, kFeedEndKeyword, feed_end.version), content,
                      signer);
+}
+
+Result<Buffer> sign_feed_progress(const FeedProgress& progress, const Identity& pole) {
+  Bytes content;
+  ByteWriter writer(content);
+  writer.write_integer(progress.segment_count);
+  writer.write_integer(progress.revision);
+  return sign_record(make_numbered_name(progress.name, kFeedProgressKeyword, progress.version),
+                     content, pole);
 }
 
 Result<Buffer> sign_announcement(const Announcement& announcement, const Identity& site) {
@@ -185,8 +251,12 @@ Result<> check_authority(const DecodedRecord& record, const Certificate& signer)
     return refuse("withdraw " + withdrawal->name.to_uri());
   }
   if (const auto* feed_end = std::get_if<FeedEnd>(&record.body)) {
-    if (signer.can_publish(feed_end->name)) return {};
+    if (feed_end->is_from_origin || signer.can_publish(feed_end->name)) return {};
     return refuse("end " + feed_end->name.to_uri());
+  }
+  if (const auto* progress = std::get_if<FeedProgress>(&record.body)) {
+    if (signer.role == KeyRole::pole) return {};
+    return refuse("report the stored segments of " + progress->name.to_uri());
   }
   if (signer.role != KeyRole::site)
     return refuse("revoke keys or set the site time or restore video or sign safety announcements");

@@ -49,8 +49,35 @@ struct Revocation {
   /// lowest limit of a record holds.
   std::uint32_t generation = 0;
   std::vector<KeptRecord> kept_records;
-  /// Orders the segments beyond each `segment_limit` of its generation erased.
+  /// Orders the segments beyond each `segment_limit` of this record erased.
   bool is_erasure = false;
+};
+
+/// Accompanies a revocation whose signer could not list all records. Those that had reached a pole
+/// by the cutoff are kept too.
+struct RevocationCutoff {
+  NodeId key_id{};
+  /// That of the revocation.
+  std::uint32_t generation = 0;
+  /// The cutoff as a Unix time.
+  std::chrono::seconds time{};
+  /// The time from the cutoff to the signing of this record.
+  std::chrono::milliseconds delay{};
+};
+
+/// Erases streams as an irreversible Withdrawal does, in far less space for each.
+struct ErasureOrder {
+  /// Not empty.
+  std::vector<StreamId> streams;
+};
+
+/// The generations of the site key's current records.
+struct Generations {
+  std::uint32_t site_time = 0;
+  /// The highest of any key's revocation.
+  std::uint32_t revocation = 0;
+
+  bool operator==(const Generations&) const = default;
 };
 
 /// Sets site time. The greatest value wins, so a correction backwards needs a higher `generation`.
@@ -61,17 +88,35 @@ struct TimeSetting {
   auto operator<=>(const TimeSetting&) const = default;
 };
 
-/// States the length of a feed whose key has expired, and so cannot sign the final revision. It has
-/// no effect on any other stream, and the highest `segment_count` holds.
+/// States the length of a feed whose writer has signed no final revision. The highest count holds.
+/// It applies if the feed's origin signed it, or if the feed's key has expired or is revoked.
 struct FeedEnd {
   ndn::Name name;
   std::uint64_t version = 0;
   SegmentNumber segment_count = 0;
+  /// A pole that its signer could not reach may store further segments.
+  bool is_lower_bound = false;
+  /// The signer's prefix need not cover `name`, but the record applies only if that is the origin.
+  bool is_from_origin = false;
+  /// What the site key had signed before it. It does not end a feed at a later expiry or
+  /// revocation.
+  Generations generations;
+};
+
+/// A pole's statement that it stores segment `segment_count - 1` of a feed. It ends no feed, but no
+/// FeedEnd or estimate can make the feed shorter.
+struct FeedProgress {
+  ndn::Name name;
+  std::uint64_t version = 0;
+  SegmentNumber segment_count = 0;
+  /// The pole stored the segment before it learned of any higher revision.
+  std::uint32_t revision = 0;
 };
 
 struct DecodedRecord {
   using Body = std::variant<StreamDescription, Withdrawal, Restoration, Revocation, TimeSetting,
-                            FeedEnd, Announcement, AnnouncementClearance>;
+                            FeedEnd, FeedProgress, RevocationCutoff, ErasureOrder, Announcement,
+                            AnnouncementClearance>;
   Body body;
   NodeId signer{};
 
@@ -83,9 +128,12 @@ struct DecodedRecord {
 Result<Buffer> sign_withdrawal(const Withdrawal& withdrawal, const Identity& signer);
 Result<Buffer> sign_restoration(const Restoration& restoration, const Identity& site);
 Result<Buffer> sign_revocation(const Revocation& revocation, const Identity& site);
+Result<Buffer> sign_revocation_cutoff(const RevocationCutoff& cutoff, const Identity& site);
+Result<Buffer> sign_erasure_order(const ErasureOrder& order, const Identity& site);
 Result<Buffer> sign_site_time(const TimeSetting& setting, const Identity& site);
-/// `signer` is the site key, or a publisher's key whose prefix covers `feed_end.name`.
+/// Unless `feed_end.is_from_origin` is true, the prefix of `signer` must cover `feed_end.name`.
 Result<Buffer> sign_feed_end(const FeedEnd& feed_end, const Identity& signer);
+Result<Buffer> sign_feed_progress(const FeedProgress& progress, const Identity& pole);
 Result<Buffer> sign_announcement(const Announcement& announcement, const Identity& site);
 Result<Buffer> sign_clearance(const AnnouncementClearance& clearance, const Identity& site);
 

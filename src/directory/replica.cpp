@@ -87,7 +87,8 @@ bool Replica::is_difference_transient(Neighbor neighbor, const Summary& summary)
 void Replica::on_request(Neighbor sender, const SyncRequest& request) {
   SyncReply reply = answer_sync_request(context_.store, request);
   reply.summary = get_summary();
-  if (!reply.child_hashes.empty() && request.range == FingerprintRange{}) {
+  if (request.subject == SyncSubject::records && !reply.child_hashes.empty() &&
+      request.range == FingerprintRange{}) {
     reply.fingerprints.assign(newest_fingerprints_.begin(), newest_fingerprints_.end());
   }
   context_.send_message(sender, reply);

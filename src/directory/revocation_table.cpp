@@ -4,17 +4,29 @@ namespace ridgecast::directory {
 
 void RevocationTable::add_revocation(const Revocation& revocation, Fingerprint fingerprint) {
   highest_generation_ = std::max(highest_generation_, revocation.generation);
+  if (revocation.is_erasure) {
+    for (const KeptRecord& record : revocation.kept_records) {
+      SegmentNumber& limit = erasure_limits_[record.fingerprint][revocation.generation];
+      limit = std::max(limit, record.segment_limit);
+    }
+  }
   RevokedKey& key = keys_[revocation.key_id];
   if (revocation.generation < key.generation) return;
   if (revocation.generation > key.generation) key = {revocation.generation};
   key.revocation = fingerprint;
-  key.is_erasure |= revocation.is_erasure;
   for (const KeptRecord& record : revocation.kept_records) {
     Effect& effect = key.kept_records[record.fingerprint];
     if (record.segment_limit <= effect.segment_limit) {
       effect = {.segment_limit = record.segment_limit, .revocation = fingerprint};
     }
   }
+}
+
+void RevocationTable::add_cutoff(const RevocationCutoff& cutoff, Fingerprint fingerprint) {
+  // A later run must not take the generation of one that was interrupted after its cutoff.
+  highest_generation_ = std::max(highest_generation_, cutoff.generation);
+  Cutoff& known = cutoffs_[{cutoff.key_id, cutoff.generation}];
+  if (fingerprint >= known.fingerprint) known = {cutoff, fingerprint};
 }
 
 RevocationTable::Effect RevocationTable::get_effect(const Provenance& record) const {
@@ -30,9 +42,30 @@ bool RevocationTable::has_kept_records(NodeId key_id) const {
   return key != keys_.end() && !key->second.kept_records.empty();
 }
 
-bool RevocationTable::is_erasure(NodeId key_id) const {
+std::optional<std::uint32_t> RevocationTable::find_generation(NodeId key_id) const {
   const auto key = keys_.find(key_id);
-  return key != keys_.end() && key->second.is_erasure;
+  return key == keys_.end() ? std::nullopt : std::optional(key->second.generation);
+}
+
+const RevocationTable::Cutoff* RevocationTable::find_cutoff(NodeId key_id) const {
+  const auto generation = find_generation(key_id);
+  const auto cutoff = generation ? cutoffs_.find({key_id, *generation}) : cutoffs_.end();
+  return cutoff == cutoffs_.end() ? nullptr : &cutoff->second;
+}
+
+SegmentNumber RevocationTable::get_erasure_limit(const StreamEntry& entry) const {
+  // Each generation was confirmed with its highest limit, and no later one withdraws the order.
+  std::map<std::uint32_t, SegmentNumber> confirmed_limits;
+  for (const Revision& revision : entry.revisions) {
+    const auto limits = erasure_limits_.find(revision.provenance.fingerprint);
+    if (limits == erasure_limits_.end()) continue;
+    for (const auto& [generation, limit] : limits->second)
+      confirmed_limits[generation] = std::max(confirmed_limits[generation], limit);
+  }
+  SegmentNumber lowest_limit = kAnySegment;
+  for (const auto& [generation, limit] : confirmed_limits)
+    lowest_limit = std::min(lowest_limit, limit);
+  return lowest_limit;
 }
 
 }  // namespace ridgecast::directory

@@ -30,10 +30,10 @@ std::vector<Fingerprint> SiteTimeHistory::erase_settings_except(
   return erased_records;
 }
 
-std::optional<Fingerprint> SiteTimeHistory::find_first_after(SiteTime time) const {
+const SiteTimeHistory::Entry* SiteTimeHistory::find_first_after(SiteTime time) const {
   const auto first = std::ranges::upper_bound(entries_, time, {},
                                               [](const Entry& entry) { return entry.first.time; });
-  return first == entries_.end() ? std::nullopt : std::optional(first->second);
+  return first == entries_.end() ? nullptr : &*first;
 }
 
 }  // namespace ridgecast::directory

@@ -20,10 +20,12 @@ class SiteTimeHistory {
   /// Erases the records other than the latest and `required_records`, and returns them.
   std::vector<Fingerprint> erase_settings_except(const std::set<Fingerprint>& required_records);
 
+  /// In ascending order.
+  std::span<const Entry> get_entries() const { return entries_; }
   /// Returns the setting in force, or null.
   const Entry* find_latest() const { return entries_.empty() ? nullptr : &entries_.back(); }
-  /// Returns the record that moved site time past `time`.
-  std::optional<Fingerprint> find_first_after(SiteTime time) const;
+  /// Returns the setting that moved site time past `time`, or null.
+  const Entry* find_first_after(SiteTime time) const;
 
  private:
   /// In ascending order, both of the settings and of their times.

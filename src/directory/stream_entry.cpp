@@ -4,7 +4,7 @@ namespace ridgecast::directory {
 
 Revision::Revision(const StreamDescription& description, const Provenance& record_provenance)
     : provenance(record_provenance),
-      published_at(description.published_at),
+      origin(description.origin),
       retention(description.retention),
       retain_until(retention ? SiteTime::max()
                              : description.retain_until.value_or(SiteTime::max())),
@@ -12,16 +12,25 @@ Revision::Revision(const StreamDescription& description, const Provenance& recor
       segment_count(description.segment_count),
       number(description.revision),
       kind(description.kind) {
+  provenance.published_at = description.published_at;
   if (!description.cut) return;
   ancestors = description.cut->parents;
   ancestors.insert(ancestors.begin(), description.cut->source);
 }
 
-Expiry evaluate_expiry(const StreamEntry& entry, const RecordAges& ages, SiteTime site_time) {
-  const Revision& current = entry.get_revision();
-  if (current.retain_until < site_time) return {kAnySegment};
-  if (!current.retention) return {};
+namespace {
 
+/// `revision.retain_until` has passed. It applies to the first segment of a feed.
+SegmentNumber count_expired_by_site_time(const Revision& revision, SiteTime site_time) {
+  if (revision.kind != StreamKind::live) return kAnySegment;
+  // A signed record can state any time, so the difference is limited first.
+  const SegmentNumber segment_count = extrapolate_segment_count(
+      0, site_time - std::max(revision.retain_until, site_time - kMaxRetention) - 1s);
+  return segment_count < revision.segment_count.value_or(kAnySegment) ? segment_count : kAnySegment;
+}
+
+Expiry evaluate_revision_ages(const StreamEntry& entry, const RecordAges& ages) {
+  const Revision& current = entry.get_revision();
   // Finds the last revision that is older than the retention period.
   Duration next_change = Duration::max();
   const Revision* successor = nullptr;
@@ -49,6 +58,22 @@ Expiry evaluate_expiry(const StreamEntry& entry, const RecordAges& ages, SiteTim
             std::min(next_change, count * kSegmentDuration - elapsed)};
   }
   return {0, next_change};
+}
+
+}  // namespace
+
+Expiry evaluate_expiry(const StreamEntry& entry, const RecordAges& ages, SiteTime site_time,
+                       std::optional<Age> end_age) {
+  const Revision& current = entry.get_revision();
+  if (current.retain_until < site_time) return {count_expired_by_site_time(current, site_time)};
+  if (!current.retention) return {};
+  Expiry expiry = evaluate_revision_ages(entry, ages);
+  if (!end_age) return expiry;
+  // As with a final revision, every segment was published before the end.
+  const Duration remaining_time = *current.retention - *end_age;
+  if (remaining_time <= 0s) return {kAnySegment};
+  expiry.next_change = std::min(expiry.next_change.value_or(remaining_time), remaining_time);
+  return expiry;
 }
 
 Duration get_time_since_expiry(const StreamEntry& entry, SegmentNumber segment,

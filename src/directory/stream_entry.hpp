@@ -10,6 +10,8 @@ struct Provenance {
   Fingerprint fingerprint = 0;
   NodeId signer{};
   SiteTime signer_not_after{};
+  /// The signer's clock, if the record states it.
+  std::chrono::seconds published_at{};
 };
 
 /// What the index keeps of a StreamDescription.
@@ -17,9 +19,10 @@ struct Revision {
   Revision(const StreamDescription& description, const Provenance& record_provenance);
 
   auto get_rank() const { return std::pair(number, provenance.fingerprint); }
+  bool is_running_feed() const { return kind == StreamKind::live && !segment_count; }
 
   Provenance provenance;
-  std::chrono::seconds published_at;
+  NodeId origin;
   std::optional<std::chrono::seconds> retention;
   /// The maximum, unless site time ends the retention period.
   SiteTime retain_until;
@@ -41,15 +44,15 @@ struct StreamStatus {
   SegmentNumber first_segment = 0;
   /// See KeptRecord.
   SegmentNumber segment_limit = kAnySegment;
-  /// The site key has ordered the segments from `segment_limit` on erased.
-  bool is_tail_erased = false;
-  /// For a feed that was running when its key expired: how many segments it had by then.
-  SegmentNumber expiry_limit = kAnySegment;
-  /// No FeedEnd states `expiry_limit`, so it is an upper bound from the feed's schedule.
-  bool is_expiry_limit_estimated = false;
+  /// The site key has ordered the segments from this one on erased.
+  SegmentNumber erasure_limit = kAnySegment;
+  /// The length of a feed that a FeedEnd or the expiry of its key has ended. It can still rise.
+  SegmentNumber end_limit = kAnySegment;
+  /// See Stream::is_length_estimated.
+  bool is_length_estimated = false;
 
-  /// Returns the first segment that is not served because of the state of the key.
-  SegmentNumber get_end() const { return std::min(segment_limit, expiry_limit); }
+  /// Returns the first segment that is not served, whatever the revision in force says.
+  SegmentNumber get_end() const { return std::min(segment_limit, end_limit); }
   bool is_servable() const { return state <= VersionState::cut_source; }
   bool operator==(const StreamStatus&) const = default;
 };
@@ -76,7 +79,9 @@ struct Expiry {
 };
 
 /// Applies the retention period of `entry` to an upper bound on each segment's publication time.
-Expiry evaluate_expiry(const StreamEntry& entry, const RecordAges& ages, SiteTime site_time);
+/// `end_age` is the time since a feed with no final revision ended, if it has.
+Expiry evaluate_expiry(const StreamEntry& entry, const RecordAges& ages, SiteTime site_time,
+                       std::optional<Age> end_age);
 /// Returns the time since the retention period of `segment` ended, or 0 if it has not.
 Duration get_time_since_expiry(const StreamEntry& entry, SegmentNumber segment,
                                const RecordAges& ages);

@@ -10,22 +10,58 @@ namespace {
 /// take time to spread, and nodes agree on their ages only to about this much.
 constexpr Age kLateArrivalMargin = 3s;
 
+template <typename Value>
+void update_membership(std::set<Value>& values, Value value, bool is_member) {
+  if (is_member) {
+    values.insert(value);
+  } else {
+    values.erase(value);
+  }
+}
+
 }  // namespace
 
+Duration RecordIndex::get_time_to_cutoff(Fingerprint record,
+                                         const RevocationTable::Cutoff& cutoff) const {
+  return ages_.get_calendar_age(record) - ages_.get_calendar_age(cutoff.fingerprint) - cutoff.delay;
+}
+
+RevocationTable::Effect RecordIndex::get_revocation_effect(const Provenance& provenance) const {
+  RevocationTable::Effect effect = revocations_.get_effect(provenance);
+  const auto* cutoff = effect.is_void ? revocations_.find_cutoff(provenance.signer) : nullptr;
+  // The margin keeps void the later records that the revocation has left out on purpose.
+  if (cutoff && provenance.published_at <= cutoff->time &&
+      get_time_to_cutoff(provenance.fingerprint, *cutoff) >= kCalendarAgeTolerance) {
+    effect = {.revocation = cutoff->fingerprint};
+  }
+  return effect;
+}
+
 bool RecordIndex::is_void(const Provenance& provenance) const {
-  return revocations_.get_effect(provenance).is_void;
+  return get_revocation_effect(provenance).is_void;
 }
 
 std::optional<Age> RecordIndex::find_time_since(SiteTime time) const {
   if (time >= trust_.get_site_time()) return std::nullopt;
-  const std::optional<Fingerprint> setting = site_times_.find_first_after(time);
-  return setting ? ages_.get_age(*setting) : kMaxAge;
+  const SiteTimeHistory::Entry* setting = site_times_.find_first_after(time);
+  return setting ? ages_.get_age(setting->second) : kMaxAge;
 }
 
-bool RecordIndex::is_late(const Revision& revision) const {
+bool RecordIndex::is_younger_than_expiry(const Revision& revision) const {
   const std::optional<Age> expiry_age = find_time_since(revision.provenance.signer_not_after);
   return expiry_age &&
          ages_.get_age(revision.provenance.fingerprint) + kLateArrivalMargin < *expiry_age;
+}
+
+bool RecordIndex::is_late(const Revision& revision) const {
+  if (!is_younger_than_expiry(revision)) return false;
+  // All holders of the record may have been off. The signer's and the poles' wall clocks together
+  // can show that.
+  const Provenance& record = revision.provenance;
+  const SiteTimeHistory::Entry* setting = site_times_.find_first_after(record.signer_not_after);
+  return !setting || record.published_at > setting->first.time ||
+         ages_.get_calendar_age(record.fingerprint) + kLateArrivalMargin <
+             ages_.get_calendar_age(setting->second);
 }
 
 bool RecordIndex::is_trusted(const Revision& revision) const {
@@ -35,28 +71,13 @@ bool RecordIndex::is_trusted(const Revision& revision) const {
   return !is_void(revision.provenance) && !is_late(revision) && !is_ended_prefix;
 }
 
-StreamStatus RecordIndex::evaluate_limits(const StreamEntry& entry) const {
-  const Revision& revision = entry.get_revision();
-  const Provenance& provenance = revision.provenance;
-  StreamStatus status{.segment_limit = revocations_.get_effect(provenance).segment_limit,
-                      .is_tail_erased = revocations_.is_erasure(provenance.signer)};
-  const std::optional<Age> expiry_age = find_time_since(provenance.signer_not_after);
-  if (!expiry_age || revision.segment_count || revision.kind == StreamKind::prefix) return status;
-
-  const Duration running_time = std::max(ages_.get_age(provenance.fingerprint) - *expiry_age, 0ms) +
-                                get_schedule_tolerance(revision.number);
-  status.expiry_limit = std::min<std::int64_t>(
-      revision.start_segment + running_time / kSegmentDuration + 1, kAnySegment - 1);
-  std::optional<SegmentNumber> stated_count;
-  if (const auto feed_ends = feed_ends_.find(entry.id); feed_ends != feed_ends_.end()) {
-    for (const FeedEndEntry& feed_end : feed_ends->second) {
-      if (!is_void(feed_end.provenance))
-        stated_count = std::max(stated_count.value_or(0), feed_end.segment_count);
-    }
-  }
-  status.expiry_limit = std::min(status.expiry_limit, stated_count.value_or(kAnySegment));
-  status.is_expiry_limit_estimated = !stated_count;
-  return status;
+Expiry RecordIndex::evaluate_retention(const StreamEntry& entry) const {
+  const FeedLength length = evaluate_feed_length(entry);
+  const Expiry expiry = evaluate_expiry(entry, ages_, trust_.get_site_time(), length.end_age);
+  // No pole stores a segment after a certain end.
+  const bool has_expired =
+      length.is_certain && expiry.first_segment >= std::max(length.segment_count, 1U);
+  return has_expired ? Expiry{kAnySegment} : expiry;
 }
 
 bool RecordIndex::is_in_force(const WithdrawalEntry& withdrawal) const {
@@ -71,6 +92,7 @@ std::size_t RecordIndex::select_revision(const StreamEntry& entry) const {
 }
 
 VersionState RecordIndex::evaluate_withdrawals(const StreamEntry& entry) const {
+  if (erased_streams_.contains(entry.id)) return VersionState::erased;
   VersionState state = VersionState::active;
   for (const WithdrawalEntry& withdrawal : get_name_entry(*entry.name).withdrawals) {
     if (!withdrawal.covers_version(entry.version) || !is_in_force(withdrawal)) continue;
@@ -84,10 +106,8 @@ VersionState RecordIndex::evaluate_state(const StreamEntry& entry) const {
   VersionState state = evaluate_withdrawals(entry);
   const auto raise_state = [&](VersionState other) { state = std::max(state, other); };
   const Revision& revision = entry.get_revision();
-  if (evaluate_expiry(entry, ages_, trust_.get_site_time()).first_segment >=
-      evaluate_limits(entry).get_end()) {
-    raise_state(VersionState::expired);
-  }
+  // A limit alone never ends custody, because a later record can raise it.
+  if (evaluate_retention(entry).first_segment == kAnySegment) raise_state(VersionState::expired);
   if (!is_trusted(revision)) raise_state(VersionState::untrusted);
   // A neighbour has returned an evicted record. These two states are final.
   const std::optional<VersionState> last_state = tombstones_.find_state(entry.id);
@@ -99,15 +119,18 @@ VersionState RecordIndex::evaluate_state(const StreamEntry& entry) const {
 
 VersionState RecordIndex::evaluate_ancestor(const Revision& cut, StreamId ancestor_id) const {
   const bool is_source = ancestor_id == cut.ancestors.front();
+  if (erased_streams_.contains(ancestor_id)) return VersionState::erased;
   const StreamEntry* ancestor = find_stream(ancestor_id);
   if (!ancestor) {
     const VersionState last_state =
         tombstones_.find_state(ancestor_id).value_or(VersionState::active);
     return is_source || last_state >= VersionState::withdrawn ? last_state : VersionState::active;
   }
-  const bool is_untrusted = is_source && (!is_trusted(ancestor->get_revision()) ||
-                                          cut.start_segment + cut.segment_count.value_or(0) >
-                                              evaluate_limits(*ancestor).get_end());
+  if (!is_source) return evaluate_withdrawals(*ancestor);
+  const SegmentNumber end_segment = cut.start_segment + cut.segment_count.value_or(0);
+  const StreamStatus limits = evaluate_limits(*ancestor);
+  if (end_segment > limits.erasure_limit) return VersionState::erased;
+  const bool is_untrusted = !is_trusted(ancestor->get_revision()) || end_segment > limits.get_end();
   return std::max(evaluate_withdrawals(*ancestor),
                   is_untrusted ? VersionState::untrusted : VersionState::active);
 }
@@ -116,7 +139,8 @@ const StreamEntry* RecordIndex::find_head(const NameEntry& name) const {
   const auto head = std::ranges::find_if(name.versions, [&](const StreamEntry* entry) {
     const Revision& revision = entry->get_revision();
     return !is_void(revision.provenance) && !is_late(revision) &&
-           (name.withdrawals.empty() || evaluate_withdrawals(*entry) == VersionState::active);
+           ((name.withdrawals.empty() && erased_streams_.empty()) ||
+            evaluate_withdrawals(*entry) == VersionState::active);
   });
   return head == name.versions.end() ? nullptr : *head;
 }
@@ -154,8 +178,8 @@ CustodyState RecordIndex::get_custody_state(SegmentKey key) const {
   StreamStatus status = entry ? entry->status : StreamStatus{};
   if (const auto last_state = entry ? std::nullopt : tombstones_.find_state(key.stream))
     status.state = std::max(*last_state, VersionState::expired);
-  if (status.state == VersionState::erased ||
-      (status.is_tail_erased && key.segment >= status.segment_limit)) {
+  if (status.state == VersionState::erased || key.segment >= status.erasure_limit ||
+      (!entry && erased_streams_.contains(key.stream))) {
     return CustodyState::erased;
   }
   return status.state >= VersionState::expired || key.segment < status.first_segment
@@ -222,14 +246,20 @@ void RecordIndex::refresh_streams() {
 }
 
 void RecordIndex::refresh_stream(StreamEntry& entry) {
-  const Expiry expiry = evaluate_expiry(entry, ages_, trust_.get_site_time());
+  const Revision& revision = entry.get_revision();
+  const Expiry expiry = evaluate_retention(entry);
   StreamStatus status = evaluate_limits(entry);
   status.state = evaluate_state(entry);
-  status.fingerprint = entry.get_revision().provenance.fingerprint;
+  status.fingerprint = revision.provenance.fingerprint;
   status.first_segment = expiry.first_segment;
   if (status.state == VersionState::expired && !list_active_cuts(entry.id).empty()) {
     status.state = VersionState::cut_source;
   }
+  update_membership(unfinished_feeds_, entry.id,
+                    revision.is_running_feed() && status.is_servable());
+  update_membership(calendar_dependent_records_, status.fingerprint,
+                    status.is_servable() && (is_younger_than_expiry(revision) ||
+                                             revocations_.get_effect(revision.provenance).is_void));
   expiry_queue_.erase({entry.next_expiry, entry.id});
   if (expiry.next_change && status.state <= VersionState::expired) {
     entry.next_expiry = scheduler_.now() + *expiry.next_change;

@@ -3,51 +3,86 @@
 #include "producer/stream_writer.hpp"
 
 namespace ridgecast::producer {
+namespace {
+
+constexpr Duration kFeedReviewInterval = 10s;
+/// An inventory queries every pole. A pole that stores more raises the end by itself, so a
+/// repetition only makes the end certain.
+constexpr Duration kRemeasurementInterval = 5min;
+
+}  // namespace
 
 FeedRecovery::FeedRecovery(const CustodyContext& context, Handover& handover,
-                           InventoryService& inventory_service)
+                           InventoryService& inventory_service,
+                           std::function<bool(StreamId)> is_feed_open)
     : context_(context),
       handover_(handover),
       inventory_service_(inventory_service),
-      timer_(context.environment.scheduler, [this] { review_next_feed(); }) {
-  for (const PublicationStatus& status : handover.list_saved_publications()) {
-    if (status.stream->is_running_feed() &&
-        status.stream->publisher->public_key.get_id() == context.identity.get_id()) {
-      feeds_.push_back(status.stream);
+      is_feed_open_(std::move(is_feed_open)),
+      next_remeasurement_at_(context.environment.now()),
+      review_timer_(context.environment.scheduler, [this] { start_review(); }),
+      next_feed_timer_(context.environment.scheduler, [this] { review_next_feed(); }) {
+  review_timer_.start_after(kAbandonedFeedTimeout);
+}
+
+void FeedRecovery::start_review() {
+  const Directory& directory = context_.directory;
+  if (!directory.is_ready() || is_isolated(context_.neighbors))
+    return review_timer_.start_after(kFeedReviewInterval);
+  const TimePoint now = context_.environment.now();
+  const bool should_remeasure = now >= next_remeasurement_at_;
+  if (should_remeasure) next_remeasurement_at_ = now + kRemeasurementInterval;
+  for (const StreamId id : directory.list_unfinished_feeds()) {
+    if (directory.find_unfinished_feed(id)->origin != context_.identity.get_id() ||
+        is_feed_open_(id)) {
+      continue;
     }
+    const StreamPtr feed = directory.find_stream(id).value_or(nullptr);
+    if (feed && (feed->is_running_feed() || (feed->is_length_estimated && should_remeasure)))
+      feeds_.push_back(feed);
   }
-  if (!feeds_.empty()) timer_.start_after(kAbandonedFeedTimeout);
+  // The last is reviewed first, and only a name's highest version can hide another camera.
+  std::ranges::sort(feeds_, {}, [](const StreamPtr& feed) {
+    return std::pair(feed->is_running_feed(), feed->version);
+  });
+  review_next_feed();
 }
 
 void FeedRecovery::review_next_feed() {
-  const Directory& directory = context_.directory;
-  timer_.start_after(kAbandonedFeedTimeout);
-  if (!directory.is_ready() || is_isolated(context_.neighbors)) return;
-  for (; !feeds_.empty(); feeds_.pop_back()) {
-    const StreamPtr latest = directory.find_longest_prefix(feeds_.back()->name).value_or(nullptr);
-    if (!latest || latest->id != feeds_.back()->id || !latest->is_running_feed()) continue;
-    operation_ = inventory_service_.take_inventory(
-        *latest, std::bind_front(&FeedRecovery::on_inventory, this, latest));
-    return;
-  }
-  timer_.cancel();
+  if (feeds_.empty()) return review_timer_.start_after(kFeedReviewInterval);
+  operation_ = inventory_service_.take_inventory(
+      *feeds_.back(), std::bind_front(&FeedRecovery::on_inventory, this, feeds_.back()));
 }
 
 void FeedRecovery::on_inventory(const StreamPtr& feed, const Result<Inventory>& inventory) {
-  // An inventory queries every pole.
-  constexpr Duration kRetryInterval = 5min;
-  if (!inventory || !inventory->is_complete()) return timer_.start_after(kRetryInterval);
-  StreamDescription description = *feed;
-  ++description.revision;
-  description.segment_count = inventory->get_segment_count();
-  description.duration = *description.segment_count * kSegmentDuration;
-  if (const auto ended = sign_stream(description, context_.identity)) {
-    // The directory stores the record too, so a failure loses nothing.
-    handover_.save_publication(*ended, [](const Result<>&) {});
-    context_.directory.publish_record((*ended)->packet, (*ended)->publisher->packet);
-  }
   feeds_.pop_back();
-  timer_.start_after(0s);
+  next_feed_timer_.start_after(0s);
+  if (!inventory || !context_.directory.find_unfinished_feed(feed->id)) return;
+  const SegmentNumber segment_count = inventory->get_segment_count();
+  const bool adds_nothing = !inventory->is_end_certain() && !feed->is_running_feed() &&
+                            segment_count <= *feed->segment_count;
+  if (adds_nothing || (!inventory->has_origin && may_be_growing(*feed, segment_count))) return;
+  const FeedEnd feed_end{.name = feed->name,
+                         .version = feed->version,
+                         .segment_count = segment_count,
+                         .is_lower_bound = !inventory->is_end_certain(),
+                         .is_from_origin = true};
+  // After a failure, or a power loss before the record is synced, a later review signs it again.
+  if (const auto record = sign_feed_end(feed_end, context_.identity))
+    context_.directory.publish_record(*record, context_.identity.certificate->packet);
+}
+
+bool FeedRecovery::may_be_growing(const Stream& feed, SegmentNumber segment_count) {
+  if (!feed.is_running_feed() ||
+      std::ranges::any_of(handover_.list_saved_publications(), [&](const PublicationStatus& saved) {
+        return saved.stream && saved.stream->id == feed.id;
+      })) {
+    return false;
+  }
+  const auto [length, is_new] = unsaved_feed_lengths_.try_emplace(feed.id, segment_count);
+  if (is_new || std::exchange(length->second, segment_count) != segment_count) return true;
+  unsaved_feed_lengths_.erase(length);
+  return false;
 }
 
 }  // namespace ridgecast::producer

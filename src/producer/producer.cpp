@@ -29,7 +29,12 @@ class NodeProducer final : public Producer {
  public:
   NodeProducer(const CustodyContext& context, const MessageLink& link,
                InventoryService& inventory_service)
-      : context_(context), link_(link), feed_recovery_(context_, handover_, inventory_service) {
+      : context_(context),
+        link_(link),
+        feed_recovery_(context_, handover_, inventory_service, [this](StreamId stream) {
+          const auto writer = find_writer(stream);
+          return writer && writer->is_open_feed();
+        }) {
     inventory_service.set_segment_counter(std::bind_front(&NodeProducer::count_segments, this));
     context.transport.set_segment_counter(std::bind_front(&NodeProducer::count_segments, this));
   }

@@ -40,7 +40,7 @@ TEST_F(AgeDigestsTest, JitterAndTheDelayOfTheReplyCauseNoPull) {
 
 TEST_F(AgeDigestsTest, ErrorOfThreeSecondsInOneRecordSelectsItsRange) {
   neighbor.store->raise_age(last_fingerprint,
-                            neighbor.store->get_ages().get_age(last_fingerprint) + 3s);
+                            {neighbor.store->get_ages().get_age(last_fingerprint) + 3s});
   EXPECT_THAT(compare_with_neighbor(),
               testing::ElementsAre(FingerprintRange{}.get_child(last_fingerprint >> 57)));
   EXPECT_NE(neighbor.store->get_age_epoch(), host.store->get_age_epoch());

@@ -105,11 +105,8 @@ bool PageSession::send_catalog() {
 
 PageService::PageService(Node& node, PlayerService& players)
     : node_(node),
-      context_{node.get_environment(),
-               node.get_consumer(),
-               node.get_directory(),
-               node.get_transport(),
-               players,
+      context_{node.get_environment(), node.get_consumer(),          node.get_directory(),
+               node.get_transport(),   node.get_inventory_service(), players,
                node.get_cell()},
       // The other pages get the change with their next message, which spreads its airtime.
       catalog_(context_.environment.scheduler, node.get_directory(),

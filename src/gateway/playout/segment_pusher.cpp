@@ -10,6 +10,20 @@ namespace ridgecast::gateway {
 
 using player::ViewerState;
 
+namespace {
+
+/// An inventory queries every pole.
+constexpr Duration kInventoryInterval = 15s;
+
+/// Returns true if `stream` replaces `known`. Other records can change the length of one revision.
+bool is_update(const Stream& stream, const Stream& known) {
+  const auto order =
+      std::pair(stream.version, stream.revision) <=> std::pair(known.version, known.revision);
+  return std::is_gt(order) || (std::is_eq(order) && stream.segment_count != known.segment_count);
+}
+
+}  // namespace
+
 SegmentPusher::SegmentPusher(const PageContext& context, PageLink& link,
                              std::optional<cell::Client> client, Subscription subscription,
                              const player::PlayerStatus& status)
@@ -84,13 +98,18 @@ void SegmentPusher::advance() {
 }
 
 bool SegmentPusher::check_version() {
-  if (!stream_->is_running_feed()) return false;
+  if (stream_->kind != StreamKind::live) return false;
   const Result<StreamPtr> current = context_.directory.find_stream(stream_->id);
+  const bool is_updated = current && is_update(**current, *stream_);
+  if (!stream_->is_running_feed()) {
+    if (is_updated) on_stream_resolved(current);
+    return is_updated;
+  }
   const std::uint64_t highest_version = context_.directory.get_highest_version(stream_->name);
   if (highest_version > std::max(stream_->version, checked_version_)) {
     checked_version_ = highest_version;
     resolve_name(stream_->name);
-  } else if (current && (*current)->revision > stream_->revision) {
+  } else if (is_updated) {
     on_stream_resolved(current);
   } else if (request_ && get_buffered_time() == 0s && !is_refused()) {
     // A phone's own node learns of a new version or revision only by asking.
@@ -102,14 +121,25 @@ bool SegmentPusher::check_version() {
 }
 
 void SegmentPusher::check_superseded_end() {
-  // A camera that lost power has published no final record. Its live edge comes from any one
-  // custodian, which may hold only early segments, so it is a lower bound of the end. A timeout
-  // above `max_buffered_time` would freeze the page at the true end.
+  // A camera that lost power has signed no end. Its live edge comes from any one custodian, which
+  // may hold only early segments, so it is a lower bound of the end. A timeout above
+  // `max_buffered_time` would freeze the page at the true end.
   if (!is_superseded_ || end_segment_ || !requested_at_ || *next_segment_ <= live_edge_ ||
-      now() < *requested_at_ + kTuning.max_buffered_time)
+      now() < std::max(*requested_at_ + kTuning.max_buffered_time, next_inventory_at_))
+    return;
+  next_inventory_at_ = now() + kInventoryInterval;
+  inventory_ = context_.inventory_service.take_inventory(
+      *stream_, std::bind_front(&SegmentPusher::on_inventory, this));
+}
+
+void SegmentPusher::on_inventory(const Result<Inventory>& inventory) {
+  // A timeout alone may mean that this pole is cut off from the custodians.
+  if (!inventory || !inventory->is_complete() || inventory->has_origin || !is_superseded_ ||
+      end_segment_ || !next_segment_ || inventory->get_segment_count() > *next_segment_)
     return;
   end_segment_ = next_segment_;
-  request_.reset();
+  if (!transfer_) request_.reset();
+  timer_.start_after(0s);
 }
 
 void SegmentPusher::resolve_name(const ndn::Name& name) {
@@ -127,9 +157,7 @@ void SegmentPusher::on_stream_resolved(const Result<StreamPtr>& result) {
   }
   const StreamPtr& stream = *result;
   if (stream->kind == StreamKind::prefix) return report_error(ErrorCode::invalid_input);
-  if (stream_ && std::pair(stream->version, stream->revision) <=
-                     std::pair(stream_->version, stream_->revision))
-    return;
+  if (stream_ && !is_update(*stream, *stream_)) return;
   if (is_superseded_ && !subscription_.is_live && stream->version > stream_->version) return;
   timer_.start_after(0s);
   if (stream_ && stream->version > stream_->version) {
@@ -147,7 +175,9 @@ void SegmentPusher::on_stream_resolved(const Result<StreamPtr>& result) {
     is_superseded_ = false;
     max_live_delay_ = kTuning.max_delay;
     is_jump_ = has_sent_segment_;
-  } else if (!stream_ && !parse_version(subscription_.name)) {
+  } else if (stream_ ? stream->segment_count != stream_->segment_count
+                     : !parse_version(subscription_.name)) {
+    end_segment_.reset();
     subscription_.revision.reset();
   }
   if (!transfer_ && (!next_segment_ || !stream->can_have_segment(*next_segment_))) request_.reset();

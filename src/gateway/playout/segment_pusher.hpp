@@ -1,6 +1,7 @@
 #pragma once
 
 #include "consumer/live_start.hpp"
+#include "custody/inventory.hpp"
 #include "directory/directory.hpp"
 #include "gateway/playout/link_rate_estimator.hpp"
 #include "gateway/playout/page_link.hpp"
@@ -15,6 +16,7 @@ struct PageContext {
   Consumer& consumer;
   Directory& directory;
   const SegmentTransport& transport;
+  InventoryService& inventory_service;
   PlayerService& players;
   /// Null if there is no access radio.
   cell::Cell* cell;
@@ -49,8 +51,9 @@ class SegmentPusher {
   void advance();
   /// Returns true if it has begun to replace `stream_`.
   bool check_version();
-  /// Ends a superseded feed of unknown length at the first segment that no node supplies.
+  /// Takes an inventory of a superseded feed of unknown length when no node supplies a segment.
   void check_superseded_end();
+  void on_inventory(const Result<Inventory>& inventory);
   void resolve_name(const ndn::Name& name);
   void on_stream_resolved(const Result<StreamPtr>& stream);
   void find_live_edge();
@@ -120,6 +123,8 @@ class SegmentPusher {
   std::optional<SegmentNumber> end_segment_;
   /// The feed has a newer version, to which the page has not subscribed.
   bool is_superseded_ = false;
+  OperationHandle inventory_;
+  TimePoint next_inventory_at_ = TimePoint::min();
   /// When `next_segment_` was first requested from the mesh.
   std::optional<TimePoint> requested_at_;
   /// When the live position was zero.
