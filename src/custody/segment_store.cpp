@@ -19,6 +19,7 @@ constexpr std::uint64_t kBytesEvictedOnFailure = 64 << 20;
 /// One retry after evicting unpinned segments, and one after evicting retained ones.
 constexpr unsigned kWriteRetryCount = 2;
 constexpr Duration kRereadInterval = 1s;
+constexpr Duration kErasureRetryInterval = 5s;
 
 std::string make_index_key(SegmentKey key) {
   return make_storage_key(kIndexPrefix, key.stream, key.segment);
@@ -50,7 +51,9 @@ SegmentStore::SegmentStore(Environment& environment, std::uint64_t capacity_byte
       capacity_bytes_(capacity_bytes),
       max_unpinned_bytes_(max_unpinned_bytes),
       eviction_timer_(environment.scheduler, [this] { reclaim_space(); }),
-      retry_timer_(environment.scheduler, [this] { prefetch_unreadable_part(); }) {
+      retry_timer_(environment.scheduler, [this] { prefetch_unreadable_part(); }),
+      erasure_timer_(environment.scheduler,
+                     [this] { erase_absent_parts(std::exchange(unerased_keys_, {})); }) {
   load_index();
   reconcile_index();
 }
@@ -401,17 +404,29 @@ void SegmentStore::trim_queue(const EvictionQueue& queue, std::uint64_t max_byte
 void SegmentStore::erase_segments(std::span<const SegmentKey> keys) {
   if (keys.empty()) return;
   for (const SegmentKey key : keys) {
-    for (unsigned part = 0; part < kPartCount; ++part) {
-      environment_.storage.erase_value(make_part_key(key, part));
-    }
-    environment_.storage.erase_value(make_index_key(key));
     update_entry(key, [](Entry& entry) {
       entry.part_sizes = {};
       entry.unreadable_parts.reset();
     });
   }
-  // After a failure, the segments return unpinned at the next start.
-  environment_.storage.sync_writes([](const Result<>&) {});
+  erase_absent_parts({keys.begin(), keys.end()});
+}
+
+void SegmentStore::erase_absent_parts(std::set<SegmentKey> keys) {
+  for (const SegmentKey key : keys) {
+    // A segment may have been stored again since its erasure failed.
+    const auto found = entries_.find(key);
+    for (unsigned part = 0; part < kPartCount; ++part) {
+      if (found == entries_.end() || found->second.part_sizes[part] == 0)
+        environment_.storage.erase_value(make_part_key(key, part));
+    }
+    if (get_segment_bytes(key) == 0) environment_.storage.erase_value(make_index_key(key));
+  }
+  environment_.storage.sync_writes([this, keys = std::move(keys)](const Result<>& result) {
+    if (result) return;
+    unerased_keys_.insert(keys.begin(), keys.end());
+    erasure_timer_.start_no_later_than(environment_.now() + kErasureRetryInterval);
+  });
 }
 
 }  // namespace ridgecast

@@ -109,6 +109,8 @@ class SegmentStore final : public SegmentArchive {
   bool evict_after_failure(const EvictionQueue& queue);
   void trim_queue(const EvictionQueue& queue, std::uint64_t max_bytes);
   void erase_segments(std::span<const SegmentKey> keys);
+  /// Erases from the disk the parts of `keys` that have no size in `entries_`, until it succeeds.
+  void erase_absent_parts(std::set<SegmentKey> keys);
 
   Environment& environment_;
   std::uint64_t capacity_bytes_;
@@ -126,6 +128,9 @@ class SegmentStore final : public SegmentArchive {
   std::deque<std::pair<SegmentKey, unsigned>> unreadable_parts_;
   OperationHandle retry_prefetch_;
   Timer retry_timer_;
+  /// The segments whose erasure the disk has refused.
+  std::set<SegmentKey> unerased_keys_;
+  Timer erasure_timer_;
 };
 
 }  // namespace ridgecast

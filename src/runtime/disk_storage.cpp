@@ -222,7 +222,7 @@ void DiskStorage::sync_writes(Callback<> on_synced) {
 
 std::uint64_t DiskStorage::get_missing_bytes(std::uint64_t write_bytes) {
   try {
-    return compute_missing_bytes(write_bytes, 0, reader_.get_reusable_bytes());
+    return compute_missing_bytes(write_bytes, write_bytes, 0, reader_.get_reusable_bytes());
   } catch (const std::runtime_error& error) {
     spdlog::error("cannot measure the free space: {}", error.what());
     return 0;
@@ -230,12 +230,13 @@ std::uint64_t DiskStorage::get_missing_bytes(std::uint64_t write_bytes) {
 }
 
 std::uint64_t DiskStorage::compute_missing_bytes(std::uint64_t batch_bytes,
+                                                 std::uint64_t max_value_bytes,
                                                  std::uint64_t pending_bytes,
                                                  std::uint64_t reusable_bytes) const {
   if (batch_bytes == 0) return 0;
   // SQLite needs room for its log even to erase, and small records such as withdrawals must fit
-  // when video does not.
-  const bool is_small = batch_bytes < (16 << 10);
+  // when video does not, however many of them have waited.
+  const bool is_small = batch_bytes < (16 << 10) || max_value_bytes <= (4 << 10);
   const std::uint64_t required_bytes =
       pending_bytes + batch_bytes + (is_small ? 8 << 20 : 24 << 20);
   // The database never shrinks, so erasing video cannot make room for unpacking a fleet release.
@@ -297,11 +298,16 @@ void DiskStorage::commit_batches(const std::vector<Batch*>& batches) {
 
 Result<> DiskStorage::apply_changes(const Changes& changes, std::uint64_t& transaction_bytes) {
   std::uint64_t batch_bytes = 0;
+  std::uint64_t max_value_bytes = 0;
   for (const auto& [key, value] : changes) {
     if (!value) continue;
-    for (const Buffer& buffer : *value) batch_bytes += buffer.size();
+    std::uint64_t value_bytes = 0;
+    for (const Buffer& buffer : *value) value_bytes += buffer.size();
+    batch_bytes += value_bytes;
+    max_value_bytes = std::max(max_value_bytes, value_bytes);
   }
-  if (compute_missing_bytes(batch_bytes, transaction_bytes, writer_.get_reusable_bytes()) > 0) {
+  if (compute_missing_bytes(batch_bytes, max_value_bytes, transaction_bytes,
+                            writer_.get_reusable_bytes()) > 0) {
     return make_error(ErrorCode::storage_failure,
                       fmt::format("the disk of {} is full", directory_.string()));
   }

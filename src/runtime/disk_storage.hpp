@@ -62,7 +62,8 @@ class DiskStorage final : public Storage {
   void commit_batches(const std::vector<Batch*>& batches);
   Result<> apply_changes(const Changes& changes, std::uint64_t& transaction_bytes);
   /// The transaction has `pending_bytes` before the batch of `batch_bytes`.
-  std::uint64_t compute_missing_bytes(std::uint64_t batch_bytes, std::uint64_t pending_bytes,
+  std::uint64_t compute_missing_bytes(std::uint64_t batch_bytes, std::uint64_t max_value_bytes,
+                                      std::uint64_t pending_bytes,
                                       std::uint64_t reusable_bytes) const;
   void finish_commit();
 

@@ -83,6 +83,19 @@ TEST_F(SegmentStoreTest, UnreadablePartIsServedAgainOnceItCanBeRead) {
   EXPECT_TRUE(store->verify_segment(*stream, 0, kMaxLayerCount));
 }
 
+TEST_F(SegmentStoreTest, FailedErasureIsRepeatedButSparesWhatWasStoredAgain) {
+  for (const SegmentNumber number : {0, 1}) ASSERT_TRUE(store_and_sync(make_segment(number)));
+  storage.set_failing(true);
+  store->discard_stream(stream->id);
+  scheduler.run_until(scheduler.now() + 12s);
+  storage.set_failing(false);
+  ASSERT_TRUE(store_and_sync(make_segment(1, 2)));
+  scheduler.run_until(scheduler.now() + 10s);
+  restart_store();
+  EXPECT_THAT(list_stored_segments(), testing::ElementsAre(1));
+  EXPECT_EQ(store->get_layer_count(get_key(1)), 2);
+}
+
 TEST_F(SegmentStoreTest, ReleasingAnEvictedSegmentKeepsALaterPin) {
   ASSERT_TRUE(store_and_sync(make_segment(0)));
   store->retain_segment(get_key(0), scheduler.now());

@@ -13,6 +13,9 @@ constexpr unsigned kClientBurstCount = 50'000;
 /// Clients beyond that share 20% of the core, in bursts of 2 ms.
 constexpr Duration kSharedInterval = 5us;
 constexpr unsigned kSharedBurstCount = 2000;
+/// Each task also costs a turn of the event loop, a timer and two readings of the CPU clock, which
+/// take about this many times as long as one reading.
+constexpr int kOverheadReadingCount = 16;
 
 }  // namespace
 
@@ -38,11 +41,14 @@ bool CpuLimiter::has_budget(std::size_t client) {
 Duration CpuLimiter::measure_task(std::size_t client, const std::function<void()>& task) {
   // The node's timers that are due would otherwise run inside `task`, at the client's cost.
   loop_.call_node([] {});
+  // The clock counts whole microseconds, so the difference is right only on average.
+  const Duration read_at = read_cpu_time_();
   const Duration started_at = read_cpu_time_();
   is_task_running_ = true;
   task();
   is_task_running_ = false;
-  const Duration cost = read_cpu_time_() - started_at;
+  const Duration cost =
+      read_cpu_time_() - started_at + kOverheadReadingCount * (started_at - read_at);
   TokenBucket& budget = client_budgets_.get_bucket(client);
   const TimePoint now = EventLoop::read_clock();
   // The overdraft is bounded, so a client regains its budget within seconds of a flood's end.

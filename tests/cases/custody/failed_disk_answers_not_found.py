@@ -1,0 +1,46 @@
+#!/usr/bin/python3 -B
+"""GW1, DIR1, CUS7: a connected pole whose reads fail answers 404 for acknowledged clips.
+
+Its neighbours are healthy and hold the clips. Expected: 200, 503 or 504. --control only delays
+the reads.
+"""
+import urllib.error
+import urllib.request
+import signal
+
+from custody_site import Site, create_video, log_message, run_case
+
+# The gateway keeps the newest clips in memory, so the script uses replaced versions.
+VERSION_COUNT = 8
+
+
+def fetch_status(url):
+    try:
+        with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(
+            url, timeout=15
+        ) as response:
+            return response.status
+    except urllib.error.HTTPError as error:
+        return error.code
+
+
+def detect_fault(is_control):
+    with Site(["crew", "p1", "p2", "p3", "p4"], settings={"p4": "custody_mb=0"}) as site:
+        site.start_nodes()
+        create_video("input.y4m", 2)
+        for index in range(VERSION_COUNT):
+            site.run_checked("crew", "publish", "/h/clip", "input.y4m", "--title", str(index))
+        names = [status["stream"]["versioned_name"] for status in site.list_publications("crew")]
+        site.stop_nodes("p4", signal_number=signal.SIGTERM)
+        site.start_nodes("p4")
+        # Any write empties the page cache of SQLite's reading connection.
+        site.run_checked("p4", "safety", "announce", "Storm")
+        site.inject_disk_fault("p4", "pread64", "delay_enter=100" if is_control else "error=EIO")
+        statuses = [
+            fetch_status(f"{site.get_gateway_url('p4')}/hls{name}/index.m3u8") for name in names
+        ]
+        log_message("HTTP statuses:", statuses)
+        return 404 in statuses
+
+
+run_case(detect_fault)
