@@ -11,4 +11,4 @@ still cannot be read the daemon exits, and its unit starts it again. `PageFile` 
 
 **Cost.** A start on a damaged store takes up to 5 s longer for each unreadable page, for the first page and for the values.
 
-**Tests.** `tests/cases/custody/one_read_error_at_start_empties_store.py`; `DamagedIndexTest.ReadErrorsAtTheStartNeverHideAnEntry` and `DiskThatFailsDuringTheCheckIsLeftUnchanged`.
+**Tests.** `tests/cases/custody/one_read_error_at_start_empties_store.py` and `read_errors_at_start_drop_index_entries.py`, with which a model that tested the core showed the third variant; `DamagedIndexTest.ReadErrorsAtTheStartNeverHideAnEntry` and `DiskThatFailsDuringTheCheckIsLeftUnchanged`.

@@ -47,12 +47,14 @@ void RecordArchive::scan_records(const std::function<void(const ArchivedRecord&)
   });
 }
 
-std::optional<ArchivedRecord> RecordArchive::load_record(Fingerprint fingerprint) const {
+Result<ArchivedRecord> RecordArchive::load_record(Fingerprint fingerprint) const {
   const auto unsynced = unsynced_records_.find(fingerprint);
   if (unsynced != unsynced_records_.end()) return unsynced->second;
   const auto value = environment_.storage.read_value(make_storage_key(kKeyPrefix, fingerprint));
-  auto record = value ? decode_value(*value) : std::nullopt;
-  return record && get_fingerprint(record->packet) == fingerprint ? record : std::nullopt;
+  if (!value) return make_error(ErrorCode::storage_failure, "the stored record cannot be read");
+  auto record = decode_value(*value);
+  if (record && get_fingerprint(record->packet) == fingerprint) return std::move(*record);
+  return make_error(ErrorCode::invalid_input, "the stored record is corrupt");
 }
 
 void RecordArchive::save_record(const ArchivedRecord& record) {

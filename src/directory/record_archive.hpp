@@ -20,7 +20,8 @@ class RecordArchive {
 
   /// Visits the intact records on the disk.
   void scan_records(const std::function<void(const ArchivedRecord&)>& visit);
-  std::optional<ArchivedRecord> load_record(Fingerprint fingerprint) const;
+  /// Fails with storage_failure if the disk returns nothing, and invalid_input for wrong bytes.
+  Result<ArchivedRecord> load_record(Fingerprint fingerprint) const;
   void save_record(const ArchivedRecord& record);
   void erase_record(Fingerprint fingerprint);
   /// See Directory::sync_records().

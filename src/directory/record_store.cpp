@@ -130,7 +130,9 @@ bool RecordStore::has_site_records() const {
 Result<bool> RecordStore::verify_and_add(const SignedRecord& record,
                                          std::optional<KeyRole> sender_role) {
   const Fingerprint fingerprint = get_fingerprint(record.packet);
-  if (index_.get_fingerprints().contains(fingerprint)) {
+  const bool is_known = index_.get_fingerprints().contains(fingerprint);
+  if (is_known && unreadable_records_.contains(fingerprint)) replace_unreadable_record(record);
+  if (is_known) {
     if (is_age_correction(ages_.get_report(fingerprint), record.get_age_report()))
       raise_age(fingerprint, record.get_age_report());
     return false;
@@ -167,6 +169,15 @@ Result<bool> RecordStore::verify_and_add(const SignedRecord& record,
     for (const auto& listener : listeners_.on_description) listener(*description);
   }
   return true;
+}
+
+void RecordStore::replace_unreadable_record(const SignedRecord& record) {
+  const auto decoded = decode_record(record.packet);
+  if (!decoded) return;
+  const auto signer = find_signer(*decoded, record.certificate);
+  if (!signer || !is_signed_by(*ndn::decode_data(record.packet), **signer)) return;
+  unreadable_records_.erase(get_fingerprint(record.packet));
+  archive_.save_record({{record.packet, (*signer)->packet}, (*signer)->not_after});
 }
 
 Result<> RecordStore::check_limits(const DecodedRecord& decoded, const Certificate& signer,
@@ -302,17 +313,24 @@ void RecordStore::on_status_changed(const StreamEntry& entry, const StreamStatus
 }
 
 void RecordStore::on_record_dropped(Fingerprint fingerprint) {
+  unreadable_records_.erase(fingerprint);
   archive_.erase_record(fingerprint);
   ages_.erase_age(fingerprint);
 }
 
 std::optional<SignedRecord> RecordStore::load_record(Fingerprint fingerprint) {
   if (!index_.get_fingerprints().contains(fingerprint)) return std::nullopt;
-  if (const auto record = archive_.load_record(fingerprint)) {
+  const auto record = archive_.load_record(fingerprint);
+  if (record) {
+    unreadable_records_.erase(fingerprint);
     const auto [age, calendar_age] = ages_.get_report(fingerprint);
     return SignedRecord{record->packet, record->certificate, age, calendar_age};
   }
   environment_.counters.increment("drop.record_corrupt_on_disk");
+  if (record.error().code == ErrorCode::storage_failure) {
+    unreadable_records_.insert(fingerprint);
+    return std::nullopt;
+  }
   index_.drop_record(fingerprint);
   listeners_.on_record_lost();
   return std::nullopt;
@@ -329,7 +347,7 @@ Result<StreamPtr> RecordStore::find_stream(StreamId id) {
   if (cached != verified_streams_.end()) return cached->second;
 
   const auto record = load_record(entry->status.fingerprint);
-  if (!record) return make_query_error(ErrorCode::not_found, id);
+  if (!record) return make_query_error(ErrorCode::not_ready, id);
   const DecodedRecord decoded = *decode_record(record->packet);
   return find_signer(decoded, record->certificate).map([&](const CertificatePtr& signer) {
     const auto stream = std::make_shared<Stream>(
@@ -371,10 +389,14 @@ Result<CatalogPage> RecordStore::find_matches(StreamId id) {
 Result<CatalogPage> RecordStore::find_matches(const CatalogQuery& query) {
   const auto matches = index_.list_catalog(query);
   CatalogPage page{.total_count = matches.size()};
+  bool is_complete = true;
   for (std::size_t index = query.offset;
        index < matches.size() && index - query.offset < query.limit; ++index) {
-    if (const auto stream = find_stream(matches[index]->id)) page.streams.push_back(*stream);
+    const auto stream = find_stream(matches[index]->id);
+    if (stream) page.streams.push_back(*stream);
+    if (!stream && stream.error().code == ErrorCode::not_ready) is_complete = false;
   }
+  if (!is_complete) return make_query_error(ErrorCode::not_ready, query);
   return page;
 }
 

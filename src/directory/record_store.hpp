@@ -70,6 +70,7 @@ class RecordStore {
   void load_index();
   void index_record(const DecodedRecord& decoded, const ArchivedRecord& record);
   Result<bool> verify_and_add(const SignedRecord& record, std::optional<KeyRole> sender_role);
+  void replace_unreadable_record(const SignedRecord& record);
   Result<> check_limits(const DecodedRecord& decoded, const Certificate& signer,
                         std::optional<KeyRole> sender_role) const;
   /// Returns the last state of the stream of `decoded`, if that was evicted.
@@ -96,6 +97,9 @@ class RecordStore {
   std::size_t offered_record_count_ = 0;
   Listeners listeners_;
   RecordArchive archive_;
+  /// Their latest read failed. They stay in force, and a neighbour's copy replaces them on the
+  /// disk.
+  std::set<Fingerprint> unreadable_records_;
   RecordAges ages_;
   TombstoneTable tombstones_;
   RecordIndex index_;

@@ -22,10 +22,13 @@ void ReplicaResolver::advance_lookup(Lookup& lookup, bool is_expired) {
 }
 
 bool ReplicaResolver::should_search_neighbors(const Lookup& lookup) {
-  if (!std::holds_alternative<StreamId>(lookup.query)) return false;
   const auto page = get_context().store.answer_query(lookup.query);
-  return !page && page.error().code == ErrorCode::not_found &&
-         lookup.pole_attempt_count < kMaxSearchAttemptCount &&
+  if (page) return false;
+  // The store is not ready if it cannot read a record that it lists.
+  const bool is_missing =
+      page.error().code == ErrorCode::not_ready ||
+      (page.error().code == ErrorCode::not_found && std::holds_alternative<StreamId>(lookup.query));
+  return is_missing && lookup.pole_attempt_count < kMaxSearchAttemptCount &&
          search_budget_.try_consume(get_context().environment.now());
 }
 

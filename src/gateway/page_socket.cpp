@@ -31,10 +31,17 @@ class PageSocket final : public http::WebSocketSession, PageLink {
 
   void on_message_received(ByteSpan message, bool is_text) override {
     const std::string_view text(reinterpret_cast<const char*>(message.data()), message.size());
-    if (is_text && text == kReceipt) {
+    if (is_text && text != kReceipt) return session_->on_text(text);
+    const auto copy_message = is_text ? std::nullopt : sharing::decode_message(message);
+    const bool is_reply =
+        is_text || (copy_message && std::holds_alternative<sharing::CopyChunk>(*copy_message));
+    if (is_reply && expected_reply_count_ > 0) {
+      --expected_reply_count_;
+    } else if (!session_->admit_message(is_text || copy_message)) {
+      return;
+    }
+    if (is_text) {
       if (!unconfirmed_sizes_.empty()) unconfirmed_sizes_.pop_front();
-    } else if (is_text) {
-      session_->on_text(text);
     } else if (phones_ != nullptr) {
       phones_->on_message(this,
                           {std::bind_front(&PageSocket::send_copy_message, this), kMaxPartSize,
@@ -73,6 +80,7 @@ class PageSocket final : public http::WebSocketSession, PageLink {
     if (needs_receipts_) {
       if (unconfirmed_sizes_.size() == kMaxUnconfirmedCount) unconfirmed_sizes_.pop_front();
       unconfirmed_sizes_.push_back(bytes.size());
+      ++expected_reply_count_;
       queue_text(std::string(kReceipt));
     }
     return header;
@@ -90,6 +98,8 @@ class PageSocket final : public http::WebSocketSession, PageLink {
   void abort_connection() override { socket_.abort_connection(); }
 
   void send_copy_message(const sharing::Message& message) {
+    if (const auto* read = std::get_if<sharing::ReadRequest>(&message))
+      expected_reply_count_ += read->chunk_indices.size();
     const auto body = std::make_shared<const Bytes>(sharing::encode_message(message));
     queue_binary(BinaryType::copy_message, body, *body);
   }
@@ -113,6 +123,8 @@ class PageSocket final : public http::WebSocketSession, PageLink {
   /// Off the access radio, TCP's acknowledgements may come from a proxy, which hides a slow link.
   bool needs_receipts_;
   std::deque<std::size_t> unconfirmed_sizes_;
+  /// The receipts and chunks that the pole has asked for, which are exempt from the rate limit.
+  std::size_t expected_reply_count_ = 0;
   /// It uses the members above from its construction to its destruction.
   std::optional<PageSession> session_;
 };

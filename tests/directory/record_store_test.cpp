@@ -160,7 +160,7 @@ TEST_F(RecordStoreTest, ForgetsACorruptRecordAndAcceptsItAgain) {
   const std::string key = make_storage_key("directory/1/", get_fingerprint(record.packet));
   host.storage.write_value(key, {flip_bit(host.storage.read_value(key).value().at(0), 40)});
 
-  EXPECT_EQ(get_error(parse_name("/site/live/a")), ErrorCode::not_found);
+  EXPECT_EQ(get_error(parse_name("/site/live/a")), ErrorCode::not_ready);
   EXPECT_TRUE(add_record(record));
   EXPECT_EQ(get_latest_version("/site/live/a"), 1);
 }

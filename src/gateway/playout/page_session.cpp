@@ -29,16 +29,21 @@ PageSession::PageSession(PageService& service, PageLink& link,
   link_.send_text(service.encode_announcements());
 }
 
+bool PageSession::admit_message(bool is_well_formed) {
+  Environment& environment = service_.context_.environment;
+  const bool has_budget = message_budget_.try_consume(environment.now());
+  if (has_budget && is_well_formed) return true;
+  environment.counters.increment(has_budget ? "drop.malformed_page_message"
+                                            : "drop.page_message_rate");
+  pusher_.reset();
+  link_.abort_connection();
+  return false;
+}
+
 void PageSession::on_text(std::string_view text) {
   const PageContext& context = service_.context_;
-  const bool has_budget = message_budget_.try_consume(context.environment.now());
-  const Result<PageMessage> message = decode_page_message(has_budget ? text : "");
-  if (!message) {
-    context.environment.counters.increment(has_budget ? "drop.malformed_page_message"
-                                                      : "drop.page_message_rate");
-    pusher_.reset();
-    return link_.abort_connection();
-  }
+  const Result<PageMessage> message = decode_page_message(text);
+  if (!admit_message(message.has_value())) return;
   // The phone is awake, so this costs no further wake-up.
   link_.flush_announcements();
   tracker_.on_message(*message);

@@ -19,6 +19,8 @@ class PageSession : public WaiterHook {
 
   /// Aborts the connection if `text` is malformed, or the page sends far too often.
   void on_text(std::string_view text);
+  /// Applies the same two rules to any other message, and returns false if it breaks one.
+  bool admit_message(bool is_well_formed);
 
  private:
   friend class PageService;
