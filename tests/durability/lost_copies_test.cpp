@@ -1,33 +1,10 @@
-#include "durability/site_fixture.hpp"
+#include "durability/disk_image_fixture.hpp"
 
 namespace ridgecast::test {
 namespace {
 
-class LostCopiesTest : public SiteFixture, public testing::WithParamInterface<std::size_t> {
+class LostCopiesTest : public DiskImageFixture, public testing::WithParamInterface<std::size_t> {
  protected:
-  using DiskImage = std::map<std::string, Storage::Value>;
-
-  DiskImage copy_disk(std::size_t pole) {
-    DiskImage image;
-    get_storage(pole).scan_prefix("", [&](auto key, auto& value) { image.emplace(key, value); });
-    return image;
-  }
-
-  void restore_disk(std::size_t pole, const DiskImage& image) {
-    stop_node(pole);
-    get_storage(pole).erase_all();
-    for (const auto& [key, value] : image) get_storage(pole).write_value(key, value);
-    get_storage(pole).sync_writes([](const Result<>&) {});
-    run_for(1s);
-    restart_node(pole);
-  }
-
-  void restart_without_keys(std::size_t pole, std::string_view prefix) {
-    DiskImage image = copy_disk(pole);
-    EXPECT_GT(std::erase_if(image, [&](auto& item) { return item.first.starts_with(prefix); }), 0);
-    restore_disk(pole, image);
-  }
-
   void stop_all_but(std::size_t survivor) {
     for (std::size_t index = 0; index <= pole_count; ++index) {
       if (index != survivor) stop_node(index);
