@@ -33,6 +33,9 @@ struct FetchRequest {
   std::optional<NodeId> holder;
   /// Optional. Runs when more layers are complete but the fetch goes on. It may destroy the handle.
   std::function<void(const Segment&)> on_progress;
+  /// A pole restores a copy from `holder`, another pole. Only such a transfer gets video that is in
+  /// custody but is not served.
+  bool is_repair = false;
 };
 
 struct TransportUsage {

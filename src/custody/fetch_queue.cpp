@@ -65,27 +65,36 @@ FetchQueue::Job* FetchQueue::select_next_job() {
   return best;
 }
 
-void FetchQueue::on_stream_resolved(SegmentKey key, const Result<StreamPtr>& stream) {
+void FetchQueue::on_stream_resolved(SegmentKey key, const Result<StreamPtr>& served_stream) {
+  Job& job = jobs_[key];
+  const std::optional<NodeId> holder = job.request.get_holder();
+  // A revoked key can sign other bytes for the same segment, so those come only from a pole.
+  const auto route = holder ? context_.routes.find_route(*holder) : std::nullopt;
+  const bool is_repair = job.request.is_repair && route && route->is_pole;
+  const auto find_stream = [&](SegmentKey sought) {
+    return is_repair ? find_repairable_stream(context_.directory, sought)
+                     : context_.directory.find_stream(sought.stream);
+  };
+  const auto stream = served_stream ? served_stream : find_stream(key);
   const SegmentKey stored_key = stream ? get_stored_key(**stream, key.segment) : key;
-  const auto source = stream ? context_.directory.find_stream(stored_key.stream) : stream;
+  const auto source = stream ? find_stream(stored_key) : stream;
   if (!source || (*source)->cut) {
     context_.environment.counters.increment("drop.custody_stream_unknown");
     return erase_job(key);
   }
-  Job& job = jobs_[key];
   const unsigned held_count = job.request.held_layer_count;
   const Duration timeout = held_count == 0 ? kBaseFetchTimeout : kMaxRequestLifetime;
   job.deadline = context_.environment.now() + timeout;
   // The publisher of a cut does not hold its segments.
-  const std::optional<NodeId> holder = job.request.get_holder();
-  const bool needs_search = (*stream)->cut && holder == (*stream)->origin;
+  const bool needs_search = !is_repair && (*stream)->cut && holder == (*stream)->origin;
   job.operation =
       context_.transport.fetch_segment({.stream = *source,
                                         .segment = stored_key.segment,
                                         .layer_count = held_count + 1,
                                         .purpose = Purpose::transfer,
                                         .timeout = timeout,
-                                        .holder = needs_search ? std::nullopt : holder},
+                                        .holder = needs_search ? std::nullopt : holder,
+                                        .is_repair = is_repair},
                                        std::bind_front(&FetchQueue::on_segment_fetched, this, key));
 }
 

@@ -17,7 +17,7 @@ class FetchQueue {
     std::optional<NodeId> holder;
     /// Are asked in turn if `holder` does not supply a layer.
     std::vector<NodeId> fallback_holders;
-    /// A custodian, not a publisher, has asked for the copy.
+    /// A custodian, not a publisher, has asked for the copy, which may then be untrusted video.
     bool is_repair = false;
     TimePoint not_before = TimePoint::min();
     /// Runs each time that more layers are durable. For a cut, `stored_key` is its source's.
@@ -54,7 +54,7 @@ class FetchQueue {
 
   void start_jobs();
   Job* select_next_job();
-  void on_stream_resolved(SegmentKey key, const Result<StreamPtr>& stream);
+  void on_stream_resolved(SegmentKey key, const Result<StreamPtr>& served_stream);
   void on_segment_fetched(SegmentKey key, const Result<Segment>& segment);
   void on_segment_synced(SegmentKey key, SegmentKey stored_key, const Result<unsigned>& count);
   /// Leaves it to the holder's offers, which back off, to retry a path that carries no base layer.

@@ -61,6 +61,7 @@ void PeerTable::record_offer(NodeId pole, bool is_transfer, Duration interval) {
   record_unanswered_offer(peer, interval);
   peer.offer_interval = interval;
   peer.next_offer_at = now + apply_backoff(interval, ++peer.unproductive_count);
+  peer.has_transfer = is_transfer;
   if (!is_transfer) return;
 
   if (now > peer.in_use_until) peer.last_progress_at = now;
@@ -105,7 +106,7 @@ void PeerTable::record_receipt(NodeId pole, const Receipt& receipt) {
   peer.is_lost = false;
   peer.last_receipt_at = context_.environment.now();
   peer.unanswered_count = 0;
-  if (receipt.items.empty()) peer.unproductive_count = 0;
+  if (receipt.items.empty() || !peer.has_transfer) peer.unproductive_count = 0;
   peer.silent_until = TimePoint::min();
   if (receipt.is_refusing || (is_custodian_ && receipt.is_battery_low))
     record_refusal(peer, receipt.is_refusing);

@@ -59,6 +59,8 @@ class PeerTable {
     bool is_holder = false;
     bool is_battery_low = false;
     bool is_lost = false;
+    /// The latest offer asked it to fetch layers.
+    bool has_transfer = false;
     unsigned unanswered_count = 0;
     /// Offers since the pole last acknowledged a further layer or answered a probe.
     unsigned unproductive_count = 0;

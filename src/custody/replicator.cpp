@@ -2,6 +2,7 @@
 
 #include <boost/range/algorithm_ext/erase.hpp>
 
+#include "custody/segment_keys.hpp"
 #include "routing/jitter.hpp"
 
 namespace ridgecast::custody {
@@ -263,23 +264,26 @@ void Replicator::collect_due_items(StreamId stream, ItemsByPole& items) {
   std::set<SegmentKey> window;
   unsettled_base_keys_.add_window_keys(stream, window);
   unsettled_keys_.add_window_keys(stream, window);
-  const auto record = context_.directory.find_stream(stream);
-  const bool is_servable = record && !context_.directory.is_record_held((*record)->packet);
   for (const SegmentKey key : window) {
     Obligation* obligation = ledger_.find_obligation(key);
     if (!obligation || is_settled(*obligation)) {
       review_obligation(key);
-    } else if (is_servable && (!(*record)->can_have_segment(key.segment) ||
-                               !collect_due_copies(key, *obligation, items))) {
-      defer_key(key);
+      continue;
     }
+    const auto record = is_custodian_ ? find_repairable_stream(context_.directory, key)
+                                      : context_.directory.find_stream(stream);
+    if (!record || context_.directory.is_record_held((*record)->packet)) continue;
+    // Poles fetch nothing from a publisher beyond the end of a feed, but they say what they hold.
+    const unsigned layer_count =
+        (*record)->can_have_segment(key.segment) ? count_available_layers(key, *obligation) : 0;
+    if (!collect_due_copies(key, *obligation, layer_count, items)) defer_key(key);
   }
 }
 
-bool Replicator::collect_due_copies(SegmentKey key, Obligation& obligation, ItemsByPole& items) {
+bool Replicator::collect_due_copies(SegmentKey key, Obligation& obligation, unsigned layer_count,
+                                    ItemsByPole& items) {
   const TimePoint now = context_.environment.now();
   const std::span<const Copy> assigned = assign_poles(obligation);
-  const unsigned layer_count = count_available_layers(key, obligation);
   // With no pole in reach, no other segment could progress either.
   bool can_progress = assigned.empty();
   for (const Copy& copy : assigned) {

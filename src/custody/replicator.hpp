@@ -68,8 +68,9 @@ class Replicator {
   void rotate_streams(const OfferQueue& keys, StreamId& last_stream,
                       std::size_t max_outstanding_count, ItemsByPole& items);
   void collect_due_items(StreamId stream, ItemsByPole& items);
-  /// Returns false if the assigned poles have all that this node can offer of `key`.
-  bool collect_due_copies(SegmentKey key, Obligation& obligation, ItemsByPole& items);
+  /// Returns false if the assigned poles already have the `layer_count` layers on offer.
+  bool collect_due_copies(SegmentKey key, Obligation& obligation, unsigned layer_count,
+                          ItemsByPole& items);
   std::vector<NodeId> list_other_poles(const Obligation& obligation, NodeId receiver) const;
   /// Returns the copies that would settle `obligation`, after adding poles for unavailable ones.
   std::span<const Copy> assign_poles(Obligation& obligation);

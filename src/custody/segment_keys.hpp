@@ -5,6 +5,7 @@
 
 #include "base/wire.hpp"
 #include "content/stream.hpp"
+#include "directory/directory.hpp"
 
 namespace ridgecast::custody {
 
@@ -25,6 +26,16 @@ auto get_reversed_stream_range(Container& container, StreamId stream) {
 inline SegmentKey get_stored_key(const Stream& stream, SegmentNumber segment) {
   if (!stream.cut) return {stream.id, segment};
   return {stream.cut->source, stream.cut->first_segment + segment};
+}
+
+/// Returns the stream of a segment whose copies custodians restore. That includes what a revoked or
+/// expired key has taken out of service, which stays in custody.
+inline Result<StreamPtr> find_repairable_stream(const Directory& directory, SegmentKey key) {
+  Result<StreamPtr> served = directory.find_stream(key.stream);
+  if (served ? (*served)->can_have_segment(key.segment)
+             : served.error().code != ErrorCode::withdrawn)
+    return served;
+  return directory.find_stored_stream(key.stream);
 }
 
 inline SegmentKey read_segment_key(ByteReader& reader) {

@@ -1,5 +1,7 @@
 #include "forwarder/forwarder.hpp"
 
+#include <fmt/core.h>
+
 #include "forwarder/broadcast_listener.hpp"
 #include "forwarder/congestion_relay.hpp"
 #include "forwarder/local_content.hpp"
@@ -66,8 +68,9 @@ class Forwarder final : public SegmentTransport {
       streams_.acquire_state(request.stream, environment_.now());
       overheard_.replay_messages(request.stream->id);
     }
+    const Result<> admission = check_local_request(request);
     return std::make_unique<LocalFetch>(environment_, table_, std::move(request),
-                                        std::move(on_done));
+                                        std::move(on_done), admission);
   }
 
   OperationHandle find_live_edge(StreamPtr stream, Duration timeout,
@@ -193,7 +196,7 @@ class Forwarder final : public SegmentTransport {
   };
 
   void on_request(Neighbor sender, ByteSpan body) {
-    const auto request = decode_block_request(body);
+    auto request = decode_block_request(body);
     const unsigned max_layer_count =
         request && request->key.segment != kAnySegment ? kMaxLayerCount : 0;
     if (!request ||
@@ -210,6 +213,8 @@ class Forwarder final : public SegmentTransport {
       entry->upstream.retry_at = std::min(entry->upstream.retry_at, environment_.now() + 50ms);
 
     const bool is_from_phone = !node_.router.get_neighbor_role(sender);
+    request->is_repair &= !is_phone_ && request->playback_layer_count == 0 &&
+                          node_.router.get_neighbor_role(sender) == KeyRole::pole;
     faces_[sender.face]->scheduler.start_updates();
     if (!is_from_phone) faces_[sender.face]->scheduler.on_pause(request->pause);
     const std::optional<ErrorCode> refusal =
@@ -335,7 +340,31 @@ class Forwarder final : public SegmentTransport {
     return bids;
   }
 
-  tl::expected<StreamPtr, ErrorCode> find_requested_stream(SegmentKey key) {
+  /// Repairs put video that is not served into the cache, and a client's record may be stale.
+  Result<> check_local_request(const FetchRequest& request) const {
+    if (is_phone_ || request.is_repair) return {};
+    const Result<StreamPtr> served = node_.directory.find_stream(request.stream->id);
+    if (!served)
+      return served.error().code == ErrorCode::withdrawn ? served.map([](auto&) {}) : Result<>();
+    if (request.segment == kAnySegment || (*served)->can_have_segment(request.segment) ||
+        count_own_layers({request.stream->id, request.segment}) == 0)
+      return {};
+    return make_error(ErrorCode::not_found, fmt::format("{} ends before segment {}",
+                                                        (*served)->name.to_uri(), request.segment));
+  }
+
+  tl::expected<StreamPtr, ErrorCode> find_requested_stream(const BlockRequest& request) {
+    const auto served = find_served_stream(request.key);
+    if (served || !request.is_repair || served.error() == ErrorCode::not_ready ||
+        !table_.is_within_share(request.key, false) ||
+        node_.directory.get_custody_state(request.key) == CustodyState::erased)
+      return served;
+    const Result<StreamPtr> stored = node_.directory.find_stored_stream(request.key.stream);
+    if (!stored || !(*stored)->can_have_segment(request.key.segment)) return served;
+    return *stored;
+  }
+
+  tl::expected<StreamPtr, ErrorCode> find_served_stream(SegmentKey key) {
     const Result<StreamPtr> stream = node_.directory.find_stream(key.stream);
     if (!stream) {
       if (stream.error().code == ErrorCode::withdrawn) return tl::unexpected(ErrorCode::withdrawn);

@@ -7,7 +7,7 @@
 namespace ridgecast {
 
 LocalFetch::LocalFetch(Environment& environment, PendingTable& table, FetchRequest request,
-                       Callback<Segment> on_done)
+                       Callback<Segment> on_done, const Result<>& admission)
     : environment_(environment),
       table_(table),
       stream_(std::move(request.stream)),
@@ -19,7 +19,8 @@ LocalFetch::LocalFetch(Environment& environment, PendingTable& table, FetchReque
   terms = {.expiry = environment.now() + std::min(request.timeout, kMaxRequestLifetime),
            .target = request.holder.value_or(NodeId{}),
            .is_urgent = request.is_urgent,
-           .is_local = true};
+           .is_local = true,
+           .is_repair = request.is_repair};
   const unsigned layer_count = std::min(request.layer_count, kMaxLayerCount);
   if (request.purpose == Purpose::playback) {
     terms.playback_layer_count = layer_count;
@@ -28,7 +29,12 @@ LocalFetch::LocalFetch(Environment& environment, PendingTable& table, FetchReque
     terms.transfer_layer_count = layer_count;
   }
   if (request.is_interactive) late_at_ = environment.now() + (terms.expiry - environment.now()) / 2;
-  attach_to_entry();
+  if (admission) {
+    attach_to_entry();
+  } else {
+    result_ = tl::unexpected(admission.error());
+    callback_timer_.start_after(0s);
+  }
 }
 
 void LocalFetch::attach_to_entry() {

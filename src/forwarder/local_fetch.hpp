@@ -8,8 +8,9 @@ namespace ridgecast {
 /// A client on this node. Its callbacks run from its own timer, outside the pipeline.
 class LocalFetch final : public Waiter, public Operation {
  public:
+  /// If `admission` is an error, the fetch fails with it.
   LocalFetch(Environment& environment, PendingTable& table, FetchRequest request,
-             Callback<Segment> on_done);
+             Callback<Segment> on_done, const Result<>& admission = {});
 
   void on_entry_updated() override;
   void on_request_failed(ErrorCode reason) override;

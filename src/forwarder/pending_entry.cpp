@@ -52,6 +52,7 @@ RequestTerms PendingEntry::merge_terms() const {
     merged.established_layer_count =
         std::max(merged.established_layer_count, terms.established_layer_count);
     merged.is_urgent |= terms.is_urgent;
+    merged.is_repair |= terms.is_repair;
   }
   return merged;
 }

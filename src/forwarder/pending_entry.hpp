@@ -25,6 +25,8 @@ struct RequestTerms {
   bool is_urgent = false;
   /// The requester is a client on this node.
   bool is_local = false;
+  /// See FetchRequest.
+  bool is_repair = false;
 };
 
 /// A local client or a downstream neighbour that waits for a segment. Pipelines only change its

@@ -83,7 +83,7 @@ tl::expected<UnicastDelivery*, ErrorCode> RequestPipeline::accept_request(
     if (table_.resize_waiter(*delivery, UnicastDelivery::get_byte_count(request))) return delivery;
     unicasts_.erase_delivery(*delivery);
   }
-  const auto stream = find_stream_(request.key);
+  const auto stream = find_stream_(request);
   if (!stream) {
     environment_.counters.increment("drop.unknown_segment");
     return tl::unexpected(stream.error());

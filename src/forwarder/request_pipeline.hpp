@@ -10,7 +10,7 @@ namespace ridgecast {
 class RequestPipeline {
  public:
   /// Returns a stream that may be served, or the reason to refuse its requests.
-  using StreamLookup = std::function<tl::expected<StreamPtr, ErrorCode>(SegmentKey)>;
+  using StreamLookup = std::function<tl::expected<StreamPtr, ErrorCode>(const BlockRequest&)>;
 
   RequestPipeline(Environment& environment, const TransportConfig& config, PendingTable& table,
                   const StreamTable& streams, FaceScheduler& scheduler, StreamLookup find_stream);

@@ -140,7 +140,8 @@ void UpstreamRequester::send_request(PendingEntry& entry, const RequestTerms& te
       .viewer_count = terms.viewer_count,
       .bids = entry.state.bids,
       .pause = link_.get_face(upstream.neighbor->face).get_pause().get_neighbor_end() - now,
-      .target = upstream.target};
+      .target = upstream.target,
+      .is_repair = terms.is_repair};
   std::uint8_t layer_count = std::max(request.playback_layer_count, terms.transfer_layer_count);
   if (upstream.copy_layer_count > 0) {
     request.target = upstream.copy_holder;

@@ -11,6 +11,7 @@ constexpr std::uint8_t kUrgentFlag = 1;
 constexpr std::uint8_t kUnicastOnlyFlag = 2;
 constexpr std::uint8_t kHasManifestFlag = 4;
 constexpr std::uint8_t kAfterBroadcastFlag = 8;
+constexpr std::uint8_t kRepairFlag = 128;
 constexpr Duration kUnknownAge = 65535ms;
 
 using HeaderBytes = boost::container::static_vector<std::uint8_t, kMaxHeaderSize>;
@@ -99,11 +100,11 @@ Bytes encode_block_request(const BlockRequest& request) {
   writer.write_integer(request.sequence);
   writer.write_integer<std::uint8_t>(request.playback_layer_count << 4 |
                                      request.transfer_layer_count);
-  writer.write_integer<std::uint8_t>(request.established_layer_count << 4 |
-                                     (request.is_urgent ? kUrgentFlag : 0) |
-                                     (request.is_unicast_only ? kUnicastOnlyFlag : 0) |
-                                     (request.is_after_broadcast ? kAfterBroadcastFlag : 0) |
-                                     (request.has_manifest ? kHasManifestFlag : 0));
+  writer.write_integer<std::uint8_t>(
+      request.established_layer_count << 4 | (request.is_urgent ? kUrgentFlag : 0) |
+      (request.is_repair ? kRepairFlag : 0) | (request.is_unicast_only ? kUnicastOnlyFlag : 0) |
+      (request.is_after_broadcast ? kAfterBroadcastFlag : 0) |
+      (request.has_manifest ? kHasManifestFlag : 0));
   write_milliseconds(writer, request.lifetime);
   writer.write_integer(request.viewer_count);
   for (const float bid : request.bids) writer.write_integer(encode_magnitude(bid));
@@ -122,7 +123,8 @@ std::optional<BlockRequest> decode_block_request(ByteSpan body) {
   request.playback_layer_count = layer_counts >> 4;
   request.transfer_layer_count = layer_counts & 15;
   const auto flags = reader.read_integer<std::uint8_t>();
-  request.established_layer_count = flags >> 4;
+  request.established_layer_count = (flags & ~kRepairFlag) >> 4;
+  request.is_repair = (flags & kRepairFlag) != 0;
   request.is_urgent = (flags & kUrgentFlag) != 0;
   request.is_unicast_only = (flags & kUnicastOnlyFlag) != 0;
   request.is_after_broadcast = (flags & kAfterBroadcastFlag) != 0;

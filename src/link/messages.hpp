@@ -77,6 +77,8 @@ struct BlockRequest {
   /// The node to route towards. A phone leaves it zero, or names its peer with to_peer_target().
   NodeId target{};
   std::vector<MissingPackets> missing;
+  /// See FetchRequest. It counts only from a pole.
+  bool is_repair = false;
 
   /// Returns false if the request only asks again for lost packets.
   bool is_initial() const { return !has_manifest || sequence == 1; }

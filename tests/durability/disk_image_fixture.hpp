@@ -52,7 +52,8 @@ class DiskImageFixture : public SiteFixture {
   /// Withdraws `stream` at `pole`, and returns the record that restores it.
   Result<Buffer> withdraw_reversibly(std::size_t pole, const Stream& stream) {
     const Buffer withdrawal =
-        sign_withdrawal({stream.name, stream.version, std::vector<std::uint64_t>(), true}, site).value();
+        sign_withdrawal({stream.name, stream.version, std::vector<std::uint64_t>(), true}, site)
+            .value();
     publish_record(pole, withdrawal);
     return sign_restoration({stream.name, directory::get_fingerprint(withdrawal)}, site);
   }

@@ -172,6 +172,72 @@ TEST_F(RepairTest, CustodianThatMissedARestorationReplacesTheEvictedCopies) {
   EXPECT_TRUE(run_until([&] { return has_clip(2) && has_clip(3); }, 90s));
 }
 
+TEST_F(RepairTest, UntrustedVideoOutlivesItsCustodiansButIsNeverServed) {
+  build_site(7, 0, {1 << 20, 1 << 20, 1 << 20, 0, 0, 1 << 20, 1 << 20});
+  place_clip();
+  const std::size_t phone = add_phone(4);
+  const NodeId key_id = clip->publisher->public_key.get_id();
+  publish_record(1, sign_revocation({key_id}, site));
+  run_for(5s);
+  stop_node(1);
+  stop_node(2);
+  ASSERT_TRUE(run_until([&] { return has_clip(6) && has_clip(7); }, 150s));
+  for (const std::size_t node : {std::size_t{4}, std::size_t{5}, std::size_t{6}, phone}) {
+    for (const Purpose purpose : {Purpose::playback, Purpose::transfer}) {
+      EXPECT_FALSE(fetch_segment(node, {.stream = clip, .purpose = purpose})) << node;
+    }
+  }
+  EXPECT_FALSE(
+      fetch_segment(phone, {.stream = clip, .purpose = Purpose::transfer, .is_repair = true}));
+
+  stop_node(3);
+  publish_record(4,
+                 sign_revocation({key_id, 1, {{directory::get_fingerprint(clip->packet)}}}, site));
+  run_for(5s);
+  EXPECT_TRUE(fetch_segment(7, {.stream = clip, .purpose = Purpose::transfer}));
+}
+
+TEST_F(RepairTest, UntrustedVideoIsScrubbed) {
+  build_site(3, 0);
+  place_clip();
+  publish_record(1, sign_revocation({clip->publisher->public_key.get_id()}, site));
+  run_for(5s);
+  const std::string key =
+      make_storage_key("segment/1/", clip->id, SegmentNumber{2}, std::uint8_t{1});
+  const Storage::Value value = get_storage(1).read_value(key).value();
+  get_storage(1).write_value(key, {Buffer(Bytes(90))});
+  EXPECT_TRUE(run_until(
+      [&] { return std::ranges::equal(get_storage(1).read_value(key)->front(), value.front()); },
+      60s));
+}
+
+TEST_F(RepairTest, BothPartsOfAFeedThatARevocationCutsAreRepaired) {
+  constexpr SegmentNumber kSegmentCount = 40;
+  constexpr SegmentNumber kKeptCount = 3;
+  build_site(4, 0);
+  stop_node(4);
+  auto feed = start_publication(kPublisher, "/site/main", StreamKind::live);
+  for (SegmentNumber segment = 0; segment < kSegmentCount; ++segment) {
+    ASSERT_TRUE(feed->append_segment(make_small_payloads()));
+    run_for(kSegmentDuration);
+  }
+  run_for(5s);
+  const StreamPtr stream = feed->get_status().stream;
+  feed.reset();
+  stop_node(kPublisher);
+  restart_node(4);
+  run_for(30s);
+  publish_record(2, sign_revocation({stream->publisher->public_key.get_id(),
+                                     0,
+                                     {{directory::get_fingerprint(stream->packet), kKeptCount}}},
+                                    site));
+  stop_node(1);
+  EXPECT_TRUE(
+      run_until([&] { return count_stored_segments(4, stream->id) == kSegmentCount; }, 150s));
+  EXPECT_TRUE(fetch_segment(4, {.stream = stream, .segment = kKeptCount - 1}));
+  EXPECT_FALSE(fetch_segment(4, {.stream = stream, .segment = kKeptCount}));
+}
+
 TEST_F(RepairTest, NightsOfLowBatteriesAtMostDoubleTheCopies) {
   build_site(16);
   place_clip();

@@ -105,13 +105,15 @@ TEST_F(SafeToLeaveTest, CrewThatHasLeftStaysSafeAfterEvictionAndARestart) {
   EXPECT_FALSE(run_until([&] { return !get_newest_status().is_safe_to_leave; }, 200s));
   EXPECT_EQ(get_node(kPublisher).get_custody_used_bytes(), 0);
   set_connected(kPublisher, true);
-  EXPECT_FALSE(run_until([&] { return get_newest_status().fully_acknowledged_count < kClipSegmentCount; }, 100s));
+  EXPECT_FALSE(run_until(
+      [&] { return get_newest_status().fully_acknowledged_count < kClipSegmentCount; }, 100s));
 }
 
 TEST_F(SafeToLeaveTest, PowerLossAtAnyMomentOfAHandoverNeverMakesItSafeEarly) {
   build_site(3, 0);
   for (int delay_ms = 200; delay_ms < 4000; delay_ms += 300) {
-    write_clip(*start_publication(kPublisher, "/site/" + std::to_string(delay_ms), StreamKind::clip));
+    write_clip(
+        *start_publication(kPublisher, "/site/" + std::to_string(delay_ms), StreamKind::clip));
     run_for(std::chrono::milliseconds(delay_ms));
     const StreamPtr clip = get_newest_status().stream;
     for (std::size_t index = 0; index <= pole_count; ++index) restart_node(index);

@@ -21,7 +21,7 @@ class RequestPipelineTest : public StageTest {
       environment, table, streams, face, options, HUGE_VAL, [](const AirtimeReport&, bool) {}};
   RequestPipeline pipeline{environment,    {.role = NodeRole::relay, .pending_limit = 512},
                            table,          streams,
-                           face_scheduler, [this](SegmentKey) { return lookup_result; }};
+                           face_scheduler, [this](const BlockRequest&) { return lookup_result; }};
 };
 
 TEST_F(RequestPipelineTest, MergesRequestsIntoOneEntryAndCancelsEach) {
