@@ -157,3 +157,23 @@ def test_the_next_pole_of_a_survey_in_degrees_can_be_added_as_printed(tmp_path: 
 
     (tmp_path / "poles.csv").write_text(f"{survey}Camp,{coordinates}\n")
     assert run_ridgecast_json(*command, tmp_path / "after")["good_session_ratio"] == 1
+
+
+@pytest.mark.parametrize(
+    ("scenario", "expected_name"),
+    [
+        ("audience-out-of-range", "campers"),
+        ("camera-out-of-range", "/hartwell/live/river"),
+        ("unwatched-camera-out-of-range", "/hartwell/live/woods"),
+    ],
+)
+def test_report_is_not_green_if_a_source_or_group_is_out_of_range(
+    scenario: str, expected_name: str, tmp_path: Path
+) -> None:
+    path = Path(__file__).parents[1] / f"cases/pages/{scenario}.toml"
+    run_ridgecast("simulate", path, "--output", tmp_path, "--threads", 1)
+    with open_page() as page:
+        page.load_url((tmp_path / "report.html").as_uri())
+        answer = "document.querySelector('#answers section')"
+        assert page.evaluate_script(f"{answer}.className") != "passed"
+        assert expected_name in page.evaluate_script(f"{answer}.innerText")

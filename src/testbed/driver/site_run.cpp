@@ -73,6 +73,7 @@ void SiteRun::finish_run(RunOutcome outcome) {
   start_history_write();
   history_write_.get();
   write_text_file(options_.output_directory / "airtime.csv", network_.sum_ledgers().format_csv());
+  outcome.event_count = history_file_.get_event_count();
   outcome.strategy = options_.strategy;
   outcome.wall_time = std::chrono::round<Duration>(std::chrono::steady_clock::now() - start_time_);
   write_outcome(options_.output_directory, outcome);

@@ -10,7 +10,7 @@ namespace ridgecast::testbed {
 struct DaemonOutput {
   std::vector<Submission> submissions;
   EventBuffer history;
-  std::vector<Bytes> lag_reports;
+  std::vector<std::pair<NodeIndex, Bytes>> lag_reports;
   std::vector<NodeIndex> ready_nodes;
   /// The daemons that ended although no fault killed them.
   std::vector<NodeIndex> exited_nodes;

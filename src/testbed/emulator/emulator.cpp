@@ -18,6 +18,12 @@ namespace {
 /// The pause between runs of the media. A daemon is woken at most once for each.
 constexpr Duration kTickPeriod = 400us;
 constexpr Duration kStartupPollPeriod = 10ms;
+/// A daemon reports its lag each second, so one that is silent for this long hangs.
+constexpr Duration kMaxSilence = 10s;
+/// At the end of a run, the emulator waits for the daemons that have missed a report.
+constexpr Duration kMaxFinalSilence = 2s;
+/// A longer interval between checks is a pause of the emulator or of its host.
+constexpr Duration kMaxSilenceStep = 200ms;
 
 /// Runs the media on the calling thread, behind real time by the network's lookahead. A frame that
 /// reaches this process within that time enters its queue exactly when its daemon sent it, and the
@@ -34,6 +40,7 @@ class Emulation final : SiteRun, NotificationSink {
     get_network().set_power_state(node, PowerState::killed);
     get_worker(node).detach_daemon(node, model_time_);
     is_killed_[node] = true;
+    silences_[node].reset();
     supervisor_.send_signal(node, SIGKILL);
   }
   void erase_disk(NodeIndex node) override { supervisor_.erase_data(node); }
@@ -48,10 +55,12 @@ class Emulation final : SiteRun, NotificationSink {
   }
   void pause_node(NodeIndex node) override {
     get_network().set_power_state(node, PowerState::paused);
+    silences_[node].reset();
     supervisor_.send_signal(node, SIGSTOP);
   }
   void resume_node(NodeIndex node) override {
     get_network().set_power_state(node, PowerState::running);
+    if (!is_killed_[node]) silences_[node] = 0s;
     supervisor_.send_signal(node, SIGCONT);
   }
   void send_command(NodeIndex node, const WorkloadCommand& command) override {
@@ -71,6 +80,8 @@ class Emulation final : SiteRun, NotificationSink {
   void start_all_daemons();
   void send_run_start(NodeIndex node);
   void collect_output();
+  /// Returns the longest silence of a running daemon. Throws if it exceeds kMaxSilence.
+  Duration check_silences();
   void run_media(Duration end);
   void send_due_notifications();
   /// Returns true if `notification` reports only broadcasts, and has gone to shared memory.
@@ -89,6 +100,9 @@ class Emulation final : SiteRun, NotificationSink {
   std::deque<SocketWorker> workers_;
   ProcessSupervisor supervisor_;
   std::vector<bool> is_killed_;
+  /// The time since each daemon's last report; absent while a fault has killed or paused it.
+  std::vector<std::optional<Duration>> silences_;
+  TimePoint silences_checked_at_;
   std::size_t ready_count_ = 0;
 
   TimePoint run_start_;
@@ -121,6 +135,7 @@ Emulation::Emulation(const SitePlan& plan, const RunOptions& options,
       cores_(options.thread_count, plan.nodes.size()),
       supervisor_(emulator_options.daemon_program, directories_, cores_, output_),
       is_killed_(plan.nodes.size()),
+      silences_(plan.nodes.size()),
       notifications_(cores_.get_group_count()) {
   for (std::size_t group = 0; group < cores_.get_group_count(); ++group) {
     workers_.emplace_back(get_network(), get_auditor(), output_).pin_thread(cores_, group);
@@ -142,6 +157,7 @@ void Emulation::add_fault(PlannedFault fault) {
 
 void Emulation::start_daemon(NodeIndex node) {
   is_killed_[node] = false;
+  silences_[node] = 0s;
   get_worker(node).attach_daemon(node, supervisor_.start_daemon(node));
 }
 
@@ -171,9 +187,28 @@ void Emulation::collect_output() {
                                          read_text_file(log_path)));
   }
   ready_count_ += output.ready_nodes.size();
-  for (const Bytes& report : output.lag_reports) notification_lag_.add_counts(report);
+  for (const auto& [node, report] : output.lag_reports) {
+    notification_lag_.add_counts(report);
+    if (silences_[node]) silences_[node] = 0s;
+  }
   move_elements(output.submissions, submissions_);
   move_elements(output.history.events, history_.events);
+}
+
+Duration Emulation::check_silences() {
+  const TimePoint now = EventLoop::read_clock();
+  const Duration step = std::min(now - std::exchange(silences_checked_at_, now), kMaxSilenceStep);
+  Duration longest{};
+  for (NodeIndex node = 0; node < silences_.size(); ++node) {
+    if (!silences_[node]) continue;
+    longest = std::max(longest, *silences_[node] += step);
+    if (longest <= kMaxSilence) continue;
+    throw std::runtime_error(fmt::format(
+        "the daemon of {} has not reported for {} s: it hangs, or "
+        "the host is overloaded; its log is {}",
+        plan_.nodes[node].label, kMaxSilence / 1s, (directories_[node] / kLogFile).string()));
+  }
+  return longest;
 }
 
 void Emulation::run_media(Duration end) {
@@ -236,7 +271,12 @@ void Emulation::run_to_end() {
     const bool is_refresh_due = end == get_network().get_next_refresh_time();
     run_control_step(std::exchange(history_.events, {}), *this);
     if (is_refresh_due) send_statistics();
+    check_silences();
     loop_.get_io_context().poll();
+  }
+  while (check_silences() > kMaxFinalSilence) {
+    loop_.get_io_context().run_for(kStartupPollPeriod);
+    collect_output();
   }
   RunOutcome outcome{.driver = "emulate",
                      .process_count = plan_.nodes.size(),

@@ -100,7 +100,8 @@ void SocketWorker::handle_record(const Connection& connection, const Record& rec
     Event event = decode_event(to_string_view(record.body));
     if (event.time < connection.kill_time) prepare_output().history.record_event(std::move(event));
   } else if (record.type == RecordType::lag) {
-    prepare_output().lag_reports.emplace_back(record.body.begin(), record.body.end());
+    prepare_output().lag_reports.emplace_back(connection.node,
+                                              Bytes(record.body.begin(), record.body.end()));
   } else {
     prepare_output().ready_nodes.push_back(connection.node);
   }

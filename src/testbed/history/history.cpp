@@ -108,6 +108,10 @@ History load_history(const fs::path& output_directory) {
   History history{load_plan(output_directory)};
   read_document(directory / kOutcomeFile, history.outcome);
   for (const fs::path& path : list_event_files(directory)) read_events(path, history);
+  if (const auto count = history.outcome.event_count.value_or(1); history.events.size() < count) {
+    throw_invalid_input("{} is incomplete: it has {} events, and the run recorded at least {}",
+                        directory.string(), history.events.size(), count);
+  }
   history.sort_events();
   return history;
 }
@@ -123,6 +127,7 @@ EventFileWriter::EventFileWriter(const fs::path& path) : path_(path), stream_(pa
 
 void EventFileWriter::record_event(Event event) {
   stream_ << encode_event(event) + '\n';
+  ++event_count_;
   check_stream();
 }
 

@@ -19,9 +19,12 @@ struct RunOutcome {
   std::size_t process_count = 1;
   Duration lag_p99{};
   std::uint64_t host_drop_count = 0;
+  /// Absent in the histories of 82b5ee6 and earlier.
+  std::optional<std::uint64_t> event_count;
 };
 BOOST_DESCRIBE_STRUCT(RunOutcome, (),
-                      (driver, strategy, wall_time, process_count, lag_p99, host_drop_count))
+                      (driver, strategy, wall_time, process_count, lag_p99, host_drop_count,
+                       event_count))
 
 struct History {
   SitePlan plan;
@@ -54,12 +57,13 @@ class EventFileWriter final : public EventSink {
   explicit EventFileWriter(const std::filesystem::path& path);
   void record_event(Event event) override;
   void flush_events();
+  std::uint64_t get_event_count() const { return event_count_; }
 
  private:
   void check_stream() const;
 
   std::filesystem::path path_;
-
+  std::uint64_t event_count_ = 0;
   std::ofstream stream_;
 };
 

@@ -182,13 +182,38 @@ BadSessionCauses find_bad_session_causes(const RunIndex& run, const SiteTopology
   return causes;
 }
 
+std::vector<std::string> list_unreachable_streams(const SiteTopology& topology) {
+  const Components components = topology.find_components();
+  std::set<std::string> names;
+  for (const PlannedPublication& publication : topology.get_plan().publications) {
+    if (!components.reaches_largest(topology.get_linked_poles(publication.publisher)))
+      names.insert(publication.name);
+  }
+  return {names.begin(), names.end()};
+}
+
+std::vector<std::string> list_unmeasured_groups(const SitePlan& plan,
+                                                const std::vector<Session>& sessions) {
+  std::set<std::string> names;
+  for (const PlannedNode& node : plan.nodes) {
+    if (node.role == DeviceRole::phone && !plan.get_group(node).choices.empty())
+      names.insert(node.group);
+  }
+  for (const Session& session : sessions) {
+    if (session.is_counted) names.erase(plan.nodes[session.node].group);
+  }
+  return {names.begin(), names.end()};
+}
+
 }  // namespace
 
 SiteAdvice compute_site_advice(const RunIndex& run, const std::vector<Session>& sessions) {
   const SiteTopology topology(run.plan, sessions);
   SiteAdvice advice{.single_points_of_failure = find_failure_points(topology),
                     .isolated_poles = describe_isolated_poles(list_poles(run.plan),
-                                                              run.settings.backbone.range_m)};
+                                                              run.settings.backbone.range_m),
+                    .unreachable_streams = list_unreachable_streams(topology),
+                    .unmeasured_groups = list_unmeasured_groups(run.plan, sessions)};
   if (run.settings.power) advice.batteries = forecast_batteries(run, *run.settings.power);
 
   const PolePlanner planner(topology);

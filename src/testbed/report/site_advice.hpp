@@ -55,10 +55,14 @@ struct SiteAdvice {
   BadSessionCauses bad_session_causes;
   /// One sentence for each pole or group that has no link to the rest of the site.
   std::vector<std::string> isolated_poles;
+  /// The feeds and clips whose publisher has no link to the largest group of poles.
+  std::vector<std::string> unreachable_streams;
+  /// The audience groups that watch something, but have no counted session.
+  std::vector<std::string> unmeasured_groups;
 };
 BOOST_DESCRIBE_STRUCT(SiteAdvice, (),
                       (batteries, isolated_poles, single_points_of_failure, next_pole,
-                       bad_session_causes))
+                       bad_session_causes, unreachable_streams, unmeasured_groups))
 
 SiteAdvice compute_site_advice(const RunIndex& run, const std::vector<Session>& sessions);
 

@@ -50,13 +50,36 @@ function assessSessions(summary) {
     );
   }
   if (violationCount > 0) details.push(`The checker found ${violationText}; see below.`);
-  const hasPassed = goodRatio >= TARGET_GOOD_RATIO && violationCount === 0;
-  return {
-    grade: hasPassed ? "passed" : "failed",
-    answer: hasPassed ? "Yes" : "No",
-    details,
-    phrase: `${formatFlooredPercent(goodRatio)} good sessions · ${violationText}`,
-  };
+  const phrase = `${formatFlooredPercent(goodRatio)} good sessions · ${violationText}`;
+  const { unreachable_streams: unreachableNames } = summary.planning;
+  if (unreachableNames.length > 0)
+    details.push(
+      `No pole of the site is in range of the source of ${formatNames(unreachableNames)}.`,
+    );
+  const exceptions = describeExceptions(summary);
+  details.push(...exceptions);
+  if (goodRatio < TARGET_GOOD_RATIO || violationCount > 0 || unreachableNames.length > 0)
+    return { grade: "failed", answer: "No", details, phrase };
+  if (exceptions.length > 0)
+    return { grade: "warning", answer: "Not shown for everyone", details, phrase };
+  return { grade: "passed", answer: "Yes", details, phrase };
+}
+
+/** Returns a sentence for each part of the audience that the site's ratio hides. */
+function describeExceptions({ groups, planning, worst_feed_good_ratio: worstFeedRatio }) {
+  const missesTarget = (ratio) => ratio !== null && ratio < TARGET_GOOD_RATIO;
+  const sentences = Object.entries(groups)
+    .filter(([, group]) => missesTarget(group.good_session_ratio))
+    .map(
+      ([name, group]) => `The group ${name} has ${formatFlooredPercent(group.good_session_ratio)}.`,
+    );
+  if (missesTarget(worstFeedRatio))
+    sentences.push(`The worst feed has ${formatFlooredPercent(worstFeedRatio)}.`);
+  for (const name of planning.unmeasured_groups)
+    sentences.push(
+      `The group ${name} has no counted session; those of the last 10 s do not count.`,
+    );
+  return sentences;
 }
 
 function assessBatteries(batteries) {
