@@ -29,26 +29,15 @@ Outputs create_outputs(const DownloadOptions& options, const Stream& stream, uns
   return outputs;
 }
 
-/// Returns null with --raw. Throws Failure if the download must not replace an existing file.
-std::unique_ptr<media::DownloadSpool> open_spool(const std::vector<media::Selection>& selections,
-                                                 const DownloadOptions& options) {
-  std::unique_ptr<media::DownloadSpool> spool;
-  if (options.raw_directory.empty())
-    spool = std::make_unique<media::DownloadSpool>(options.video_path);
-  if (!options.should_replace && exists(options.video_path) &&
-      !(spool && spool->can_replace_output(selections))) {
-    throw_invalid_input("{} exists; pass --force to replace it", options.video_path.string());
-  }
-  return spool;
-}
-
 }  // namespace
 
 void DownloadOptions::add_download_options(CLI::App& command) {
   command.add_option("NAME", name, "Name, with or without a version")->required();
   command.add_option("-o,--output", video_path, "File to create: .mp4, .mkv or .webm")
       ->type_name("FILE");
-  command.add_flag("--force", should_replace, "Replace an existing FILE");
+  command.add_flag_callback(
+      "--force", [this] { replacement = media::Replacement::any_file; },
+      "Replace an existing FILE");
   command.add_flag_callback(
       "--copy", [this] { encoding = media::VideoEncoding::stored; },
       "Write the stored VP9 and Opus without re-encoding; VLC cannot play them");
@@ -63,38 +52,57 @@ void DownloadOptions::add_download_options(CLI::App& command) {
       "\nStatus 3: the output has gaps, which are listed. Repeat the command to resume.");
 }
 
-media::DownloadReport write_selections(const std::vector<media::Selection>& selections,
-                                       const DownloadOptions& options,
-                                       media::Downloader& downloader) {
+media::DownloadReport write_selections(
+    const media::NameSelection& name_selection, const DownloadOptions& options,
+    media::Downloader& downloader,
+    const std::function<void(const media::DownloadReport&)>& on_committed) {
+  std::vector<media::Selection> selections = name_selection.parts;
   unsigned layer_count = options.layer_count;
-  SegmentNumber total_count = 0;
   for (const media::Selection& selection : selections) {
     layer_count = std::min<unsigned>(layer_count, selection.stream->layer_kbps.size());
-    total_count += selection.segments.count;
   }
   const Stream& stream = *std::ranges::max(selections, {}, get_pixel_count).stream;
   const Outputs outputs = create_outputs(options, stream, layer_count);
-  const auto spool = open_spool(selections, options);
+  const auto spool = options.raw_directory.empty()
+                         ? std::make_unique<media::DownloadSpool>(options.video_path)
+                         : nullptr;
+  SegmentNumber total_count = 0;
+  for (media::Selection& selection : selections) {
+    if (spool) spool->extend_selection(selection);
+    total_count += selection.segments.count;
+  }
+  const media::OutputGuard guard(options.video_path, options.replacement, spool.get(), selections,
+                                 layer_count);
 
   media::DownloadReport report(layer_count);
   SegmentNumber visited_count = 0;
   for (Progress progress; const media::Selection& selection : selections) {
     const auto on_segment = [&](SegmentNumber number, const control::LayerPayloads& payloads) {
       report.add_segment(selection, number, payloads.size());
-      progress.show_fraction("Fetching", ++visited_count, total_count);
+      if (number >= selection.segments.first) ++visited_count;
+      progress.show_fraction("Fetching", visited_count, total_count);
       if (payloads.empty()) return;
       for (const auto& output : outputs) output->add_segment(number, payloads);
     };
     downloader.download_segments({selection, layer_count, spool.get(), on_segment});
     report.finish_selection(selection);
   }
-  if (report.get_segment_count() == 0) {
+  if (report.get_contents().empty()) {
     throw Failure(ErrorCode::not_found,
                   fmt::format("cannot fetch segment {} or any later one of {}",
                               selections.front().segments.first, stream.name.to_uri()));
   }
-  for (const auto& output : outputs) output->commit_output();
-  if (spool) report.is_complete() ? spool->remove_contents() : spool->record_output();
+  const bool is_final = report.is_complete() && name_selection.has_all_versions();
+  // The next attempt writes the file again, from these segments.
+  if (spool && !is_final) spool->sync_segments();
+  const auto before_rename = [&](const std::filesystem::path& new_path) {
+    if (is_directory(new_path)) return;
+    if (spool) spool->record_output(new_path, report.get_contents());
+    guard.check_new_output(new_path, report);
+  };
+  for (const auto& output : outputs) output->commit_output(before_rename);
+  if (on_committed) on_committed(report);
+  if (spool && is_final) spool->remove_contents();
   return report;
 }
 
@@ -102,26 +110,17 @@ void print_skipped_version(const media::SkippedVersion& version) {
   fmt::print(stderr, "Skipped {}: {}\n", version.versioned_name.to_uri(), version.message);
 }
 
-void save_whole_name(control::Client& client, const ndn::Name& name,
-                     const DownloadOptions& options) {
-  const auto selections = media::select_across_versions(client, name, {});
-  const bool is_feed = selections.front().stream->kind == StreamKind::live;
-  save_selections(selections, options,
-                  is_feed ? media::list_untrusted_feed_versions(client, name)
-                          : std::vector<media::SkippedVersion>());
-}
-
-void save_selections(const std::vector<media::Selection>& selections,
-                     const DownloadOptions& options,
-                     const std::vector<media::SkippedVersion>& skipped_versions) {
+void save_selections(const media::NameSelection& selection, const DownloadOptions& options) {
   media::Downloader downloader(options.make_download_settings());
-  const media::DownloadReport report = write_selections(selections, options, downloader);
+  const media::DownloadReport report = write_selections(selection, options, downloader);
   const auto& path = options.video_path.empty() ? options.raw_directory : options.video_path;
-  const bool is_complete = report.is_complete() && skipped_versions.empty();
+  const bool is_complete = report.is_complete() && selection.has_all_versions();
   Json result = report.to_json();
   result["is_complete"] = is_complete;
-  result["failures"] = skipped_versions;
-  std::ranges::for_each(skipped_versions, print_skipped_version);
+  result["is_list_complete"] = !selection.coverage_error;
+  result["failures"] = selection.skipped_versions;
+  std::ranges::for_each(selection.skipped_versions, print_skipped_version);
+  if (selection.coverage_error) fmt::print(stderr, "warning: {}\n", *selection.coverage_error);
   options.print_result(result, report.format_text(path));
   if (!is_complete) throw CLI::RuntimeError(kExitIncomplete);
 }

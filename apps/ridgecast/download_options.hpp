@@ -2,8 +2,8 @@
 
 #include "media/codec/video_file_writer.hpp"
 #include "media/transfer/download.hpp"
-#include "media/transfer/download_report.hpp"
-#include "media/transfer/skipped_versions.hpp"
+#include "media/transfer/name_selection.hpp"
+#include "media/transfer/output_guard.hpp"
 #include "media_options.hpp"
 
 namespace ridgecast::cli {
@@ -13,7 +13,7 @@ struct DownloadOptions : CommonOptions {
   std::filesystem::path socket_path;
   std::string name;
   std::filesystem::path video_path;
-  bool should_replace = false;
+  media::Replacement replacement = media::Replacement::own_output;
   media::VideoEncoding encoding = media::VideoEncoding::compatible;
   std::filesystem::path raw_directory;
   unsigned layer_count = kMaxLayerCount;
@@ -26,19 +26,16 @@ struct DownloadOptions : CommonOptions {
   }
 };
 
-/// Writes `selections`, one after another, to the outputs in `options`. Throws Failure if it can
-/// fetch no segment or, with --raw, not all of them.
-media::DownloadReport write_selections(const std::vector<media::Selection>& selections,
-                                       const DownloadOptions& options,
-                                       media::Downloader& downloader);
+/// Writes the selected parts, one after another, to the outputs in `options`, and syncs them.
+/// Throws Failure if it can fetch no segment or, with --raw, not all of them. `on_committed` runs
+/// once the outputs have their names, while a repeat could still resume.
+media::DownloadReport write_selections(
+    const media::NameSelection& name_selection, const DownloadOptions& options,
+    media::Downloader& downloader,
+    const std::function<void(const media::DownloadReport&)>& on_committed = {});
 
 /// Runs write_selections() and prints its report. Gaps end the command with kExitIncomplete.
-void save_selections(const std::vector<media::Selection>& selections,
-                     const DownloadOptions& options,
-                     const std::vector<media::SkippedVersion>& skipped_versions = {});
-/// As save_selections(), for a clip or for all versions of a feed.
-void save_whole_name(control::Client& client, const ndn::Name& name,
-                     const DownloadOptions& options);
+void save_selections(const media::NameSelection& selection, const DownloadOptions& options);
 void print_skipped_version(const media::SkippedVersion& version);
 
 }  // namespace ridgecast::cli

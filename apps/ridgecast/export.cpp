@@ -13,7 +13,7 @@ void run_export(const ExportOptions& options) {
   if (options.name.empty()) throw_invalid_input("NAME or --all is required");
   const ndn::Name name = get_or_throw(ndn::Name::parse_uri(options.name));
   control::Client client(options.socket_path);
-  save_whole_name(client, name, options);
+  save_selections(media::select_across_versions(client, name, {}), options);
 }
 
 }  // namespace

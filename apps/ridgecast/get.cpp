@@ -37,9 +37,9 @@ void run_get(const GetOptions& options) {
   // Segment numbers and times from the start refer to one version.
   const bool is_one_version = stream->name != name || !options.raw_directory.empty() ||
                               (!range.last && (range.start > 0s || range.duration));
-  if (!is_one_version && !range.last) return save_whole_name(client, name, options);
-  save_selections(is_one_version ? std::vector{media::select_range(client, stream, range)}
-                                 : media::select_across_versions(client, name, range),
+  save_selections(is_one_version
+                      ? media::NameSelection{{media::select_range(client, stream, range)}}
+                      : media::select_across_versions(client, name, range),
                   options);
 }
 

@@ -139,6 +139,22 @@ Inventory Client::take_inventory(const Stream& stream) {
       "take_inventory", {{"name", stream.versioned_name}, {"timeout", kMaxRequestLifetime}});
 }
 
+std::optional<std::string> Client::check_directory_coverage() {
+  wait_until_ready();
+  try {
+    const Inventory inventory = connection_->call_for_result(
+        "take_inventory", {{"name", nullptr}, {"timeout", kMaxRequestLifetime}});
+    if (inventory.is_directory_complete()) return std::nullopt;
+    return fmt::format(
+        "poles may hold video that this node does not list: {} did not answer, {} have a disk that "
+        "is newer than their last contact with those, and {} have yet to pass on their records",
+        inventory.unreachable_pole_count, inventory.new_disk_pole_count,
+        inventory.unsynchronized_pole_count);
+  } catch (const Failure& failure) {
+    return fmt::format("cannot tell whether this node lists all video: {}", failure.what());
+  }
+}
+
 void Client::play_session(const ndn::Name& name, const SessionHandlers& handlers) {
   for (Message message = connection_->call_method("play_session", {{"name", name}});
        !message.header.contains("result"); message = connection_->receive_message()) {

@@ -45,6 +45,9 @@ class Client {
   SegmentNumber find_live_edge(const Stream& stream, Duration timeout = kMaxRequestLifetime);
   /// See InventoryService::take_inventory().
   Inventory take_inventory(const Stream& stream);
+  /// Waits until the node has the records of the poles that answer. Returns why a list of names or
+  /// versions that is made afterwards may still lack acknowledged video, or nothing if it cannot.
+  std::optional<std::string> check_directory_coverage();
   /// Runs Consumer::start_session() until the stream ends or `handlers` ends it. This is the last
   /// call on the connection.
   void play_session(const ndn::Name& name, const SessionHandlers& handlers);

@@ -15,6 +15,10 @@ constexpr Duration kKeepaliveInterval = 2s;
 
 ndn::Name get_name(const Message& request) { return request.header.at("name"); }
 
+Duration get_timeout(const Message& request) {
+  return std::min(request.header.at("timeout").get<Duration>(), kMaxRequestLifetime);
+}
+
 }  // namespace
 
 UnixServer::Protocol make_control_protocol(Node& node, MethodTable extra_methods) {
@@ -127,10 +131,12 @@ void RequestHandler::find_live_edge(Message& request) {
 }
 
 void RequestHandler::take_inventory(Message& request) {
-  resolve_requested_stream(request, [this](const StreamPtr& stream, Duration) {
-    operation_ =
-        node_.get_inventory_service().take_inventory(*stream, make_reply_callback<Inventory>());
-  });
+  const auto start_inventory = [this](const StreamPtr& stream, Duration timeout) {
+    operation_ = node_.get_inventory_service().start_inventory(stream.get(), timeout,
+                                                               make_reply_callback<Inventory>());
+  };
+  if (request.header.at("name").is_null()) return start_inventory(nullptr, get_timeout(request));
+  resolve_requested_stream(request, start_inventory);
 }
 
 void RequestHandler::play_session(Message& request) {
@@ -256,7 +262,7 @@ void RequestHandler::check_session() {
 void RequestHandler::resolve_requested_stream(
     const Message& request, std::function<void(const StreamPtr&, Duration)> proceed) {
   const ndn::Name name = get_name(request);
-  const auto timeout = std::min(request.header.at("timeout").get<Duration>(), kMaxRequestLifetime);
+  const auto timeout = get_timeout(request);
   if (resolved_stream_ && resolved_stream_->versioned_name == name) {
     return proceed(resolved_stream_, timeout);
   }

@@ -189,9 +189,13 @@ class BackboneInventoryService final : public InventoryServiceBase {
     // The store cannot tell the length: a camera stays on air while its disk is full.
     const std::optional<SegmentNumber> published_count = count_segments_(first.stream);
     inventory.has_origin = published_count.has_value();
+    // A read error must not shorten a feed either.
+    const auto unreadable = context.store.find_last_unreadable_segment(first.stream);
+    const SegmentNumber known_count =
+        std::max(published_count.value_or(0), unreadable ? *unreadable + 1 : 0);
     const SegmentNumber end = std::max(inventory.get_segment_count(), first.segment);
-    if (published_count > end && inventory.runs.size() < kMaxRunsPerPage)
-      inventory.runs.push_back({end, *published_count - end, 0});
+    if (known_count > end && inventory.runs.size() < kMaxRunsPerPage)
+      inventory.runs.push_back({end, known_count - end, 0});
     return inventory;
   }
 
@@ -218,7 +222,9 @@ class BackboneInventoryService final : public InventoryServiceBase {
     if (!stream) return;
     while (const auto last = context.store.find_last_segment(id)) {
       context.store.load_manifest(**stream, *last);
-      if (context.store.find_last_segment(id) == last) return;
+      if (context.store.find_last_segment(id) == last ||
+          context.store.find_last_unreadable_segment(id) == last)
+        return;
     }
   }
 

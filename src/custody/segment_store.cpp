@@ -126,6 +126,14 @@ std::optional<SegmentNumber> SegmentStore::find_last_segment(StreamId stream) co
   return std::nullopt;
 }
 
+std::optional<SegmentNumber> SegmentStore::find_last_unreadable_segment(StreamId stream) const {
+  if (unreadable_parts_.empty()) return std::nullopt;
+  for (const auto& [key, entry] : custody::get_reversed_stream_range(entries_, stream)) {
+    if (entry.unreadable_parts.any()) return key.segment;
+  }
+  return std::nullopt;
+}
+
 std::optional<SegmentNumber> SegmentStore::find_next_segment(SegmentKey key) const {
   for (auto next = entries_.lower_bound(key);
        next != entries_.end() && next->first < SegmentKey{key.stream, kAnySegment}; ++next) {

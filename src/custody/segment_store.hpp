@@ -29,6 +29,8 @@ class SegmentStore final : public SegmentArchive {
 
   /// Returns the first segment from `key` on whose base layer is stored.
   std::optional<SegmentNumber> find_next_segment(SegmentKey key) const;
+  /// Returns the last segment of `stream` that has a part which the disk now fails to read.
+  std::optional<SegmentNumber> find_last_unreadable_segment(StreamId stream) const;
   /// Reads the lowest `layer_count` layers of a segment, and returns true if they are intact.
   bool verify_segment(const Stream& stream, SegmentNumber number, unsigned layer_count);
   /// Writes the parts of `segment` that are not yet stored, or fails with storage_failure if they

@@ -16,14 +16,26 @@ constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
 
 using File = std::unique_ptr<std::FILE, decltype(&std::fclose)>;
 
-void sync_file(const std::filesystem::path& path) {
+void sync_path(const std::filesystem::path& path, int (*sync_descriptor)(int)) {
   const File file(std::fopen(path.c_str(), "re"), &std::fclose);
-  if (file && fsync(fileno(file.get())) == 0) return;
+  if (file && sync_descriptor(fileno(file.get())) == 0) return;
   throw Failure(ErrorCode::storage_failure,
                 fmt::format("cannot sync {}: {}", path.string(), std::strerror(errno)));
 }
 
+std::filesystem::path create_replacement_file(const std::filesystem::path& path,
+                                              std::string_view contents, FileAccess access) {
+  auto temporary_path = std::filesystem::path(path) += ".partial";
+  remove(temporary_path);
+  create_file(temporary_path, contents, access);
+  return temporary_path;
+}
+
 }  // namespace
+
+void sync_file(const std::filesystem::path& path) { sync_path(path, fsync); }
+
+void sync_file_system(const std::filesystem::path& directory) { sync_path(directory, syncfs); }
 
 std::string read_small_file(const std::filesystem::path& path, std::size_t max_size) {
   const File file(std::fopen(path.c_str(), "rbe"), &std::fclose);
@@ -45,7 +57,8 @@ std::string read_small_file(const std::filesystem::path& path, std::size_t max_s
 int lock_directory(const std::filesystem::path& directory, std::string_view user_name) {
   std::error_code error;
   if (std::filesystem::create_directories(directory, error)) {
-    std::filesystem::permissions(directory, std::filesystem::perms::owner_all, error);
+    std::error_code ignored;  // FAT has no permissions.
+    std::filesystem::permissions(directory, std::filesystem::perms::owner_all, ignored);
   }
   const int descriptor = error ? -1 : open(directory.c_str(), O_DIRECTORY | O_CLOEXEC);
   if (descriptor < 0) {
@@ -77,10 +90,12 @@ void create_file(const std::filesystem::path& path, std::string_view contents, F
 }
 
 void replace_file(const std::filesystem::path& path, std::string_view contents, FileAccess access) {
-  const auto temporary_path = std::filesystem::path(path) += ".partial";
-  remove(temporary_path);
-  create_file(temporary_path, contents, access);
-  rename(temporary_path, path);
+  rename(create_replacement_file(path, contents, access), path);
+}
+
+void replace_file_durably(const std::filesystem::path& path, std::string_view contents,
+                          FileAccess access) {
+  rename_durably(create_replacement_file(path, contents, access), path);
 }
 
 bool update_file(const std::filesystem::path& path, std::string_view contents, FileAccess access) {
@@ -97,7 +112,7 @@ void rename_durably(const std::filesystem::path& source, const std::filesystem::
   }
   sync_file(source);
   rename(source, destination);
-  sync_file(destination.parent_path());
+  sync_file(absolute(destination).parent_path());
 }
 
 }  // namespace ridgecast

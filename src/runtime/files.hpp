@@ -21,11 +21,21 @@ void create_file(const std::filesystem::path& path, std::string_view contents, F
 /// Creates or atomically replaces `path`.
 void replace_file(const std::filesystem::path& path, std::string_view contents, FileAccess access);
 
+/// As replace_file(), with the guarantees of rename_durably().
+void replace_file_durably(const std::filesystem::path& path, std::string_view contents,
+                          FileAccess access);
+
 /// As replace_file(). Returns false, and writes nothing, if it has `contents`.
 bool update_file(const std::filesystem::path& path, std::string_view contents, FileAccess access);
 
 /// Syncs the file or directory tree `source` and renames it. After a power loss, `destination` is
 /// either unchanged or complete; after the call it is complete.
 void rename_durably(const std::filesystem::path& source, const std::filesystem::path& destination);
+
+/// Makes the contents of the file `path`, or the entries of the directory `path`, durable.
+void sync_file(const std::filesystem::path& path);
+
+/// Makes everything on the file system of `directory` durable, in one call for any number of files.
+void sync_file_system(const std::filesystem::path& directory);
 
 }  // namespace ridgecast

@@ -55,8 +55,10 @@ class RecordedSite:
         return pole
 
     def start_poles(self, *layer_counts: list[int]) -> Node:
-        for index, counts in enumerate(layer_counts):
-            self.start_pole(index, counts)
+        """Restarts all poles, so that the end is certain. Those with no argument are empty."""
+        self.site.stop()
+        for index in range(len(self.poles)):
+            self.start_pole(index, layer_counts[index] if index < len(layer_counts) else [0] * 5)
         self.site.wait_for_routes()
         return self.poles[0]
 

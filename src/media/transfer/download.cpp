@@ -29,6 +29,19 @@ Failure describe_failure(SegmentNumber number, std::size_t received_count, unsig
                                   kSegmentDuration * number / 1s, error.message)};
 }
 
+/// Passes on the expired segments of the selection, from the first one that the spool has.
+void load_expired_segments(const Downloader::Request& request) {
+  const Selection& selection = request.selection;
+  const std::set<SegmentKey> keys = request.spool->list_segments();
+  const auto first = keys.lower_bound({selection.stream->id, selection.get_requested_first()});
+  if (first == keys.end() || first->stream != selection.stream->id) return;
+  for (SegmentKey key = *first; key.segment < selection.segments.first; ++key.segment) {
+    control::LayerPayloads payloads = request.spool->load_segment(key);
+    payloads.resize(std::min<std::size_t>(payloads.size(), request.layer_count));
+    request.on_segment(key.segment, payloads);
+  }
+}
+
 }  // namespace
 
 void Downloader::download_segments(const Request& request) {
@@ -36,6 +49,7 @@ void Downloader::download_segments(const Request& request) {
   timeout_count_ = 0;
   inventory_expiry_ = {};
   const SegmentRange& range = request.selection.segments;
+  if (request.spool && request.selection.expired_count > 0) load_expired_segments(request);
   std::deque<std::future<control::LayerPayloads>> fetches;
   try {
     for (SegmentNumber number = range.first; number < range.get_end(); ++number) {

@@ -4,6 +4,7 @@
 #include <mutex>
 
 #include "media/transfer/download_spool.hpp"
+#include "media/transfer/selection.hpp"
 
 namespace ridgecast::media {
 
@@ -24,6 +25,7 @@ class Downloader {
     /// If null, nothing is kept for a later attempt, and a segment that lacks a layer is an error.
     const DownloadSpool* spool = nullptr;
     /// Gets each segment in order, with the layers that could be fetched, which may be none.
+    /// Expired segments come from the spool alone.
     std::function<void(SegmentNumber, const control::LayerPayloads&)> on_segment;
   };
 

@@ -1,7 +1,6 @@
 #include "media/transfer/download_output.hpp"
 
 #include "media/transfer/digest_list.hpp"
-#include "media/transfer/partial_output.hpp"
 #include "runtime/files.hpp"
 
 namespace ridgecast::media {
@@ -18,9 +17,9 @@ class VideoOutput final : public DownloadOutput {
     writer_.write_segment(payloads);
   }
 
-  void commit_output() override {
+  void commit_output(const PartialOutput::RenameCheck& before_rename) override {
     writer_.finish_file();
-    file_.commit_output();
+    file_.commit_output(before_rename);
   }
 
  private:
@@ -43,7 +42,9 @@ class RawOutput final : public DownloadOutput {
     digests_->add_segment(number, payloads);
   }
 
-  void commit_output() override { directory_.commit_output(); }
+  void commit_output(const PartialOutput::RenameCheck& before_rename) override {
+    directory_.commit_output(before_rename);
+  }
 
  private:
   PartialOutput directory_;

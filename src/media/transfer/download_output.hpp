@@ -4,6 +4,7 @@
 
 #include "content/stream.hpp"
 #include "media/codec/video_file_writer.hpp"
+#include "media/transfer/partial_output.hpp"
 
 namespace ridgecast::media {
 
@@ -12,7 +13,8 @@ class DownloadOutput {
  public:
   virtual ~DownloadOutput() = default;
   virtual void add_segment(SegmentNumber number, std::span<const Bytes> payloads) = 0;
-  virtual void commit_output() = 0;
+  /// See PartialOutput::commit_output().
+  virtual void commit_output(const PartialOutput::RenameCheck& before_rename) = 0;
 };
 
 /// A video file of `layer_count` layers, in the container that the extension of `path` names.

@@ -13,18 +13,22 @@ std::string format_timestamp(Duration time) {
 
 void DownloadReport::add_segment(const Selection& selection, SegmentNumber number,
                                  unsigned saved_layer_count) {
-  const Duration duration = selection.segments.select_subrange(number, number + 1).duration;
+  const bool is_expired = number < selection.segments.first;
+  const Duration duration = is_expired
+                                ? kSegmentDuration
+                                : selection.segments.select_subrange(number, number + 1).duration;
   if (saved_layer_count < layer_count_) {
-    if (gaps_.empty() || gaps_.back().stream != selection.stream ||
-        gaps_.back().segments.get_end() != number ||
-        gaps_.back().saved_layer_count != saved_layer_count) {
-      gaps_.push_back({selection.stream, {number}, saved_layer_count, duration_});
+    std::vector<Gap>& gaps = is_expired ? expired_gaps_ : gaps_;
+    if (gaps.empty() || gaps.back().stream != selection.stream ||
+        gaps.back().segments.get_end() != number ||
+        gaps.back().saved_layer_count != saved_layer_count) {
+      gaps.push_back({selection.stream, {number}, saved_layer_count, duration_});
     }
-    ++gaps_.back().segments.count;
-    gaps_.back().segments.duration += duration;
+    ++gaps.back().segments.count;
+    gaps.back().segments.duration += duration;
   }
   if (saved_layer_count == 0) return;
-  ++segment_count_;
+  contents_[{selection.stream->id, number}] = saved_layer_count;
   duration_ += duration;
 }
 
@@ -35,17 +39,26 @@ void DownloadReport::finish_selection(const Selection& selection) {
   }
 }
 
-Json DownloadReport::to_json() const {
-  Json gaps = Json::array();
-  for (const auto& [stream, segments, saved_layer_count, output_time] : gaps_) {
-    gaps.push_back({{"name", stream->versioned_name},
-                    {"first_segment", segments.first},
-                    {"segment_count", segments.count > 0 ? Json(segments.count) : Json()},
-                    {"layer_count", saved_layer_count},
-                    {"output_time", output_time}});
+Json DownloadReport::describe_gaps(const std::vector<Gap>& gaps) {
+  Json items = Json::array();
+  for (const auto& [stream, segments, saved_layer_count, output_time] : gaps) {
+    items.push_back({{"name", stream->versioned_name},
+                     {"first_segment", segments.first},
+                     {"segment_count", segments.count > 0 ? Json(segments.count) : Json()},
+                     {"layer_count", saved_layer_count},
+                     {"output_time", output_time}});
   }
-  return {{"streams", streams_},         {"segment_count", segment_count_}, {"duration", duration_},
-          {"layer_count", layer_count_}, {"is_complete", is_complete()},    {"gaps", gaps}};
+  return items;
+}
+
+Json DownloadReport::to_json() const {
+  return {{"streams", streams_},
+          {"segment_count", contents_.size()},
+          {"duration", duration_},
+          {"layer_count", layer_count_},
+          {"is_complete", is_complete()},
+          {"gaps", describe_gaps(gaps_)},
+          {"expired_gaps", describe_gaps(expired_gaps_)}};
 }
 
 std::string DownloadReport::format_gap(const Gap& gap, unsigned layer_count) {
@@ -68,6 +81,10 @@ std::string DownloadReport::format_text(const std::filesystem::path& path) const
   if (!is_complete()) text += ", which is incomplete. Repeat the command to fill its gaps:";
   for (const Gap& gap : gaps_) {
     text += fmt::format("\n  at {}: {}", format_timestamp(gap.output_time),
+                        format_gap(gap, layer_count_));
+  }
+  for (const Gap& gap : expired_gaps_) {
+    text += fmt::format("\n  at {}: {}, now expired", format_timestamp(gap.output_time),
                         format_gap(gap, layer_count_));
   }
   return text;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "media/transfer/download_spool.hpp"
 #include "media/transfer/selection.hpp"
 
 namespace ridgecast::media {
@@ -14,8 +15,10 @@ class DownloadReport {
   void add_segment(const Selection& selection, SegmentNumber number, unsigned saved_layer_count);
   void finish_selection(const Selection& selection);
 
+  /// Returns true if nothing is missing but what had expired when the download began.
   bool is_complete() const { return gaps_.empty(); }
-  SegmentNumber get_segment_count() const { return segment_count_; }
+  bool has_expired_gaps() const { return !expired_gaps_.empty(); }
+  const OutputContents& get_contents() const { return contents_; }
   nlohmann::json to_json() const;
   /// Returns one line about `path`, and one for each gap.
   std::string format_text(const std::filesystem::path& path) const;
@@ -29,13 +32,16 @@ class DownloadReport {
     Duration output_time{};
   };
 
+  static nlohmann::json describe_gaps(const std::vector<Gap>& gaps);
   static std::string format_gap(const Gap& gap, unsigned layer_count);
 
   unsigned layer_count_;
   std::vector<StreamPtr> streams_;
-  SegmentNumber segment_count_ = 0;
+  OutputContents contents_;
   Duration duration_{};
   std::vector<Gap> gaps_;
+  /// The gaps of an earlier attempt that can no longer be filled.
+  std::vector<Gap> expired_gaps_;
 };
 
 }  // namespace ridgecast::media

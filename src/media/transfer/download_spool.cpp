@@ -2,9 +2,12 @@
 
 #include <unistd.h>
 
+#include <cstring>
 #include <fstream>
+#include <sstream>
 
 #include "base/checksum.hpp"
+#include "custody/segment_keys.hpp"
 #include "media/transfer/partial_output.hpp"
 #include "runtime/files.hpp"
 
@@ -13,6 +16,28 @@ namespace {
 
 constexpr const char* kSegmentExtension = ".segment";
 constexpr const char* kOutputRecordName = "output";
+
+std::string read_damageable_file(const std::filesystem::path& path) {
+  std::ostringstream contents;
+  contents << std::ifstream(path).rdbuf();
+  return std::move(contents).str();
+}
+
+/// Unlike a modification time, the result survives a copy and a FAT disk's change of time zone.
+std::uint64_t hash_video_file(const std::filesystem::path& path) {
+  std::ifstream file(path);
+  Bytes block_digests;
+  for (std::string block(1 << 20, '\0'); file;) {
+    file.read(block.data(), std::ssize(block));
+    const ByteSpan bytes = to_bytes(block).first(file.gcount());
+    ByteWriter(block_digests).write_bytes(compute_sha256(bytes));
+  }
+  if (!file.eof()) {
+    throw Failure(ErrorCode::storage_failure,
+                  fmt::format("cannot read {}: {}", path.string(), std::strerror(errno)));
+  }
+  return truncate_digest(compute_sha256(block_digests));
+}
 
 }  // namespace
 
@@ -34,10 +59,9 @@ std::filesystem::path DownloadSpool::get_segment_path(SegmentKey key) const {
 }
 
 control::LayerPayloads DownloadSpool::load_segment(SegmentKey key) const {
-  std::ostringstream contents;
-  contents << std::ifstream(get_segment_path(key)).rdbuf();
+  const std::string contents = read_damageable_file(get_segment_path(key));
   control::LayerPayloads payloads;
-  for (ByteReader reader = verify_checksum(to_bytes(contents.view())); reader.has_more();) {
+  for (ByteReader reader = verify_checksum(to_bytes(contents)); reader.has_more();) {
     const ByteSpan payload = reader.read_element().value;
     payloads.emplace_back(payload.begin(), payload.end());
   }
@@ -49,43 +73,95 @@ void DownloadSpool::save_segment(SegmentKey key, const control::LayerPayloads& p
   for (std::size_t layer = 0; layer < payloads.size(); ++layer) {
     ByteWriter(body).write_element(layer, payloads[layer]);
   }
-  // The checksum detects what a power loss damages, so the file needs no sync.
-  replace_file(get_segment_path(key), to_string_view(append_checksum(std::move(body))),
-               FileAccess::world_readable);
+  // The checksum detects what a power loss damages, so only a file that replaces a copy with fewer
+  // layers needs a sync.
+  const std::filesystem::path path = get_segment_path(key);
+  const auto write_file = exists(path) ? replace_file_durably : replace_file;
+  write_file(path, to_string_view(append_checksum(std::move(body))), FileAccess::world_readable);
 }
 
-std::vector<std::filesystem::path> DownloadSpool::list_segment_paths() const {
-  std::vector<std::filesystem::path> paths;
+std::set<SegmentKey> DownloadSpool::list_segments() const {
+  std::set<SegmentKey> keys;
   for (const auto& entry : std::filesystem::directory_iterator(directory_)) {
-    if (entry.path().extension() == kSegmentExtension) paths.push_back(entry.path());
+    std::istringstream name(entry.path().stem());
+    std::uint64_t stream = 0;
+    char separator = 0;
+    SegmentNumber segment = 0;
+    name >> std::hex >> stream >> separator >> std::dec >> segment;
+    const SegmentKey key{StreamId{stream}, segment};
+    if (entry.path() == get_segment_path(key)) keys.insert(key);
   }
-  return paths;
+  return keys;
 }
 
-std::string DownloadSpool::describe_output() const {
-  return fmt::format("{} {}\n", file_size(output_path_),
-                     last_write_time(output_path_).time_since_epoch().count());
-}
-
-void DownloadSpool::record_output() const {
-  replace_file(directory_ / kOutputRecordName, describe_output(), FileAccess::world_readable);
-}
-
-bool DownloadSpool::can_replace_output(const std::vector<Selection>& selections) const {
-  const auto record_path = directory_ / kOutputRecordName;
-  if (!exists(record_path) || read_small_file(record_path) != describe_output()) return false;
-  std::size_t selected_count = 0;
-  for (const Selection& selection : selections) {
-    for (auto number = selection.segments.first; number < selection.segments.get_end(); ++number) {
-      selected_count += exists(get_segment_path({selection.stream->id, number})) ? 1 : 0;
+void DownloadSpool::extend_selection(Selection& selection) const {
+  SegmentRange& segments = selection.segments;
+  if (selection.requested_end <= segments.get_end()) return;
+  for (const auto [stream, number] : list_segments()) {
+    if (stream != selection.stream->id || number < segments.get_end() ||
+        number >= selection.requested_end) {
+      continue;
     }
+    segments.count = number + 1 - segments.first;
+    segments.duration = kSegmentDuration * segments.count;
   }
-  return selected_count == list_segment_paths().size();
+}
+
+void DownloadSpool::sync_segments() const { sync_file_system(directory_); }
+
+std::filesystem::path DownloadSpool::get_record_path(
+    const std::filesystem::path& video_path) const {
+  return directory_ / fmt::format("{}.{:016x}", kOutputRecordName, hash_video_file(video_path));
+}
+
+void DownloadSpool::record_output(const std::filesystem::path& new_path,
+                                  const OutputContents& contents) const {
+  Bytes body;
+  ByteWriter writer(body);
+  for (const auto& [key, layer_count] : contents) {
+    writer.write_integer(key.stream);
+    writer.write_integer(key.segment);
+    writer.write_integer<std::uint8_t>(layer_count);
+  }
+  replace_file_durably(get_record_path(new_path), to_string_view(append_checksum(std::move(body))),
+                       FileAccess::world_readable);
+}
+
+std::optional<OutputContents> DownloadSpool::find_output_contents(unsigned layer_count) const {
+  if (is_empty(directory_)) return std::nullopt;
+  const std::string record = read_damageable_file(get_record_path(output_path_));
+  ByteReader reader = verify_checksum(to_bytes(record));
+  OutputContents contents;
+  while (reader.has_more()) {
+    const SegmentKey key = custody::read_segment_key(reader);
+    contents[key] = reader.read_integer<std::uint8_t>();
+  }
+  return reader.is_complete() ? contents : migrate_timestamp_record(layer_count);
+}
+
+// Release 82b5ee6 recorded only the output's size and time; its contents were the spool's.
+std::optional<OutputContents> DownloadSpool::migrate_timestamp_record(unsigned layer_count) const {
+  if (read_damageable_file(directory_ / kOutputRecordName) !=
+      fmt::format("{} {}\n", file_size(output_path_),
+                  last_write_time(output_path_).time_since_epoch().count())) {
+    return std::nullopt;
+  }
+  OutputContents contents;
+  for (const SegmentKey key : list_segments()) {
+    const unsigned saved_count = load_segment(key).size();
+    contents[key] = saved_count == 0 ? layer_count : saved_count;
+  }
+  record_output(output_path_, contents);
+  return contents;
 }
 
 void DownloadSpool::remove_contents() const {
-  remove(directory_ / kOutputRecordName);
-  for (const auto& path : list_segment_paths()) remove(path);
+  for (const auto& entry : std::filesystem::directory_iterator(directory_)) {
+    const std::string name = entry.path().filename();
+    if (name.starts_with(kOutputRecordName) || name.find(kSegmentExtension) != std::string::npos) {
+      remove(entry);
+    }
+  }
 }
 
 }  // namespace ridgecast::media

@@ -1,8 +1,13 @@
 #pragma once
 
+#include <set>
+
 #include "media/transfer/selection.hpp"
 
 namespace ridgecast::media {
+
+/// The number of layers of each segment that a video file has.
+using OutputContents = std::map<SegmentKey, unsigned>;
 
 /// The directory OUTPUT.partial, which keeps the fetched segments of an unfinished download for the
 /// next attempt. Different threads may load and save different segments.
@@ -18,17 +23,25 @@ class DownloadSpool {
   control::LayerPayloads load_segment(SegmentKey key) const;
   void save_segment(SegmentKey key, const control::LayerPayloads& payloads) const;
 
-  /// Records that the output file, as it is now, was written from this spool.
-  void record_output() const;
-  /// Returns true if the output file is the recorded one, and `selections` include all its
-  /// segments.
-  bool can_replace_output(const std::vector<Selection>& selections) const;
+  /// Returns the segments that have a file, damaged or not.
+  std::set<SegmentKey> list_segments() const;
+  /// Extends `selection` to the last requested segment that an earlier attempt has saved.
+  void extend_selection(Selection& selection) const;
+  /// Makes the saved segments survive a power loss.
+  void sync_segments() const;
+
+  /// Durably records that the file `new_path`, which is about to become the output, has `contents`.
+  /// Earlier records stay, so that either file is recognised after a crash.
+  void record_output(const std::filesystem::path& new_path, const OutputContents& contents) const;
+  /// Returns the contents of the existing output, or nothing unless it is a recorded file. Where
+  /// the record is unclear about a segment, it is taken to have `layer_count` layers.
+  std::optional<OutputContents> find_output_contents(unsigned layer_count) const;
   void remove_contents() const;
 
  private:
   std::filesystem::path get_segment_path(SegmentKey key) const;
-  std::vector<std::filesystem::path> list_segment_paths() const;
-  std::string describe_output() const;
+  std::filesystem::path get_record_path(const std::filesystem::path& video_path) const;
+  std::optional<OutputContents> migrate_timestamp_record(unsigned layer_count) const;
 
   std::filesystem::path output_path_;
   std::filesystem::path directory_;

@@ -1,27 +1,13 @@
 #include "media/transfer/partial_output.hpp"
 
-#include <fcntl.h>
 #include <unistd.h>
 
 #include "runtime/failure.hpp"
+#include "runtime/files.hpp"
 
 namespace ridgecast::media {
-namespace {
 
 namespace fs = std::filesystem;
-
-void sync_path(const fs::path& path) {
-  const int descriptor = open(path.c_str(), O_RDONLY);
-  // One syncfs() replaces an fsync() for each of a directory's many files.
-  const auto sync = fs::is_directory(path) ? syncfs : fsync;
-  const int error = descriptor < 0 || sync(descriptor) != 0 ? errno : 0;
-  close(descriptor);
-  if (error != 0) {
-    throw std::system_error(error, std::system_category(), "cannot sync " + path.string());
-  }
-}
-
-}  // namespace
 
 PartialOutput::PartialOutput(const fs::path& destination)
     : destination_(destination.has_filename() ? destination : destination.parent_path()),
@@ -49,9 +35,11 @@ void PartialOutput::remove_abandoned_files(const fs::path& destination) {
   }
 }
 
-void PartialOutput::commit_output() {
-  sync_path(partial_path_);
+void PartialOutput::commit_output(const RenameCheck& before_rename) {
+  fs::is_directory(partial_path_) ? sync_file_system(partial_path_) : sync_file(partial_path_);
+  if (before_rename) before_rename(partial_path_);
   fs::rename(partial_path_, destination_);
+  sync_file(fs::absolute(destination_).parent_path());
 }
 
 }  // namespace ridgecast::media

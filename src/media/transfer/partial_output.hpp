@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 
 namespace ridgecast::media {
 
@@ -8,6 +9,9 @@ namespace ridgecast::media {
 /// it is complete. Destruction without commit_output() removes it.
 class PartialOutput {
  public:
+  /// Gets the path of the finished, synced output. It prevents the rename by throwing.
+  using RenameCheck = std::function<void(const std::filesystem::path&)>;
+
   explicit PartialOutput(const std::filesystem::path& destination);
   PartialOutput(const PartialOutput&) = delete;
   ~PartialOutput();
@@ -16,8 +20,8 @@ class PartialOutput {
   static void remove_abandoned_files(const std::filesystem::path& destination);
 
   const std::filesystem::path& get_path() const { return partial_path_; }
-  /// Syncs the output to disk, then renames it.
-  void commit_output();
+  /// Syncs the output to disk, renames it, and syncs its new name.
+  void commit_output(const RenameCheck& before_rename = {});
 
  private:
   std::filesystem::path destination_;

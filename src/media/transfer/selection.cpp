@@ -1,37 +1,14 @@
 #include "media/transfer/selection.hpp"
 
-#include "content/naming.hpp"
 #include "custody/segment_keys.hpp"
 
 namespace ridgecast::media {
-namespace {
 
 Duration sum_durations(const std::vector<Selection>& selections) {
   Duration total{};
   for (const Selection& selection : selections) total += selection.segments.duration;
   return total;
 }
-
-std::vector<StreamPtr> list_selected_versions(control::Client& client, const ndn::Name& name) {
-  StreamPtr latest;
-  try {
-    latest = client.resolve_name(name);
-  } catch (const Failure& failure) {
-    // A feed's earlier versions can outlive its latest.
-    if (failure.get_code() != ErrorCode::withdrawn || parse_version(name)) throw;
-    std::vector<StreamPtr> versions = list_feed_versions(client, name);
-    if (versions.empty()) throw;
-    return versions;
-  }
-  if (latest->kind != StreamKind::live) return {latest};
-  std::vector<StreamPtr> versions = list_feed_versions(client, latest->name);
-  std::erase_if(versions, [&](const StreamPtr& version) {
-    return name != latest->name && version->version > latest->version;
-  });
-  return versions.empty() ? std::vector{latest} : versions;
-}
-
-}  // namespace
 
 std::vector<StreamPtr> list_feed_versions(control::Client& client, const ndn::Name& name) {
   std::vector<StreamPtr> versions = client.list_versions(name);
@@ -51,13 +28,15 @@ Selection select_version(control::Client& client, const StreamPtr& stream) {
     const Inventory inventory = client.take_inventory(*stream);
     const SegmentNumber max_count = stream->segment_count.value_or(kAnySegment);
     segments.count = std::min(inventory.get_segment_count(), max_count);
+    selection.requested_end = max_count;
     selection.is_end_unknown =
-        segments.count < max_count && !inventory.has_origin && !inventory.is_complete();
+        !inventory.is_end_certain() || inventory.get_segment_count() > max_count;
   }
   if (needs_inventory || stream->duration == 0s) {
     segments.duration = kSegmentDuration * segments.count;
   }
   segments = segments.select_subrange(client.get_first_segment(*stream), kAnySegment);
+  selection.expired_count = segments.first;
   return selection;
 }
 
@@ -77,6 +56,9 @@ std::vector<Selection> apply_range(const std::vector<Selection>& versions, const
     const Duration part_start = std::exchange(offset, offset + part.segments.duration);
     part.segments = part.segments.select_interval(start - part_start, end - part_start);
     part.is_end_unknown &= start <= offset && offset < requested_end;
+    if (range.start > 0s || range.last || range.duration) {
+      part.expired_count = part.requested_end = 0;
+    }
     if (part.segments.count > 0 || part.is_end_unknown) parts.push_back(std::move(part));
   }
   return parts;
@@ -84,17 +66,6 @@ std::vector<Selection> apply_range(const std::vector<Selection>& versions, const
 
 Selection select_range(control::Client& client, const StreamPtr& stream, const TimeRange& range) {
   return apply_range({select_version(client, stream)}, range).front();
-}
-
-std::vector<Selection> select_across_versions(control::Client& client, const ndn::Name& name,
-                                              const TimeRange& range) {
-  std::vector<StreamPtr> streams = list_selected_versions(client, name);
-  std::vector<Selection> versions;
-  do {
-    versions.insert(versions.begin(), select_version(client, streams.back()));
-    streams.pop_back();
-  } while (!streams.empty() && sum_durations(versions) < range.last.value_or(Duration::max()));
-  return apply_range(versions, range);
 }
 
 Selection trim_to_stored_segments(Selection selection, const Inventory& inventory) {

@@ -11,7 +11,15 @@ struct Selection {
   SegmentRange segments;
   /// Segments that were asked for may follow `segments`, on poles that are unreachable.
   bool is_end_unknown = false;
+  /// This many segments just before `segments` were asked for too, but have expired.
+  SegmentNumber expired_count = 0;
+  /// If an inventory has set the end of `segments`: the end of what was asked for.
+  SegmentNumber requested_end = 0;
+
+  SegmentNumber get_requested_first() const { return segments.first - expired_count; }
 };
+
+Duration sum_durations(const std::vector<Selection>& selections);
 
 /// Returns the playable versions of `name` that are feeds, in ascending order.
 std::vector<StreamPtr> list_feed_versions(control::Client& client, const ndn::Name& name);
@@ -25,11 +33,6 @@ std::vector<Selection> apply_range(const std::vector<Selection>& versions, const
 
 /// Selects `range` of `stream` alone.
 Selection select_range(control::Client& client, const StreamPtr& stream, const TimeRange& range);
-
-/// Selects `range` of a clip, or of all playable versions of a feed, oldest first. If `name` has a
-/// version, the later ones are left out.
-std::vector<Selection> select_across_versions(control::Client& client, const ndn::Name& name,
-                                              const TimeRange& range);
 
 /// Removes the segments at both ends of `selection` of which no node stores all layers. Throws
 /// Failure (not_found) if such a segment remains between others, or if no segment remains.

@@ -44,13 +44,15 @@ SkippedVersion describe_unserved_version(const ndn::Name& name, const VersionHis
 }
 
 std::vector<SkippedVersion> list_untrusted_feed_versions(control::Client& client,
-                                                         const ndn::Name& name) {
+                                                         const ndn::Name& name,
+                                                         std::uint64_t min_version) {
   if (client.get_status().at("role") == "phone") return {};
   client.wait_until_ready();
   const NameHistory history = client.get_history(get_content_name(name));
   std::vector<SkippedVersion> skipped_versions;
   for (const VersionHistory& version : list_archivable_versions(history)) {
     if (version.kind == StreamKind::live && version.state == VersionState::untrusted &&
+        version.version >= min_version &&
         version.version <= parse_version(name).value_or(UINT64_MAX)) {
       skipped_versions.push_back(describe_unserved_version(history.name, version));
     }

@@ -1,0 +1,155 @@
+#include "archive_directory.hpp"
+
+#include <unistd.h>
+
+#include <fstream>
+
+#include "control/json.hpp"
+#include "runtime/files.hpp"
+
+namespace ridgecast::cli {
+namespace {
+
+/// Leaves room for the version and the suffixes within a file name of 255 bytes.
+constexpr std::size_t kMaxStemSize = 160;
+
+/// Returns the start of the names of the files of `stream`. It is valid on FAT and NTFS, and the
+/// version's random bits make it unique.
+std::string make_file_prefix(const Stream& stream) {
+  std::string stem = stream.name.to_uri().substr(1, kMaxStemSize);
+  std::ranges::replace_if(
+      stem,
+      [](unsigned char byte) { return std::isalnum(byte) == 0 && byte != '-' && byte != '%'; },
+      '_');
+  return fmt::format("{}.{}.", stem, stream.version);
+}
+
+/// Returns the description of `video_path` if it says that the file was complete, or else null.
+Json read_complete_description(const std::filesystem::path& video_path) {
+  const Json description = Json::parse(std::ifstream(video_path.string() + ".json"), nullptr,
+                                       /*allow_exceptions=*/false);
+  return description.is_object() && description.value("is_complete", false) ? description : Json();
+}
+
+int lock_archive(const std::filesystem::path& directory) {
+  if (exists(directory) && !is_directory(directory)) {
+    throw_invalid_input("with --all, {} must be a directory", directory.string());
+  }
+  create_directories(directory);
+  return lock_directory(directory, "export");
+}
+
+}  // namespace
+
+ArchiveDirectory::ArchiveDirectory(const DownloadOptions& options)
+    : options_(options),
+      downloader_(options.make_download_settings()),
+      lock_descriptor_(lock_archive(options.video_path)) {
+  for (const auto& entry : std::filesystem::directory_iterator(options.video_path)) {
+    entry_names_.insert(entry.path().filename());
+    if (entry.path().extension() == ".mkv") load_description(entry.path());
+  }
+}
+
+ArchiveDirectory::~ArchiveDirectory() { close(lock_descriptor_); }
+
+Json ArchiveDirectory::describe_settings() const {
+  return {{"layers", options_.layer_count},
+          {"copy", options_.encoding == media::VideoEncoding::stored}};
+}
+
+void ArchiveDirectory::load_description(const std::filesystem::path& video_path) {
+  const Json description = read_complete_description(video_path);
+  if (description.is_null() || description.value("size", Json()) != file_size(video_path)) return;
+  if (const Json settings = description.value("settings", Json());
+      settings != describe_settings()) {
+    throw_invalid_input(
+        "{} was written with {}; use the same --copy and --layers, or another directory",
+        video_path.string(), format_json(settings));
+  }
+  complete_files_[{description.at("streams").at(0).at("id").get<StreamId>(),
+                   description.at("first_segment")}] = description;
+  // A crash came before the removal of the spool, or a power loss undid it.
+  if (std::filesystem::exists(video_path.string() + ".partial")) {
+    media::DownloadSpool(video_path).remove_contents();
+  }
+}
+
+std::filesystem::path ArchiveDirectory::get_video_path(const Stream& stream,
+                                                       SegmentNumber first) const {
+  return options_.video_path / fmt::format("{}{:06}.mkv", make_file_prefix(stream), first);
+}
+
+std::vector<ArchiveDirectory::Part> ArchiveDirectory::list_parts(
+    const media::Selection& selection) const {
+  std::vector<Part> parts;
+  SegmentNumber saved_end = 0;
+  const StreamId id = selection.stream->id;
+  for (auto file = complete_files_.lower_bound({id, 0});
+       file != complete_files_.end() && file->first.stream == id; ++file) {
+    const auto& [key, description] = *file;
+    add_missing_parts(selection, saved_end, key.segment, parts);
+    parts.push_back({selection, &description});
+    // Without `end_segment`, the file has no expired gaps.
+    const SegmentNumber count = description.at("segment_count");
+    saved_end = std::max(saved_end, description.value("end_segment", key.segment + count));
+  }
+  add_missing_parts(selection, saved_end, kAnySegment, parts);
+  return parts;
+}
+
+void ArchiveDirectory::add_missing_parts(const media::Selection& selection, SegmentNumber first,
+                                         SegmentNumber end, std::vector<Part>& parts) const {
+  media::SegmentRange segments = selection.segments.select_subrange(first, end);
+  const bool is_end_unknown = selection.is_end_unknown && end == kAnySegment;
+  if (segments.count == 0 && !is_end_unknown) return;
+
+  // An unfinished file keeps its name, and so its spool, when its first segments expire.
+  SegmentNumber resumed_first = kAnySegment;
+  const std::string prefix = make_file_prefix(*selection.stream);
+  for (auto name = entry_names_.lower_bound(prefix);
+       name != entry_names_.end() && name->starts_with(prefix); ++name) {
+    const SegmentNumber number = std::strtoul(name->substr(prefix.size()).c_str(), nullptr, 10);
+    if (name->ends_with(".mkv.partial") && number >= first && number < segments.get_end()) {
+      resumed_first = std::min(resumed_first, number);
+    }
+  }
+  if (resumed_first != kAnySegment && resumed_first > segments.first) {
+    parts.push_back({{selection.stream, segments.select_subrange(0, resumed_first)}});
+    segments = segments.select_subrange(resumed_first, kAnySegment);
+  }
+  const SegmentNumber expired_count = segments.first - std::min(resumed_first, segments.first);
+  parts.push_back({{selection.stream, segments, is_end_unknown, expired_count,
+                    std::min(selection.requested_end, end)}});
+}
+
+Json ArchiveDirectory::save_part(const Part& part) {
+  if (part.description) return *part.description;
+  const media::Selection& selection = part.selection;
+  DownloadOptions options = options_;
+  options.video_path = get_video_path(*selection.stream, selection.get_requested_first());
+  // A file that was once complete has been changed since. Any other is an earlier attempt.
+  if (options.replacement == media::Replacement::own_output &&
+      read_complete_description(options.video_path).is_null()) {
+    options.replacement = media::Replacement::own_or_unrecorded_output;
+  }
+  Json description;
+  const auto write_description = [&](const media::DownloadReport& report) {
+    description = report.to_json();
+    description["file"] = options.video_path.filename();
+    description["first_segment"] = selection.get_requested_first();
+    description["end_segment"] = report.get_contents().rbegin()->first.segment + 1;
+    description["settings"] = describe_settings();
+    description["size"] = file_size(options.video_path);
+    replace_file_durably(options.video_path.string() + ".json", format_json(description, 2),
+                         FileAccess::world_readable);
+  };
+  const media::DownloadReport report =
+      write_selections({{selection}}, options, downloader_, write_description);
+  fmt::print(stderr, "{}\n", report.format_text(options.video_path));
+  return description;
+}
+
+void ArchiveDirectory::sync_files() const { sync_file_system(options_.video_path); }
+
+}  // namespace ridgecast::cli

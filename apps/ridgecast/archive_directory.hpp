@@ -1,0 +1,48 @@
+#pragma once
+
+#include <nlohmann/json.hpp>
+
+#include "download_options.hpp"
+
+namespace ridgecast::cli {
+
+/// The video files in the directory `options.video_path`, each with a JSON file that describes it.
+class ArchiveDirectory {
+ public:
+  /// The segments of one file.
+  struct Part {
+    media::Selection selection;
+    /// Null unless the file is complete already.
+    const nlohmann::json* description = nullptr;
+  };
+
+  /// Throws Failure if another process uses the directory.
+  explicit ArchiveDirectory(const DownloadOptions& options);
+  ArchiveDirectory(const ArchiveDirectory&) = delete;
+  ~ArchiveDirectory();
+
+  /// Returns the complete files of a version, and the files to write for the rest of `selection`.
+  std::vector<Part> list_parts(const media::Selection& selection) const;
+  /// Writes the file of `part` unless it is complete, and returns its description.
+  nlohmann::json save_part(const Part& part);
+  /// Also makes durable what an interrupted run has left, and the directory's own name.
+  void sync_files() const;
+
+ private:
+  void load_description(const std::filesystem::path& video_path);
+  /// Appends the files to write for the segments of `selection` from `first` up to `end`.
+  void add_missing_parts(const media::Selection& selection, SegmentNumber first, SegmentNumber end,
+                         std::vector<Part>& parts) const;
+  std::filesystem::path get_video_path(const Stream& stream, SegmentNumber first) const;
+  nlohmann::json describe_settings() const;
+
+  const DownloadOptions& options_;
+  media::Downloader downloader_;
+  int lock_descriptor_;
+  /// The descriptions, by stream and first segment.
+  std::map<SegmentKey, nlohmann::json> complete_files_;
+  /// The names in the directory when this run began.
+  std::set<std::string> entry_names_;
+};
+
+}  // namespace ridgecast::cli

@@ -1,0 +1,24 @@
+#pragma once
+
+#include "media/transfer/selection.hpp"
+#include "media/transfer/skipped_versions.hpp"
+
+namespace ridgecast::media {
+
+/// What a download of one name saves, and what it is known to leave out.
+struct NameSelection {
+  /// Oldest first; never empty.
+  std::vector<Selection> parts;
+  std::vector<SkippedVersion> skipped_versions;
+  /// Why the node may not know all acknowledged versions of the name.
+  std::optional<std::string> coverage_error;
+
+  bool has_all_versions() const { return skipped_versions.empty() && !coverage_error; }
+};
+
+/// Selects `range` of a clip, or of all playable versions of a feed. If `name` has a version, the
+/// later ones are left out.
+NameSelection select_across_versions(control::Client& client, const ndn::Name& name,
+                                     const TimeRange& range);
+
+}  // namespace ridgecast::media
