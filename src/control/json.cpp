@@ -36,7 +36,9 @@ BOOST_DESCRIBE_STRUCT(PublicationStatus, (),
                        lost_count, min_copy_count, backlog_bytes, is_safe_to_leave, storage_warning,
                        error))
 BOOST_DESCRIBE_STRUCT(Inventory::Run, (), (first, count, layer_count))
-BOOST_DESCRIBE_STRUCT(Inventory, (), (runs, pole_runs, unreachable_pole_count, has_origin))
+BOOST_DESCRIBE_STRUCT(Inventory, (),
+                      (runs, pole_runs, unreachable_pole_count, has_origin, new_disk_pole_count,
+                       unsynchronized_pole_count))
 BOOST_DESCRIBE_STRUCT(LinkProperties, (),
                       (local_address, is_backbone, is_access, is_point_to_point, unicast_mbps,
                        broadcast_mbps, mtu, has_access_categories, rts_threshold))
