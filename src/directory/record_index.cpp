@@ -109,9 +109,10 @@ void RecordIndex::insert_body(const Restoration& restoration, const Provenance& 
 }
 
 void RecordIndex::insert_body(const Revocation& revocation, const Provenance& provenance) {
-  trust_.revoke_key(revocation.key_id);
+  if (!revocation.is_preliminary) trust_.revoke_key(revocation.key_id);
   revocations_.add_revocation(revocation, provenance.fingerprint);
-  are_all_streams_stale_ = true;
+  if (revocations_.find_generation(revocation.key_id) >= revocation.generation)
+    are_all_streams_stale_ = true;
 }
 
 void RecordIndex::insert_body(const TimeSetting& setting, const Provenance& provenance) {
@@ -390,8 +391,11 @@ std::set<Fingerprint> RecordIndex::list_corrections(const StreamEntry& entry) co
   std::set<Fingerprint> corrections;
   if (get_generations().site_time > 0) corrections.insert(site_times_.find_latest()->second);
   const auto add_revocation = [&](const Provenance& record) {
-    if (const auto revocation = revocations_.get_effect(record).revocation)
-      corrections.insert(*revocation);
+    // The record that keeps `record` may be preliminary.
+    for (const auto revocation : {revocations_.get_effect(record).revocation,
+                                  revocations_.find_revocation(record.signer)}) {
+      if (revocation) corrections.insert(*revocation);
+    }
     if (const auto* cutoff = revocations_.find_cutoff(record.signer))
       corrections.insert(cutoff->fingerprint);
   };

@@ -104,6 +104,11 @@ void RecordStore::index_record(const DecodedRecord& decoded, const ArchivedRecor
   const Fingerprint fingerprint = get_fingerprint(record.packet);
   if (index_.is_superseded(decoded, fingerprint)) return on_record_dropped(fingerprint);
   ages_.raise_age(fingerprint, record.get_age_report());
+  if (const auto* setting = std::get_if<TimeSetting>(&decoded.body)) {
+    // The keys that a correction leaves expired have been so since the setting that it replaces.
+    if (const auto* replaced = index_.get_site_times().find_first_after(setting->time - 1s))
+      ages_.raise_age(fingerprint, ages_.get_report(replaced->second));
+  }
   index_.insert_record(decoded, {fingerprint, decoded.signer, record.signer_not_after});
 }
 

@@ -14,6 +14,7 @@ namespace type = ndn::component_type;
 constexpr std::string_view kWithdrawalKeyword = "withdrawal";
 constexpr std::string_view kRestorationKeyword = "restoration";
 constexpr std::string_view kRevocationKeyword = "revocation";
+constexpr std::string_view kPreliminaryRevocationKeyword = "kept";
 constexpr std::string_view kTimeKeyword = "time";
 constexpr std::string_view kFeedEndKeyword = "end";
 constexpr std::string_view kFeedProgressKeyword = "progress";
@@ -50,8 +51,9 @@ std::uint32_t read_generation(ByteReader& content) {
   return content.has_more() ? content.read_integer<std::uint32_t>() : 0;
 }
 
-Revocation read_revocation(NodeId key_id, ByteReader& content) {
-  Revocation revocation{key_id, read_generation(content)};
+Revocation read_revocation(NodeId key_id, bool is_preliminary, ByteReader& content) {
+  Revocation revocation{
+      .key_id = key_id, .generation = read_generation(content), .is_preliminary = is_preliminary};
   while (content.get_remaining().size() > 1) {
     revocation.kept_records.push_back(
         {content.read_integer<directory::Fingerprint>(), content.read_integer<SegmentNumber>()});
@@ -96,7 +98,9 @@ std::optional<DecodedRecord::Body> read_body(const ndn::Name& name, ByteReader& 
   if (!number) return std::nullopt;
   if (is_withdrawal) return read_withdrawal(subject, *number, content);
   if (has_keyword(kRestorationKeyword)) return Restoration{subject, *number};
-  if (has_keyword(kRevocationKeyword)) return read_revocation(NodeId{*number}, content);
+  const bool is_preliminary = has_keyword(kPreliminaryRevocationKeyword);
+  if (is_preliminary || has_keyword(kRevocationKeyword))
+    return read_revocation(NodeId{*number}, is_preliminary, content);
   if (has_keyword(kCutoffKeyword)) return read_cutoff(NodeId{*number}, content);
   if (has_keyword(kErasureKeyword)) return read_erasure_order(StreamId{*number}, content);
   if (has_keyword(kFeedEndKeyword)) return read_feed_end(subject, *number, content);
@@ -157,7 +161,9 @@ Result<Buffer> sign_revocation(const Revocation& revocation, const Identity& sit
     writer.write_integer(record.segment_limit);
   }
   if (revocation.is_erasure) writer.write_integer<std::uint8_t>(1);
-  return sign_record(make_numbered_name(site.certificate->prefix, kRevocationKeyword,
+  const std::string_view keyword =
+      revocation.is_preliminary ? kPreliminaryRevocationKeyword : kRevocationKeyword;
+  return sign_record(make_numbered_name(site.certificate->prefix, keyword,
                                         static_cast<std::uint64_t>(revocation.key_id)),
                      content, site);
 }

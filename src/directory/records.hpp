@@ -51,6 +51,9 @@ struct Revocation {
   std::vector<KeptRecord> kept_records;
   /// Orders the segments beyond each `segment_limit` of this record erased.
   bool is_erasure = false;
+  /// It has no effect until another revocation of its generation exists. A long list is signed in
+  /// such records first, so that an interruption voids nothing.
+  bool is_preliminary = false;
 };
 
 /// Accompanies a revocation whose signer could not list all records. Those that had reached a pole
@@ -65,7 +68,7 @@ struct RevocationCutoff {
   std::chrono::milliseconds delay{};
 };
 
-/// Erases streams as an irreversible Withdrawal does, in far less space for each.
+/// Erases streams and the cuts whose source they are, in far less space than a Withdrawal of each.
 struct ErasureOrder {
   /// Not empty.
   std::vector<StreamId> streams;

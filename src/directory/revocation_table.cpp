@@ -4,18 +4,21 @@ namespace ridgecast::directory {
 
 void RevocationTable::add_revocation(const Revocation& revocation, Fingerprint fingerprint) {
   highest_generation_ = std::max(highest_generation_, revocation.generation);
-  if (revocation.is_erasure) {
+  if (revocation.is_erasure && !revocation.is_preliminary) {
     for (const KeptRecord& record : revocation.kept_records) {
       SegmentNumber& limit = erasure_limits_[record.fingerprint][revocation.generation];
       limit = std::max(limit, record.segment_limit);
     }
   }
-  RevokedKey& key = keys_[revocation.key_id];
-  if (revocation.generation < key.generation) return;
-  if (revocation.generation > key.generation) key = {revocation.generation};
-  key.revocation = fingerprint;
+  const NodeId key_id = revocation.key_id;
+  if (find_generation(key_id) > revocation.generation) return;
+  if (!revocation.is_preliminary) {
+    keys_[key_id] = {revocation.generation, fingerprint};
+    kept_records_.erase(kept_records_.lower_bound({key_id, 0}),
+                        kept_records_.lower_bound({key_id, revocation.generation}));
+  }
   for (const KeptRecord& record : revocation.kept_records) {
-    Effect& effect = key.kept_records[record.fingerprint];
+    Effect& effect = kept_records_[{key_id, revocation.generation}][record.fingerprint];
     if (record.segment_limit <= effect.segment_limit) {
       effect = {.segment_limit = record.segment_limit, .revocation = fingerprint};
     }
@@ -32,14 +35,22 @@ void RevocationTable::add_cutoff(const RevocationCutoff& cutoff, Fingerprint fin
 RevocationTable::Effect RevocationTable::get_effect(const Provenance& record) const {
   const auto key = keys_.find(record.signer);
   if (key == keys_.end()) return {};
-  const auto kept = key->second.kept_records.find(record.fingerprint);
-  if (kept != key->second.kept_records.end()) return kept->second;
+  const auto records = kept_records_.find({record.signer, key->second.generation});
+  if (records != kept_records_.end()) {
+    const auto kept = records->second.find(record.fingerprint);
+    if (kept != records->second.end()) return kept->second;
+  }
   return {.is_void = true, .revocation = key->second.revocation};
 }
 
 bool RevocationTable::has_kept_records(NodeId key_id) const {
   const auto key = keys_.find(key_id);
-  return key != keys_.end() && !key->second.kept_records.empty();
+  return key != keys_.end() && kept_records_.contains({key_id, key->second.generation});
+}
+
+std::optional<Fingerprint> RevocationTable::find_revocation(NodeId key_id) const {
+  const auto key = keys_.find(key_id);
+  return key == keys_.end() ? std::nullopt : std::optional(key->second.revocation);
 }
 
 std::optional<std::uint32_t> RevocationTable::find_generation(NodeId key_id) const {

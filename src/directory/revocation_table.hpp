@@ -31,6 +31,8 @@ class RevocationTable {
   SegmentNumber get_erasure_limit(const StreamEntry& entry) const;
   /// Returns the generation of the revocation of `key_id` in force, if there is one.
   std::optional<std::uint32_t> find_generation(NodeId key_id) const;
+  /// Returns a record that revokes `key_id` in that generation.
+  std::optional<Fingerprint> find_revocation(NodeId key_id) const;
   /// Returns true if the revocations of `key_id` keep any record.
   bool has_kept_records(NodeId key_id) const;
   std::uint32_t get_highest_generation() const { return highest_generation_; }
@@ -39,11 +41,13 @@ class RevocationTable {
   struct RevokedKey {
     std::uint32_t generation = 0;
     Fingerprint revocation = 0;
-    std::map<Fingerprint, Effect> kept_records;
   };
+  using KeyGeneration = std::pair<NodeId, std::uint32_t>;
 
   std::map<NodeId, RevokedKey> keys_;
-  std::map<std::pair<NodeId, std::uint32_t>, Cutoff> cutoffs_;
+  /// For the generations in force, and for higher ones that are preliminary.
+  std::map<KeyGeneration, std::map<Fingerprint, Effect>> kept_records_;
+  std::map<KeyGeneration, Cutoff> cutoffs_;
   /// For each kept record, its limit in each generation that orders an erasure.
   std::map<Fingerprint, std::map<std::uint32_t, SegmentNumber>> erasure_limits_;
   std::uint32_t highest_generation_ = 0;

@@ -92,7 +92,6 @@ std::size_t RecordIndex::select_revision(const StreamEntry& entry) const {
 }
 
 VersionState RecordIndex::evaluate_withdrawals(const StreamEntry& entry) const {
-  if (erased_streams_.contains(entry.id)) return VersionState::erased;
   VersionState state = VersionState::active;
   for (const WithdrawalEntry& withdrawal : get_name_entry(*entry.name).withdrawals) {
     if (!withdrawal.covers_version(entry.version) || !is_in_force(withdrawal)) continue;
@@ -103,6 +102,7 @@ VersionState RecordIndex::evaluate_withdrawals(const StreamEntry& entry) const {
 }
 
 VersionState RecordIndex::evaluate_state(const StreamEntry& entry) const {
+  if (erased_streams_.contains(entry.id)) return VersionState::erased;
   VersionState state = evaluate_withdrawals(entry);
   const auto raise_state = [&](VersionState other) { state = std::max(state, other); };
   const Revision& revision = entry.get_revision();
@@ -119,7 +119,7 @@ VersionState RecordIndex::evaluate_state(const StreamEntry& entry) const {
 
 VersionState RecordIndex::evaluate_ancestor(const Revision& cut, StreamId ancestor_id) const {
   const bool is_source = ancestor_id == cut.ancestors.front();
-  if (erased_streams_.contains(ancestor_id)) return VersionState::erased;
+  if (is_source && erased_streams_.contains(ancestor_id)) return VersionState::erased;
   const StreamEntry* ancestor = find_stream(ancestor_id);
   if (!ancestor) {
     const VersionState last_state =
@@ -128,9 +128,8 @@ VersionState RecordIndex::evaluate_ancestor(const Revision& cut, StreamId ancest
   }
   if (!is_source) return evaluate_withdrawals(*ancestor);
   const SegmentNumber end_segment = cut.start_segment + cut.segment_count.value_or(0);
-  const StreamStatus limits = evaluate_limits(*ancestor);
-  if (end_segment > limits.erasure_limit) return VersionState::erased;
-  const bool is_untrusted = !is_trusted(ancestor->get_revision()) || end_segment > limits.get_end();
+  const bool is_untrusted =
+      !is_trusted(ancestor->get_revision()) || end_segment > evaluate_limits(*ancestor).get_end();
   return std::max(evaluate_withdrawals(*ancestor),
                   is_untrusted ? VersionState::untrusted : VersionState::active);
 }
@@ -138,9 +137,11 @@ VersionState RecordIndex::evaluate_ancestor(const Revision& cut, StreamId ancest
 const StreamEntry* RecordIndex::find_head(const NameEntry& name) const {
   const auto head = std::ranges::find_if(name.versions, [&](const StreamEntry* entry) {
     const Revision& revision = entry->get_revision();
-    return !is_void(revision.provenance) && !is_late(revision) &&
-           ((name.withdrawals.empty() && erased_streams_.empty()) ||
-            evaluate_withdrawals(*entry) == VersionState::active);
+    // A valid key's cut that was erased with its source still replaces the lower versions.
+    const bool is_erased_with_key =
+        erased_streams_.contains(entry->id) && trust_.is_revoked(revision.provenance.signer);
+    return !is_void(revision.provenance) && !is_late(revision) && !is_erased_with_key &&
+           (name.withdrawals.empty() || evaluate_withdrawals(*entry) == VersionState::active);
   });
   return head == name.versions.end() ? nullptr : *head;
 }

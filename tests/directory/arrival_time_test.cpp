@@ -127,6 +127,39 @@ TEST_F(ArrivalTimeTest, CutoffKeepsUnlistedRecordsThatArrivedBeforeIt) {
   EXPECT_THAT(list_names({}), testing::IsEmpty());
 }
 
+TEST_F(ArrivalTimeTest, CorrectionThatLeavesAKeyExpiredLeavesItsLateClipUntrusted) {
+  set_site_time(3h);
+  run_for(60s);
+  replicate_record(sign_clip("/site/late"), {});
+  set_site_time(2h, 1);
+  EXPECT_EQ(get_status("/site/late").state, VersionState::untrusted);
+  set_site_time(0h, 2);
+  set_site_time(2h, 2);
+  EXPECT_EQ(get_status("/site/late").state, VersionState::active);
+}
+
+TEST_F(ArrivalTimeTest, PreliminaryRevocationHasNoEffectUntilItsGenerationIsInForce) {
+  const SignedRecord kept_clip = sign_clip("/site/kept");
+  add_record(kept_clip);
+  add_record(sign_clip("/site/void"));
+  add_record({sign_revocation({.key_id = guest.get_id(),
+                               .generation = 2,
+                               .kept_records = {{get_fingerprint(kept_clip.packet)}},
+                               .is_preliminary = true},
+                              site)
+                  .value()});
+  EXPECT_EQ(list_names({}).size(), 2);
+  EXPECT_FALSE(host.trust->is_revoked(guest.get_id()));
+  revoke_key(guest, 1);
+  EXPECT_THAT(list_names({}), testing::IsEmpty());
+  revoke_key(guest, 2);
+  EXPECT_THAT(list_names({}), testing::ElementsAre("/site/kept"));
+  EXPECT_EQ(host.store->get_index()
+                .list_corrections(*host.store->get_index().find_stream(get_id("/site/kept", 1)))
+                .size(),
+            2);
+}
+
 TEST_F(ArrivalTimeTest, ErasureOrderErasesExactlyItsStreamsAndOutlastsTheirEviction) {
   host.max_index_bytes = 32 << 10;
   host.restart_store();

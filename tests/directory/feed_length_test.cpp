@@ -174,15 +174,22 @@ TEST_F(FeedLengthTest, MeasuredEndOfARevokedFeedErasesNothingAndIsRaisedUpToTheL
   EXPECT_EQ(get_feed()->segment_count, 9);
 }
 
-TEST_F(FeedLengthTest, CutThatIncludesAnErasedSegmentIsErased) {
+TEST_F(FeedLengthTest, CutIntoAnErasedTailIsErasedOnlyIfAnOrderListsIt) {
   const Fingerprint revision = add_revision();
+  add_stream(describe_version("/site/live/cut", 0));
   StreamDescription cut = describe_cut("/site/live/cut", get_id(kFeedName, 1));
   cut.segment_count = 5;
   add_stream(cut);
-  add_revocation(1, {revision, 5}, /*is_erasure=*/true);
-  EXPECT_EQ(get_status("/site/live/cut").state, VersionState::active);
-  add_revocation(2, {revision, 4}, /*is_erasure=*/true);
+  StreamDescription child = describe_cut("/site/live/child", get_id(kFeedName, 1));
+  child.segment_count = 2;
+  child.cut->parents = {get_id("/site/live/cut", 1)};
+  add_stream(child);
+  add_revocation(1, {revision, 4}, /*is_erasure=*/true);
+  EXPECT_EQ(get_status("/site/live/cut").state, VersionState::untrusted);
+  add_record({sign_erasure_order({{get_id("/site/live/cut", 1)}}, site).value()});
   EXPECT_EQ(get_status("/site/live/cut").state, VersionState::erased);
+  EXPECT_EQ(get_error(parse_name("/site/live/cut")), ErrorCode::withdrawn);
+  EXPECT_EQ(get_status("/site/live/child").state, VersionState::active);
 }
 
 TEST_F(FeedLengthTest, SiteTimeEndsTheRetentionOfAnOldFeedSegmentBySegment) {

@@ -23,8 +23,8 @@ def run_scenario(checkout, is_control):
                 wait_until(lambda: versioned_name in site.list_states("p5"), 60), "no replication"
             )
         revocation = site.run_cli("p5", "revoke", "keys/crew.cert", "--keep-before", "now")
-        if revocation.returncode != 0 or "warning" in revocation.errors:
-            return []
+        if revocation.returncode != 0:
+            return [f"revoke exited with {revocation.returncode}; a partition must not prevent it"]
         site.heal_partitions()
         require_condition(
             wait_until(
@@ -45,7 +45,7 @@ def run_scenario(checkout, is_control):
         site.run_cli("p1", "get", "/h/replay/goal", "--raw", "output", "--timeout", "5")
         return [
             f"{versioned_name} reached three poles 5 s before the cutoff and is "
-            f"{site.list_states('p1')[versioned_name]}; revoke exited with 0 and no warning"
+            f"{site.list_states('p1')[versioned_name]}; revoke exited with 0"
         ]
 
 
