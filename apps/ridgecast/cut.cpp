@@ -25,13 +25,6 @@ PublicationStatus publish_cut(const CutOptions& options, const ndn::Name& name,
   return media::publish_clip(connection, description, nullptr);
 }
 
-Duration get_requested_duration(const media::TimeRange& range,
-                                const media::SegmentRange& selected) {
-  if (range.last) return std::min(*range.last, range.duration.value_or(*range.last));
-  return range.duration.value_or(kSegmentDuration * selected.first + selected.duration -
-                                 range.start);
-}
-
 void run_cut(const CutOptions& options) {
   if (options.range.start == 0s && !options.range.last && !options.range.duration) {
     throw_invalid_input("--last, --duration or a --start above 0 is required");
@@ -39,20 +32,24 @@ void run_cut(const CutOptions& options) {
   const ndn::Name name = get_or_throw(ndn::Name::parse_uri(options.name));
   const ndn::Name source_name = get_or_throw(ndn::Name::parse_uri(options.source));
   control::Client client(options.socket_path);
-  media::Selection source =
-      media::select_range(client, client.resolve_name(source_name), options.range);
-  const Duration requested_duration = get_requested_duration(options.range, source.segments);
+  const media::Selection version = media::select_version(client, client.resolve_name(source_name));
+  media::Selection source = media::apply_range({version}, options.range).front();
+  const auto [start, end] = options.range.get_interval(version.segments.get_end_time());
+  const Duration requested_duration = end - start;
   // Poles could never take custody of a segment that no node has.
   if (const Inventory inventory = client.take_inventory(*source.stream); inventory.is_complete()) {
     source = trim_to_stored_segments(source, inventory);
   }
-  const bool is_shortened = source.segments.duration < requested_duration;
+  const bool is_shortened =
+      source.segments.get_start_time() > start || source.segments.get_end_time() < end;
   if (is_shortened) {
+    // Whole segments can be as long as the range, and still lack one end of it.
     print_notice(fmt::format(
-        "warning: the cut is {:.1f} s long, shorter than the {:.1f} s requested: {} has no more "
-        "in that range",
-        to_seconds(source.segments.duration), to_seconds(requested_duration),
-        source.stream->versioned_name.to_uri()));
+        "warning: the cut is {:.1f} s long, {} the {:.1f} s requested: {} has no more in that "
+        "range",
+        to_seconds(source.segments.duration),
+        source.segments.duration < requested_duration ? "shorter than" : "but lacks a part of",
+        to_seconds(requested_duration), source.stream->versioned_name.to_uri()));
   }
   if (source.is_end_unknown) {
     print_notice("warning: unreachable poles may have later segments of " + options.source);

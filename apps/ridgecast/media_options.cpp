@@ -64,8 +64,11 @@ void add_range_options(CLI::App& command, media::TimeRange& range) {
 std::function<bool()> catch_stop_signals() {
   static std::atomic<bool> has_signal = false;
   struct sigaction action {};
-  action.sa_handler = [](int) { has_signal = true; };
-  action.sa_flags = SA_RESETHAND | SA_RESTART;
+  action.sa_handler = [](int) {
+    has_signal = true;
+    for (const int signal : {SIGINT, SIGTERM}) std::signal(signal, SIG_DFL);
+  };
+  action.sa_flags = SA_RESTART;
   for (const int signal : {SIGINT, SIGTERM}) sigaction(signal, &action, nullptr);
   return [] { return has_signal.load(); };
 }

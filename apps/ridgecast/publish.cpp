@@ -72,7 +72,9 @@ class PublishCommand {
     auto segment = read_segment();
     media::LivePublisher publisher(connection_, description_, transcoder_.get_parameters());
     for (; segment; segment = read_segment()) publisher.append_segment(std::move(*segment));
-    return publisher.finish_feed();
+    PublicationStatus status = publisher.finish_feed();
+    if (digest_failure_) std::rethrow_exception(digest_failure_);
+    return status;
   }
 
  private:
@@ -82,7 +84,15 @@ class PublishCommand {
       if (segment_count_ == 0) throw std::runtime_error("no video was read; nothing is published");
       return std::nullopt;
     }
-    if (digests_) digests_->add_segment(segment_count_, segment->payloads);
+    try {
+      if (digests_) digests_->add_segment(segment_count_, segment->payloads);
+    } catch (const Failure& failure) {
+      // A full disk must not take a feed off the air.
+      if (description_.kind == StreamKind::clip) throw;
+      print_notice(fmt::format("warning: {}; the feed continues", failure.what()));
+      digest_failure_ = std::current_exception();
+      digests_.reset();
+    }
     ++segment_count_;
     return segment;
   }
@@ -93,6 +103,7 @@ class PublishCommand {
   media::Transcoder transcoder_;
   media::PublisherConnection connection_;
   std::optional<media::DigestList> digests_;
+  std::exception_ptr digest_failure_;
   SegmentNumber segment_count_ = 0;
 };
 

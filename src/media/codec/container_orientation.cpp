@@ -4,7 +4,7 @@
 #include <cmath>
 #include <span>
 
-#include "base/wire.hpp"
+#include "media/codec/ebml.hpp"
 
 extern "C" {
 #include <libavutil/display.h>
@@ -14,7 +14,6 @@ namespace ridgecast::media {
 namespace {
 
 // The IDs of Matroska elements, from RFC 9559.
-constexpr std::uint64_t kSegmentId = 0x18538067;
 constexpr std::uint64_t kTracksId = 0x1654ae6b;
 constexpr std::uint64_t kTrackEntryId = 0xae;
 constexpr std::uint64_t kVideoId = 0xe0;
@@ -28,15 +27,6 @@ struct Pose {
   double clockwise_degrees = 0;
   bool is_mirrored = false;
 };
-
-/// Reads an EBML variable-size integer. An ID keeps its length marker, and a size does not.
-std::uint64_t read_ebml_integer(ByteReader& reader, bool is_id) {
-  const auto first_byte = reader.read_integer<std::uint8_t>();
-  const int extra_byte_count = std::countl_zero(first_byte);
-  std::uint64_t value = is_id ? first_byte : first_byte & (0x7f >> extra_byte_count);
-  for (const std::uint8_t byte : reader.read_bytes(extra_byte_count)) value = value << 8 | byte;
-  return value;
-}
 
 /// Returns the body of each element with `id` in any of `parents`. The last can be truncated.
 std::vector<ByteSpan> find_elements(const std::vector<ByteSpan>& parents, std::uint64_t id) {

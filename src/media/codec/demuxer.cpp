@@ -7,14 +7,13 @@
 
 extern "C" {
 #include <libavdevice/avdevice.h>
-#include <libavutil/opt.h>
+#include <libavutil/adler32.h>
 }
 
 namespace ridgecast::media {
 namespace {
 
 constexpr Duration kRealTimeProbeDuration = 500ms;
-constexpr Duration kDeclaredDurationTolerance = 200ms;
 /// Five seconds of video.
 constexpr std::uint64_t kStartPacketCount = 150;
 
@@ -22,6 +21,19 @@ PacketPtr copy_packet(const AVPacket& packet) {
   PacketPtr copy(av_packet_clone(&packet));
   check_status(av_packet_make_writable(copy.get()), "copy a packet");
   return copy;
+}
+
+/// The size and the first bytes tell one recording from another.
+std::uint32_t compute_checksum(const AVPacket& packet) {
+  constexpr int kMaxByteCount = 4096;
+  return av_adler32_update(1, packet.data, std::min(packet.size, kMaxByteCount)) ^ packet.size;
+}
+
+/// Returns true for the formats of images that can also be animated.
+bool is_image_format(const AVFormatContext& context) {
+  const AVDictionaryEntry* brand = av_dict_get(context.metadata, "major_brand", nullptr, 0);
+  const std::string_view type = brand != nullptr ? brand->value : context.iformat->name;
+  return type == "gif" || type == "apng" || type == "avif" || type == "avis";
 }
 
 /// Parameters that this cannot find are taken from the decoded frames.
@@ -43,19 +55,23 @@ void probe_streams(AVFormatContext& context) {
 }  // namespace
 
 Demuxer::Demuxer(const Input& input, bool is_live, std::function<bool()> is_stop_requested,
-                 NoticeHandler on_notice)
+                 NoticeHandler on_notice, const FileSummary* verified_file)
     : input_(input),
       is_real_time_(is_live && input.kind != InputKind::file),
       is_stop_requested_(std::move(is_stop_requested)),
       on_notice_(std::move(on_notice)),
+      verified_file_(verified_file),
       context_(open_input()),
       video_(*context_, AVMEDIA_TYPE_VIDEO),
       audio_(*context_, AVMEDIA_TYPE_AUDIO),
-      corrector_([this](Duration step) {
-        on_notice_(fmt::format("The timestamps of {} jump by {:+.1f} s: removed as a clock reset",
-                               input_.display_name, to_seconds(step)));
-      }) {
-  check_format();
+      corrector_(
+          [this](Duration step) {
+            on_notice_(
+                fmt::format("The timestamps of {} jump by {:+.1f} s: removed as a clock reset",
+                            input_.display_name, to_seconds(step)));
+          },
+          /*should_keep_pauses=*/!is_real_time_ &&
+              (context_->iformat->flags & AVFMT_TS_DISCONT) == 0) {
   if (is_real_time_ && video_.get_stream() == nullptr) {
     on_notice_("Waiting for video: " + describe_missing_video());
   }
@@ -63,6 +79,7 @@ Demuxer::Demuxer(const Input& input, bool is_live, std::function<bool()> is_stop
 
 bool Demuxer::should_interrupt() {
   is_interrupted_ = is_interrupted_ || is_stop_requested_() ||
+                    (key_check_ && key_check_->has_wrong_key()) ||
                     (read_deadline_ && std::chrono::steady_clock::now() > *read_deadline_ &&
                      should_disconnect_());
   return is_interrupted_;
@@ -79,13 +96,18 @@ Demuxer::ContextPtr Demuxer::open_input() {
   for (const auto& [key, value] : input_.options) {
     av_dict_set(&options, key.c_str(), value.c_str(), 0);
   }
-  const int status =
-      avformat_open_input(&context, input_.url.c_str(),
-                          input_.is_device ? av_find_input_format("v4l2") : nullptr, &options);
+  if (!is_real_time_) inspect_first_stream(*context);
+  if (!input_.stream_key.empty()) key_check_.emplace(input_.stream_key);
+  const std::string url = key_check_ ? StreamKeyCheck::get_listener_url(input_.url) : input_.url;
+  const int status = avformat_open_input(
+      &context, url.c_str(), input_.is_device ? av_find_input_format("v4l2") : nullptr, &options);
   ContextPtr owner(context);
   const FfmpegPtr<AVDictionary, av_dict_free> unused_options(options);
 
   const std::string& name = input_.display_name;
+  if (key_check_ && (status < 0 ? key_check_->has_wrong_key() : !key_check_->has_correct_key()))
+    throw_invalid_input("a sender at {} is refused: its stream key is not the URL's", name);
+  key_check_.reset();
   if (status == AVERROR_INVALIDDATA || status == AVERROR_EOF) {
     throw_invalid_input("{} is not a video file, or is truncated before its index", name);
   }
@@ -99,17 +121,37 @@ Demuxer::ContextPtr Demuxer::open_input() {
   if (const auto* unused = av_dict_get(options, "", nullptr, AV_DICT_IGNORE_SUFFIX)) {
     throw_invalid_input("{} has no input option '{}'", name, unused->key);
   }
+  check_format(*context);
   import_orientations(*context);
   probe_streams(*context);
   return owner;
 }
 
-void Demuxer::check_format() const {
+/// A pipe cannot return to its header once libavformat has parsed it.
+void Demuxer::inspect_first_stream(AVFormatContext& context) {
+  context.opaque = this;
+  open_stream_ =
+      std::exchange(context.io_open, [](AVFormatContext* opened, AVIOContext** stream,
+                                        const char* url, int flags, AVDictionary** options) {
+        Demuxer& self = *static_cast<Demuxer*>(opened->opaque);
+        opened->io_open = self.open_stream_;
+        const int status = opened->io_open(opened, stream, url, flags, options);
+        if (status >= 0) self.truncation_detector_.inspect_header(**stream);
+        return status;
+      });
+}
+
+void Demuxer::check_format(const AVFormatContext& context) const {
   const std::string& name = input_.display_name;
-  const std::string_view format = context_->iformat->name;
+  const std::string_view format = context.iformat->name;
   if (format == "tty") throw_invalid_input("{} is text, not a video file", name);
-  if (input_.kind == InputKind::file && (format == "image2" || format.ends_with("_pipe"))) {
+  if (input_.kind == InputKind::file &&
+      (format == "image2" || format == "ico" || format.ends_with("_pipe"))) {
     throw_invalid_input("{} is a still image, not a video file", name);
+  }
+  // libavformat would skip to the end of such a playlist, and wait for more.
+  if (!is_real_time_ && format == "hls" && context.duration == AV_NOPTS_VALUE) {
+    throw_invalid_input("{} is unfinished or truncated: it lacks #EXT-X-ENDLIST", name);
   }
 }
 
@@ -153,6 +195,18 @@ void Demuxer::check_end() const {
   if (TrackSelector(*context_, AVMEDIA_TYPE_VIDEO).get_stream() == nullptr) {
     throw_invalid_input("{}", describe_missing_video());
   }
+  if (!is_real_time_) truncation_detector_.check_end(*context_, video_.get_stream(), on_notice_);
+}
+
+/// A null `packet` stands for the end of the input.
+void Demuxer::check_unchanged(const AVPacket* packet) const {
+  if (verified_file_ == nullptr || read_packet_count_ >= verified_file_->packet_checksums.size())
+    return;
+  if (packet == nullptr ||
+      compute_checksum(*packet) != verified_file_->packet_checksums[read_packet_count_]) {
+    throw_invalid_input("{} was truncated, changed or became unreadable while it was read",
+                        input_.display_name);
+  }
 }
 
 PacketPtr Demuxer::read_container_packet() {
@@ -160,12 +214,15 @@ PacketPtr Demuxer::read_container_packet() {
   // A demuxer can repeat a read that timed out, so the protocol's own timeout is not a bound.
   if (input_.can_reconnect()) read_deadline_ = std::chrono::steady_clock::now() + kReadTimeout;
   read_status_ = av_read_frame(context_.get(), packet.get());
+  check_unchanged(read_status_ < 0 ? nullptr : packet.get());
   if (read_status_ < 0) return nullptr;
+  ++read_packet_count_;
   if (input_.is_device) {
     // The packet is in the driver's memory, which is unmapped before its frame is last used.
     packet = copy_packet(*packet);
   }
   av_packet_rescale_ts(packet.get(), get_stream(*packet).time_base, kMicroseconds);
+  truncation_detector_.record_packet(*packet, video_.is_candidate(get_stream(*packet)));
   return packet;
 }
 
@@ -190,9 +247,12 @@ void Demuxer::select_next_packets() {
         av_get_media_type_string(stream.codecpar->codec_type), track.get_stream()->index));
   }
   if (previous_stream != nullptr && track.get_stream() != previous_stream) {
-    on_notice_(fmt::format("The {} track moved from PID {} to PID {}",
-                           av_get_media_type_string(stream.codecpar->codec_type),
-                           previous_stream->id, stream.id));
+    const char* track_name = av_get_media_type_string(stream.codecpar->codec_type);
+    on_notice_(context_->nb_programs == 0
+                   ? fmt::format("The {} track changed its codec", track_name)
+                   : fmt::format("The {} track moved from PID {} to PID {}; the last frames of the "
+                                 "old PID can be lost",
+                                 track_name, previous_stream->id, stream.id));
   }
 }
 
@@ -214,56 +274,22 @@ void Demuxer::queue_packets(std::deque<PacketPtr> packets) {
   if (is_real_time_) {
     arrival_time = duration_cast<Duration>(std::chrono::steady_clock::now().time_since_epoch());
   }
-  const bool can_reset_clock = is_real_time_ || (context_->iformat->flags & AVFMT_TS_DISCONT) != 0;
   for (PacketPtr& packet : packets) {
-    if (can_reset_clock) {
-      corrector_.correct_packet(*packet, audio_.is_candidate(get_stream(*packet)), arrival_time);
-    }
+    corrector_.correct_packet(*packet, audio_.is_candidate(get_stream(*packet)), arrival_time);
     packets_.push_back(std::move(packet));
   }
 }
 
-/// Returns true if the index lists a sample past the end of the file, or if an MPEG-TS file, which
-/// has no index, ends in a partial transport packet.
-bool Demuxer::ends_inside_packet() const {
-  if (context_->pb == nullptr) return false;
-  const std::int64_t file_size = avio_size(context_->pb);
-  for (AVStream* stream : std::span(context_->streams, context_->nb_streams)) {
-    const AVIndexEntry* last =
-        avformat_index_get_entry(stream, avformat_index_get_entries_count(stream) - 1);
-    if (last != nullptr && last->pos + last->size > file_size) return true;
-  }
-  std::int64_t packet_size = 0;
-  av_opt_get_int(context_.get(), "ts_packetsize", AV_OPT_SEARCH_CHILDREN, &packet_size);
-  return packet_size > 0 && file_size % packet_size != 0;
-}
-
-Duration Demuxer::verify_file() {
-  const std::string& name = input_.display_name;
-  if (ends_inside_packet()) throw_invalid_input("{} is truncated: its end is missing", name);
-  const Duration start(context_->start_time == AV_NOPTS_VALUE ? 0 : context_->start_time);
-  Duration end = start;
-  std::int64_t picture_count = 0;
-  bool is_last_packet_partial = false;
-  while (const PacketPtr packet = read_container_packet()) {
-    end = std::max(end, Duration(std::max(packet->pts, packet->dts) + packet->duration));
-    if (video_.is_candidate(get_stream(*packet))) ++picture_count;
-    is_last_packet_partial = (packet->flags & AV_PKT_FLAG_CORRUPT) != 0;
-  }
+FileSummary Demuxer::verify_file() {
+  if (context_->pb != nullptr) truncation_detector_.check_size(*context_, avio_size(context_->pb));
+  FileSummary summary;
+  while (const PacketPtr packet = read_container_packet())
+    summary.packet_checksums.push_back(compute_checksum(*packet));
   check_end();
-  if (is_last_packet_partial) throw_invalid_input("{} is truncated inside a frame", name);
-  const AVStream* video = video_.get_stream();
-  if (video != nullptr && picture_count > 0 && picture_count == video->nb_frames)
-    return end - start;
-  // Containers differ in whether their declared duration includes the start time.
-  const Duration present = std::max(end, end - start);
-  const Duration declared(context_->duration);
-  if (context_->duration_estimation_method == AVFMT_DURATION_FROM_STREAM &&
-      present + kDeclaredDurationTolerance < declared) {
-    throw_invalid_input("{} is truncated: it declares {:.1f} s but ends after {:.1f} s", name,
-                        to_seconds(declared), to_seconds(present));
-  }
-  return end - start;
+  if (summary.packet_checksums.size() <= context_->nb_streams && is_image_format(*context_))
+    throw_invalid_input("{} is a still image, not a video file", input_.display_name);
+  summary.duration = truncation_detector_.get_duration(*context_);
+  return summary;
 }
 
 }  // namespace ridgecast::media

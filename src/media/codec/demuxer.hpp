@@ -4,18 +4,28 @@
 #include <set>
 
 #include "media/codec/input.hpp"
+#include "media/codec/stream_key_check.hpp"
 #include "media/codec/timestamp_corrector.hpp"
 #include "media/codec/track_selector.hpp"
+#include "media/codec/truncation_detector.hpp"
 
 namespace ridgecast::media {
+
+/// What one pass over a file has read.
+struct FileSummary {
+  Duration duration{};
+  /// One for each packet of any track.
+  std::vector<std::uint32_t> packet_checksums;
+};
 
 /// Reads the main video and audio tracks of a file or of one connection. Its functions throw
 /// Failure (invalid_input) for bad data or a failed connection.
 class Demuxer {
  public:
-  /// Blocking calls poll `is_stop_requested` and fail once it returns true.
+  /// Blocking calls poll `is_stop_requested` and fail once it returns true. With `verified_file`,
+  /// which must outlive this object, reads fail unless the file still begins with those packets.
   Demuxer(const Input& input, bool is_live, std::function<bool()> is_stop_requested,
-          NoticeHandler on_notice);
+          NoticeHandler on_notice, const FileSummary* verified_file = nullptr);
   Demuxer(const Demuxer&) = delete;
 
   const AVStream& get_stream(const AVPacket& packet) const {
@@ -31,22 +41,24 @@ class Demuxer {
   PacketPtr read_packet(std::function<bool()> should_disconnect);
   /// Returns false once a read has failed or met the end, although packets may remain.
   bool is_open() const;
-  /// After the last packet, throws if a read error ended the input or if it had no video.
+  /// After the last packet, throws if a read error ended the input, if it had no video, or if it
+  /// is a truncated recording.
   void check_end() const;
-  /// Reads a whole file without decoding it and returns its duration. Throws if it is truncated.
-  Duration verify_file();
+  /// Reads a whole file without decoding it. Throws if it is truncated.
+  FileSummary verify_file();
 
  private:
   bool should_interrupt();
   using ContextPtr = FfmpegPtr<AVFormatContext, avformat_close_input>;
   ContextPtr open_input();
-  void check_format() const;
+  void inspect_first_stream(AVFormatContext& context);
+  void check_format(const AVFormatContext& context) const;
+  void check_unchanged(const AVPacket* packet) const;
   std::string describe_missing_video() const;
   PacketPtr read_container_packet();
   void select_next_packets();
   void record_dropped_track(const AVStream& stream);
   void queue_packets(std::deque<PacketPtr> packets);
-  bool ends_inside_packet() const;
 
   const Input& input_;
   bool is_real_time_;
@@ -55,6 +67,12 @@ class Demuxer {
   std::function<bool()> should_disconnect_;
   bool is_interrupted_ = false;
   NoticeHandler on_notice_;
+  const FileSummary* verified_file_;
+  std::size_t read_packet_count_ = 0;
+  TruncationDetector truncation_detector_{input_};
+  /// Present while a listener with a stream key opens a connection.
+  std::optional<StreamKeyCheck> key_check_;
+  decltype(AVFormatContext::io_open) open_stream_ = nullptr;
   ContextPtr context_;
   TrackSelector video_;
   TrackSelector audio_;

@@ -17,8 +17,8 @@ bool is_mixed_by_resampler(const AVChannelLayout& layout) {
       AV_CH_FRONT_LEFT | AV_CH_FRONT_RIGHT, AV_CH_BACK_LEFT | AV_CH_BACK_RIGHT,
       AV_CH_SIDE_LEFT | AV_CH_SIDE_RIGHT, AV_CH_FRONT_LEFT_OF_CENTER | AV_CH_FRONT_RIGHT_OF_CENTER};
   if (layout.order == AV_CHANNEL_ORDER_UNSPEC) {
-    // Three channels would be read as 2.1, which drops the third.
-    return layout.nb_channels <= 8 && layout.nb_channels != 3;
+    // The resampler would read 3 channels as 2.1 and 6 as 5.1, and drop what it takes for LFE.
+    return layout.nb_channels <= 5 && layout.nb_channels != 3;
   }
   if (layout.order != AV_CHANNEL_ORDER_NATIVE) return false;
   const std::uint64_t mask = layout.u.mask;
@@ -28,7 +28,15 @@ bool is_mixed_by_resampler(const AVChannelLayout& layout) {
 
 StereoGains get_channel_gains(const AVChannelLayout& layout, int index) {
   constexpr double kCenterGain = 1 / std::numbers::sqrt2;
-  const AVChannel channel = av_channel_layout_channel_from_index(&layout, index);
+  AVChannel channel = av_channel_layout_channel_from_index(&layout, index);
+  if (layout.order == AV_CHANNEL_ORDER_UNSPEC && layout.nb_channels >= 6 &&
+      layout.nb_channels <= 8) {
+    // It is probably 5.1, 6.1 or 7.1, but its fourth channel can be any microphone.
+    AVChannelLayout surround{};
+    av_channel_layout_default(&surround, layout.nb_channels);
+    channel = av_channel_layout_channel_from_index(&surround, index);
+    if (channel == AV_CHAN_LOW_FREQUENCY) channel = AV_CHAN_FRONT_CENTER;
+  }
   if (channel >= AV_CHAN_AMBISONIC_BASE) {
     // In ACN order, W and Y form two cardioids that face left and right.
     if (channel == AV_CHAN_AMBISONIC_BASE) return {1, 1};

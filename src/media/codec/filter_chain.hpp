@@ -8,6 +8,12 @@ extern "C" {
 
 namespace ridgecast::media {
 
+/// libavfilter cannot convert a frame. The chain is empty afterwards, and can take other frames.
+class FilterError : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
 /// A linear libavfilter graph that is rebuilt whenever its description changes, so a source can
 /// change its format at any frame.
 class FilterChain {
@@ -24,6 +30,7 @@ class FilterChain {
  private:
   void build_graph(const std::string& description);
   void run_graph(AVFrame* input);
+  void check_graph_status(int status, std::string_view action);
 
   AVRational output_time_base_;
   FrameHandler on_frame_;

@@ -27,6 +27,8 @@ struct Input {
   std::string url;
   bool is_device = false;
   std::map<std::string, std::string> options;
+  /// If not empty, an RTMP listener refuses senders with another stream key.
+  std::string stream_key;
 
   bool can_reconnect() const { return kind == InputKind::listener || kind == InputKind::camera; }
 };

@@ -1,11 +1,10 @@
 #pragma once
 
 #include <atomic>
-#include <future>
 #include <set>
 
 #include "media/codec/blocking_queue.hpp"
-#include "media/codec/demuxer.hpp"
+#include "media/codec/sender_acceptor.hpp"
 #include "media/codec/transcode_options.hpp"
 
 namespace ridgecast::media {
@@ -21,36 +20,36 @@ struct SourceFrame {
 /// Demuxes and decodes an input on its own thread, reconnecting or looping as `options` asks.
 class Source {
  public:
-  explicit Source(const TranscodeOptions& options);
+  /// See Demuxer for `verified_file`.
+  Source(const TranscodeOptions& options, const FileSummary* verified_file);
   ~Source() { cancel_reading(); }
 
   BlockingQueue<SourceFrame>& get_frames() { return frames_; }
   bool is_connected() const { return is_connected_; }
+  /// Closes the connection of `run_index`. Some of its frames can still follow.
+  void reject_run(unsigned run_index) { rejected_run_index_ = run_index; }
   void cancel_reading();
 
  private:
-  /// Waits for another sender while a listener's connection is silent. Destruction cancels it.
-  struct Standby {
-    ~Standby() { *is_cancelled = demuxer.valid(); }
-
-    std::shared_ptr<std::atomic<bool>> is_cancelled = std::make_shared<std::atomic<bool>>();
-    std::future<std::unique_ptr<Demuxer>> demuxer;
-  };
-
   bool should_stop() const;
   bool should_disconnect();
-  std::unique_ptr<Demuxer> open_demuxer(std::function<bool()> is_stop_requested) const;
+  std::unique_ptr<Demuxer> open_demuxer(std::function<bool()> is_cancelled) const;
+  bool poll_next_sender();
+  std::unique_ptr<Demuxer> accept_sender();
   void read_runs();
   void read_run();
   void decode_run(Demuxer& demuxer);
   PacketPtr read_packet(Demuxer& demuxer);
   void report_once(const std::string& notice);
-  void recover_from(const Failure& failure);
+  void report_failure(const std::exception& failure);
 
   const TranscodeOptions& options_;
+  const FileSummary* verified_file_;
+  std::atomic<unsigned> rejected_run_index_ = 0;
   std::atomic<bool> is_cancelled_ = false;
   std::atomic<bool> is_connected_ = false;
-  std::unique_ptr<Standby> standby_;
+  /// Present while a listener has no sender, or a silent one.
+  std::optional<SenderAcceptor> acceptor_;
   unsigned run_count_ = 0;
   std::string last_failure_;
   std::set<std::string> reported_notices_;

@@ -1,5 +1,6 @@
 #include "media/codec/timeline.hpp"
 
+#include <bit>
 #include <cmath>
 #include <utility>
 
@@ -19,6 +20,10 @@ constexpr std::int64_t kAudioToleranceSamples = 48;
 /// Audio that precedes or outlasts the video by no more than this is codec padding.
 constexpr std::int64_t kAudioPaddingFrames = 3;
 constexpr Duration kAudioPadding = get_frames_duration(kAudioPaddingFrames);
+
+/// A live source's clock corrections make smaller steps, and delays for them would accumulate.
+constexpr Duration kMaxDroppedOverlap = 100ms;
+constexpr std::int64_t kMinReportedGapFrames = kFrameRate / 2;
 
 double to_frames(Duration time) { return to_seconds(time) * kFrameRate; }
 
@@ -69,6 +74,8 @@ void Timeline::begin_run(const AVFrame& first_picture) {
   slate_frame_count_ = 0;
   slate_delay_ = {};
   is_interlaced_ = false;
+  picture_timestamp_.reset();
+  audio_end_time_ = {};
   for (FramePtr& audio : std::exchange(early_audio_, {})) add_audio(std::move(audio));
 }
 
@@ -127,12 +134,40 @@ std::int64_t Timeline::get_complete_frame_count() const {
   return std::min(frame_count_, sample_count_ / kSamplesPerFrame);
 }
 
+void Timeline::report_flaw(const std::string& notice) {
+  constexpr std::uint64_t kUnlimitedCount = 16;
+  if (++flaw_count_ < kUnlimitedCount) return handlers_.on_notice(notice);
+  if (std::has_single_bit(flaw_count_))
+    handlers_.on_notice(fmt::format("{} ({} such flaws so far)", notice, flaw_count_));
+}
+
+void Timeline::remove_backward_step(const AVFrame& picture) {
+  const Duration timestamp(picture.pts);
+  const Duration overlap = picture_timestamp_.value_or(timestamp) - timestamp;
+  if (overlap > 0s) {
+    const bool is_removed = overlap > kMaxDroppedOverlap;
+    report_flaw(fmt::format("The pictures step back by {:.2f} s at {:.1f} s: {}",
+                            to_seconds(overlap), to_seconds(get_frames_duration(frame_count_)),
+                            is_removed ? "delaying both tracks" : "dropping one"));
+    if (!is_removed) return;
+    *run_offset_ += overlap + get_frames_duration(1);
+  }
+  picture_timestamp_ = timestamp;
+}
+
 void Timeline::add_picture(FramePtr picture) {
   if (!run_offset_) begin_run(*picture);
+  const bool is_first_picture = !picture_timestamp_;
+  remove_backward_step(*picture);
   resume_after_slate(Duration(picture->pts), get_frames_duration(frame_count_));
   const Duration time = Duration(picture->pts) + *run_offset_;
   video_lag_.record_frame(time, get_frames_duration(get_leading_frame_count()));
   const double position = to_frames(time);
+  const std::int64_t gap_index = std::max({video_end_index_, next_input_index_, frame_count_});
+  if (!is_first_picture && position > static_cast<double>(gap_index + kMinReportedGapFrames)) {
+    report_flaw(fmt::format("No picture from {:.1f} s to {:.1f} s: repeating the previous one",
+                            to_seconds(get_frames_duration(gap_index)), to_seconds(time)));
+  }
   video_end_index_ = std::llround(position + to_frames(Duration(picture->pkt_duration)));
   if (position + kMaxPictureDelay < static_cast<double>(next_input_index_)) return;
   picture->pts =
@@ -157,6 +192,10 @@ void Timeline::add_audio(FramePtr audio) {
   audio->pts += run_offset_->count();
   const Duration time(audio->pts);
   audio_lag_.record_frame(time, get_frames_duration(get_leading_frame_count()));
+  if (audio_end_time_ > 0s && time + kMaxDroppedOverlap < audio_end_time_) {
+    report_flaw(fmt::format("The audio steps back by {:.2f} s at {:.1f} s: dropping the overlap",
+                            to_seconds(audio_end_time_ - time), to_seconds(audio_end_time_)));
+  }
   // The resampler would buffer a long gap as silence, and release it slowly.
   if (time > audio_end_time_ + kAudioPadding) audio_filters_.flush_frames();
   audio_end_time_ = time + Duration(audio->pkt_duration);

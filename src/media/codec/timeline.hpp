@@ -42,6 +42,10 @@ class Timeline {
   void begin_run(const AVFrame& first_picture);
   void flush_filters();
   void resume_after_slate(Duration timestamp, Duration track_end);
+  /// Delays the rest of the run if `picture` is earlier than the previous one.
+  void remove_backward_step(const AVFrame& picture);
+  /// Limits the notices of an input that has many flaws.
+  void report_flaw(const std::string& notice);
   void add_picture(FramePtr picture);
   void add_audio(FramePtr audio);
   void output_picture(FramePtr picture);
@@ -76,6 +80,9 @@ class Timeline {
   std::int64_t slate_end_index_ = 0;
   /// The output time at which the newest source audio ends.
   Duration audio_end_time_{};
+  /// The source timestamp of the run's newest picture.
+  std::optional<Duration> picture_timestamp_;
+  std::uint64_t flaw_count_ = 0;
   std::int64_t next_input_index_ = 0;
   /// The frame index at which the newest source picture stops being displayed.
   std::int64_t video_end_index_ = 0;

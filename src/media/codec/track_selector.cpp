@@ -51,8 +51,9 @@ std::deque<PacketPtr> TrackSelector::select_packets(PacketPtr packet) {
     return packets;
   }
   OtherStream& other = other_streams_[stream_index];
-  if (context_.nb_programs == 0) {
-    other.is_concurrent = true;  // Only a PID can be succeeded.
+  // Only a PID can be succeeded, or an FLV track, for which a new codec makes a new stream.
+  if (context_.nb_programs == 0 && context_.iformat != av_find_input_format("flv")) {
+    other.is_concurrent = true;
     return {};
   }
   // When a PID returns, libavformat first outputs the packets that it held when the PID ended.

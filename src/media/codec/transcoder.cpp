@@ -32,9 +32,10 @@ void check_options(const TranscodeOptions& options) {
 
 class Transcoder::Pipeline {
  public:
-  explicit Pipeline(TranscodeOptions options)
+  Pipeline(TranscodeOptions options, std::optional<FileSummary> verified_file)
       : options_(std::move(options)),
-        source_(options_),
+        verified_file_(std::move(verified_file)),
+        source_(options_, verified_file_ ? &*verified_file_ : nullptr),
         encoder_(options_.preset, options_.is_live),
         thread_(start_producer(ladders_, [this] { run_conversion(); })) {}
 
@@ -61,19 +62,50 @@ class Transcoder::Pipeline {
          std::bind_front(&Pipeline::write_picture, this),
          std::bind_front(&SegmentEncoder::write_samples, &encoder_), options_.on_notice});
     while (!is_past_end(timeline.get_complete_frame_count())) {
-      if (fill_outage(timeline)) continue;
-      auto frame = source_.get_frames().pop();
-      if (!frame) break;
-      timeline.add_frame(std::move(*frame));
-      if (!timeline.is_in_run()) continue;
-      is_source_lost_ = false;
-      outage_timer_.record_progress(timeline.get_leading_frame_count(), get_elapsed_time());
+      try {
+        if (!fill_outage(timeline) && !convert_frame(timeline)) break;
+      } catch (const FilterError& error) {
+        reject_run(error);
+      }
     }
-    timeline.end_run();
+    end_run(timeline);
     encoder_.finish_stream();
   } catch (...) {
     encoder_.cancel_stream();
     throw;
+  }
+
+  /// Returns false at the end of the input.
+  bool convert_frame(Timeline& timeline) {
+    auto frame = source_.get_frames().pop();
+    if (!frame) return false;
+    if (frame->run_index == rejected_run_index_) return true;
+    // The previous run can fail as it is flushed, which must not count against this one.
+    if (frame->run_index != run_index_) end_run(timeline);
+    run_index_ = frame->run_index;
+    timeline.add_frame(std::move(*frame));
+    if (!timeline.is_in_run()) return true;
+    is_source_lost_ = false;
+    outage_timer_.record_progress(timeline.get_leading_frame_count(), get_elapsed_time());
+    return true;
+  }
+
+  void end_run(Timeline& timeline) {
+    try {
+      timeline.end_run();
+    } catch (const FilterError& error) {
+      reject_run(error);
+    }
+  }
+
+  /// A format that cannot be converted ends only its connection.
+  void reject_run(const FilterError& error) {
+    const std::string message = fmt::format("the format of {} is unsupported: {}",
+                                            options_.input.display_name, error.what());
+    if (!options_.input.can_reconnect()) throw_invalid_input("{}", message);
+    if (std::exchange(rejected_run_index_, run_index_) == run_index_) return;
+    options_.on_notice("Disconnecting the source: " + message);
+    source_.reject_run(run_index_);
   }
 
   /// Waits briefly for a live source and outputs any slate that is due. Returns true if the source
@@ -82,11 +114,12 @@ class Transcoder::Pipeline {
     if (!options_.is_live || options_.input.kind == InputKind::file || !has_picture_) return false;
     const bool has_frame = source_.get_frames().wait_until(Clock::now() + kOutagePollInterval);
     // Audio that precedes a run's first picture does not advance the feed.
-    if (has_frame && timeline.is_in_run()) return false;
-    const bool is_connected = source_.is_connected() && timeline.is_in_run();
+    const bool is_in_run = timeline.is_in_run() && run_index_ != rejected_run_index_;
+    if (has_frame && is_in_run) return false;
+    const bool is_connected = source_.is_connected() && is_in_run;
     if (const auto frame_count =
             outage_timer_.take_slate_frames(is_connected, get_elapsed_time())) {
-      if (!is_connected) timeline.end_run();
+      if (!is_connected) end_run(timeline);
       is_source_lost_ = true;
       timeline.fill_outage(frame_count);
     }
@@ -123,6 +156,9 @@ class Transcoder::Pipeline {
   }
 
   TranscodeOptions options_;
+  std::optional<FileSummary> verified_file_;
+  unsigned run_index_ = 0;
+  unsigned rejected_run_index_ = 0;
   Clock::time_point start_time_ = Clock::now();
   OutageTimer outage_timer_;
   bool has_picture_ = false;
@@ -138,15 +174,18 @@ class Transcoder::Pipeline {
 
 Transcoder::Transcoder(TranscodeOptions options) {
   check_options(options);
+  std::optional<FileSummary> verified_file;
   if (options.input.kind == InputKind::file) {
-    const Duration length =
-        Demuxer(
-            options.input, false, [] { return false; }, [](const std::string&) {})
-            .verify_file();
+    verified_file = Demuxer(
+                        options.input, false, [] { return false; }, [](const std::string&) {})
+                        .verify_file();
+    const Duration length = verified_file->duration;
+    // The file of a looping feed may be replaced between passes.
+    if (options.is_live && options.is_looped) verified_file.reset();
     const Duration limit = options.max_duration.value_or(options.is_looped ? 0s : length);
     expected_duration_ = options.is_looped ? limit : std::min(length, limit);
   }
-  pipeline_ = std::make_unique<Pipeline>(std::move(options));
+  pipeline_ = std::make_unique<Pipeline>(std::move(options), std::move(verified_file));
 }
 
 Transcoder::~Transcoder() = default;

@@ -46,6 +46,9 @@ void FeedVersion::update_status(const PublicationStatus& status) {
 }
 
 void FeedVersion::abandon_version() {
+  const auto ended = std::make_shared<Stream>(get_stream());
+  static_cast<StreamDescription&>(*ended) = describe_end();
+  status_.stream = ended;
   status_.segment_count = std::min(acknowledged_count_, sent_count_);
   status_.missing_segments.clear();
   is_settled_ = true;

@@ -4,6 +4,11 @@
 
 namespace ridgecast::media {
 
+std::pair<Duration, Duration> TimeRange::get_interval(Duration length) const {
+  if (!last) return {start, duration ? start + *duration : length};
+  return {length - *last, length - *last + std::min(*last, duration.value_or(*last))};
+}
+
 SegmentRange SegmentRange::select_subrange(SegmentNumber from_segment,
                                            SegmentNumber end_segment) const {
   from_segment = std::clamp(from_segment, first, get_end());
@@ -25,11 +30,13 @@ SegmentRange SegmentRange::select_interval(Duration start, Duration end) const {
 
 std::pair<Duration, Duration> resolve_time_range(const StreamDescription& stream, Duration min_time,
                                                  Duration length, const TimeRange& range) {
-  const Duration start = range.last ? std::max(length - *range.last, min_time) : range.start;
-  const Duration end = std::min(start + range.duration.value_or(length), length);
+  const auto [start, requested_end] = range.get_interval(length);
+  const Duration end = std::min(requested_end, length);
   if (std::max(start, min_time) >= end) {
     throw_invalid_input(
-        "the range that starts at {:.1f} s is empty: {} is {:.1f} s long{}", to_seconds(start),
+        "the range that starts {} is empty: {} is {:.1f} s long{}",
+        range.last ? fmt::format("{:.1f} s before the end", to_seconds(*range.last))
+                   : fmt::format("at {:.1f} s", to_seconds(start)),
         stream.name.to_uri(), to_seconds(length),
         min_time > 0s ? fmt::format(", and its first {} s have expired", min_time / 1s) : "");
   }

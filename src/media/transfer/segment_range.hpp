@@ -10,6 +10,9 @@ struct TimeRange {
   /// If present, the range starts this long before the end of the stream, instead of at `start`.
   std::optional<Duration> last;
   std::optional<Duration> duration;
+
+  /// Returns the start and the end in a stream of `length`. They can lie outside the stream.
+  std::pair<Duration, Duration> get_interval(Duration length) const;
 };
 
 struct SegmentRange {
@@ -18,6 +21,8 @@ struct SegmentRange {
   Duration duration{};
 
   SegmentNumber get_end() const { return first + count; }
+  Duration get_start_time() const { return kSegmentDuration * first; }
+  Duration get_end_time() const { return get_start_time() + duration; }
   /// Returns the segments of this range from `from_segment` up to, but excluding, `end_segment`.
   SegmentRange select_subrange(SegmentNumber from_segment, SegmentNumber end_segment) const;
   /// Returns the segments of this range that overlap an interval, measured from the range's start.

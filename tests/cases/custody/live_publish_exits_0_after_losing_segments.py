@@ -1,8 +1,7 @@
 #!/usr/bin/python3 -B
 """PUB1, PUB7, CUS3: `publish --live` exits 0 although a daemon crash lost several of its segments.
 The camera is out of range and its disk stalls in one sync. Five segments later its daemon is
-killed, and starts again in range. Expected: poles get all but at most one segment, or `publish`
-exits 1.
+killed, and starts again in range. Expected: poles get each segment once, and `publish` exits 0.
 --control leaves the stall out.
 """
 from custody_site import (
@@ -62,7 +61,7 @@ def detect_fault(is_control):
         site.isolate_nodes()
         site.start_nodes("cam")
         if site.finish_cli(publisher).returncode != 0:
-            return False
+            return True
         require_condition(
             len(read_lines("digests")) == SEGMENT_COUNT * LAYER_COUNT, "the whole input was encoded"
         )
@@ -77,7 +76,7 @@ def detect_fault(is_control):
         )
         log_message(f"segments stored on any node: {stored_count}; expected {SEGMENT_COUNT}")
         site.run_cli("p1", "export", "/h/live", "-o", "archive.mkv", "--copy")
-        return stored_count < SEGMENT_COUNT - 1
+        return stored_count != SEGMENT_COUNT
 
 
 run_case(detect_fault)

@@ -61,10 +61,13 @@ def run_test(checkout, is_control):
             f" is_safe_to_leave={publisher.result.get('is_safe_to_leave')},"
             f" {stream.get('versioned_name')} ({stream.get('duration')} s)"
         )
+        if publisher.returncode == 1 and not is_control:
+            return None
+        require_condition(publisher.returncode == 0, "publish failed")
         time.sleep(10)
         cluster.run_checked("p3", "get", NAME, "--raw", "raw")
         missing_count = len(set(open("digests")) - set(open("raw/SHA256SUMS")))
-        if publisher.returncode == 0 and missing_count:
+        if missing_count:
             return f"publish exited 0, but {missing_count} of its 32 layers are on no node"
 
 

@@ -77,15 +77,13 @@ def check_behaviour(checkout, is_control):
         site.stop_nodes("camera", signal_number=signal.SIGTERM if is_control else signal.SIGKILL)
         site.start_nodes("camera")
         if site.finish_cli(publish).returncode != 0:
-            assert not is_control
-            return []
+            return ["publish failed, although it could have sent the lost segments again"]
         site.run_cli("p1", "export", "/h/live", "--copy", "--timeout", 5, "-o", "feed.mkv")
         expected, observed = range(DURATION_S * FRAME_RATE), read_frame_numbers("feed.mkv")
         print(f"sent frames {format_ranges(expected)}; published {format_ranges(observed)}")
-        missing_count = len(set(expected) - set(observed))
-        if missing_count <= 2 * FRAME_RATE:  # One segment is a documented limit.
+        if observed == list(expected):
             return []
-        return [f"publish exits 0, but {missing_count / FRAME_RATE:.0f} s of the feed are lost"]
+        return ["publish exits 0, but the feed does not have every frame exactly once"]
 
 
 run_case(check_behaviour)

@@ -52,8 +52,7 @@ def check_behaviour(checkout, is_control):
             os.remove("camera/filler")
         site.start_nodes()
         if site.finish_cli(publish).returncode != 0:
-            assert not is_control
-            return []
+            return ["publish failed, although it could have sent the lost segments again"]
         site.run_cli("p1", "export", "--all", "--copy", "--timeout", 5, "-o", "archive")
         site.run_cli("p1", "export", "/h/live", "--copy", "--timeout", 5, "-o", "feed.mkv")
         expected, observed = list(range(DURATION_S * FRAME_RATE)), read_frame_numbers("feed.mkv")

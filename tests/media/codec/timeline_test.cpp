@@ -94,6 +94,12 @@ TEST_F(TimelineTest, DropsNoPictureOfAJittery2997FpsSource) {
   EXPECT_EQ(std::unique(lumas.begin(), lumas.end()) - lumas.begin(), kPictureCount);
 }
 
+TEST_F(TimelineTest, KeepsThePicturesAfterAnOutlyingTimestamp) {
+  for (int index = 0; index < 10; ++index) add_picture(index == 5 ? 0.9 : index / 30.0, 20 + index);
+  EXPECT_EQ(std::unique(lumas.begin(), lumas.end()) - lumas.begin(), 10);
+  EXPECT_THAT(notices, testing::Contains(testing::HasSubstr("The pictures step back by 0.70 s")));
+}
+
 TEST_F(TimelineTest, KeepsAudioThatPrecedesTheFirstPicture) {
   add_audio(4.5, 0);
   add_audio(4.5 + 1.0 * kBlockSamples / kSourceSampleRate, 0);

@@ -38,6 +38,11 @@ TEST(SegmentRange, CountsLastFromTheLiveEdge) {
   EXPECT_EQ(select_segments(kFeed, 4, {.last = 20s}), (SegmentRange{0, 4, 8s}));
 }
 
+TEST(SegmentRange, DoesNotMoveARangeThatStartsBeforeTheStream) {
+  EXPECT_EQ(select_segments(kFeed, 4, {.last = 10s, .duration = 4s}), (SegmentRange{0, 1, 2s}));
+  EXPECT_THROW(select_segments(kFeed, 4, {.last = 20s, .duration = 4s}), Failure);
+}
+
 TEST(SegmentRange, RoundsOutwardsAndStopsAtTheEnd) {
   EXPECT_EQ(select_segments(kFeed, 100, {.start = 3s, .duration = 2s}), (SegmentRange{1, 2, 4s}));
   EXPECT_EQ(select_segments(kClip, 3, {.start = 3s, .duration = 1h}), (SegmentRange{1, 2, 2500ms}));

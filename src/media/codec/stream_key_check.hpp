@@ -1,0 +1,30 @@
+#pragma once
+
+#include <cstdarg>
+#include <optional>
+#include <string>
+
+namespace ridgecast::media {
+
+/// Checks the stream key of the RTMP sender that this thread accepts while the object exists.
+/// libavformat accepts any key, and reveals it only in a warning if it differs from the URL's. The
+/// listener therefore uses a URL with another key, and a sender that causes no warning is refused.
+class StreamKeyCheck {
+ public:
+  explicit StreamKeyCheck(std::string expected_key);
+  StreamKeyCheck(const StreamKeyCheck&) = delete;
+  ~StreamKeyCheck();
+
+  /// Returns the URL that libavformat must listen at instead of `url`.
+  static std::string get_listener_url(const std::string& url) { return url + "/(unmatched)"; }
+  bool has_wrong_key() const { return is_key_correct_ == false; }
+  bool has_correct_key() const { return is_key_correct_ == true; }
+
+ private:
+  static void on_log_message(void* context, int level, const char* format, std::va_list arguments);
+
+  std::string expected_key_;
+  std::optional<bool> is_key_correct_;
+};
+
+}  // namespace ridgecast::media

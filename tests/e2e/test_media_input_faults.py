@@ -1,0 +1,100 @@
+"""`publish` refuses or reports input that it cannot publish whole, and admits only its sender."""
+
+import os
+import signal
+import socket
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from mesh import Node
+from programs import SAMPLE_VIDEO, run_program, wait_until
+from round_trip import NAME, check_pattern, publish_and_fetch
+from video import create_pattern
+
+
+def publish_from_pipe(node: Node, contents: bytes) -> tuple[int, str]:
+    command = node.start_command(
+        *("publish", NAME, "-", "--preset", "light"), stdin=subprocess.PIPE, stderr=subprocess.PIPE
+    )
+    log = command.communicate(contents, timeout=120)[1].decode()
+    return command.returncode, log
+
+
+@pytest.mark.parametrize("file_name", ["input.mkv", "input.ts", "input.mp4", "input.flv"])
+def test_a_truncated_pipe_is_refused(publisher: Node, tmp_path: Path, file_name: str) -> None:
+    path = tmp_path / file_name
+    run_program("ffmpeg", "-i", SAMPLE_VIDEO, "-t", 3, "-c", "copy", "-movflags", "faststart", path)
+    contents = path.read_bytes()
+    assert publish_from_pipe(publisher, contents)[0] == 0
+    status, log = publish_from_pipe(publisher, contents[: len(contents) // 2 | 1])
+    assert status == 2, log
+
+
+def test_a_subtitle_may_outlast_the_video(publisher: Node, tmp_path: Path) -> None:
+    (tmp_path / "text.srt").write_text("1\n00:00:00,100 --> 00:00:30,000\nHello\n")
+    path = create_pattern(tmp_path / "input.mkv", f"-i {tmp_path / 'text.srt'} -c:a flac")
+    check_pattern(publish_and_fetch(publisher, path))
+
+
+def test_the_fourth_of_six_unlabelled_channels_is_heard(publisher: Node, tmp_path: Path) -> None:
+    path = create_pattern(tmp_path / "input.mkv", "-c:a pcm_s16le -af 'pan=6C|c3=c0'")
+    assert max(publish_and_fetch(publisher, path).samples) > 1000
+
+
+def test_an_unsupported_colour_format_is_bad_input(publisher: Node, tmp_path: Path) -> None:
+    tags = "-color_primaries bt2020 -color_trc smpte2084 -colorspace bt2020c"
+    path = create_pattern(tmp_path / "input.mp4", tags)
+    assert "unsupported" in publisher.run_command("publish", NAME, path, expected_status=2).stderr
+
+
+def test_a_cut_that_lacks_the_end_of_its_range_warns(publisher: Node, tmp_path: Path) -> None:
+    publisher.run_command("publish", NAME, create_pattern(tmp_path / "input.mp4", duration=4))
+    for duration_s, is_shortened in ((3, False), (4, True)):
+        options = ("--start", 1, "--duration", duration_s)
+        result = publisher.run_json("cut", NAME, "/hartwell/replay/cut", *options)
+        assert result["is_shortened"] == is_shortened
+
+
+def test_a_feed_outlives_the_reader_of_its_log(publisher: Node, tmp_path: Path) -> None:
+    read_descriptor, write_descriptor = os.pipe()
+    os.close(read_descriptor)
+    path = create_pattern(tmp_path / "input.mp4")
+    command = publisher.start_command("publish", NAME, path, "--live", stderr=write_descriptor)
+    os.close(write_descriptor)
+    assert command.wait(timeout=60) == 0
+
+
+def test_a_feed_outlives_its_digest_list(publisher: Node, tmp_path: Path) -> None:
+    name, path = "/hartwell/live/digests", create_pattern(tmp_path / "input.mp4")
+    publisher.run_command(
+        "publish", name, path, "--live", "--digests", "/dev/full", expected_status=1
+    )
+    assert publisher.get_publication(name)["fully_acknowledged_count"] == 2
+
+
+def test_an_rtmp_listener_admits_only_its_stream_key(publisher: Node, tmp_path: Path) -> None:
+    address, log_path = publisher.site.allocate_address(), tmp_path / "log"
+    path = create_pattern(tmp_path / "input.flv", "-c:v libx264 -c:a aac")
+    with log_path.open("w") as log:
+        command = publisher.start_command(
+            "publish", "/hartwell/live/rtmp", f"rtmp://{address}/live/s3cret", "--live", stderr=log
+        )
+
+    def send_video(key: str) -> int:
+        arguments = ("-re", "-i", path, "-c", "copy", "-f", "flv", f"rtmp://{address}/live/{key}")
+        return publisher.site.start_process("ffmpeg", "-nostdin", *arguments).wait(timeout=60)
+
+    wait_until(lambda: send_video("other") != 0 and "refused" in log_path.read_text(), "a refusal")
+    for key in ("s3cre", "s3cret2", "(unmatched)"):
+        assert send_video(key) != 0
+    assert "Receiving" not in log_path.read_text()
+
+    host, port = address.rsplit(":", 1)
+    with socket.socket() as idle_connection:
+        wait_until(lambda: idle_connection.connect_ex((host, int(port))) == 0, "the listener")
+        wait_until(lambda: send_video("s3cret") == 0, "the sender with the key")
+    command.send_signal(signal.SIGINT)
+    assert command.wait(timeout=60) == 0
+    assert "s3cret" not in log_path.read_text()
