@@ -81,6 +81,8 @@ int run_command_line(CLI::App& app, int argc, char** argv) {
   ignore_log_failures();
   try {
     app.parse(argc, argv);
+    if (std::fflush(stdout) != 0 || std::ferror(stdout) != 0)
+      throw Failure(ErrorCode::storage_failure, "cannot write the result to standard output");
     return EXIT_SUCCESS;
   } catch (const CLI::Success& request) {
     return app.exit(request);

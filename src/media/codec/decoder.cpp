@@ -21,6 +21,25 @@ AVFieldOrder find_field_order(const AVCodecParameters& codec) {
   return is_interlaced_hevc ? AV_FIELD_TT : codec.field_order;
 }
 
+/// Returns true for length-prefixed H.264 with only delimiters, parameter sets, SEI or filler.
+bool lacks_picture(const AVCodecContext& context, const AVPacket& packet) {
+  constexpr unsigned kFirstNonPictureType = 6;
+  constexpr unsigned kLastNonPictureType = 12;
+  if (context.codec_id != AV_CODEC_ID_H264 || context.extradata_size < 5 ||
+      context.extradata[0] != 1) {
+    return false;
+  }
+  const unsigned length_size = (context.extradata[4] & 3) + 1;
+  for (ByteReader reader(ByteSpan(packet.data, packet.size)); reader.has_more();) {
+    std::size_t size = 0;
+    for (const std::uint8_t byte : reader.read_bytes(length_size)) size = size << 8 | byte;
+    const ByteSpan unit = reader.read_bytes(size);
+    const unsigned type = unit.empty() ? 0 : unit[0] & 0x1f;
+    if (type < kFirstNonPictureType || type > kLastNonPictureType) return false;
+  }
+  return true;
+}
+
 }  // namespace
 
 Decoder::Decoder(const AVStream& stream, unsigned thread_count, FrameHandler on_frame,
@@ -41,9 +60,25 @@ Decoder::Decoder(const AVStream& stream, unsigned thread_count, FrameHandler on_
 }
 
 bool Decoder::decode_packet(const AVPacket* packet) {
+  if (packet == nullptr) return send_packet(nullptr);
   // libavcodec would take an empty packet for the end of the stream. In video it means that the
   // picture repeats; in audio it is damage, and makes the demuxer's timestamps wrong.
-  if (packet != nullptr && packet->size == 0) return context_->codec_type == AVMEDIA_TYPE_VIDEO;
+  if (packet->size == 0) return context_->codec_type == AVMEDIA_TYPE_VIDEO;
+  // libavcodec rejects a packet that has no picture, which some FLV writers make.
+  constexpr std::size_t kMaxPendingSize = 1 << 20;
+  const bool should_wait = packet->side_data_elems == 0 && lacks_picture(*context_, *packet) &&
+                           pending_units_.size() < kMaxPendingSize;
+  if (!should_wait && pending_units_.empty()) return send_packet(packet);
+  pending_units_.insert(pending_units_.end(), packet->data, packet->data + packet->size);
+  if (should_wait) return true;
+  const PacketPtr joined(av_packet_alloc());
+  check_status(av_new_packet(joined.get(), pending_units_.size()), "join packets");
+  check_status(av_packet_copy_props(joined.get(), packet), "join packets");
+  std::ranges::copy(std::exchange(pending_units_, {}), joined->data);
+  return send_packet(joined.get());
+}
+
+bool Decoder::send_packet(const AVPacket* packet) {
   int status = avcodec_send_packet(context_.get(), packet);
   while (status >= 0) {
     FramePtr frame(av_frame_alloc());

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/wire.hpp"
 #include "media/codec/field_weaver.hpp"
 
 namespace ridgecast::media {
@@ -21,6 +22,7 @@ class Decoder {
   bool decode_packet(const AVPacket* packet);
 
  private:
+  bool send_packet(const AVPacket* packet);
   void output_frame(FramePtr frame);
   void complete_timing(AVFrame& frame);
   void complete_orientation(AVFrame& picture);
@@ -30,6 +32,8 @@ class Decoder {
   FrameHandler on_frame_;
   FieldWeaver field_weaver_;
   FfmpegPtr<AVCodecContext, avcodec_free_context> context_;
+  /// The H.264 units of packets that had no picture. They precede the next one.
+  Bytes pending_units_;
   std::int64_t next_pts_ = 0;
   bool has_decoded_frame_ = false;
   bool has_interlaced_picture_ = false;

@@ -62,8 +62,9 @@ void RunDecoder::output_frame(AVMediaType type, FramePtr frame) {
   const Duration time(frame->pts);
   const Duration skipped = time - track.first_timestamp.value_or(time);
   if (!std::exchange(track.has_frame, true) && skipped > kMaxPrimingDuration) {
-    report_once_(fmt::format("The first {:.1f} s of the {} of {} cannot be decoded, and are dropped",
-                             to_seconds(skipped), track_name, name));
+    report_once_(
+        fmt::format("The first {:.1f} s of the {} of {} cannot be decoded, and are dropped",
+                    to_seconds(skipped), track_name, name));
   }
   if (frame->decode_error_flags != 0 || (frame->flags & AV_FRAME_FLAG_CORRUPT) != 0) {
     report_once_(fmt::format("The {} of {} has damaged frames, which are published as decoded",
@@ -76,7 +77,8 @@ void RunDecoder::output_frame(AVMediaType type, FramePtr frame) {
 }
 
 void RunDecoder::flush_frames() {
-  for (const AVMediaType type : {AVMEDIA_TYPE_VIDEO, AVMEDIA_TYPE_AUDIO}) run_decoder(type, nullptr);
+  for (const AVMediaType type : {AVMEDIA_TYPE_VIDEO, AVMEDIA_TYPE_AUDIO})
+    run_decoder(type, nullptr);
 }
 
 void RunDecoder::check_end() const {
