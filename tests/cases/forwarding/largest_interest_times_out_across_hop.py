@@ -1,0 +1,70 @@
+#!/usr/bin/python3 -B
+"""NDN2: an Interest of the documented maximum, 8,800 bytes, never crosses a hop, and gets no Nack.
+
+Expected: it reaches the stock producer. Control: 8,700 bytes.
+"""
+
+import io
+import os
+
+from mesh_harness import (
+    NdnClient,
+    Site,
+    encode_element,
+    encode_name,
+    read_elements,
+    require_value,
+    run_script,
+    wait_until,
+)
+
+PREFIX = "/h/timetable"
+
+
+def list_elements(data):
+    return list(read_elements(io.BytesIO(data)))
+
+
+def register_prefix(producer):
+    components = list_elements(encode_name("/localhost/nfd/rib/register"))[0][1]
+    components += encode_element(8, encode_element(104, encode_name(PREFIX)))
+    producer.connection.sendall(
+        encode_element(5, encode_element(7, components) + encode_element(10, os.urandom(4)))
+    )
+    require_value(producer.read_reply()[0] == "data", "a response to rib/register")
+
+
+def check_behavior(checkout, is_control):
+    with Site(checkout, ["camera", "pole1", "pole2"]) as site:
+        site.link_nodes("camera", "pole1")
+        site.link_nodes("pole1", "pole2")
+        site.start_nodes()
+        site.run_cli("camera", "announce", PREFIX, "--key", "keys/camera.key")
+        site.wait_for_name("pole2", PREFIX)
+        require_value(
+            wait_until(lambda: site.has_route("pole2", "camera")), "a route to the producer's node"
+        )
+        with NdnClient("camera") as producer, NdnClient("pole2") as consumer:
+            register_prefix(producer)
+            packet_size = 8700 if is_control else 8800
+            packets = (
+                encode_element(
+                    5, encode_name(f"{PREFIX}/{'n' * size}") + encode_element(10, os.urandom(4))
+                )
+                for size in range(packet_size - 100, packet_size)
+            )
+            packet = next(packet for packet in packets if len(packet) >= packet_size)
+            require_value(len(packet) == packet_size, f"an Interest of {packet_size} bytes")
+            consumer.connection.sendall(packet)
+            try:
+                return next(producer.packets)[0] == 5
+            except TimeoutError:
+                print(
+                    "the consumer got:",
+                    consumer.read_reply(),
+                    [site.get_status(node)["counters"] for node in site.nodes],
+                )
+                return False
+
+
+run_script(check_behavior)

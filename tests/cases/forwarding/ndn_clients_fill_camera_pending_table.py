@@ -1,0 +1,57 @@
+#!/usr/bin/python3 -B
+"""B5, COR7: NDN clients that wait for future segments fill a camera's pending table, and stall
+the feed's viewers.
+
+Six clients of the camera's NDN socket each keep 1,000 Interests pending, within the quota of a
+face.
+Expected: a viewer on a pole keeps playing. Control: one client.
+"""
+import contextlib
+import threading
+import time
+from mesh_harness import LiveFeed, NdnClient, Site, Viewer, require_value, run_script, wait_until
+
+NAME = "/h/live/main"
+
+
+def repeat_interests(versioned_name, first_segment, stop_event):
+    with NdnClient("camera", timeout_s=None) as client:
+
+        def discard_replies():
+            with contextlib.suppress(OSError):
+                while client.connection.recv(1 << 16):
+                    pass
+
+        threading.Thread(target=discard_replies, daemon=True).start()
+        while not stop_event.wait(0.5):
+            for segment in range(first_segment, first_segment + 1000):
+                client.send_interest(f"{versioned_name}/seq={segment}")
+
+
+def check_behavior(checkout, is_control):
+    with Site(checkout, ["camera", "pole1", "pole2"]) as site:
+        site.link_nodes("camera", "pole1")
+        site.link_nodes("pole1", "pole2")
+        site.start_nodes()
+        LiveFeed("camera", NAME)
+        versioned_name = site.wait_for_name("pole2", NAME)["versioned_name"]
+        viewer, stop_event = Viewer("pole2", NAME), threading.Event()
+        require_value(wait_until(lambda: len(viewer.segments) > 3, 20), "the viewer to play")
+        initial_stall_s = viewer.compute_stall_s()
+        for index in range(1 if is_control else 6):
+            threading.Thread(
+                target=repeat_interests,
+                args=(versioned_name, 100 + 1000 * index, stop_event),
+                daemon=True,
+            ).start()
+        time.sleep(25)
+        stall_s, status = viewer.compute_stall_s() - initial_stall_s, site.get_status("camera")
+        stop_event.set()
+        print(
+            f"stalled for {stall_s:.1f} s:"
+            f" {viewer.format_history()}\n{status['usage']} {status['counters']}"
+        )
+        return stall_s < 3
+
+
+run_script(check_behavior)
