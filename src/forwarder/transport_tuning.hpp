@@ -65,7 +65,8 @@ struct TransportTuning {
   unsigned max_segments_in_flight = 3;
   /// Another neighbour may be able to answer, so a request fails only after this many refusals.
   unsigned max_refusal_count = 6;
-  /// After this many corrupt frames of one segment, the node prefers another neighbour.
+  /// After this many corrupt frames of one segment from a peer, or manifests from a pole, the node
+  /// prefers another neighbour.
   unsigned max_corrupt_count = 4;
   /// How long a neighbour is avoided after corrupt frames, and after a refusal or a silence.
   Duration polluter_penalty = 20s;

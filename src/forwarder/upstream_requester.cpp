@@ -288,7 +288,11 @@ void UpstreamRequester::on_reception(Neighbor sender, const Reception& reception
   if (upstream.neighbor != sender) return;
   if (reception.outcome == BlockAssembler::Outcome::corrupt) {
     increment_saturating(upstream.corrupt_count);
-    if (upstream.corrupt_count % kTransportTuning.max_corrupt_count == 0)
+    // Anyone can send symbols under a pole's address, but a manifest has a credential. A pole whose
+    // own symbols are corrupt fails to deliver; see check_delivery().
+    const bool may_blame_sender =
+        is_phone_ || (!reception.symbol_layer && entry.segment == nullptr);
+    if (may_blame_sender && upstream.corrupt_count % kTransportTuning.max_corrupt_count == 0)
       selector_.avoid_neighbor(sender, kTransportTuning.polluter_penalty);
     return;
   }

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "link/frame.hpp"
 #include "support/test_mesh.hpp"
 
 namespace ridgecast::test {
@@ -39,6 +40,15 @@ class FailoverTest : public testing::Test {
     };
   }
 
+  static bool is_symbol(const Bytes& wire) {
+    return find_first_message_type(decode_frame(wire).value()) == MessageType::block_symbol;
+  }
+
+  std::size_t find_next_hop(std::size_t pole) {
+    const RouteInfo route = mesh.get_node(pole).get_router().find_route(stream->origin).value();
+    return static_cast<std::size_t>(route.next_hop.address);
+  }
+
   std::size_t find_pole(std::size_t phone) {
     return static_cast<std::size_t>(mesh.get_node(phone).get_router().find_pole().value().address);
   }
@@ -55,8 +65,7 @@ TEST_F(FailoverTest, PoleLeavesALinkThatDropsLargeFrames) {
   const std::size_t pole = add_node(NodeRole::relay, {left, right});
   publish_clip();
   mesh.get_node(pole).get_transport().clear_cache();
-  const Neighbor next_hop = mesh.get_node(pole).get_router().find_route(stream->origin)->next_hop;
-  drop_large_frames(static_cast<std::size_t>(next_hop.address), pole);
+  drop_large_frames(find_next_hop(pole), pole);
   EXPECT_EQ(count_fetched_layers(pole, 0), kMaxLayerCount);
   const TimePoint start = mesh.scheduler.now();
   EXPECT_EQ(count_fetched_layers(pole, 1), kMaxLayerCount);
@@ -73,6 +82,38 @@ TEST_F(FailoverTest, PoleTakesALongerPathThanALinkThatDropsLargeFrames) {
   EXPECT_EQ(count_fetched_layers(viewer, 0), kMaxLayerCount);
   EXPECT_EQ(count_fetched_layers(viewer, 1), kMaxLayerCount);
   EXPECT_EQ(mesh.get_counter(viewer, "forwarder.delivery_failed"), 0);
+}
+
+TEST_F(FailoverTest, PoleLeavesANeighborWhoseSymbolsAreAllCorrupt) {
+  const std::size_t pole = add_node(NodeRole::relay, {left, right});
+  publish_clip();
+  mesh.get_node(pole).get_transport().clear_cache();
+  const std::size_t parent = find_next_hop(pole);
+  mesh.frame_filter = [&](std::size_t sender, std::size_t, Bytes& wire) {
+    if (sender == parent && is_symbol(wire)) wire.back() ^= 1;
+    return true;
+  };
+  EXPECT_EQ(count_fetched_layers(pole, 0), kMaxLayerCount);
+}
+
+TEST_F(FailoverTest, ForgedSymbolsDoNotDivertRequestsFromAnHonestPole) {
+  const std::size_t pole = add_node(NodeRole::relay, {left, right});
+  publish_clip();
+  mesh.get_node(pole).get_transport().clear_cache();
+  const std::size_t parent = find_next_hop(pole);
+  std::size_t diverted_count = 0;
+  std::size_t symbol_count = 0;
+  // The receiver cannot tell an altered symbol from one that another device has sent.
+  mesh.frame_filter = [&](std::size_t sender, std::size_t receiver, Bytes& wire) {
+    if (receiver != pole || !is_symbol(wire)) return true;
+    diverted_count += sender != parent ? 1 : 0;
+    if (++symbol_count % 7 == 0) wire.back() ^= 1;
+    return true;
+  };
+  for (const SegmentNumber segment : {0, 1})
+    EXPECT_EQ(count_fetched_layers(pole, segment), kMaxLayerCount);
+  EXPECT_GT(mesh.get_counter(pole, "drop.verification_failed"), 4);
+  EXPECT_EQ(diverted_count, 0);
 }
 
 TEST_F(FailoverTest, PhoneLeavesAPoleThatHasLostItsBackbone) {

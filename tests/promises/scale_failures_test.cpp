@@ -81,11 +81,12 @@ TEST(ScaleFailureTest, AdmissionAndDampingPreventLayerHerding) {
   EXPECT_GT(get_metric(enabled, "/played_kbps/mean"), 1100);
 }
 
+// The backbone has room for three layers of one feed, but not of both.
 TEST(ScaleFailureTest, ACrowdOutbidsALoneViewerOfAnotherFeed) {
   const CheckResult result = measure_scenario(parse_scenario(R"(
     duration_s = 90
     relays.positions = [[80, 0], [160, 0], [240, 0]]
-    radio.backbone = { broadcast_mbps = 12, unicast_mbps = 18, aggregation_frames = 8 }
+    radio.backbone = { broadcast_mbps = 12, unicast_mbps = 13, aggregation_frames = 8 }
     cameras = [{ name = "/site/main", position = [10, 10] },
                { name = "/site/river", position = [10, -10] }]
     [[audience]]
