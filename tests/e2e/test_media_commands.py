@@ -169,7 +169,7 @@ def test_a_feed_fails_if_its_daemon_loses_unacknowledged_segments(
     shutil.rmtree(publisher.config["data_directory"])
     site.start()
     wait_until(
-        lambda: publisher.get_publication(FEED).get("leading_acknowledged_count", 0) >= 1,
+        lambda: int(publisher.get_publication(FEED).get("leading_acknowledged_count", 0)) >= 1,
         "custody of the next version",
     )
     command.send_signal(signal.SIGTERM)
