@@ -212,7 +212,7 @@ class ReplicaDirectory final : public DirectoryBase {
 
   Replica replica_{get_context()};
   Readiness& readiness_ = replica_.get_readiness();
-  ReplicaResolver resolver_{get_context(), readiness_};
+  ReplicaResolver resolver_{get_context(), replica_};
   PoleResponder responder_{get_context(), readiness_, resolver_};
 };
 
@@ -229,6 +229,9 @@ class PhoneDirectory final : public DirectoryBase {
   }
 
   bool is_ready() const override { return true; }
+  SegmentNumber get_first_segment(StreamId id) const override {
+    return std::max(DirectoryBase::get_first_segment(id), resolver_.get_reported_first_segment(id));
+  }
   /// Another phone could replay one that has been cleared.
   std::vector<Announcement> list_announcements() const override { return {}; }
 

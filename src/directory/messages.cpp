@@ -208,6 +208,7 @@ void write_fields(Writer& writer, const QueryReply& reply) {
   writer.write_integer(reply.nonce);
   writer.write_integer(reply.error.value_or(ErrorCode{}));
   writer.write_integer(reply.total_count);
+  writer.write_integer(reply.first_segment);
   write_list(writer, reply.streams);
   write_fields(writer, reply.records);
 }
@@ -217,6 +218,7 @@ void read_fields(ByteReader& reader, QueryReply& reply) {
   const auto error = reader.read_integer<ErrorCode>();
   if (error != ErrorCode{}) reply.error = error;
   reply.total_count = reader.read_integer<std::uint32_t>();
+  reply.first_segment = reader.read_integer<SegmentNumber>();
   read_list(reader, reply.streams);
   read_fields(reader, reply.records);
 }

@@ -117,6 +117,9 @@ struct QueryReply {
   std::vector<StreamId> streams;
   /// The records of `streams` and of their sources, or the withdrawal that explains `error`.
   Bundle records;
+  /// The sender's Directory::get_first_segment() of the first of `streams`. A phone lacks a feed's
+  /// earlier revisions, from which that follows.
+  SegmentNumber first_segment = 0;
 };
 
 /// Both functions are defined for the six messages above.

@@ -33,6 +33,11 @@ bool PhoneResolver::try_admit_broadcast() {
   return broadcast_budget_.try_consume(get_context().environment.now());
 }
 
+SegmentNumber PhoneResolver::get_reported_first_segment(StreamId id) const {
+  const auto found = first_segments_.find(id);
+  return found == first_segments_.end() ? 0 : found->second;
+}
+
 void PhoneResolver::advance_lookup(Lookup& lookup, bool is_expired) {
   const Context& context = get_context();
   const TimePoint now = context.environment.now();
@@ -81,6 +86,13 @@ void PhoneResolver::handle_reply(Lookup& lookup, Neighbor sender, const QueryRep
   const auto page = verify_reply(lookup.query, sender, reply);
   if (is_from_pole && reply.error) return handle_refusal(lookup, *reply.error);
   if (!page) return;
+  if (is_from_pole && !page->streams.empty()) {
+    std::erase_if(first_segments_, [&](const auto& item) {
+      return item.first == page->streams.front()->id ||
+             !get_context().store.get_index().find_stream(item.first);
+    });
+    if (reply.first_segment > 0) first_segments_[page->streams.front()->id] = reply.first_segment;
+  }
   if (is_from_pole || std::holds_alternative<CatalogQuery>(lookup.query)) {
     return lookup.accept_page(*page);
   }

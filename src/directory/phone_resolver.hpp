@@ -14,6 +14,8 @@ class PhoneResolver final : public Resolver {
   /// Charges one broadcast query, sent or overheard, to the channel's budget. A crowd that loses
   /// its pole therefore sends no more queries than one phone may.
   bool try_admit_broadcast();
+  /// Returns the first unexpired segment of `id` in a pole's latest reply, or 0.
+  SegmentNumber get_reported_first_segment(StreamId id) const;
 
  private:
   void advance_lookup(Lookup& lookup, bool is_expired) override;
@@ -25,6 +27,7 @@ class PhoneResolver final : public Resolver {
   std::optional<TimePoint> pole_absent_since_;
   /// Until then, the pole's quota refuses names that this phone does not know.
   TimePoint throttled_until_ = TimePoint::min();
+  std::map<StreamId, SegmentNumber> first_segments_;
   TokenBucket broadcast_budget_{50ms, 20};
 };
 

@@ -1,5 +1,7 @@
 #include "directory/query_reply.hpp"
 
+#include "content/naming.hpp"
+
 namespace ridgecast::directory {
 namespace {
 
@@ -43,6 +45,12 @@ QueryReply make_query_reply(RecordStore& store, const QueryRequest& request,
   if (!result) {
     reply.error = result.error().code;
     if (const auto withdrawal = store.find_withdrawal(request.query)) reply.records = {*withdrawal};
+    // A phone that has missed a revocation would go on regarding the version as the latest.
+    if (const auto* name = std::get_if<ndn::Name>(&request.query); name && parse_version(*name)) {
+      const StreamId id = compute_stream_id(get_content_name(*name), *parse_version(*name));
+      try_append_records(reply.records, load_corrections(store, id, reply.records),
+                         max_bundle_size);
+    }
     return reply;
   }
   reply.total_count = result->total_count;
@@ -54,6 +62,9 @@ QueryReply make_query_reply(RecordStore& store, const QueryRequest& request,
       if (source) records.push_back(get_record(store, **source));
     }
     if (!try_append_records(reply.records, records, max_bundle_size)) break;
+    if (const StreamEntry* entry = store.get_index().find_stream(stream->id);
+        entry && reply.streams.empty())
+      reply.first_segment = entry->status.first_segment;
     reply.streams.push_back(stream->id);
   }
   return reply;

@@ -11,6 +11,15 @@ constexpr unsigned kSuppressionCount = 2;
 constexpr Duration kJitter = 15ms;
 /// Outlasts a typical fade.
 constexpr Duration kPushBroadcastInterval = 30ms;
+constexpr Duration kVersionRepeatInterval = 800ms;
+constexpr unsigned kVersionRepeatCount = 7;
+constexpr std::size_t kMaxRepeatedVersionCount = 8;
+
+bool is_feed_start(const Buffer& packet) {
+  const auto record = decode_record(packet);
+  const auto* stream = std::get_if<StreamDescription>(&record->body);
+  return stream && stream->revision == 0 && stream->kind == StreamKind::live;
+}
 
 /// A dense mesh has many paths to each node; a chain has only repetition.
 unsigned choose_broadcast_count(std::size_t neighbor_count) {
@@ -29,7 +38,8 @@ bool is_new_name(const RecordIndex& index, const Buffer& packet) {
 
 RecordPusher::RecordPusher(const Context& context)
     : context_(context),
-      timer_(context.environment.scheduler, [this] { broadcast_next_bundle(); }) {}
+      timer_(context.environment.scheduler, [this] { broadcast_next_bundle(); }),
+      repeat_timer_(context.environment.scheduler, [this] { repeat_new_versions(); }) {}
 
 void RecordPusher::push_records(const Bundle& records, std::optional<Neighbor> source) {
   for (const SignedRecord& record : records) {
@@ -44,6 +54,11 @@ void RecordPusher::push_records(const Bundle& records, std::optional<Neighbor> s
     queued.remaining_count = choose_broadcast_count(context_.neighbors.list_neighbors().size()) /
                              (queued.is_bulk && source ? 2 : 1);
     if (!queued.is_bulk) repeater_.add_record(record, source, queued.remaining_count / 2);
+    if (queued.is_for_phones && is_feed_start(record.packet)) {
+      if (new_versions_.size() == kMaxRepeatedVersionCount) new_versions_.pop_front();
+      new_versions_.push_back({.record = record, .remaining_count = kVersionRepeatCount});
+      if (!repeat_timer_.is_running()) repeat_timer_.start_after(kVersionRepeatInterval);
+    }
     // Each frame of bulk records holds the front of the queue until its last copy has been sent.
     const auto position =
         queued.is_bulk ? queue_.end() : std::ranges::find_if(queue_, &QueuedRecord::is_bulk);
@@ -93,6 +108,15 @@ void RecordPusher::broadcast_next_bundle() {
   if (!access_push.records.empty()) context_.broadcast_message(is_access_only, access_push);
   queue_.remove_if([](const auto& queued) { return queued.remaining_count == 0; });
   if (!queue_.empty()) schedule_broadcast(kPushBroadcastInterval);
+}
+
+void RecordPusher::repeat_new_versions() {
+  for (QueuedRecord& queued : new_versions_) {
+    context_.broadcast_message(is_access_only, RecordPush{{queued.record}});
+    --queued.remaining_count;
+  }
+  new_versions_.remove_if([](const auto& queued) { return queued.remaining_count == 0; });
+  if (!new_versions_.empty()) repeat_timer_.start_after(kVersionRepeatInterval);
 }
 
 }  // namespace ridgecast::directory

@@ -36,12 +36,17 @@ class RecordPusher {
   RecordPush fill_frame() const;
   void schedule_broadcast(Duration min_delay);
   void broadcast_next_bundle();
+  void repeat_new_versions();
 
   const Context& context_;
   std::list<QueuedRecord> queue_;
   PushRepeater repeater_{context_};
   TokenBucket full_flood_limit_{2s, 12};
   Timer timer_;
+  /// A phone whose link fails too briefly to stall its video has no reason to resolve the name
+  /// again, so the first record of a feed's new version is repeated to phones for longer than that.
+  std::list<QueuedRecord> new_versions_;
+  Timer repeat_timer_;
 };
 
 }  // namespace ridgecast::directory

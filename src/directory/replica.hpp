@@ -22,6 +22,8 @@ class Replica {
     return contains_packet(batcher_.get_held_records(), packet);
   }
   Readiness& get_readiness() { return readiness_; }
+  /// Stores the records that `sender` has sent, and floods the new ones.
+  void on_push(Neighbor sender, const RecordPush& push);
 
  private:
   void on_records_released(const Bundle& records);
@@ -29,7 +31,6 @@ class Replica {
   void on_summary(Neighbor sender, const Summary& summary);
   void on_request(Neighbor sender, const SyncRequest& request);
   void on_reply(Neighbor sender, const SyncReply& reply);
-  void on_push(Neighbor sender, const RecordPush& push);
   bool should_reconcile(Neighbor neighbor, const Summary& summary);
   /// Returns true if pushes that are under way probably explain the unknown hash in `summary`.
   bool is_difference_transient(Neighbor neighbor, const Summary& summary);

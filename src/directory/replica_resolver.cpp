@@ -34,6 +34,8 @@ bool ReplicaResolver::should_search_neighbors(const Lookup& lookup) {
 
 void ReplicaResolver::handle_reply(Lookup& lookup, Neighbor sender, const QueryReply& reply) {
   if (!get_context().is_pole(sender)) return;
+  // A reply can overtake the flood, which would stop here once its records are no longer new.
+  if (readiness_.is_ready()) replica_.on_push(sender, {reply.records});
   if (const auto page = verify_reply(lookup.query, sender, reply)) {
     for (const StreamPtr& stream : page->streams) {
       readiness_.confirm_stream(stream->id);
