@@ -25,6 +25,8 @@ class Storage {
   }
   virtual void write_value(std::string_view key, Value value) = 0;
   virtual void erase_value(std::string_view key) = 0;
+  /// As erase_value(), and soon after the sync the value's bytes are overwritten on the disk.
+  virtual void destroy_value(std::string_view key) { erase_value(key); }
   /// Visits the entries whose key starts with `prefix`, in key order. `visit` must not write.
   virtual void scan_prefix(std::string_view prefix,
                            const std::function<void(std::string_view, const Value&)>& visit) = 0;

@@ -52,8 +52,9 @@ SegmentStore::SegmentStore(Environment& environment, std::uint64_t capacity_byte
       max_unpinned_bytes_(max_unpinned_bytes),
       eviction_timer_(environment.scheduler, [this] { reclaim_space(); }),
       retry_timer_(environment.scheduler, [this] { prefetch_unreadable_part(); }),
-      erasure_timer_(environment.scheduler,
-                     [this] { erase_absent_parts(std::exchange(unerased_keys_, {})); }) {
+      erasure_timer_(environment.scheduler, [this] {
+        erase_absent_parts(std::exchange(unerased_keys_, {}), /*should_overwrite=*/true);
+      }) {
   load_index();
   reconcile_index();
 }
@@ -300,7 +301,7 @@ void SegmentStore::discard_stream(StreamId stream) {
     entry.is_discarded = true;
     if (entry.pin_count + entry.retain_count == 0) unpinned_keys.push_back(key);
   }
-  erase_segments(unpinned_keys);
+  erase_segments(unpinned_keys, /*should_overwrite=*/true);
 }
 
 void SegmentStore::set_corruption_listener(std::function<void(SegmentKey)> listener) {
@@ -406,10 +407,10 @@ void SegmentStore::trim_queue(const EvictionQueue& queue, std::uint64_t max_byte
     victims.push_back(oldest->second);
     remaining_bytes -= get_segment_bytes(oldest->second);
   }
-  erase_segments(victims);
+  erase_segments(victims, /*should_overwrite=*/false);
 }
 
-void SegmentStore::erase_segments(std::span<const SegmentKey> keys) {
+void SegmentStore::erase_segments(std::span<const SegmentKey> keys, bool should_overwrite) {
   if (keys.empty()) return;
   for (const SegmentKey key : keys) {
     update_entry(key, [](Entry& entry) {
@@ -417,16 +418,17 @@ void SegmentStore::erase_segments(std::span<const SegmentKey> keys) {
       entry.unreadable_parts.reset();
     });
   }
-  erase_absent_parts({keys.begin(), keys.end()});
+  erase_absent_parts({keys.begin(), keys.end()}, should_overwrite);
 }
 
-void SegmentStore::erase_absent_parts(std::set<SegmentKey> keys) {
+void SegmentStore::erase_absent_parts(std::set<SegmentKey> keys, bool should_overwrite) {
   for (const SegmentKey key : keys) {
     // A segment may have been stored again since its erasure failed.
     const auto found = entries_.find(key);
     for (unsigned part = 0; part < kPartCount; ++part) {
-      if (found == entries_.end() || found->second.part_sizes[part] == 0)
-        environment_.storage.erase_value(make_part_key(key, part));
+      if (found != entries_.end() && found->second.part_sizes[part] > 0) continue;
+      should_overwrite ? environment_.storage.destroy_value(make_part_key(key, part))
+                       : environment_.storage.erase_value(make_part_key(key, part));
     }
     if (get_segment_bytes(key) == 0) environment_.storage.erase_value(make_index_key(key));
   }

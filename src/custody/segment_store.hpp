@@ -52,7 +52,7 @@ class SegmentStore final : public SegmentArchive {
   void protect_unpinned_segments(const std::function<bool(SegmentKey)>& should_protect);
   /// Makes room on a full disk. Returns false if there is no unpinned segment to evict.
   bool evict_unpinned_segments();
-  /// Erases the segments of `stream`, each once it is neither pinned nor retained.
+  /// Erases and overwrites the segments of `stream`, each once it is neither pinned nor retained.
   void discard_stream(StreamId stream);
 
   /// `listener` runs when a load finds a part of a segment corrupt or unreadable. The part then
@@ -110,9 +110,9 @@ class SegmentStore final : public SegmentArchive {
   /// Returns false if `queue` is empty.
   bool evict_after_failure(const EvictionQueue& queue);
   void trim_queue(const EvictionQueue& queue, std::uint64_t max_bytes);
-  void erase_segments(std::span<const SegmentKey> keys);
+  void erase_segments(std::span<const SegmentKey> keys, bool should_overwrite);
   /// Erases from the disk the parts of `keys` that have no size in `entries_`, until it succeeds.
-  void erase_absent_parts(std::set<SegmentKey> keys);
+  void erase_absent_parts(std::set<SegmentKey> keys, bool should_overwrite);
 
   Environment& environment_;
   std::uint64_t capacity_bytes_;

@@ -75,6 +75,7 @@ DiskStorage::DiskStorage(EventLoop& loop, const std::filesystem::path& directory
   commit_count_file_.open(directory / kCommitCountName, std::ios::in | std::ios::out);
   is_structure_intact_ = try_repair_database(CheckDepth::interior_pages, /*is_starting=*/true);
   save_header();
+  schedule_overwrite();
   boost::asio::post(loop.get_io_context(),
                     loop.bind_handler(lifetime_, [this] { is_loading_ = false; }));
 }
@@ -139,6 +140,7 @@ bool DiskStorage::try_read(const std::function<void()>& read) {
 }
 
 DiskStorage::~DiskStorage() {
+  is_closing_ = true;
   writer_thread_.join();
   batches_.erase(batches_.begin(), std::next(batches_.begin(), committing_count_));
   batches_.emplace_back();
@@ -174,6 +176,11 @@ void DiskStorage::write_value(std::string_view key, Value value) {
 
 void DiskStorage::erase_value(std::string_view key) {
   batches_.back().changes[std::string(key)].reset();
+}
+
+void DiskStorage::destroy_value(std::string_view key) {
+  erase_value(key);
+  batches_.back().destroyed_keys.emplace(key);
 }
 
 void DiskStorage::scan_prefix(std::string_view prefix,
@@ -280,10 +287,11 @@ void DiskStorage::commit_batches(const std::vector<Batch*>& batches) {
   try {
     writer_.run_transaction([&] {
       std::uint64_t transaction_bytes = 0;
-      for (Batch* batch : batches) batch->result = apply_changes(batch->changes, transaction_bytes);
+      for (Batch* batch : batches) batch->result = apply_changes(*batch, transaction_bytes);
     });
     save_header();
     is_database_checked_ = false;
+    if (has_destroyed_values_) schedule_overwrite();
   } catch (const std::runtime_error& error) {
     spdlog::error("write failed: {}", error.what());
     // Callers repeat failed writes, which then find an intact database.
@@ -296,7 +304,8 @@ void DiskStorage::commit_batches(const std::vector<Batch*>& batches) {
   }
 }
 
-Result<> DiskStorage::apply_changes(const Changes& changes, std::uint64_t& transaction_bytes) {
+Result<> DiskStorage::apply_changes(const Batch& batch, std::uint64_t& transaction_bytes) {
+  const Changes& changes = batch.changes;
   std::uint64_t batch_bytes = 0;
   std::uint64_t max_value_bytes = 0;
   for (const auto& [key, value] : changes) {
@@ -312,10 +321,34 @@ Result<> DiskStorage::apply_changes(const Changes& changes, std::uint64_t& trans
                       fmt::format("the disk of {} is full", directory_.string()));
   }
   transaction_bytes += batch_bytes;
+  for (const std::string& key : batch.destroyed_keys) {
+    writer_.destroy_value(key);
+    has_destroyed_values_ = is_log_outdated_ = true;
+  }
   for (const auto& [key, value] : changes) {
     value ? writer_.write_value(key, *value) : writer_.erase_value(key);
   }
   return {};
+}
+
+void DiskStorage::schedule_overwrite() {
+  if (is_closing_ || is_overwrite_queued_.exchange(true)) return;
+  boost::asio::post(writer_thread_, [this] { overwrite_destroyed_values(); });
+}
+
+void DiskStorage::overwrite_destroyed_values() {
+  is_overwrite_queued_ = false;
+  try {
+    has_destroyed_values_ = writer_.overwrite_destroyed_values();
+    if (has_destroyed_values_) {
+      is_log_outdated_ = true;
+      schedule_overwrite();
+    } else if (std::exchange(is_log_outdated_, false)) {
+      writer_.reserve_empty_log();  // It has earlier copies of the pages.
+    }
+  } catch (const std::runtime_error& error) {
+    spdlog::error("cannot overwrite erased video: {}", error.what());
+  }
 }
 
 void DiskStorage::finish_commit() {

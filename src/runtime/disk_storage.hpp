@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <boost/asio/posix/stream_descriptor.hpp>
 #include <boost/asio/thread_pool.hpp>
 #include <fstream>
@@ -30,6 +31,7 @@ class DiskStorage final : public Storage {
                                   const std::function<void()>& on_ready) override;
   void write_value(std::string_view key, Value value) override;
   void erase_value(std::string_view key) override;
+  void destroy_value(std::string_view key) override;
   void scan_prefix(std::string_view prefix,
                    const std::function<void(std::string_view, const Value&)>& visit) override;
   void scan_keys(std::string_view prefix,
@@ -42,6 +44,7 @@ class DiskStorage final : public Storage {
   using Changes = std::map<std::string, std::optional<Value>, std::less<>>;
   struct Batch {
     Changes changes;
+    std::set<std::string> destroyed_keys;
     Callback<> on_synced;
     Result<> result;  ///< Set by the writer thread.
   };
@@ -60,12 +63,15 @@ class DiskStorage final : public Storage {
   std::vector<Batch*> list_closed_batches();
   void start_commit();
   void commit_batches(const std::vector<Batch*>& batches);
-  Result<> apply_changes(const Changes& changes, std::uint64_t& transaction_bytes);
+  Result<> apply_changes(const Batch& batch, std::uint64_t& transaction_bytes);
   /// The transaction has `pending_bytes` before the batch of `batch_bytes`.
   std::uint64_t compute_missing_bytes(std::uint64_t batch_bytes, std::uint64_t max_value_bytes,
                                       std::uint64_t pending_bytes,
                                       std::uint64_t reusable_bytes) const;
   void finish_commit();
+  /// Queues one step on the writer thread, so that commits take turns with it.
+  void schedule_overwrite();
+  void overwrite_destroyed_values();
 
   EventLoop& loop_;
   std::filesystem::path directory_;
@@ -75,6 +81,11 @@ class DiskStorage final : public Storage {
   std::ofstream commit_count_file_;
   std::uint32_t index_root_page_ = SqliteDatabase::Header().index_root_page;
   bool is_database_checked_ = false;  ///< Since the last successful commit.
+  /// These two belong to the writer thread. A failed overwrite is repeated after the next commit.
+  bool has_destroyed_values_ = true;
+  bool is_log_outdated_ = false;
+  std::atomic<bool> is_overwrite_queued_ = false;
+  std::atomic<bool> is_closing_ = false;
   bool is_loading_ = true;
   /// False if the start found damage that it could not repair.
   bool is_structure_intact_ = false;

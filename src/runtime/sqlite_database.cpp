@@ -3,6 +3,8 @@
 #include <fcntl.h>
 #include <unistd.h>
 
+#include <boost/scope_exit.hpp>
+
 #include "base/wire.hpp"
 #include "runtime/failure.hpp"
 #include "runtime/sqlite_query.hpp"
@@ -10,6 +12,10 @@
 namespace ridgecast {
 namespace {
 
+/// A large value waits under this prefix and its former key to be overwritten.
+constexpr std::string_view kDestroyedPrefix = "destroyed/1/";
+/// The zeros pass through the log, so a transaction must fit in the space that is kept free.
+constexpr int kMaxOverwrittenValueCount = 8;
 constexpr off_t kReservedLogBytes = 1 << 20;
 /// Larger values go in a table of their own, so that a scan reads consecutive small rows.
 constexpr std::size_t kMaxIndexedValueSize = 1800;
@@ -61,7 +67,7 @@ SqliteDatabase::SqliteDatabase(std::filesystem::path path) : path_(std::move(pat
       PRAGMA page_size = {};
       PRAGMA journal_mode = WAL;
       PRAGMA synchronous = FULL;
-      PRAGMA secure_delete = OFF;
+      PRAGMA secure_delete = FAST;
       PRAGMA cell_size_check = ON;
       PRAGMA busy_timeout = 2000;
       PRAGMA cache_size = 64;)",
@@ -134,6 +140,36 @@ void SqliteDatabase::erase_value(std::string_view key) {
     throw;
   }
   Query(*this, "DELETE FROM entries WHERE key = ?", {to_bytes(key)}).step();
+}
+
+void SqliteDatabase::destroy_value(std::string_view key) {
+  const std::string destroyed_key = std::string(kDestroyedPrefix).append(key);
+  Query(*this, "UPDATE OR IGNORE entries SET key = ? WHERE key = ? AND large_id NOT NULL",
+        {to_bytes(destroyed_key), to_bytes(key)})
+      .step();
+  erase_value(key);
+}
+
+bool SqliteDatabase::overwrite_destroyed_values() {
+  std::vector<std::string> keys;
+  {
+    Query query(*this, "SELECT key FROM entries WHERE key >= ? ORDER BY key LIMIT ?",
+                {to_bytes(kDestroyedPrefix)});
+    query.bind_integer(2, kMaxOverwrittenValueCount);
+    while (query.step() && to_string_view(query.get_blob(0)).starts_with(kDestroyedPrefix)) {
+      keys.emplace_back(to_string_view(query.get_blob(0)));
+    }
+  }
+  if (keys.empty()) return false;
+  // FAST clears only the pages that a transaction writes anyway, which suffices for an eviction.
+  execute_script("PRAGMA secure_delete = ON");
+  BOOST_SCOPE_EXIT_ALL(this) {
+    sqlite3_exec(connection_.get(), "PRAGMA secure_delete = FAST", nullptr, nullptr, nullptr);
+  };
+  run_transaction([&] {
+    for (const std::string& key : keys) erase_value(key);
+  });
+  return true;
 }
 
 void SqliteDatabase::run_transaction(const std::function<void()>& write) {

@@ -45,6 +45,11 @@ class SqliteDatabase {
       const std::function<void(std::string_view, std::optional<Storage::Value>)>& visit);
   void write_value(std::string_view key, const Storage::Value& value);
   void erase_value(std::string_view key);
+  /// Erases `key`, but leaves a large value's pages in use until overwrite_destroyed_values().
+  void destroy_value(std::string_view key);
+  /// Overwrites and frees some of those values, in one small transaction. Returns false if there
+  /// was none.
+  bool overwrite_destroyed_values();
   /// Runs `write` in a transaction and syncs it to disk. If it throws, nothing has changed.
   /// It runs `write` again after each damaged value that it finds.
   void run_transaction(const std::function<void()>& write);

@@ -141,6 +141,26 @@ TEST_F(DiskStorageTest, FailedWriteIsUndoneAndLaterWritesSucceed) {
   EXPECT_TRUE(sync_writes());
 }
 
+TEST_F(DiskStorageTest, DestroyedValuesLeaveTheFilesAlsoAcrossARestart) {
+  for (int index = 0; index < 200; ++index) {
+    storage->write_value(std::to_string(index),
+                         make_value(index * std::size_t{500}, index % 2 ? 'D' : 'k'));
+  }
+  ASSERT_TRUE(sync_writes());
+  for (int index = 1; index < 200; index += 2) storage->destroy_value(std::to_string(index));
+  reopen_storage();
+  EXPECT_FALSE(storage->read_value("199"));
+  run_until([&] {
+    return std::ranges::none_of(std::filesystem::directory_iterator(directory), [](auto& entry) {
+      std::ostringstream contents;
+      contents << std::ifstream(entry.path()).rdbuf();
+      return contents.str().find(std::string(32, 'D')) != std::string::npos;
+    });
+  });
+  EXPECT_EQ(list_entries(*storage, "").size(), 100);
+  EXPECT_EQ(to_strings(storage->read_value("198")), to_strings(make_value(99'000, 'k')));
+}
+
 TEST_F(DiskStorageTest, DamagedPageLosesOnlyTheValueThatUsesIt) {
   for (int index = 0; index < 20; ++index) {
     storage->write_value(std::to_string(index), make_value(100'000));
