@@ -77,26 +77,35 @@ void Scrubber::verify_next_segment() {
   const auto is_stored = [&](const auto& item) {
     return context_.store.get_layer_count(item.second.stored_key) > 0;
   };
-  auto next = std::find_if(obligations.upper_bound(cursor_), obligations.end(), is_stored);
+  const TimePoint now = context_.environment.now();
+  // Random samples tell a damaged region from a disk that has failed.
+  const bool is_sample =
+      !obligations.empty() && failing_since_ && now > *failing_since_ + kUnreadableDiskTimeout / 2;
+  const auto first = is_sample
+                         ? std::next(obligations.begin(),
+                                     context_.environment.random.draw_index(obligations.size()))
+                         : obligations.upper_bound(cursor_);
+  auto next = std::find_if(first, obligations.end(), is_stored);
   if (next == obligations.end()) next = std::ranges::find_if(obligations, is_stored);
   // Receipts already report every copy as lost.
   if (next == obligations.end()) return failing_since_.reset();
-  cursor_ = next->first;
-  failing_since_ = failing_since_.value_or(context_.environment.now());
+  const SegmentKey key = next->first;
+  if (!is_sample) cursor_ = key;
+  failing_since_ = failing_since_.value_or(now);
   prefetch_ = context_.store.prefetch_segment(next->second.stored_key, next->second.layer_count,
-                                              [this] { verify_current_segment(); });
-  if (!prefetch_) verify_current_segment();
+                                              [this, key] { verify_segment(key); });
+  if (!prefetch_) verify_segment(key);
 }
 
-void Scrubber::verify_current_segment() {
+void Scrubber::verify_segment(SegmentKey key) {
   prefetch_.reset();
-  const Obligation* obligation = ledger_.find_obligation(cursor_);
-  const SegmentKey key = obligation ? obligation->stored_key : cursor_;
-  const auto stream = context_.directory.find_stored_stream(key.stream);
+  const Obligation* obligation = ledger_.find_obligation(key);
+  const SegmentKey stored_key = obligation ? obligation->stored_key : key;
+  const auto stream = context_.directory.find_stored_stream(stored_key.stream);
   if (obligation && stream) {
-    if (!context_.store.verify_segment(**stream, key.segment, obligation->layer_count))
-      mark_damaged(cursor_);
-    if (context_.store.get_layer_count(key) == 0) return;
+    if (!context_.store.verify_segment(**stream, stored_key.segment, obligation->layer_count))
+      mark_damaged(key);
+    if (context_.store.get_layer_count(stored_key) == 0) return;
   }
   failing_since_.reset();
 }

@@ -25,7 +25,7 @@ class Scrubber {
   void on_tick();
   void report_losses();
   void verify_next_segment();
-  void verify_current_segment();
+  void verify_segment(SegmentKey key);
   /// Returns false if `key` needs no repair.
   bool request_repair(SegmentKey key);
 

@@ -254,7 +254,9 @@ void Handover::write_publication(const StreamPtr& stream) {
   std::erase_if(saved_streams_, [&](const StreamPtr& saved) {
     const bool may_grow = !saved->segment_count &&
                           saved->version == context_.directory.get_highest_version(saved->name);
-    if (saved_count < kRememberedPublicationCount || may_grow || has_backlog(saved->id)) {
+    // A writer shares the record, and still reports its status.
+    if (saved_count < kRememberedPublicationCount || may_grow || saved.use_count() > 1 ||
+        has_backlog(saved->id)) {
       return false;
     }
     erase_obligations(saved->id);

@@ -128,6 +128,17 @@ TEST_F(RepairTest, PoleThatCanReadNothingIsReplacedLongBeforeItsScrubEnds) {
   EXPECT_TRUE(run_until([&] { return has_clip(4); }, 240s));
 }
 
+TEST_F(RepairTest, DamagedRegionIsRepairedInPlace) {
+  build_site(4, 0);
+  place_clip(300);
+  for (SegmentNumber segment = 100; segment < 160; ++segment) {
+    get_storage(1).erase_value(make_storage_key("segment/1/", clip->id, segment, std::uint8_t{1}));
+  }
+  run_for(800s);
+  EXPECT_EQ(get_counter(1, kLostSegmentCounter), 60);
+  EXPECT_LE(count_stored_segments(4, clip->id), 60);
+}
+
 TEST_F(RepairTest, PoleWithTheDiskOfAnotherCustodianCountsOneCopy) {
   build_site(4, 0);
   connect_all_poles();
@@ -166,7 +177,8 @@ TEST_F(RepairTest, CustodianThatMissedARestorationReplacesTheEvictedCopies) {
   run_for(10s);
   const StreamPtr other = get_newest_status().stream;
   publish_record(2, sign_withdrawal({other->name, other->version}, site));
-  publish_record(2, restoration);
+  // Pole 1 gets the restoration before the withdrawal, so it never suspends the clip.
+  for (const std::size_t pole : {1, 2}) publish_record(pole, restoration);
   run_for(2s);
   set_connected(1, true);
   EXPECT_TRUE(run_until([&] { return has_clip(2) && has_clip(3); }, 90s));

@@ -122,6 +122,18 @@ TEST_F(SafeToLeaveTest, PowerLossAtAnyMomentOfAHandoverNeverMakesItSafeEarly) {
   }
 }
 
+TEST_F(SafeToLeaveTest, OpenPublicationStaysSafeBehindManyLaterOnes) {
+  build_site(3, 0);
+  const auto first = start_publication(kPublisher, "/site/first", StreamKind::clip);
+  write_clip(*first);
+  wait_until_safe();
+  for (int index = 0; index < 40; ++index) {
+    publish_clip(kPublisher, "/site/" + std::to_string(index), {make_small_payloads()});
+  }
+  EXPECT_TRUE(first->get_status().is_safe_to_leave);
+  EXPECT_LT(get_node(kPublisher).get_producer()->list_publications().size(), 40);
+}
+
 TEST_F(SafeToLeaveTest, LossOfEveryCustodianEndsSafetyUntilOtherPolesHaveTheClip) {
   build_site(4, 0, {0});
   const StreamPtr clip = hand_over_clip("/site/goal");

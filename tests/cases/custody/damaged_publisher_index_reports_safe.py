@@ -76,8 +76,8 @@ def detect_fault(is_control):
             destroy_ledger_page("crew/store.db")
         site.isolate_nodes()
         site.start_nodes("crew")
-        if site.finish_cli(publisher).returncode != 0:
-            return False
+        if exit_status := site.finish_cli(publisher).returncode:
+            return exit_status != 1
         stream_id = site.list_publications("crew")[-1]["stream"]["id"]
         log_message(
             "stored segments:",
