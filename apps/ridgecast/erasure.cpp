@@ -16,15 +16,19 @@ void check_can_erase(RecordSession& session) {
                               session.options.key_path.string(),
                               to_string(session.signer.certificate->role)));
   }
-  const Json status = session.client.get_status();
-  if (status.at("role") != "relay" && status.at("neighbors").empty()) {
+  if (const auto reason = session.client.check_directory_coverage()) {
     throw Failure(ErrorCode::not_ready,
-                  "the node has no neighbour, so it cannot list all that --erase would destroy");
+                  fmt::format("nothing was changed: --erase cannot list all that it would destroy, "
+                              "because {}; reconnect those poles or revoke their keys. Without "
+                              "--erase, the command stops the video from being served",
+                              *reason));
   }
 }
 
 void print_erasure(const Erasure& erasure) {
-  fmt::print(stderr, "--erase destroys every copy of:\n");
+  fmt::print(stderr, "{}\n",
+             erasure == Erasure{} ? "--erase finds no video to destroy."
+                                  : "--erase destroys every copy of:");
   for (const ndn::Name& name : erasure.versions) fmt::print(stderr, "  {}\n", name.to_uri());
   for (const auto& [name, segment] : erasure.feed_tails) {
     fmt::print(stderr, "  {} from segment {} (at {} s) on\n", name.to_uri(), segment,
@@ -50,15 +54,16 @@ CLI::Option* ErasureOptions::add_erasure_options(CLI::App& command, const std::s
   return erase_option;
 }
 
+StreamId get_stream_id(const ndn::Name& versioned_name) {
+  return compute_stream_id(get_content_name(versioned_name), *parse_version(versioned_name));
+}
+
 Erasure add_dependent_cuts(control::Client& client, Erasure ordered) {
-  const auto compute_id = [](const ndn::Name& name) {
-    return compute_stream_id(get_content_name(name), *parse_version(name));
-  };
   std::set<StreamId> ordered_ids;
   for (const ndn::Name& name : std::exchange(ordered.versions, {}))
-    ordered_ids.insert(compute_id(name));
+    ordered_ids.insert(get_stream_id(name));
   std::map<StreamId, SegmentNumber> tail_starts;
-  for (const auto& [name, segment] : ordered.feed_tails) tail_starts[compute_id(name)] = segment;
+  for (const auto& [name, segment] : ordered.feed_tails) tail_starts[get_stream_id(name)] = segment;
   const auto is_ordered = [&](StreamId id) { return ordered_ids.contains(id); };
   const auto reaches_into_tail = [&](const VersionHistory& cut) {
     const auto tail =
@@ -81,10 +86,10 @@ Erasure confirm_erasure(RecordSession& session, const ErasureOptions& options,
                         const std::function<Erasure()>& plan_erasure) {
   check_can_erase(session);
   Erasure erasure = plan_erasure();
-  if (erasure == Erasure{}) return erasure;
   print_erasure(erasure);
   if (options.is_confirmed) return erasure;
   ask_for_confirmation();
+  check_can_erase(session);
   if (plan_erasure() != erasure) {
     throw Failure(ErrorCode::not_ready,
                   "nothing was changed: the list changed while the question was open; repeat the "

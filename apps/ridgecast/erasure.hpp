@@ -23,6 +23,8 @@ struct Erasure {
   bool operator==(const Erasure&) const = default;
 };
 
+StreamId get_stream_id(const ndn::Name& versioned_name);
+
 /// Completes `ordered` with the cuts of its versions and the cuts that reach into its feeds' tails,
 /// and leaves out the versions that are erased already.
 Erasure add_dependent_cuts(control::Client& client, Erasure ordered);
