@@ -1,5 +1,6 @@
 #include "control/json.hpp"
 #include "key_options.hpp"
+#include "runtime/files.hpp"
 #include "runtime/system_random.hpp"
 #include "runtime/wall_clock.hpp"
 #include "subcommands.hpp"
@@ -33,12 +34,20 @@ void print_certificate(const KeyOptions& options, const std::filesystem::path& p
                                      {"expires", format_time(certificate->not_after)}}));
 }
 
+/// A key that a power loss empties cannot be made again.
+void save_identity_durably(const Identity& identity, const std::filesystem::path& key_path) {
+  save_identity(identity, key_path);
+  sync_file(key_path);
+  sync_file(get_certificate_path(key_path));
+  sync_file(absolute(key_path).parent_path());
+}
+
 void create_site_key(const KeyOptions& options) {
   const ndn::Name prefix = get_or_throw(ndn::Name::parse_uri(options.prefix));
   if (prefix.empty()) throw_invalid_input("the site prefix needs a component, as in /hartwell");
   SystemRandom random;
-  save_identity(create_site_identity(prefix, read_wall_clock(), random),
-                options.get_site_key_path());
+  save_identity_durably(create_site_identity(prefix, read_wall_clock(), random),
+                        options.get_site_key_path());
   print_certificate(options, get_certificate_path(options.get_site_key_path()));
 }
 
@@ -58,7 +67,7 @@ void issue_key(const KeyOptions& options) {
   }
   SystemRandom random;
   const auto key_path = options.key_directory / (options.label + ".key");
-  save_identity(issue_identity(site, request, random), key_path);
+  save_identity_durably(issue_identity(site, request, random), key_path);
   print_certificate(options, get_certificate_path(key_path));
 }
 

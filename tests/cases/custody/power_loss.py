@@ -1,0 +1,56 @@
+"""Gives a node an ext4 file system in a loop-mounted image, whose unsynced writes can be dropped.
+
+Requires root and a private mount namespace.
+"""
+import fcntl
+import os
+import struct
+import subprocess
+import sys
+
+EXT4_IOC_SHUTDOWN = 0x8004587D
+EXT4_GOING_FLAGS_NOLOGFLUSH = 2
+
+
+def enter_mount_namespace():
+    """Re-executes the script in a private mount namespace, so that its mounts end with it."""
+    if not os.environ.get("RIDGECAST_MOUNT_NAMESPACE"):
+        os.environ["RIDGECAST_MOUNT_NAMESPACE"] = "1"
+        os.execvp("unshare", ["unshare", "-m", sys.executable, "-B", *sys.argv])
+
+
+class LoopDisk:
+    def __init__(self, mount_point, size_mb=256):
+        self.mount_point = os.path.abspath(mount_point)
+        self.image_path = self.mount_point + ".ext4"
+        with open(self.image_path, "wb") as image:
+            image.truncate(size_mb << 20)
+        subprocess.run(["mkfs.ext4", "-q", "-m", "0", "-b", "4096", self.image_path], check=True)
+        os.makedirs(self.mount_point, exist_ok=True)
+        self.mount_image()
+
+    def mount_image(self):
+        subprocess.run(
+            ["mount", "-o", "loop,commit=300", self.image_path, self.mount_point], check=True
+        )
+
+    def unmount_image(self):
+        subprocess.run(["umount", self.mount_point], check=True)
+
+    def drop_unsynced_writes(self):
+        """Stops all I/O without flushing data or the journal. Later system calls fail with EIO."""
+        descriptor = os.open(self.mount_point, os.O_RDONLY | os.O_DIRECTORY)
+        try:
+            # The ioctl applies to the whole file system, so it must never reach the host's.
+            if os.fstat(descriptor).st_dev == os.stat(self.image_path).st_dev:
+                raise RuntimeError(f"{self.image_path} is not mounted on {self.mount_point}")
+            fcntl.ioctl(
+                descriptor, EXT4_IOC_SHUTDOWN, struct.pack("I", EXT4_GOING_FLAGS_NOLOGFLUSH)
+            )
+        finally:
+            os.close(descriptor)
+
+    def remount_image(self):
+        """Replays the journal. No process may have a file of the disk open."""
+        self.unmount_image()
+        self.mount_image()

@@ -1,0 +1,1 @@
+../custody/power_loss.py
