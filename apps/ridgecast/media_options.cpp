@@ -11,6 +11,17 @@ extern "C" {
 }
 
 namespace ridgecast::cli {
+namespace {
+
+/// av_parse_time() takes 31 November for 1 December.
+bool has_invalid_date(const std::string& text) {
+  std::smatch match;
+  if (!std::regex_search(text, match, std::regex(R"(^\s*(\d{4})[- ]*(\d\d?)[- ]*(\d\d?))")))
+    return false;
+  return !(std::chrono::year(std::stoi(match[1])) / std::stoi(match[2]) / std::stoi(match[3])).ok();
+}
+
+}  // namespace
 
 Duration parse_duration(const std::string& option_name, const std::string& text) {
   constexpr Duration kMaxDuration = 24h * 3650;
@@ -39,7 +50,7 @@ Duration parse_past_time(const std::string& option_name, const std::string& text
       std::regex_replace(std::regex_replace(text, std::regex(" UTC$"), "Z"),
                          std::regex(R"(^([^:]*:\d\d)(?!:))"), "$1:00");
   std::int64_t microseconds = 0;
-  if (av_parse_time(&microseconds, normalized.c_str(), 0) < 0) {
+  if (av_parse_time(&microseconds, normalized.c_str(), 0) < 0 || has_invalid_date(text)) {
     throw_invalid_input(
         "{} '{}' is not a time such as '2027-06-19 21:30:00' (local), "
         "'2027-06-19 20:30:00 UTC', '90m ago' or 'now'",
