@@ -14,7 +14,7 @@ All six poles of the failing chain now export all 30 segments. The directory lis
 
 At 400 poles one is usually down, so "incomplete unless all answer" would always hold. The end counts as unknown from three silent poles,
 the number that can hide an acknowledged segment. That needs a durable roster: after the festival, poles that are
-already packed are in no route table.
+already packed are in no route table. That tolerance later proved wrong for ends; see [list-completeness.md](list-completeness.md).
 
 **Resuming.** A muxer cannot reopen its file, and a filled gap lies in the middle of it. So segments are spooled as files and the
 output is written again. Three runs each on a loaded 32-core machine, from the local pole, with `--copy`:

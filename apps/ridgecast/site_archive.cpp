@@ -36,7 +36,8 @@ struct ArchivePlan {
 
 /// Plans from the history, because the catalogue hides video that is in custody.
 ArchivePlan plan_from_history(control::Client& client, const ndn::Name& prefix) {
-  ArchivePlan plan;
+  // The result holds only for a list that is made afterwards.
+  ArchivePlan plan{.coverage_error = client.check_directory_coverage()};
   client.visit_history(prefix, [&](const NameHistory& history, Duration /*now*/) {
     for (const VersionHistory& version : media::list_archivable_versions(history)) {
       try {
@@ -53,10 +54,9 @@ ArchivePlan plan_from_history(control::Client& client, const ndn::Name& prefix) 
 }
 
 ArchivePlan plan_from_catalog(control::Client& client, const ndn::Name& prefix) {
-  fmt::print(stderr,
-             "warning: a phone archives only the names in the catalogue; a pole or a publisher "
-             "may find more\n");
-  ArchivePlan plan;
+  ArchivePlan plan{
+      .coverage_error =
+          "a phone archives only the names in the catalogue; a pole or a publisher may find more"};
   for (const auto& [name, latest] : list_names(client, prefix)) {
     if (latest->kind == StreamKind::clip) plan.streams.push_back(latest);
     std::ranges::copy(media::list_feed_versions(client, name), std::back_inserter(plan.streams));
@@ -65,16 +65,13 @@ ArchivePlan plan_from_catalog(control::Client& client, const ndn::Name& prefix) 
 }
 
 ArchivePlan plan_archive(control::Client& client, const ndn::Name& prefix) {
-  // The result holds only for a list that is made afterwards.
-  const std::optional<std::string> coverage_error = client.check_directory_coverage();
   ArchivePlan plan = client.get_status().at("role") == "phone" ? plan_from_catalog(client, prefix)
                                                                : plan_from_history(client, prefix);
   if (plan.streams.empty() && plan.skipped_versions.empty()) {
     throw Failure(ErrorCode::not_found,
                   fmt::format("the catalogue has no video under {}{}", prefix.to_uri(),
-                              coverage_error ? "; " + *coverage_error : ""));
+                              plan.coverage_error ? "; " + *plan.coverage_error : ""));
   }
-  plan.coverage_error = coverage_error;
   return plan;
 }
 

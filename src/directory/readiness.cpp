@@ -41,7 +41,11 @@ Readiness::Readiness(const Context& context, Events events)
 }
 
 bool Readiness::is_fresh(StreamId id) const {
-  return is_ready() || catch_up_->confirmed_streams.contains(id);
+  return !has_paused() && (!catch_up_ || catch_up_->confirmed_streams.contains(id));
+}
+
+bool Readiness::has_paused() const {
+  return context_.environment.now() - last_tick_at_ > kMaxTickGap;
 }
 
 void Readiness::confirm_stream(StreamId id) {
@@ -62,7 +66,7 @@ Duration Readiness::get_remaining_wait() const {
 }
 
 void Readiness::on_records_pulled(const Bundle& records) {
-  if (is_ready()) return;
+  if (!catch_up_) return;
   catch_up_->last_pull_at = context_.environment.now();
   // Records that were published since the start say nothing about those that were missed.
   const Duration min_age = catch_up_->last_pull_at - catch_up_->started_at - kStartSkewAllowance;
@@ -72,7 +76,7 @@ void Readiness::on_records_pulled(const Bundle& records) {
 }
 
 void Readiness::on_summary(Neighbor sender, const Summary& summary, bool is_hash_known) {
-  if (is_ready()) return;
+  if (!catch_up_) return;
   const bool is_pole = context_.is_pole(sender);
   if (!is_pole && context_.neighbors.get_neighbor_role(sender)) return;
   if (summary.is_ready || (!is_hash_known && !catch_up_->reconciled_neighbors.contains(sender))) {
@@ -95,7 +99,7 @@ void Readiness::extend_catch_up(Duration wait, Duration max_duration) {
 void Readiness::on_reconciliation_done(const Reconciliation::Outcome& outcome) {
   if (!outcome.summary || !context_.is_pole(outcome.neighbor)) return;
   has_reconciled_ = true;
-  if (is_ready() || outcome.started_at < catch_up_->started_at) return;
+  if (!catch_up_ || outcome.started_at < catch_up_->started_at) return;
   if (outcome.summary->is_ready) return finish_catch_up();
   catch_up_->reconciled_neighbors.insert(outcome.neighbor);
 }
@@ -127,8 +131,8 @@ void Readiness::finish_catch_up() {
 }
 
 void Readiness::on_tick() {
-  const TimePoint now = context_.environment.now();
-  if (now - std::exchange(last_tick_at_, now) > kMaxTickGap) start_catch_up();
+  if (has_paused()) start_catch_up();
+  last_tick_at_ = context_.environment.now();
   std::vector<Neighbor> poles = context_.list_pole_neighbors();
   is_isolated_ = poles.empty();
   if (catch_up_) advance_catch_up(std::move(poles));

@@ -18,7 +18,7 @@ class Readiness {
 
   Readiness(const Context& context, Events events);
 
-  bool is_ready() const { return !catch_up_; }
+  bool is_ready() const { return !catch_up_ && !has_paused(); }
   /// Returns true if the replica is ready, or a ready neighbour has vouched for `id` meanwhile.
   bool is_fresh(StreamId id) const;
   void confirm_stream(StreamId id);
@@ -46,6 +46,8 @@ class Readiness {
     std::set<StreamId> confirmed_streams;
   };
 
+  /// Returns true from the end of a pause until the next tick. Requests may be handled before that.
+  bool has_paused() const;
   void start_catch_up();
   /// Makes a catch-up last for `wait` more, but at most `max_duration` in all.
   void extend_catch_up(Duration wait, Duration max_duration);

@@ -101,6 +101,24 @@ TEST_F(CoverageTest, AnEmptiedPoleLearnsTheSizeOfTheSiteFromAPublisher) {
   EXPECT_FALSE(check_coverage(1).is_directory_complete());
 }
 
+TEST_F(CoverageTest, SegmentsThatCannotBeReadStillCountTowardsTheLength) {
+  build_site(3, 0);
+  const StreamPtr clip = hand_over_clip("/site/clip");
+  stop_node(kPublisher);
+  for (std::size_t pole = 1; pole <= pole_count; ++pole) {
+    // After a read error, a Storage returns no value.
+    std::vector<std::string> keys;
+    get_storage(pole).scan_keys("segment/", [&](std::string_view key) { keys.emplace_back(key); });
+    for (const std::string& key : keys) get_storage(pole).erase_value(key);
+  }
+  for (int attempt = 0; attempt < 10; ++attempt) {
+    const auto inventory = await_result<Inventory>([&](auto on_done) {
+      return get_node(1).get_inventory_service().take_inventory(*clip, on_done);
+    });
+    EXPECT_EQ(inventory.value().get_segment_count(), kClipSegmentCount) << attempt;
+  }
+}
+
 TEST_F(CoverageTest, AnInventoryEndsAtItsTimeout) {
   build_site(4, 0);
   run_for(5s);

@@ -8,9 +8,12 @@ from pathlib import Path
 
 import pytest
 
+from disk_faults import erase_layers
 from mesh import Site
-from programs import BIN, count_video_frames, run_program
+from programs import BIN, count_video_frames, run_program, wait_until
+from session import encode_request, send_request
 from test_export import FEED, RecordedSite
+from video import create_pattern
 
 OPTIONS = ["--copy", "--timeout", 2]
 
@@ -133,3 +136,24 @@ def test_one_silent_pole_leaves_an_unsigned_end_unknown(
     feed_site.start_pole(2, [4, 4, 4, 4, 4])
     feed_site.site.wait_for_routes()
     assert pole.run_json(*arguments)["duration"] == 11
+
+
+def test_a_repeat_keeps_segments_that_have_expired(site: Site, tmp_path: Path) -> None:
+    camera, *poles = site.add_chain()
+    site.start()
+    video = create_pattern(site.directory / "input.mp4", size="64x64", duration=20)
+    feed = camera.run_json("publish", FEED, video, "--live", "--retention", 60)["stream"]
+    poles[0].wait_for_name(FEED)
+    site.stop()
+    site.nodes.remove(camera)
+    for pole in poles:
+        erase_layers(pole, feed["id"], 1)
+    site.start()
+    arguments = ["export", FEED, "-o", tmp_path / "feed.mkv", *OPTIONS]
+    assert poles[0].run_json(*arguments, expected_status=3)["segment_count"] == 9
+
+    request = encode_request("get_first_segment", stream=feed["id"])
+    wait_until(lambda: next(send_request(poles[0], request))[0]["result"] >= 2, "expiry", 120)
+    result = poles[0].run_json(*arguments)
+    assert [gap["first_segment"] for gap in result["expired_gaps"]] == [1]
+    assert count_video_frames(tmp_path / "feed.mkv") == 540

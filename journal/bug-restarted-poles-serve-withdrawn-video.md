@@ -1,0 +1,24 @@
+# Poles that restarted together served withdrawn video
+
+Found by three models at 82b5ee6, which tested the directory, recorded histories and the operator's tools.
+
+**Symptom.** From 1.3 s after their start, for up to 5 s, they served a withdrawn clip or listed a cleared announcement, although a running pole was
+reachable.
+
+**Cause.** A pole became ready after 1.2 s of agreeing with neighbours that were themselves catching up.
+
+**Fix.** A pole with records listens for 3 s. Hearing a ready pole or an unknown hash, or pulling a record from before its start, extends that by 3 s.
+Summaries carry the remaining wait, and neighbours adopt its end, so it crosses a chain but cannot sustain itself in a ring. The limit is 10 s for
+what a pole hears, and 30 s for records that are moving.
+
+**Wrong guesses.** A hop count to the nearest ready pole would fail when the one running pole was isolated, because that pole starts to catch up too.
+A wait that was rounded down to 100 ms at each hop, and sent with the ordinary summaries, lapsed after 15 to 21 hops; it now has units of 20 ms and is
+sent at once. Listening for 3 s on an empty site broke the bound of 2 s on a first start, and protects nothing.
+
+**Tests.** `ReadinessTest`; `tests/cases/directory/restarted_chain_serves_withdrawn_clip.py` and `restarted_chain_shows_cleared_announcement.py`;
+`tests/cases/history/restarted_poles_serve_withdrawn_clip.py`.
+
+**Cost.** With no ready pole in reach, a pole that has records becomes ready after at least 3 s instead of 1.2 s.
+
+**Not fixed.** At 40% loss, 2 of 30 simulated restarts had no adjacency over that link after 10 s, so the poles then served what they knew, as a
+cut-off group does.
