@@ -6,6 +6,6 @@ Found by a model that tested the clients at 82b5ee6.
 
 **Cause.** A phone has no history of a name, and its pole's list of versions did not say what it omitted.
 
-**Fix.** A list of versions names the untrusted ones, and poles and phones use it alike. `export --all` on a phone always exits 3.
+**Fix.** A pole's list of versions names the 32 newest untrusted ones. `export --all` on a phone always exits 3.
 
 **Tests.** `tests/cases/forwarding/phone_get_hides_untrusted_version.py`.

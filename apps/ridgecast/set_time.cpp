@@ -23,7 +23,7 @@ std::vector<ndn::Name> end_interrupted_feeds(RecordSession& session) {
   std::vector<ndn::Name> ended_feeds;
   client.visit_history({}, [&](const NameHistory& history, Duration /*now*/) {
     if (std::ranges::none_of(history.versions, &VersionHistory::is_ended_by_expiry)) return;
-    for (const StreamPtr& feed : client.list_versions(history.name)) {
+    for (const StreamPtr& feed : client.list_versions(history.name).streams) {
       const auto version =
           std::ranges::find(history.versions, feed->version, &VersionHistory::version);
       if (version != history.versions.end() && version->is_ended_by_expiry &&

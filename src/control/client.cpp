@@ -113,10 +113,10 @@ CatalogPage Client::list_catalog(const CatalogQuery& query) {
   return connection_->call_for_result("list_catalog", query);
 }
 
-std::vector<StreamPtr> Client::list_versions(const ndn::Name& name) {
+CatalogPage Client::list_versions(const ndn::Name& name) {
   Json parameters = CatalogQuery{.prefix = name, .limit = UINT32_MAX};
   parameters["is_version_list"] = true;
-  return connection_->call_for_result("list_catalog", parameters).at("streams");
+  return connection_->call_for_result("list_catalog", parameters);
 }
 
 LayerPayloads Client::fetch_segment(const Stream& stream, SegmentNumber number,

@@ -35,7 +35,7 @@ class Client {
   StreamPtr resolve_name(const ndn::Name& name, Duration timeout = kMaxRequestLifetime);
   CatalogPage list_catalog(const CatalogQuery& query);
   /// Returns all playable versions of `name`, in ascending order.
-  std::vector<StreamPtr> list_versions(const ndn::Name& name);
+  CatalogPage list_versions(const ndn::Name& name);
   /// Returns at least the base layer, and fewer than `layer_count` layers if the rest were refused
   /// or timed out. `stream` may be a cut.
   LayerPayloads fetch_segment(const Stream& stream, SegmentNumber number,

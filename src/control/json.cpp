@@ -148,8 +148,14 @@ void from_json(const Json& json, StreamPtr& stream) {
 
 void to_json(Json& json, const CatalogQuery& query) { write_members(json, query); }
 void from_json(const Json& json, CatalogQuery& query) { read_members(json, query); }
-void to_json(Json& json, const CatalogPage& page) { write_members(json, page); }
-void from_json(const Json& json, CatalogPage& page) { read_members(json, page); }
+void to_json(Json& json, const CatalogPage& page) {
+  write_members(json, page);
+  if (!page.untrusted_versions.empty()) json["untrusted_versions"] = page.untrusted_versions;
+}
+void from_json(const Json& json, CatalogPage& page) {
+  read_members(json, page);
+  page.untrusted_versions = json.value("untrusted_versions", std::vector<std::uint64_t>());
+}
 void to_json(Json& json, const PublicationStatus& status) { write_members(json, status); }
 void from_json(const Json& json, PublicationStatus& status) { read_members(json, status); }
 void to_json(Json& json, const Inventory::Run& run) { write_members(json, run); }

@@ -264,7 +264,9 @@ void RequestHandler::resolve_requested_stream(
   const ndn::Name name = get_name(request);
   const auto timeout = get_timeout(request);
   if (resolved_stream_ && resolved_stream_->versioned_name == name) {
-    return proceed(resolved_stream_, timeout);
+    // Since the last request, the stream may have ended or the directory may have gone stale.
+    resolved_stream_ = node_.get_directory().find_stream(resolved_stream_->id).value_or(nullptr);
+    if (resolved_stream_) return proceed(resolved_stream_, timeout);
   }
   const TimePoint deadline = node_.get_environment().now() + timeout;
   operation_ = node_.get_consumer().resolve_name(

@@ -180,8 +180,13 @@ class DirectoryBase : public Directory {
 class ReplicaDirectory final : public DirectoryBase {
  public:
   ReplicaDirectory(Environment& environment, MessageLink& link, NeighborView& neighbors,
-                   TrustStore& trust, NodeRole role, SiteTime node_not_after)
-      : DirectoryBase(environment, link, neighbors, trust, role, node_not_after) {
+                   const RouteView& routes, TrustStore& trust, NodeRole role,
+                   SiteTime node_not_after)
+      : DirectoryBase(environment, link, neighbors, trust, role, node_not_after),
+        replica_(get_context(), [&routes, role] {
+          return std::ranges::count_if(routes.list_routes(), &RouteInfo::is_pole) +
+                 (role == NodeRole::relay ? 1 : 0);
+        }) {
     get_context().set_handler<QueryReply>(std::bind_front(&Resolver::on_reply, &resolver_));
   }
 
@@ -210,7 +215,7 @@ class ReplicaDirectory final : public DirectoryBase {
  private:
   Resolver& get_resolver() override { return resolver_; }
 
-  Replica replica_{get_context()};
+  Replica replica_;
   Readiness& readiness_ = replica_.get_readiness();
   ReplicaResolver resolver_{get_context(), replica_};
   PoleResponder responder_{get_context(), readiness_, resolver_};
@@ -259,15 +264,14 @@ SegmentNumber Directory::get_playback_start(const Stream& stream) const {
 }
 
 std::unique_ptr<Directory> create_directory(Environment& environment, MessageLink& link,
-                                            NeighborView& neighbors, TrustStore& trust,
-                                            NodeRole role, bool is_sharing,
-                                            SiteTime node_not_after) {
+                                            Router& router, TrustStore& trust, NodeRole role,
+                                            bool is_sharing, SiteTime node_not_after) {
   if (role == NodeRole::phone) {
-    return std::make_unique<directory::PhoneDirectory>(environment, link, neighbors, trust,
+    return std::make_unique<directory::PhoneDirectory>(environment, link, router, trust,
                                                        is_sharing);
   }
-  return std::make_unique<directory::ReplicaDirectory>(environment, link, neighbors, trust, role,
-                                                       node_not_after);
+  return std::make_unique<directory::ReplicaDirectory>(environment, link, router, router, trust,
+                                                       role, node_not_after);
 }
 
 }  // namespace ridgecast

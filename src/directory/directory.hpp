@@ -19,6 +19,8 @@ struct CatalogQuery {
 struct CatalogPage {
   std::vector<StreamPtr> streams;
   std::size_t total_count = 0;
+  /// In a phone's list of versions: the newest feed versions that its pole omits as `untrusted`.
+  std::vector<std::uint64_t> untrusted_versions;
 };
 
 enum class CustodyState : std::uint8_t {
@@ -135,8 +137,7 @@ class Directory {
 /// A phone answers the queries of other phones only if `is_sharing` is true. `node_not_after` is
 /// the end of the node's own certificate.
 std::unique_ptr<Directory> create_directory(Environment& environment, MessageLink& link,
-                                            NeighborView& neighbors, TrustStore& trust,
-                                            NodeRole role, bool is_sharing,
-                                            SiteTime node_not_after);
+                                            Router& router, TrustStore& trust, NodeRole role,
+                                            bool is_sharing, SiteTime node_not_after);
 
 }  // namespace ridgecast

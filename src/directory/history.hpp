@@ -54,6 +54,11 @@ struct VersionHistory {
   std::vector<StreamId> ancestors;
   /// For a cut: the segment of its source that follows its last one.
   SegmentNumber source_end_segment = 0;
+
+  /// Returns true if the state of its key hides it, although no cutoff has excluded it.
+  bool is_hidden_by_key() const {
+    return state == VersionState::untrusted && !is_after_revocation_cutoff;
+  }
   /// The FeedEnd records of a feed's origin, each with `segment_count`.
   std::vector<RecordHistory> origin_ends;
   /// The FeedProgress records of a feed, each with its count in `next_segment`.

@@ -210,6 +210,7 @@ void write_fields(Writer& writer, const QueryReply& reply) {
   writer.write_integer(reply.total_count);
   writer.write_integer(reply.first_segment);
   write_list(writer, reply.streams);
+  write_list(writer, reply.untrusted_versions);
   write_fields(writer, reply.records);
 }
 
@@ -220,6 +221,7 @@ void read_fields(ByteReader& reader, QueryReply& reply) {
   reply.total_count = reader.read_integer<std::uint32_t>();
   reply.first_segment = reader.read_integer<SegmentNumber>();
   read_list(reader, reply.streams);
+  read_list(reader, reply.untrusted_versions);
   read_fields(reader, reply.records);
 }
 

@@ -120,6 +120,8 @@ struct QueryReply {
   /// The sender's Directory::get_first_segment() of the first of `streams`. A phone lacks a feed's
   /// earlier revisions, from which that follows.
   SegmentNumber first_segment = 0;
+  /// See CatalogPage::untrusted_versions.
+  std::vector<std::uint64_t> untrusted_versions;
 };
 
 /// Both functions are defined for the six messages above.

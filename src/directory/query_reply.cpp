@@ -6,6 +6,7 @@ namespace ridgecast::directory {
 namespace {
 
 constexpr std::size_t kMaxStreamsPerReply = 20;
+constexpr std::size_t kMaxUntrustedVersionsPerReply = 32;
 
 SignedRecord get_record(const RecordStore& store, const Stream& stream) {
   const auto [age, calendar_age] = store.get_ages().get_report(get_fingerprint(stream.packet));
@@ -28,6 +29,20 @@ Bundle load_corrections(RecordStore& store, StreamId id, const Bundle& sent) {
     }
   }
   return records;
+}
+
+std::vector<std::uint64_t> list_untrusted_versions(const RecordIndex& index,
+                                                   const ndn::Name& name) {
+  std::vector<std::uint64_t> versions;
+  if (index.count_versions(name) == 0) return versions;
+  const std::vector<NameHistory> page = index.list_history({name});
+  for (const VersionHistory& version : page.front().versions) {
+    if (version.kind == StreamKind::live && version.is_hidden_by_key())
+      versions.push_back(version.version);
+  }
+  versions.erase(versions.begin(),
+                 versions.end() - std::min(versions.size(), kMaxUntrustedVersionsPerReply));
+  return versions;
 }
 
 }  // namespace
@@ -54,6 +69,10 @@ QueryReply make_query_reply(RecordStore& store, const QueryRequest& request,
     return reply;
   }
   reply.total_count = result->total_count;
+  if (const auto* catalog = std::get_if<CatalogQuery>(&request.query);
+      catalog && catalog->is_version_list) {
+    reply.untrusted_versions = list_untrusted_versions(store.get_index(), catalog->prefix);
+  }
   for (const StreamPtr& stream : result->streams) {
     Bundle records = load_corrections(store, stream->id, reply.records);
     records.push_back(get_record(store, *stream));

@@ -25,11 +25,14 @@ constexpr Duration kMinAnnouncedExtension = 500ms;
 constexpr Duration kStartSkewAllowance = 1s;
 /// A neighbour that is itself catching up yields new records at shorter intervals than this.
 constexpr Duration kQuietPeriod = 500ms;
+/// Custody tolerates the loss of two poles' disks, and no smaller site acknowledges video.
+constexpr std::size_t kMinNewSitePoleCount = 3;
 
 }  // namespace
 
-Readiness::Readiness(const Context& context, Events events)
+Readiness::Readiness(const Context& context, PoleCounter count_poles, Events events)
     : context_(context),
+      count_poles_(std::move(count_poles)),
       events_(std::move(events)),
       last_tick_at_(context.environment.now()),
       timer_(context.environment.scheduler, [this] { on_tick(); }) {
@@ -41,11 +44,7 @@ Readiness::Readiness(const Context& context, Events events)
 }
 
 bool Readiness::is_fresh(StreamId id) const {
-  return !has_paused() && (!catch_up_ || catch_up_->confirmed_streams.contains(id));
-}
-
-bool Readiness::has_paused() const {
-  return context_.environment.now() - last_tick_at_ > kMaxTickGap;
+  return is_ready() || catch_up_->confirmed_streams.contains(id);
 }
 
 void Readiness::confirm_stream(StreamId id) {
@@ -54,8 +53,8 @@ void Readiness::confirm_stream(StreamId id) {
 
 Result<CatalogPage> Readiness::answer_query(const Query& query) const {
   auto page = context_.store.answer_query(query);
-  if (!page && page.error().code == ErrorCode::not_found && !has_reconciled_ &&
-      !context_.store.has_site_records())
+  if (!page && page.error().code == ErrorCode::not_found && !context_.store.has_site_records() &&
+      (!has_reconciled_ || count_poles_() < kMinNewSitePoleCount))
     return make_query_error(ErrorCode::not_ready, query);
   return page;
 }
@@ -66,7 +65,7 @@ Duration Readiness::get_remaining_wait() const {
 }
 
 void Readiness::on_records_pulled(const Bundle& records) {
-  if (!catch_up_) return;
+  if (is_ready()) return;
   catch_up_->last_pull_at = context_.environment.now();
   // Records that were published since the start say nothing about those that were missed.
   const Duration min_age = catch_up_->last_pull_at - catch_up_->started_at - kStartSkewAllowance;
@@ -76,7 +75,7 @@ void Readiness::on_records_pulled(const Bundle& records) {
 }
 
 void Readiness::on_summary(Neighbor sender, const Summary& summary, bool is_hash_known) {
-  if (!catch_up_) return;
+  if (is_ready()) return;
   const bool is_pole = context_.is_pole(sender);
   if (!is_pole && context_.neighbors.get_neighbor_role(sender)) return;
   if (summary.is_ready || (!is_hash_known && !catch_up_->reconciled_neighbors.contains(sender))) {
@@ -99,7 +98,7 @@ void Readiness::extend_catch_up(Duration wait, Duration max_duration) {
 void Readiness::on_reconciliation_done(const Reconciliation::Outcome& outcome) {
   if (!outcome.summary || !context_.is_pole(outcome.neighbor)) return;
   has_reconciled_ = true;
-  if (!catch_up_ || outcome.started_at < catch_up_->started_at) return;
+  if (is_ready() || outcome.started_at < catch_up_->started_at) return;
   if (outcome.summary->is_ready) return finish_catch_up();
   catch_up_->reconciled_neighbors.insert(outcome.neighbor);
 }
@@ -131,8 +130,8 @@ void Readiness::finish_catch_up() {
 }
 
 void Readiness::on_tick() {
-  if (has_paused()) start_catch_up();
-  last_tick_at_ = context_.environment.now();
+  const TimePoint now = context_.environment.now();
+  if (now - std::exchange(last_tick_at_, now) > kMaxTickGap) start_catch_up();
   std::vector<Neighbor> poles = context_.list_pole_neighbors();
   is_isolated_ = poles.empty();
   if (catch_up_) advance_catch_up(std::move(poles));

@@ -16,14 +16,18 @@ class Readiness {
     std::function<void()> on_wait_extended;
   };
 
-  Readiness(const Context& context, Events events);
+  /// Returns the number of poles that this node reaches, itself included.
+  using PoleCounter = std::function<std::size_t()>;
 
-  bool is_ready() const { return !catch_up_ && !has_paused(); }
+  Readiness(const Context& context, PoleCounter count_poles, Events events);
+
+  bool is_ready() const { return !catch_up_; }
   /// Returns true if the replica is ready, or a ready neighbour has vouched for `id` meanwhile.
   bool is_fresh(StreamId id) const;
   void confirm_stream(StreamId id);
-  /// Answers for a ready replica. One that has no records and has reconciled with no pole may have
-  /// lost its disk during a partition, so it reports an unknown stream as not_ready.
+  /// Answers for a ready replica. One that has no records may have lost its disk during a
+  /// partition, so it reports an unknown stream as not_ready unless enough poles agree that the
+  /// site is new.
   Result<CatalogPage> answer_query(const Query& query) const;
 
   /// See Summary::remaining_wait.
@@ -46,8 +50,6 @@ class Readiness {
     std::set<StreamId> confirmed_streams;
   };
 
-  /// Returns true from the end of a pause until the next tick. Requests may be handled before that.
-  bool has_paused() const;
   void start_catch_up();
   /// Makes a catch-up last for `wait` more, but at most `max_duration` in all.
   void extend_catch_up(Duration wait, Duration max_duration);
@@ -56,6 +58,7 @@ class Readiness {
   void on_tick();
 
   const Context& context_;
+  PoleCounter count_poles_;
   Events events_;
   std::optional<CatchUp> catch_up_;
   bool is_isolated_ = false;

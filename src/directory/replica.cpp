@@ -20,13 +20,14 @@ constexpr std::size_t kKnownHashCount = 32;
 
 }  // namespace
 
-Replica::Replica(const Context& context)
+Replica::Replica(const Context& context, Readiness::PoleCounter count_poles)
     : context_(context),
       pusher_(context),
       batcher_(context, std::bind_front(&Replica::on_records_released, this)),
-      readiness_(context, {std::bind_front(&Replica::start_reconciliation, this),
-                           std::bind_front(&Replica::reset_summary_interval, this),
-                           std::bind_front(&Replica::announce_wait, this)}),
+      readiness_(context, std::move(count_poles),
+                 {std::bind_front(&Replica::start_reconciliation, this),
+                  std::bind_front(&Replica::reset_summary_interval, this),
+                  std::bind_front(&Replica::announce_wait, this)}),
       known_hashes_(kKnownHashCount),
       summary_timer_(context.environment.scheduler, [this] { broadcast_summary(); }) {
   context.set_handler<Summary>(std::bind_front(&Replica::on_summary, this));

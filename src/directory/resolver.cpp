@@ -112,7 +112,8 @@ std::optional<CatalogPage> Resolver::verify_reply(const Query& query, Neighbor s
                                                   const QueryReply& reply) {
   context_.add_records(sender, reply.records);
   if (reply.error) return std::nullopt;
-  CatalogPage page{.total_count = reply.total_count};
+  CatalogPage page{.total_count = reply.total_count,
+                   .untrusted_versions = reply.untrusted_versions};
   for (const StreamId id : reply.streams) {
     const auto found = context_.store.answer_query(id);
     if (!found) continue;

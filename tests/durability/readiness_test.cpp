@@ -91,5 +91,23 @@ TEST_F(ReadinessTest, ASiteBecomesReadyWhileACrewPublishes) {
   EXPECT_TRUE(wait_until_ready(10s));
 }
 
+TEST_F(ReadinessTest, TwoEmptyPolesDoNotTakeThemselvesForANewSite) {
+  build_chain(3, 0);
+  EXPECT_EQ(get_error(resolve_name(3, "/site/0")), ErrorCode::not_found);
+  publish_clip_record(1);
+  run_for(10s);
+  for (std::size_t pole = 1; pole <= pole_count; ++pole) stop_node(pole);
+  wipe_node(2);
+  wipe_node(3);
+  run_for(20s);
+  for (const std::size_t index : {std::size_t{2}, std::size_t{3}, add_phone(3)}) {
+    EXPECT_EQ(get_error(resolve_name(index, "/site/0")), ErrorCode::not_ready) << index;
+  }
+  restart_node(1);
+  run_for(10s);
+  EXPECT_TRUE(resolve_name(3, "/site/0"));
+  EXPECT_EQ(get_error(resolve_name(3, "/site/missing")), ErrorCode::not_found);
+}
+
 }  // namespace
 }  // namespace ridgecast::test

@@ -11,7 +11,7 @@ Duration sum_durations(const std::vector<Selection>& selections) {
 }
 
 std::vector<StreamPtr> list_feed_versions(control::Client& client, const ndn::Name& name) {
-  std::vector<StreamPtr> versions = client.list_versions(name);
+  std::vector<StreamPtr> versions = client.list_versions(name).streams;
   std::erase_if(versions,
                 [](const StreamPtr& version) { return version->kind != StreamKind::live; });
   return versions;

@@ -15,9 +15,7 @@ std::vector<VersionHistory> list_archivable_versions(const NameHistory& history)
   std::vector<VersionHistory> versions;
   bool is_replaced = false;
   for (const VersionHistory& version : boost::adaptors::reverse(history.versions)) {
-    const bool is_in_custody =
-        version.state == VersionState::active ||
-        (version.state == VersionState::untrusted && !version.is_after_revocation_cutoff);
+    const bool is_in_custody = version.state == VersionState::active || version.is_hidden_by_key();
     if (is_in_custody &&
         (version.kind == StreamKind::live || (version.kind == StreamKind::clip && !is_replaced))) {
       versions.push_back(version);
@@ -46,15 +44,24 @@ SkippedVersion describe_unserved_version(const ndn::Name& name, const VersionHis
 std::vector<SkippedVersion> list_untrusted_feed_versions(control::Client& client,
                                                          const ndn::Name& name,
                                                          std::uint64_t min_version) {
-  if (client.get_status().at("role") == "phone") return {};
-  client.wait_until_ready();
-  const NameHistory history = client.get_history(get_content_name(name));
+  const ndn::Name content_name = get_content_name(name);
+  const auto is_selected = [&](std::uint64_t version) {
+    return version >= min_version && version <= parse_version(name).value_or(UINT64_MAX);
+  };
   std::vector<SkippedVersion> skipped_versions;
-  for (const VersionHistory& version : list_archivable_versions(history)) {
-    if (version.kind == StreamKind::live && version.state == VersionState::untrusted &&
-        version.version >= min_version &&
-        version.version <= parse_version(name).value_or(UINT64_MAX)) {
-      skipped_versions.push_back(describe_unserved_version(history.name, version));
+  if (client.get_status().at("role") == "phone") {
+    for (const std::uint64_t version : client.list_versions(content_name).untrusted_versions) {
+      if (!is_selected(version)) continue;
+      skipped_versions.push_back(
+          {make_versioned_name(content_name, version), "its key is revoked or had expired"});
+    }
+    return skipped_versions;
+  }
+  client.wait_until_ready();
+  for (const VersionHistory& version : client.get_history(content_name).versions) {
+    if (version.kind == StreamKind::live && version.is_hidden_by_key() &&
+        is_selected(version.version)) {
+      skipped_versions.push_back(describe_unserved_version(content_name, version));
     }
   }
   return skipped_versions;

@@ -21,7 +21,7 @@ std::vector<VersionHistory> list_archivable_versions(const NameHistory& history)
 SkippedVersion describe_unserved_version(const ndn::Name& name, const VersionHistory& version);
 
 /// Returns the versions of the feed `name`, from `min_version` on, that the state of a key hides;
-/// for a versioned name, up to its own. A phone cannot tell, and returns none.
+/// for a versioned name, up to its own.
 std::vector<SkippedVersion> list_untrusted_feed_versions(control::Client& client,
                                                          const ndn::Name& name,
                                                          std::uint64_t min_version);
