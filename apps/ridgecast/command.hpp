@@ -1,9 +1,9 @@
 #pragma once
 
-#include <CLI/CLI.hpp>
 #include <filesystem>
 #include <nlohmann/json.hpp>
 
+#include "decimal_integers.hpp"
 #include "runtime/failure.hpp"
 
 namespace ridgecast::cli {

@@ -97,6 +97,16 @@ std::string format_wifi_plan(const provision::WifiPlan& plan,
        {"on each pole", "systemctl enable --now /etc/ridgecast/*.service ridgecastd"}});
 }
 
+/// Returns the numbers of the 20 MHz channels of both bands.
+std::vector<int> list_channel_numbers() {
+  std::vector<int> numbers;
+  for (const auto& [first, last, step] : {std::tuple(1, 14, 1), std::tuple(36, 64, 4),
+                                          std::tuple(100, 144, 4), std::tuple(149, 165, 4)}) {
+    for (int number = first; number <= last; number += step) numbers.push_back(number);
+  }
+  return numbers;
+}
+
 void add_wifi_options(CLI::App& command, provision::SiteRequest& request) {
   provision::WifiSettings& wifi = request.wifi;
   const auto add_option = [&](const char* name, auto& value, const char* type_name,
@@ -105,21 +115,29 @@ void add_wifi_options(CLI::App& command, provision::SiteRequest& request) {
         ->type_name(type_name)
         ->group("Wi-Fi (later runs remember these)");
   };
+  // An empty or zero value of these options undoes the choice of an earlier run.
+  const auto record_member = [&request](const char* member) {
+    return [&request, member](const std::string&) { request.given_wifi_members.insert(member); };
+  };
   add_option("--country", wifi.country, "CC",
              "Also configure Wi-Fi, on channels that are legal outdoors there");
   add_option("--ssid", wifi.ssid, "NAME", "The network's name (default: Ridgecast)");
   add_option("--wifi-password", wifi.password, "TEXT",
-             "A WPA2 password of 8 to 63 characters (default: an open network)");
+             "A WPA2 password of 8 to 63 characters (default: an open network)")
+      ->each(record_member("password"));
   add_option("--host-name", wifi.host_name, "NAME",
-             "The player's name (default: the certificate's, or ridgecast.internal)");
+             "The player's name (default: the certificate's, or ridgecast.internal)")
+      ->each(record_member("host_name"));
   CLI::Option* certificate = add_option("--certificate", wifi.certificate_path, "FILE",
-                                        "A PEM chain that phones trust, for HTTPS");
+                                        "A PEM chain that phones trust, for HTTPS")
+                                 ->each(record_member("certificate_path"));
   add_option("--certificate-key", wifi.certificate_key_path, "FILE", "Its private key")
       ->needs(certificate);
   add_option("--backbone-radio", wifi.backbone_radio, "NAME",
              "A radio or its interface (default: phy0)");
   add_option("--second-backbone-radio", wifi.second_backbone_radio, "NAME",
-             "A third radio, for a second backbone channel");
+             "A third radio, for a second backbone channel")
+      ->each(record_member("second_backbone_radio"));
   add_option("--access-radio", wifi.access_radio, "NAME",
              "A radio or its interface (default: phy1)");
   add_option("--backbone-width", wifi.backbone_width_mhz, "MHZ", "Default: the widest that fits")
@@ -130,11 +148,12 @@ void add_wifi_options(CLI::App& command, provision::SiteRequest& request) {
       ->check(CLI::Range(1, 20));
   add_option("--obstacle-loss", wifi.obstacle_loss_db, "DB",
              "What a backbone link loses on top of free space (default: 0)")
-      ->check(CLI::Range(0, 40));
+      ->check(CLI::Range(0, 40))
+      ->each(record_member("obstacle_loss_db"));
   add_option("--exclude-channels", wifi.excluded_channels, "N,...", "20 MHz channels to leave free")
       ->delimiter(',')
       ->allow_extra_args(false)
-      ->check(CLI::Range(1, 165));
+      ->check(CLI::IsMember(list_channel_numbers()).description(""));
   command
       .add_option("--regulatory-database", request.regulatory_database_path,
                   "wireless-regdb's database")

@@ -66,7 +66,7 @@ std::string format_generated_keys(const SurveyedPole& pole, const SharedSettings
                      text.str());
 }
 
-bool update_config(const path& directory, const SurveyedPole& pole,
+void update_config(const path& directory, const SurveyedPole& pole,
                    const SharedSettings& settings) {
   const path config_path = directory / kConfigFile;
   const std::string header = format_generated_keys(pole, settings);
@@ -88,40 +88,38 @@ bool update_config(const path& directory, const SurveyedPole& pole,
                   FileAccess::world_readable);
     }
   }
-  return update_file(config_path, header + '\n' + body, FileAccess::world_readable);
+  update_file(config_path, header + '\n' + body, FileAccess::world_readable);
 }
 
-bool update_server_certificate(const path& directory, const SurveyedPole& pole,
+void update_server_certificate(const path& directory, const SurveyedPole& pole,
                                const SharedSettings& settings, Random& random) {
   const path pem_path = directory / kServerCertificateFile;
   if (exists(pem_path) && is_certificate_current(read_small_file(pem_path), settings.site,
                                                  settings.now + kRenewalMargin)) {
-    return false;
+    return;
   }
-  return update_file(pem_path,
-                     issue_server_certificate(settings.site, pole.label, settings.now, random),
-                     FileAccess::owner_only);
+  update_file(pem_path, issue_server_certificate(settings.site, pole.label, settings.now, random),
+              FileAccess::owner_only);
 }
 
-bool update_wifi_files(const path& directory, const SurveyedPole& pole, const WifiPlan& plan) {
-  bool has_changed =
-      !plan.public_pem.empty() &&
-      update_file(directory / kPublicCertificateFile, plan.public_pem, FileAccess::owner_only);
+void update_wifi_files(const path& directory, const SurveyedPole& pole, const WifiPlan& plan) {
+  if (!plan.public_pem.empty())
+    update_file(directory / kPublicCertificateFile, plan.public_pem, FileAccess::owner_only);
   for (const auto& [name, text] : format_wifi_files(plan, pole.label)) {
-    has_changed |= text.empty() ? remove(directory / name)
-                                : update_file(directory / name, text, FileAccess::world_readable);
+    if (text.empty()) {
+      remove(directory / name);
+    } else {
+      update_file(directory / name, text, FileAccess::world_readable);
+    }
   }
-  return has_changed;
 }
 
-/// Returns true if a file has changed.
-bool update_pole_files(const path& directory, const SurveyedPole& pole,
+void update_pole_files(const path& directory, const SurveyedPole& pole,
                        const SharedSettings& settings, Random& random) {
-  bool has_changed = update_config(directory, pole, settings);
-  has_changed |= update_server_certificate(directory, pole, settings, random);
-  if (settings.wifi) has_changed |= update_wifi_files(directory, pole, *settings.wifi);
+  update_config(directory, pole, settings);
+  update_server_certificate(directory, pole, settings, random);
+  if (settings.wifi) update_wifi_files(directory, pole, *settings.wifi);
   load_config(directory / kConfigFile);
-  return has_changed;
 }
 
 }  // namespace
@@ -139,12 +137,18 @@ std::optional<SurveyPoint> read_provisioned_position(const path& directory, cons
   return SurveyPoint{x, y};
 }
 
-DirectoryChange write_pole_directory(const path& directory, const SurveyedPole& pole,
-                                     const SharedSettings& settings, Random& random) {
-  if (exists(directory)) {
-    return update_pole_files(directory, pole, settings, random) ? DirectoryChange::updated
-                                                                : DirectoryChange::unchanged;
-  }
+std::set<std::string> list_keys_unknown_to_pole(const path& directory) {
+  if (!exists(directory / kConfigFile)) return {};
+  const toml::table table = load_toml_file(directory / kConfigFile);
+  // Each version that has these keys writes the first one with every Wi-Fi plan.
+  if (!table.contains("backbone_mbps") || table.contains("access_broadcast_mbps")) return {};
+  return {"access_broadcast_mbps", "backbone_broadcast_mbps", "second_backbone_interface",
+          "wifi_password"};
+}
+
+void write_pole_directory(const path& directory, const SurveyedPole& pole,
+                          const SharedSettings& settings, Random& random) {
+  if (exists(directory)) return update_pole_files(directory, pole, settings, random);
   // The directory gets its name only once it is complete and its configuration loads.
   const path staging_directory = directory.parent_path() / ".partial";
   remove_all(staging_directory);
@@ -153,7 +157,6 @@ DirectoryChange write_pole_directory(const path& directory, const SurveyedPole& 
   save_certificate(*settings.site.certificate, staging_directory / "site.cert");
   update_pole_files(staging_directory, pole, settings, random);
   rename(staging_directory, directory);
-  return DirectoryChange::created;
 }
 
 }  // namespace ridgecast::provision

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <set>
 
 #include "provision/wifi_plan.hpp"
 
@@ -26,9 +27,12 @@ enum class DirectoryChange { created, updated, unchanged };
 std::optional<SurveyPoint> read_provisioned_position(const std::filesystem::path& directory,
                                                      const Identity& site);
 
+/// Returns the generated keys that the package installed with `directory` may refuse, because the
+/// version that wrote the directory did not have them.
+std::set<std::string> list_keys_unknown_to_pole(const std::filesystem::path& directory);
+
 /// Creates `directory`, or brings it up to date and keeps its key.
-DirectoryChange write_pole_directory(const std::filesystem::path& directory,
-                                     const SurveyedPole& pole, const SharedSettings& settings,
-                                     Random& random);
+void write_pole_directory(const std::filesystem::path& directory, const SurveyedPole& pole,
+                          const SharedSettings& settings, Random& random);
 
 }  // namespace ridgecast::provision

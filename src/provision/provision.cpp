@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 
 #include "control/key_files.hpp"
+#include "provision/change_log.hpp"
+#include "provision/map_origin.hpp"
 #include "provision/wifi_files.hpp"
 #include "provision/x509.hpp"
 #include "runtime/failure.hpp"
@@ -10,6 +12,7 @@
 #include "runtime/system_random.hpp"
 #include "runtime/wall_clock.hpp"
 #include "survey/connectivity.hpp"
+#include "toml/toml_value.hpp"
 
 namespace ridgecast::provision {
 namespace {
@@ -28,31 +31,6 @@ std::string load_or_create_token(const path& token_path, Random& random) {
   token.erase(token.find_last_not_of(" \r\n") + 1);
   if (token.empty()) throw_invalid_input("{} is empty", token_path.string());
   return token;
-}
-
-/// A new pole can move the origin of a projected survey. Translates its poles to the coordinates of
-/// those that are already provisioned, so that their files stay as they are.
-std::vector<SurveyedPole> align_with_provisioned_poles(Survey survey, const path& output_directory,
-                                                       const Identity& site) {
-  constexpr double kRoundingToleranceMetres = 0.25;
-  std::vector<std::pair<SurveyPoint*, SurveyPoint>> provisioned_positions;
-  std::vector<SurveyPoint> offsets;
-  for (auto& [label, position] : survey.poles) {
-    if (const auto provisioned = read_provisioned_position(output_directory / label, site)) {
-      provisioned_positions.emplace_back(&position, *provisioned);
-      offsets.push_back({provisioned->x - position.x, provisioned->y - position.y});
-    }
-  }
-  if (!survey.projection || offsets.empty()) return survey.poles;
-  const SurveyPoint offset = compute_median_point(offsets);
-  for (SurveyedPole& pole : survey.poles) {
-    pole.position = {pole.position.x + offset.x, pole.position.y + offset.y};
-  }
-  for (const auto& [position, provisioned] : provisioned_positions) {
-    if (compute_distance(*position, provisioned) < kRoundingToleranceMetres)
-      *position = provisioned;
-  }
-  return survey.poles;
 }
 
 /// Plans the channels, and obeys the survey's `channel` column if it has one.
@@ -77,8 +55,8 @@ void apply_surveyed_channels(const Survey& survey, WifiPlan& plan) {
 
 std::optional<WifiPlan> plan_requested_wifi(const SiteRequest& request, const PlanInputs& inputs,
                                             const Identity& site) {
-  const WifiSettings settings =
-      merge_wifi_settings(request.wifi, request.output_directory / kWifiSettingsFile);
+  const WifiSettings settings = merge_wifi_settings(request.wifi, request.given_wifi_members,
+                                                    request.output_directory / kWifiSettingsFile);
   if (settings == WifiSettings() && request.crowd_path.empty()) return std::nullopt;
   WifiPlan plan = prepare_wifi_plan(settings, request.regulatory_database_path, inputs.survey.poles,
                                     *site.certificate, read_wall_clock());
@@ -100,7 +78,9 @@ ProvisionedSite provision_site(const SiteRequest& request, const Identity& site,
                                const path& key_directory, const ProgressHandler& on_progress) {
   const Survey survey = get_or_throw(load_survey(request.survey_path));
   for (const SurveyedPole& pole : survey.poles) check_label(pole.label);
-  const auto poles = align_with_provisioned_poles(survey, request.output_directory, site);
+  const AlignedSurvey aligned =
+      align_with_provisioned_poles(survey, request.output_directory, site);
+  const std::vector<SurveyedPole>& poles = aligned.poles;
 
   SystemRandom random;
   ProvisionedSite result{key_directory / "operator.token", key_directory / "authority.crt"};
@@ -129,10 +109,21 @@ ProvisionedSite provision_site(const SiteRequest& request, const Identity& site,
     update_file(result.authority_path, create_authority_certificate(site, random),
                 FileAccess::world_readable);
   }
+  std::ranges::copy(aligned.warnings, std::back_inserter(result.warnings));
+  save_map_origin(aligned, request.output_directory);
+  ChangeLog change_log(request.output_directory, poles);
+  std::set<std::string> added_keys;
   for (const SurveyedPole& pole : poles) {
     on_progress(result.poles.size(), poles.size());
     const path directory = request.output_directory / pole.label;
-    const DirectoryChange change = write_pole_directory(directory, pole, settings, random);
+    const std::set<std::string> unknown_keys = list_keys_unknown_to_pole(directory);
+    write_pole_directory(directory, pole, settings, random);
+    const DirectoryChange change = change_log.take_change(pole.label);
+    if (!unknown_keys.empty()) {
+      for (const auto& [key, value] : load_toml_file(directory / "ridgecastd.toml")) {
+        if (unknown_keys.contains(std::string(key.str()))) added_keys.emplace(key.str());
+      }
+    }
     const NodeId id = load_certificate(directory / "pole.cert")->public_key.get_id();
     result.poles.push_back({pole, id, directory, change});
   }
@@ -140,6 +131,16 @@ ProvisionedSite provision_site(const SiteRequest& request, const Identity& site,
     update_file(settings.last_template_path, read_small_file(request.template_path),
                 FileAccess::world_readable);
   }
+  if (!added_keys.empty()) {
+    result.warnings.push_back(fmt::format(
+        "an earlier version provisioned these poles, and its installed ridgecastd does not start "
+        "with the new keys {}, even if the pole runs a later fleet release; install the current "
+        "package on each pole to which you copy ridgecastd.toml",
+        fmt::join(added_keys, ", ")));
+  }
+  change_log.save_digests();
+  for (const path& directory : {request.output_directory, key_directory})
+    sync_file_system(directory);
   return result;
 }
 

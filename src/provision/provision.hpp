@@ -13,6 +13,8 @@ struct SiteRequest {
   std::filesystem::path template_path;  ///< See SharedSettings.
   /// Members that are not set keep their values from the previous run in `output_directory`.
   WifiSettings wifi;
+  /// The names of the members of `wifi` that are set, even if to an empty or zero value.
+  std::set<std::string> given_wifi_members;
   std::filesystem::path regulatory_database_path = "/lib/firmware/regulatory.db";
   /// A scenario file with the expected cameras and audience. Later runs keep a copy for plan.toml.
   std::filesystem::path crowd_path;

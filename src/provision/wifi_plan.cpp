@@ -106,7 +106,11 @@ void apply_channels(ChannelPlan channels, WifiPlan& plan) {
   // A later run keeps these widths and channels, so that one more pole retunes no installed one.
   settings.backbone_width_mhz = plan.channels.backbone_channels[0].width_mhz;
   settings.access_width_mhz = plan.channels.access_channels[0].width_mhz;
-  settings.access_channels_by_label.clear();
+  // A pole that this survey omits keeps its channel too.
+  std::erase_if(settings.access_channels_by_label, [&](const auto& entry) {
+    return std::ranges::count(plan.channels.access_channels, entry.second, &LegalChannel::number) ==
+           0;
+  });
   for (std::size_t index = 0; index < plan.poles.size(); ++index) {
     const std::string& label = plan.poles[index].label;
     plan.access_points_by_label[label] = plan_access_point(plan, index);

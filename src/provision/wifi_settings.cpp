@@ -48,7 +48,8 @@ void check_wifi_settings(const WifiSettings& settings) {
 
 }  // namespace
 
-WifiSettings merge_wifi_settings(WifiSettings requested, const std::filesystem::path& path) {
+WifiSettings merge_wifi_settings(WifiSettings requested, const std::set<std::string>& given_members,
+                                 const std::filesystem::path& path) {
   boost::to_upper(requested.country);
   boost::to_lower(requested.host_name);
   for (std::string* pem_path : {&requested.certificate_path, &requested.certificate_key_path}) {
@@ -63,7 +64,8 @@ WifiSettings merge_wifi_settings(WifiSettings requested, const std::filesystem::
       const nlohmann::json requested_values = requested;
       const nlohmann::json unset_values = WifiSettings();
       for (const auto& [key, value] : requested_values.items()) {
-        if (value == unset_values[key] || value == merged[key]) continue;
+        const bool is_set = value != unset_values[key] || given_members.contains(key);
+        if (!is_set || value == merged[key]) continue;
         merged[key] = value;
         // These change the set of access channels, so the poles get theirs anew.
         if (key.ends_with("_width_mhz") || key == "country" || key == "excluded_channels")

@@ -2,6 +2,7 @@
 
 #include <filesystem>
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -35,8 +36,10 @@ struct WifiSettings {
 };
 
 /// Returns `requested`, completed with what save_wifi_settings() wrote to `path`, if that exists.
+/// The `given_members` replace the saved ones even if they are empty or zero.
 /// Throws Failure for an invalid value.
-WifiSettings merge_wifi_settings(WifiSettings requested, const std::filesystem::path& path);
+WifiSettings merge_wifi_settings(WifiSettings requested, const std::set<std::string>& given_members,
+                                 const std::filesystem::path& path);
 void save_wifi_settings(const WifiSettings& settings, const std::filesystem::path& path);
 
 }  // namespace ridgecast::provision

@@ -99,14 +99,13 @@ std::optional<SurveyLayout> match_header(const CsvRow& header, CoordinateSystem 
   if (!east || !north || east == north) return std::nullopt;
   candidates.cells[*east].clear();
   candidates.cells[*north].clear();
-  return SurveyLayout{
-      .system = system,
-      .east_column = *east,
-      .north_column = *north,
-      .column_count = header.cells.size(),
-      .label_column = find_column(candidates, {"label", "name", "id", "pole", "point", "station"}),
-      .channel_column = find_column(candidates, {"channel"}),
-      .header = header};
+  return SurveyLayout{.system = system,
+                      .east_column = *east,
+                      .north_column = *north,
+                      .column_count = header.cells.size(),
+                      .label_column = find_label_column(candidates),
+                      .channel_column = find_column(candidates, {"channel"}),
+                      .header = header};
 }
 
 /// GIS programs export longitude and latitude as X and Y. Poles are over a metre apart, so valid
