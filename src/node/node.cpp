@@ -137,6 +137,12 @@ std::optional<double> Node::get_battery_level() const { return parts_->battery_l
 std::uint64_t Node::get_custody_used_bytes() const {
   return parts_->segment_store.get_pinned_bytes();
 }
+std::uint64_t Node::get_missing_disk_bytes(std::uint64_t write_bytes) {
+  const std::uint64_t evictable_bytes =
+      parts_->segment_store.get_used_bytes() - get_custody_used_bytes();
+  const std::uint64_t missing_bytes = get_environment().storage.get_missing_bytes(write_bytes);
+  return missing_bytes - std::min(missing_bytes, evictable_bytes);
+}
 void Node::free_disk_space(std::uint64_t write_bytes) {
   parts_->segment_store.free_disk_space(write_bytes);
 }

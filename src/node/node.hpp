@@ -70,6 +70,8 @@ class Node {
   InterestPlane& get_interest_plane();
   std::optional<double> get_battery_level() const;
   std::uint64_t get_custody_used_bytes() const;
+  /// Returns by how much the disk is too small for `write_bytes` more, after free_disk_space().
+  std::uint64_t get_missing_disk_bytes(std::uint64_t write_bytes);
   /// Evicts stored video that is not in custody, until `write_bytes` more fit on the disk.
   void free_disk_space(std::uint64_t write_bytes);
 

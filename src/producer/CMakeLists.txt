@@ -1,1 +1,1 @@
-ridgecast_add_module(producer ridgecast_base ridgecast_custody)
+ridgecast_add_module(producer ridgecast_base ridgecast_custody ridgecast_directory)

@@ -4,6 +4,7 @@
 
 #include <deque>
 
+#include "directory/running_feeds.hpp"
 #include "producer/feed_recovery.hpp"
 #include "producer/stream_writer.hpp"
 #include "producer/version.hpp"
@@ -14,6 +15,7 @@ namespace {
 
 constexpr Duration kReadinessPollInterval = 50ms;
 constexpr Duration kFeedSourceLifetime = 1h;
+constexpr Duration kSourceReviewDelay = 1s;
 /// Two weeks of video. It bounds the obligations that finish_interrupted_feed() creates.
 constexpr SegmentNumber kMaxUnacknowledgedCount = 14 * 43'200;
 
@@ -37,6 +39,7 @@ class NodeProducer final : public Producer {
         }) {
     inventory_service.set_segment_counter(std::bind_front(&NodeProducer::count_segments, this));
     context.transport.set_segment_counter(std::bind_front(&NodeProducer::count_segments, this));
+    source_timer_.start_after(kSourceReviewDelay);
   }
 
   Result<std::unique_ptr<Publication>> start_publication(PublishRequest request) override {
@@ -105,7 +108,8 @@ class NodeProducer final : public Producer {
   std::vector<FeedSource> list_feed_sources() const override {
     std::vector<FeedSource> sources = feed_sources_;
     std::erase_if(sources, [this](const FeedSource& source) {
-      return source.last_segment_at + kFeedSourceLifetime < context_.environment.now();
+      return source.last_segment_at + kFeedSourceLifetime < context_.environment.now() ||
+             (source.stream && is_stopped_by_operator(*source.stream));
     });
     return sources;
   }
@@ -133,7 +137,7 @@ class NodeProducer final : public Producer {
 
     Result<> append_segment(std::vector<Bytes> payloads, bool is_source_lost) override {
       if (writer_->is_open_feed()) {
-        (*producer_.lock())->record_feed_segment(writer_->get_description().name, is_source_lost);
+        (*producer_.lock())->record_feed_segment(*writer_, is_source_lost);
       }
       select_version();
       is_version_selected_ = false;
@@ -200,11 +204,31 @@ class NodeProducer final : public Producer {
     return writer;
   }
 
-  void record_feed_segment(const ndn::Name& name, bool is_source_lost) {
+  /// A feed that was withdrawn, or whose key was revoked, needs no source. An expired key's does.
+  bool is_stopped_by_operator(const Stream& feed) const {
+    const Result<StreamPtr> stream = context_.directory.find_stream(feed.id);
+    return !stream && stream.error().code == ErrorCode::withdrawn &&
+           feed.publisher->not_after >= context_.trust.get_site_time();
+  }
+
+  /// The feeds that this node was writing before it restarted have had no input since.
+  void add_interrupted_sources() {
+    if (!context_.directory.is_ready()) return source_timer_.start_after(kSourceReviewDelay);
+    for (const StreamPtr& feed : list_running_feeds(context_.directory)) {
+      if (feed->origin == context_.identity.get_id() && !find_writer(feed->id) &&
+          std::ranges::count(feed_sources_, feed->name, &FeedSource::name) == 0)
+        feed_sources_.push_back({feed->name, started_at_, started_at_, feed});
+    }
+  }
+
+  void record_feed_segment(const StreamWriter& writer, bool is_source_lost) {
+    const ndn::Name& name = writer.get_description().name;
     const TimePoint now = context_.environment.now();
     feed_sources_ = list_feed_sources();
     const auto source = std::ranges::find(feed_sources_, name, &FeedSource::name);
-    if (source == feed_sources_.end()) return feed_sources_.push_back({name, now, now});
+    if (source == feed_sources_.end())
+      return feed_sources_.push_back({name, now, now, writer.get_stream()});
+    source->stream = writer.get_stream();
     source->last_segment_at = now;
     if (!is_source_lost) source->last_input_at = now;
   }
@@ -270,6 +294,8 @@ class NodeProducer final : public Producer {
   Handover handover_{context_};
   FeedRecovery feed_recovery_;
   std::vector<FeedSource> feed_sources_;
+  TimePoint started_at_ = context_.environment.now();
+  Timer source_timer_{context_.environment.scheduler, [this] { add_interrupted_sources(); }};
   std::vector<std::weak_ptr<StreamWriter>> writers_;
   std::vector<std::shared_ptr<StreamWriter>> unopened_writers_;
   Timer readiness_timer_{context_.environment.scheduler, [this] { open_writers(); }};

@@ -63,6 +63,8 @@ struct FeedSource {
   TimePoint last_input_at;
   /// Includes the segments of the slate.
   TimePoint last_segment_at;
+  /// The version that it last wrote; null until that has opened.
+  StreamPtr stream;
 };
 
 struct PublishRequest {

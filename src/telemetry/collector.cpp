@@ -1,5 +1,6 @@
 #include "telemetry/collector.hpp"
 
+#include "directory/running_feeds.hpp"
 #include "ndn/interest.hpp"
 #include "security/signed_data.hpp"
 
@@ -25,6 +26,7 @@ constexpr unsigned kMaxUnansweredCount = 4;
 constexpr Duration kDiagnosisDelay = 2s;
 /// A pole that has just started takes this long to learn its routes.
 constexpr Duration kConvergenceTime = 8s;
+constexpr Duration kExpiredCameraLifetime = 48h;
 
 }  // namespace
 
@@ -71,7 +73,7 @@ std::vector<PoleStatus> Collector::list_nodes(Duration active_period) {
     node.is_silent = !node.has_route || entry.unanswered_count > kMaxUnansweredCount;
     if (node.report) node.report_age = now - entry.received_at;
     node.is_stale = node.is_silent || node.report_age > get_report_lifetime();
-    if (node.has_route) continue;
+    if (node.has_route || (!node.is_pole && has_expired_key(node))) continue;
     const bool is_settled = now >= std::max(entry.last_routed_at + kBatchInterval + kDiagnosisDelay,
                                             started_at_ + kConvergenceTime);
     node.is_dead = node.is_pole ? lost_poles.contains(id)
@@ -130,10 +132,12 @@ void Collector::refresh_entries() {
   for (const RouteInfo& route : routes_.list_routes())
     find_or_add_entry(route.destination, route.is_pole);
   for (auto& [id, entry] : entries_) entry.status.feeds.clear();
-  for (const StreamPtr& stream : live_streams_) {
-    if (!stream->is_running_feed()) continue;
+  std::set<std::string> running_feeds;
+  for (const StreamPtr& stream : list_running_feeds(directory_)) {
+    running_feeds.insert(stream->name.to_uri());
     if (Entry* entry = find_or_add_entry(stream->origin, /*is_pole=*/false)) {
       entry->status.feeds.push_back(stream->name.to_uri());
+      entry->last_feeds = entry->status.feeds;
     }
   }
   for (auto& [id, entry] : entries_) {
@@ -145,10 +149,18 @@ void Collector::refresh_entries() {
     entry.unanswered_count = 0;
     entry.lost_poles.clear();
   }
-  std::erase_if(entries_, [this](const auto& item) {
-    const PoleStatus& node = item.second.status;
-    const bool is_gone =
-        trust_.is_revoked(node.id) || (!node.is_pole && !node.has_route && node.feeds.empty());
+  std::erase_if(entries_, [&](const auto& item) {
+    const Entry& entry = item.second;
+    const PoleStatus& node = entry.status;
+    // The expiry of its key ends a camera's routes and feeds, and needs an alert until a new key
+    // has resumed one of them.
+    const bool needs_new_key = has_expired_key(node) &&
+                               environment_.now() < entry.last_routed_at + kExpiredCameraLifetime &&
+                               std::ranges::none_of(entry.last_feeds, [&](const std::string& name) {
+                                 return running_feeds.contains(name);
+                               });
+    const bool is_gone = trust_.is_revoked(node.id) ||
+                         (!node.is_pole && !node.has_route && node.feeds.empty() && !needs_new_key);
     if (is_gone) layout_.erase_placement(node.id);
     return is_gone;
   });
@@ -168,6 +180,10 @@ Duration Collector::get_report_lifetime() const {
   return kBatchInterval * std::ssize(entries_) / (kBatchSize - kRepaymentCount) + kLifetimeMargin;
 }
 
+bool Collector::has_expired_key(const PoleStatus& status) const {
+  return status.key_expires_at && *status.key_expires_at < trust_.get_site_time();
+}
+
 bool Collector::has_reachable_neighbor(const PoleStatus& status) const {
   return std::ranges::any_of(status.report->links, [this](const LinkReport& link) {
     return link.neighbor == local_id_ || routes_.find_route(link.neighbor);
@@ -182,8 +198,8 @@ void Collector::poll_due_nodes() {
   renew_subscription();
   for (const auto& [id, entry] : entries_)
     if (!entry.status.is_pole) locate_publisher(entry.status);
-  catalog_query_ = directory_.list_catalog({.kind = StreamKind::live}, kBatchInterval,
-                                           [this](const Result<CatalogPage>& page) {
+  catalog_query_ = directory_.list_catalog({.kind = StreamKind::live, .limit = SIZE_MAX},
+                                           kBatchInterval, [this](const Result<CatalogPage>& page) {
                                              if (page) live_streams_ = page->streams;
                                            });
 

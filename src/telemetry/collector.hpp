@@ -44,6 +44,8 @@ class Collector {
     std::vector<ndn::Name> pending_names;
     /// From its newest report or notice.
     std::vector<NodeId> lost_poles;
+    /// Its feeds when it last had any.
+    std::vector<std::string> last_feeds;
   };
 
   /// Returns null if the table is full.
@@ -53,6 +55,7 @@ class Collector {
   void renew_subscription();
   /// Returns the time within which each reachable node is asked again, with a margin.
   Duration get_report_lifetime() const;
+  bool has_expired_key(const PoleStatus& status) const;
   /// Returns true if a pole to which `status` has reported a link has a route.
   bool has_reachable_neighbor(const PoleStatus& status) const;
   void poll_due_nodes();

@@ -60,9 +60,21 @@ std::optional<ReportContent> decode_report(ByteSpan bytes) {
 
 bool shrink_report(PoleReport& report) {
   if (merge_smallest_stage(report.audience)) return true;
-  if (report.lost_positions.empty()) return !std::exchange(report.audience, {}).empty();
-  report.lost_positions.pop_back();
-  return true;
+  const auto remove_last = [](auto& elements, std::size_t min_size) {
+    if (elements.size() <= min_size) return false;
+    elements.pop_back();
+    return true;
+  };
+  if (remove_last(report.lost_positions, 0) || !std::exchange(report.audience, {}).empty())
+    return true;
+  for (LostPole& pole : report.lost_poles) {
+    if (!std::exchange(pole.label, {}).empty()) return true;
+  }
+  // The links are in order of cost. A state with a short reason, or none, still beats no report.
+  return remove_last(report.links, kMaxReportedLinks / 4) ||
+         remove_last(report.release.error, kMaxReportedErrorSize / 4) ||
+         remove_last(report.lost_poles, 0) || remove_last(report.links, 0) ||
+         remove_last(report.release.error, 0) || remove_last(report.publishing.lost_feed, 0);
 }
 
 Bytes encode_subscription(const Subscription& subscription) {

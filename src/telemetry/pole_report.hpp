@@ -100,8 +100,8 @@ struct PoleReport {
   std::uint64_t cache_used_bytes = 0;
   std::uint64_t cache_limit_bytes = 0;
   std::uint64_t custody_used_bytes = 0;
-  std::uint64_t custody_limit_bytes = 0;
-  std::uint32_t lost_segment_count = 0;  ///< Since the pole started.
+  std::uint64_t custody_limit_bytes = 0;  ///< The configured one, or less if the disk fills first.
+  std::uint32_t lost_segment_count = 0;   ///< Since the pole started.
   std::vector<LinkReport> links;
   std::vector<LostPole> lost_poles;
   PublishingReport publishing;
@@ -137,7 +137,7 @@ inline constexpr std::uint16_t kExtendedNonceType = ndn::component_type::kSequen
 
 Bytes encode_report(const ReportContent& content, ReportFormat format = ReportFormat::extended);
 std::optional<ReportContent> decode_report(ByteSpan bytes);
-/// Removes the least useful detail of the extended members. Returns false if none is left.
+/// Removes the least useful detail. Returns false if none is left.
 bool shrink_report(PoleReport& report);
 
 /// Asks every node to send ChangeNotices to `collector`. Poles pass it on to their neighbours.

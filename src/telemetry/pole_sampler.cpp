@@ -8,6 +8,8 @@ namespace ridgecast::telemetry {
 namespace {
 
 constexpr Duration kSourceTimeout = 3 * kSegmentDuration;
+/// A disk that has less room than a segment needs is full.
+constexpr std::uint64_t kSegmentReserveBytes = 1 << 20;
 
 Percent to_percent(double ratio) { return std::lround(100 * std::clamp(ratio, 0.0, 1.0)); }
 
@@ -59,8 +61,6 @@ PoleReport PoleSampler::sample_pole(const std::vector<StreamPtr>& live_streams) 
   PoleReport report{.position = details_.position,
                     .cache_used_bytes = usage.cache_bytes,
                     .cache_limit_bytes = node_.get_config().cache_bytes,
-                    .custody_used_bytes = node_.get_custody_used_bytes(),
-                    .custody_limit_bytes = node_.get_config().custody_bytes,
                     .audience = node_.get_audience().count_sessions()};
   roster_.report_lost_poles(report);
   // `usage` counts the nodes, pages and HLS players on the access radio, and no other page.
@@ -73,10 +73,25 @@ PoleReport PoleSampler::sample_pole(const std::vector<StreamPtr>& live_streams) 
   report.refusal_count = refusal_totals_.back() - refusal_totals_.front();
   report.backbone_sustained_percent = std::ranges::min(backbone_busy_percents_);
   sample_radios(report);
+  sample_custody(report);
   sample_links(report);
   sample_publishing(report.publishing);
   sample_layers(report, live_streams);
   return report;
+}
+
+void PoleSampler::sample_custody(PoleReport& report) {
+  const std::uint64_t used_bytes = report.custody_used_bytes = node_.get_custody_used_bytes();
+  const std::uint64_t limit_bytes = report.custody_limit_bytes = node_.get_config().custody_bytes;
+  if (used_bytes >= limit_bytes) return;
+  const std::uint64_t free_bytes = limit_bytes - used_bytes;
+  const std::uint64_t missing_bytes =
+      node_.get_missing_disk_bytes(free_bytes + kSegmentReserveBytes);
+  if (missing_bytes == 0) return;
+  // Collectors take a limit of 0 for a pole without custody, so an empty store counts as one byte.
+  report.custody_used_bytes = std::max<std::uint64_t>(used_bytes, 1);
+  report.custody_limit_bytes =
+      report.custody_used_bytes + free_bytes - std::min(free_bytes, missing_bytes);
 }
 
 void PoleSampler::sample_radios(PoleReport& report) {

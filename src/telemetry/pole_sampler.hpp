@@ -26,6 +26,7 @@ class PoleSampler {
   PoleReport sample_pole(const std::vector<StreamPtr>& live_streams);
 
  private:
+  void sample_custody(PoleReport& report);
   void sample_radios(PoleReport& report);
   void sample_links(PoleReport& report);
   void sample_publishing(PublishingReport& report);

@@ -1,5 +1,6 @@
 #include "telemetry/telemetry_service.hpp"
 
+#include "directory/running_feeds.hpp"
 #include "routing/datagram_service.hpp"
 #include "security/signed_data.hpp"
 
@@ -7,7 +8,6 @@ namespace ridgecast::telemetry {
 namespace {
 
 constexpr std::size_t kMaxPendingInterests = 16;
-constexpr Duration kCatalogTimeout = 500ms;
 constexpr Duration kSampleInterval = 1s;
 
 }  // namespace
@@ -66,11 +66,7 @@ void TelemetryService::on_interest_received(NodeId source, const ndn::Interest& 
     return counters.increment("drop.telemetry_queue_full");
   }
   pending_interests_.emplace_back(source, interest);
-  if (pending_interests_.size() > 1) return;
-  catalog_query_ = node_.get_directory().list_catalog(
-      {.kind = StreamKind::live}, kCatalogTimeout, [this](const Result<CatalogPage>& page) {
-        send_reports(page.value_or(CatalogPage()).streams);
-      });
+  if (pending_interests_.size() == 1) report_timer_.start_after(0s);
 }
 
 void TelemetryService::check_for_changes() {
@@ -82,8 +78,8 @@ void TelemetryService::check_for_changes() {
   notifier_.send_notices(sampler_.sample_pole({}));
 }
 
-void TelemetryService::send_reports(const std::vector<StreamPtr>& live_streams) {
-  const PoleReport report = sampler_.sample_pole(live_streams);
+void TelemetryService::send_reports() {
+  const PoleReport report = sampler_.sample_pole(list_running_feeds(node_.get_directory()));
   for (const auto& [requester, interest] : std::exchange(pending_interests_, {})) {
     notifier_.record_report(requester, report, interest.lifetime);
     node_.get_router().send_datagram(requester, DatagramPort::telemetry,

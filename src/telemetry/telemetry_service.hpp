@@ -23,7 +23,7 @@ class TelemetryService {
   void on_datagram_received(NodeId source, ByteSpan body);
   void on_interest_received(NodeId source, const ndn::Interest& interest);
   void check_for_changes();
-  void send_reports(const std::vector<StreamPtr>& live_streams);
+  void send_reports();
   /// Returns a Data packet that fits in one datagram.
   Buffer sign_report(const ndn::Name& name, PoleReport report) const;
 
@@ -35,7 +35,7 @@ class TelemetryService {
   ChangeNotifier notifier_;
   Collector collector_;
   std::vector<std::pair<NodeId, ndn::Interest>> pending_interests_;
-  OperationHandle catalog_query_;
+  Timer report_timer_{node_.get_environment().scheduler, [this] { send_reports(); }};
   Timer sample_timer_;
 };
 

@@ -122,6 +122,30 @@ TEST_F(TelemetryServiceTest, AReportFromAnEarlierVisitIsStale) {
   EXPECT_TRUE(watch_pole(get_identity(3), 2s).has_current_report());
 }
 
+TEST_F(TelemetryServiceTest, ASourceIsLostIfItsCameraRestartsWithoutIt) {
+  auto feed = mesh.start_publication(0, "/site/live", StreamKind::live);
+  EXPECT_TRUE(run_feed(*feed, 5).empty());
+  services.erase(0);
+  mesh.kill_node(0);
+  feed.reset();
+  mesh.start_node(0);
+  start_service(0);
+  EXPECT_EQ(watch_alerts(15s), std::vector{AlertCause::lost_source});
+  EXPECT_EQ(watch_alerts(2min), std::vector{AlertCause::lost_source});
+  feed = mesh.start_publication(0, "/site/live", StreamKind::live);
+  EXPECT_TRUE(run_feed(*feed, 3).empty());
+}
+
+TEST_F(TelemetryServiceTest, AReportShrinksToItsFixedMembersAndKeepsTheReleaseState) {
+  PoleReport report{.links = std::vector<LinkReport>(kMaxReportedLinks),
+                    .lost_poles{kMaxReportedLostPoles, LostPole{.label = "barn"}},
+                    .publishing = {.lost_feed = "/site/live"},
+                    .release = {.state = ReleaseState::refused, .error = "unknown key"}};
+  while (shrink_report(report)) {
+  }
+  EXPECT_EQ(report, (PoleReport{.release = {.state = ReleaseState::refused}}));
+}
+
 TEST_F(TelemetryServiceTest, ASourceIsLostDuringTheSlateAndAfterACrashButNotAfterItsEnd) {
   auto feed = mesh.start_publication(0, "/site/live", StreamKind::live);
   EXPECT_TRUE(run_feed(*feed, 5).empty());

@@ -17,7 +17,9 @@ function findNodes(site: Site, query: string) {
   return [...site.poles, ...site.cameras]
     .map((node) => {
       const [name, state] = [getPoleName(node), getPoleState(site, node)];
-      const words = splitWords(`${name} ${POLE_STATES[state].label}`);
+      // A pole whose battery is flat is dead too.
+      const deadLabel = node.is_dead ? POLE_STATES.dead.label : "";
+      const words = splitWords(`${name} ${POLE_STATES[state].label} ${deadLabel}`);
       const exactCount = queryWords.filter((word) => words.includes(word)).length;
       return { node, name, state, words, exactCount };
     })

@@ -1,0 +1,20 @@
+#pragma once
+
+#include "directory/directory.hpp"
+
+namespace ridgecast {
+
+/// Returns each running feed that is the latest version of its name, from local state.
+inline std::vector<StreamPtr> list_running_feeds(const Directory& directory) {
+  std::vector<StreamPtr> feeds;
+  for (const StreamId id : directory.list_unfinished_feeds()) {
+    const StreamPtr feed = directory.find_stream(id).value_or(nullptr);
+    if (!feed || !feed->is_running_feed()) continue;
+    const std::optional<HeadVersion> head = directory.find_head(feed->name);
+    if (head && head->version == feed->version) feeds.push_back(feed);
+  }
+  std::ranges::sort(feeds, {}, &Stream::name);
+  return feeds;
+}
+
+}  // namespace ridgecast
