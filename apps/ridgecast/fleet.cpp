@@ -159,6 +159,11 @@ std::uint32_t choose_release_number(const FleetSession& session) {
   return highest_number + 1;
 }
 
+void require_reachable_pole(const FleetSession& session) {
+  if (session.count_poles("silent") == session.get_poles().size())
+    throw Failure(ErrorCode::no_route, "this node reaches no pole");
+}
+
 void send_release(const FleetSendOptions& options) {
   const bool has_package = !options.package_path.empty();
   const bool has_overrides = !options.config_path.empty();
@@ -175,8 +180,7 @@ void send_release(const FleetSendOptions& options) {
   const std::string version = has_package ? read_package_version(options.package_path) : "";
 
   FleetSession session(options.socket_path);
-  if (session.count_poles("silent") == session.get_poles().size())
-    throw Failure(ErrorCode::no_route, "this node reaches no pole");
+  require_reachable_pole(session);
   if (has_package && !options.is_downgrade_allowed) refuse_downgrade(version, session.get_poles());
   if (has_wifi_plan) require_wifi_of_all_poles(options, config, session.get_poles());
   fleet::Order order = session.get_order();
@@ -211,7 +215,8 @@ void send_release(const FleetSendOptions& options) {
   session.submit_file(to_bytes(package), site);
   session.wait_for_poles(fmt::format("Staging release {}", order.newest.number),
                          std::not_fn(&FleetPole::is_busy));
-  const bool is_staged = session.count_poles("refused") == 0 && session.count_poles("staged") > 0;
+  const bool is_staged = session.count_poles("refused") == 0 && session.count_poles("staged") > 0 &&
+                         std::ranges::none_of(session.get_poles(), &FleetPole::is_busy);
   print_fleet_outcome(options, session, "staged",
                       is_staged ? "Run 'ridgecast fleet switch' to start the release."
                                 : "Staging failed. Every pole still runs its previous release.",
@@ -258,9 +263,14 @@ std::vector<NodeId> find_trial_poles(const std::vector<FleetPole>& poles,
   return ids.empty() ? choose_trial_poles(poles) : ids;
 }
 
-/// Submits `order`, and returns true if all of `poles` reach `expected_state`.
+bool has_staged_release(const FleetPole& pole) {
+  return pole.download_percent == 100 && pole.state != "refused" && pole.state != "silent";
+}
+
+/// Submits `order`, and returns true if all of `poles` reach `expected_state`. A switch also covers
+/// the poles that turn out to have staged the release.
 bool carry_out_order(FleetSession& session, const fleet::Order& order, const Identity& site,
-                     const std::vector<NodeId>& poles, std::string_view expected_state) {
+                     std::vector<NodeId> poles, std::string_view expected_state) {
   // Enough for three starts that each hang until the watchdog, and two rounds of reports.
   const Duration timeout = 7 * order.rejoin_timeout + 30s + 400ms * session.get_poles().size();
   const auto has_succeeded = [&](const FleetPole& pole) {
@@ -272,10 +282,14 @@ bool carry_out_order(FleetSession& session, const fleet::Order& order, const Ide
   session.wait_for_poles(
       order.trial_poles.empty() ? "Switching" : "Trial",
       [&](const FleetPole& pole) {
+        if (order.trial_poles.empty() && std::ranges::count(poles, pole.id) == 0) {
+          if (pole.state == "waiting") return false;
+          if (has_staged_release(pole)) poles.push_back(pole.id);
+        }
         return has_succeeded(pole) || pole.state == "rolled_back" || pole.state == "refused";
       },
       timeout);
-  return std::ranges::all_of(session.get_poles(), has_succeeded);
+  return !poles.empty() && std::ranges::all_of(session.get_poles(), has_succeeded);
 }
 
 std::chrono::seconds choose_rejoin_timeout(const FleetSession& session) {
@@ -293,12 +307,25 @@ void switch_release(const FleetSwitchOptions& options) {
   FleetSession session(options.socket_path);
   if (session.get_order().sequence == 0)
     throw_invalid_input("there is no release; run 'ridgecast fleet send' first");
+  require_reachable_pole(session);
   session.require_same_order();
   if (!options.is_forced) session.wait_for_poles("Staging", std::not_fn(&FleetPole::is_busy));
   if (!options.is_forced && session.count_poles("refused") > 0) {
     print_fleet_outcome(options, session, "staged",
                         "No pole was switched. To leave out those that refused, add --force.",
                         false);
+  }
+  if (!options.is_forced && std::ranges::any_of(session.get_poles(), &FleetPole::is_busy)) {
+    print_fleet_outcome(
+        options, session, "staged",
+        "No pole was switched, because staging has stopped. Repeat 'ridgecast "
+        "fleet send' if it was interrupted, or add --force to leave those poles out.",
+        false);
+  }
+  // Each order makes the reports out of date, and a trial may end before all poles report again.
+  std::vector<NodeId> poles;
+  for (const FleetPole& pole : session.get_poles()) {
+    if (has_staged_release(pole)) poles.push_back(pole.id);
   }
   fleet::Order order = session.get_order();
   order.rejoin_timeout = options.rejoin_timeout_s ? std::chrono::seconds(*options.rejoin_timeout_s)
@@ -312,10 +339,6 @@ void switch_release(const FleetSwitchOptions& options) {
   }
   order.active = order.newest;
   order.trial_poles.clear();
-  std::vector<NodeId> poles;
-  for (const FleetPole& pole : session.get_poles()) {
-    if (pole.download_percent == 100 && pole.state != "refused") poles.push_back(pole.id);
-  }
   const bool has_switched = carry_out_order(session, order, site, poles, "current");
   print_fleet_outcome(options, session, "current",
                       has_switched ? fmt::format("Switched to release {}.", order.active.number)

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <set>
 #include <thread>
 
 #include "control/message.hpp"
@@ -16,6 +17,12 @@ namespace {
 constexpr Duration kFirstReportTime = 2s;
 /// Two of a neighbour's advertisements, and the transfer.
 constexpr Duration kConfigFetchTimeout = 45s;
+/// How long poles may make no progress: if all say that they have no source, two of a neighbour's
+/// advertisements; otherwise much longer, because a transfer yields to video.
+constexpr Duration kBlockedTimeout = 32s;
+constexpr Duration kStallTimeout = 10min;
+/// Two rounds of reports take this long for each pole.
+constexpr Duration kReportTimePerPole = 400ms;
 
 }  // namespace
 
@@ -76,6 +83,9 @@ void FleetSession::throw_order_replaced() const {
 
 void FleetSession::submit_order(fleet::Order order, const Identity& site) {
   order.sequence = order_.sequence + 1;
+  order.service_change_release = order_.may_change_services && order_.active == order_.newest
+                                     ? order_.active.number
+                                     : order_.service_change_release;
   control::Client(socket_path_)
       .call_method("submit_fleet_order", Json::object(), sign_order(order, site));
   order_ = std::move(order);
@@ -101,6 +111,9 @@ void FleetSession::wait_for_poles(std::string_view activity,
                                   Duration timeout) {
   const fleet::Order expected_order = order_;
   Progress progress;
+  std::set<std::tuple<NodeId, std::string, unsigned>> seen_states;
+  TimePoint progressed_at = EventLoop::read_clock();
+  TimePoint unblocked_at = progressed_at;
   for (const TimePoint start = EventLoop::read_clock();; std::this_thread::sleep_for(500ms)) {
     const bool is_overdue = EventLoop::read_clock() - start > timeout;
     try {
@@ -115,6 +128,18 @@ void FleetSession::wait_for_poles(std::string_view activity,
       throw Failure(ErrorCode::storage_failure, "cannot store the release: " + write_error_);
     const std::size_t done_count = std::ranges::count_if(poles_, is_done);
     if (done_count == poles_.size() || is_overdue) return;
+    bool are_all_blocked = true;
+    for (const FleetPole& pole : poles_) {
+      if (seen_states.emplace(pole.id, pole.state, pole.download_percent).second)
+        progressed_at = EventLoop::read_clock();
+      are_all_blocked &= is_done(pole) || pole.is_blocked();
+    }
+    if (!are_all_blocked) unblocked_at = EventLoop::read_clock();
+    const TimePoint reported_at = EventLoop::read_clock() - kReportTimePerPole * std::ssize(poles_);
+    if (timeout == Duration::max() &&
+        (reported_at > std::max(progressed_at, unblocked_at) + kBlockedTimeout ||
+         reported_at > progressed_at + kStallTimeout))
+      return;
     std::string text = fmt::format("{}: {} of {} poles to go", activity, poles_.size() - done_count,
                                    poles_.size());
     unsigned min_percent = 100;
@@ -149,10 +174,12 @@ std::string FleetSession::format_poles(
   for (const FleetPole& pole : poles_) {
     ++state_counts[pole.state];
     if (!is_listed(pole) && pole.error.empty()) continue;
-    rows.push_back(
-        {pole.label, pole.version,
-         pole.running_release ? std::to_string(*pole.running_release) : "", pole.state,
-         pole.state == "downloading" ? fmt::format("{}%", pole.download_percent) : pole.error});
+    rows.push_back({pole.label, pole.version,
+                    pole.running_release ? std::to_string(*pole.running_release) : "", pole.state,
+                    pole.state == "downloading"
+                        ? fmt::format("{}%{}{}", pole.download_percent,
+                                      pole.error.empty() ? "" : "; ", pole.error)
+                        : pole.error});
   }
   std::string text = rows.size() > 1 ? format_table(rows) + "\n\n" : "";
   text += fmt::format("Active release {}, newest release {}. {} poles", order_.active.number,
@@ -171,7 +198,10 @@ void FleetSession::refresh_poles() {
   if (is_at_start) initial_sequence_ = std::max(initial_sequence_, order_.sequence);
   write_error_ = reply.header.at("result").at("write_error");
   // A node that has restarted knows only the poles that it has heard from since.
-  for (FleetPole& pole : poles_) pole.state = "silent";
+  for (FleetPole& pole : poles_) {
+    pole.state = "silent";
+    pole.has_route = false;
+  }
   for (const Json& json : reply.header.at("result").at("poles")) {
     FleetPole pole = parse_pole(json);
     if (is_at_start) initial_sequence_ = std::max(initial_sequence_, pole.order_sequence);
@@ -186,6 +216,8 @@ void FleetSession::refresh_poles() {
 FleetPole FleetSession::parse_pole(const Json& json) const {
   FleetPole pole{json.at("id"), json.at("label"), json.at("is_silent") ? "silent" : "waiting"};
   if (pole.label.empty()) pole.label = format_id(pole.id);
+  pole.has_route = json.value("has_route", false);  // An older daemon omits it.
+  if (pole.is_unreported()) pole.error = "it has a route, but sends no valid report";
   const Json& report = json.at("report");
   if (report.is_null() || pole.state == "silent" ||
       json.at("report_age").get<Duration>() > EventLoop::read_clock() - started_at_)

@@ -18,13 +18,18 @@ struct FleetPole {
   unsigned download_percent = 0;
   std::string error;
 
+  bool has_route = false;
   std::uint32_t order_sequence = 0;
   std::size_t viewer_count = 0;
   std::vector<NodeId> neighbors;
 
+  /// A silent pole that has a route may have refused a release, and will not catch up.
+  bool is_unreported() const { return state == "silent" && has_route; }
   bool is_busy() const {
-    return state == "waiting" || state == "downloading" || state == "switching";
+    return state == "waiting" || state == "downloading" || state == "switching" || is_unreported();
   }
+  /// It makes no progress unless another node does.
+  bool is_blocked() const { return (state == "downloading" && !error.empty()) || is_unreported(); }
 };
 
 /// The operator's view of all poles through one node, which may itself restart meanwhile.
@@ -48,7 +53,8 @@ class FleetSession {
   /// Gives `order` the next sequence.
   void submit_order(fleet::Order order, const Identity& site);
   void submit_file(ByteSpan contents, const Identity& site);
-  /// Shows `activity` until `is_done` holds for every pole, or `timeout` passes.
+  /// Shows `activity` until `is_done` holds for every pole, or `timeout` passes. With no `timeout`,
+  /// it also returns once the remaining poles have stopped making progress.
   void wait_for_poles(std::string_view activity,
                       const std::function<bool(const FleetPole&)>& is_done,
                       Duration timeout = Duration::max());

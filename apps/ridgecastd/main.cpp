@@ -6,6 +6,7 @@
 #include <csignal>
 
 #include "daemon/config_file.hpp"
+#include "daemon/daemon.hpp"
 #include "daemon/release_config.hpp"
 #include "launcher.hpp"
 #include "runtime/failure.hpp"
@@ -28,7 +29,7 @@ int main(int argc, char** argv) {
   app.add_option("--log-level", options.log_level, "Least severe messages to log on standard error")
       ->check(CLI::IsMember({"debug", "info", "warning", "error"}))
       ->capture_default_str();
-  app.add_flag("--check", is_check, "Load the configuration and its keys, and exit");
+  app.add_flag("--check", is_check, "Load the configuration and the files that it names, and exit");
   app.add_option("--release", options.release_directory,
                  "Used by 'ridgecast fleet': the directory of the release to run");
   app.add_option("--launcher", options.launcher_path,
@@ -39,7 +40,7 @@ int main(int argc, char** argv) {
     app.parse(argc, argv);
     spdlog::set_level(spdlog::level::from_str(options.log_level));
     if (is_check) {
-      load_release_config(options.config_path, options.release_directory);
+      check_config_files(load_release_config(options.config_path, options.release_directory));
     } else if (emulation_path.empty()) {
       launch_daemon(options);
     } else {

@@ -61,12 +61,15 @@ Identity load_node_identity(const TomlValue& value, const path& directory,
   return identity;
 }
 
+CertificatePtr load_site_certificate(const TomlValue& value, const path& directory) {
+  CertificatePtr certificate = load_certificate(directory / value.get_string());
+  if (certificate->role != KeyRole::site) value.throw_error("is not the certificate of a site key");
+  return certificate;
+}
+
 NodeConfig parse_node(const TomlValue& root, const path& directory) {
   NodeConfig node;
-  node.site_certificate = load_certificate(directory / root["site_certificate"].get_string());
-  if (node.site_certificate->role != KeyRole::site) {
-    root["site_certificate"].throw_error("is not the certificate of a site key");
-  }
+  node.site_certificate = load_site_certificate(root["site_certificate"], directory);
   if (root["key"]) {
     node.identity = load_node_identity(root["key"], directory, node.site_certificate);
     const bool is_pole = node.identity->certificate->role == KeyRole::pole;
@@ -242,6 +245,19 @@ DaemonConfig parse_root(const TomlValue& root, const path& directory) {
 }
 
 }  // namespace
+
+LauncherConfig load_launcher_config(const std::filesystem::path& path) {
+  const toml::table table = load_toml_file(path);
+  const TomlValue root(table);
+  const std::filesystem::path directory = absolute(path).parent_path();
+  try {
+    return {directory / root["data_directory"].get_string(),
+            load_site_certificate(root["site_certificate"], directory)};
+  } catch (const Failure&) {
+    parse_root(root, directory);  // It names a misspelt key, with its line.
+    throw;
+  }
+}
 
 DaemonConfig load_config(const std::filesystem::path& path) {
   return load_config(path, absolute(path).parent_path());

@@ -5,6 +5,14 @@
 
 namespace ridgecast {
 
+/// What the installed program needs to select a release, which may know more keys than it does.
+struct LauncherConfig {
+  std::filesystem::path data_directory;
+  CertificatePtr site_certificate;
+};
+
+/// As load_config(), but it ignores all other keys.
+LauncherConfig load_launcher_config(const std::filesystem::path& path);
 /// Loads a ridgecastd.toml and the keys that it names. Relative paths start at its directory.
 /// Throws Failure (invalid_input) with the offending key and its line.
 DaemonConfig load_config(const std::filesystem::path& path);

@@ -7,6 +7,9 @@
 #include "daemon/fleet_service.hpp"
 #include "daemon/ndn_socket.hpp"
 #include "daemon/service_probe.hpp"
+#include "daemon/site_binding.hpp"
+#include "gateway/http/tls_certificates.hpp"
+#include "gateway/static_files.hpp"
 #include "gateway/web_services.hpp"
 #include "runtime/battery_monitor.hpp"
 #include "runtime/devices.hpp"
@@ -31,7 +34,8 @@ struct Daemon::Parts {
         environment{loop.get_scheduler(), overrides.random ? *overrides.random : random, storage,
                     overrides.observer ? *overrides.observer : observer,
                     overrides.read_wall_clock ? overrides.read_wall_clock : read_wall_clock},
-        node(config.node, environment, open_devices(loop, config, overrides), overrides.strategy) {
+        node(config.node, bind_storage(config), open_devices(loop, config, overrides),
+             overrides.strategy) {
     if (!config.battery_path.empty()) {
       battery_monitor.emplace(loop.get_scheduler(), config.battery_path,
                               std::bind_front(&Node::set_battery_level, &node));
@@ -53,6 +57,13 @@ struct Daemon::Parts {
                              config.control_socket_mode,
                              control::make_control_protocol(node, methods));
     }
+  }
+
+  /// Returns the environment once its store is known to be this site's. A phone stores no records.
+  Environment& bind_storage(const DaemonConfig& config) {
+    if (config.node.identity)
+      bind_to_site(config.data_directory, environment, *config.node.site_certificate);
+    return environment;
   }
 
   /// Returns the devices of `overrides`, followed by the configured ones.
@@ -101,6 +112,13 @@ Daemon::Daemon(EventLoop& loop, const DaemonConfig& config, const DaemonOverride
 Daemon::~Daemon() = default;
 
 Node& Daemon::get_node() { return parts_->node; }
+
+void check_config_files(const DaemonConfig& config) {
+  if (!config.gateway) return;
+  const gateway::StaticFiles pages(config.gateway->web_root);
+  if (config.gateway->tls_certificates.empty()) return;
+  const http::TlsCertificates certificates(config.gateway->tls_certificates, {});
+}
 
 void run_until_signal(EventLoop& loop) {
   boost::asio::io_context& io_context = loop.get_io_context();

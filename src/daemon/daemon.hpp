@@ -32,6 +32,9 @@ class Daemon {
   std::unique_ptr<Parts> parts_;
 };
 
+/// Throws Failure, as a Daemon would, if a file that the gateway of `config` needs is unusable.
+void check_config_files(const DaemonConfig& config);
+
 /// Runs `loop` until SIGINT or SIGTERM arrives or its io_context is stopped.
 void run_until_signal(EventLoop& loop);
 

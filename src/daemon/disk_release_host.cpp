@@ -5,12 +5,11 @@
 
 #include <boost/algorithm/string/erase.hpp>
 #include <boost/asio/post.hpp>
-#include <fstream>
-#include <set>
 #include <thread>
 
 #include "control/json.hpp"
 #include "daemon/release_config.hpp"
+#include "daemon/tree_digest.hpp"
 #include "runtime/failure.hpp"
 #include "runtime/files.hpp"
 #include "runtime/subprocess.hpp"
@@ -27,11 +26,12 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Services, player_host, player_port, has_https
 }  // namespace fleet
 namespace {
 
+constexpr const char* kReleasesDirectory = "releases";
 constexpr const char* kBootStateFile = "boot.json";
 /// Has the other members of the Attempt. An older launcher would drop them from kBootStateFile.
 constexpr const char* kAttemptFile = "attempt.json";
-/// Has the result of compute_tree_digest() for a release's directory.
-constexpr const char* kTreeDigestFile = "tree.sha256";
+/// Has BootState::rejected, which an older launcher would drop from both files above.
+constexpr const char* kRejectedFile = "rejected.json";
 /// A release has this name while it is being unpacked or removed.
 constexpr const char* kPartialDirectory = "partial";
 
@@ -52,23 +52,11 @@ Result<> catch_errors(const std::function<void()>& action) {
   }
 }
 
-/// Returns a digest of the names and contents of the regular files under `directory`.
-std::string compute_tree_digest(const std::filesystem::path& directory) {
-  std::set<std::filesystem::path> paths;
-  for (const auto& entry : std::filesystem::recursive_directory_iterator(directory)) {
-    if (!entry.is_symlink() && entry.is_regular_file()) paths.insert(entry);
-  }
-  paths.erase(directory / kTreeDigestFile);
-  Bytes digests;
-  std::string block(64 << 10, '\0');
-  for (const std::filesystem::path& path : paths) {
-    ByteWriter(digests).write_bytes(to_bytes(path.lexically_relative(directory).string()));
-    for (std::ifstream file(path, std::ios::binary); file;) {
-      file.read(block.data(), std::ssize(block));
-      ByteWriter(digests).write_bytes(compute_sha256(to_bytes(block).first(file.gcount())));
-    }
-  }
-  return fmt::format("{:02x}\n", fmt::join(compute_sha256(digests), ""));
+/// The digest cannot cover modes, because installed launchers of earlier versions verify it.
+bool has_lost_execute_bit(const std::filesystem::path& release_directory) {
+  using std::filesystem::perms;
+  const std::filesystem::file_status program = status(release_directory / kReleaseProgram);
+  return exists(program) && (program.permissions() & perms::owner_exec) == perms::none;
 }
 
 void check_execution_allowed(const std::filesystem::path& directory) {
@@ -92,9 +80,21 @@ void check_architecture(const std::filesystem::path& package_path) {
 
 }  // namespace
 
+bool has_boot_state(const std::filesystem::path& data_directory) {
+  std::error_code error;
+  return exists(data_directory / kReleasesDirectory / kBootStateFile, error);
+}
+
+void remove_boot_state(const std::filesystem::path& data_directory) {
+  remove(data_directory / kReleasesDirectory / kBootStateFile);
+  remove_all(data_directory / kReleasesDirectory);
+}
+
 DiskReleaseHost::DiskReleaseHost(EventLoop& loop, std::filesystem::path config_path,
                                  const std::filesystem::path& data_directory)
-    : loop_(loop), config_path_(std::move(config_path)), directory_(data_directory / "releases") {}
+    : loop_(loop),
+      config_path_(std::move(config_path)),
+      directory_(data_directory / kReleasesDirectory) {}
 
 std::filesystem::path DiskReleaseHost::get_release_directory(fleet::ReleaseId release) const {
   return directory_ / fmt::format("{:x}", static_cast<std::uint64_t>(release));
@@ -119,12 +119,17 @@ fleet::BootState DiskReleaseHost::load_boot_state() {
     json.at("lost_service").get_to(attempt.lost_service);
     json.at("has_rolled_back").get_to(attempt.has_rolled_back);
   });
+  catch_errors([&] {
+    if (exists(directory_ / kRejectedFile))
+      state.rejected = Json::parse(read_small_file(directory_ / kRejectedFile));
+  });
   return state;
 }
 
 Result<> DiskReleaseHost::save_boot_state(const fleet::BootState& state) {
   return catch_errors([&] {
     const fleet::Attempt& attempt = state.attempt;
+    if (state.rejected != fleet::kInstalledRelease) save_json(kRejectedFile, state.rejected);
     save_json(kAttemptFile, {{"release", attempt.release},
                              {"order_sequence", attempt.order_sequence},
                              {"services", attempt.services},
@@ -148,8 +153,9 @@ void DiskReleaseHost::remove_damaged_releases() const {
   for (const std::filesystem::path& path : paths) {
     catch_errors([&] {
       // Earlier versions staged releases with no digest.
-      if (path.filename() == kPartialDirectory || !exists(path / kTreeDigestFile, error) ||
-          read_small_file(path / kTreeDigestFile) == compute_tree_digest(path))
+      const bool has_changed = exists(path / kTreeDigestFile, error) &&
+                               read_small_file(path / kTreeDigestFile) != compute_tree_digest(path);
+      if (path.filename() == kPartialDirectory || (!has_changed && !has_lost_execute_bit(path)))
         return;
       spdlog::error("fleet: the files in {} are damaged; removing them", path.string());
       remove_release(path);

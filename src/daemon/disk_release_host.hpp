@@ -11,6 +11,11 @@ namespace ridgecast {
 /// The daemon in a release's directory, if the release has a package.
 inline constexpr const char* kReleaseProgram = "usr/bin/ridgecastd";
 
+/// Returns true if a release has ever been attempted in `data_directory`.
+bool has_boot_state(const std::filesystem::path& data_directory);
+/// Makes the pole start its installed program, and removes the staged releases.
+void remove_boot_state(const std::filesystem::path& data_directory);
+
 /// Keeps each staged release in `<data_directory>/releases/<identifier>/`, beside `boot.json`.
 class DiskReleaseHost final : public fleet::ReleaseHost {
  public:

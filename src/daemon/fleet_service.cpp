@@ -33,6 +33,9 @@ telemetry::ReleaseReport FleetService::get_report() {
                                   .state = telemetry::ReleaseState::refused,
                                   .error = "an emulated or embedded pole takes no releases"};
   if (updater_) report = updater_->get_report();
+  if (report.state == telemetry::ReleaseState::downloading && report.download_percent < 100 &&
+      !distributor_.has_source(distributor_.get_store().get_order().newest))
+    report.error = "no neighbour has more of the release";
   report.version = RIDGECAST_VERSION;
   return report;
 }

@@ -181,6 +181,8 @@ DaemonConfig load_release_config(const std::filesystem::path& path,
       radio_settings = merge_wifi_keys(table, *pole);
     overrides.erase(kWifiPlanKey);
   }
+  // A limit for the site's poles does not make an off-site relay a custodian.
+  if (table["custody_mb"] == 0) overrides.erase("custody_mb");
   merge_overrides(table, overrides);
   DaemonConfig config = parse_config(TomlValue(table), directory);
   config.radio_settings = std::move(radio_settings);

@@ -6,6 +6,7 @@
 #include <boost/asio/read.hpp>
 
 #include "fleet/order.hpp"
+#include "wifi/wifi_channel.hpp"
 
 namespace ridgecast {
 namespace {
@@ -37,6 +38,12 @@ ServiceProbe::ServiceProbe(EventLoop& loop, const DaemonConfig& config,
   services_.radio_digest = fleet::compute_file_id(to_bytes(config.radio_settings)).digest;
   services_.has_long_radar_check =
       config.radio_settings.find("ap0_radar_check_minutes=10") != std::string::npos;
+  for (const std::string_view key : {"\nmesh0_channel=", "\nmesh1_channel="}) {
+    const std::size_t offset = config.radio_settings.find(key);
+    if (offset == std::string::npos) continue;
+    const WifiChannel channel{std::atoi(&config.radio_settings[offset + key.size()])};
+    services_.backbone_frequencies_mhz.push_back(channel.get_frequency_mhz());
+  }
   if (!config.gateway) return;
   endpoint_.emplace(boost::asio::ip::make_address(config.gateway->listen.host),
                     std::stoi(gateway_url.substr(gateway_url.rfind(':') + 1)));

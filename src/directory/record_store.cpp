@@ -4,6 +4,7 @@
 
 #include "base/storage_codec.hpp"
 #include "content/naming.hpp"
+#include "directory/record_site.hpp"
 #include "security/signed_data.hpp"
 
 namespace ridgecast::directory {
@@ -86,6 +87,10 @@ void RecordStore::load_index() {
     offered_record_count_ = decode_checked_value(*count).read_var_number();
   const bool has_arrival_times = !ages_.empty();
   archive_.scan_records([&](ArchivedRecord record) {
+    // Earlier versions let two sites write one store. The other site's records stay on the disk.
+    const NodeId site_id = trust_.get_site_certificate()->public_key.get_id();
+    if (get_site_id(record).value_or(site_id) != site_id)
+      return environment_.counters.increment("drop.record_of_other_site");
     const auto decoded = decode_record(record.packet);
     if (!decoded) return environment_.counters.increment("drop.record_corrupt_on_disk");
     if (sets_time_after(*decoded, node_not_after_))

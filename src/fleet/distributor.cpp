@@ -53,6 +53,15 @@ void Distributor::enable_download() {
   if (!advertiser_.get_peers().empty()) downloader_->resume_download();
 }
 
+bool Distributor::has_source(const Release& release) {
+  for (auto& [neighbor, peer] : advertiser_.get_peers()) {
+    for (const FileId file : {release.config, release.package}) {
+      if (peer.block_counts[file] > store_.get_block_count(file)) return true;
+    }
+  }
+  return false;
+}
+
 void Distributor::on_interest_received(Neighbor sender, const ndn::Interest& interest) {
   if (advertiser_.handle_interest(sender, interest)) {
     if (downloader_) downloader_->resume_download();

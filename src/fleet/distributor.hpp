@@ -19,6 +19,8 @@ class Distributor {
   Result<> submit_block(FileId file, std::size_t block, FileStore::Block packets);
   /// Makes a publisher fetch the order's configurations too, as a pole does unasked.
   void enable_download();
+  /// Returns true if a neighbour has advertised a block of `release` that this node lacks.
+  bool has_source(const Release& release);
 
  private:
   /// The Interests that wait for one block to be read: each one's sender and offset in the block.

@@ -36,6 +36,11 @@ std::uint64_t compute_block_checksum(const FileStore::Block& packets) {
 
 }  // namespace
 
+Buffer read_order_packet(Storage& storage) {
+  const Storage::Value value = storage.read_value(kOrderKey).value_or(Storage::Value());
+  return value.empty() ? Buffer() : value.front();
+}
+
 /// Reads one block. Unless it has a verified checksum, its signatures are verified at the pace of a
 /// download, so that the node's other work goes on.
 class FileStore::BlockRead final : public Operation {
@@ -134,9 +139,8 @@ FileStore::FileStore(Environment& environment, CertificatePtr site,
       site_(std::move(site)),
       free_disk_space_(std::move(free_disk_space)) {
   load_block_counts();
-  for (const Buffer& packet : environment.storage.read_value(kOrderKey).value_or(Block())) {
-    const Result<Order> order = verify_order(packet, *site_);
-    if (!order) continue;
+  const Buffer packet = read_order_packet(environment.storage);
+  if (const Result<Order> order = verify_order(packet, *site_)) {
     order_ = *order;
     order_packet_ = packet;
     order_rank_ = compute_rank(order_, packet);

@@ -5,6 +5,9 @@
 
 namespace ridgecast::fleet {
 
+/// Returns the packet of the stored order, unverified; empty if there is none.
+Buffer read_order_packet(Storage& storage);
+
 /// The newest order and the verified packets of its files, on disk. Each file is stored from its
 /// first block on, with no gaps.
 class FileStore {

@@ -59,7 +59,9 @@ Buffer sign_order(const Order& order, const Identity& site) {
   writer.write_integer<std::uint16_t>(order.rejoin_timeout.count());
   writer.write_integer<std::uint8_t>(order.trial_poles.size());
   for (const NodeId pole : order.trial_poles) writer.write_integer(pole);
-  if (order.may_change_services) writer.write_integer(kMayChangeServicesFlag);
+  if (order.may_change_services || order.service_change_release > 0)
+    writer.write_integer<std::uint8_t>(order.may_change_services ? kMayChangeServicesFlag : 0);
+  if (order.service_change_release > 0) writer.write_integer(order.service_change_release);
   ndn::Name name = make_fleet_name(*site.certificate, kOrderKeyword);
   name.append_number(ndn::component_type::kVersion, order.sequence);
   return sign_data({.name = name, .content = content}, site);
@@ -88,6 +90,7 @@ Result<Order> decode_order(const Buffer& packet) {
   for (NodeId& pole : order.trial_poles) pole = reader.read_integer<NodeId>();
   order.may_change_services =
       reader.has_more() && (reader.read_integer<std::uint8_t>() & kMayChangeServicesFlag) != 0;
+  if (reader.has_more()) order.service_change_release = reader.read_integer<std::uint32_t>();
   const auto is_too_large = [](FileId file) { return file.size > kMaxFileSize; };
   if (!reader.is_valid() || order.sequence == 0 || order.sequence != sequence ||
       std::ranges::any_of(order.list_files(), is_too_large))

@@ -65,6 +65,9 @@ struct Order {
   std::chrono::seconds rejoin_timeout = 120s;
   /// A release passes although the pole loses one of its Services.
   bool may_change_services = false;
+  /// The number of the last release that an earlier order activated with `may_change_services`.
+  /// The permission stands for the poles that have yet to confirm that release or a later one.
+  std::uint32_t service_change_release = 0;
 
   /// Returns the files that are present, those of `active` first.
   std::vector<FileId> list_files() const;

@@ -34,6 +34,8 @@ struct BootState {
   /// Counts the starts since the daemon last ran stably.
   unsigned start_count = 0;
   Attempt attempt;
+  /// The last release that failed outside a trial before `attempt`, or else kInstalledRelease.
+  ReleaseId rejected = kInstalledRelease;
 };
 
 struct ReleaseFiles {

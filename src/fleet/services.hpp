@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <string>
+#include <vector>
 
 namespace ridgecast::fleet {
 
@@ -17,6 +18,8 @@ struct Services {
   bool has_long_radar_check = false;
   /// Identifies the radio settings that the release has delivered; 0 if it has none.
   std::uint64_t radio_digest = 0;
+  /// The backbone channels of those settings.
+  std::vector<std::uint16_t> backbone_frequencies_mhz;
 };
 
 /// Describes the first service of `previous` that `current` lacks; empty if there is none.

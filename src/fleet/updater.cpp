@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "link/link_layer.hpp"
+
 namespace ridgecast::fleet {
 namespace {
 
@@ -81,8 +83,9 @@ void Updater::update_state() {
   timer_.start_after(kUpdateInterval);
   if (state_.attempt.outcome == Outcome::pending) return judge_attempt();
   record_successful_start();
-  if ((state_.attempt.outcome > Outcome::passed || is_last_resort()) && has_rejoined())
-    connected_at_ = scheduler_.now();
+  const bool may_retry = state_.attempt.outcome > Outcome::passed ||
+                         (state_.rejected != kInstalledRelease && state_.rejected != running_);
+  if ((may_retry || is_last_resort()) && has_rejoined()) connected_at_ = scheduler_.now();
   if (should_end_last_resort()) return restart_with_state({state_.confirmed, 0, state_.attempt});
 
   const Order& order = store_.get_order();
@@ -157,13 +160,21 @@ void Updater::judge_attempt() {
   const Duration radio_delay = services.radio_digest == attempt.services.radio_digest
                                    ? Duration()
                                    : std::min(kRadioChangeDelay, timeout / 2);
-  if (!rejoined_at_ && now >= started_at_ + radio_delay && has_rejoined()) rejoined_at_ = now;
+  // A trial pole that finds no peer on a new channel returns to the old one, which proves nothing.
+  const bool is_off_channel =
+      attempt.is_trial && radio_delay > 0s && is_off_planned_channel(services);
+  if (!rejoined_at_ && now >= started_at_ + radio_delay && !is_off_channel && has_rejoined())
+    rejoined_at_ = now;
   const bool is_overdue = now >= started_at_ + timeout;
   if (!rejoined_at_) {
-    if (is_overdue) end_attempt(Outcome::not_rejoined);
+    if (is_overdue)
+      end_attempt(Outcome::not_rejoined,
+                  is_off_channel ? "the pole found no peer on the new backbone channel" : "");
   } else if (now >= *rejoined_at_ + timeout / kProbationDivisor) {
     std::string lost_service = describe_lost_service(attempt.services, services);
-    if (lost_service.empty()) return end_attempt(Outcome::passed);
+    const bool has_missed_service_change =
+        get_release_number(state_.confirmed) < store_.get_order().service_change_release;
+    if (lost_service.empty() || has_missed_service_change) return end_attempt(Outcome::passed);
     if (is_overdue) end_attempt(Outcome::not_rejoined, std::move(lost_service));
   }
 }
@@ -226,12 +237,26 @@ Outcome Updater::get_outcome(const Release& release) const {
   // An order that only stages a later release does not ask for another attempt at this one.
   const bool is_renewed =
       attempt.order_sequence != order.sequence && (attempt.is_trial || release == order.newest);
-  return attempt.release == release.get_id() && !is_renewed ? attempt.outcome : Outcome::none;
+  if (attempt.release == release.get_id()) return is_renewed ? Outcome::none : attempt.outcome;
+  const bool is_rejected = release.get_id() == state_.rejected && release != order.newest;
+  return is_rejected ? Outcome::not_rejoined : Outcome::none;
 }
 
 bool Updater::has_rejoined() {
   return node_.get_directory().is_ready() &&
          node_.get_router().list_routes().size() >= state_.attempt.route_count;
+}
+
+bool Updater::is_off_planned_channel(const Services& services) {
+  const std::vector<std::uint16_t>& planned = services.backbone_frequencies_mhz;
+  LinkLayer& link = node_.get_link_layer();
+  for (std::size_t face = 0; face < link.get_face_count() && !planned.empty(); ++face) {
+    const LinkProperties& properties = link.get_properties(face);
+    if (properties.is_backbone && properties.channel_id != 0 &&
+        std::ranges::count(planned, properties.channel_id) == 0)
+      return true;
+  }
+  return false;
 }
 
 void Updater::restart_with_state(const BootState& state) {
@@ -240,7 +265,11 @@ void Updater::restart_with_state(const BootState& state) {
   host_.request_restart();
 }
 
-bool Updater::save_state(const BootState& state) {
+bool Updater::save_state(BootState state) {
+  const Attempt& previous = state_.attempt;
+  const bool replaces_failure = previous.outcome > Outcome::passed && !previous.is_trial &&
+                                previous.release != state.attempt.release;
+  state.rejected = replaces_failure ? previous.release : state_.rejected;
   const Result<> result = host_.save_boot_state(state);
   save_error_ = result ? "" : result.error().message;
   if (result) state_ = state;

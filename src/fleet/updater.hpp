@@ -34,10 +34,12 @@ class Updater {
   /// Returns how `release` fared, unless the order has asked for it again since.
   Attempt::Outcome get_outcome(const Release& release) const;
   bool has_rejoined();
+  /// Returns true if a backbone radio has found the mesh on a channel that `services` do not plan.
+  bool is_off_planned_channel(const Services& services);
   /// Does nothing if the disk fails.
   void restart_with_state(const BootState& state);
   /// Leaves `state_` unchanged, and returns false, if the disk fails.
-  bool save_state(const BootState& state);
+  bool save_state(BootState state);
 
   Node& node_;
   Scheduler& scheduler_;

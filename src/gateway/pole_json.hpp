@@ -10,8 +10,8 @@
 namespace ridgecast::telemetry {
 
 BOOST_DESCRIBE_STRUCT(PoleStatus, (),
-                      (id, label, position, is_local, is_silent, is_dead, is_cut_off, is_stale,
-                       report, report_age, feeds, key_expires_at))
+                      (id, label, position, is_local, is_silent, has_route, is_dead, is_cut_off,
+                       is_stale, report, report_age, feeds, key_expires_at))
 BOOST_DESCRIBE_STRUCT(StageSummary, (), (name, title, counts))
 BOOST_DESCRIBE_STRUCT(SiteAudience, (), (total, stages))
 BOOST_DESCRIBE_STRUCT(Alert, (), (pole, cause, is_critical, message))

@@ -3,6 +3,7 @@
 namespace ridgecast::fleet {
 
 FleetMesh::FleetMesh(std::size_t pole_count) {
+  mesh_.backbone_channel_id = 5180;
   mesh_.frame_filter = std::bind_front(&FleetMesh::can_deliver, this);
   for (std::size_t index = 0; index < pole_count; ++index) {
     poles_.emplace_back(mesh_.scheduler);
@@ -94,7 +95,9 @@ void FleetMesh::start_process(std::size_t index) {
     return Services{
         .player_host = "::",
         .player_port = static_cast<std::uint16_t>(pole.get_config() == "new port" ? 81 : 80),
-        .radio_digest = pole.get_config() == "new channel"};
+        .radio_digest = pole.get_config().ends_with("channel"),
+        .backbone_frequencies_mhz = {
+            static_cast<std::uint16_t>(pole.get_config() == "unused channel" ? 5500 : 5180)}};
   });
 }
 

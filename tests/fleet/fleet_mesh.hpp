@@ -10,8 +10,8 @@ namespace ridgecast::fleet {
 
 /// A chain of poles whose processes are started as the launcher and systemd start them. The text of
 /// a release's configuration says how it behaves: "invalid", "crash", "hang", "no reception",
-/// "new port", "new channel", "new protocol" or "new format" (after it has run, no other release
-/// starts).
+/// "new port", "new channel", "unused channel" (the radio stays on another), "new protocol" or "new
+/// format" (after it has run, no other release starts).
 class FleetMesh : public testing::Test {
  protected:
   struct Pole {

@@ -266,6 +266,52 @@ TEST_F(SwitchTest, RoutesFromBeforeTheRadioHasChangedChannelDoNotPassATrial) {
   EXPECT_TRUE(wait_for_state(ReleaseState::rolled_back, {5}));
 }
 
+TEST_F(SwitchTest, ATrialPoleThatRejoinsOnAnotherChannelThanThePlannedOneFails) {
+  stage_release("unused channel");
+  order_trial({5});
+  ASSERT_TRUE(wait_for_state(ReleaseState::rolled_back, {5}));
+  EXPECT_THAT(poles_[5].updater->get_report().error, testing::HasSubstr("new backbone channel"));
+  stage_release("new channel");
+  order_trial({5});
+  EXPECT_TRUE(wait_for_state(ReleaseState::trial_passed, {5}));
+}
+
+TEST_F(SwitchTest, AnAllowedServiceChangeStandsOnlyForThePolesThatMissedIt) {
+  cut_power(5);
+  order_.may_change_services = true;
+  deploy_release("new port");
+  order_.may_change_services = false;
+  order_.service_change_release = 1;
+  deploy_release("new port");
+  poles_[5].has_power = true;
+  ASSERT_TRUE(wait_for_state(ReleaseState::current));
+  stage_release("the first port");
+  order_switch();
+  EXPECT_TRUE(wait_for_state(ReleaseState::rolled_back));
+}
+
+TEST_F(SwitchTest, AfterALaterTrialStagingDoesNotRestartAPoleIntoTheReleaseThatItRejected) {
+  extra_filter_ = [&](std::size_t, std::size_t receiver, Bytes&) {
+    return receiver != 5 || poles_[5].get_config() != "bad on one pole";
+  };
+  stage_release("bad on one pole");
+  order_switch();
+  ASSERT_TRUE(wait_for_state(ReleaseState::rolled_back, {5}));
+  for (const auto& [config, outcome] : {std::pair("bad on one pole", ReleaseState::rolled_back),
+                                        {"good", ReleaseState::trial_passed}}) {
+    SCOPED_TRACE(config);
+    stage_release(config);
+    order_trial({5});
+    ASSERT_TRUE(wait_for_state(outcome, {5}));
+    const std::size_t start_count = poles_[5].start_times.size();
+    stage_release("next");
+    mesh_.run_for(300s);
+    EXPECT_EQ(poles_[5].start_times.size(), start_count);
+  }
+  order_switch();
+  EXPECT_TRUE(wait_for_state(ReleaseState::current));
+}
+
 /// One whole upgrade of three custodians. All but the operator's pole lose power after
 /// `loss_delay`.
 class InterruptedUpgrade final : public SwitchTest {

@@ -29,7 +29,7 @@ class TestMesh::Device final : public LinkDevice {
           queue_depths_ = {};
           if (on_drained) on_drained();
         }) {
-    if (is_access) properties_.channel_id = mesh.access_channel_id;
+    properties_.channel_id = is_access ? mesh.access_channel_id : mesh.backbone_channel_id;
   }
 
   const LinkProperties& get_properties() const override { return properties_; }

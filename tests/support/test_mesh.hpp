@@ -68,6 +68,7 @@ class TestMesh {
   std::size_t mtu = 1500;
   double unicast_mbps = 150;
   std::uint16_t access_channel_id = 0;
+  std::uint16_t backbone_channel_id = 0;
   FrameFilter frame_filter;
   bool drops_broadcasts = false;
 

@@ -16,15 +16,14 @@ from operator_site import Site, get_previous_checkout, run_script, wait_until
 
 
 def detect_fault(checkout, is_control):
-    with Site(get_previous_checkout(), ["p1", "p2", "p3"], ["operator-pc"]) as site:
+    with Site(get_previous_checkout(), ["p1", "p2", "p3"]) as site:
         site.provision_site("--country", "GB")
         site.start_nodes(*site.poles)
-        site.start_nodes("operator-pc", checkout=checkout)
-        site.wait_for_routes("operator-pc", 3)
+        site.wait_for_routes("p2", 2)
         package_name = site.build_package(checkout, "release.deb", version="99")
-        site.check_cli("operator-pc", "fleet", "send", "--package", package_name, checkout=checkout)
+        site.check_cli("p2", "fleet", "send", "--package", package_name, checkout=checkout)
         site.check_cli(
-            "operator-pc",
+            "p2",
             "fleet",
             "switch",
             "--rejoin-timeout",

@@ -3,7 +3,7 @@
 Usage: SCRIPT CHECKOUT [--control]. Exit status: 1 with the fault, 0 without it, 2 if the set-up
 fails.
 Steps:
-  1. Switch to release 1, whose `web_root` exists on every pole but p4. p4 rolls back.
+  1. Switch to release 1, whose `web_root` p4 loses after staging it. p4 rolls back.
   2. Send release 2 as a correction, and try it on p4. That trial fails too. --control omits the
   trial.
   3. Run only `fleet send` for release 3, and request p4's player four times a second.
@@ -23,6 +23,14 @@ def count_release_starts(site, node):
     return site.read_log(node).count("fleet: starting release")
 
 
+def stage_failing_release(site, config_text):
+    """p4 has the release's `web_root` only while it stages the release."""
+    web_root = site.get_host_directory("p4") / "festival-web"
+    shutil.copytree(site.directory / "web", web_root)
+    site.send_config("operator-pc", config_text)
+    shutil.rmtree(web_root)
+
+
 def detect_fault(checkout, is_control):
     with Site(checkout, ["p1", "p2", "p3", "p4"], ["operator-pc"]) as site:
         site.provision_site()
@@ -31,11 +39,11 @@ def detect_fault(checkout, is_control):
         site.start_nodes()
         site.supervise_node("p4")
         site.wait_for_routes("operator-pc", 4)
-        site.send_config("operator-pc", GATEWAY_OVERRIDE)
+        stage_failing_release(site, GATEWAY_OVERRIDE)
         site.run_cli("operator-pc", *SWITCH_ARGUMENTS, "p1", "p2", "p3")
         state = site.get_fleet_poles("operator-pc")["p4"]["state"]
         require_condition(state == "rolled_back", f"expected p4 to be rolled_back, got {state}")
-        site.send_config("operator-pc", "cache_mb = 100\n" + GATEWAY_OVERRIDE)
+        stage_failing_release(site, "cache_mb = 100\n" + GATEWAY_OVERRIDE)
         if not is_control:
             exit_status = site.run_cli("operator-pc", *SWITCH_ARGUMENTS, "p4").returncode
             require_condition(

@@ -3,7 +3,7 @@
 Usage: SCRIPT CHECKOUT [--control]. Exit status: 1 with the fault, 0 without it, 2 if the set-up
 fails.
 Steps:
-  1. Start 100 poles. Stage a release whose `web_root` exists on all but one of them.
+  1. Start 100 poles. Stage a release, and then remove its `web_root` from one of them.
   2. Run `fleet switch`. The operator's node polls five poles a second in order of identifier, so
   one
      pass takes 20 s. The trial poles are at 70% of that order, and the failing pole is at 90%.
@@ -32,7 +32,7 @@ def detect_fault(checkout, is_control):
         provisioned = site.run_json(None, "provision", "poles.csv", "--output", "poles")["poles"]
         polling_order = [pole["label"] for pole in sorted(provisioned, key=lambda pole: pole["id"])]
         failing_pole = polling_order[40 if is_control else 90]
-        for pole in set(poles) - {failing_pole}:
+        for pole in poles:
             shutil.copytree(site.directory / "web", site.get_host_directory(pole) / "festival-web")
         site.start_nodes()
         site.supervise_node(failing_pole)
@@ -40,6 +40,7 @@ def detect_fault(checkout, is_control):
         # Another node sends, so that the polling of operator-pc starts at the lowest identifier.
         output = site.send_config("p45", '[gateway]\nweb_root = "festival-web"\n').output
         require_condition(f"{POLE_COUNT} staged" in output, f"expected {POLE_COUNT} staged poles")
+        shutil.rmtree(site.get_host_directory(failing_pole) / "festival-web")
         site.wait_for_routes("operator-pc", POLE_COUNT)
         switch = site.run_cli(
             "operator-pc",
