@@ -77,7 +77,7 @@ class NodeProducer final : public Producer {
     if (!writer) {
       writer = register_writer({.description = *stream, .publisher = publisher});
       // list_publications() keeps the feed's running version last.
-      std::ranges::rotate(writers_, writers_.end() - 1);
+      std::rotate(writers_.begin(), writers_.end() - 1, writers_.end());
       writer->reopen_feed(stream, acknowledged_count, known && stream->segment_count);
     }
     writer->finish_interrupted_feed(description);
