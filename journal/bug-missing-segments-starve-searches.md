@@ -21,6 +21,9 @@ table at most, and a search that finds the table full is repeated.
 | Holding back every request that is 60 s ahead by the clock | A camera that sends a backlog runs ahead of the clock. Poles used that rule to refuse neighbours, and so refused segments that existed. It is gone. |
 | Always the lowest segment first | Clients that retry a few lost segments would starve the later ones. |
 
+The first version left a request in the queue for a search although the route to its origin had returned, which would have slowed the recovery
+from a partition. Such a request now asks its target again.
+
 **Tests.** `MissLimiterTest`, `ClientIsolationTest`; `tests/cases/gateway/ndn_socket_starves_holder_searches.py`,
 `forwarding/future_interests_block_holder_search.py` and `history/known_k1_holder_search_fails_under_flood.py`. The last accepted any error but
 `no_route`, and now requires every segment within three attempts.

@@ -42,6 +42,12 @@ class BackboneSelector final : public UpstreamSelector {
 
   Choice select_upstream(PendingEntry& entry, const RequestTerms& terms) override {
     UpstreamRequest& upstream = entry.upstream;
+    if (should_retry_target(entry)) {
+      upstream.failed_target.reset();
+      upstream.holder_search.reset();
+      upstream.is_target_found = false;
+      upstream.target_layer_count = kMaxLayerCount;
+    }
     const bool is_target_given = terms.target != NodeId{};
     const NodeId target = is_target_given ? terms.target : choose_target(entry);
     if (std::exchange(upstream.target, target) != target) upstream.is_target_stalled = false;
@@ -178,6 +184,17 @@ class BackboneSelector final : public UpstreamSelector {
            });
   }
 
+  /// Returns true if a delayed search would keep `entry` from a target that may have returned.
+  bool should_retry_target(const PendingEntry& entry) const {
+    const UpstreamRequest& upstream = entry.upstream;
+    if (!upstream.holder_search || !upstream.is_search_delayed) return false;
+    if (upstream.had_no_route && router_.find_route(upstream.target)) return true;
+    // A pole on the way may have had no route, and only the origin has a feed's next segments.
+    const Stream& stream = *entry.state.stream;
+    return stream.is_running_feed() && router_.find_route(stream.origin) &&
+           environment_.now() - upstream.waiting_since > kSegmentDuration;
+  }
+
   bool should_wait_for_route(const PendingEntry& entry, const RequestTerms& terms) const {
     const bool had_route = terms.target != NodeId{} || entry.state.stream->is_running_feed();
     return had_route &&
@@ -189,6 +206,8 @@ class BackboneSelector final : public UpstreamSelector {
     entry.upstream.failed_target = entry.upstream.target;
     if (search_limiter_.try_acquire_token(entry.get_key().stream)) return run_holder_search(entry);
     environment_.counters.increment("forwarder.search_delayed");
+    entry.upstream.is_search_delayed = true;
+    entry.upstream.had_no_route = !router_.find_route(entry.upstream.target);
     entry.upstream.holder_search = search_limiter_.wait_for_token(
         create_holder_query(entry), [this, &entry] { run_holder_search(entry); });
   }
@@ -196,6 +215,7 @@ class BackboneSelector final : public UpstreamSelector {
   void run_holder_search(PendingEntry& entry) {
     const HolderQuery query = create_holder_query(entry);
     entry.upstream.has_search_token = true;
+    entry.upstream.is_search_delayed = false;
     const auto on_holder_found = [this, &entry, query](const FoundHolder& holder) {
       if (std::exchange(entry.upstream.has_search_token, false))
         search_limiter_.return_token(query.key.stream);

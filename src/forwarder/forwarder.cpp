@@ -7,6 +7,7 @@
 #include "forwarder/local_content.hpp"
 #include "forwarder/local_fetch.hpp"
 #include "forwarder/overheard_frames.hpp"
+#include "forwarder/phone_fetch_limiter.hpp"
 #include "forwarder/request_pipeline.hpp"
 #include "forwarder/speculation_gate.hpp"
 #include "forwarder/transport_tuning.hpp"
@@ -315,6 +316,12 @@ class Forwarder final : public SegmentTransport {
 
   void request_segment(PendingEntry& entry, RequestTerms terms) {
     if (!speculation_gate_.try_admit_entry(entry)) return requester_.suspend_request(entry);
+    entry.is_fetch_admitted = entry.is_fetch_admitted || is_phone_ ||
+                              entry.segment_number == kAnySegment || !has_viewers_nearby() ||
+                              fetch_limiter_.try_admit_entry(entry, environment_.now());
+    if (!entry.is_fetch_admitted)
+      return table_.schedule_service(entry,
+                                     environment_.now() + kTransportTuning.selection_interval);
     if (!is_phone_) entry.state.bids = sum_bids(entry);
     // A new branch for a browser that has roamed here continues with its layers.
     for (const auto& face : faces_) {
@@ -322,6 +329,12 @@ class Forwarder final : public SegmentTransport {
           terms.established_layer_count, face->flows.count_arriving_layers(entry.get_key().stream));
     }
     requester_.update_request(entry, terms);
+  }
+
+  /// Airtime has a price wherever this pole or a neighbour sends to viewers.
+  bool has_viewers_nearby() const {
+    return std::ranges::any_of(
+        faces_, [](const auto& face) { return face->flows.get_allocation().report.price > 0; });
   }
 
   /// The first waiter for a segment triggers the request, so the bids come from whole flows.
@@ -456,6 +469,7 @@ class Forwarder final : public SegmentTransport {
   std::unique_ptr<sharing::PhoneSharing> phone_sharing_;
   std::unique_ptr<UpstreamSelector> selector_ = create_selector();
   SpeculationGate speculation_gate_{environment_.scheduler, *this};
+  PhoneFetchLimiter fetch_limiter_;
   PendingTable table_{environment_.scheduler, service_timer_, store_, streams_,
                       node_.config.pending_limit};
   OverheardFrames overheard_{environment_.scheduler, node_.link,

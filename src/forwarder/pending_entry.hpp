@@ -113,6 +113,9 @@ struct UpstreamRequest {
   /// `target` is the result of a search for this entry.
   bool is_target_found = false;
   bool has_search_failed = false;
+  /// The search has yet to get a token. If `had_no_route`, `failed_target` was unreachable.
+  bool is_search_delayed = false;
+  bool had_no_route = false;
   /// The search has yet to return its token to the MissLimiter.
   bool has_search_token = false;
   /// `target`, which may be this node, holds the segment, but its disk has yet to return it.
@@ -148,6 +151,8 @@ struct PendingEntry
   StreamState& state;
   SegmentNumber segment_number;
   std::uint8_t prefetched_layer_count = 0;
+  /// See PhoneFetchLimiter.
+  bool is_fetch_admitted = false;
   /// Set while this node reads the segment from its disk.
   OperationHandle prefetch;
   /// From this time on, the entry no longer waits for `prefetch` alone.

@@ -152,6 +152,8 @@ struct TransportTuning {
   Duration transfer_burst = 10s;
   /// A phone that takes more segments than this many viewers would is served after all others.
   unsigned max_playback_speed = 3;
+  /// See PhoneFetchLimiter.
+  TokenBucket phone_fetch_limit{kSegmentDuration / max_playback_speed, 4 * max_playback_speed};
   /// A hidden sender's long burst may have ended by then. Beside short ones, a pause only loses
   /// turns.
   Duration unreachable_pause = 80ms;

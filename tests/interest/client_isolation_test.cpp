@@ -119,6 +119,34 @@ TEST_F(ClientIsolationTest, InterestsAtTheCameraLeaveRoomForViewersAndCustody) {
   EXPECT_EQ(mesh.get_counter(kCamera, "drop.neighbor_quota"), 0);
 }
 
+TEST_F(ClientIsolationTest, RequestsThatWaitForASearchFollowTheRouteOnceItReturns) {
+  append_segments(1);
+  mesh.set_link(kLastPole, kLastPole - 1, 1);
+  append_segments(25);
+  constexpr SegmentNumber kFetchCount = 25;
+  std::vector<OperationHandle> fetches;
+  SegmentNumber delivered_count = 0;
+  const auto start_fetches = [&] {
+    fetches.clear();
+    for (SegmentNumber segment = 0; segment < kFetchCount; ++segment) {
+      fetches.push_back(mesh.get_node(kLastPole).get_consumer().fetch_segment(
+          {.stream = live_stream, .segment = segment},
+          [&](const Result<Segment>& result) { delivered_count += result ? 1 : 0; }));
+    }
+  };
+  start_fetches();
+  mesh.run_for(5s);
+  start_fetches();
+  mesh.run_for(1s);
+  // No search can succeed, so only the origin can answer.
+  for (const std::size_t pole : {1, 2, 3})
+    mesh.get_node(pole).get_router().set_held_layer_counter([](const HolderQuery&) { return 0; });
+  mesh.set_link(kLastPole, kLastPole - 1);
+  mesh.run_for(6s);
+  EXPECT_GT(mesh.get_counter(kLastPole, "forwarder.search_delayed"), 0);
+  EXPECT_GE(delivered_count, kFetchCount - 3);  // Those whose search ends before the route returns.
+}
+
 TEST_F(ClientIsolationTest, SegmentsOfABurstFarBeyondTheKnownEdgeAreServed) {
   append_segments(2);
   expect_segment(kLastPole, live_stream, 1, Purpose::playback);
