@@ -179,7 +179,7 @@ void add_restore_command(CLI::App& app) {
                    "Cancel the withdrawals of a name whose video poles have not yet erased",
                    {"ridgecast restore /hartwell/replay/goal"}},
                   restore_name);
-  command.add_option("NAME", options.name, "A withdrawn name, as 'ls --all' shows it")->required();
+  command.add_option("NAME", options.name, "A withdrawn name, without a version")->required();
   options.add_record_options(command, "The site key");
 }
 
