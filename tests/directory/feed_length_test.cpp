@@ -192,6 +192,31 @@ TEST_F(FeedLengthTest, CutIntoAnErasedTailIsErasedOnlyIfAnOrderListsIt) {
   EXPECT_EQ(get_status("/site/live/child").state, VersionState::active);
 }
 
+TEST_F(FeedLengthTest, AnyArrivalOrderGivesTheSameLengthAndErasesNoMore) {
+  const Fingerprint revision = add_revision();
+  add_end({.segment_count = 3, .is_lower_bound = true, .generations = {.revocation = 3}}, site);
+  add_progress(5);
+  add_revocation(1, {revision, 9}, /*is_erasure=*/true);
+  add_revocation(1, {revision, 1}, /*is_erasure=*/false);
+  add_revocation(3, {}, /*is_erasure=*/false);
+  add_record({sign_revocation({camera.get_id(), 3, {{revision, 12}}, false, true}, site).value()});
+  Bundle records;
+  for (const Fingerprint fingerprint : host.store->get_index().get_fingerprints().list_range({}))
+    records.push_back(host.store->load_record(fingerprint).value());
+  for (int trial = 0; trial < 100; ++trial) {
+    for (std::size_t index = 1; index < records.size(); ++index)
+      std::swap(records[index], records[random.draw_index(index + 1)]);
+    StoreHost replica(site);
+    const RecordIndex& index = replica.store->get_index();
+    for (const SignedRecord& record : records) {
+      replica.store->add_records({record}, KeyRole::pole);
+      ASSERT_EQ(index.get_custody_state({get_id(kFeedName, 1), 8}), CustodyState::required);
+    }
+    ASSERT_EQ(replica.store->find_stream(get_id(kFeedName, 1)).value()->segment_count, 5);
+    ASSERT_EQ(index.get_custody_state({get_id(kFeedName, 1), 9}), CustodyState::erased);
+  }
+}
+
 TEST_F(FeedLengthTest, SiteTimeEndsTheRetentionOfAnOldFeedSegmentBySegment) {
   StreamDescription feed = describe_version(kFeedName, 1);
   feed.kind = StreamKind::live;
