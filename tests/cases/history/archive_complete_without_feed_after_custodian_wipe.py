@@ -36,6 +36,8 @@ def run_test(checkout, is_control):
         export = cluster.run_cli(
             "p5", "export", "--all", "-o", "archive", "--copy", "--timeout", 10
         )
+        if export.returncode not in (0, 3):
+            return f"export exited with {export.returncode}"
         saved_count = sum(file["segment_count"] for file in export.result.get("files", []))
         if export.returncode == 0 and saved_count < acknowledged_count:
             return (

@@ -22,6 +22,8 @@ def run_test(checkout, is_control):
         cluster.run_checked("c2", "publish", NAME, video, "--live", "--timeout", 60)
         time.sleep(10)
         export = cluster.run_cli("p1", "export", NAME, "-o", "feed.mkv", "--copy", "--timeout", 10)
+        if export.returncode != (0 if is_control else 3):
+            return f"export exited with {export.returncode}"
         if export.returncode == 0 and export.result["duration"] < 8:
             return f"export exited 0 with {export.result['duration']} of 8 s"
 

@@ -29,6 +29,8 @@ def run_test(checkout, is_control):
         export = cluster.run_cli(
             "p5", "export", "--all", "-o", "archive", "--copy", "--timeout", 10
         )
+        if export.returncode != (0 if is_control else 3):
+            return f"export exited with {export.returncode}"
         saved_count = sum(file["segment_count"] for file in export.result["files"])
         if export.returncode == 0 and saved_count < stored_count:
             return f"export --all exited 0 with {saved_count} of at least {stored_count} segments"

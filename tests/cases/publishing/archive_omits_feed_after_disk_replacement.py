@@ -37,13 +37,9 @@ def check_behaviour(checkout, is_control):
             shutil.rmtree("p3")
         site.start_nodes("p3")
         site.stop_nodes("p1", "p2")
-        if (
-            site.run_cli(
-                "p3", "export", "--all", "--copy", "--timeout", 5, "-o", "archive"
-            ).returncode
-            != 0
-        ):
-            return []
+        export = site.run_cli("p3", "export", "--all", "--copy", "--timeout", 5, "-o", "archive")
+        if export.returncode != 0:
+            return [] if export.returncode == 3 else [f"exit {export.returncode}; expected 3"]
         observed = [
             number
             for path in sorted(glob.glob("archive/*.mkv"))

@@ -20,9 +20,9 @@ def check_behaviour(checkout, is_control):
         site.run_cli("p1", "get", "/h/live", "--copy", "-o", "whole.mkv")
         get = site.run_cli("p1", "get", "/h/live", "--last", 6, "--copy", "-o", "last.mkv")
         observed = read_frame_numbers("last.mkv")
-        if get.returncode != 0 or observed == list(range(6 * FRAME_RATE)):
+        if get.returncode == (0 if observed == list(range(6 * FRAME_RATE)) else 3):
             return []
-        return [f"get --last exits 0 with frames {format_ranges(observed)}; expected exit 3"]
+        return [f"get --last exits {get.returncode} with frames {format_ranges(observed)}"]
 
 
 run_case(check_behaviour)
