@@ -153,7 +153,7 @@ def test_a_repeat_keeps_segments_that_have_expired(site: Site, tmp_path: Path) -
     assert poles[0].run_json(*arguments, expected_status=3)["segment_count"] == 9
 
     request = encode_request("get_first_segment", stream=feed["id"])
-    wait_until(lambda: next(send_request(poles[0], request))[0]["result"] >= 2, "expiry", 120)
+    wait_until(lambda: int(next(send_request(poles[0], request))[0]["result"]) >= 2, "expiry", 120)
     result = poles[0].run_json(*arguments)
     assert [gap["first_segment"] for gap in result["expired_gaps"]] == [1]
     assert count_video_frames(tmp_path / "feed.mkv") == 540
