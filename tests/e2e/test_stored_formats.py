@@ -141,6 +141,10 @@ def test_a_provisioned_directory_starts_a_pole(stored: StoredSite) -> None:
     site.link_nodes(pole, stored.poles[1])
     stored.poles[1].start()
     pole.start()
+    if "fleet" in stored.expected:
+        # The new pole restarts to run the site's release, which would interrupt a download.
+        wait_until(lambda: pole.log_path.read_text().count("is running as") > 1, "the restart")
+        wait_until(pole.is_listening, "the control socket")
     site.wait_for_routes()
     certificate = run_ridgecast_json("key", "show", directory / "pole.cert")
     assert (pole.get_status()["id"], "A01") == (certificate["id"], certificate["label"])

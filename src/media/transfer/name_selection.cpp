@@ -43,6 +43,7 @@ NameSelection select_across_versions(control::Client& client, const ndn::Name& n
     streams.pop_back();
   } while (!streams.empty() && sum_durations(versions) < required_duration);
   selection.parts = apply_range(versions, range);
+  if (selection.coverage_error) selection.parts.back().is_end_unknown = true;
   if (is_feed) {
     const bool needs_earlier_versions = sum_durations(versions) < required_duration;
     selection.skipped_versions = list_untrusted_feed_versions(
