@@ -6,8 +6,11 @@ Found by a model that checked the promises before 82b5ee6.
 
 **Cause.** An empty pole trusted its lack of records once it had reconciled with any pole.
 
-**Fix.** It answers `not_ready` until it has a record, or three poles are connected and all empty. No smaller site can acknowledge video.
+**Fix.** It answers `not_ready` until it has a record, or has been one of three connected poles or publishers that are all empty.
+
+**Wrong guess.** Counting only poles failed `ResolutionTest.MissingNameIsRefusedQuickly`, in which a new site has two poles and a publisher. A publisher holds the whole directory too.
 
 **Tests.** `ReadinessTest.TwoEmptyPolesDoNotTakeThemselvesForANewSite`.
 
-**Not fixed.** Three or more emptied poles that reach only one another are still indistinguishable from a new site.
+**Not fixed.** Three or more empty nodes that reach only one another cannot be told from a new site. When a third node with records joins two empty poles, its route can
+precede its records, and `not_found` is possible until they arrive.

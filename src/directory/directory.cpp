@@ -183,10 +183,7 @@ class ReplicaDirectory final : public DirectoryBase {
                    const RouteView& routes, TrustStore& trust, NodeRole role,
                    SiteTime node_not_after)
       : DirectoryBase(environment, link, neighbors, trust, role, node_not_after),
-        replica_(get_context(), [&routes, role] {
-          return std::ranges::count_if(routes.list_routes(), &RouteInfo::is_pole) +
-                 (role == NodeRole::relay ? 1 : 0);
-        }) {
+        replica_(get_context(), [&routes] { return routes.list_routes().size() + 1; }) {
     get_context().set_handler<QueryReply>(std::bind_front(&Resolver::on_reply, &resolver_));
   }
 

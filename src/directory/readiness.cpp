@@ -25,14 +25,14 @@ constexpr Duration kMinAnnouncedExtension = 500ms;
 constexpr Duration kStartSkewAllowance = 1s;
 /// A neighbour that is itself catching up yields new records at shorter intervals than this.
 constexpr Duration kQuietPeriod = 500ms;
-/// Custody tolerates the loss of two poles' disks, and no smaller site acknowledges video.
-constexpr std::size_t kMinNewSitePoleCount = 3;
+/// Custody tolerates the loss of two disks, so two empty replicas prove nothing.
+constexpr std::size_t kMinNewSiteReplicaCount = 3;
 
 }  // namespace
 
-Readiness::Readiness(const Context& context, PoleCounter count_poles, Events events)
+Readiness::Readiness(const Context& context, ReplicaCounter count_replicas, Events events)
     : context_(context),
-      count_poles_(std::move(count_poles)),
+      count_replicas_(std::move(count_replicas)),
       events_(std::move(events)),
       last_tick_at_(context.environment.now()),
       timer_(context.environment.scheduler, [this] { on_tick(); }) {
@@ -54,7 +54,7 @@ void Readiness::confirm_stream(StreamId id) {
 Result<CatalogPage> Readiness::answer_query(const Query& query) const {
   auto page = context_.store.answer_query(query);
   if (!page && page.error().code == ErrorCode::not_found && !context_.store.has_site_records() &&
-      (!has_reconciled_ || count_poles_() < kMinNewSitePoleCount))
+      !is_site_empty())
     return make_query_error(ErrorCode::not_ready, query);
   return page;
 }
@@ -103,6 +103,12 @@ void Readiness::on_reconciliation_done(const Reconciliation::Outcome& outcome) {
   catch_up_->reconciled_neighbors.insert(outcome.neighbor);
 }
 
+bool Readiness::is_site_empty() const {
+  return !context_.store.has_site_records() &&
+         (has_found_empty_site_ ||
+          (has_reconciled_ && count_replicas_() >= kMinNewSiteReplicaCount));
+}
+
 void Readiness::start_catch_up() {
   const TimePoint now = context_.environment.now();
   catch_up_ = CatchUp{.started_at = now, .last_pull_at = now};
@@ -134,6 +140,7 @@ void Readiness::on_tick() {
   if (now - std::exchange(last_tick_at_, now) > kMaxTickGap) start_catch_up();
   std::vector<Neighbor> poles = context_.list_pole_neighbors();
   is_isolated_ = poles.empty();
+  has_found_empty_site_ = is_site_empty();
   if (catch_up_) advance_catch_up(std::move(poles));
   timer_.start_after(catch_up_ ? kCatchUpTickInterval : kReadyTickInterval);
 }

@@ -16,17 +16,17 @@ class Readiness {
     std::function<void()> on_wait_extended;
   };
 
-  /// Returns the number of poles that this node reaches, itself included.
-  using PoleCounter = std::function<std::size_t()>;
+  /// Returns the number of poles and publishers that this node reaches, itself included.
+  using ReplicaCounter = std::function<std::size_t()>;
 
-  Readiness(const Context& context, PoleCounter count_poles, Events events);
+  Readiness(const Context& context, ReplicaCounter count_replicas, Events events);
 
   bool is_ready() const { return !catch_up_; }
   /// Returns true if the replica is ready, or a ready neighbour has vouched for `id` meanwhile.
   bool is_fresh(StreamId id) const;
   void confirm_stream(StreamId id);
   /// Answers for a ready replica. One that has no records may have lost its disk during a
-  /// partition, so it reports an unknown stream as not_ready unless enough poles agree that the
+  /// partition, so it reports an unknown stream as not_ready unless enough nodes agree that the
   /// site is new.
   Result<CatalogPage> answer_query(const Query& query) const;
 
@@ -50,6 +50,8 @@ class Readiness {
     std::set<StreamId> confirmed_streams;
   };
 
+  /// Returns true if this node has reached enough others, without getting a record from them.
+  bool is_site_empty() const;
   void start_catch_up();
   /// Makes a catch-up last for `wait` more, but at most `max_duration` in all.
   void extend_catch_up(Duration wait, Duration max_duration);
@@ -58,11 +60,12 @@ class Readiness {
   void on_tick();
 
   const Context& context_;
-  PoleCounter count_poles_;
+  ReplicaCounter count_replicas_;
   Events events_;
   std::optional<CatchUp> catch_up_;
   bool is_isolated_ = false;
   bool has_reconciled_ = false;
+  bool has_found_empty_site_ = false;
   TimePoint last_tick_at_;
   Timer timer_;
 };

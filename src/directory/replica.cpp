@@ -20,11 +20,11 @@ constexpr std::size_t kKnownHashCount = 32;
 
 }  // namespace
 
-Replica::Replica(const Context& context, Readiness::PoleCounter count_poles)
+Replica::Replica(const Context& context, Readiness::ReplicaCounter count_replicas)
     : context_(context),
       pusher_(context),
       batcher_(context, std::bind_front(&Replica::on_records_released, this)),
-      readiness_(context, std::move(count_poles),
+      readiness_(context, std::move(count_replicas),
                  {std::bind_front(&Replica::start_reconciliation, this),
                   std::bind_front(&Replica::reset_summary_interval, this),
                   std::bind_front(&Replica::announce_wait, this)}),

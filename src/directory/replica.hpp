@@ -14,7 +14,7 @@ namespace ridgecast::directory {
 /// periodic summaries reveal the differences that remain.
 class Replica {
  public:
-  Replica(const Context& context, Readiness::PoleCounter count_poles);
+  Replica(const Context& context, Readiness::ReplicaCounter count_replicas);
 
   /// Spreads a record that the caller has added to the store.
   void publish_record(const SignedRecord& record) { batcher_.add_record(record); }

@@ -63,9 +63,10 @@ TEST_F(CoverageTest, TheListIsCompleteWhileCrewsKeepPublishing) {
   timer.start_after(0s);
   for (int round = 0; round < 10; ++round) {
     run_for(3s);
-    const std::vector<StreamId> earlier_clips = clips;
+    const std::size_t earlier_count = clips.size();
     ASSERT_TRUE(check_coverage(1).is_directory_complete()) << round;
-    for (const StreamId clip : earlier_clips) ASSERT_TRUE(get_directory(1).is_stream_known(clip));
+    for (const StreamId clip : std::span(clips).first(earlier_count))
+      ASSERT_TRUE(get_directory(1).is_stream_known(clip));
   }
 }
 
