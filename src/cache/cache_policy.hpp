@@ -25,4 +25,8 @@ double rank_by_benefit(const CachedSegment& segment, unsigned layer, const Cache
 /// Least recently used.
 double rank_by_recency(const CachedSegment& segment, unsigned layer, const CacheUsage& usage);
 
+/// Returns the share of the cache within which `policy` evicts no base layer while an enhancement
+/// layer could go instead, whatever their ranks.
+double get_protected_base_share(CachePolicy policy);
+
 }  // namespace ridgecast

@@ -61,6 +61,7 @@ void CachedSegment::insert_packet(unsigned block, unsigned packet, const Buffer&
   target.missing_mask &= ~target.held_mask;
   if (packet == 0) target.chunk_digests = get_chunk_digests(bytes);
   byte_count_ += get_memory_size(bytes);
+  if (block >= get_block_count(1)) enhancement_byte_count_ += get_memory_size(bytes);
   if (target.missing_mask == 0) update_complete_counts();
 }
 
@@ -82,10 +83,12 @@ unsigned CachedSegment::get_top_layer() const {
 
 void CachedSegment::erase_top_layer() {
   const unsigned first_block = get_block_count(get_top_layer());
+  const std::size_t old_byte_count = byte_count_;
   for (Block& block : std::span(blocks_).subspan(first_block)) {
     for (const Buffer& packet : block.packets) byte_count_ -= get_memory_size(packet);
     block = {.missing_mask = block.missing_mask | block.held_mask};
   }
+  enhancement_byte_count_ -= std::min(enhancement_byte_count_, old_byte_count - byte_count_);
   complete_block_count_ = std::min(complete_block_count_, first_block);
   update_complete_counts();
 }

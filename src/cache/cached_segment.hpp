@@ -64,7 +64,10 @@ class CachedSegment {
   bool is_live_;
   std::uint8_t complete_layer_count_ = 0;
   unsigned complete_block_count_ = 0;  ///< From block 0 up.
+  unsigned pin_count_ = 0;
   std::size_t byte_count_;
+  /// The part of `byte_count_` that is packets above the base layer.
+  std::size_t enhancement_byte_count_ = 0;
 };
 
 }  // namespace ridgecast

@@ -1,17 +1,12 @@
 #include "cache/content_store.hpp"
 
+#include <cmath>
 #include <utility>
 
 namespace ridgecast {
-namespace {
-
-/// Segments in transit live in the store too, so even a node with no cache needs this much.
-constexpr std::size_t kMinBytes = std::size_t{6} << 20;
-
-}  // namespace
 
 ContentStore::ContentStore(std::size_t max_bytes, CachePolicy policy)
-    : max_bytes_(std::max(max_bytes, kMinBytes)), policy_(policy) {}
+    : max_bytes_(max_bytes), policy_(policy) {}
 
 CachedSegment* ContentStore::find_segment(SegmentKey key) const {
   const auto found = entries_.find(key);
@@ -44,7 +39,7 @@ CachedSegment& ContentStore::insert_manifest(const Stream& stream, ManifestPtr m
     entry.segment =
         std::make_unique<CachedSegment>(std::move(manifest), stream.kind == StreamKind::live);
     entry.usage = {1, request_count_, evicted_rank_};
-    byte_count_ += entry.segment->byte_count_;
+    count_bytes(*entry.segment, 1);
     update_position(entry);
   }
   return *entry.segment;
@@ -58,9 +53,9 @@ ContentStore::Verdict ContentStore::insert_packet(CachedSegment& segment, unsign
     return Verdict::corrupt;
   }
   const bool is_first_of_block = segment.get_held_mask(block) == 0;
-  byte_count_ -= segment.byte_count_;
+  count_bytes(segment, -1);
   segment.insert_packet(block, packet, bytes);
-  byte_count_ += segment.byte_count_;
+  count_bytes(segment, 1);
   if (is_first_of_block) update_position(get_entry(segment));
   return Verdict::stored;
 }
@@ -78,8 +73,10 @@ void ContentStore::insert_layer(CachedSegment& segment, unsigned layer,
 }
 
 void ContentStore::evict_to_budget() {
-  while (byte_count_ > max_bytes_ && !eviction_order_.empty()) {
-    const Position victim = *eviction_order_.begin();
+  while (
+      (unpinned_byte_count_ > max_bytes_ || byte_count_ > std::max(max_bytes_, kMaxTransitBytes)) &&
+      !eviction_order_.empty()) {
+    const Position victim = select_victim();
     Entry& entry = entries_.at(victim.key);
     const bool has_only_base = entry.segment->get_top_layer() == 0;
     if (!victim.is_pinned) evicted_rank_ = std::max(evicted_rank_, victim.rank);
@@ -87,9 +84,9 @@ void ContentStore::evict_to_budget() {
       erase_entry(victim.key);
       continue;
     }
-    byte_count_ -= entry.segment->byte_count_;
+    count_bytes(*entry.segment, -1);
     entry.segment->erase_top_layer();
-    byte_count_ += entry.segment->byte_count_;
+    count_bytes(*entry.segment, 1);
     if (has_only_base) {
       eviction_order_.erase(victim);
     } else {
@@ -101,14 +98,18 @@ void ContentStore::evict_to_budget() {
 void ContentStore::pin_segment(const CachedSegment& segment) {
   Entry& entry = get_entry(segment);
   entry.usage = {entry.usage.request_count + 1, ++request_count_, evicted_rank_};
-  ++entry.pin_count;
+  count_bytes(segment, -1);
+  ++entry.segment->pin_count_;
+  count_bytes(segment, 1);
   update_position(entry);
 }
 
 void ContentStore::unpin_segment(const CachedSegment& segment) {
   Entry& entry = get_entry(segment);
   entry.usage.evicted_rank = evicted_rank_;
-  --entry.pin_count;
+  count_bytes(segment, -1);
+  --entry.segment->pin_count_;
+  count_bytes(segment, 1);
   update_position(entry);
 }
 
@@ -116,17 +117,38 @@ void ContentStore::erase_stream(StreamId stream) { erase_unpinned(stream); }
 
 void ContentStore::erase_all() { erase_unpinned(std::nullopt); }
 
+void ContentStore::count_bytes(const CachedSegment& segment, int sign) {
+  const auto update_count = [sign](std::size_t& total, std::size_t count) {
+    total = sign > 0 ? total + count : total - count;
+  };
+  update_count(byte_count_, segment.byte_count_);
+  update_count(base_byte_count_, segment.byte_count_ - segment.enhancement_byte_count_);
+  if (segment.pin_count_ == 0) update_count(unpinned_byte_count_, segment.byte_count_);
+}
+
+ContentStore::Position ContentStore::select_victim() const {
+  const Position& first = *eviction_order_.begin();
+  const auto base = eviction_order_.lower_bound({.is_base = true, .rank = -HUGE_VAL});
+  const bool are_base_layers_protected =
+      static_cast<double>(base_byte_count_) <=
+      get_protected_base_share(policy_) * static_cast<double>(max_bytes_);
+  if (are_base_layers_protected || base == eviction_order_.end() || base->is_pinned) return first;
+  return std::tie(base->rank, base->key) < std::tie(first.rank, first.key) ? *base : first;
+}
+
 void ContentStore::update_position(Entry& entry) {
   const CachedSegment& segment = *entry.segment;
   eviction_order_.erase(entry.position);
-  entry.position = {entry.pin_count > 0, policy_(segment, segment.get_top_layer(), entry.usage),
+  const bool is_pinned = segment.pin_count_ > 0;
+  const unsigned layer = segment.get_top_layer();
+  entry.position = {is_pinned, !is_pinned && layer == 0, policy_(segment, layer, entry.usage),
                     segment.get_manifest()->key};
   eviction_order_.insert(entry.position);
 }
 
 void ContentStore::erase_entry(SegmentKey key) {
   const Entry& entry = entries_.at(key);
-  byte_count_ -= entry.segment->byte_count_;
+  count_bytes(*entry.segment, -1);
   eviction_order_.erase(entry.position);
   entries_.erase(key);
 }
@@ -134,7 +156,8 @@ void ContentStore::erase_entry(SegmentKey key) {
 void ContentStore::erase_unpinned(std::optional<StreamId> stream) {
   std::vector<SegmentKey> keys;
   for (const auto& [key, entry] : entries_) {
-    if (entry.pin_count == 0 && stream.value_or(key.stream) == key.stream) keys.push_back(key);
+    if (entry.segment->pin_count_ == 0 && stream.value_or(key.stream) == key.stream)
+      keys.push_back(key);
   }
   for (const SegmentKey key : keys) erase_entry(key);
 }

@@ -8,10 +8,13 @@
 namespace ridgecast {
 
 /// The cache: verified packets within a byte budget. A segment that is pinned, because a request
-/// for it is pending, is evicted from last, and keeps its manifest.
+/// for it is pending, is evicted from last, and keeps its manifest. Pinned segments may exceed a
+/// budget that is too small for them, up to kMaxTransitBytes in all.
 class ContentStore {
  public:
   enum class Verdict : std::uint8_t { stored, duplicate, needs_index, corrupt };
+
+  static constexpr std::size_t kMaxTransitBytes = std::size_t{6} << 20;
 
   explicit ContentStore(std::size_t max_bytes, CachePolicy policy = rank_by_benefit);
 
@@ -42,6 +45,8 @@ class ContentStore {
  private:
   struct Position {
     bool is_pinned = false;
+    /// The segment is not pinned, and holds no enhancement layer.
+    bool is_base = false;
     double rank = 0;
     SegmentKey key;
     auto operator<=>(const Position&) const = default;
@@ -49,13 +54,16 @@ class ContentStore {
   struct Entry {
     std::unique_ptr<CachedSegment> segment;
     CacheUsage usage;
-    unsigned pin_count = 0;
     Position position;
   };
 
   Entry& get_entry(const CachedSegment& segment) {
     return entries_.at(segment.get_manifest()->key);
   }
+  /// Adds `segment` to the byte counts, or with `sign` -1 subtracts it.
+  void count_bytes(const CachedSegment& segment, int sign);
+  /// Returns the segment whose top layer goes next. `eviction_order_` must not be empty.
+  Position select_victim() const;
   void update_position(Entry& entry);
   void erase_entry(SegmentKey key);
   void erase_unpinned(std::optional<StreamId> stream);
@@ -63,6 +71,9 @@ class ContentStore {
   std::size_t max_bytes_;
   CachePolicy policy_;
   std::size_t byte_count_ = 0;
+  std::size_t unpinned_byte_count_ = 0;
+  /// The manifests and base layers.
+  std::size_t base_byte_count_ = 0;
   std::uint64_t request_count_ = 0;
   double evicted_rank_ = 0;
   boost::unordered_flat_map<SegmentKey, Entry> entries_;

@@ -82,6 +82,7 @@ void PendingTable::erase_entry(PendingEntry& entry) {
   usage_.pending_bytes -= kEntryBytes;
   --usage_.pending_count;
   entries_.erase(entry.get_key());
+  store_.evict_to_budget();
 }
 
 std::size_t PendingTable::get_free_count() const {
