@@ -206,9 +206,16 @@ Result<> StreamWriter::append_segment(std::vector<Bytes> payloads) {
   return {};
 }
 
+Result<Segment> StreamWriter::package_payloads(SegmentNumber number,
+                                               std::span<const Bytes> payloads) const {
+  auto segment = package_segment(*stream_, number, payloads, request_.publisher, packet_size_);
+  if (segment || packet_size_ >= kDefaultPacketSize) return segment;
+  // A link fragments packets above its MTU, so a small MTU must not limit what can be published.
+  return package_segment(*stream_, number, payloads, request_.publisher, kDefaultPacketSize);
+}
+
 Result<> StreamWriter::write_segment(std::span<const Bytes> payloads) {
-  const auto segment =
-      package_segment(*stream_, written_count_, payloads, request_.publisher, packet_size_);
+  const auto segment = package_payloads(written_count_, payloads);
   if (!segment) return tl::unexpected(segment.error());
   ++written_count_;
   if (!is_clip()) ++handed_over_count_;
@@ -223,8 +230,9 @@ Result<> StreamWriter::resend_segment(SegmentKey key, std::span<const Bytes> pay
                       fmt::format("this publication has no live segment {} with {} layers",
                                   key.segment, payloads.size()));
   }
-  return package_segment(*stream_, key.segment, payloads, request_.publisher, packet_size_)
-      .and_then([&](const Segment& segment) { return store_segment(segment); });
+  return package_payloads(key.segment, payloads).and_then([&](const Segment& segment) {
+    return store_segment(segment);
+  });
 }
 
 Result<> StreamWriter::store_segment(const Segment& segment) {

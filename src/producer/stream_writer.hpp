@@ -53,6 +53,8 @@ class StreamWriter : public std::enable_shared_from_this<StreamWriter> {
   /// Signs a new revision if poles would misjudge the time of the next segment.
   Result<> update_schedule();
   Result<> write_waiting_segments();
+  /// Uses `packet_size_`, or kDefaultPacketSize if `payloads` do not fit a segment otherwise.
+  Result<Segment> package_payloads(SegmentNumber number, std::span<const Bytes> payloads) const;
   Result<> write_segment(std::span<const Bytes> payloads);
   /// Stores `segment`, and puts a live one on air. Only a clip fails for lack of storage.
   Result<> store_segment(const Segment& segment);
