@@ -68,10 +68,12 @@ void record_shortfall(BroadcastDelivery& delivery,
 
 }  // namespace
 
-BroadcastQueue::BroadcastQueue(Environment& environment, PendingTable& table, Face& face)
+BroadcastQueue::BroadcastQueue(Environment& environment, PendingTable& table, Face& face,
+                               double max_kbps)
     : environment_(environment),
       table_(table),
       face_(face),
+      max_kbps_(max_kbps),
       notice_timer_(environment.scheduler, [this] { send_due_notices(); }) {
   face.add_source(*this);
 }
@@ -215,8 +217,8 @@ std::optional<Priority> BroadcastQueue::select_batch() {
     for (unsigned layer = 0; layer < layer_count; ++layer) {
       const std::optional<TimePoint> due_at = delivery->get_due_time(layer, now);
       if (!due_at) continue;
-      const TimePoint start =
-          std::max(*due_at, layer > 0 ? face_.get_pause().get_end() : TimePoint{});
+      const TimePoint start = std::max({*due_at, table_.get_send_pacer().get_next_time(),
+                                        layer > 0 ? face_.get_pause().get_end() : TimePoint{}});
       // In a backlog, enhancement layers with similar deadlines stay interleaved, which spreads a
       // fade over all of them.
       const TimePoint rank =
@@ -237,6 +239,7 @@ std::optional<Priority> BroadcastQueue::select_batch() {
 void BroadcastQueue::send_batch(std::size_t /*max_frame_count*/) {
   face_.transmit_frame(kBroadcastAddress,
                        selected_delivery_->build_next_frame(selected_layer_, environment_.now()));
+  table_.get_send_pacer().record_bytes(face_.get_properties().mtu, max_kbps_, environment_.now());
   if (selected_delivery_->is_allocated && !selected_delivery_->is_repeating(selected_layer_))
     face_.get_estimator().record_use(TransmitMode::broadcast, FrameUse::allocated, 1);
 }

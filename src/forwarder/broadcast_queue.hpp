@@ -9,7 +9,9 @@ namespace ridgecast {
 /// less airtime than they do, and sizes repair so that only a few phones have to ask for more.
 class BroadcastQueue final : public TrafficSource {
  public:
-  BroadcastQueue(Environment& environment, PendingTable& table, Face& face);
+  /// `max_kbps` limits what a phone shares, together with its unicasts.
+  BroadcastQueue(Environment& environment, PendingTable& table, Face& face,
+                 double max_kbps = HUGE_VAL);
   ~BroadcastQueue() override { face_.remove_source(*this); }
 
   BroadcastDelivery* find_delivery(SegmentKey key) const;
@@ -45,6 +47,7 @@ class BroadcastQueue final : public TrafficSource {
   Environment& environment_;
   PendingTable& table_;
   Face& face_;
+  double max_kbps_;
   boost::container::flat_map<SegmentKey, std::unique_ptr<BroadcastDelivery>> deliveries_;
   /// The deliveries that have their manifest and planned symbols.
   std::vector<BroadcastDelivery*> active_deliveries_;

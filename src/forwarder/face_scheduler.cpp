@@ -2,6 +2,7 @@
 
 #include "forwarder/broadcast_listener.hpp"
 #include "forwarder/transport_tuning.hpp"
+#include "link/airtime.hpp"
 
 namespace ridgecast {
 namespace {
@@ -40,7 +41,7 @@ FaceScheduler::FaceScheduler(Environment& environment, PendingTable& table,
       options_(options),
       publish_report_(std::move(publish_report)),
       flows_(environment, streams, options, std::bind_front(&Face::get_channel, &face)),
-      broadcasts_(environment, table, face),
+      broadcasts_(environment, table, face, max_kbps),
       unicasts_(environment, table, face, max_kbps, options.tuning.layer_interval),
       timer_(environment.scheduler, [this] { update_allocation(); }) {}
 
@@ -97,6 +98,17 @@ bool FaceScheduler::has_room_for_viewer(const Stream& stream) {
   // Enhancement layers go before viewers, so base layers first get their airtime for one segment.
   face_.get_pause().record_lateness(PauseController::kMaxPause, environment_.now());
   return face_.get_pause().get_elapsed_time(environment_.now()) < kSegmentDuration;
+}
+
+bool FaceScheduler::has_room_for_stream(const Stream& stream) const {
+  // A radio's capacity is known only by its lateness; see has_room_for_viewer().
+  const LinkProperties& link = face_.get_properties();
+  if (!link.is_point_to_point || !options_.use_admission || flows_.is_empty() ||
+      flows_.has_flow(stream.id))
+    return true;
+  const double frame_rate = flows_.sum_base_rates() + compute_frame_rate(stream, 0);
+  return frame_rate * compute_unicast_seconds(link, LinkProperties{}.mtu) <=
+         options_.tuning.max_utilization;
 }
 
 void FaceScheduler::report_node_airtime() {

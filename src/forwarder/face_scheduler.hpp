@@ -35,6 +35,9 @@ class FaceScheduler {
   /// Returns false if base layers alone fill the face, and one more viewer of `stream` would add to
   /// them. Before that, it pauses the enhancement layers.
   bool has_room_for_viewer(const Stream& stream);
+  /// Returns false if the face is a tunnel that does not carry `stream`, and whose rate is too low
+  /// for its base layer beside those of the streams that it does carry.
+  bool has_room_for_stream(const Stream& stream) const;
   /// Returns true if a request for `entry` is too late for the start of its broadcast.
   bool has_broadcast_begun(const PendingEntry& entry) const;
   /// Returns how many layers the sender of `request` gets from that broadcast and a small repair.

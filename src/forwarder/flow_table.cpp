@@ -65,6 +65,17 @@ double FlowTable::sum_browser_base_rates() const {
   return frame_rate;
 }
 
+double FlowTable::sum_base_rates() const {
+  double frame_rate = 0;
+  for (const auto& [key, flow] : flows_) frame_rate += compute_frame_rate(flow.get_stream(), 0);
+  return frame_rate;
+}
+
+bool FlowTable::has_flow(StreamId stream) const {
+  const auto item = flows_.lower_bound({stream, FlowKind{}});
+  return item != flows_.end() && item->first.stream == stream;
+}
+
 unsigned FlowTable::count_arriving_layers(StreamId stream) const {
   unsigned layer_count = 0;
   for (auto item = flows_.lower_bound({stream, FlowKind::browser});

@@ -49,6 +49,9 @@ class FlowTable {
   }
   /// Returns the frames a second that browsers' base layers need.
   double sum_browser_base_rates() const;
+  /// Returns the frames a second that one copy of each flow's base layer needs.
+  double sum_base_rates() const;
+  bool has_flow(StreamId stream) const;
   /// Returns the most layers of `stream` that a browser which has just roamed here was getting.
   unsigned count_arriving_layers(StreamId stream) const;
   /// Returns what is left of the bids for `stream` once this hop is paid. `is_last_hop` weights

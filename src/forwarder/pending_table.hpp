@@ -4,6 +4,7 @@
 #include "cache/content_store.hpp"
 #include "content/segment_transport.hpp"
 #include "forwarder/ingress_schedule.hpp"
+#include "forwarder/send_pacer.hpp"
 
 namespace ridgecast {
 
@@ -47,6 +48,7 @@ class PendingTable {
   bool is_within_share(SegmentKey key, bool is_download) const;
   const TransportUsage& get_usage() const { return usage_; }
   IngressSchedule& get_ingress_schedule() { return ingress_schedule_; }
+  SendPacer& get_send_pacer() { return send_pacer_; }
 
  private:
   friend class Waiter;
@@ -62,6 +64,7 @@ class PendingTable {
   Entries entries_;
   TransportUsage usage_;
   IngressSchedule ingress_schedule_;
+  SendPacer send_pacer_;
 };
 
 }  // namespace ridgecast

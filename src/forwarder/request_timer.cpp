@@ -43,9 +43,21 @@ TimePoint get_overdue_time(const PendingEntry& entry) {
 }  // namespace
 
 void RequestTimer::record_round_trip(Duration sample) {
+  // One sample shows no jitter, and on a tunnel a retry that crosses its data fetches it again.
+  if (!smoothed_round_trip_ && face_.get_properties().is_point_to_point)
+    round_trip_deviation_ = sample / 4;
   const Duration smoothed = smoothed_round_trip_.value_or(sample);
   round_trip_deviation_ += (std::chrono::abs(sample - smoothed) - round_trip_deviation_) / 4;
   smoothed_round_trip_ = smoothed + (sample - smoothed) / 8;
+}
+
+void RequestTimer::record_status(const UpstreamRequest& upstream, std::uint8_t sequence) {
+  const std::uint8_t later_request_count = upstream.sequence - sequence;
+  if (later_request_count == 0) return record_round_trip(environment_.now() - upstream.sent_at);
+  // While the timeout is below a tunnel's round-trip time, no status answers the latest request.
+  if (face_.get_properties().is_point_to_point &&
+      later_request_count + 1 == upstream.unanswered_count)
+    record_round_trip(environment_.now() - upstream.waiting_since);
 }
 
 TimePoint RequestTimer::get_retry_time(const UpstreamRequest& upstream) const {

@@ -12,6 +12,8 @@ class RequestTimer {
   RequestTimer(Face& face, Environment& environment) : face_(face), environment_(environment) {}
 
   void record_round_trip(Duration sample);
+  /// Samples the round-trip time from the first status after the unanswered requests of `upstream`.
+  void record_status(const UpstreamRequest& upstream, std::uint8_t sequence);
   /// Returns when to repeat the request that has just been sent, should no reply come.
   TimePoint get_retry_time(const UpstreamRequest& upstream) const;
   /// Returns when to ask again for what an accepted request still lacks, should no data come.

@@ -197,7 +197,7 @@ std::optional<UnicastQueue::Batch> UnicastQueue::plan_batch(UnicastDelivery& del
   const bool is_playback =
       terms.transfer_layer_count == 0 ||
       layer < std::min<unsigned>(terms.playback_layer_count, delivery.get_ceiling());
-  TimePoint start = std::max(delivery.not_before, next_batch_at_);
+  TimePoint start = std::max(delivery.not_before, table_.get_send_pacer().get_next_time());
   if (layer > 0 && is_playback && face_.get_properties().is_backbone_radio() &&
       !face_.get_properties().is_access)
     face_.get_pause().record_channel(face_.get_channel(), now);
@@ -294,9 +294,7 @@ void UnicastQueue::send_batch(std::size_t max_frame_count) {
         std::clamp(get_next_transfer_time(), now - kTransportTuning.transfer_burst, now);
     last_transfer_seconds_ = frame_count * face_.get_channel().unicast.frame_seconds;
   }
-  const double kilobits = static_cast<double>(frame_count * face_.get_properties().mtu) * 8e-3;
-  next_batch_at_ = std::max(next_batch_at_, now - kTransportTuning.pacing_burst) +
-                   from_seconds(kilobits / max_kbps_);
+  table_.get_send_pacer().record_bytes(frame_count * face_.get_properties().mtu, max_kbps_, now);
 }
 
 void UnicastQueue::on_delivery_updated(UnicastDelivery& delivery) {

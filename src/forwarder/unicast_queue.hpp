@@ -84,7 +84,6 @@ class UnicastQueue final : public TrafficSource {
   /// The paced start and the airtime of the latest batch of a transfer.
   TimePoint last_transfer_at_;
   double last_transfer_seconds_ = 0;
-  TimePoint next_batch_at_;
   std::uint64_t requested_frame_count_ = 0;
   std::uint64_t hit_frame_count_ = 0;
   std::uint64_t phone_hit_frame_count_ = 0;

@@ -23,6 +23,18 @@ bool is_request_satisfied(const PendingEntry& entry) {
                              .transfer_layer_count = entry.upstream.transfer_layer_count});
 }
 
+/// Returns the most layers that `store` has of the segments just before that of `entry`.
+unsigned count_recent_layers(const ContentStore& store, const PendingEntry& entry) {
+  unsigned layer_count = 0;
+  for (SegmentNumber distance = 1; distance <= kTransportTuning.max_segments_in_flight;
+       ++distance) {
+    if (const CachedSegment* segment =
+            store.find_segment({entry.get_key().stream, entry.segment_number - distance}))
+      layer_count = std::max(layer_count, segment->get_complete_layer_count());
+  }
+  return layer_count;
+}
+
 }  // namespace
 
 UpstreamRequester::UpstreamRequester(Environment& environment, LinkLayer& link,
@@ -184,13 +196,8 @@ std::uint8_t UpstreamRequester::count_established_layers(const PendingEntry& ent
   const bool has_ceiling = environment_.now() < entry.state.ceiling_expiry;
   if (!has_ceiling && !is_phone_) return 0;
   // A phone also learns ceilings from notices about other segments, which do not admit its session.
-  unsigned layer_count = is_phone_ && !entry.upstream.has_status ? 0 : 1;
-  for (SegmentNumber distance = 1; distance <= kTransportTuning.max_segments_in_flight;
-       ++distance) {
-    if (const CachedSegment* segment =
-            store_.find_segment({entry.get_key().stream, entry.segment_number - distance}))
-      layer_count = std::max(layer_count, segment->get_complete_layer_count());
-  }
+  const unsigned layer_count = std::max(is_phone_ && !entry.upstream.has_status ? 0U : 1U,
+                                        count_recent_layers(store_, entry));
   return std::min<unsigned>(layer_count, has_ceiling ? entry.state.ceiling : 1);
 }
 
@@ -222,8 +229,7 @@ void UpstreamRequester::on_status(PendingEntry& entry, Neighbor sender, const Bl
   const TimePoint now = environment_.now();
   const bool is_for_others = status.is_repeat && upstream.is_broadcast;
   if (upstream.unanswered_count > 0) {
-    if (status.sequence == upstream.sequence)
-      get_timer(entry).record_round_trip(now - upstream.sent_at);
+    get_timer(entry).record_status(upstream, status.sequence);
     increment_saturating(upstream.idle_retry_count);
   }
   upstream.has_status |= !status.refusal;
@@ -258,7 +264,11 @@ void UpstreamRequester::on_status(PendingEntry& entry, Neighbor sender, const Bl
 void UpstreamRequester::on_refusal(PendingEntry& entry, ErrorCode reason) {
   UpstreamRequest& upstream = entry.upstream;
   // Each refusal costs a full pole airtime, and a phone has no other neighbour to ask.
-  const bool is_final = reason == ErrorCode::congestion && is_new_viewer(entry);
+  // A pole that has accepted a viewer's first request passes on the refusal of a full backbone.
+  const bool is_first_request = is_phone_ && upstream.playback_layer_count > 0 &&
+                                entry.segment == nullptr && count_recent_layers(store_, entry) == 0;
+  const bool is_final =
+      reason == ErrorCode::congestion && (is_first_request || is_new_viewer(entry));
   if (is_final)
     next_admission_at_ = environment_.now() + environment_.random.draw_duration(
                                                   kTransportTuning.admission_retry_delay,
