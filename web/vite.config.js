@@ -10,7 +10,7 @@ const resolvePath = (path) => fileURLToPath(new URL(path, import.meta.url));
 
 const LICENSE_FILES = [
   "preact/LICENSE",
-  "uqr/LICENSE",
+  "nayuki-qr-code-generator/LICENSE",
   "ogv/dist/COPYING",
   "ogv/dist/COPYING-ogg.txt",
   "ogv/dist/COPYING-opus.txt",

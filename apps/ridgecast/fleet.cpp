@@ -339,7 +339,8 @@ void switch_release(const FleetSwitchOptions& options) {
   }
   order.active = order.newest;
   order.trial_poles.clear();
-  const bool has_switched = carry_out_order(session, order, site, poles, "current");
+  const bool has_switched = carry_out_order(session, order, site, poles, "current") &&
+                            (options.is_forced || session.count_poles("refused") == 0);
   print_fleet_outcome(options, session, "current",
                       has_switched ? fmt::format("Switched to release {}.", order.active.number)
                                    : "Some poles did not switch. Run this command to try again.",

@@ -1,8 +1,9 @@
 #include "provision/change_log.hpp"
 
+#include <fmt/format.h>
+
 #include <nlohmann/json.hpp>
 
-#include "daemon/tree_digest.hpp"
 #include "runtime/failure.hpp"
 #include "runtime/files.hpp"
 
@@ -10,6 +11,18 @@ namespace ridgecast::provision {
 namespace {
 
 constexpr const char* kChangeLogFile = ".unreported.json";
+
+/// Covers only the kinds of file that a run rewrites, since a pole may keep its data beside them.
+std::string compute_files_digest(const std::filesystem::path& directory) {
+  const std::set<std::string> extensions{".conf", ".pem", ".service", ".sh", ".toml"};
+  std::set<std::string> files;
+  for (const std::filesystem::path path : std::filesystem::directory_iterator(directory)) {
+    if (extensions.contains(path.extension()))
+      files.insert(path.filename().string() + '/' + read_small_file(path));
+  }
+  const std::string text = fmt::to_string(fmt::join(files, "\n"));
+  return fmt::format("{:02x}", fmt::join(compute_sha256(to_bytes(text)), ""));
+}
 
 }  // namespace
 
@@ -25,7 +38,7 @@ ChangeLog::ChangeLog(std::filesystem::path output_directory, const std::vector<S
   for (const SurveyedPole& pole : poles) {
     const std::filesystem::path directory = output_directory_ / pole.label;
     digests_by_label_.try_emplace(pole.label,
-                                  exists(directory) ? compute_tree_digest(directory) : "");
+                                  exists(directory) ? compute_files_digest(directory) : "");
   }
   save_digests();
 }
@@ -33,8 +46,8 @@ ChangeLog::ChangeLog(std::filesystem::path output_directory, const std::vector<S
 DirectoryChange ChangeLog::take_change(const std::string& label) {
   const std::string digest = digests_by_label_.extract(label).mapped();
   if (digest.empty()) return DirectoryChange::created;
-  return digest == compute_tree_digest(output_directory_ / label) ? DirectoryChange::unchanged
-                                                                  : DirectoryChange::updated;
+  return digest == compute_files_digest(output_directory_ / label) ? DirectoryChange::unchanged
+                                                                   : DirectoryChange::updated;
 }
 
 void ChangeLog::save_digests() const {

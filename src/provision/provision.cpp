@@ -4,6 +4,7 @@
 
 #include "control/key_files.hpp"
 #include "provision/change_log.hpp"
+#include "provision/country_check.hpp"
 #include "provision/map_origin.hpp"
 #include "provision/wifi_files.hpp"
 #include "provision/x509.hpp"
@@ -58,6 +59,8 @@ std::optional<WifiPlan> plan_requested_wifi(const SiteRequest& request, const Pl
   const WifiSettings settings = merge_wifi_settings(request.wifi, request.given_wifi_members,
                                                     request.output_directory / kWifiSettingsFile);
   if (settings == WifiSettings() && request.crowd_path.empty()) return std::nullopt;
+  if (const auto& projection = inputs.survey.projection)
+    check_axis_order(projection->origin_degrees, settings.country);
   WifiPlan plan = prepare_wifi_plan(settings, request.regulatory_database_path, inputs.survey.poles,
                                     *site.certificate, read_wall_clock());
   if (request.choose_channels) {

@@ -135,7 +135,7 @@ def test_a_pole_is_found_by_name(viewport: dict[str, int], tmp_path: Path) -> No
         page.click_element("[type=search]")
         page.wait_for_element("[role=option]:nth-child(400)")
         page.call_method("keyboard.type", "dead")
-        assert list_texts(page, "[role=option] strong") == ["Camping North 78"]
+        assert list_texts(page, "[role=option] strong") == ["Camping North 78", "Camping North 79"]
         page.click_element("[role=option]")
         page.wait_for_text("Silent. Last readings")
         page.save_screenshot(tmp_path / "dead.png")

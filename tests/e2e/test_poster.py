@@ -5,6 +5,7 @@ from pathlib import Path
 
 from browser import DESKTOP, WEB_ROOT, open_page
 from mesh import Site
+from programs import run_program
 
 
 def test_the_poster_prints_alone_and_encodes_only_possible_networks(
@@ -45,3 +46,15 @@ def test_the_poster_prints_alone_and_encodes_only_possible_networks(
             )
             assert page.evaluate_script("document.querySelector('button').disabled") != is_valid
             assert ("A Wi-Fi " in page.evaluate_script("document.body.innerText")) != is_valid
+
+
+def test_a_reader_decodes_a_network_name_that_is_not_ascii(site: Site, tmp_path: Path) -> None:
+    url = site.add_pole(wifi_ssid="Café").enable_gateway(web_root=WEB_ROOT)
+    site.start()
+    with open_page(viewport=DESKTOP) as page:
+        page.load_url(f"{url}/poster")
+        page.wait_for_element("[aria-label^=WIFI]")
+        page.call_method("emulateMediaType", "print")
+        page.save_screenshot(tmp_path / "poster.png")
+    codes = run_program("zbarimg", "--nodbus", "--quiet", "--raw", tmp_path / "poster.png").stdout
+    assert "WIFI:T:nopass;S:Café;;" in codes.splitlines()

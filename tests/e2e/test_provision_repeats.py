@@ -57,3 +57,24 @@ def test_an_excluded_channel_must_be_the_decimal_number_of_one(
 ) -> None:
     options = ("--country", "GB", f"--exclude-channels={number}")
     provision_rows(directory, NORTH_FIELD, *options, expected_status=2)
+
+
+@pytest.mark.parametrize(
+    ("country", "latitude", "longitude"),
+    [
+        ("GB", 51.15, -2.58),
+        ("DE", 50.3, 6.9),
+        ("IN", 15.6, 73.7),
+        ("BR", -22.9, -43.4),
+        ("US", 35.5, -86.0),
+    ],
+)
+def test_exchanged_latitudes_and_longitudes_are_refused(
+    directory: Path, country: str, latitude: float, longitude: float
+) -> None:
+    points = {"a": (latitude, longitude), "b": (latitude + 0.0005, longitude)}
+    rows = [f"{label},{east:.5f},{north:.5f}" for label, (north, east) in points.items()]
+    result = provision_rows(directory, rows, "--country", country, expected_status=2)
+    assert "exchanged" in result["error"]["message"]
+    rows = [f"{label},{north:.5f},{east:.5f}" for label, (north, east) in points.items()]
+    provision_rows(directory, rows, "--country", country)

@@ -1,22 +1,29 @@
 import "../common/base.css";
+import qrcodegen from "nayuki-qr-code-generator";
 import { render } from "preact";
 import { useState } from "preact/hooks";
-import { encode } from "uqr";
 import { fetchJson } from "../common/api";
 import { Header } from "../common/header";
 import "./poster.css";
 
 /** In UTF-8, two fields of this many characters always fit a QR code. */
 const MAX_TEXT_LENGTH = 300;
+const UTF8_ECI = 26;
+const QUIET_ZONE_SIZE = 4;
 const MAX_SSID_BYTES = 32;
 const PASSPHRASE_PATTERN = /^[ -~]{8,63}$/;
 const LOOPBACK_HOST_PATTERN = /^((.+\.)?localhost\.?|127\.[\d.]+|0\.0\.0\.0|\[::1?\])$/;
 
 function QrCode({ text, caption, detail }: Record<"text" | "caption" | "detail", string>) {
-  const { data, size } = encode(text, { ecc: "M", border: 4 });
-  const modules = data.flatMap((row, y) =>
-    row.map((isDark, x) => (isDark ? `M${x} ${y}h1v1h-1z` : "")),
-  );
+  const segments = qrcodegen.QrSegment.makeSegments(text);
+  // Without the marker, a reader guesses the encoding.
+  if (/[^ -~]/.test(text)) segments.unshift(qrcodegen.QrSegment.makeEci(UTF8_ECI));
+  const code = qrcodegen.QrCode.encodeSegments(segments, qrcodegen.QrCode.Ecc.MEDIUM);
+  const size = code.size + 2 * QUIET_ZONE_SIZE;
+  const modules = Array.from({ length: size * size }, (_, index) => {
+    const [x, y] = [index % size, Math.floor(index / size)];
+    return code.getModule(x - QUIET_ZONE_SIZE, y - QUIET_ZONE_SIZE) ? `M${x} ${y}h1v1h-1z` : "";
+  });
   return (
     <figure>
       <svg viewBox={`0 0 ${size} ${size}`} role="img" aria-label={text}>
