@@ -16,7 +16,8 @@ constexpr const char* kChangeLogFile = ".unreported.json";
 std::string compute_files_digest(const std::filesystem::path& directory) {
   const std::set<std::string> extensions{".conf", ".pem", ".service", ".sh", ".toml"};
   std::set<std::string> files;
-  for (const std::filesystem::path path : std::filesystem::directory_iterator(directory)) {
+  for (const auto& entry : std::filesystem::directory_iterator(directory)) {
+    const std::filesystem::path& path = entry.path();
     if (extensions.contains(path.extension()))
       files.insert(path.filename().string() + '/' + read_small_file(path));
   }
