@@ -37,6 +37,8 @@ class ObservedRequest final : public Operation {
     refusal_timer_->start_after(0s);
   }
 
+  /// The lookup that precedes `operation` while the directory is catching up.
+  OperationHandle lookup;
   OperationHandle operation;
 
  private:
@@ -71,15 +73,21 @@ class MeshConsumer final : public Consumer {
     if (fetch.purpose == Purpose::playback && find_policy(fetch.stream->id) != nullptr) {
       on_done = report_to_policy(fetch, std::move(on_done));
     }
-    if (const Result<> mapped = map_to_source(fetch); !mapped) {
-      request->refuse_later(std::move(on_done), mapped.error());
+    const Result<StreamPtr> found = context_.directory.find_stream(fetch.stream->id);
+    if (found || found.error().code != ErrorCode::not_ready) {
+      start_fetch(*request, std::move(fetch), found, std::move(on_done));
       return request;
     }
-    context_.environment.observer.on_layers_requested({fetch.stream->id, fetch.segment},
-                                                      fetch.layer_count);
-    fetch.is_interactive = fetch.purpose == Purpose::transfer;
-    request->operation = context_.transport.fetch_segment(
-        std::move(fetch), request->wrap_callback(std::move(on_done)));
+    // The caller's record may be from before a pause, in which the stream was withdrawn.
+    const TimePoint deadline = context_.environment.now() + fetch.timeout;
+    request->lookup = context_.directory.resolve_stream(
+        fetch.stream->id, fetch.timeout,
+        [this, &request = *request, fetch, deadline,
+         on_done](const Result<StreamPtr>& stream) mutable {
+          if (!stream) return request.refuse_later(on_done, stream.error());
+          fetch.timeout = std::max(deadline - context_.environment.now(), 0us);
+          start_fetch(request, fetch, stream, on_done);
+        });
     return request;
   }
 
@@ -107,24 +115,40 @@ class MeshConsumer final : public Consumer {
     return std::make_unique<ObservedRequest>(context_.environment, next_request_id_++, timeout);
   }
 
+  void start_fetch(ObservedRequest& request, FetchRequest fetch, const Result<StreamPtr>& current,
+                   Callback<Segment> on_done) const {
+    if (const Result<> mapped = map_to_source(fetch, current); !mapped)
+      return request.refuse_later(std::move(on_done), mapped.error());
+    context_.environment.observer.on_layers_requested({fetch.stream->id, fetch.segment},
+                                                      fetch.layer_count);
+    fetch.is_interactive = fetch.purpose == Purpose::transfer;
+    request.operation = context_.transport.fetch_segment(std::move(fetch),
+                                                         request.wrap_callback(std::move(on_done)));
+  }
+
   /// Checks that the segment exists and may be served, and points `fetch` at a cut's source.
-  Result<> map_to_source(FetchRequest& fetch) const {
-    const StreamPtr stream = fetch.stream;
+  /// `current` is the directory's record, whose length may differ from that of the caller's.
+  Result<> map_to_source(FetchRequest& fetch, const Result<StreamPtr>& current) const {
+    if (!current && current.error().code == ErrorCode::withdrawn)
+      return tl::unexpected(current.error());
+    const StreamPtr stream = fetch.stream = current.value_or(fetch.stream);
     if (!stream->can_have_segment(fetch.segment)) {
       return make_error(ErrorCode::not_found,
                         stream->name.to_uri() + " has no segment " + std::to_string(fetch.segment));
     }
-    Result<StreamPtr> found = context_.directory.find_stream(stream->id);
-    if (!found && found.error().code == ErrorCode::withdrawn) return tl::unexpected(found.error());
     if (context_.directory.is_segment_expired({stream->id, fetch.segment})) {
       return make_error(ErrorCode::withdrawn, "segment " + std::to_string(fetch.segment) + " of " +
                                                   stream->name.to_uri() + " has expired");
     }
     if (!stream->cut) return {};
-    found = context_.directory.find_stream(stream->cut->source);
-    if (!found) return tl::unexpected(found.error());
-    fetch.stream = *found;
+    const Result<StreamPtr> source = context_.directory.find_stream(stream->cut->source);
+    if (!source) return tl::unexpected(source.error());
+    fetch.stream = *source;
     fetch.segment += stream->cut->first_segment;
+    if (!fetch.stream->can_have_segment(fetch.segment)) {
+      return make_error(ErrorCode::withdrawn,
+                        "the source of " + stream->name.to_uri() + " ends before this segment");
+    }
     return {};
   }
 

@@ -39,7 +39,8 @@ TimePoint PlayoutBuffer::get_last_arrival_time() const {
 }
 
 std::optional<Segment> PlayoutBuffer::take_segment() {
-  if (slots_.empty() || !slots_.front().segment || slots_.front().fetch) return std::nullopt;
+  if (is_finished() || slots_.empty() || !slots_.front().segment || slots_.front().fetch)
+    return std::nullopt;
   if (environment_.now() < get_start_time()) return std::nullopt;
   if (try_skip_stale_segments()) return take_segment();
   skip_count_ = 0;
@@ -171,6 +172,7 @@ void PlayoutBuffer::start_fetch(Slot& slot, SegmentNumber number, Duration time_
     report.publication_wait =
         std::clamp(published_at.value_or(started_at), started_at, now) - started_at;
     policy_->record_fetch(report);
+    slot.is_withdrawn = !result && result.error().code == ErrorCode::withdrawn;
     if (result) {
       slot.segment = std::move(*result);
       slot.arrived_at = now;

@@ -22,12 +22,14 @@ class PlayoutBuffer {
                 std::unique_ptr<LayerPolicy> policy, StreamPtr stream, SegmentNumber first_segment,
                 StartWindow start, std::function<void()> on_change);
 
-  /// Takes a newer revision of the stream, which may give its length.
+  /// Takes another revision of the stream, which may have another length.
   void set_stream(StreamPtr stream) { stream_ = std::move(stream); }
   SegmentNumber get_next_number() const { return next_number_; }
   bool is_finished() const { return !stream_->can_have_segment(next_number_); }
   /// Returns true if the network has no capacity for the first segment.
   bool is_refused() const { return is_refused_ && !has_started_; }
+  /// Returns true if the latest fetch of the next segment was refused as withdrawn or expired.
+  bool is_next_segment_withdrawn() const { return !slots_.empty() && slots_.front().is_withdrawn; }
   bool is_stalled() const { return environment_.now() > next_due_at_; }
   /// Returns when the base layer of a new segment last arrived.
   TimePoint get_last_arrival_time() const;
@@ -44,6 +46,7 @@ class PlayoutBuffer {
     TimePoint retry_at;
     TimePoint arrived_at;
     unsigned failure_count = 0;
+    bool is_withdrawn = false;
   };
 
   /// Returns by how much the next segment would play beyond the greatest lag for `path`.

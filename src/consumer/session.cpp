@@ -2,6 +2,7 @@
 
 #include "consumer/live_start.hpp"
 #include "consumer/tuning.hpp"
+#include "content/naming.hpp"
 
 namespace ridgecast {
 
@@ -12,6 +13,7 @@ Session::Session(const ConsumerContext& context, Consumer& consumer, ndn::Name n
       name_(std::move(name)),
       observer_(observer),
       started_at_(context.environment.now()),
+      follower_(context.environment, context.directory, consumer, name_),
       timer_(context.environment.scheduler, [this] { advance_session(); }) {
   timer_.start_after(0s);
 }
@@ -25,15 +27,12 @@ void Session::advance_session() {
     return observer_.on_session_ended(Result<>(*result_));
   }
   if (lookup_) return;
-  const TimePoint lookup_at = std::max(
-      next_lookup_at_,
-      playout_ ? playout_->get_last_arrival_time() + kConsumerTuning.arrival_timeout : TimePoint{});
-  // Poles broadcast new versions, so this check costs no airtime.
-  const bool has_new_version =
-      playout_ && stream_->is_running_feed() &&
-      context_.directory.get_highest_version(name_) > std::max(stream_->version, checked_version_);
-  if (has_new_version) checked_version_ = context_.directory.get_highest_version(name_);
-  if (context_.environment.now() < lookup_at && !has_new_version) {
+  const bool is_waiting = !playout_ || playout_->is_next_segment_withdrawn();
+  const TimePoint lookup_at =
+      std::max(next_lookup_at_,
+               is_waiting ? TimePoint{}
+                          : playout_->get_last_arrival_time() + kConsumerTuning.arrival_timeout);
+  if (context_.environment.now() < lookup_at && !follower_.is_lookup_due()) {
     timer_.start_no_later_than(
         std::min(lookup_at, context_.environment.now() + kConsumerTuning.version_check_interval));
   } else {
@@ -48,6 +47,8 @@ void Session::advance_playout() {
     observer_.on_segment_ready(first_undelivered_number_ - 1, *segment);
   }
   if (playout_->is_finished()) {
+    const TimePoint end_at = is_live() ? follower_.get_takeover_deadline() : TimePoint{};
+    if (context_.environment.now() < end_at) return timer_.start_no_later_than(end_at);
     result_.emplace();
   } else if (playout_->is_refused() && first_undelivered_number_ == 0) {
     result_ =
@@ -58,12 +59,11 @@ void Session::advance_playout() {
 }
 
 void Session::resolve_stream() {
-  // A clip keeps the version that it started with.
-  const ndn::Name& name =
-      stream_ && stream_->kind != StreamKind::live ? stream_->versioned_name : name_;
-  lookup_ = consumer_.resolve_name(name, kLookupTimeout,
-                                   std::bind_front(&Session::on_stream_resolved, this));
+  lookup_ =
+      follower_.resolve_stream(is_live(), std::bind_front(&Session::on_stream_resolved, this));
 }
+
+bool Session::is_live() const { return !parse_version(name_); }
 
 void Session::on_stream_resolved(const Result<StreamPtr>& stream) {
   schedule_lookup();
@@ -78,24 +78,39 @@ void Session::on_stream_resolved(const Result<StreamPtr>& stream) {
     result_ = make_error(ErrorCode::invalid_input, name_.to_uri() + " is not a video");
     return;
   }
-  if (!stream_ || (*stream)->version > stream_->version) {
+  if (!stream_ || (*stream)->id != stream_->id) {
     stream_ = *stream;
     playout_.reset();
     first_undelivered_number_ = 0;
     observer_.on_stream_resolved(stream_);
-  } else if ((*stream)->id == stream_->id &&
-             ((*stream)->revision > stream_->revision || !(*stream)->is_running_feed())) {
+  } else if (is_revision_of(**stream, *stream_)) {
     stream_ = *stream;
     if (playout_) playout_->set_stream(stream_);
     // A skip extrapolates the live edge, so it can pass an end that was not known yet.
     if (playout_ && playout_->is_finished() && first_undelivered_number_ < stream_->segment_count)
       start_playout(*stream_->segment_count - 1, {});
   }
+  if (playout_ && playout_->is_next_segment_withdrawn()) skip_withdrawn_segments();
+  if (result_) return;
   if (stream_->is_running_feed()) {
-    find_live_edge();
+    if (!playout_ || playout_->is_stalled() ||
+        context_.environment.now() >=
+            playout_->get_last_arrival_time() + kConsumerTuning.arrival_timeout)
+      find_live_edge();
   } else if (!playout_) {
     start_playout(context_.directory.get_playback_start(*stream_),
                   {.prompt_limit = started_at_ + kMaxStartDelay});
+  }
+}
+
+void Session::skip_withdrawn_segments() {
+  if (playout_->is_finished()) return;
+  const SegmentNumber number = playout_->get_next_number();
+  const Result<SegmentNumber> next = find_resume_segment(context_.directory, *stream_, number);
+  if (!next) {
+    result_ = tl::unexpected(next.error());
+  } else if (*next > number) {
+    start_playout(*next, {});
   }
 }
 
@@ -153,8 +168,8 @@ void Session::start_playout(SegmentNumber first_segment, StartWindow start) {
 void Session::schedule_lookup() {
   // A whole crowd can stall at once, so its lookups thin out as the outage goes on.
   const Duration delay =
-      playout_ ? std::min((context_.environment.now() - playout_->get_last_arrival_time()) / 3,
-                          kConsumerTuning.max_revalidation_delay)
+      playout_ ? std::clamp((context_.environment.now() - playout_->get_last_arrival_time()) / 3,
+                            kMinRetryDelay, kConsumerTuning.max_revalidation_delay)
                : std::min(kMinRetryDelay + (context_.environment.now() - started_at_) / 3,
                           kConsumerTuning.max_revalidation_delay / 4);
   next_lookup_at_ =

@@ -2,6 +2,7 @@
 
 #include "consumer/consumer_context.hpp"
 #include "consumer/playout_buffer.hpp"
+#include "consumer/stream_follower.hpp"
 
 namespace ridgecast {
 
@@ -17,11 +18,14 @@ class Session final : public Operation {
   void advance_playout();
   void resolve_stream();
   void on_stream_resolved(const Result<StreamPtr>& stream);
+  void skip_withdrawn_segments();
   void find_live_edge();
   /// Plays from the newest segment, up to `last_segment`, that is old enough, given that segment
   /// `reference` was published at `published_at`.
   void join_live_feed(SegmentNumber reference, TimePoint published_at, SegmentNumber last_segment);
   void skip_if_far_behind();
+  /// Returns false for a versioned name, whose session keeps that version.
+  bool is_live() const;
   void start_playout(SegmentNumber first_segment, StartWindow start);
   void schedule_lookup();
 
@@ -31,7 +35,7 @@ class Session final : public Operation {
   SessionObserver& observer_;
   TimePoint started_at_;
   StreamPtr stream_;
-  std::uint64_t checked_version_ = 0;
+  StreamFollower follower_;
   /// The name or live edge lookup in progress.
   OperationHandle lookup_;
   TimePoint next_lookup_at_;

@@ -62,6 +62,8 @@ struct ConsumerTuning {
   Duration max_revalidation_delay = 3s;
   /// The period of the check for a new version. It reads local state and costs no airtime.
   Duration version_check_interval = 500ms;
+  /// A phone can miss every broadcast of a record while its video plays on, so it also asks.
+  Duration revalidation_interval = 30s;
   /// A stalled session that has fallen this far beyond its path's greatest lag skips ahead.
   Duration max_excess_lag = 1s;
 

@@ -25,7 +25,8 @@ class Trace final : public Operation {
                          stream_->publisher->label));
     if (node_.get_config().identity) check_route();
     if (stream_->kind == StreamKind::prefix) return finish_trace();
-    if (stream_->segment_count) return fetch_base_layer(0);
+    if (stream_->segment_count)
+      return fetch_base_layer(node_.get_directory().get_playback_start(*stream_));
     operation_ = node_.get_consumer().find_live_edge(stream_, kStepTimeout,
                                                      std::bind_front(&Trace::on_live_edge, this));
   }

@@ -28,26 +28,29 @@ RidgecastStatus SessionReader::read_segment(Duration timeout, RidgecastSegment& 
     get_or_throw(*outcome_);
     return RIDGECAST_END;
   }
-  const auto [number, segment] = std::move(segments_.front());
-  const StreamPtr stream = stream_;
+  const ReadySegment ready = std::move(segments_.front());
   segments_.pop();
   lock.unlock();
-  build_output(stream->media_parameters, number, segment);
-  output = {output_.data(), output_.size(), number,
-            static_cast<std::uint32_t>(segment.layers.size())};
+  build_output(ready);
+  output = {output_.data(), output_.size(), ready.number,
+            static_cast<std::uint32_t>(ready.segment.layers.size())};
   return RIDGECAST_OK;
 }
 
-void SessionReader::build_output(ByteSpan media_parameters, SegmentNumber number,
-                                 const Segment& segment) {
+void SessionReader::build_output(const ReadySegment& ready) {
   output_.clear();
-  if (!first_number_) {
-    output_ =
-        media::build_init_segment(get_or_throw(media::decode_media_parameters(media_parameters)));
-    first_number_ = number;
+  if (!previous_key_) {
+    // As in HLS, it serves later versions too: each VP9 key frame declares its picture size.
+    output_ = media::build_init_segment(
+        get_or_throw(media::decode_media_parameters(ready.stream->media_parameters)));
+  } else if (previous_key_->stream == ready.stream->id && ready.number > previous_key_->segment) {
+    timeline_index_ += ready.number - previous_key_->segment;
+  } else {
+    ++timeline_index_;
   }
+  previous_key_ = SegmentKey{ready.stream->id, ready.number};
   ByteWriter(output_).write_bytes(get_or_throw(
-      media::build_media_segment(control::assemble_layers(segment), number - *first_number_)));
+      media::build_media_segment(control::assemble_layers(ready.segment), timeline_index_)));
 }
 
 void SessionReader::on_stream_resolved(const StreamPtr& stream) {
@@ -61,7 +64,7 @@ void SessionReader::on_segment_ready(SegmentNumber number, const Segment& segmen
     outcome_ = make_error(ErrorCode::quota_exceeded,
                           fmt::format("the app left {} segments unread", kMaxUnreadCount));
   }
-  if (!outcome_) segments_.emplace(number, segment);
+  if (!outcome_) segments_.push({stream_, number, segment});
   changed_.notify_one();
 }
 

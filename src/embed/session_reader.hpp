@@ -18,10 +18,16 @@ class SessionReader : private SessionObserver {
   RidgecastStatus read_segment(Duration timeout, RidgecastSegment& output);
 
  private:
+  struct ReadySegment {
+    StreamPtr stream;
+    SegmentNumber number = 0;
+    Segment segment;
+  };
+
   void on_stream_resolved(const StreamPtr& stream) override;
   void on_segment_ready(SegmentNumber number, const Segment& segment) override;
   void on_session_ended(const Result<>& result) override;
-  void build_output(ByteSpan media_parameters, SegmentNumber number, const Segment& segment);
+  void build_output(const ReadySegment& ready);
 
   EmbeddedNode& node_;
   OperationHandle session_;
@@ -29,11 +35,13 @@ class SessionReader : private SessionObserver {
   std::mutex mutex_;
   std::condition_variable changed_;
   StreamPtr stream_;
-  std::queue<std::pair<SegmentNumber, Segment>> segments_;
+  std::queue<ReadySegment> segments_;
   std::optional<Result<>> outcome_;
 
   // Used by the app's thread alone.
-  std::optional<SegmentNumber> first_number_;
+  /// The key of the previous output, and its index in the MP4 timeline.
+  std::optional<SegmentKey> previous_key_;
+  SegmentNumber timeline_index_ = 0;
   Bytes output_;
 };
 

@@ -8,14 +8,18 @@ namespace ridgecast::test {
 class Camera {
  public:
   Camera(TestMesh& mesh, std::size_t node)
-      : publication_(mesh.start_publication(node, "/site/video", StreamKind::live)),
-        timer_(mesh.scheduler, [this] {
+      : Camera(mesh, mesh.start_publication(node, "/site/video", StreamKind::live)) {}
+  Camera(TestMesh& mesh, std::unique_ptr<Publication> publication)
+      : publication_(std::move(publication)), timer_(mesh.scheduler, [this] {
           publication_->append_segment(make_payloads(1));
           ++segment_count_;
           timer_.start_after(kSegmentDuration);
         }) {
     timer_.start_after(kSegmentDuration);
   }
+
+  StreamPtr get_stream() const { return publication_->get_status().stream; }
+  SegmentNumber get_segment_count() const { return segment_count_; }
 
   /// Ends the feed, and returns the number of its last segment.
   SegmentNumber finish_feed() {

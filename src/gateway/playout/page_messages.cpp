@@ -163,8 +163,10 @@ std::string encode_pole_message(const EndMessage& message) {
 }
 
 std::string encode_pole_message(const ErrorMessage& message) {
-  return format_json(
-      {{"type", "error"}, {"request", message.request_id}, {"code", to_string(message.code)}});
+  return format_json({{"type", "error"},
+                      {"request", message.request_id},
+                      {"code", to_string(message.code)},
+                      {"name", message.name}});
 }
 
 Json describe_stream(const StreamPtr& stream, SegmentNumber start_segment,

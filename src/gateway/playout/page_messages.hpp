@@ -101,6 +101,8 @@ struct EndMessage {
 struct ErrorMessage {
   int request_id = 0;
   ErrorCode code{};
+  /// What the error is about: one version, or a name with all its versions.
+  ndn::Name name;
 };
 
 std::string encode_page_message(const PageMessage& message);

@@ -6,6 +6,8 @@
 namespace ridgecast::gateway {
 namespace {
 
+constexpr Duration kReachabilityCheckPeriod = 2s;
+
 /// A phone has no routes, so it cannot tell.
 bool is_reachable(Node& node, NodeId destination) {
   const auto& identity = node.get_config().identity;
@@ -23,10 +25,14 @@ PageSession::PageSession(PageService& service, PageLink& link,
             client_ ? service.context_.players.get_response_queue() : nullptr),
       message_budget_(kTuning.message_interval, kTuning.message_burst_count),
       pong_timer_(service.context_.environment.scheduler, [this] { send_pong(); }),
+      catalog_timer_(service.context_.environment.scheduler, [this] { on_catalog_timer(); }),
       tracker_(service.context_.environment.scheduler, service.context_.directory,
                service.context_.cell, service.node_.get_audience(), client, pusher_) {
   service.sessions_.push_back(*this);
   link_.send_text(service.encode_announcements());
+  catalog_timer_.start_after(kTuning.catalog_period);
+  if (!service.check_timer_.is_running())
+    service.check_timer_.start_after(kReachabilityCheckPeriod);
 }
 
 bool PageSession::admit_message(bool is_well_formed) {
@@ -105,7 +111,14 @@ bool PageSession::send_catalog() {
   catalog_tag_ = catalog.tag;
   catalog_sent_at_ = now;
   link_.send_text(catalog.message);
+  catalog_timer_.start_after(kTuning.catalog_period);
   return true;
+}
+
+void PageSession::on_catalog_timer() {
+  catalog_timer_.start_after(kTuning.catalog_period);
+  catalog_checked_at_ = service_.context_.environment.now();
+  send_catalog();
 }
 
 PageService::PageService(Node& node, PlayerService& players)
@@ -113,15 +126,18 @@ PageService::PageService(Node& node, PlayerService& players)
       context_{node.get_environment(), node.get_consumer(),          node.get_directory(),
                node.get_transport(),   node.get_inventory_service(), players,
                node.get_cell()},
-      // The other pages get the change with their next message, which spreads its airtime.
+      // The other pages get the change with their next message or timer, which spreads its airtime.
       catalog_(context_.environment.scheduler, node.get_directory(),
-               std::bind_front(is_reachable, std::ref(node)), [this] {
+               std::bind_front(is_reachable, std::ref(node)),
+               [this] {
                  for (PageSession& session : sessions_) {
                    if (session.catalog_tag_ == "" ||
-                       context_.environment.now() < session.catalog_sent_at_ + 1s)
+                       context_.environment.now() <
+                           std::max(session.catalog_sent_at_, session.catalog_checked_at_) + 1s)
                      session.send_catalog();
                  }
-               }) {
+               }),
+      check_timer_(context_.environment.scheduler, [this] { check_catalog(); }) {
   node.get_announcements().set_change_listener([this] {
     const auto message = std::make_shared<const std::string>(encode_announcements());
     for (PageSession& session : sessions_) session.send_announcements(message);
@@ -129,6 +145,13 @@ PageService::PageService(Node& node, PlayerService& players)
 }
 
 PageService::~PageService() { node_.get_announcements().set_change_listener(nullptr); }
+
+void PageService::check_catalog() {
+  // A phone has no routes to sample, and each of its listings takes airtime.
+  if (sessions_.empty() || !node_.get_config().identity) return;
+  check_timer_.start_after(kReachabilityCheckPeriod);
+  catalog_.get_catalog();
+}
 
 std::string PageService::encode_announcements() const {
   return format_json(

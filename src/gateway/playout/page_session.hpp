@@ -30,6 +30,8 @@ class PageSession : public WaiterHook {
   void send_announcements(const std::shared_ptr<const std::string>& message);
   /// Returns true if it has sent a catalogue that the page lacked.
   bool send_catalog();
+  /// A page that plays smoothly sends no message that the catalogue could answer.
+  void on_catalog_timer();
 
   PageService& service_;
   std::optional<cell::Client> client_;
@@ -42,6 +44,8 @@ class PageSession : public WaiterHook {
   /// When the page last sent a message that needs an answer.
   TimePoint asked_at_;
   Timer pong_timer_;
+  Timer catalog_timer_;
+  TimePoint catalog_checked_at_ = TimePoint::min();
   std::optional<SegmentPusher> pusher_;
   SessionTracker tracker_;
 };
@@ -57,11 +61,14 @@ class PageService {
   friend class PageSession;
 
   std::string encode_announcements() const;
+  /// Samples the cameras' reachability while pages are open, whether or not they send messages.
+  void check_catalog();
 
   Node& node_;
   PageContext context_;
   CatalogFeed catalog_;
   WaiterList<PageSession> sessions_;
+  Timer check_timer_;
 };
 
 }  // namespace ridgecast::gateway

@@ -15,13 +15,6 @@ namespace {
 /// An inventory queries every pole.
 constexpr Duration kInventoryInterval = 15s;
 
-/// Returns true if `stream` replaces `known`. Other records can change the length of one revision.
-bool is_update(const Stream& stream, const Stream& known) {
-  const auto order =
-      std::pair(stream.version, stream.revision) <=> std::pair(known.version, known.revision);
-  return std::is_gt(order) || (std::is_eq(order) && stream.segment_count != known.segment_count);
-}
-
 }  // namespace
 
 SegmentPusher::SegmentPusher(const PageContext& context, PageLink& link,
@@ -32,6 +25,9 @@ SegmentPusher::SegmentPusher(const PageContext& context, PageLink& link,
       client_(std::move(client)),
       subscription_(std::move(subscription)),
       request_id_(status.request_id),
+      follower_(
+          context.environment, context.directory, context.consumer, subscription_.name,
+          parse_version(subscription_.name) && status.next_segment != player::kDefaultSegment),
       max_live_delay_(kTuning.max_delay),
       timer_(context.environment.scheduler, [this] { advance(); }) {
   if (status.next_segment != player::kDefaultSegment) next_segment_ = status.next_segment;
@@ -82,7 +78,7 @@ void SegmentPusher::advance() {
   if (client_ && context_.cell->has_departed(*client_)) return link_.abort_connection();
   if (lookup_) return;
   if (now() < retry_at_) return timer_.start_at(retry_at_);
-  if (!stream_) return resolve_name(subscription_.name);
+  if (!stream_) return resolve_stream();
   check_superseded_end();
   if (check_version() || request_) return;
   if (!next_segment_ || (stream_->is_running_feed() && !live_origin_)) return find_live_edge();
@@ -98,33 +94,20 @@ void SegmentPusher::advance() {
 }
 
 bool SegmentPusher::check_version() {
-  if (stream_->kind != StreamKind::live) return false;
-  const Result<StreamPtr> current = context_.directory.find_stream(stream_->id);
-  const bool is_updated = current && is_update(**current, *stream_);
-  if (!stream_->is_running_feed()) {
-    if (is_updated) on_stream_resolved(current);
-    return is_updated;
-  }
-  const std::uint64_t highest_version = context_.directory.get_highest_version(stream_->name);
-  if (highest_version > std::max(stream_->version, checked_version_)) {
-    checked_version_ = highest_version;
-    resolve_name(stream_->name);
-  } else if (is_updated) {
-    on_stream_resolved(current);
-  } else if (request_ && get_buffered_time() == 0s && !is_refused()) {
-    // A phone's own node learns of a new version or revision only by asking.
-    resolve_name(stream_->name);
-  } else {
-    return false;
-  }
-  return true;
+  const bool is_due = is_segment_withdrawn_ || follower_.is_lookup_due();
+  // A phone's own node may learn of a new version or revision only by asking.
+  const bool is_stalled =
+      stream_->is_running_feed() && request_ && get_buffered_time() == 0s && !is_refused();
+  if (is_due || is_stalled) resolve_stream(/*should_advance=*/is_due);
+  return is_due || is_stalled;
 }
 
 void SegmentPusher::check_superseded_end() {
   // A camera that lost power has signed no end. Its live edge comes from any one custodian, which
   // may hold only early segments, so it is a lower bound of the end. A timeout above
   // `max_buffered_time` would freeze the page at the true end.
-  if (!is_superseded_ || end_segment_ || !requested_at_ || *next_segment_ <= live_edge_ ||
+  if (!is_superseded_ || subscription_.is_live || end_segment_ || !requested_at_ ||
+      *next_segment_ <= live_edge_ ||
       now() < std::max(*requested_at_ + kTuning.max_buffered_time, next_inventory_at_))
     return;
   next_inventory_at_ = now() + kInventoryInterval;
@@ -142,41 +125,37 @@ void SegmentPusher::on_inventory(const Result<Inventory>& inventory) {
   timer_.start_after(0s);
 }
 
-void SegmentPusher::resolve_name(const ndn::Name& name) {
-  lookup_ =
-      context_.consumer.resolve_name(name, kLookupTimeout, [this](const Result<StreamPtr>& stream) {
+void SegmentPusher::resolve_stream(bool should_advance) {
+  lookup_ = follower_.resolve_stream(
+      subscription_.is_live, [this, should_advance](const Result<StreamPtr>& stream) {
         on_stream_resolved(stream);
+        if (!is_finished_ && std::exchange(is_segment_withdrawn_, false)) resume_after_refusal();
+        if (should_advance) timer_.start_after(0s);
         lookup_.reset();
       });
 }
 
 void SegmentPusher::on_stream_resolved(const Result<StreamPtr>& result) {
   if (!result) {
-    if (!stream_) report_error(result.error().code);
+    if (!stream_ || result.error().code == ErrorCode::withdrawn) report_error(result.error().code);
     return;
   }
   const StreamPtr& stream = *result;
   if (stream->kind == StreamKind::prefix) return report_error(ErrorCode::invalid_input);
-  if (stream_ && !is_update(*stream, *stream_)) return;
-  if (is_superseded_ && !subscription_.is_live && stream->version > stream_->version) return;
-  timer_.start_after(0s);
-  if (stream_ && stream->version > stream_->version) {
-    if (!subscription_.is_live) {
-      is_superseded_ = true;
-      requested_at_.reset();
-      live_origin_.reset();
-      if (!transfer_) request_.reset();
-      return;
-    }
-    next_segment_.reset();
+  if (std::exchange(is_superseded_, follower_.is_superseded()) != is_superseded_ &&
+      is_superseded_ && !subscription_.is_live && stream->is_running_feed()) {
+    requested_at_.reset();
     live_origin_.reset();
-    subscription_.revision.reset();
-    end_segment_.reset();
-    is_superseded_ = false;
-    max_live_delay_ = kTuning.max_delay;
-    is_jump_ = has_sent_segment_;
-  } else if (stream_ ? stream->segment_count != stream_->segment_count
-                     : !parse_version(subscription_.name)) {
+    if (!transfer_) request_.reset();
+  }
+  const std::optional<std::uint64_t> known_version =
+      stream_ ? stream_->version : parse_version(subscription_.name);
+  const bool is_new_version = known_version && known_version != stream->version;
+  if (stream_ && !is_new_version && !is_revision_of(*stream, *stream_)) return;
+  timer_.start_after(0s);
+  if (is_new_version) {
+    start_new_version();
+  } else if (stream_ ? stream->segment_count != stream_->segment_count : !known_version) {
     end_segment_.reset();
     subscription_.revision.reset();
   }
@@ -185,6 +164,30 @@ void SegmentPusher::on_stream_resolved(const Result<StreamPtr>& result) {
   if (stream->is_running_feed()) return;
   end_segment_ = stream->segment_count;
   if (!next_segment_) next_segment_ = context_.directory.get_playback_start(*stream);
+}
+
+void SegmentPusher::start_new_version() {
+  next_segment_.reset();
+  live_origin_.reset();
+  subscription_.revision.reset();
+  end_segment_.reset();
+  live_edge_ = 0;
+  is_segment_withdrawn_ = false;
+  max_live_delay_ = kTuning.max_delay;
+  is_jump_ = has_sent_segment_;
+}
+
+void SegmentPusher::resume_after_refusal() {
+  if (!next_segment_ || !stream_->can_have_segment(*next_segment_)) return;
+  const Result<SegmentNumber> next =
+      find_resume_segment(context_.directory, *stream_, *next_segment_);
+  if (!next) return report_error(next.error().code);
+  if (*next == *next_segment_) {
+    retry_at_ = now() + kTuning.retry_period;
+    return;
+  }
+  next_segment_ = *next;
+  is_jump_ = has_sent_segment_;
 }
 
 Result<> SegmentPusher::announce_stream(bool is_sound_only) {
@@ -301,12 +304,8 @@ void SegmentPusher::on_request_failed(ErrorCode code, bool is_sound_only) {
     should_request_sound_ = true;
     return;
   }
-  const SegmentNumber start = context_.directory.get_playback_start(*stream_);
-  if (code == ErrorCode::withdrawn && start > *next_segment_ &&
-      context_.directory.find_stream(stream_->id)) {
-    // Only the oldest segments have expired.
-    next_segment_ = start;
-    is_jump_ = has_sent_segment_;
+  if (code == ErrorCode::withdrawn) {
+    is_segment_withdrawn_ = true;
     return;
   }
   report_error(code);
@@ -422,7 +421,8 @@ void SegmentPusher::report_error(ErrorCode code) {
                            (code == ErrorCode::not_found && !stream_);
   if (!is_reported || std::exchange(error_, code) == code) return;
   sent_at_ = now();
-  link_.send_text(encode_pole_message(ErrorMessage{request_id_, code}));
+  link_.send_text(encode_pole_message(
+      ErrorMessage{request_id_, code, stream_ ? stream_->versioned_name : subscription_.name}));
 }
 
 Duration SegmentPusher::get_buffered_time() const {

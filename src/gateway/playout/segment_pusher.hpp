@@ -1,6 +1,7 @@
 #pragma once
 
 #include "consumer/live_start.hpp"
+#include "consumer/stream_follower.hpp"
 #include "custody/inventory.hpp"
 #include "directory/directory.hpp"
 #include "gateway/playout/link_rate_estimator.hpp"
@@ -54,8 +55,12 @@ class SegmentPusher {
   /// Takes an inventory of a superseded feed of unknown length when no node supplies a segment.
   void check_superseded_end();
   void on_inventory(const Result<Inventory>& inventory);
-  void resolve_name(const ndn::Name& name);
+  /// Unless `should_advance` is true, an unchanged record leaves the next step to `timer_`.
+  void resolve_stream(bool should_advance = false);
   void on_stream_resolved(const Result<StreamPtr>& stream);
+  void start_new_version();
+  /// Skips or reports a segment that was refused as withdrawn, if the directory confirms that.
+  void resume_after_refusal();
   void find_live_edge();
   /// Fetches the segment with which the page will probably start, which saves a round trip.
   void fetch_predicted_segment();
@@ -118,6 +123,7 @@ class SegmentPusher {
   bool is_jump_ = false;
   std::optional<ErrorCode> error_;
 
+  StreamFollower follower_;
   StreamPtr stream_;
   /// Known once a feed has ended, or has been replaced without a final record.
   std::optional<SegmentNumber> end_segment_;
@@ -140,7 +146,8 @@ class SegmentPusher {
   bool is_awaiting_successor_ = false;
   bool is_finished_ = false;
   bool should_request_sound_ = false;
-  std::uint64_t checked_version_ = 0;
+  /// `next_segment_` was refused as withdrawn, and the directory has yet to be asked.
+  bool is_segment_withdrawn_ = false;
 
   struct Transfer {
     TimePoint started_at;

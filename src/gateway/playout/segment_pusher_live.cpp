@@ -39,7 +39,9 @@ void SegmentPusher::fetch_predicted_segment() {
 
 void SegmentPusher::on_live_edge(const Result<SegmentNumber>& edge) {
   if (!edge) {
-    report_error(edge.error().code);
+    // The follower decides on a withdrawn version, which another may replace.
+    is_segment_withdrawn_ = edge.error().code == ErrorCode::withdrawn;
+    report_error(is_segment_withdrawn_ ? ErrorCode::not_ready : edge.error().code);
     skip_count_ = 0;
     // A page that has a position goes on from it.
     if (next_segment_) live_origin_ = now() - *next_segment_ * kSegmentDuration;
@@ -93,7 +95,7 @@ bool SegmentPusher::try_skip_overdue_segment() {
     timer_.start_after(0s);
   } else {
     // The feed may have a new version instead. `timer_` repeats the query of the live edge.
-    resolve_name(stream_->name);
+    resolve_stream();
   }
   return true;
 }

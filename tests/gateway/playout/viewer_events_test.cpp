@@ -1,0 +1,297 @@
+// Each event in the life of a feed, against a session and a page, on a pole and on a phone.
+#include <gmock/gmock.h>
+
+#include "content/naming.hpp"
+#include "control/json.hpp"
+#include "gateway/playout/page_session.hpp"
+#include "gateway/playout/viewer_scheduler.hpp"
+#include "support/feed_site.hpp"
+
+namespace ridgecast::gateway {
+namespace {
+
+/// What a viewer has been given.
+struct ViewerLog {
+  std::vector<std::pair<std::uint64_t, SegmentNumber>> positions;
+  /// Empty while it plays, "end", or an error code.
+  std::string ending;
+  std::uint64_t version = 0;
+};
+
+class SessionViewer final : public Operation, public SessionObserver {
+ public:
+  SessionViewer(Node& node, const ndn::Name& name, ViewerLog& log)
+      : log_(log), session_(node.get_consumer().start_session(name, *this)) {}
+
+  void on_stream_resolved(const StreamPtr& stream) override { log_.version = stream->version; }
+  void on_segment_ready(SegmentNumber number, const Segment&) override {
+    log_.positions.emplace_back(log_.version, number);
+  }
+  void on_session_ended(const Result<>& result) override {
+    log_.ending = result ? "end" : to_string(result.error().code);
+  }
+
+ private:
+  ViewerLog& log_;
+  OperationHandle session_;
+};
+
+class PageViewer final : public Operation, public PageLink {
+ public:
+  PageViewer(Node& node, const Json& subscription, int segment, ViewerLog& log)
+      : log_(log),
+        playout_(node.get_environment(), node.get_consumer(), node.get_transport()),
+        scheduler_(node.get_environment(), playout_, node.get_transport(), node.get_cell()),
+        pages_(node, scheduler_),
+        session_(pages_, *this, std::nullopt) {
+    session_.on_text(Json{
+        {"state", "starting"},
+        {"request", 1},
+        {"segment", segment},
+        {"watch", subscription},
+        {"catalog", ""}}.dump());
+  }
+
+  void send_text(const std::string& text) override {
+    const Json message = Json::parse(text);
+    if (message["type"] == "stream") log_.version = message["stream"]["version"];
+    if (message["type"] == "end") log_.ending = "end";
+    if (message["type"] == "error") log_.ending = message["code"];
+    last_messages[message["type"]] = message;
+  }
+  Result<> send_init_segment(const StreamPtr&, bool) override { return {}; }
+  Result<SegmentMessage> send_segment(SegmentMessage header, const PlayerResponse& response,
+                                      bool) override {
+    header.layer_count = response.segment->layers.size();
+    header.size = 1000;
+    log_.positions.emplace_back(log_.version, header.number);
+    return header;
+  }
+  std::size_t get_outstanding_bytes() override { return 0; }
+  bool is_progress_visible() const override { return true; }
+  void abort_connection() override { log_.ending = "aborted"; }
+
+  /// By type.
+  std::map<std::string, Json> last_messages;
+
+ private:
+  ViewerLog& log_;
+  PlayoutService playout_;
+  ViewerScheduler scheduler_;
+  PageService pages_;
+  PageSession session_;
+};
+
+class ViewerFixture : public test::FeedSite {
+ protected:
+  bool wait_for_version(std::uint64_t version, Duration timeout) {
+    return mesh.run_until(
+        [&] { return !log.positions.empty() && log.positions.back().first == version; }, timeout);
+  }
+  bool wait_for_ending(Duration timeout) {
+    return mesh.run_until([&] { return !log.ending.empty(); }, timeout);
+  }
+
+  ViewerLog log;
+};
+
+/// The parameters are: a page instead of a session, and on a phone instead of a pole.
+class ViewerEventsTest : public ViewerFixture,
+                         public testing::TestWithParam<std::tuple<bool, bool>> {
+ protected:
+  static bool is_page() { return std::get<0>(GetParam()); }
+  static bool is_on_phone() { return std::get<1>(GetParam()); }
+
+  void start_viewer(const ndn::Name& viewer_name) {
+    Node& node = mesh.get_node(is_on_phone() ? phone : poles.back());
+    const Json subscription{{"name", viewer_name}, {"is_live", !parse_version(viewer_name)}};
+    if (is_page()) {
+      viewer = std::make_unique<PageViewer>(node, subscription, -1, log);
+    } else {
+      viewer = std::make_unique<SessionViewer>(node, viewer_name, log);
+    }
+    ASSERT_TRUE(mesh.run_until([&] { return log.positions.size() >= 2; }, 15s));
+  }
+  /// Expects that the viewer keeps up with whatever the name resolves to.
+  void expect_live_playback() {
+    ASSERT_TRUE(wait_for_version(get_head()->version, 8s));
+    const std::size_t count = log.positions.size();
+    mesh.run_for(10s);
+    EXPECT_GE(log.positions.size(), count + 4);
+    EXPECT_EQ(log.positions.back().first, get_head()->version);
+    EXPECT_EQ(log.ending, "");
+  }
+
+  OperationHandle viewer;
+};
+
+TEST_P(ViewerEventsTest, ALiveViewerFollowsARestartAfterAFinalRecord) {
+  const auto first = start_camera(main_node, 10s);
+  start_viewer(name);
+  set_viewer_loss(is_on_phone(), 1);
+  mesh.run_for(20s);
+  first->finish_feed();
+  const auto second = start_camera(main_node, 8s);
+  set_viewer_loss(is_on_phone(), 0);
+  mesh.run_for(4s);
+  expect_live_playback();
+}
+
+TEST_P(ViewerEventsTest, ALiveViewerFollowsASpareCameraAfterMissingItsBroadcasts) {
+  const auto first = start_camera(main_node, 10s);
+  start_viewer(name);
+  mesh.set_link(phone, poles.back(), 1);
+  const auto spare = start_camera(spare_node, 1300ms);
+  mesh.set_link(phone, poles.back(), 0);
+  EXPECT_TRUE(wait_for_version(get_head()->version, 6s));
+}
+
+TEST_P(ViewerEventsTest, ALiveViewerReturnsWhenTheReplacingKeyIsRevoked) {
+  const auto genuine = start_camera(main_node, 10s);
+  const std::uint64_t genuine_version = get_head()->version;
+  start_viewer(name);
+  const auto thief = start_camera(spare_node, 4s);
+  ASSERT_TRUE(wait_for_version(get_head()->version, 8s));
+  revoke_key(*get_head());
+  ASSERT_EQ(get_head()->version, genuine_version);
+  expect_live_playback();
+}
+
+TEST_P(ViewerEventsTest, ALiveViewerReturnsAfterMissingTheRevocation) {
+  const auto genuine = start_camera(main_node, 10s);
+  start_viewer(name);
+  const auto thief = start_camera(spare_node, 4s);
+  ASSERT_TRUE(wait_for_version(get_head()->version, 8s));
+  mesh.set_link(phone, poles.back(), 1);
+  revoke_key(*get_head());
+  mesh.set_link(phone, poles.back(), 0);
+  expect_live_playback();
+}
+
+TEST_P(ViewerEventsTest, ALiveViewerDoesNotReplayASpareCamerasRecording) {
+  const auto first = start_camera(main_node, 10s);
+  mesh.set_link(spare_node, poles[0], 1);
+  const auto spare = start_camera(spare_node, 40s);
+  spare->finish_feed();
+  start_viewer(name);
+  mesh.set_link(spare_node, poles[0], 0);
+  mesh.run_for(15s);
+  expect_live_playback();
+  EXPECT_THAT(log.positions,
+              testing::Each(testing::Key(testing::Ne(spare->get_stream()->version))));
+}
+
+TEST_P(ViewerEventsTest, APinnedViewerKeepsItsVersionAndGetsItsEnd) {
+  const auto first = start_camera(main_node, 10s);
+  const StreamPtr stream = get_head();
+  start_viewer(stream->versioned_name);
+  const auto spare = start_camera(spare_node, 10s);
+  const SegmentNumber last_segment = first->finish_feed();
+  ASSERT_TRUE(wait_for_ending(15s));
+  EXPECT_EQ(log.ending, "end");
+  EXPECT_THAT(log.positions, testing::Each(testing::Key(stream->version)));
+  EXPECT_EQ(log.positions.back().second, last_segment);
+}
+
+TEST_P(ViewerEventsTest, APinnedViewerOfARevokedVersionGetsAnError) {
+  const auto genuine = start_camera(main_node, 4s);
+  const auto thief = start_camera(spare_node, 10s);
+  start_viewer(get_head()->versioned_name);
+  revoke_key(*get_head());
+  ASSERT_TRUE(wait_for_ending(6s));
+  EXPECT_EQ(log.ending, "withdrawn");
+}
+
+TEST_P(ViewerEventsTest, ALiveViewerGetsTheEndOfAFeedThatARevocationKeeps) {
+  const auto camera = start_camera(main_node, 20s);
+  start_viewer(name);
+  const SegmentNumber limit = camera->get_segment_count();
+  revoke_key(*get_head(), limit);
+  ASSERT_TRUE(wait_for_ending(15s));
+  EXPECT_EQ(log.ending, "end");
+  EXPECT_EQ(log.positions.back().second, limit - 1);
+}
+
+TEST_P(ViewerEventsTest, AReplayStopsAtARevocationsCutoff) {
+  const auto camera = start_camera(main_node, 4s);
+  const StreamPtr running = get_head();
+  mesh.run_for(60s);
+  camera->finish_feed();
+  mesh.run_for(3s);
+  start_viewer(name);
+  revoke_key(*running, 10);
+  ASSERT_TRUE(wait_for_ending(30s));
+  EXPECT_EQ(log.ending, "end");
+  EXPECT_EQ(log.positions.back().second, 9);
+}
+
+TEST_P(ViewerEventsTest, AViewerGetsTheEndOfAFeedWhoseKeyExpires) {
+  const SiteTime key_end = mesh.site.certificate->not_before + 24h;
+  const auto camera = start_camera(main_node, 10s, std::nullopt, key_end);
+  start_viewer(name);
+  publish_site_record(*sign_site_time({1, key_end + 1h}, mesh.site));
+  ASSERT_TRUE(wait_for_ending(60s));
+  EXPECT_EQ(log.ending, "end");
+}
+
+TEST_P(ViewerEventsTest, AReplaySkipsExpiredSegments) {
+  const auto camera = start_camera(main_node, 120s, /*retention=*/100s);
+  const SegmentNumber last_segment = camera->finish_feed();
+  mesh.run_for(2s);
+  start_viewer(name);
+  EXPECT_GT(log.positions.front().second, 0);
+  mesh.set_link(phone, poles.back(), 1);
+  mesh.run_for(30s);
+  mesh.set_link(phone, poles.back(), 0);
+  ASSERT_TRUE(wait_for_ending(120s));
+  EXPECT_EQ(log.ending, "end");
+  EXPECT_EQ(log.positions.back().second, last_segment);
+}
+
+INSTANTIATE_TEST_SUITE_P(Viewers, ViewerEventsTest,
+                         testing::Combine(testing::Bool(), testing::Bool()), [](const auto& info) {
+                           return std::string(std::get<0>(info.param) ? "Page" : "Session") +
+                                  (std::get<1>(info.param) ? "OnPhone" : "OnPole");
+                         });
+
+class PageEventsTest : public ViewerFixture, public testing::Test {
+ protected:
+  Node& pole = mesh.get_node(poles.back());
+};
+
+TEST_F(PageEventsTest, ALivePageThatReconnectsLeavesAnEndedOrRevokedVersion) {
+  const auto first = start_camera(main_node, 20s);
+  first->finish_feed();
+  const auto second = start_camera(main_node, 10s);
+  const auto thief = start_camera(spare_node, 10s);
+  revoke_key(*get_head());
+  for (const auto* camera : {first.get(), thief.get()}) {
+    log = {};
+    const PageViewer page(pole, {{"name", camera->get_stream()->versioned_name}}, 2, log);
+    mesh.run_for(3s);
+    ASSERT_FALSE(log.positions.empty());
+    EXPECT_THAT(log.positions, testing::Each(testing::Key(second->get_stream()->version)));
+  }
+}
+
+TEST_F(PageEventsTest, AWithdrawalNamesTheVersion) {
+  const auto camera = start_camera(main_node, 10s);
+  const StreamPtr stream = get_head();
+  PageViewer page(pole, {{"name", name}}, -1, log);
+  mesh.run_for(4s);
+  revoke_key(*stream);
+  EXPECT_EQ(log.ending, "withdrawn");
+  EXPECT_EQ(page.last_messages["error"]["name"], stream->versioned_name.to_uri());
+}
+
+TEST_F(PageEventsTest, APageThatSendsNothingGetsAChangedCatalog) {
+  const auto camera = start_camera(main_node, 10s);
+  PageViewer page(pole, {{"name", name}}, -1, log);
+  mesh.run_for(20s);
+  mesh.publish_clip(spare_node, "/site/clip", {test::make_payloads(1)});
+  mesh.run_for(18s);
+  EXPECT_EQ(page.last_messages["catalog"]["replays"]["total_count"], 1);
+}
+
+}  // namespace
+}  // namespace ridgecast::gateway
