@@ -4,7 +4,7 @@
 
 #include <boost/lexical_cast/try_lexical_convert.hpp>
 
-#include "content/naming.hpp"
+#include "gateway/playout/page_messages.hpp"
 #include "gateway/playout/thumbnail_fetch.hpp"
 #include "gateway/playout/tuning.hpp"
 #include "gateway/responses.hpp"
@@ -27,12 +27,16 @@ http::Response create_playlist_response(std::string_view playlist) {
   return {.content_type = "application/vnd.apple.mpegurl", .body = http::create_body(playlist)};
 }
 
-Result<PlaylistOptions> parse_playlist_query(const http::Request& request) {
+Result<PlaylistOptions> parse_playlist_query(const http::Request& request,
+                                             SegmentNumber playback_start) {
   QueryReader reader(request);
   PlaylistOptions options{reader.read_number("layers", 1, kMaxLayerCount).value_or(kMaxLayerCount)};
   if (const auto seconds = reader.read_number("rewind_s", 6, kMaxRewindSeconds)) {
     options.window_size = *seconds * 1s / kSegmentDuration;
   }
+  options.first_segment =
+      reader.read_number("start", 0, kMaxSegmentNumber).value_or(playback_start);
+  options.end_segment = reader.read_number("end", 0, kMaxSegmentNumber).value_or(kAnySegment);
   return reader.check_result(options);
 }
 
@@ -43,9 +47,10 @@ unsigned count_playable_layers(std::string_view user_agent) {
 }
 
 void serve_multivariant_playlist(http::Exchange& exchange, const ndn::Name& name,
-                                 const Stream& stream, const media::MediaParameters& parameters) {
+                                 const Stream& stream, const media::MediaParameters& parameters,
+                                 SegmentNumber playback_start) {
   const http::Request& request = exchange.get_request();
-  const auto options = parse_playlist_query(request);
+  const auto options = parse_playlist_query(request, playback_start);
   if (!options) return send_error(exchange, options.error());
   const unsigned layer_count = request.query.contains("layers")
                                    ? options->max_layer_count
@@ -55,6 +60,9 @@ void serve_multivariant_playlist(http::Exchange& exchange, const ndn::Name& name
   if (!stream.segment_count) {
     uri += fmt::format("&rewind_s={}&from={}", options->window_size * kSegmentDuration / 1s,
                        stream.version);
+  } else if (stream.kind == StreamKind::live) {
+    // A feed's oldest segments expire and its end can be raised, but a VOD playlist never changes.
+    uri += fmt::format("&start={}&end={}", playback_start, *stream.segment_count);
   }
   exchange.send_response(
       create_playlist_response(build_multivariant_playlist(stream, parameters, layer_count, uri)));
@@ -62,12 +70,13 @@ void serve_multivariant_playlist(http::Exchange& exchange, const ndn::Name& name
 
 }  // namespace
 
-HlsRoutes::HlsRoutes(MediaFiles& media_files, const Directory& directory, Consumer& consumer,
-                     PlayoutService& playout, ViewerScheduler& scheduler)
+HlsRoutes::HlsRoutes(Scheduler& timers, MediaFiles& media_files, const Directory& directory,
+                     Consumer& consumer, PlayoutService& playout, ViewerScheduler& scheduler)
     : media_files_(media_files),
       directory_(directory),
       consumer_(consumer),
       playout_(playout),
+      live_playlists_(timers, directory, playout.get_live_edges()),
       segments_(media_files, scheduler) {}
 
 void HlsRoutes::serve_path(http::Exchange& exchange, std::string_view path) {
@@ -92,7 +101,8 @@ void HlsRoutes::serve_file(http::Exchange& exchange, const ndn::Name& name, cons
     return send_error(exchange, {ErrorCode::invalid_input, name.to_uri() + " is not video"});
   }
   if (file_name == "index.m3u8") {
-    return serve_multivariant_playlist(exchange, name, *stream, *parameters);
+    return serve_multivariant_playlist(exchange, name, *stream, *parameters,
+                                       directory_.get_playback_start(*stream));
   }
   if (file_name == "media.m3u8") return serve_media_playlist(exchange, name, stream);
   const bool has_version = name == stream->versioned_name;
@@ -119,45 +129,28 @@ void HlsRoutes::serve_file(http::Exchange& exchange, const ndn::Name& name, cons
 
 void HlsRoutes::serve_media_playlist(http::Exchange& exchange, const ndn::Name& name,
                                      const StreamPtr& stream) {
-  auto options = parse_playlist_query(exchange.get_request());
+  const auto options =
+      parse_playlist_query(exchange.get_request(), directory_.get_playback_start(*stream));
   if (!options) return send_error(exchange, options.error());
+  LivePlaylists::Request request{.name = name, .stream = stream, .options = *options};
   const auto from = QueryReader(exchange.get_request()).read_text("from");
-  std::uint64_t first_version = stream->version;
-  if (from && !boost::conversion::try_lexical_convert(*from, first_version)) {
+  if (from && !boost::conversion::try_lexical_convert(*from, request.first_version.emplace())) {
     return send_error(exchange, {ErrorCode::invalid_input,
                                  fmt::format("from must be a version number, not '{}'", *from)});
   }
-  if (from || !stream->segment_count) {
-    return serve_live_playlist(exchange, {name, first_version}, stream, *options);
+  if (live_playlists_.is_live_request(request)) {
+    const auto send_playlist = [&exchange](const std::string& playlist) {
+      exchange.send_response(create_playlist_response(playlist));
+    };
+    return exchange.hold_operation(
+        live_playlists_.build_playlist(std::move(request), on_success(exchange, send_playlist)));
   }
   if (stream->segment_count > kMaxPlaylistSegmentCount) {
     return send_error(exchange, {ErrorCode::quota_exceeded,
                                  fmt::format("a playlist has at most {} segments; cut a replay",
                                              kMaxPlaylistSegmentCount)});
   }
-  options->first_segment = directory_.get_playback_start(*stream);
   exchange.send_response(create_playlist_response(build_vod_playlist(stream, *options)));
-}
-
-void HlsRoutes::serve_live_playlist(http::Exchange& exchange, const LivePlaylists::TimelineKey& key,
-                                    const StreamPtr& stream, const PlaylistOptions& options) {
-  const auto extend_timeline = [=, this, &exchange](const StreamPtr& version) {
-    const auto send_playlist = [=, this, &exchange](SegmentNumber last_segment) {
-      PlaylistOptions version_options = options;
-      version_options.first_segment = directory_.get_playback_start(*version);
-      exchange.send_response(create_playlist_response(
-          live_playlists_.build_playlist(key, version, last_segment + 1, version_options)));
-    };
-    if (version->segment_count) return send_playlist(*version->segment_count - 1);
-    exchange.hold_operation(playout_.find_live_edge(version, on_success(exchange, send_playlist)));
-  };
-  if (key.second == stream->version || live_playlists_.has_timeline(key)) {
-    return extend_timeline(stream);
-  }
-  // The player began at another gateway, and its first version may have ended there.
-  exchange.hold_operation(consumer_.resolve_name(make_versioned_name(stream->name, key.second),
-                                                 kTuning.query_timeout,
-                                                 on_success(exchange, extend_timeline)));
 }
 
 void HlsRoutes::serve_thumbnail(http::Exchange& exchange, const StreamPtr& stream) {

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "directory/directory.hpp"
-#include "gateway/playlist.hpp"
+#include "gateway/live_playlists.hpp"
 #include "gateway/segment_routes.hpp"
 #include "media/format/media_parameters.hpp"
 
@@ -11,8 +11,8 @@ namespace ridgecast::gateway {
 /// version.
 class HlsRoutes {
  public:
-  HlsRoutes(MediaFiles& media_files, const Directory& directory, Consumer& consumer,
-            PlayoutService& playout, ViewerScheduler& scheduler);
+  HlsRoutes(Scheduler& timers, MediaFiles& media_files, const Directory& directory,
+            Consumer& consumer, PlayoutService& playout, ViewerScheduler& scheduler);
 
   /// `path` is the part after kHlsPathPrefix.
   void serve_path(http::Exchange& exchange, std::string_view path);
@@ -20,8 +20,6 @@ class HlsRoutes {
  private:
   void serve_file(http::Exchange& exchange, const ndn::Name& name, const StreamPtr& stream,
                   std::string_view file_name);
-  void serve_live_playlist(http::Exchange& exchange, const LivePlaylists::TimelineKey& key,
-                           const StreamPtr& stream, const PlaylistOptions& options);
   void serve_media_playlist(http::Exchange& exchange, const ndn::Name& name,
                             const StreamPtr& stream);
   void serve_thumbnail(http::Exchange& exchange, const StreamPtr& stream);

@@ -4,19 +4,15 @@
 
 #include <numeric>
 
-#include "link/site_limits.hpp"
 #include "media/format/fragmented_mp4.hpp"
 
 namespace ridgecast::gateway {
 namespace {
 
-using Period = LivePlaylists::Period;
+using Period = Timeline::Period;
 
 constexpr std::string_view kPlaylistHeader =
     "#EXTM3U\n#EXT-X-VERSION:7\n#EXT-X-INDEPENDENT-SEGMENTS\n";
-constexpr std::size_t kMaxPeriodCount = 8;
-/// Players join a new version this many segments before its end, however long it has run.
-constexpr SegmentNumber kJoinSegmentCount = 3;
 
 Duration get_segment_duration(const Stream& stream, SegmentNumber segment) {
   const Duration remainder = stream.duration - segment * kSegmentDuration;
@@ -45,14 +41,14 @@ void append_period(std::string& playlist, const Period& period, SegmentNumber fi
 /// timestamps are continuous, and each VP9 key frame declares its picture size.
 std::string format_playlist(const ndn::Name& name, const std::deque<Period>& periods,
                             SegmentNumber first_sequence, unsigned max_layer_count,
-                            std::string_view type_tag) {
+                            std::string_view type_tag, bool has_ended) {
   std::string playlist = fmt::format(
       "{}#EXT-X-TARGETDURATION:{}\n{}#EXT-X-MEDIA-SEQUENCE:{}\n#EXT-X-MAP:URI=\"{}\"\n",
       kPlaylistHeader, kSegmentDuration / 1s, type_tag,
       std::max(first_sequence, periods.front().first_sequence), format_hls_path(name, "init.mp4"));
   for (const Period& period : periods)
     append_period(playlist, period, first_sequence, max_layer_count);
-  if (periods.back().stream->segment_count) playlist += "#EXT-X-ENDLIST\n";
+  if (has_ended) playlist += "#EXT-X-ENDLIST\n";
   return playlist;
 }
 
@@ -77,49 +73,42 @@ std::string build_multivariant_playlist(const Stream& stream,
 }
 
 std::string build_vod_playlist(const StreamPtr& stream, const PlaylistOptions& options) {
-  return format_playlist(stream->versioned_name,
-                         {{.stream = stream, .end_segment = stream->segment_count.value_or(0)}},
+  const SegmentNumber end_segment =
+      std::min(stream->segment_count.value_or(0), options.end_segment);
+  return format_playlist(stream->versioned_name, {{.stream = stream, .end_segment = end_segment}},
                          options.first_segment, options.max_layer_count,
-                         "#EXT-X-PLAYLIST-TYPE:VOD\n");
+                         "#EXT-X-PLAYLIST-TYPE:VOD\n", /*has_ended=*/true);
 }
 
-std::string LivePlaylists::build_playlist(const TimelineKey& key, const StreamPtr& stream,
-                                          SegmentNumber end_segment,
-                                          const PlaylistOptions& options) {
-  Timeline& timeline = get_timeline(key);
-  std::deque<Period>& periods = timeline.periods;
-  const bool has_ended = !periods.empty() && periods.back().stream->segment_count;
-  if (periods.empty()) {
-    periods.push_back({.stream = stream, .end_segment = end_segment});
-  } else if (!has_ended) {
-    if (periods.back().stream->id != stream->id) {
-      periods.push_back({.first_segment = end_segment - std::min(end_segment, kJoinSegmentCount),
-                         .first_sequence = periods.back().get_end_sequence()});
-      if (periods.size() > kMaxPeriodCount) periods.pop_front();
-    }
-    periods.back().stream = stream;
-    periods.back().end_segment = std::max(periods.back().end_segment, end_segment);
+void Timeline::append_segments(const StreamPtr& stream, SegmentNumber first_segment,
+                               SegmentNumber end_segment, SegmentNumber playback_start) {
+  if (has_ended_) return;
+  if (periods_.empty() || periods_.back().stream->id != stream->id) {
+    periods_.push_back(
+        {.first_segment = first_segment,
+         .first_sequence = periods_.empty() ? min_sequence_ : periods_.back().get_end_sequence()});
+    if (periods_.size() > kMaxPeriodCount) periods_.pop_front();
   }
-  const Period& period = periods.back();
-  if (!has_ended && options.first_segment > period.first_segment) {
-    timeline.min_sequence =
-        std::min(period.first_sequence + options.first_segment - period.first_segment,
-                 period.get_end_sequence() - 1);
+  Period& period = periods_.back();
+  period.stream = stream;
+  period.end_segment = std::max(period.end_segment, end_segment);
+  if (playback_start > period.first_segment && period.end_segment > period.first_segment) {
+    min_sequence_ = std::max(min_sequence_, period.first_sequence - period.first_segment +
+                                                std::min(playback_start, period.end_segment - 1));
   }
-  const SegmentNumber listed_count =
-      std::min(period.get_end_sequence() - timeline.min_sequence, options.window_size);
-  return format_playlist(key.first, periods, period.get_end_sequence() - listed_count,
-                         options.max_layer_count, "");
 }
 
-LivePlaylists::Timeline& LivePlaylists::get_timeline(const TimelineKey& key) {
-  if (!has_timeline(key) && timelines_.size() >= kMaxFeedCount) {
-    timelines_.erase(std::ranges::min_element(
-        timelines_, {}, [](const auto& entry) { return entry.second.last_request_index; }));
-  }
-  Timeline& timeline = timelines_[key];
-  timeline.last_request_index = request_count_++;
-  return timeline;
+void Timeline::skip_segments(SegmentNumber count) {
+  if (has_ended_) return;
+  min_sequence_ = (periods_.empty() ? min_sequence_ : periods_.back().get_end_sequence()) + count;
+  periods_.clear();
+}
+
+std::string Timeline::build_playlist(const ndn::Name& name, const PlaylistOptions& options) const {
+  const SegmentNumber end_sequence = periods_.back().get_end_sequence();
+  const SegmentNumber listed_count = std::min(end_sequence - min_sequence_, options.window_size);
+  return format_playlist(name, periods_, end_sequence - listed_count, options.max_layer_count, "",
+                         has_ended_);
 }
 
 }  // namespace ridgecast::gateway

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <deque>
-#include <map>
 
 #include "content/stream.hpp"
 #include "media/format/media_parameters.hpp"
@@ -24,18 +23,22 @@ struct PlaylistOptions {
   unsigned max_layer_count = kMaxLayerCount;
   /// A live playlist lists this many of the newest segments.
   SegmentNumber window_size = 60;
-  /// The stream's segments below this one have expired, and are not listed.
+  /// A VOD playlist lists no segment below this one.
   SegmentNumber first_segment = 0;
+  /// A VOD playlist lists no segment from this one on.
+  SegmentNumber end_segment = kAnySegment;
 };
 
 /// Returns the media playlist of a stream that has a `segment_count`.
 std::string build_vod_playlist(const StreamPtr& stream, const PlaylistOptions& options = {});
 
-/// Builds the media playlists of live feeds. A timeline begins with one version of a name, by which
-/// it is identified. Its sequence numbers and timestamps go on rising when the camera restarts with
-/// a new version, and it never changes after EXT-X-ENDLIST.
-class LivePlaylists {
+/// The numbering of a live playlist. Its sequence numbers and timestamps go on rising from one
+/// version of a feed to the next, and it never changes after EXT-X-ENDLIST.
+class Timeline {
  public:
+  /// Older periods are forgotten.
+  static constexpr std::size_t kMaxPeriodCount = 8;
+
   /// Consecutive segments of one version.
   struct Period {
     StreamPtr stream;
@@ -45,25 +48,26 @@ class LivePlaylists {
 
     SegmentNumber get_end_sequence() const { return first_sequence + end_segment - first_segment; }
   };
-  /// The requested name, and the version to which it resolved when the player began.
-  using TimelineKey = std::pair<ndn::Name, std::uint64_t>;
 
-  bool has_timeline(const TimelineKey& key) const { return timelines_.contains(key); }
-  /// The name in `key` now resolves to `stream`, whose segments below `end_segment` are published.
-  std::string build_playlist(const TimelineKey& key, const StreamPtr& stream,
-                             SegmentNumber end_segment, const PlaylistOptions& options);
+  /// Lists `stream` up to `end_segment`, from `first_segment` on unless it is the last stream
+  /// already. Its segments below `playback_start` have expired.
+  void append_segments(const StreamPtr& stream, SegmentNumber first_segment,
+                       SegmentNumber end_segment, SegmentNumber playback_start = 0);
+  /// Uses up `count` sequence numbers for segments that cannot be listed, nor can earlier ones.
+  void skip_segments(SegmentNumber count);
+  void end_timeline() { has_ended_ = true; }
+
+  bool has_ended() const { return has_ended_; }
+  /// Returns null if no segment is listed.
+  StreamPtr get_last_stream() const { return periods_.empty() ? nullptr : periods_.back().stream; }
+  /// Requires get_last_stream().
+  std::string build_playlist(const ndn::Name& name, const PlaylistOptions& options) const;
 
  private:
-  struct Timeline {
-    std::deque<Period> periods;
-    /// The segments below this media sequence number have expired.
-    SegmentNumber min_sequence = 0;
-    std::uint64_t last_request_index = 0;
-  };
-  Timeline& get_timeline(const TimelineKey& key);
-
-  std::map<TimelineKey, Timeline> timelines_;
-  std::uint64_t request_count_ = 0;
+  std::deque<Period> periods_;
+  /// The segments below this media sequence number are not listed.
+  SegmentNumber min_sequence_ = 0;
+  bool has_ended_ = false;
 };
 
 }  // namespace ridgecast::gateway

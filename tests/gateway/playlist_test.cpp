@@ -15,17 +15,16 @@ std::shared_ptr<Stream> create_stream(std::uint64_t version) {
       Stream{{}, StreamId{version}, make_versioned_name(parse_name("/a"), version)});
 }
 
-class LivePlaylistsTest : public ::testing::Test {
+class TimelineTest : public ::testing::Test {
  protected:
   std::string build_playlist(std::uint64_t version, SegmentNumber end_segment,
-                             bool has_ended = false) {
-    const auto stream = create_stream(version);
-    if (has_ended) stream->segment_count = end_segment;
-    return playlists.build_playlist({parse_name("/a"), 5}, stream, end_segment, options);
+                             SegmentNumber playback_start = 0) {
+    timeline.append_segments(create_stream(version), 0, end_segment, playback_start);
+    return timeline.build_playlist(parse_name("/a"), options);
   }
 
   PlaylistOptions options{.window_size = 2};
-  LivePlaylists playlists;
+  Timeline timeline;
 };
 
 TEST(VodPlaylistTest, TheLastSegmentHasTheRemainingDuration) {
@@ -41,13 +40,11 @@ TEST(VodPlaylistTest, TheLastSegmentHasTheRemainingDuration) {
 )"));
 }
 
-TEST_F(LivePlaylistsTest, ExpiredSegmentsLeaveTheWindowAndNeverReturn) {
-  options = {.window_size = 60, .first_segment = 97};
-  EXPECT_THAT(build_playlist(5, 100), ::testing::HasSubstr("SEQUENCE:97\n"));
-  options.first_segment = 0;
+TEST_F(TimelineTest, ExpiredSegmentsLeaveTheWindowAndNeverReturn) {
+  options = {.window_size = 60};
+  EXPECT_THAT(build_playlist(5, 100, 97), ::testing::HasSubstr("SEQUENCE:97\n"));
   EXPECT_THAT(build_playlist(6, 1), ::testing::HasSubstr("SEQUENCE:97\n"));
-  options.first_segment = 20;
-  EXPECT_THAT(build_playlist(6, 10), ::testing::HasSubstr("SEQUENCE:109\n"));
+  EXPECT_THAT(build_playlist(6, 10, 20), ::testing::HasSubstr("SEQUENCE:109\n"));
 }
 
 TEST(MultivariantPlaylistTest, DescribesTheSelectedLayers) {
@@ -59,7 +56,7 @@ TEST(MultivariantPlaylistTest, DescribesTheSelectedLayers) {
                "RESOLUTION=640x360,FRAME-RATE=30\n/b\n"));
 }
 
-TEST_F(LivePlaylistsTest, ANewVersionContinuesTheTimeline) {
+TEST_F(TimelineTest, ANewVersionContinuesTheTimeline) {
   options.max_layer_count = 1;
   build_playlist(5, 100);
   EXPECT_THAT(build_playlist(6, 1), EndsWith(R"(#EXT-X-MEDIA-SEQUENCE:99
@@ -71,19 +68,15 @@ TEST_F(LivePlaylistsTest, ANewVersionContinuesTheTimeline) {
 )"));
 }
 
-TEST_F(LivePlaylistsTest, AListedSegmentIsNeverRetracted) {
+TEST_F(TimelineTest, AListedSegmentIsNeverRetracted) {
   const std::string playlist = build_playlist(5, 100);
   EXPECT_EQ(build_playlist(5, 98), playlist);
 }
 
-TEST_F(LivePlaylistsTest, AVersionThatHasRunForLongIsJoinedNearItsEnd) {
-  build_playlist(5, 100);
-  EXPECT_THAT(build_playlist(6, 500), EndsWith("/v=6/499.m4s?at=102\n"));
-}
-
-TEST_F(LivePlaylistsTest, NothingChangesAfterEndlist) {
-  build_playlist(5, 100);
-  const std::string playlist = build_playlist(5, 101, /*has_ended=*/true);
+TEST_F(TimelineTest, NothingChangesAfterEndlist) {
+  build_playlist(5, 101);
+  timeline.end_timeline();
+  const std::string playlist = build_playlist(5, 101);
   EXPECT_THAT(playlist, EndsWith("/v=5/100.m4s\n#EXT-X-ENDLIST\n"));
   EXPECT_EQ(build_playlist(6, 10), playlist);
 }

@@ -1,0 +1,148 @@
+#include "gateway/live_playlists.hpp"
+
+#include <gmock/gmock.h>
+
+#include <sstream>
+
+#include "link/site_limits.hpp"
+#include "support/feed_site.hpp"
+
+namespace ridgecast::gateway {
+namespace {
+
+/// The live playlists of one pole, with no memory of earlier requests.
+struct PlaylistGateway {
+  explicit PlaylistGateway(Node& pole) : node(pole) {}
+
+  Node& node;
+  LiveEdgeTracker live_edges{node.get_environment(), node.get_consumer()};
+  LivePlaylists playlists{node.get_environment().scheduler, node.get_directory(), live_edges};
+};
+
+class LivePlaylistsTest : public test::FeedSite, public testing::Test {
+ protected:
+  std::string fetch_playlist(PlaylistGateway& source, std::optional<std::uint64_t> version) {
+    const LivePlaylists::Request request{name, version, get_head()};
+    return mesh
+        .await_result<std::string>(
+            [&](auto on_done) { return source.playlists.build_playlist(request, on_done); })
+        .value();
+  }
+
+  /// Reloads the playlist, and expects that no sequence number changes its segment or is retracted.
+  std::string reload_playlist(PlaylistGateway& source) {
+    const std::string playlist = fetch_playlist(source, first_version);
+    std::istringstream lines(playlist);
+    SegmentNumber sequence = 0;
+    for (std::string line; std::getline(lines, line);) {
+      if (line.starts_with("#EXT-X-MEDIA-SEQUENCE:")) sequence = std::stoul(line.substr(22));
+      if (line.starts_with('#')) continue;
+      EXPECT_EQ(uris.try_emplace(sequence, line).first->second, line);
+      ++sequence;
+    }
+    // Another gateway can have listed the newest segment first.
+    EXPECT_GE(sequence, uris.rbegin()->first);
+    return playlist;
+  }
+
+  std::string follow_playlist(Duration duration) {
+    for (const TimePoint end = mesh.scheduler.now() + duration; mesh.scheduler.now() < end;) {
+      reload_playlist(gateway);
+      mesh.run_for(500ms);
+    }
+    return reload_playlist(gateway);
+  }
+
+  /// Expects that `playlist` goes on, and ends with a segment of what the name resolves to.
+  void expect_live_playlist(const std::string& playlist) {
+    EXPECT_THAT(playlist, testing::Not(testing::HasSubstr("ENDLIST")));
+    EXPECT_THAT(uris.rbegin()->second, testing::HasSubstr(get_head()->versioned_name.to_uri()));
+  }
+
+  PlaylistGateway gateway{mesh.get_node(poles.back())};
+  std::unique_ptr<test::Camera> camera = start_camera(main_node, 20s);
+  std::optional<std::uint64_t> first_version = get_head()->version;
+  std::map<SegmentNumber, std::string> uris;
+};
+
+TEST_F(LivePlaylistsTest, AnotherGatewayRebuildsTheNumberingAfterRestarts) {
+  for (const bool is_finished : {false, true, false}) {
+    follow_playlist(14s);
+    if (is_finished) camera->finish_feed();
+    camera.reset();
+    follow_playlist(3s);
+    camera = start_camera(main_node, 1s);
+    follow_playlist(6s);
+    PlaylistGateway other(mesh.get_node(poles[1]));
+    expect_live_playlist(reload_playlist(other));
+  }
+}
+
+TEST_F(LivePlaylistsTest, APlaylistWithoutAFirstVersionContinuesAndThenServesTheNextFeed) {
+  first_version.reset();
+  follow_playlist(4s);
+  camera.reset();
+  camera = start_camera(main_node, 1s);
+  expect_live_playlist(follow_playlist(6s));
+  PlaylistGateway other(mesh.get_node(poles[1]));
+  expect_live_playlist(reload_playlist(other));
+  camera->finish_feed();
+  EXPECT_THAT(follow_playlist(8s), testing::EndsWith("ENDLIST\n"));
+  uris.clear();
+  camera = start_camera(main_node, 5s);
+  expect_live_playlist(reload_playlist(gateway));
+}
+
+TEST_F(LivePlaylistsTest, ItReturnsToTheFirstCameraWhenTheSecondEnds) {
+  follow_playlist(2s);
+  const auto spare = start_camera(spare_node, 100ms);
+  expect_live_playlist(follow_playlist(10s));
+  spare->finish_feed();
+  expect_live_playlist(follow_playlist(12s));
+}
+
+TEST_F(LivePlaylistsTest, AVersionThatHasRunForLongIsJoinedNearItsEnd) {
+  follow_playlist(2s);
+  const auto thief = start_camera(spare_node, 100ms);
+  follow_playlist(40s);
+  const std::size_t count = uris.size();
+  revoke_key(*get_head());
+  expect_live_playlist(reload_playlist(gateway));
+  EXPECT_EQ(uris.size(), count + 3);
+}
+
+TEST_F(LivePlaylistsTest, NothingChangesAfterEndlistOnAnyGateway) {
+  follow_playlist(2s);
+  camera->finish_feed();
+  const std::string playlist = follow_playlist(8s);
+  EXPECT_THAT(playlist, testing::EndsWith("ENDLIST\n"));
+  camera = start_camera(main_node, 6s);
+  EXPECT_EQ(reload_playlist(gateway), playlist);
+  PlaylistGateway other(mesh.get_node(poles[1]));
+  EXPECT_EQ(reload_playlist(other), playlist);
+}
+
+TEST_F(LivePlaylistsTest, AnotherGatewayContinuesAfterTheFirstVersionIsRevoked) {
+  follow_playlist(2s);
+  const StreamPtr first = get_head();
+  camera->finish_feed();
+  camera = start_camera(main_node, 1s);
+  follow_playlist(6s);
+  revoke_key(*first);
+  PlaylistGateway other(mesh.get_node(poles[1]));
+  expect_live_playlist(reload_playlist(other));
+}
+
+TEST_F(LivePlaylistsTest, OtherRequestsDoNotEvictATimelineThatIsInUse) {
+  follow_playlist(2s);
+  const auto thief = start_camera(spare_node, 100ms);
+  follow_playlist(10s);
+  revoke_key(*get_head());
+  follow_playlist(2s);
+  for (std::uint64_t version = 1; version <= 2 * kMaxFeedCount; ++version)
+    fetch_playlist(gateway, version);
+  expect_live_playlist(reload_playlist(gateway));
+}
+
+}  // namespace
+}  // namespace ridgecast::gateway
