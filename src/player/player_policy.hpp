@@ -94,6 +94,8 @@ class PlayerPolicy {
     is_refused_ = true;
     meter_.record_refusal();
   }
+  /// The pole does not know the name yet, and keeps trying.
+  void on_name_missing() { is_refused_ = true; }
   /// The pole has sent the last segment.
   void on_end() { has_ended_ = true; }
 

@@ -3,6 +3,7 @@ import { getChannel } from "../channel/channel";
 import { fetchCatalog, isLive, type CatalogPage, type Stream } from "../common/api";
 import { formatAge, formatDuration, formatTitle } from "../common/format";
 import { useObservable } from "../common/observable";
+import { tappedCard } from "../common/tapped_card";
 import { copies } from "../copies/copy_store";
 import { listSavedStreams } from "../copies/saved_streams";
 import { StorageNote } from "./saved_videos";
@@ -30,7 +31,12 @@ function StreamCard(props: StreamCardProps) {
   const { stream, selectedName, storedSeconds } = props;
   const isReachable = useObservable(getChannel().isReachable);
   return (
-    <a class="card" href={`#${stream.name}`} aria-current={stream.name === selectedName}>
+    <a
+      class="card"
+      href={`#${stream.name}`}
+      aria-current={stream.name === selectedName}
+      onClick={() => (tappedCard.value = { ...stream })}
+    >
       <div class="thumbnail">
         <Thumbnail stream={stream} isEnabled={!selectedName && isReachable} />
         {isOnAir(stream) && <span class="badge live">LIVE</span>}
@@ -98,14 +104,17 @@ function useReplayPage(firstPage?: CatalogPage) {
   const [laterPage, setLaterPage] = useState<CatalogPage & { offset: number }>();
   useEffect(() => {
     const { offset } = requestedPage;
-    if (offset === 0) return setLaterPage(undefined);
+    if (offset === 0 || pageSize === 0) return setLaterPage(undefined);
     let isCurrent = true;
-    fetchCatalog("clip", offset, pageSize).then(
-      (page) => isCurrent && setLaterPage({ ...page, offset }),
-      console.warn,
-    );
+    fetchCatalog("clip", offset, pageSize).then((page) => {
+      if (!isCurrent) return;
+      if (offset < page.total_count) return setLaterPage({ ...page, offset });
+      // Withdrawals have emptied this page, so the last one takes its place.
+      const lastIndex = Math.max(page.total_count - 1, 0);
+      requestPage({ offset: lastIndex - (lastIndex % pageSize) });
+    }, console.warn);
     return () => (isCurrent = false);
-  }, [requestedPage]);
+  }, [requestedPage, firstPage]);
   return {
     replays: laterPage ?? firstPage,
     pageSize,

@@ -35,7 +35,7 @@ function AttendeePage({ name }: { name?: string }) {
 /** The URL fragment is the NDN name to play. Apps that share a link may append a query to it. */
 function renderPage(): void {
   const name = location.hash.startsWith("#/") ? location.hash.slice(1).split("?")[0] : undefined;
-  render(<AttendeePage name={name} />, document.body);
+  render(<AttendeePage name={name?.replace(/(.)\/$/, "$1")} />, document.body);
 }
 
 addEventListener("hashchange", renderPage);

@@ -24,7 +24,8 @@ export interface Subscriber {
   startPlayback(): void;
   onSegment(segment: ReceivedSegment): void;
   onEnd(segmentCount: number): void;
-  onError(code: string): void;
+  /** `name` is the version, or the name with all its versions, that the error is about. */
+  onError(code: string, name?: string): void;
 }
 
 /** The page's connection to its pole. PlayerPolicy makes the decisions, and this class the I/O. */
@@ -164,7 +165,8 @@ export class Channel {
     if (message.type === "announcements") this.announcements.value = message.announcements;
     if (message.type === "stream" || message.type === "segment") assembler.addHeader(message);
     if (message.type === "end") this.#findSubscriber(message)?.onEnd(message.segment_count);
-    if (message.type === "error") this.#findSubscriber(message)?.onError(message.code);
+    if (message.type === "error")
+      this.#findSubscriber(message)?.onError(message.code, message.name);
   }
 
   #onBinary(message: Uint8Array, assembler: SegmentAssembler): void {

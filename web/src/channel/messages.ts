@@ -52,7 +52,7 @@ export type PlaybackMessage =
   | StreamMessage
   | SegmentMessage
   | { type: "end"; request: number; segment_count: number }
-  | { type: "error"; request: number; code: string };
+  | { type: "error"; request: number; code: string; name?: string };
 
 export type PoleMessage =
   | PlaybackMessage

@@ -35,6 +35,7 @@ export interface PlayerPolicy {
   onSegment(now: number, segment: number, isJump: boolean, startTime: number): void;
   onCopyMissing(): void;
   onRefusal(): void;
+  onNameMissing(): void;
   onEnd(): void;
   /** Returns an index into ACTIONS. */
   pollAction(now: number, hasNextCopy: boolean): number;

@@ -35,6 +35,7 @@ EXPORT_FUNCTION(onSegment)(Milliseconds now, int number, bool is_jump, Milliseco
 }
 EXPORT_FUNCTION(onCopyMissing)() { policy.on_copy_missing(); }
 EXPORT_FUNCTION(onRefusal)() { policy.on_refusal(); }
+EXPORT_FUNCTION(onNameMissing)() { policy.on_name_missing(); }
 EXPORT_FUNCTION(onEnd)() { policy.on_end(); }
 EXPORT_FUNCTION(pollAction)(Milliseconds now, bool has_next_copy) {
   return policy.poll_action(now, has_next_copy);

@@ -3,8 +3,9 @@ import { formatTitle } from "../common/format";
 import { INIT_SEGMENT, type Copy } from "./copy_store";
 
 export interface SavedStream {
-  /** A feed appears as a clip that ends at its last stored segment, under its versioned name. */
+  /** It has its versioned name, and a feed appears as a clip that ends at its last stored segment. */
   stream: ResolvedStream;
+  isFeed: boolean;
   startPosition: number;
   storedSeconds: number;
 }
@@ -22,13 +23,18 @@ export function listSavedStreams(copies: Copy[]): SavedStream[] {
     const segments = streamCopies.map(({ segment }) => segment);
     let { stream } = streamCopies[0]!;
     if (isLive(stream)) stream = toEndedStream(stream, Math.max(...segments) + 1);
-    if (stream.kind === "live")
-      stream = { ...stream, kind: "clip", title: formatTitle(stream), name: stream.versioned_name };
+    const isFeed = stream.kind === "live";
+    stream = { ...stream, kind: "clip", title: formatTitle(stream), name: stream.versioned_name };
     const storedSeconds = segments.reduce(
       (sum, segment) =>
         sum + Math.min(SEGMENT_SECONDS, stream.duration - segment * SEGMENT_SECONDS),
       0,
     );
-    return { stream, startPosition: Math.min(...segments) * SEGMENT_SECONDS, storedSeconds };
+    return {
+      stream,
+      isFeed,
+      startPosition: Math.min(...segments) * SEGMENT_SECONDS,
+      storedSeconds,
+    };
   });
 }

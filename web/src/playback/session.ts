@@ -2,8 +2,15 @@ import type { Channel, Subscriber } from "../channel/channel";
 import type { Subscription } from "../channel/messages";
 import { DEFAULT_SEGMENT, VIEWER_STATES } from "../channel/player_policy";
 import type { ReceivedSegment, Rendition } from "../channel/segment_assembler";
-import { isLive, SEGMENT_SECONDS, toEndedStream, type ResolvedStream } from "../common/api";
+import {
+  isLive,
+  SEGMENT_SECONDS,
+  toEndedStream,
+  type ResolvedStream,
+  type Stream,
+} from "../common/api";
 import { settings } from "../common/settings";
+import { tappedCard } from "../common/tapped_card";
 import type { SinkFactory, SinkStatus } from "./media_sink";
 import { SINK_TIMEOUT_MS, SinkDriver } from "./sink_driver";
 import { StoredVideo } from "./stored_video";
@@ -17,6 +24,7 @@ const OUTAGE_THRESHOLD_MS = 3000;
 const STALL_THRESHOLD_MS = 500;
 /** A sink stops a few frames before the end of its buffer. */
 const EMPTY_BUFFER_MS = 500;
+const VERSION_PATTERN = /\/v=\d+$/;
 
 export type Failure = "not_found" | "withdrawn" | "undecodable";
 export type Phase = "loading" | "playing" | "paused" | "ended" | "outage" | "refused" | Failure;
@@ -46,7 +54,13 @@ export class Session implements Subscriber {
   #failure?: Failure;
   /** The subscription names the version of `#rendition`, not whichever is the latest. */
   #isPinned = false;
-  #isFollowingLive = true;
+  /** What an unpinned subscription names. */
+  #requestedName: string;
+  #isFollowingLive = false;
+  /** The viewer has asked for the live picture, so a feed that has ended is shown at its end. */
+  #hasRequestedLive = false;
+  /** The viewer has watched a running feed, as opposed to having opened a recording. */
+  #hasPlayedLive = false;
   #acceptsSoundOnly = false;
   /** No pole has sent `#rendition`, so it describes the stored copies. */
   #isOpenedFromStore = false;
@@ -65,6 +79,7 @@ export class Session implements Subscriber {
     private readonly channel: Channel,
     sinkFactories: SinkFactory[],
   ) {
+    this.#requestedName = name;
     this.#stored = new StoredVideo(name);
     this.#sink = new SinkDriver(sinkFactories, () => this.#resumePlayback());
     channel.subscriber = this;
@@ -75,7 +90,8 @@ export class Session implements Subscriber {
     const stream = this.#rendition?.stream;
     if (!stream || this.#failure) return;
     const endPosition = this.#getEndPosition();
-    if (isLive(stream) && position > endPosition - SEGMENT_SECONDS) return this.#requestLatest();
+    if (isLive(stream) && position > endPosition - SEGMENT_SECONDS)
+      return this.#requestLive(!this.#sink.pollStatus().isPaused);
     this.#isFollowingLive = false;
     const startPosition = (stream.start_segment ?? 0) * SEGMENT_SECONDS;
     // The very end of a clip has no frame.
@@ -84,7 +100,14 @@ export class Session implements Subscriber {
 
   returnToLive(): void {
     this.#sink.setPaused(false);
-    this.#requestLatest();
+    this.#requestLive(true);
+  }
+
+  /** Returns false if a tap on the card of `stream`, which has this name, needs a new session. */
+  isShowing(stream: Stream): boolean {
+    const playingName = this.#rendition?.stream.versioned_name ?? stream.versioned_name;
+    const isFollowingFeed = this.#isFollowingLive && this.#isRunningFeed();
+    return !this.#failure && (playingName === stream.versioned_name || isFollowingFeed);
   }
 
   playSoundOnly(): void {
@@ -111,7 +134,7 @@ export class Session implements Subscriber {
     this.#trackProgress(status, bufferedMs);
     const phase = this.#failure ?? this.#getPhase(status, bufferedMs);
     if (!this.#failure) this.#updatePolicy(status, bufferedMs);
-    if (status.hasEnded && hasNewerVersion && !this.#failure) this.#requestLatest();
+    if (status.hasEnded && hasNewerVersion && !this.#failure) this.#requestLatest(true);
     if (phase === "outage" && this.#isOpenedFromStore) this.#skipUnsavedSegments(status.position);
     if (!this.#rendition && this.#shouldOpenFromStore()) void this.#openFromStore();
     return {
@@ -138,9 +161,9 @@ export class Session implements Subscriber {
     const nextSegment = this.channel.policy.getNextSegment();
     this.#maxLayerCount = this.#chooseMaxLayerCount();
     return {
-      name: rendition?.stream.versioned_name ?? this.name,
+      name: rendition?.stream.versioned_name ?? this.#requestedName,
       revision: this.#isOpenedFromStore ? undefined : rendition?.stream.revision,
-      is_live: this.#isFollowingLive,
+      is_live: this.#isFollowingLive && (this.#hasPlayedLive || !rendition),
       max_layers: this.#maxLayerCount,
       received_layers: this.#layerCounts.get(nextSegment - 1) ?? 0,
       accepts_sound_only: this.#acceptsSoundOnly || undefined,
@@ -174,6 +197,10 @@ export class Session implements Subscriber {
     const now = performance.now();
     if (body && !policy.tryAcceptSegment(now, number, headerReceivedAt, liveMs, maxDelayMs)) return;
     this.#rendition = next;
+    this.#hasPlayedLive ||= isLive(next.stream);
+    const hasRequestedLive = this.#hasRequestedLive;
+    this.#hasRequestedLive = false;
+    if (hasRequestedLive && !isLive(next.stream)) return this.seekTo(next.stream.duration);
     if (rendition) this.#isOpenedFromStore = false;
     if (!isSameVersion || !this.#isPinned) this.#discardBuffer(header.number * SEGMENT_SECONDS);
     this.#isPinned = true;
@@ -187,34 +214,42 @@ export class Session implements Subscriber {
   onEnd(segmentCount: number): void {
     const rendition = this.#rendition;
     if (!rendition || !this.#isPinned) return this.#failSession("not_found");
-    if (isLive(rendition.stream))
+    if (rendition.stream.segment_count !== segmentCount)
       this.#rendition = { ...rendition, stream: toEndedStream(rendition.stream, segmentCount) };
     this.#endPlayback();
   }
 
-  onError(code: string): void {
+  onError(code: string, name = this.name): void {
     if (code === "over_capacity") {
       this.#failure = undefined;
       this.channel.policy.onRefusal();
     } else if (code === "withdrawn") {
-      this.#stored.deleteCopies();
+      this.#stored.deleteCopies(name);
       this.#failSession("withdrawn");
     } else if (!this.#rendition) {
       // The subscription stays in force, and a later segment clears the failure.
       this.#failure = "not_found";
-      this.channel.policy.onRefusal();
+      this.channel.policy.onNameMissing();
     }
   }
 
-  /** Lets the pole choose the version and the position. */
-  #requestLatest(): void {
-    this.#isFollowingLive = true;
+  /** A paused viewer gets the newest position, but does not stay live. */
+  #requestLive(isPlaying: boolean): void {
+    this.#hasRequestedLive = true;
+    this.#requestLatest(isPlaying);
+  }
+
+  /** Lets the pole choose the position and, unless `#requestedName` has one, the version. */
+  #requestLatest(isFollowingLive: boolean): void {
+    this.#isFollowingLive = isFollowingLive;
+    this.#requestedName = this.#rendition?.stream.name ?? this.name;
     this.#isPinned = false;
     this.#discardBuffer(this.#getEndPosition());
     this.#startRequest(DEFAULT_SEGMENT);
   }
 
   #requestPosition(position: number): void {
+    this.#hasRequestedLive = false;
     this.#isPinned = true;
     this.#discardBuffer(position);
     this.#startRequest(toSegment(position));
@@ -232,7 +267,16 @@ export class Session implements Subscriber {
   #resumePlayback(): void {
     if (!this.#sink.hasSink()) this.#failSession("undecodable");
     else if (this.#isPinned) this.#requestPosition(this.#sink.pollStatus().position);
-    else this.#requestLatest();
+    else if (this.#rendition) this.#requestLatest(this.#isFollowingLive);
+    else this.#openName();
+  }
+
+  /** A versioned name keeps its version, and a saved feed opens at its stored part. */
+  #openName(): void {
+    const savedStart = this.#stored.findSavedFeedStart();
+    if (savedStart === undefined) return this.#requestLatest(!VERSION_PATTERN.test(this.name));
+    this.#discardBuffer(savedStart);
+    this.#startRequest(toSegment(savedStart));
   }
 
   #discardBuffer(position: number): void {
@@ -283,16 +327,24 @@ export class Session implements Subscriber {
     if (this.channel.subscriber !== this) return false;
     const hasWaited = performance.now() - this.#openedAt >= SAVED_OPEN_DELAY_MS;
     const isUnavailable = !this.channel.isReachable.value || this.#failure === "not_found";
-    return hasWaited || isUnavailable || this.#stored.isSavedFeed();
+    return hasWaited || isUnavailable || this.#stored.findSavedFeedStart() !== undefined;
   }
 
   async #openFromStore(): Promise<void> {
-    const saved = await this.#stored.openSavedVideo();
+    const saved = await this.#stored.openSavedVideo(this.#findListedStream()?.versioned_name);
     if (!saved || this.#rendition || this.channel.subscriber !== this) return;
     this.#rendition = saved.rendition;
     this.#isOpenedFromStore = true;
     this.#failure = undefined;
     this.seekTo(saved.startPosition);
+  }
+
+  /** Returns the newest record of the name that the catalogue or a tapped card has shown. */
+  #findListedStream(): Stream | undefined {
+    const { stages, replays } = this.channel.catalog.value ?? {};
+    return [...(stages?.streams ?? []), ...(replays?.streams ?? []), tappedCard.value].find(
+      (stream) => stream?.name === this.name,
+    );
   }
 
   /** A seek, an outage or a change of stage leaves a gap between the stored segments. */
@@ -303,12 +355,13 @@ export class Session implements Subscriber {
 
   /** An ended or paused page is sent no records, so it learns this from the catalogue. */
   #hasNewerVersion(): boolean {
-    const playingName = this.#isPinned ? this.#rendition?.stream.versioned_name : undefined;
+    const playing = this.#isPinned ? this.#rendition?.stream : undefined;
+    // A link to one version stays with it.
+    if (!playing || VERSION_PATTERN.test(this.#requestedName)) return false;
     return (this.channel.catalog.value?.stages.streams ?? []).some(
       ({ name, versioned_name: versionedName }) =>
-        name === this.name &&
-        playingName !== undefined &&
-        versionedName.localeCompare(playingName, "en", { numeric: true }) > 0,
+        name === playing.name &&
+        versionedName.localeCompare(playing.versioned_name, "en", { numeric: true }) > 0,
     );
   }
 

@@ -29,8 +29,9 @@ export class StoredVideo {
     saveCopy(rendition.stream, segment, layerCount, body);
   }
 
-  deleteCopies(): void {
-    deleteCopies(({ stream }) => [stream.name, stream.versioned_name].includes(this.name));
+  /** Deletes one version, or all versions of an unversioned `name`. */
+  deleteCopies(name: string): void {
+    deleteCopies(({ stream }) => [stream.name, stream.versioned_name].includes(name));
   }
 
   /** Returns 0 if `segment` cannot be played from the store. */
@@ -58,13 +59,18 @@ export class StoredVideo {
     return { id, first, layers: Array.from(layerCounts, (count) => count ?? 0).join("") };
   }
 
-  /** Returns true if the name is that of a card under "Saved on this phone" for a past feed. */
-  isSavedFeed(): boolean {
-    return this.#findSavedStream()?.stream.versioned_name === this.name;
+  /** Returns where the stored part begins, if the name is that of a card for a saved feed. */
+  findSavedFeedStart(): number | undefined {
+    const saved = this.#findSavedStream();
+    return saved?.isFeed ? saved.startPosition : undefined;
   }
 
-  async openSavedVideo(): Promise<{ rendition: Rendition; startPosition: number } | undefined> {
+  /** Opens nothing if the name is known to mean `listedName`, and another version is stored. */
+  async openSavedVideo(
+    listedName?: string,
+  ): Promise<{ rendition: Rendition; startPosition: number } | undefined> {
     const saved = this.#isUsable() ? this.#findSavedStream() : undefined;
+    if (listedName && saved?.stream.versioned_name !== listedName) return;
     const initSegment = saved && (await this.readSegment(saved.stream, INIT_SEGMENT));
     if (!initSegment) return;
     const { stream, startPosition } = saved;
@@ -85,9 +91,12 @@ export class StoredVideo {
   }
 
   #findSavedStream(): SavedStream | undefined {
-    const namedCopies = copies.value.filter(({ stream }) =>
-      [stream.name, stream.versioned_name].includes(this.name),
-    );
-    return listSavedStreams(namedCopies).find(({ stream }) => stream.name === this.name);
+    const { name } = this;
+    return listSavedStreams(
+      copies.value.filter(
+        ({ stream }) =>
+          stream.versioned_name === name || (stream.name === name && stream.kind !== "live"),
+      ),
+    )[0];
   }
 }

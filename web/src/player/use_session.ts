@@ -1,6 +1,7 @@
 import { useEffect, useState } from "preact/hooks";
 import { getChannel } from "../channel/channel";
 import { settings } from "../common/settings";
+import { tappedCard } from "../common/tapped_card";
 import { waitForIndex } from "../copies/copy_store";
 import { listSinkFactories } from "../playback/decoder_probe";
 import { Session, type SessionStatus } from "../playback/session";
@@ -15,8 +16,8 @@ export interface Playback {
 /** Plays `name` while the component is mounted. */
 export function useSession(name: string): Playback | undefined {
   const [playback, setPlayback] = useState<Playback>();
-  // How often the browser has restored the page from its back/forward cache.
-  const [restoreCount, setRestoreCount] = useState(0);
+  // Rises with a restoration from the back/forward cache, and with a tap on this name's card.
+  const [restartCount, setRestartCount] = useState(0);
   useEffect(() => {
     let isMounted = true;
     let stopSession: (() => void) | undefined;
@@ -25,10 +26,16 @@ export function useSession(name: string): Playback | undefined {
       const session = new Session(name, getChannel(), sinkFactories);
       const publishStatus = () => setPlayback({ session, status: session.pollStatus() });
       const removeListener = settings.addListener(({ isMuted }) => session.setMuted(isMuted));
+      const openingTap = tappedCard.value;
+      const removeTapListener = tappedCard.addListener((stream) => {
+        if (stream !== openingTap && stream?.name === name && !session.isShowing(stream))
+          setRestartCount(restartCount + 1);
+      });
       const timer = setInterval(publishStatus, STATUS_INTERVAL_MS);
       publishStatus();
       stopSession = () => {
         removeListener();
+        removeTapListener();
         clearInterval(timer);
         session.close();
       };
@@ -41,10 +48,10 @@ export function useSession(name: string): Playback | undefined {
     // A pole takes a connection that just closes for a roam, and would not count its session.
     const handlePageHide = () => {
       endPlayback();
-      addEventListener("pageshow", () => setRestoreCount(restoreCount + 1), { once: true });
+      addEventListener("pageshow", () => setRestartCount(restartCount + 1), { once: true });
     };
     addEventListener("pagehide", handlePageHide);
     return endPlayback;
-  }, [name, restoreCount]);
+  }, [name, restartCount]);
   return playback;
 }
