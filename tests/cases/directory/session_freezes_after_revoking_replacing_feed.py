@@ -1,5 +1,5 @@
 #!/usr/bin/python3 -B
-"""A live session must return to the first camera, or end, when the key of the second is revoked.
+"""A live session must return to the first camera when the key of the second is revoked.
 
 Trigger: `revoke` of the key whose feed replaced a running one. Control: that feed ends with SIGINT.
 """
@@ -51,12 +51,7 @@ def run_scenario(checkout, is_control):
         changed_at = time.monotonic()
 
         def has_recovered():
-            return any(
-                "result" in event
-                or "error" in event
-                or ("segment" in event and at > changed_at + 8)
-                for at, event in events
-            )
+            return any("segment" in event and at > changed_at + 8 for at, event in events)
 
         is_recovered = wait_until(has_recovered, RECOVERY_TIMEOUT_S)
         site.log_event(
@@ -79,7 +74,7 @@ def run_scenario(checkout, is_control):
             []
             if is_recovered
             else [
-                f"the session got no segment, end or error for {RECOVERY_TIMEOUT_S} s; a new"
+                f"the session got no segment for {RECOVERY_TIMEOUT_S} s; a new"
                 " session plays at once"
             ]
         )

@@ -1,8 +1,8 @@
 #!/usr/bin/python3 -B
 """A session that followed a stolen key's version of a feed stalls for good once that key is
 revoked.
-The real camera keeps publishing, and the name means its version again. The session must resume or
-end within 45 s of that.
+The real camera keeps publishing, and the name means its version again. The session must resume
+within 45 s of that.
 Usage: SCRIPT CHECKOUT [--control]. In the control the second camera is killed and no key is
 revoked.
 """
@@ -43,7 +43,7 @@ def check_behavior(checkout, is_control):
         )
 
         def has_left_stolen_version(viewer):
-            return viewer.segments[-1][1] != stolen_version or viewer.outcome
+            return viewer.segments[-1][1] != stolen_version and not viewer.outcome
 
         is_correct = wait_until(
             lambda: all(map(has_left_stolen_version, viewers.values())), RESUME_TIMEOUT_S
