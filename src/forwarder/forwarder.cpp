@@ -367,7 +367,7 @@ class Forwarder final : public SegmentTransport {
   }
 
   tl::expected<StreamPtr, ErrorCode> find_requested_stream(const BlockRequest& request) {
-    const auto served = find_served_stream(request.key);
+    auto served = find_served_stream(request.key);
     if (served || !request.is_repair || served.error() == ErrorCode::not_ready ||
         !table_.is_within_share(request.key, false) ||
         node_.directory.get_custody_state(request.key) == CustodyState::erased)
