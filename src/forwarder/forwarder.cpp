@@ -94,8 +94,8 @@ class Forwarder final : public SegmentTransport {
     for (unsigned layer = 0; layer < segment.layers.size(); ++layer)
       store_.insert_layer(cached, layer, segment.layers[layer]);
     if (cached.is_live() && cached.uploaded_layer_count == 0) {
-      cached.published_at = now;
-      streams_.acquire_state(stream, now).advance_edge(key.segment, now);
+      cached.published_at =
+          streams_.acquire_state(stream, now).record_own_segment(key.segment, now);
       node_.router.mark_stream_carried(stream->id, stream->origin);
     }
     for (const SegmentNumber number : {key.segment, kAnySegment}) {

@@ -15,6 +15,19 @@ TimePoint StreamState::advance_edge(SegmentNumber segment, TimePoint published_a
   return published_at;
 }
 
+TimePoint StreamState::record_own_segment(SegmentNumber segment, TimePoint now) {
+  const TimePoint due_at = estimate_publication_time(segment).value_or(now);
+  if (edge && segment <= edge->segment) return std::min(due_at, now);
+  // A camera that has lost the time, and has no backlog, goes on at its usual pace.
+  const bool is_paced =
+      backlog_delivered_at && now - *backlog_delivered_at > kSegmentDuration * 3 / 4;
+  const bool is_backlog = now - due_at > get_schedule_tolerance(0) && !is_paced;
+  backlog_delivered_at = is_backlog ? std::optional(now) : std::nullopt;
+  const TimePoint published_at = is_backlog ? due_at : now;
+  advance_edge(segment, published_at);
+  return published_at;
+}
+
 bool StreamState::is_speculative(SegmentNumber segment) const {
   const SegmentNumber highest = std::max(highest_found_segment, edge ? edge->segment : 0);
   return stream->is_running_feed() && segment != kAnySegment && segment > highest &&

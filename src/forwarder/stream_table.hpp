@@ -33,6 +33,9 @@ struct StreamState {
   /// Records that `segment` exists, and returns `published_at` as corrected by earlier segments. A
   /// later estimate of the same segment's time changes nothing.
   TimePoint advance_edge(SegmentNumber segment, TimePoint published_at);
+  /// Advances the edge for a segment that this node's camera delivers at `now`, and returns its
+  /// publication time. For a segment of a backlog, that is the time at which it was due.
+  TimePoint record_own_segment(SegmentNumber segment, TimePoint now);
   /// Returns true if `segment` of a running feed lies far beyond all that this node has seen.
   bool is_speculative(SegmentNumber segment) const;
   /// Extrapolates from the live edge.
@@ -56,6 +59,8 @@ struct StreamState {
   unsigned pending_count = 0;
   TimePoint last_used_at;
   std::optional<LiveEdge> edge;
+  /// When the edge was delivered, if it is part of a backlog of this node's camera.
+  std::optional<TimePoint> backlog_delivered_at;
   /// The highest segment that a pending entry has found.
   SegmentNumber highest_found_segment = 0;
   /// See SpeculationGate.
