@@ -20,18 +20,14 @@ CatalogPage read_catalog(const ListOptions& options) {
   CatalogQuery query{.prefix = get_or_throw(ndn::Name::parse_uri(options.prefix))};
   control::Client client(options.socket_path);
   CatalogPage catalog;
-  // A clip that is published meanwhile shifts the pages, so a stream can appear on two of them.
-  std::set<StreamId> listed_ids;
   do {
     query.limit = std::min(kPageSize, options.limit - catalog.streams.size());
     const CatalogPage page = client.list_catalog(query);
+    catalog.total_count = catalog.streams.size() + page.total_count;
     if (page.streams.empty()) break;
-    std::ranges::copy_if(
-        page.streams, std::back_inserter(catalog.streams),
-        [&](const StreamPtr& stream) { return listed_ids.insert(stream->id).second; });
-    catalog.total_count = page.total_count;
-    query.offset += page.streams.size();
-  } while (query.offset < catalog.total_count && catalog.streams.size() < options.limit);
+    catalog.streams.insert(catalog.streams.end(), page.streams.begin(), page.streams.end());
+    query.advance_past(page.streams);
+  } while (catalog.streams.size() < std::min(catalog.total_count, options.limit));
   return catalog;
 }
 

@@ -9,22 +9,17 @@ namespace {
 
 constexpr std::size_t kCatalogPageSize = 500;
 
-/// Returns the latest version of each name. Pages shift when the catalogue changes, so each one
-/// starts at the last entry of the one before, or farther back if that entry has moved out of it.
+/// Returns the latest version of each name.
 std::map<ndn::Name, StreamPtr> list_names(control::Client& client, const ndn::Name& prefix) {
   std::map<ndn::Name, StreamPtr> streams;
   for (CatalogQuery query{.prefix = prefix, .limit = kCatalogPageSize};;) {
     const CatalogPage page = client.list_catalog(query);
-    if (query.offset > 0 && (page.streams.empty() || !streams.contains(page.streams[0]->name))) {
-      --query.offset;
-      continue;
-    }
     for (const StreamPtr& stream : page.streams) streams[stream->name] = stream;
-    if (query.offset + page.streams.size() >= page.total_count) return streams;
-    if (page.streams.size() < 2) {
+    if (page.streams.size() >= page.total_count) return streams;
+    if (page.streams.empty()) {
       throw Failure(ErrorCode::not_ready, "cannot list the whole catalogue from this node");
     }
-    query.offset += page.streams.size() - 1;
+    query.advance_past(page.streams);
   }
 }
 

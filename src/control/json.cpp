@@ -28,7 +28,8 @@ BOOST_DESCRIBE_STRUCT(VersionHistory, (),
                        progress_reports, is_ended_by_expiry))
 BOOST_DESCRIBE_STRUCT(NameHistory, (), (name, versions, withdrawals))
 BOOST_DESCRIBE_STRUCT(Generations, (), (site_time, revocation))
-BOOST_DESCRIBE_STRUCT(CatalogQuery, (), (prefix, kind, offset, limit))
+BOOST_DESCRIBE_STRUCT(CatalogPosition, (), (kind, published_at, name))
+BOOST_DESCRIBE_STRUCT(CatalogQuery, (), (prefix, kind, offset, limit, after))
 BOOST_DESCRIBE_STRUCT(CatalogPage, (), (streams, total_count))
 BOOST_DESCRIBE_STRUCT(PublicationStatus, (),
                       (stream, segment_count, base_acknowledged_count, fully_acknowledged_count,
@@ -146,8 +147,10 @@ void from_json(const Json& json, StreamPtr& stream) {
   stream = decoded;
 }
 
+void to_json(Json& json, const CatalogPosition& position) { write_members(json, position); }
+void from_json(const Json& json, CatalogPosition& position) { read_members(json, position); }
 void to_json(Json& json, const CatalogQuery& query) { write_members(json, query); }
-void from_json(const Json& json, CatalogQuery& query) { read_members(json, query); }
+void from_json(const Json& json, CatalogQuery& query) { read_members(json, query, "after"); }
 void to_json(Json& json, const CatalogPage& page) {
   write_members(json, page);
   if (!page.untrusted_versions.empty()) json["untrusted_versions"] = page.untrusted_versions;

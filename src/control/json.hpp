@@ -35,6 +35,8 @@ void to_json(Json& json, const StreamDescription& description);
 void from_json(const Json& json, StreamDescription& description);
 void to_json(Json& json, const StreamPtr& stream);
 void from_json(const Json& json, StreamPtr& stream);
+void to_json(Json& json, const CatalogPosition& position);
+void from_json(const Json& json, CatalogPosition& position);
 void to_json(Json& json, const CatalogQuery& query);
 void from_json(const Json& json, CatalogQuery& query);
 void to_json(Json& json, const CatalogPage& page);

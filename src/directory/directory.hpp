@@ -6,6 +6,13 @@
 
 namespace ridgecast {
 
+/// The sort key of a catalogue entry.
+struct CatalogPosition {
+  StreamKind kind = StreamKind::live;
+  std::chrono::seconds published_at{};
+  ndn::Name name;
+};
+
 struct CatalogQuery {
   ndn::Name prefix;
   std::optional<StreamKind> kind;
@@ -13,6 +20,19 @@ struct CatalogQuery {
   std::size_t limit = 50;
   /// Selects all playable versions of the name `prefix`, in ascending order.
   bool is_version_list = false;
+  /// Only entries after this one match. Unlike `offset`, it does not shift when entries come and
+  /// go.
+  std::optional<CatalogPosition> after;
+
+  /// Makes this the query for the entries that follow `page`, which is its result and not empty.
+  void advance_past(std::span<const StreamPtr> page) {
+    if (is_version_list) {
+      offset += page.size();
+    } else {
+      offset = 0;
+      after = {page.back()->kind, page.back()->published_at, page.back()->name};
+    }
+  }
 };
 
 /// The latest version of each matching name: live feeds by name, then clips, newest first.

@@ -158,13 +158,23 @@ void write_fields(Writer& writer, const CatalogQuery& query) {
   writer.write_integer(query.kind ? static_cast<std::uint8_t>(*query.kind) : kAnyKind);
   writer.write_var_number(query.offset);
   writer.write_var_number(query.limit);
+  writer.write_integer(query.after ? static_cast<std::uint8_t>(query.after->kind) : kAnyKind);
+  if (query.after) {
+    writer.write_var_number(static_cast<std::uint64_t>(query.after->published_at.count()));
+    writer.write_var_number(query.after->name.get_value().size());
+    writer.write_bytes(query.after->name.get_value());
+  }
   writer.write_bytes(query.prefix.get_value());
 }
 
-ndn::Name read_trailing_name(ByteReader& reader) {
-  auto name = ndn::Name::decode_value(reader.read_bytes(reader.get_remaining().size()));
+ndn::Name read_query_name(ByteReader& reader, std::size_t size) {
+  auto name = ndn::Name::decode_value(reader.read_bytes(size));
   if (!name || name->get_value().size() > kMaxQueryNameSize) reader.invalidate();
   return std::move(name).value_or(ndn::Name());
+}
+
+ndn::Name read_trailing_name(ByteReader& reader) {
+  return read_query_name(reader, reader.get_remaining().size());
 }
 
 CatalogQuery read_catalog_query(ByteReader& reader, bool is_version_list) {
@@ -173,6 +183,11 @@ CatalogQuery read_catalog_query(ByteReader& reader, bool is_version_list) {
   if (kind != kAnyKind) query.kind = StreamKind{kind};
   query.offset = reader.read_var_number();
   query.limit = reader.read_var_number();
+  if (const auto after_kind = reader.read_integer<std::uint8_t>(); after_kind != kAnyKind) {
+    const std::chrono::seconds published_at(static_cast<std::int64_t>(reader.read_var_number()));
+    query.after = {StreamKind{after_kind}, published_at,
+                   read_query_name(reader, reader.read_var_number())};
+  }
   query.prefix = read_trailing_name(reader);
   return query;
 }

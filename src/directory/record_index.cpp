@@ -30,15 +30,19 @@ std::size_t get_entry_bytes(const StreamEntry& entry) {
   return byte_count;
 }
 
-bool is_before_in_catalog(const StreamEntry* left_entry, const StreamEntry* right_entry) {
-  const Revision& left = left_entry->get_revision();
-  const Revision& right = right_entry->get_revision();
-  if (left.kind != right.kind) return left.kind < right.kind;
-  if (left.kind == StreamKind::clip &&
-      left.provenance.published_at != right.provenance.published_at) {
-    return left.provenance.published_at > right.provenance.published_at;
-  }
-  return *left_entry->name < *right_entry->name;
+/// Orders live feeds by name, then clips, newest first, then prefixes.
+auto make_catalog_key(StreamKind kind, std::chrono::seconds published_at, const ndn::Name& name) {
+  return std::tuple<StreamKind, std::int64_t, const ndn::Name&>(
+      kind, kind == StreamKind::clip ? ~published_at.count() : 0, name);
+}
+
+auto make_catalog_key(const StreamEntry& entry) {
+  const Revision& revision = entry.get_revision();
+  return make_catalog_key(revision.kind, revision.provenance.published_at, *entry.name);
+}
+
+bool is_before_in_catalog(const StreamEntry* left, const StreamEntry* right) {
+  return make_catalog_key(*left) < make_catalog_key(*right);
 }
 
 }  // namespace
@@ -311,6 +315,12 @@ std::vector<const StreamEntry*> RecordIndex::list_catalog(const CatalogQuery& qu
   for (auto name = names_.lower_bound(query.prefix);
        name != names_.end() && query.prefix.is_prefix_of(name->first); ++name) {
     add_if_match(find_head(name->second));
+  }
+  if (const auto& after = query.after) {
+    std::erase_if(matches, [&](const StreamEntry* entry) {
+      return make_catalog_key(*entry) <=
+             make_catalog_key(after->kind, after->published_at, after->name);
+    });
   }
   const std::size_t offset = std::min(query.offset, matches.size());
   const std::size_t sorted_count = offset + std::min(query.limit, matches.size() - offset);

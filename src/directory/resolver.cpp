@@ -67,6 +67,7 @@ void Resolver::Lookup::finish_lookup(Result<CatalogPage> result) {
   if (result) {
     result->streams.insert(result->streams.begin(), earlier_streams_.begin(),
                            earlier_streams_.end());
+    result->total_count += excluded_count_;
   }
   std::exchange(on_done_, {})(std::move(result));
 }
@@ -79,7 +80,9 @@ void Resolver::Lookup::accept_page(const CatalogPage& page) {
     return finish_lookup(page);
   }
   earlier_streams_.insert(earlier_streams_.end(), page.streams.begin(), page.streams.end());
-  catalog->offset += count;
+  const std::size_t end_offset = catalog->offset + count;
+  catalog->advance_past(page.streams);
+  excluded_count_ += end_offset - catalog->offset;
   catalog->limit -= count;
   pole_attempt_count = phone_attempt_count = 0;
   assign_nonce();

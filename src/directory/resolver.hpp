@@ -51,6 +51,8 @@ class Resolver {
     Resolver& resolver_;
     Callback<CatalogPage> on_done_;
     std::vector<StreamPtr> earlier_streams_;
+    /// The matches of the original query that the present one excludes.
+    std::size_t excluded_count_ = 0;
     Timer timer_;
   };
 

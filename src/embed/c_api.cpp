@@ -61,13 +61,14 @@ RidgecastStatus ridgecast_list_streams(RidgecastNode* node, const char* prefix,
     for (CatalogQuery query{.prefix = get_or_throw(ndn::Name::parse_uri(prefix))};;) {
       const CatalogPage page = node->list_catalog(query);
       for (const StreamPtr& stream : page.streams) {
+        if (stream->kind == StreamKind::prefix) continue;
         const std::string name = stream->name.to_uri();
         const RidgecastStream entry{name.c_str(), stream->title.c_str(), !stream->segment_count,
                                     to_seconds(stream->duration)};
         if (!visit(&entry, context)) return RIDGECAST_OK;
       }
-      query.offset += page.streams.size();
-      if (page.streams.empty() || query.offset >= page.total_count) return RIDGECAST_OK;
+      if (page.streams.empty() || page.streams.size() >= page.total_count) return RIDGECAST_OK;
+      query.advance_past(page.streams);
     }
   });
 }
