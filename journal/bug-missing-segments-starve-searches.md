@@ -29,3 +29,16 @@ from a partition. Such a request now asks its target again.
 `no_route`, and now requires every segment within three attempts.
 
 **Cost.** A client that asks for many unavailable segments of one stream gets `timeout` for most of them, instead of a quick `no_route`.
+
+These are single simulations of 82b5ee6 and 5c5cfd6, which has the other forwarding, custody and directory fixes too. None had a violation. The
+last three have a fifth of their audience.
+
+| scenario, seeds | good sessions with nodes | with browsers |
+| --- | --- | --- |
+| smoke, carried-copies and cache-pressure (its own clients), 901 and 902 | 1 → 1 | 1 → 1 |
+| harsh-radio, 901 and 902 | 1 → 1 | 0.9962 → 0.9962, 0.9981 → 0.9944 |
+| main-stage-failure, 901 | 1 → 1 | 1 → 0.9986 |
+| jammed-bridge, 901 | 1 → 1 | 1 → 1 |
+| peak-faults, 901 | 0.9956 → 0.9956 | 0.9956 → 0.9956 |
+
+Mean played kbps changed by -8% to +9%.
