@@ -10,4 +10,5 @@
 
 A record lists segments and layer counts. Reading them from the video would not work, because a joined or re-encoded file has no segment numbers.
 
-TIMES
+**Cost.** `export --all --copy` of 101 clips of 2 s from the local pole, alternating on a heavily loaded 32-core machine, took 1.96, 1.79 and 1.58 s at 82b5ee6, and 5.73, 3.60 and 3.59 s now.
+Each file takes six syncs instead of one. Each output is also read once more for its hash, which was not measured on large files.
