@@ -36,6 +36,7 @@ void Session::advance_session() {
     timer_.start_no_later_than(
         std::min(lookup_at, context_.environment.now() + kConsumerTuning.version_check_interval));
   } else {
+    is_waiting_for_segment_ = context_.environment.now() >= lookup_at;
     resolve_stream();
   }
 }
@@ -93,10 +94,8 @@ void Session::on_stream_resolved(const Result<StreamPtr>& stream) {
   if (playout_ && playout_->is_next_segment_withdrawn()) skip_withdrawn_segments();
   if (result_) return;
   if (stream_->is_running_feed()) {
-    if (!playout_ || playout_->is_stalled() ||
-        context_.environment.now() >=
-            playout_->get_last_arrival_time() + kConsumerTuning.arrival_timeout)
-      find_live_edge();
+    // A rejoin discards the segments in transit, so a routine lookup must not cause one.
+    if (!playout_ || is_waiting_for_segment_) find_live_edge();
   } else if (!playout_) {
     start_playout(context_.directory.get_playback_start(*stream_),
                   {.prompt_limit = started_at_ + kMaxStartDelay});

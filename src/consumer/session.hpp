@@ -39,6 +39,8 @@ class Session final : public Operation {
   /// The name or live edge lookup in progress.
   OperationHandle lookup_;
   TimePoint next_lookup_at_;
+  /// The latest lookup began because no segment was arriving.
+  bool is_waiting_for_segment_ = false;
   TimePoint joined_at_;
   SegmentNumber first_undelivered_number_ = 0;
   std::optional<PlayoutBuffer> playout_;

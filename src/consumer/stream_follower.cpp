@@ -157,6 +157,7 @@ void StreamFollower::record_result(const Result<StreamPtr>& result) {
   const TimePoint now = environment_.now();
   if (!result) {
     retry_at_ = now + kConsumerTuning.version_check_interval;
+    revalidate_at_ = now + 2 * kConsumerTuning.max_revalidation_delay;
     return;
   }
   const Stream& stream = **result;

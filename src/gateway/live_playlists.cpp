@@ -168,8 +168,9 @@ class LivePlaylists::Update final : public Operation {
     if (!previous_) {
       if (auto stored = owner_.find_entry(request_)) {
         entry_ = std::move(stored);
-      } else if (can_store_) {
-        owner_.insert_entry(request_, entry_);
+      } else if (!can_store_ || !owner_.try_insert_entry(request_, entry_)) {
+        // A timeline that is not stored cannot time the wait for another version.
+        should_end_ |= !request_.stream->is_running_feed();
       }
     }
     Timeline& timeline = entry_->timeline;
@@ -241,7 +242,7 @@ std::shared_ptr<LivePlaylists::Entry> LivePlaylists::find_entry(const Request& r
   return is_obsolete ? nullptr : found->second;
 }
 
-void LivePlaylists::insert_entry(const Request& request, std::shared_ptr<Entry> entry) {
+bool LivePlaylists::try_insert_entry(const Request& request, std::shared_ptr<Entry> entry) {
   const TimelineKey key{request.name, request.first_version};
   if (!entries_.contains(key) && entries_.size() >= kMaxFeedCount) {
     const auto victim = std::ranges::min_element(entries_, {}, [](const auto& item) {
@@ -249,10 +250,11 @@ void LivePlaylists::insert_entry(const Request& request, std::shared_ptr<Entry> 
     });
     if (!victim->second->timeline.has_ended() &&
         victim->second->updated_at > scheduler_.now() - kIdleTimelineTimeout)
-      return;
+      return false;
     entries_.erase(victim);
   }
   entries_[key] = std::move(entry);
+  return true;
 }
 
 }  // namespace ridgecast::gateway

@@ -41,8 +41,8 @@ class LivePlaylists {
   };
 
   std::shared_ptr<Entry> find_entry(const Request& request) const;
-  /// Does nothing if the table is full of timelines that are in use.
-  void insert_entry(const Request& request, std::shared_ptr<Entry> entry);
+  /// Returns false if the table is full of timelines that are in use.
+  bool try_insert_entry(const Request& request, std::shared_ptr<Entry> entry);
 
   Scheduler& scheduler_;
   const Directory& directory_;

@@ -22,7 +22,12 @@ struct PlaylistGateway {
 class LivePlaylistsTest : public test::FeedSite, public testing::Test {
  protected:
   std::string fetch_playlist(PlaylistGateway& source, std::optional<std::uint64_t> version) {
-    const LivePlaylists::Request request{name, version, get_head()};
+    const LivePlaylists::Request request{name, version,
+                                         mesh.await_result<StreamPtr>([&](auto on_done) {
+                                               return source.node.get_consumer().resolve_name(
+                                                   name, 2s, on_done);
+                                             })
+                                             .value()};
     return mesh
         .await_result<std::string>(
             [&](auto on_done) { return source.playlists.build_playlist(request, on_done); })
@@ -31,7 +36,7 @@ class LivePlaylistsTest : public test::FeedSite, public testing::Test {
 
   /// Reloads the playlist, and expects that no sequence number changes its segment or is retracted.
   std::string reload_playlist(PlaylistGateway& source) {
-    const std::string playlist = fetch_playlist(source, first_version);
+    std::string playlist = fetch_playlist(source, first_version);
     std::istringstream lines(playlist);
     SegmentNumber sequence = 0;
     for (std::string line; std::getline(lines, line);) {
@@ -131,6 +136,22 @@ TEST_F(LivePlaylistsTest, AnotherGatewayContinuesAfterTheFirstVersionIsRevoked) 
   revoke_key(*first);
   PlaylistGateway other(mesh.get_node(poles[1]));
   expect_live_playlist(reload_playlist(other));
+}
+
+TEST_F(LivePlaylistsTest, AFeedThatARevocationKeepsEndsWithAnyFirstVersion) {
+  follow_playlist(2s);
+  revoke_key(*get_head(), camera->get_segment_count());
+  EXPECT_THAT(follow_playlist(8s), testing::EndsWith("ENDLIST\n"));
+  EXPECT_THAT(fetch_playlist(gateway, 1), testing::EndsWith("ENDLIST\n"));
+}
+
+TEST_F(LivePlaylistsTest, APhonesGatewayFollowsAThiefAndTheReturnOfTheFirstCamera) {
+  PlaylistGateway phone_gateway(mesh.get_node(phone));
+  reload_playlist(phone_gateway);
+  const auto thief = start_camera(spare_node, 5s);
+  expect_live_playlist(reload_playlist(phone_gateway));
+  revoke_key(*get_head());
+  expect_live_playlist(reload_playlist(phone_gateway));
 }
 
 TEST_F(LivePlaylistsTest, OtherRequestsDoNotEvictATimelineThatIsInUse) {

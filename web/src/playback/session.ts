@@ -173,7 +173,10 @@ export class Session implements Subscriber {
   }
 
   hasCopy(segment: number): boolean {
-    return this.#isPinned && this.#stored.getLayerCount(this.#rendition!, segment) > 0;
+    // A revocation can shorten a feed, so the store may hold segments beyond its end.
+    if (!this.#isPinned || segment >= (this.#rendition!.stream.segment_count ?? Infinity))
+      return false;
+    return this.#stored.getLayerCount(this.#rendition!, segment) > 0;
   }
 
   loadCopy(segment: number): void {
