@@ -1,8 +1,8 @@
 #!/usr/bin/python3 -B
 """A tap on a card of the name that is already open does nothing.
 
-The clip is replaced, and later withdrawn and restored, while its player is open. Each card must play
-what it names. --control closes the player before each tap, and leaves out the old saved card.
+The clip is replaced, and later withdrawn and restored, while its player is open. Each card must
+play what it names. --control closes the player before each tap, and leaves out the old saved card.
 """
 from gateway_harness import Page, Site, create_video, require_condition, run_script, wait_until
 
