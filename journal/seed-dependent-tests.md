@@ -21,6 +21,8 @@ Only the first row's change has a known cause. Between builds in which nothing r
 `RequestsThatResembleACrowdStallNoViewer` 0 to 2. `AFullPoleKeepsThePhonesThatHaveNoOtherPole` had 5 while
 [delayed searches ignored a returning route](bug-missing-segments-starve-searches.md).
 
+On seeds 1 to 80, the overloaded chain failed 19 times at 82b5ee6, 17 at 5c5cfd6, 24 at 632099d, where sessions had a regression, and 12 at 11fb40a.
+
 `tests/open_bugs.cmake` lists those that fail on their own seed. A listed test must fail by an assertion.
 
 ## Two tests were wrong
