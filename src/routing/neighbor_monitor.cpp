@@ -6,6 +6,13 @@
 #include "routing/hello.hpp"
 
 namespace ridgecast::routing {
+namespace {
+
+/// Above this busy ratio, a suspicion starts no probes of or by other nodes. Their replies would be
+/// late too, so each suspicion would cause several more, until probes fill the channel.
+constexpr double kMaxSpreadingBusyRatio = 0.82;
+
+}  // namespace
 
 NeighborMonitor::NeighborMonitor(Environment& environment, MessageLink& link, TrustStore& trust,
                                  SecureLink& secure_link, NeighborTable& neighbors,
@@ -77,7 +84,9 @@ void NeighborMonitor::report_reply(Neighbor neighbor) {
 }
 
 void NeighborMonitor::start_probes(Adjacency& adjacency, unsigned unanswered_count) {
-  if (environment_.now() < adjacency.last_heard_at + kTuning.hello_interval) return;
+  if (environment_.now() < adjacency.last_heard_at + kTuning.hello_interval ||
+      link_.get_channel(adjacency.neighbor.face).recent_busy_ratio > kMaxSpreadingBusyRatio)
+    return;
   adjacency.is_reply_expected = true;
   adjacency.unanswered_probe_count = std::max(adjacency.unanswered_probe_count, unanswered_count);
   probe_timer_.start_after(0ms);
