@@ -4,8 +4,6 @@
 # Each name is as `ctest -N` prints it. A listed test must end with a failed assertion. If it passes,
 # crashes or throws, CTest reports it, so that this list stays true.
 set(open_bug_tests
-    # On an overloaded site, the map and the checker can differ by over one percentage point.
-    promises.AudienceTest.TheMapAgreesWithTheSummary
 )
 
 # The list holds for the tests' own seeds.

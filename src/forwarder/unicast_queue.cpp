@@ -16,6 +16,21 @@ TimePoint get_due_time(const UnicastDelivery& delivery) {
   return delivery.terms.expiry - (delivery.terms.is_urgent ? kSegmentDuration : 0s);
 }
 
+/// Returns true if `face` is a backbone radio whose channel carries base layers and has almost no
+/// idle time. No base layer need be late here: requests and pauses may be failing to arrive.
+bool is_channel_saturated(Face& face) {
+  if (!face.get_properties().is_backbone_radio() || face.get_properties().is_access) return false;
+  const ChannelState& channel = face.get_channel();
+  // The burst of one segment comes close to saturation for a moment. After a whole window of
+  // saturation, the gap between two bursts is no sign that it has ended.
+  constexpr double kMaxBurstBusyRatio = 0.93;
+  constexpr double kMaxWindowBusyRatio = 0.9;
+  constexpr double kMaxGapBusyRatio = 0.8;
+  const double max_busy_ratio =
+      channel.busy_ratio > kMaxWindowBusyRatio ? kMaxGapBusyRatio : kMaxBurstBusyRatio;
+  return channel.recent_busy_ratio > max_busy_ratio && channel.compute_base_airtime() > 0;
+}
+
 }  // namespace
 
 UnicastQueue::UnicastQueue(Environment& environment, PendingTable& table, Face& face,
@@ -201,6 +216,8 @@ std::optional<UnicastQueue::Batch> UnicastQueue::plan_batch(UnicastDelivery& del
   if (layer > 0 && is_playback && face_.get_properties().is_backbone_radio() &&
       !face_.get_properties().is_access)
     face_.get_pause().record_channel(face_.get_channel(), now);
+  if (layer > 0 && is_channel_saturated(face_))
+    start = std::max(start, now + PauseController::kCheckInterval / 2);
   if (layer > 0 || !is_playback) start = std::max(start, face_.get_pause().get_end());
   if (layer > 0 && !is_playback && !(terms.is_urgent && has_idle_airtime_))
     start = std::max(start, get_next_transfer_time());

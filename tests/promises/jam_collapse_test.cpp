@@ -1,0 +1,39 @@
+// A jam must not start a collapse that outlasts what caused it. One run says little here, so each
+// test takes the mean of several seeds.
+
+#include "promises/simulation.hpp"
+
+namespace ridgecast::testbed {
+namespace {
+
+double compute_mean_stall_ratio(Scenario scenario, std::uint64_t seed_count) {
+  double sum = 0;
+  for (std::uint64_t index = 0; index < seed_count; ++index) {
+    scenario.settings.seed = get_test_seed() * seed_count + index;
+    const CheckResult result = simulate_and_check(build_site_plan(scenario));
+    sum += result.summary.at_pointer("/stall_ratio/mean").to_number<double>();
+  }
+  return sum / static_cast<double>(seed_count);
+}
+
+// With base layers alone the ratio is about 0.05, since the jam leaves them little margin.
+TEST(JamCollapseTest, EnhancementLayersDoNotKeepAJammedChainFrozen) {
+  const Scenario scenario = parse_scenario(R"(
+    duration_s = 80
+    relays.positions = [[0, 0], [70, 0], [140, 0], [210, 0], [280, 0], [350, 0]]
+    radio.backbone = { unicast_mbps = 24, broadcast_mbps = 24, aggregation_frames = 16 }
+    cameras = [{ name = "/site/live/0", position = [-30, 0] },
+               { name = "/site/live/1", position = [-30, 5] }]
+    faults = [{ at_s = 35, action = "jam", rate = 0.85, target.poles = ["pole-0"] }]
+    [[audience]]
+    count = 32
+    client = "browser"
+    area = { center = [350, 0], radius_m = 15 }
+    watch = ["/site/live/*"]
+    start_s = [10, 16]
+  )");
+  EXPECT_LT(compute_mean_stall_ratio(scenario, 24), 0.18);
+}
+
+}  // namespace
+}  // namespace ridgecast::testbed
