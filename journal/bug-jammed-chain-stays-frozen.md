@@ -38,5 +38,5 @@ On seeds 101 to 116 the ratio fell from 0.353 to 0.060, against 0.053 with base 
 
 Beside a lasting jam and a live feed, enhancement layers reach custody only once the jam ends.
 
-**Open.** The full run still has fewer good sessions than its control run. `base_priority` cannot see this fault: no request arrives, so no base layer is dropped, and the enhancement layers took
+**Open.** The full run still has fewer good sessions than its control run. `base_priority` cannot see this fault: no request arrives, so no base layer is dropped, and the enhancement layers mostly took
 under 10% of the channel. Only the comparison with the control run shows it.

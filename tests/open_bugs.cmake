@@ -4,6 +4,8 @@
 # Each name is as `ctest -N` prints it. A listed test must end with a failed assertion. If it passes,
 # crashes or throws, CTest reports it, so that this list stays true.
 set(open_bug_tests
+    # A jam that leaves the base layers little margin still freezes a whole site.
+    promises.JamCollapseTest.AJamOnASideBranchSparesAFullMainField
 )
 
 # The list holds for the tests' own seeds.

@@ -35,5 +35,14 @@ TEST(JamCollapseTest, EnhancementLayersDoNotKeepAJammedChainFrozen) {
   EXPECT_LT(compute_mean_stall_ratio(scenario, 24), 0.18);
 }
 
+// Only one small crowd and some walking viewers are behind the faults.
+TEST(JamCollapseTest, AJamOnASideBranchSparesAFullMainField) {
+  Scenario scenario = load_scenario(RIDGECAST_SOURCE_DIR
+                                    "/tests/cases/overload/side_branch_jam_collapses_site.toml");
+  scenario.settings.duration = 70s;
+  const CheckResult result = simulate_and_check(build_test_plan(scenario));
+  EXPECT_GT(result.summary.at("good_session_ratio").to_number<double>(), 0.9);
+}
+
 }  // namespace
 }  // namespace ridgecast::testbed
