@@ -9,6 +9,10 @@ A model that tested custody also saw writes fail after three damaged leaves.
 `repair_table` collects the table's intact leaves, by a scan of the file if an interior page is lost, and writes new interior pages over the old ones.
 Row identifiers are now allocated above those in the index too: with the last leaf gone, SQLite would reuse identifiers that old keys still name, and erasing such a key would erase the new row.
 
+A model that tested this fix flipped single bits that SQLite accepts, such as a lower page count or another write version, and the pole then never wrote again. `check_first_page` now compares the
+header's constant fields with a new database's, and its page count with the file (`DamagedHeaderTest`, `tests/cases/publishing/damaged_header_field_is_never_repaired.py`).
+A flipped bit in the format version still stops the daemon, since it cannot be told from a newer store.
+
 **Rejected.** Copying the rows to a new file, as `sqlite3 .recover` does, needs as much free space as the store, and poles run full. Appending the new
 interior pages fails while a connection is open, since the log's index remembers the file's size.
 

@@ -24,6 +24,7 @@ SqliteDatabase::Header read_header(const std::filesystem::path& directory) {
 }
 
 SqliteDatabase open_database(const std::filesystem::path& path) {
+  SqliteDatabase::check_first_page(path);
   SqliteDatabase database(path);
   database.check_tables();
   return database;
@@ -291,7 +292,7 @@ void DiskStorage::commit_batches(const std::vector<Batch*>& batches) {
     });
     save_header();
     is_database_checked_ = false;
-    if (has_destroyed_values_) schedule_overwrite();
+    if (has_destroyed_values_ || is_log_outdated_) schedule_overwrite();
   } catch (const std::runtime_error& error) {
     spdlog::error("write failed: {}", error.what());
     // Callers repeat failed writes, which then find an intact database.
@@ -339,12 +340,13 @@ void DiskStorage::schedule_overwrite() {
 void DiskStorage::overwrite_destroyed_values() {
   is_overwrite_queued_ = false;
   try {
-    has_destroyed_values_ = writer_.overwrite_destroyed_values();
+    has_destroyed_values_ = writer_.overwrite_destroyed_value();
     if (has_destroyed_values_) {
       is_log_outdated_ = true;
       schedule_overwrite();
-    } else if (std::exchange(is_log_outdated_, false)) {
+    } else if (is_log_outdated_) {
       writer_.reserve_empty_log();  // It has earlier copies of the pages.
+      is_log_outdated_ = false;
     }
   } catch (const std::runtime_error& error) {
     spdlog::error("cannot overwrite erased video: {}", error.what());

@@ -14,8 +14,6 @@ namespace {
 
 /// A large value waits under this prefix and its former key to be overwritten.
 constexpr std::string_view kDestroyedPrefix = "destroyed/1/";
-/// The zeros pass through the log, so a transaction must fit in the space that is kept free.
-constexpr int kMaxOverwrittenValueCount = 8;
 constexpr off_t kReservedLogBytes = 1 << 20;
 /// Larger values go in a table of their own, so that a scan reads consecutive small rows.
 constexpr std::size_t kMaxIndexedValueSize = 1800;
@@ -150,25 +148,22 @@ void SqliteDatabase::destroy_value(std::string_view key) {
   erase_value(key);
 }
 
-bool SqliteDatabase::overwrite_destroyed_values() {
-  std::vector<std::string> keys;
+bool SqliteDatabase::overwrite_destroyed_value() {
+  std::string key;
   {
-    Query query(*this, "SELECT key FROM entries WHERE key >= ? ORDER BY key LIMIT ?",
+    Query query(*this, "SELECT key FROM entries WHERE key >= ? ORDER BY key",
                 {to_bytes(kDestroyedPrefix)});
-    query.bind_integer(2, kMaxOverwrittenValueCount);
-    while (query.step() && to_string_view(query.get_blob(0)).starts_with(kDestroyedPrefix)) {
-      keys.emplace_back(to_string_view(query.get_blob(0)));
-    }
+    if (query.step()) key = to_string_view(query.get_blob(0));
   }
-  if (keys.empty()) return false;
+  if (!key.starts_with(kDestroyedPrefix)) return false;
+  // The zeros pass through the log, which on a full disk has only kReservedLogBytes.
+  read_integer("PRAGMA wal_checkpoint(RESTART)");
   // FAST clears only the pages that a transaction writes anyway, which suffices for an eviction.
   execute_script("PRAGMA secure_delete = ON");
   BOOST_SCOPE_EXIT_ALL(this) {
     sqlite3_exec(connection_.get(), "PRAGMA secure_delete = FAST", nullptr, nullptr, nullptr);
   };
-  run_transaction([&] {
-    for (const std::string& key : keys) erase_value(key);
-  });
+  run_transaction([&] { erase_value(key); });
   return true;
 }
 
@@ -204,10 +199,15 @@ std::uint32_t SqliteDatabase::get_index_root_page() {
 void SqliteDatabase::check_tables() {
   execute_script(
       "SELECT key, e.value, large_id, id, l.value FROM entries e, large_values l LIMIT 0");
+  if (read_integer("SELECT rootpage FROM sqlite_schema WHERE name = 'large_values'") !=
+          kTableRootPage ||
+      get_index_root_page() == kTableRootPage) {
+    throw CorruptDatabase(fmt::format("{}: the schema has a wrong root page", path_.string()));
+  }
 }
 
 void SqliteDatabase::reserve_empty_log() {
-  if (read_integer("PRAGMA wal_checkpoint(TRUNCATE)") != 0) return;
+  if (read_integer("PRAGMA wal_checkpoint(TRUNCATE)") != 0) check_status(SQLITE_BUSY);
   // SQLite takes a log that starts with zeros for an empty one, and has no lock on this file.
   const int descriptor = open((path_.string() + "-wal").c_str(), O_WRONLY | O_CLOEXEC);
   posix_fallocate(descriptor, 0, kReservedLogBytes);

@@ -33,6 +33,8 @@ class SqliteDatabase {
   /// Creates the database if `path` does not exist. Refuses any other format version.
   explicit SqliteDatabase(std::filesystem::path path);
 
+  /// Throws CorruptDatabase if the header has damage that SQLite would accept.
+  static void check_first_page(const std::filesystem::path& path);
   /// Replaces the first page of a database that cannot be opened. Returns false, and changes
   /// nothing, if the file has no entry to recover. repair_database() must follow.
   static bool replace_first_page(const std::filesystem::path& path, const Header& header);
@@ -45,11 +47,11 @@ class SqliteDatabase {
       const std::function<void(std::string_view, std::optional<Storage::Value>)>& visit);
   void write_value(std::string_view key, const Storage::Value& value);
   void erase_value(std::string_view key);
-  /// Erases `key`, but leaves a large value's pages in use until overwrite_destroyed_values().
+  /// Erases `key`, but leaves a large value's pages in use until overwrite_destroyed_value().
   void destroy_value(std::string_view key);
-  /// Overwrites and frees some of those values, in one small transaction. Returns false if there
+  /// Overwrites and frees one of those values. Returns false if there
   /// was none.
-  bool overwrite_destroyed_values();
+  bool overwrite_destroyed_value();
   /// Runs `write` in a transaction and syncs it to disk. If it throws, nothing has changed.
   /// It runs `write` again after each damaged value that it finds.
   void run_transaction(const std::function<void()>& write);
@@ -71,7 +73,7 @@ class SqliteDatabase {
   class Query;
   static constexpr const char* kCreateIndexSql =
       "CREATE TABLE entries(key BLOB PRIMARY KEY, value BLOB, large_id INTEGER) WITHOUT ROWID";
-  /// Its root is always page 3.
+  static constexpr std::uint32_t kTableRootPage = 3;
   static constexpr const char* kCreateTableSql =
       "CREATE TABLE large_values(id INTEGER PRIMARY KEY, value BLOB)";
   struct Deleter {
@@ -85,6 +87,8 @@ class SqliteDatabase {
   void insert_row(const IndexRow& row);
 
   // In sqlite_repair.cpp.
+  static std::unique_ptr<sqlite3, Deleter> open_connection(const char* name);
+  static Bytes build_first_page(const Header& header);
   std::optional<std::string> find_index_fault();
   void rebuild_index();
   std::set<std::int64_t> list_large_ids();

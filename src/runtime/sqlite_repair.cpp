@@ -5,27 +5,64 @@
 namespace ridgecast {
 namespace {
 
-constexpr std::uint32_t kTableRootPage = 3;
 /// Offsets in the first page.
 constexpr std::size_t kJournalModeOffset = 18;
 constexpr std::size_t kPageCountOffset = 28;
+constexpr std::size_t kUserVersionOffset = 60;
+/// The ranges that are the same in every store: the page geometry, the schema format, the vacuum
+/// mode and the text encoding.
+constexpr std::pair<std::size_t, std::size_t> kConstantRanges[] = {{0, 24}, {44, 68}};
 constexpr std::uint8_t kWriteAheadLogMode = 2;
 /// A terabyte. A larger count in a header is damaged.
 constexpr std::uint32_t kMaxPageCount = 1 << 27;
 
 }  // namespace
 
-bool SqliteDatabase::replace_first_page(const std::filesystem::path& path, const Header& header) {
-  const auto open_connection = [](const char* name) {
-    sqlite3* connection = nullptr;
-    const int status = sqlite3_open(name, &connection);
-    std::unique_ptr<sqlite3, Deleter> owner(connection);
-    if (status != SQLITE_OK) {
-      throw Failure(ErrorCode::storage_failure,
-                    fmt::format("{}: {}", name, sqlite3_errstr(status)));
-    }
-    return owner;
+std::unique_ptr<sqlite3, SqliteDatabase::Deleter> SqliteDatabase::open_connection(
+    const char* name) {
+  sqlite3* connection = nullptr;
+  const int status = sqlite3_open(name, &connection);
+  std::unique_ptr<sqlite3, Deleter> owner(connection);
+  if (status != SQLITE_OK) {
+    throw Failure(ErrorCode::storage_failure, fmt::format("{}: {}", name, sqlite3_errstr(status)));
+  }
+  return owner;
+}
+
+Bytes SqliteDatabase::build_first_page(const Header& header) {
+  const auto model = open_connection(":memory:");
+  const std::string script = fmt::format(
+      "PRAGMA page_size = {}; {}; {}; PRAGMA user_version = {}; PRAGMA application_id = {};"
+      "PRAGMA writable_schema = ON; UPDATE sqlite_schema SET rootpage = {} WHERE name = 'entries'",
+      PageFile::kPageSize, kCreateIndexSql, kCreateTableSql, kFormatVersion,
+      static_cast<std::int32_t>(header.commit_count), header.index_root_page);
+  sqlite3_exec(model.get(), script.c_str(), nullptr, nullptr, nullptr);
+  const std::unique_ptr<std::uint8_t, decltype(&sqlite3_free)> image(
+      sqlite3_serialize(model.get(), "main", nullptr, 0), sqlite3_free);
+  if (!image) throw std::bad_alloc();
+  Bytes page(image.get(), image.get() + PageFile::kPageSize);
+  std::fill_n(&page[kJournalModeOffset], 2, kWriteAheadLogMode);
+  return page;
+}
+
+void SqliteDatabase::check_first_page(const std::filesystem::path& path) {
+  const auto connection = open_connection(path.c_str());
+  PageFile file(connection.get());
+  const Bytes page = file.read_page(1);
+  // A new store's header is still in its log, and another version's is not this program's to judge.
+  if (make_reader_at(page, kUserVersionOffset).read_integer<std::int32_t>() != kFormatVersion)
+    return;
+  const Bytes model = build_first_page({});
+  const auto is_unchanged = [&](const auto& range) {
+    return std::equal(&page[range.first], &page[range.second], &model[range.first]);
   };
+  if (!std::ranges::all_of(kConstantRanges, is_unchanged) ||
+      boost::endian::load_big_u32(&page[kPageCountOffset]) < file.get_page_count()) {
+    throw CorruptDatabase(fmt::format("{}: the header is damaged", path.string()));
+  }
+}
+
+bool SqliteDatabase::replace_first_page(const std::filesystem::path& path, const Header& header) {
   const auto connection = open_connection(path.c_str());
   PageFile file(connection.get());
   const Bytes old_page = file.read_page(1);
@@ -40,19 +77,8 @@ bool SqliteDatabase::replace_first_page(const std::filesystem::path& path, const
   // Rows still name the pages that a truncated file has lost, so those must not be allocated again.
   file.set_page_count(std::max({file.get_page_count(), has_count ? old_count : 0, kTableRootPage}));
 
-  const auto model = open_connection(":memory:");
-  const std::string script = fmt::format(
-      "PRAGMA page_size = {}; {}; {}; PRAGMA user_version = {}; PRAGMA application_id = {};"
-      "PRAGMA writable_schema = ON; UPDATE sqlite_schema SET rootpage = {} WHERE name = 'entries'",
-      PageFile::kPageSize, kCreateIndexSql, kCreateTableSql, kFormatVersion,
-      static_cast<std::int32_t>(header.commit_count),
-      file.has_page(header.index_root_page) ? header.index_root_page : Header().index_root_page);
-  sqlite3_exec(model.get(), script.c_str(), nullptr, nullptr, nullptr);
-  const std::unique_ptr<std::uint8_t, decltype(&sqlite3_free)> image(
-      sqlite3_serialize(model.get(), "main", nullptr, 0), sqlite3_free);
-  if (!image) throw std::bad_alloc();
-  Bytes page(image.get(), image.get() + PageFile::kPageSize);
-  std::fill_n(&page[kJournalModeOffset], 2, kWriteAheadLogMode);
+  Bytes page = build_first_page(
+      file.has_page(header.index_root_page) ? header : Header{header.commit_count});
   boost::endian::store_big_u32(&page[kPageCountOffset], file.get_page_count());
   // A free list with a page but no trunk is damaged, so repair_database() rebuilds it.
   boost::endian::store_big_u32(&page[kFreeListOffset + 4], 1);
@@ -89,7 +115,7 @@ void SqliteDatabase::repair_database(CheckDepth depth,
 }
 
 bool SqliteDatabase::access_pages(const std::function<bool(PageFile&)>& access) {
-  if (read_integer("PRAGMA wal_checkpoint(TRUNCATE)") != 0) check_status(SQLITE_BUSY);
+  reserve_empty_log();
   PageFile file(connection_.get());
   if (!access(file)) return false;
   // This connection drops its cached pages when told to, and the others after a commit.

@@ -309,6 +309,16 @@ TEST_F(DamagedIndexTest, DamagedFirstPageLosesNothingAndKeepsTheFreePages) {
   EXPECT_EQ(std::filesystem::file_size(directory / "store.db"), file_size);
 }
 
+class DamagedHeaderTest : public DamagedIndexTest, public ::testing::WithParamInterface<int> {};
+/// The write version, the reserved size, the page count, the vacuum mode and the text encoding.
+INSTANTIATE_TEST_SUITE_P(Offsets, DamagedHeaderTest, ::testing::Values(18, 20, 30, 55, 59));
+
+TEST_P(DamagedHeaderTest, FieldThatSqliteAcceptsLosesNothing) {
+  storage.reset();
+  std::fstream(directory / "store.db").seekp(GetParam()).put(GetParam() == 30 ? '\0' : '\3');
+  expect_recovery(0);
+}
+
 TEST_F(DamagedIndexTest, DamagedFirstPageAfterARebuildOfTheIndexLosesNothing) {
   overwrite_database(find_index_page("/").offset, 1);
   expect_recovery(0);
