@@ -13,5 +13,6 @@ rank decides, as before. A strict order was rejected: two hours of one feed woul
 **Tests.** `EvictionOrderTest`; `tests/cases/overload/replay_top_layers_evict_base_layers.py`.
 
 **Cost.** A cache that has seen enough video keeps only a quarter of its size for enhancement layers.
+On long-tail, whose poles have 8 MiB, the picture fell from 1,064 to 1,029 kbit/s and herd swings rose from 10 to 13 in all (seeds 911 to 916). Every session stayed good there and on cache-pressure.
 
 **Limit.** Enhancement layers with a pending request still go last, so a cache that is smaller than the segments in transit loses base layers to them.
