@@ -1,0 +1,45 @@
+#!/usr/bin/python3 -B
+"""GW4, B9: a pole that filled up during a hand-over limits playback to its own layers, on an
+idle site.
+
+p1 has room for only the lower layers; p2 to p4 have all four. The publisher has left. Expected:
+playback on p0, a neighbour of p1, gets four layers. --control gives p1 no room.
+"""
+import urllib.request
+import signal
+import time
+
+from custody_site import LAYER_COUNT, Site, create_video, log_message, require_condition, run_case
+
+SEGMENT_COUNT = 10
+
+
+def detect_fault(is_control):
+    links = [("crew", "p1"), ("p0", "p1"), ("p1", "p2"), ("p2", "p3"), ("p3", "p4")]
+    settings = {"p0": "custody_mb=0", "p1": f"custody_mb={0 if is_control else 2}"}
+    with Site(["crew", "p0", "p1", "p2", "p3", "p4"], links, settings) as site:
+        site.start_nodes()
+        site.run_checked(
+            "crew",
+            "publish",
+            "/h/clip",
+            create_video("input.y4m", 2 * SEGMENT_COUNT, amplitude=128, size=192),
+        )
+        name = site.list_publications("crew")[0]["stream"]["versioned_name"]
+        # The restart empties the caches.
+        site.stop_nodes(*site.nodes, signal_number=signal.SIGTERM)
+        site.start_nodes(*site.nodes[1:])
+        time.sleep(5)
+        opener, layer_counts = urllib.request.build_opener(urllib.request.ProxyHandler({})), []
+        for segment in range(SEGMENT_COUNT):
+            with opener.open(
+                f"{site.get_gateway_url('p0')}/hls{name}/{segment}.m4s", timeout=15
+            ) as response:
+                layer_counts.append(int(response.headers["Ridgecast-Layers"]))
+            time.sleep(2)
+        log_message("layers of each segment:", layer_counts)
+        require_condition(site.fetch_digests("p0", name), "get --raw saves all layers")
+        return min(layer_counts[1:]) < LAYER_COUNT
+
+
+run_case(detect_fault)
