@@ -1,6 +1,7 @@
 #include "control/json.hpp"
 #include "media/transfer/clip_publisher.hpp"
 #include "media/transfer/selection.hpp"
+#include "name_lookup.hpp"
 #include "publication_options.hpp"
 #include "subcommands.hpp"
 
@@ -32,7 +33,8 @@ void run_cut(const CutOptions& options) {
   const ndn::Name name = get_or_throw(ndn::Name::parse_uri(options.name));
   const ndn::Name source_name = get_or_throw(ndn::Name::parse_uri(options.source));
   control::Client client(options.socket_path);
-  const media::Selection version = media::select_version(client, client.resolve_name(source_name));
+  const media::Selection version =
+      media::select_version(client, wait_for_name(client, source_name));
   media::Selection source = media::apply_range({version}, options.range).front();
   const auto [start, end] = options.range.get_interval(version.segments.get_end_time());
   const Duration requested_duration = end - start;

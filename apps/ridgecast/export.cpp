@@ -1,3 +1,4 @@
+#include "name_lookup.hpp"
 #include "site_archive.hpp"
 #include "subcommands.hpp"
 
@@ -13,6 +14,12 @@ void run_export(const ExportOptions& options) {
   if (options.name.empty()) throw_invalid_input("NAME or --all is required");
   const ndn::Name name = get_or_throw(ndn::Name::parse_uri(options.name));
   control::Client client(options.socket_path);
+  try {
+    wait_for_name(client, name);
+  } catch (const Failure& failure) {
+    // A feed's earlier versions can outlive its latest.
+    if (failure.get_code() != ErrorCode::withdrawn) throw;
+  }
   save_selections(media::select_across_versions(client, name, {}), options);
 }
 

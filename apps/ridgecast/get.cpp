@@ -1,6 +1,5 @@
-#include <thread>
-
 #include "download_options.hpp"
+#include "name_lookup.hpp"
 #include "subcommands.hpp"
 
 namespace ridgecast::cli {
@@ -9,22 +8,6 @@ namespace {
 struct GetOptions : DownloadOptions {
   media::TimeRange range;
 };
-
-/// `publish` waits only for three custodians, so a new name may still be on its way to this node.
-StreamPtr wait_for_name(control::Client& client, const ndn::Name& name) {
-  constexpr Duration kRetryDelay = 250ms;
-  const auto deadline = std::chrono::steady_clock::now() + 3s;
-  while (true) {
-    try {
-      return client.resolve_name(name);
-    } catch (const Failure& failure) {
-      const bool is_unknown =
-          failure.get_code() == ErrorCode::not_found || failure.get_code() == ErrorCode::not_ready;
-      if (!is_unknown || std::chrono::steady_clock::now() >= deadline) throw;
-    }
-    std::this_thread::sleep_for(kRetryDelay);
-  }
-}
 
 void run_get(const GetOptions& options) {
   if (options.video_path.empty() && options.raw_directory.empty()) {

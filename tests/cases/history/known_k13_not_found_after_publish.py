@@ -1,12 +1,13 @@
 #!/usr/bin/python3 -B
 """K13 (DIR4): a connected pole answers `not_found` after `publish` has exited 0.
 
-Five of the links lose 40%. The script fails only if `get`, which retries for 3 s, fails too.
+Five of the links lose 40%. `get` must never give `not_found`, and must succeed within 60 s.
 --control has no loss, and waits 5 s before `get`.
 """
+import itertools
 import time
 
-from cluster import Cluster, create_video, run_scenario, wait_until
+from cluster import Cluster, create_video, run_scenario
 
 
 def run_test(checkout, is_control):
@@ -30,17 +31,14 @@ def run_test(checkout, is_control):
             cluster.run_checked("c1", "publish", name, video)
             published_at = time.monotonic()
             time.sleep(5 if is_control else 0)
-            if (
-                cluster.run_cli("p6", "get", name, "--raw", f"raw-{index}")
-                .result.get("error", {})
-                .get("code")
-                == "not_found"
-            ):
-                wait_until(lambda: cluster.run_checked("p6", "ls", name)["streams"])
-                return (
-                    f"get exited 1 with not_found for clip {index}; p6 listed it"
-                    f" {time.monotonic() - published_at:.1f} s after publish exited"
-                )
+            for attempt in itertools.count():
+                process = cluster.run_cli("p6", "get", name, "--raw", f"raw-{index}-{attempt}")
+                if process.returncode == 0:
+                    break
+                code = process.result.get("error", {}).get("code")
+                elapsed_s = time.monotonic() - published_at
+                if code == "not_found" or elapsed_s > 60:
+                    return f"get of clip {index} gave {code} {elapsed_s:.1f} s after publish exited"
             if time.monotonic() > deadline:
                 return None
             time.sleep(3)
