@@ -286,7 +286,8 @@ class NodeProducer final : public Producer {
       const StreamDescription& description = writer->get_description();
       if (description.name == name) highest = std::max(highest, description.version);
     }
-    return choose_version(highest, is_isolated(context_.neighbors), context_.environment.random);
+    return choose_version(highest, is_isolated(context_.neighbors),
+                          context_.environment.read_wall_clock(), context_.environment.random);
   }
 
   CustodyContext context_;

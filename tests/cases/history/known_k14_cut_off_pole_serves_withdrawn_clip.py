@@ -1,8 +1,12 @@
 #!/usr/bin/python3 -B
-"""K14 (DIR6, ANN3): a cut-off pole serves a withdrawn clip and lists a cleared announcement.
+"""K14 (DIR5, DIR6, ANN3): a pole that was cut off stops serving a withdrawn clip, and drops a cleared
+announcement, within 60 s of its reconnection. Neither returns in a second partition.
 
+During the first partition it must keep serving: it cannot tell that anything was withdrawn.
 --control has no partition.
 """
+import time
+
 from cluster import Cluster, create_video, require_condition, run_scenario, wait_until
 
 
@@ -22,16 +26,22 @@ def run_test(checkout, is_control):
             cluster.partition_nodes("p3")
         cluster.run_checked("p1", "withdraw", "/h/clip")
         cluster.run_checked("p1", "safety", "clear", announcement["id"])
-        if not wait_until(
-            lambda: cluster.fetch_url("p3", f"/hls{stream['versioned_name']}/0.m4s")[0] != 200,
-            65,
-            1,
-        ):
-            announcement_count = len(cluster.run_checked("p3", "safety", "list")["announcements"])
-            return (
-                "65 s after the withdrawal p3 serves the clip, and lists"
-                f" {announcement_count} cleared announcement"
-            )
+
+        def get_state():
+            status = cluster.fetch_url("p3", f"/hls{stream['versioned_name']}/0.m4s")[0]
+            return status, len(cluster.run_checked("p3", "safety", "list")["announcements"])
+
+        if not is_control:
+            time.sleep(20)
+            if (state := get_state()) != (200, 1):
+                return f"expected (status, announcement count) (200, 1) while cut off, got {state}"
+            cluster.heal_partition()
+        if not wait_until(lambda: get_state() == (410, 0), 60, 1):
+            return f"expected (410, 0) within 60 s of the reconnection, got {get_state()}"
+        cluster.partition_nodes("p3")
+        time.sleep(15)
+        if (state := get_state()) != (410, 0):
+            return f"expected (410, 0) in a second partition, got {state}"
 
 
 run_scenario(run_test)

@@ -1,11 +1,13 @@
 #!/usr/bin/python3 -B
-"""K15 (COR2): after both `publish` commands exit 0, the name resolves to the earlier publication.
+"""K15 (COR2): after both `publish` commands exit 0, the name must resolve to the later publication.
+
+Every version must stay fetchable, and a publication after the partition must win.
 
 --control has no partition.
 """
 import time
 
-from cluster import Cluster, create_video, run_scenario
+from cluster import Cluster, create_video, run_scenario, wait_until
 
 
 def run_test(checkout, is_control):
@@ -14,8 +16,9 @@ def run_test(checkout, is_control):
         cluster.wait_for_routes()
         if not is_control:
             cluster.partition_nodes("c1", "p1", "p2", "p3")
-        for node, title in (("c1", "first"), ("c1", "second"), ("c2", "third")):
-            cluster.run_checked(
+
+        def publish_clip(node, title):
+            return cluster.run_checked(
                 node,
                 "publish",
                 "/h/clip",
@@ -24,14 +27,28 @@ def run_test(checkout, is_control):
                 title,
                 "--timeout",
                 40,
-            )
+            )["stream"]["versioned_name"]
+
+        def list_titles():
+            return {
+                cluster.run_checked(pole, "ls")["streams"][0]["title"] for pole in cluster.poles
+            }
+
+        versions = []
+        for node, title in (("c1", "first"), ("c1", "second"), ("c2", "third")):
+            versions.append(publish_clip(node, title))
             time.sleep(5)
         cluster.heal_partition()
         cluster.wait_for_routes()
         time.sleep(12)
-        titles = {cluster.run_checked(pole, "ls")["streams"][0]["title"] for pole in cluster.poles}
-        if titles != {"third"}:
+        if (titles := list_titles()) != {"third"}:
             return f"expected the title 'third' on every pole, got {titles}"
+        for index, version in enumerate(versions):
+            if cluster.run_cli("p6", "get", version, "--raw", f"raw-{index}").returncode != 0:
+                return f"cannot get {version}"
+        publish_clip("c1", "fourth")
+        if not wait_until(lambda: list_titles() == {"fourth"}, 20, 1):
+            return f"expected the title 'fourth' on every pole, got {list_titles()}"
 
 
 run_scenario(run_test)

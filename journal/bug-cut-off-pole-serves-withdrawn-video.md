@@ -1,0 +1,14 @@
+# A cut-off pole serves withdrawn video (not fixable)
+
+**Found by** the models that designed the directory, who listed it as a limit. A model that recorded client histories at 82b5ee6 reproduced it.
+
+**Symptom.** A pole that is cut off before a withdrawal keeps serving the clip, and lists an announcement that was cleared meanwhile.
+
+**Why it stays.** Take two runs with the same partition, one with a withdrawal on the other side and one without. The pole receives the same packets in both, so it does the same
+in both. In the second it must serve: acknowledged video has to stay available from any surviving copy, and an evacuation notice must not vanish because the backbone has failed. A lease would stop
+the first run only by breaking the second. The same argument covers a phone with no pole, and an empty cut-off pole that takes a clip from a phone.
+
+**What holds.** The pole stops within 60 s of its reconnection, and does not resume in a later partition.
+
+**Test.** `tests/cases/history/known_k14_cut_off_pole_serves_withdrawn_clip.py` required the impossible. It now requires service during the partition, status 410 and no announcement
+within 60 s of the reconnection, and the same in a second partition. No program changed.
