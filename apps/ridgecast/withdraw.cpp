@@ -48,7 +48,10 @@ void withdraw_name(const WithdrawOptions& options) {
        {"erased_versions", erasure.versions}},
       fmt::format("Withdrew {} up to version {}. {}", name.to_uri(), versions.back(),
                   is_erased ? "Poles erase it now."
-                            : "Until poles need its space, 'ridgecast restore' undoes this."));
+                  : session.signer.certificate->role == KeyRole::site
+                      ? "Until poles need its space, 'ridgecast restore' undoes this."
+                      : "'ridgecast restore' undoes this. To free its space, repeat the command "
+                        "with the site key."));
 }
 
 }  // namespace

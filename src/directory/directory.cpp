@@ -41,7 +41,7 @@ class DirectoryBase : public Directory {
   Result<StreamPtr> find_stored_stream(StreamId id) const override {
     constexpr std::size_t kMaxCachedStreamCount = 512;
     const StreamEntry* entry = store_.get_index().find_stream(id);
-    if (!entry || entry->status.state >= VersionState::withdrawn ||
+    if (!entry || entry->status.custody_state >= VersionState::withdrawn ||
         (entry->status.is_servable() && entry->status.get_end() == kAnySegment)) {
       return context_.store.find_stream(id);
     }
@@ -55,6 +55,11 @@ class DirectoryBase : public Directory {
         .and_then(
             [&](const CertificatePtr& signer) { return verify_stream(record->packet, signer); })
         .map([&](const StreamPtr& stream) { return stored_streams_[fingerprint] = stream; });
+  }
+
+  bool has_valid_key(const Stream& stream) const override {
+    return !trust_.is_revoked(stream.publisher->public_key.get_id()) &&
+           stream.publisher->not_after >= trust_.get_site_time();
   }
 
   Result<StreamPtr> find_longest_prefix(const ndn::Name& name) const override {

@@ -89,6 +89,9 @@ class Directory {
   /// Returns the record of `id` as its publisher signed it, unless it is withdrawn. It may be
   /// untrusted, stale or longer than what is served, so it is only for keeping stored video intact.
   virtual Result<StreamPtr> find_stored_stream(StreamId id) const = 0;
+  /// Returns false if the key of `stream` is revoked or has expired. Its signature on a manifest
+  /// then proves nothing, so only a pole or a publisher may supply one.
+  virtual bool has_valid_key(const Stream& stream) const = 0;
   /// Returns the latest version of the longest known name that is a prefix of `name`.
   virtual Result<StreamPtr> find_longest_prefix(const ndn::Name& name) const = 0;
   /// Returns the highest version of `name` ever seen, withdrawn ones included; 0 if none.

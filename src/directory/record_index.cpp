@@ -100,9 +100,10 @@ void RecordIndex::insert_body(const Withdrawal& withdrawal, const Provenance& pr
     return;
   }
   const bool is_from_site = provenance.signer == trust_.get_site_certificate()->public_key.get_id();
-  name.withdrawals.insert(std::ranges::lower_bound(name.withdrawals, withdrawal.version,
-                                                   std::greater(), &Withdrawal::version),
-                          {withdrawal, provenance, is_from_site && !withdrawal.is_reversible});
+  name.withdrawals.insert(
+      std::ranges::lower_bound(name.withdrawals, withdrawal.version, std::greater(),
+                               &Withdrawal::version),
+      {withdrawal, provenance, is_from_site && !withdrawal.is_reversible, is_from_site});
   used_bytes_ += get_entry_bytes(withdrawal);
   for (const StreamEntry* entry : name.versions) mark_stale(*entry);
 }
@@ -205,6 +206,8 @@ std::vector<Tombstone> RecordIndex::evict_ended_records(std::size_t max_bytes) {
       [&](const WithdrawalEntry& withdrawal) { return is_void(withdrawal.provenance); });
   std::vector<const StreamEntry*> candidates;
   for (const auto& [id, entry] : streams_) {
+    // A tombstone would end custody.
+    if (entry.status.custody_state == VersionState::active) continue;
     if (entry.status.is_servable() || !list_descendants(id).empty()) continue;
     // Without its head, a name would resolve to a version that was replaced.
     if (count_versions(*entry.name) == 1 || find_head(*entry.name) != &entry)
@@ -250,6 +253,12 @@ void RecordIndex::evict_unused_records() {
   for (const auto& [id, entry] : streams_) {
     for (const Revision& revision : entry.revisions) {
       if (const auto* time = site_times_.find_first_after(revision.provenance.signer_not_after))
+        required_times.insert(time->second);
+    }
+  }
+  for (const auto& [name, name_entry] : names_) {
+    for (const WithdrawalEntry& withdrawal : name_entry.withdrawals) {
+      if (const auto* time = site_times_.find_first_after(withdrawal.provenance.signer_not_after))
         required_times.insert(time->second);
     }
   }
@@ -426,6 +435,8 @@ std::set<Fingerprint> RecordIndex::list_corrections(const StreamEntry& entry) co
     for (const WithdrawalEntry& withdrawal : get_name_entry(*stream->name).withdrawals) {
       if (!withdrawal.covers_version(stream->version)) continue;
       add_revocation(withdrawal.provenance);
+      if (const auto* time = site_times_.find_first_after(withdrawal.provenance.signer_not_after))
+        corrections.insert(time->second);
       const auto restoration = restorations_.find(withdrawal.provenance.fingerprint);
       if (restoration != restorations_.end()) corrections.insert(restoration->second);
     }

@@ -85,7 +85,10 @@ class RecordIndex {
   struct WithdrawalEntry : Withdrawal {
     Provenance provenance;
     bool is_erasure = false;
+    bool is_from_site = false;
   };
+  /// Selects the withdrawals that a rule counts.
+  enum class Signers : std::uint8_t { all, site_key };
   /// A FeedEnd or a FeedProgress.
   struct FeedEndEntry {
     SegmentNumber segment_count = 0;
@@ -160,24 +163,28 @@ class RecordIndex {
   /// As RevocationTable::get_effect(), but it also applies a RevocationCutoff.
   RevocationTable::Effect get_revocation_effect(const Provenance& provenance) const;
   bool is_void(const Provenance& provenance) const;
-  /// Returns true if `revision` is over the margin younger than the expiry of its key.
-  bool is_younger_than_expiry(const Revision& revision) const;
+  /// Returns true if `record` is over the margin younger than the expiry of its key.
+  bool is_younger_than_expiry(const Provenance& record) const;
   /// Returns the time since site time passed `time`, or nothing if it has not.
   std::optional<Age> find_time_since(SiteTime time) const;
-  /// Returns true if the key of `revision` had expired when the record reached the poles.
-  bool is_late(const Revision& revision) const;
+  /// Returns true if the key of `record` had expired when it reached the poles.
+  bool is_late(const Provenance& record) const;
   bool is_trusted(const Revision& revision) const;
   Expiry evaluate_retention(const StreamEntry& entry) const;
   /// Returns the state that `cut` gets from one of its ancestors.
-  VersionState evaluate_ancestor(const Revision& cut, StreamId ancestor_id) const;
-  /// Returns the age of the oldest withdrawal in force that covers `entry` itself, or 0.
+  VersionState evaluate_ancestor(const Revision& cut, StreamId ancestor_id, Signers signers) const;
+  /// Returns the age of the site key's oldest withdrawal in force that covers `entry` itself, or 0.
   Age get_withdrawal_age(const StreamEntry& entry) const;
   bool is_in_force(const WithdrawalEntry& withdrawal) const;
   std::size_t select_revision(const StreamEntry& entry) const;
   /// Returns erased, withdrawn or active, by the withdrawals that cover `entry` itself.
-  VersionState evaluate_withdrawals(const StreamEntry& entry) const;
+  VersionState evaluate_withdrawals(const StreamEntry& entry, Signers signers) const;
   /// Never returns cut_source.
-  VersionState evaluate_state(const StreamEntry& entry) const;
+  VersionState evaluate_state(const StreamEntry& entry, Signers signers = Signers::all) const;
+  /// Returns the state that the site key's orders give `entry` itself, whatever its revisions say.
+  VersionState evaluate_site_orders(const StreamEntry& entry) const;
+  /// Returns true if the revision in force of `entry` can shorten the custody of a trusted one.
+  bool has_conflicting_revision(const StreamEntry& entry) const;
   void refresh_stream(StreamEntry& entry);
   /// Marks `entry`, its descendants and their sources for refresh_streams().
   void mark_stale(const StreamEntry& entry);

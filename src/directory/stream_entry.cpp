@@ -18,6 +18,13 @@ Revision::Revision(const StreamDescription& description, const Provenance& recor
   ancestors.insert(ancestors.begin(), description.cut->source);
 }
 
+bool Revision::can_shorten_custody(const Revision& earlier) const {
+  constexpr auto kForever = std::chrono::seconds::max();
+  return kind != earlier.kind || ancestors != earlier.ancestors ||
+         retention.value_or(kForever) < earlier.retention.value_or(kForever) ||
+         retain_until < earlier.retain_until;
+}
+
 namespace {
 
 /// `revision.retain_until` has passed. It applies to the first segment of a feed.

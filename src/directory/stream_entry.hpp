@@ -20,6 +20,9 @@ struct Revision {
 
   auto get_rank() const { return std::pair(number, provenance.fingerprint); }
   bool is_running_feed() const { return kind == StreamKind::live && !segment_count; }
+  /// Returns true if this revision can end the custody of a segment that `earlier` keeps. An honest
+  /// publisher signs no such pair.
+  bool can_shorten_custody(const Revision& earlier) const;
 
   Provenance provenance;
   NodeId origin;
@@ -50,6 +53,9 @@ struct StreamStatus {
   SegmentNumber end_limit = kAnySegment;
   /// See Stream::is_length_estimated.
   bool is_length_estimated = false;
+  /// As `state` and `first_segment`, without what a stolen publisher key could have caused.
+  VersionState custody_state = VersionState::active;
+  SegmentNumber first_custody_segment = 0;
 
   /// Returns the first segment that is not served, whatever the revision in force says.
   SegmentNumber get_end() const { return std::min(segment_limit, end_limit); }

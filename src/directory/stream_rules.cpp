@@ -47,17 +47,15 @@ std::optional<Age> RecordIndex::find_time_since(SiteTime time) const {
   return setting ? ages_.get_age(setting->second) : kMaxAge;
 }
 
-bool RecordIndex::is_younger_than_expiry(const Revision& revision) const {
-  const std::optional<Age> expiry_age = find_time_since(revision.provenance.signer_not_after);
-  return expiry_age &&
-         ages_.get_age(revision.provenance.fingerprint) + kLateArrivalMargin < *expiry_age;
+bool RecordIndex::is_younger_than_expiry(const Provenance& record) const {
+  const std::optional<Age> expiry_age = find_time_since(record.signer_not_after);
+  return expiry_age && ages_.get_age(record.fingerprint) + kLateArrivalMargin < *expiry_age;
 }
 
-bool RecordIndex::is_late(const Revision& revision) const {
-  if (!is_younger_than_expiry(revision)) return false;
+bool RecordIndex::is_late(const Provenance& record) const {
+  if (!is_younger_than_expiry(record)) return false;
   // All holders of the record may have been off. The signer's and the poles' wall clocks together
   // can show that.
-  const Provenance& record = revision.provenance;
   const SiteTimeHistory::Entry* setting = site_times_.find_first_after(record.signer_not_after);
   return !setting || record.published_at > setting->first.time ||
          ages_.get_calendar_age(record.fingerprint) + kLateArrivalMargin <
@@ -68,7 +66,7 @@ bool RecordIndex::is_trusted(const Revision& revision) const {
   // The record of a prefix admits new packets, so it ends with its key.
   const bool is_ended_prefix = revision.kind == StreamKind::prefix &&
                                revision.provenance.signer_not_after < trust_.get_site_time();
-  return !is_void(revision.provenance) && !is_late(revision) && !is_ended_prefix;
+  return !is_void(revision.provenance) && !is_late(revision.provenance) && !is_ended_prefix;
 }
 
 Expiry RecordIndex::evaluate_retention(const StreamEntry& entry) const {
@@ -81,19 +79,36 @@ Expiry RecordIndex::evaluate_retention(const StreamEntry& entry) const {
 }
 
 bool RecordIndex::is_in_force(const WithdrawalEntry& withdrawal) const {
-  return withdrawal.is_erasure || (!is_void(withdrawal.provenance) &&
-                                   !restorations_.contains(withdrawal.provenance.fingerprint));
+  if (withdrawal.is_erasure) return true;
+  const Provenance& record = withdrawal.provenance;
+  return !is_void(record) && !restorations_.contains(record.fingerprint) &&
+         (withdrawal.is_from_site || !is_late(record));
 }
 
 std::size_t RecordIndex::select_revision(const StreamEntry& entry) const {
+  // A version belongs to the key of its oldest trusted revision. Under another key's revision its
+  // stored manifests would fail verification, and be erased as corrupt.
+  const auto get_age = [&](const Revision& revision) {
+    return ages_.get_age(revision.provenance.fingerprint);
+  };
+  const Revision* oldest = nullptr;
+  for (const Revision& revision : entry.revisions) {
+    if ((!oldest || get_age(revision) > get_age(*oldest)) && is_trusted(revision))
+      oldest = &revision;
+  }
+  const auto is_eligible = [&](const Revision& revision) {
+    return is_trusted(revision) && (revision.provenance.signer == oldest->provenance.signer ||
+                                    get_age(revision) + kLateArrivalMargin >= get_age(*oldest));
+  };
   std::size_t index = entry.revisions.size() - 1;
-  while (index > 0 && !is_trusted(entry.revisions[index])) --index;
+  while (index > 0 && !is_eligible(entry.revisions[index])) --index;
   return index;
 }
 
-VersionState RecordIndex::evaluate_withdrawals(const StreamEntry& entry) const {
+VersionState RecordIndex::evaluate_withdrawals(const StreamEntry& entry, Signers signers) const {
   VersionState state = VersionState::active;
   for (const WithdrawalEntry& withdrawal : get_name_entry(*entry.name).withdrawals) {
+    if (signers == Signers::site_key && !withdrawal.is_from_site) continue;
     if (!withdrawal.covers_version(entry.version) || !is_in_force(withdrawal)) continue;
     if (withdrawal.is_erasure) return VersionState::erased;
     state = VersionState::withdrawn;
@@ -101,9 +116,21 @@ VersionState RecordIndex::evaluate_withdrawals(const StreamEntry& entry) const {
   return state;
 }
 
-VersionState RecordIndex::evaluate_state(const StreamEntry& entry) const {
+VersionState RecordIndex::evaluate_site_orders(const StreamEntry& entry) const {
+  return erased_streams_.contains(entry.id) ? VersionState::erased
+                                            : evaluate_withdrawals(entry, Signers::site_key);
+}
+
+bool RecordIndex::has_conflicting_revision(const StreamEntry& entry) const {
+  return std::ranges::any_of(
+      std::span(entry.revisions).first(entry.current_index), [&](const Revision& earlier) {
+        return entry.get_revision().can_shorten_custody(earlier) && is_trusted(earlier);
+      });
+}
+
+VersionState RecordIndex::evaluate_state(const StreamEntry& entry, Signers signers) const {
   if (erased_streams_.contains(entry.id)) return VersionState::erased;
-  VersionState state = evaluate_withdrawals(entry);
+  VersionState state = evaluate_withdrawals(entry, signers);
   const auto raise_state = [&](VersionState other) { state = std::max(state, other); };
   const Revision& revision = entry.get_revision();
   // A limit alone never ends custody, because a later record can raise it.
@@ -113,11 +140,13 @@ VersionState RecordIndex::evaluate_state(const StreamEntry& entry) const {
   const std::optional<VersionState> last_state = tombstones_.find_state(entry.id);
   if (last_state == VersionState::expired || last_state == VersionState::erased)
     raise_state(*last_state);
-  for (const StreamId id : revision.ancestors) raise_state(evaluate_ancestor(revision, id));
+  for (const StreamId id : revision.ancestors)
+    raise_state(evaluate_ancestor(revision, id, signers));
   return state;
 }
 
-VersionState RecordIndex::evaluate_ancestor(const Revision& cut, StreamId ancestor_id) const {
+VersionState RecordIndex::evaluate_ancestor(const Revision& cut, StreamId ancestor_id,
+                                            Signers signers) const {
   const bool is_source = ancestor_id == cut.ancestors.front();
   if (is_source && erased_streams_.contains(ancestor_id)) return VersionState::erased;
   const StreamEntry* ancestor = find_stream(ancestor_id);
@@ -126,11 +155,11 @@ VersionState RecordIndex::evaluate_ancestor(const Revision& cut, StreamId ancest
         tombstones_.find_state(ancestor_id).value_or(VersionState::active);
     return is_source || last_state >= VersionState::withdrawn ? last_state : VersionState::active;
   }
-  if (!is_source) return evaluate_withdrawals(*ancestor);
+  if (!is_source) return evaluate_withdrawals(*ancestor, signers);
   const SegmentNumber end_segment = cut.start_segment + cut.segment_count.value_or(0);
   const bool is_untrusted =
       !is_trusted(ancestor->get_revision()) || end_segment > evaluate_limits(*ancestor).get_end();
-  return std::max(evaluate_withdrawals(*ancestor),
+  return std::max(evaluate_withdrawals(*ancestor, signers),
                   is_untrusted ? VersionState::untrusted : VersionState::active);
 }
 
@@ -140,8 +169,9 @@ const StreamEntry* RecordIndex::find_head(const NameEntry& name) const {
     // A valid key's cut that was erased with its source still replaces the lower versions.
     const bool is_erased_with_key =
         erased_streams_.contains(entry->id) && trust_.is_revoked(revision.provenance.signer);
-    return !is_void(revision.provenance) && !is_late(revision) && !is_erased_with_key &&
-           (name.withdrawals.empty() || evaluate_withdrawals(*entry) == VersionState::active);
+    return !is_void(revision.provenance) && !is_late(revision.provenance) && !is_erased_with_key &&
+           (name.withdrawals.empty() ||
+            evaluate_withdrawals(*entry, Signers::all) == VersionState::active);
   });
   return head == name.versions.end() ? nullptr : *head;
 }
@@ -178,12 +208,12 @@ CustodyState RecordIndex::get_custody_state(SegmentKey key) const {
   const StreamEntry* entry = find_stream(key.stream);
   StreamStatus status = entry ? entry->status : StreamStatus{};
   if (const auto last_state = entry ? std::nullopt : tombstones_.find_state(key.stream))
-    status.state = std::max(*last_state, VersionState::expired);
-  if (status.state == VersionState::erased || key.segment >= status.erasure_limit ||
+    status.custody_state = std::max(*last_state, VersionState::expired);
+  if (status.custody_state == VersionState::erased || key.segment >= status.erasure_limit ||
       (!entry && erased_streams_.contains(key.stream))) {
     return CustodyState::erased;
   }
-  return status.state >= VersionState::expired || key.segment < status.first_segment
+  return status.custody_state >= VersionState::expired || key.segment < status.first_custody_segment
              ? CustodyState::suspended
              : CustodyState::required;
 }
@@ -191,7 +221,8 @@ CustodyState RecordIndex::get_custody_state(SegmentKey key) const {
 Age RecordIndex::get_withdrawal_age(const StreamEntry& entry) const {
   Age age = 0s;
   for (const WithdrawalEntry& withdrawal : get_name_entry(*entry.name).withdrawals) {
-    if (withdrawal.covers_version(entry.version) && is_in_force(withdrawal))
+    if (withdrawal.is_from_site && withdrawal.covers_version(entry.version) &&
+        is_in_force(withdrawal))
       age = std::max(age, ages_.get_age(withdrawal.provenance.fingerprint));
   }
   return age;
@@ -253,16 +284,27 @@ void RecordIndex::refresh_stream(StreamEntry& entry) {
   status.state = evaluate_state(entry);
   status.fingerprint = revision.provenance.fingerprint;
   status.first_segment = expiry.first_segment;
+  // A stolen key can stop the service of its video, but must not free its bytes.
+  const bool has_conflict = has_conflicting_revision(entry);
+  status.custody_state =
+      has_conflict ? evaluate_site_orders(entry) : evaluate_state(entry, Signers::site_key);
+  status.first_custody_segment = has_conflict ? 0 : expiry.first_segment;
   if (status.state == VersionState::expired && !list_active_cuts(entry.id).empty()) {
     status.state = VersionState::cut_source;
   }
   update_membership(unfinished_feeds_, entry.id,
                     revision.is_running_feed() && status.is_servable());
   update_membership(calendar_dependent_records_, status.fingerprint,
-                    status.is_servable() && (is_younger_than_expiry(revision) ||
+                    status.is_servable() && (is_younger_than_expiry(revision.provenance) ||
                                              revocations_.get_effect(revision.provenance).is_void));
+  for (const WithdrawalEntry& withdrawal : get_name_entry(*entry.name).withdrawals) {
+    if (!withdrawal.covers_version(entry.version)) continue;
+    const Provenance& record = withdrawal.provenance;
+    update_membership(calendar_dependent_records_, record.fingerprint,
+                      is_younger_than_expiry(record) && is_in_force(withdrawal));
+  }
   expiry_queue_.erase({entry.next_expiry, entry.id});
-  if (expiry.next_change && status.state <= VersionState::expired) {
+  if (expiry.next_change && status.custody_state <= VersionState::expired) {
     entry.next_expiry = scheduler_.now() + *expiry.next_change;
     expiry_queue_.emplace(entry.next_expiry, entry.id);
   }

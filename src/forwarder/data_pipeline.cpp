@@ -6,6 +6,10 @@ Reception DataPipeline::on_manifest(Neighbor sender, StreamState& state,
                                     const ManifestHeader& header, const Buffer& packet) {
   PendingEntry* entry = table_.find_entry(header.key);
   if (!is_acceptable(sender, entry) || (entry != nullptr && entry->segment != nullptr)) return {};
+  if (!has_valid_key_(*state.stream) && !is_trusted_(sender)) {
+    environment_.counters.increment("drop.manifest_key_invalid");
+    return {};
+  }
   CachedSegment* segment = verify_and_store(state, header.key, packet);
   if (segment == nullptr) return finish_reception({entry, BlockAssembler::Outcome::corrupt});
   if (is_phone_) state.pole_path = header.path;

@@ -21,14 +21,18 @@ class DataPipeline {
  public:
   /// Returns true if a neighbour has proved that it is a pole or a publisher.
   using TrustCheck = std::function<bool(Neighbor)>;
+  /// See Directory::has_valid_key().
+  using KeyCheck = std::function<bool(const Stream&)>;
 
   DataPipeline(Environment& environment, PendingTable& table, ContentStore& store,
-               BlockAssembler& assembler, TrustCheck is_trusted, bool is_phone)
+               BlockAssembler& assembler, TrustCheck is_trusted, KeyCheck has_valid_key,
+               bool is_phone)
       : environment_(environment),
         table_(table),
         store_(store),
         assembler_(assembler),
         is_trusted_(std::move(is_trusted)),
+        has_valid_key_(std::move(has_valid_key)),
         is_phone_(is_phone) {}
 
   Reception on_manifest(Neighbor sender, StreamState& state, const ManifestHeader& header,
@@ -45,6 +49,7 @@ class DataPipeline {
   ContentStore& store_;
   BlockAssembler& assembler_;
   TrustCheck is_trusted_;
+  KeyCheck has_valid_key_;
   bool is_phone_;
 };
 

@@ -483,6 +483,7 @@ class Forwarder final : public SegmentTransport {
       store_,
       assembler_,
       [this](Neighbor sender) { return node_.router.get_neighbor_role(sender).has_value(); },
+      [this](const Stream& stream) { return node_.directory.has_valid_key(stream); },
       is_phone_};
   UpstreamRequester requester_{environment_, node_.link, store_, assembler_, *selector_, is_phone_};
   std::vector<std::unique_ptr<FaceParts>> faces_;

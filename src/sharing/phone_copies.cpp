@@ -64,6 +64,7 @@ TimePoint PhoneCopies::reserve_offer_time() {
 }
 
 unsigned PhoneCopies::count_layers(SegmentKey key) const {
+  if (phones_.empty() || has_invalid_key(key.stream)) return 0;
   unsigned layer_count = 0;
   for (const Phone& phone : phones_) {
     layer_count = std::max(layer_count, count_listed_layers(phone.ranges, key));
@@ -83,6 +84,7 @@ bool PhoneCopies::can_upload(const Phone& phone, SegmentKey key) const {
 }
 
 void PhoneCopies::start_upload(SegmentKey key, unsigned held_layer_count, unsigned layer_count) {
+  if (has_invalid_key(key.stream)) return;
   const auto count_useful_layers = [&](const Phone& phone) {
     return std::min(count_listed_layers(phone.ranges, key), layer_count);
   };
@@ -110,6 +112,11 @@ void PhoneCopies::read_copy(Phone& phone, SegmentKey key, unsigned layer_count) 
 bool PhoneCopies::is_stream_unknown(StreamId stream) const {
   const Result<StreamPtr> found = directory_.find_stream(stream);
   return !found && found.error().code == ErrorCode::not_found;
+}
+
+bool PhoneCopies::has_invalid_key(StreamId stream) const {
+  const Result<StreamPtr> found = directory_.find_stream(stream);
+  return found && !directory_.has_valid_key(**found);
 }
 
 void PhoneCopies::read_unknown_record(Phone& phone) {
@@ -142,7 +149,7 @@ unsigned PhoneCopies::accept_copy(Phone& phone, const Bytes& copy) {
     return is_stream_unknown(key.stream) ? 0 : 1;
   }
   const Result<StreamPtr> stream = directory_.find_stream(key.stream);
-  if (!stream) return 0;
+  if (!stream || !directory_.has_valid_key(**stream)) return 0;
   const std::optional<Segment> segment = verify_segment_copy(**stream, key.segment, copy);
   if (!segment) {
     environment_.counters.increment("drop.upload_verification_failed");

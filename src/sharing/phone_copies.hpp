@@ -62,6 +62,8 @@ class PhoneCopies {
   void read_copy(Phone& phone, SegmentKey key, unsigned layer_count);
   void read_unknown_record(Phone& phone);
   bool is_stream_unknown(StreamId stream) const;
+  /// See Directory::has_valid_key().
+  bool has_invalid_key(StreamId stream) const;
   void finish_upload(Phone& phone, unsigned layer_count, const Result<Bytes>& copy);
   /// Returns the number of verified layers; a record counts as one.
   unsigned accept_copy(Phone& phone, const Bytes& copy);

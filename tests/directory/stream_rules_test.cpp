@@ -163,7 +163,8 @@ TEST_F(StreamRulesTest, AnOrderlyShutdownLosesNoAge) {
 TEST_F(StreamRulesTest, EachSegmentLeavesCustodyAtItsExpiryOrItsWithdrawal) {
   add_feed_revision(0, 0);
   run_for(120s);
-  withdraw_version(kName, 1);
+  add_record(
+      sign_record(Withdrawal{parse_name(kName), 1, std::vector<std::uint64_t>(), true}, site));
   run_for(10s);
   const auto get_time_since_custody = [&](SegmentNumber segment) {
     return host.store->get_index().get_time_since_custody({get_id(kName, 1), segment});

@@ -10,11 +10,12 @@ class LateErasureTest : public SiteFixture {
   /// Each pole has room for two clips, or 12 segments.
   LateErasureTest() { build_site(3, 0.1, std::vector<std::uint64_t>(3, 1'600'000)); }
 
-  /// Withdraws `stream` with a publisher's key, and returns the record that would undo it.
+  /// Withdraws `stream` with the site key, and returns the record that would undo it.
   Result<Buffer> withdraw_reversibly(const Stream& stream) {
-    const Identity thief = create_publisher();
-    const Buffer packet = sign_withdrawal({stream.name, stream.version}, thief).value();
-    EXPECT_TRUE(get_directory(1).publish_record(packet, thief.certificate->packet));
+    const Buffer packet =
+        sign_withdrawal({stream.name, stream.version, std::vector<std::uint64_t>(), true}, site)
+            .value();
+    publish_record(1, packet);
     run_for(2s);
     return sign_restoration({stream.name, directory::get_fingerprint(packet)}, site);
   }

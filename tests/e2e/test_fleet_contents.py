@@ -94,7 +94,7 @@ def test_a_full_pole_evicts_withdrawn_video_for_a_release_but_never_custody(site
     text = f"# {os.urandom(15_000).hex()}"
     refused = send_config(publisher, text, expected_status=1)
     assert "is full" in refused["poles"][-1]["error"]
-    publisher.run_command("withdraw", "/hartwell/ended", "--key", publisher.config["key"])
+    publisher.run_command("withdraw", "/hartwell/ended", "--key", site.key_directory / "site.key")
     wait_until(
         lambda: list_states(publisher.run_json("fleet", "status")) == [("staged", 0)] * 3,
         "the full pole to stage the release",

@@ -23,9 +23,15 @@ class DataPipelineTest : public StageTest {
   }
 
   Segment segment = create_segment(0);
+  bool has_valid_key = true;
   BlockAssembler assembler{store, nullptr};
-  DataPipeline pipeline{
-      environment, table, store, assembler, [](Neighbor sender) { return sender == kPole; }, false};
+  DataPipeline pipeline{environment,
+                        table,
+                        store,
+                        assembler,
+                        [](Neighbor sender) { return sender == kPole; },
+                        [this](const Stream&) { return has_valid_key; },
+                        false};
   LocalFetch fetch{environment, table, {.stream = stream}, [](const auto&) {}};
   PendingEntry& entry = fetch.get_entry();
 };
@@ -54,6 +60,14 @@ TEST_F(DataPipelineTest, AcceptsAnUntrustedSenderOnlyIfItWasAsked) {
   EXPECT_EQ(receive_manifest(kPhone, segment.manifest->packet).entry, nullptr);
   entry.upstream.neighbor = kPhone;
   EXPECT_EQ(receive_manifest(kPhone, segment.manifest->packet).entry, &entry);
+}
+
+TEST_F(DataPipelineTest, AcceptsTheManifestOfAnInvalidKeyOnlyFromATrustedSender) {
+  has_valid_key = false;
+  entry.upstream.neighbor = kPhone;
+  EXPECT_EQ(receive_manifest(kPhone, segment.manifest->packet).entry, nullptr);
+  EXPECT_EQ(store.get_byte_count(), 0);
+  EXPECT_EQ(receive_manifest(kPole, segment.manifest->packet).entry, &entry);
 }
 
 }  // namespace
