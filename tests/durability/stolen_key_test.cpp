@@ -102,6 +102,28 @@ TEST_F(StolenKeyTest, VideoThatItWithdrawsIsRepaired) {
   expect_retrievable(1, clip);
 }
 
+TEST_F(StolenKeyTest, HandoverThatItInterruptsEndsAfterTheRevocation) {
+  withdraw_clip(site);
+  set_connected(2, false);
+  const auto publication = start_publication(kPublisher, "/site/pending", StreamKind::clip);
+  write_clip(*publication);
+  run_for(10s);
+  const StreamPtr pending = publication->get_status().stream;
+  publish_signed_record(sign_withdrawal({pending->name, pending->version}, crew).value(), crew);
+  set_connected(2, true);
+  run_for(30s);
+  const auto later = start_publication(kPublisher, "/site/later", StreamKind::clip);
+  write_clip(*later);
+  EXPECT_TRUE(run_until([&] { return later->get_status().is_safe_to_leave; }));
+  revoke_key(crew);
+  EXPECT_TRUE(run_until([&] {
+    return get_node(2).get_custody_used_bytes() == get_node(1).get_custody_used_bytes();
+  }));
+  stop_node(kPublisher);
+  stop_node(1);
+  expect_retrievable(2, pending);
+}
+
 TEST_F(StolenKeyTest, SiteKeyFreesTheSpaceOfVideoThatAPublisherHasWithdrawn) {
   withdraw_clip(crew);
   EXPECT_EQ(list_custodians().size(), kCustodyCopyCount);
