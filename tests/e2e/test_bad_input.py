@@ -25,6 +25,8 @@ def count_drops(node: Node, reason: str) -> int:
 
 
 def test_missing_name_is_not_found(publisher: Node, tmp_path: Path) -> None:
+    # Two nodes with no record at all may both have lost their disks, and answer not_ready.
+    publisher.run_command("set-time", "--key", publisher.site.key_directory / "site.key")
     result = publisher.run_json(
         "get", "/hartwell/none", "-o", tmp_path / "a.mp4", expected_status=1
     )
