@@ -2,6 +2,7 @@
 
 #include <array>
 #include <fstream>
+#include <optional>
 #include <regex>
 
 #include "runtime/failure.hpp"
@@ -14,15 +15,19 @@ constexpr const char* kZoneTablePath = "/usr/share/zoneinfo/zone.tab";
 /// from all, and kMinDistanceRatio times as far as the exchanged one.
 constexpr double kMinCityDistanceMetres = 1'500'000;
 constexpr double kMinDistanceRatio = 3;
+/// tzdata lists an overseas territory under its own code, so a position this near to any city may
+/// be right.
+constexpr double kTerritoryRadiusMetres = 100'000;
 
-std::vector<SurveyPoint> list_cities(std::string_view country) {
+/// Returns the cities of all countries if `country` is absent.
+std::vector<SurveyPoint> list_cities(std::optional<std::string_view> country) {
   // ISO 6709: a sign, degrees, minutes and optional seconds, of the latitude and the longitude.
   const std::regex pattern(R"(^(\w\w)\t([+-]\d\d)(\d\d)\d*([+-]\d\d\d)(\d\d))");
   std::vector<SurveyPoint> cities;
   std::ifstream file(kZoneTablePath);
   for (std::string line; std::getline(file, line);) {
     std::smatch match;
-    if (!std::regex_search(line, match, pattern) || match.str(1) != country) continue;
+    if (!std::regex_search(line, match, pattern) || (country && match.str(1) != *country)) continue;
     const auto read_angle = [&](int index) {
       const double degrees = std::stod(match.str(index));
       return degrees + std::copysign(std::stod(match.str(index + 1)) / 60, degrees);
@@ -49,7 +54,8 @@ void check_axis_order(SurveyPoint degrees, std::string_view country) {
   const std::vector<SurveyPoint> cities = list_cities(country);
   const double distance = find_city_distance(degrees, cities);
   if (distance <= kMinCityDistanceMetres ||
-      distance <= kMinDistanceRatio * find_city_distance({degrees.y, degrees.x}, cities))
+      distance <= kMinDistanceRatio * find_city_distance({degrees.y, degrees.x}, cities) ||
+      find_city_distance(degrees, list_cities(std::nullopt)) <= kTerritoryRadiusMetres)
     return;
   throw_invalid_input(
       "the survey is at latitude {:.2f}, longitude {:.2f}, far from --country {}; its latitude and "

@@ -16,6 +16,8 @@ constexpr const char* kOriginFile = ".origin";
 constexpr double kRoundingToleranceMetres = 0.25;
 /// A saved origin that is farther from the survey is that of another place.
 constexpr double kMaxOriginDistanceMetres = 50'000;
+/// Projections from different corners of a site differ by less than this.
+constexpr double kProjectionToleranceMetres = 1;
 /// The median of this many offsets ignores a pole that has moved.
 constexpr std::size_t kMinOffsetCount = 3;
 
@@ -49,10 +51,15 @@ SurveyPoint find_offset(const Survey& survey, const PositionsByLabel& provisione
       offsets.push_back({found->second.x - position.x, found->second.y - position.y});
   }
   if (SurveyPoint degrees;
-      offsets.size() < kMinOffsetCount &&
       std::ifstream(output_directory / kOriginFile) >> degrees.x >> degrees.y) {
     const SurveyPoint origin = survey.projection->project_point(degrees);
-    if (compute_distance(origin, {}) < kMaxOriginDistanceMetres) return {-origin.x, -origin.y};
+    const SurveyPoint offset{-origin.x, -origin.y};
+    // The median changes fewer files, but it follows the poles if most of them have moved.
+    const bool does_median_agree =
+        offsets.size() >= kMinOffsetCount &&
+        compute_distance(compute_median_point(offsets), offset) < kProjectionToleranceMetres;
+    if (!does_median_agree && compute_distance(origin, {}) < kMaxOriginDistanceMetres)
+      return offset;
   }
   if (!offsets.empty()) return compute_median_point(offsets);
   throw_invalid_input(

@@ -114,9 +114,18 @@ void update_wifi_files(const path& directory, const SurveyedPole& pole, const Wi
   }
 }
 
+/// Returns true if the configuration in `directory` names kPublicCertificateFile.
+bool has_public_certificate(const path& directory) {
+  return exists(directory / kConfigFile) &&
+         load_toml_file(directory / kConfigFile)["tls_certificates"][1] == kPublicCertificateFile;
+}
+
 void update_pole_files(const path& directory, const SurveyedPole& pole,
                        const SharedSettings& settings, Random& random) {
+  const bool had_public_certificate = has_public_certificate(directory);
   update_config(directory, pole, settings);
+  if (had_public_certificate && settings.wifi && settings.wifi->public_pem.empty())
+    remove(directory / kPublicCertificateFile);
   update_server_certificate(directory, pole, settings, random);
   if (settings.wifi) update_wifi_files(directory, pole, *settings.wifi);
   load_config(directory / kConfigFile);

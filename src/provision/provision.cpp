@@ -22,6 +22,19 @@ using std::filesystem::path;
 
 constexpr const char* kWifiSettingsFile = "wifi.json";
 constexpr const char* kLastTemplateFile = "last-template.toml";
+constexpr const char* kLabelHeadingFile = ".label-heading";
+
+ExistingLabels read_existing_labels(const path& output_directory) {
+  ExistingLabels existing;
+  std::error_code error;
+  for (const auto& entry : std::filesystem::directory_iterator(output_directory, error)) {
+    const std::string label = entry.path().filename();
+    if (label[0] != '.' && exists(entry.path() / "pole.cert", error)) existing.labels.insert(label);
+  }
+  if (exists(output_directory / kLabelHeadingFile, error))
+    existing.heading = read_small_file(output_directory / kLabelHeadingFile);
+  return existing;
+}
 
 std::string load_or_create_token(const path& token_path, Random& random) {
   if (!exists(token_path)) {
@@ -79,7 +92,8 @@ std::optional<WifiPlan> plan_requested_wifi(const SiteRequest& request, const Pl
 
 ProvisionedSite provision_site(const SiteRequest& request, const Identity& site,
                                const path& key_directory, const ProgressHandler& on_progress) {
-  const Survey survey = get_or_throw(load_survey(request.survey_path));
+  const Survey survey = get_or_throw(
+      load_survey(request.survey_path, read_existing_labels(request.output_directory)));
   for (const SurveyedPole& pole : survey.poles) check_label(pole.label);
   const AlignedSurvey aligned =
       align_with_provisioned_poles(survey, request.output_directory, site);
@@ -114,6 +128,10 @@ ProvisionedSite provision_site(const SiteRequest& request, const Identity& site,
   }
   std::ranges::copy(aligned.warnings, std::back_inserter(result.warnings));
   save_map_origin(aligned, request.output_directory);
+  if (!survey.label_heading.empty()) {
+    update_file(request.output_directory / kLabelHeadingFile, survey.label_heading,
+                FileAccess::world_readable);
+  }
   ChangeLog change_log(request.output_directory, poles);
   std::set<std::string> added_keys;
   for (const SurveyedPole& pole : poles) {

@@ -40,17 +40,19 @@ std::optional<std::size_t> find_column(const CsvRow& header, Keywords keywords,
   return best;
 }
 
-std::optional<std::size_t> find_label_column(const CsvRow& header) {
+LabelColumns find_label_columns(const CsvRow& header) {
   const Keywords keywords{"label", "name", "id", "pole", "point", "station"};
   CsvRow plain_header = header;
   for (std::string& heading : plain_header.cells) {
     const auto is_plain = [&](const std::string& word) {
-      return has_word(word, keywords) || has_word(word, {"number", "no", "nr", "ref"});
+      return has_word(word, keywords) || has_word(word, {"mast", "number", "no", "nr", "ref"});
     };
     if (!std::ranges::all_of(split_words(heading), is_plain)) heading.clear();
   }
-  const std::optional<std::size_t> column = find_column(plain_header, keywords);
-  return column ? column : find_column(header, keywords);
+  const std::optional<std::size_t> plain_column = find_column(plain_header, keywords);
+  const std::optional<std::size_t> any_column = find_column(header, keywords);
+  if (!plain_column || plain_column == any_column) return {any_column};
+  return {plain_column, any_column};
 }
 
 }  // namespace ridgecast

@@ -17,8 +17,15 @@ bool has_word(std::string_view heading, Keywords keywords);
 std::optional<std::size_t> find_column(const CsvRow& header, Keywords keywords,
                                        Keywords excluded_words = {});
 
-/// Returns the column that names the poles. A heading that may name something else, such as "Photo
-/// name", yields to one such as "Pole" or "ID".
-std::optional<std::size_t> find_label_column(const CsvRow& header);
+/// A heading that may name something else, such as "Photo name", yields to one such as "Pole" or
+/// "ID".
+struct LabelColumns {
+  std::optional<std::size_t> preferred;
+  /// The column that has yielded to `preferred`.
+  std::optional<std::size_t> alternative;
+};
+
+/// Returns the columns that may name the poles.
+LabelColumns find_label_columns(const CsvRow& header);
 
 }  // namespace ridgecast

@@ -99,11 +99,13 @@ std::optional<SurveyLayout> match_header(const CsvRow& header, CoordinateSystem 
   if (!east || !north || east == north) return std::nullopt;
   candidates.cells[*east].clear();
   candidates.cells[*north].clear();
+  const LabelColumns label_columns = find_label_columns(candidates);
   return SurveyLayout{.system = system,
                       .east_column = *east,
                       .north_column = *north,
                       .column_count = header.cells.size(),
-                      .label_column = find_label_column(candidates),
+                      .label_column = label_columns.preferred,
+                      .alternative_label_column = label_columns.alternative,
                       .channel_column = find_column(candidates, {"channel"}),
                       .header = header};
 }

@@ -19,6 +19,8 @@ struct SurveyLayout {
   std::size_t north_column = 0;
   std::size_t column_count = 0;
   std::optional<std::size_t> label_column;
+  /// See LabelColumns.
+  std::optional<std::size_t> alternative_label_column;
   std::optional<std::size_t> channel_column;
   char delimiter = ',';
   /// Each heading is followed by its cell in the row of units, if there is one.

@@ -106,6 +106,33 @@ void report_coincident_poles(Survey& survey) {
   }
 }
 
+/// Takes the labels from the alternative column if the site has got its labels from there.
+void select_label_column(SurveyLayout& layout, const ExistingLabels& existing) {
+  if (!layout.alternative_label_column || existing.labels.empty()) return;
+  const std::size_t preferred = *layout.label_column;
+  const std::size_t alternative = *layout.alternative_label_column;
+  const auto count_matches = [&](std::size_t column) {
+    std::set<std::string_view> matches;
+    for (const CsvRow& row : layout.rows) {
+      if (existing.labels.contains(row.get_cell(column))) matches.insert(row.get_cell(column));
+    }
+    return matches.size();
+  };
+  const std::size_t preferred_count = count_matches(preferred);
+  const std::size_t alternative_count = count_matches(alternative);
+  if (existing.heading == layout.header.get_cell(preferred) || preferred_count > alternative_count)
+    return;
+  if (preferred_count == alternative_count &&
+      existing.heading != layout.header.get_cell(alternative)) {
+    // The versions that saved no heading always read the alternative column.
+    if (!existing.heading.empty()) return;
+    layout.warnings.push_back(fmt::format(
+        R"(the labels are read from "{}", not "{}"; rename their column to "Label" to confirm that)",
+        layout.header.get_cell(alternative), layout.header.get_cell(preferred)));
+  }
+  layout.label_column = alternative;
+}
+
 Result<Survey> parse_poles(const SurveyLayout& layout) {
   if (layout.rows.empty() || layout.rows.size() > kMaxSurveyPoleCount) {
     return reject_survey("the file has {} poles, expected 1 to {}", layout.rows.size(),
@@ -130,6 +157,7 @@ Result<Survey> parse_poles(const SurveyLayout& layout) {
     poles.push_back(std::move(*pole));
   }
   Survey survey{.poles = std::move(poles), .warnings = layout.warnings};
+  if (layout.label_column) survey.label_heading = layout.header.get_cell(*layout.label_column);
   for (const CsvRow& row : layout.rows) {
     if (layout.channel_column)
       survey.channel_cells.emplace_back(row.get_cell(*layout.channel_column));
@@ -150,18 +178,23 @@ std::vector<SurveyPoint> list_positions(const std::vector<SurveyedPole>& poles) 
   return positions;
 }
 
-Result<Survey> parse_survey(std::string_view file_contents) {
+Result<Survey> parse_survey(std::string_view file_contents, const ExistingLabels& existing) {
   if (file_contents.starts_with("\ufeff")) file_contents.remove_prefix(3);
   const bool is_xml = boost::trim_left_copy(file_contents).starts_with('<');
   return (is_xml ? read_xml_layout({{"", std::string(file_contents)}})
                  : detect_csv_layout(file_contents))
-      .and_then(parse_poles);
+      .and_then([&](SurveyLayout layout) {
+        select_label_column(layout, existing);
+        return parse_poles(layout);
+      });
 }
 
-Result<Survey> load_survey(const std::filesystem::path& path) {
+Result<Survey> load_survey(const std::filesystem::path& path, const ExistingLabels& existing) {
   Result<Survey> survey =
       is_zip_archive(path) ? read_kmz_archive(path).and_then(read_xml_layout).and_then(parse_poles)
-                           : read_input_file(path).and_then(parse_survey);
+                           : read_input_file(path).and_then([&](std::string_view text) {
+                               return parse_survey(text, existing);
+                             });
   if (!survey) return reject_survey("{}: {}", path.string(), survey.error().message);
   for (std::string& warning : survey->warnings) warning.insert(0, path.string() + ": ");
   return survey;

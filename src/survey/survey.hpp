@@ -2,6 +2,7 @@
 
 #include <filesystem>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -28,12 +29,21 @@ struct Survey {
   std::vector<std::string> channel_cells;
   /// What the file has that was not read as a pole, and what was assumed. Show them to the user.
   std::vector<std::string> warnings;
+  /// The heading of the column with the labels; empty if there is none.
+  std::string label_heading;
+};
+
+/// The labels that earlier surveys gave to a site. They decide between two label columns.
+struct ExistingLabels {
+  std::set<std::string, std::less<>> labels;
+  /// Survey::label_heading of the latest one; empty if it is unknown.
+  std::string heading;
 };
 
 /// Reads a surveyor's CSV, GPX or KML file. Errors name the line and the value.
-Result<Survey> parse_survey(std::string_view file_contents);
+Result<Survey> parse_survey(std::string_view file_contents, const ExistingLabels& existing = {});
 /// Also reads KMZ. Errors and warnings begin with `path`.
-Result<Survey> load_survey(const std::filesystem::path& path);
+Result<Survey> load_survey(const std::filesystem::path& path, const ExistingLabels& existing = {});
 /// Returns `survey` as CSV, in degrees if it has a projection.
 std::string format_survey(const Survey& survey);
 

@@ -17,9 +17,13 @@ def create_site(tmp_path: Path) -> Path:
 
 
 def provision_rows(
-    directory: Path, rows: list[str], *options: object, expected_status: int = 0
+    directory: Path,
+    rows: list[str],
+    *options: object,
+    expected_status: int = 0,
+    label_headings: str = "name",
 ) -> Any:
-    (directory / "poles.csv").write_text("\n".join(["name,latitude,longitude", *rows]))
+    (directory / "poles.csv").write_text("\n".join([f"{label_headings},latitude,longitude", *rows]))
     paths = (directory / "poles.csv", "--output", directory / "poles", "--keys", directory / "keys")
     return run_ridgecast_json("provision", *paths, *options, expected_status=expected_status)
 
@@ -78,3 +82,51 @@ def test_exchanged_latitudes_and_longitudes_are_refused(
     assert "exchanged" in result["error"]["message"]
     rows = [f"{label},{north:.5f},{east:.5f}" for label, (north, east) in points.items()]
     provision_rows(directory, rows, "--country", country)
+
+
+def test_an_overseas_territory_is_not_taken_for_exchanged_axes(directory: Path) -> None:
+    result = provision_rows(directory, ["a,-21.1,55.3", "b,-21.1005,55.3"], "--country", "FR")
+    assert len(result["poles"]) == 2
+
+
+def test_the_origin_stays_if_every_pole_of_a_partial_survey_has_moved(directory: Path) -> None:
+    rows = [*NORTH_FIELD, *SOUTH_FIELD]
+    before = provision_rows(directory, rows)["poles"]
+    after = provision_rows(directory, [row.replace(",51.15", ",51.16") for row in rows[:3]])
+    for old_pole, new_pole in zip(before, after["poles"]):
+        assert new_pole["position"][1] - old_pole["position"][1] == pytest.approx(1112.5, abs=1)
+    (unmoved_pole,) = provision_rows(directory, rows[3:])["poles"]
+    assert unmoved_pole["position"] == pytest.approx(before[3]["position"], abs=0.1)
+
+
+def provision_numbered_rows(directory: Path, rows: list[str], headings: str) -> dict[str, str]:
+    """Prefixes each row with a number, and returns the key identifier of each label."""
+    numbered_rows = [f"{ord(row[0])},{row}" for row in rows]
+    poles = provision_rows(directory, numbered_rows, label_headings=headings)["poles"]
+    return {pole["label"]: pole["id"] for pole in poles}
+
+
+@pytest.mark.parametrize("heading", ["Mast name", "Location name"])
+@pytest.mark.parametrize("is_full_survey_first", [True, False])
+def test_an_earlier_versions_directory_keeps_its_label_column(
+    directory: Path, heading: str, is_full_survey_first: bool
+) -> None:
+    key_ids = provision_numbered_rows(directory, NORTH_FIELD, "ID,Name")
+    (directory / "poles/.label-heading").unlink(missing_ok=True)
+    headings = f"ID,{heading}"
+    if is_full_survey_first:
+        assert provision_numbered_rows(directory, NORTH_FIELD, headings) == key_ids
+    key_ids |= provision_numbered_rows(directory, SOUTH_FIELD, headings)
+    assert list(key_ids) == ["a", "b", "c", "d"]
+    assert provision_numbered_rows(directory, NORTH_FIELD + SOUTH_FIELD, headings) == key_ids
+
+
+@pytest.mark.parametrize("has_saved_heading", [True, False])
+def test_an_added_name_column_does_not_replace_the_label_column(
+    directory: Path, has_saved_heading: bool
+) -> None:
+    key_ids = provision_numbered_rows(directory, NORTH_FIELD, "ID,Photo")
+    if not has_saved_heading:
+        (directory / "poles/.label-heading").unlink()
+        assert provision_numbered_rows(directory, NORTH_FIELD, "ID,Photo name") == key_ids
+    assert list(provision_numbered_rows(directory, SOUTH_FIELD, "ID,Photo name")) == ["99", "100"]

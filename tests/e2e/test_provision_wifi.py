@@ -138,6 +138,15 @@ def test_a_wrong_certificate_is_refused(site: Site) -> None:
         assert expected_message in result["error"]["message"]
 
 
+def test_an_undone_certificate_leaves_no_private_key_in_the_poles(site: Site) -> None:
+    chain_path, key_path = create_certificate(site.directory, "watch.example.org")
+    options = ["--country", "US", "--certificate", chain_path, "--certificate-key", key_path]
+    provision_site(site, TWO_POLES, *options)
+    assert len(list(site.directory.glob("**/public.pem"))) == 2
+    provision_site(site, TWO_POLES, "--certificate", "")
+    assert not list(site.directory.glob("**/public.pem"))
+
+
 def test_with_a_certificate_every_page_leads_to_the_player_on_https(site: Site) -> None:
     url = "https://watch.example.org/"
     chain_path, key_path = create_certificate(site.directory, "watch.example.org")
