@@ -5,7 +5,6 @@
 namespace ridgecast::custody {
 namespace {
 
-constexpr std::string_view kRosterKey = "pole-roster/1";
 constexpr std::size_t kMaxRosterSize = 8192;
 /// Listing the routes is costly, so the short interval applies only while their number changes.
 constexpr Duration kRosterUpdateInterval = 1s;

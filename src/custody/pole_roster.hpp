@@ -4,6 +4,8 @@
 
 namespace ridgecast::custody {
 
+inline constexpr std::string_view kRosterKey = "pole-roster/1";
+
 /// The durable list of all poles that a pole or publisher has had a route to, itself included.
 class PoleRoster {
  public:

@@ -90,6 +90,17 @@ void remove_boot_state(const std::filesystem::path& data_directory) {
   remove_all(data_directory / kReleasesDirectory);
 }
 
+void remove_staged_releases(const std::filesystem::path& data_directory,
+                            const std::function<bool(fleet::ReleaseId)>& should_remove) {
+  std::error_code error;
+  const std::vector<std::filesystem::path> paths(
+      std::filesystem::directory_iterator(data_directory / kReleasesDirectory, error), {});
+  for (const std::filesystem::path& path : paths) {
+    const fleet::ReleaseId release{std::strtoull(path.filename().c_str(), nullptr, 16)};
+    if (is_directory(path) && should_remove(release)) remove_all(path);
+  }
+}
+
 DiskReleaseHost::DiskReleaseHost(EventLoop& loop, std::filesystem::path config_path,
                                  const std::filesystem::path& data_directory)
     : loop_(loop),
@@ -163,6 +174,13 @@ void DiskReleaseHost::remove_damaged_releases() const {
   }
 }
 
+ProgramResult DiskReleaseHost::check_release(const std::filesystem::path& release_directory) const {
+  std::filesystem::path program = release_directory / kReleaseProgram;
+  if (!exists(program)) program = fmt::format("/proc/{}/exe", getpid());
+  return run_program({"timeout", "60", program, "--check", "--config", config_path_, "--release",
+                      release_directory});
+}
+
 bool DiskReleaseHost::is_staged(fleet::ReleaseId release) {
   std::error_code error;
   return is_directory(get_release_directory(release), error);
@@ -215,7 +233,6 @@ void DiskReleaseHost::unpack_release(fleet::ReleaseId release,
                                      const fleet::ReleaseFiles& files) const {
   const std::filesystem::path partial_path = directory_ / kPartialDirectory;
   create_file(partial_path / kReleaseConfig, to_string_view(files.config), FileAccess::owner_only);
-  std::filesystem::path program = fmt::format("/proc/{}/exe", getpid());
   if (!files.package.empty()) {
     check_execution_allowed(directory_);
     const std::filesystem::path package_path = partial_path / "package.deb";
@@ -225,10 +242,10 @@ void DiskReleaseHost::unpack_release(fleet::ReleaseId release,
         run_program({"nice", "dpkg-deb", "--extract", package_path, partial_path});
     if (!extraction.has_succeeded) throw std::runtime_error(extraction.output);
     remove(package_path);
-    program = partial_path / kReleaseProgram;
+    if (!exists(partial_path / kReleaseProgram))
+      throw std::invalid_argument(fmt::format("the package has no {}", kReleaseProgram));
   }
-  const ProgramResult check = run_program(
-      {"timeout", "60", program, "--check", "--config", config_path_, "--release", partial_path});
+  const ProgramResult check = check_release(partial_path);
   if (!check.has_succeeded) {
     throw std::invalid_argument(
         check.output.empty() ? "'ridgecastd --check' crashed or hung"

@@ -5,6 +5,7 @@
 
 #include "fleet/release_host.hpp"
 #include "runtime/event_loop.hpp"
+#include "runtime/subprocess.hpp"
 
 namespace ridgecast {
 
@@ -15,6 +16,9 @@ inline constexpr const char* kReleaseProgram = "usr/bin/ridgecastd";
 bool has_boot_state(const std::filesystem::path& data_directory);
 /// Makes the pole start its installed program, and removes the staged releases.
 void remove_boot_state(const std::filesystem::path& data_directory);
+/// Removes the staged releases for which `should_remove` returns true.
+void remove_staged_releases(const std::filesystem::path& data_directory,
+                            const std::function<bool(fleet::ReleaseId)>& should_remove);
 
 /// Keeps each staged release in `<data_directory>/releases/<identifier>/`, beside `boot.json`.
 class DiskReleaseHost final : public fleet::ReleaseHost {
@@ -27,6 +31,8 @@ class DiskReleaseHost final : public fleet::ReleaseHost {
   void set_running_release(const std::filesystem::path& release_directory);
   /// Removes each staged release whose files have changed on the disk, so that it is staged again.
   void remove_damaged_releases() const;
+  /// Runs `ridgecastd --check` with the release's program, or with this one if it has no package.
+  ProgramResult check_release(const std::filesystem::path& release_directory) const;
   bool is_restart_requested() const { return is_restart_requested_; }
 
   fleet::ReleaseId get_running_release() const override { return running_release_; }

@@ -5,6 +5,7 @@
 #include <fstream>
 
 #include "control/json.hpp"
+#include "custody/pole_roster.hpp"
 #include "daemon/disk_release_host.hpp"
 #include "daemon/release_config.hpp"
 #include "directory/record_archive.hpp"
@@ -12,6 +13,8 @@
 #include "fleet/file_store.hpp"
 #include "runtime/failure.hpp"
 #include "runtime/files.hpp"
+#include "telemetry/neighbor_roster.hpp"
+#include "telemetry/site_layout.hpp"
 
 namespace ridgecast {
 namespace {
@@ -35,6 +38,24 @@ void save_site_id(const std::filesystem::path& data_directory, NodeId site_id) {
     // A node with a full disk still serves. Its next start examines the store again.
     spdlog::error("{}", error.what());
   }
+}
+
+/// A staged release has no signature, and a new site's order replaces that of the old one. So it is
+/// taken for the site's only if `order` names it, or if it precedes the active release and the
+/// store shows no other site.
+bool is_release_of_site(fleet::ReleaseId release, const fleet::Order& order, bool has_other_site) {
+  return release == order.active.get_id() || release == order.newest.get_id() ||
+         (!has_other_site && get_release_number(release) < order.active.number);
+}
+
+/// These lists do not show the site of a pole. The node learns its own site's poles again.
+void erase_pole_lists(Storage& storage) {
+  std::vector<std::string> keys;
+  for (const std::string_view prefix :
+       {custody::kRosterKey, telemetry::kNeighborKeyPrefix, telemetry::kLayoutKeyPrefix})
+    storage.scan_keys(prefix, [&](std::string_view key) { keys.emplace_back(key); });
+  for (const std::string& key : keys) storage.erase_value(key);
+  storage.sync_writes([](const Result<>&) {});
 }
 
 }  // namespace
@@ -65,8 +86,15 @@ void bind_to_site(const std::filesystem::path& data_directory, Environment& envi
         "site's certificate and keys, or move the directory away to join the new site",
         data_directory.string(), format_id(*stored_ids.begin()), format_id(site_id));
   }
-  const bool has_releases = !order.empty() || has_boot_state(data_directory);
-  if (has_releases && !fleet::verify_order(order, site)) remove_boot_state(data_directory);
+  const bool has_other_site = stored_ids.size() > 1;
+  if (has_other_site) erase_pole_lists(environment.storage);
+  if (const Result<fleet::Order> site_order = fleet::verify_order(order, site)) {
+    remove_staged_releases(data_directory, [&](fleet::ReleaseId release) {
+      return !is_release_of_site(release, *site_order, has_other_site);
+    });
+  } else if (!order.empty() || has_boot_state(data_directory)) {
+    remove_boot_state(data_directory);
+  }
   save_site_id(data_directory, site_id);
 }
 

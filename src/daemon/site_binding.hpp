@@ -12,7 +12,7 @@ bool is_bound_to_site(const std::filesystem::path& data_directory, const Certifi
 
 /// Binds `data_directory`, whose store is that of `environment`, to `site`. Throws Failure
 /// (invalid_input), and leaves the store and the releases unchanged, if it belongs to another site.
-/// Until it is bound, its fleet releases stay selected only if it has an order that `site` signed.
+/// The first call removes the fleet releases that no stored order of `site` accounts for.
 void bind_to_site(const std::filesystem::path& data_directory, Environment& environment,
                   const Certificate& site);
 

@@ -5,8 +5,6 @@
 namespace ridgecast::telemetry {
 namespace {
 
-/// A value is the label and, if the position is known, a PositionMessage.
-constexpr std::string_view kKeyPrefix = "telemetry/neighbor/";
 constexpr std::size_t kMaxRosterSize = 256;
 constexpr unsigned kMaxPositionRequestCount = 3;
 
@@ -15,14 +13,16 @@ constexpr unsigned kMaxPositionRequestCount = 3;
 NeighborRoster::NeighborRoster(Environment& environment, const TrustStore& trust, Router& router,
                                std::optional<MapPosition> position)
     : environment_(environment), trust_(trust), router_(router), position_(position) {
-  environment.storage.scan_prefix(kKeyPrefix, [this](std::string_view key, const auto& value) {
-    ByteReader reader(to_bytes(key.substr(kKeyPrefix.size())));
-    const auto id = reader.read_integer<NodeId>();
-    if (!reader.is_complete() || value.empty()) return;
-    entries_[id].label = to_string_view(value.front());
-    if (value.size() < 2) return;
-    if (const auto message = decode_position(value[1])) entries_[id].position = message->position;
-  });
+  environment.storage.scan_prefix(
+      kNeighborKeyPrefix, [this](std::string_view key, const auto& value) {
+        ByteReader reader(to_bytes(key.substr(kNeighborKeyPrefix.size())));
+        const auto id = reader.read_integer<NodeId>();
+        if (!reader.is_complete() || value.empty()) return;
+        entries_[id].label = to_string_view(value.front());
+        if (value.size() < 2) return;
+        if (const auto message = decode_position(value[1]))
+          entries_[id].position = message->position;
+      });
   router.add_neighbor_listener(std::bind_front(&NeighborRoster::add_neighbor, this));
 }
 
@@ -75,7 +75,7 @@ void NeighborRoster::store_entry(NodeId id, const Entry& entry) {
   Storage::Value value{Buffer(to_bytes(entry.label))};
   if (entry.position) value.emplace_back(encode_position({entry.position}));
   // The next sync of custody or of the directory makes this write durable.
-  environment_.storage.write_value(make_storage_key(kKeyPrefix, id), std::move(value));
+  environment_.storage.write_value(make_storage_key(kNeighborKeyPrefix, id), std::move(value));
 }
 
 void NeighborRoster::send_position(NodeId destination, bool needs_reply) {

@@ -5,6 +5,9 @@
 
 namespace ridgecast::telemetry {
 
+/// A value is the label and, if the position is known, a PositionMessage.
+inline constexpr std::string_view kNeighborKeyPrefix = "telemetry/neighbor/";
+
 /// The poles that have been neighbours of this one, kept on disk. Through it, an operator learns
 /// the name and the position of a pole that failed while nobody was collecting telemetry.
 class NeighborRoster {

@@ -6,7 +6,6 @@
 namespace ridgecast::telemetry {
 namespace {
 
-constexpr std::string_view kLayoutKeyPrefix = "telemetry/layout/";
 /// The placements of this period share one sync.
 constexpr Duration kSyncDelay = 3s;
 

@@ -5,6 +5,8 @@
 
 namespace ridgecast::telemetry {
 
+inline constexpr std::string_view kLayoutKeyPrefix = "telemetry/layout/";
+
 /// The names and positions of the nodes that a collector has seen. They are kept on disk, so that
 /// the map is complete, and shows which poles are missing, as soon as its own pole has restarted.
 class SiteLayout {

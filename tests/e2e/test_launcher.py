@@ -1,5 +1,7 @@
 """What the installed program needs to select a release, and the site to which data belongs."""
 
+import json
+import shutil
 import sqlite3
 from contextlib import closing
 from pathlib import Path
@@ -53,11 +55,86 @@ def check_refusal(node: Node, config: dict[str, Any]) -> None:
     node.config = own_config
 
 
+def merge_stores(node: Node, other_node: Node) -> None:
+    """Leaves the store of `node` as an earlier version does after a change of site key."""
+    data_directory = node.config["data_directory"]
+    with closing(sqlite3.connect(data_directory / "store.db")) as store, store:
+        store.execute("ATTACH ? AS other", [str(other_node.config["data_directory"] / "store.db")])
+        store.execute("INSERT OR IGNORE INTO entries SELECT * FROM other.entries")
+    (data_directory / "site-id").unlink()
+
+
 def test_the_launcher_leaves_a_key_that_it_does_not_know_to_the_release(site: Site) -> None:
     package = build_package(site.directory / "later.deb", "99", LATER_DAEMON)
     pole = start_poles_with_release(site, "--package", package)[1]
     pole.stop()
     pole.config["later_key"] = 1
+    pole.start()
+    assert get_custody_mb(pole) == 77
+
+
+@pytest.mark.parametrize("has_later_key", [False, True])
+def test_starts_with_a_misspelt_key_do_not_count_against_the_release(
+    site: Site, has_later_key: bool
+) -> None:
+    package = build_package(site.directory / "later.deb", "99", LATER_DAEMON)
+    pole = start_poles_with_release(site, *(("--package", package) if has_later_key else ()))[1]
+    pole.stop()
+    if has_later_key:
+        pole.config["later_key"] = 1
+    pole.config["misspelt_key"] = 1
+    for _ in range(7):
+        result = run_program(BIN / "ridgecastd", "-c", pole.write_config(), expected_status=2)
+        assert "misspelt_key" in result.stderr
+    del pole.config["misspelt_key"]
+    pole.start()
+    assert get_custody_mb(pole) == 77
+
+
+def test_a_release_that_refuses_another_site_undoes_the_launchers_count(site: Site) -> None:
+    pole = start_poles_with_release(site)[1]
+    pole.stop()
+    pole.config |= create_other_site(site.directory / "other")
+    (release_directory,) = pole.config["data_directory"].glob("releases/*/")
+    # An earlier launcher counts the start and executes the release, whatever the site.
+    boot_path = release_directory.with_name("boot.json")
+    boot_path.write_text(json.dumps(json.loads(boot_path.read_text()) | {"start_count": 1}))
+    arguments = ("--release", release_directory, "--launcher", BIN / "ridgecastd")
+    result = run_program(
+        BIN / "ridgecastd", "-c", pole.write_config(), *arguments, expected_status=2
+    )
+    assert "belongs to site key" in result.stderr
+    assert json.loads(boot_path.read_text())["start_count"] == 0
+
+
+def test_another_sites_release_does_not_run_beside_this_sites_order(site: Site) -> None:
+    with Site(site.directory / "other") as other_site:
+        other_pole = start_poles_with_release(other_site)[1]
+        other_site.stop()
+    pole = site.add_pole()
+    site.start()
+    send_config(pole, "custody_mb = 88")
+    pole.stop()
+    data_directory = pole.config["data_directory"]
+    shutil.copytree(
+        other_pole.config["data_directory"] / "releases",
+        data_directory / "releases",
+        dirs_exist_ok=True,
+    )
+    (data_directory / "site-id").unlink()
+    pole.start()
+    assert get_custody_mb(pole) == 32768
+
+
+def test_binding_keeps_a_confirmed_release_that_precedes_the_active_one(site: Site) -> None:
+    pole, peer = start_poles_with_release(site)
+    releases_directory = pole.config["data_directory"] / "releases"
+    boot_state = (releases_directory / "boot.json").read_text()
+    send_config(peer, "custody_mb = 88")
+    run_fleet(peer, "switch", "--rejoin-timeout", 8)
+    site.stop()
+    (releases_directory / "boot.json").write_text(boot_state)
+    (pole.config["data_directory"] / "site-id").unlink()
     pole.start()
     assert get_custody_mb(pole) == 77
 
@@ -103,15 +180,30 @@ def test_a_store_that_two_sites_have_written_obeys_only_the_configured_one(site:
             "safety", "announce", owner.label, "--key", directory / "site.key", expected_status=None
         )
         owner.stop()
-    data_directory = node.config["data_directory"]
-    with closing(sqlite3.connect(data_directory / "store.db")) as store, store:
-        store.execute("ATTACH ? AS other", [str(other_node.config["data_directory"] / "store.db")])
-        store.execute("INSERT OR IGNORE INTO entries SELECT * FROM other.entries")
-    (data_directory / "site-id").unlink()
+    merge_stores(node, other_node)
     node.start()
     assert node.get_status()["drops"]["record_of_other_site"] == 1
     announcements = node.run_command("safety", "list").stdout
     assert node.label in announcements and other_node.label not in announcements
+
+
+def test_a_store_that_two_sites_have_written_forgets_the_other_sites_poles(site: Site) -> None:
+    with Site(site.directory / "other") as other_site:
+        other_publisher, other_pole, *_ = other_site.add_chain()
+        other_site.start()
+        other_publisher.publish_clip(f"{SITE_PREFIX}/other")
+        other_pole.run_command("fleet", "status")
+        other_site.stop()
+    publisher, pole, *_ = site.add_chain()
+    site.start()
+    digests = publisher.publish_clip(CLIP_NAME)
+    pole.stop()
+    merge_stores(pole, other_pole)
+    pole.start()
+    site.wait_for_routes()
+    assert pole.fetch_digests(CLIP_NAME) == digests
+    assert len(pole.run_json("fleet", "status")["poles"]) == 3
+    pole.run_command("export", "--all", "-o", site.directory / "archive", "--copy")
 
 
 @pytest.mark.parametrize(
