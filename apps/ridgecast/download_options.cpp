@@ -29,6 +29,16 @@ Outputs create_outputs(const DownloadOptions& options, const Stream& stream, uns
   return outputs;
 }
 
+media::NameSelection resume_selection(media::NameSelection selection,
+                                      const DownloadOptions& options) {
+  if (selection.whole_feed_name &&
+      std::filesystem::is_directory(options.video_path.string() + ".partial")) {
+    control::Client client(options.socket_path);
+    media::add_expired_versions(client, media::DownloadSpool(options.video_path), selection);
+  }
+  return selection;
+}
+
 }  // namespace
 
 void DownloadOptions::add_download_options(CLI::App& command) {
@@ -56,7 +66,7 @@ media::DownloadReport write_selections(
     const media::NameSelection& name_selection, const DownloadOptions& options,
     media::Downloader& downloader,
     const std::function<void(const media::DownloadReport&)>& on_committed) {
-  std::vector<media::Selection> selections = name_selection.parts;
+  std::vector<media::Selection> selections = resume_selection(name_selection, options).parts;
   unsigned layer_count = options.layer_count;
   for (const media::Selection& selection : selections) {
     layer_count = std::min<unsigned>(layer_count, selection.stream->layer_kbps.size());
@@ -84,6 +94,7 @@ media::DownloadReport write_selections(
       if (payloads.empty()) return;
       for (const auto& output : outputs) output->add_segment(number, payloads);
     };
+    if (spool && selection.stream->kind == StreamKind::live) spool->save_stream(selection.stream);
     downloader.download_segments({selection, layer_count, spool.get(), on_segment});
     report.finish_selection(selection);
   }

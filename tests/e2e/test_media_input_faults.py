@@ -98,3 +98,34 @@ def test_an_rtmp_listener_admits_only_its_stream_key(publisher: Node, tmp_path: 
     command.send_signal(signal.SIGINT)
     assert command.wait(timeout=60) == 0
     assert "s3cret" not in log_path.read_text()
+
+
+@pytest.mark.parametrize("key", ["ab+c/d/e==", "cam.flv", "cam.mp4", "cam?token=a/b"])
+def test_an_rtmp_listener_admits_its_own_url(publisher: Node, tmp_path: Path, key: str) -> None:
+    url = f"rtmp://{publisher.site.allocate_address()}/live/{key}"
+    path = create_pattern(tmp_path / "input.flv", "-c:v libx264 -c:a aac")
+    command = publisher.start_command("publish", "/hartwell/live/url", url, "--live")
+    sender = ("ffmpeg", "-nostdin", "-re", "-i", path, "-c", "copy", "-f", "flv", url)
+    wait_until(lambda: publisher.site.start_process(*sender).wait(timeout=60) == 0, "the sender")
+    command.send_signal(signal.SIGINT)
+    assert command.wait(timeout=60) == 0
+
+
+@pytest.mark.parametrize(
+    "suffix, codec", [("flv", "flv"), ("wmv", "wmv2"), ("asf", "libx264"), ("avi", "libx264")]
+)
+def test_long_frames_are_no_truncation(
+    publisher: Node, tmp_path: Path, suffix: str, codec: str
+) -> None:
+    path = tmp_path / f"input.{suffix}"
+    run_program("ffmpeg", "-r", 1, "-i", SAMPLE_VIDEO, "-an", "-frames:v", 6, "-c:v", codec, path)
+    publisher.run_command("publish", NAME, path, "--preset", "light")
+
+
+def test_a_file_that_lacks_one_long_frame_is_refused(publisher: Node, tmp_path: Path) -> None:
+    path = tmp_path / "input.flv"
+    run_program("ffmpeg", "-r", 1, "-i", SAMPLE_VIDEO, "-an", "-frames:v", 6, path)
+    contents = path.read_bytes()
+    # An FLV tag is followed by its size.
+    path.write_bytes(contents[: -4 - int.from_bytes(contents[-4:], "big")])
+    assert "declares" in publisher.run_command("publish", NAME, path, expected_status=2).stderr

@@ -56,7 +56,7 @@ Input resolve_url(const std::string& url) {
     input.kind = InputKind::listener;
     input.options["listen"] = "1";
     std::smatch match;
-    if (std::regex_search(url, match, std::regex("^rtmp://[^/]*/[^?]*/([^/?]+)(\\?|$)")))
+    if (std::regex_search(url, match, std::regex("^rtmp://[^/]*/[^/?]*/([^?].*)")))
       input.stream_key = match[1];
   } else if (scheme == "srt" && input.url.find("mode=caller") == std::string::npos) {
     input.kind = InputKind::listener;

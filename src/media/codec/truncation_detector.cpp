@@ -53,6 +53,11 @@ void TruncationDetector::inspect_header(AVIOContext& stream) {
 void TruncationDetector::record_packet(const AVPacket& packet, bool is_video) {
   end_ = std::max(end_, Duration(std::max(packet.pts, packet.dts) + packet.duration));
   if (is_video) ++picture_count_;
+  if (is_video && packet.dts != AV_NOPTS_VALUE) {
+    const Duration time(packet.dts);
+    picture_interval_ = time - picture_time_.value_or(time);
+    picture_time_ = time;
+  }
   is_last_packet_partial_ = (packet.flags & AV_PKT_FLAG_CORRUPT) != 0;
 }
 
@@ -80,6 +85,12 @@ std::int64_t TruncationDetector::count_bytes(AVIOContext& stream) const {
   return stream.pos;
 }
 
+Duration TruncationDetector::estimate_video_end(const AVStream* video) const {
+  if (video == nullptr || !picture_time_) return {};
+  // Pictures are shown `video_delay` intervals after they are decoded.
+  return *picture_time_ + picture_interval_ * (1 + video->codecpar->video_delay);
+}
+
 void TruncationDetector::check_end(AVFormatContext& context, const AVStream* video,
                                    const NoticeHandler& on_notice) const {
   const std::string& name = input_.display_name;
@@ -89,7 +100,7 @@ void TruncationDetector::check_end(AVFormatContext& context, const AVStream* vid
   // Containers differ in whether their declared duration includes the start time.
   const Duration present = std::max(end_, get_duration(context));
   const Duration declared = get_declared_duration(context, video);
-  if (present + kDeclaredDurationTolerance >= declared) return;
+  if (std::max(present, estimate_video_end(video)) + kDeclaredDurationTolerance >= declared) return;
   const std::string lengths = fmt::format("it declares {:.1f} s but ends after {:.1f} s",
                                           to_seconds(declared), to_seconds(present));
   if (input_.kind == InputKind::file) throw_invalid_input("{} is truncated: {}", name, lengths);

@@ -26,11 +26,16 @@ class TruncationDetector {
 
  private:
   std::int64_t count_bytes(AVIOContext& stream) const;
+  /// Returns the end of the last picture of `video`, whose packets may state too short a duration.
+  Duration estimate_video_end(const AVStream* video) const;
 
   const Input& input_;
   std::int64_t declared_size_ = 0;
   Duration end_ = Duration::min();
   std::int64_t picture_count_ = 0;
+  /// The decoding time of the last picture, and its distance from that of the one before.
+  std::optional<Duration> picture_time_;
+  Duration picture_interval_{};
   bool is_last_packet_partial_ = false;
 };
 

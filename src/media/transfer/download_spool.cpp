@@ -7,6 +7,7 @@
 #include <sstream>
 
 #include "base/checksum.hpp"
+#include "control/json.hpp"
 #include "custody/segment_keys.hpp"
 #include "media/transfer/partial_output.hpp"
 #include "runtime/files.hpp"
@@ -15,6 +16,7 @@ namespace ridgecast::media {
 namespace {
 
 constexpr const char* kSegmentExtension = ".segment";
+constexpr const char* kStreamExtension = ".stream";
 constexpr const char* kOutputRecordName = "output";
 
 std::string read_damageable_file(const std::filesystem::path& path) {
@@ -107,6 +109,26 @@ void DownloadSpool::extend_selection(Selection& selection) const {
   }
 }
 
+void DownloadSpool::save_stream(const StreamPtr& stream) const {
+  if (!stream->retain_until) return;
+  const std::string text = format_json(stream);
+  replace_file_durably(directory_ / fmt::format("{:016x}{}", static_cast<std::uint64_t>(stream->id),
+                                                kStreamExtension),
+                       to_string_view(append_checksum(Bytes(text.begin(), text.end()))),
+                       FileAccess::world_readable);
+}
+
+std::vector<StreamPtr> DownloadSpool::load_streams() const {
+  std::vector<StreamPtr> streams;
+  for (const auto& entry : std::filesystem::directory_iterator(directory_)) {
+    if (entry.path().extension() != kStreamExtension) continue;
+    const std::string contents = read_damageable_file(entry.path());
+    const ByteSpan text = verify_checksum(to_bytes(contents)).get_remaining();
+    if (!text.empty()) streams.push_back(Json::parse(to_string_view(text)).get<StreamPtr>());
+  }
+  return streams;
+}
+
 void DownloadSpool::sync_segments() const { sync_file_system(directory_); }
 
 std::filesystem::path DownloadSpool::get_record_path(
@@ -158,7 +180,8 @@ std::optional<OutputContents> DownloadSpool::migrate_timestamp_record(unsigned l
 void DownloadSpool::remove_contents() const {
   for (const auto& entry : std::filesystem::directory_iterator(directory_)) {
     const std::string name = entry.path().filename();
-    if (name.starts_with(kOutputRecordName) || name.find(kSegmentExtension) != std::string::npos) {
+    if (name.starts_with(kOutputRecordName) || name.find(kSegmentExtension) != std::string::npos ||
+        name.find(kStreamExtension) != std::string::npos) {
       remove(entry);
     }
   }

@@ -27,6 +27,11 @@ class DownloadSpool {
   std::set<SegmentKey> list_segments() const;
   /// Extends `selection` to the last requested segment that an earlier attempt has saved.
   void extend_selection(Selection& selection) const;
+  /// Durably records `stream` if it has a retention period, so that its segments can be used when
+  /// no node describes it any more.
+  void save_stream(const StreamPtr& stream) const;
+  /// Returns the streams that save_stream() has recorded, except those whose files are damaged.
+  std::vector<StreamPtr> load_streams() const;
   /// Makes the saved segments survive a power loss.
   void sync_segments() const;
 

@@ -1,6 +1,7 @@
 #include "media/transfer/name_selection.hpp"
 
 #include "content/naming.hpp"
+#include "runtime/wall_clock.hpp"
 
 namespace ridgecast::media {
 namespace {
@@ -22,6 +23,16 @@ std::vector<StreamPtr> list_selected_versions(control::Client& client, const ndn
     return name != latest->name && version->version > latest->version;
   });
   return versions.empty() ? std::vector{latest} : versions;
+}
+
+/// `stream` has a retention period and no playable segment. Returns true unless a withdrawal or
+/// its key is the reason.
+bool has_expired(const Stream& stream, const NameHistory& history) {
+  const auto version =
+      std::ranges::find(history.versions, stream.version, &VersionHistory::version);
+  // A phone has no history, and a pole may have evicted the version.
+  if (version == history.versions.end()) return *stream.retain_until <= read_unix_time();
+  return version->state != VersionState::untrusted && version->state <= VersionState::expired;
 }
 
 }  // namespace
@@ -49,7 +60,34 @@ NameSelection select_across_versions(control::Client& client, const ndn::Name& n
     selection.skipped_versions = list_untrusted_feed_versions(
         client, name, needs_earlier_versions ? 0 : versions.front().stream->version);
   }
+  if (is_feed && range.is_whole()) selection.whole_feed_name = name;
   return selection;
+}
+
+void add_expired_versions(control::Client& client, const DownloadSpool& spool,
+                          NameSelection& selection) {
+  if (!selection.whole_feed_name) return;
+  const ndn::Name name = get_content_name(*selection.whole_feed_name);
+  const std::uint64_t max_version = parse_version(*selection.whole_feed_name).value_or(UINT64_MAX);
+  const NameHistory history =
+      client.get_status().at("role") == "phone" ? NameHistory{} : client.get_history(name);
+  const std::set<SegmentKey> keys = spool.list_segments();
+  const auto get_version = [](const Selection& part) { return part.stream->version; };
+  std::vector<Selection>& parts = selection.parts;
+  for (const StreamPtr& stream : spool.load_streams()) {
+    const auto end_key = keys.upper_bound({stream->id, kAnySegment});
+    if (end_key == keys.begin() || std::prev(end_key)->stream != stream->id ||
+        stream->name != name || stream->version > max_version ||
+        std::ranges::count(parts, stream->version, get_version) > 0 ||
+        !has_expired(*stream, history)) {
+      continue;
+    }
+    const SegmentNumber segment_count =
+        std::max(std::prev(end_key)->segment + 1,
+                 stream->is_length_estimated ? 0 : stream->segment_count.value_or(0));
+    parts.insert(std::ranges::upper_bound(parts, stream->version, {}, get_version),
+                 {.stream = stream, .segments = {segment_count}, .expired_count = segment_count});
+  }
 }
 
 }  // namespace ridgecast::media

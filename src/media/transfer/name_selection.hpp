@@ -1,5 +1,6 @@
 #pragma once
 
+#include "media/transfer/download_spool.hpp"
 #include "media/transfer/selection.hpp"
 #include "media/transfer/skipped_versions.hpp"
 
@@ -12,6 +13,8 @@ struct NameSelection {
   std::vector<SkippedVersion> skipped_versions;
   /// Why the node may not know all acknowledged versions of the name.
   std::optional<std::string> coverage_error;
+  /// The requested name, if it is a feed and no range limits the selection.
+  std::optional<ndn::Name> whole_feed_name;
 
   bool has_all_versions() const { return skipped_versions.empty() && !coverage_error; }
 };
@@ -20,5 +23,9 @@ struct NameSelection {
 /// later ones are left out.
 NameSelection select_across_versions(control::Client& client, const ndn::Name& name,
                                      const TimeRange& range);
+
+/// Adds to a selection of a whole feed the versions that `spool` has and that have wholly expired.
+void add_expired_versions(control::Client& client, const DownloadSpool& spool,
+                          NameSelection& selection);
 
 }  // namespace ridgecast::media

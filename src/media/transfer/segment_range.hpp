@@ -11,6 +11,7 @@ struct TimeRange {
   std::optional<Duration> last;
   std::optional<Duration> duration;
 
+  bool is_whole() const { return start <= 0s && !last && !duration; }
   /// Returns the start and the end in a stream of `length`. They can lie outside the stream.
   std::pair<Duration, Duration> get_interval(Duration length) const;
 };

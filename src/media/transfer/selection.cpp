@@ -56,9 +56,7 @@ std::vector<Selection> apply_range(const std::vector<Selection>& versions, const
     const Duration part_start = std::exchange(offset, offset + part.segments.duration);
     part.segments = part.segments.select_interval(start - part_start, end - part_start);
     part.is_end_unknown &= start <= offset && offset < requested_end;
-    if (range.start > 0s || range.last || range.duration) {
-      part.expired_count = part.requested_end = 0;
-    }
+    if (!range.is_whole()) part.expired_count = part.requested_end = 0;
     if (part.segments.count > 0 || part.is_end_unknown) parts.push_back(std::move(part));
   }
   return parts;
