@@ -4,7 +4,7 @@ Two models that tested the core and the operator's tools at 82b5ee6 found it. Th
 
 **Cause.** The correction replaced the setting that had ended the key, so the expiry was dated from the correction.
 
-**Fix.** The correction takes that setting's age. Keeping replaced settings was rejected: poles that refuse a wrong time would never agree on the set
+**Fix.** The correction names that setting, and takes its age. Keeping replaced settings was rejected: poles that refuse a wrong time would never agree on the set
 of records.
 
 **Test.** `ArrivalTimeTest.CorrectionThatLeavesAKeyExpiredLeavesItsLateClipUntrusted`, `tests/cases/directory/backward_set_time_serves_late_video.py`.

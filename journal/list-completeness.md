@@ -10,6 +10,8 @@
 | The pole lists its records | Not built. It is exact, but takes hundreds of datagrams for each pole. |
 | The node has had the pole's set | Chosen. A sum of fingerprints costs one addition for each record, and the last 1,024 sums are kept. A pole is asked again every 0.4 s until one of its sums matches. |
 
+A node may also hold records that poles refuse; `bug-refused-record-blocks-archive.md` has the adjustment for that.
+
 A pole that never matches counts as silent, so two are tolerated. In a simulated chain of 16 poles with 10% loss and five new clips a second from random poles, 10 of 10 checks
 succeeded. Higher rates were not measured; a failure there gives status 3.
 

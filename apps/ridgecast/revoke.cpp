@@ -139,7 +139,8 @@ std::uint32_t choose_generation(std::uint32_t highest_known) {
 
 /// Makes the poles that `session` cannot reach keep what they had received by `cutoff`.
 void publish_cutoff(RecordSession& session, const Revocation& revocation, Duration cutoff) {
-  // The record states the cutoff relative to its own arrival at a pole, so that must be now.
+  // The record states the cutoff relative to its own age, which omits the time for which all of its
+  // holders are off.
   const Json status = session.client.get_status();
   const auto is_pole = [](const Json& neighbor) { return neighbor.at("role") == "pole"; };
   if (status.at("role") != "relay" && std::ranges::none_of(status.at("neighbors"), is_pole)) return;

@@ -53,9 +53,10 @@ void set_site_time(const SetTimeOptions& options) {
         "--force",
         source, format_time(new_time), kMaxUnforcedStep.count(), format_time(site_time));
   }
-  const bool is_backward = new_time < site_time;
-  session.publish_record(
-      sign_site_time({generation + (is_backward ? 1 : 0), new_time}, session.signer));
+  TimeSetting setting{generation, new_time};
+  if (new_time < site_time)
+    setting = {generation + 1, new_time, session.client.find_time_setting(new_time)};
+  session.publish_record(sign_site_time(setting, session.signer));
   const std::vector<ndn::Name> ended_feeds = end_interrupted_feeds(session);
   std::string text =
       fmt::format("Site time is now {}; it was {}", format_time(new_time), format_time(site_time));

@@ -247,6 +247,11 @@ NameHistory Client::get_history(const ndn::Name& name) {
 
 Generations Client::get_generations() { return connection_->call_for_result("get_generations"); }
 
+std::optional<directory::Fingerprint> Client::find_time_setting(SiteTime min_time) {
+  return connection_->call_for_result("find_time_setting", {{"min_time", min_time}})
+      .get<std::optional<directory::Fingerprint>>();
+}
+
 SegmentNumber Client::get_first_segment(const Stream& stream) {
   return connection_->call_for_result("get_first_segment", {{"stream", stream.id}});
 }

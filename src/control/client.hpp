@@ -86,6 +86,8 @@ class Client {
   /// The result has no versions if `name` is unknown.
   NameHistory get_history(const ndn::Name& name);
   Generations get_generations();
+  /// See Directory::find_time_setting().
+  std::optional<directory::Fingerprint> find_time_setting(SiteTime min_time);
   /// See Directory::get_first_segment().
   SegmentNumber get_first_segment(const Stream& stream);
   /// Returns the daemon's NodeStatus.

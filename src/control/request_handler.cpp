@@ -68,6 +68,7 @@ void RequestHandler::dispatch_request(Message& request) {
       {"get_highest_version", &RequestHandler::get_highest_version},
       {"list_history", &RequestHandler::list_history},
       {"get_generations", &RequestHandler::get_generations},
+      {"find_time_setting", &RequestHandler::find_time_setting},
       {"list_announcements", &RequestHandler::list_announcements},
       {"get_first_segment", &RequestHandler::get_first_segment},
       {"get_status", &RequestHandler::get_status},
@@ -218,6 +219,11 @@ void RequestHandler::list_history(Message& request) {
 
 void RequestHandler::get_generations(Message& /*request*/) {
   send_result(get_ready_directory().get_generations());
+}
+
+void RequestHandler::find_time_setting(Message& request) {
+  send_result(
+      get_ready_directory().find_time_setting(request.header.at("min_time").get<SiteTime>()));
 }
 
 void RequestHandler::list_announcements(Message& /*request*/) {

@@ -91,6 +91,13 @@ class DirectoryBase : public Directory {
 
   Generations get_generations() const override { return store_.get_index().get_generations(); }
 
+  std::optional<Fingerprint> find_time_setting(SiteTime min_time) const override {
+    const auto settings = store_.get_index().get_site_times().get_entries();
+    const auto first = std::ranges::find_if(
+        settings, [&](const auto& entry) { return entry.first.time >= min_time; });
+    return first == settings.end() ? std::nullopt : std::optional(first->second);
+  }
+
   std::optional<UnfinishedFeed> find_unfinished_feed(StreamId id) const override {
     return store_.get_index().find_unfinished_feed(id);
   }
@@ -126,10 +133,6 @@ class DirectoryBase : public Directory {
 
   std::uint64_t get_record_set_hash() const override {
     return context_.get_fingerprints().get_sum();
-  }
-
-  bool includes_record_set(std::uint64_t hash) const override {
-    return context_.get_fingerprints().has_had_sum(hash);
   }
 
   bool can_accept_phone_records() const override { return !store_.may_have_evicted_streams(); }
@@ -198,6 +201,9 @@ class ReplicaDirectory final : public DirectoryBase {
   }
 
   bool is_ready() const override { return readiness_.is_ready(); }
+  bool includes_record_set(std::uint64_t hash) const override {
+    return replica_.includes_record_set(hash);
+  }
   bool is_record_held(const Buffer& record) const override {
     return replica_.is_record_held(record);
   }
@@ -236,6 +242,7 @@ class PhoneDirectory final : public DirectoryBase {
   }
 
   bool is_ready() const override { return true; }
+  bool includes_record_set(std::uint64_t /*hash*/) const override { return false; }
   SegmentNumber get_first_segment(StreamId id) const override {
     return std::max(DirectoryBase::get_first_segment(id), resolver_.get_reported_first_segment(id));
   }

@@ -100,6 +100,8 @@ class Directory {
   /// Returns a page of names with all their versions, ended ones included; empty after the last.
   virtual std::vector<NameHistory> list_history(const HistoryQuery& query) const = 0;
   virtual Generations get_generations() const = 0;
+  /// Returns the record of the first TimeSetting whose time is at least `min_time`.
+  virtual std::optional<directory::Fingerprint> find_time_setting(SiteTime min_time) const = 0;
   virtual std::optional<UnfinishedFeed> find_unfinished_feed(StreamId id) const = 0;
   virtual std::vector<StreamId> list_unfinished_feeds() const = 0;
   /// Returns the first segment of `id` whose retention period has not ended.

@@ -47,6 +47,14 @@ void Reconciliation::on_reply(Neighbor sender, const SyncReply& reply,
   for (const Fingerprint fingerprint : reply.fingerprints) {
     if (!local.contains(fingerprint)) missing_fingerprints_.push_back(fingerprint);
   }
+  const bool is_range_list = request_.fingerprints.empty() && reply.child_hashes.empty() &&
+                             reply.summary.root_hash != request_.root_hash;
+  if (is_range_list) {
+    for (const Fingerprint fingerprint : local.list_range(request_.range)) {
+      if (std::ranges::count(reply.fingerprints, fingerprint) == 0)
+        outcome_.surplus_sum += fingerprint;
+    }
+  }
   for (std::size_t index = 0; index < reply.child_hashes.size(); ++index) {
     const FingerprintRange child = request_.range.get_child(index);
     if (local.hash_range(child) != reply.child_hashes[index])

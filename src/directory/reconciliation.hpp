@@ -14,6 +14,8 @@ class Reconciliation {
     /// The neighbour's state at the start; absent if it stopped answering.
     std::optional<Summary> summary;
     std::size_t new_record_count = 0;
+    /// The sum of the fingerprints that this node has and the neighbour lacked.
+    std::uint64_t surplus_sum = 0;
   };
 
   /// `on_done` may destroy the reconciliation.

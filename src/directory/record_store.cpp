@@ -33,6 +33,16 @@ bool is_age_correction(AgeReport known, AgeReport report) {
              std::chrono::ceil<std::chrono::seconds>(known_calendar_age + kCalendarAgeTolerance);
 }
 
+/// Returns true if a node with `known_records` accepts the age that a sender reports for `record`.
+bool is_age_accepted(const SignedRecord& record, std::optional<KeyRole> sender_role,
+                     const FingerprintSet& known_records) {
+  if (sender_role != KeyRole::publisher || record.age == 0s) return sender_role == KeyRole::pole;
+  // A cutoff is relative to its signing, which may be long before the publisher reaches a pole.
+  if (known_records.contains(get_fingerprint(record.packet))) return false;
+  const auto decoded = decode_record(record.packet);
+  return decoded && std::holds_alternative<RevocationCutoff>(decoded->body);
+}
+
 void erase_unused_streams(std::map<StreamId, StreamPtr>& streams) {
   std::erase_if(streams, [](const auto& item) { return item.second.use_count() == 1; });
 }
@@ -109,10 +119,11 @@ void RecordStore::index_record(const DecodedRecord& decoded, const ArchivedRecor
   const Fingerprint fingerprint = get_fingerprint(record.packet);
   if (index_.is_superseded(decoded, fingerprint)) return on_record_dropped(fingerprint);
   ages_.raise_age(fingerprint, record.get_age_report());
-  if (const auto* setting = std::get_if<TimeSetting>(&decoded.body)) {
-    // The keys that a correction leaves expired have been so since the setting that it replaces.
-    if (const auto* replaced = index_.get_site_times().find_first_after(setting->time - 1s))
-      ages_.raise_age(fingerprint, ages_.get_report(replaced->second));
+  // The keys that a correction leaves expired have been so since the setting that it replaces.
+  if (const auto* setting = std::get_if<TimeSetting>(&decoded.body);
+      setting && setting->replaced_setting &&
+      index_.get_fingerprints().contains(*setting->replaced_setting)) {
+    ages_.raise_age(fingerprint, ages_.get_report(*setting->replaced_setting));
   }
   index_.insert_record(decoded, {fingerprint, decoded.signer, record.signer_not_after});
 }
@@ -235,7 +246,7 @@ Bundle RecordStore::add_records(const Bundle& records, std::optional<KeyRole> se
   }
   Bundle new_records;
   for (SignedRecord record : records) {
-    if (sender_role != KeyRole::pole) record.set_age_report({});
+    if (!is_age_accepted(record, sender_role, index_.get_fingerprints())) record.set_age_report({});
     const Result<bool> is_new = verify_and_add(record, sender_role);
     if (!is_new) {
       const bool is_full = is_new.error().code == ErrorCode::quota_exceeded;

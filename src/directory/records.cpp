@@ -72,6 +72,12 @@ FeedEnd read_feed_end(const ndn::Name& name, std::uint64_t version, ByteReader& 
   return feed_end;
 }
 
+TimeSetting read_time_setting(SiteTime time, ByteReader& content) {
+  TimeSetting setting{read_generation(content), time};
+  if (content.has_more()) setting.replaced_setting = content.read_integer<directory::Fingerprint>();
+  return setting;
+}
+
 RevocationCutoff read_cutoff(NodeId key_id, ByteReader& content) {
   const RevocationCutoff cutoff{key_id, content.read_integer<std::uint32_t>(),
                                 std::chrono::seconds(content.read_integer<std::int64_t>()),
@@ -108,7 +114,7 @@ std::optional<DecodedRecord::Body> read_body(const ndn::Name& name, ByteReader& 
     return FeedProgress{subject, *number, content.read_integer<SegmentNumber>(),
                         content.read_integer<std::uint32_t>()};
   }
-  if (has_keyword(kTimeKeyword)) return TimeSetting{read_generation(content), SiteTime(*number)};
+  if (has_keyword(kTimeKeyword)) return read_time_setting(SiteTime(*number), content);
   if (*number > UINT32_MAX) return std::nullopt;
   const auto id = static_cast<AnnouncementId>(*number);
   if (has_keyword(kAnnouncementKeyword)) return read_announcement(id, content);
@@ -191,6 +197,7 @@ Result<Buffer> sign_erasure_order(const ErasureOrder& order, const Identity& sit
 Result<Buffer> sign_site_time(const TimeSetting& setting, const Identity& site) {
   Bytes content;
   ByteWriter(content).write_integer(setting.generation);
+  if (setting.replaced_setting) ByteWriter(content).write_integer(*setting.replaced_setting);
   return sign_record(
       make_numbered_name(site.certificate->prefix, kTimeKeyword, setting.time.count()), content,
       site);

@@ -87,6 +87,8 @@ struct Generations {
 struct TimeSetting {
   std::uint32_t generation = 0;
   SiteTime time{};
+  /// For a correction backwards: the first setting that it undoes, whose age it takes.
+  std::optional<directory::Fingerprint> replaced_setting;
 
   auto operator<=>(const TimeSetting&) const = default;
 };

@@ -17,6 +17,7 @@ constexpr Duration kPushGap = 150ms;
 /// lacks.
 constexpr Duration kMaxDeferral = 8s;
 constexpr std::size_t kKnownHashCount = 32;
+constexpr std::size_t kSurplusSumCount = 8;
 
 }  // namespace
 
@@ -29,6 +30,7 @@ Replica::Replica(const Context& context, Readiness::ReplicaCounter count_replica
                   std::bind_front(&Replica::reset_summary_interval, this),
                   std::bind_front(&Replica::announce_wait, this)}),
       known_hashes_(kKnownHashCount),
+      surplus_sums_(kSurplusSumCount),
       summary_timer_(context.environment.scheduler, [this] { broadcast_summary(); }) {
   context.set_handler<Summary>(std::bind_front(&Replica::on_summary, this));
   context.set_backbone_handler<SyncRequest>(std::bind_front(&Replica::on_request, this));
@@ -38,6 +40,14 @@ Replica::Replica(const Context& context, Readiness::ReplicaCounter count_replica
       [this](const NeighborInfo&) { reset_summary_interval(); });
   context.store.get_listeners().on_record_lost = [this] { known_hashes_.clear(); };
   reset_summary_interval();
+}
+
+bool Replica::includes_record_set(std::uint64_t sum) const {
+  const FingerprintSet& fingerprints = context_.get_fingerprints();
+  return fingerprints.has_had_sum(sum) ||
+         std::any_of(surplus_sums_.begin(), surplus_sums_.end(), [&](std::uint64_t surplus_sum) {
+           return fingerprints.has_had_sum(sum + surplus_sum);
+         });
 }
 
 void Replica::on_records_released(const Bundle& records) {
@@ -127,6 +137,10 @@ void Replica::on_reconciliation_done(const Reconciliation::Outcome& outcome) {
   reconciliation_.reset();
   if (outcome.summary) difference_start_times_.erase(outcome.neighbor);
   if (outcome.summary && outcome.new_record_count == 0) remember_hash(outcome.summary->root_hash);
+  if (outcome.summary && outcome.surplus_sum != 0 &&
+      std::count(surplus_sums_.begin(), surplus_sums_.end(), outcome.surplus_sum) == 0) {
+    surplus_sums_.push_back(outcome.surplus_sum);
+  }
   if (readiness_.is_ready() || !outcome.summary || !outcome.summary->is_ready ||
       outcome.summary->record_count == 0 || !context_.is_pole(outcome.neighbor)) {
     return readiness_.on_reconciliation_done(outcome);

@@ -22,6 +22,9 @@ class Replica {
     return contains_packet(batcher_.get_held_records(), packet);
   }
   Readiness& get_readiness() { return readiness_; }
+  /// Returns true if this node is known to hold every record of the set whose fingerprints add up
+  /// to `sum`.
+  bool includes_record_set(std::uint64_t sum) const;
   /// Stores the records that `sender` has sent, and floods the new ones.
   void on_push(Neighbor sender, const RecordPush& push);
 
@@ -62,6 +65,9 @@ class Replica {
   std::optional<Reconciliation> reconciliation_;
   /// The root hashes of record sets that hold nothing new for this node.
   boost::circular_buffer<std::uint64_t> known_hashes_;
+  /// The latest distinct values of Reconciliation::Outcome::surplus_sum. A surplus can last,
+  /// because poles refuse some records.
+  boost::circular_buffer<std::uint64_t> surplus_sums_;
   /// While records pour in, hashes always differ, and pushes alone do nearly all the work.
   TokenBucket reconciliation_budget_{2s, 4};
   TokenBucket summary_reset_limit_{2s, 4};

@@ -26,6 +26,13 @@ class ArrivalTimeTest : public RecordStoreTest {
     host.store->add_records({record}, KeyRole::pole);
   }
 
+  SignedRecord sign_setting(SiteTime offset, std::uint32_t generation,
+                            const SignedRecord* replaced = nullptr) {
+    TimeSetting setting{generation, start_time + offset};
+    if (replaced) setting.replaced_setting = get_fingerprint(replaced->packet);
+    return {sign_site_time(setting, site).value()};
+  }
+
   /// Returns all records of `host`, as another pole decodes them from a sync reply.
   Bundle export_records() {
     SyncReply reply;
@@ -128,14 +135,55 @@ TEST_F(ArrivalTimeTest, CutoffKeepsUnlistedRecordsThatArrivedBeforeIt) {
 }
 
 TEST_F(ArrivalTimeTest, CorrectionThatLeavesAKeyExpiredLeavesItsLateClipUntrusted) {
-  set_site_time(3h);
+  const SignedRecord wrong_setting = sign_setting(3h, 0);
+  add_record(wrong_setting);
   run_for(60s);
   replicate_record(sign_clip("/site/late"), {});
-  set_site_time(2h, 1);
+  add_record(sign_setting(2h, 1, &wrong_setting));
   EXPECT_EQ(get_status("/site/late").state, VersionState::untrusted);
   set_site_time(0h, 2);
   set_site_time(2h, 2);
   EXPECT_EQ(get_status("/site/late").state, VersionState::active);
+}
+
+TEST_F(ArrivalTimeTest, SettingThatOvertakesACorrectionKeepsItsOwnAge) {
+  const SignedRecord wrong_setting = sign_setting(3h, 0);
+  add_record(wrong_setting);
+  run_for(60s);
+  replicate_record(sign_clip("/site/valid"), {30s});
+  replicate_record(sign_setting(2h, 1), {10s});
+  replicate_record(sign_setting(0h, 1, &wrong_setting), {60s});
+  EXPECT_EQ(get_status("/site/valid").state, VersionState::active);
+}
+
+TEST_F(ArrivalTimeTest, SecondCorrectionTakesNoAgeFromASettingThatTheFirstHasUndone) {
+  add_record(sign_setting(3h, 0));
+  run_for(60s);
+  replicate_record(sign_clip("/site/valid"), {30s});
+  const SignedRecord later_setting = sign_setting(4h, 1);
+  replicate_record(later_setting, {10s});
+  replicate_record(sign_setting(2h, 2, &later_setting), {10s});
+  EXPECT_EQ(get_status("/site/valid").state, VersionState::active);
+}
+
+TEST_F(ArrivalTimeTest, CutoffThatAPublisherDeliversLateCountsFromItsSigning) {
+  add_record(sign_clip("/site/early"));
+  run_for(30s);
+  SignedRecord backdated_clip = sign_clip("/site/backdated");
+  backdated_clip.set_age_report({1h});
+  host.store->add_records({backdated_clip}, KeyRole::publisher);
+  run_for(20s);
+  // The cutoff is at 20 s, and was signed then.
+  SignedRecord cutoff{sign_revocation_cutoff({guest.get_id(), 1, start_time + 20s}, site).value()};
+  cutoff.set_age_report({30s});
+  host.store->add_records({cutoff}, KeyRole::publisher);
+  revoke_key(guest, 1);
+  EXPECT_THAT(list_names({}), testing::ElementsAre("/site/early"));
+
+  cutoff.set_age_report({1h});
+  host.store->add_records({cutoff}, KeyRole::publisher);
+  run_for(1s);
+  EXPECT_THAT(list_names({}), testing::ElementsAre("/site/early"));
 }
 
 TEST_F(ArrivalTimeTest, PreliminaryRevocationHasNoEffectUntilItsGenerationIsInForce) {

@@ -70,6 +70,44 @@ TEST_F(CoverageTest, TheListIsCompleteWhileCrewsKeepPublishing) {
   }
 }
 
+class RefusedRecordTest : public CoverageTest, public testing::WithParamInterface<std::size_t> {};
+
+TEST_P(RefusedRecordTest, APublisherStillKnowsThatItHasThePolesRecords) {
+  build_site(4, 0);
+  std::size_t clip_count = 0;
+  while (clip_count < GetParam()) publish_clip_record(1, clip_count++);
+  run_for(10s);
+  const SiteTime site_time = site.certificate->not_before + 2h;
+  const Identity valid_crew = std::exchange(
+      crew,
+      issue_identity(site, {KeyRole::publisher, site.certificate->prefix, "guest", site_time - 1h},
+                     random));
+  set_connected(kPublisher, false);
+  const StreamId refused_clip = publish_clip_record(kPublisher, clip_count++);
+  publish_clip_record(kPublisher, clip_count++);
+  crew = valid_crew;
+  publish_record(1, sign_site_time({0, site_time}, site));
+  run_for(10s);
+  set_connected(kPublisher, true);
+  run_for(15s);
+  ASSERT_FALSE(get_directory(1).is_stream_known(refused_clip));
+  EXPECT_EQ(check_coverage(kPublisher).unsynchronized_pole_count, 0);
+
+  frame_filter = [](std::size_t, std::size_t receiver, Bytes& wire) {
+    return receiver != kPublisher || !(has_message(wire, MessageType::directory_push) ||
+                                       has_message(wire, MessageType::directory_records));
+  };
+  const StreamId clip = publish_clip_record(4, clip_count++);
+  run_for(5s);
+  EXPECT_EQ(check_coverage(kPublisher).unsynchronized_pole_count, 4);
+  frame_filter = {};
+  EXPECT_TRUE(check_coverage(kPublisher).is_directory_complete());
+  EXPECT_TRUE(get_directory(kPublisher).is_stream_known(clip));
+}
+
+// With 300 records, a reconciliation descends the hash tree.
+INSTANTIATE_TEST_SUITE_P(RecordCounts, RefusedRecordTest, testing::Values(1, 300));
+
 TEST_F(CoverageTest, ANewDiskCountsAsSilentOnlyUntilItHasSeenEveryPole) {
   build_site(5);
   hand_over_clip("/site/clip");
