@@ -25,8 +25,8 @@ The first version left a request in the queue for a search although the route to
 from a partition. Such a request now asks its target again.
 
 **Tests.** `MissLimiterTest`, `ClientIsolationTest`; `tests/cases/gateway/ndn_socket_starves_holder_searches.py`,
-`forwarding/future_interests_block_holder_search.py` and `history/known_k1_holder_search_fails_under_flood.py`. The last accepted any error but
-`no_route`, and now requires every segment within three attempts.
+`forwarding/future_interests_block_holder_search.py` and `history/known_k1_holder_search_fails_under_flood.py`. The last rejects any
+`no_route`, and now also requires every segment within three attempts.
 
 **Cost.** A client that asks for many unavailable segments of one stream gets `timeout` for most of them, instead of a quick `no_route`.
 

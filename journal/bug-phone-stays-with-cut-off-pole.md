@@ -6,8 +6,8 @@ Found by a model that tested forwarding at 82b5ee6.
 
 **Cause.** Poles were ranked by beacons, silence and viewer count. A refusal counted as a reply, and led only to a query for other phones.
 
-**Fix.** After `no_route`, a pole ranks below those that have not failed within 10 s, and pending requests start afresh at the new pole. If all
-poles in range have failed, the usual ranking keeps the current one, so a dead camera causes about two changes of pole in 10 s.
+**Fix.** After `no_route`, a pole ranks below those that have not failed within 10 s, and pending requests start afresh at the new pole. A dead camera
+causes about two changes of pole in 10 s. The first ranking [had a fault](bug-missing-clip-moves-phone-to-cut-off-pole.md).
 
 **Tests.** `FailoverTest.PhoneLeavesAPoleThatHasLostItsBackbone` and `.PhoneGetsNoRouteAndSettles*`; `tests/cases/forwarding/phone_stays_with_cut_off_pole.py`.
 

@@ -12,6 +12,8 @@ inline constexpr unsigned kMaxCopyCount = 2 * kCustodyCopyCount;
 /// Counts the acknowledged segments that a pole has found damaged or missing on its disk.
 inline constexpr std::string_view kLostSegmentCounter = "custody.segments_lost";
 
+class InventoryService;
+
 /// The parts of a pole or publisher on which custody and publishing are built.
 struct CustodyContext {
   Environment& environment;
@@ -24,6 +26,7 @@ struct CustodyContext {
   Directory& directory;
   SegmentTransport& transport;
   SegmentStore& store;
+  InventoryService& inventory;
 };
 
 }  // namespace ridgecast

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "custody/custody_context.hpp"
 
 namespace ridgecast {
@@ -31,6 +33,8 @@ struct Inventory {
   /// As `runs`, without what only a publisher's device stores. A phone cannot tell, and repeats
   /// `runs`.
   std::vector<Run> pole_runs;
+  /// What each pole that answered stores. It is empty on a phone.
+  std::map<NodeId, std::vector<Run>> runs_by_pole;
 
   /// Returns true if every segment that kCustodyCopyCount poles have acknowledged, and that one of
   /// them still stores, is in a run.
@@ -47,7 +51,8 @@ struct Inventory {
   }
   /// Returns the number that follows the last known segment.
   SegmentNumber get_segment_count() const { return runs.empty() ? 0 : runs.back().get_end(); }
-  unsigned get_layer_count(SegmentNumber segment) const {
+  unsigned get_layer_count(SegmentNumber segment) const { return find_layer_count(runs, segment); }
+  static unsigned find_layer_count(std::span<const Run> runs, SegmentNumber segment) {
     const auto run = std::ranges::upper_bound(runs, segment, {}, &Run::get_end);
     return run != runs.end() && run->first <= segment ? run->layer_count : 0;
   }

@@ -49,7 +49,10 @@ void InventoryCollector::on_page_received(NodeId source, const InventoryPage& pa
     const LayerCounts::value_type segments{
         boost::icl::interval<SegmentNumber>::right_open(run.first, run.get_end()), run.layer_count};
     layer_counts_.add(segments);
-    if (source != request_.publisher) pole_layer_counts_.add(segments);
+    if (source != request_.publisher) {
+      pole_layer_counts_.add(segments);
+      runs_by_pole_[source].push_back(run);
+    }
     segment_count_ = std::max(segment_count_, run.get_end());
   }
   const bool is_last_page = page.inventory.runs.size() < kMaxRunsPerPage;

@@ -31,6 +31,7 @@ class InventoryCollector {
   std::vector<Inventory::Run> list_runs() const;
   /// As list_runs(), without the answer of Request::publisher.
   std::vector<Inventory::Run> list_pole_runs() const;
+  const auto& get_runs_by_pole() const { return runs_by_pole_; }
   /// Returns the first page of each node that has sent all of its pages.
   std::map<NodeId, InventoryPage> list_answers() const;
 
@@ -57,6 +58,7 @@ class InventoryCollector {
   std::map<NodeId, Target> targets_;
   LayerCounts layer_counts_;
   LayerCounts pole_layer_counts_;
+  std::map<NodeId, std::vector<Inventory::Run>> runs_by_pole_;
   /// The end of the last run, which may have no layers.
   SegmentNumber segment_count_ = 0;
   Timer timer_;

@@ -154,7 +154,9 @@ class BackboneInventoryService final : public InventoryServiceBase {
 
   Inventory get_result(const InventoryCollector& collector, const std::set<NodeId>& poles,
                        std::optional<NodeId> origin) const {
-    Inventory inventory{.runs = collector.list_runs(), .pole_runs = collector.list_pole_runs()};
+    Inventory inventory{.runs = collector.list_runs(),
+                        .pole_runs = collector.list_pole_runs(),
+                        .runs_by_pole = collector.get_runs_by_pole()};
     const std::map<NodeId, InventoryPage> answers = collector.list_answers();
     unsigned pole_count = std::max<unsigned>(roster_.count_poles(), poles.size());
     unsigned answer_count = 0;

@@ -34,6 +34,8 @@ struct Obligation {
   bool is_handed_over = false;
   /// All its custodians have gone silent since, and too few poles have acknowledged it again.
   bool is_orphaned = false;
+  /// In the latest inventory, no pole had more layers than the publisher knew of.
+  bool is_absent_from_inventory = false;
 
   bool is_acknowledged() const { return is_handed_over && !is_orphaned; }
   /// Forgets what the poles have acknowledged, but not which were asked.

@@ -135,8 +135,8 @@ unsigned Replicator::count_available_layers(SegmentKey key, const Obligation& ob
   return std::min<unsigned>(count, obligation.layer_count);
 }
 
-bool Replicator::is_lost(SegmentKey key, const Obligation& obligation) const {
-  return !obligation.is_handed_over &&
+bool Replicator::lacks_source(SegmentKey key, const Obligation& obligation) const {
+  return !obligation.is_acknowledged() &&
          std::ranges::count(obligation.copies, true, &Copy::is_reported) >= kCustodyCopyCount &&
          count_available_layers(key, obligation) < obligation.layer_count;
 }

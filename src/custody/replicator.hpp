@@ -31,7 +31,17 @@ class Replicator {
   /// Returns how many poles have valid acknowledgements of at least `layer_count` layers.
   unsigned count_copies(const Obligation& obligation, unsigned layer_count) const;
   /// Returns true if this node lacks layers of `key`, and so do the poles that it has asked.
-  bool is_lost(SegmentKey key, const Obligation& obligation) const;
+  bool lacks_source(SegmentKey key, const Obligation& obligation) const;
+  /// Returns true if an inventory has shown that the other poles lack them too.
+  bool is_lost(SegmentKey key, const Obligation& obligation) const {
+    return obligation.is_absent_from_inventory && lacks_source(key, obligation);
+  }
+  /// Returns how many layers of `key` a pole can fetch from this node or from the known copies.
+  unsigned count_available_layers(SegmentKey key, const Obligation& obligation) const;
+  /// Asks `pole` for a receipt for `items`, which must offer no layers.
+  void request_receipt(NodeId pole, std::vector<Offer::Item> items) {
+    send_offer(pole, std::move(items));
+  }
 
  private:
   using ItemsByPole = std::map<NodeId, std::vector<Offer::Item>>;
@@ -46,8 +56,6 @@ class Replicator {
   /// enough holders of `obligation`.
   bool is_enough(const Obligation& obligation, std::span<const Copy> copies,
                  const std::function<bool(const Copy&)>& should_count) const;
-  /// Returns how many layers of `key` a pole can fetch from this node or from the known copies.
-  unsigned count_available_layers(SegmentKey key, const Obligation& obligation) const;
   /// Returns true if `copy` is complete, or its pole may be asked for it.
   bool is_usable(const Obligation& obligation, const Copy& copy) const;
   /// Returns true if `copy` needs no offer. The copies that would complete a hand-over must all

@@ -85,9 +85,9 @@ class BackboneSelector final : public UpstreamSelector {
     avoided_.push_back({neighbor, environment_.now() + duration});
   }
 
-  void report_delivery_failure(Neighbor neighbor) override {
+  void report_delivery_failure(Neighbor neighbor, StreamId stream) override {
     avoid_neighbor(neighbor, kTransportTuning.delivery_failure_penalty);
-    router_.report_delivery_failure(neighbor);
+    router_.report_delivery_failure(neighbor, stream);
   }
 
   void report_liveness(Neighbor neighbor, bool has_replied) override {
@@ -204,7 +204,8 @@ class BackboneSelector final : public UpstreamSelector {
 
   void start_holder_search(PendingEntry& entry) {
     entry.upstream.failed_target = entry.upstream.target;
-    if (search_limiter_.try_acquire_token(entry.get_key().stream)) return run_holder_search(entry);
+    if (search_limiter_.try_acquire_token(create_holder_query(entry)))
+      return run_holder_search(entry);
     environment_.counters.increment("forwarder.search_delayed");
     entry.upstream.is_search_delayed = true;
     entry.upstream.had_no_route = !router_.find_route(entry.upstream.target);
@@ -218,7 +219,7 @@ class BackboneSelector final : public UpstreamSelector {
     entry.upstream.is_search_delayed = false;
     const auto on_holder_found = [this, &entry, query](const FoundHolder& holder) {
       if (std::exchange(entry.upstream.has_search_token, false))
-        search_limiter_.return_token(query.key.stream);
+        search_limiter_.return_token(query);
       pin_holder(entry, query, holder);
     };
     const auto on_done = [this, &entry, on_holder_found](const Result<FoundHolder>& holder) {

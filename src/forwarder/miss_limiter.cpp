@@ -1,5 +1,6 @@
 #include "forwarder/miss_limiter.hpp"
 
+#include <boost/range/algorithm_ext/erase.hpp>
 #include <utility>
 
 namespace ridgecast {
@@ -18,6 +19,22 @@ class MissLimiter::Lookup final : public Operation {
     return std::tuple(query_.layer_count, query_.key.segment != kAnySegment, query_.key.segment);
   }
 
+  const HolderQuery& get_query() const { return query_; }
+
+  /// Returns the distance in segments to the nearest miss of no more layers, and how many misses
+  /// have followed that one.
+  std::pair<SegmentNumber, std::size_t> get_miss_distance() const {
+    std::pair nearest(kAnySegment, kMissHistorySize);
+    std::size_t later_count = queue_->misses.size();
+    for (const HolderQuery& miss : queue_->misses) {
+      --later_count;
+      if (miss.layer_count > query_.layer_count) continue;
+      const auto [low, high] = std::minmax(miss.key.segment, query_.key.segment);
+      nearest = std::min(nearest, {high - low, later_count});
+    }
+    return nearest;
+  }
+
   void grant_token() {
     leave_queue();
     std::exchange(on_granted_, {})();
@@ -34,11 +51,11 @@ class MissLimiter::Lookup final : public Operation {
   std::function<void()> on_granted_;
 };
 
-bool MissLimiter::try_acquire_token(StreamId stream) {
-  StreamQueue& queue = queues_[stream];
+bool MissLimiter::try_acquire_token(const HolderQuery& query) {
+  StreamQueue& queue = queues_[query.key.stream];
   timer_.start_no_later_than(scheduler_.now() + kTransportTuning.selection_interval);
   if (!queue.lookups.empty() || !has_token(queue.tokens) || !has_token(node_tokens_)) return false;
-  consume_token(queue);
+  consume_token(queue, query);
   return true;
 }
 
@@ -48,10 +65,12 @@ OperationHandle MissLimiter::wait_for_token(const HolderQuery& query,
   return std::make_unique<Lookup>(queues_[query.key.stream], query, std::move(on_granted));
 }
 
-void MissLimiter::return_token(StreamId stream) {
+void MissLimiter::return_token(const HolderQuery& query) {
   node_tokens_.consume_tokens(-1, scheduler_.now());
-  const auto found = queues_.find(stream);
-  if (found != queues_.end()) found->second.tokens.consume_tokens(-1, scheduler_.now());
+  if (const auto found = queues_.find(query.key.stream); found != queues_.end()) {
+    found->second.tokens.consume_tokens(-1, scheduler_.now());
+    boost::remove_erase(found->second.misses, query);
+  }
   timer_.start_after(0s);
 }
 
@@ -59,7 +78,8 @@ bool MissLimiter::has_token(const TokenBucket& tokens) const {
   return tokens.get_token_count(scheduler_.now()) >= 1;
 }
 
-void MissLimiter::consume_token(StreamQueue& queue) {
+void MissLimiter::consume_token(StreamQueue& queue, const HolderQuery& query) {
+  queue.misses.push_back(query);
   queue.granted_at = scheduler_.now();
   queue.tokens.consume_tokens(1, queue.granted_at);
   node_tokens_.consume_tokens(1, queue.granted_at);
@@ -78,11 +98,11 @@ MissLimiter::StreamQueue* MissLimiter::select_queue() {
 
 void MissLimiter::grant_tokens() {
   while (StreamQueue* queue = select_queue()) {
-    consume_token(*queue);
-    Lookup* lookup = queue->should_grant_oldest
-                         ? queue->lookups.front()
+    Lookup* lookup = queue->should_grant_farthest
+                         ? *std::ranges::max_element(queue->lookups, {}, &Lookup::get_miss_distance)
                          : *std::ranges::min_element(queue->lookups, {}, &Lookup::get_rank);
-    queue->should_grant_oldest = !queue->should_grant_oldest;
+    queue->should_grant_farthest = !queue->should_grant_farthest;
+    consume_token(*queue, lookup->get_query());
     lookup->grant_token();
   }
   const TimePoint now = scheduler_.now();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/circular_buffer.hpp>
 #include <list>
 #include <map>
 
@@ -17,28 +18,32 @@ class MissLimiter {
   explicit MissLimiter(Scheduler& scheduler)
       : scheduler_(scheduler), timer_(scheduler, [this] { grant_tokens(); }) {}
 
-  /// Returns false if `stream` has no token left, or other lookups wait for it.
-  bool try_acquire_token(StreamId stream);
+  /// Returns false if the stream of `query` has no token left, or other lookups wait for it.
+  bool try_acquire_token(const HolderQuery& query);
   /// Runs `on_granted`, which may destroy the handle, once the lookup for `query` has a token. A
-  /// stream's tokens go in turn to its oldest lookup, and to the one that is most likely to
-  /// succeed: that for the fewest layers of the lowest segment. The limiter must outlive the
-  /// handle.
+  /// stream's tokens go in turn to the lookup for the fewest layers of the lowest segment, and to
+  /// the one farthest from its recent misses, since segments are held and lost in runs. The limiter
+  /// must outlive the handle.
   [[nodiscard]] OperationHandle wait_for_token(const HolderQuery& query,
                                                std::function<void()> on_granted);
-  void return_token(StreamId stream);
+  void return_token(const HolderQuery& query);
 
  private:
+  static constexpr std::size_t kMissHistorySize = 64;
+
   class Lookup;
   struct StreamQueue {
     TokenBucket tokens = kTransportTuning.stream_miss_limit;
     TimePoint granted_at = TimePoint::min();
-    bool should_grant_oldest = false;
+    bool should_grant_farthest = false;
+    /// The latest lookups that have not returned their tokens, oldest first.
+    boost::circular_buffer<HolderQuery> misses{kMissHistorySize};
     /// Oldest first.
     std::list<Lookup*> lookups;
   };
 
   bool has_token(const TokenBucket& tokens) const;
-  void consume_token(StreamQueue& queue);
+  void consume_token(StreamQueue& queue, const HolderQuery& query);
   /// Returns the stream with a token and a lookup whose last grant is the oldest, or null.
   StreamQueue* select_queue();
   void grant_tokens();

@@ -42,8 +42,8 @@ class NearbySelector final : public UpstreamSelector {
   void avoid_neighbor(Neighbor neighbor, Duration duration) override {
     fallback_->avoid_neighbor(neighbor, duration);
   }
-  void report_delivery_failure(Neighbor neighbor) override {
-    fallback_->report_delivery_failure(neighbor);
+  void report_delivery_failure(Neighbor neighbor, StreamId stream) override {
+    fallback_->report_delivery_failure(neighbor, stream);
   }
   void report_liveness(Neighbor neighbor, bool has_replied) override {
     fallback_->report_liveness(neighbor, has_replied);

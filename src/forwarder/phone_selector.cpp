@@ -34,8 +34,8 @@ class PhoneSelector final : public UpstreamSelector {
     peers_.reject_peer(neighbor, duration);
   }
 
-  void report_delivery_failure(Neighbor neighbor) override {
-    router_.report_delivery_failure(neighbor);
+  void report_delivery_failure(Neighbor neighbor, StreamId stream) override {
+    router_.report_delivery_failure(neighbor, stream);
   }
 
   void report_liveness(Neighbor neighbor, bool has_replied) override {

@@ -15,7 +15,7 @@ bool SpeculationGate::try_admit_entry(PendingEntry& entry) {
     entry.table.schedule_service(entry);
   };
   if (!entry.token_wait) {
-    if (limiter_.try_acquire_token(entry.get_key().stream)) {
+    if (limiter_.try_acquire_token({entry.get_key()})) {
       record_token();
       return true;
     }
@@ -28,7 +28,7 @@ bool SpeculationGate::try_admit_entry(PendingEntry& entry) {
 
 void SpeculationGate::return_token_if_found(PendingEntry& entry) {
   if (entry.segment != nullptr && scheduler_.now() < std::exchange(entry.token_expiry, {}))
-    limiter_.return_token(entry.get_key().stream);
+    limiter_.return_token({entry.get_key()});
 }
 
 void SpeculationGate::start_edge_lookup(StreamState& state) {

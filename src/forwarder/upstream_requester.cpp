@@ -128,7 +128,7 @@ void UpstreamRequester::check_delivery(PendingEntry& entry) {
   if (!is_base_stuck) return;
   environment_.counters.increment("forwarder.delivery_failed");
   upstream.progress_at = now;
-  selector_.report_delivery_failure(*upstream.neighbor);
+  selector_.report_delivery_failure(*upstream.neighbor, entry.get_key().stream);
   if (upstream.copy_layer_count > 0) change_neighbor(entry, std::nullopt);
 }
 
@@ -261,6 +261,13 @@ void UpstreamRequester::on_status(PendingEntry& entry, Neighbor sender, const Bl
     entry.state.record_ceiling(entry.segment_number, status.ceiling, now);
 }
 
+bool UpstreamRequester::is_serving_other_playback(const PendingEntry& entry) const {
+  return last_playback_ && last_playback_->sender == entry.upstream.neighbor &&
+         environment_.now() < last_playback_->received_at + 2 * kSegmentDuration &&
+         (last_playback_->stream != entry.get_key().stream ||
+          entry.upstream.playback_layer_count == 0);
+}
+
 void UpstreamRequester::on_refusal(PendingEntry& entry, ErrorCode reason) {
   UpstreamRequest& upstream = entry.upstream;
   // Each refusal costs a full pole airtime, and a phone has no other neighbour to ask.
@@ -275,8 +282,8 @@ void UpstreamRequester::on_refusal(PendingEntry& entry, ErrorCode reason) {
                                                   2 * kTransportTuning.admission_retry_delay);
   const bool is_absent = reason == ErrorCode::not_found || reason == ErrorCode::no_route;
   if (is_absent && upstream.copy_layer_count == 0) upstream.failed_target = upstream.target;
-  if (is_phone_ && reason == ErrorCode::no_route)
-    selector_.report_delivery_failure(*upstream.neighbor);
+  if (is_phone_ && reason == ErrorCode::no_route && !is_serving_other_playback(entry))
+    selector_.report_delivery_failure(*upstream.neighbor, entry.get_key().stream);
   // Another neighbour may be able to answer, so one refusal ends nothing.
   if (!is_absent || is_phone_)
     selector_.avoid_neighbor(*upstream.neighbor, kTransportTuning.failure_penalty);
@@ -315,6 +322,8 @@ void UpstreamRequester::on_reception(Neighbor sender, const Reception& reception
   if (reception.outcome == BlockAssembler::Outcome::duplicate) return;
   upstream.idle_retry_count = 0;
   upstream.progress_at = environment_.now();
+  if (is_phone_ && upstream.playback_layer_count > 0)
+    last_playback_ = {sender, entry.get_key().stream, environment_.now()};
   if (reception.symbol_layer == 0U)
     entry.table.get_ingress_schedule().record_reception(entry, environment_.now());
   if (reception.symbol_layer == 0U && !std::exchange(upstream.has_symbols, true))

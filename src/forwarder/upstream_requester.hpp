@@ -25,6 +25,12 @@ class UpstreamRequester {
   void on_reception(Neighbor sender, const Reception& reception);
 
  private:
+  struct PlaybackReception {
+    Neighbor sender;
+    StreamId stream;
+    TimePoint received_at;
+  };
+
   void advance_request(PendingEntry& entry, const RequestTerms& terms);
   /// Leaves a neighbour that answers the requests of `entry` but has stopped sending its data.
   void check_delivery(PendingEntry& entry);
@@ -37,6 +43,8 @@ class UpstreamRequester {
   std::uint8_t count_established_layers(const PendingEntry& entry) const;
   /// Records a symbol of a layer above an incomplete one, which must therefore have lost packets.
   void on_gap_detected(PendingEntry& entry);
+  /// Returns true if the neighbour of `entry` has just delivered other video for playback.
+  bool is_serving_other_playback(const PendingEntry& entry) const;
   void on_refusal(PendingEntry& entry, ErrorCode reason);
   void record_reply(PendingEntry& entry);
   RequestTimer& get_timer(const PendingEntry& entry) {
@@ -50,6 +58,7 @@ class UpstreamRequester {
   UpstreamSelector& selector_;
   /// After a refusal, a phone sends no request for a new viewer until this time.
   TimePoint next_admission_at_;
+  std::optional<PlaybackReception> last_playback_;
   bool is_phone_;
   std::vector<RequestTimer> timers_;  ///< By face.
 };

@@ -22,8 +22,9 @@ class UpstreamSelector {
   virtual void avoid_neighbor(Neighbor neighbor, Duration duration) = 0;
   /// Reports that `neighbor` has answered a request, or has left several unanswered.
   virtual void report_liveness(Neighbor neighbor, bool has_replied) = 0;
-  /// Reports that `neighbor` answers requests but does not deliver, for a reason that may last.
-  virtual void report_delivery_failure(Neighbor /*neighbor*/) {}
+  /// Reports that `neighbor` answers requests but does not deliver `stream`, for a reason that may
+  /// last.
+  virtual void report_delivery_failure(Neighbor /*neighbor*/, StreamId /*stream*/) {}
 };
 
 /// Returns true if a transfer has all the layers that its target holds, and wants more.

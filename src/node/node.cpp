@@ -56,9 +56,9 @@ struct Node::Parts {
                                   *router, *directory, segment_store});
     if (!config.identity) return;
 
-    const CustodyContext custody_context{environment, *config.identity, trust,   *router,
-                                         *router,     *router,          *router, *directory,
-                                         *transport,  segment_store};
+    const CustodyContext custody_context{
+        environment, *config.identity, trust,      *router,       *router,           *router,
+        *router,     *directory,       *transport, segment_store, *inventory_service};
     if (config.role == NodeRole::relay) custodian = create_custodian(custody_context);
     producer = create_producer(custody_context, link, *inventory_service);
   }

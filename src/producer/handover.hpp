@@ -1,5 +1,6 @@
 #pragma once
 
+#include "custody/copy_finder.hpp"
 #include "custody/replicator.hpp"
 #include "producer/producer.hpp"
 #include "producer/released_segments.hpp"
@@ -58,6 +59,7 @@ class Handover {
   const CustodyContext& context_;
   custody::Ledger ledger_;
   custody::Replicator replicator_;
+  custody::CopyFinder copy_finder_{context_, ledger_, replicator_};
   ReleasedSegments released_;
   /// Oldest first.
   std::vector<StreamPtr> saved_streams_;

@@ -45,7 +45,7 @@ class BackboneRouter final : public RouterBase {
   void expect_reply(Neighbor neighbor) override { monitor_.expect_reply(neighbor); }
   void report_silence(Neighbor neighbor) override { monitor_.report_silence(neighbor); }
   void report_reply(Neighbor neighbor) override { monitor_.report_reply(neighbor); }
-  void report_delivery_failure(Neighbor neighbor) override {
+  void report_delivery_failure(Neighbor neighbor, StreamId) override {
     if (Adjacency* adjacency = neighbors_.find_adjacency(neighbor))
       neighbors_.update_estimator(*adjacency, &LinkCostEstimator::record_outage);
   }

@@ -42,6 +42,24 @@ bool BeaconSource::verify_broadcast(ByteReader credential, const Digest& digest,
          received_at < counter_expires_at_ + static_cast<std::int64_t>(timestamp - counter_) * 1ms;
 }
 
+void BeaconSource::record_delivery_failure(StreamId stream, TimePoint now) {
+  std::erase_if(delivery_failures_, [&](const auto& item) {
+    return now - item.second > kTuning.delivery_failure_penalty;
+  });
+  delivery_failures_.try_emplace(stream, now);
+}
+
+std::pair<int, Duration> BeaconSource::get_delivery_rank(TimePoint now) const {
+  int failure_count = 0;
+  Duration max_age{};
+  for (const auto& [stream, failed_at] : delivery_failures_) {
+    if (now - failed_at > kTuning.delivery_failure_penalty) continue;
+    ++failure_count;
+    max_age = std::max(max_age, now - failed_at);
+  }
+  return {-failure_count, max_age};
+}
+
 void BeaconSource::record_silence(TimePoint now) {
   silent_at_ = now;
   unverified_beacon_ = Bytes();

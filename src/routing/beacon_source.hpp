@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "routing/beacon.hpp"
 #include "routing/router.hpp"
 
@@ -30,8 +32,10 @@ class BeaconSource {
   /// recent at `received_at`. It needs a certificate.
   bool verify_broadcast(ByteReader credential, const Digest& digest, TimePoint received_at) const;
   void record_reply(TimePoint now) { heard_at_ = now; }
-  void record_delivery_failure(TimePoint now) { delivery_failed_at_ = now; }
-  TimePoint get_delivery_failure_time() const { return delivery_failed_at_; }
+  void record_delivery_failure(StreamId stream, TimePoint now);
+  /// The rank is higher with fewer streams that have failed recently, and then with an earlier
+  /// failure, so that a phone returns to its pole if the others do no better.
+  std::pair<int, Duration> get_delivery_rank(TimePoint now) const;
   /// Discards all evidence that the device is in range.
   void record_silence(TimePoint now);
 
@@ -50,7 +54,8 @@ class BeaconSource {
   TimePoint received_at_ = TimePoint::min();
   TimePoint heard_at_ = TimePoint::min();
   TimePoint silent_at_ = TimePoint::min();
-  TimePoint delivery_failed_at_ = TimePoint::min();
+  /// When each stream failed. Further failures within its penalty do not extend that.
+  std::map<StreamId, TimePoint> delivery_failures_;
   CertificatePtr certificate_;
   std::uint64_t viewer_count_ = 0;
   Nonce epoch_{};

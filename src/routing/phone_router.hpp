@@ -19,8 +19,8 @@ class PhoneRouter final : public RouterBase {
   std::optional<Neighbor> find_pole() override { return tracker_.find_pole(); }
   void report_silence(Neighbor neighbor) override { tracker_.report_silence(neighbor); }
   void report_reply(Neighbor neighbor) override { tracker_.report_reply(neighbor); }
-  void report_delivery_failure(Neighbor neighbor) override {
-    tracker_.report_delivery_failure(neighbor);
+  void report_delivery_failure(Neighbor neighbor, StreamId stream) override {
+    tracker_.report_delivery_failure(neighbor, stream);
   }
   void on_retune(FaceId face) override { tracker_.on_retune(face); }
   OperationHandle find_holder(HolderQuery, Callback<FoundHolder> on_done,

@@ -51,10 +51,10 @@ void PoleTracker::report_reply(Neighbor neighbor) {
   if (source && source->get_certificate()) source->record_reply(environment_.now());
 }
 
-void PoleTracker::report_delivery_failure(Neighbor neighbor) {
+void PoleTracker::report_delivery_failure(Neighbor neighbor, StreamId stream) {
   BeaconSource* source = find_source(neighbor);
   if (source == nullptr) return;
-  source->record_delivery_failure(environment_.now());
+  source->record_delivery_failure(stream, environment_.now());
   reselect_at_ = environment_.now();
   update_attachment();
 }
@@ -155,8 +155,8 @@ void PoleTracker::select_pole() {
     const std::uint64_t hysteresis = is_current ? 1 + viewer_count / 4 : 0;
     return std::tuple(is_reachable(source),
                       is_current || source.get_silence_time() < now - kTuning.silence_penalty,
-                      source.get_delivery_failure_time() < now - kTuning.delivery_failure_penalty,
-                      viewer_count + hysteresis, source.get_certificate()->public_key.get_id());
+                      source.get_delivery_rank(now), viewer_count + hysteresis,
+                      source.get_certificate()->public_key.get_id());
   };
   const BeaconSource* best = nullptr;
   for (BeaconSource& source : sources_) {

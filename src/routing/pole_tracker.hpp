@@ -18,7 +18,7 @@ class PoleTracker {
   const BeaconSource* find_verified_source(Neighbor neighbor) const;
   void report_silence(Neighbor neighbor);
   void report_reply(Neighbor neighbor);
-  void report_delivery_failure(Neighbor neighbor);
+  void report_delivery_failure(Neighbor neighbor, StreamId stream);
   void on_retune(FaceId face);
 
  private:

@@ -78,9 +78,9 @@ class LivenessObserver {
   virtual void report_silence(Neighbor neighbor) = 0;
   /// Reports a valid reply from `neighbor`.
   virtual void report_reply(Neighbor neighbor) = 0;
-  /// Reports that `neighbor` answers requests but does not deliver. A phone then prefers another
-  /// pole, and on the backbone repeated reports raise the cost of the link.
-  virtual void report_delivery_failure(Neighbor /*neighbor*/) {}
+  /// Reports that `neighbor` answers requests but does not deliver `stream`. A phone then prefers
+  /// another pole, and on the backbone repeated reports raise the cost of the link.
+  virtual void report_delivery_failure(Neighbor /*neighbor*/, StreamId /*stream*/) {}
 };
 
 /// The routes to poles and publishers. A phone has none.

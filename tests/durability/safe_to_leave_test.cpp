@@ -154,6 +154,28 @@ TEST_F(SafeToLeaveTest, LossOfEveryCustodianEndsSafetyUntilOtherPolesHaveTheClip
   }
 }
 
+TEST_F(SafeToLeaveTest, SegmentsEvictedAfterTheLossOfEveryCustodianAreReportedLost) {
+  build_site(4, 0, {0});
+  const StreamPtr clip = hand_over_clip("/site/goal");
+  for (std::size_t pole = 2; pole <= 4; ++pole) stop_node(pole);
+  ASSERT_TRUE(run_until([&] { return !get_newest_status().is_safe_to_leave; }, 90s));
+  run_for(10s);
+  EXPECT_EQ(get_newest_status().lost_count, 0);
+
+  // A failed write evicts the segments that are not pinned.
+  get_storage(kPublisher).set_failing(true);
+  const auto feed = start_publication(kPublisher, "/site/main", StreamKind::live);
+  run_for(3s);
+  get_storage(kPublisher).set_failing(false);
+  get_node(kPublisher).get_transport().clear_cache();
+  const auto get_clip_status = [&] {
+    return get_node(kPublisher).get_producer()->list_publications().front();
+  };
+  EXPECT_TRUE(run_until([&] { return get_clip_status().lost_count == kClipSegmentCount; }, 30s));
+  for (std::size_t pole = 2; pole <= 4; ++pole) restart_node(pole);
+  EXPECT_TRUE(run_until([&] { return get_clip_status().is_safe_to_leave; }, 90s));
+}
+
 TEST_F(SafeToLeaveTest, RestorationHandsOverWhatPolesHaveEvicted) {
   build_site(3, 0, {700'000, 700'000, 700'000});
   const StreamPtr clip = hand_over_clip("/site/goal");
@@ -168,6 +190,50 @@ TEST_F(SafeToLeaveTest, RestorationHandsOverWhatPolesHaveEvicted) {
 
   publish_record(1, restoration);
   expect_handed_over(clip);
+}
+
+/// Poles 1 to 3 hold `clip`. Its publisher has evicted it, and has moved to poles 6 to 8.
+class DistantCustodiansTest : public SafeToLeaveTest {
+ protected:
+  DistantCustodiansTest() {
+    build_site(8, 0);
+    clip = hand_over_clip("/site/goal");
+    set_connected(kPublisher, false);
+    run_for(5s);
+    DiskImage image = copy_disk(kPublisher);
+    erase_segments(image, clip->id, 0, kAnySegment);
+    restore_disk(kPublisher, image);
+    for (const std::size_t pole : {6, 7, 8}) set_link(kPublisher, pole);
+    run_for(20s);
+  }
+
+  void withdraw_and_restore_clip() {
+    const Result<Buffer> restoration = withdraw_reversibly(8, *clip);
+    run_for(3s);
+    publish_record(8, restoration);
+    run_for(1s);
+  }
+
+  StreamPtr clip;
+};
+
+TEST_F(DistantCustodiansTest, RestoredClipBecomesSafeAndIsNeverReportedLost) {
+  withdraw_and_restore_clip();
+  ASSERT_TRUE(run_until([&] {
+    const PublicationStatus status = get_newest_status();
+    return status.is_safe_to_leave || status.lost_count > 0;
+  }));
+  EXPECT_EQ(get_newest_status().lost_count, 0);
+}
+
+TEST_F(DistantCustodiansTest, RestoredClipIsLostUntilItsCustodiansReturn) {
+  for (const std::size_t pole : {1, 2, 3}) stop_node(pole);
+  withdraw_and_restore_clip();
+  EXPECT_FALSE(becomes_safe(30s));
+  EXPECT_EQ(get_newest_status().lost_count, kClipSegmentCount);
+  for (const std::size_t pole : {1, 2, 3}) restart_node(pole);
+  EXPECT_TRUE(becomes_safe(90s));
+  EXPECT_EQ(get_newest_status().lost_count, 0);
 }
 
 TEST_F(SafeToLeaveTest, FeedWhoseFirstWriteFailedSurvivesAPowerLoss) {

@@ -136,6 +136,66 @@ TEST_F(FailoverTest, PhoneGetsNoRouteAndSettlesIfNoPoleReachesTheSegment) {
   EXPECT_LE(mesh.get_counter(phone, "routing.attachments"), 1 + 2 * 3);  // Two in 10 s.
 }
 
+/// The phone's pole works, the other in range has no backbone, and no pole can get `missing_clip`.
+class CutOffPoleTest : public FailoverTest {
+ protected:
+  CutOffPoleTest() {
+    const std::size_t other_camera = mesh.add_node(NodeRole::publisher);
+    mesh.set_link(other_camera, root);
+    publish_clip();
+    const std::vector<Bytes> payloads = make_payloads(0, {900, 900, 900, 900});
+    stream = mesh.publish_clip(camera, "/site/long", std::vector(kSegmentCount, payloads));
+    missing_clip = mesh.publish_clip(other_camera, "/site/missing", {payloads});
+    mesh.run_for(10s);
+    EXPECT_TRUE(mesh.resolve_name(phone, "/site/missing"));
+    mesh.kill_node(other_camera);
+    EXPECT_EQ(count_fetched_layers(phone, 0), kMaxLayerCount);
+    working_pole = find_pole(phone);
+    mesh.set_link(root, working_pole == left ? right : left, 1);
+    mesh.run_for(15s);
+    for (const std::size_t pole : {root, left, right})
+      mesh.get_node(pole).get_transport().clear_cache();
+  }
+
+  void expect_no_route() {
+    const Result<Segment> segment = mesh.fetch_segment(phone, {.stream = missing_clip});
+    ASSERT_FALSE(segment);
+    EXPECT_EQ(segment.error().code, ErrorCode::no_route);
+  }
+
+  static constexpr SegmentNumber kSegmentCount = 20;
+  std::size_t phone = add_node(NodeRole::phone, {left, right});
+  std::size_t working_pole = 0;
+  StreamPtr missing_clip;
+};
+
+TEST_F(CutOffPoleTest, MissingClipDoesNotMoveAViewerOfAnotherStream) {
+  const std::uint64_t attachment_count = mesh.get_counter(phone, "routing.attachments");
+  OperationHandle request;
+  for (SegmentNumber segment = 1; segment < kSegmentCount; ++segment) {
+    ASSERT_TRUE(mesh.fetch_segment(
+        phone, {.stream = stream, .segment = segment, .purpose = Purpose::playback}));
+    if (segment % 4 == 1) {
+      request = mesh.get_node(phone).get_transport().fetch_segment(
+          {.stream = missing_clip, .purpose = Purpose::transfer}, [](const Result<Segment>&) {});
+    }
+    mesh.run_for(kSegmentDuration);
+  }
+  EXPECT_EQ(mesh.get_counter(phone, "routing.attachments"), attachment_count);
+}
+
+TEST_F(CutOffPoleTest, DownloadSucceedsAfterBothPolesHaveRefusedAnotherClip) {
+  for (SegmentNumber segment = 1; segment < kSegmentCount; ++segment) {
+    expect_no_route();
+    ASSERT_EQ(count_fetched_layers(phone, segment), kMaxLayerCount) << segment;
+  }
+}
+
+TEST_F(CutOffPoleTest, PhoneReturnsToItsPoleAfterBothHaveRefused) {
+  expect_no_route();
+  EXPECT_EQ(find_pole(phone), working_pole);
+}
+
 TEST_F(FailoverTest, DownloadLeavesPeersThatHaveOnlyTheBaseLayer) {
   const std::size_t base_holder = add_node(NodeRole::phone, {left});
   const std::size_t other_base_holder = add_node(NodeRole::phone, {left, base_holder});

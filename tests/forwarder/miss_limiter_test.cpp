@@ -9,7 +9,7 @@ class MissLimiterTest : public testing::Test {
  protected:
   unsigned acquire_all_tokens(StreamId stream) {
     unsigned count = 0;
-    while (limiter.try_acquire_token(stream)) ++count;
+    while (limiter.try_acquire_token({{stream, 0}})) ++count;
     return count;
   }
 
@@ -28,19 +28,41 @@ class MissLimiterTest : public testing::Test {
 
 TEST_F(MissLimiterTest, SuccessfulLookupsAreNotLimited) {
   for (int count = 0; count < 1000; ++count) {
-    ASSERT_TRUE(limiter.try_acquire_token(StreamId{1}));
-    limiter.return_token(StreamId{1});
+    ASSERT_TRUE(limiter.try_acquire_token({{StreamId{1}, 0}}));
+    limiter.return_token({{StreamId{1}, 0}});
   }
   EXPECT_EQ(acquire_all_tokens(StreamId{1}), 8);
 }
 
-TEST_F(MissLimiterTest, GrantsTheLowestAndTheOldestLookupInTurn) {
+TEST_F(MissLimiterTest, GrantsTheLowestLookupAndTheFarthestFromMissesInTurn) {
   acquire_all_tokens(StreamId{1});
   for (const SegmentNumber segment : {90, 80, 70, 2, 1, 0}) enqueue_lookup(StreamId{1}, segment);
   lookups.pop_back();
-  EXPECT_TRUE(limiter.try_acquire_token(StreamId{2}));
+  EXPECT_TRUE(limiter.try_acquire_token({{StreamId{2}, 0}}));
   run_for(4500ms);
-  EXPECT_THAT(granted_segments, testing::ElementsAre(1, 90, 2, 80));
+  EXPECT_THAT(granted_segments, testing::ElementsAre(1, 90, 2, 70));
+}
+
+TEST_F(MissLimiterTest, LookupOutsideAMissingRunGoesBeforeOlderOnesInsideIt) {
+  for (int round = 0; round < 20; ++round) {
+    for (SegmentNumber segment = 0; segment < 12; ++segment) {
+      enqueue_lookup(StreamId{1}, segment);
+      enqueue_lookup(StreamId{1}, 100 + segment);
+    }
+  }
+  run_for(20s);
+  enqueue_lookup(StreamId{1}, 40);
+  run_for(2100ms);
+  EXPECT_THAT(granted_segments, testing::Contains(40));
+}
+
+TEST_F(MissLimiterTest, RepeatedLookupsTakeTurns) {
+  for (SegmentNumber segment = 0; segment < 8; ++segment) {
+    ASSERT_TRUE(limiter.try_acquire_token({{StreamId{1}, segment}}));
+  }
+  for (SegmentNumber index = 0; index < 160; ++index) enqueue_lookup(StreamId{1}, index / 20);
+  run_for(14500ms);
+  EXPECT_THAT(granted_segments, testing::IsSupersetOf({0, 1, 2, 3, 4, 5, 6, 7}));
 }
 
 TEST_F(MissLimiterTest, StreamWithNoRecentLookupGoesBeforeManyThatKeepMissing) {

@@ -40,9 +40,13 @@ void FeedVersion::update_status(const PublicationStatus& status) {
 
   const bool is_rest_acknowledged =
       status.fully_acknowledged_count + status.missing_count >= status.segment_count;
+  // The daemon has either forgotten an acknowledgement or lost the custodians, and finds out which.
+  const bool is_loss_undecided = status.leading_acknowledged_count < acknowledged_count_ &&
+                                 status.lost_count < status.missing_count;
   is_settled_ = status.is_safe_to_leave ||
                 (!status.stream->is_running_feed() && !status.missing_segments.empty() &&
-                 is_rest_acknowledged && find_segment(status.missing_segments.back()) == nullptr);
+                 is_rest_acknowledged && !is_loss_undecided &&
+                 find_segment(status.missing_segments.back()) == nullptr);
 }
 
 void FeedVersion::abandon_version() {
@@ -58,7 +62,9 @@ SegmentNumber FeedVersion::count_lost_segments() const {
   const SegmentNumber excess_count = sent_count_ - std::min(sent_count_, status_.segment_count);
   if (status_.missing_segments.empty()) return excess_count;
   const SegmentNumber end = status_.missing_segments.back() + 1;
-  return excess_count + std::min(status_.missing_count, end - std::min(end, acknowledged_count_));
+  return excess_count +
+         std::max(status_.lost_count,
+                  std::min(status_.missing_count, end - std::min(end, acknowledged_count_)));
 }
 
 }  // namespace ridgecast::media

@@ -153,7 +153,7 @@ PublicationStatus LivePublisher::finish_feed() {
   for (const FeedVersion& version : versions_) lost_count += version.count_lost_segments();
   if (lost_count > 0) {
     throw Failure(ErrorCode::storage_failure,
-                  fmt::format("the daemon restarted without {} segments that had fewer than {} "
+                  fmt::format("the daemon no longer has {} segments that have fewer than {} "
                               "custody copies, so they may be lost; the rest of {} is in custody",
                               lost_count, kCustodyCopyCount, description_.name.to_uri()));
   }

@@ -3,7 +3,7 @@
 run.
 A chain of ten poles has 5 Mbit/s links with 40% loss, and the publisher is gone. 400 HTTP clients
 request segments of a dead camera's feed. Every segment of the clip must arrive within three
-attempts. --control has no such clients.
+attempts, none of which may end in `no_route`. --control has no such clients.
 """
 import collections
 import contextlib
@@ -73,6 +73,8 @@ def run_test(checkout, is_control):
                 break
         print(dict(outcomes), "routes on p10:", len(cluster.get_status("p10")["routes"]))
         stop_event.set()
+        if outcomes["no_route"]:
+            return f"{outcomes['no_route']} fetches of acknowledged segments ended in no_route"
         if outcomes["data"] < clip["segment_count"]:
             return (
                 f"acknowledged segment {outcomes['data']} of {clip['segment_count']} did not arrive"

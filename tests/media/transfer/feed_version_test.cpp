@@ -49,8 +49,20 @@ TEST_F(FeedVersionTest, IsNotSettledWhileAMissingSegmentCanBeResent) {
 TEST_F(FeedVersionTest, RemembersAcknowledgementsThatTheDaemonLoses) {
   version.update_status({.stream = running, .leading_acknowledged_count = 2});
   version.update_status(make_status({0, 1}));
+  EXPECT_EQ(version.get_acknowledged_count(), 2);
+  EXPECT_FALSE(version.is_settled());
+  version.update_status(make_status({}));
   EXPECT_TRUE(version.is_settled());
   EXPECT_EQ(version.count_lost_segments(), 0);
+}
+
+TEST_F(FeedVersionTest, CountsAcknowledgedSegmentsThatTheDaemonFindsLost) {
+  version.update_status({.stream = running, .leading_acknowledged_count = 2});
+  PublicationStatus status = make_status({0, 1});
+  status.lost_count = 2;
+  version.update_status(status);
+  EXPECT_TRUE(version.is_settled());
+  EXPECT_EQ(version.count_lost_segments(), 2);
 }
 
 TEST_F(FeedVersionTest, ReturnsOrCountsWhatTheSignedLengthExcludes) {
