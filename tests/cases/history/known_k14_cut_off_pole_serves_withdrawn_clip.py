@@ -1,6 +1,6 @@
 #!/usr/bin/python3 -B
-"""K14 (DIR5, DIR6, ANN3): a pole that was cut off stops serving a withdrawn clip, and drops a cleared
-announcement, within 60 s of its reconnection. Neither returns in a second partition.
+"""K14 (DIR5, DIR6, ANN3): a pole that was cut off stops serving a withdrawn clip, and drops a
+cleared announcement, within 60 s of its reconnection. Neither returns in a second partition.
 
 During the first partition it must keep serving: it cannot tell that anything was withdrawn.
 --control has no partition.
