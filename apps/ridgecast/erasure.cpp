@@ -9,6 +9,9 @@
 namespace ridgecast::cli {
 namespace {
 
+/// Keeps a record within one frame.
+constexpr std::size_t kMaxStreamsPerErasureOrder = 96;
+
 void check_can_erase(RecordSession& session) {
   if (session.signer.certificate->role != KeyRole::site) {
     throw Failure(ErrorCode::unauthorized,
@@ -16,12 +19,10 @@ void check_can_erase(RecordSession& session) {
                               session.options.key_path.string(),
                               to_string(session.signer.certificate->role)));
   }
-  if (const auto reason = session.client.check_directory_coverage()) {
+  const Json status = session.client.get_status();
+  if (status.at("role") != "relay" && status.at("neighbors").empty()) {
     throw Failure(ErrorCode::not_ready,
-                  fmt::format("nothing was changed: --erase cannot list all that it would destroy, "
-                              "because {}; reconnect those poles or revoke their keys. Without "
-                              "--erase, the command stops the video from being served",
-                              *reason));
+                  "the node has no neighbour, so it cannot list what --erase would destroy");
   }
 }
 
@@ -83,10 +84,17 @@ Erasure add_dependent_cuts(control::Client& client, Erasure ordered) {
 }
 
 Erasure confirm_erasure(RecordSession& session, const ErasureOptions& options,
+                        const std::optional<std::string>& coverage_error,
                         const std::function<Erasure()>& plan_erasure) {
   check_can_erase(session);
   Erasure erasure = plan_erasure();
   print_erasure(erasure);
+  if (coverage_error) {
+    fmt::print(stderr,
+               "warning: {}. Video that this list lacks is not erased; repeat the command once "
+               "those poles are back\n",
+               *coverage_error);
+  }
   if (options.is_confirmed) return erasure;
   ask_for_confirmation();
   check_can_erase(session);
@@ -96,6 +104,17 @@ Erasure confirm_erasure(RecordSession& session, const ErasureOptions& options,
                   "command");
   }
   return erasure;
+}
+
+void publish_erasure_orders(RecordSession& session, const Erasure& confirmed) {
+  std::vector<ErasureOrder> orders;
+  for (const ndn::Name& name : confirmed.versions) {
+    if (orders.empty() || orders.back().streams.size() == kMaxStreamsPerErasureOrder)
+      orders.emplace_back();
+    orders.back().streams.push_back(get_stream_id(name));
+  }
+  for (const ErasureOrder& order : orders)
+    session.publish_record(sign_erasure_order(order, session.signer));
 }
 
 }  // namespace ridgecast::cli

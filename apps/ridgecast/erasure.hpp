@@ -30,8 +30,13 @@ StreamId get_stream_id(const ndn::Name& versioned_name);
 Erasure add_dependent_cuts(control::Client& client, Erasure ordered);
 
 /// Lists what `plan_erasure` returns, and returns it once the user has confirmed it. Throws Failure
-/// if they do not, if the node may not know all cuts, or if the plan changes meanwhile.
+/// if they do not, if the node is a publisher with no neighbour, or if the plan changes meanwhile.
+/// `coverage_error` is the result of Client::check_directory_coverage().
 Erasure confirm_erasure(RecordSession& session, const ErasureOptions& options,
+                        const std::optional<std::string>& coverage_error,
                         const std::function<Erasure()>& plan_erasure);
+
+/// Signs the erasure of `confirmed.versions`, and of no other version or cut.
+void publish_erasure_orders(RecordSession& session, const Erasure& confirmed);
 
 }  // namespace ridgecast::cli

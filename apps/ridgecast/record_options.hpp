@@ -20,8 +20,7 @@ struct RecordSession {
 
   void publish_record(const Result<Buffer>& record);
   /// `versions` is in ascending order.
-  void withdraw_versions(const ndn::Name& name, std::span<const std::uint64_t> versions,
-                         bool is_reversible);
+  void withdraw_versions(const ndn::Name& name, std::span<const std::uint64_t> versions);
   /// As CommonOptions::print_result(), with a warning if the records cannot spread.
   void print_result(const Json& json, std::string_view text);
 

@@ -11,7 +11,6 @@ namespace {
 
 /// Keeps a record within one frame.
 constexpr std::size_t kMaxKeptPerRevocation = 64;
-constexpr std::size_t kMaxStreamsPerErasureOrder = 96;
 /// Leaves room for further revocations after one from a host whose clock is far ahead.
 constexpr std::int64_t kMaxClockGeneration = UINT32_MAX - (1 << 24);
 
@@ -119,17 +118,6 @@ void publish_revocation(RecordSession& session, const Revocation& revocation,
   publish_revocation_parts(session, revocation, kept_records);
 }
 
-void publish_erasure_orders(RecordSession& session, const Erasure& confirmed) {
-  std::vector<ErasureOrder> orders;
-  for (const ndn::Name& name : confirmed.versions) {
-    if (orders.empty() || orders.back().streams.size() == kMaxStreamsPerErasureOrder)
-      orders.emplace_back();
-    orders.back().streams.push_back(get_stream_id(name));
-  }
-  for (const ErasureOrder& order : orders)
-    session.publish_record(sign_erasure_order(order, session.signer));
-}
-
 /// Of two runs that do not know of each other, the later one replaces the other.
 std::uint32_t choose_generation(std::uint32_t highest_known) {
   const auto now = std::chrono::floor<std::chrono::seconds>(read_unix_time());
@@ -176,37 +164,37 @@ void revoke_key(const RevokeOptions& options) {
     throw_invalid_input("nothing was changed: {} was not issued by the site key {}", options.target,
                         options.key_path.string());
   }
-  // Without --keep-before the list does not matter, and --erase refuses an incomplete one.
-  const std::optional<std::string> coverage_error = options.keep_before && !options.should_erase
+  // Without --keep-before and --erase the list does not matter.
+  const std::optional<std::string> coverage_error = options.keep_before || options.should_erase
                                                         ? session.client.check_directory_coverage()
                                                         : std::nullopt;
   const std::uint32_t known_generation = session.client.get_generations().revocation;
-  const auto create_plan = [&](bool is_history_complete) {
-    return plan_revocation(session.client, id, cutoff, options.should_erase, is_history_complete);
+  const auto create_plan = [&] {
+    return plan_revocation(session.client, id, cutoff, options.should_erase, !coverage_error);
   };
   RevocationPlan plan;
   Erasure erasure;
   if (options.should_erase) {
     bool has_plan = false;
-    erasure = confirm_erasure(session, options, [&] {
+    erasure = confirm_erasure(session, options, coverage_error, [&] {
       if (session.client.get_generations().revocation != known_generation) {
         throw Failure(ErrorCode::not_ready,
                       "nothing was changed: another revocation has arrived; repeat the command");
       }
-      if (!std::exchange(has_plan, true)) plan = create_plan(/*is_history_complete=*/true);
+      if (!std::exchange(has_plan, true)) plan = create_plan();
       return plan_erasure(session.client, plan);
     });
   } else {
-    plan = create_plan(!coverage_error);
+    plan = create_plan();
   }
   const Revocation revocation{.key_id = id,
                               .generation = choose_generation(known_generation),
                               .is_erasure = options.should_erase};
-  if (coverage_error) publish_cutoff(session, revocation, cutoff);
+  if (coverage_error && options.keep_before) publish_cutoff(session, revocation, cutoff);
   publish_revocation(session, revocation, plan.kept_records);
   publish_erasure_orders(session, erasure);
   end_running_feeds(session, plan);
-  if (coverage_error) {
+  if (coverage_error && !options.should_erase) {
     fmt::print(stderr,
                "warning: the counts may be too low, because {}; repeat the command with the same "
                "absolute time once those poles are back\n",

@@ -36,10 +36,13 @@ void withdraw_name(const WithdrawOptions& options) {
     versioned_names.reserve(versions.size());
     for (const std::uint64_t version : versions)
       versioned_names.push_back(make_versioned_name(name, version));
-    erasure = confirm_erasure(
-        session, options, [&] { return add_dependent_cuts(session.client, {versioned_names}); });
+    erasure = confirm_erasure(session, options, session.client.check_directory_coverage(), [&] {
+      return add_dependent_cuts(session.client, {versioned_names});
+    });
   }
-  session.withdraw_versions(name, versions, !is_erased);
+  // The withdrawal ends the service of the cuts that `erasure` lacks, and keeps their bytes.
+  session.withdraw_versions(name, versions);
+  publish_erasure_orders(session, erasure);
   session.print_result(
       {{"name", name},
        {"version", versions.back()},

@@ -124,6 +124,7 @@ void Ledger::release_stream(StreamId stream,
   }
   while (const auto remaining = get_stream_range(suspended_obligations_, stream)) {
     if (!should_release(remaining.back().first)) break;
+    stored_stream = remaining.back().second.stored_key.stream;
     erase_suspended_obligation(remaining.back().first);
   }
   if (!changed_keys_.empty()) commit_changes();

@@ -7,7 +7,7 @@ namespace ridgecast {
 /// If several apply to a version, it has the last.
 enum class VersionState : std::uint8_t {
   active,
-  cut_source,  ///< Its retention period has ended, but an active cut still refers to it.
+  cut_source,  ///< It has expired or is erased, but an active cut still refers to it.
   untrusted,   ///< Its key is revoked, or had expired when it reached the poles.
   expired,
   withdrawn,
@@ -72,7 +72,7 @@ struct NameHistory {
   ndn::Name name;
   /// In ascending order.
   std::vector<VersionHistory> versions;
-  /// Those that are neither cancelled nor orders to erase.
+  /// Those that are not cancelled, without the site key's that cover only erased video.
   std::vector<RecordHistory> withdrawals;
 };
 

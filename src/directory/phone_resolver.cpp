@@ -12,13 +12,16 @@ constexpr Duration kBroadcastInterval = 120ms;
 /// After this many unanswered broadcasts, the phone's own records are the best answer.
 constexpr unsigned kMinBroadcastCount = 3;
 
-/// Returns false for a record about a name that `index` does not know, for an announcement, whose
-/// clearance a phone could miss, and for an erasure order, whose streams are void already.
+/// Returns false for a record about a name or streams that `index` does not know, and for an
+/// announcement, whose clearance a phone could miss.
 bool is_relevant(const RecordIndex& index, const DecodedRecord& record) {
   if (std::holds_alternative<Announcement>(record.body) ||
-      std::holds_alternative<AnnouncementClearance>(record.body) ||
-      std::holds_alternative<ErasureOrder>(record.body))
+      std::holds_alternative<AnnouncementClearance>(record.body))
     return false;
+  if (const auto* order = std::get_if<ErasureOrder>(&record.body)) {
+    return std::ranges::any_of(order->streams,
+                               [&](StreamId id) { return index.find_stream(id) != nullptr; });
+  }
   const ndn::Name* name = record.find_name();
   return !name || index.count_versions(*name) > 0;
 }

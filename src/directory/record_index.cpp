@@ -390,8 +390,10 @@ std::vector<NameHistory> RecordIndex::list_history(const HistoryQuery& query) co
       }
     }
     for (const WithdrawalEntry& withdrawal : name->second.withdrawals) {
-      if (withdrawal.is_erasure || restorations_.contains(withdrawal.provenance.fingerprint))
+      if (withdrawal.is_erasure || restorations_.contains(withdrawal.provenance.fingerprint) ||
+          (withdrawal.is_from_site && covers_only_erased_streams(withdrawal))) {
         continue;
+      }
       history.withdrawals.push_back(describe_record(withdrawal.provenance));
     }
     item_count += history.versions.size() + name->second.withdrawals.size();

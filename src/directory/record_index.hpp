@@ -176,6 +176,8 @@ class RecordIndex {
   /// Returns the age of the site key's oldest withdrawal in force that covers `entry` itself, or 0.
   Age get_withdrawal_age(const StreamEntry& entry) const;
   bool is_in_force(const WithdrawalEntry& withdrawal) const;
+  /// Returns true if `withdrawal` covers known versions, and those and all their cuts are erased.
+  bool covers_only_erased_streams(const WithdrawalEntry& withdrawal) const;
   std::size_t select_revision(const StreamEntry& entry) const;
   /// Returns erased, withdrawn or active, by the withdrawals that cover `entry` itself.
   VersionState evaluate_withdrawals(const StreamEntry& entry, Signers signers) const;

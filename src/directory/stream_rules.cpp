@@ -85,6 +85,20 @@ bool RecordIndex::is_in_force(const WithdrawalEntry& withdrawal) const {
          (withdrawal.is_from_site || !is_late(record));
 }
 
+bool RecordIndex::covers_only_erased_streams(const WithdrawalEntry& withdrawal) const {
+  const auto is_erased = [](const StreamEntry* entry) {
+    return entry->status.state == VersionState::erased;
+  };
+  bool has_version = false;
+  for (const StreamEntry* entry : get_name_entry(withdrawal.name).versions) {
+    if (!withdrawal.covers_version(entry->version)) continue;
+    if (!is_erased(entry) || !std::ranges::all_of(list_descendants(entry->id), is_erased))
+      return false;
+    has_version = true;
+  }
+  return has_version;
+}
+
 std::size_t RecordIndex::select_revision(const StreamEntry& entry) const {
   // A version belongs to the key of its oldest trusted revision. Under another key's revision its
   // stored manifests would fail verification, and be erased as corrupt.
@@ -148,11 +162,13 @@ VersionState RecordIndex::evaluate_state(const StreamEntry& entry, Signers signe
 VersionState RecordIndex::evaluate_ancestor(const Revision& cut, StreamId ancestor_id,
                                             Signers signers) const {
   const bool is_source = ancestor_id == cut.ancestors.front();
-  if (is_source && erased_streams_.contains(ancestor_id)) return VersionState::erased;
   const StreamEntry* ancestor = find_stream(ancestor_id);
   if (!ancestor) {
     const VersionState last_state =
         tombstones_.find_state(ancestor_id).value_or(VersionState::active);
+    // An erasure order erases only the streams that it names.
+    if (last_state == VersionState::erased && erased_streams_.contains(ancestor_id))
+      return VersionState::withdrawn;
     return is_source || last_state >= VersionState::withdrawn ? last_state : VersionState::active;
   }
   if (!is_source) return evaluate_withdrawals(*ancestor, signers);
@@ -289,8 +305,11 @@ void RecordIndex::refresh_stream(StreamEntry& entry) {
   status.custody_state =
       has_conflict ? evaluate_site_orders(entry) : evaluate_state(entry, Signers::site_key);
   status.first_custody_segment = has_conflict ? 0 : expiry.first_segment;
-  if (status.state == VersionState::expired && !list_active_cuts(entry.id).empty()) {
+  // The custodians of a cut that an erasure order does not name keep its segments.
+  if ((status.state == VersionState::expired || erased_streams_.contains(entry.id)) &&
+      !list_active_cuts(entry.id).empty()) {
     status.state = VersionState::cut_source;
+    status.first_segment = kAnySegment;
   }
   update_membership(unfinished_feeds_, entry.id,
                     revision.is_running_feed() && status.is_servable());
