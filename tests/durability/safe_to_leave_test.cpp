@@ -192,7 +192,7 @@ TEST_F(SafeToLeaveTest, RestorationHandsOverWhatPolesHaveEvicted) {
   expect_handed_over(clip);
 }
 
-/// Poles 1 to 3 hold `clip`. Its publisher has evicted it, and has moved to poles 6 to 8.
+/// Three of poles 1 to 4 hold `clip`. Its publisher has evicted it, and has moved to poles 6 to 8.
 class DistantCustodiansTest : public SafeToLeaveTest {
  protected:
   DistantCustodiansTest() {
@@ -227,11 +227,12 @@ TEST_F(DistantCustodiansTest, RestoredClipBecomesSafeAndIsNeverReportedLost) {
 }
 
 TEST_F(DistantCustodiansTest, RestoredClipIsLostUntilItsCustodiansReturn) {
-  for (const std::size_t pole : {1, 2, 3}) stop_node(pole);
+  const std::vector<std::size_t> custodians = list_custodians();
+  for (const std::size_t pole : custodians) stop_node(pole);
   withdraw_and_restore_clip();
   EXPECT_FALSE(becomes_safe(30s));
   EXPECT_EQ(get_newest_status().lost_count, kClipSegmentCount);
-  for (const std::size_t pole : {1, 2, 3}) restart_node(pole);
+  for (const std::size_t pole : custodians) restart_node(pole);
   EXPECT_TRUE(becomes_safe(90s));
   EXPECT_EQ(get_newest_status().lost_count, 0);
 }
