@@ -4,6 +4,6 @@ A model that tested the gateway at 82b5ee6 found it. The camera had been stopped
 
 **Cause.** The pusher did not look for a new version once its own had a final record.
 
-**Fix.** A page that reconnects with `is_live` and a position follows the name. A page that opened a recording does not send `is_live`.
+**Fix.** A page that reconnects with `is_live` and `has_played_live` follows the name. A page that opened a recording does not send `is_live`.
 
 **Test.** `tests/cases/gateway/live_page_stays_on_replaced_feed.py` and `tests/gateway/playout/viewer_events_test.cpp`.

@@ -126,8 +126,8 @@ TimePoint StreamFollower::get_takeover_deadline() const {
 
 bool StreamFollower::can_change_version(bool is_live) const {
   // A viewer who opened a name in the moment between two versions meant the feed.
-  return is_live && (has_played_live_ ||
-                     (off_air_since_ && environment_.now() < *off_air_since_ + kTakeoverTime));
+  return is_live && (has_played_live_ || (!parse_version(name_) && off_air_since_ &&
+                                          environment_.now() < *off_air_since_ + kTakeoverTime));
 }
 
 Result<StreamPtr> StreamFollower::choose_stream(bool is_live, const Result<StreamPtr>& head,

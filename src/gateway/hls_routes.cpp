@@ -14,8 +14,6 @@ namespace ridgecast::gateway {
 namespace {
 
 constexpr std::uint32_t kMaxRewindSeconds = 6 * 3600;
-/// Four days. It bounds the size of a playlist.
-constexpr SegmentNumber kMaxPlaylistSegmentCount = 172'800;
 
 http::Response create_mp4_response(Bytes bytes, std::string cache_control) {
   return {.content_type = "video/mp4",

@@ -92,8 +92,8 @@ class LivePlaylists::Update final : public Operation {
     if (previous_ && previous_->id == stream->id) return add_last_span(stream);
     if (!has_players_) return plan_from_history();
     if (stream->is_running_feed() || (should_end_ && stream->kind == StreamKind::live)) {
-      add_previous_span();
-      return add_last_span(stream);
+      if (try_continue_timeline()) add_last_span(stream);
+      return;
     }
     // A recording that a spare camera hands over takes the name only for a moment.
     if (const auto current = owner_.directory_.find_stream(previous_->id)) add_last_span(*current);
@@ -102,15 +102,22 @@ class LivePlaylists::Update final : public Operation {
   void add_last_span(const StreamPtr& stream) { spans_.push_back({stream, stream->segment_count}); }
 
   /// Completes the version that the players have been following, as a rebuilt timeline would.
-  void add_previous_span() {
+  /// Returns false if that timeline ends with it.
+  bool try_continue_timeline() {
     const auto versions = list_versions(owner_.directory_, previous_->name);
     const auto previous = std::ranges::find(versions, previous_->version, &VersionHistory::version);
     const auto next =
         std::ranges::find(versions, request_.stream->version, &VersionHistory::version);
-    if (previous < next && next != versions.end()) {
-      spans_.push_back(
-          create_span(owner_.directory_, previous_->name, *previous, next->revisions.front().age));
-    }
+    if (previous >= next || next == versions.end()) return true;
+    VersionSpan& span = spans_.emplace_back(
+        create_span(owner_.directory_, previous_->name, *previous, next->revisions.front().age));
+    // The records' ages decide, since the players' requests sample the time off the air too rarely.
+    if (!request_.first_version || !span.stream ||
+        !is_last_in_timeline(*previous, std::next(previous)->revisions.front().age))
+      return true;
+    span.can_overlap = false;
+    should_end_ = true;
+    return false;
   }
 
   void plan_from_history() {
@@ -181,6 +188,9 @@ class LivePlaylists::Update final : public Operation {
       if (should_end_) timeline.end_timeline();
       entry_->updated_at = now();
     }
+    // This URL is also the recording's, so a new player must get every segment.
+    if (timeline.has_ended() && !request_.first_version)
+      request_.options.window_size = kMaxPlaylistSegmentCount;
     std::exchange(on_done_, {})(timeline.build_playlist(request_.name, request_.options));
   }
 
@@ -232,13 +242,17 @@ std::shared_ptr<LivePlaylists::Entry> LivePlaylists::find_entry(const Request& r
   const auto found = entries_.find({request.name, request.first_version});
   if (found == entries_.end()) return nullptr;
   const Entry& entry = *found->second;
-  // Without a first version, one URL serves each feed of the name in turn, and then its recording.
+  if (request.first_version) return found->second;
+  // Without a first version, one URL serves each version of the name in turn.
+  const Stream& stream = *request.stream;
+  const Stream& last = *entry.timeline.get_last_stream();
+  const bool is_idle = entry.updated_at < scheduler_.now() - kIdleTimelineTimeout;
   const bool is_obsolete =
-      !request.first_version &&
-      (entry.updated_at < scheduler_.now() - kIdleTimelineTimeout
-           ? entry.timeline.has_ended() || !request.stream->is_running_feed() ||
-                 entry.timeline.get_last_stream()->id != request.stream->id
-           : entry.timeline.has_ended() && request.stream->is_running_feed());
+      entry.timeline.has_ended()
+          ? is_idle || stream.is_running_feed() || stream.id != last.id ||
+                is_revision_of(stream, last)
+          : stream.kind != StreamKind::live ||
+                (is_idle && (!stream.is_running_feed() || stream.id != last.id));
   return is_obsolete ? nullptr : found->second;
 }
 

@@ -19,6 +19,9 @@ std::string build_multivariant_playlist(const Stream& stream,
                                         const media::MediaParameters& parameters,
                                         unsigned layer_count, std::string_view media_uri);
 
+/// Four days. It bounds the size of a playlist.
+inline constexpr SegmentNumber kMaxPlaylistSegmentCount = 172'800;
+
 struct PlaylistOptions {
   unsigned max_layer_count = kMaxLayerCount;
   /// A live playlist lists this many of the newest segments.

@@ -98,6 +98,44 @@ TEST_F(LivePlaylistsTest, APlaylistWithoutAFirstVersionContinuesAndThenServesThe
   expect_live_playlist(reload_playlist(gateway));
 }
 
+TEST_F(LivePlaylistsTest, AnEndedPlaylistWithoutAFirstVersionListsTheWholeFeed) {
+  first_version.reset();
+  follow_playlist(120s);
+  camera->finish_feed();
+  const std::string playlist = follow_playlist(8s);
+  EXPECT_THAT(playlist, testing::HasSubstr("/0.m4s\n"));
+  EXPECT_THAT(playlist, testing::EndsWith("ENDLIST\n"));
+}
+
+TEST_F(LivePlaylistsTest, AClipReplacesAPlaylistWithoutAFirstVersionAtOnce) {
+  first_version.reset();
+  for (const Duration off_air_time : {1s, 8s}) {
+    follow_playlist(2s);
+    camera->finish_feed();
+    follow_playlist(off_air_time);
+    mesh.publish_clip(spare_node, name.to_uri(), {test::make_payloads(1)});
+    mesh.run_for(1s);
+    ASSERT_EQ(get_head()->kind, StreamKind::clip);
+    EXPECT_FALSE(gateway.playlists.is_live_request({name, std::nullopt, get_head()}));
+    mesh.run_for(31s);
+    uris.clear();
+    camera = start_camera(main_node, 10s);
+  }
+}
+
+TEST_F(LivePlaylistsTest, GatewaysAgreeOnTheEndWhenNoRequestSawTheWholeTimeOffTheAir) {
+  follow_playlist(2s);
+  camera->finish_feed();
+  mesh.run_for(2s);
+  follow_playlist(3s);
+  mesh.run_for(2s);
+  camera = start_camera(main_node, 3s);
+  const std::string playlist = reload_playlist(gateway);
+  EXPECT_THAT(playlist, testing::EndsWith("ENDLIST\n"));
+  PlaylistGateway other(mesh.get_node(poles[1]));
+  EXPECT_EQ(reload_playlist(other), playlist);
+}
+
 TEST_F(LivePlaylistsTest, ItReturnsToTheFirstCameraWhenTheSecondEnds) {
   follow_playlist(2s);
   const auto spare = start_camera(spare_node, 100ms);

@@ -34,6 +34,7 @@ Subscription read_subscription(const Json& json) {
   if (json.contains("revision"))
     subscription.revision = read_number(json, "revision", 0, 0, UINT32_MAX);
   subscription.is_live = json.value("is_live", true);
+  subscription.has_played_live = json.value("has_played_live", false);
   subscription.max_layer_count = read_number(json, "max_layers", kMaxLayerCount, 1, kMaxLayerCount);
   subscription.received_layer_count = read_number(json, "received_layers", 0, 0, kMaxLayerCount);
   subscription.accepts_sound_only = json.value("accepts_sound_only", false);
@@ -54,6 +55,7 @@ Json write_subscription(const Subscription& subscription) {
             {"max_layers", subscription.max_layer_count},
             {"received_layers", subscription.received_layer_count}};
   if (subscription.revision) json["revision"] = *subscription.revision;
+  if (subscription.has_played_live) json["has_played_live"] = true;
   if (subscription.accepts_sound_only) json["accepts_sound_only"] = true;
   if (subscription.is_sound_only) json["is_sound_only"] = true;
   if (const StoredCopies& copies = subscription.copies; !copies.layer_counts.empty())

@@ -38,6 +38,8 @@ struct Subscription {
   std::optional<std::uint32_t> revision;
   /// The page stays close to the camera, and moves to each new version of a feed.
   bool is_live = true;
+  /// The page has played a running feed of this name, so `is_live` also leaves an ended version.
+  bool has_played_live = false;
   unsigned max_layer_count = kMaxLayerCount;
   /// The layer count of the latest segment that the page received.
   unsigned received_layer_count = 0;

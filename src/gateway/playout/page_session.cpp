@@ -123,12 +123,16 @@ void PageSession::on_catalog_timer() {
 
 PageService::PageService(Node& node, PlayerService& players)
     : node_(node),
-      context_{node.get_environment(), node.get_consumer(),          node.get_directory(),
-               node.get_transport(),   node.get_inventory_service(), players,
-               node.get_cell()},
+      context_{node.get_environment(),
+               node.get_consumer(),
+               node.get_directory(),
+               node.get_transport(),
+               node.get_inventory_service(),
+               players,
+               node.get_cell(),
+               std::bind_front(is_reachable, std::ref(node))},
       // The other pages get the change with their next message or timer, which spreads its airtime.
-      catalog_(context_.environment.scheduler, node.get_directory(),
-               std::bind_front(is_reachable, std::ref(node)),
+      catalog_(context_.environment.scheduler, node.get_directory(), context_.is_reachable,
                [this] {
                  for (PageSession& session : sessions_) {
                    if (session.catalog_tag_ == "" ||

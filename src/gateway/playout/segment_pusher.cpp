@@ -25,9 +25,8 @@ SegmentPusher::SegmentPusher(const PageContext& context, PageLink& link,
       client_(std::move(client)),
       subscription_(std::move(subscription)),
       request_id_(status.request_id),
-      follower_(
-          context.environment, context.directory, context.consumer, subscription_.name,
-          parse_version(subscription_.name) && status.next_segment != player::kDefaultSegment),
+      follower_(context.environment, context.directory, context.consumer, subscription_.name,
+                parse_version(subscription_.name) && subscription_.has_played_live),
       max_live_delay_(kTuning.max_delay),
       timer_(context.environment.scheduler, [this] { advance(); }) {
   if (status.next_segment != player::kDefaultSegment) next_segment_ = status.next_segment;
@@ -116,13 +115,25 @@ void SegmentPusher::check_superseded_end() {
 }
 
 void SegmentPusher::on_inventory(const Result<Inventory>& inventory) {
-  // A timeout alone may mean that this pole is cut off from the custodians.
-  if (!inventory || !inventory->is_complete() || inventory->has_origin || !is_superseded_ ||
-      end_segment_ || !next_segment_ || inventory->get_segment_count() > *next_segment_)
+  if (!inventory || inventory->has_origin || !is_superseded_ || end_segment_ || !next_segment_)
     return;
+  // Unreachable poles may store more, so the end is unknown. The page may prefer the newer version.
+  if (!inventory->is_complete() || inventory->get_segment_count() > *next_segment_) {
+    if (inventory->get_layer_count(*next_segment_) == 0 && is_newest_version_reachable())
+      send_error(ErrorCode::not_found);
+    return;
+  }
   end_segment_ = next_segment_;
   if (!transfer_) request_.reset();
   timer_.start_after(0s);
+}
+
+bool SegmentPusher::is_newest_version_reachable() const {
+  const std::uint64_t version =
+      context_.directory.find_head(stream_->name).value_or(HeadVersion{}).version;
+  const Result<StreamPtr> newest =
+      context_.directory.find_stream(compute_stream_id(stream_->name, version));
+  return newest && context_.is_reachable((*newest)->origin);
 }
 
 void SegmentPusher::resolve_stream(bool should_advance) {
@@ -419,7 +430,11 @@ void SegmentPusher::report_error(ErrorCode code) {
   is_finished_ = code == ErrorCode::withdrawn || code == ErrorCode::invalid_input;
   const bool is_reported = is_finished_ || code == ErrorCode::over_capacity ||
                            (code == ErrorCode::not_found && !stream_);
-  if (!is_reported || std::exchange(error_, code) == code) return;
+  if (is_reported) send_error(code);
+}
+
+void SegmentPusher::send_error(ErrorCode code) {
+  if (std::exchange(error_, code) == code) return;
   sent_at_ = now();
   link_.send_text(encode_pole_message(
       ErrorMessage{request_id_, code, stream_ ? stream_->versioned_name : subscription_.name}));

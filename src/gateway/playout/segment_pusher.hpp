@@ -21,6 +21,7 @@ struct PageContext {
   PlayerService& players;
   /// Null if there is no access radio.
   cell::Cell* cell;
+  std::function<bool(NodeId)> is_reachable;
 };
 
 /// Serves one subscription. It resolves the name, chooses where to start, and sends one segment at
@@ -55,6 +56,8 @@ class SegmentPusher {
   /// Takes an inventory of a superseded feed of unknown length when no node supplies a segment.
   void check_superseded_end();
   void on_inventory(const Result<Inventory>& inventory);
+  /// Returns true if this node has a route to the origin of the version that the name resolves to.
+  bool is_newest_version_reachable() const;
   /// Unless `should_advance` is true, an unchanged record leaves the next step to `timer_`.
   void resolve_stream(bool should_advance = false);
   void on_stream_resolved(const Result<StreamPtr>& stream);
@@ -81,6 +84,8 @@ class SegmentPusher {
   /// deliver its base layer sooner. Only a reset recalls bytes from the kernel.
   bool should_cancel_enhancement_layers() const;
   void report_error(ErrorCode code);
+  /// Sends nothing if `code` is the last error that was sent since the latest segment.
+  void send_error(ErrorCode code);
 
   TimePoint now() const { return context_.environment.now(); }
   Duration get_buffered_time() const;

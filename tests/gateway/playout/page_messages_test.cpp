@@ -11,6 +11,7 @@ TEST(PageMessageTest, EncodesEveryMemberThatItDecodes) {
   Json expected = Json::parse(R"({"state":"stalled","request":3,"segment":17,"buffer_ms":40,
     "waited_ms":900,"catalog":"ab12","session":[800,30000,900,1],"ended":[["/site/a",[0,0,0,2]]],
     "watch":{"name":"/site/b","revision":2,"is_live":false,"max_layers":3,"received_layers":2,
+      "has_played_live":true,
       "accepts_sound_only":true,"is_sound_only":true,"copies":{"first":5,"layers":"104"}}})");
   expected["watch"]["copies"]["id"] = StreamId{9};
   EXPECT_EQ(Json::parse(encode_page_message(decode_page_message(expected.dump()).value())),

@@ -267,11 +267,49 @@ TEST_F(PageEventsTest, ALivePageThatReconnectsLeavesAnEndedOrRevokedVersion) {
   revoke_key(*get_head());
   for (const auto* camera : {first.get(), thief.get()}) {
     log = {};
-    const PageViewer page(pole, {{"name", camera->get_stream()->versioned_name}}, 2, log);
+    const PageViewer page(
+        pole, {{"name", camera->get_stream()->versioned_name}, {"has_played_live", true}}, 2, log);
     mesh.run_for(3s);
     ASSERT_FALSE(log.positions.empty());
     EXPECT_THAT(log.positions, testing::Each(testing::Key(second->get_stream()->version)));
   }
+}
+
+TEST_F(PageEventsTest, AClientThatOpensAnEndedVersionKeepsItByDefault) {
+  const auto first = start_camera(main_node, 20s);
+  const SegmentNumber last_segment = first->finish_feed();
+  const auto second = start_camera(main_node, 10s);
+  for (const int segment : {-1, 2}) {
+    log = {};
+    const PageViewer page(pole, {{"name", first->get_stream()->versioned_name}}, segment, log);
+    ASSERT_TRUE(wait_for_ending(30s));
+    EXPECT_EQ(log.ending, "end");
+    EXPECT_THAT(log.positions, testing::Each(testing::Key(first->get_stream()->version)));
+    EXPECT_EQ(log.positions.back().second, last_segment);
+  }
+}
+
+TEST_F(PageEventsTest, AReplacedFeedWithAnUnknownEndIsReportedOnlyIfItsSuccessorIsReachable) {
+  std::vector<std::size_t> dead_poles;
+  for (unsigned index = 0; index < kCustodyCopyCount; ++index) {
+    dead_poles.push_back(mesh.add_node(NodeRole::relay));
+    mesh.set_link(dead_poles.back(), poles[1]);
+  }
+  mesh.run_for(15s);
+  for (const std::size_t node : dead_poles) mesh.kill_node(node);
+  auto first = start_camera(main_node, 30s);
+  const StreamPtr replaced = get_head();
+  first.reset();
+  mesh.kill_node(main_node);
+  const auto spare = start_camera(spare_node, 10s);
+  mesh.set_link(spare_node, poles[0], 1);
+  mesh.run_for(20s);
+  const PageViewer page(pole, {{"name", replaced->versioned_name}, {"is_live", false}}, 8, log);
+  EXPECT_FALSE(wait_for_ending(50s)) << log.ending;
+  mesh.set_link(spare_node, poles[0], 0);
+  ASSERT_TRUE(wait_for_ending(40s));
+  EXPECT_EQ(log.ending, "not_found");
+  EXPECT_FALSE(page.last_messages.contains("end"));
 }
 
 TEST_F(PageEventsTest, AWithdrawalNamesTheVersion) {

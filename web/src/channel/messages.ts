@@ -8,6 +8,7 @@ export interface Subscription {
   name: string;
   revision?: number;
   is_live: boolean;
+  has_played_live?: true;
   max_layers: number;
   received_layers: number;
   accepts_sound_only?: true;

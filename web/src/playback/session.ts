@@ -61,6 +61,8 @@ export class Session implements Subscriber {
   #hasRequestedLive = false;
   /** The viewer has watched a running feed, as opposed to having opened a recording. */
   #hasPlayedLive = false;
+  /** No reachable pole stores the next segment, and none can tell where the version ends. */
+  #isNextSegmentMissing = false;
   #acceptsSoundOnly = false;
   /** No pole has sent `#rendition`, so it describes the stored copies. */
   #isOpenedFromStore = false;
@@ -134,7 +136,8 @@ export class Session implements Subscriber {
     this.#trackProgress(status, bufferedMs);
     const phase = this.#failure ?? this.#getPhase(status, bufferedMs);
     if (!this.#failure) this.#updatePolicy(status, bufferedMs);
-    if (status.hasEnded && hasNewerVersion && !this.#failure) this.#requestLatest(true);
+    const isExhausted = status.hasEnded || (phase === "outage" && this.#isNextSegmentMissing);
+    if (isExhausted && hasNewerVersion && !this.#failure) this.#requestLatest(true);
     if (phase === "outage" && this.#isOpenedFromStore) this.#skipUnsavedSegments(status.position);
     if (!this.#rendition && this.#shouldOpenFromStore()) void this.#openFromStore();
     return {
@@ -164,6 +167,7 @@ export class Session implements Subscriber {
       name: rendition?.stream.versioned_name ?? this.#requestedName,
       revision: this.#isOpenedFromStore ? undefined : rendition?.stream.revision,
       is_live: this.#isFollowingLive && (this.#hasPlayedLive || !rendition),
+      has_played_live: (rendition && this.#hasPlayedLive) || undefined,
       max_layers: this.#maxLayerCount,
       received_layers: this.#layerCounts.get(nextSegment - 1) ?? 0,
       accepts_sound_only: this.#acceptsSoundOnly || undefined,
@@ -233,6 +237,8 @@ export class Session implements Subscriber {
       // The subscription stays in force, and a later segment clears the failure.
       this.#failure = "not_found";
       this.channel.policy.onNameMissing();
+    } else if (code === "not_found") {
+      this.#isNextSegmentMissing = true;
     }
   }
 
@@ -259,6 +265,7 @@ export class Session implements Subscriber {
   }
 
   #startRequest(firstSegment: number): void {
+    this.#isNextSegmentMissing = false;
     const now = (this.#progressedAt = performance.now());
     this.channel.policy.startWatching(now, firstSegment);
     this.channel.reporter.setSessionName(this.name);
@@ -297,6 +304,7 @@ export class Session implements Subscriber {
   ): void {
     const { policy } = this.channel;
     const { position } = this.#sink.pollStatus();
+    this.#isNextSegmentMissing = false;
     const isFirst = this.#layerCounts.size === 0;
     if (isFirst || isJump)
       this.#discardBuffer(toSegment(position) === segment ? position : segment * SEGMENT_SECONDS);
