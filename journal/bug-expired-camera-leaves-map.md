@@ -4,6 +4,6 @@ A model that tested the operator's tools at 82b5ee6 found it.
 
 **Cause.** The expiry ended its routes and feeds, and the collector forgets a publisher with neither.
 
-**Fix.** Such a camera stays for 48 hours, or until its key is revoked or a new one resumes its feed. This is in memory, so a map that has never seen the camera does not show it.
+**Fix.** Such a camera stays for 48 hours, or until its key is revoked or a new one resumes its feed.
 
 **Test.** `tests/cases/fleet/expired_camera_key_clears_alert.py`.

@@ -116,7 +116,7 @@ class DirectoryBase : public Directory {
   }
 
   CustodyState get_custody_state(SegmentKey key) const override {
-    return store_.get_index().get_custody_state(key);
+    return store_.get_custody_state(key);
   }
 
   Duration get_time_since_custody(SegmentKey key) const override {

@@ -65,6 +65,8 @@ struct UnfinishedFeed {
   std::uint32_t highest_revision = 0;
   /// A pole that stores more segments than this must sign a FeedProgress.
   SegmentNumber accounted_count = kAnySegment;
+  /// The time since its key expired, unless its origin has ended it.
+  std::optional<Duration> key_expiry_age;
 };
 
 /// The site's signed records: stream descriptions, withdrawals, revocations and site time. Poles

@@ -125,6 +125,12 @@ std::optional<UnfinishedFeed> RecordIndex::find_unfinished_feed(StreamId id) con
     feed.accounted_count = estimate_segment_count(
         entry, entry.get_revision(), [this](Fingerprint record) { return ages_.get_age(record); });
   }
+  const auto is_origin_end = [&](const FeedEndEntry& feed_end) {
+    return feed_end.provenance.signer == feed.origin &&
+           is_end_in_force(feed_end, entry.get_revision());
+  };
+  if (std::ranges::none_of(get_feed_ends(id), is_origin_end))
+    feed.key_expiry_age = find_time_since(entry.get_revision().provenance.signer_not_after);
   return feed;
 }
 

@@ -99,9 +99,12 @@ void RecordStore::load_index() {
   archive_.scan_records([&](ArchivedRecord record) {
     // Earlier versions let two sites write one store. The other site's records stay on the disk.
     const NodeId site_id = trust_.get_site_certificate()->public_key.get_id();
-    if (get_site_id(record).value_or(site_id) != site_id)
-      return environment_.counters.increment("drop.record_of_other_site");
     const auto decoded = decode_record(record.packet);
+    if (get_site_id(record).value_or(site_id) != site_id) {
+      if (const auto* stream = decoded ? std::get_if<StreamDescription>(&decoded->body) : nullptr)
+        other_site_streams_.insert(compute_stream_id(stream->name, stream->version));
+      return environment_.counters.increment("drop.record_of_other_site");
+    }
     if (!decoded) return environment_.counters.increment("drop.record_corrupt_on_disk");
     if (sets_time_after(*decoded, node_not_after_))
       return on_record_dropped(get_fingerprint(record.packet));
@@ -113,6 +116,13 @@ void RecordStore::load_index() {
     index_record(*decoded, record);
   });
   index_.refresh_streams();
+}
+
+CustodyState RecordStore::get_custody_state(SegmentKey key) const {
+  const CustodyState state = index_.get_custody_state(key);
+  const bool is_of_other_site =
+      other_site_streams_.contains(key.stream) && !index_.find_stream(key.stream);
+  return is_of_other_site ? std::max(state, CustodyState::suspended) : state;
 }
 
 void RecordStore::index_record(const DecodedRecord& decoded, const ArchivedRecord& record) {

@@ -60,6 +60,9 @@ class RecordStore {
   /// Returns the withdrawal, if any, that has ended what `query` asks for.
   std::optional<SignedRecord> find_withdrawal(const Query& query);
 
+  /// A stream that only another site's records describe is suspended.
+  CustodyState get_custody_state(SegmentKey key) const;
+
   NodeRole get_role() const { return role_; }
   const RecordIndex& get_index() const { return index_; }
   const RecordAges& get_ages() const { return ages_; }
@@ -100,6 +103,7 @@ class RecordStore {
   /// Their latest read failed. They stay in force, and a neighbour's copy replaces them on the
   /// disk.
   std::set<Fingerprint> unreadable_records_;
+  std::set<StreamId> other_site_streams_;
   RecordAges ages_;
   TombstoneTable tombstones_;
   RecordIndex index_;

@@ -127,10 +127,30 @@ Collector::Entry* Collector::find_or_add_entry(NodeId id, bool is_pole) {
   return &entries_.try_emplace(id, Entry{.status = status, .change = change}).first->second;
 }
 
+void Collector::add_expired_publishers() {
+  for (const StreamId id : directory_.list_unfinished_feeds()) {
+    const std::optional<Duration> age = directory_.find_unfinished_feed(id)->key_expiry_age;
+    if (!age || *age >= kExpiredCameraLifetime) continue;
+    const StreamPtr feed = directory_.find_stream(id).value_or(nullptr);
+    if (!feed || feed->publisher->public_key.get_id() != feed->origin) continue;
+    const std::optional<HeadVersion> head = directory_.find_head(feed->name);
+    if (!head || head->version != feed->version || trust_.find_certificate(feed->origin)) continue;
+    Entry* entry = find_or_add_entry(feed->origin, feed->publisher->role == KeyRole::pole);
+    if (!entry) continue;
+    entry->status.label = feed->publisher->label;
+    entry->status.key_expires_at =
+        std::max(entry->status.key_expires_at, std::optional(feed->publisher->not_after));
+    entry->last_routed_at = std::max(entry->last_routed_at, environment_.now() - *age);
+    if (std::ranges::count(entry->last_feeds, feed->name.to_uri()) == 0)
+      entry->last_feeds.push_back(feed->name.to_uri());
+  }
+}
+
 void Collector::refresh_entries() {
   if (local_id_) find_or_add_entry(*local_id_);
   for (const RouteInfo& route : routes_.list_routes())
     find_or_add_entry(route.destination, route.is_pole);
+  add_expired_publishers();
   for (auto& [id, entry] : entries_) entry.status.feeds.clear();
   std::set<std::string> running_feeds;
   for (const StreamPtr& stream : list_running_feeds(directory_)) {

@@ -51,6 +51,8 @@ class Collector {
   /// Returns null if the table is full.
   Entry* find_or_add_entry(NodeId id, bool is_pole = true);
   void refresh_entries();
+  /// Adds the publishers whose feeds the expiry of their keys has ended recently.
+  void add_expired_publishers();
   /// Subscribes at the start of a collection, and again once much more of the site is reachable.
   void renew_subscription();
   /// Returns the time within which each reachable node is asked again, with a margin.

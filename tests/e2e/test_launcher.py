@@ -39,6 +39,10 @@ def get_custody_mb(node: Node) -> int:
     return int(node.get_status()["custody_limit_bytes"]) >> 20
 
 
+def get_custody_bytes(node: Node) -> int:
+    return int(node.get_status()["custody_used_bytes"])
+
+
 def create_other_site(directory: Path) -> dict[str, Any]:
     """Returns the configuration keys of a publisher in another site with the same prefix."""
     run_ridgecast("key", "site", SITE_PREFIX, "--keys", directory)
@@ -189,14 +193,17 @@ def test_a_store_that_two_sites_have_written_obeys_only_the_configured_one(site:
 
 def test_a_store_that_two_sites_have_written_forgets_the_other_sites_poles(site: Site) -> None:
     with Site(site.directory / "other") as other_site:
-        other_publisher, other_pole, *_ = other_site.add_chain()
+        other_publisher = other_site.add_chain()[0]
         other_site.start()
         other_publisher.publish_clip(f"{SITE_PREFIX}/other")
+        other_pole = max(other_site.nodes[1:], key=get_custody_bytes)
         other_pole.run_command("fleet", "status")
         other_site.stop()
-    publisher, pole, *_ = site.add_chain()
+    publisher = site.add_chain()[0]
     site.start()
     digests = publisher.publish_clip(CLIP_NAME)
+    pole = max(site.nodes[1:], key=get_custody_bytes)
+    clip_bytes = get_custody_bytes(pole)
     pole.stop()
     merge_stores(pole, other_pole)
     pole.start()
@@ -204,6 +211,7 @@ def test_a_store_that_two_sites_have_written_forgets_the_other_sites_poles(site:
     assert pole.fetch_digests(CLIP_NAME) == digests
     assert len(pole.run_json("fleet", "status")["poles"]) == 3
     pole.run_command("export", "--all", "-o", site.directory / "archive", "--copy")
+    assert get_custody_bytes(pole) < 1.5 * clip_bytes
 
 
 @pytest.mark.parametrize(

@@ -136,6 +136,40 @@ TEST_F(TelemetryServiceTest, ASourceIsLostIfItsCameraRestartsWithoutIt) {
   EXPECT_TRUE(run_feed(*feed, 3).empty());
 }
 
+TEST_F(TelemetryServiceTest, AMapThatOpensAfterAKeyHasExpiredShowsItsCameraUntilTheFeedResumes) {
+  const SiteTime key_end = mesh.site.certificate->not_before + 1h;
+  const Identity key = issue_identity(mesh.site,
+                                      {.role = KeyRole::publisher,
+                                       .prefix = *ndn::Name::parse_uri("/site"),
+                                       .label = "day-key",
+                                       .not_after = key_end},
+                                      mesh.random);
+  const StreamDescription description{.name = *ndn::Name::parse_uri("/site/live"),
+                                      .version = 1,
+                                      .kind = StreamKind::live,
+                                      .origin = key.get_id(),
+                                      .layer_kbps = {300}};
+  Directory& directory = mesh.get_node(1).get_directory();
+  ASSERT_TRUE(directory.publish_record(sign_stream(description, key).value()->packet,
+                                       key.certificate->packet));
+  mesh.run_for(10s);
+  ASSERT_TRUE(directory.publish_record(*sign_site_time({0, key_end + 1h}, mesh.site), {}));
+  mesh.run_for(10s);
+  const auto list_expired_keys = [&] {
+    std::vector<NodeId> ids;
+    for (const Alert& alert :
+         find_alerts(services[1]->get_collector().list_nodes(), key_end + 1h)) {
+      EXPECT_EQ(alert.cause, AlertCause::key_expiry);
+      ids.push_back(alert.pole);
+    }
+    return ids;
+  };
+  EXPECT_EQ(list_expired_keys(), std::vector{key.get_id()});
+  auto feed = mesh.start_publication(0, "/site/live", StreamKind::live);
+  run_feed(*feed, 3);
+  EXPECT_TRUE(list_expired_keys().empty());
+}
+
 TEST_F(TelemetryServiceTest, AReportShrinksToItsFixedMembersAndKeepsTheReleaseState) {
   PoleReport report{.links = std::vector<LinkReport>(kMaxReportedLinks),
                     .lost_poles{kMaxReportedLostPoles, LostPole{.label = "barn"}},
