@@ -1,5 +1,7 @@
 #pragma once
 
+#include <optional>
+
 #include "media/codec/ffmpeg.hpp"
 #include "media/codec/input.hpp"
 

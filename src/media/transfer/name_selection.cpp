@@ -1,6 +1,7 @@
 #include "media/transfer/name_selection.hpp"
 
 #include "content/naming.hpp"
+#include "control/json.hpp"
 #include "runtime/wall_clock.hpp"
 
 namespace ridgecast::media {
