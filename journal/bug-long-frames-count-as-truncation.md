@@ -7,8 +7,5 @@ A model that tested `publish` found it; 82b5ee6 has it too. A silent FLV, WMV or
 **Fix.** The last picture lasts as long as the interval before it, and is shown after the decoder's delay. The cost: after a long pause between two
 pictures, a cut between frames that loses less than that pause goes unnoticed unless an index or a declared size reveals it.
 
-A test with half of a WMV file failed for another reason, and was dropped: libavformat reports no duration for an ASF file that is much shorter than
-its header says, so that truncation is not detected.
-
 **Test.** `test_long_frames_are_no_truncation`, `test_a_file_that_lacks_one_long_frame_is_refused`,
 `tests/cases/publishing/intact_file_is_refused_as_truncated.py`.

@@ -5,6 +5,7 @@
 #include "media/codec/ebml.hpp"
 
 extern "C" {
+#include <libavutil/intreadwrite.h>
 #include <libavutil/opt.h>
 }
 
@@ -29,15 +30,34 @@ Duration get_declared_duration(const AVFormatContext& context, const AVStream* v
       context.duration_estimation_method == AVFMT_DURATION_FROM_STREAM ? context.duration : 0);
 }
 
+/// Returns the offset at which the packets of an ASF file end, or 0 if `header` declares none.
+std::int64_t read_asf_data_end(std::string_view header) {
+  constexpr std::string_view kHeaderId = "\x30\x26\xb2\x75\x8e\x66\xcf\x11";
+  constexpr std::string_view kFilePropertiesId = "\xa1\xdc\xab\x8c\x47\xa9\xcf\x11";
+  constexpr std::size_t kFilePropertiesSize = 104;
+  constexpr std::uint64_t kDataHeaderSize = 50;
+  constexpr std::uint32_t kBroadcastFlag = 1;
+  if (!header.starts_with(kHeaderId)) return 0;
+  const std::string_view properties =
+      header.substr(std::min(header.find(kFilePropertiesId), header.size()));
+  if (properties.size() < kFilePropertiesSize || (AV_RL32(&properties[88]) & kBroadcastFlag) != 0)
+    return 0;
+  const std::uint64_t header_size = AV_RL64(&header[16]);
+  const std::uint64_t packet_count = AV_RL64(&properties[56]);
+  const std::uint64_t packet_size = AV_RL32(&properties[92]);
+  return static_cast<std::int64_t>(header_size + kDataHeaderSize + packet_count * packet_size);
+}
+
 }  // namespace
 
 void TruncationDetector::inspect_header(AVIOContext& stream) {
   constexpr std::uint64_t kEbmlHeaderId = 0x1a45dfa3;
   // One read stays within the buffer, so a pipe can seek back too.
-  std::array<std::uint8_t, 256> header{};
+  std::array<std::uint8_t, 4096> header{};
   const int read_count = avio_read_partial(&stream, header.data(), header.size());
   if (read_count <= 0) return;
   avio_seek(&stream, 0, SEEK_SET);
+  declared_size_ = read_asf_data_end(to_string_view(ByteSpan(header).first(read_count)));
   ByteReader reader(ByteSpan(header).first(read_count));
   if (read_ebml_integer(reader, /*is_id=*/true) != kEbmlHeaderId) return;
   reader.read_bytes(read_ebml_integer(reader, /*is_id=*/false));

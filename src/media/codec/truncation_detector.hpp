@@ -13,7 +13,7 @@ class TruncationDetector {
  public:
   explicit TruncationDetector(const Input& input) : input_(input) {}
 
-  /// Reads the size that a Matroska header declares. `stream` stays at its start.
+  /// Reads the size that a Matroska or ASF header declares. `stream` stays at its start.
   void inspect_header(AVIOContext& stream);
   /// `packet` has timestamps in kMicroseconds.
   void record_packet(const AVPacket& packet, bool is_video);
