@@ -69,11 +69,12 @@ class StoreFiller {
   Identity publisher_;
   Node& node_ = daemon_.get_node();
   SegmentStore store_{node_.get_environment(), node_.get_config().custody_bytes};
-  CustodyContext context_{node_.get_environment(), *node_.get_config().identity,
-                          node_.get_trust_store(), node_.get_router(),
-                          node_.get_router(),      node_.get_router(),
-                          node_.get_router(),      node_.get_directory(),
-                          node_.get_transport(),   store_};
+  CustodyContext context_{node_.get_environment(),      *node_.get_config().identity,
+                          node_.get_trust_store(),      node_.get_router(),
+                          node_.get_router(),           node_.get_router(),
+                          node_.get_router(),           node_.get_directory(),
+                          node_.get_transport(),        store_,
+                          node_.get_inventory_service()};
   custody::Ledger ledger_{context_, custody::kCustodianLedgerPrefix};
 };
 
