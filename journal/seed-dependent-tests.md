@@ -25,14 +25,14 @@ On seeds 1 to 80, the overloaded chain failed 19 times at 82b5ee6, 17 at 5c5cfd6
 
 `tests/open_bugs.cmake` lists those that fail on their own seed. A listed test must fail by an assertion.
 
-## Two tests were wrong
+## Two tests that were changed
 
 - **`ACrowdOutbidsALoneViewerOfAnotherFeed`** expected the lone viewer to lose a layer on an 18 Mbit/s backbone. Both feeds fit there with three layers, and
   in the failing runs the crowd had them too, or the lone viewer had never had three. The backbone is now 13 Mbit/s, and the expectations are unchanged.
   The failures that remain are real: the lone viewer keeps three layers and the crowd gets two, in 1 of 41 seeds at 13 Mbit/s and 2 of 12 at 12 Mbit/s.
   By reading, the crowd's camera counts the other feed as load that it cannot displace, and layers in use are free below a load of 0.65.
 - **`DeliversEveryLayerOverFiveHopsAtFortyPercentLoss`** assumed that a record crosses five lossy hops in 6 s, which it missed on 3 of 100 seeds at 82b5ee6.
-  It now waits for the record, and then makes the same download.
+  Waiting up to 30 s for the record made it weaker and hid [a slow handshake](bug-lossy-link-delays-handshake.md), so it has its original form again.
 
 ## What failed
 

@@ -36,7 +36,9 @@ bool Authenticator::start_handshake(Neighbor neighbor) {
                           4))
     return false;
   const unsigned attempt_count = ++challenge.attempt_count;
-  challenge.next_attempt_at = now + kTuning.reply_timeout * attempt_count * attempt_count;
+  // A neighbour that has sent its nonce hears this node, so its link is lossy and not one-way.
+  challenge.next_attempt_at =
+      now + kTuning.reply_timeout * attempt_count * (challenge.pending_session ? 1 : attempt_count);
   const Adjacency* adjacency = neighbors_.find_adjacency(neighbor);
   const Session* pending = challenge.pending_session ? &*challenge.pending_session : nullptr;
   send_handshake(neighbor, adjacency ? &adjacency->session : pending, adjacency != nullptr);

@@ -90,10 +90,6 @@ class FetchTest : public testing::Test {
 
 TEST_F(FetchTest, DeliversEveryLayerOverFiveHopsAtFortyPercentLoss) {
   publish_on_chain(5, 0.4);
-  // Under such loss a record can take longer to arrive than a phone's lookup is repeated.
-  ASSERT_TRUE(mesh.run_until([&] {
-    return mesh.get_node(chain.back()).get_directory().find_stream(stream->id).has_value();
-  }));
   EXPECT_EQ(assemble_layers(download_clip(add_phone(chain.back(), 0.4))), payloads);
 }
 
