@@ -1,0 +1,44 @@
+#!/usr/bin/python3 -B
+"""A publisher reports "safe to leave" for a clip that it has evicted and that all poles have lost.
+
+All three poles return with empty disks. Expected: the clip can be fetched, or its status is not
+safe. --control gives the publisher room to keep the clip.
+"""
+import shutil
+import time
+
+from custody_site import Site, create_video, require_condition, run_case, wait_until
+
+POLES = ["p1", "p2", "p3"]
+
+
+def detect_fault(is_control):
+    settings = {"crew": f"custody_mb={30 if is_control else 3}"}
+    with Site(["crew", *POLES], settings=settings) as site:
+
+        def is_reported_safe():
+            return any(
+                item["stream"]["name"] == "/h/old" and item["is_safe_to_leave"]
+                for item in site.list_publications("crew")
+            )
+
+        site.start_nodes()
+        for seed, name in enumerate(("/h/old", "/h/new")):
+            video = create_video("input.y4m", 10, seed=seed, amplitude=128)
+            site.run_checked("crew", "publish", name, video, "--timeout", "40")
+        time.sleep(8)  # The publisher saves its record of the hand-over.
+        site.stop_nodes("crew", *POLES)
+        for pole in POLES:
+            shutil.rmtree(pole)
+        site.start_nodes()
+        require_condition(
+            wait_until(lambda: site.fetch_digests("p1", "/h/new"), 40), "p1 fetches /h/new"
+        )
+        if not wait_until(is_reported_safe, 30, 1):
+            return False
+        if site.fetch_digests("p1", "/h/old"):
+            return False
+        return not wait_until(lambda: not is_reported_safe(), 15, 1)
+
+
+run_case(detect_fault)
