@@ -40,22 +40,23 @@ void list_all_versions(const ListOptions& options) {
   const ndn::Name prefix = get_or_throw(ndn::Name::parse_uri(options.prefix));
   TableRows rows = {{"NAME", "STATE", "RECEIVED", "KEY"}};
   Json versions = Json::array();
-  control::Client(options.socket_path)
-      .visit_history(prefix, [&](const NameHistory& history, Duration now) {
-        for (const VersionHistory& version : history.versions) {
-          if (versions.size() == options.limit) return;
-          const RecordHistory& record = version.revisions.front();
-          const auto received_at =
-              std::chrono::ceil<std::chrono::seconds>(estimate_arrival_time(record, now));
-          versions.push_back({{"name", history.name},
-                              {"version", version.version},
-                              {"state", version.state},
-                              {"received_at", received_at},
-                              {"key", record.signer}});
-          rows.push_back({make_versioned_name(history.name, version.version).to_uri(),
-                          Json(version.state), format_time(received_at), format_id(record.signer)});
-        }
-      });
+  control::Client client(options.socket_path);
+  client.wait_until_ready();
+  client.visit_history(prefix, [&](const NameHistory& history, Duration now) {
+    for (const VersionHistory& version : history.versions) {
+      if (versions.size() == options.limit) return;
+      const RecordHistory& record = version.revisions.front();
+      const auto received_at =
+          std::chrono::ceil<std::chrono::seconds>(estimate_arrival_time(record, now));
+      versions.push_back({{"name", history.name},
+                          {"version", version.version},
+                          {"state", version.state},
+                          {"received_at", received_at},
+                          {"key", record.signer}});
+      rows.push_back({make_versioned_name(history.name, version.version).to_uri(),
+                      Json(version.state), format_time(received_at), format_id(record.signer)});
+    }
+  });
   options.print_result({{"versions", versions}}, format_table(rows));
 }
 

@@ -102,13 +102,10 @@ def run_scenario(checkout, is_control):
         site.require_cli("p2", "safety", "announce", "Test")
         site.heal_partitions()
         require_condition(
-            wait_until(lambda: site.call_method("p1", "list_announcements").get("result"), 240),
+            wait_until(lambda: site.call_method("p1", "list_announcements")["result"], 240),
             "p1 did not receive the record of p2",
         )
         time.sleep(5)
-        require_condition(
-            wait_until(lambda: site.get_status("p1").get("is_ready"), 120), "p1 is not ready"
-        )
         site.log_event(f"p1 now lists {len(site.list_states('p1'))} versions")
         publication = site.run_cli(
             "p1",
