@@ -14,7 +14,7 @@ namespace {
 
 /// A large value waits under this prefix and its former key to be overwritten.
 constexpr std::string_view kDestroyedPrefix = "destroyed/1/";
-constexpr off_t kReservedLogBytes = 1 << 20;
+constexpr std::uintmax_t kReservedLogBytes = 1 << 20;
 /// Larger values go in a table of their own, so that a scan reads consecutive small rows.
 constexpr std::size_t kMaxIndexedValueSize = 1800;
 
@@ -206,11 +206,16 @@ void SqliteDatabase::check_tables() {
   }
 }
 
-void SqliteDatabase::reserve_empty_log() {
+void SqliteDatabase::reserve_empty_log(bool may_grow) {
+  const std::string log_path = path_.string() + "-wal";
+  std::error_code error;
+  const auto byte_count = std::min<std::uintmax_t>(
+      kReservedLogBytes,
+      may_grow ? kReservedLogBytes : std::filesystem::file_size(log_path, error));
   if (read_integer("PRAGMA wal_checkpoint(TRUNCATE)") != 0) check_status(SQLITE_BUSY);
   // SQLite takes a log that starts with zeros for an empty one, and has no lock on this file.
-  const int descriptor = open((path_.string() + "-wal").c_str(), O_WRONLY | O_CLOEXEC);
-  posix_fallocate(descriptor, 0, kReservedLogBytes);
+  const int descriptor = open(log_path.c_str(), O_WRONLY | O_CLOEXEC);
+  posix_fallocate(descriptor, 0, static_cast<off_t>(byte_count));
   close(descriptor);
 }
 

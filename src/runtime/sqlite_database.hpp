@@ -66,8 +66,8 @@ class SqliteDatabase {
   /// one from its intact pages. It passes a description of each repair to `on_repair`.
   void repair_database(CheckDepth depth, const std::function<void(const std::string&)>& on_repair);
   /// Empties the write-ahead log, but keeps disk space for it, so that the database can be opened
-  /// and erased from on a full disk.
-  void reserve_empty_log();
+  /// and erased from on a full disk. Unless `may_grow` is true, it keeps no more than the log had.
+  void reserve_empty_log(bool may_grow = true);
 
  private:
   class Query;

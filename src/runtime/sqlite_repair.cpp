@@ -115,7 +115,7 @@ void SqliteDatabase::repair_database(CheckDepth depth,
 }
 
 bool SqliteDatabase::access_pages(const std::function<bool(PageFile&)>& access) {
-  reserve_empty_log();
+  reserve_empty_log(/*may_grow=*/false);
   PageFile file(connection_.get());
   if (!access(file)) return false;
   // This connection drops its cached pages when told to, and the others after a commit.
