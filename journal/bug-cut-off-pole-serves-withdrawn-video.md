@@ -1,5 +1,7 @@
 # A cut-off pole serves withdrawn video (not fixable)
 
+**Checked.** A model that tested the directory agrees for a pole that hears nothing. A roaming phone that knows the withdrawal could carry it to the pole, and does not; that part has a fix left to try.
+
 **Found by** the models that designed the directory, who listed it as a limit. A model that recorded client histories at 82b5ee6 reproduced it.
 
 **Symptom.** A pole that is cut off before a withdrawal keeps serving the clip, and lists an announcement that was cleared meanwhile.
