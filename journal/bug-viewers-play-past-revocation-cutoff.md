@@ -9,3 +9,6 @@ since a phone can miss a broadcast.
 
 **Test.** `tests/gateway/playout/viewer_events_test.cpp`; `page_plays_past_revocation_cutoff.py` and `session_plays_past_revocation_cutoff.py` in
 `tests/cases`. The second counted segments that had been delivered before the revocation, and now counts only later ones.
+
+**A wrong test.** `page_plays_past_revocation_cutoff.py` also counted the five segments that fill the page's buffer before `revoke` runs, so it failed whenever the cutoff kept four.
+It now counts those after the revocation, and also requires the right `end`.

@@ -27,16 +27,21 @@ def run_scenario(checkout, is_control):
 
         def revoke_key():
             log_event(site.check_cli("p1", "revoke", "keys/camera.cert", "--keep-before", cutoff))
-            time.sleep(2)
 
         if is_control:
             revoke_key()
+            time.sleep(2)
+        earlier_count = 0
         viewer = ChannelViewer(site, "p1", "/h/live")
         require_condition(
             wait_until(lambda: viewer.list_messages("segment")), "the page gets no segment"
         )
         if not is_control:
             revoke_key()
+            # The pole fills the page's buffer at once, before the key is revoked.
+            earlier_count = len(viewer.list_messages("segment"))
+            require_condition(earlier_count < 16, f"{earlier_count} segments preceded `revoke`")
+            time.sleep(2)
         kept_count = site.describe_stream("p1", "/h/live")["segment_count"]
         require_condition(kept_count < 16, f"the cutoff keeps {kept_count} of 22 segments")
         wait_until(lambda: viewer.list_messages("end", "error"), 50)
@@ -44,10 +49,10 @@ def run_scenario(checkout, is_control):
         log_event(
             f"kept segments: {kept_count}; sent: {numbers};", viewer.list_messages("end", "error")
         )
-        return (
-            max(numbers) >= kept_count
-            and f"the page got segments up to {max(numbers)}, but only {kept_count} are kept"
-        )
+        if late_numbers := [number for number in numbers[earlier_count:] if number >= kept_count]:
+            return f"the page got {late_numbers} after the revocation, which keeps {kept_count}"
+        end_counts = [message["segment_count"] for message in viewer.list_messages("end")]
+        return end_counts != [kept_count] and f"`end` has {end_counts}, not {kept_count}"
 
 
 run_script(run_scenario)
