@@ -134,3 +134,25 @@ Seed 300361 failed its **custody** audit. A pole found a holder with one layer, 
 
 On festival-full with four 72 Mbit/s channels, a cell now pauses enhancement layers before it refuses a node. With seed 41, nodes have no violation and half nodes 25, against 39 and 211 on an earlier commit and seed.
 The 25 come from five drops, of which four were beside a pole on the same channel that is no backbone neighbour. Relaying the congested channel one more hop is untried.
+
+## Earlier pauses, tried again
+
+We traced three violations on sites 400252 and 301852. Each base layer was for a phone on a single radio, during a fault that gave some phones over 80% loss. The channel was under 70% busy, and the layer waited for 0.6 to 1.5 s.
+A pause starts too late to clear one of the check's whole seconds, or does not reach the senders two hops away.
+
+| seeds 1 to 24 of both sites | runs of 48 with a violation |
+| --- | --- |
+| 1cce79a | 6 |
+| with [the saturation delay](bug-timeouts-collapse-jammed-site.md) and the other changes of that day | 11, and 10 once small sites had no delay |
+| and a base layer is late after 10% of its time, not 30% | 7 |
+| and a pause grows three times as fast | 6 |
+
+These counts are within noise of each other, so neither change was kept. The other four sites of the sweep above had no violation in five seeds each.
+
+[A later trigger](bug-lossy-phones-get-late-pause.md) halved the violations on these two sites.
+
+## The check's blind spot
+
+`base_priority` compares enhancement frames and overhead with 10% of the whole channel, of which a jam takes most. We tried 10% of the airtime that the mesh itself sends.
+On the site of `top_layers_freeze_jammed_chain.py`, seeds 301 to 312 had 0.53 good sessions with four layers and 0.92 with one, and that check still flagged no run. It flagged none of six on jammed-landing either. It was not kept.
+The thresholds are not the main gap: seed 303 stalls for 28% of the time with no `base_layer_dropped` event at all, and the check examines only such events.

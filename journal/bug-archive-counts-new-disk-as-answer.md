@@ -15,4 +15,4 @@ the roster is lost with the disk. With fewer than three poles in reach, publishe
 `tests/cases/publishing/archive_omits_feed_after_disk_replacement.py`; `tests/cases/history/archive_complete_without_feed_after_custodian_wipe.py`.
 One assertion of `InventoryTest` had required the wrong result, and now requires the right one.
 
-**Not fixed.** A custodian that is restored from an older image keeps its roster, and is not recognised.
+An old disk image keeps its roster; see `bug-archive-trusts-old-disk-image.md`.

@@ -8,3 +8,6 @@ Two models that tested the core and the operator's tools at 82b5ee6 found it. Th
 of records.
 
 **Test.** `ArrivalTimeTest.CorrectionThatLeavesAKeyExpiredLeavesItsLateClipUntrusted`, `tests/cases/directory/backward_set_time_serves_late_video.py`.
+
+A later setting that overtook the correction erased the named setting and its age. A node now remembers the ages of superseded settings until it restarts
+(`LifecycleRulesTest.CorrectionTakesTheAgeOfASettingThatALaterOneHasSuperseded`).

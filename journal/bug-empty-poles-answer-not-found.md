@@ -12,5 +12,8 @@ Found by a model that checked the promises before 82b5ee6.
 
 **Tests.** `ReadinessTest.TwoEmptyPolesDoNotTakeThemselvesForANewSite`.
 
-**Not fixed.** Three or more empty nodes that reach only one another cannot be told from a new site. When a third node with records joins two empty poles, its route can
-precede its records, and `not_found` is possible until they arrive.
+**Three or more.** A model that listed the open bugs showed that three emptied poles still did so, as could two between a third node's route and its records. "Not found" now needs the
+poles' answers (`evidence-of-absence.md`), and a node with no records needs every issued pole to have been seen. Tests: `tests/cases/history/three_empty_poles_answer_not_found.py`,
+`AbsenceTest.EmptyPolesAreANewSiteOnlyIfTheyHaveSeenEveryPole`.
+
+**Limit.** With no `pole-ids` file and no other pole's certificate, three emptied poles have the same inputs as a new site of three.

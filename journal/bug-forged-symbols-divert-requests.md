@@ -18,5 +18,6 @@ It was a stated limit of the authentication design, which a model listed among t
 Phones join without an account, so an identity is a key that the phone draws itself, under a link address that it also chooses. A device that
 draws *n* of each sends exactly the frames that *n* phones would, so no rule on those frames can give it less than it gives them. A quota for each
 link address would not help, and would let a forger use up a victim's quota. For the same reason a penalty cannot follow a phone that reconnects.
+Carrying a penalty from one key to the next under the same address would fail in the same two ways.
 That needs credentials for phones, which is a new feature. Quotas already shrink as the pending table fills, and a pole makes at most 500 new
 sessions a second.

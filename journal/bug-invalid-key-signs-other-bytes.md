@@ -14,4 +14,16 @@ that stream. Packets are checked against the manifest, so they can still come fr
 **Cost.** Phones no longer supply that key's video to phones that have no pole, or to poles that cannot reach a custodian. Keeping that would need the site key or
 a pole to sign each manifest's digest.
 
-**Remains.** A phone or a cut-off pole that has not heard of the revocation cannot tell the thief from the publisher. It keeps what it has accepted, and such a pole serves it after it rejoins.
+**Remains.** A phone or a cut-off pole that has not heard of the revocation cannot tell the thief from the publisher. Such a pole keeps what it has accepted, and serves it after it rejoins:
+`tests/cases/directory/cut_off_pole_serves_forged_segment.py` is expected to fail.
+
+The acceptance is inherent: that node has received the same frames as if the key had not been stolen, and in that case it must play the video, since a cut-off pole
+has to keep working. Finding the forgery afterwards needs a statement of each segment's true digest that the stolen key cannot make. A revocation names kept records, not segments, and the forgery has a valid
+signature. That is a new feature: manifests countersigned by their first custodians. The same feature would stop a thief from filling a feed's unreported stall.
+
+## A phone kept such bytes after it had heard
+
+A phone now evicts a key's video from its cache when it hears of the revocation or the expiry, except a segment that it is fetching then. That costs one more fetch from a pole, and no other node would take those copies.
+`StolenKeyTest.PhoneDiscardsItsCopiesOnlyWhenItHearsThatTheirKeyIsInvalid` fails without that. A pole cannot do the same: the forgery is in its custody, where it looks like a segment's only true copy.
+
+Rejected: treating a key as expired by the phone's wall clock. Keys expire by site time, so that would stop phones from sharing valid video on any site whose operator has not run `set-time`.

@@ -40,3 +40,8 @@ Beside a lasting jam and a live feed, enhancement layers reach custody only once
 
 **Open.** The full run still has fewer good sessions than its control run. `base_priority` cannot see this fault: no request arrives, so no base layer is dropped, and the enhancement layers mostly took
 under 10% of the channel. Only the comparison with the control run shows it.
+
+**A second attempt.** [The saturation delay](bug-timeouts-collapse-jammed-site.md) does not help here. On seeds 101 to 132 the stall ratio is 0.114 with it and 0.095 without, against 0.035 and 0.033 with base layers alone.
+Enhancement layers stop within 2 s of the jam, but base layers alone keep the jammed poles 98% busy, so the path has no 10% to spare and a delay is hardly ever made up. With the jam there from the start, the ratios are 0.17 and 0.12.
+What four layers still add is a manifest of 760 bytes in place of 270, and custody's requests for enhancement layers.
+Fewer of those requests gave 0.10 against 0.11, no saturation penalty 0.085 against 0.075, and no background control traffic 0.17 against 0.10, on 24 to 36 tuning seeds.

@@ -14,5 +14,8 @@ keeps detours off a saturated channel, where base layers wait that long in queue
 
 **Tests.** `FailoverTest.PoleLeavesALinkThatDropsLargeFrames` and `.PoleTakesALongerPath*`; `tests/cases/forwarding/no_failover_from_link_that_drops_large_frames.py`.
 
-**Limit.** Only base layers are watched, because enhancement layers may be paused or paced. A download whose base layers are all cached stays on such
-a link until some other base layer needs it. The pole tries the link again after 40 s, which can stall a segment for 1.5 s.
+**Downloads.** At first only base layers were watched, so a download whose base layers were cached never finished. The flag now describes the lowest layer that the request lacks,
+and is clear during a pause. Enhancement layers may be paced, so a transfer counts as stuck only after 3 s with no symbol on the whole face.
+`FailoverTest.PoleThatHasTheBaseLayer*`, `.PoleDoesNotBlame*` and `download_stays_on_link_that_drops_large_frames.py` test it.
+
+**Limit.** On a radio, symbols from other neighbours postpone that detection. The pole tries the link again after 40 s, which can stall a segment for 1.5 s.

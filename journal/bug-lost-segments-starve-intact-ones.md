@@ -14,4 +14,6 @@ that have all missed take turns. A negative cache was rejected again: a search c
 **Tests.** `MissLimiterTest.LookupOutsideAMissingRun*` and `.RepeatedLookupsTakeTurns`; `tests/cases/forwarding/lost_part_starves_intact_part.py` and
 `greedy_client_starves_download.py`. The test of the old order now expects the new one.
 
-**Limit.** During such a flood a search still waits up to 2 s, and longer if new misses keep appearing both below it and far from all earlier ones.
+**Later.** Scattered requests far beyond the stream's end were always the farthest, so beside a lost run they starved it again. Distances now count only up to 128, and the lowest of equals goes first (`ScatteredMissesTest`).
+
+**Limit.** During such a flood a search still waits up to 2 s, and longer if new misses keep appearing below it and far from all earlier ones.

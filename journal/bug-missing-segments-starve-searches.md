@@ -42,3 +42,6 @@ last three have a fifth of their audience.
 | peak-faults, 901 | 0.9956 → 0.9956 | 0.9956 → 0.9956 |
 
 Mean played kbps changed by -8% to +9%.
+
+**Open.** A search for an intact segment waits its turn among the misses of its stream, which get one token a second. Only the search shows whether a segment exists, so no order favours
+the intact one for every pattern of misses, and a higher rate is the flood that this limit stops. `MissLimiterTest.ScatteredMissesDelayALaterSegmentByAtMostTwoSeconds` is expected to fail.

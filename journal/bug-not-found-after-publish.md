@@ -13,5 +13,6 @@ this node lacks, no acknowledged clip can be missing, and the answer is `not_fou
 
 **Cost.** A mistyped name costs one inventory more, and over 30 s where three or more poles are silent. `export` and `cut` now take 3 s to refuse one.
 
-**Remains.** A single query (HLS, the catalogue, a stock NDN client, the control method) and a session answer from what has reached their pole. They could only be right by asking the whole site
-for each missing name, which would let one phone flood it, or by never saying "not found" during a partition, when poles must keep answering.
+**All other clients.** That fix left HLS, `/api/streams`, pages, sessions and the control method, on the claim that asking the whole site would let one phone flood it. A budget
+refutes the claim: beyond it the answer is `not_ready`, which is never wrong. The check is now in the resolver (`evidence-of-absence.md`), and an unknown stream identifier always gives `not_ready`.
+An NDN client waits for the check too, but has only the Nack reason NoRoute for both results. Tests: `AbsenceTest`, `ViewerEventsTest.AMissingNameIsAnErrorWhileThreePolesAreSilent`.

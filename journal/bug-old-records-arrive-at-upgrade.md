@@ -10,3 +10,6 @@ apart. A store that c3ac295 or 82b5ee6 has already stamped keeps those stamps.
 
 **Test.** `ArrivalTimeTest.RecordFromBeforeArrivalTimesArrivedWhenItWasPublished`,
 `FeedLengthTest.SiteTimeEndsTheRetentionOfAnOldFeedSegmentBySegment`.
+
+A wrong site time could still free such video for eviction. Its custody now ends only once the record's calendar age confirms the period too; the service follows site time, which can be corrected.
+Counting the period from the upgrade was rejected, because expired video would return (`LifecycleRulesTest.WrongSiteTimeDoesNotEndTheCustodyOfAnOldClip`).

@@ -25,4 +25,4 @@ backbone. We first blamed urgency and its pauses, but demoting the requests gain
 **Cost.** Beside viewers, a phone node downloads video that its pole lacks at three times real time at most.
 
 **What remains.** Urgent requests within the quota still cost picture, as three viewers who keep seeking would. The limit is for each
-[identity](bug-forged-symbols-divert-requests.md#what-remains-one-device-that-poses-as-many-phones), and does not cover a pole's own clients.
+[identity](bug-forged-symbols-divert-requests.md#what-remains-one-device-that-poses-as-many-phones), and a pole's own clients have [another](bug-greedy-http-client-freezes-viewers.md).

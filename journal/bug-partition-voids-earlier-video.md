@@ -7,7 +7,7 @@ when the partition healed.
 
 **Fix.** If three poles are silent, the command also signs the cutoff, relative to that record's own arrival, and every node keeps older records.
 Refusing was rejected, since a stolen key must be revocable at once. The cutoff trusts the ages that poles report, so it is not signed when the list
-is complete, and a repetition replaces it. A node with no pole in range cannot anchor it, and only warns.
+is complete, and a repetition replaces it. For a node with no pole in range, see `bug-offline-revocation-voids-video.md`.
 
 **Test.** `ArrivalTimeTest.CutoffKeepsUnlistedRecordsThatArrivedBeforeIt`, `tests/cases/directory/revoke_during_partition_voids_earlier_video.py`,
 which no longer accepts a warning.

@@ -10,7 +10,9 @@ start of its successor. A gateway that has players completes the old version by 
 **Rejected.** Numbers from elapsed time alone need no lengths, but leave a gap at each restart, which a playlist cannot contain. Stock players keep no
 redirect or cookie that could carry the offset.
 
-**Remains.** Gateways can still differ where players joined a version late (a camera that began out of
-range, or one that returns after a revocation), or where no node supplies an old version's live edge.
+**After a cutoff.** `revoke --keep-before` shortened a version that players had followed, so a rebuilt timeline was lower. Such a version now uses up the numbers of its original
+length in both kinds of timeline. A player whose feed is cut off and continued by a spare can therefore skip a few numbers.
 
-**Test.** `tests/cases/gateway/playlist_goes_back_at_another_gateway.py` and `tests/gateway/live_playlists_test.cpp`.
+**Remains.** Gateways can still differ where no node supplies an old version's live edge. [Late joins](bug-playlist-differs-after-late-join.md) have their own entry.
+
+**Test.** `tests/cases/gateway/playlist_goes_back_at_another_gateway.py`, `playlist_goes_back_after_revocation_cutoff.py` and `tests/gateway/live_playlists_test.cpp`.

@@ -28,7 +28,7 @@ On seeds 101 to 112, good sessions rose from 0.80 to 0.98, and runs below 0.6 fe
 
 **Cost.** On a saturated channel, each pole finds a dead neighbour by itself. [The other fix](bug-jammed-chain-stays-frozen.md) has the measurements of both.
 
-**Open.** With its whole audience, site 9439009 still has about 0.2 good sessions (`JamCollapseTest.AJamOnASideBranchSparesAFullMainField`, expected to fail). Its base layers, requests and control take 19% of the channel before the jam, which leaves about 21%.
+**Left for [a later fix](bug-timeouts-collapse-jammed-site.md).** With its whole audience, site 9439009 still had about 0.2 good sessions. Its base layers, requests and control take 19% of the channel before the jam, which leaves about 21%.
 Requests then triple, and the senders rise from 14 to 30. Neither a silence timeout of 3 s nor longer retry timeouts helped (0.18 and 0.19 against 0.17, four seeds).
 Pacing urgent messages with longer probe timeouts gave 0.75 in one run with base layers alone, but 0.23 with all layers and pauses paced too.
 

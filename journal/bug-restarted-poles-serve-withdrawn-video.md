@@ -20,5 +20,9 @@ sent at once. Listening for 3 s on an empty site broke the bound of 2 s on a fir
 
 **Cost.** With no ready pole in reach, a pole that has records becomes ready after at least 3 s instead of 1.2 s.
 
-**Not fixed.** At 40% loss, 2 of 30 simulated restarts had no adjacency over that link after 10 s, so the poles then served what they knew, as a
-cut-off group does.
+**Under heavy loss.** At 40% loss, 2 of 30 simulated restarts had no adjacency over that link after 10 s, so the poles then served what they knew. A pole now waits up to 30 s for as long as it hears a ready neighbour
+with other records (`ReadinessTest.APoleThatHearsOnlySummariesFor20SecondsWaitsForItsNeighbor`). Such summaries from a node that never authenticates delay a start with no ready neighbour by 30 s, not 10 s.
+A publisher that starts with no records [keeps the limit of 10 s](bug-busy-backbone-delays-records.md).
+A pole that hears nothing cannot tell that from being cut off.
+
+With the fix disabled, `APoleThatHearsOnlySummariesFor20SecondsWaitsForItsNeighbor` failed.

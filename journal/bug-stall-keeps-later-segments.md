@@ -10,3 +10,6 @@ length.
 
 **Test.** `FeedLengthTest.StallLowersTheLimitUnlessAPoleRefutesIt`, `FeedEndTest.PolesRefuteARevisionThatDisownsTheirSegments`,
 `tests/cases/directory/revoke_keeps_feed_segments_from_after_cutoff.py`.
+
+**Remains.** `ForgedScheduleTest.CutoffInAnUnreportedStallKeepsOnlyThePublishedSegments` is expected to fail. A stall with no revision leaves the same records as a feed on schedule.
+A pole could sign that a feed is behind, but so would a custodian that the camera has replaced or cannot reach, and `--erase` would then destroy valid segments on its word. That was reasoned and not built.

@@ -12,6 +12,12 @@ camera has lost that time, and the schedule moves.
 **Rejected.** A timestamp from `publish` does not help, because it takes
 each segment from its encoder only after the previous call has returned.
 
-**Remains.** The backlog with which a new version begins has no schedule yet.
+**A new version.** The backlog with which a version begins has no schedule. After a daemon had been off for 25 s, a session played seven segments of it, 10 to 22 s late.
+Its later segments show when the earlier ones were due, so a node now reports the age that its live edge implies, if that is over 4 s more. That alone failed 1 run of 4, in which the session joined before the rest
+had been appended, so a session also joins again when the schedule moves back by over 4 s.
 
-**Test.** `tests/cases/forwarding/viewer_resumes_far_behind_after_camera_stall.py` and `tests/forwarder/camera_backlog_test.cpp`.
+**The first segments.** Up to three were still old, since nothing but `publish` knew of the rest. It now passes the number of segments that it holds with each one. The camera's node dates the segment by it, and answers no query for the live edge
+until the last one, or for 2 s after its client has stopped. The date alone would not do: viewers start at the edge however old it is, because the camera may have died. A viewer's start now waits for the backlog to be appended; that was not measured.
+
+**Test.** `tests/cases/forwarding/viewer_resumes_far_behind_after_camera_stall.py`, `viewer_resumes_late_in_new_version.py` and `tests/forwarder/camera_backlog_test.cpp`.
+The second script now checks the first segments too, but seldom hits that moment. `SessionTest.SkipsABacklogThatIsStillBeingAppended` always does, and starts at segment 0 without the count.

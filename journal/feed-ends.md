@@ -27,7 +27,7 @@ on schedule costs nothing (`FeedEndTest.FeedOnScheduleCausesNoReports`).
 
 - An end can be too low for a while, so it must not end custody. The old rule expired a feed once its first retained segment reached its end,
   which for an end of 0 was at once. A feed now expires a retention period after its last end, as with a final revision.
-- Segments that a cut-off pole accepted after a key's expiry stay playable. Telling them from those of a pole that was off needs clocks, and
-  an expired key is not a stolen one. A revocation's limit is never raised this way.
+- Segments that a cut-off pole accepted after a key's expiry at first stayed playable; `bug-cut-off-pole-extends-expired-feed.md` ends that.
+  A revocation's limit is never raised this way.
 - A viewer can get `end` at a lower bound while all poles that store the rest are unreachable. `export` reports that end as uncertain.
 - A stolen pole can lengthen the listed feed until it is revoked. It cannot shorten one, or end one that is running.

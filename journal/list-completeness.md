@@ -20,3 +20,5 @@ succeeded. Higher rates were not measured; a failure there gives status 3.
 | Require every pole to answer | Chosen for a feed's unsigned end, which one pole can hold alone. For lists it would fail every archive of a site with one dead pole. |
 | The age of its disk | Not built. All disks of a new site are young, and an old disk has not been repaired if its partners were off. |
 | Its roster has every pole | Chosen for lists. The roster is lost with the disk, and is complete again once the pole has been connected to all others. It needs no new stored state. |
+
+Old disk images and poles that were never seen defeat the roster; `evidence-of-absence.md` adds the evidence for those.

@@ -162,3 +162,17 @@ turned the schedule off exactly while bursts collided. 30 successes in a row als
 | b200927, which has other changes too | 113, 0, 0.0022 | 109, 1, 0.0046 |
 
 The target is missed, and this sample is easier than the earlier two. Most remaining stalls are between flows that enter at different poles. At 2 Mbit/s, even an orderly chain can take over 2 s for each segment.
+
+## Two feeds at one pole
+
+Site 77131 has two feeds on one lossless chain, and a stall ratio of 0.11. We printed each burst's start and end at every hop. A burst takes 0.23 s at each hop, and four hops block one another, so it needs 0.94 s of its slot of 0.96 s.
+The order is lost in the first second with viewers: hops 3 to 6 take twice as long, probably beside a first viewer's older segment from a custodian, which no schedule covers. The first pole goes on sending one burst in each slot.
+Hops 4 and 5 then take up to 1.3 s, up to a third of a burst is sent twice, and the order never returns. The collisions also turn the schedule off for a part of the time.
+
+| seeds 1 to 6 | stall ratio | runs with no stall |
+| --- | --- | --- |
+| as it is | 0.106 | 0 |
+| the schedule stays on despite failed attempts | 0.072 | 0 |
+| and its period is 1.97 s | 0.056 | 1 |
+
+Neither was kept: they end no stall, and the first is known to harm lossy paths. The first pole would have to learn when a burst has left its fourth hop. Its own busy time cannot tell it, since that is near 1 in an orderly chain too.

@@ -15,5 +15,5 @@ A pole with an older configuration has no certificate. It refuses the page and t
 `provision` runs again. A second listening address would have needed a new key in every template, so each port detects
 TLS from the first byte.
 
-Not solved: a stolen pole's certificate stays valid, and an old Prometheus job sends its token before it can be refused.
+A stolen pole's certificate ends with [a new authority](bug-stolen-pole-certificate-stays-valid.md). Not solved: an old Prometheus job sends its token before it can be refused.
 The changelog therefore says to replace the token.

@@ -13,15 +13,20 @@ namespace {
 /// Leaves room for the version and the suffixes within a file name of 255 bytes.
 constexpr std::size_t kMaxStemSize = 160;
 
-/// Returns the start of the names of the files of `stream`. It is valid on FAT and NTFS, and the
-/// version's random bits make it unique.
-std::string make_file_prefix(const Stream& stream) {
-  std::string stem = stream.name.to_uri().substr(1, kMaxStemSize);
+/// Returns `name` in a form that is valid on FAT and NTFS.
+std::string make_file_stem(const ndn::Name& name) {
+  std::string stem = name.to_uri().substr(1, kMaxStemSize);
   std::ranges::replace_if(
       stem,
       [](unsigned char byte) { return std::isalnum(byte) == 0 && byte != '-' && byte != '%'; },
       '_');
-  return fmt::format("{}.{}.", stem, stream.version);
+  return stem;
+}
+
+/// Returns the start of the names of the files of `stream`. The version's random bits make it
+/// unique.
+std::string make_file_prefix(const Stream& stream) {
+  return fmt::format("{}.{}.", make_file_stem(stream.name), stream.version);
 }
 
 /// Returns the description of `video_path` if it says that the file was complete, or else null.
@@ -41,12 +46,15 @@ int lock_archive(const std::filesystem::path& directory) {
 
 }  // namespace
 
-ArchiveDirectory::ArchiveDirectory(const DownloadOptions& options)
+ArchiveDirectory::ArchiveDirectory(const DownloadOptions& options,
+                                   std::optional<std::string> expiry_error)
     : options_(options),
+      expiry_error_(std::move(expiry_error)),
       downloader_(options.make_download_settings()),
       lock_descriptor_(lock_archive(options.video_path)) {
   for (const auto& entry : std::filesystem::directory_iterator(options.video_path)) {
-    entry_names_.insert(entry.path().filename());
+    // macOS adds a regular file "._NAME" beside each spool on a FAT disk.
+    if (entry.is_directory()) entry_names_.insert(entry.path().filename());
     if (entry.path().extension() == ".mkv") load_description(entry.path());
   }
 }
@@ -102,17 +110,17 @@ void ArchiveDirectory::add_missing_parts(const media::Selection& selection, Segm
                                          SegmentNumber end, std::vector<Part>& parts) const {
   media::SegmentRange segments = selection.segments.select_subrange(first, end);
   const bool is_end_unknown = selection.is_end_unknown && end == kAnySegment;
-  if (segments.count == 0 && !is_end_unknown) return;
-
+  const std::set<SegmentNumber> spool_starts = list_spool_starts(*selection.stream);
+  const auto first_spool = spool_starts.lower_bound(first);
   // An unfinished file keeps its name, and so its spool, when its first segments expire.
-  SegmentNumber resumed_first = kAnySegment;
-  const std::string prefix = make_file_prefix(*selection.stream);
-  for (auto name = entry_names_.lower_bound(prefix);
-       name != entry_names_.end() && name->starts_with(prefix); ++name) {
-    const SegmentNumber number = std::strtoul(name->substr(prefix.size()).c_str(), nullptr, 10);
-    if (name->ends_with(".mkv.partial") && number >= first && number < segments.get_end()) {
-      resumed_first = std::min(resumed_first, number);
-    }
+  const SegmentNumber resumed_first =
+      first_spool != spool_starts.end() && *first_spool < segments.get_end() ? *first_spool
+                                                                             : kAnySegment;
+  if (segments.count == 0 && !is_end_unknown) {
+    // A feed with no end stays active after its last segment has expired.
+    for (auto start = first_spool; start != spool_starts.end() && *start < end; ++start)
+      add_spooled_part(selection.stream, *start, parts);
+    return;
   }
   if (resumed_first != kAnySegment && resumed_first > segments.first) {
     parts.push_back({{selection.stream, segments.select_subrange(0, resumed_first)}});
@@ -121,6 +129,34 @@ void ArchiveDirectory::add_missing_parts(const media::Selection& selection, Segm
   const SegmentNumber expired_count = segments.first - std::min(resumed_first, segments.first);
   parts.push_back({{selection.stream, segments, is_end_unknown, expired_count,
                     std::min(selection.requested_end, end)}});
+}
+
+std::set<SegmentNumber> ArchiveDirectory::list_spool_starts(const Stream& stream) const {
+  std::set<SegmentNumber> starts;
+  const std::string prefix = make_file_prefix(stream);
+  for (auto name = entry_names_.lower_bound(prefix);
+       name != entry_names_.end() && name->starts_with(prefix); ++name) {
+    if (name->ends_with(".mkv.partial"))
+      starts.insert(std::strtoul(name->substr(prefix.size()).c_str(), nullptr, 10));
+  }
+  return starts;
+}
+
+void ArchiveDirectory::add_spooled_part(const StreamPtr& stream, SegmentNumber first,
+                                        std::vector<Part>& parts) const {
+  const std::set<SegmentKey> keys =
+      media::DownloadSpool(get_video_path(*stream, first)).list_segments();
+  if (keys.empty()) return;
+  // A revocation's cutoff may have shortened the stream since the spool was written.
+  const SegmentNumber end =
+      std::min(keys.rbegin()->segment + 1, stream->segment_count.value_or(kAnySegment));
+  if (end <= first) return;
+  const SegmentNumber count = end - first;
+  // Without a retention period, a gap in the spool is a loss and not an expiry.
+  parts.push_back(
+      {stream->retain_until
+           ? media::Selection{.stream = stream, .segments = {first + count}, .expired_count = count}
+           : media::Selection{stream, {first, count, kSegmentDuration * count}}});
 }
 
 Json ArchiveDirectory::save_part(const Part& part) {
@@ -136,6 +172,11 @@ Json ArchiveDirectory::save_part(const Part& part) {
   Json description;
   const auto write_description = [&](const media::DownloadReport& report) {
     description = report.to_json();
+    // The report lists no expired gap before the first segment that it has.
+    const bool lacks_expired_segments =
+        report.has_expired_gaps() ||
+        report.get_contents().begin()->first.segment > selection.get_requested_first();
+    if (expiry_error_ && lacks_expired_segments) description["is_complete"] = false;
     description["file"] = options.video_path.filename();
     description["first_segment"] = selection.get_requested_first();
     description["end_segment"] = report.get_contents().rbegin()->first.segment + 1;
@@ -145,9 +186,29 @@ Json ArchiveDirectory::save_part(const Part& part) {
                          FileAccess::world_readable);
   };
   const media::DownloadReport report =
-      write_selections({{selection}}, options, downloader_, write_description);
+      write_selections({.parts = {selection}, .coverage_error = expiry_error_}, options,
+                       downloader_, write_description);
+  // A `coverage_error` keeps the spool even if the file has no gap.
+  if (expiry_error_ && description.at("is_complete") == true)
+    media::DownloadSpool(options.video_path).remove_contents();
   fmt::print(stderr, "{}\n", report.format_text(options.video_path));
   return description;
+}
+
+std::map<std::filesystem::path, SegmentNumber> ArchiveDirectory::list_unfinished_files(
+    const ndn::Name& prefix) const {
+  std::map<std::filesystem::path, SegmentNumber> files;
+  const std::string prefix_stem = make_file_stem(prefix);
+  for (const std::string& name : entry_names_) {
+    const bool is_under_prefix = prefix_stem.empty() || name.starts_with(prefix_stem + '_') ||
+                                 name.starts_with(prefix_stem + '.');
+    if (!is_under_prefix || !name.ends_with(".mkv.partial")) continue;
+    const std::filesystem::path video_name = std::filesystem::path(name).stem();
+    const std::string stem = video_name.stem();
+    files[options_.video_path / video_name] =
+        std::strtoul(stem.substr(stem.rfind('.') + 1).c_str(), nullptr, 10);
+  }
+  return files;
 }
 
 void ArchiveDirectory::sync_files() const { sync_file_system(options_.video_path); }

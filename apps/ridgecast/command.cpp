@@ -1,36 +1,13 @@
 #include "command.hpp"
 
 #include <fmt/format.h>
-#include <unistd.h>
-
-#include <csignal>
 
 #include "control/json.hpp"
 #include "runtime/config.hpp"
+#include "runtime/log_stream.hpp"
 
 namespace ridgecast::cli {
 namespace {
-
-/// Writes to standard error, and reports success even if its disk is full or its reader has gone.
-ssize_t write_log(void* /*cookie*/, const char* data, std::size_t size) {
-  sigset_t signals{};
-  sigset_t previous_mask{};
-  sigemptyset(&signals);
-  for (const int signal : {SIGPIPE, SIGXFSZ}) sigaddset(&signals, signal);
-  pthread_sigmask(SIG_BLOCK, &signals, &previous_mask);
-  if (write(STDERR_FILENO, data, size) < 0) {
-    const timespec no_wait{};
-    sigtimedwait(&signals, nullptr, &no_wait);
-  }
-  pthread_sigmask(SIG_SETMASK, &previous_mask, nullptr);
-  return static_cast<ssize_t>(size);
-}
-
-/// fmt::print() throws if a write fails, and a lost log line must not end a command.
-void ignore_log_failures() {
-  stderr = fopencookie(nullptr, "w", {.write = write_log});
-  std::setvbuf(stderr, nullptr, _IONBF, 0);
-}
 
 void print_json(const nlohmann::json& json) { fmt::print("{}\n", format_json(json, 2)); }
 

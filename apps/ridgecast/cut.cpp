@@ -1,3 +1,5 @@
+#include <thread>
+
 #include "control/json.hpp"
 #include "media/transfer/clip_publisher.hpp"
 #include "media/transfer/selection.hpp"
@@ -7,6 +9,9 @@
 
 namespace ridgecast::cli {
 namespace {
+
+/// Each inventory queries all poles.
+constexpr Duration kInventoryRetryDelay = 2s;
 
 struct CutOptions : PublicationOptions {
   std::string source;
@@ -26,6 +31,54 @@ PublicationStatus publish_cut(const CutOptions& options, const ndn::Name& name,
   return media::publish_clip(connection, description, nullptr);
 }
 
+std::optional<SegmentNumber> find_missing_segment(const media::Selection& source,
+                                                  const Inventory& inventory) {
+  for (SegmentNumber number = source.segments.first; number < source.segments.get_end(); ++number) {
+    if (!media::is_segment_stored(*source.stream, number, inventory)) return number;
+  }
+  return std::nullopt;
+}
+
+/// Takes inventories for as long as all custodians of a segment of `source` may be out of range.
+/// They would not learn of the cut, so an erasure could destroy its segments without listing it.
+Inventory wait_for_custodians(control::Client& client, const media::Selection& source,
+                              std::optional<Duration> timeout) {
+  const auto started_at = std::chrono::steady_clock::now();
+  for (bool is_first = true;; is_first = false) {
+    Inventory inventory = client.take_inventory(*source.stream);
+    if (inventory.unreachable_pole_count + inventory.unseen_pole_count < kCustodyCopyCount ||
+        source.is_end_unknown || !find_missing_segment(source, inventory) ||
+        (timeout && std::chrono::steady_clock::now() - started_at >= *timeout)) {
+      return inventory;
+    }
+    if (is_first) print_notice("waiting for a pole that stores the segments");
+    std::this_thread::sleep_for(kInventoryRetryDelay);
+  }
+}
+
+/// Returns `source` without the segments at its ends that no node has, of which poles could never
+/// take custody. Throws Failure (not_ready) rather than omit what a silent pole may store.
+media::Selection check_stored_segments(control::Client& client, const media::Selection& source,
+                                       const CutOptions& options) {
+  const Inventory inventory = wait_for_custodians(client, source, options.custody_timeout);
+  const auto throw_not_ready = [&](std::string_view subject) {
+    throw Failure(ErrorCode::not_ready,
+                  fmt::format("nothing was published: {} poles did not answer, and may have {} of "
+                              "{}; repeat the command when they are back, revoke their keys, or "
+                              "select a range within the reachable segments with --start and "
+                              "--duration",
+                              inventory.unreachable_pole_count + inventory.unseen_pole_count,
+                              subject, source.stream->versioned_name.to_uri()));
+  };
+  // With --last the cut has its full length, so a warning is enough for unacknowledged segments.
+  if (source.is_end_unknown && (!options.range.last || !inventory.is_complete()))
+    throw_not_ready(fmt::format("segment {} and later ones", source.segments.get_end()));
+  if (inventory.has_all_poles()) return trim_to_stored_segments(source, inventory);
+  if (const auto segment = find_missing_segment(source, inventory))
+    throw_not_ready(fmt::format("the only copy of segment {}", *segment));
+  return source;
+}
+
 void run_cut(const CutOptions& options) {
   if (options.range.start == 0s && !options.range.last && !options.range.duration) {
     throw_invalid_input("--last, --duration or a --start above 0 is required");
@@ -38,10 +91,7 @@ void run_cut(const CutOptions& options) {
   media::Selection source = media::apply_range({version}, options.range).front();
   const auto [start, end] = options.range.get_interval(version.segments.get_end_time());
   const Duration requested_duration = end - start;
-  // Poles could never take custody of a segment that no node has.
-  if (const Inventory inventory = client.take_inventory(*source.stream); inventory.is_complete()) {
-    source = trim_to_stored_segments(source, inventory);
-  }
+  source = check_stored_segments(client, source, options);
   const bool is_shortened =
       source.segments.get_start_time() > start || source.segments.get_end_time() < end;
   if (is_shortened) {

@@ -56,6 +56,11 @@ void DownloadOptions::add_download_options(CLI::App& command) {
       ->capture_default_str();
   add_duration_option(command, "--timeout", timeout,
                       "Stop waiting when nothing has arrived for this long (default: 30s)");
+  command
+      .add_option("--spare-poles", spare_pole_count,
+                  "Number of poles that have a key, are off and have never stored video")
+      ->type_name("N")
+      ->check(CLI::Range(0U, kCustodyCopyCount - 1));
   add_socket_option(command, socket_path);
   command.footer(
       command.get_footer() +
@@ -66,7 +71,8 @@ media::DownloadReport write_selections(
     const media::NameSelection& name_selection, const DownloadOptions& options,
     media::Downloader& downloader,
     const std::function<void(const media::DownloadReport&)>& on_committed) {
-  std::vector<media::Selection> selections = resume_selection(name_selection, options).parts;
+  const media::NameSelection resumed = resume_selection(name_selection, options);
+  std::vector<media::Selection> selections = resumed.parts;
   unsigned layer_count = options.layer_count;
   for (const media::Selection& selection : selections) {
     layer_count = std::min<unsigned>(layer_count, selection.stream->layer_kbps.size());
@@ -82,7 +88,10 @@ media::DownloadReport write_selections(
     total_count += selection.segments.count;
   }
   const media::OutputGuard guard(options.video_path, options.replacement, spool.get(), selections,
-                                 layer_count);
+                                 layer_count, resumed.withdrawn_versions);
+  for (const auto& [id, name] : resumed.withdrawn_versions)
+    fmt::print(stderr, "{} has been withdrawn since the last attempt, and is left out\n",
+               name.to_uri());
 
   media::DownloadReport report(layer_count);
   SegmentNumber visited_count = 0;
@@ -94,7 +103,8 @@ media::DownloadReport write_selections(
       if (payloads.empty()) return;
       for (const auto& output : outputs) output->add_segment(number, payloads);
     };
-    if (spool && selection.stream->kind == StreamKind::live) spool->save_stream(selection.stream);
+    if (spool && (selection.stream->kind == StreamKind::live || selection.stream->retain_until))
+      spool->save_stream(selection.stream);
     downloader.download_segments({selection, layer_count, spool.get(), on_segment});
     report.finish_selection(selection);
   }
@@ -113,7 +123,13 @@ media::DownloadReport write_selections(
   };
   for (const auto& output : outputs) output->commit_output(before_rename);
   if (on_committed) on_committed(report);
-  if (spool && is_final) spool->remove_contents();
+  if (spool && is_final) spool->remove_contents(resumed.unknown_streams);
+  if (!resumed.unknown_streams.empty()) {
+    fmt::print(stderr,
+               "warning: {}.partial keeps the segments of {} versions that this node does not "
+               "know; the same command on a pole may save them\n",
+               options.video_path.string(), resumed.unknown_streams.size());
+  }
   return report;
 }
 

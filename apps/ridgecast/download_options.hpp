@@ -18,6 +18,7 @@ struct DownloadOptions : CommonOptions {
   std::filesystem::path raw_directory;
   unsigned layer_count = kMaxLayerCount;
   Duration timeout = 30s;
+  unsigned spare_pole_count = 0;
 
   /// Adds every option but --raw.
   void add_download_options(CLI::App& command);

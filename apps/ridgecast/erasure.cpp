@@ -59,13 +59,18 @@ StreamId get_stream_id(const ndn::Name& versioned_name) {
   return compute_stream_id(get_content_name(versioned_name), *parse_version(versioned_name));
 }
 
-Erasure add_dependent_cuts(control::Client& client, Erasure ordered) {
+Erasure add_dependent_cuts(control::Client& client, Erasure ordered, CutDependency dependency) {
   std::set<StreamId> ordered_ids;
   for (const ndn::Name& name : std::exchange(ordered.versions, {}))
     ordered_ids.insert(get_stream_id(name));
   std::map<StreamId, SegmentNumber> tail_starts;
   for (const auto& [name, segment] : ordered.feed_tails) tail_starts[get_stream_id(name)] = segment;
   const auto is_ordered = [&](StreamId id) { return ordered_ids.contains(id); };
+  const auto is_dependent = [&](const VersionHistory& cut) {
+    return dependency == CutDependency::ancestor
+               ? std::ranges::any_of(cut.ancestors, is_ordered)
+               : !cut.ancestors.empty() && is_ordered(cut.ancestors[0]);
+  };
   const auto reaches_into_tail = [&](const VersionHistory& cut) {
     const auto tail =
         cut.ancestors.empty() ? tail_starts.end() : tail_starts.find(cut.ancestors[0]);
@@ -74,8 +79,8 @@ Erasure add_dependent_cuts(control::Client& client, Erasure ordered) {
   client.visit_history({}, [&](const NameHistory& history, Duration /*now*/) {
     for (const VersionHistory& version : history.versions) {
       if (version.state != VersionState::erased &&
-          (is_ordered(compute_stream_id(history.name, version.version)) ||
-           std::ranges::any_of(version.ancestors, is_ordered) || reaches_into_tail(version))) {
+          (is_ordered(compute_stream_id(history.name, version.version)) || is_dependent(version) ||
+           reaches_into_tail(version))) {
         ordered.versions.push_back(make_versioned_name(history.name, version.version));
       }
     }

@@ -25,9 +25,16 @@ struct Erasure {
 
 StreamId get_stream_id(const ndn::Name& versioned_name);
 
+/// Which cuts end with a version.
+enum class CutDependency : std::uint8_t {
+  source,    ///< Those that play its segments, as after a revocation.
+  ancestor,  ///< Also those that were made through it, as after a withdrawal.
+};
+
 /// Completes `ordered` with the cuts of its versions and the cuts that reach into its feeds' tails,
 /// and leaves out the versions that are erased already.
-Erasure add_dependent_cuts(control::Client& client, Erasure ordered);
+Erasure add_dependent_cuts(control::Client& client, Erasure ordered,
+                           CutDependency dependency = CutDependency::ancestor);
 
 /// Lists what `plan_erasure` returns, and returns it once the user has confirmed it. Throws Failure
 /// if they do not, if the node is a publisher with no neighbour, or if the plan changes meanwhile.

@@ -15,12 +15,13 @@ void run_export(const ExportOptions& options) {
   const ndn::Name name = get_or_throw(ndn::Name::parse_uri(options.name));
   control::Client client(options.socket_path);
   try {
-    wait_for_name(client, name);
+    wait_for_name(client, name, options.spare_pole_count);
   } catch (const Failure& failure) {
     // A feed's earlier versions can outlive its latest.
     if (failure.get_code() != ErrorCode::withdrawn) throw;
   }
-  save_selections(media::select_across_versions(client, name, {}), options);
+  save_selections(media::select_across_versions(client, name, {}, options.spare_pole_count),
+                  options);
 }
 
 }  // namespace

@@ -25,6 +25,7 @@ struct FleetSendOptions : RecordOptions {
   std::filesystem::path wifi_directory;
   bool has_installed_wifi = false;
   bool is_downgrade_allowed = false;
+  bool resolves_conflict = false;
 };
 
 struct FleetSwitchOptions : RecordOptions {
@@ -197,6 +198,7 @@ void send_release(const FleetSendOptions& options) {
 
   const fleet::Release discarded = order.newest;
   order.trial_poles.clear();
+  order.resolves_conflict = options.resolves_conflict;
   order.newest = {
       choose_release_number(session),
       has_package ? fleet::compute_file_id(to_bytes(package)) : order.active.package,
@@ -337,8 +339,7 @@ void switch_release(const FleetSwitchOptions& options) {
       print_fleet_outcome(options, session, "staged", "The trial failed, so no pole was switched.",
                           false);
   }
-  order.active = order.newest;
-  order.trial_poles.clear();
+  order.activate_newest();
   const bool has_switched = carry_out_order(session, order, site, poles, "current") &&
                             (options.is_forced || session.count_poles("refused") == 0);
   print_fleet_outcome(options, session, "current",
@@ -377,6 +378,8 @@ void add_fleet_send_command(CLI::App& parent) {
       ->excludes(wifi);
   command.add_flag("--allow-downgrade", options.is_downgrade_allowed,
                    "Allow a package that is older than the poles' version");
+  command.add_flag("--resolve-conflict", options.resolves_conflict,
+                   "Also replace the releases that were activated across a partition");
   options.add_record_options(command, "The site key");
 }
 

@@ -193,6 +193,8 @@ void FleetSession::refresh_poles() {
       control::Client(socket_path_).call_method("get_fleet", Json::object(), {});
   const auto order = fleet::decode_order(Buffer(reply.attachments.at(0)));
   if (order && order->sequence >= order_.sequence) order_ = *order;
+  // The orders of earlier versions do not list the releases before the active one.
+  if (!order_.ancestry) order_.ancestry = fleet::Ancestry{order_.active.number};
   const bool is_at_start =
       initial_sequence_ == 0 || EventLoop::read_clock() < started_at_ + kFirstReportTime;
   if (is_at_start) initial_sequence_ = std::max(initial_sequence_, order_.sequence);

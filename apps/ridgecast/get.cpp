@@ -15,15 +15,15 @@ void run_get(const GetOptions& options) {
   }
   const ndn::Name name = get_or_throw(ndn::Name::parse_uri(options.name));
   control::Client client(options.socket_path);
-  const StreamPtr stream = wait_for_name(client, name);
+  const StreamPtr stream = wait_for_name(client, name, options.spare_pole_count);
   const media::TimeRange& range = options.range;
   // Segment numbers and times from the start refer to one version.
   const bool is_one_version = stream->name != name || !options.raw_directory.empty() ||
                               (!range.last && (range.start > 0s || range.duration));
-  save_selections(is_one_version
-                      ? media::NameSelection{{media::select_range(client, stream, range)}}
-                      : media::select_across_versions(client, name, range),
-                  options);
+  save_selections(
+      is_one_version ? media::NameSelection{{media::select_range(client, stream, range)}}
+                     : media::select_across_versions(client, name, range, options.spare_pole_count),
+      options);
 }
 
 }  // namespace

@@ -16,9 +16,8 @@ struct ListOptions : CommonOptions {
   bool has_all_versions = false;
 };
 
-CatalogPage read_catalog(const ListOptions& options) {
+CatalogPage read_catalog(control::Client& client, const ListOptions& options) {
   CatalogQuery query{.prefix = get_or_throw(ndn::Name::parse_uri(options.prefix))};
-  control::Client client(options.socket_path);
   CatalogPage catalog;
   do {
     query.limit = std::min(kPageSize, options.limit - catalog.streams.size());
@@ -26,13 +25,15 @@ CatalogPage read_catalog(const ListOptions& options) {
     catalog.total_count = catalog.streams.size() + page.total_count;
     if (page.streams.empty()) break;
     catalog.streams.insert(catalog.streams.end(), page.streams.begin(), page.streams.end());
+    std::ranges::copy(page.offline_feeds, std::back_inserter(catalog.offline_feeds));
     query.advance_past(page.streams);
   } while (catalog.streams.size() < std::min(catalog.total_count, options.limit));
   return catalog;
 }
 
-std::string format_length(const Stream& stream) {
+std::string format_length(const Stream& stream, bool is_camera_offline) {
   if (stream.kind == StreamKind::prefix) return "-";
+  if (is_camera_offline) return "offline";
   return stream.segment_count ? fmt::format("{:.1f} s", to_seconds(stream.duration)) : "running";
 }
 
@@ -62,15 +63,24 @@ void list_all_versions(const ListOptions& options) {
 
 void list_streams(const ListOptions& options) {
   if (options.has_all_versions) return list_all_versions(options);
-  const CatalogPage catalog = read_catalog(options);
+  control::Client client(options.socket_path);
+  const CatalogPage catalog = read_catalog(client, options);
+  const std::set<StreamId> offline_feeds(catalog.offline_feeds.begin(),
+                                         catalog.offline_feeds.end());
+  Json result = catalog;
+  result.erase("offline_feeds");
+  for (Json& stream : result.at("streams")) {
+    if (offline_feeds.contains(stream.at("id").get<StreamId>())) stream["is_camera_offline"] = true;
+  }
   TableRows rows = {{"NAME", "KIND", "LENGTH", "PUBLISHED", "TITLE"}};
   for (const StreamPtr& stream : catalog.streams) {
-    rows.push_back({stream->name.to_uri(), Json(stream->kind), format_length(*stream),
+    rows.push_back({stream->name.to_uri(), Json(stream->kind),
+                    format_length(*stream, offline_feeds.contains(stream->id)),
                     format_time(stream->published_at), stream->title});
   }
-  options.print_result(catalog, catalog.streams.empty()
-                                    ? fmt::format("Nothing is published under {}", options.prefix)
-                                    : format_table(rows));
+  options.print_result(result, catalog.streams.empty()
+                                   ? fmt::format("Nothing is published under {}", options.prefix)
+                                   : format_table(rows));
 }
 
 }  // namespace

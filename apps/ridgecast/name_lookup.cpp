@@ -8,42 +8,57 @@ namespace ridgecast::cli {
 namespace {
 
 constexpr Duration kNameRetryDelay = 250ms;
-/// A record crosses a healthy site in less time.
+/// Covers a command that is started together with `publish`.
 constexpr Duration kNamePropagationTimeout = 3s;
 /// Covers the loss and the recovery of a few adjacencies on the way.
 constexpr Duration kNameCoverageTimeout = 30s;
 
-/// Repeats the query for `timeout` while the node does not know `name`.
-Result<StreamPtr> poll_name(control::Client& client, const ndn::Name& name, Duration timeout) {
-  const auto deadline = std::chrono::steady_clock::now() + timeout;
-  while (true) {
+Failure make_coverage_failure(std::string_view subject, std::string_view coverage_error) {
+  return {ErrorCode::not_ready,
+          fmt::format("{} was not found on this node, but {}", subject, coverage_error)};
+}
+
+}  // namespace
+
+StreamPtr wait_for_name(control::Client& client, const ndn::Name& name, unsigned spare_pole_count) {
+  const auto started_at = std::chrono::steady_clock::now();
+  for (bool is_last_attempt = false;;) {
     try {
       return client.resolve_name(name);
     } catch (const Failure& failure) {
+      const auto elapsed = std::chrono::steady_clock::now() - started_at;
       const ErrorCode code = failure.get_code();
-      if (code != ErrorCode::not_found && code != ErrorCode::not_ready) throw;
-      if (std::chrono::steady_clock::now() >= deadline) return make_error(code, failure.what());
+      if (code != ErrorCode::not_ready && (code != ErrorCode::not_found || is_last_attempt)) throw;
+      if (elapsed >=
+          (code == ErrorCode::not_found ? kNamePropagationTimeout : kNameCoverageTimeout)) {
+        // The node's own not_found tolerates unseen poles and old disk images.
+        if (const auto coverage_error = client.check_directory_coverage(spare_pole_count))
+          throw make_coverage_failure(name.to_uri(), *coverage_error);
+        if (code == ErrorCode::not_ready) throw;
+        // The check holds only for a query that is made afterwards.
+        is_last_attempt = true;
+      }
     }
     std::this_thread::sleep_for(kNameRetryDelay);
   }
 }
 
-}  // namespace
-
-StreamPtr wait_for_name(control::Client& client, const ndn::Name& name) {
+bool wait_for_record(control::Client& client, std::string_view subject,
+                     const std::function<bool()>& is_present) {
   const auto deadline = std::chrono::steady_clock::now() + kNameCoverageTimeout;
-  Result<StreamPtr> stream = poll_name(client, name, kNamePropagationTimeout);
-  while (!stream && stream.error().code == ErrorCode::not_found) {
+  while (!is_present()) {
     // The result holds only for a query that is made afterwards.
     const std::optional<std::string> coverage_error = client.check_directory_coverage();
-    stream = poll_name(client, name, coverage_error ? kNamePropagationTimeout : 0s);
-    if (stream || !coverage_error) break;
-    if (std::chrono::steady_clock::now() >= deadline) {
-      throw Failure(ErrorCode::not_ready, fmt::format("{} was not found on this node, but {}",
-                                                      name.to_uri(), *coverage_error));
+    if (!coverage_error) return is_present();
+    if (std::chrono::steady_clock::now() >= deadline)
+      throw make_coverage_failure(subject, *coverage_error);
+    // Each check queries all poles.
+    for (Duration waited{}; waited < kNamePropagationTimeout && !is_present();
+         waited += kNameRetryDelay) {
+      std::this_thread::sleep_for(kNameRetryDelay);
     }
   }
-  return get_or_throw(stream);
+  return true;
 }
 
 }  // namespace ridgecast::cli

@@ -91,8 +91,10 @@ std::string format_wifi_plan(const provision::WifiPlan& plan,
                     plan.backbone.power.transmit_dbm, plan.backbone.power.peering_threshold_dbm,
                     plan.backbone.range_m, plan.backbone.interference_range_m)},
        {"shared airtime",
-        fmt::format("{} poles are within {} m of one on the same access channel",
-                    channels.count_sharing_poles(), provision::kInterferenceRangeMetres)},
+        fmt::format("{} poles are within {} m of one on the same access channel; with a line of "
+                    "sight they interfere to about {:.0f} m",
+                    channels.count_sharing_poles(), provision::kInterferenceRangeMetres,
+                    plan.get_access_interference_range())},
        {"scenario", scenario_path.string()},
        {"on each pole", "systemctl enable --now /etc/ridgecast/*.service ridgecastd"}});
 }
@@ -154,6 +156,10 @@ void add_wifi_options(CLI::App& command, provision::SiteRequest& request) {
       ->delimiter(',')
       ->allow_extra_args(false)
       ->check(CLI::IsMember(list_channel_numbers()).description(""));
+  command
+      .add_flag("--weather-radar-channels", wifi.allows_weather_channels,
+                "Let access radios use channels whose 10-minute radar check runs as eleven of 60 s")
+      ->each(record_member("allows_weather_channels"));
   command
       .add_option("--regulatory-database", request.regulatory_database_path,
                   "wireless-regdb's database")

@@ -3,6 +3,7 @@
 #include "media/transfer/digest_list.hpp"
 #include "media/transfer/live_publisher.hpp"
 #include "publication_options.hpp"
+#include "runtime/log_stream.hpp"
 #include "subcommands.hpp"
 
 namespace ridgecast::cli {
@@ -71,13 +72,22 @@ class PublishCommand {
   PublicationStatus publish_feed() {
     auto segment = read_segment();
     media::LivePublisher publisher(connection_, description_, transcoder_.get_parameters());
-    for (; segment; segment = read_segment()) publisher.append_segment(std::move(*segment));
+    for (; segment; segment = read_feed_segment()) publisher.append_segment(std::move(*segment));
     PublicationStatus status = publisher.finish_feed();
-    if (digest_failure_) std::rethrow_exception(digest_failure_);
+    if (deferred_failure_) std::rethrow_exception(deferred_failure_);
     return status;
   }
 
  private:
+  /// An error of the input ends the feed, whose segments must still reach custody.
+  std::optional<media::EncodedSegment> read_feed_segment() try {
+    return read_segment();
+  } catch (const std::exception& error) {
+    print_notice(fmt::format("Ending the feed: {}", error.what()));
+    deferred_failure_ = std::current_exception();
+    return std::nullopt;
+  }
+
   std::optional<media::EncodedSegment> read_segment() {
     auto segment = transcoder_.read_segment();
     if (!segment) {
@@ -90,7 +100,7 @@ class PublishCommand {
       // A full disk must not take a feed off the air.
       if (description_.kind == StreamKind::clip) throw;
       print_notice(fmt::format("warning: {}; the feed continues", failure.what()));
-      digest_failure_ = std::current_exception();
+      deferred_failure_ = std::current_exception();
       digests_.reset();
     }
     ++segment_count_;
@@ -103,13 +113,15 @@ class PublishCommand {
   media::Transcoder transcoder_;
   media::PublisherConnection connection_;
   std::optional<media::DigestList> digests_;
-  std::exception_ptr digest_failure_;
+  std::exception_ptr deferred_failure_;
   SegmentNumber segment_count_ = 0;
 };
 
 void run_publish(const PublishOptions& options) {
   PublicationStatus status;
   {
+    std::optional<NonBlockingLog> log;
+    if (options.is_live) log.emplace();
     PublishCommand command(options);
     status = options.is_live ? command.publish_feed() : command.publish_clip();
   }

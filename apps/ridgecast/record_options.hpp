@@ -19,8 +19,9 @@ struct RecordSession {
   explicit RecordSession(const RecordOptions& record_options);
 
   void publish_record(const Result<Buffer>& record);
-  /// `versions` is in ascending order.
-  void withdraw_versions(const ndn::Name& name, std::span<const std::uint64_t> versions);
+  /// `versions` is in ascending order. See Withdrawal::covers_continuations.
+  void withdraw_versions(const ndn::Name& name, std::span<const std::uint64_t> versions,
+                         bool covers_continuations);
   /// As CommonOptions::print_result(), with a warning if the records cannot spread.
   void print_result(const Json& json, std::string_view text);
 

@@ -2,7 +2,9 @@
 
 #include "content/naming.hpp"
 #include "custody/segment_keys.hpp"
+#include "feed_ends.hpp"
 #include "media/transfer/selection.hpp"
+#include "name_lookup.hpp"
 #include "record_options.hpp"
 #include "subcommands.hpp"
 
@@ -127,7 +129,11 @@ void restore_name(const RestoreOptions& options) {
         get_content_name(name).to_uri(), name.to_uri());
   }
   RecordSession session(options);
-  const NameHistory history = session.client.get_history(name);
+  NameHistory history;
+  wait_for_record(session.client, "a withdrawal of " + name.to_uri(), [&] {
+    history = session.client.get_history(name);
+    return !history.withdrawals.empty();
+  });
   if (history.versions.empty()) {
     throw Failure(ErrorCode::not_found, fmt::format("{} was never published", name.to_uri()));
   }
@@ -150,6 +156,9 @@ void restore_name(const RestoreOptions& options) {
                               "'ridgecast ls --all' shows their states",
                               name.to_uri()));
   }
+  // `revoke` and `set-time` cannot measure a feed while it is withdrawn.
+  end_interrupted_feeds(
+      session, name, [&](const VersionHistory&, const Stream& feed) { return feed.name == name; });
   std::vector<std::string> uris;
   for (const ndn::Name& version : restored) {
     const StreamPtr stream = session.client.resolve_name(version);
@@ -159,7 +168,7 @@ void restore_name(const RestoreOptions& options) {
     uris.push_back(version.to_uri());
   }
   for (const ndn::Name& cut : cuts) {
-    if (restored.empty()) check_stored(session.client, session.client.resolve_name(cut));
+    check_stored(session.client, session.client.resolve_name(cut));
     uris.push_back(cut.to_uri());
   }
   session.print_result(

@@ -1,3 +1,5 @@
+#include <thread>
+
 #include "content/naming.hpp"
 #include "erasure.hpp"
 #include "feed_ends.hpp"
@@ -14,48 +16,77 @@ constexpr std::size_t kMaxKeptPerRevocation = 64;
 /// Leaves room for further revocations after one from a host whose clock is far ahead.
 constexpr std::int64_t kMaxClockGeneration = UINT32_MAX - (1 << 24);
 
+/// Corrected ages cross a site pole by pole, and later than the records themselves.
+constexpr Duration kAgePropagationTimeout = 15s;
+constexpr Duration kArrivalCheckInterval = 500ms;
+
 struct RevokeOptions : ErasureOptions {
   std::string target;
   std::optional<std::string> keep_before;
+  bool is_forced = false;
+  bool is_date_trusted = false;
 };
 
 struct RevocationPlan {
   std::vector<KeptRecord> kept_records;
-  /// The feeds that were running at the cutoff, each with its segment limit.
+  /// The feeds that were running at the cutoff, each with the first segment that --erase destroys.
   std::map<ndn::Name, SegmentNumber> running_feeds;
   std::vector<ndn::Name> kept_versions;
   std::vector<ndn::Name> voided_versions;
   /// Those of `voided_versions` that an earlier revocation of the key keeps.
   std::vector<ndn::Name> previously_kept_versions;
   std::size_t voided_withdrawal_count = 0;
+  /// Those of `voided_versions` that may precede the cutoff.
+  std::set<ndn::Name> uncertain_versions;
+  /// The kept records of running feeds, each with its first erased segment.
+  std::vector<KeptRecord> erasure_limits;
+  /// Only its arrival time puts one of `voided_versions` after the cutoff. Poles that have just
+  /// rejoined may know an earlier one.
+  bool depends_on_arrival_time = false;
 };
 
 void plan_version(const ndn::Name& name, const VersionHistory& version, NodeId key_id,
-                  std::vector<KeptRecord> kept_records, bool is_erasure, RevocationPlan& plan) {
+                  std::vector<KeptRecord> kept_records, bool is_erasure,
+                  SegmentNumber uncertain_count, RevocationPlan& plan) {
   // Arrival times differ between nodes and after an outage, so the same cutoff can keep less.
   if (is_erasure && !kept_records.empty()) kept_records = extend_for_erasure(version, kept_records);
   std::ranges::copy(kept_records, std::back_inserter(plan.kept_records));
   if (!kept_records.empty() && kept_records.back().segment_limit != kAnySegment &&
       version.state != VersionState::erased) {
-    plan.running_feeds[name] = kept_records.back().segment_limit;
+    const SegmentNumber limit = std::max(kept_records.back().segment_limit, uncertain_count);
+    plan.running_feeds[name] = limit;
+    for (const KeptRecord& record : kept_records) {
+      if (record.segment_limit != kAnySegment)
+        plan.erasure_limits.push_back({record.fingerprint, limit});
+    }
   }
   if (std::ranges::count(version.revisions, key_id, &RecordHistory::signer) !=
       std::ssize(version.revisions)) {
     return;
   }
   (kept_records.empty() ? plan.voided_versions : plan.kept_versions).push_back(name);
+  if (kept_records.empty() && uncertain_count > 0) plan.uncertain_versions.insert(name);
   if (kept_records.empty() && version.is_kept_by_revocation)
     plan.previously_kept_versions.push_back(name);
 }
 
 RevocationPlan plan_revocation(control::Client& client, NodeId key_id, Duration cutoff,
-                               bool is_erasure, bool is_history_complete) {
+                               const RevokeOptions& options,
+                               const control::DirectoryCoverage& coverage) {
   RevocationPlan plan;
   client.visit_history({}, [&](const NameHistory& history, Duration now) {
     for (const VersionHistory& version : history.versions) {
+      const std::size_t voided_count = plan.voided_versions.size();
       plan_version(make_versioned_name(history.name, version.version), version, key_id,
-                   select_kept_records(version, key_id, cutoff, now, is_history_complete),
-                   is_erasure, plan);
+                   select_kept_records(version, key_id, cutoff, now, !coverage.error),
+                   options.should_erase,
+                   count_uncertain_segments(version, cutoff, now, coverage.has_all_records,
+                                            options.is_date_trusted),
+                   plan);
+      plan.depends_on_arrival_time |=
+          plan.voided_versions.size() > voided_count && version.state != VersionState::erased &&
+          count_uncertain_segments(version, cutoff, now, /*is_history_complete=*/false,
+                                   /*is_date_trusted=*/true) > 0;
       std::ranges::copy(select_kept_lengths(version, key_id, cutoff, now),
                         std::back_inserter(plan.kept_records));
     }
@@ -91,7 +122,12 @@ Erasure plan_erasure(control::Client& client, const RevocationPlan& plan) {
         "--keep-before, or first revoke without --erase",
         plan.previously_kept_versions.size(), plan.previously_kept_versions.front().to_uri());
   }
-  return add_dependent_cuts(client, {plan.voided_versions, plan.running_feeds});
+  std::vector<ndn::Name> versions = plan.voided_versions;
+  std::erase_if(versions,
+                [&](const ndn::Name& name) { return plan.uncertain_versions.contains(name); });
+  std::map<ndn::Name, SegmentNumber> feed_tails = plan.running_feeds;
+  std::erase_if(feed_tails, [](const auto& item) { return item.second == kAnySegment; });
+  return add_dependent_cuts(client, {versions, feed_tails}, CutDependency::source);
 }
 
 void publish_revocation_parts(RecordSession& session, Revocation revocation,
@@ -104,17 +140,27 @@ void publish_revocation_parts(RecordSession& session, Revocation revocation,
   } while (!kept_records.empty());
 }
 
-void publish_revocation(RecordSession& session, const Revocation& revocation,
-                        std::vector<KeptRecord> kept_records) {
-  if (kept_records.size() > kMaxKeptPerRevocation) {
+/// `revocation.prerequisite_count` counts the records that the caller has signed before.
+void publish_revocation(RecordSession& session, Revocation revocation, const RevocationPlan& plan,
+                        Duration cutoff) {
+  std::vector<KeptRecord> kept_records = plan.kept_records;
+  // The limits of an order to erase may exceed those up to which the feeds are served.
+  const bool has_higher_limits =
+      revocation.is_erasure &&
+      std::ranges::any_of(plan.erasure_limits, [&](const KeptRecord& limit) {
+        return std::ranges::count(kept_records, limit) == 0;
+      });
+  if (kept_records.size() > kMaxKeptPerRevocation || has_higher_limits) {
     publish_revocation_parts(
         session,
         {.key_id = revocation.key_id, .generation = revocation.generation, .is_preliminary = true},
         kept_records);
-    std::erase_if(kept_records, [&](const KeptRecord& record) {
-      return !revocation.is_erasure || record.segment_limit == kAnySegment;
-    });
+    revocation.prerequisite_count +=
+        (kept_records.size() + kMaxKeptPerRevocation - 1) / kMaxKeptPerRevocation;
+    kept_records = revocation.is_erasure ? plan.erasure_limits : std::vector<KeptRecord>();
   }
+  if (cutoff >= 0s)
+    revocation.cutoff_delay = std::chrono::floor<std::chrono::seconds>(read_unix_time() - cutoff);
   publish_revocation_parts(session, revocation, kept_records);
 }
 
@@ -127,11 +173,6 @@ std::uint32_t choose_generation(std::uint32_t highest_known) {
 
 /// Makes the poles that `session` cannot reach keep what they had received by `cutoff`.
 void publish_cutoff(RecordSession& session, const Revocation& revocation, Duration cutoff) {
-  // The record states the cutoff relative to its own age, which omits the time for which all of its
-  // holders are off.
-  const Json status = session.client.get_status();
-  const auto is_pole = [](const Json& neighbor) { return neighbor.at("role") == "pole"; };
-  if (status.at("role") != "relay" && std::ranges::none_of(status.at("neighbors"), is_pole)) return;
   session.publish_record(sign_revocation_cutoff(
       {revocation.key_id, revocation.generation, std::chrono::floor<std::chrono::seconds>(cutoff),
        std::chrono::ceil<std::chrono::milliseconds>(std::max(read_unix_time() - cutoff, 0us))},
@@ -140,16 +181,51 @@ void publish_cutoff(RecordSession& session, const Revocation& revocation, Durati
 
 std::string format_revocation(const RevokeOptions& options, NodeId key_id,
                               const RevocationPlan& plan) {
+  const std::size_t spared_count = options.should_erase ? plan.uncertain_versions.size() : 0;
   std::string text = fmt::format(
       "Revoked key {}. Versions kept: {}; {}: {}. Withdrawals cancelled: {}.", format_id(key_id),
       plan.kept_versions.size(), options.should_erase ? "erased" : "no longer served",
-      plan.voided_versions.size(), plan.voided_withdrawal_count);
+      plan.voided_versions.size() - spared_count, plan.voided_withdrawal_count);
+  if (spared_count > 0) {
+    text += fmt::format(
+        "\nVersions that are not served, but not erased because a pole may have had them "
+        "before the cutoff: {}.",
+        spared_count);
+  }
   if (!options.should_erase && !plan.voided_versions.empty()) {
     text +=
         "\nNothing is erased: 'ridgecast ls --all' lists the versions, and a new --keep-before "
         "serves them again.";
   }
   return text;
+}
+
+/// Throws Failure unless the node's records or its knowledge of the mesh name `key_id`.
+void check_key_known(control::Client& client, NodeId key_id) {
+  bool is_known = client.is_key_known(key_id);
+  if (is_known) return;
+  client.visit_history({}, [&](const NameHistory& history, Duration /*now*/) {
+    is_known |= std::ranges::count(history.withdrawals, key_id, &RecordHistory::signer) > 0;
+    for (const VersionHistory& version : history.versions)
+      is_known |= std::ranges::count(version.revisions, key_id, &RecordHistory::signer) > 0;
+  });
+  if (is_known) return;
+  throw Failure(ErrorCode::not_found,
+                fmt::format("nothing was changed: this node knows no key {}; check the identifier, "
+                            "give the certificate file, or add --force",
+                            format_id(key_id)));
+}
+
+/// Returns true once every pole agrees with the node on the records of `key_id` that had arrived by
+/// the Unix time `cutoff`, or false after kAgePropagationTimeout.
+bool wait_for_arrival_times(control::Client& client, NodeId key_id, Duration cutoff) {
+  const auto deadline = std::chrono::steady_clock::now() + kAgePropagationTimeout;
+  while (!client.measure_directory_coverage(0, ArrivalCutoff{key_id, read_unix_time() - cutoff})
+              .has_all_records) {
+    if (std::chrono::steady_clock::now() >= deadline) return false;
+    std::this_thread::sleep_for(kArrivalCheckInterval);
+  }
+  return true;
 }
 
 void revoke_key(const RevokeOptions& options) {
@@ -164,36 +240,45 @@ void revoke_key(const RevokeOptions& options) {
     throw_invalid_input("nothing was changed: {} was not issued by the site key {}", options.target,
                         options.key_path.string());
   }
+  if (!certificate && !options.is_forced) check_key_known(session.client, id);
   // Without --keep-before and --erase the list does not matter.
-  const std::optional<std::string> coverage_error = options.keep_before || options.should_erase
-                                                        ? session.client.check_directory_coverage()
-                                                        : std::nullopt;
+  control::DirectoryCoverage coverage = options.keep_before || options.should_erase
+                                            ? session.client.measure_directory_coverage()
+                                            : control::DirectoryCoverage{};
+  const std::optional<std::string>& coverage_error = coverage.error;
   const std::uint32_t known_generation = session.client.get_generations().revocation;
-  const auto create_plan = [&] {
-    return plan_revocation(session.client, id, cutoff, options.should_erase, !coverage_error);
-  };
-  RevocationPlan plan;
+  if (options.should_erase && options.keep_before && coverage.has_all_records)
+    coverage.has_all_records = wait_for_arrival_times(session.client, id, cutoff);
+  const RevocationPlan plan = plan_revocation(session.client, id, cutoff, options, coverage);
   Erasure erasure;
   if (options.should_erase) {
-    bool has_plan = false;
+    if (options.keep_before && !coverage.has_all_records && !options.is_date_trusted) {
+      fmt::print(stderr,
+                 "warning: --erase spares all video, because not every pole has confirmed what it "
+                 "had by the cutoff; repeat the command once the poles are back or revoked, or add "
+                 "--trust-dates\n");
+    }
     erasure = confirm_erasure(session, options, coverage_error, [&] {
       if (session.client.get_generations().revocation != known_generation) {
         throw Failure(ErrorCode::not_ready,
                       "nothing was changed: another revocation has arrived; repeat the command");
       }
-      if (!std::exchange(has_plan, true)) plan = create_plan();
       return plan_erasure(session.client, plan);
     });
-  } else {
-    plan = create_plan();
   }
+  const bool needs_cutoff =
+      options.keep_before && (!coverage.has_all_records || plan.depends_on_arrival_time);
   const Revocation revocation{.key_id = id,
                               .generation = choose_generation(known_generation),
-                              .is_erasure = options.should_erase};
-  if (coverage_error && options.keep_before) publish_cutoff(session, revocation, cutoff);
-  publish_revocation(session, revocation, plan.kept_records);
+                              .is_erasure = options.should_erase,
+                              .prerequisite_count = needs_cutoff ? 1U : 0U};
+  if (needs_cutoff) publish_cutoff(session, revocation, cutoff);
+  publish_revocation(session, revocation, plan, cutoff);
   publish_erasure_orders(session, erasure);
   end_running_feeds(session, plan);
+  end_interrupted_feeds(session, {}, [&](const VersionHistory&, const Stream& feed) {
+    return feed.origin == id && !plan.running_feeds.contains(feed.versioned_name);
+  });
   if (coverage_error && !options.should_erase) {
     fmt::print(stderr,
                "warning: the counts may be too low, because {}; repeat the command with the same "
@@ -226,8 +311,13 @@ void add_revoke_command(CLI::App& app) {
                   "Keep what had reached the poles by this time, or by 'now' (default: nothing). A "
                   "later run replaces the time")
       ->type_name("TIME");
+  command.add_flag("--force", options.is_forced,
+                   "Accept an identifier that the node does not know");
   options.add_erasure_options(command,
                               "List the video that is not kept, ask, and erase it for good");
+  command.add_flag("--trust-dates", options.is_date_trusted,
+                   "While poles are silent, let --erase destroy what its publisher's clock dates "
+                   "after --keep-before");
   options.add_record_options(command, "The site key");
 }
 

@@ -104,11 +104,6 @@ void send_announcement(const SafetyAnnounceOptions& options) {
                               "announcement {1}; it stays until 'ridgecast safety clear {1}'",
                               announcement.area.format_text(), id));
   }
-  if (const std::size_t count = fetch_announcements(session.client).size();
-      count > kMaxShownAnnouncementCount) {
-    fmt::print(stderr, "warning: {} announcements are in force, and a pole shows its newest {}\n",
-               count, kMaxShownAnnouncementCount);
-  }
   session.print_result(announcement,
                        fmt::format("Announced to {}. To end it, run 'ridgecast safety clear {}'.",
                                    announcement.area.format_text(), id));

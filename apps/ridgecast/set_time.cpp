@@ -17,24 +17,6 @@ struct SetTimeOptions : RecordOptions {
   bool is_forced = false;
 };
 
-/// Signs the lengths of the feeds that were running when their keys expired, and returns those.
-std::vector<ndn::Name> end_interrupted_feeds(RecordSession& session) {
-  control::Client& client = session.client;
-  std::vector<ndn::Name> ended_feeds;
-  client.visit_history({}, [&](const NameHistory& history, Duration /*now*/) {
-    if (std::ranges::none_of(history.versions, &VersionHistory::is_ended_by_expiry)) return;
-    for (const StreamPtr& feed : client.list_versions(history.name).streams) {
-      const auto version =
-          std::ranges::find(history.versions, feed->version, &VersionHistory::version);
-      if (version != history.versions.end() && version->is_ended_by_expiry &&
-          feed->is_length_estimated && publish_measured_end(session, *feed)) {
-        ended_feeds.push_back(feed->versioned_name);
-      }
-    }
-  });
-  return ended_feeds;
-}
-
 void set_site_time(const SetTimeOptions& options) {
   RecordSession session(options);
   const std::uint32_t generation = session.client.get_generations().site_time;
@@ -57,7 +39,9 @@ void set_site_time(const SetTimeOptions& options) {
   if (new_time < site_time)
     setting = {generation + 1, new_time, session.client.find_time_setting(new_time)};
   session.publish_record(sign_site_time(setting, session.signer));
-  const std::vector<ndn::Name> ended_feeds = end_interrupted_feeds(session);
+  const std::vector<ndn::Name> ended_feeds = end_interrupted_feeds(
+      session, {},
+      [](const VersionHistory& version, const Stream&) { return version.is_ended_by_expiry; });
   std::string text =
       fmt::format("Site time is now {}; it was {}", format_time(new_time), format_time(site_time));
   for (const ndn::Name& feed : ended_feeds)

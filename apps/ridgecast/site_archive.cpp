@@ -3,6 +3,7 @@
 #include "archive_directory.hpp"
 #include "content/naming.hpp"
 #include "control/json.hpp"
+#include "runtime/wall_clock.hpp"
 
 namespace ridgecast::cli {
 namespace {
@@ -27,13 +28,26 @@ struct ArchivePlan {
   std::vector<StreamPtr> streams;
   std::vector<media::SkippedVersion> skipped_versions;
   std::optional<std::string> coverage_error;
+  /// The versions that the node knows, each with the first segment that a cutoff excludes.
+  std::map<StreamId, SegmentNumber> known_versions;
+  /// The names of those that have expired.
+  std::map<StreamId, ndn::Name> expired_versions;
 };
 
 /// Plans from the history, because the catalogue hides video that is in custody.
-ArchivePlan plan_from_history(control::Client& client, const ndn::Name& prefix) {
+ArchivePlan plan_from_history(control::Client& client, const ndn::Name& prefix,
+                              unsigned spare_pole_count) {
   // The result holds only for a list that is made afterwards.
-  ArchivePlan plan{.coverage_error = client.check_directory_coverage()};
+  ArchivePlan plan{.coverage_error = client.check_directory_coverage(spare_pole_count)};
   client.visit_history(prefix, [&](const NameHistory& history, Duration /*now*/) {
+    for (const VersionHistory& version : history.versions) {
+      const StreamId id = compute_stream_id(history.name, version.version);
+      plan.known_versions[id] = version.cutoff_segment;
+      if ((version.state == VersionState::expired || version.state == VersionState::cut_source) &&
+          !version.is_revoked_or_withdrawn()) {
+        plan.expired_versions[id] = make_versioned_name(history.name, version.version);
+      }
+    }
     for (const VersionHistory& version : media::list_archivable_versions(history)) {
       try {
         plan.streams.push_back(
@@ -59,40 +73,108 @@ ArchivePlan plan_from_catalog(control::Client& client, const ndn::Name& prefix) 
   return plan;
 }
 
-ArchivePlan plan_archive(control::Client& client, const ndn::Name& prefix) {
-  ArchivePlan plan = client.get_status().at("role") == "phone" ? plan_from_catalog(client, prefix)
-                                                               : plan_from_history(client, prefix);
-  if (plan.streams.empty() && plan.skipped_versions.empty()) {
-    throw Failure(ErrorCode::not_found,
-                  fmt::format("the catalogue has no video under {}{}", prefix.to_uri(),
-                              plan.coverage_error ? "; " + *plan.coverage_error : ""));
-  }
+ArchivePlan plan_archive(control::Client& client, const ndn::Name& prefix,
+                         unsigned spare_pole_count) {
+  ArchivePlan plan = client.get_status().at("role") == "phone"
+                         ? plan_from_catalog(client, prefix)
+                         : plan_from_history(client, prefix, spare_pole_count);
+  for (const StreamPtr& stream : plan.streams) plan.known_versions.emplace(stream->id, kAnySegment);
   return plan;
+}
+
+/// Returns what the spool of `video_path` has from segment `first` on, if its version is under
+/// `prefix` and has expired since an earlier run. One that has no description, or whose version
+/// the node does not know, is added to the skipped versions of `plan`.
+std::optional<media::Selection> select_expired_spool(control::Client& client,
+                                                     const std::filesystem::path& video_path,
+                                                     SegmentNumber first, const ndn::Name& prefix,
+                                                     ArchivePlan& plan) {
+  const media::DownloadSpool spool(video_path);
+  const std::set<SegmentKey> keys = spool.list_segments();
+  if (keys.empty()) return std::nullopt;
+  const auto [id, last_segment] = *keys.rbegin();
+  const auto known = plan.known_versions.find(id);
+  const bool is_known = known != plan.known_versions.end();
+  SegmentNumber end = std::min(last_segment + 1, is_known ? known->second : kAnySegment);
+  const auto expired = plan.expired_versions.find(id);
+  if (end <= first || (is_known && expired == plan.expired_versions.end())) return std::nullopt;
+  ndn::Name name = is_known ? expired->second : prefix;
+  for (const StreamPtr& stream : spool.load_streams()) {
+    if (stream->id != id) continue;
+    if (!prefix.is_prefix_of(stream->name)) return std::nullopt;
+    // A phone has no history, and a pole may have evicted the version.
+    if (!is_known) {
+      if (client.is_version_withdrawn(*stream)) return std::nullopt;
+      if (const auto version = client.find_version_history(*stream)) {
+        if (version->is_revoked_or_withdrawn()) return std::nullopt;
+        end = std::min(end, version->cutoff_segment);
+        if (end <= first) return std::nullopt;
+      }
+    }
+    if (is_known || (stream->retain_until && *stream->retain_until <= read_unix_time()))
+      return media::Selection{.stream = stream, .segments = {end}, .expired_count = end - first};
+    name = stream->versioned_name;
+  }
+  plan.skipped_versions.push_back(
+      {name, fmt::format("{}.partial has the segments of a version {}; move that directory away to "
+                         "complete the archive",
+                         video_path.string(),
+                         is_known ? "that has expired, but not the description that a file needs"
+                                  : "that this node does not know")});
+  return std::nullopt;
 }
 
 }  // namespace
 
 void archive_site(const DownloadOptions& options) {
   control::Client client(options.socket_path);
-  const ArchivePlan plan = plan_archive(
-      client, get_or_throw(ndn::Name::parse_uri(options.name.empty() ? "/" : options.name)));
-  ArchiveDirectory archive(options);
+  const ndn::Name prefix =
+      get_or_throw(ndn::Name::parse_uri(options.name.empty() ? "/" : options.name));
+  ArchivePlan plan = plan_archive(client, prefix, options.spare_pole_count);
+  std::vector<media::Selection> expired_spools;
+  const auto check_has_video = [&] {
+    if (!plan.streams.empty() || !plan.skipped_versions.empty() || !expired_spools.empty()) return;
+    throw Failure(plan.coverage_error ? ErrorCode::not_ready : ErrorCode::not_found,
+                  fmt::format("the catalogue has no video under {}{}", prefix.to_uri(),
+                              plan.coverage_error ? "; " + *plan.coverage_error : ""));
+  };
+  if (!exists(options.video_path)) check_has_video();
+  // A publisher also counts the time for which all poles are off, until it has their ages.
+  ArchiveDirectory archive(
+      options, client.get_status().at("role") == "publisher" ? plan.coverage_error : std::nullopt);
+  for (const auto& [video_path, first] : archive.list_unfinished_files(prefix)) {
+    const auto selection = select_expired_spool(client, video_path, first, prefix, plan);
+    if (!selection) continue;
+    if (video_path == archive.get_video_path(*selection->stream, first)) {
+      expired_spools.push_back(*selection);
+      continue;
+    }
+    plan.skipped_versions.push_back(
+        {selection->stream->versioned_name,
+         fmt::format("{}.partial belongs to another export, and its version has expired; move that "
+                     "directory away to complete the archive",
+                     video_path.string())});
+  }
+  check_has_video();
   Json files = Json::array();
   std::vector<media::SkippedVersion> failures = plan.skipped_versions;
   std::ranges::for_each(failures, print_skipped_version);
+  const auto run_step = [&](const Stream& stream, const std::function<void()>& step) {
+    try {
+      step();
+    } catch (const Failure& failure) {
+      if (failure.get_code() == ErrorCode::storage_failure) throw;
+      failures.push_back({stream.versioned_name, failure.what()});
+      print_skipped_version(failures.back());
+    }
+  };
+  for (const media::Selection& selection : expired_spools)
+    run_step(*selection.stream, [&] { files.push_back(archive.save_part({selection})); });
   for (const StreamPtr& stream : plan.streams) {
-    const auto run_step = [&](const std::function<void()>& step) {
-      try {
-        step();
-      } catch (const Failure& failure) {
-        if (failure.get_code() == ErrorCode::storage_failure) throw;
-        failures.push_back({stream->versioned_name, failure.what()});
-        print_skipped_version(failures.back());
-      }
-    };
     std::vector<ArchiveDirectory::Part> parts;
-    run_step([&] { parts = archive.list_parts(media::select_version(client, stream)); });
-    for (const auto& part : parts) run_step([&] { files.push_back(archive.save_part(part)); });
+    run_step(*stream, [&] { parts = archive.list_parts(media::select_version(client, stream)); });
+    for (const auto& part : parts)
+      run_step(*stream, [&] { files.push_back(archive.save_part(part)); });
   }
   archive.sync_files();
   const auto incomplete_count = std::count_if(

@@ -1,5 +1,6 @@
 #include "content/naming.hpp"
 #include "erasure.hpp"
+#include "name_lookup.hpp"
 #include "subcommands.hpp"
 
 namespace ridgecast::cli {
@@ -13,12 +14,15 @@ struct WithdrawOptions : ErasureOptions {
 std::vector<std::uint64_t> list_known_versions(control::Client& client, const ndn::Name& name) {
   std::vector<std::uint64_t> versions;
   const auto last_version = parse_version(name);
-  if (last_version || name == get_content_name(name)) {
+  const auto load_versions = [&] {
+    versions.clear();
     for (const VersionHistory& known : client.get_history(get_content_name(name)).versions) {
       if (known.version <= last_version.value_or(UINT64_MAX)) versions.push_back(known.version);
     }
-  }
-  if (versions.empty() || (last_version && versions.back() != last_version)) {
+    return !versions.empty() && (!last_version || versions.back() == last_version);
+  };
+  if ((!last_version && name != get_content_name(name)) ||
+      !wait_for_record(client, name.to_uri(), load_versions)) {
     throw Failure(ErrorCode::not_found, fmt::format("{} was never published", name.to_uri()));
   }
   return versions;
@@ -41,7 +45,7 @@ void withdraw_name(const WithdrawOptions& options) {
     });
   }
   // The withdrawal ends the service of the cuts that `erasure` lacks, and keeps their bytes.
-  session.withdraw_versions(name, versions);
+  session.withdraw_versions(name, versions, /*covers_continuations=*/!parse_version(argument));
   publish_erasure_orders(session, erasure);
   session.print_result(
       {{"name", name},

@@ -10,13 +10,15 @@
 #include "daemon/release_config.hpp"
 #include "launcher.hpp"
 #include "runtime/failure.hpp"
+#include "runtime/log_stream.hpp"
 #include "testbed/emulated_node/emulated_daemon.hpp"
 
 int main(int argc, char** argv) {
   using namespace ridgecast;
   // The daemon uses neither OpenSSL's error texts nor its providers, and loading them takes memory.
   OPENSSL_init_crypto(OPENSSL_INIT_NO_LOAD_CRYPTO_STRINGS | OPENSSL_INIT_NO_LOAD_CONFIG, nullptr);
-  // A log whose reader has gone, or that has reached its size limit, loses only its lines.
+  ignore_log_failures();
+  // A closed pipe, or a file at its size limit, only fails the write.
   std::signal(SIGPIPE, SIG_IGN);
   std::signal(SIGXFSZ, SIG_IGN);
   LaunchOptions options;
@@ -42,6 +44,7 @@ int main(int argc, char** argv) {
     if (is_check) {
       check_config_files(load_release_config(options.config_path, options.release_directory));
     } else if (emulation_path.empty()) {
+      const NonBlockingLog log;
       launch_daemon(options);
     } else {
       testbed::run_emulated_daemon(load_config(options.config_path), emulation_path);

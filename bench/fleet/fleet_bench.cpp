@@ -38,7 +38,7 @@ class PoleService final : public Operation {
         is_origin_(is_origin),
         delays_(delays),
         distributor_(node),
-        updater_(node, distributor_.get_store(), host_, [] { return Services(); }) {
+        updater_(node, distributor_, host_, [] { return Services(); }) {
     timer_.start_after(0s);
   }
 

@@ -27,6 +27,9 @@ class Storage {
   virtual void erase_value(std::string_view key) = 0;
   /// As erase_value(), and soon after the sync the value's bytes are overwritten on the disk.
   virtual void destroy_value(std::string_view key) { erase_value(key); }
+  /// Overwrites, in the background, what earlier erase_value() calls have left on the disk. It
+  /// syncs the earlier writes. destroy_value() has that effect too.
+  virtual void overwrite_free_space() {}
   /// Visits the entries whose key starts with `prefix`, in key order. `visit` must not write.
   virtual void scan_prefix(std::string_view prefix,
                            const std::function<void(std::string_view, const Value&)>& visit) = 0;

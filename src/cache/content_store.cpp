@@ -33,6 +33,12 @@ std::vector<SegmentKey> ContentStore::list_segments(StreamId stream) const {
   return keys;
 }
 
+std::set<StreamId> ContentStore::list_streams() const {
+  std::set<StreamId> streams;
+  for (const auto& [key, entry] : entries_) streams.insert(key.stream);
+  return streams;
+}
+
 CachedSegment& ContentStore::insert_manifest(const Stream& stream, ManifestPtr manifest) {
   Entry& entry = entries_[manifest->key];
   if (!entry.segment) {

@@ -25,6 +25,7 @@ class ContentStore {
   Buffer read_packet(const PacketName& name);
   /// Returns the keys of the cached segments of `stream`, ascending.
   std::vector<SegmentKey> list_segments(StreamId stream) const;
+  std::set<StreamId> list_streams() const;
   /// Returns the existing segment, if there is one.
   CachedSegment& insert_manifest(const Stream& stream, ManifestPtr manifest);
   /// Stores `bytes` as packet `packet` of `block`, if its digest is the expected one.

@@ -8,8 +8,9 @@ namespace ridgecast::cell {
 enum class Standing : std::uint8_t {
   refused,  ///< Its previous request was refused.
   starting,
-  roaming,   ///< It is playing, and this pole or a neighbour admitted it a moment ago.
-  admitted,  ///< This pole admitted its previous request.
+  interrupted,  ///< It had been admitted, here or by a neighbour, and was then refused.
+  roaming,      ///< It is playing, and this pole or a neighbour admitted it a moment ago.
+  admitted,     ///< This pole admitted its previous request.
 };
 
 /// The one admission rule. `load` includes the viewer; for an admitted one, it leaves out those who
@@ -21,6 +22,7 @@ constexpr bool is_admissible(Standing standing, double load, bool is_late) {
       return !is_late || load <= kTuning.shedding_load;
     case Standing::roaming:
       return load <= (is_late ? kTuning.shedding_load : kTuning.roaming_load);
+    case Standing::interrupted:
     case Standing::starting:
       return load <= kTuning.start_load;
     case Standing::refused:

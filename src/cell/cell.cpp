@@ -41,19 +41,25 @@ Admission Cell::admit_browser(const Client& client, double byte_rate, bool is_pl
         standing == Standing::admitted ? viewer->admitted_at : TimePoint::max();
     const double other_rate = viewers_.sum_viewers(now, seniority).byte_rate - held_rate;
     const bool is_new = standing == Standing::starting || standing == Standing::refused;
-    const double total_rate = other_rate + byte_rate + (is_new ? file_byte_rate_ : 0);
+    double total_rate = other_rate + byte_rate;
+    if (is_new) {
+      const auto roaming_count = static_cast<double>(stations_.count_arrivals(now).playing_count);
+      total_rate += file_byte_rate_ + roaming_count * kTuning.expected_byte_rate;
+    }
     // The requests of a wave of arrivals take airtime that the load leaves out.
     if (standing == Standing::starting) arrivals_until_ = now + kTuning.arrival_gap;
-    const bool is_yielding =
-        standing == Standing::refused && is_backlogged_ && now < arrivals_until_;
-    // Only spare airtime refills the buffers that a long overload has drained.
-    const bool is_drained =
-        standing != Standing::refused && is_late() && now > late_since_ + kTuning.max_late_time;
-    const double reserve = is_yielding || is_drained ? kTuning.load_margin : 0;
+    // After an outage, no pole may remember that a stalled viewer had been admitted.
+    const bool is_newcomer = is_new && (!is_playing || is_upgrade);
+    double load =
+        compute_load(total_rate) +
+        std::max(compute_reserve(standing), is_newcomer ? compute_refill_reserve(standing) : 0);
+    // Goodput that was measured on enhancement layers is up to a sixth too high for base layers.
+    // Refused viewers retry all the time, so they would also fill each peak of the measurement.
+    if (is_newcomer && (has_low_slack() || (standing == Standing::refused && is_backlogged_)))
+      load += compute_goodput_error(total_rate);
     // A lone viewer can harm nobody.
-    if (compute_load(other_rate) > 1e-9 &&
-        !is_admissible(standing, compute_load(total_rate) + reserve, is_late())) {
-      if (standing != Standing::refused && viewer->station &&
+    if (compute_load(other_rate) > 1e-9 && !is_admissible(standing, load, is_late())) {
+      if (standing != Standing::refused && standing != Standing::interrupted && viewer->station &&
           try_turn_away(*viewer->station, standing != Standing::starting, 0))
         return Admission::moved;
       if (!is_upgrade && viewer->station && try_move_refused_station(*viewer->station))
@@ -73,25 +79,61 @@ Admission Cell::admit_browser(const Client& client, double byte_rate, bool is_pl
 Standing Cell::get_standing(const Viewer& viewer, bool is_playing) const {
   const TimePoint now = environment_.now();
   if (viewer.is_admitted(now)) return Standing::admitted;
-  if (viewer.byte_rate == 0 && now < viewer.refused_at + kTuning.viewer_timeout)
-    return Standing::refused;
   const bool was_admitted = viewer.byte_rate > 0 ||
                             (viewer.station && stations_.was_admitted_nearby(*viewer.station, now));
+  if (viewer.byte_rate == 0 && now < viewer.refused_at + kTuning.viewer_timeout) {
+    const bool has_played = was_admitted || viewer.admitted_at != TimePoint::min();
+    return is_playing && has_played ? Standing::interrupted : Standing::refused;
+  }
   // After all poles have restarted, none remembers an admission.
   const bool has_just_started = now < started_at_ + kTuning.report_timeout;
   return is_playing && (was_admitted || has_just_started) ? Standing::roaming : Standing::starting;
 }
 
+double Cell::compute_reserve(Standing standing) {
+  const TimePoint now = environment_.now();
+  const bool is_yielding = standing == Standing::refused && is_backlogged_ && now < arrivals_until_;
+  // Only spare airtime refills the buffers that a long overload has drained.
+  const bool is_drained =
+      standing != Standing::refused && is_late() && now > late_since_ + kTuning.max_late_time;
+  return is_yielding || is_drained ? kTuning.load_margin : 0;
+}
+
+double Cell::compute_refill_reserve(Standing standing) {
+  if (!has_low_slack() ||
+      (standing == Standing::starting && get_load().potential <= kTuning.overfull_load))
+    return 0;
+  // `slack_` does not yet include the second segments of a wave of arrivals.
+  const bool is_slack_stale =
+      !is_backlogged_ ||
+      (standing == Standing::refused && environment_.now() < arrivals_until_ + kSegmentDuration);
+  // Playing phones will arrive from an overlapping neighbour, and a refusal would freeze them.
+  if (is_slack_stale || balancer_.has_overlapping_neighbor()) return kTuning.max_refill_reserve;
+  const Duration deficit =
+      kTuning.reserve_start_slack - std::min(slack_, kTuning.reserve_start_slack);
+  return kTuning.max_refill_reserve *
+         std::min(to_seconds(deficit) / to_seconds(kTuning.reserve_ramp_time), 1.0);
+}
+
 bool Cell::admit_node(double airtime) {
   // Nodes share broadcasts, so only refusing browsers frees much airtime for a hidden pole.
   const double load = get_load().current - shared_load_;
-  return load == 0 ||
-         is_admissible(Standing::starting, load + kTuning.node_airtime_factor * airtime, is_late());
+  const double added_load = kTuning.node_airtime_factor * airtime;
+  // No node is ever shed, and a late one's retries make the others late, so their share has a
+  // margin.
+  const double reserve =
+      kTuning.max_refill_reserve * (kTuning.node_airtime_factor * node_airtime_ + added_load);
+  return load == 0 || is_admissible(Standing::starting, load + added_load + reserve, is_late());
 }
 
 void Cell::set_late(bool is_late) {
   if (!this->is_late()) late_since_ = environment_.now();
   late_until_ = is_late ? environment_.now() + kTuning.viewer_timeout : TimePoint::min();
+}
+
+void Cell::record_slack(Duration slack) {
+  slack_ = slack;
+  if (slack < kTuning.min_slack) low_slack_until_ = environment_.now() + kSegmentDuration;
 }
 
 void Cell::record_page(const Client& client, bool is_waiting) {
@@ -193,6 +235,8 @@ void Cell::enforce_moves() {
 }
 
 bool Cell::try_turn_away(LinkAddress station, bool is_playing, double min_load) {
+  // The phone would come back, and its reconnection would take airtime from a full radio.
+  if (balancer_.is_isolated() && !is_resuming()) return false;
   const TimePoint now = environment_.now();
   if (balancer_.compute_excess(get_load(), {is_playing, stations_.find_previous_pole(station)},
                                min_load, now) <= 0 ||
@@ -254,6 +298,12 @@ bool Cell::is_resuming() const {
 double Cell::compute_load(double browser_byte_rate) {
   return browser_byte_rate / kVideoBytesPerFrame * face_.get_channel().tcp_frame_seconds +
          kTuning.node_airtime_factor * node_airtime_ + shared_load_;
+}
+
+double Cell::compute_goodput_error(double browser_byte_rate) {
+  const double frame_seconds =
+      compute_tcp_seconds(face_.get_properties()) - face_.get_channel().tcp_frame_seconds;
+  return browser_byte_rate / kVideoBytesPerFrame * std::max(frame_seconds, 0.0);
 }
 
 void Cell::on_station_event(const StationEvent& event) {

@@ -55,6 +55,8 @@ class Cell {
   void set_backlogged(bool is_backlogged) { is_backlogged_ = is_backlogged; }
   /// Reports whether browsers' base layers are about to miss their deadlines.
   void set_late(bool is_late);
+  /// Reports how much later browsers' waiting base layers could be sent and meet their deadlines.
+  void record_slack(Duration slack);
 
   /// Counts `client` as an open page, and keeps its admission if `is_waiting` for a segment.
   void record_page(const Client& client, bool is_waiting);
@@ -83,8 +85,16 @@ class Cell {
  private:
   Viewer* acquire_viewer(const Client& client);
   Standing get_standing(const Viewer& viewer, bool is_playing) const;
+  /// Returns the load that a viewer of `standing` must leave spare.
+  double compute_reserve(Standing standing);
+  /// Returns the load that a new viewer must leave spare for the admitted viewers' buffers to
+  /// refill.
+  double compute_refill_reserve(Standing standing);
   Move choose_move(const Viewer& viewer, LinkAddress station);
   double compute_load(double browser_byte_rate);
+  /// Returns how much higher that load is at TCP's usual goodput, or 0 if it is lower.
+  double compute_goodput_error(double browser_byte_rate);
+  bool has_low_slack() const { return environment_.now() < low_slack_until_; }
   bool is_late() const { return environment_.now() < late_until_; }
   /// Returns true once all transfers have stopped, and during the burst of arrivals that follows.
   /// In a lasting overload, further moves would only spread it (journal/control-budget.md).
@@ -122,6 +132,8 @@ class Cell {
   double mean_transfer_seconds_ = 0;
   TimePoint arrivals_until_ = TimePoint::min();
   TimePoint starved_until_ = TimePoint::min();
+  Duration slack_ = Duration::max();
+  TimePoint low_slack_until_ = TimePoint::min();
   TimePoint late_since_;
   TimePoint late_until_ = TimePoint::min();
   /// The stations that must leave, each with the end of its time to obey.

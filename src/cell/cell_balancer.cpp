@@ -15,6 +15,8 @@ double select_load(CellLoad load, bool is_playing) {
   return is_playing ? load.current : load.potential;
 }
 
+bool is_full(CellLoad load) { return load.current + kTuning.load_margin > kTuning.start_load; }
+
 }  // namespace
 
 void CellBalancer::record_report(const CellReport& report, std::size_t departure_count,
@@ -31,10 +33,9 @@ void CellBalancer::record_report(const CellReport& report, std::size_t departure
               std::clamp(report.load.potential - report.shared_load, 0.0, 1.0)};
 }
 
-bool CellBalancer::is_isolated() const {
-  return return_count_ > 0 && std::ranges::none_of(neighbors_, [](const auto& item) {
-           return item.second.overlap > kUnknownOverlap;
-         });
+bool CellBalancer::has_overlapping_neighbor() const {
+  return std::ranges::any_of(
+      neighbors_, [](const auto& item) { return item.second.overlap > kUnknownOverlap; });
 }
 
 bool CellBalancer::is_load_needed(CellLoad load, TimePoint now) const {
@@ -91,7 +92,7 @@ Move CellBalancer::choose_move(CellLoad load, MoveSubject phone, Random& random,
     const double excess =
         own_load - std::max(select_load(neighbor.load, is_playing) + kTuning.load_margin, min_load);
     // The lowest exponential variates are a weighted sample without replacement.
-    if (excess > 0 && neighbor.load.current + kTuning.load_margin <= kTuning.start_load) {
+    if (excess > 0 && !is_full(neighbor.load)) {
       candidates.push_back({-std::log(1 - random.draw_fraction()) / (neighbor.overlap * excess),
                             excess, neighbor.access_point});
     }
@@ -122,16 +123,22 @@ double CellBalancer::compute_excess(CellLoad load, MoveSubject phone, double min
       phone.previous_pole ? neighbors_.find(*phone.previous_pole) : neighbors_.end();
   const bool is_known = previous != neighbors_.end() && now < previous->second.expiry;
   double overlap_sum = 0;
+  double full_overlap_sum = 0;
   double weighted_load = 0;
   double weighted_current_load = 0;
   for (const auto& [address, neighbor] : neighbors_) {
     if (now >= neighbor.expiry || (is_known && address != phone.previous_pole)) continue;
     overlap_sum += neighbor.overlap;
+    if (is_full(neighbor.load)) full_overlap_sum += neighbor.overlap;
     weighted_current_load += neighbor.overlap * neighbor.load.current;
     weighted_load += neighbor.overlap * select_load(neighbor.load, is_playing);
   }
   if (overlap_sum == 0) return 0;
   if (min_load > 0 && weighted_current_load / overlap_sum > kTuning.start_load) return 0;
+  // Above its capacity, this pole would shed a viewer instead.
+  if (min_load > 0 && is_playing && load.current <= kTuning.start_load &&
+      full_overlap_sum > kTuning.max_full_pole_probability * overlap_sum)
+    return 0;
   return select_load(load, is_playing) -
          std::max(weighted_load / overlap_sum + kTuning.load_margin, min_load);
 }

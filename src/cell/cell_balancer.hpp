@@ -42,6 +42,10 @@ class CellBalancer {
   bool has_neighbor_on_channel(std::uint16_t channel_id) const;
   /// Returns true if a neighbour to which phones have moved would admit one more viewer.
   bool has_neighbor_with_capacity(TimePoint now) const;
+  /// Returns true if a phone has ever moved to a neighbour.
+  bool has_overlapping_neighbor() const;
+  /// Returns true if phones have returned, and none has ever moved to a neighbour.
+  bool is_isolated() const { return return_count_ > 0 && !has_overlapping_neighbor(); }
   Move choose_move(CellLoad load, MoveSubject phone, Random& random, TimePoint now) const;
   /// Returns by how much this pole is fuller than both `min_load` and the pole that a disassociated
   /// phone can be expected to take. It is not positive if there is no such pole, or if that pole is
@@ -63,9 +67,6 @@ class CellBalancer {
     /// share falls when it sheds viewers, so two poles would admit and shed in turn.
     double busy_ratio = 0;
   };
-
-  /// Returns true if phones have returned, and none has ever moved to a neighbour.
-  bool is_isolated() const;
 
   std::map<LinkAddress, NeighborCell> neighbors_;
   /// The record_return() calls since the latest departure or new neighbour.

@@ -13,6 +13,19 @@ struct Tuning {
   /// A refused viewer needs a lower load, so that it does not take the airtime that a roaming one
   /// has just freed.
   double retry_load = 0.98;
+  /// With less slack, the admitted viewers' buffers are short, and only spare airtime refills them.
+  /// A first segment alone leaves a little more than this.
+  Duration min_slack = 750ms;
+  /// New viewers then leave this much of the capacity spare
+  /// (journal/bug-overfull-pole-freezes-viewers.md).
+  double max_refill_reserve = 0.13;
+  /// On a pole with no overlapping neighbour, the reserve starts at this slack, and is complete
+  /// `reserve_ramp_time` below it.
+  Duration reserve_start_slack = 200ms;
+  Duration reserve_ramp_time = 300ms;
+  /// A starting viewer leaves that reserve only if the load of all open pages is higher. A crowd
+  /// that fits has a short slack too while it arrives.
+  double overfull_load = 1.1;
   /// A wave of arrivals has ended after this long without a starting viewer.
   Duration arrival_gap = 200ms;
   /// Above this load, late base layers end the newest sessions, and a phone that associates is
@@ -34,6 +47,8 @@ struct Tuning {
   /// Above this load, a phone that ignores such a request for `move_timeout` is disassociated.
   double disassociation_load = 0.8;
   Duration move_timeout = 200ms;
+  /// A playing phone is disassociated only if it is at most this likely to choose a full pole.
+  double max_full_pole_probability = 0.2;
   /// The probability of a move at each opportunity, for each unit of relative excess. About one
   /// request in four succeeds, and every disassociation does, so the loop gain stays below 1. Few
   /// phones have a known way back, so those are disassociated with the higher gain.

@@ -1,5 +1,6 @@
 #include <boost/circular_buffer.hpp>
 
+#include "consumer/replaced_feed_lookup.hpp"
 #include "consumer/session.hpp"
 
 namespace ridgecast {
@@ -57,7 +58,7 @@ class MeshConsumer final : public Consumer {
   explicit MeshConsumer(ConsumerContext context) : context_(std::move(context)) {}
 
   OperationHandle start_session(const ndn::Name& name, SessionObserver& observer) override {
-    return std::make_unique<Session>(context_, *this, name, observer);
+    return std::make_unique<Session>(context_, *this, name, observer, stopped_viewers_);
   }
 
   OperationHandle resolve_name(const ndn::Name& name, Duration timeout,
@@ -66,6 +67,11 @@ class MeshConsumer final : public Consumer {
     request->operation =
         context_.directory.resolve_name(name, timeout, request->wrap_callback(std::move(on_done)));
     return request;
+  }
+
+  OperationHandle measure_replaced_feed(StreamPtr stream,
+                                        std::function<void(const StreamPtr&)> on_done) override {
+    return std::make_unique<ReplacedFeedLookup>(context_, std::move(stream), std::move(on_done));
   }
 
   OperationHandle fetch_segment(FetchRequest fetch, Callback<Segment> on_done) override {
@@ -133,7 +139,7 @@ class MeshConsumer final : public Consumer {
       return tl::unexpected(current.error());
     const StreamPtr stream = fetch.stream = current.value_or(fetch.stream);
     if (!stream->can_have_segment(fetch.segment)) {
-      return make_error(ErrorCode::not_found,
+      return make_error(stream->is_length_estimated ? ErrorCode::not_ready : ErrorCode::not_found,
                         stream->name.to_uri() + " has no segment " + std::to_string(fetch.segment));
     }
     if (context_.directory.is_segment_expired({stream->id, fetch.segment})) {
@@ -145,7 +151,7 @@ class MeshConsumer final : public Consumer {
     if (!source) return tl::unexpected(source.error());
     fetch.stream = *source;
     fetch.segment += stream->cut->first_segment;
-    if (!fetch.stream->can_have_segment(fetch.segment)) {
+    if (!fetch.stream->can_serve_segment(fetch.segment)) {
       return make_error(ErrorCode::withdrawn,
                         "the source of " + stream->name.to_uri() + " ends before this segment");
     }
@@ -175,6 +181,7 @@ class MeshConsumer final : public Consumer {
 
   ConsumerContext context_;
   std::uint64_t next_request_id_ = 0;
+  StoppedViewers stopped_viewers_;
   /// For clients that fetch segment by segment; each session has a policy of its own.
   boost::circular_buffer_space_optimized<StreamPolicy> policies_{kMaxPolicyCount};
 };

@@ -34,6 +34,12 @@ class Consumer {
   /// See Directory::resolve_name().
   [[nodiscard]] virtual OperationHandle resolve_name(const ndn::Name& name, Duration timeout,
                                                      Callback<StreamPtr> on_done) = 0;
+  /// A camera that lost power signs no end. If a higher version has replaced the running feed
+  /// `stream`, its camera no longer writes it and the poles have confirmed its length, this gives
+  /// a copy with that length, also during a later outage. It likewise shortens a length that is
+  /// only an estimate. Otherwise it gives `stream`.
+  [[nodiscard]] virtual OperationHandle measure_replaced_feed(
+      StreamPtr stream, std::function<void(const StreamPtr&)> on_done) = 0;
   /// See SegmentTransport::fetch_segment().
   [[nodiscard]] virtual OperationHandle fetch_segment(FetchRequest request,
                                                       Callback<Segment> on_done) = 0;

@@ -2,6 +2,7 @@
 
 #include "consumer/consumer.hpp"
 #include "consumer/layer_policy.hpp"
+#include "content/feed_end_state.hpp"
 #include "directory/directory.hpp"
 
 namespace ridgecast {
@@ -15,6 +16,10 @@ struct ConsumerContext {
   Directory& directory;
   SegmentTransport& transport;
   LayerPolicyFactory create_layer_policy;
+  /// See InventoryService::poll_feed_end().
+  std::function<FeedEndState(const Stream&)> poll_feed_end;
+  /// See InventoryService::poll_stored_length().
+  std::function<StoredFeedLength(const Stream&)> poll_stored_length;
 };
 
 std::unique_ptr<Consumer> create_consumer(ConsumerContext context);

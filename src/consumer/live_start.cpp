@@ -46,11 +46,13 @@ Duration compute_retained_lag(LivePath path, Duration initial_lag) {
              : 0s;
 }
 
+bool is_delivering_backlog(LivePath path, Duration silence) {
+  return !is_fast_path(path) && silence < kConsumerTuning.backlog_timeout;
+}
+
 Duration compute_max_backlog_lag(LivePath path, Duration silence) {
-  // While a slow path delivers its backlog, newer segments would only queue behind it.
-  return !is_fast_path(path) && silence < kConsumerTuning.backlog_timeout
-             ? kConsumerTuning.max_backlog_lag
-             : compute_max_lag(path);
+  return is_delivering_backlog(path, silence) ? kConsumerTuning.max_backlog_lag
+                                              : compute_max_lag(path);
 }
 
 LiveStart::LiveStart(SegmentNumber reference, TimePoint published_at, LivePath path)

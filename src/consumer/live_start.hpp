@@ -14,6 +14,9 @@ bool is_slow_path(LivePath path);
 Duration compute_max_lag(LivePath path);
 /// Returns that lag for a viewer who awaits a backlog, and has received nothing for `silence`.
 Duration compute_max_backlog_lag(LivePath path, Duration silence);
+/// Returns true if `path` is slow and delivered a segment `silence` ago. A viewer must not skip
+/// then: newer segments would queue behind the backlog that the other viewers still request.
+bool is_delivering_backlog(LivePath path, Duration silence);
 /// Returns the lag up to which a viewer who started at `initial_lag` on `path` never skips. A path
 /// that needed a long lag once is likely to need it again.
 Duration compute_retained_lag(LivePath path, Duration initial_lag);

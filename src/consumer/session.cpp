@@ -7,15 +7,28 @@
 namespace ridgecast {
 
 Session::Session(const ConsumerContext& context, Consumer& consumer, ndn::Name name,
-                 SessionObserver& observer)
+                 SessionObserver& observer, StoppedViewers& stopped_viewers)
     : context_(context),
       consumer_(consumer),
       name_(std::move(name)),
       observer_(observer),
+      stopped_viewers_(stopped_viewers),
       started_at_(context.environment.now()),
       follower_(context.environment, context.directory, consumer, name_),
       timer_(context.environment.scheduler, [this] { advance_session(); }) {
   timer_.start_after(0s);
+}
+
+Session::~Session() {
+  const TimePoint now = context_.environment.now();
+  stopped_viewers_.insert(delivered_ends_.empty() ? admitted_until_ : now + kMaxRequestLifetime);
+  stopped_viewers_.erase(stopped_viewers_.begin(), stopped_viewers_.upper_bound(now));
+}
+
+bool Session::try_claim_admission() {
+  if (admitted_until_ == TimePoint::min() && !stopped_viewers_.empty())
+    admitted_until_ = stopped_viewers_.extract(std::prev(stopped_viewers_.end())).value();
+  return context_.environment.now() < admitted_until_;
 }
 
 void Session::advance_session() {
@@ -43,15 +56,26 @@ void Session::advance_session() {
 
 void Session::advance_playout() {
   skip_if_far_behind();
+  skip_if_schedule_moved();
   while (const std::optional<Segment> segment = playout_->take_segment()) {
-    first_undelivered_number_ = playout_->get_next_number();
-    observer_.on_segment_ready(first_undelivered_number_ - 1, *segment);
+    delivered_ends_[stream_->id] = playout_->get_next_number();
+    end_deadline_.reset();
+    observer_.on_segment_ready(playout_->get_next_number() - 1, *segment);
   }
   if (playout_->is_finished()) {
     const TimePoint end_at = is_live() ? follower_.get_takeover_deadline() : TimePoint{};
     if (context_.environment.now() < end_at) return timer_.start_no_later_than(end_at);
-    result_.emplace();
-  } else if (playout_->is_refused() && first_undelivered_number_ == 0) {
+    const FeedEndState end_state = context_.poll_feed_end(*stream_);
+    // The node's last inventory may be from an outage that is over.
+    if (!end_deadline_) end_deadline_ = context_.environment.now() + kUnknownEndTimeout;
+    if (end_state == FeedEndState::pending ||
+        (end_state == FeedEndState::unknown && context_.environment.now() < *end_deadline_))
+      return timer_.start_no_later_than(context_.environment.now() + kMinRetryDelay);
+    result_ = end_state == FeedEndState::confirmed
+                  ? Result<>()
+                  : make_error(ErrorCode::not_ready, "poles that do not answer may have more of " +
+                                                         stream_->versioned_name.to_uri());
+  } else if (playout_->is_refused() && delivered_ends_.empty() && !try_claim_admission()) {
     result_ =
         make_error(ErrorCode::congestion, "no capacity for a new viewer of " + name_.to_uri());
   } else {
@@ -60,11 +84,16 @@ void Session::advance_playout() {
 }
 
 void Session::resolve_stream() {
-  lookup_ =
-      follower_.resolve_stream(is_live(), std::bind_front(&Session::on_stream_resolved, this));
+  lookup_ = follower_.resolve_stream(is_live(), std::bind_front(&Session::on_stream_resolved, this),
+                                     /*is_stalled=*/is_waiting_for_segment_);
 }
 
 bool Session::is_live() const { return !parse_version(name_); }
+
+SegmentNumber Session::get_first_undelivered_number() const {
+  const auto found = delivered_ends_.find(stream_->id);
+  return found == delivered_ends_.end() ? 0 : found->second;
+}
 
 void Session::on_stream_resolved(const Result<StreamPtr>& stream) {
   schedule_lookup();
@@ -82,23 +111,26 @@ void Session::on_stream_resolved(const Result<StreamPtr>& stream) {
   if (!stream_ || (*stream)->id != stream_->id) {
     stream_ = *stream;
     playout_.reset();
-    first_undelivered_number_ = 0;
+    joined_origin_time_.reset();
     observer_.on_stream_resolved(stream_);
   } else if (is_revision_of(**stream, *stream_)) {
     stream_ = *stream;
     if (playout_) playout_->set_stream(stream_);
     // A skip extrapolates the live edge, so it can pass an end that was not known yet.
-    if (playout_ && playout_->is_finished() && first_undelivered_number_ < stream_->segment_count)
+    if (playout_ && playout_->is_finished() &&
+        get_first_undelivered_number() < stream_->segment_count)
       start_playout(*stream_->segment_count - 1, {});
   }
   if (playout_ && playout_->is_next_segment_withdrawn()) skip_withdrawn_segments();
   if (result_) return;
   if (stream_->is_running_feed()) {
     // A rejoin discards the segments in transit, so a routine lookup must not cause one.
-    if (!playout_ || is_waiting_for_segment_) find_live_edge();
+    if (!playout_ || (is_waiting_for_segment_ && !is_pinned_recording_)) find_live_edge();
   } else if (!playout_) {
-    start_playout(context_.directory.get_playback_start(*stream_),
-                  {.prompt_limit = started_at_ + kMaxStartDelay});
+    is_pinned_recording_ = !is_live();
+    start_playout(
+        std::max(context_.directory.get_playback_start(*stream_), get_first_undelivered_number()),
+        {.prompt_limit = started_at_ + kMaxStartDelay});
   }
 }
 
@@ -113,10 +145,16 @@ void Session::skip_withdrawn_segments() {
   }
 }
 
+bool Session::is_backlog_arriving() const {
+  return delivered_ends_.contains(stream_->id) &&
+         is_delivering_backlog(context_.transport.get_live_path(stream_->id),
+                               context_.environment.now() - playout_->get_last_arrival_time());
+}
+
 void Session::find_live_edge() {
   lookup_ =
       consumer_.find_live_edge(stream_, kLookupTimeout, [this](const Result<SegmentNumber>& edge) {
-        if (edge && (!playout_ || playout_->is_stalled())) {
+        if (edge && (!playout_ || (playout_->is_stalled() && !is_backlog_arriving()))) {
           const auto published_at =
               context_.transport.estimate_publication_time({stream_->id, *edge});
           join_live_feed(*edge,
@@ -128,24 +166,27 @@ void Session::find_live_edge() {
 }
 
 void Session::join_live_feed(SegmentNumber reference, TimePoint published_at,
-                             SegmentNumber last_segment) {
+                             SegmentNumber last_segment, Duration min_delay) {
+  const TimePoint earliest = context_.environment.now() + min_delay;
   const LivePath path = context_.transport.get_live_path(stream_->id);
   const LiveStart start(reference, published_at, path);
   // Behind a slow path, the next segment is already on its way.
   const std::int64_t first_segment =
-      std::max<std::int64_t>(std::min(start.choose_segment(context_.environment.now()),
+      std::max<std::int64_t>(std::min(start.choose_segment(earliest),
                                       std::int64_t{last_segment} + (is_slow_path(path) ? 1 : 0)),
-                             first_undelivered_number_);
+                             get_first_undelivered_number());
   // A segment that is merely slow is not abandoned for the next, which would be no quicker.
   const std::int64_t skipped_count = playout_ ? first_segment - playout_->get_next_number() : -1;
   if (skipped_count == 0 || skipped_count == 1) return;
   joined_at_ = context_.environment.now();
-  start_playout(first_segment,
-                start.choose_window(first_segment, started_at_, context_.environment.random));
+  joined_origin_time_ = context_.transport.estimate_publication_time({stream_->id, 0});
+  StartWindow window = start.choose_window(first_segment, started_at_, context_.environment.random);
+  window.earliest = std::max(window.earliest, earliest);
+  start_playout(first_segment, window);
 }
 
 void Session::skip_if_far_behind() {
-  if (!stream_->is_running_feed() || !playout_->is_stalled() ||
+  if (!stream_->is_running_feed() || is_pinned_recording_ || !playout_->is_stalled() ||
       context_.environment.now() < joined_at_ + kConsumerTuning.backlog_timeout)
     return;
   const SegmentNumber number = playout_->get_next_number();
@@ -156,6 +197,15 @@ void Session::skip_if_far_behind() {
   if (published_at &&
       context_.environment.now() - *published_at > max_lag + kConsumerTuning.max_excess_lag)
     join_live_feed(number, *published_at, kAnySegment - 1);
+}
+
+void Session::skip_if_schedule_moved() {
+  if (!stream_->is_running_feed() || !joined_origin_time_) return;
+  const auto origin_time = context_.transport.estimate_publication_time({stream_->id, 0});
+  if (!origin_time || *joined_origin_time_ - *origin_time <= get_schedule_tolerance(0)) return;
+  joined_origin_time_ = origin_time;
+  // The camera may still be appending its backlog, which the next fetches will show.
+  join_live_feed(0, *origin_time, kAnySegment - 1, kSegmentDuration);
 }
 
 void Session::start_playout(SegmentNumber first_segment, StartWindow start) {

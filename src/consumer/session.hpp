@@ -1,31 +1,48 @@
 #pragma once
 
+#include <map>
+#include <set>
+
 #include "consumer/consumer_context.hpp"
 #include "consumer/playout_buffer.hpp"
 #include "consumer/stream_follower.hpp"
 
 namespace ridgecast {
 
+/// For each viewer who has stopped playing, the time until which links may still count its load.
+/// One new session takes each entry, since its refusal may be caused by that load.
+using StoppedViewers = std::multiset<TimePoint>;
+
 /// One viewer watching one name: it resolves the name, chooses where to start, and follows a live
 /// feed through outages and to a new version.
 class Session final : public Operation {
  public:
+  /// The sessions of a node share `stopped_viewers`.
   Session(const ConsumerContext& context, Consumer& consumer, ndn::Name name,
-          SessionObserver& observer);
+          SessionObserver& observer, StoppedViewers& stopped_viewers);
+  ~Session() override;
 
  private:
+  /// Returns true if this session succeeds one that has just stopped.
+  bool try_claim_admission();
   void advance_session();
   void advance_playout();
   void resolve_stream();
   void on_stream_resolved(const Result<StreamPtr>& stream);
   void skip_withdrawn_segments();
+  /// Returns true if the session has begun to play and a slow path is delivering its backlog.
+  bool is_backlog_arriving() const;
   void find_live_edge();
   /// Plays from the newest segment, up to `last_segment`, that is old enough, given that segment
-  /// `reference` was published at `published_at`.
-  void join_live_feed(SegmentNumber reference, TimePoint published_at, SegmentNumber last_segment);
+  /// `reference` was published at `published_at`. Playback starts no sooner than after `min_delay`.
+  void join_live_feed(SegmentNumber reference, TimePoint published_at, SegmentNumber last_segment,
+                      Duration min_delay = 0s);
   void skip_if_far_behind();
+  /// Joins again if later segments show that the session has joined in a backlog of the camera.
+  void skip_if_schedule_moved();
   /// Returns false for a versioned name, whose session keeps that version.
   bool is_live() const;
+  SegmentNumber get_first_undelivered_number() const;
   void start_playout(SegmentNumber first_segment, StartWindow start);
   void schedule_lookup();
 
@@ -33,6 +50,9 @@ class Session final : public Operation {
   Consumer& consumer_;
   ndn::Name name_;
   SessionObserver& observer_;
+  StoppedViewers& stopped_viewers_;
+  /// Until then the session retries refusals, as the successor of one that has stopped.
+  TimePoint admitted_until_ = TimePoint::min();
   TimePoint started_at_;
   StreamPtr stream_;
   StreamFollower follower_;
@@ -41,9 +61,16 @@ class Session final : public Operation {
   TimePoint next_lookup_at_;
   /// The latest lookup began because no segment was arriving.
   bool is_waiting_for_segment_ = false;
+  /// The session opened a versioned name as a recording, so it never skips to a live edge.
+  bool is_pinned_recording_ = false;
   TimePoint joined_at_;
-  SegmentNumber first_undelivered_number_ = 0;
+  /// The publication time of segment 0, as estimated at `joined_at_`.
+  std::optional<TimePoint> joined_origin_time_;
+  /// For each version of which a segment was delivered: the number after the last one.
+  std::map<StreamId, SegmentNumber> delivered_ends_;
   std::optional<PlayoutBuffer> playout_;
+  /// When the wait for a confirmed end fails. Set once the last known segment is delivered.
+  std::optional<TimePoint> end_deadline_;
   std::optional<Result<>> result_;
   Timer timer_;
 };

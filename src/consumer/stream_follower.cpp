@@ -17,13 +17,19 @@ bool is_revision_of(const Stream& stream, const Stream& known) {
          (stream.revision != known.revision || stream.segment_count != known.segment_count);
 }
 
+Result<StreamPtr> check_retention(const Directory& directory, const StreamPtr& stream) {
+  const SegmentNumber first_segment = directory.get_first_segment(stream->id);
+  if (first_segment == 0 || stream->can_have_segment(first_segment)) return stream;
+  return make_error(ErrorCode::withdrawn, stream->versioned_name.to_uri() + " has expired");
+}
+
 Result<SegmentNumber> find_resume_segment(const Directory& directory, const Stream& stream,
                                           SegmentNumber segment) {
   const SegmentNumber first_segment = directory.get_first_segment(stream.id);
   bool is_served = stream.can_have_segment(first_segment);
   if (stream.cut) {
     const Result<StreamPtr> source = directory.find_stream(stream.cut->source);
-    is_served &= source ? (*source)->can_have_segment(stream.cut->first_segment + segment)
+    is_served &= source ? (*source)->can_serve_segment(stream.cut->first_segment + segment)
                         : !is_withdrawn(source);
   }
   if (!is_served) {
@@ -36,15 +42,18 @@ Result<SegmentNumber> find_resume_segment(const Directory& directory, const Stre
 /// Resolves a feed's name and then, unless that settles it, the viewer's own version.
 class StreamFollower::Lookup final : public Operation {
  public:
-  Lookup(StreamFollower& follower, bool is_live, Callback<StreamPtr> on_done)
-      : follower_(follower), is_live_(is_live), on_done_(std::move(on_done)) {
+  Lookup(StreamFollower& follower, bool is_live, bool is_stalled, Callback<StreamPtr> on_done)
+      : follower_(follower),
+        is_live_(is_live),
+        is_stalled_(is_stalled),
+        on_done_(std::move(on_done)) {
     const StreamPtr& known = follower.stream_;
     if (!known) {
       first_query_ = resolve_name(follower.name_, &Lookup::on_first_result);
     } else if (known->kind == StreamKind::live) {
       first_query_ = resolve_name(known->name, &Lookup::on_head);
     } else {
-      first_query_ = resolve_name(known->versioned_name, &Lookup::finish_lookup);
+      first_query_ = resolve_name(known->versioned_name, &Lookup::on_first_result);
     }
   }
 
@@ -54,7 +63,9 @@ class StreamFollower::Lookup final : public Operation {
     return follower_.consumer_.resolve_name(name, kLookupTimeout, std::bind_front(on_result, this));
   }
 
-  void on_first_result(const Result<StreamPtr>& result) {
+  void on_first_result(const Result<StreamPtr>& resolved) {
+    const auto result =
+        resolved.and_then(std::bind_front(check_retention, std::cref(follower_.directory_)));
     if (!is_withdrawn(result) || !follower_.can_change_version(is_live_))
       return finish_lookup(result);
     own_ = result;
@@ -70,10 +81,8 @@ class StreamFollower::Lookup final : public Operation {
     const Stream& known = *follower_.stream_;
     if (head && (*head)->id == known.id) return on_own_version(head);
     const Result<StreamPtr> local = follower_.directory_.find_stream(known.id);
-    if (!head && !is_withdrawn(head)) {
-      const bool has_changed = local ? is_revision_of(**local, known) : is_withdrawn(local);
-      return has_changed ? on_own_version(local) : finish_lookup(head);
-    }
+    if (!head && !is_withdrawn(head))
+      return follower_.has_record_changed(local) ? on_own_version(local) : finish_lookup(head);
     // A phone may have missed the record that ended its version.
     second_query_ = resolve_name(known.versioned_name, &Lookup::on_own_version);
   }
@@ -83,17 +92,35 @@ class StreamFollower::Lookup final : public Operation {
   }
 
   void finish_lookup(const Result<StreamPtr>& result) {
+    const bool may_be_replaced =
+        follower_.stream_ ? follower_.is_superseded_ : parse_version(follower_.name_).has_value();
+    const bool may_be_too_long =
+        result && ((*result)->is_running_feed() ? may_be_replaced : (*result)->is_length_estimated);
+    if (!may_be_too_long || !(is_stalled_ || follower_.is_measured_) ||
+        follower_.can_change_version(is_live_))
+      return deliver_result(result, false);
+    measurement_ = follower_.consumer_.measure_replaced_feed(
+        *result, [this, listed = *result](const StreamPtr& stream) {
+          deliver_result(follower_.stream_ ? stream : check_retention(follower_.directory_, stream),
+                         stream != listed);
+        });
+  }
+
+  void deliver_result(const Result<StreamPtr>& result, bool is_measured) {
+    if (result) follower_.is_measured_ = is_measured;
     follower_.record_result(result);
     std::exchange(on_done_, {})(Result<StreamPtr>(result));
   }
 
   StreamFollower& follower_;
   bool is_live_;
+  bool is_stalled_;
   Callback<StreamPtr> on_done_;
   Result<StreamPtr> head_;
   Result<StreamPtr> own_;
   OperationHandle first_query_;
   OperationHandle second_query_;
+  OperationHandle measurement_;
 };
 
 StreamFollower::StreamFollower(Environment& environment, const Directory& directory,
@@ -107,21 +134,27 @@ StreamFollower::StreamFollower(Environment& environment, const Directory& direct
 bool StreamFollower::is_lookup_due() const {
   if (!stream_ || environment_.now() < retry_at_) return false;
   if (environment_.now() >= revalidate_at_) return true;
-  const Result<StreamPtr> local = directory_.find_stream(stream_->id);
-  if (local ? is_revision_of(**local, *stream_) : is_withdrawn(local)) return true;
+  if (has_record_changed(directory_.find_stream(stream_->id))) return true;
   if (stream_->kind != StreamKind::live) return false;
   const std::uint64_t head_version = get_head_version();
   return head_version != stream_->version && head_version != checked_version_;
 }
 
-OperationHandle StreamFollower::resolve_stream(bool is_live, Callback<StreamPtr> on_done) {
+OperationHandle StreamFollower::resolve_stream(bool is_live, Callback<StreamPtr> on_done,
+                                               bool is_stalled) {
   if (stream_) checked_version_ = get_head_version();
   revalidate_at_ = environment_.now() + kConsumerTuning.revalidation_interval;
-  return std::make_unique<Lookup>(*this, is_live, std::move(on_done));
+  return std::make_unique<Lookup>(*this, is_live, is_stalled, std::move(on_done));
 }
 
 TimePoint StreamFollower::get_takeover_deadline() const {
   return has_played_live_ && off_air_since_ ? *off_air_since_ + kTakeoverTime : TimePoint{};
+}
+
+bool StreamFollower::has_record_changed(const Result<StreamPtr>& local) const {
+  if (!local) return is_withdrawn(local);
+  return is_measured_ && (*local)->is_running_feed() ? (*local)->revision != stream_->revision
+                                                     : is_revision_of(**local, *stream_);
 }
 
 bool StreamFollower::can_change_version(bool is_live) const {

@@ -12,6 +12,10 @@ inline constexpr Duration kTakeoverTime = 6s;
 /// revision change the length, in either direction, and a revocation can void a revision.
 bool is_revision_of(const Stream& stream, const Stream& known);
 
+/// Fails with ErrorCode::withdrawn if all of `stream` has expired. It still resolves then, if a cut
+/// needs its record or if its length is not certain.
+Result<StreamPtr> check_retention(const Directory& directory, const StreamPtr& stream);
+
 /// Returns where to go on after `segment` was refused as withdrawn: a later segment if it has
 /// expired, or `segment` itself if the directory does not confirm the refusal. Fails with
 /// ErrorCode::withdrawn if nothing is left to play.
@@ -30,7 +34,10 @@ class StreamFollower {
   bool is_lookup_due() const;
   /// Gives the record to play. Fails with ErrorCode::withdrawn if there is none any more; any other
   /// error leaves the previous result in force. The handle must not outlive this object.
-  [[nodiscard]] OperationHandle resolve_stream(bool is_live, Callback<StreamPtr> on_done);
+  /// `is_stalled`: the viewer waits for a segment, so a replaced feed's length is measured, which
+  /// takes an inventory. See Consumer::measure_replaced_feed().
+  [[nodiscard]] OperationHandle resolve_stream(bool is_live, Callback<StreamPtr> on_done,
+                                               bool is_stalled = false);
   /// Returns true if the name means a higher version than the one that is played.
   bool is_superseded() const { return is_superseded_; }
   /// Returns the time until which another version may continue a feed whose end the viewer saw.
@@ -43,6 +50,8 @@ class StreamFollower {
   Result<StreamPtr> choose_stream(bool is_live, const Result<StreamPtr>& head,
                                   const Result<StreamPtr>& own);
   void record_result(const Result<StreamPtr>& result);
+  /// Returns true if the directory's record `local` differs from the one behind `stream_`.
+  bool has_record_changed(const Result<StreamPtr>& local) const;
   bool can_change_version(bool is_live) const;
   std::uint64_t get_head_version() const;
 
@@ -54,6 +63,8 @@ class StreamFollower {
   /// The viewer has played a running feed, as opposed to having opened a recording.
   bool has_played_live_;
   bool is_superseded_ = false;
+  /// `stream_` has a measured length, and its record has none.
+  bool is_measured_ = false;
   std::uint64_t checked_version_ = 0;
   /// When the name was first seen to resolve to a version that has ended.
   std::optional<TimePoint> off_air_since_;

@@ -77,6 +77,24 @@ ndn::Name make_record_name(ndn::Name name, std::uint64_t version, std::uint32_t 
       .append_number(type::kSegment, revision);
 }
 
+ndn::Name make_certificate_name(ndn::Name versioned_name) {
+  versioned_name.append_text("certificate", type::kKeyword);
+  return versioned_name;
+}
+
+ndn::Name make_length_prefix(ndn::Name versioned_name) {
+  versioned_name.append_text("length", type::kKeyword);
+  return versioned_name;
+}
+
+ndn::Name make_length_name(ndn::Name versioned_name, SegmentNumber segment_count,
+                           bool is_estimated) {
+  ndn::Name name = make_length_prefix(std::move(versioned_name));
+  name.append_text(is_estimated ? "estimated" : "final", type::kGeneric);
+  name.append_number(type::kSegment, segment_count);
+  return name;
+}
+
 ndn::Name make_source_name(ndn::Name versioned_name) {
   versioned_name.append_text("source", type::kKeyword);
   return versioned_name;

@@ -19,6 +19,14 @@ std::optional<std::uint64_t> parse_version(const ndn::Name& name);
 ndn::Name make_record_name(ndn::Name name, std::uint64_t version, std::uint32_t revision);
 /// Returns `<versioned_name>/32=source`, whose Content is the record of a cut's source.
 ndn::Name make_source_name(ndn::Name versioned_name);
+/// Returns `<versioned_name>/32=certificate`, whose Content is the certificate of its publisher.
+ndn::Name make_certificate_name(ndn::Name versioned_name);
+/// Returns `<versioned_name>/32=length`, the prefix of the packet that make_length_name() names.
+ndn::Name make_length_prefix(ndn::Name versioned_name);
+/// Returns `<length prefix>/<final or estimated>/seg=<segment_count>`. A length can change, so it
+/// is in the name.
+ndn::Name make_length_name(ndn::Name versioned_name, SegmentNumber segment_count,
+                           bool is_estimated);
 ndn::Name make_manifest_name(ndn::Name versioned_name, SegmentNumber segment);
 ndn::Name make_index_name(ndn::Name manifest_name, unsigned layer, std::uint32_t block);
 ndn::Name make_chunk_name(ndn::Name manifest_name, unsigned layer, std::uint32_t chunk);

@@ -70,11 +70,17 @@ class SegmentTransport {
                                                        Callback<SegmentNumber> on_done) = 0;
   /// Caches a segment that this node has published and answers the requests that wait for it.
   virtual void insert_segment(const StreamPtr& stream, const Segment& segment) = 0;
+  /// This node's camera is about to deliver the segments up to `last_segment` at once.
+  virtual void record_camera_backlog(const StreamPtr& /*stream*/, SegmentNumber /*last_segment*/) {}
   /// A request waits at its stream's origin only for a segment that `count_segments` has yet to
   /// count.
   virtual void set_segment_counter(const SegmentCounter& /*count_segments*/) {}
   /// Returns how many layers of `stream` the network admits for playback at this node.
   virtual unsigned get_layer_ceiling(const Stream& stream) const = 0;
+  /// Returns true if a holder of more layers of `stream` has been found after `since`.
+  virtual bool has_fuller_holder_since(const Stream& /*stream*/, TimePoint /*since*/) const {
+    return false;
+  }
   /// Counts one segment request by the browser `viewer` as a demand on the access radio, and
   /// returns how many of the `max_layer_count` layers that it accepts it may get. It has been
   /// getting `received_layer_count`, perhaps from another pole.
@@ -94,6 +100,8 @@ class SegmentTransport {
   virtual Buffer read_cached_packet(const PacketName& /*name*/) { return {}; }
   /// Evicts a withdrawn stream and refuses its pending requests.
   virtual void purge_stream(StreamId stream) = 0;
+  /// Evicts the cached streams for which Directory::has_valid_key() is false.
+  virtual void evict_streams_of_invalid_keys() {}
   /// Returns null if this node takes no uploads from phones.
   virtual sharing::PhoneCopies* get_phone_copies() { return nullptr; }
   virtual void clear_cache() = 0;

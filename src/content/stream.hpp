@@ -57,6 +57,10 @@ struct StreamDescription {
   /// The segment that a running feed was about to publish when it signed this revision. Later ones
   /// follow at intervals of kSegmentDuration, within get_schedule_tolerance().
   SegmentNumber next_segment = 0;
+  /// For a feed that continues as a new version: the version with which it began.
+  std::optional<std::uint64_t> first_version;
+  /// The revision that this one follows, if the numbers between them were skipped.
+  std::optional<std::uint32_t> previous_revision;
 
   bool is_running_feed() const { return !segment_count; }
   /// Returns true if `segment` exists or, in a running feed, may come to exist.
@@ -75,6 +79,13 @@ struct Stream : StreamDescription {
   /// This feed has no final revision, and `segment_count` is not certain: it is an upper bound from
   /// the schedule, or a lower bound from the poles that could be reached.
   bool is_length_estimated = false;
+  /// Where the last active cut ends that reaches into the erased end of this feed, or 0.
+  SegmentNumber cut_end_segment = 0;
+
+  /// As can_have_segment(), but it includes the segments after the end that only cuts refer to.
+  bool can_serve_segment(SegmentNumber segment) const {
+    return can_have_segment(segment) || segment < cut_end_segment;
+  }
 };
 using StreamPtr = std::shared_ptr<const Stream>;
 

@@ -20,6 +20,8 @@ constexpr std::uint64_t kCutFirstSegment = 148;
 constexpr std::uint64_t kCutParents = 150;
 constexpr std::uint64_t kRetention = 152;
 constexpr std::uint64_t kNextSegment = 154;
+constexpr std::uint64_t kFirstVersion = 156;
+constexpr std::uint64_t kPreviousRevision = 158;
 
 /// Sets the name, version and revision from the record's name.
 bool decode_record_name(const ndn::Name& name, StreamDescription& description) {
@@ -59,6 +61,9 @@ ndn::Encoder encode_record_content(const StreamDescription& description) {
   }
   if (description.retention) content.add_number(kRetention, description.retention->count());
   if (description.next_segment > 0) content.add_number(kNextSegment, description.next_segment);
+  if (description.first_version) content.add_number(kFirstVersion, *description.first_version);
+  if (description.previous_revision)
+    content.add_number(kPreviousRevision, *description.previous_revision);
   return content;
 }
 
@@ -66,12 +71,13 @@ std::optional<StreamDescription> decode_stream_record(const ndn::Data& data) {
   const auto fields =
       ndn::decode_fields<ndn::tlv::kName, kKind, kTitle, kOrigin, kLayerRates, kSegmentCount,
                          kDuration, kPublishedAt, kRetainUntil, kMediaParameters, kCutSource,
-                         kCutFirstSegment, kCutParents, kRetention, kNextSegment>(data.content);
+                         kCutFirstSegment, kCutParents, kRetention, kNextSegment, kFirstVersion,
+                         kPreviousRevision>(data.content);
   StreamDescription description;
   if (!fields || !decode_record_name(data.name, description)) return std::nullopt;
   const auto& [versioned_name, kind, title, origin, layer_rates, segment_count, duration,
                published_at, retain_until, media_parameters, cut_source, cut_first, cut_parents,
-               retention, next_segment] = *fields;
+               retention, next_segment, first_version, previous_revision] = *fields;
   if (!versioned_name || !title || !layer_rates || !media_parameters) return std::nullopt;
 
   bool is_valid = ndn::Name::decode_value(*versioned_name) ==
@@ -98,6 +104,8 @@ std::optional<StreamDescription> decode_stream_record(const ndn::Data& data) {
   }
   if (retention) description.retention = std::chrono::seconds(read_number(retention, INT64_MAX));
   if (next_segment) description.next_segment = read_number(next_segment, UINT32_MAX);
+  if (first_version) description.first_version = read_number(first_version);
+  if (previous_revision) description.previous_revision = read_number(previous_revision, UINT32_MAX);
   ByteReader rates(*layer_rates);
   while (rates.has_more()) description.layer_kbps.push_back(rates.read_integer<std::uint32_t>());
   if (!is_valid || !rates.is_valid()) return std::nullopt;

@@ -139,19 +139,42 @@ Inventory Client::take_inventory(const Stream& stream) {
       "take_inventory", {{"name", stream.versioned_name}, {"timeout", kMaxRequestLifetime}});
 }
 
-std::optional<std::string> Client::check_directory_coverage() {
+namespace {
+
+std::optional<std::string> describe_coverage_gap(const Inventory& inventory,
+                                                 unsigned spare_pole_count) {
+  if (inventory.is_directory_complete(spare_pole_count)) return std::nullopt;
+  if (inventory.is_directory_complete(inventory.unseen_pole_count)) {
+    return fmt::format(
+        "{0} of the poles that have a key have never been seen, and may hold the last copies of "
+        "video if other poles have lost their disks; deploy or 'ridgecast revoke' them or, if "
+        "they have never run, give get or export the option --spare-poles {0}",
+        inventory.unseen_pole_count);
+  }
+  return fmt::format(
+      "poles may hold video that this node does not list: {} did not answer, {} have restarted "
+      "or "
+      "been revoked since their last contact with those, {} have a key but have never been seen, "
+      "and {} have yet to pass on their records; 'ridgecast revoke' dead and unused poles",
+      inventory.unreachable_pole_count,
+      inventory.new_disk_pole_count + inventory.restarted_pole_count, inventory.unseen_pole_count,
+      inventory.unsynchronized_pole_count);
+}
+
+}  // namespace
+
+DirectoryCoverage Client::measure_directory_coverage(unsigned spare_pole_count,
+                                                     const std::optional<ArrivalCutoff>& cutoff) {
+  Json request = {{"name", nullptr}, {"timeout", kMaxRequestLifetime}};
+  if (cutoff) request.update({{"cutoff_key", cutoff->signer}, {"cutoff_age", cutoff->age}});
   wait_until_ready();
   try {
-    const Inventory inventory = connection_->call_for_result(
-        "take_inventory", {{"name", nullptr}, {"timeout", kMaxRequestLifetime}});
-    if (inventory.is_directory_complete()) return std::nullopt;
-    return fmt::format(
-        "poles may hold video that this node does not list: {} did not answer, {} have a disk that "
-        "is newer than their last contact with those, and {} have yet to pass on their records",
-        inventory.unreachable_pole_count, inventory.new_disk_pole_count,
-        inventory.unsynchronized_pole_count);
+    const Inventory inventory = connection_->call_for_result("take_inventory", request);
+    const auto error = describe_coverage_gap(inventory, spare_pole_count);
+    return {error,
+            !error && inventory.unreachable_pole_count + inventory.unsynchronized_pole_count == 0};
   } catch (const Failure& failure) {
-    return fmt::format("cannot tell whether this node lists all video: {}", failure.what());
+    return {fmt::format("cannot tell whether this node lists all video: {}", failure.what())};
   }
 }
 
@@ -180,8 +203,11 @@ StreamPtr Client::select_version() {
   return connection_->call_for_result("select_version").get<StreamPtr>();
 }
 
-void Client::append_segment(const LayerPayloads& payloads, bool is_source_lost) {
-  connection_->call_method("append_segment", {{"is_source_lost", is_source_lost}}, payloads);
+void Client::append_segment(const LayerPayloads& payloads, bool is_source_lost,
+                            std::size_t backlog_count) {
+  connection_->call_method("append_segment",
+                           {{"is_source_lost", is_source_lost}, {"backlog_count", backlog_count}},
+                           payloads);
 }
 
 void Client::resend_segment(SegmentKey key, const LayerPayloads& payloads) {
@@ -191,9 +217,11 @@ void Client::resend_segment(SegmentKey key, const LayerPayloads& payloads) {
 
 PublicationStatus Client::finish_interrupted_feed(const StreamDescription& description,
                                                   const std::optional<Identity>& publisher,
-                                                  SegmentNumber acknowledged_count) {
+                                                  SegmentNumber acknowledged_count,
+                                                  std::size_t packet_size) {
   const Json parameters = {{"description", description},
-                           {"acknowledged_count", acknowledged_count}};
+                           {"acknowledged_count", acknowledged_count},
+                           {"packet_size", packet_size}};
   return connection_->call_method("finish_interrupted_feed", parameters, encode_identity(publisher))
       .header.at("result");
 }
@@ -246,6 +274,27 @@ NameHistory Client::get_history(const ndn::Name& name) {
 }
 
 Generations Client::get_generations() { return connection_->call_for_result("get_generations"); }
+
+bool Client::is_key_known(NodeId key_id) {
+  return connection_->call_for_result("is_key_known", {{"id", key_id}});
+}
+
+bool Client::is_version_withdrawn(const Stream& stream) {
+  try {
+    resolve_name(stream.versioned_name);
+    return false;
+  } catch (const Failure&) {
+    // A pole's refusal brings the withdrawal to a phone. Expiry gives the same error code.
+    return connection_->call_for_result("is_version_withdrawn",
+                                        {{"name", stream.name}, {"version", stream.version}});
+  }
+}
+
+std::optional<VersionHistory> Client::find_version_history(const Stream& stream) {
+  const Json result = connection_->call_for_result(
+      "find_version_history", {{"name", stream.name}, {"version", stream.version}});
+  return result.is_null() ? std::nullopt : std::optional(result.get<VersionHistory>());
+}
 
 std::optional<directory::Fingerprint> Client::find_time_setting(SiteTime min_time) {
   return connection_->call_for_result("find_time_setting", {{"min_time", min_time}})

@@ -23,6 +23,13 @@ struct SessionHandlers {
   std::function<bool(SegmentNumber, LayerPayloads)> on_segment_ready;
 };
 
+struct DirectoryCoverage {
+  /// See Client::check_directory_coverage().
+  std::optional<std::string> error;
+  /// The node has the records of every pole, even those that only one pole holds.
+  bool has_all_records = false;
+};
+
 /// A blocking connection to the control socket of a local ridgecastd. It carries one call at a
 /// time: concurrent calls need one Client each. Every function throws Failure with the daemon's
 /// error, or if the daemon disconnects or stops replying. In the returned streams, which the daemon
@@ -47,7 +54,14 @@ class Client {
   Inventory take_inventory(const Stream& stream);
   /// Waits until the node has the records of the poles that answer. Returns why a list of names or
   /// versions that is made afterwards may still lack acknowledged video, or nothing if it cannot.
-  std::optional<std::string> check_directory_coverage();
+  /// The operator vouches that `spare_pole_count` poles are off and have never stored video.
+  std::optional<std::string> check_directory_coverage(unsigned spare_pole_count = 0) {
+    return measure_directory_coverage(spare_pole_count).error;
+  }
+  /// With `cutoff`, the node must also agree with the poles on the records that had arrived by
+  /// then.
+  DirectoryCoverage measure_directory_coverage(
+      unsigned spare_pole_count = 0, const std::optional<ArrivalCutoff>& cutoff = std::nullopt);
   /// Runs Consumer::start_session() until the stream ends or `handlers` ends it. This is the last
   /// call on the connection.
   void play_session(const ndn::Name& name, const SessionHandlers& handlers);
@@ -60,14 +74,16 @@ class Client {
   /// See Publication::select_version().
   StreamPtr select_version();
   /// See Publication::append_segment().
-  void append_segment(const LayerPayloads& payloads, bool is_source_lost = false);
+  void append_segment(const LayerPayloads& payloads, bool is_source_lost = false,
+                      std::size_t backlog_count = 0);
   /// See Publication::resend_segment(). `key` may be in a feed of finish_interrupted_feed().
   void resend_segment(SegmentKey key, const LayerPayloads& payloads);
   void finish_publication(Duration duration);
   /// See Producer::finish_interrupted_feed(); `publisher` is as for start_publication().
   PublicationStatus finish_interrupted_feed(const StreamDescription& description,
                                             const std::optional<Identity>& publisher,
-                                            SegmentNumber acknowledged_count);
+                                            SegmentNumber acknowledged_count,
+                                            std::size_t packet_size);
   PublicationStatus get_publication_status();
   /// See Producer::confirm_publication(); `publisher` is as for start_publication().
   bool confirm_publication(StreamId id, const std::optional<Identity>& publisher);
@@ -86,6 +102,13 @@ class Client {
   /// The result has no versions if `name` is unknown.
   NameHistory get_history(const ndn::Name& name);
   Generations get_generations();
+  /// Returns true if the node has the certificate of `key_id`, a route to it, or its revocation.
+  bool is_key_known(NodeId key_id);
+  /// Returns true if the node has, or gets from its pole, a withdrawal that covers `stream`.
+  bool is_version_withdrawn(const Stream& stream);
+  /// Returns what the node's own records say about `stream`. After is_version_withdrawn(), a phone
+  /// has those of any revocation that limits it.
+  std::optional<VersionHistory> find_version_history(const Stream& stream);
   /// See Directory::find_time_setting().
   std::optional<directory::Fingerprint> find_time_setting(SiteTime min_time);
   /// See Directory::get_first_segment().

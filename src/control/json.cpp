@@ -23,9 +23,10 @@ BOOST_DESCRIBE_STRUCT(RecordHistory, (),
                       (fingerprint, signer, age, wall_clock_age, published_at, next_segment,
                        segment_count, kept_segment_limit, revision))
 BOOST_DESCRIBE_STRUCT(VersionHistory, (),
-                      (version, state, revisions, is_kept_by_revocation, has_expired_key,
-                       is_after_revocation_cutoff, kind, ancestors, source_end_segment, origin_ends,
-                       progress_reports, is_ended_by_expiry))
+                      (version, state, underlying_state, revisions, is_kept_by_revocation,
+                       has_expired_key, is_after_revocation_cutoff, kind, ancestors,
+                       source_end_segment, origin_ends, progress_reports, is_ended_by_expiry,
+                       is_ended_by_revocation, cutoff_segment))
 BOOST_DESCRIBE_STRUCT(NameHistory, (), (name, versions, withdrawals))
 BOOST_DESCRIBE_STRUCT(Generations, (), (site_time, revocation))
 BOOST_DESCRIBE_STRUCT(CatalogPosition, (), (kind, published_at, name))
@@ -34,12 +35,12 @@ BOOST_DESCRIBE_STRUCT(CatalogPage, (), (streams, total_count))
 BOOST_DESCRIBE_STRUCT(PublicationStatus, (),
                       (stream, segment_count, base_acknowledged_count, fully_acknowledged_count,
                        leading_acknowledged_count, durable_count, missing_count, missing_segments,
-                       lost_count, min_copy_count, backlog_bytes, is_safe_to_leave, storage_warning,
-                       error))
+                       lost_count, min_copy_count, backlog_bytes, packet_size, is_safe_to_leave,
+                       storage_warning, error))
 BOOST_DESCRIBE_STRUCT(Inventory::Run, (), (first, count, layer_count))
 BOOST_DESCRIBE_STRUCT(Inventory, (),
                       (runs, pole_runs, unreachable_pole_count, has_origin, new_disk_pole_count,
-                       unsynchronized_pole_count))
+                       unsynchronized_pole_count, unseen_pole_count, restarted_pole_count))
 BOOST_DESCRIBE_STRUCT(LinkProperties, (),
                       (local_address, is_backbone, is_access, is_point_to_point, unicast_mbps,
                        broadcast_mbps, mtu, has_access_categories, rts_threshold))
@@ -132,9 +133,14 @@ void to_json(Json& json, const StreamDescription::Cut& cut) {
 void from_json(const Json& json, StreamDescription::Cut& cut) {
   read_members(json, cut, "parents");
 }
-void to_json(Json& json, const StreamDescription& description) { write_members(json, description); }
+void to_json(Json& json, const StreamDescription& description) {
+  write_members(json, description);
+  if (description.first_version) json["first_version"] = *description.first_version;
+}
 void from_json(const Json& json, StreamDescription& description) {
   read_members(json, description, "retention");
+  if (json.contains("first_version"))
+    description.first_version = json["first_version"].get<std::uint64_t>();
 }
 
 void to_json(Json& json, const StreamPtr& stream) {
@@ -154,10 +160,12 @@ void from_json(const Json& json, CatalogQuery& query) { read_members(json, query
 void to_json(Json& json, const CatalogPage& page) {
   write_members(json, page);
   if (!page.untrusted_versions.empty()) json["untrusted_versions"] = page.untrusted_versions;
+  if (!page.offline_feeds.empty()) json["offline_feeds"] = page.offline_feeds;
 }
 void from_json(const Json& json, CatalogPage& page) {
   read_members(json, page);
   page.untrusted_versions = json.value("untrusted_versions", std::vector<std::uint64_t>());
+  page.offline_feeds = json.value("offline_feeds", std::vector<StreamId>());
 }
 void to_json(Json& json, const PublicationStatus& status) { write_members(json, status); }
 void from_json(const Json& json, PublicationStatus& status) { read_members(json, status); }

@@ -46,6 +46,8 @@ void from_json(const Json& json, PublicationStatus& status);
 void to_json(Json& json, VersionState state);
 void to_json(Json& json, const HistoryQuery& query);
 void from_json(const Json& json, HistoryQuery& query);
+void to_json(Json& json, const VersionHistory& history);
+void from_json(const Json& json, VersionHistory& history);
 void to_json(Json& json, const NameHistory& history);
 void from_json(const Json& json, NameHistory& history);
 void to_json(Json& json, const Generations& generations);

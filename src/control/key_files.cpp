@@ -2,8 +2,12 @@
 
 #include <openssl/evp.h>
 
+#include <charconv>
+#include <fstream>
+
 #include "runtime/failure.hpp"
 #include "runtime/files.hpp"
+#include "security/signed_data.hpp"
 
 namespace ridgecast {
 namespace {
@@ -79,6 +83,32 @@ void save_identity(const Identity& identity, const std::filesystem::path& key_pa
 
 std::filesystem::path get_certificate_path(std::filesystem::path key_path) {
   return key_path.replace_extension(".cert");
+}
+
+std::set<NodeId> list_issued_poles(const std::filesystem::path& directory,
+                                   const Certificate& site) {
+  std::set<NodeId> poles;
+  std::ifstream list(directory / kPoleListFile);
+  for (std::string line; std::getline(list, line);) {
+    std::uint64_t id = 0;
+    const char* end = line.data() + line.size();
+    if (line.size() == 2 * sizeof(id) && std::from_chars(line.data(), end, id, 16).ptr == end)
+      poles.insert(NodeId{id});
+  }
+  std::error_code error;
+  for (const auto& entry : std::filesystem::directory_iterator(directory, error)) {
+    if (entry.path().extension() != ".cert" || !entry.is_regular_file(error)) continue;
+    try {
+      const CertificatePtr certificate = load_certificate(entry.path());
+      if (certificate->role == KeyRole::pole &&
+          get_signer_id(*ndn::decode_data(certificate->packet)) == site.public_key.get_id()) {
+        poles.insert(certificate->public_key.get_id());
+      }
+    } catch (const Failure&) {
+      continue;  // Other programs use the same extension.
+    }
+  }
+  return poles;
 }
 
 void check_label(std::string_view label) {

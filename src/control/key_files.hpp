@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <set>
 
 #include "security/certificate.hpp"
 
@@ -20,6 +21,13 @@ void save_certificate(const Certificate& certificate,
 void save_identity(const Identity& identity, const std::filesystem::path& key_path);
 
 std::filesystem::path get_certificate_path(std::filesystem::path key_path);
+
+/// Lists the identifiers of a site's poles, one on each line, beside a pole's site.cert.
+inline constexpr const char* kPoleListFile = "pole-ids";
+
+/// Returns the poles in the kPoleListFile of `directory`, and those whose certificates there name
+/// `site` as their issuer. It skips whatever it cannot read, so the result is a lower bound.
+std::set<NodeId> list_issued_poles(const std::filesystem::path& directory, const Certificate& site);
 
 /// Throws Failure unless `label` can name both a certificate's owner and a file.
 void check_label(std::string_view label);

@@ -68,6 +68,9 @@ void RequestHandler::dispatch_request(Message& request) {
       {"get_highest_version", &RequestHandler::get_highest_version},
       {"list_history", &RequestHandler::list_history},
       {"get_generations", &RequestHandler::get_generations},
+      {"is_key_known", &RequestHandler::is_key_known},
+      {"is_version_withdrawn", &RequestHandler::is_version_withdrawn},
+      {"find_version_history", &RequestHandler::find_version_history},
       {"find_time_setting", &RequestHandler::find_time_setting},
       {"list_announcements", &RequestHandler::list_announcements},
       {"get_first_segment", &RequestHandler::get_first_segment},
@@ -136,6 +139,13 @@ void RequestHandler::take_inventory(Message& request) {
     operation_ = node_.get_inventory_service().start_inventory(stream.get(), timeout,
                                                                make_reply_callback<Inventory>());
   };
+  if (request.header.contains("cutoff_key")) {
+    const ArrivalCutoff cutoff{request.header.at("cutoff_key").get<NodeId>(),
+                               request.header.at("cutoff_age").get<Duration>()};
+    operation_ = node_.get_inventory_service().start_arrival_check(
+        cutoff, get_timeout(request), make_reply_callback<Inventory>());
+    return;
+  }
   if (request.header.at("name").is_null()) return start_inventory(nullptr, get_timeout(request));
   resolve_requested_stream(request, start_inventory);
 }
@@ -158,8 +168,9 @@ void RequestHandler::select_version(Message& /*request*/) {
 }
 
 void RequestHandler::append_segment(Message& request) {
-  get_or_throw(get_publication().append_segment(std::move(request.attachments),
-                                                request.header.value("is_source_lost", false)));
+  get_or_throw(get_publication().append_segment(
+      std::move(request.attachments), request.header.value("is_source_lost", false),
+      request.header.value("backlog_count", std::uint16_t{0})));
   send_result();
 }
 
@@ -174,7 +185,8 @@ void RequestHandler::resend_segment(Message& request) {
 void RequestHandler::finish_interrupted_feed(Message& request) {
   const StreamDescription description = request.header.at("description");
   auto publication = get_or_throw(get_producer().finish_interrupted_feed(
-      description, get_publisher(request), request.header.at("acknowledged_count")));
+      description, get_publisher(request), request.header.at("acknowledged_count"),
+      request.header.value("packet_size", std::size_t{0})));
   send_result(publication->get_status());
   interrupted_feeds_[compute_stream_id(description.name, description.version)] =
       std::move(publication);
@@ -191,9 +203,11 @@ void RequestHandler::get_publication_status(Message& /*request*/) {
 
 void RequestHandler::confirm_publication(Message& request) {
   Producer* producer = node_.get_producer();
-  send_result(producer != nullptr &&
-              producer->confirm_publication(request.header.at("id").get<StreamId>(),
-                                            *get_publisher(request).certificate));
+  if (producer == nullptr) return send_result(false);
+  const auto id = request.header.at("id").get<StreamId>();
+  const Identity publisher = get_publisher(request);
+  send_result(producer->confirm_publication(id, *publisher.certificate) &&
+              producer->renew_retention(id, publisher).has_value());
 }
 
 void RequestHandler::publish_record(Message& request) {
@@ -219,6 +233,30 @@ void RequestHandler::list_history(Message& request) {
 
 void RequestHandler::get_generations(Message& /*request*/) {
   send_result(get_ready_directory().get_generations());
+}
+
+void RequestHandler::is_key_known(Message& request) {
+  const auto id = request.header.at("id").get<NodeId>();
+  const TrustStore& trust = node_.get_trust_store();
+  const NodeConfig& config = node_.get_config();
+  send_result(trust.is_revoked(id) || trust.find_certificate(id) ||
+              node_.get_router().find_route(id) || config.issued_poles.contains(id) ||
+              (config.identity && config.identity->get_id() == id));
+}
+
+void RequestHandler::find_version_history(Message& request) {
+  const ndn::Name name = get_name(request);
+  const auto version = request.header.at("version").get<std::uint64_t>();
+  for (const NameHistory& history : node_.get_directory().list_history({name})) {
+    const auto found = std::ranges::find(history.versions, version, &VersionHistory::version);
+    if (history.name == name && found != history.versions.end()) return send_result(*found);
+  }
+  send_result(nullptr);
+}
+
+void RequestHandler::is_version_withdrawn(Message& request) {
+  send_result(node_.get_directory().is_version_withdrawn(
+      get_name(request), request.header.at("version").get<std::uint64_t>()));
 }
 
 void RequestHandler::find_time_setting(Message& request) {
@@ -269,7 +307,8 @@ void RequestHandler::resolve_requested_stream(
     const Message& request, std::function<void(const StreamPtr&, Duration)> proceed) {
   const ndn::Name name = get_name(request);
   const auto timeout = get_timeout(request);
-  if (resolved_stream_ && resolved_stream_->versioned_name == name) {
+  if (resolved_stream_ && resolved_stream_->versioned_name == name &&
+      !node_.get_directory().needs_revalidation(resolved_stream_->id)) {
     // Since the last request, the stream may have ended or the directory may have gone stale.
     resolved_stream_ = node_.get_directory().find_stream(resolved_stream_->id).value_or(nullptr);
     if (resolved_stream_) return proceed(resolved_stream_, timeout);

@@ -40,6 +40,9 @@ class RequestHandler final : private SessionObserver {
   void get_highest_version(Message& request);
   void list_history(Message& request);
   void get_generations(Message& request);
+  void is_key_known(Message& request);
+  void is_version_withdrawn(Message& request);
+  void find_version_history(Message& request);
   void find_time_setting(Message& request);
   void list_announcements(Message& request);
   void get_first_segment(Message& request);

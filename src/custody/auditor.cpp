@@ -3,8 +3,8 @@
 namespace ridgecast::custody {
 namespace {
 
-/// Half of what a pole's receipt queue holds for one node.
-constexpr std::size_t kAuditBatchSize = 128;
+/// About 10 datagrams each way, or 1% of the frames that the route carries in an offer interval.
+constexpr std::size_t kAuditBatchSize = 2048;
 constexpr Duration kMinAuditInterval = 500ms;
 
 }  // namespace

@@ -1,8 +1,11 @@
 #include "custody/custodian.hpp"
 
+#include "custody/copy_verifier.hpp"
+#include "custody/ledger_recovery.hpp"
 #include "custody/progress_reporter.hpp"
 #include "custody/receipt_sender.hpp"
 #include "custody/replicator.hpp"
+#include "custody/revision_messages.hpp"
 #include "custody/scrubber.hpp"
 
 namespace ridgecast {
@@ -17,6 +20,7 @@ constexpr Duration kReceiptDelay = 500ms;
 constexpr Duration kFeedBaseReceiptDelay = 800ms;
 /// The receipt for a later layer or segment usually comes within this time.
 constexpr Duration kEnhancementReceiptDelay = 2s;
+constexpr std::size_t kMaxRevisionQueryCount = 256;
 
 class PoleCustodian final : public Custodian {
  public:
@@ -28,8 +32,8 @@ class PoleCustodian final : public Custodian {
     context.holders.set_holder_prefetcher(std::bind_front(&PoleCustodian::prefetch_segment, this));
     // A node that was cut off throughout the suspension still counts the evicted copies.
     ledger_.set_eviction_listener([this] { receipts_.advance_epoch(); });
-    context.store.protect_unpinned_segments(
-        std::bind_front(&PoleCustodian::recover_obligation, this));
+    replicator_.set_receipt_handler(
+        std::bind_front(&SurplusReleaser::on_receipt_received, &releaser_));
   }
 
   void set_battery_low(bool is_low) override {
@@ -38,20 +42,6 @@ class PoleCustodian final : public Custodian {
   }
 
  private:
-  /// Takes `key`, which is stored but not pinned, into custody if it requires that: a damaged
-  /// ledger has lost its obligation. Returns true instead if this pole may only have published it.
-  bool recover_obligation(SegmentKey key) {
-    const auto stream = context_.directory.find_stored_stream(key.stream);
-    if (!context_.directory.is_stream_known(key.stream) ||
-        context_.directory.get_custody_state(key) != CustodyState::required)
-      return false;
-    if (stream && (*stream)->origin == context_.identity.get_id()) return true;
-    ledger_.add_obligation(key, key).layer_count =
-        std::max(1U, context_.store.get_layer_count(key));
-    start_grace_period(key);
-    return false;
-  }
-
   SegmentKey resolve_key(SegmentKey key) const {
     if (key.segment != kAnySegment) return key;
     return {key.stream, context_.store.find_last_segment(key.stream).value_or(0)};
@@ -76,23 +66,69 @@ class PoleCustodian final : public Custodian {
   }
 
   void on_datagram(NodeId source, ByteSpan body) {
+    if (const auto message = decode_revision_message(body))
+      return confirm_revision(source, *message);
     const auto offer = decode_offer(body);
-    if (!offer) return replicator_.on_receipt_received(source, body);
+    const auto query = decode_inventory_query(body);
+    if (!offer && !query) return replicator_.on_receipt_received(source, body);
     // The other nodes then replace this pole, as they do a dead one.
     if (scrubber_.is_disk_unreadable())
       return context_.environment.counters.increment("drop.custody_disk_unreadable");
+    if (query) {
+      const InventoryPage page{.query = *query,
+                               .inventory = {.runs = receipts_.list_held_runs(query->first)}};
+      return context_.datagrams.send_datagram(source, DatagramPort::publisher,
+                                              encode_inventory_page(page));
+    }
     const Offerer offerer{source, offer->is_from_custodian, offer->nonce, offer->has_certificate};
+    if (offer->is_release) return on_release_announced(offerer, *offer);
     const Duration delay = std::max<Duration>(kReceiptDelay, offer->receipt_delay);
+    if (offer->is_audit) receipts_.flush_receipt(offerer);
     receipts_.queue_receipt(offerer, delay);
     for (const Offer::Item& item : offer->items) {
       receipts_.queue_receipt(offerer, delay, item.key);
       if (offer->is_audit && is_copy_lost(item)) scrubber_.record_loss(item.key);
       on_segment_offered(offerer, *offer, item);
     }
+    if (offer->is_audit) receipts_.flush_receipt(offerer);
+  }
+
+  void confirm_revision(NodeId publisher, const RevisionMessage& query) {
+    const auto stream = context_.directory.find_stored_stream(query.stream);
+    if (!stream || (*stream)->revision < query.revision) return;
+    if (revision_queries_.size() == kMaxRevisionQueryCount)
+      return context_.environment.counters.increment("drop.custody_receipt_queue_full");
+    revision_queries_.emplace_back(publisher, query);
+    if (revision_queries_.size() == 1) sync_revisions();
+  }
+
+  /// Confirms the revisions that are queued now, once the directory has synced them.
+  void sync_revisions() {
+    record_sync_ = context_.directory.sync_records(
+        [this, count = revision_queries_.size()](const Result<>& result) {
+          for (const auto& [publisher, query] :
+               std::span(revision_queries_).first(result ? count : 0)) {
+            context_.datagrams.send_datagram(
+                publisher, DatagramPort::publisher,
+                encode_revision_message({/*is_confirmation=*/true, query.stream, query.revision}));
+          }
+          revision_queries_.erase(revision_queries_.begin(), revision_queries_.begin() + count);
+          if (!revision_queries_.empty()) sync_revisions();
+        });
+  }
+
+  void on_release_announced(const Offerer& offerer, const Offer& offer) {
+    for (const Offer::Item& item : offer.items) {
+      releaser_.abandon_release(item.key);
+      if (Obligation* obligation = ledger_.find_obligation(item.key))
+        add_named_custodians(*obligation, item);
+      verifier_.confirm_copy(offerer, item.key);
+    }
   }
 
   bool is_copy_lost(const Offer::Item& item) const {
-    return receipts_.count_held_layers(item.key) < item.layer_count &&
+    return !releaser_.is_released(item.key) &&
+           receipts_.count_held_layers(item.key) < item.layer_count &&
            context_.directory.get_custody_state(item.key) == CustodyState::required;
   }
 
@@ -103,6 +139,8 @@ class PoleCustodian final : public Custodian {
     }
     const unsigned held_count = receipts_.count_held_layers(key);
     if (held_count >= item.layer_count || receipts_.is_refusing(item)) return;
+    // A custodian that still lists a released copy asks for it again only if it needs another.
+    if (offerer.is_custodian && !item.is_selected && releaser_.is_released(key)) return;
     std::vector<NodeId> holders = item.other_custodians;
     holders.insert(offer.is_battery_low ? holders.end() : holders.begin(), offerer.node);
     fetch_queue_.add_request(
@@ -123,7 +161,14 @@ class PoleCustodian final : public Custodian {
                         SegmentKey stored_key, unsigned layer_count) {
     const SegmentKey key = item.key;
     if (context_.directory.get_custody_state(key) != CustodyState::required) return;
+    const bool is_further_copy = offerer.is_custodian && !ledger_.find_obligation(key);
     Obligation& obligation = ledger_.add_obligation(key, stored_key);
+    releaser_.forget_release(key);
+    if (is_further_copy) {
+      obligation.is_releasable = true;
+      for (const NodeId pole : item.earlier_holders) obligation.add_earlier_holder(pole);
+      obligation.add_earlier_holder(offerer.node);
+    }
     obligation.layer_count = std::max<unsigned>(obligation.layer_count, layer_count);
     add_other_custodians(obligation, offerer, item);
     receipts_.queue_receipt(offerer,
@@ -148,6 +193,11 @@ class PoleCustodian final : public Custodian {
   void add_other_custodians(Obligation& obligation, const Offerer& offerer,
                             const Offer::Item& item) const {
     if (offerer.is_custodian) obligation.add_copy(offerer.node);
+    for (const NodeId pole : item.earlier_holders) obligation.add_earlier_holder(pole);
+    add_named_custodians(obligation, item);
+  }
+
+  void add_named_custodians(Obligation& obligation, const Offer::Item& item) const {
     for (const NodeId pole : item.other_custodians) {
       if (pole != context_.identity.get_id()) obligation.add_copy(pole);
     }
@@ -164,14 +214,21 @@ class PoleCustodian final : public Custodian {
   CustodyContext context_;
   Ledger ledger_{context_, kCustodianLedgerPrefix};
   FetchQueue fetch_queue_{context_};
-  ReceiptSender receipts_{context_, ledger_, fetch_queue_};
+  ReceiptSender receipts_{context_, ledger_, fetch_queue_,
+                          [this](SegmentKey key) { return releaser_.is_released(key); }};
   Replicator replicator_{context_, ledger_, /*is_custodian=*/true};
+  SurplusReleaser releaser_{context_, ledger_, replicator_, [this] { receipts_.advance_epoch(); }};
+  CopyVerifier verifier_{context_, ledger_, receipts_};
   Scrubber scrubber_{context_, ledger_, fetch_queue_, [this] { receipts_.advance_epoch(); }};
   ProgressReporter progress_reporter_{context_};
+  std::vector<std::pair<NodeId, RevisionMessage>> revision_queries_;
+  OperationHandle record_sync_;
   /// The obligations that grew in the current grace period, and in the one before.
   std::set<SegmentKey> newer_keys_;
   std::set<SegmentKey> older_keys_;
   Timer grace_timer_{context_.environment.scheduler, [this] { end_grace_period(); }};
+  LedgerRecovery recovery_{context_, ledger_, releaser_,
+                           std::bind_front(&PoleCustodian::start_grace_period, this)};
 };
 
 }  // namespace

@@ -9,6 +9,7 @@ namespace ridgecast {
 inline constexpr unsigned kCustodyCopyCount = 3;
 /// Low batteries add copies until this many poles hold a segment.
 inline constexpr unsigned kMaxCopyCount = 2 * kCustodyCopyCount;
+inline constexpr std::size_t kMaxOtherCustodianCount = kMaxCopyCount - 1;
 /// Counts the acknowledged segments that a pole has found damaged or missing on its disk.
 inline constexpr std::string_view kLostSegmentCounter = "custody.segments_lost";
 

@@ -60,6 +60,8 @@ void InventoryCollector::on_page_received(NodeId source, const InventoryPage& pa
             .next_query_at = is_last_page ? target.next_query_at : environment_.now(),
             .first_page = target.next_segment == 0 ? page : target.first_page,
             .has_answered = is_last_page};
+  if (std::ranges::all_of(targets_, [](const auto& item) { return item.second.has_answered; }))
+    timer_.start_after(0s);
 }
 
 std::vector<Inventory::Run> InventoryCollector::convert_to_runs(const LayerCounts& layer_counts) {

@@ -1,7 +1,10 @@
 #include "base/token_bucket.hpp"
+#include "custody/coverage_checker.hpp"
+#include "custody/feed_end_verifier.hpp"
 #include "custody/inventory_collector.hpp"
 #include "custody/pole_roster.hpp"
 #include "custody/segment_keys.hpp"
+#include "directory/record_ages.hpp"
 
 namespace ridgecast {
 namespace custody {
@@ -12,6 +15,9 @@ constexpr Duration kPoleAnswerTimeout = 3s;
 constexpr Duration kSharedInventoryLifetime = 1s;
 /// Ends a pole's inventory before the request of the phone that waits for it.
 constexpr Duration kSharedInventoryTimeout = kMaxRequestLifetime - 2s;
+/// How much later than a pole this node may date an arrival, and still agree with it.
+constexpr Duration kArrivalTolerance = directory::kAgeTolerance + directory::kCalendarAgeTolerance;
+constexpr std::size_t kMaxEndedPlaylistFeedCount = 1024;
 /// On a phone, this identifier stands for its pole.
 constexpr NodeId kOwnPole{};
 
@@ -34,6 +40,22 @@ Inventory select_page(Inventory inventory, SegmentNumber first) {
 }
 
 class InventoryServiceBase : public InventoryService {
+ public:
+  FeedEndState poll_feed_end(const Stream& stream) override {
+    return feed_end_verifier_.poll_feed_end(stream);
+  }
+  StoredFeedLength poll_stored_length(const Stream& stream) override {
+    return feed_end_verifier_.poll_stored_length(stream);
+  }
+  void record_ended_playlists(const Stream& stream, EndedPlaylists playlists) override {
+    if (merge_ended_playlists(stream.id, playlists))
+      ended_feeds_[stream.id].announcement = take_inventory(stream, [](const auto&) {});
+  }
+  EndedPlaylists get_ended_playlists(StreamId stream) const override {
+    const auto found = ended_feeds_.find(stream);
+    return found == ended_feeds_.end() ? EndedPlaylists{} : found->second.playlists;
+  }
+
  protected:
   explicit InventoryServiceBase(const Context& node_context) : context(node_context) {}
 
@@ -46,9 +68,31 @@ class InventoryServiceBase : public InventoryService {
     return handle;
   }
 
+  virtual bool is_pole(NodeId node) const = 0;
+
+  /// Returns true if `playlists` were news.
+  bool merge_ended_playlists(StreamId stream, EndedPlaylists playlists) {
+    if (playlists.playlist_count <= get_ended_playlists(stream).playlist_count) return false;
+    if (ended_feeds_.size() >= kMaxEndedPlaylistFeedCount && !ended_feeds_.contains(stream))
+      ended_feeds_.erase(ended_feeds_.begin());
+    ended_feeds_[stream].playlists = playlists;
+    return true;
+  }
+
+  void learn_ended_playlists(NodeId source, const InventoryQuery& header) {
+    if (header.ended_playlists.playlist_count > 0 && is_pole(source))
+      merge_ended_playlists(header.first.stream, header.ended_playlists);
+  }
+
+  InventoryQuery add_ended_playlists(InventoryQuery header) const {
+    header.ended_playlists = get_ended_playlists(header.first.stream);
+    return header;
+  }
+
   void deliver_page(NodeId source, ByteSpan body) {
     const auto page = decode_inventory_page(body);
     if (!page) return context.environment.counters.increment("drop.inventory_malformed");
+    learn_ended_playlists(source, page->query);
     for (const auto& collector : collectors_) {
       if (!collector.expired()) collector.lock()->on_page_received(source, *page);
     }
@@ -57,7 +101,15 @@ class InventoryServiceBase : public InventoryService {
   Context context;
 
  private:
+  struct EndedFeed {
+    EndedPlaylists playlists;
+    /// The inventory whose queries tell the other poles.
+    OperationHandle announcement;
+  };
+
   std::vector<std::weak_ptr<InventoryCollector>> collectors_;
+  std::map<StreamId, EndedFeed> ended_feeds_;
+  FeedEndVerifier feed_end_verifier_{context, *this};
 };
 
 class PhoneInventoryService final : public InventoryServiceBase {
@@ -80,6 +132,8 @@ class PhoneInventoryService final : public InventoryServiceBase {
   }
 
  private:
+  bool is_pole(NodeId node) const override { return node == kOwnPole; }
+
   void send_query(const InventoryQuery& query) {
     if (const auto pole = context.neighbors.find_pole()) {
       context.link.send_message(*pole, MessageType::inventory, encode_inventory_query(query));
@@ -100,8 +154,10 @@ class BackboneInventoryService final : public InventoryServiceBase {
  public:
   explicit BackboneInventoryService(const Context& node_context)
       : InventoryServiceBase(node_context) {
-    context.datagrams.set_datagram_handler(
-        DatagramPort::inventory, std::bind_front(&BackboneInventoryService::on_datagram, this));
+    for (const DatagramPort port : {DatagramPort::inventory, DatagramPort::coverage}) {
+      context.datagrams.set_datagram_handler(
+          port, std::bind_front(&BackboneInventoryService::on_datagram, this, port));
+    }
     context.link.set_handler(MessageType::inventory,
                              std::bind_front(&BackboneInventoryService::on_phone_query, this));
   }
@@ -110,9 +166,56 @@ class BackboneInventoryService final : public InventoryServiceBase {
       const std::function<std::optional<SegmentNumber>(StreamId)>& count_segments) override {
     count_segments_ = count_segments;
   }
+  void set_abandonment_check(const std::function<bool(StreamId)>& is_abandoned) override {
+    is_abandoned_ = is_abandoned;
+  }
 
   OperationHandle start_inventory(const Stream* stream, Duration timeout,
                                   Callback<Inventory> on_done) override {
+    return query_poles(DatagramPort::inventory, stream, std::nullopt, timeout, on_done);
+  }
+
+  OperationHandle start_arrival_check(const ArrivalCutoff& cutoff, Duration timeout,
+                                      Callback<Inventory> on_done) override {
+    return query_poles(DatagramPort::inventory, nullptr, cutoff, timeout, on_done);
+  }
+
+  std::optional<Coverage> poll_coverage(TimePoint since) override {
+    return coverage_checker_.poll_coverage(since);
+  }
+
+ private:
+  struct SharedInventory {
+    OperationHandle operation;
+    std::optional<Inventory> result;
+    TimePoint expires_at = TimePoint::max();
+  };
+
+  bool is_pole(NodeId node) const override { return roster_.list_reachable_poles().contains(node); }
+
+  using AnswerPredicate = std::function<bool(const InventoryPage&)>;
+
+  /// Returns a predicate that is true if an answer's sender knows of no record, and of no arrival
+  /// by `cutoff`, that this node lacks.
+  AnswerPredicate make_synchronization_check(const std::optional<ArrivalCutoff>& cutoff) const {
+    std::set<std::uint64_t> hashes{0};
+    if (cutoff) {
+      // Nodes' ages differ slightly, so a pole's list may end a little earlier or later.
+      const auto prefixes =
+          context.directory.list_arrival_hashes({cutoff->signer, cutoff->age - kArrivalTolerance});
+      hashes.insert(prefixes.begin(), prefixes.end());
+    }
+    return [this, hashes = std::move(hashes)](const InventoryPage& page) {
+      return context.directory.includes_record_set(page.record_set_hash) &&
+             hashes.contains(page.arrival_hash);
+    };
+  }
+
+  OperationHandle query_poles(DatagramPort port, const Stream* stream,
+                              const std::optional<ArrivalCutoff>& cutoff, Duration timeout,
+                              const Callback<Inventory>& on_done) {
+    const AnswerPredicate is_synchronized = make_synchronization_check(cutoff);
+    const TimePoint started_at = context.environment.now();
     const StreamId id = get_inventory_stream(stream);
     const std::set<NodeId> poles = roster_.list_reachable_poles();
     InventoryCollector::Request request{id, poles, timeout, kPoleAnswerTimeout};
@@ -125,9 +228,7 @@ class BackboneInventoryService final : public InventoryServiceBase {
         request.nodes.insert(*origin);
       }
     } else {
-      request.is_answer_final = [this](const InventoryPage& page) {
-        return context.directory.includes_record_set(page.record_set_hash);
-      };
+      request.is_answer_final = is_synchronized;
     }
     // So few poles may all have lost their rosters with their disks. Publishers have rosters too.
     if (poles.size() < kCustodyCopyCount) {
@@ -135,62 +236,105 @@ class BackboneInventoryService final : public InventoryServiceBase {
         request.nodes.insert(route.destination);
       }
     }
-    request.send_query = [this](NodeId node, const InventoryQuery& query) {
+    request.send_query = [=, this](NodeId node, InventoryQuery query) {
+      if (cutoff)
+        query.cutoff = {cutoff->signer, cutoff->age + (context.environment.now() - started_at)};
       context.environment.counters.increment("custody.inventory_queries");
-      context.datagrams.send_datagram(node, DatagramPort::inventory, encode_inventory_query(query));
+      context.datagrams.send_datagram(node, port,
+                                      encode_inventory_query(add_ended_playlists(query)));
     };
     request.on_done = [=, this](const InventoryCollector& collector) {
-      on_done(get_result(collector, poles, origin));
+      on_done(get_result(collector, poles, origin, is_synchronized));
     };
     return start_collector(std::move(request));
   }
 
- private:
-  struct SharedInventory {
-    OperationHandle operation;
-    std::optional<Inventory> result;
-    TimePoint expires_at = TimePoint::max();
-  };
-
   Inventory get_result(const InventoryCollector& collector, const std::set<NodeId>& poles,
-                       std::optional<NodeId> origin) const {
+                       std::optional<NodeId> origin, const AnswerPredicate& is_synchronized) const {
     Inventory inventory{.runs = collector.list_runs(),
                         .pole_runs = collector.list_pole_runs(),
                         .runs_by_pole = collector.get_runs_by_pole()};
     const std::map<NodeId, InventoryPage> answers = collector.list_answers();
-    unsigned pole_count = std::max<unsigned>(roster_.count_poles(), poles.size());
+    const RosterCounts own_counts = roster_.count_poles();
+    unsigned pole_count = std::max<unsigned>(own_counts.known_pole_count, poles.size());
+    unsigned issued_count = own_counts.issued_pole_count;
     unsigned answer_count = 0;
     for (const auto& [node, page] : answers) {
-      pole_count = std::max(pole_count, page.known_pole_count);
+      pole_count = std::max(pole_count, page.roster.known_pole_count);
+      issued_count = std::max(issued_count, page.roster.issued_pole_count);
       answer_count += poles.count(node);
       inventory.has_origin |= node == origin && page.inventory.has_origin;
     }
-    inventory.unreachable_pole_count = std::max(pole_count, kCustodyCopyCount) - answer_count;
+    // A site has at least kCustodyCopyCount poles. For a stream, the missing ones are unreachable,
+    // which leaves its end unknown. For the directory, those with a key are unseen, which is
+    // stricter.
+    const unsigned total_count = std::max({issued_count, pole_count, kCustodyCopyCount});
+    const unsigned seen_count = origin ? std::max(pole_count, kCustodyCopyCount) : pole_count;
+    inventory.unseen_pole_count = std::max(issued_count, seen_count) - seen_count;
+    inventory.unreachable_pole_count = total_count - inventory.unseen_pole_count - answer_count;
+    const bool has_silent_pole = answer_count < pole_count;
+    // The start that an upgrade needs is no restart, so that the stores of an earlier release give
+    // the same archive as before. But if another pole shows that the silent ones may have run this
+    // release, such a store may be a restored backup.
+    const auto is_upgrade_start = [&](NodeId pole) {
+      return answers.at(pole).roster.is_upgraded &&
+             std::ranges::all_of(answers, [&](const auto& answer) {
+               const RosterCounts& roster = answer.second.roster;
+               return answer.first == pole || !poles.contains(answer.first) ||
+                      (roster.is_upgraded && roster.contacted_pole_count <= answer_count);
+             });
+    };
+    std::optional<unsigned> newly_revoked_count;
     for (const auto& [node, page] : answers) {
       if (!poles.contains(node)) continue;
       // A roster is lost with its disk, so a short one has not seen some pole since then.
-      if (answer_count < pole_count && page.known_pole_count < pole_count) {
+      if (has_silent_pole && page.roster.known_pole_count < pole_count) {
         ++inventory.new_disk_pole_count;
-      } else if (!context.directory.includes_record_set(page.record_set_hash)) {
+        continue;
+      }
+      // One pole that has reached all the others since a revocation proves that they have met.
+      newly_revoked_count =
+          std::min(newly_revoked_count.value_or(UINT_MAX), page.roster.newly_revoked_pole_count);
+      if (!is_synchronized(page)) {
         ++inventory.unsynchronized_pole_count;
+      } else if (has_silent_pole && page.roster.contacted_pole_count < pole_count &&
+                 !is_upgrade_start(node)) {
+        ++inventory.restarted_pole_count;
       }
     }
+    if (inventory.new_disk_pole_count == 0 && inventory.restarted_pole_count > 0) {
+      inventory.new_disk_pole_count = 1;
+      --inventory.restarted_pole_count;
+    }
+    if (has_silent_pole) inventory.new_disk_pole_count += newly_revoked_count.value_or(0);
+    // Poles with no records may all have lost their disks, so an unseen pole may have the only
+    // copy.
+    if (issued_count > pole_count && !context.directory.has_site_records())
+      inventory.new_disk_pole_count = answer_count;
     return inventory;
   }
 
-  void on_datagram(NodeId source, ByteSpan body) {
+  void on_datagram(DatagramPort port, NodeId source, ByteSpan body) {
+    roster_.record_contact(source);
     const auto query = decode_inventory_query(body);
     if (!query) return deliver_page(source, body);
-    const InventoryPage page{*query, roster_.count_poles(), describe_own_segments(query->first),
-                             context.directory.get_record_set_hash()};
-    context.datagrams.send_datagram(source, DatagramPort::inventory, encode_inventory_page(page));
+    learn_ended_playlists(source, *query);
+    if (context.has_fallback_store) return;
+    if (query->first.stream == kNoInventoryStream && source != context.identity->get_id())
+      coverage_checker_.charge_budget(query->nonce);
+    InventoryPage page{add_ended_playlists(*query), roster_.count_poles(),
+                       describe_own_segments(query->first),
+                       context.directory.get_record_set_hash()};
+    if (query->cutoff)
+      page.arrival_hash = context.directory.list_arrival_hashes(*query->cutoff).back();
+    context.datagrams.send_datagram(source, port, encode_inventory_page(page));
   }
 
   Inventory describe_own_segments(SegmentKey first) {
     Inventory inventory{list_stored_runs(first)};
     // The store cannot tell the length: a camera stays on air while its disk is full.
     const std::optional<SegmentNumber> published_count = count_segments_(first.stream);
-    inventory.has_origin = published_count.has_value();
+    inventory.has_origin = published_count && !is_abandoned_(first.stream);
     // A read error must not shorten a feed either.
     const auto unreadable = context.store.find_last_unreadable_segment(first.stream);
     const SegmentNumber known_count =
@@ -244,7 +388,8 @@ class BackboneInventoryService final : public InventoryServiceBase {
     if (const auto& result = found->second.result) {
       context.link.send_message(
           phone, MessageType::inventory,
-          encode_inventory_page({*query, 0, select_page(*result, query->first.segment)}));
+          encode_inventory_page(
+              {add_ended_playlists(*query), {}, select_page(*result, query->first.segment)}));
     }
   }
 
@@ -252,7 +397,7 @@ class BackboneInventoryService final : public InventoryServiceBase {
     const TimePoint now = context.environment.now();
     const StreamPtr stream = context.directory.find_stream(id).value_or(nullptr);
     if ((!stream && id != kNoInventoryStream) || datagram_budget_.get_token_count(now) <= 0) return;
-    datagram_budget_.consume_tokens(roster_.count_poles() + 1, now);
+    datagram_budget_.consume_tokens(roster_.count_poles().known_pole_count + 1, now);
     shared_[id].operation = start_inventory(
         stream.get(), kSharedInventoryTimeout, [this, id](const Result<Inventory>& result) {
           shared_[id] = {nullptr, *result, context.environment.now() + kSharedInventoryLifetime};
@@ -260,9 +405,13 @@ class BackboneInventoryService final : public InventoryServiceBase {
   }
 
   PoleRoster roster_{context};
+  CoverageChecker coverage_checker_{context.environment, roster_,
+                                    std::bind_front(&BackboneInventoryService::query_poles, this,
+                                                    DatagramPort::coverage, nullptr, std::nullopt)};
   std::function<std::optional<SegmentNumber>(StreamId)> count_segments_ = [](StreamId) {
     return std::nullopt;
   };
+  std::function<bool(StreamId)> is_abandoned_ = [](StreamId) { return false; };
   /// The inventories that this node takes for phones. `datagram_budget_` bounds their number.
   std::map<StreamId, SharedInventory> shared_;
   /// Phones are untrusted. Together they cause at most 20 backbone queries a second.

@@ -8,6 +8,9 @@
 namespace ridgecast::custody {
 namespace {
 
+/// These precede a ledger's own prefix. Their numbers are format versions.
+constexpr std::string_view kHoldersPrefix = "holders/1/";
+constexpr std::string_view kSizePrefix = "ledger-size/1/";
 /// Receipts can be obtained again, so their records are written in batches.
 constexpr Duration kCommitDelay = 2s;
 /// Corrected ages arrive in many small pages.
@@ -40,6 +43,25 @@ Copy* Obligation::add_copy(NodeId pole) {
   return empty_copy == copies.end() ? nullptr : &(*empty_copy = {pole});
 }
 
+void Obligation::add_earlier_holder(NodeId pole) {
+  if (earlier_holders.size() < earlier_holders.capacity() &&
+      std::ranges::count(earlier_holders, pole) == 0)
+    earlier_holders.push_back(pole);
+}
+
+void Obligation::record_lacking_holder(NodeId pole) {
+  const auto found = std::ranges::find(earlier_holders, pole);
+  if (found != earlier_holders.end()) lacking_holders.set(found - earlier_holders.begin());
+}
+
+std::vector<NodeId> Obligation::list_possible_holders() const {
+  std::vector<NodeId> poles;
+  for (std::size_t index = 0; index < earlier_holders.size(); ++index) {
+    if (!lacking_holders[index]) poles.push_back(earlier_holders[index]);
+  }
+  return poles;
+}
+
 void Obligation::discard_receipts() {
   for (Copy& copy : copies) copy = {copy.pole};
 }
@@ -53,6 +75,8 @@ Ledger::Ledger(const CustodyContext& context, std::string_view key_prefix)
       reorder_timer_(context.environment.scheduler, [this] { reorder_suspended_segments(); }) {
   context.environment.storage.scan_prefix(key_prefix,
                                           std::bind_front(&Ledger::load_obligation, this));
+  load_earlier_holders();
+  load_size();
   context.directory.add_custody_listener(std::bind_front(&Ledger::review_stream, this));
   context.directory.add_age_listener([this] {
     if (!suspended_obligations_.empty() && !reorder_timer_.is_running())
@@ -64,8 +88,11 @@ Ledger::Ledger(const CustodyContext& context, std::string_view key_prefix)
 
 void Ledger::load_obligation(std::string_view storage_key, const Storage::Value& value) {
   ByteReader key_reader(to_bytes(storage_key.substr(key_prefix_.size())));
-  Obligation& obligation = obligations_[read_segment_key(key_reader)];
-  obligation.stored_key = read_segment_key(key_reader);
+  const SegmentKey key = read_segment_key(key_reader);
+  const SegmentKey stored_key = read_segment_key(key_reader);
+  Obligation& obligation = obligations_[key];
+  // Bit rot can give two entries one key.
+  obligation = {stored_key};
   context_.store.pin_segment(obligation.stored_key);
 
   ByteReader reader = decode_checked_value(value);
@@ -80,6 +107,43 @@ void Ledger::load_obligation(std::string_view storage_key, const Storage::Value&
     obligation.layer_count = std::max(1U, context_.store.get_layer_count(obligation.stored_key));
   }
   obligation.durable_layer_count = obligation.layer_count;
+}
+
+void Ledger::load_earlier_holders() {
+  const std::string prefix = std::string(kHoldersPrefix).append(key_prefix_);
+  std::vector<SegmentKey> stale_keys;
+  context_.environment.storage.scan_prefix(prefix, [&](std::string_view name, const auto& value) {
+    ByteReader key_reader(to_bytes(name.substr(prefix.size())));
+    const SegmentKey key = read_segment_key(key_reader);
+    Obligation* obligation = find_obligation(key);
+    if (!obligation) return stale_keys.push_back(key);
+    // Without this value a copy is never released.
+    ByteReader reader = decode_checked_value(value);
+    obligation->is_releasable = reader.read_integer<std::uint8_t>() == 1;
+    while (reader.has_more()) obligation->add_earlier_holder(reader.read_integer<NodeId>());
+  });
+  for (const SegmentKey key : stale_keys) write_earlier_holders(key, nullptr);
+}
+
+void Ledger::write_earlier_holders(SegmentKey key, const Obligation* obligation) {
+  const std::string storage_key =
+      make_storage_key(std::string(kHoldersPrefix).append(key_prefix_), key.stream, key.segment);
+  if (!obligation) return context_.environment.storage.erase_value(storage_key);
+  if (obligation->earlier_holders.empty()) return;
+  Bytes body{obligation->is_releasable};
+  for (const NodeId pole : obligation->earlier_holders) ByteWriter(body).write_integer(pole);
+  context_.environment.storage.write_value(storage_key, encode_checked_value(std::move(body)));
+}
+
+void Ledger::load_size() {
+  const auto value =
+      context_.environment.storage.read_value(std::string(kSizePrefix).append(key_prefix_));
+  had_size_record_ = value.has_value();
+  const std::uint64_t size = value ? decode_checked_value(*value).read_var_number() : 0;
+  has_lost_entries_ = size > obligations_.size();
+  // Every commit writes the size.
+  if (size != obligations_.size() && !obligations_.empty())
+    mark_changed(obligations_.begin()->first);
 }
 
 Obligation* Ledger::find_obligation(SegmentKey key) {
@@ -107,28 +171,46 @@ void Ledger::set_handed_over(Obligation& obligation, bool is_handed_over) {
                  : context_.store.pin_segment(obligation.stored_key);
 }
 
+void Ledger::set_retained(Obligation& obligation, bool is_retained) {
+  if (std::exchange(obligation.is_retained, is_retained) == is_retained) return;
+  is_retained ? context_.store.retain_segment(obligation.stored_key, TimePoint::max())
+              : context_.store.release_segment(obligation.stored_key);
+}
+
 void Ledger::erase_obligation(SegmentKey key) {
   mark_changed(key);
   set_handed_over(*find_obligation(key), false);
+  set_retained(*find_obligation(key), false);
   context_.store.unpin_segment(find_obligation(key)->stored_key);
   obligations_.erase(key);
 }
 
-void Ledger::release_stream(StreamId stream,
-                            const std::function<bool(SegmentKey)>& should_release) {
-  StreamId stored_stream = stream;
-  while (const auto remaining = get_stream_range(obligations_, stream)) {
-    if (!should_release(remaining.back().first)) break;
-    stored_stream = remaining.back().second.stored_key.stream;
-    erase_obligation(remaining.back().first);
+void Ledger::erase_corrupt_obligations(const Stream& stream) {
+  const auto obligations = get_stream_range(obligations_, stream.id);
+  for (auto next = obligations.begin(); next != obligations.end();) {
+    const auto& [key, obligation] = *next++;
+    if (obligation.stored_key == get_stored_key(stream, key.segment)) continue;
+    erase_obligation(key);
+    // A new obligation for `key` would replace the pending erasure.
+    commit_changes();
   }
-  while (const auto remaining = get_stream_range(suspended_obligations_, stream)) {
-    if (!should_release(remaining.back().first)) break;
-    stored_stream = remaining.back().second.stored_key.stream;
-    erase_suspended_obligation(remaining.back().first);
-  }
+}
+
+void Ledger::release_range(SegmentKeyRange range) {
+  const auto erase_obligations = [&](auto& obligations, void (Ledger::*erase)(SegmentKey)) {
+    const auto end = obligations.lower_bound({range.stream, range.end});
+    for (auto next = obligations.lower_bound({range.stream, range.first}); next != end;) {
+      const auto& [key, obligation] = *next++;
+      // A cut's segments belong to its source, whose state decides whether they are destroyed.
+      if (obligation.stored_key.stream != key.stream)
+        schedule_source_review(obligation.stored_key.stream);
+      (this->*erase)(key);
+    }
+  };
+  erase_obligations(obligations_, &Ledger::erase_obligation);
+  erase_obligations(suspended_obligations_, &Ledger::erase_suspended_obligation);
   if (!changed_keys_.empty()) commit_changes();
-  context_.store.discard_stream(stored_stream);
+  context_.store.discard_stream(range.stream, range.first, range.end);
 }
 
 std::set<StreamId> Ledger::list_streams() const {
@@ -164,19 +246,25 @@ void Ledger::commit_changes(std::function<void(const Result<>&)> on_durable) {
 
 std::map<SegmentKey, std::uint8_t> Ledger::write_changes() {
   std::map<SegmentKey, std::uint8_t> layer_counts;
+  if (changed_keys_.empty()) return layer_counts;
   for (const auto& [key, stored_key] : changed_keys_) {
     const std::string storage_key = make_storage_key(key_prefix_, key.stream, key.segment,
                                                      stored_key.stream, stored_key.segment);
-    if (const Obligation* obligation = find_obligation(key)) {
-      context_.environment.storage.write_value(storage_key, encode_obligation(*obligation));
+    const Obligation* obligation = find_obligation(key);
+    if (obligation) {
       layer_counts[key] = obligation->layer_count;
     } else if (suspended_obligations_.contains(key)) {
-      context_.environment.storage.write_value(storage_key,
-                                               encode_obligation(suspended_obligations_[key]));
-    } else {
-      context_.environment.storage.erase_value(storage_key);
+      obligation = &suspended_obligations_[key];
     }
+    write_earlier_holders(key, obligation);
+    obligation
+        ? context_.environment.storage.write_value(storage_key, encode_obligation(*obligation))
+        : context_.environment.storage.erase_value(storage_key);
   }
+  Bytes size;
+  ByteWriter(size).write_var_number(obligations_.size() + suspended_obligations_.size());
+  context_.environment.storage.write_value(std::string(kSizePrefix).append(key_prefix_),
+                                           encode_checked_value(std::move(size)));
   return layer_counts;
 }
 

@@ -1,4 +1,6 @@
 // The part of Ledger that follows the directory's CustodyState.
+#include <utility>
+
 #include "custody/ledger.hpp"
 #include "custody/segment_keys.hpp"
 
@@ -10,25 +12,48 @@ constexpr Duration kPruneInterval = 60s;
 }  // namespace
 
 void Ledger::review_all_streams() {
-  for (const StreamId stream : list_streams()) review_stream(stream);
+  std::set<StreamId> streams = list_streams();
+  // A crash may have interrupted the erasure of segments that have no obligation.
+  for (const StreamId stream : context_.store.list_streams()) streams.insert(stream);
+  for (const StreamId stream : streams) review_stream(stream);
 }
 
 void Ledger::review_stream(StreamId stream) {
   const Directory& directory = context_.directory;
-  const auto is_erased = [&](SegmentKey key) {
-    return directory.get_custody_state(key) == CustodyState::erased;
-  };
-  if (is_erased({stream, kAnySegment - 1})) release_stream(stream, is_erased);
-  // The suspended segments of a stream always precede the others.
+  for (const SegmentKeyRange& range : directory.list_erased_ranges(stream)) release_range(range);
+  if (const auto source = directory.find_cut_source(stream)) schedule_source_review(*source);
+  // The required segments of a stream are consecutive. Suspended ones precede them, and erased ones
+  // that a cut keeps follow them.
   while (const auto active = get_stream_range(obligations_, stream)) {
-    if (directory.get_custody_state(active.front().first) == CustodyState::required) break;
-    suspend_obligation(active.front().first);
+    const bool is_first_required =
+        directory.get_custody_state(active.front().first) == CustodyState::required;
+    const SegmentKey key = (is_first_required ? active.back() : active.front()).first;
+    if (directory.get_custody_state(key) == CustodyState::required) break;
+    suspend_obligation(key);
   }
-  while (const auto suspended = get_stream_range(suspended_obligations_, stream)) {
-    if (directory.get_custody_state(suspended.back().first) != CustodyState::required) break;
-    resume_obligation(suspended.back().first);
+  std::vector<SegmentKey> required_keys;
+  for (const auto& item : get_reversed_stream_range(suspended_obligations_, stream)) {
+    const CustodyState state = directory.get_custody_state(item.first);
+    if (state == CustodyState::suspended) break;
+    if (state == CustodyState::required) required_keys.push_back(item.first);
   }
+  for (const SegmentKey key : required_keys) resume_obligation(key);
   review_evicted_segments(stream);
+}
+
+void Ledger::schedule_source_review(StreamId source) {
+  changed_sources_.insert(source);
+  // A review reads every cut of the source, so one covers all changes of an interval.
+  constexpr Duration kSourceReviewInterval = 1s;
+  source_timer_.start_no_later_than(context_.environment.now() + kSourceReviewInterval);
+}
+
+void Ledger::review_cut_sources() {
+  for (const StreamId source : std::exchange(changed_sources_, {})) {
+    context_.environment.counters.increment("custody.cut_source_reviews");
+    for (const SegmentKeyRange& range : context_.directory.list_erased_ranges(source))
+      release_range(range);
+  }
 }
 
 void Ledger::review_evicted_segments(StreamId stream) {

@@ -7,19 +7,24 @@
 namespace ridgecast::custody {
 namespace {
 
-/// "RCO4" and "RCR3". They also separate a receipt's signature from all others made by a pole's
+/// "RCO5" and "RCR4". They also separate a receipt's signature from all others made by a pole's
 /// key.
-constexpr std::uint32_t kOfferTag = 0x52434f34;
-constexpr std::uint32_t kReceiptTag = 0x52435233;
+constexpr std::uint32_t kOfferTag = 0x52434f35;
+constexpr std::uint32_t kReceiptTag = 0x52435234;
 
 // An item's first byte has its layer count, and a flag for each field that the previous item does
 // not imply. Consecutive segments therefore take one byte each.
 constexpr unsigned kLayerCountMask = 0x07;
 constexpr unsigned kEssentialFlag = 0x08;
+constexpr unsigned kReleasedFlag = 0x08;
 constexpr unsigned kDelayFlag = 0x10;
 constexpr unsigned kStreamFlag = 0x20;
 constexpr unsigned kSegmentFlag = 0x40;
 constexpr unsigned kCustodiansFlag = 0x80;
+
+/// One byte has the counts of both lists of poles, and this flag between them.
+constexpr unsigned kSelectedFlag = 0x08;
+constexpr unsigned kPoleCountBits = 4;
 
 constexpr std::size_t kMaxItemCount = 255;
 /// The room for items in a datagram, beside a header and a signature, and beside a certificate too.
@@ -57,15 +62,26 @@ unsigned read_common_fields(ByteReader& reader, Item& item) {
 }
 
 void write_item(ByteWriter<>& writer, const Offer::Item& item, const Offer::Item& previous) {
-  const bool has_custodians = item.other_custodians != previous.other_custodians;
+  const bool has_custodians = item.other_custodians != previous.other_custodians ||
+                              item.earlier_holders != previous.earlier_holders ||
+                              item.is_selected != previous.is_selected;
   const bool has_delay = item.fetch_delay > 0s;
   write_common_fields(writer, item, previous.key,
                       (has_custodians ? kCustodiansFlag : 0) | (has_delay ? kDelayFlag : 0) |
                           (item.is_essential ? kEssentialFlag : 0));
   if (has_delay) writer.write_integer(item.fetch_delay.count());
   if (!has_custodians) return;
-  writer.write_integer<std::uint8_t>(item.other_custodians.size());
+  writer.write_integer<std::uint8_t>(item.earlier_holders.size() << kPoleCountBits |
+                                     (item.is_selected ? kSelectedFlag : 0) |
+                                     item.other_custodians.size());
   for (const NodeId pole : item.other_custodians) writer.write_integer(pole);
+  for (const NodeId pole : item.earlier_holders) writer.write_integer(pole);
+}
+
+void read_poles(ByteReader& reader, std::size_t count, std::vector<NodeId>& poles) {
+  if (count > kMaxOtherCustodianCount) return reader.invalidate();
+  poles.resize(count);
+  for (NodeId& pole : poles) pole = reader.read_integer<NodeId>();
 }
 
 void read_item(ByteReader& reader, Offer::Item& item) {
@@ -73,15 +89,19 @@ void read_item(ByteReader& reader, Offer::Item& item) {
   item.is_essential = flags & kEssentialFlag;
   item.fetch_delay = Milliseconds(flags & kDelayFlag ? reader.read_integer<std::uint16_t>() : 0);
   if (!(flags & kCustodiansFlag)) return;
-  item.other_custodians.resize(read_count(reader, kMaxOtherCustodianCount));
-  for (NodeId& pole : item.other_custodians) pole = reader.read_integer<NodeId>();
+  const auto counts = reader.read_integer<std::uint8_t>();
+  read_poles(reader, counts % kSelectedFlag, item.other_custodians);
+  item.is_selected = counts & kSelectedFlag;
+  read_poles(reader, counts >> kPoleCountBits, item.earlier_holders);
 }
 
 void write_item(ByteWriter<>& writer, const Receipt::Item& item, const Receipt::Item& previous) {
-  write_common_fields(writer, item, previous.key, 0);
+  write_common_fields(writer, item, previous.key, item.is_released ? kReleasedFlag : 0);
 }
 
-void read_item(ByteReader& reader, Receipt::Item& item) { read_common_fields(reader, item); }
+void read_item(ByteReader& reader, Receipt::Item& item) {
+  item.is_released = read_common_fields(reader, item) & kReleasedFlag;
+}
 
 template <typename Item>
 void write_items(ByteWriter<>& writer, const std::vector<Item>& items) {
@@ -150,7 +170,7 @@ Bytes encode_offer(const Offer& offer) {
   write_items(writer, offer.items);
   writer.write_integer<std::uint8_t>(offer.has_certificate);
   writer.write_integer(offer.receipt_delay.count());
-  writer.write_integer<std::uint8_t>(offer.is_audit);
+  writer.write_integer<std::uint8_t>(offer.is_release ? 2 : offer.is_audit);
   writer.write_integer<std::uint8_t>(offer.is_battery_low);
   return body;
 }
@@ -162,7 +182,9 @@ std::optional<Offer> decode_offer(ByteSpan body) {
   read_items(reader, offer.items);
   offer.has_certificate = read_flag(reader);
   offer.receipt_delay = 1ms * reader.read_integer<std::uint16_t>();
-  offer.is_audit = read_flag(reader);
+  const auto kind = read_count(reader, 2);
+  offer.is_audit = kind == 1;
+  offer.is_release = kind == 2;
   offer.is_battery_low = read_flag(reader);
   if (!reader.is_valid() || !std::ranges::equal(encode_offer(offer), body)) return std::nullopt;
   return offer;

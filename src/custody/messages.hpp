@@ -5,8 +5,6 @@
 // The custody datagrams. docs/custody.md gives their encoding.
 namespace ridgecast::custody {
 
-inline constexpr std::size_t kMaxOtherCustodianCount = kMaxCopyCount - 1;
-
 using Milliseconds = std::chrono::duration<std::uint16_t, std::milli>;
 
 /// Asks a pole to take custody of segments and to report what it holds of them. An offer of no
@@ -21,6 +19,9 @@ struct Offer {
     Milliseconds fetch_delay{};
     /// Fewer than kCustodyCopyCount poles hold the segment, so one with a low battery takes it too.
     bool is_essential = false;
+    /// See Obligation::earlier_holders and Copy::is_selected.
+    std::vector<NodeId> earlier_holders;
+    bool is_selected = false;
   };
 
   std::uint64_t nonce = 0;
@@ -35,6 +36,8 @@ struct Offer {
   bool is_audit = false;
   /// The pole should fetch from the other custodians if it can.
   bool is_battery_low = false;
+  /// The sender will release its copies if enough poles verify theirs. No layers are on offer.
+  bool is_release = false;
 };
 
 /// A pole's signed statement of the layers that it has verified and synced to its disk.
@@ -42,6 +45,8 @@ struct Receipt {
   struct Item {
     SegmentKey key;
     std::uint8_t layer_count = 0;
+    /// The pole has released its copy as surplus.
+    bool is_released = false;
   };
 
   std::uint64_t nonce = 0;

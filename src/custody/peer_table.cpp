@@ -10,6 +10,9 @@ constexpr Duration kSilenceTimeout = 2500ms;
 constexpr unsigned kSilentIntervalCount = 6;
 constexpr unsigned kSilentOfferCount = 3;
 constexpr Duration kSilenceBackoff = 10s;
+/// After this long without a receipt, a publisher's status no longer counts its copies. It outlasts
+/// the routes of a publisher that has left.
+constexpr Duration kUnresponsiveTimeout = 30s;
 /// After this long without a receipt, its copies are made again. It outlasts a reboot.
 constexpr Duration kLossTimeout = 60s;
 constexpr unsigned kLostOfferCount = 5;
@@ -91,8 +94,13 @@ void PeerTable::record_unanswered_offer(Peer& peer, Duration interval) {
       peer.unanswered_count > kSilentOfferCount) {
     peer.silent_until = now + kSilenceBackoff;
   }
-  if (now > std::max(peer.first_unanswered_at, isolated_at_) + kLossTimeout &&
-      peer.unanswered_count > kLostOfferCount && !peer.is_lost) {
+  const TimePoint silent_since = std::max(peer.first_unanswered_at, isolated_at_);
+  if (now > silent_since + kUnresponsiveTimeout && peer.unanswered_count > kSilentOfferCount &&
+      !std::exchange(peer.is_unresponsive, true)) {
+    has_holder_changed_ |= peer.is_holder;
+  }
+  if (now > silent_since + kLossTimeout && peer.unanswered_count > kLostOfferCount &&
+      !peer.is_lost) {
     peer.is_lost = has_validity_changed_ = true;
   }
 }
@@ -101,6 +109,9 @@ void PeerTable::record_receipt(NodeId pole, const Receipt& receipt) {
   Peer& peer = get_or_add_peer(pole);
   has_validity_changed_ |= peer.is_lost || peer.disk_id != receipt.disk_id ||
                            peer.is_battery_low != receipt.is_battery_low;
+  has_holder_changed_ |= peer.is_holder && (peer.is_unresponsive || peer.epoch != receipt.epoch);
+  peer.epoch = receipt.epoch;
+  peer.is_unresponsive = false;
   peer.disk_id = receipt.disk_id;
   peer.is_battery_low = receipt.is_battery_low;
   peer.is_lost = false;
@@ -185,6 +196,14 @@ std::vector<NodeId> PeerTable::list_due_holders() const {
     if (peer.is_holder && is_offer_due(pole) &&
         context_.environment.now() > peer.last_receipt_at + kReceiptLifetime)
       holders.push_back(pole);
+  }
+  return holders;
+}
+
+std::vector<NodeId> PeerTable::list_responsive_holders() const {
+  std::vector<NodeId> holders;
+  for (const auto& [pole, peer] : peers_) {
+    if (peer.is_holder && !peer.is_unresponsive) holders.push_back(pole);
   }
   return holders;
 }

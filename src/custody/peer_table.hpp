@@ -28,6 +28,8 @@ class PeerTable {
   void record_receipt(NodeId pole, const Receipt& receipt);
   /// Records that `pole` has acknowledged a further layer.
   void record_progress(NodeId pole);
+  /// Makes `pole` a holder, which is probed.
+  void watch_pole(NodeId pole) { get_or_add_peer(pole).is_holder = true; }
   /// Records that this node reaches no pole, so that no pole's silence so far is a sign of its
   /// loss.
   void record_isolation() { isolated_at_ = context_.environment.now(); }
@@ -40,6 +42,16 @@ class PeerTable {
   bool is_battery_low(NodeId pole) const { return get_peer(pole).is_battery_low; }
   /// Returns true if any of the three may have changed since the previous call.
   bool take_validity_change() { return std::exchange(has_validity_changed_, false); }
+  /// Returns true if, since the previous call, a holder has reported a new Receipt::epoch, or has
+  /// become or ceased to be unresponsive.
+  bool take_holder_change() { return std::exchange(has_holder_changed_, false); }
+  bool is_holder(NodeId pole) const { return get_peer(pole).is_holder; }
+  /// Returns true if `pole` has been silent for half as long as a lost one.
+  bool is_unresponsive(NodeId pole) const { return get_peer(pole).is_unresponsive; }
+  bool has_holders() const {
+    return std::ranges::any_of(peers_, [](const auto& item) { return item.second.is_holder; });
+  }
+  std::vector<NodeId> list_responsive_holders() const;
   /// Returns true if `pole` has sent a receipt about as recently as a pole in use does.
   bool has_recent_receipt(NodeId pole) const;
   bool is_silent(NodeId pole) const;
@@ -56,7 +68,9 @@ class PeerTable {
  private:
   struct Peer {
     std::optional<std::uint32_t> disk_id;
+    std::optional<std::uint32_t> epoch;
     bool is_holder = false;
+    bool is_unresponsive = false;
     bool is_battery_low = false;
     bool is_lost = false;
     /// The latest offer asked it to fetch layers.
@@ -88,6 +102,7 @@ class PeerTable {
   const CustodyContext& context_;
   bool is_custodian_;
   bool has_validity_changed_ = false;
+  bool has_holder_changed_ = false;
   std::map<NodeId, Peer> peers_;
   TimePoint isolated_at_ = TimePoint::min();
   /// A search for poles with room lasts for as long as further poles refuse. Those that have

@@ -16,13 +16,15 @@ ProgressReporter::ProgressReporter(const CustodyContext& context)
   context.directory.add_custody_listener(std::bind_front(&ProgressReporter::schedule_review, this));
   context.directory.add_description_listener(
       std::bind_front(&ProgressReporter::on_description, this));
-  for (const StreamId id : context.directory.list_unfinished_feeds()) schedule_review(id);
+  for (const StreamId id : context.directory.list_feeds()) schedule_review(id);
 }
 
 void ProgressReporter::schedule_review(StreamId id) {
   if (count_stored_segments(id) == 0) return;
-  const auto feed = context_.directory.find_unfinished_feed(id);
-  if (!feed) return;
+  if (count_stored_segments(id) <= context_.directory.get_accounted_count(id) &&
+      !context_.directory.find_unfinished_feed(id)) {
+    return;
+  }
   pending_feeds_.try_emplace(id);
   // Viewers get a wrong end for as long as a record that raises it is delayed.
   const auto stream = context_.directory.find_stream(id);
@@ -55,18 +57,19 @@ void ProgressReporter::review_feeds() {
 
 bool ProgressReporter::review_feed(StreamId id, const std::optional<Contradiction>& contradiction) {
   const auto feed = context_.directory.find_unfinished_feed(id);
-  const StreamPtr stream = context_.directory.find_stream(id).value_or(nullptr);
-  if (!feed || !stream) return true;
+  const StreamPtr stream = context_.directory.find_stored_stream(id).value_or(nullptr);
+  if (!stream) return true;
   if (contradiction &&
       !publish_progress({stream->name, stream->version, contradiction->segment_count,
                          contradiction->previous_revision})) {
     return false;
   }
   const SegmentNumber stored_count = count_stored_segments(id);
-  if (stored_count <= feed->accounted_count) return true;
+  if (stored_count <= context_.directory.get_accounted_count(id)) return true;
   // Bit rot in a key must not lengthen a feed.
   return context_.store.load_manifest(*stream, stored_count - 1) &&
-         publish_progress({stream->name, stream->version, stored_count, feed->highest_revision});
+         publish_progress({stream->name, stream->version, stored_count,
+                           feed ? feed->highest_revision : stream->revision});
 }
 
 SegmentNumber ProgressReporter::count_stored_segments(StreamId id) const {

@@ -27,10 +27,12 @@ std::uint32_t load_or_create_disk_id(Environment& environment) {
 }  // namespace
 
 ReceiptSender::ReceiptSender(const CustodyContext& context, Ledger& ledger,
-                             const FetchQueue& fetch_queue)
+                             const FetchQueue& fetch_queue,
+                             std::function<bool(SegmentKey)> is_released)
     : context_(context),
       ledger_(ledger),
       fetch_queue_(fetch_queue),
+      is_released_(std::move(is_released)),
       disk_id_(load_or_create_disk_id(context.environment)),
       epoch_(context.environment.random.draw_bits()),
       timer_(context.environment.scheduler, [this] { send_due_receipts(); }) {}
@@ -51,6 +53,28 @@ void ReceiptSender::queue_receipt(const Offerer& offerer, Duration max_delay,
   timer_.start_no_later_than(batch.due_at);
 }
 
+void ReceiptSender::flush_receipt(const Offerer& offerer) {
+  if (const auto node = queue_.extract(offerer)) send_receipt(offerer, node.mapped().keys);
+}
+
+std::vector<Inventory::Run> ReceiptSender::list_held_runs(SegmentKey first) const {
+  std::vector<Inventory::Run> runs;
+  const auto& obligations = ledger_.get_obligations();
+  for (auto next = obligations.lower_bound(first);
+       next != obligations.end() && next->first.stream == first.stream; ++next) {
+    const SegmentNumber segment = next->first.segment;
+    const unsigned layer_count =
+        std::min<unsigned>(count_held_layers(next->first), next->second.durable_layer_count);
+    if (runs.empty() || runs.back().get_end() != segment ||
+        runs.back().layer_count != layer_count) {
+      if (runs.size() == kMaxRunsPerPage) break;
+      runs.push_back({segment, 0, layer_count});
+    }
+    ++runs.back().count;
+  }
+  return runs;
+}
+
 unsigned ReceiptSender::count_held_layers(SegmentKey key) const {
   const Obligation* obligation = ledger_.find_obligation(key);
   if (!obligation) return 0;
@@ -64,7 +88,8 @@ Receipt ReceiptSender::make_receipt(const Offerer& offerer,
   receipt.omits_certificate = offerer.has_certificate;
   receipt.epoch = epoch_;
   for (const SegmentKey key : keys) {
-    receipt.items.push_back({key, static_cast<std::uint8_t>(count_held_layers(key))});
+    receipt.items.push_back(
+        {key, static_cast<std::uint8_t>(count_held_layers(key)), is_released_(key)});
   }
   return receipt;
 }
@@ -75,11 +100,23 @@ void ReceiptSender::send_due_receipts() {
     if (batch.due_at > now) {
       timer_.start_no_later_than(batch.due_at);
     } else {
-      ledger_.commit_changes(std::bind_front(&ReceiptSender::on_ledger_committed, this, offerer,
-                                             make_receipt(offerer, batch.keys)));
+      send_receipt(offerer, batch.keys);
     }
   }
   std::erase_if(queue_, [&](const auto& item) { return item.second.due_at <= now; });
+}
+
+void ReceiptSender::send_receipt(const Offerer& offerer, const std::set<SegmentKey>& keys) {
+  for (const SegmentKey key : keys) {
+    Obligation* obligation = ledger_.find_obligation(key);
+    if (offerer.is_custodian || !obligation || !obligation->is_releasable) continue;
+    obligation->is_releasable = false;
+    // No receipt may list it unless this change is durable.
+    obligation->durable_layer_count = 0;
+    ledger_.mark_changed(key);
+  }
+  ledger_.commit_changes(std::bind_front(&ReceiptSender::on_ledger_committed, this, offerer,
+                                         make_receipt(offerer, keys)));
 }
 
 void ReceiptSender::on_ledger_committed(const Offerer& offerer, Receipt receipt,

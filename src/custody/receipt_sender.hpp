@@ -1,6 +1,7 @@
 #pragma once
 
 #include "custody/fetch_queue.hpp"
+#include "custody/inventory_messages.hpp"
 #include "custody/ledger.hpp"
 #include "custody/messages.hpp"
 
@@ -19,11 +20,16 @@ struct Offerer {
 /// Signs a pole's receipts in batches, and only once all that they acknowledge is durable.
 class ReceiptSender {
  public:
-  ReceiptSender(const CustodyContext& context, Ledger& ledger, const FetchQueue& fetch_queue);
+  ReceiptSender(const CustodyContext& context, Ledger& ledger, const FetchQueue& fetch_queue,
+                std::function<bool(SegmentKey)> is_released);
 
   /// Schedules a receipt for `offerer`, which reports on `key` if one is given.
   void queue_receipt(const Offerer& offerer, Duration max_delay,
                      std::optional<SegmentKey> key = {});
+  /// Sends what is queued for `offerer` now. An audit's batch would overflow the queue.
+  void flush_receipt(const Offerer& offerer);
+  /// Returns the durable part of this pole's custody of a stream, from `first` on, for one page.
+  std::vector<Inventory::Run> list_held_runs(SegmentKey first) const;
   /// Returns how many layers of `key` are in this pole's custody and intact.
   unsigned count_held_layers(SegmentKey key) const;
   /// A pole that is low on battery takes only the copies that a segment needs to have three: at
@@ -43,11 +49,13 @@ class ReceiptSender {
 
   Receipt make_receipt(const Offerer& offerer, const std::set<SegmentKey>& keys) const;
   void send_due_receipts();
+  void send_receipt(const Offerer& offerer, const std::set<SegmentKey>& keys);
   void on_ledger_committed(const Offerer& offerer, Receipt receipt, const Result<>& result) const;
 
   const CustodyContext& context_;
   Ledger& ledger_;
   const FetchQueue& fetch_queue_;
+  std::function<bool(SegmentKey)> is_released_;
   std::uint32_t disk_id_;
   std::uint32_t epoch_;
   bool is_battery_low_ = false;

@@ -81,7 +81,8 @@ void Replicator::update_handover(SegmentKey key, Obligation& obligation) {
   const bool was_acknowledged = obligation.is_acknowledged();
   // The custodians may only be partitioned off, so the segment is offered again but not pinned.
   obligation.is_orphaned |=
-      obligation.is_handed_over && count_copies(obligation, obligation.layer_count) > 0 &&
+      obligation.is_handed_over && !obligation.has_counted_copy &&
+      count_copies(obligation, obligation.layer_count) > 0 &&
       std::ranges::all_of(obligation.copies, [&](const Copy& copy) {
         return peers_.count_valid_layers(obligation, copy) < obligation.layer_count ||
                peers_.is_lost(copy.pole);
@@ -89,7 +90,12 @@ void Replicator::update_handover(SegmentKey key, Obligation& obligation) {
   const bool has_enough_copies = is_settled(obligation);
   if (has_enough_copies) obligation.is_orphaned = false;
   if (!obligation.is_orphaned) ledger_.set_handed_over(obligation, has_enough_copies);
-  if (has_enough_copies != was_acknowledged) acknowledgement_listener_(key, has_enough_copies);
+  if (has_enough_copies != was_acknowledged) {
+    obligation.is_degraded = obligation.has_counted_copy = false;
+    acknowledgement_listener_(key, has_enough_copies);
+  }
+  ledger_.set_retained(
+      obligation, obligation.is_handed_over && (obligation.is_orphaned || obligation.is_degraded));
 }
 
 void Replicator::defer_key(SegmentKey key) {
@@ -112,6 +118,11 @@ void Replicator::review_all_obligations() {
   for (auto next = obligations.begin(); next != obligations.end();) {
     review_obligation((next++)->first);
   }
+}
+
+void Replicator::apply_peer_changes() {
+  if (peers_.take_validity_change()) review_all_obligations();
+  if (peers_.take_holder_change()) holder_listener_();
 }
 
 void Replicator::set_battery_low(bool is_low) {
@@ -186,13 +197,16 @@ bool Replicator::is_settled(const Obligation& obligation) const {
 
 void Replicator::on_receipt_received(NodeId source, ByteSpan body) {
   const auto receipt = verify_receipt(body, source, context_.trust);
-  if (!receipt || receipt->nonce != nonce_) {
-    return context_.environment.counters.increment("drop.custody_receipt_invalid");
-  }
-  peers_.record_receipt(source, *receipt);
-  auditor_.on_receipt_received(source, *receipt);
-  for (const Receipt::Item& item : receipt->items) apply_acknowledgement(source, *receipt, item);
-  if (peers_.take_validity_change()) review_all_obligations();
+  if (receipt && receipt->nonce == nonce_) return apply_receipt(source, *receipt);
+  if (!receipt || !receipt_handler_ || !receipt_handler_(source, *receipt))
+    context_.environment.counters.increment("drop.custody_receipt_invalid");
+}
+
+void Replicator::apply_receipt(NodeId source, const Receipt& receipt) {
+  peers_.record_receipt(source, receipt);
+  auditor_.on_receipt_received(source, receipt);
+  for (const Receipt::Item& item : receipt.items) apply_acknowledgement(source, receipt, item);
+  apply_peer_changes();
 }
 
 bool Replicator::is_backlogged_feed(StreamId id) const {
@@ -207,6 +221,8 @@ void Replicator::apply_acknowledgement(NodeId pole, const Receipt& receipt,
   Obligation* obligation = ledger_.find_obligation(key);
   Copy* copy = obligation ? obligation->add_copy(pole) : nullptr;
   if (!copy) return;
+  if (is_custodian_ && item.is_released && !copy->is_selected)
+    return erase_released_copy(key, *obligation, pole);
   const bool is_whole = item.layer_count >= obligation->layer_count;
   if (is_whole) {
     reoffer_times_.erase({pole, key});
@@ -215,7 +231,8 @@ void Replicator::apply_acknowledgement(NodeId pole, const Receipt& receipt,
   }
   const unsigned previous_count = copy->disk_id == receipt.disk_id ? copy->layer_count : 0;
   if (item.layer_count != previous_count) ledger_.mark_changed(key);
-  *copy = {pole, receipt.disk_id, item.layer_count, /*is_reported=*/true};
+  *copy = {pole, receipt.disk_id, item.layer_count, /*is_reported=*/true,
+           /*is_selected=*/copy->is_selected && !is_whole};
   for (unsigned layer = previous_count; layer < item.layer_count && !is_custodian_; ++layer) {
     context_.environment.observer.on_custody_acknowledged(obligation->stored_key, layer, pole);
   }
@@ -226,6 +243,17 @@ void Replicator::apply_acknowledgement(NodeId pole, const Receipt& receipt,
     unsettled_base_keys_.record_progress(key);
   }
   if (item.layer_count != previous_count || is_confirmation) review_obligation(key);
+}
+
+void Replicator::erase_released_copy(SegmentKey key, Obligation& obligation, NodeId pole) {
+  boost::remove_erase_if(obligation.copies, [&](const Copy& copy) { return copy.pole == pole; });
+  obligation.record_lacking_holder(pole);
+  // The copies that made it surplus are probably theirs.
+  for (const NodeId holder : obligation.list_possible_holders()) {
+    if (holder != context_.identity.get_id()) obligation.add_copy(holder);
+  }
+  ledger_.mark_changed(key);
+  review_obligation(key);
 }
 
 void Replicator::run_offer_round() {
@@ -294,10 +322,13 @@ bool Replicator::collect_due_copies(SegmentKey key, Obligation& obligation, unsi
     can_progress = true;
     if (reoffer_times_.contains({copy.pole, key}) || !peers_.is_offer_due(copy.pole)) continue;
     reoffer_times_[{copy.pole, key}] = now + kReceiptTimeout;
-    items[copy.pole].push_back({.key = key,
-                                .layer_count = static_cast<std::uint8_t>(layer_count),
-                                .other_custodians = list_other_poles(obligation, copy.pole),
-                                .is_essential = is_copy_essential(obligation)});
+    items[copy.pole].push_back(
+        {.key = key,
+         .layer_count = static_cast<std::uint8_t>(layer_count),
+         .other_custodians = list_other_poles(obligation, copy.pole),
+         .is_essential = is_copy_essential(obligation),
+         .earlier_holders = {obligation.earlier_holders.begin(), obligation.earlier_holders.end()},
+         .is_selected = copy.is_selected});
     unsettled_keys_.record_offer(key, now);
     unsettled_base_keys_.record_offer(key, now);
   }
@@ -318,6 +349,18 @@ std::vector<NodeId> Replicator::list_other_poles(const Obligation& obligation,
   return poles;
 }
 
+void Replicator::record_earlier_holders(Obligation& obligation) const {
+  if (!is_custodian_) return;
+  obligation.add_earlier_holder(context_.identity.get_id());
+  for (const Copy& copy : obligation.copies) {
+    if (copy.layer_count > 0) obligation.add_earlier_holder(copy.pole);
+  }
+  // These were named as holders, but have not been asked or have not answered.
+  for (const Copy& copy : obligation.copies) {
+    if (!copy.is_selected && !copy.is_reported) obligation.add_earlier_holder(copy.pole);
+  }
+}
+
 std::span<const Copy> Replicator::assign_poles(Obligation& obligation) {
   auto& copies = obligation.copies;
   while (true) {
@@ -335,6 +378,7 @@ std::span<const Copy> Replicator::assign_poles(Obligation& obligation) {
       copies[index] = std::get<Copy>(ranked[index]);
       usable_count += std::get<bool>(ranked[index]);
     }
+    if (usable_count < copies.size()) record_earlier_holders(obligation);
     const std::span<const Copy> usable(copies.data(), usable_count);
     for (const Copy& copy : usable) {
       if (has_precedence(copy)) return {&copy, 1};
@@ -346,8 +390,9 @@ std::span<const Copy> Replicator::assign_poles(Obligation& obligation) {
     const auto pole = peers_.select_pole(obligation, is_copy_essential(obligation));
     if (!pole) return usable;
     if (obligation.find_copy(*pole)) continue;
+    record_earlier_holders(obligation);
     if (copies.size() == copies.capacity()) copies.pop_back();
-    copies.push_back({*pole});
+    copies.push_back({.pole = *pole, .is_selected = is_custodian_});
   }
 }
 
@@ -380,7 +425,8 @@ void Replicator::send_offer(NodeId pole, std::vector<Offer::Item> items) {
   const Duration interval = peers_.get_offer_interval(pole, get_min_offer_interval(items));
   // Otherwise the pole would fetch several base layers at once, and late.
   if (interval > kOfferInterval) add_upcoming_items(pole, interval + kOfferInterval, items);
-  Offer offer{.items = std::move(items),
+  Offer offer{.nonce = nonce_,
+              .items = std::move(items),
               // The receipt arrives just before the next offer is due.
               .receipt_delay = std::chrono::floor<Milliseconds>(interval * 3 / 4)};
   peers_.record_offer(
@@ -390,11 +436,10 @@ void Replicator::send_offer(NodeId pole, std::vector<Offer::Item> items) {
 }
 
 void Replicator::send_audit(NodeId pole, std::vector<Offer::Item> items) {
-  transmit_offer(pole, {.items = std::move(items), .is_audit = true});
+  transmit_offer(pole, {.nonce = nonce_, .items = std::move(items), .is_audit = true});
 }
 
 void Replicator::transmit_offer(NodeId pole, Offer offer) {
-  offer.nonce = nonce_;
   offer.is_from_custodian = is_custodian_;
   offer.is_battery_low = is_battery_low_;
   offer.has_certificate = context_.trust.find_certificate(pole) != nullptr;
@@ -410,12 +455,13 @@ void Replicator::transmit_offer(NodeId pole, Offer offer) {
 void Replicator::send_probes() {
   probe_timer_.start_after(routing::add_jitter(context_.environment.random, kProbeInterval));
   if (!is_custodian_) erase_evicted_obligations();
-  if (ledger_.get_obligations().empty()) return;
+  // A publisher also follows the holders of what it has evicted.
+  if (is_custodian_ ? ledger_.get_obligations().empty() : !peers_.has_holders()) return;
   // A publisher that is out of range must not conclude that its poles are lost.
   if (!is_custodian_ && std::ranges::none_of(context_.routes.list_routes(), &RouteInfo::is_pole))
     return peers_.record_isolation();
   for (const NodeId pole : peers_.list_due_holders()) send_offer(pole, {});
-  if (peers_.take_validity_change()) review_all_obligations();
+  apply_peer_changes();
 }
 
 bool Replicator::is_evicted(SegmentKey key, const Obligation& obligation) const {

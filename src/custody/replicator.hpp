@@ -20,7 +20,15 @@ class Replicator {
   void record_live_edge(SegmentKey key);
   /// Forgets the receipts for `key`, so that poles must acknowledge it again.
   void discard_receipts(SegmentKey key);
+  /// Verifies and applies a receipt for this object's offers. One with another nonce is invalid
+  /// unless the receipt handler takes it.
   void on_receipt_received(NodeId source, ByteSpan body);
+  void set_receipt_handler(std::function<bool(NodeId, const Receipt&)> handler) {
+    receipt_handler_ = std::move(handler);
+  }
+  void apply_receipt(NodeId source, const Receipt& receipt);
+  /// Sends `offer`, with its own nonce, and regardless of pacing.
+  void transmit_offer(NodeId pole, Offer offer);
   /// While `is_low` is true, this node's own copy is not a healthy one.
   void set_battery_low(bool is_low);
   /// `listener` runs when Obligation::is_acknowledged() has changed.
@@ -28,6 +36,15 @@ class Replicator {
     acknowledgement_listener_ = std::move(listener);
   }
 
+  /// `listener` runs after PeerTable::take_holder_change().
+  void set_holder_listener(std::function<void()> listener) {
+    holder_listener_ = std::move(listener);
+  }
+  void watch_pole(NodeId pole) { peers_.watch_pole(pole); }
+  const PeerTable& get_peers() const { return peers_; }
+
+  /// Returns true if a publisher has handed `key` over and no longer stores all its layers.
+  bool is_evicted(SegmentKey key, const Obligation& obligation) const;
   /// Returns how many poles have valid acknowledgements of at least `layer_count` layers.
   unsigned count_copies(const Obligation& obligation, unsigned layer_count) const;
   /// Returns true if this node lacks layers of `key`, and so do the poles that it has asked.
@@ -66,9 +83,11 @@ class Replicator {
   bool is_settled(const Obligation& obligation) const;
   void update_handover(SegmentKey key, Obligation& obligation);
   void review_all_obligations();
+  void apply_peer_changes();
   void defer_key(SegmentKey key);
   bool is_backlogged_feed(StreamId id) const;
   void apply_acknowledgement(NodeId pole, const Receipt& receipt, const Receipt::Item& item);
+  void erase_released_copy(SegmentKey key, Obligation& obligation, NodeId pole);
 
   void run_offer_round();
   void remove_expired_entries();
@@ -80,6 +99,8 @@ class Replicator {
   bool collect_due_copies(SegmentKey key, Obligation& obligation, unsigned layer_count,
                           ItemsByPole& items);
   std::vector<NodeId> list_other_poles(const Obligation& obligation, NodeId receiver) const;
+  /// Notes the present holders, before one is replaced.
+  void record_earlier_holders(Obligation& obligation) const;
   /// Returns the copies that would settle `obligation`, after adding poles for unavailable ones.
   std::span<const Copy> assign_poles(Obligation& obligation);
   /// Adds the segments that the feeds that go to `pole` will publish during `period`.
@@ -87,11 +108,9 @@ class Replicator {
   Duration get_min_offer_interval(std::span<const Offer::Item> items) const;
   void send_offer(NodeId pole, std::vector<Offer::Item> items);
   void send_audit(NodeId pole, std::vector<Offer::Item> items);
-  void transmit_offer(NodeId pole, Offer offer);
   void send_probes();
   /// Erases the handed-over obligations whose segments the store has evicted.
   void erase_evicted_obligations();
-  bool is_evicted(SegmentKey key, const Obligation& obligation) const;
 
   const CustodyContext& context_;
   Ledger& ledger_;
@@ -99,6 +118,8 @@ class Replicator {
   bool is_battery_low_ = false;
   std::uint64_t nonce_;
   std::function<void(SegmentKey, bool)> acknowledgement_listener_ = [](SegmentKey, bool) {};
+  std::function<void()> holder_listener_ = [] {};
+  std::function<bool(NodeId, const Receipt&)> receipt_handler_;
   PeerTable peers_;
   Auditor auditor_;
   /// The obligations with too few copies, and those of them whose base layer has too few.

@@ -38,6 +38,20 @@ inline Result<StreamPtr> find_repairable_stream(const Directory& directory, Segm
   return directory.find_stored_stream(key.stream);
 }
 
+/// Calls `visit` with each version in `directory`, in any state.
+inline void for_each_version(const Directory& directory,
+                             const std::function<void(StreamId, const VersionHistory&)>& visit) {
+  for (HistoryQuery query;;) {
+    const std::vector<NameHistory> page = directory.list_history(query);
+    if (page.empty()) return;
+    for (const NameHistory& history : page) {
+      for (const VersionHistory& version : history.versions)
+        visit(compute_stream_id(history.name, version.version), version);
+    }
+    query.after = page.back().name;
+  }
+}
+
 inline SegmentKey read_segment_key(ByteReader& reader) {
   return {reader.read_integer<StreamId>(), reader.read_integer<SegmentNumber>()};
 }

@@ -109,6 +109,28 @@ SegmentStore::PartSizes SegmentStore::get_part_sizes(SegmentKey key) const {
   return sizes;
 }
 
+std::set<SegmentKey> SegmentStore::list_segments() const {
+  std::set<SegmentKey> keys;
+  for (const auto& [key, entry] : entries_) {
+    if (sum_sizes(entry.part_sizes) > 0) keys.insert(keys.end(), key);
+  }
+  return keys;
+}
+
+std::vector<StreamId> SegmentStore::list_streams() const {
+  std::vector<StreamId> streams;
+  for (auto next = entries_.begin(); next != entries_.end();
+       next = entries_.upper_bound({streams.back(), kAnySegment})) {
+    streams.push_back(next->first.stream);
+  }
+  return streams;
+}
+
+bool SegmentStore::is_pinned(SegmentKey key) const {
+  const auto found = entries_.find(key);
+  return found != entries_.end() && found->second.pin_count > 0;
+}
+
 std::uint64_t SegmentStore::get_segment_bytes(SegmentKey key) const {
   const auto found = entries_.find(key);
   return found == entries_.end() ? 0 : sum_sizes(found->second.part_sizes);
@@ -248,6 +270,7 @@ bool SegmentStore::evict_after_failure(const EvictionQueue& queue) {
   if (queue.bytes == 0) return false;
   ++failure_eviction_count_;
   trim_queue(queue, queue.bytes - std::min(queue.bytes, kBytesEvictedOnFailure));
+  if (failure_eviction_listener_) failure_eviction_listener_();
   return true;
 }
 
@@ -260,7 +283,7 @@ void SegmentStore::pin_segment(SegmentKey key) {
 
 void SegmentStore::unpin_segment(SegmentKey key) {
   update_entry(key, [&](Entry& entry) {
-    if (--entry.pin_count == 0 && entry.is_discarded) streams_to_discard_.insert(key.stream);
+    if (--entry.pin_count == 0 && entry.is_discarded) keys_to_discard_.push_back(key);
   });
   eviction_timer_.start_after(0s);
 }
@@ -295,17 +318,32 @@ void SegmentStore::release_segment(SegmentKey key) {
   unpin_segment(key);
 }
 
-void SegmentStore::discard_stream(StreamId stream) {
+void SegmentStore::discard_stream(StreamId stream, SegmentNumber first, SegmentNumber end) {
   std::vector<SegmentKey> unpinned_keys;
-  for (auto& [key, entry] : custody::get_stream_range(entries_, stream)) {
+  for (auto& [key, entry] : boost::make_iterator_range(entries_.lower_bound({stream, first}),
+                                                       entries_.lower_bound({stream, end}))) {
     entry.is_discarded = true;
     if (entry.pin_count + entry.retain_count == 0) unpinned_keys.push_back(key);
   }
+  // Evicted segments have no entry, but the disk may still have their bytes.
+  if (unpinned_keys.empty()) environment_.storage.overwrite_free_space();
   erase_segments(unpinned_keys, /*should_overwrite=*/true);
+}
+
+void SegmentStore::discard_segments(std::vector<SegmentKey> keys) {
+  std::erase_if(keys, [&](SegmentKey key) {
+    const auto found = entries_.find(key);
+    return found == entries_.end() || found->second.pin_count + found->second.retain_count > 0;
+  });
+  erase_segments(keys, /*should_overwrite=*/true);
 }
 
 void SegmentStore::set_corruption_listener(std::function<void(SegmentKey)> listener) {
   corruption_listener_ = std::move(listener);
+}
+
+void SegmentStore::set_failure_eviction_listener(std::function<void()> listener) {
+  failure_eviction_listener_ = std::move(listener);
 }
 
 void SegmentStore::update_entry(SegmentKey key, const std::function<void(Entry&)>& modify) {
@@ -379,7 +417,7 @@ void SegmentStore::mark_corrupt(SegmentKey key, unsigned part) {
 }
 
 void SegmentStore::reclaim_space() {
-  for (const StreamId stream : std::exchange(streams_to_discard_, {})) discard_stream(stream);
+  discard_segments(std::exchange(keys_to_discard_, {}));
   evict_segments(0);
 }
 

@@ -52,13 +52,22 @@ class SegmentStore final : public SegmentArchive {
   void protect_unpinned_segments(const std::function<bool(SegmentKey)>& should_protect);
   /// Makes room on a full disk. Returns false if there is no unpinned segment to evict.
   bool evict_unpinned_segments();
-  /// Erases and overwrites the segments of `stream`, each once it is neither pinned nor retained.
-  void discard_stream(StreamId stream);
+  /// Erases and overwrites the segments of `stream` from `first` up to `end`, each once it is
+  /// neither pinned nor retained.
+  void discard_stream(StreamId stream, SegmentNumber first = 0, SegmentNumber end = kAnySegment);
+  /// Erases and overwrites those of `keys` that are neither pinned nor retained.
+  void discard_segments(std::vector<SegmentKey> keys);
 
   /// `listener` runs when a load finds a part of a segment corrupt or unreadable. The part then
   /// counts as absent: an unreadable one until a repeated read succeeds.
   void set_corruption_listener(std::function<void(SegmentKey)> listener);
+  /// `listener` runs when a failed write has evicted segments, before that write is repeated.
+  void set_failure_eviction_listener(std::function<void()> listener);
 
+  /// Returns the segments of which any part is stored.
+  std::set<SegmentKey> list_segments() const;
+  std::vector<StreamId> list_streams() const;
+  bool is_pinned(SegmentKey key) const;
   std::uint64_t get_segment_bytes(SegmentKey key) const;
   std::uint64_t get_used_bytes() const { return pinned_bytes_ + retained_.bytes + unpinned_.bytes; }
   std::uint64_t get_pinned_bytes() const { return pinned_bytes_; }
@@ -123,8 +132,9 @@ class SegmentStore final : public SegmentArchive {
   /// Counts the evictions that failed writes have caused.
   std::uint64_t failure_eviction_count_ = 0;
   std::map<SegmentKey, Entry> entries_;
-  std::set<StreamId> streams_to_discard_;
+  std::vector<SegmentKey> keys_to_discard_;
   std::function<void(SegmentKey)> corruption_listener_;
+  std::function<void()> failure_eviction_listener_;
   Timer eviction_timer_;
   /// Parts by segment and index, in the order in which they are read again.
   std::deque<std::pair<SegmentKey, unsigned>> unreadable_parts_;

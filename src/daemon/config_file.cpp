@@ -74,6 +74,8 @@ NodeConfig parse_node(const TomlValue& root, const path& directory) {
     node.identity = load_node_identity(root["key"], directory, node.site_certificate);
     const bool is_pole = node.identity->certificate->role == KeyRole::pole;
     node.role = is_pole ? NodeRole::relay : NodeRole::publisher;
+    node.issued_poles = list_issued_poles(
+        (directory / root["site_certificate"].get_string()).parent_path(), *node.site_certificate);
   }
   node.cache_bytes =
       get_megabytes(root["cache_mb"], node.role == NodeRole::relay ? 256 : 64, {1, 1e6});
@@ -265,7 +267,20 @@ DaemonConfig load_config(const std::filesystem::path& path) {
 
 DaemonConfig load_config(const std::filesystem::path& path,
                          const std::filesystem::path& directory) {
-  return parse_root(TomlValue(load_toml_file(path)), directory);
+  return parse_root(TomlValue(load_config_table(path)), directory);
+}
+
+bool lacks_later_wifi_keys(const toml::table& config) {
+  // Each version that has these keys writes the first one with every Wi-Fi plan.
+  return config.contains("backbone_mbps") && !config.contains(kLaterWifiKeys[0]);
+}
+
+toml::table load_config_table(const std::filesystem::path& path) {
+  toml::table table = load_toml_file(path);
+  const std::filesystem::path later_path = path.parent_path() / kLaterWifiKeysFile;
+  if (!lacks_later_wifi_keys(table) || !exists(later_path)) return table;
+  for (auto&& [key, value] : load_toml_file(later_path)) table.insert(key, std::move(value));
+  return table;
 }
 
 DaemonConfig parse_config(const TomlValue& root, const std::filesystem::path& directory) {

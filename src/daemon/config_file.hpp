@@ -18,6 +18,15 @@ LauncherConfig load_launcher_config(const std::filesystem::path& path);
 DaemonConfig load_config(const std::filesystem::path& path);
 /// Loads `path` as if it were in `directory`.
 DaemonConfig load_config(const std::filesystem::path& path, const std::filesystem::path& directory);
+/// The installed programs of the first versions refuse the kLaterWifiKeys, even if the pole runs a
+/// later fleet release. A directory of such a version has them in this file instead.
+inline constexpr const char* kLaterWifiKeysFile = "ridgecastd-wifi.toml";
+inline constexpr std::array kLaterWifiKeys{"access_broadcast_mbps", "backbone_broadcast_mbps",
+                                           "second_backbone_interface", "wifi_password"};
+/// Returns true if `config` has a Wi-Fi plan's keys as those versions wrote them.
+bool lacks_later_wifi_keys(const toml::table& config);
+/// Reads the file at `path`, with the keys of a kLaterWifiKeysFile beside it.
+toml::table load_config_table(const std::filesystem::path& path);
 /// As load_config(), for a file that has been read.
 DaemonConfig parse_config(const TomlValue& root, const std::filesystem::path& directory);
 

@@ -30,7 +30,9 @@ class LoggingObserver final : public NodeObserver {
 /// before its devices and disk.
 struct Daemon::Parts {
   Parts(EventLoop& loop, const DaemonConfig& config, const DaemonOverrides& overrides)
-      : storage(loop, config.data_directory),
+      : store_directory(overrides.store_directory.empty() ? config.data_directory
+                                                          : overrides.store_directory),
+        storage(loop, store_directory),
         environment{loop.get_scheduler(), overrides.random ? *overrides.random : random, storage,
                     overrides.observer ? *overrides.observer : observer,
                     overrides.read_wall_clock ? overrides.read_wall_clock : read_wall_clock},
@@ -62,7 +64,7 @@ struct Daemon::Parts {
   /// Returns the environment once its store is known to be this site's. A phone stores no records.
   Environment& bind_storage(const DaemonConfig& config) {
     if (config.node.identity)
-      bind_to_site(config.data_directory, environment, *config.node.site_certificate);
+      bind_to_site(store_directory, environment, *config.node.site_certificate);
     return environment;
   }
 
@@ -93,6 +95,7 @@ struct Daemon::Parts {
 
   SystemRandom random;
   LoggingObserver observer;
+  std::filesystem::path store_directory;
   DiskStorage storage;
   Environment environment;
   std::vector<std::unique_ptr<LinkDevice>> devices;

@@ -16,6 +16,8 @@ struct DaemonOverrides {
   std::function<std::chrono::seconds()> read_wall_clock;
   /// Without one, a pole passes fleet releases on and runs none.
   fleet::ReleaseHost* release_host = nullptr;
+  /// Holds the store in place of `data_directory`, unless it is empty.
+  std::filesystem::path store_directory;
 };
 
 /// A Node on real sockets and a real disk, with the services that `config` enables.

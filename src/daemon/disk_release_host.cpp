@@ -32,6 +32,8 @@ constexpr const char* kBootStateFile = "boot.json";
 constexpr const char* kAttemptFile = "attempt.json";
 /// Has BootState::rejected, which an older launcher would drop from both files above.
 constexpr const char* kRejectedFile = "rejected.json";
+/// Has BootState::kept_trial, for the same reason.
+constexpr const char* kKeptTrialFile = "kept-trial.json";
 /// A release has this name while it is being unpacked or removed.
 constexpr const char* kPartialDirectory = "partial";
 
@@ -134,6 +136,10 @@ fleet::BootState DiskReleaseHost::load_boot_state() {
     if (exists(directory_ / kRejectedFile))
       state.rejected = Json::parse(read_small_file(directory_ / kRejectedFile));
   });
+  catch_errors([&] {
+    if (exists(directory_ / kKeptTrialFile))
+      state.kept_trial = Json::parse(read_small_file(directory_ / kKeptTrialFile));
+  });
   return state;
 }
 
@@ -141,6 +147,7 @@ Result<> DiskReleaseHost::save_boot_state(const fleet::BootState& state) {
   return catch_errors([&] {
     const fleet::Attempt& attempt = state.attempt;
     if (state.rejected != fleet::kInstalledRelease) save_json(kRejectedFile, state.rejected);
+    if (state.kept_trial != fleet::kInstalledRelease) save_json(kKeptTrialFile, state.kept_trial);
     save_json(kAttemptFile, {{"release", attempt.release},
                              {"order_sequence", attempt.order_sequence},
                              {"services", attempt.services},

@@ -29,6 +29,7 @@ class DiskReleaseHost final : public fleet::ReleaseHost {
 
   std::filesystem::path get_release_directory(fleet::ReleaseId release) const;
   void set_running_release(const std::filesystem::path& release_directory);
+  void enable_fallback_store() { has_fallback_store_ = true; }
   /// Removes each staged release whose files have changed on the disk, so that it is staged again.
   void remove_damaged_releases() const;
   /// Runs `ridgecastd --check` with the release's program, or with this one if it has no package.
@@ -36,6 +37,7 @@ class DiskReleaseHost final : public fleet::ReleaseHost {
   bool is_restart_requested() const { return is_restart_requested_; }
 
   fleet::ReleaseId get_running_release() const override { return running_release_; }
+  bool has_fallback_store() const override { return has_fallback_store_; }
   fleet::BootState load_boot_state() override;
   Result<> save_boot_state(const fleet::BootState& state) override;
   bool is_staged(fleet::ReleaseId release) override;
@@ -57,6 +59,7 @@ class DiskReleaseHost final : public fleet::ReleaseHost {
   std::filesystem::path directory_;
   fleet::ReleaseId running_release_ = fleet::kInstalledRelease;
   bool is_restart_requested_ = false;
+  bool has_fallback_store_ = false;
 };
 
 }  // namespace ridgecast

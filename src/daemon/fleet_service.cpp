@@ -25,7 +25,7 @@ FleetService::FleetService(Node& node, fleet::ReleaseHost* host,
                            std::function<fleet::Services()> probe_services)
     : distributor_(node) {
   if (host != nullptr && node.get_config().role == NodeRole::relay)
-    updater_.emplace(node, distributor_.get_store(), *host, std::move(probe_services));
+    updater_.emplace(node, distributor_, *host, std::move(probe_services));
 }
 
 telemetry::ReleaseReport FleetService::get_report() {

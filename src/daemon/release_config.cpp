@@ -117,12 +117,15 @@ std::string read_wifi_plan(const std::filesystem::path& directory, const Certifi
     if (load_certificate(pole_directory / "site.cert")->public_key.get_id() !=
         site.public_key.get_id())
       throw_invalid_input("{} was provisioned with another site key", pole_directory.string());
-    const toml::table config = load_toml_file(pole_directory / "ridgecastd.toml");
+    // A copy under another name may have stale settings, and `provision` does not update it.
+    const std::string label = load_certificate(pole_directory / "pole.cert")->label;
+    if (pole_directory.filename() != label) continue;
+    const toml::table config = load_config_table(pole_directory / "ridgecastd.toml");
     toml::table pole{{kRadioKey, read_small_file(pole_directory / kRadioSettingsFile)}};
     for (const char* key : kWifiKeys) {
       if (const toml::node* value = config.get(key)) pole.insert(key, *value);
     }
-    poles.insert(load_certificate(pole_directory / "pole.cert")->label, std::move(pole));
+    poles.insert(label, std::move(pole));
   }
   if (poles.empty()) {
     throw_invalid_input("no pole in {} has a {}; run 'ridgecast provision' with --country",
@@ -172,7 +175,7 @@ DaemonConfig load_release_config(const std::filesystem::path& path,
                                  const std::filesystem::path& release_directory) {
   if (release_directory.empty()) return load_config(path);
   const std::filesystem::path directory = absolute(path).parent_path();
-  toml::table table = load_toml_file(path);
+  toml::table table = load_config_table(path);
   toml::table overrides = load_toml_file(release_directory / kReleaseConfig);
   std::string radio_settings;
   if (overrides.contains(kWifiPlanKey)) {

@@ -4,6 +4,7 @@
 #include <net/if.h>
 
 #include <boost/asio/read.hpp>
+#include <sstream>
 
 #include "fleet/order.hpp"
 #include "wifi/wifi_channel.hpp"
@@ -41,8 +42,12 @@ ServiceProbe::ServiceProbe(EventLoop& loop, const DaemonConfig& config,
   for (const std::string_view key : {"\nmesh0_channel=", "\nmesh1_channel="}) {
     const std::size_t offset = config.radio_settings.find(key);
     if (offset == std::string::npos) continue;
-    const WifiChannel channel{std::atoi(&config.radio_settings[offset + key.size()])};
-    services_.backbone_frequencies_mhz.push_back(channel.get_frequency_mhz());
+    WifiChannel channel;
+    char separator = 0;
+    std::istringstream(config.radio_settings.substr(offset + key.size())) >> channel.number >>
+        separator >> channel.width_mhz;
+    services_.backbone_channels.push_back({static_cast<std::uint16_t>(channel.get_frequency_mhz()),
+                                           static_cast<std::uint16_t>(channel.width_mhz)});
   }
   if (!config.gateway) return;
   endpoint_.emplace(boost::asio::ip::make_address(config.gateway->listen.host),

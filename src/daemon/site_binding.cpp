@@ -48,8 +48,11 @@ bool is_release_of_site(fleet::ReleaseId release, const fleet::Order& order, boo
          (!has_other_site && get_release_number(release) < order.active.number);
 }
 
-/// These lists do not show the site of a pole. The node learns its own site's poles again.
+/// These lists do not show the site of a pole. The node learns its own site's poles again, and
+/// keeps from the roster those that its configuration shows to be the site's.
 void erase_pole_lists(Storage& storage) {
+  if (const auto roster = storage.read_value(custody::kRosterKey))
+    storage.write_value(custody::kMixedRosterKey, *roster);
   std::vector<std::string> keys;
   for (const std::string_view prefix :
        {custody::kRosterKey, telemetry::kNeighborKeyPrefix, telemetry::kLayoutKeyPrefix})

@@ -87,11 +87,14 @@ std::vector<FingerprintRange> list_older_ranges(const RecordStore& store,
   const auto median = differences.begin() + std::ssize(differences) / 2;
   std::ranges::nth_element(differences, median, {}, &RangeDifference::get_mean_excess);
   const Age common_offset = median->get_mean_excess();
-  if (common_offset > kAgeTolerance / 2) return {FingerprintRange{}};
+  const bool can_lower_ages = store.get_role() == NodeRole::publisher;
+  if (common_offset > kAgeTolerance / 2 || (can_lower_ages && -common_offset > 2 * kAgeTolerance))
+    return {FingerprintRange{}};
   std::vector<FingerprintRange> ranges;
   for (const auto& [range, record_count, excess_age] : differences) {
     const auto tolerance = kAgeTolerance + kArrivalJitter * std::sqrt(record_count);
-    if (excess_age - common_offset * record_count > tolerance) ranges.push_back(range);
+    const Age excess = excess_age - common_offset * record_count;
+    if (excess > tolerance || (can_lower_ages && -excess > tolerance)) ranges.push_back(range);
   }
   return ranges;
 }

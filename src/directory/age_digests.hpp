@@ -14,7 +14,8 @@ inline constexpr std::size_t kMaxRequestedAgeCount = 16;
 /// Fills `reply` with the ages or the age digests that `request` asks for.
 void describe_ages(const RecordStore& store, const SyncRequest& request, SyncReply& reply);
 
-/// Returns the ranges in which the sender of `digests` has higher ages than `store`.
+/// Returns the ranges in which the sender of `digests` has higher ages than `store`, or lower
+/// ones if `store` is a publisher's.
 std::vector<FingerprintRange> list_older_ranges(const RecordStore& store,
                                                 std::span<const std::uint64_t> digests);
 

@@ -12,9 +12,12 @@ constexpr Duration kComparisonInterval = 10min;
 constexpr Duration kAgePageInterval = 20ms;
 constexpr Duration kAgeRetryInterval = 100ms;
 constexpr unsigned kMaxAgeAttemptCount = 20;
+/// A publisher that holds a record which the poles refuse never compares ages with them.
+constexpr Duration kFirstComparisonTimeout = 8s;
 
-/// Returns the records whose ages `store` takes from a pole even if they are lower. A key expires
-/// when its site time reaches the poles, but a publisher may have signed or held that earlier.
+/// Returns the records whose calendar ages `store` takes from a pole even if they are lower. A key
+/// expires when its site time reaches the poles, but a publisher may have signed or held that
+/// earlier.
 std::vector<Fingerprint> list_adopted_records(const RecordStore& store) {
   if (store.get_role() == NodeRole::relay) return {};
   const auto settings = store.get_index().get_site_times().get_entries();
@@ -32,10 +35,18 @@ AgePuller::AgePuller(const Context& context)
     std::erase_if(comparisons_, [&](const auto& item) {
       return item.first == info.neighbor || !context_.is_pole(item.first);
     });
+    if (context_.store.get_role() == NodeRole::publisher && context_.is_pole(info.neighbor)) {
+      overestimate_until_ = TimePoint::max();
+      is_pull_conclusive_ = false;
+    }
   });
 }
 
 void AgePuller::on_summary(Neighbor sender, const Summary& summary) {
+  if (context_.is_pole(sender) && summary.is_ready) {
+    const Duration timeout = summary.record_count == 0 ? 0s : kFirstComparisonTimeout;
+    overestimate_until_ = std::min(overestimate_until_, context_.environment.now() + timeout);
+  }
   if (context_.is_pole(sender) && is_pull_due(sender, summary) && !timer_.is_running() &&
       pull_budget_.try_consume(context_.environment.now())) {
     start_pull(sender, [] {});
@@ -52,8 +63,10 @@ bool AgePuller::is_pull_due(Neighbor pole, const Summary& summary) {
   if (summary.is_ready && summary.record_count == 0)
     comparison = {summary.age_epoch, now + kComparisonInterval};
   if (now >= comparison.repeat_at) return true;
+  const Age mean_excess = summary.mean_age - context_.store.get_ages().get_mean_age();
+  const bool can_lower_ages = context_.store.get_role() == NodeRole::publisher && summary.is_ready;
   return summary.root_hash == context_.get_fingerprints().get_root_hash() &&
-         (summary.mean_age > context_.store.get_ages().get_mean_age() + kAgeTolerance ||
+         (mean_excess > kAgeTolerance || (can_lower_ages && -mean_excess > 2 * kAgeTolerance) ||
           (summary.is_ready && comparison.age_epoch != summary.age_epoch));
 }
 
@@ -75,6 +88,7 @@ bool AgePuller::try_handle_reply(Neighbor sender, const SyncReply& reply) {
     // With other records, some ranges cannot be compared yet.
     const bool is_conclusive =
         reply.summary.root_hash == context_.get_fingerprints().get_root_hash();
+    is_pull_conclusive_ = is_conclusive && reply.summary.is_ready;
     comparisons_[sender] = {is_conclusive ? std::optional(reply.summary.age_epoch) : std::nullopt,
                             context_.environment.now() + kComparisonInterval};
     if (!reply.child_hashes.empty())
@@ -87,6 +101,14 @@ bool AgePuller::try_handle_reply(Neighbor sender, const SyncReply& reply) {
         std::chrono::seconds(index < reply.calendar_ages.size() ? reply.calendar_ages[index] : 0)};
     if (std::ranges::count(request_.fingerprints, fingerprint) > 0)
       context_.store.lower_age(fingerprint, report);
+    // A publisher has also counted the time before the hand-over, and that for which the poles were
+    // off. It would refuse video whose retention period has not ended for them.
+    if (context_.store.get_role() == NodeRole::publisher && reply.summary.is_ready) {
+      context_.store.confirm_arrival(fingerprint, report);
+      const Age calendar_age = context_.store.get_ages().get_calendar_age(fingerprint);
+      context_.store.lower_age(
+          fingerprint, {report.age, std::chrono::floor<std::chrono::seconds>(calendar_age)});
+    }
     context_.store.raise_age(fingerprint, report);
   }
   if (reply.ages.size() == kAgesPerReply && reply.fingerprints.back() >= request_.range.first &&
@@ -109,6 +131,7 @@ void AgePuller::request_next_page() {
 void AgePuller::send_request() {
   if (++attempt_count_ > kMaxAgeAttemptCount) {
     comparisons_.erase(pole_);
+    is_pull_conclusive_ = false;
     return finish_pull();
   }
   context_.send_message(pole_, request_);
@@ -118,6 +141,7 @@ void AgePuller::send_request() {
 void AgePuller::finish_pull() {
   timer_.cancel();
   context_.store.apply_raised_ages();
+  if (std::exchange(is_pull_conclusive_, false)) overestimate_until_ = TimePoint::min();
   std::exchange(on_done_, {})();
 }
 

@@ -17,6 +17,9 @@ class AgePuller {
   void start_pull(Neighbor pole, std::function<void()> on_done);
   /// Returns false if `reply` does not answer this object's request.
   bool try_handle_reply(Neighbor sender, const SyncReply& reply);
+  /// Returns true on a publisher that has met a pole and has yet to lower its ages to that pole's.
+  /// It may take video for expired that the poles serve.
+  bool may_overestimate_ages() const { return context_.environment.now() < overestimate_until_; }
 
  private:
   struct Comparison {
@@ -37,6 +40,9 @@ class AgePuller {
   std::vector<FingerprintRange> remaining_ranges_;
   SyncRequest request_;
   unsigned attempt_count_ = 0;
+  /// The running pull is from a ready pole that has the same records.
+  bool is_pull_conclusive_ = false;
+  TimePoint overestimate_until_ = TimePoint::min();
   /// Summaries are not authenticated.
   TokenBucket pull_budget_{4s, 3};
   /// Runs for as long as a pull does.

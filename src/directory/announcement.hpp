@@ -9,8 +9,6 @@ namespace ridgecast {
 // These limits keep a record and its certificate within one frame.
 inline constexpr std::size_t kMaxAnnouncementTextSize = 500;
 inline constexpr std::size_t kMaxLabelPatternsSize = 300;
-/// A pole shows this many announcements at once, the newest ones.
-inline constexpr std::size_t kMaxShownAnnouncementCount = 8;
 
 /// Metres east and north of the site's origin.
 struct SitePosition {

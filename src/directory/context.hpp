@@ -10,6 +10,17 @@ struct Context {
   MessageLink& link;
   NeighborView& neighbors;
   RecordStore& store;
+  /// See Directory::set_route_check().
+  std::function<bool(NodeId)> is_reachable = [](NodeId) { return true; };
+
+  /// See CatalogPage::offline_feeds.
+  std::vector<StreamId> list_offline_feeds(std::span<const StreamPtr> streams) const {
+    std::vector<StreamId> feeds;
+    for (const StreamPtr& stream : streams) {
+      if (stream->is_running_feed() && !is_reachable(stream->origin)) feeds.push_back(stream->id);
+    }
+    return feeds;
+  }
 
   template <typename Message>
   void send_message(Neighbor destination, const Message& message) const {

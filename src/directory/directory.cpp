@@ -34,6 +34,10 @@ class DirectoryBase : public Directory {
     return get_resolver().start_lookup(query, timeout, /*is_proxied=*/false, std::move(on_done));
   }
 
+  void set_route_check(std::function<bool(NodeId)> is_reachable) override {
+    context_.is_reachable = std::move(is_reachable);
+  }
+
   Result<StreamPtr> find_stream(StreamId id) const override {
     return context_.store.find_stream(id);
   }
@@ -41,7 +45,9 @@ class DirectoryBase : public Directory {
   Result<StreamPtr> find_stored_stream(StreamId id) const override {
     constexpr std::size_t kMaxCachedStreamCount = 512;
     const StreamEntry* entry = store_.get_index().find_stream(id);
-    if (!entry || entry->status.custody_state >= VersionState::withdrawn ||
+    if (!entry ||
+        (entry->status.custody_state >= VersionState::withdrawn &&
+         !store_.get_index().is_kept_by_cut({id, kAnySegment})) ||
         (entry->status.is_servable() && entry->status.get_end() == kAnySegment)) {
       return context_.store.find_stream(id);
     }
@@ -89,6 +95,10 @@ class DirectoryBase : public Directory {
     return store_.get_index().list_history(query);
   }
 
+  bool is_version_withdrawn(const ndn::Name& name, std::uint64_t version) const override {
+    return store_.get_index().is_version_withdrawn(name, version);
+  }
+
   Generations get_generations() const override { return store_.get_index().get_generations(); }
 
   std::optional<Fingerprint> find_time_setting(SiteTime min_time) const override {
@@ -104,6 +114,33 @@ class DirectoryBase : public Directory {
 
   std::vector<StreamId> list_unfinished_feeds() const override {
     return store_.get_index().list_unfinished_feeds();
+  }
+
+  std::vector<StreamId> list_feeds() const override { return store_.get_index().list_feeds(); }
+
+  SegmentNumber get_accounted_count(StreamId id) const override {
+    return store_.get_index().get_accounted_count(id);
+  }
+
+  Result<Buffer> load_first_revision(StreamId id) const override {
+    const auto record = context_.store.load_first_revision(id);
+    if (!record) return make_query_error(ErrorCode::not_ready, id);
+    return record->packet;
+  }
+
+  bool is_segment_erased(SegmentKey key) const override {
+    return get_custody_state(key) == CustodyState::erased &&
+           !store_.get_index().is_kept_by_cut(key);
+  }
+
+  std::vector<SegmentKeyRange> list_erased_ranges(StreamId id) const override {
+    return store_.get_index().list_erased_ranges(id);
+  }
+
+  std::optional<StreamId> find_cut_source(StreamId id) const override {
+    const StreamEntry* entry = store_.get_index().find_stream(id);
+    if (!entry || entry->get_revision().ancestors.empty()) return std::nullopt;
+    return entry->get_revision().ancestors.front();
   }
 
   SegmentNumber get_first_segment(StreamId id) const override {
@@ -131,8 +168,14 @@ class DirectoryBase : public Directory {
     return store_.get_index().find_stream(id) != nullptr;
   }
 
+  bool has_site_records() const override { return store_.has_site_records(); }
+
   std::uint64_t get_record_set_hash() const override {
     return context_.get_fingerprints().get_sum();
+  }
+
+  std::vector<std::uint64_t> list_arrival_hashes(const ArrivalCutoff& cutoff) const override {
+    return store_.get_index().list_arrival_hashes(cutoff);
   }
 
   bool can_accept_phone_records() const override { return !store_.may_have_evicted_streams(); }
@@ -191,13 +234,23 @@ class ReplicaDirectory final : public DirectoryBase {
                    const RouteView& routes, TrustStore& trust, NodeRole role,
                    SiteTime node_not_after)
       : DirectoryBase(environment, link, neighbors, trust, role, node_not_after),
-        replica_(get_context(), [&routes] { return routes.list_routes().size() + 1; }) {
+        replica_(get_context(), [&routes] { return routes.list_routes().size() + 1; }),
+        resolver_(get_context(), replica_, trust.get_site_certificate()->prefix) {
     get_context().set_handler<QueryReply>(std::bind_front(&Resolver::on_reply, &resolver_));
   }
 
   Result<StreamPtr> find_stream(StreamId id) const override {
     if (!readiness_.is_fresh(id)) return make_query_error(ErrorCode::not_ready, id);
     return DirectoryBase::find_stream(id);
+  }
+
+  void set_coverage_source(const CoverageSource& source) override {
+    resolver_.set_coverage_source(source);
+  }
+
+  Error qualify_lookup_error(const ndn::Name& name, Error error) const override {
+    if (error.code != ErrorCode::not_found || !resolver_.may_be_on_unseen_pole(name)) return error;
+    return {ErrorCode::not_ready, name.to_uri() + " may be on a pole that has not been seen"};
   }
 
   bool is_ready() const override { return readiness_.is_ready(); }
@@ -225,7 +278,7 @@ class ReplicaDirectory final : public DirectoryBase {
 
   Replica replica_;
   Readiness& readiness_ = replica_.get_readiness();
-  ReplicaResolver resolver_{get_context(), replica_};
+  ReplicaResolver resolver_;
   PoleResponder responder_{get_context(), readiness_, resolver_};
 };
 
@@ -239,6 +292,22 @@ class PhoneDirectory final : public DirectoryBase {
       if (responder_) responder_->on_reply_overheard(sender, reply.nonce);
       resolver_.on_reply(sender, reply);
     });
+  }
+
+  OperationHandle resolve_name(const ndn::Name& name, Duration timeout,
+                               Callback<StreamPtr> on_done) override {
+    return DirectoryBase::resolve_name(
+        name, timeout, [this, name, on_done = std::move(on_done)](const Result<StreamPtr>& stream) {
+          // A phone that gets no answer goes on with what it holds.
+          if (const auto version = stream ? (*stream)->version : parse_version(name))
+            record_validation(compute_stream_id(get_content_name(name), *version));
+          on_done(stream);
+        });
+  }
+
+  bool needs_revalidation(StreamId id) const override {
+    const auto found = validation_ends_.find(id);
+    return found == validation_ends_.end() || found->second <= get_context().environment.now();
   }
 
   bool is_ready() const override { return true; }
@@ -257,6 +326,14 @@ class PhoneDirectory final : public DirectoryBase {
  private:
   Resolver& get_resolver() override { return resolver_; }
 
+  void record_validation(StreamId id) {
+    constexpr Duration kValidationLifetime = 30s;
+    const TimePoint now = get_context().environment.now();
+    std::erase_if(validation_ends_, [&](const auto& item) { return item.second <= now; });
+    if (is_stream_known(id)) validation_ends_[id] = now + kValidationLifetime;
+  }
+
+  std::map<StreamId, TimePoint> validation_ends_;
   PhoneResolver resolver_{get_context()};
   std::optional<PhoneResponder> responder_;
 };

@@ -41,12 +41,24 @@ struct CatalogPage {
   std::size_t total_count = 0;
   /// In a phone's list of versions: the newest feed versions that its pole omits as `untrusted`.
   std::vector<std::uint64_t> untrusted_versions;
+  /// The running feeds among `streams` to whose cameras this node, or a phone's pole, has no route.
+  /// Such a camera is dead, or is recording out of range.
+  std::vector<StreamId> offline_feeds;
 };
 
 enum class CustodyState : std::uint8_t {
   required,
   suspended,  ///< Expired or withdrawn: the bytes stay until their space is needed.
   erased,     ///< The site key has ordered the bytes erased.
+};
+
+/// The segments of `stream` from `first` up to, but not including, `end`.
+struct SegmentKeyRange {
+  StreamId stream{};
+  SegmentNumber first = 0;
+  SegmentNumber end = kAnySegment;
+
+  bool operator==(const SegmentKeyRange&) const = default;
 };
 
 /// The highest version of a name that is neither withdrawn nor voided by a revocation.
@@ -69,6 +81,18 @@ struct UnfinishedFeed {
   std::optional<Duration> key_expiry_age;
 };
 
+/// Which of the site's records a node is known to hold.
+enum class Coverage : std::uint8_t {
+  partial,
+  /// As `acknowledged`, if the poles that have keys and have never been seen are spares.
+  acknowledged_by_seen_poles,
+  acknowledged,  ///< Those that kCustodyCopyCount poles have acknowledged.
+};
+
+/// Returns the outcome of a check that began at `since` or later. If there is none yet, it
+/// requests one and returns nothing.
+using CoverageSource = std::function<std::optional<Coverage>(TimePoint since)>;
+
 /// The site's signed records: stream descriptions, withdrawals, revocations and site time. Poles
 /// and publishers replicate all of them; a phone asks its pole or, with none, nearby phones.
 class Directory {
@@ -76,8 +100,8 @@ class Directory {
   virtual ~Directory() = default;
 
   /// Resolves a name to its latest version, or a versioned name to that version. Once a cut
-  /// resolves, find_stream() knows its source. A pole's "not found" ends the operation at once.
-  /// An empty pole that has reached no other answers not_ready instead.
+  /// resolves, find_stream() knows its source. It fails with not_found only if the poles confirm
+  /// that no acknowledged record is missing, and with not_ready if they do not.
   [[nodiscard]] virtual OperationHandle resolve_name(const ndn::Name& name, Duration timeout,
                                                      Callback<StreamPtr> on_done) = 0;
   [[nodiscard]] virtual OperationHandle resolve_stream(StreamId id, Duration timeout,
@@ -85,12 +109,24 @@ class Directory {
   [[nodiscard]] virtual OperationHandle list_catalog(const CatalogQuery& query, Duration timeout,
                                                      Callback<CatalogPage> on_done) = 0;
 
+  /// A pole or publisher needs `source` to confirm that a name does not exist.
+  virtual void set_coverage_source(const CoverageSource& /*source*/) {}
+  /// Returns the error of a lookup of `name` that has just failed, for a client that cannot declare
+  /// spare poles: not_found becomes not_ready if an unseen pole may hold `name`.
+  virtual Error qualify_lookup_error(const ndn::Name& /*name*/, Error error) const { return error; }
+  /// `is_reachable` returns true for this node, and for one to which it has a route.
+  virtual void set_route_check(std::function<bool(NodeId)> is_reachable) = 0;
+
   /// Returns a stream that this node may serve, from local state. Fails with not_found, withdrawn
   /// (also for a revoked publisher), or not_ready while a restarted node catches up.
   virtual Result<StreamPtr> find_stream(StreamId id) const = 0;
-  /// Returns the record of `id` as its publisher signed it, unless it is withdrawn. It may be
-  /// untrusted, stale or longer than what is served, so it is only for keeping stored video intact.
+  /// Returns the record of `id` as its publisher signed it, unless it is withdrawn and no cut of it
+  /// is in custody. It may be untrusted, stale or longer than what is served, so it is only for
+  /// keeping stored video intact.
   virtual Result<StreamPtr> find_stored_stream(StreamId id) const = 0;
+  /// Returns true on a phone that has not asked about `id` lately, and may have missed its
+  /// withdrawal. A caller that serves it without a session must then resolve it again.
+  virtual bool needs_revalidation(StreamId /*id*/) const { return false; }
   /// Returns false if the key of `stream` is revoked or has expired. Its signature on a manifest
   /// then proves nothing, so only a pole or a publisher may supply one.
   virtual bool has_valid_key(const Stream& stream) const = 0;
@@ -101,11 +137,19 @@ class Directory {
   virtual std::optional<HeadVersion> find_head(const ndn::Name& name) const = 0;
   /// Returns a page of names with all their versions, ended ones included; empty after the last.
   virtual std::vector<NameHistory> list_history(const HistoryQuery& query) const = 0;
+  /// Returns true if this node holds a withdrawal in force that covers `version` of `name`.
+  virtual bool is_version_withdrawn(const ndn::Name& name, std::uint64_t version) const = 0;
   virtual Generations get_generations() const = 0;
   /// Returns the record of the first TimeSetting whose time is at least `min_time`.
   virtual std::optional<directory::Fingerprint> find_time_setting(SiteTime min_time) const = 0;
   virtual std::optional<UnfinishedFeed> find_unfinished_feed(StreamId id) const = 0;
   virtual std::vector<StreamId> list_unfinished_feeds() const = 0;
+  /// Returns all live feeds, in any state.
+  virtual std::vector<StreamId> list_feeds() const = 0;
+  /// A pole that stores more segments of the feed `id` than this must sign a FeedProgress.
+  virtual SegmentNumber get_accounted_count(StreamId id) const = 0;
+  /// Returns the packet of the first revision of `id`, which no later record changes.
+  virtual Result<Buffer> load_first_revision(StreamId id) const = 0;
   /// Returns the first segment of `id` whose retention period has not ended.
   virtual SegmentNumber get_first_segment(StreamId id) const = 0;
   /// Returns the earliest segment at which a player can start. A feed expires as fast as it plays,
@@ -115,10 +159,15 @@ class Directory {
   virtual bool is_segment_expired(SegmentKey key) const = 0;
   /// Returns true once this node has caught up with a neighbour, or has found that it has none.
   virtual bool is_ready() const = 0;
+  /// Returns true if this node holds a record that no phone offered.
+  virtual bool has_site_records() const = 0;
   /// Returns a hash of the set of records that this node holds.
   virtual std::uint64_t get_record_set_hash() const = 0;
   /// Returns true if this node is known to hold every record of another node's set with `hash`.
   virtual bool includes_record_set(std::uint64_t hash) const = 0;
+  /// Orders the records that `cutoff` selects by calendar age, oldest first, and returns a hash of
+  /// each prefix, from the empty one on. It omits expired and erased versions.
+  virtual std::vector<std::uint64_t> list_arrival_hashes(const ArrivalCutoff& cutoff) const = 0;
 
   /// Verifies a signed record of any kind, stores it and spreads it. `certificate` is the signer's
   /// certificate packet, or empty for the site key.
@@ -147,6 +196,14 @@ class Directory {
   virtual void set_announcement_listener(std::function<void()> listener) = 0;
 
   virtual CustodyState get_custody_state(SegmentKey key) const = 0;
+  /// Returns true if `key` is ordered erased, and no cut that is in custody refers to it.
+  virtual bool is_segment_erased(SegmentKey key) const = 0;
+  /// Returns the segments of `id` to destroy: those that are ordered erased, and the expired ones
+  /// of its erased cuts, unless a cut that can still be served refers to them. The result also has
+  /// the same segments under the keys of its expired cuts.
+  virtual std::vector<SegmentKeyRange> list_erased_ranges(StreamId id) const = 0;
+  /// Returns the stream under which the segments of the cut `id`, in any state, are stored.
+  virtual std::optional<StreamId> find_cut_source(StreamId id) const = 0;
   /// For a segment whose custody is suspended: returns the time since it expired or was withdrawn.
   virtual Duration get_time_since_custody(SegmentKey key) const = 0;
   /// `listener` runs when get_time_since_custody() may have been corrected for any segment.

@@ -5,6 +5,15 @@
 namespace ridgecast {
 namespace {
 
+/// How far a version's date may be after its arrival, and before it, for a clock that is right.
+constexpr Duration kMaxDateLead = 3s;
+constexpr Duration kMaxDateLag = 10s;
+
+/// A signed record can state any date, so comparisons with one are in seconds.
+std::chrono::seconds to_date(Duration time) {
+  return std::chrono::floor<std::chrono::seconds>(time);
+}
+
 /// Extrapolates the running `revision`, and the poles' reports that the feed was ahead of it.
 SegmentNumber estimate_count_at_cutoff(const VersionHistory& version, const RecordHistory& revision,
                                        Duration cutoff, Duration now) {
@@ -55,8 +64,14 @@ Duration estimate_arrival_time(const RecordHistory& record, Duration now) {
   // `age` omits any time for which all poles were off. Two wall clocks together may make up for
   // it. Both readings are rounded down to seconds.
   const auto now_seconds = std::chrono::ceil<std::chrono::seconds>(now);
-  const auto wall_time = std::max(now_seconds - record.wall_clock_age, record.published_at);
-  return std::min<Duration>(now - record.age, std::min(wall_time, now_seconds) + 1s);
+  // A date after the latest possible arrival only shows that the signer's clock was ahead.
+  const bool is_date_possible = record.published_at <= to_date(now - record.age + kMaxDateLead);
+  const std::chrono::seconds date = is_date_possible ? record.published_at : 0s;
+  const auto wall_time = std::max(now_seconds - record.wall_clock_age, date);
+  if (now - record.age <= wall_time + 1s) return now - record.age;
+  // Only whole seconds are known. Their lower bound keeps all that arrived before a cutoff. A node
+  // that copies an age can date the record up to 1 s late.
+  return std::max(std::chrono::floor<std::chrono::seconds>(now) - record.wall_clock_age - 1s, date);
 }
 
 std::vector<KeptRecord> select_kept_records(const VersionHistory& version, NodeId signer,
@@ -73,6 +88,24 @@ std::vector<KeptRecord> select_kept_records(const VersionHistory& version, NodeI
     kept.segment_limit = std::max(kept.segment_limit, count_stated_by_cutoff(version, cutoff, now));
   }
   return kept_records;
+}
+
+SegmentNumber count_uncertain_segments(const VersionHistory& version, Duration cutoff, Duration now,
+                                       bool is_history_complete, bool is_date_trusted) {
+  if (cutoff < 0s) return 0;
+  const RecordHistory& record = version.revisions.front();
+  const Duration calendar_time = now - std::max<Duration>(record.wall_clock_age, record.age);
+  const Duration arrival_time = estimate_arrival_time(record, now);
+  // After an outage, the date of a publisher's clock that was ahead has delayed the estimate.
+  if (calendar_time + kMaxDateLead < arrival_time && calendar_time <= cutoff) return kAnySegment;
+  if (is_history_complete) return 0;
+  // Only the date shows when silent poles can have got it, and only if its clock proves right.
+  if (!is_date_trusted || record.published_at > to_date(calendar_time + kMaxDateLead) ||
+      record.published_at < to_date(calendar_time - kMaxDateLag)) {
+    return kAnySegment;
+  }
+  if (record.published_at > to_date(cutoff)) return 0;
+  return extrapolate_segment_count(0, cutoff - record.published_at);
 }
 
 std::vector<KeptRecord> select_kept_lengths(const VersionHistory& version, NodeId signer,

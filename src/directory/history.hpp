@@ -20,6 +20,12 @@ struct HistoryQuery {
   std::optional<ndn::Name> after;
 };
 
+/// Selects the stream records of `signer` that had reached a pole `age` ago.
+struct ArrivalCutoff {
+  NodeId signer{};
+  Duration age{};
+};
+
 /// A stream record, a withdrawal, a FeedEnd or a FeedProgress, as the operator's commands need it.
 struct RecordHistory {
   directory::Fingerprint fingerprint = 0;
@@ -47,7 +53,8 @@ struct VersionHistory {
   bool is_kept_by_revocation = false;
   /// Its key had expired when it reached the poles, and no revocation voids it.
   bool has_expired_key = false;
-  /// Its key is revoked, and the revocation exempts other records but not this version.
+  /// Its key is revoked, and the revocation exempts other records but not this version. Or it is a
+  /// cut, and its source's revocation has a cutoff that excludes one of its segments.
   bool is_after_revocation_cutoff = false;
   StreamKind kind = StreamKind::clip;
   /// For a cut: its source, then its parents.
@@ -59,12 +66,22 @@ struct VersionHistory {
   bool is_hidden_by_key() const {
     return state == VersionState::untrusted && !is_after_revocation_cutoff;
   }
+  /// Returns true if it would not be served, even if its retention period had not ended.
+  bool is_revoked_or_withdrawn() const {
+    return is_after_revocation_cutoff || underlying_state != VersionState::active;
+  }
   /// The FeedEnd records of a feed's origin, each with `segment_count`.
   std::vector<RecordHistory> origin_ends;
   /// The FeedProgress records of a feed, each with its count in `next_segment`.
   std::vector<RecordHistory> progress_reports;
   /// It is a feed with no final revision, whose key has expired.
   bool is_ended_by_expiry = false;
+  /// It is a feed with no final revision and no certain end, whose key or origin is revoked.
+  bool is_ended_by_revocation = false;
+  /// As `state`, but never `expired` or `cut_source`, which hide a revocation or an erasure.
+  VersionState underlying_state = VersionState::active;
+  /// The first segment that a revocation's cutoff excludes.
+  SegmentNumber cutoff_segment = kAnySegment;
 };
 
 /// All that the directory holds about one name.
@@ -80,7 +97,8 @@ struct NameHistory {
 SegmentNumber extrapolate_segment_count(SegmentNumber segment_count, Duration elapsed);
 
 /// Returns the Unix time at which `record` first reached a pole, if the time is `now`. The
-/// signer's clock alone can never make the result earlier.
+/// signer's clock alone can never make the result earlier. After an outage of all poles the result
+/// is a lower bound, up to 3 s early.
 Duration estimate_arrival_time(const RecordHistory& record, Duration now);
 
 /// Returns the records of `signer` in `version` that had reached a pole by the Unix time `cutoff`.
@@ -90,6 +108,13 @@ Duration estimate_arrival_time(const RecordHistory& record, Duration now);
 std::vector<KeptRecord> select_kept_records(const VersionHistory& version, NodeId signer,
                                             Duration cutoff, Duration now,
                                             bool is_history_complete = true);
+
+/// Returns how many segments of `version` may have reached a pole by `cutoff`, whatever its
+/// estimated arrival time; kAnySegment if all may have. An erasure must spare them. Unless
+/// `is_history_complete` is true, only the publisher's clock can exclude an earlier arrival at a
+/// silent pole, and that counts only if `is_date_trusted` is true.
+SegmentNumber count_uncertain_segments(const VersionHistory& version, Duration cutoff, Duration now,
+                                       bool is_history_complete, bool is_date_trusted = false);
 
 /// Returns the FeedEnd and FeedProgress records of `signer` that had reached a pole by `cutoff`.
 std::vector<KeptRecord> select_kept_lengths(const VersionHistory& version, NodeId signer,

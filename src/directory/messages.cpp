@@ -12,6 +12,8 @@ constexpr std::uint64_t kRecordElement = 2;
 constexpr std::uint64_t kAgeElement = 3;
 constexpr std::uint64_t kCalendarAgeElement = 4;
 constexpr std::uint8_t kAnyKind = 0xff;
+/// Set in a reply's error code if it has a list of offline feeds.
+constexpr std::uint8_t kOfflineFeedsFlag = 0x80;
 
 enum class QueryType : std::uint8_t { name, stream, catalog, versions };
 
@@ -221,22 +223,26 @@ void read_fields(ByteReader& reader, QueryRequest& request) {
 
 void write_fields(Writer& writer, const QueryReply& reply) {
   writer.write_integer(reply.nonce);
-  writer.write_integer(reply.error.value_or(ErrorCode{}));
+  const auto error = static_cast<std::uint8_t>(reply.error.value_or(ErrorCode{}));
+  writer.write_integer<std::uint8_t>(error | (reply.offline_feeds.empty() ? 0 : kOfflineFeedsFlag));
   writer.write_integer(reply.total_count);
   writer.write_integer(reply.first_segment);
   write_list(writer, reply.streams);
   write_list(writer, reply.untrusted_versions);
+  if (!reply.offline_feeds.empty()) write_list(writer, reply.offline_feeds);
   write_fields(writer, reply.records);
 }
 
 void read_fields(ByteReader& reader, QueryReply& reply) {
   reply.nonce = reader.read_integer<std::uint32_t>();
-  const auto error = reader.read_integer<ErrorCode>();
+  const auto flagged_error = reader.read_integer<std::uint8_t>();
+  const auto error = static_cast<ErrorCode>(flagged_error & ~kOfflineFeedsFlag);
   if (error != ErrorCode{}) reply.error = error;
   reply.total_count = reader.read_integer<std::uint32_t>();
   reply.first_segment = reader.read_integer<SegmentNumber>();
   read_list(reader, reply.streams);
   read_list(reader, reply.untrusted_versions);
+  if ((flagged_error & kOfflineFeedsFlag) != 0) read_list(reader, reply.offline_feeds);
   read_fields(reader, reply.records);
 }
 

@@ -122,6 +122,8 @@ struct QueryReply {
   SegmentNumber first_segment = 0;
   /// See CatalogPage::untrusted_versions.
   std::vector<std::uint64_t> untrusted_versions;
+  /// For a catalogue: see CatalogPage::offline_feeds.
+  std::vector<StreamId> offline_feeds;
 };
 
 /// Both functions are defined for the six messages above.

@@ -85,9 +85,12 @@ void PhoneResolver::handle_reply(Lookup& lookup, Neighbor sender, const QueryRep
   if (is_from_pole) {
     for (const SignedRecord& record : reply.records)
       get_context().store.lower_age(get_fingerprint(record.packet), record.get_age_report());
+    get_context().store.apply_raised_ages();
   }
   const auto page = verify_reply(lookup.query, sender, reply);
   if (is_from_pole && reply.error) return handle_refusal(lookup, *reply.error);
+  // The pole may offer a version that this phone knows to have ended.
+  if (!page && is_from_pole) revocation_relay_.start_relay(sender);
   if (!page) return;
   if (is_from_pole && !page->streams.empty()) {
     std::erase_if(first_segments_, [&](const auto& item) {

@@ -2,6 +2,7 @@
 
 #include "base/token_bucket.hpp"
 #include "directory/resolver.hpp"
+#include "directory/revocation_relay.hpp"
 
 namespace ridgecast::directory {
 
@@ -29,6 +30,7 @@ class PhoneResolver final : public Resolver {
   TimePoint throttled_until_ = TimePoint::min();
   std::map<StreamId, SegmentNumber> first_segments_;
   TokenBucket broadcast_budget_{50ms, 20};
+  RevocationRelay revocation_relay_{get_context()};
 };
 
 }  // namespace ridgecast::directory

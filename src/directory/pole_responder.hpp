@@ -15,6 +15,9 @@ class PoleResponder {
  private:
   void on_request(Neighbor sender, const QueryRequest& request);
   void relay_request(Neighbor sender, const QueryRequest& request);
+  void start_lookup(Neighbor sender, const QueryRequest& request, Duration timeout);
+  /// Charges `requester` for a missing name. Beyond its quota, refuses or drops `request`.
+  bool try_admit_miss(Neighbor requester, const QueryRequest& request);
   void send_reply(Neighbor requester, const QueryRequest& request,
                   const Result<CatalogPage>& result);
 

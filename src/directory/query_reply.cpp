@@ -23,10 +23,22 @@ Bundle load_corrections(RecordStore& store, StreamId id, const Bundle& sent) {
     if (record && !contains_packet(sent, record->packet)) {
       // The site key signs all other corrections, and every node has its certificate.
       const DecodedRecord::Body body = decode_record(record->packet)->body;
-      if (!std::holds_alternative<FeedEnd>(body) && !std::holds_alternative<FeedProgress>(body))
+      if (!std::holds_alternative<FeedEnd>(body) && !std::holds_alternative<FeedProgress>(body) &&
+          !std::holds_alternative<StreamDescription>(body))
         record->certificate = {};
       try_append_records(records, {*record}, kMaxRecordSize);
     }
+  }
+  return records;
+}
+
+/// A phone that has restarted needs these to tell a revocation of `id` from its expiry.
+Bundle load_revoked_records(RecordStore& store, StreamId id) {
+  const StreamEntry* entry = store.get_index().find_stream(id);
+  if (!entry) return {};
+  Bundle records;
+  for (const Fingerprint fingerprint : store.get_index().list_revoked_records(*entry)) {
+    if (const auto record = store.load_record(fingerprint)) records.push_back(*record);
   }
   return records;
 }
@@ -63,8 +75,9 @@ QueryReply make_query_reply(RecordStore& store, const QueryRequest& request,
     // A phone that has missed a revocation would go on regarding the version as the latest.
     if (const auto* name = std::get_if<ndn::Name>(&request.query); name && parse_version(*name)) {
       const StreamId id = compute_stream_id(get_content_name(*name), *parse_version(*name));
-      try_append_records(reply.records, load_corrections(store, id, reply.records),
-                         max_bundle_size);
+      if (try_append_records(reply.records, load_corrections(store, id, reply.records),
+                             max_bundle_size))
+        try_append_records(reply.records, load_revoked_records(store, id), max_bundle_size);
     }
     return reply;
   }
@@ -81,6 +94,11 @@ QueryReply make_query_reply(RecordStore& store, const QueryRequest& request,
       if (source) records.push_back(get_record(store, **source));
     }
     if (!try_append_records(reply.records, records, max_bundle_size)) break;
+    if (stream->cut && result->streams.size() == 1) {
+      const auto first_record = store.load_first_revision(stream->cut->source);
+      if (first_record && !contains_packet(reply.records, first_record->packet))
+        try_append_records(reply.records, {*first_record}, max_bundle_size);
+    }
     if (const StreamEntry* entry = store.get_index().find_stream(stream->id);
         entry && reply.streams.empty())
       reply.first_segment = entry->status.first_segment;

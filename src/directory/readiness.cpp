@@ -79,7 +79,9 @@ void Readiness::on_summary(Neighbor sender, const Summary& summary, bool is_hash
   const bool is_pole = context_.is_pole(sender);
   if (!is_pole && context_.neighbors.get_neighbor_role(sender)) return;
   if (summary.is_ready || (!is_hash_known && !catch_up_->reconciled_neighbors.contains(sender))) {
-    extend_catch_up(kListeningPeriod, kUnresponsiveTimeout);
+    // A ready neighbour with other records is worth the wait for a handshake under heavy loss.
+    const bool may_be_stale = summary.is_ready && !is_hash_known && !catch_up_->is_new_publisher;
+    extend_catch_up(kListeningPeriod, may_be_stale ? kMaxRelayedWait : kUnresponsiveTimeout);
   }
   // A relayed wait keeps its end, so a cycle of poles cannot sustain it.
   extend_catch_up(std::min(summary.remaining_wait, kListeningPeriod),
@@ -111,7 +113,10 @@ bool Readiness::is_site_empty() const {
 
 void Readiness::start_catch_up() {
   const TimePoint now = context_.environment.now();
-  catch_up_ = CatchUp{.started_at = now, .last_pull_at = now};
+  catch_up_ = CatchUp{.started_at = now,
+                      .last_pull_at = now,
+                      .is_new_publisher = context_.store.get_role() == NodeRole::publisher &&
+                                          !context_.store.has_site_records()};
   timer_.start_at(now);
 }
 

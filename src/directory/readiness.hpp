@@ -42,6 +42,8 @@ class Readiness {
   struct CatchUp {
     TimePoint started_at;
     TimePoint last_pull_at;
+    /// A publisher that had no records at `started_at` has nothing stale, and its streams wait.
+    bool is_new_publisher = false;
     /// Measures the time spent listening, which excludes a slow start of the node.
     unsigned tick_count = 0;
     /// Missed records may be on their way until then, to this node or to one that it can reach.

@@ -12,6 +12,8 @@ constexpr std::string_view kTimestampPrefix = "record-time/1/";
 constexpr std::string_view kRunningTimeKey = "running-time/1";
 /// A crash loses at most this much running time.
 constexpr Duration kCheckpointInterval = 30s;
+/// Calendar ages, which are in whole seconds, cannot show a shorter downtime.
+constexpr Duration kMaxCountedDowntime = kCalendarAgeTolerance + 2s;
 
 template <typename... Durations>
 Storage::Value encode_durations(Durations... durations) {
@@ -35,27 +37,45 @@ RecordAges::~RecordAges() {
 }
 
 void RecordAges::write_running_time() {
-  environment_.storage.write_value(kRunningTimeKey, encode_durations(get_running_time()));
+  const Age clock_reading = std::chrono::ceil<Age>(environment_.now().time_since_epoch());
+  environment_.storage.write_value(kRunningTimeKey,
+                                   encode_durations(get_running_time(), clock_reading));
 }
 
 void RecordAges::save_checkpoint() {
   if (is_persistent_) flush_timer_.start_no_later_than(environment_.now());
 }
 
-void RecordAges::load_timestamps() {
+Age RecordAges::load_running_time() {
   const auto checkpoint = environment_.storage.read_value(kRunningTimeKey);
-  Age running_time(checkpoint ? decode_checked_value(*checkpoint).read_integer<std::int64_t>() : 0);
+  if (!checkpoint) return 0ms;
+  ByteReader reader = decode_checked_value(*checkpoint);
+  const Age running_time(reader.read_integer<std::int64_t>());
+  if (!reader.has_more()) return running_time;
+  lacks_confirmations_ = false;
+  // The monotonic clock outlasts the process. After a reboot, this is less than the time since the
+  // boot, so ages stay lower bounds.
+  const Age downtime = std::chrono::floor<Age>(environment_.now().time_since_epoch()) -
+                       Age(reader.read_integer<std::int64_t>());
+  return running_time + (downtime > 0s && downtime <= kMaxCountedDowntime ? downtime : 0ms);
+}
+
+void RecordAges::load_timestamps() {
+  Age running_time = load_running_time();
   environment_.storage.scan_prefix(kTimestampPrefix, [&](std::string_view key, const auto& value) {
     ByteReader key_reader(to_bytes(key.substr(kTimestampPrefix.size())));
     ByteReader reader = decode_checked_value(value);
     const Timestamp timestamp{Age(reader.read_integer<std::int64_t>()),
-                              std::chrono::seconds(reader.read_integer<std::int64_t>())};
+                              std::chrono::seconds(reader.read_integer<std::int64_t>()),
+                              /*is_loaded=*/true,
+                              reader.has_more() && reader.read_integer<std::int64_t>() != 0};
     if (!reader.is_complete()) return;
     timestamps_[key_reader.read_integer<Fingerprint>()] = timestamp;
     running_time_sum_ += timestamp.running_time;
     running_time = std::max(running_time, timestamp.running_time);
   });
   running_time_origin_ -= running_time;
+  running_time_at_start_ = running_time;
   if (!timestamps_.empty()) flush_timer_.start_after(kCheckpointInterval);
 }
 
@@ -82,12 +102,50 @@ void RecordAges::raise_age(Fingerprint fingerprint, AgeReport report) {
   mark_dirty(fingerprint);
 }
 
+bool RecordAges::bridge_downtime(Fingerprint setting, std::chrono::seconds time,
+                                 std::span<const Fingerprint> records) {
+  const Age setting_age = get_calendar_age(setting);
+  const bool is_clock_behind =
+      environment_.read_wall_clock() + kCalendarAgeTolerance < time + setting_age;
+  bool has_raised = false;
+  for (const Fingerprint record : records) {
+    const auto found = timestamps_.find(record);
+    if (found == timestamps_.end() || !found->second.is_loaded) continue;
+    const bool has_clock_gone_back =
+        get_wall_clock_age(record) + kCalendarAgeTolerance < get_age(record);
+    // A crash may have lost the running time since the last checkpoint.
+    const auto calendar_age = std::chrono::ceil<std::chrono::seconds>(
+        setting_age + running_time_at_start_ - found->second.running_time + kCheckpointInterval);
+    if ((!is_clock_behind && !has_clock_gone_back) || calendar_age <= get_calendar_age(record))
+      continue;
+    raise_age(record, {.calendar_age = calendar_age});
+    has_raised = true;
+  }
+  return has_raised;
+}
+
 void RecordAges::erase_age(Fingerprint fingerprint) {
   const auto found = timestamps_.find(fingerprint);
   if (found == timestamps_.end()) return;
   running_time_sum_ -= found->second.running_time;
   timestamps_.erase(found);
   mark_dirty(fingerprint);
+}
+
+void RecordAges::mark_unconfirmed(Fingerprint fingerprint) {
+  const auto found = timestamps_.find(fingerprint);
+  if (found == timestamps_.end()) return;
+  found->second.is_unconfirmed = true;
+  mark_dirty(fingerprint);
+}
+
+bool RecordAges::confirm_record(Fingerprint fingerprint) {
+  const auto found = timestamps_.find(fingerprint);
+  if (found == timestamps_.end() || !std::exchange(found->second.is_unconfirmed, false))
+    return false;
+  // This needs no sync of its own: after a power loss, a pole confirms the record again.
+  if (is_persistent_) write_timestamp(fingerprint);
+  return true;
 }
 
 Age RecordAges::get_age(Fingerprint fingerprint) const {
@@ -122,20 +180,23 @@ void RecordAges::mark_dirty(Fingerprint fingerprint) {
   save_checkpoint();
 }
 
+void RecordAges::write_timestamp(Fingerprint fingerprint) {
+  const std::string key = make_storage_key(kTimestampPrefix, fingerprint);
+  const auto found = timestamps_.find(fingerprint);
+  if (found == timestamps_.end()) return environment_.storage.erase_value(key);
+  const Timestamp& timestamp = found->second;
+  // A third field that is not 0 marks an unconfirmed record.
+  environment_.storage.write_value(
+      key, timestamp.is_unconfirmed
+               ? encode_durations(timestamp.running_time, timestamp.wall_time, 1s)
+               : encode_durations(timestamp.running_time, timestamp.wall_time));
+}
+
 void RecordAges::flush_changes() {
   flush_timer_.start_after(kCheckpointInterval);
-  Storage& storage = environment_.storage;
   write_running_time();
-  for (const Fingerprint fingerprint : dirty_fingerprints_) {
-    const std::string key = make_storage_key(kTimestampPrefix, fingerprint);
-    if (const auto found = timestamps_.find(fingerprint); found != timestamps_.end()) {
-      storage.write_value(key,
-                          encode_durations(found->second.running_time, found->second.wall_time));
-    } else {
-      storage.erase_value(key);
-    }
-  }
-  storage.sync_writes(
+  for (const Fingerprint fingerprint : dirty_fingerprints_) write_timestamp(fingerprint);
+  environment_.storage.sync_writes(
       [this, flushed = std::exchange(dirty_fingerprints_, {})](const Result<>& result) {
         if (!result) dirty_fingerprints_.insert(flushed.begin(), flushed.end());
       });

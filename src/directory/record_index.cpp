@@ -8,6 +8,9 @@ namespace {
 /// A page of history ends with the name that brings it to this many versions and withdrawals.
 constexpr std::size_t kHistoryPageSize = 1000;
 
+/// How long a revocation waits for its lists and its cutoff, whose only holder may have gone.
+constexpr Duration kPrerequisiteTimeout = 30s;
+
 /// The memory that any record takes, with its age and fingerprint.
 constexpr std::size_t kBaseEntryBytes = 480;
 
@@ -48,13 +51,18 @@ bool is_before_in_catalog(const StreamEntry* left, const StreamEntry* right) {
 }  // namespace
 
 RecordIndex::RecordIndex(Scheduler& scheduler, TrustStore& trust, const RecordAges& ages,
-                         TombstoneTable& tombstones, Events events)
+                         TombstoneTable& tombstones, Events events, NodeRole role)
     : scheduler_(scheduler),
       trust_(trust),
       ages_(ages),
       tombstones_(tombstones),
       events_(std::move(events)),
-      refresh_timer_(scheduler, [this] { refresh_streams(); }) {}
+      role_(role),
+      refresh_timer_(scheduler, [this] { refresh_streams(); }),
+      revocation_timer_(scheduler, [this] {
+        apply_pending_revocations();
+        refresh_streams();
+      }) {}
 
 bool RecordIndex::is_superseded(const DecodedRecord& record, Fingerprint fingerprint) const {
   if (const auto* announcement = std::get_if<Announcement>(&record.body))
@@ -116,8 +124,17 @@ void RecordIndex::insert_body(const Restoration& restoration, const Provenance& 
 void RecordIndex::insert_body(const Revocation& revocation, const Provenance& provenance) {
   if (!revocation.is_preliminary) trust_.revoke_key(revocation.key_id);
   revocations_.add_revocation(revocation, provenance.fingerprint);
-  if (revocations_.find_generation(revocation.key_id) >= revocation.generation)
+  if (revocations_.find_generation(revocation.key_id) >= revocation.generation ||
+      revocation.cutoff_delay)
     are_all_streams_stale_ = true;
+  if (revocations_.has_pending_revocations())
+    revocation_timer_.start_no_later_than(scheduler_.now() + kPrerequisiteTimeout);
+}
+
+void RecordIndex::apply_pending_revocations() {
+  revocation_timer_.cancel();
+  are_all_streams_stale_ |= revocations_.has_pending_revocations();
+  revocations_.apply_pending_revocations();
 }
 
 void RecordIndex::insert_body(const TimeSetting& setting, const Provenance& provenance) {
@@ -147,7 +164,8 @@ void RecordIndex::insert_body(const FeedEnd& feed_end, const Provenance& provena
                    .provenance = provenance,
                    .is_lower_bound = feed_end.is_lower_bound,
                    .is_from_origin = feed_end.is_from_origin,
-                   .generations = feed_end.generations});
+                   .generations = feed_end.generations,
+                   .is_from_successor = feed_end.is_from_successor});
 }
 
 void RecordIndex::insert_body(const FeedProgress& progress, const Provenance& provenance) {
@@ -232,7 +250,27 @@ std::vector<Tombstone> RecordIndex::evict_ended_records(std::size_t max_bytes) {
   tombstones_.add_tombstones(tombstones);
   evict_streams([&](const StreamEntry& entry) { return victims.contains(entry.id); });
   if (!tombstones.empty()) evict_unused_records();
+  compact_erasures();
   return tombstones;
+}
+
+void RecordIndex::compact_erasures() {
+  for (auto& [name, name_entry] : names_) {
+    if (!name_entry.versions.empty()) continue;
+    std::erase_if(name_entry.withdrawals, [&](const WithdrawalEntry& withdrawal) {
+      if (!withdrawal.is_erasure || !withdrawal.other_versions) return false;
+      std::vector<std::uint64_t> versions = *withdrawal.other_versions;
+      versions.push_back(withdrawal.version);
+      for (const std::uint64_t version : versions)
+        erased_sources_.insert(compute_stream_id(withdrawal.name, version));
+      // The record is still replicated, so its age and fingerprint take one more identifier's
+      // space.
+      used_bytes_ += get_list_bytes(versions.size() + 1);
+      used_bytes_ -= get_entry_bytes(withdrawal);
+      return true;
+    });
+  }
+  erase_unused_names();
 }
 
 void RecordIndex::evict_withdrawals() {
@@ -340,10 +378,43 @@ std::vector<const StreamEntry*> RecordIndex::list_catalog(const CatalogQuery& qu
   return matches;
 }
 
+bool RecordIndex::is_version_withdrawn(const ndn::Name& name, std::uint64_t version) const {
+  const StreamEntry* entry = find_stream(compute_stream_id(name, version));
+  return std::ranges::any_of(
+      get_name_entry(name).withdrawals, [&](const WithdrawalEntry& withdrawal) {
+        return is_in_force(withdrawal) &&
+               (entry ? covers_stream(withdrawal, *entry) : withdrawal.covers_version(version));
+      });
+}
+
+std::vector<std::uint64_t> RecordIndex::list_arrival_hashes(const ArrivalCutoff& cutoff) const {
+  std::vector<std::pair<Age, Fingerprint>> records;
+  for (const auto& [id, entry] : streams_) {
+    // A full directory evicts these, at a different time on each node.
+    if (entry.status.state == VersionState::expired || entry.status.state == VersionState::erased)
+      continue;
+    for (const Revision& revision : entry.revisions) {
+      const Provenance& record = revision.provenance;
+      if (record.signer != cutoff.signer) continue;
+      if (const Age age = ages_.get_calendar_age(record.fingerprint); age >= cutoff.age)
+        records.emplace_back(age, record.fingerprint);
+    }
+  }
+  std::ranges::sort(records, std::greater());
+  std::vector<std::uint64_t> hashes{0};
+  for (const auto& [age, fingerprint] : records) hashes.push_back(hashes.back() + fingerprint);
+  return hashes;
+}
+
 std::vector<NameHistory> RecordIndex::list_history(const HistoryQuery& query) const {
   const auto describe_record = [&](const Provenance& record) {
     return RecordHistory{record.fingerprint, record.signer, ages_.get_age(record.fingerprint),
                          ages_.get_wall_clock_age(record.fingerprint), record.published_at};
+  };
+  const auto get_cutoff_segment = [&](const StreamEntry& entry) -> SegmentNumber {
+    const Revision& revision = entry.get_revision();
+    if (!revocations_.has_cutoff(revision.provenance.signer)) return kAnySegment;
+    return is_void(revision.provenance) ? 0 : get_kept_limit(entry, revision);
   };
   std::vector<NameHistory> page;
   std::size_t item_count = 0;
@@ -359,12 +430,21 @@ std::vector<NameHistory> RecordIndex::list_history(const HistoryQuery& query) co
           history.versions.emplace_back(VersionHistory{entry->version, entry->status.state});
       version.is_kept_by_revocation = !is_void(current) && trust_.is_revoked(current.signer);
       version.has_expired_key = !is_void(current) && !is_trusted(entry->get_revision());
+      const std::vector<StreamId>& ancestors = entry->get_revision().ancestors;
+      const StreamEntry* source = ancestors.empty() ? nullptr : find_stream(ancestors.front());
+      version.cutoff_segment = get_cutoff_segment(*entry);
       version.is_after_revocation_cutoff =
-          is_void(current) && revocations_.has_kept_records(current.signer);
+          (is_void(current) && revocations_.has_cutoff(current.signer)) ||
+          (source && entry->get_revision().get_source_end() > get_cutoff_segment(*source));
+      version.underlying_state = version.state;
+      if (version.state == VersionState::expired || version.state == VersionState::cut_source) {
+        version.underlying_state = std::max(
+            evaluate_site_orders(*entry),
+            is_trusted(entry->get_revision()) ? VersionState::active : VersionState::untrusted);
+      }
       version.kind = entry->get_revision().kind;
-      version.ancestors = entry->get_revision().ancestors;
-      version.source_end_segment =
-          entry->get_revision().start_segment + entry->get_revision().segment_count.value_or(0);
+      version.ancestors = ancestors;
+      version.source_end_segment = entry->get_revision().get_source_end();
       for (const Revision& revision : entry->revisions) {
         RecordHistory& record =
             version.revisions.emplace_back(describe_record(revision.provenance));
@@ -377,13 +457,17 @@ std::vector<NameHistory> RecordIndex::list_history(const HistoryQuery& query) co
       }
       version.is_ended_by_expiry =
           entry->get_revision().is_running_feed() && find_time_since(current.signer_not_after);
+      version.is_ended_by_revocation =
+          entry->get_revision().is_running_feed() &&
+          (trust_.is_revoked(current.signer) || trust_.is_revoked(entry->get_revision().origin)) &&
+          !evaluate_feed_length(*entry).is_certain;
       for (const FeedEndEntry& feed_end : get_feed_ends(entry->id)) {
         RecordHistory record = describe_record(feed_end.provenance);
         if (feed_end.progress_revision) {
           record.next_segment = feed_end.segment_count;
           record.revision = *feed_end.progress_revision;
           version.progress_reports.push_back(record);
-        } else if (record.signer == entry->get_revision().origin) {
+        } else if (record.signer == entry->get_revision().origin || feed_end.is_from_successor) {
           record.segment_count = feed_end.segment_count;
           version.origin_ends.push_back(record);
         }
@@ -430,12 +514,14 @@ std::set<Fingerprint> RecordIndex::list_corrections(const StreamEntry& entry) co
       if (const auto* time = site_times_.find_first_after(revision.provenance.signer_not_after))
         corrections.insert(time->second);
     }
+    if (const auto limit = revocations_.get_erasure_limit(*stream); limit.segment != kAnySegment)
+      corrections.insert({limit.revision, limit.revocation});
     for (const Provenance& record : list_length_records(*stream)) {
       corrections.insert(record.fingerprint);
       add_revocation(record);
     }
     for (const WithdrawalEntry& withdrawal : get_name_entry(*stream->name).withdrawals) {
-      if (!withdrawal.covers_version(stream->version)) continue;
+      if (!covers_stream(withdrawal, *stream)) continue;
       add_revocation(withdrawal.provenance);
       if (const auto* time = site_times_.find_first_after(withdrawal.provenance.signer_not_after))
         corrections.insert(time->second);
@@ -444,6 +530,21 @@ std::set<Fingerprint> RecordIndex::list_corrections(const StreamEntry& entry) co
     }
   }
   return corrections;
+}
+
+std::vector<Fingerprint> RecordIndex::list_revoked_records(const StreamEntry& entry) const {
+  const Revision& revision = entry.get_revision();
+  if (is_void(revision.provenance) || (entry.status.state == VersionState::expired &&
+                                       get_kept_limit(entry, revision) != kAnySegment)) {
+    return {revision.provenance.fingerprint};
+  }
+  const StreamEntry* source =
+      revision.ancestors.empty() ? nullptr : find_stream(revision.ancestors.front());
+  if (source && (is_void(source->get_revision().provenance) ||
+                 revision.get_source_end() > get_kept_limit(*source, source->get_revision()))) {
+    return {source->status.fingerprint, revision.provenance.fingerprint};
+  }
+  return {};
 }
 
 bool RecordIndex::has_ended_version(const ndn::Name& name) const {

@@ -11,6 +11,10 @@
 
 namespace ridgecast::directory {
 
+/// A record is late only if it is this much younger than the site time that ended its key. Both
+/// take time to spread, and nodes agree on their ages only to about this much.
+inline constexpr Age kLateArrivalMargin = 3s;
+
 /// A compact, in-memory index of verified records. No record deletes a stream's records, and the
 /// status of each stream is a function of the set of records and their ages. The order of arrival
 /// therefore does not matter, and a later record can reverse the effect of an earlier one.
@@ -24,7 +28,7 @@ class RecordIndex {
   };
 
   RecordIndex(Scheduler& scheduler, TrustStore& trust, const RecordAges& ages,
-              TombstoneTable& tombstones, Events events);
+              TombstoneTable& tombstones, Events events, NodeRole role = NodeRole::relay);
 
   /// Returns true for a site time or an announcement that another record has replaced.
   bool is_superseded(const DecodedRecord& record, Fingerprint fingerprint) const;
@@ -32,6 +36,8 @@ class RecordIndex {
   void insert_record(const DecodedRecord& record, const Provenance& provenance);
   /// Evaluates the streams that inserted records or the passage of time may have changed.
   void refresh_streams();
+  /// Puts in force the revocations that wait for their lists or cutoffs.
+  void apply_pending_revocations();
   /// Schedules the evaluation of all streams.
   void on_ages_raised();
   /// Forgets the streams that `should_evict` selects.
@@ -39,6 +45,9 @@ class RecordIndex {
   /// Forgets records that have no effect on the catalogue, until at most `max_bytes` are in use.
   /// Returns the streams that it has replaced with tombstones.
   std::vector<Tombstone> evict_ended_records(std::size_t max_bytes);
+  /// Reduces the irreversible withdrawals of forgotten names, of which earlier releases signed one
+  /// for each erased version, to the identifiers of their streams.
+  void compact_erasures();
   /// Forgets all withdrawals and restorations, and the other records that no stream depends on.
   void evict_withdrawals();
   /// Stops replicating a record, without undoing its effects. It may be inserted again.
@@ -54,15 +63,26 @@ class RecordIndex {
   std::vector<const StreamEntry*> list_catalog(const CatalogQuery& query) const;
   /// See Directory::list_history().
   std::vector<NameHistory> list_history(const HistoryQuery& query) const;
+  /// See Directory::list_arrival_hashes().
+  std::vector<std::uint64_t> list_arrival_hashes(const ArrivalCutoff& cutoff) const;
+  /// See Directory::is_version_withdrawn().
+  bool is_version_withdrawn(const ndn::Name& name, std::uint64_t version) const;
   /// Returns true if the retention period of `key` has ended and no active cut includes it.
   bool is_segment_expired(SegmentKey key) const;
   CustodyState get_custody_state(SegmentKey key) const;
+  /// Returns true if a cut that is in custody refers to `key`, or with kAnySegment to its stream.
+  bool is_kept_by_cut(SegmentKey key) const;
+  /// See Directory::list_erased_ranges().
+  std::vector<SegmentKeyRange> list_erased_ranges(StreamId id) const;
   /// See Directory::get_time_since_custody().
   Duration get_time_since_custody(SegmentKey key) const;
   /// Returns the withdrawal in force that covers the highest version of `name`.
   std::optional<Fingerprint> find_withdrawal(const ndn::Name& name) const;
   /// Returns the further records without which a node might misjudge `entry`.
   std::set<Fingerprint> list_corrections(const StreamEntry& entry) const;
+  /// Returns the records from which a node with list_corrections() derives that a revocation voids
+  /// `entry`, or shortens it if it has expired. The result is empty if none does.
+  std::vector<Fingerprint> list_revoked_records(const StreamEntry& entry) const;
   /// Returns true if a withdrawal, a revocation or a retention period has ended a version.
   bool has_ended_version(const ndn::Name& name) const;
   std::size_t count_versions(const ndn::Name& name) const;
@@ -71,10 +91,15 @@ class RecordIndex {
   /// See Directory::find_unfinished_feed().
   std::optional<UnfinishedFeed> find_unfinished_feed(StreamId id) const;
   std::vector<StreamId> list_unfinished_feeds() const;
+  std::vector<StreamId> list_feeds() const;
+  /// See Directory::get_accounted_count().
+  SegmentNumber get_accounted_count(StreamId id) const;
   /// Returns true if a stream record is trusted only because of its calendar age.
   bool depends_on_calendar_age(Fingerprint fingerprint) const {
     return calendar_dependent_records_.contains(fingerprint);
   }
+  /// Returns the records whose ages are compared with that of the site time `setting`.
+  std::vector<Fingerprint> list_records_ended_by(Fingerprint setting) const;
   const SiteTimeHistory& get_site_times() const { return site_times_; }
   const AnnouncementTable& get_announcements() const { return announcements_; }
 
@@ -98,6 +123,7 @@ class RecordIndex {
     bool is_lower_bound = false;
     bool is_from_origin = false;
     Generations generations;
+    bool is_from_successor = false;
   };
   /// What the records say about the end of a feed with no final revision.
   struct FeedLength {
@@ -105,6 +131,8 @@ class RecordIndex {
     bool is_certain = false;
     /// The time since the last record that ended or lengthened the feed; absent while it runs.
     std::optional<Age> end_age;
+    /// The highest FeedProgress.
+    SegmentNumber reported_count = 0;
   };
   struct NameEntry {
     /// In descending order of version.
@@ -149,8 +177,23 @@ class RecordIndex {
       const std::function<Duration(Fingerprint)>& get_elapsed_time) const;
   /// Returns the limit with which a revocation keeps `revision`, or kAnySegment.
   SegmentNumber get_kept_limit(const StreamEntry& entry, const Revision& revision) const;
+  /// Returns the limit that a revocation sets for `entry` while it waits for its lists.
+  SegmentNumber get_pending_limit(const StreamEntry& entry) const;
   /// Returns true if `feed_end` ends the feed that `revision` describes.
   bool is_end_in_force(const FeedEndEntry& feed_end, const Revision& revision) const;
+  /// Returns an upper bound on the segments of `entry` that any pole stored when its key expired,
+  /// by the ages that `get_age` returns. `expiry_age` is the time since then.
+  SegmentNumber estimate_count_at_expiry(const StreamEntry& entry, Age expiry_age,
+                                         const std::function<Age(Fingerprint)>& get_age) const;
+  /// Returns the highest count to which a FeedProgress can raise `entry`, whose key has expired.
+  SegmentNumber get_progress_limit(const StreamEntry& entry) const;
+  /// Returns true if the key of the feed `entry` has expired, and its revision has a calendar age
+  /// that omits less time before the expiry than its age does.
+  bool is_raised_after_outage(const StreamEntry& entry) const;
+  /// Returns true if `entry` is a feed whose final revision a FeedProgress can raise.
+  bool can_raise_final_revision(const StreamEntry& entry) const;
+  /// Returns the FeedProgress that raises the final revision of `entry`, or null.
+  const FeedEndEntry* find_excess_progress(const StreamEntry& entry) const;
   FeedLength evaluate_feed_length(const StreamEntry& entry) const;
   /// Returns the FeedEnd and FeedProgress records that decide the length of `entry`.
   std::vector<Provenance> list_length_records(const StreamEntry& entry) const;
@@ -160,6 +203,11 @@ class RecordIndex {
   // The other rules, in stream_rules.cpp.
   /// Returns the time from the arrival of `record` to `cutoff`.
   Duration get_time_to_cutoff(Fingerprint record, const RevocationTable::Cutoff& cutoff) const;
+  /// As get_time_to_cutoff(), for a revocation of `key_id` that waits for its lists.
+  std::optional<Duration> find_time_to_pending_cutoff(NodeId key_id, Fingerprint record) const;
+  /// Returns true if the signer's clock shows that `record` followed the Unix time `time`, which
+  /// was `time_age` ago.
+  bool is_dated_after(const Provenance& record, std::chrono::seconds time, Age time_age) const;
   /// As RevocationTable::get_effect(), but it also applies a RevocationCutoff.
   RevocationTable::Effect get_revocation_effect(const Provenance& provenance) const;
   bool is_void(const Provenance& provenance) const;
@@ -170,7 +218,16 @@ class RecordIndex {
   /// Returns true if the key of `record` had expired when it reached the poles.
   bool is_late(const Provenance& record) const;
   bool is_trusted(const Revision& revision) const;
-  Expiry evaluate_retention(const StreamEntry& entry) const;
+  /// With Signers::site_key it returns the end of custody, which no single key or clock can hasten.
+  Expiry evaluate_retention(const StreamEntry& entry, Signers signers) const;
+  /// Returns true if the origin of the clip `entry` had seen its retention period end before its
+  /// record reached a pole.
+  bool has_expired_before_arrival(const StreamEntry& entry) const;
+  /// Returns true if the feed `entry` is void, and had ended a whole retention period before its
+  /// revocation, by records that no report of a greater length refutes.
+  bool has_expired_before_revocation(const StreamEntry& entry) const;
+  /// Returns true if a revocation or the end of `source` excludes a segment of `cut`.
+  bool is_cut_beyond_end(const Revision& cut, const StreamEntry& source) const;
   /// Returns the state that `cut` gets from one of its ancestors.
   VersionState evaluate_ancestor(const Revision& cut, StreamId ancestor_id, Signers signers) const;
   /// Returns the age of the site key's oldest withdrawal in force that covers `entry` itself, or 0.
@@ -178,6 +235,8 @@ class RecordIndex {
   bool is_in_force(const WithdrawalEntry& withdrawal) const;
   /// Returns true if `withdrawal` covers known versions, and those and all their cuts are erased.
   bool covers_only_erased_streams(const WithdrawalEntry& withdrawal) const;
+  /// Returns true if `withdrawal` covers `entry`, or the feed that `entry` continues.
+  static bool covers_stream(const Withdrawal& withdrawal, const StreamEntry& entry);
   std::size_t select_revision(const StreamEntry& entry) const;
   /// Returns erased, withdrawn or active, by the withdrawals that cover `entry` itself.
   VersionState evaluate_withdrawals(const StreamEntry& entry, Signers signers) const;
@@ -196,6 +255,7 @@ class RecordIndex {
   const RecordAges& ages_;
   TombstoneTable& tombstones_;
   Events events_;
+  NodeRole role_;
   std::map<StreamId, StreamEntry> streams_;
   std::map<ndn::Name, NameEntry> names_;
   std::set<std::pair<StreamId, StreamId>> cuts_by_ancestor_;
@@ -207,6 +267,8 @@ class RecordIndex {
   std::map<StreamId, std::vector<FeedEndEntry>> feed_ends_;
   /// The streams of all erasure orders.
   std::set<StreamId> erased_streams_;
+  /// The streams of compacted withdrawals, which also erase their cuts.
+  std::set<StreamId> erased_sources_;
   std::set<StreamId> unfinished_feeds_;
   std::set<Fingerprint> calendar_dependent_records_;
   FingerprintSet fingerprints_;
@@ -215,6 +277,7 @@ class RecordIndex {
   bool are_all_streams_stale_ = false;
   std::set<std::pair<TimePoint, StreamId>> expiry_queue_;
   Timer refresh_timer_;
+  Timer revocation_timer_;
 };
 
 }  // namespace ridgecast::directory

@@ -87,7 +87,8 @@ RecordStore::RecordStore(Environment& environment, TrustStore& trust, NodeRole r
       index_(environment.scheduler, trust, ages_, tombstones_,
              {std::bind_front(&RecordStore::on_status_changed, this),
               std::bind_front(&RecordStore::on_record_dropped, this),
-              [this] { listeners_.on_announcements_changed(); }}) {
+              [this] { listeners_.on_announcements_changed(); }},
+             role) {
   load_index();
 }
 
@@ -114,7 +115,11 @@ void RecordStore::load_index() {
       record.calendar_age = environment_.read_wall_clock() - stream->published_at;
     }
     index_record(*decoded, record);
+    if (role_ == NodeRole::publisher && has_arrival_times && ages_.lacks_confirmations())
+      ages_.mark_unconfirmed(get_fingerprint(record.packet));
   });
+  index_.apply_pending_revocations();
+  if (index_.get_used_bytes() > get_eviction_threshold()) index_.compact_erasures();
   index_.refresh_streams();
 }
 
@@ -130,12 +135,32 @@ void RecordStore::index_record(const DecodedRecord& decoded, const ArchivedRecor
   if (index_.is_superseded(decoded, fingerprint)) return on_record_dropped(fingerprint);
   ages_.raise_age(fingerprint, record.get_age_report());
   // The keys that a correction leaves expired have been so since the setting that it replaces.
-  if (const auto* setting = std::get_if<TimeSetting>(&decoded.body);
-      setting && setting->replaced_setting &&
-      index_.get_fingerprints().contains(*setting->replaced_setting)) {
-    ages_.raise_age(fingerprint, ages_.get_report(*setting->replaced_setting));
+  if (const auto* setting = std::get_if<TimeSetting>(&decoded.body)) {
+    remember_setting_ages();
+    const auto replaced = setting_ages_.find(setting->replaced_setting.value_or(fingerprint));
+    if (setting->replaced_setting && replaced != setting_ages_.end()) {
+      auto [report, read_at] = replaced->second;
+      const Duration elapsed = environment_.now() - read_at;
+      report.age += std::chrono::floor<Age>(elapsed);
+      report.calendar_age += std::chrono::floor<std::chrono::seconds>(elapsed);
+      ages_.raise_age(fingerprint, report);
+    }
   }
   index_.insert_record(decoded, {fingerprint, decoded.signer, record.signer_not_after});
+  // A phone gets only the lists that concern its streams, and each reply repeats those.
+  if (!is_replica_) index_.apply_pending_revocations();
+}
+
+void RecordStore::remember_setting_ages() {
+  for (const auto& [setting, fingerprint] : index_.get_site_times().get_entries())
+    setting_ages_[fingerprint] = {ages_.get_report(fingerprint), environment_.now()};
+}
+
+void RecordStore::bridge_downtime(Fingerprint fingerprint, const TimeSetting& setting) {
+  if (role_ == NodeRole::relay &&
+      ages_.bridge_downtime(fingerprint, setting.time, index_.list_records_ended_by(fingerprint))) {
+    ++age_correction_count_;
+  }
 }
 
 Result<bool> RecordStore::add_record(const SignedRecord& record) {
@@ -164,6 +189,9 @@ Result<bool> RecordStore::verify_and_add(const SignedRecord& record,
   const bool is_known = index_.get_fingerprints().contains(fingerprint);
   if (is_known && unreadable_records_.contains(fingerprint)) replace_unreadable_record(record);
   if (is_known) {
+    // If the running ages differ, AgePuller confirms the arrival.
+    if (sender_role == KeyRole::pole && ages_.get_age(fingerprint) <= record.age + kAgeTolerance)
+      confirm_arrival(fingerprint, record.get_age_report());
     if (is_age_correction(ages_.get_report(fingerprint), record.get_age_report()))
       raise_age(fingerprint, record.get_age_report());
     return false;
@@ -195,6 +223,10 @@ Result<bool> RecordStore::verify_and_add(const SignedRecord& record,
   if (archived.age >= kMinDelayedRecordAge) ++age_correction_count_;
   archive_.save_record(archived);
   index_record(*decoded, archived);
+  if (role_ == NodeRole::publisher && sender_role != KeyRole::pole)
+    ages_.mark_unconfirmed(fingerprint);
+  if (const auto* setting = std::get_if<TimeSetting>(&decoded->body))
+    bridge_downtime(fingerprint, *setting);
   index_.refresh_streams();
   if (const auto* description = std::get_if<StreamDescription>(&decoded->body)) {
     for (const auto& listener : listeners_.on_description) listener(*description);
@@ -277,7 +309,10 @@ void RecordStore::lower_age(Fingerprint fingerprint, AgeReport report) {
   ages_.erase_age(fingerprint);
   ages_.raise_age(fingerprint, report);
   index_.on_ages_raised();
-  index_.refresh_streams();
+}
+
+void RecordStore::confirm_arrival(Fingerprint fingerprint, AgeReport report) {
+  if (ages_.confirm_record(fingerprint)) lower_age(fingerprint, report);
 }
 
 void RecordStore::raise_age(Fingerprint fingerprint, AgeReport report) {
@@ -328,6 +363,8 @@ void RecordStore::on_status_changed(const StreamEntry& entry, const StreamStatus
   const StreamStatus& status = entry.status;
   const bool is_revised = status.fingerprint != previous.fingerprint ||
                           status.get_end() != previous.get_end() ||
+                          status.cut_end_segment != previous.cut_end_segment ||
+                          status.stored_count != previous.stored_count ||
                           status.is_length_estimated != previous.is_length_estimated;
   if (status.first_segment > previous.first_segment && status.state != VersionState::active)
     ages_.save_checkpoint();
@@ -367,6 +404,15 @@ std::optional<SignedRecord> RecordStore::load_record(Fingerprint fingerprint) {
   return std::nullopt;
 }
 
+std::optional<SignedRecord> RecordStore::load_first_revision(StreamId id) {
+  const StreamEntry* entry = index_.find_stream(id);
+  if (!entry) return std::nullopt;
+  const auto first = std::ranges::find_if(entry->revisions, [&](const Revision& revision) {
+    return revision.provenance.signer == entry->get_revision().provenance.signer;
+  });
+  return load_record(first->provenance.fingerprint);
+}
+
 Result<StreamPtr> RecordStore::find_stream(StreamId id) {
   const StreamEntry* entry = index_.find_stream(id);
   if (!entry) {
@@ -384,6 +430,11 @@ Result<StreamPtr> RecordStore::find_stream(StreamId id) {
     const auto stream = std::make_shared<Stream>(
         Stream{std::get<StreamDescription>(decoded.body), id,
                make_versioned_name(*entry->name, entry->version), record->packet, signer});
+    stream->cut_end_segment = entry->status.cut_end_segment;
+    if (const SegmentNumber stored_count = entry->status.stored_count; stored_count > 0) {
+      stream->segment_count = stored_count;
+      stream->duration = stored_count * kSegmentDuration;
+    }
     if (const SegmentNumber limit = entry->status.get_end(); stream->can_have_segment(limit)) {
       stream->is_length_estimated = entry->status.is_length_estimated;
       stream->segment_count = limit;

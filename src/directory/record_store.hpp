@@ -43,7 +43,10 @@ class RecordStore {
   /// Lowers the ages of a record to a pole's `report`. A node that is no pole also counts time
   /// during which no pole had the record or was running, and would judge the record differently.
   void lower_age(Fingerprint fingerprint, AgeReport report);
-  /// Evaluates the effect of raise_age() now, instead of after a short delay.
+  /// Called on a publisher with a pole's `report`. The first one for a record that came from no
+  /// pole replaces both of its ages, which include the time before the hand-over.
+  void confirm_arrival(Fingerprint fingerprint, AgeReport report);
+  /// Evaluates the effect of raise_age() and lower_age() now, instead of after a short delay.
   void apply_raised_ages() { index_.refresh_streams(); }
   /// See Summary::age_epoch.
   std::uint8_t get_age_epoch() const { return age_correction_count_ % kAgeEpochCount; }
@@ -54,6 +57,8 @@ class RecordStore {
 
   /// Returns a record that this node replicates.
   std::optional<SignedRecord> load_record(Fingerprint fingerprint);
+  /// Returns the lowest revision of `id` that the key of its revision in force has signed.
+  std::optional<SignedRecord> load_first_revision(StreamId id);
   Result<StreamPtr> find_stream(StreamId id);
   /// The answer to a name or a stream identifier is a page of one stream.
   Result<CatalogPage> answer_query(const Query& query);
@@ -72,6 +77,10 @@ class RecordStore {
  private:
   void load_index();
   void index_record(const DecodedRecord& decoded, const ArchivedRecord& record);
+  /// Keeps the ages of the site times in force, which the next one may supersede.
+  void remember_setting_ages();
+  /// See RecordAges::bridge_downtime().
+  void bridge_downtime(Fingerprint fingerprint, const TimeSetting& setting);
   Result<bool> verify_and_add(const SignedRecord& record, std::optional<KeyRole> sender_role);
   void replace_unreadable_record(const SignedRecord& record);
   Result<> check_limits(const DecodedRecord& decoded, const Certificate& signer,
@@ -105,6 +114,8 @@ class RecordStore {
   std::set<Fingerprint> unreadable_records_;
   std::set<StreamId> other_site_streams_;
   RecordAges ages_;
+  /// The ages of present and superseded site times, each with the time at which it was read.
+  std::map<Fingerprint, std::pair<AgeReport, TimePoint>> setting_ages_;
   TombstoneTable tombstones_;
   RecordIndex index_;
   std::map<StreamId, StreamPtr> verified_streams_;

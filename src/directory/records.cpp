@@ -23,6 +23,16 @@ constexpr std::string_view kErasureKeyword = "erasure";
 constexpr std::string_view kAnnouncementKeyword = "announcement";
 constexpr std::string_view kClearanceKeyword = "clearance";
 
+/// The entry of a revocation's list that holds Revocation::prerequisite_count. It matches no
+/// record, so the key stays revoked after a rollback to a release that does not know it.
+constexpr directory::Fingerprint kPrerequisiteMarker = UINT64_MAX;
+/// The same for Revocation::cutoff_delay.
+constexpr directory::Fingerprint kCutoffDelayMarker = UINT64_MAX - 1;
+/// The value of a withdrawal's `reversible` field that sets Withdrawal::covers_continuations.
+constexpr std::uint8_t kContinuationMode = 2;
+/// The value of a feed end's `from the origin` field that sets FeedEnd::is_from_successor.
+constexpr std::uint8_t kSuccessorSigner = 2;
+
 Result<Buffer> sign_record(const ndn::Name& name, ByteSpan content, const Identity& signer) {
   Buffer packet = sign_data({.name = name, .content = content}, signer);
   const auto record = decode_record(packet);
@@ -41,7 +51,9 @@ Withdrawal read_withdrawal(const ndn::Name& name, std::uint64_t version, ByteRea
   Withdrawal withdrawal{name, version};
   if (!content.has_more()) return withdrawal;
   withdrawal.nonce = content.read_integer<std::uint64_t>();
-  withdrawal.is_reversible = content.read_integer<std::uint8_t>() != 0;
+  const auto mode = content.read_integer<std::uint8_t>();
+  withdrawal.is_reversible = mode != 0;
+  withdrawal.covers_continuations = mode == kContinuationMode;
   auto& versions = withdrawal.other_versions.emplace();
   while (content.has_more()) versions.push_back(content.read_integer<std::uint64_t>());
   return withdrawal;
@@ -55,8 +67,15 @@ Revocation read_revocation(NodeId key_id, bool is_preliminary, ByteReader& conte
   Revocation revocation{
       .key_id = key_id, .generation = read_generation(content), .is_preliminary = is_preliminary};
   while (content.get_remaining().size() > 1) {
-    revocation.kept_records.push_back(
-        {content.read_integer<directory::Fingerprint>(), content.read_integer<SegmentNumber>()});
+    const KeptRecord record{content.read_integer<directory::Fingerprint>(),
+                            content.read_integer<SegmentNumber>()};
+    if (record.fingerprint == kPrerequisiteMarker) {
+      revocation.prerequisite_count = record.segment_limit;
+    } else if (record.fingerprint == kCutoffDelayMarker) {
+      revocation.cutoff_delay = std::chrono::seconds(record.segment_limit);
+    } else {
+      revocation.kept_records.push_back(record);
+    }
   }
   revocation.is_erasure = content.has_more() && content.read_integer<std::uint8_t>() != 0;
   return revocation;
@@ -66,7 +85,9 @@ FeedEnd read_feed_end(const ndn::Name& name, std::uint64_t version, ByteReader& 
   FeedEnd feed_end{name, version, content.read_integer<SegmentNumber>()};
   if (!content.has_more()) return feed_end;
   feed_end.is_lower_bound = content.read_integer<std::uint8_t>() != 0;
-  feed_end.is_from_origin = content.read_integer<std::uint8_t>() != 0;
+  const auto signer_kind = content.read_integer<std::uint8_t>();
+  feed_end.is_from_successor = signer_kind == kSuccessorSigner;
+  feed_end.is_from_origin = signer_kind != 0 && !feed_end.is_from_successor;
   feed_end.generations = {content.read_integer<std::uint32_t>(),
                           content.read_integer<std::uint32_t>()};
   return feed_end;
@@ -145,7 +166,9 @@ Result<Buffer> sign_withdrawal(const Withdrawal& withdrawal, const Identity& sig
   if (withdrawal.other_versions) {
     ByteWriter writer(content);
     writer.write_integer(withdrawal.nonce);
-    writer.write_integer<std::uint8_t>(withdrawal.is_reversible);
+    writer.write_integer<std::uint8_t>(withdrawal.is_reversible && withdrawal.covers_continuations
+                                           ? kContinuationMode
+                                           : withdrawal.is_reversible);
     for (const std::uint64_t version : *withdrawal.other_versions) writer.write_integer(version);
   }
   ndn::Name name = withdrawal.name;
@@ -162,6 +185,15 @@ Result<Buffer> sign_revocation(const Revocation& revocation, const Identity& sit
   Bytes content;
   ByteWriter writer(content);
   writer.write_integer(revocation.generation);
+  if (revocation.prerequisite_count > 0) {
+    writer.write_integer(kPrerequisiteMarker);
+    writer.write_integer(revocation.prerequisite_count);
+  }
+  if (revocation.cutoff_delay) {
+    writer.write_integer(kCutoffDelayMarker);
+    writer.write_integer<std::uint32_t>(
+        std::clamp<std::int64_t>(revocation.cutoff_delay->count(), 0, UINT32_MAX));
+  }
   for (const KeptRecord& record : revocation.kept_records) {
     writer.write_integer(record.fingerprint);
     writer.write_integer(record.segment_limit);
@@ -208,7 +240,8 @@ Result<Buffer> sign_feed_end(const FeedEnd& feed_end, const Identity& signer) {
   ByteWriter writer(content);
   writer.write_integer(feed_end.segment_count);
   writer.write_integer<std::uint8_t>(feed_end.is_lower_bound);
-  writer.write_integer<std::uint8_t>(feed_end.is_from_origin);
+  writer.write_integer<std::uint8_t>(feed_end.is_from_successor ? kSuccessorSigner
+                                                                : feed_end.is_from_origin);
   writer.write_integer(feed_end.generations.site_time);
   writer.write_integer(feed_end.generations.revocation);
   return sign_record(make_numbered_name(feed_end.name, kFeedEndKeyword, feed_end.version), content,

@@ -23,6 +23,8 @@ struct Withdrawal {
   bool is_reversible = false;
   /// Distinguishes it from an equal withdrawal that has been cancelled.
   std::uint64_t nonce = 0;
+  /// It also covers the later versions as which the feeds that it covers continue.
+  bool covers_continuations = false;
 
   bool covers_version(std::uint64_t candidate) const;
 };
@@ -54,6 +56,11 @@ struct Revocation {
   /// It has no effect until another revocation of its generation exists. A long list is signed in
   /// such records first, so that an interruption voids nothing.
   bool is_preliminary = false;
+  /// The number of preliminary revocations and cutoffs of its generation. A replica that lacks some
+  /// waits for them before it voids anything from before the cutoff.
+  std::uint32_t prerequisite_count = 0;
+  /// With prerequisites: the time from the cutoff to the signing of this record, rounded down.
+  std::optional<std::chrono::seconds> cutoff_delay;
 };
 
 /// Accompanies a revocation whose signer could not list all records. Those that had reached a pole
@@ -94,10 +101,12 @@ struct TimeSetting {
 };
 
 /// States the length of a feed whose writer has signed no final revision. The highest count holds.
-/// It applies if the feed's origin signed it, or if the feed's key has expired or is revoked.
+/// It applies if the feed's origin signed it, if the feed's key has expired, or if that key or the
+/// origin is revoked.
 struct FeedEnd {
   ndn::Name name;
   std::uint64_t version = 0;
+  /// For a clip that has expired at its origin: the highest revision that this record ends.
   SegmentNumber segment_count = 0;
   /// A pole that its signer could not reach may store further segments.
   bool is_lower_bound = false;
@@ -106,6 +115,9 @@ struct FeedEnd {
   /// What the site key had signed before it. It does not end a feed at a later expiry or
   /// revocation.
   Generations generations;
+  /// The origin signed it with a later key, whose prefix must cover `name`. It excludes
+  /// `is_from_origin`, and applies as the origin's does: that key could withdraw the feed anyway.
+  bool is_from_successor = false;
 };
 
 /// A pole's statement that it stores segment `segment_count - 1` of a feed. It ends no feed, but no

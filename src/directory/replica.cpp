@@ -1,5 +1,7 @@
 #include "directory/replica.hpp"
 
+#include "directory/revocation_relay.hpp"
+
 namespace ridgecast::directory {
 namespace {
 
@@ -34,7 +36,10 @@ Replica::Replica(const Context& context, Readiness::ReplicaCounter count_replica
       summary_timer_(context.environment.scheduler, [this] { broadcast_summary(); }) {
   context.set_handler<Summary>(std::bind_front(&Replica::on_summary, this));
   context.set_backbone_handler<SyncRequest>(std::bind_front(&Replica::on_request, this));
-  context.set_backbone_handler<SyncReply>(std::bind_front(&Replica::on_reply, this));
+  context.set_handler<SyncReply>([this](Neighbor sender, const SyncReply& reply) {
+    context_.neighbors.get_neighbor_role(sender) ? on_reply(sender, reply)
+                                                 : on_relayed_records(sender, reply.records);
+  });
   context.set_backbone_handler<RecordPush>(std::bind_front(&Replica::on_push, this));
   context.neighbors.add_neighbor_listener(
       [this](const NeighborInfo&) { reset_summary_interval(); });
@@ -43,6 +48,7 @@ Replica::Replica(const Context& context, Readiness::ReplicaCounter count_replica
 }
 
 bool Replica::includes_record_set(std::uint64_t sum) const {
+  if (age_puller_.may_overestimate_ages()) return false;
   const FingerprintSet& fingerprints = context_.get_fingerprints();
   return fingerprints.has_had_sum(sum) ||
          std::any_of(surplus_sums_.begin(), surplus_sums_.end(), [&](std::uint64_t surplus_sum) {
@@ -116,6 +122,28 @@ void Replica::on_reply(Neighbor sender, const SyncReply& reply) {
     reset_summary_interval();
   }
   reconciliation_->on_reply(sender, reply, new_records.size());
+}
+
+void Replica::on_relayed_records(Neighbor sender, const Bundle& records) {
+  Environment& environment = context_.environment;
+  Bundle new_records;
+  for (const SignedRecord& record : records) {
+    if (context_.get_fingerprints().contains(get_fingerprint(record.packet))) continue;
+    const auto decoded = decode_record(record.packet);
+    if (!decoded || !is_relayed_record(*decoded) ||
+        !context_.link.get_properties(sender.face).is_access) {
+      environment.counters.increment("drop.directory_sender_unauthenticated");
+      break;
+    }
+    if (!relay_budget_.try_consume(environment.now())) break;
+    const SignedRecord unaged_record{record.packet, record.certificate};
+    if (context_.store.add_offered_record(unaged_record).value_or(false))
+      new_records.push_back(unaged_record);
+  }
+  if (new_records.empty()) return;
+  remember_records(new_records);
+  pusher_.push_records(new_records, std::nullopt);
+  reset_summary_interval();
 }
 
 void Replica::on_push(Neighbor sender, const RecordPush& push) {

@@ -23,9 +23,11 @@ class Replica {
   }
   Readiness& get_readiness() { return readiness_; }
   /// Returns true if this node is known to hold every record of the set whose fingerprints add up
-  /// to `sum`.
+  /// to `sum`. A publisher must also have taken the poles' ages, which decide what has expired.
   bool includes_record_set(std::uint64_t sum) const;
   /// Stores the records that `sender` has sent, and floods the new ones.
+  /// Takes what a phone's RevocationRelay sends.
+  void on_relayed_records(Neighbor sender, const Bundle& records);
   void on_push(Neighbor sender, const RecordPush& push);
 
  private:
@@ -72,6 +74,8 @@ class Replica {
   TokenBucket reconciliation_budget_{2s, 4};
   TokenBucket summary_reset_limit_{2s, 4};
   Duration summary_interval_{};
+  /// Limits the signatures that phones make this node verify.
+  TokenBucket relay_budget_{20ms, 200};
   Timer summary_timer_;
 };
 

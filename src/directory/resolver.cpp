@@ -31,7 +31,8 @@ std::size_t get_name_size(const Query& query) {
 Resolver::Lookup::Lookup(Resolver& resolver, Query initial_query, Duration timeout, bool proxied,
                          Callback<CatalogPage> on_done)
     : query(std::move(initial_query)),
-      deadline(resolver.context_.environment.now() + std::min(timeout, kMaxRequestLifetime)),
+      started_at(resolver.context_.environment.now()),
+      deadline(started_at + std::min(timeout, kMaxRequestLifetime)),
       is_proxied(proxied),
       resolver_(resolver),
       on_done_(std::move(on_done)),
@@ -68,6 +69,12 @@ void Resolver::Lookup::finish_lookup(Result<CatalogPage> result) {
     result->streams.insert(result->streams.begin(), earlier_streams_.begin(),
                            earlier_streams_.end());
     result->total_count += excluded_count_;
+    const Context& context = resolver_.context_;
+    if (context.store.get_role() == NodeRole::phone) {
+      std::ranges::copy(earlier_offline_feeds_, std::back_inserter(result->offline_feeds));
+    } else {
+      result->offline_feeds = context.list_offline_feeds(result->streams);
+    }
   }
   std::exchange(on_done_, {})(std::move(result));
 }
@@ -80,6 +87,7 @@ void Resolver::Lookup::accept_page(const CatalogPage& page) {
     return finish_lookup(page);
   }
   earlier_streams_.insert(earlier_streams_.end(), page.streams.begin(), page.streams.end());
+  std::ranges::copy(page.offline_feeds, std::back_inserter(earlier_offline_feeds_));
   const std::size_t end_offset = catalog->offset + count;
   catalog->advance_past(page.streams);
   excluded_count_ += end_offset - catalog->offset;
@@ -117,6 +125,7 @@ std::optional<CatalogPage> Resolver::verify_reply(const Query& query, Neighbor s
   if (reply.error) return std::nullopt;
   CatalogPage page{.total_count = reply.total_count,
                    .untrusted_versions = reply.untrusted_versions};
+  if (context_.is_pole(sender)) page.offline_feeds = reply.offline_feeds;
   for (const StreamId id : reply.streams) {
     const auto found = context_.store.answer_query(id);
     if (!found) continue;

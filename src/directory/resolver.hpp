@@ -33,6 +33,7 @@ class Resolver {
     void ask_pole(Neighbor pole);
 
     Query query;
+    const TimePoint started_at;
     const TimePoint deadline;
     const bool is_proxied;
     std::uint32_t nonce = 0;
@@ -51,6 +52,7 @@ class Resolver {
     Resolver& resolver_;
     Callback<CatalogPage> on_done_;
     std::vector<StreamPtr> earlier_streams_;
+    std::vector<StreamId> earlier_offline_feeds_;
     /// The matches of the original query that the present one excludes.
     std::size_t excluded_count_ = 0;
     Timer timer_;

@@ -8,9 +8,11 @@ Revision::Revision(const StreamDescription& description, const Provenance& recor
       retention(description.retention),
       retain_until(retention ? SiteTime::max()
                              : description.retain_until.value_or(SiteTime::max())),
+      first_version(description.first_version.value_or(0)),
       start_segment(description.cut ? description.cut->first_segment : description.next_segment),
       segment_count(description.segment_count),
       number(description.revision),
+      previous_number(description.previous_revision.value_or(number - 1)),
       kind(description.kind) {
   provenance.published_at = description.published_at;
   if (!description.cut) return;
@@ -36,13 +38,16 @@ SegmentNumber count_expired_by_site_time(const Revision& revision, SiteTime site
   return segment_count < revision.segment_count.value_or(kAnySegment) ? segment_count : kAnySegment;
 }
 
-Expiry evaluate_revision_ages(const StreamEntry& entry, const RecordAges& ages) {
+/// Ignores the revisions above `last_index`, and those of a key that does not own the version.
+Expiry evaluate_revision_ages(const StreamEntry& entry, std::size_t last_index,
+                              const RecordAges& ages) {
   const Revision& current = entry.get_revision();
   // Finds the last revision that is older than the retention period.
   Duration next_change = Duration::max();
   const Revision* successor = nullptr;
-  for (std::size_t index = entry.current_index + 1; index-- > 0;) {
+  for (std::size_t index = last_index + 1; index-- > 0;) {
     const Revision& revision = entry.revisions[index];
+    if (revision.provenance.signer != current.provenance.signer) continue;
     const Duration excess_age = ages.get_age(revision.provenance.fingerprint) - *current.retention;
     if (excess_age < 0s) {
       next_change = std::min(next_change, -excess_age);
@@ -51,7 +56,8 @@ Expiry evaluate_revision_ages(const StreamEntry& entry, const RecordAges& ages) 
     }
     if (revision.segment_count) return successor ? Expiry{0, next_change} : Expiry{kAnySegment};
     // A missing revision may report a stall.
-    if (successor && successor->number != revision.number + 1) {
+    if (successor &&
+        (successor->number == revision.number || successor->previous_number > revision.number)) {
       return {revision.start_segment, next_change};
     }
     const Duration elapsed = excess_age - get_schedule_tolerance(revision.number);
@@ -67,19 +73,50 @@ Expiry evaluate_revision_ages(const StreamEntry& entry, const RecordAges& ages) 
   return {0, next_change};
 }
 
+/// Returns the later of the expiries by the revision in force and by its signer's highest one.
+Expiry evaluate_signer_revision_ages(const StreamEntry& entry, const RecordAges& ages) {
+  std::size_t last_index = entry.revisions.size() - 1;
+  while (entry.revisions[last_index].provenance.signer != entry.get_revision().provenance.signer)
+    --last_index;
+  const Expiry current = evaluate_revision_ages(entry, entry.current_index, ages);
+  if (last_index == entry.current_index) return current;
+  const Expiry last = evaluate_revision_ages(entry, last_index, ages);
+  return last.first_segment < current.first_segment ? last : current;
+}
+
 }  // namespace
 
 Expiry evaluate_expiry(const StreamEntry& entry, const RecordAges& ages, SiteTime site_time,
-                       std::optional<Age> end_age) {
+                       std::optional<Age> end_age, bool includes_untrusted_revisions) {
   const Revision& current = entry.get_revision();
   if (current.retain_until < site_time) return {count_expired_by_site_time(current, site_time)};
   if (!current.retention) return {};
-  Expiry expiry = evaluate_revision_ages(entry, ages);
+  Expiry expiry = includes_untrusted_revisions
+                      ? evaluate_signer_revision_ages(entry, ages)
+                      : evaluate_revision_ages(entry, entry.current_index, ages);
   if (!end_age) return expiry;
   // As with a final revision, every segment was published before the end.
   const Duration remaining_time = *current.retention - *end_age;
   if (remaining_time <= 0s) return {kAnySegment};
   expiry.next_change = std::min(expiry.next_change.value_or(remaining_time), remaining_time);
+  return expiry;
+}
+
+Expiry evaluate_custody_expiry(const StreamEntry& entry, const RecordAges& ages, SiteTime site_time,
+                               std::optional<Age> end_age) {
+  const Revision& current = entry.get_revision();
+  if (current.retain_until >= site_time)
+    return evaluate_expiry(entry, ages, site_time, end_age, /*includes_untrusted_revisions=*/true);
+  const Provenance& first_record = entry.revisions.front().provenance;
+  const SiteTime confirmed_time =
+      std::clamp(first_record.published_at, 0s, site_time) +
+      std::chrono::floor<SiteTime>(ages.get_calendar_age(first_record.fingerprint));
+  Expiry expiry = evaluate_expiry(entry, ages, std::min(site_time, confirmed_time), end_age,
+                                  /*includes_untrusted_revisions=*/true);
+  if (confirmed_time < site_time && expiry.first_segment != kAnySegment) {
+    expiry.next_change = std::max<Duration>(
+        std::max(current.retain_until, confirmed_time) - confirmed_time + 1s, kSegmentDuration);
+  }
   return expiry;
 }
 
@@ -90,6 +127,7 @@ Duration get_time_since_expiry(const StreamEntry& entry, SegmentNumber segment,
   Duration segment_age = 0s;
   for (std::size_t index = entry.current_index + 1; index-- > 0;) {
     const Revision& revision = entry.revisions[index];
+    if (revision.provenance.signer != entry.get_revision().provenance.signer) continue;
     Duration age = ages.get_age(revision.provenance.fingerprint);
     const bool is_scheduled = !revision.segment_count && segment >= revision.start_segment;
     if (is_scheduled) {
@@ -97,7 +135,8 @@ Duration get_time_since_expiry(const StreamEntry& entry, SegmentNumber segment,
              kSegmentDuration * std::int64_t{segment - revision.start_segment};
     }
     segment_age = std::max(segment_age, age);
-    if (is_scheduled) break;
+    // A clip's later revision renews its retention period.
+    if (is_scheduled || revision.kind == StreamKind::clip) break;
   }
   return std::max<Duration>(segment_age - *retention, 0s);
 }

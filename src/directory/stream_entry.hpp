@@ -20,6 +20,12 @@ struct Revision {
 
   auto get_rank() const { return std::pair(number, provenance.fingerprint); }
   bool is_running_feed() const { return kind == StreamKind::live && !segment_count; }
+  /// For a cut: returns the segment of its source that follows its last one.
+  SegmentNumber get_source_end() const { return start_segment + segment_count.value_or(0); }
+  /// For a cut: returns true if it refers to `source_segment`.
+  bool includes_segment(SegmentNumber source_segment) const {
+    return source_segment >= start_segment && source_segment - start_segment < segment_count;
+  }
   /// Returns true if this revision can end the custody of a segment that `earlier` keeps. An honest
   /// publisher signs no such pair.
   bool can_shorten_custody(const Revision& earlier) const;
@@ -31,10 +37,14 @@ struct Revision {
   SiteTime retain_until;
   /// For a cut: its source, then its parents.
   std::vector<StreamId> ancestors;
+  /// StreamDescription::first_version, or 0.
+  std::uint64_t first_version;
   /// The first segment of a cut in its source, or StreamDescription::next_segment.
   SegmentNumber start_segment;
   std::optional<SegmentNumber> segment_count;
   std::uint32_t number;
+  /// The number of the revision that its signer had signed last.
+  std::uint32_t previous_number;
   StreamKind kind;
 };
 
@@ -56,6 +66,10 @@ struct StreamStatus {
   /// As `state` and `first_segment`, without what a stolen publisher key could have caused.
   VersionState custody_state = VersionState::active;
   SegmentNumber first_custody_segment = 0;
+  /// See Stream::cut_end_segment.
+  SegmentNumber cut_end_segment = 0;
+  /// The poles' length of a feed whose final revision states a lower one, or 0.
+  SegmentNumber stored_count = 0;
 
   /// Returns the first segment that is not served, whatever the revision in force says.
   SegmentNumber get_end() const { return std::min(segment_limit, end_limit); }
@@ -85,9 +99,15 @@ struct Expiry {
 };
 
 /// Applies the retention period of `entry` to an upper bound on each segment's publication time.
-/// `end_age` is the time since a feed with no final revision ended, if it has.
+/// `end_age` is the time since a feed with no final revision ended, if it has. With
+/// `includes_untrusted_revisions`, a renewal or a stall in a higher revision of the same signer
+/// delays the expiry, because a corrected cutoff or site time can put that revision in force.
 Expiry evaluate_expiry(const StreamEntry& entry, const RecordAges& ages, SiteTime site_time,
-                       std::optional<Age> end_age);
+                       std::optional<Age> end_age, bool includes_untrusted_revisions);
+/// As evaluate_expiry() with untrusted revisions, but site time ends a retention period only once
+/// the calendar age of the record confirms that the period has passed.
+Expiry evaluate_custody_expiry(const StreamEntry& entry, const RecordAges& ages, SiteTime site_time,
+                               std::optional<Age> end_age);
 /// Returns the time since the retention period of `segment` ended, or 0 if it has not.
 Duration get_time_since_expiry(const StreamEntry& entry, SegmentNumber segment,
                                const RecordAges& ages);

@@ -6,10 +6,6 @@
 namespace ridgecast::directory {
 namespace {
 
-/// A record is late only if it is this much younger than the site time that ended its key. Both
-/// take time to spread, and nodes agree on their ages only to about this much.
-constexpr Age kLateArrivalMargin = 3s;
-
 template <typename Value>
 void update_membership(std::set<Value>& values, Value value, bool is_member) {
   if (is_member) {
@@ -26,12 +22,30 @@ Duration RecordIndex::get_time_to_cutoff(Fingerprint record,
   return ages_.get_calendar_age(record) - ages_.get_calendar_age(cutoff.fingerprint) - cutoff.delay;
 }
 
+bool RecordIndex::is_dated_after(const Provenance& record, std::chrono::seconds time,
+                                 Age time_age) const {
+  // A date that follows the record's own arrival only shows that the signer's clock was ahead.
+  const auto max_delay = std::chrono::ceil<std::chrono::seconds>(
+      time_age - ages_.get_age(record.fingerprint) + kLateArrivalMargin);
+  return record.published_at > time && record.published_at <= time + max_delay;
+}
+
+std::optional<Duration> RecordIndex::find_time_to_pending_cutoff(NodeId key_id,
+                                                                 Fingerprint record) const {
+  const auto cutoff = revocations_.find_pending_cutoff(key_id);
+  if (!cutoff) return std::nullopt;
+  // The margin spares what the missing lists may keep.
+  return get_time_to_cutoff(record, *cutoff) + kLateArrivalMargin;
+}
+
 RevocationTable::Effect RecordIndex::get_revocation_effect(const Provenance& provenance) const {
+  if (find_time_to_pending_cutoff(provenance.signer, provenance.fingerprint).value_or(0s) < 0s)
+    return {.is_void = true};
   RevocationTable::Effect effect = revocations_.get_effect(provenance);
   const auto* cutoff = effect.is_void ? revocations_.find_cutoff(provenance.signer) : nullptr;
-  // The margin keeps void the later records that the revocation has left out on purpose.
-  if (cutoff && provenance.published_at <= cutoff->time &&
-      get_time_to_cutoff(provenance.fingerprint, *cutoff) >= kCalendarAgeTolerance) {
+  if (cutoff && get_time_to_cutoff(provenance.fingerprint, *cutoff) >= 0s &&
+      !is_dated_after(provenance, cutoff->time,
+                      ages_.get_age(cutoff->fingerprint) + cutoff->delay)) {
     effect = {.revocation = cutoff->fingerprint};
   }
   return effect;
@@ -57,7 +71,7 @@ bool RecordIndex::is_late(const Provenance& record) const {
   // All holders of the record may have been off. The signer's and the poles' wall clocks together
   // can show that.
   const SiteTimeHistory::Entry* setting = site_times_.find_first_after(record.signer_not_after);
-  return !setting || record.published_at > setting->first.time ||
+  return !setting || is_dated_after(record, setting->first.time, ages_.get_age(setting->second)) ||
          ages_.get_calendar_age(record.fingerprint) + kLateArrivalMargin <
              ages_.get_calendar_age(setting->second);
 }
@@ -69,13 +83,82 @@ bool RecordIndex::is_trusted(const Revision& revision) const {
   return !is_void(revision.provenance) && !is_late(revision.provenance) && !is_ended_prefix;
 }
 
-Expiry RecordIndex::evaluate_retention(const StreamEntry& entry) const {
+std::vector<Fingerprint> RecordIndex::list_records_ended_by(Fingerprint setting) const {
+  std::vector<Fingerprint> records;
+  const auto try_add_record = [&](const Provenance& record) {
+    const SiteTimeHistory::Entry* expiry = site_times_.find_first_after(record.signer_not_after);
+    if (!expiry || expiry->second != setting) return false;
+    records.push_back(record.fingerprint);
+    return true;
+  };
+  for (const auto& [id, entry] : streams_) {
+    bool has_expired_key = false;
+    for (const Revision& revision : entry.revisions)
+      has_expired_key |= try_add_record(revision.provenance);
+    if (!has_expired_key) continue;
+    for (const FeedEndEntry& feed_end : get_feed_ends(id))
+      records.push_back(feed_end.provenance.fingerprint);
+  }
+  for (const auto& [name, name_entry] : names_) {
+    for (const WithdrawalEntry& withdrawal : name_entry.withdrawals)
+      try_add_record(withdrawal.provenance);
+  }
+  return records;
+}
+
+bool RecordIndex::has_expired_before_arrival(const StreamEntry& entry) const {
+  const Revision& revision = entry.get_revision();
+  if (revision.kind != StreamKind::clip || !revision.retention) return false;
+  // A publisher's calendar ages include the time before the hand-over. Its other ages follow the
+  // poles'.
+  const auto get_arrival_age = [&](const Provenance& record) {
+    return role_ == NodeRole::publisher ? ages_.get_age(record.fingerprint)
+                                        : ages_.get_calendar_age(record.fingerprint);
+  };
+  return std::ranges::any_of(get_feed_ends(entry.id), [&](const FeedEndEntry& end) {
+    return end.is_from_origin && end.segment_count >= revision.number &&
+           is_end_in_force(end, revision) &&
+           get_arrival_age(end.provenance) + kLateArrivalMargin >=
+               get_arrival_age(revision.provenance);
+  });
+}
+
+bool RecordIndex::has_expired_before_revocation(const StreamEntry& entry) const {
+  const Revision& revision = entry.get_revision();
+  if (!revision.is_running_feed() || !revision.retention) return false;
+  const RevocationTable::Effect effect = get_revocation_effect(revision.provenance);
+  if (!effect.is_void || !effect.revocation) return false;
+  std::optional<SegmentNumber> end_count = entry.revisions.back().segment_count;
+  SegmentNumber reported_count = 0;
+  Age newest_age = kMaxAge;
+  for (const Revision& other : entry.revisions) {
+    if (other.provenance.signer != revision.provenance.signer) return false;
+    newest_age = std::min(newest_age, ages_.get_age(other.provenance.fingerprint));
+  }
+  for (const FeedEndEntry& end : get_feed_ends(entry.id)) {
+    reported_count = std::max(reported_count, end.segment_count);
+    if (end.progress_revision || end.is_lower_bound || end.provenance.signer != revision.origin)
+      continue;
+    end_count = std::max(end_count.value_or(0), end.segment_count);
+    newest_age = std::min(newest_age, ages_.get_age(end.provenance.fingerprint));
+  }
+  return end_count && reported_count <= *end_count &&
+         newest_age >= ages_.get_age(*effect.revocation) + *revision.retention;
+}
+
+Expiry RecordIndex::evaluate_retention(const StreamEntry& entry, Signers signers) const {
   const FeedLength length = evaluate_feed_length(entry);
-  const Expiry expiry = evaluate_expiry(entry, ages_, trust_.get_site_time(), length.end_age);
-  // No pole stores a segment after a certain end.
-  const bool has_expired =
-      length.is_certain && expiry.first_segment >= std::max(length.segment_count, 1U);
-  return has_expired ? Expiry{kAnySegment} : expiry;
+  if (signers == Signers::site_key)
+    return evaluate_custody_expiry(entry, ages_, trust_.get_site_time(), length.end_age);
+  const Expiry expiry = evaluate_expiry(entry, ages_, trust_.get_site_time(), length.end_age,
+                                        !is_trusted(entry.get_revision()));
+  // Nothing after a certain end or a cutoff is served. Custody goes on, since both can be raised.
+  const SegmentNumber end = std::min(length.is_certain ? length.segment_count : kAnySegment,
+                                     get_kept_limit(entry, entry.get_revision()));
+  const bool has_expired = expiry.first_segment >= std::max(end, 1U);
+  return has_expired || has_expired_before_arrival(entry) || has_expired_before_revocation(entry)
+             ? Expiry{kAnySegment}
+             : expiry;
 }
 
 bool RecordIndex::is_in_force(const WithdrawalEntry& withdrawal) const {
@@ -85,13 +168,21 @@ bool RecordIndex::is_in_force(const WithdrawalEntry& withdrawal) const {
          (withdrawal.is_from_site || !is_late(record));
 }
 
+bool RecordIndex::covers_stream(const Withdrawal& withdrawal, const StreamEntry& entry) {
+  // A higher revision cannot attach a version to a withdrawn feed.
+  const std::uint64_t first_version = entry.revisions.front().first_version;
+  return withdrawal.covers_version(entry.version) ||
+         (withdrawal.covers_continuations && first_version > 0 &&
+          withdrawal.covers_version(first_version));
+}
+
 bool RecordIndex::covers_only_erased_streams(const WithdrawalEntry& withdrawal) const {
   const auto is_erased = [](const StreamEntry* entry) {
     return entry->status.state == VersionState::erased;
   };
   bool has_version = false;
   for (const StreamEntry* entry : get_name_entry(withdrawal.name).versions) {
-    if (!withdrawal.covers_version(entry->version)) continue;
+    if (!covers_stream(withdrawal, *entry)) continue;
     if (!is_erased(entry) || !std::ranges::all_of(list_descendants(entry->id), is_erased))
       return false;
     has_version = true;
@@ -120,10 +211,11 @@ std::size_t RecordIndex::select_revision(const StreamEntry& entry) const {
 }
 
 VersionState RecordIndex::evaluate_withdrawals(const StreamEntry& entry, Signers signers) const {
+  if (erased_sources_.contains(entry.id)) return VersionState::erased;
   VersionState state = VersionState::active;
   for (const WithdrawalEntry& withdrawal : get_name_entry(*entry.name).withdrawals) {
     if (signers == Signers::site_key && !withdrawal.is_from_site) continue;
-    if (!withdrawal.covers_version(entry.version) || !is_in_force(withdrawal)) continue;
+    if (!covers_stream(withdrawal, entry) || !is_in_force(withdrawal)) continue;
     if (withdrawal.is_erasure) return VersionState::erased;
     state = VersionState::withdrawn;
   }
@@ -148,7 +240,8 @@ VersionState RecordIndex::evaluate_state(const StreamEntry& entry, Signers signe
   const auto raise_state = [&](VersionState other) { state = std::max(state, other); };
   const Revision& revision = entry.get_revision();
   // A limit alone never ends custody, because a later record can raise it.
-  if (evaluate_retention(entry).first_segment == kAnySegment) raise_state(VersionState::expired);
+  if (evaluate_retention(entry, signers).first_segment == kAnySegment)
+    raise_state(VersionState::expired);
   if (!is_trusted(revision)) raise_state(VersionState::untrusted);
   // A neighbour has returned an evicted record. These two states are final.
   const std::optional<VersionState> last_state = tombstones_.find_state(entry.id);
@@ -164,6 +257,7 @@ VersionState RecordIndex::evaluate_ancestor(const Revision& cut, StreamId ancest
   const bool is_source = ancestor_id == cut.ancestors.front();
   const StreamEntry* ancestor = find_stream(ancestor_id);
   if (!ancestor) {
+    if (erased_sources_.contains(ancestor_id)) return VersionState::erased;
     const VersionState last_state =
         tombstones_.find_state(ancestor_id).value_or(VersionState::active);
     // An erasure order erases only the streams that it names.
@@ -172,21 +266,40 @@ VersionState RecordIndex::evaluate_ancestor(const Revision& cut, StreamId ancest
     return is_source || last_state >= VersionState::withdrawn ? last_state : VersionState::active;
   }
   if (!is_source) return evaluate_withdrawals(*ancestor, signers);
-  const SegmentNumber end_segment = cut.start_segment + cut.segment_count.value_or(0);
   const bool is_untrusted =
-      !is_trusted(ancestor->get_revision()) || end_segment > evaluate_limits(*ancestor).get_end();
+      !is_trusted(ancestor->get_revision()) || is_cut_beyond_end(cut, *ancestor);
   return std::max(evaluate_withdrawals(*ancestor, signers),
                   is_untrusted ? VersionState::untrusted : VersionState::active);
+}
+
+bool RecordIndex::is_cut_beyond_end(const Revision& cut, const StreamEntry& source) const {
+  // An erasure spares the segments of a cut that it does not name, and an end that was measured
+  // after it says nothing about those.
+  const StreamStatus limits = evaluate_limits(source);
+  return cut.get_source_end() > get_kept_limit(source, source.get_revision()) ||
+         (cut.get_source_end() > limits.end_limit && limits.end_limit < limits.erasure_limit);
 }
 
 const StreamEntry* RecordIndex::find_head(const NameEntry& name) const {
   const auto head = std::ranges::find_if(name.versions, [&](const StreamEntry* entry) {
     const Revision& revision = entry->get_revision();
-    // A valid key's cut that was erased with its source still replaces the lower versions.
-    const bool is_erased_with_key =
-        erased_streams_.contains(entry->id) && trust_.is_revoked(revision.provenance.signer);
+    // A cut that was erased with its source, and not for its own key, still replaces the lower
+    // versions.
+    const auto explains_erasure = [&](StreamId ancestor_id) {
+      const StreamEntry* ancestor = find_stream(ancestor_id);
+      if (!ancestor) return false;
+      const bool is_erased_with_other_key =
+          ancestor->get_revision().provenance.signer != revision.provenance.signer &&
+          (erased_streams_.contains(ancestor_id) ||
+           revision.get_source_end() > ancestor->status.erasure_limit);
+      return is_erased_with_other_key ||
+             evaluate_withdrawals(*ancestor, Signers::site_key) != VersionState::active;
+    };
+    const bool is_erased_with_key = erased_streams_.contains(entry->id) &&
+                                    revocations_.has_erasure(revision.provenance.signer) &&
+                                    std::ranges::none_of(revision.ancestors, explains_erasure);
     return !is_void(revision.provenance) && !is_late(revision.provenance) && !is_erased_with_key &&
-           (name.withdrawals.empty() ||
+           ((name.withdrawals.empty() && erased_sources_.empty()) ||
             evaluate_withdrawals(*entry, Signers::all) == VersionState::active);
   });
   return head == name.versions.end() ? nullptr : *head;
@@ -213,10 +326,22 @@ std::vector<const Revision*> RecordIndex::list_active_cuts(StreamId source) cons
 
 bool RecordIndex::is_segment_expired(SegmentKey key) const {
   const StreamEntry* entry = find_stream(key.stream);
-  if (!entry || key.segment >= entry->status.first_segment) return false;
+  if (!entry) return false;
+  const StreamStatus& status = entry->status;
+  const bool is_in_erased_tail =
+      key.segment >= status.erasure_limit && key.segment < status.cut_end_segment;
+  if (key.segment >= status.first_segment && !is_in_erased_tail) return false;
   return std::ranges::none_of(list_active_cuts(key.stream), [&](const Revision* cut) {
-    return key.segment >= cut->start_segment &&
-           key.segment - cut->start_segment < cut->segment_count;
+    return cut->includes_segment(key.segment);
+  });
+}
+
+bool RecordIndex::is_kept_by_cut(SegmentKey key) const {
+  return std::ranges::any_of(list_descendants(key.stream), [&](const StreamEntry* cut) {
+    const Revision& revision = cut->get_revision();
+    return cut->status.custody_state < VersionState::expired && !revision.ancestors.empty() &&
+           revision.ancestors.front() == key.stream &&
+           (key.segment == kAnySegment || revision.includes_segment(key.segment));
   });
 }
 
@@ -226,7 +351,7 @@ CustodyState RecordIndex::get_custody_state(SegmentKey key) const {
   if (const auto last_state = entry ? std::nullopt : tombstones_.find_state(key.stream))
     status.custody_state = std::max(*last_state, VersionState::expired);
   if (status.custody_state == VersionState::erased || key.segment >= status.erasure_limit ||
-      (!entry && erased_streams_.contains(key.stream))) {
+      (!entry && (erased_streams_.contains(key.stream) || erased_sources_.contains(key.stream)))) {
     return CustodyState::erased;
   }
   return status.custody_state >= VersionState::expired || key.segment < status.first_custody_segment
@@ -237,8 +362,7 @@ CustodyState RecordIndex::get_custody_state(SegmentKey key) const {
 Age RecordIndex::get_withdrawal_age(const StreamEntry& entry) const {
   Age age = 0s;
   for (const WithdrawalEntry& withdrawal : get_name_entry(*entry.name).withdrawals) {
-    if (withdrawal.is_from_site && withdrawal.covers_version(entry.version) &&
-        is_in_force(withdrawal))
+    if (withdrawal.is_from_site && covers_stream(withdrawal, entry) && is_in_force(withdrawal))
       age = std::max(age, ages_.get_age(withdrawal.provenance.fingerprint));
   }
   return age;
@@ -295,7 +419,8 @@ void RecordIndex::refresh_streams() {
 
 void RecordIndex::refresh_stream(StreamEntry& entry) {
   const Revision& revision = entry.get_revision();
-  const Expiry expiry = evaluate_retention(entry);
+  const Expiry expiry = evaluate_retention(entry, Signers::all);
+  const Expiry custody_expiry = evaluate_retention(entry, Signers::site_key);
   StreamStatus status = evaluate_limits(entry);
   status.state = evaluate_state(entry);
   status.fingerprint = revision.provenance.fingerprint;
@@ -304,27 +429,48 @@ void RecordIndex::refresh_stream(StreamEntry& entry) {
   const bool has_conflict = has_conflicting_revision(entry);
   status.custody_state =
       has_conflict ? evaluate_site_orders(entry) : evaluate_state(entry, Signers::site_key);
-  status.first_custody_segment = has_conflict ? 0 : expiry.first_segment;
+  status.first_custody_segment = has_conflict ? 0 : custody_expiry.first_segment;
   // The custodians of a cut that an erasure order does not name keep its segments.
   if ((status.state == VersionState::expired || erased_streams_.contains(entry.id)) &&
       !list_active_cuts(entry.id).empty()) {
     status.state = VersionState::cut_source;
     status.first_segment = kAnySegment;
   }
-  update_membership(unfinished_feeds_, entry.id,
-                    revision.is_running_feed() && status.is_servable());
+  if (status.erasure_limit != kAnySegment) {
+    for (const Revision* cut : list_active_cuts(entry.id)) {
+      if (cut->get_source_end() > status.erasure_limit)
+        status.cut_end_segment = std::max(status.cut_end_segment, cut->get_source_end());
+    }
+  }
+  // The poles refute an early end that has made a feed expire, or that excludes a cut of it.
+  const auto is_beyond_end = [&](const StreamEntry* cut) {
+    return cut->get_revision().get_source_end() > status.end_limit;
+  };
+  const bool can_be_raised =
+      status.is_servable() || (status.state == VersionState::expired &&
+                               (status.custody_state == VersionState::active ||
+                                std::ranges::any_of(list_descendants(entry.id), is_beyond_end)));
+  update_membership(unfinished_feeds_, entry.id, revision.is_running_feed() && can_be_raised);
   update_membership(calendar_dependent_records_, status.fingerprint,
                     status.is_servable() && (is_younger_than_expiry(revision.provenance) ||
+                                             is_raised_after_outage(entry) ||
                                              revocations_.get_effect(revision.provenance).is_void));
   for (const WithdrawalEntry& withdrawal : get_name_entry(*entry.name).withdrawals) {
-    if (!withdrawal.covers_version(entry.version)) continue;
+    if (!covers_stream(withdrawal, entry)) continue;
     const Provenance& record = withdrawal.provenance;
     update_membership(calendar_dependent_records_, record.fingerprint,
                       is_younger_than_expiry(record) && is_in_force(withdrawal));
   }
   expiry_queue_.erase({entry.next_expiry, entry.id});
-  if (expiry.next_change && status.custody_state <= VersionState::expired) {
-    entry.next_expiry = scheduler_.now() + *expiry.next_change;
+  const Duration next_change = std::min(expiry.next_change.value_or(Duration::max()),
+                                        custody_expiry.next_change.value_or(Duration::max()));
+  // The expiry of a withdrawn cut or source can still complete the erasure of a cut.
+  const bool is_expiry_relevant =
+      status.custody_state <= VersionState::expired ||
+      (status.custody_state == VersionState::withdrawn &&
+       (!revision.ancestors.empty() || !list_descendants(entry.id).empty()));
+  if (next_change != Duration::max() && is_expiry_relevant) {
+    entry.next_expiry = scheduler_.now() + next_change;
     expiry_queue_.emplace(entry.next_expiry, entry.id);
   }
   if (status != entry.status) events_.on_status_changed(entry, std::exchange(entry.status, status));

@@ -42,6 +42,7 @@ void Advertiser::on_advertisement(Neighbor sender, ByteReader reader) {
   const FileStore::OrderRank rank{reader.read_integer<std::uint32_t>(),
                                   reader.read_integer<std::uint64_t>()};
   if (!reader.is_valid()) return environment_.counters.increment("drop.fleet_malformed");
+  heard_at_ = environment_.now();
   if (rank != store_.get_order_rank()) advertise_progress();
   if (rank > store_.get_order_rank()) {
     send_limited_packet(sender, ndn::encode_interest({.name = order_prefix_,

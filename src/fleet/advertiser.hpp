@@ -22,6 +22,8 @@ class Advertiser {
              const FileStore& store);
 
   std::map<Neighbor, Peer>& get_peers() { return peers_; }
+  /// Returns when the latest advertisement arrived, or nothing if none has.
+  std::optional<TimePoint> get_heard_time() const { return heard_at_; }
   /// Returns false if `interest` is neither an advertisement nor a request for the order.
   bool handle_interest(Neighbor sender, const ndn::Interest& interest);
   void advertise_new_order();
@@ -39,6 +41,7 @@ class Advertiser {
   ndn::Name state_prefix_;
   ndn::Name order_prefix_;
   std::map<Neighbor, Peer> peers_;
+  std::optional<TimePoint> heard_at_;
   TokenBucket unicast_budget_{20ms, 64};
   Duration interval_;
   Timer timer_;

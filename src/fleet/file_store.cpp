@@ -176,6 +176,18 @@ Result<> FileStore::accept_order(const Buffer& packet) {
   return {};
 }
 
+void FileStore::merge_store(FileStore& source, bool includes_packages) {
+  std::ignore = accept_order(source.order_packet_);
+  for (const FileId file : order_.list_files()) {
+    if (!includes_packages && !order_.has_config(file)) continue;
+    for (auto block = get_block_count(file); block < source.get_block_count(file); ++block) {
+      auto packets = source.environment_.storage.read_value(make_block_key(file, block));
+      if (!packets) break;
+      store_block(file, block, std::move(*packets));
+    }
+  }
+}
+
 std::size_t FileStore::get_block_count(FileId file) const {
   const auto found = block_counts_.find(file);
   return found == block_counts_.end() ? 0 : found->second;

@@ -26,6 +26,9 @@ class FileStore {
   OrderRank get_order_rank() const { return order_rank_; }
   /// Fails unless `packet` is signed and ranks higher. Erases the files that it does not list.
   Result<> accept_order(const Buffer& packet);
+  /// Takes the order of `source` if it ranks higher, and the blocks that this store lacks. They are
+  /// not verified, so this store must be opened again before it serves them.
+  void merge_store(FileStore& source, bool includes_packages);
 
   std::size_t get_block_count(FileId file) const;
   /// `packets` are verified, and `block` is at most get_block_count().

@@ -5,8 +5,15 @@
 namespace ridgecast::fleet {
 namespace {
 
-/// A bit of the optional byte after the trial poles.
+/// The bits of the optional byte after the trial poles.
 constexpr std::uint8_t kMayChangeServicesFlag = 1;
+constexpr std::uint8_t kResolvesConflictFlag = 2;
+/// Keeps an order smaller than a chunk.
+constexpr std::size_t kMaxAncestorCount = 100;
+
+bool has_same_files(ReleaseId left, ReleaseId right) {
+  return static_cast<std::uint32_t>(left) == static_cast<std::uint32_t>(right);
+}
 
 Release read_release(ByteReader& reader) {
   return {reader.read_integer<std::uint32_t>(), read_file_id(reader), read_file_id(reader)};
@@ -31,6 +38,28 @@ void write_file_id(ByteWriter<>& writer, FileId file) {
 
 ReleaseId Release::get_id() const {
   return ReleaseId{std::uint64_t{number} << 32 | (package.digest ^ config.digest) >> 32};
+}
+
+void Order::activate_newest() {
+  trial_poles.clear();
+  const Release previous = std::exchange(active, newest);
+  if (!ancestry || previous == active) return;
+  if (std::exchange(resolves_conflict, false)) {
+    ancestry = Ancestry{active.number};
+  } else if (previous.number > 0) {
+    ancestry->releases.push_back(previous.get_id());
+  }
+  if (ancestry->releases.size() <= kMaxAncestorCount) return;
+  ancestry->first_number = get_release_number(ancestry->releases.front()) + 1;
+  ancestry->releases.erase(ancestry->releases.begin());
+}
+
+bool Order::can_replace(const Release& release, ReleaseId confirmed) const {
+  return !ancestry || confirmed == kInstalledRelease || (resolves_conflict && release == newest) ||
+         has_same_files(confirmed, active.get_id()) ||
+         has_same_files(confirmed, release.get_id()) ||
+         get_release_number(confirmed) < ancestry->first_number ||
+         std::ranges::count(ancestry->releases, confirmed) > 0;
 }
 
 std::vector<FileId> Order::list_files() const {
@@ -59,9 +88,16 @@ Buffer sign_order(const Order& order, const Identity& site) {
   writer.write_integer<std::uint16_t>(order.rejoin_timeout.count());
   writer.write_integer<std::uint8_t>(order.trial_poles.size());
   for (const NodeId pole : order.trial_poles) writer.write_integer(pole);
-  if (order.may_change_services || order.service_change_release > 0)
-    writer.write_integer<std::uint8_t>(order.may_change_services ? kMayChangeServicesFlag : 0);
-  if (order.service_change_release > 0) writer.write_integer(order.service_change_release);
+  const std::uint8_t flags = (order.may_change_services ? kMayChangeServicesFlag : 0) |
+                             (order.resolves_conflict ? kResolvesConflictFlag : 0);
+  const bool has_service_change_field = order.service_change_release > 0 || order.ancestry;
+  if (flags != 0 || has_service_change_field) writer.write_integer(flags);
+  if (has_service_change_field) writer.write_integer(order.service_change_release);
+  if (order.ancestry) {
+    writer.write_integer(order.ancestry->first_number);
+    writer.write_integer<std::uint8_t>(order.ancestry->releases.size());
+    for (const ReleaseId release : order.ancestry->releases) writer.write_integer(release);
+  }
   ndn::Name name = make_fleet_name(*site.certificate, kOrderKeyword);
   name.append_number(ndn::component_type::kVersion, order.sequence);
   return sign_data({.name = name, .content = content}, site);
@@ -88,9 +124,15 @@ Result<Order> decode_order(const Buffer& packet) {
               .rejoin_timeout = std::chrono::seconds(reader.read_integer<std::uint16_t>())};
   order.trial_poles.resize(reader.read_integer<std::uint8_t>());
   for (NodeId& pole : order.trial_poles) pole = reader.read_integer<NodeId>();
-  order.may_change_services =
-      reader.has_more() && (reader.read_integer<std::uint8_t>() & kMayChangeServicesFlag) != 0;
+  const std::uint8_t flags = reader.has_more() ? reader.read_integer<std::uint8_t>() : 0;
+  order.may_change_services = (flags & kMayChangeServicesFlag) != 0;
+  order.resolves_conflict = (flags & kResolvesConflictFlag) != 0;
   if (reader.has_more()) order.service_change_release = reader.read_integer<std::uint32_t>();
+  if (reader.has_more()) {
+    order.ancestry = Ancestry{reader.read_integer<std::uint32_t>()};
+    order.ancestry->releases.resize(reader.read_integer<std::uint8_t>());
+    for (ReleaseId& release : order.ancestry->releases) release = reader.read_integer<ReleaseId>();
+  }
   const auto is_too_large = [](FileId file) { return file.size > kMaxFileSize; };
   if (!reader.is_valid() || order.sequence == 0 || order.sequence != sequence ||
       std::ranges::any_of(order.list_files(), is_too_large))

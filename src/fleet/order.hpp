@@ -53,6 +53,16 @@ struct Release {
   bool operator==(const Release&) const = default;
 };
 
+/// The releases that an order's active release has replaced, with the operator's knowledge.
+struct Ancestry {
+  /// Every release with a lower number counts as an ancestor.
+  std::uint32_t first_number = 0;
+  /// The others, oldest first.
+  std::vector<ReleaseId> releases;
+
+  bool operator==(const Ancestry&) const = default;
+};
+
 /// The state that the operator wants the poles to be in. A higher `sequence` replaces a lower one.
 struct Order {
   std::uint32_t sequence = 0;
@@ -68,7 +78,16 @@ struct Order {
   /// The number of the last release that an earlier order activated with `may_change_services`.
   /// The permission stands for the poles that have yet to confirm that release or a later one.
   std::uint32_t service_change_release = 0;
+  /// Absent in the orders of earlier versions, which replace any release.
+  std::optional<Ancestry> ancestry;
+  /// `newest` also replaces the releases that are not its ancestors.
+  bool resolves_conflict = false;
 
+  /// Makes `newest` the active release, and the previous one an ancestor.
+  void activate_newest();
+  /// Returns false if running `release`, which is `active` or `newest`, would discard the changes
+  /// of `confirmed`, because another series of orders has activated that release.
+  bool can_replace(const Release& release, ReleaseId confirmed) const;
   /// Returns the files that are present, those of `active` first.
   std::vector<FileId> list_files() const;
   bool has_config(FileId file) const { return file == active.config || file == newest.config; }

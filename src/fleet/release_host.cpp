@@ -3,8 +3,6 @@
 namespace ridgecast::fleet {
 
 ReleaseId select_release(ReleaseHost& host) {
-  // More than one, because a power loss looks like a crash.
-  constexpr unsigned kStartsPerRelease = 3;
   BootState state = host.load_boot_state();
   const Attempt& attempt = state.attempt;
   if (attempt.outcome == Attempt::Outcome::none) return kInstalledRelease;
@@ -20,6 +18,19 @@ ReleaseId select_release(ReleaseHost& host) {
   if (!host.is_staged(release)) release = kInstalledRelease;
   host.set_watchdog(release == state.confirmed ? 0s : 2 * attempt.rejoin_timeout);
   return release;
+}
+
+FormatRecovery select_format_recovery(const BootState& state, ReleaseId running_release) {
+  const Attempt& attempt = state.attempt;
+  const bool may_have_changed_format = attempt.outcome != Attempt::Outcome::none &&
+                                       !attempt.has_rolled_back &&
+                                       attempt.release != state.confirmed;
+  // The first starts belong to a pending attempt, and a stable run resets the count.
+  if (!may_have_changed_format || running_release != state.confirmed ||
+      state.start_count <= kStartsPerRelease)
+    return FormatRecovery::exit;
+  return state.start_count > kFallbackStartCount ? FormatRecovery::use_fallback_store
+                                                 : FormatRecovery::supervise_last_resort;
 }
 
 }  // namespace ridgecast::fleet

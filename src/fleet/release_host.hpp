@@ -23,6 +23,7 @@ struct Attempt {
   /// What the pole offered before the attempt.
   Services services;
   /// With `not_rejoined`: empty, or which of `services` was missing although the pole had rejoined.
+  /// With `not_started`: empty, or why the pole has left a confirmed release.
   std::string lost_service;
   /// Another release has opened the store since the attempt.
   bool has_rolled_back = false;
@@ -36,7 +37,18 @@ struct BootState {
   Attempt attempt;
   /// The last release that failed outside a trial before `attempt`, or else kInstalledRelease.
   ReleaseId rejected = kInstalledRelease;
+  /// The last release that became `confirmed` with no switch, because the pole had to keep it after
+  /// its trial, or else kInstalledRelease. No order lists it as an ancestor.
+  ReleaseId kept_trial = kInstalledRelease;
 };
+
+/// More than one, because a power loss looks like a crash.
+inline constexpr unsigned kStartsPerRelease = 3;
+/// With this BootState::start_count, every launcher selects the installed program.
+inline constexpr unsigned kInstalledStartCount = 2 * kStartsPerRelease;
+/// With this one it selects the confirmed release, which takes it to mean that the last resort
+/// cannot reach the mesh. Earlier launchers keep `start_count`, and would drop a new member.
+inline constexpr unsigned kFallbackStartCount = 4'000'000 * kStartsPerRelease;
 
 struct ReleaseFiles {
   Bytes package;
@@ -48,6 +60,9 @@ class ReleaseHost {
  public:
   virtual ~ReleaseHost() = default;
   virtual ReleaseId get_running_release() const = 0;
+  /// Returns true if the daemon runs on a separate store without custody, because it cannot open
+  /// the pole's own.
+  virtual bool has_fallback_store() const = 0;
   virtual BootState load_boot_state() = 0;
   /// Returns once `state` is durable.
   virtual Result<> save_boot_state(const BootState& state) = 0;
@@ -69,5 +84,16 @@ class ReleaseHost {
 /// confirmed one, else the installed one. Each gets a few starts before the next one takes over.
 /// The last resort is the latest attempt's release, which may have left data that no other opens.
 ReleaseId select_release(ReleaseHost& host);
+
+/// What a program does if it cannot read the format of the pole's store.
+enum class FormatRecovery : std::uint8_t {
+  exit,
+  /// It runs the latest attempt's release as a child, so that a power loss does not look like a
+  /// crash, and uses a fallback store if that ends kStartsPerRelease times.
+  supervise_last_resort,
+  use_fallback_store,
+};
+
+FormatRecovery select_format_recovery(const BootState& state, ReleaseId running_release);
 
 }  // namespace ridgecast::fleet

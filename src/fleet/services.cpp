@@ -23,8 +23,7 @@ std::string describe_lost_service(const Services& previous, const Services& curr
     }
     if (previous.has_https && !current.has_https) return "the player no longer answered over HTTPS";
   }
-  if (previous.has_access_interface && !current.has_access_interface &&
-      !current.has_long_radar_check)
+  if (previous.has_access_interface && !current.has_access_interface)
     return "no access interface was running";
   return "";
 }

@@ -16,33 +16,43 @@ constexpr Duration kRestartDelay = 3s;
 constexpr Duration kStableUptime = 10s;
 /// For this long after new radio settings, the radios may still be on their previous channels.
 constexpr Duration kRadioChangeDelay = 15s;
+/// A 10-minute radar check, with the restarts of the interface and of hostapd.
+constexpr std::chrono::seconds kLongRadarCheckDuration = 12min;
 /// After rejoining, a release must run for this fraction of the rejoin timeout.
 constexpr int kProbationDivisor = 4;
 /// A pole that is no better connected after its rollback tries again after this many timeouts.
 constexpr int kRetryTimeoutCount = 5;
+/// A confirmed release whose event loop stops for this long is ended.
+constexpr std::chrono::seconds kHangTimeout = 5min;
+constexpr Duration kExchangeCheckInterval = 10s;
+/// Each neighbour sends over 110 advertisements in this time.
+constexpr Duration kExchangeTimeout = 30min;
 
 std::string describe_failure(const Attempt& attempt) {
+  if (!attempt.lost_service.empty()) return attempt.lost_service;
   if (attempt.outcome == Outcome::not_started || attempt.outcome == Outcome::passed)
     return "the release crashed, hung or lost power at each start";
-  if (!attempt.lost_service.empty()) return attempt.lost_service;
   return fmt::format("the pole did not rejoin the mesh within {} s",
                      attempt.rejoin_timeout.count());
 }
 
 }  // namespace
 
-Updater::Updater(Node& node, FileStore& store, ReleaseHost& host,
+Updater::Updater(Node& node, Distributor& distributor, ReleaseHost& host,
                  std::function<Services()> probe_services)
     : node_(node),
       scheduler_(node.get_environment().scheduler),
-      store_(store),
+      store_(distributor.get_store()),
+      advertiser_(distributor.get_advertiser()),
       host_(host),
       probe_services_(std::move(probe_services)),
-      stager_(scheduler_, store, host),
+      stager_(scheduler_, distributor.get_store(), host),
       running_(host.get_running_release()),
       state_(host.load_boot_state()),
       started_at_(scheduler_.now()),
       connected_at_(started_at_),
+      isolated_at_(started_at_),
+      next_exchange_check_at_(started_at_),
       timer_(scheduler_, [this] { update_state(); }) {
   timer_.start_after(0s);
 }
@@ -60,6 +70,11 @@ telemetry::ReleaseReport Updater::get_report() {
     report.error = save_error_;
   } else if (state_.attempt.outcome == Outcome::pending || !timer_.is_running() || plan_attempt()) {
     report.state = switching;
+  } else if (has_conflict(newest)) {
+    report.state = refused;
+    report.error =
+        "conflict: it keeps a release that was activated across a partition; send the changes of "
+        "both sides with --resolve-conflict";
   } else if (running_ == newest.get_id() && !is_running_rejected_release()) {
     report.state = current;
   } else if (outcome == Outcome::passed && state_.attempt.is_trial) {
@@ -75,6 +90,11 @@ telemetry::ReleaseReport Updater::get_report() {
     report.error = stager_.get_error(newest);
     report.state = report.error.empty() ? downloading : refused;
   }
+  if (host_.has_fallback_store()) {
+    report.error =
+        fmt::format("no custody until a working release reads the format of store.db{}{}",
+                    report.error.empty() ? "" : "; ", report.error);
+  }
   report.error.resize(std::min(report.error.size(), telemetry::kMaxReportedErrorSize));
   return report;
 }
@@ -86,7 +106,12 @@ void Updater::update_state() {
   const bool may_retry = state_.attempt.outcome > Outcome::passed ||
                          (state_.rejected != kInstalledRelease && state_.rejected != running_);
   if ((may_retry || is_last_resort()) && has_rejoined()) connected_at_ = scheduler_.now();
-  if (should_end_last_resort()) return restart_with_state({state_.confirmed, 0, state_.attempt});
+  if (should_end_last_resort()) return end_last_resort();
+  // If its neighbours are off, the release that did not rejoin may still serve the pole's video.
+  if (host_.has_fallback_store() && state_.attempt.outcome == Outcome::not_rejoined &&
+      scheduler_.now() >= connected_at_ + state_.attempt.rejoin_timeout)
+    return restart_with_state({state_.confirmed, 0, state_.attempt});
+  if (check_release_exchange()) return restore_release_exchange();
 
   const Order& order = store_.get_order();
   for (const Release& release : {order.active, order.newest}) {
@@ -99,13 +124,18 @@ void Updater::update_state() {
 void Updater::record_successful_start() {
   BootState state = state_;
   Attempt& attempt = state.attempt;
-  if (attempt.outcome != Outcome::none && running_ != attempt.release)
+  if (host_.has_fallback_store()) {
+    if (attempt.outcome == Outcome::passed) attempt.outcome = Outcome::not_started;
+  } else if (attempt.outcome != Outcome::none && running_ != attempt.release) {
     attempt.has_rolled_back = true;
+  }
   if (scheduler_.now() >= started_at_ + kStableUptime) {
     state.start_count = 0;
     if (attempt.outcome == Outcome::not_started && running_ == attempt.release &&
-        running_ == state.confirmed)
+        running_ == state.confirmed) {
       attempt.outcome = Outcome::passed;
+      attempt.lost_service.clear();
+    }
   }
   if (state.start_count == state_.start_count && attempt.outcome == state_.attempt.outcome &&
       attempt.has_rolled_back == state_.attempt.has_rolled_back)
@@ -126,6 +156,44 @@ bool Updater::should_end_last_resort() const {
   const TimePoint start = is_running_rejected_release() ? started_at_ : connected_at_;
   return state_.attempt.has_rolled_back ||
          scheduler_.now() >= start + state_.attempt.rejoin_timeout;
+}
+
+void Updater::end_last_resort() {
+  const bool is_cut_off = is_running_rejected_release() && connected_at_ == started_at_ &&
+                          !state_.attempt.has_rolled_back;
+  restart_with_state({state_.confirmed, is_cut_off ? kFallbackStartCount : 0, state_.attempt});
+}
+
+bool Updater::check_release_exchange() {
+  const TimePoint now = scheduler_.now();
+  if (running_ == kInstalledRelease || running_ != state_.confirmed ||
+      now < next_exchange_check_at_)
+    return false;
+  next_exchange_check_at_ = now + kExchangeCheckInterval;
+  host_.set_watchdog(kHangTimeout);
+  if (std::ranges::none_of(node_.get_router().list_routes(), &RouteInfo::is_pole))
+    isolated_at_ = now;
+  return now >= std::max(isolated_at_, advertiser_.get_heard_time().value_or(started_at_)) +
+                    kExchangeTimeout;
+}
+
+void Updater::restore_release_exchange() {
+  if (advertiser_.get_heard_time())
+    return restart_with_state({state_.confirmed, 0, state_.attempt});
+  restart_with_state(
+      {state_.confirmed,
+       kInstalledStartCount,
+       {.outcome = Outcome::not_started,
+        .release = running_,
+        .order_sequence = std::max(state_.attempt.order_sequence, store_.get_order().sequence),
+        .route_count = 1,
+        .rejoin_timeout = state_.attempt.rejoin_timeout,
+        .lost_service = "the release stopped exchanging releases"}});
+}
+
+bool Updater::has_conflict(const Release& release) const {
+  return running_ == state_.confirmed && running_ != state_.kept_trial &&
+         !store_.get_order().can_replace(release, running_);
 }
 
 void Updater::start_planned_attempt() {
@@ -175,7 +243,10 @@ void Updater::judge_attempt() {
     const bool has_missed_service_change =
         get_release_number(state_.confirmed) < store_.get_order().service_change_release;
     if (lost_service.empty() || has_missed_service_change) return end_attempt(Outcome::passed);
-    if (is_overdue) end_attempt(Outcome::not_rejoined, std::move(lost_service));
+    const TimePoint deadline = started_at_ + timeout + get_radar_allowance(services);
+    if (now >= deadline) return end_attempt(Outcome::not_rejoined, std::move(lost_service));
+    // The launcher's watchdog would end the process during a long radar check.
+    if (is_overdue) host_.set_watchdog(attempt.rejoin_timeout);
   }
 }
 
@@ -207,7 +278,7 @@ std::optional<Attempt> Updater::plan_attempt() {
       std::ranges::count(order.trial_poles, node_.get_config().identity->get_id());
   const Release& release = is_trial ? order.newest : order.active;
   if ((release.get_id() == running_ && (is_trial || running_ == state_.confirmed)) ||
-      !host_.is_staged(release.get_id()))
+      !host_.is_staged(release.get_id()) || has_conflict(release))
     return std::nullopt;
   // After a partition, the winning order may have a lower release number. Only an order to run it
   // now counts, and the sequence protects a pole that has lost its store from a replayed order.
@@ -247,13 +318,25 @@ bool Updater::has_rejoined() {
          node_.get_router().list_routes().size() >= state_.attempt.route_count;
 }
 
+Duration Updater::get_radar_allowance(const Services& services) const {
+  Services after_check = services;
+  after_check.has_access_interface |= services.has_long_radar_check;
+  const bool is_sufficient = describe_lost_service(state_.attempt.services, after_check).empty();
+  return is_sufficient ? kLongRadarCheckDuration : 0s;
+}
+
 bool Updater::is_off_planned_channel(const Services& services) {
-  const std::vector<std::uint16_t>& planned = services.backbone_frequencies_mhz;
+  const std::vector<Services::Channel>& planned = services.backbone_channels;
   LinkLayer& link = node_.get_link_layer();
   for (std::size_t face = 0; face < link.get_face_count() && !planned.empty(); ++face) {
     const LinkProperties& properties = link.get_properties(face);
+    const auto is_in_use = [&](Services::Channel channel) {
+      return channel.frequency_mhz == properties.channel_id &&
+             (properties.channel_width_mhz == 0 ||
+              channel.width_mhz == properties.channel_width_mhz);
+    };
     if (properties.is_backbone && properties.channel_id != 0 &&
-        std::ranges::count(planned, properties.channel_id) == 0)
+        std::ranges::none_of(planned, is_in_use))
       return true;
   }
   return false;
@@ -270,6 +353,8 @@ bool Updater::save_state(BootState state) {
   const bool replaces_failure = previous.outcome > Outcome::passed && !previous.is_trial &&
                                 previous.release != state.attempt.release;
   state.rejected = replaces_failure ? previous.release : state_.rejected;
+  const bool confirms_trial = previous.is_trial && is_last_resort() && state.confirmed == running_;
+  state.kept_trial = confirms_trial ? running_ : state_.kept_trial;
   const Result<> result = host_.save_boot_state(state);
   save_error_ = result ? "" : result.error().message;
   if (result) state_ = state;

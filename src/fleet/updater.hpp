@@ -1,5 +1,6 @@
 #pragma once
 
+#include "fleet/distributor.hpp"
 #include "fleet/stager.hpp"
 #include "node/node.hpp"
 #include "telemetry/pole_report.hpp"
@@ -11,7 +12,7 @@ namespace ridgecast::fleet {
 class Updater {
  public:
   /// `probe_services` is called several times a second before and during an attempt.
-  Updater(Node& node, FileStore& store, ReleaseHost& host,
+  Updater(Node& node, Distributor& distributor, ReleaseHost& host,
           std::function<Services()> probe_services);
 
   /// Leaves `version` empty.
@@ -26,6 +27,14 @@ class Updater {
   bool is_last_resort() const;
   bool is_running_rejected_release() const;
   bool should_end_last_resort() const;
+  void end_last_resort();
+  /// Keeps the watchdog of a confirmed release running. Returns true if the release has had routes
+  /// to poles, but no advertisement, for kExchangeTimeout.
+  bool check_release_exchange();
+  /// Restarts the release, or the installed program if this run has had no advertisement at all.
+  void restore_release_exchange();
+  /// Returns true if the pole runs a confirmed release that `release` must not replace.
+  bool has_conflict(const Release& release) const;
   void start_planned_attempt();
   void judge_attempt();
   void end_attempt(Attempt::Outcome outcome, std::string lost_service = "");
@@ -34,7 +43,10 @@ class Updater {
   /// Returns how `release` fared, unless the order has asked for it again since.
   Attempt::Outcome get_outcome(const Release& release) const;
   bool has_rejoined();
-  /// Returns true if a backbone radio has found the mesh on a channel that `services` do not plan.
+  /// Returns how much longer than its timeout the attempt waits for `services` to be complete.
+  Duration get_radar_allowance(const Services& services) const;
+  /// Returns true if a backbone radio has found the mesh on a channel or width that `services` do
+  /// not plan.
   bool is_off_planned_channel(const Services& services);
   /// Does nothing if the disk fails.
   void restart_with_state(const BootState& state);
@@ -44,6 +56,7 @@ class Updater {
   Node& node_;
   Scheduler& scheduler_;
   const FileStore& store_;
+  const Advertiser& advertiser_;
   ReleaseHost& host_;
   std::function<Services()> probe_services_;
   Stager stager_;
@@ -55,6 +68,9 @@ class Updater {
   std::optional<TimePoint> rejoined_at_;
   /// After a rollback, when the pole last had the routes that the attempt lacked.
   TimePoint connected_at_;
+  /// When the pole last had no route to another pole.
+  TimePoint isolated_at_;
+  TimePoint next_exchange_check_at_;
   std::optional<Attempt> planned_attempt_;
   TimePoint planned_at_;
   Timer timer_;

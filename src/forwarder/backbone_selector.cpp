@@ -1,4 +1,4 @@
-#include "forwarder/miss_limiter.hpp"
+#include "forwarder/fuller_holder_table.hpp"
 #include "forwarder/segment_rate.hpp"
 #include "forwarder/transport_tuning.hpp"
 #include "forwarder/upstream_selector.hpp"
@@ -105,13 +105,36 @@ class BackboneSelector final : public UpstreamSelector {
            !entry.table.get_ingress_schedule().try_acquire_slot(entry, environment_.now());
   }
 
-  NodeId choose_target(const PendingEntry& entry) const {
+  NodeId choose_target(const PendingEntry& entry) {
     if (entry.upstream.is_target_found) return entry.upstream.target;
     const StreamState& state = entry.state;
     // Only its origin has the next segments of a running feed, so that is always tried first.
     const bool may_use_holder = !state.stream->is_running_feed() || entry.upstream.failed_target;
     const bool has_holder = environment_.now() < state.holder_expiry;
-    return may_use_holder && has_holder ? state.holder : state.stream->origin;
+    return may_use_holder && has_holder ? find_fuller_holder(entry).value_or(state.holder)
+                                        : state.stream->origin;
+  }
+
+  /// A transfer needs none, since it searches again for each layer that its holder lacks.
+  std::optional<NodeId> find_fuller_holder(const PendingEntry& entry) {
+    if (entry.upstream.playback_layer_count == 0) return std::nullopt;
+    const auto holder = fuller_holders_.find_holder(entry.get_key().stream);
+    return holder && router_.find_route(*holder) && !router_.is_route_lossy(*holder) ? holder
+                                                                                     : std::nullopt;
+  }
+
+  /// Replaces `holder`, which a search has found, for playback if it lacks layers.
+  void prefer_fuller_holder(PendingEntry& entry, const FoundHolder& holder) {
+    // A player asks for only the base layer of its first segment.
+    const unsigned layer_count = entry.state.stream->layer_kbps.size();
+    if (entry.upstream.playback_layer_count == 0 || holder.layer_count >= layer_count) return;
+    const auto fuller_holder = find_fuller_holder(entry);
+    if (fuller_holder && fuller_holder != holder.id) return pin_target(entry, *fuller_holder);
+    const auto on_found = [this, &table = entry.table, stream = entry.get_key().stream] {
+      if (StreamState* state = table.find_stream_state(stream))
+        state->record_fuller_holder(environment_.now());
+    };
+    fuller_holders_.start_search({entry.get_key(), holder.layer_count + 1U}, layer_count, on_found);
   }
 
   /// Returns true if this node, the target, will publish the segment or holds enough of it.
@@ -204,6 +227,7 @@ class BackboneSelector final : public UpstreamSelector {
 
   void start_holder_search(PendingEntry& entry) {
     entry.upstream.failed_target = entry.upstream.target;
+    fuller_holders_.erase_holder(entry.get_key().stream, entry.upstream.target);
     if (search_limiter_.try_acquire_token(create_holder_query(entry)))
       return run_holder_search(entry);
     environment_.counters.increment("forwarder.search_delayed");
@@ -235,6 +259,7 @@ class BackboneSelector final : public UpstreamSelector {
       if (holder && !holder->is_degraded) {
         entry.state.holder = holder->id;
         entry.state.holder_expiry = environment_.now() + kTransportTuning.holder_lifetime;
+        prefer_fuller_holder(entry, *holder);
       }
       entry.upstream.holder_search.reset();
     };
@@ -246,6 +271,7 @@ class BackboneSelector final : public UpstreamSelector {
   const SegmentCounter& count_written_segments_;
   NodeId local_id_;
   MissLimiter search_limiter_{environment_.scheduler};
+  FullerHolderTable fuller_holders_{environment_.scheduler, router_, search_limiter_};
   boost::circular_buffer<AvoidedNeighbor> avoided_{16};
 };
 

@@ -239,7 +239,8 @@ std::optional<Priority> BroadcastQueue::select_batch() {
 void BroadcastQueue::send_batch(std::size_t /*max_frame_count*/) {
   face_.transmit_frame(kBroadcastAddress,
                        selected_delivery_->build_next_frame(selected_layer_, environment_.now()));
-  table_.get_send_pacer().record_bytes(face_.get_properties().mtu, max_kbps_, environment_.now());
+  table_.get_send_pacer().record_frames(1, face_.get_properties().mtu, max_kbps_,
+                                        environment_.now());
   if (selected_delivery_->is_allocated && !selected_delivery_->is_repeating(selected_layer_))
     face_.get_estimator().record_use(TransmitMode::broadcast, FrameUse::allocated, 1);
 }

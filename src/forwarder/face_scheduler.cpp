@@ -7,6 +7,13 @@
 namespace ridgecast {
 namespace {
 
+/// A backbone radio takes a further stream only while base layers then need at most this share of
+/// its channel, or `kRefusalMargin` less after a refusal.
+constexpr double kMaxBaseAirtime = 0.85;
+constexpr double kRefusalMargin = 0.1;
+/// A relay shares its channel with the hops before and after it.
+constexpr double kAdjacentHopCount = 2;
+
 /// Returns how many phones ask for `segment` within `request_count_window`. One phone's retries
 /// would pass for a crowd, so only a request with `is_first` counts.
 double count_request(CachedSegment& segment, bool is_first, TimePoint now) {
@@ -43,7 +50,14 @@ FaceScheduler::FaceScheduler(Environment& environment, PendingTable& table,
       flows_(environment, streams, options, std::bind_front(&Face::get_channel, &face)),
       broadcasts_(environment, table, face, max_kbps),
       unicasts_(environment, table, face, max_kbps, options.tuning.layer_interval),
-      timer_(environment.scheduler, [this] { update_allocation(); }) {}
+      timer_(environment.scheduler, [this] { update_allocation(); }) {
+  if (max_kbps == 0 || std::isinf(max_kbps)) return;
+  face.set_control_listener([this, &pacer = table.get_send_pacer(), max_kbps](std::size_t size) {
+    pacer.record_control_frame(size, max_kbps, environment_.now());
+  });
+}
+
+FaceScheduler::~FaceScheduler() { face_.set_control_listener(nullptr); }
 
 void FaceScheduler::start_updates() {
   if (timer_.is_running()) return;
@@ -100,15 +114,31 @@ bool FaceScheduler::has_room_for_viewer(const Stream& stream) {
   return face_.get_pause().get_elapsed_time(environment_.now()) < kSegmentDuration;
 }
 
-bool FaceScheduler::has_room_for_stream(const Stream& stream) const {
-  // A radio's capacity is known only by its lateness; see has_room_for_viewer().
+bool FaceScheduler::has_room_for_stream(const Stream& stream) {
   const LinkProperties& link = face_.get_properties();
-  if (!link.is_point_to_point || !options_.use_admission || flows_.is_empty() ||
-      flows_.has_flow(stream.id))
-    return true;
-  const double frame_rate = flows_.sum_base_rates() + compute_frame_rate(stream, 0);
+  if (!options_.use_admission || flows_.is_empty() || flows_.has_flow(stream.id)) return true;
+  const double added_rate = compute_frame_rate(stream, 0);
+  if (!link.is_point_to_point) return !link.is_backbone || has_radio_airtime(added_rate);
+  const double frame_rate = flows_.sum_base_rates() + added_rate;
   return frame_rate * compute_unicast_seconds(link, LinkProperties{}.mtu) <=
          options_.tuning.max_utilization;
+}
+
+bool FaceScheduler::has_radio_airtime(double added_rate) {
+  const ChannelState& channel = face_.get_channel();
+  const double own_airtime = flows_.sum_base_rates() * channel.unicast.frame_seconds;
+  // The neighbours' reports include custody and catching up, which do not last.
+  const double base_airtime =
+      own_airtime + std::min(channel.neighbor_total.base_airtime, kAdjacentHopCount * own_airtime);
+  // Refused requests are repeated, and would otherwise pass at the lowest measurement.
+  const double margin = environment_.now() < stream_refused_until_ ? kRefusalMargin : 0;
+  const double added_airtime = added_rate * channel.unicast.frame_seconds + margin;
+  // Neighbours that send at the same time leave the channel idler than their sum.
+  if (base_airtime + added_airtime <= kMaxBaseAirtime ||
+      channel.busy_ratio + added_airtime <= options_.tuning.min_priced_load)
+    return true;
+  stream_refused_until_ = environment_.now() + 2 * kSegmentDuration;
+  return false;
 }
 
 void FaceScheduler::report_node_airtime() {
@@ -129,9 +159,13 @@ bool FaceScheduler::has_broadcast_begun(const PendingEntry& entry) const {
 
 unsigned FaceScheduler::count_shared_layers(const PendingEntry& entry,
                                             const BlockRequest& request) const {
-  if (!request.has_manifest) return 1;
+  const BroadcastDelivery* broadcast = broadcasts_.find_delivery(request.key);
+  // A phone that asks before the first enhancement layer has begun has missed none of them.
+  if (!request.has_manifest)
+    return broadcast != nullptr && broadcast->count_started_layers() <= 1 ? broadcast->get_ceiling()
+                                                                          : 1;
   std::vector<BlockRequest::MissingPackets> missing = request.missing;
-  if (const BroadcastDelivery* broadcast = broadcasts_.find_delivery(request.key)) {
+  if (broadcast != nullptr) {
     std::erase_if(missing, [&](const BlockRequest::MissingPackets& packets) {
       return std::cmp_greater_equal(broadcast->get_planned_count(packets.block),
                                     std::popcount(packets.mask));
@@ -210,6 +244,7 @@ Duration FaceScheduler::measure_lateness() {
 }
 
 Duration FaceScheduler::estimate_request_lateness() {
+  if (unicasts_.poll_base_slowdown()) return PauseController::kMaxPause;
   if (table_.get_free_count() < kTransportTuning.min_free_entry_count &&
       !table_.get_entries().empty())
     return PauseController::kMaxPause;

@@ -16,6 +16,7 @@ class FaceScheduler {
   FaceScheduler(Environment& environment, PendingTable& table, const StreamTable& streams,
                 Face& face, const ForwarderOptions& options, double max_kbps,
                 ReportSink publish_report, cell::Cell* cell = nullptr);
+  ~FaceScheduler();
 
   Face& get_face() { return face_; }
   FlowTable& get_flows() { return flows_; }
@@ -35,9 +36,9 @@ class FaceScheduler {
   /// Returns false if base layers alone fill the face, and one more viewer of `stream` would add to
   /// them. Before that, it pauses the enhancement layers.
   bool has_room_for_viewer(const Stream& stream);
-  /// Returns false if the face is a tunnel that does not carry `stream`, and whose rate is too low
-  /// for its base layer beside those of the streams that it does carry.
-  bool has_room_for_stream(const Stream& stream) const;
+  /// Returns false if the face is a tunnel or a backbone radio that does not carry `stream`, and
+  /// has no capacity for its base layer beside those of the streams that it does carry.
+  bool has_room_for_stream(const Stream& stream);
   /// Returns true if a request for `entry` is too late for the start of its broadcast.
   bool has_broadcast_begun(const PendingEntry& entry) const;
   /// Returns how many layers the sender of `request` gets from that broadcast and a small repair.
@@ -47,6 +48,9 @@ class FaceScheduler {
   bool try_broadcast(UnicastDelivery& delivery);
 
  private:
+  /// Returns false if base layers would fill a backbone radio with `added_rate` more frames a
+  /// second.
+  bool has_radio_airtime(double added_rate);
   /// Returns the most by which a base layer has waited too long to cross this face, either way.
   Duration measure_lateness();
   /// Returns the lateness of the requests that this node cannot see: those that wait for a
@@ -73,6 +77,8 @@ class FaceScheduler {
   TimePoint announced_pause_end_;
   TimePoint next_urgent_report_at_;
   double reported_change_ = 0;
+  /// Until this time, has_radio_airtime() requires a margin.
+  TimePoint stream_refused_until_ = TimePoint::min();
   Timer timer_;
 };
 

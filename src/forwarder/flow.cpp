@@ -3,6 +3,14 @@
 #include <utility>
 
 namespace ridgecast {
+namespace {
+
+/// A flow's first segments get whichever layers are at hand.
+constexpr Duration kSettlingTime = 3 * kSegmentDuration;
+/// Misses that are further apart count as single events, which change no ceiling.
+constexpr Duration kMissMemory = 30s;
+
+}  // namespace
 
 bool Flow::record_request(const FlowRequest& request, TimePoint now) {
   requested_at_ = now;
@@ -18,9 +26,25 @@ bool Flow::record_request(const FlowRequest& request, TimePoint now) {
     initial_layer_count_ = request.established_layer_count;
     grant_.ceiling = std::max(initial_layer_count_, 1U);
   }
+  if (kind_ == FlowKind::browser) record_received_layers(request, now);
   const bool was_catching_up = std::exchange(is_catching_up_, catch_up_count_ > 0);
   if (is_catching_up_) catch_up_count_ -= request.copy_count;
-  return !granted_bid_ || was_catching_up != is_catching_up_ || get_bids()[0] > 2 * *granted_bid_;
+  return !granted_bid_ || has_missed_layer_ || was_catching_up != is_catching_up_ ||
+         get_bids()[0] > 2 * *granted_bid_;
+}
+
+void Flow::record_received_layers(const FlowRequest& request, TimePoint now) {
+  const unsigned layer_count = request.established_layer_count;
+  const unsigned previous_count = std::exchange(received_layer_count_, layer_count);
+  if (layer_count > previous_count || layer_count >= grant_.ceiling) is_falling_ = false;
+  // A count of 0 is a start or a seek, and a bid of 0 is the viewer's own limit.
+  if (layer_count == 0 || layer_count >= std::min(previous_count, grant_.ceiling) ||
+      request.bids[layer_count] == 0 || now <= created_at_ + kSettlingTime)
+    return;
+  const bool is_same_event = std::exchange(is_falling_, true);
+  if (is_same_event || std::exchange(missed_at_, now) < now - kMissMemory) return;
+  grant_.ceiling = layer_count;
+  has_missed_layer_ = true;
 }
 
 void Flow::advance_interval() {
@@ -52,9 +76,9 @@ Demand Flow::compute_demand(unsigned upstream_ceiling, double redundancy, TimePo
   if (demand.supplied_layer_count < grant_.ceiling && now > raised_at_ + 2 * kSegmentDuration)
     demand.expected_layer_count = demand.supplied_layer_count;
   demand.offered_layer_count = std::min(grant_.ceiling, demand.expected_layer_count);
-  demand.is_settled = initial_layer_count_ > 1 || now > created_at_ + 3 * kSegmentDuration;
+  demand.is_settled = initial_layer_count_ > 1 || now > created_at_ + kSettlingTime;
   if (granted_bid_ && now < drop_at_) demand.min_ceiling = demand.used_layer_count;
-  if (now < raise_at_ || is_catching_up_) demand.max_ceiling = grant_.ceiling;
+  if (now < raise_at_ || is_catching_up_ || has_missed_layer_) demand.max_ceiling = grant_.ceiling;
   return demand;
 }
 
@@ -63,7 +87,10 @@ void Flow::apply_grant(const Demand& demand, const Grant& grant, const Tuning& t
   const unsigned top_layer = demand.used_layer_count - 1;
   const bool is_dropped = grant.ceiling <= top_layer;
   if (is_dropped && granted_bid_ && demand.bids[grant.ceiling] > 0)
-    raise_at_ = now + random.draw_duration(tuning.raise_delay, 2 * tuning.raise_delay);
+    raise_at_ =
+        std::max(raise_at_, now + random.draw_duration(tuning.raise_delay, 2 * tuning.raise_delay));
+  if (std::exchange(has_missed_layer_, false))
+    raise_at_ = now + random.draw_duration(2 * tuning.raise_delay, 3 * tuning.raise_delay);
   if (is_dropped || demand.bids[top_layer] > grant.charges[top_layer]) {
     drop_at_ = TimePoint::max();
   } else if (drop_at_ == TimePoint::max()) {

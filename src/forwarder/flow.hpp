@@ -52,6 +52,10 @@ class Flow {
   }
 
  private:
+  /// Lowers a browser's ceiling to what its last segment had, if that was less than the one before
+  /// for the second time in a short while. Its cause affects a whole crowd, and is recurring.
+  void record_received_layers(const FlowRequest& request, TimePoint now);
+
   StreamPtr stream_;
   FlowKind kind_;
   TimePoint created_at_;
@@ -62,6 +66,12 @@ class Flow {
   /// The mean bids for one copy.
   LayerValues unit_bids_{};
   unsigned cached_layer_count_ = 0;
+  unsigned received_layer_count_ = 0;
+  /// The layer count has not risen since the last miss.
+  bool is_falling_ = false;
+  TimePoint missed_at_ = TimePoint::min();
+  /// Set from record_received_layers() until the next grant.
+  bool has_missed_layer_ = false;
   double catch_up_count_ = 0;
   bool is_catching_up_ = false;
 

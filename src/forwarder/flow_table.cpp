@@ -76,6 +76,14 @@ bool FlowTable::has_flow(StreamId stream) const {
   return item != flows_.end() && item->first.stream == stream;
 }
 
+bool FlowTable::can_replace_flow(const Stream& stream) const {
+  return stream.is_running_feed() && std::ranges::any_of(flows_, [&](const auto& item) {
+           const Stream& other = item.second.get_stream();
+           return other.is_running_feed() && other.name == stream.name &&
+                  other.layer_kbps.front() >= stream.layer_kbps.front();
+         });
+}
+
 unsigned FlowTable::count_arriving_layers(StreamId stream) const {
   unsigned layer_count = 0;
   for (auto item = flows_.lower_bound({stream, FlowKind::browser});

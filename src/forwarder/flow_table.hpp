@@ -52,6 +52,9 @@ class FlowTable {
   /// Returns the frames a second that one copy of each flow's base layer needs.
   double sum_base_rates() const;
   bool has_flow(StreamId stream) const;
+  /// Returns true if `stream` is a running feed that can take over the capacity of a flow of
+  /// another version of its name, whose live viewers move to it.
+  bool can_replace_flow(const Stream& stream) const;
   /// Returns the most layers of `stream` that a browser which has just roamed here was getting.
   unsigned count_arriving_layers(StreamId stream) const;
   /// Returns what is left of the bids for `stream` once this hop is paid. `is_last_hop` weights

@@ -93,18 +93,25 @@ class Forwarder final : public SegmentTransport {
     CachedSegment& cached = store_.insert_manifest(*stream, segment.manifest);
     for (unsigned layer = 0; layer < segment.layers.size(); ++layer)
       store_.insert_layer(cached, layer, segment.layers[layer]);
+    bool is_backlog = false;
     if (cached.is_live() && cached.uploaded_layer_count == 0) {
-      cached.published_at =
-          streams_.acquire_state(stream, now).record_own_segment(key.segment, now);
+      StreamState& state = streams_.acquire_state(stream, now);
+      cached.published_at = state.record_own_segment(key.segment, now);
+      is_backlog = state.is_backlog_pending(now);
       node_.router.mark_stream_carried(stream->id, stream->origin);
     }
     for (const SegmentNumber number : {key.segment, kAnySegment}) {
       PendingEntry* entry = table_.find_entry({key.stream, number});
-      if (entry == nullptr) continue;
+      if (entry == nullptr || (number == kAnySegment && is_backlog)) continue;
       if (entry->segment == nullptr) table_.set_segment(*entry, cached);
       notify_waiters(*entry);
     }
     store_.evict_to_budget();
+  }
+
+  void record_camera_backlog(const StreamPtr& stream, SegmentNumber last_segment) override {
+    const TimePoint now = environment_.now();
+    streams_.acquire_state(stream, now).backlog = {last_segment, now};
   }
 
   void set_segment_counter(const SegmentCounter& count_segments) override {
@@ -114,6 +121,11 @@ class Forwarder final : public SegmentTransport {
   unsigned get_layer_ceiling(const Stream& stream) const override {
     const StreamState* state = streams_.find_state(stream.id);
     return state != nullptr ? state->get_ceiling(environment_.now()) : kMaxLayerCount;
+  }
+
+  bool has_fuller_holder_since(const Stream& stream, TimePoint since) const override {
+    const StreamState* state = streams_.find_state(stream.id);
+    return state != nullptr && state->fuller_holder_found_at > since;
   }
 
   unsigned admit_viewer(ViewerId viewer, const StreamPtr& stream, unsigned max_layer_count,
@@ -156,6 +168,13 @@ class Forwarder final : public SegmentTransport {
       table_.release_segment(*entry);
     }
     store_.erase_stream(stream);
+  }
+
+  void evict_streams_of_invalid_keys() override {
+    for (const StreamId id : store_.list_streams()) {
+      const Result<StreamPtr> stream = node_.directory.find_stream(id);
+      if (stream && !node_.directory.has_valid_key(**stream)) store_.erase_stream(id);
+    }
   }
 
   sharing::PhoneCopies* get_phone_copies() override {
@@ -359,7 +378,7 @@ class Forwarder final : public SegmentTransport {
     const Result<StreamPtr> served = node_.directory.find_stream(request.stream->id);
     if (!served)
       return served.error().code == ErrorCode::withdrawn ? served.map([](auto&) {}) : Result<>();
-    if (request.segment == kAnySegment || (*served)->can_have_segment(request.segment) ||
+    if (request.segment == kAnySegment || (*served)->can_serve_segment(request.segment) ||
         count_own_layers({request.stream->id, request.segment}) == 0)
       return {};
     return make_error(ErrorCode::not_found, fmt::format("{} ends before segment {}",
@@ -370,7 +389,7 @@ class Forwarder final : public SegmentTransport {
     auto served = find_served_stream(request.key);
     if (served || !request.is_repair || served.error() == ErrorCode::not_ready ||
         !table_.is_within_share(request.key, false) ||
-        node_.directory.get_custody_state(request.key) == CustodyState::erased)
+        node_.directory.is_segment_erased(request.key))
       return served;
     const Result<StreamPtr> stored = node_.directory.find_stored_stream(request.key.stream);
     if (!stored || !(*stored)->can_have_segment(request.key.segment)) return served;
@@ -389,7 +408,7 @@ class Forwarder final : public SegmentTransport {
     }
     if (key.segment == kAnySegment) return *stream;
     if (node_.directory.is_segment_expired(key)) return tl::unexpected(ErrorCode::withdrawn);
-    if (!(*stream)->can_have_segment(key.segment) || !table_.is_within_share(key, false))
+    if (!(*stream)->can_serve_segment(key.segment) || !table_.is_within_share(key, false))
       return tl::unexpected(ErrorCode::not_found);
     return *stream;
   }

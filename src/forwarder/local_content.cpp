@@ -7,6 +7,7 @@ namespace ridgecast {
 std::optional<SegmentNumber> LocalContent::find_live_edge(const PendingEntry& entry,
                                                           const RequestTerms& terms) {
   const StreamState& state = entry.state;
+  if (state.is_backlog_pending(scheduler_.now())) return std::nullopt;
   if (state.edge && scheduler_.now() - state.edge->published_at <
                         kTransportTuning.max_edge_age + state.path.transit_time)
     return state.edge->segment;

@@ -22,17 +22,17 @@ class MissLimiter::Lookup final : public Operation {
   const HolderQuery& get_query() const { return query_; }
 
   /// Returns the distance in segments to the nearest miss of no more layers, and how many misses
-  /// have followed that one.
-  std::pair<SegmentNumber, std::size_t> get_miss_distance() const {
-    std::pair nearest(kAnySegment, kMissHistorySize);
+  /// have followed that one. Of those that are far from all misses, the lowest is the greatest.
+  std::pair<std::pair<SegmentNumber, std::size_t>, SegmentNumber> get_miss_distance() const {
+    std::pair nearest(kMaxMissDistance, kMissHistorySize);
     std::size_t later_count = queue_->misses.size();
     for (const HolderQuery& miss : queue_->misses) {
       --later_count;
       if (miss.layer_count > query_.layer_count) continue;
       const auto [low, high] = std::minmax(miss.key.segment, query_.key.segment);
-      nearest = std::min(nearest, {high - low, later_count});
+      if (high - low < kMaxMissDistance) nearest = std::min(nearest, {high - low, later_count});
     }
-    return nearest;
+    return {nearest, ~query_.key.segment};
   }
 
   void grant_token() {

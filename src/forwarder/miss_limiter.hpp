@@ -30,6 +30,8 @@ class MissLimiter {
 
  private:
   static constexpr std::size_t kMissHistorySize = 64;
+  /// Greater distances are equal, or scattered requests beyond a stream's end would always win.
+  static constexpr SegmentNumber kMaxMissDistance = 128;
 
   class Lookup;
   struct StreamQueue {

@@ -49,6 +49,7 @@ class PendingTable {
   const TransportUsage& get_usage() const { return usage_; }
   IngressSchedule& get_ingress_schedule() { return ingress_schedule_; }
   SendPacer& get_send_pacer() { return send_pacer_; }
+  StreamState* find_stream_state(StreamId id) const { return streams_.find_state(id); }
 
  private:
   friend class Waiter;

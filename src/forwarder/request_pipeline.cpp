@@ -95,9 +95,10 @@ tl::expected<UnicastDelivery*, ErrorCode> RequestPipeline::accept_request(
   // A phone whose first segment is refused asks for the next ones too, with no urgency.
   const bool is_new_viewer = request.playback_layer_count > 0 && (request.is_urgent || is_phone) &&
                              request.established_layer_count == 0;
-  const bool is_refused = (request.playback_layer_count > 0 && !is_phone &&
-                           !scheduler_.has_room_for_stream(**stream)) ||
-                          (is_new_viewer && !scheduler_.has_room_for_viewer(**stream));
+  const bool is_refused =
+      (request.playback_layer_count > 0 && !is_phone && !scheduler_.has_room_for_stream(**stream) &&
+       !scheduler_.get_flows().can_replace_flow(**stream)) ||
+      (is_new_viewer && !scheduler_.has_room_for_viewer(**stream));
   delivery = is_refused ? nullptr : create_delivery(sender, *stream, request);
   if (delivery == nullptr) {
     environment_.counters.increment(is_refused ? "drop.over_capacity" : "drop.pending_table_full");

@@ -26,6 +26,15 @@ double compute_contention_factor(Face& face) {
                     1.0, kTransportTuning.max_contention_factor);
 }
 
+/// Returns the extra wait before a request for enhancement layers is repeated. Neither end of a
+/// link sends them while its channel is saturated.
+Duration compute_enhancement_delay(const ChannelState& channel, unsigned held_layer_count) {
+  if (held_layer_count == 0) return {};
+  return 2 * (channel.neighbor_total.busy_ratio > kTransportTuning.saturated_neighbor_busy_ratio
+                  ? ChannelState::kMaxSaturationDelay
+                  : channel.compute_saturation_delay());
+}
+
 /// Returns the time before which a live segment that has not begun to arrive is not late.
 TimePoint get_overdue_time(const PendingEntry& entry) {
   if (entry.segment != nullptr || entry.upstream.has_symbols || entry.segment_number == kAnySegment)
@@ -60,14 +69,19 @@ void RequestTimer::record_status(const UpstreamRequest& upstream, std::uint8_t s
     record_round_trip(environment_.now() - upstream.waiting_since);
 }
 
-TimePoint RequestTimer::get_retry_time(const UpstreamRequest& upstream) const {
+TimePoint RequestTimer::get_retry_time(const UpstreamRequest& upstream,
+                                       unsigned held_layer_count) const {
+  const ChannelState& channel = face_.get_channel();
+  // A request that the radio has dropped needs a prompt retry; see is_request_queued().
+  const Duration delay =
+      channel.compute_saturation_delay() / 6 + compute_enhancement_delay(channel, held_layer_count);
   const Duration timeout =
       scale_timeout(kTransportTuning.reply_timeout / (upstream.is_urgent ? 2 : 1),
                     kTransportTuning.reply_frame_count);
   return add_crowd_delay(
-      environment_.now() + back_off(timeout,
-                                    std::clamp(compute_contention_factor(face_), 1.15, 1.5),
-                                    upstream.unanswered_count - 1),
+      environment_.now() + delay +
+          back_off(timeout, std::clamp(compute_contention_factor(face_), 1.15, 1.5),
+                   upstream.unanswered_count - 1),
       upstream);
 }
 
@@ -82,6 +96,11 @@ TimePoint RequestTimer::get_repair_time(const PendingEntry& entry) const {
   TimePoint time =
       std::max(now + back_off(get_data_timeout(entry), factor, upstream.idle_retry_count),
                get_overdue_time(entry));
+  const ChannelState& channel = face_.get_channel();
+  time += compute_enhancement_delay(channel, entry.get_complete_layer_count());
+  // A base layer that has not begun to arrive is probably queued upstream.
+  if (entry.get_complete_layer_count() == 0 && !entry.has_partial_layer())
+    time += channel.compute_saturation_delay() / 2;
   if (entry.get_complete_layer_count() > 0) time = std::max(time, face_.get_pause().get_end());
   // The first requests of a crowd can then suppress the rest.
   if (upstream.is_broadcast)
@@ -95,6 +114,12 @@ TimePoint RequestTimer::get_repair_time(const PendingEntry& entry) const {
   return add_crowd_delay(time, upstream);
 }
 
+bool RequestTimer::is_request_queued(const UpstreamRequest& upstream) const {
+  return upstream.unanswered_count > 0 && face_.get_channel().compute_saturation_delay() > 0s &&
+         face_.has_best_effort_backlog() &&
+         environment_.now() < upstream.sent_at + ChannelState::kMaxSaturationDelay;
+}
+
 bool RequestTimer::is_neighbor_silent(const PendingEntry& entry) const {
   const UpstreamRequest& upstream = entry.upstream;
   if (upstream.unanswered_count < kTransportTuning.silent_request_count) return false;
@@ -105,7 +130,8 @@ bool RequestTimer::is_neighbor_silent(const PendingEntry& entry) const {
   const Duration silence_timeout = from_seconds(
       to_seconds(kTransportTuning.saturated_silence_timeout) / compute_contention_factor(face_));
   const TimePoint start = environment_.now() - kTransportTuning.silence_timeout -
-                          scale_timeout(silence_timeout, 0) - 4 * burst_time;
+                          scale_timeout(silence_timeout, 0) - 4 * burst_time -
+                          2 * face_.get_channel().compute_saturation_delay();
   // A neighbour that this node hears is merely busy, and looking for another would add to the load.
   return upstream.waiting_since <= start &&
          (upstream.unanswered_count >= 4 * kTransportTuning.silent_request_count ||

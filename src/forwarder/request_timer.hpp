@@ -15,9 +15,12 @@ class RequestTimer {
   /// Samples the round-trip time from the first status after the unanswered requests of `upstream`.
   void record_status(const UpstreamRequest& upstream, std::uint8_t sequence);
   /// Returns when to repeat the request that has just been sent, should no reply come.
-  TimePoint get_retry_time(const UpstreamRequest& upstream) const;
+  TimePoint get_retry_time(const UpstreamRequest& upstream, unsigned held_layer_count = 0) const;
   /// Returns when to ask again for what an accepted request still lacks, should no data come.
   TimePoint get_repair_time(const PendingEntry& entry) const;
+  /// Returns true if the latest request may still be waiting for a saturated channel, so that a
+  /// repeat would only queue behind it.
+  bool is_request_queued(const UpstreamRequest& upstream) const;
   /// Returns true if the neighbour has left so many requests unanswered that it may have failed.
   bool is_neighbor_silent(const PendingEntry& entry) const;
   /// Returns true if a base layer has begun to arrive and then stopped, although the neighbour

@@ -18,6 +18,8 @@ TimePoint StreamState::advance_edge(SegmentNumber segment, TimePoint published_a
 TimePoint StreamState::record_own_segment(SegmentNumber segment, TimePoint now) {
   const TimePoint due_at = estimate_publication_time(segment).value_or(now);
   if (edge && segment <= edge->segment) return std::min(due_at, now);
+  if (is_backlog_pending(now) && segment < backlog.last_segment)
+    return advance_edge(segment, now - (backlog.last_segment - segment) * kSegmentDuration);
   // A camera that has lost the time, and has no backlog, goes on at its usual pace.
   const bool is_paced =
       backlog_delivered_at && now - *backlog_delivered_at > kSegmentDuration * 3 / 4;

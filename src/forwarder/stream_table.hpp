@@ -30,6 +30,17 @@ struct StreamState {
     TimePoint next_at;
   };
 
+  /// What this node's camera last said that it still has to deliver.
+  struct Backlog {
+    SegmentNumber last_segment = 0;
+    TimePoint reported_at = TimePoint::min();
+  };
+
+  /// Returns true if newer segments than the edge are about to follow, so it is not the live edge.
+  bool is_backlog_pending(TimePoint now) const {
+    return backlog.reported_at > now - kSegmentDuration &&
+           (!edge || edge->segment < backlog.last_segment);
+  }
   /// Records that `segment` exists, and returns `published_at` as corrected by earlier segments. A
   /// later estimate of the same segment's time changes nothing.
   TimePoint advance_edge(SegmentNumber segment, TimePoint published_at);
@@ -47,6 +58,11 @@ struct StreamState {
   BroadcastNotice* find_notice(SegmentNumber segment);
   /// Keeps the ceiling of the highest recent segment, since catch-up copies have a lower one.
   void record_ceiling(SegmentNumber segment, std::uint8_t layer_count, TimePoint now);
+  /// Discards the ceiling, which may be the layer count of the previous holder.
+  void record_fuller_holder(TimePoint now) {
+    fuller_holder_found_at = now;
+    ceiling_expiry = {};
+  }
   /// Returns the symbols to broadcast for each packet. A larger audience has a worse receiver.
   double get_redundancy() const {
     return std::max(base_redundancy + 0.1 * std::log(audience_size / shortfall_target), 1.0);
@@ -61,6 +77,7 @@ struct StreamState {
   std::optional<LiveEdge> edge;
   /// When the edge was delivered, if it is part of a backlog of this node's camera.
   std::optional<TimePoint> backlog_delivered_at;
+  Backlog backlog{};
   /// The highest segment that a pending entry has found.
   SegmentNumber highest_found_segment = 0;
   /// See SpeculationGate.
@@ -80,6 +97,8 @@ struct StreamState {
   /// The pole that a search last found, to be asked in place of the origin.
   NodeId holder{};
   TimePoint holder_expiry;
+  /// When a search last found a holder of more layers than `holder` has.
+  TimePoint fuller_holder_found_at = TimePoint::min();
   /// The viewers of its broadcasts, how many of them may lack the average block afterwards, and the
   /// redundancy that their loss would need if the two were equal.
   float audience_size = 1;

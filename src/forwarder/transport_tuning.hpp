@@ -30,6 +30,8 @@ struct TransportTuning {
   /// idle ratio and distant contenders. Retries at a fixed rate would keep it full.
   double uncontended_idle_ratio = 0.6;
   double max_contention_factor = 4;
+  /// A neighbour that reports a higher busy ratio is holding back its enhancement layers.
+  double saturated_neighbor_busy_ratio = 0.92;
   /// How many times longer a layer can be queued upstream before it begins.
   unsigned base_queue_factor = 3;
   unsigned enhancement_queue_factor = 8;

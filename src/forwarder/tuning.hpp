@@ -67,7 +67,7 @@ struct Tuning {
   /// refill the driver's queue, from which no frame can be recalled.
   double max_pause_ratio = 0.35;
   /// A dropped layer is not added again for one to two times this long, which is several times the
-  /// loop's whole delay.
+  /// loop's whole delay. One that a browser has missed stays away for two to three times as long.
   Duration raise_delay = 15s;
   /// A camera starts each enhancement layer this long after the one below it. Sent at once, they
   /// would saturate the channel while the base layer is still on its way.

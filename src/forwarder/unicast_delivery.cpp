@@ -10,7 +10,14 @@ using MissingPackets = BlockRequest::MissingPackets;
 
 Frame build_manifest_reply(const PendingEntry& entry, TimePoint now) {
   ManifestHeader header{.key = entry.get_key(), .path = entry.state.path};
-  if (entry.segment->published_at) header.age = now - *entry.segment->published_at;
+  if (const auto published_at = entry.segment->published_at) {
+    // Only later segments show that this one was part of the backlog with which a version began.
+    const TimePoint due_at =
+        entry.state.estimate_publication_time(entry.segment->get_manifest()->key.segment)
+            .value_or(*published_at);
+    header.age =
+        now - (*published_at - due_at > get_schedule_tolerance(0) ? due_at : *published_at);
+  }
   return build_manifest_frame(header, entry.segment->get_manifest()->packet);
 }
 

@@ -101,13 +101,16 @@ bool UnicastQueue::try_shed_enhancement() {
 void UnicastQueue::send_status(UnicastDelivery& delivery) {
   delivery.reported_ceiling = delivery.get_ceiling();
   delivery.has_reported_stall = delivery.is_target_stalled();
+  const unsigned held_count = delivery.get_entry().get_complete_layer_count();
+  const unsigned next_layer = held_count > 0 ? delivery.find_unsent_layer().value_or(0) : 0;
+  const bool is_paused = next_layer > 0 && environment_.now() < face_.get_pause().get_end();
   face_.send_message(
       delivery.receiver, MessageType::block_status,
       encode_block_status({.key = delivery.get_entry().get_key(),
                            .sequence = delivery.sequence,
                            .ceiling = delivery.reported_ceiling,
                            .is_target_stalled = delivery.has_reported_stall,
-                           .has_base_layer = delivery.get_entry().get_complete_layer_count() > 0}));
+                           .has_base_layer = next_layer < held_count && !is_paused}));
 }
 
 void UnicastQueue::apply_allocation(const FlowTable& flows) {
@@ -136,6 +139,20 @@ std::vector<BaseWait> UnicastQueue::list_base_waits() {
                                                : delivery->terms.expiry});
   }
   return waits;
+}
+
+bool UnicastQueue::poll_base_slowdown() {
+  const LinkProperties& link = face_.get_properties();
+  if (!link.is_backbone_radio()) return false;
+  const bool has_backlog =
+      face_.get_queue_depth() > 0 &&
+      std::ranges::any_of(active_deliveries_, [&](const UnicastDelivery* delivery) {
+        return delivery->is_for_phone && delivery->terms.playback_layer_count > 0 &&
+               delivery->find_unsent_layer() == 0U &&
+               delivery->get_entry().get_complete_layer_count() > 0 && !is_over_quota(*delivery);
+      });
+  base_rate_.record_sample(has_backlog, compute_unicast_seconds(link), environment_.now());
+  return base_rate_.is_slow(environment_.now());
 }
 
 void UnicastQueue::add_usage(TransportUsage& usage) const {
@@ -272,7 +289,10 @@ void UnicastQueue::charge_quota(const UnicastDelivery& delivery, double segment_
 void UnicastQueue::send_batch(std::size_t max_frame_count) {
   const TimePoint now = environment_.now();
   const auto [priority, rank, delivery, layer] = *selected_;
-  const unsigned frame_count = delivery->send_frames(face_, layer, max_frame_count, now);
+  const unsigned frame_count = delivery->send_frames(
+      face_, layer, SendPacer::limit_batch(max_frame_count, face_.get_properties().mtu, max_kbps_),
+      now);
+  if (layer == 0) base_rate_.record_frames(frame_count);
   if (delivery->is_for_phone) {
     requested_frame_count_ += frame_count;
     if (layer < delivery->hit_layer_count) {
@@ -311,7 +331,7 @@ void UnicastQueue::send_batch(std::size_t max_frame_count) {
         std::clamp(get_next_transfer_time(), now - kTransportTuning.transfer_burst, now);
     last_transfer_seconds_ = frame_count * face_.get_channel().unicast.frame_seconds;
   }
-  table_.get_send_pacer().record_bytes(frame_count * face_.get_properties().mtu, max_kbps_, now);
+  table_.get_send_pacer().record_frames(frame_count, face_.get_properties().mtu, max_kbps_, now);
 }
 
 void UnicastQueue::on_delivery_updated(UnicastDelivery& delivery) {

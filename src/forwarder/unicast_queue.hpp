@@ -1,5 +1,6 @@
 #pragma once
 
+#include "forwarder/base_rate_monitor.hpp"
 #include "forwarder/unicast_delivery.hpp"
 
 namespace ridgecast {
@@ -33,6 +34,9 @@ class UnicastQueue final : public TrafficSource {
   /// Applies the transfer share, and lowered ceilings, to the requests that were already made.
   void apply_allocation(const FlowTable& flows);
   std::vector<BaseWait> list_base_waits();
+  /// Samples the backlog, and returns true if a backbone radio that also serves phones is sending
+  /// their base layers very slowly; see BaseRateMonitor. Call it periodically.
+  bool poll_base_slowdown();
   /// Adds the bytes that phones have asked for, and the hits among them.
   void add_usage(TransportUsage& usage) const;
 
@@ -76,6 +80,7 @@ class UnicastQueue final : public TrafficSource {
   /// The deliveries that may have something to send.
   std::vector<UnicastDelivery*> active_deliveries_;
   std::optional<Batch> selected_;
+  BaseRateMonitor base_rate_;
 
   /// A token stands for one segment.
   TokenBucketTable quotas_;

@@ -45,7 +45,8 @@ UpstreamRequester::UpstreamRequester(Environment& environment, LinkLayer& link,
       store_(store),
       assembler_(assembler),
       selector_(selector),
-      is_phone_(is_phone) {
+      is_phone_(is_phone),
+      last_symbol_times_(link.get_face_count()) {
   for (std::size_t face = 0; face < link.get_face_count(); ++face)
     timers_.emplace_back(link.get_face(face), environment);
 }
@@ -103,7 +104,7 @@ void UpstreamRequester::advance_request(PendingEntry& entry, const RequestTerms&
     cancel_request(entry);
     change_neighbor(entry, *choice);
   }
-  if (!upstream.neighbor) return;
+  if (!upstream.neighbor || get_timer(entry).is_request_queued(upstream)) return;
   RequestTerms sent_terms = terms;
   const FeedbackGate* gate = link_.get_face(upstream.neighbor->face).get_gate();
   const bool is_suppressed =
@@ -112,6 +113,24 @@ void UpstreamRequester::advance_request(PendingEntry& entry, const RequestTerms&
                       : is_layer_unheard(entry, terms, assembler_);
   if (!is_suppressed) return send_request(entry, sent_terms);
   upstream.retry_at = get_timer(entry).get_repair_time(entry);
+}
+
+bool UpstreamRequester::is_enhancement_transfer_stuck(const PendingEntry& entry) const {
+  const UpstreamRequest& upstream = entry.upstream;
+  const unsigned layer_count = entry.get_complete_layer_count();
+  if (layer_count == 0 || layer_count >= upstream.transfer_layer_count ||
+      !upstream.is_base_available ||
+      upstream.idle_retry_count < kTransportTuning.silent_request_count)
+    return false;
+  // A transfer can wait behind other segments, so any symbol shows that the link works.
+  Face& face = link_.get_face(upstream.neighbor->face);
+  const TimePoint waiting_since =
+      std::max({upstream.progress_at, last_symbol_times_[upstream.neighbor->face],
+                face.get_pause().get_end()});
+  const ChannelState& channel = face.get_channel();
+  return environment_.now() - waiting_since > 2 * kTransportTuning.delivery_timeout &&
+         std::max(channel.recent_busy_ratio, channel.neighbor_total.busy_ratio) <
+             kTransportTuning.max_delivery_busy_ratio;
 }
 
 void UpstreamRequester::check_delivery(PendingEntry& entry) {
@@ -125,7 +144,7 @@ void UpstreamRequester::check_delivery(PendingEntry& entry) {
       now - upstream.progress_at > kTransportTuning.delivery_timeout;
   if (is_phone_ && (is_base_stuck || is_transfer_stuck))
     selector_.avoid_neighbor(*upstream.neighbor, kTransportTuning.failure_penalty);
-  if (!is_base_stuck) return;
+  if (!is_base_stuck && (is_phone_ || !is_enhancement_transfer_stuck(entry))) return;
   environment_.counters.increment("forwarder.delivery_failed");
   upstream.progress_at = now;
   selector_.report_delivery_failure(*upstream.neighbor, entry.get_key().stream);
@@ -179,7 +198,7 @@ void UpstreamRequester::send_request(PendingEntry& entry, const RequestTerms& te
   increment_saturating(upstream.unanswered_count);
   upstream.sent_at = now;
   upstream.expiry = terms.expiry;
-  upstream.retry_at = get_timer(entry).get_retry_time(upstream);
+  upstream.retry_at = get_timer(entry).get_retry_time(upstream, entry.get_complete_layer_count());
 }
 
 void UpstreamRequester::change_neighbor(PendingEntry& entry, std::optional<Neighbor> neighbor) {
@@ -235,6 +254,8 @@ void UpstreamRequester::on_status(PendingEntry& entry, Neighbor sender, const Bl
   upstream.has_status |= !status.refusal;
   if (status.has_base_layer && !std::exchange(upstream.is_base_available, true))
     upstream.progress_at = now;
+  // From here on the flag is about the lowest layer that this node lacks.
+  if (entry.get_complete_layer_count() > 0) upstream.is_base_available = status.has_base_layer;
   upstream.acknowledged_sequence = status.sequence;
   upstream.is_broadcast |= status.is_broadcast;
   record_reply(entry);
@@ -255,6 +276,8 @@ void UpstreamRequester::on_status(PendingEntry& entry, Neighbor sender, const Bl
     return;
   }
   upstream.ceiling = status.ceiling;
+  // This request may have gone to the holder of fewer layers.
+  if (upstream.created_at < entry.state.fuller_holder_found_at) return;
   // A phone that joins after a broadcast gets fewer layers than the stream's ceiling.
   const auto published_at = entry.state.estimate_publication_time(entry.segment_number);
   if (!is_phone_ || published_at.value_or(now) >= now)
@@ -313,6 +336,7 @@ void UpstreamRequester::on_reception(Neighbor sender, const Reception& reception
       selector_.avoid_neighbor(sender, kTransportTuning.polluter_penalty);
     return;
   }
+  if (reception.symbol_layer) last_symbol_times_[sender.face] = environment_.now();
   if (reception.symbol_layer > entry.get_complete_layer_count()) {
     // The higher layers of a broadcast end later, and must not postpone a lower one's repair.
     if (upstream.is_broadcast) return;

@@ -34,6 +34,9 @@ class UpstreamRequester {
   void advance_request(PendingEntry& entry, const RequestTerms& terms);
   /// Leaves a neighbour that answers the requests of `entry` but has stopped sending its data.
   void check_delivery(PendingEntry& entry);
+  /// Returns true if the neighbour has the next layer of a transfer and answers, but no symbol
+  /// arrives although the channel has room.
+  bool is_enhancement_transfer_stuck(const PendingEntry& entry) const;
   void send_request(PendingEntry& entry, const RequestTerms& terms);
   void send_cancellation(const PendingEntry& entry);
   void change_neighbor(PendingEntry& entry, std::optional<Neighbor> neighbor);
@@ -60,6 +63,8 @@ class UpstreamRequester {
   TimePoint next_admission_at_;
   std::optional<PlaybackReception> last_playback_;
   bool is_phone_;
+  /// By face.
+  std::vector<TimePoint> last_symbol_times_;
   std::vector<RequestTimer> timers_;  ///< By face.
 };
 

@@ -55,8 +55,8 @@ void CatalogRoutes::serve_stream(http::Exchange& exchange, std::string_view name
     exchange.hold_operation(playout_.find_live_edge(
         stream, on_success(exchange, [=](SegmentNumber edge) { send_description(edge + 1); })));
   };
-  exchange.hold_operation(
-      directory_.resolve_name(*name, kTuning.query_timeout, on_success(exchange, on_resolved)));
+  exchange.hold_operation(directory_.resolve_name(
+      *name, kTuning.query_timeout, on_name_resolved(exchange, directory_, *name, on_resolved)));
 }
 
 }  // namespace ridgecast::gateway

@@ -69,9 +69,12 @@ Gateway::Gateway(EventLoop& loop, Node& node, GatewayConfig config, telemetry::C
       playout_(node.get_environment(), node.get_consumer(), node.get_transport()),
       viewer_scheduler_(node.get_environment(), playout_, node.get_transport(), node.get_cell()),
       catalog_routes_(node.get_directory(), playout_),
+      hls_sessions_(node.get_environment().scheduler, node.get_audience()),
+      players_(node.get_environment().scheduler, node.get_transport(), viewer_scheduler_),
       hls_routes_(node.get_environment().scheduler, media_files_, node.get_directory(),
-                  node.get_consumer(), playout_, viewer_scheduler_),
-      pages_(node, viewer_scheduler_),
+                  node.get_inventory_service(), node.get_consumer(), playout_, players_,
+                  hls_sessions_),
+      pages_(node, players_),
       server_(loop, node.get_environment().counters, config_.listen.host, config_.listen.port,
               {.max_connections = config_.max_connections,
                .max_connections_per_address = config_.max_connections_per_address},
@@ -121,9 +124,10 @@ void Gateway::route_request(http::Exchange& exchange) {
   }
   if (path == "/metrics") return serve_metrics(exchange);
   if (path == "/channel") {
-    return open_page_socket(exchange, pages_, media_files_,
-                            node_.get_transport().get_phone_copies(),
-                            describe_client(exchange.get_request()), node_.get_cell() != nullptr);
+    return open_page_socket(
+        exchange, pages_, media_files_, node_.get_transport().get_phone_copies(),
+        describe_client(exchange.get_request()), hash_client_address(exchange.get_request()),
+        node_.get_cell() != nullptr);
   }
   if (path == "/ndn") return open_ndn_face(exchange);
   serve_page(exchange);
@@ -180,12 +184,13 @@ void Gateway::serve_metrics(http::Exchange& exchange) {
 }
 
 void Gateway::open_ndn_face(http::Exchange& exchange) {
-  exchange.accept_websocket(kMaxPacketSize, [this](http::WebSocket& socket) {
+  const auto client = hash_client_address(exchange.get_request());
+  exchange.accept_websocket(kMaxPacketSize, [this, client](http::WebSocket& socket) {
     const auto send_packet = [&socket](ByteSpan packet) {
       socket.send_message({.prefix = Bytes(packet.begin(), packet.end())});
     };
     return std::make_unique<NdnSession>(
-        node_.get_interest_plane().open_face(FaceScope::remote, send_packet));
+        node_.get_interest_plane().open_face(FaceScope::remote, send_packet, client));
   });
 }
 

@@ -1,9 +1,11 @@
 #pragma once
 
 #include "gateway/catalog_routes.hpp"
+#include "gateway/fetch_limited_players.hpp"
 #include "gateway/hls_routes.hpp"
 #include "gateway/http/server.hpp"
 #include "gateway/playout/page_session.hpp"
+#include "gateway/playout/viewer_scheduler.hpp"
 #include "gateway/static_files.hpp"
 #include "runtime/config.hpp"
 #include "telemetry/collector.hpp"
@@ -39,6 +41,8 @@ class Gateway {
   PlayoutService playout_;
   ViewerScheduler viewer_scheduler_;
   CatalogRoutes catalog_routes_;
+  HlsSessions hls_sessions_;
+  FetchLimitedPlayers players_;
   HlsRoutes hls_routes_;
   PageService pages_;
   http::Server server_;  ///< Last: its connections hold operations of the members above.

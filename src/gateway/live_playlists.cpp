@@ -1,6 +1,7 @@
 #include "gateway/live_playlists.hpp"
 
 #include "consumer/stream_follower.hpp"
+#include "gateway/playout/tuning.hpp"
 #include "link/site_limits.hpp"
 
 namespace ridgecast::gateway {
@@ -11,8 +12,11 @@ constexpr Duration kIdleTimelineTimeout = 30s;
 /// Players join a new version this many segments before its end, however long it has run.
 constexpr SegmentNumber kJoinSegmentCount = 3;
 
+}  // namespace
+
 /// The part of a timeline that one version fills.
 struct VersionSpan {
+  std::uint64_t version = 0;
   /// Null if the version is no longer served.
   StreamPtr stream;
   std::optional<SegmentNumber> segment_count;
@@ -20,7 +24,16 @@ struct VersionSpan {
   SegmentNumber scheduled_count = kAnySegment;
   /// The version may have gone on after the next one began.
   bool can_overlap = false;
+  /// If a revocation's cutoff has shortened the version: the segments that players had before it.
+  SegmentNumber original_count = 0;
+
+  SegmentNumber count_listed_segments() const {
+    const SegmentNumber count = segment_count.value_or(scheduled_count);
+    return can_overlap ? std::min(count, scheduled_count) : count;
+  }
 };
+
+namespace {
 
 std::vector<VersionHistory> list_versions(const Directory& directory, const ndn::Name& name) {
   std::vector<NameHistory> page = directory.list_history({.prefix = name});
@@ -41,19 +54,32 @@ bool is_last_in_timeline(const VersionHistory& version, Duration successor_age) 
          (version.state == VersionState::active && end && end->age > successor_age + kTakeoverTime);
 }
 
+/// Extrapolates from the last revision before the successor, which reflects backlogs and stalls.
+SegmentNumber count_scheduled_segments(const VersionHistory& version, Duration successor_age) {
+  const RecordHistory* schedule = &version.revisions.front();
+  for (const RecordHistory& revision : version.revisions) {
+    if (!revision.segment_count && revision.age >= successor_age) schedule = &revision;
+  }
+  return schedule->next_segment + 1 +
+         static_cast<SegmentNumber>(std::max(schedule->age - successor_age, 0us) /
+                                    kSegmentDuration);
+}
+
 VersionSpan create_span(const Directory& directory, const ndn::Name& name,
                         const VersionHistory& version, Duration successor_age) {
   const RecordHistory* end = find_end_record(version);
   VersionSpan span{
+      .version = version.version,
       .stream = directory.find_stream(compute_stream_id(name, version.version)).value_or(nullptr),
-      .scheduled_count = static_cast<SegmentNumber>(
-          std::max(version.revisions.front().age - successor_age, 0us) / kSegmentDuration + 1),
-      .can_overlap = version.origin_ends.empty() && (!end || end->age < successor_age)};
+      .scheduled_count = count_scheduled_segments(version, successor_age),
+      .can_overlap = !end || end->age < successor_age};
   if (span.stream) {
     span.segment_count = span.stream->segment_count;
   } else if (end) {
     span.segment_count = end->segment_count;
   }
+  if (version.is_kept_by_revocation)
+    span.original_count = std::min(end ? *end->segment_count : kAnySegment, span.scheduled_count);
   return span;
 }
 
@@ -67,30 +93,88 @@ class LivePlaylists::Update final : public Operation {
       : owner_(owner),
         request_(std::move(request)),
         on_done_(std::move(on_done)),
-        entry_(owner.find_entry(request_)),
-        timer_(owner.scheduler_, [this] { measure_next_span(); }) {
-    if (!entry_) entry_ = std::make_shared<Entry>();
-    previous_ = entry_->timeline.get_last_stream();
-    has_players_ = previous_ && entry_->updated_at > now() - kIdleTimelineTimeout;
-    if (!entry_->timeline.has_ended()) plan_spans();
-    unmeasured_count_ = spans_.size();
-    timer_.start_after(0s);
+        readiness_deadline_(now() + kTuning.query_timeout),
+        timer_(owner.scheduler_, [this] { entry_ ? measure_next_span() : await_history(); }) {
+    has_history() ? plan_update() : timer_.start_after(kMinRetryDelay);
   }
 
  private:
   TimePoint now() const { return owner_.scheduler_.now(); }
+
+  /// A neighbour resolves names for a node that is catching up, whose own history would give wrong
+  /// numbers.
+  bool has_history() const {
+    return owner_.directory_.is_ready() || request_.first_version == request_.stream->version;
+  }
+
+  void await_history() {
+    if (has_history()) return plan_update();
+    if (now() < readiness_deadline_) return timer_.start_after(kMinRetryDelay);
+    std::exchange(on_done_, {})(
+        make_error(ErrorCode::not_ready, "this node is catching up with the directory"));
+  }
+
+  void plan_update() {
+    entry_ = owner_.find_entry(request_);
+    if (!entry_) entry_ = std::make_shared<Entry>();
+    previous_ = entry_->timeline.get_last_stream();
+    has_players_ = previous_ && entry_->updated_at > now() - kIdleTimelineTimeout;
+    if (!entry_->timeline.has_ended() && !try_plan_shared_end()) plan_spans();
+    unmeasured_count_ = spans_.size();
+    timer_.start_after(0s);
+  }
+
+  /// Returns true for the URL that a version's own index.m3u8 names.
+  bool is_version_timeline() const {
+    return request_.name == request_.stream->versioned_name &&
+           request_.first_version == request_.stream->version;
+  }
+
+  /// Returns false unless another gateway has ended this timeline.
+  bool try_plan_shared_end() {
+    const StreamPtr& stream = request_.stream;
+    const EndedPlaylists ended = owner_.inventory_service_.get_ended_playlists(stream->id);
+    if (!is_version_timeline() || request_.generation >= ended.playlist_count) return false;
+    spans_.push_back({stream->version, stream,
+                      std::min(ended.segment_count, stream->segment_count.value_or(kAnySegment))});
+    has_players_ = false;
+    can_store_ = has_ended_elsewhere_ = true;
+    return true;
+  }
+
+  /// Tells the other gateways of an end that no record gives. If a pole was silent, this one may
+  /// be cut off from a camera that the others still reach.
+  void share_end() const {
+    const Stream& stream = *request_.stream;
+    const auto record = owner_.directory_.find_stream(stream.id);
+    if (is_version_timeline() && stream.segment_count && record && (*record)->is_running_feed() &&
+        owner_.find_entry(request_) == entry_ &&
+        owner_.inventory_service_.poll_stored_length(**record).has_all_poles)
+      owner_.inventory_service_.record_ended_playlists(
+          stream, {request_.generation + 1, *stream.segment_count});
+  }
 
   void plan_spans() {
     const StreamPtr& stream = request_.stream;
     if (stream->is_running_feed()) {
       entry_->off_air_since.reset();
     } else {
-      if (!entry_->off_air_since) entry_->off_air_since = now();
+      // A short feed can run and end between two requests.
+      const bool is_new_feed =
+          stream->kind == StreamKind::live && stream->version > entry_->off_air_version;
+      if (is_new_feed) entry_->off_air_version = stream->version;
+      if (is_new_feed || !entry_->off_air_since) entry_->off_air_since = now();
       should_end_ =
           request_.name != stream->name || now() >= *entry_->off_air_since + kTakeoverTime;
     }
     if (previous_ && previous_->id == stream->id) return add_last_span(stream);
     if (!has_players_) return plan_from_history();
+    if (!request_.first_version && stream->kind != StreamKind::live) {
+      // New players must get the clip alone and at once, and the others must not go back.
+      should_end_ = true;
+      is_replaced_by_clip_ = true;
+      return add_last_span(stream);
+    }
     if (stream->is_running_feed() || (should_end_ && stream->kind == StreamKind::live)) {
       if (try_continue_timeline()) add_last_span(stream);
       return;
@@ -99,25 +183,31 @@ class LivePlaylists::Update final : public Operation {
     if (const auto current = owner_.directory_.find_stream(previous_->id)) add_last_span(*current);
   }
 
-  void add_last_span(const StreamPtr& stream) { spans_.push_back({stream, stream->segment_count}); }
+  void add_last_span(const StreamPtr& stream) {
+    spans_.push_back({stream->version, stream, stream->segment_count});
+  }
 
-  /// Completes the version that the players have been following, as a rebuilt timeline would.
-  /// Returns false if that timeline ends with it.
+  /// Completes the version that the players have been following, and those that they have missed,
+  /// as a rebuilt timeline would. Returns false if that timeline ends with one of them.
   bool try_continue_timeline() {
-    const auto versions = list_versions(owner_.directory_, previous_->name);
-    const auto previous = std::ranges::find(versions, previous_->version, &VersionHistory::version);
-    const auto next =
+    auto versions = list_versions(owner_.directory_, previous_->name);
+    std::erase_if(versions, [](const auto& version) { return version.kind != StreamKind::live; });
+    auto version = std::ranges::find(versions, previous_->version, &VersionHistory::version);
+    const auto last =
         std::ranges::find(versions, request_.stream->version, &VersionHistory::version);
-    if (previous >= next || next == versions.end()) return true;
-    VersionSpan& span = spans_.emplace_back(
-        create_span(owner_.directory_, previous_->name, *previous, next->revisions.front().age));
-    // The records' ages decide, since the players' requests sample the time off the air too rarely.
-    if (!request_.first_version || !span.stream ||
-        !is_last_in_timeline(*previous, std::next(previous)->revisions.front().age))
-      return true;
-    span.can_overlap = false;
-    should_end_ = true;
-    return false;
+    for (; version < last && last != versions.end(); ++version) {
+      const Duration successor_age = std::next(version)->revisions.front().age;
+      VersionSpan& span = spans_.emplace_back(
+          create_span(owner_.directory_, previous_->name, *version, successor_age));
+      // The records' ages decide, since the players' requests sample the time off the air too
+      // rarely.
+      if (!request_.first_version || !span.stream || !is_last_in_timeline(*version, successor_age))
+        continue;
+      span.can_overlap = false;
+      should_end_ = true;
+      return false;
+    }
+    return true;
   }
 
   void plan_from_history() {
@@ -127,6 +217,7 @@ class LivePlaylists::Update final : public Operation {
     can_store_ = !request_.first_version ||
                  std::ranges::find(versions, request_.first_version, &VersionHistory::version) !=
                      versions.end();
+    can_store_ &= request_.generation <= owner_.find_open_generation(stream);
     const std::optional<std::uint64_t> first_version = request_.name != stream.name ? stream.version
                                                        : previous_ ? previous_->version
                                                                    : request_.first_version;
@@ -164,8 +255,13 @@ class LivePlaylists::Update final : public Operation {
     VersionSpan& span = spans_[--unmeasured_count_];
     query_ = owner_.live_edges_.find_live_edge(
         span.stream, [this, &span](const Result<SegmentNumber>& edge) {
-          if (!edge && &span == &spans_.back())
-            return std::exchange(on_done_, {})(tl::unexpected(edge.error()));
+          if (!edge && &span == &spans_.back()) {
+            Error error = edge.error();
+            // The name may mean another version by now, which the player's next request resolves.
+            if (error.code == ErrorCode::withdrawn && request_.name == span.stream->name)
+              error.code = ErrorCode::not_ready;
+            return std::exchange(on_done_, {})(tl::unexpected(error));
+          }
           if (edge) span.segment_count = *edge + 1;
           timer_.start_after(0s);
         });
@@ -184,9 +280,10 @@ class LivePlaylists::Update final : public Operation {
     const StreamPtr last = timeline.get_last_stream();
     const bool is_plan_current = last ? previous_ && last->id == previous_->id : true;
     if (!timeline.has_ended() && is_plan_current) {
-      for (const VersionSpan& span : spans_) append_span(timeline, span);
-      if (should_end_) timeline.end_timeline();
+      append_spans(timeline);
       entry_->updated_at = now();
+      if (const Result<> ended = end_if_confirmed(timeline); !ended)
+        return std::exchange(on_done_, {})(tl::unexpected(ended.error()));
     }
     // This URL is also the recording's, so a new player must get every segment.
     if (timeline.has_ended() && !request_.first_version)
@@ -194,29 +291,87 @@ class LivePlaylists::Update final : public Operation {
     std::exchange(on_done_, {})(timeline.build_playlist(request_.name, request_.options));
   }
 
-  void append_span(Timeline& timeline, const VersionSpan& span) const {
-    const bool is_continued =
-        previous_ && &span == &spans_.front() && (!span.stream || span.stream->id == previous_->id);
-    SegmentNumber count = span.segment_count.value_or(span.scheduled_count);
-    if (span.can_overlap) count = std::min(count, span.scheduled_count);
-    if (!span.stream || !span.segment_count) {
-      if (!is_continued) timeline.skip_segments(count);
-      return;
+  /// Fails if the players have waited too long for an end that the poles do not confirm.
+  Result<> end_if_confirmed(Timeline& timeline) {
+    if (has_ended_elsewhere_) {
+      timeline.end_timeline();
+      return {};
     }
-    timeline.append_segments(span.stream,
-                             has_players_ ? count - std::min(count, kJoinSegmentCount) : 0, count,
-                             owner_.directory_.get_playback_start(*span.stream));
+    const StreamPtr last = timeline.get_last_stream();
+    const FeedEndState state =
+        last ? owner_.inventory_service_.poll_feed_end(*last) : FeedEndState::confirmed;
+    if (!should_end_ || state == FeedEndState::confirmed) {
+      entry_->unconfirmed_since.reset();
+      if (should_end_) {
+        timeline.end_timeline();
+        share_end();
+      }
+    } else if (!entry_->unconfirmed_since) {
+      entry_->unconfirmed_since = now();
+    } else if (state == FeedEndState::unknown &&
+               now() > *entry_->unconfirmed_since + kUnknownEndTimeout) {
+      return tl::unexpected(make_unknown_end_error(*last));
+    }
+    return {};
+  }
+
+  /// A version's numbers follow those of its predecessor's whole span, whatever was listed of it.
+  void append_spans(Timeline& timeline) const {
+    std::optional<std::int64_t> offset;
+    for (const VersionSpan& span : spans_) {
+      if (!offset) offset = find_first_offset(timeline, span.version);
+      if (offset) timeline.set_offset(span.version, *offset);
+      const SegmentNumber count = span.count_listed_segments();
+      if (span.stream && span.segment_count) append_span(timeline, span.stream, count, offset);
+      offset = timeline.find_offset(span.version);
+      if (offset) *offset += std::max(count, span.original_count);
+    }
+  }
+
+  std::optional<std::int64_t> find_first_offset(const Timeline& timeline,
+                                                std::uint64_t version) const {
+    if (const auto offset = timeline.find_offset(version)) return offset;
+    const std::uint64_t later_version =
+        previous_ ? previous_->version : request_.first_version.value_or(0);
+    const std::optional<std::int64_t> fallback = previous_ ? std::nullopt : std::optional(0);
+    if (version >= later_version) return fallback;
+    // The name has returned to a version that was running before the timeline began.
+    const auto versions = list_versions(owner_.directory_, request_.stream->name);
+    const auto earlier = std::ranges::find(versions, version, &VersionHistory::version);
+    const auto later = std::ranges::find(versions, later_version, &VersionHistory::version);
+    if (earlier == versions.end() || later == versions.end()) return fallback;
+    return timeline.find_offset(later_version).value_or(0) -
+           count_scheduled_segments(*earlier, later->revisions.front().age);
+  }
+
+  /// Lists `stream` up to `count`. Without an `offset`, it takes the next free numbers.
+  void append_span(Timeline& timeline, const StreamPtr& stream, SegmentNumber count,
+                   std::optional<std::int64_t> offset) const {
+    if (const StreamPtr last = timeline.get_last_stream(); !last || last->id != stream->id) {
+      const SegmentNumber join_segment =
+          has_players_ && !is_replaced_by_clip_ ? count - std::min(count, kJoinSegmentCount) : 0;
+      if (is_replaced_by_clip_) timeline.forget_periods();
+      // A camera that has fallen behind its schedule would leave the players waiting.
+      if (offset && *offset + count + (last ? kJoinSegmentCount : 0) < timeline.get_end_sequence())
+        offset.reset();
+      timeline.start_period(stream, join_segment, offset);
+    }
+    timeline.extend_period(stream, count, owner_.directory_.get_playback_start(*stream));
   }
 
   LivePlaylists& owner_;
   Request request_;
   Callback<std::string> on_done_;
+  TimePoint readiness_deadline_;
+  /// Null until the update is planned.
   std::shared_ptr<Entry> entry_;
   /// The timeline's last version when the request arrived.
   StreamPtr previous_;
   bool has_players_ = false;
   bool can_store_ = false;
   bool should_end_ = false;
+  bool has_ended_elsewhere_ = false;
+  bool is_replaced_by_clip_ = false;
   std::vector<VersionSpan> spans_;
   std::size_t unmeasured_count_ = 0;
   std::size_t query_count_ = 0;
@@ -225,8 +380,11 @@ class LivePlaylists::Update final : public Operation {
 };
 
 LivePlaylists::LivePlaylists(Scheduler& scheduler, const Directory& directory,
-                             LiveEdgeTracker& live_edges)
-    : scheduler_(scheduler), directory_(directory), live_edges_(live_edges) {}
+                             LiveEdgeTracker& live_edges, InventoryService& inventory_service)
+    : scheduler_(scheduler),
+      directory_(directory),
+      live_edges_(live_edges),
+      inventory_service_(inventory_service) {}
 
 bool LivePlaylists::is_live_request(const Request& request) const {
   return request.stream->is_running_feed() || find_entry(request) ||
@@ -234,12 +392,20 @@ bool LivePlaylists::is_live_request(const Request& request) const {
                                     request.first_version < request.stream->version));
 }
 
+std::uint32_t LivePlaylists::find_open_generation(const Stream& stream) const {
+  for (std::uint32_t generation = inventory_service_.get_ended_playlists(stream.id).playlist_count;;
+       ++generation) {
+    const auto found = entries_.find({stream.versioned_name, stream.version, generation});
+    if (found == entries_.end() || !found->second->timeline.has_ended()) return generation;
+  }
+}
+
 OperationHandle LivePlaylists::build_playlist(Request request, Callback<std::string> on_done) {
   return std::make_unique<Update>(*this, std::move(request), std::move(on_done));
 }
 
 std::shared_ptr<LivePlaylists::Entry> LivePlaylists::find_entry(const Request& request) const {
-  const auto found = entries_.find({request.name, request.first_version});
+  const auto found = entries_.find({request.name, request.first_version, request.generation});
   if (found == entries_.end()) return nullptr;
   const Entry& entry = *found->second;
   if (request.first_version) return found->second;
@@ -247,17 +413,16 @@ std::shared_ptr<LivePlaylists::Entry> LivePlaylists::find_entry(const Request& r
   const Stream& stream = *request.stream;
   const Stream& last = *entry.timeline.get_last_stream();
   const bool is_idle = entry.updated_at < scheduler_.now() - kIdleTimelineTimeout;
-  const bool is_obsolete =
-      entry.timeline.has_ended()
-          ? is_idle || stream.is_running_feed() || stream.id != last.id ||
-                is_revision_of(stream, last)
-          : stream.kind != StreamKind::live ||
-                (is_idle && (!stream.is_running_feed() || stream.id != last.id));
+  const bool is_obsolete = entry.timeline.has_ended()
+                               ? (is_idle && stream.kind == StreamKind::live) ||
+                                     stream.is_running_feed() || stream.id != last.id ||
+                                     is_revision_of(stream, last)
+                               : is_idle && (!stream.is_running_feed() || stream.id != last.id);
   return is_obsolete ? nullptr : found->second;
 }
 
 bool LivePlaylists::try_insert_entry(const Request& request, std::shared_ptr<Entry> entry) {
-  const TimelineKey key{request.name, request.first_version};
+  const TimelineKey key{request.name, request.first_version, request.generation};
   if (!entries_.contains(key) && entries_.size() >= kMaxFeedCount) {
     const auto victim = std::ranges::min_element(entries_, {}, [](const auto& item) {
       return std::pair(!item.second->timeline.has_ended(), item.second->updated_at);

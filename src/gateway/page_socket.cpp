@@ -16,10 +16,11 @@ class PageSocket final : public http::WebSocketSession, PageLink {
  public:
   PageSocket(http::WebSocket& socket, PageService& pages, MediaFiles& media_files,
              sharing::PhoneCopies* phones, const std::optional<cell::Client>& client,
-             bool has_access_radio)
+             std::optional<std::size_t> address_hash, bool has_access_radio)
       : socket_(socket),
         media_files_(media_files),
         phones_(phones),
+        address_hash_(address_hash),
         needs_receipts_(!client || !has_access_radio) {
     session_.emplace(pages, static_cast<PageLink&>(*this), client);
   }
@@ -52,9 +53,17 @@ class PageSocket final : public http::WebSocketSession, PageLink {
 
  private:
   void send_text(const std::string& text) override {
+    send_urgent_text(text, /*is_snapshot=*/false);
+  }
+
+  void send_announcements(const std::string& text) override {
+    send_urgent_text(text, /*is_snapshot=*/true);
+  }
+
+  void send_urgent_text(const std::string& text, bool is_snapshot) {
     // A change of category would reorder the packets of a segment that is in flight.
     if (socket_.get_outstanding_bytes() == 0) socket_.set_access_category(AccessCategory::video);
-    queue_text(text);
+    queue_text(text, is_snapshot);
   }
 
   Result<> send_init_segment(const StreamPtr& stream, bool is_sound_only) override {
@@ -95,6 +104,8 @@ class PageSocket final : public http::WebSocketSession, PageLink {
 
   bool is_progress_visible() const override { return !needs_receipts_; }
 
+  std::optional<std::size_t> get_address_hash() const override { return address_hash_; }
+
   void abort_connection() override { socket_.abort_connection(); }
 
   void send_copy_message(const sharing::Message& message) {
@@ -104,8 +115,9 @@ class PageSocket final : public http::WebSocketSession, PageLink {
     queue_binary(BinaryType::copy_message, body, *body);
   }
 
-  void queue_text(const std::string& text) {
-    queue_message({.is_text = true, .prefix = Bytes(text.begin(), text.end())});
+  void queue_text(const std::string& text, bool is_snapshot = false) {
+    queue_message(
+        {.is_text = true, .prefix = Bytes(text.begin(), text.end()), .is_snapshot = is_snapshot});
   }
 
   void queue_binary(BinaryType type, const http::Body& body, ByteSpan part) {
@@ -120,6 +132,7 @@ class PageSocket final : public http::WebSocketSession, PageLink {
   http::WebSocket& socket_;
   MediaFiles& media_files_;
   sharing::PhoneCopies* phones_;
+  std::optional<std::size_t> address_hash_;
   /// Off the access radio, TCP's acknowledgements may come from a proxy, which hides a slow link.
   bool needs_receipts_;
   std::deque<std::size_t> unconfirmed_sizes_;
@@ -133,12 +146,13 @@ class PageSocket final : public http::WebSocketSession, PageLink {
 
 void open_page_socket(http::Exchange& exchange, PageService& pages, MediaFiles& media_files,
                       sharing::PhoneCopies* phones, std::optional<cell::Client> client,
-                      bool has_access_radio) {
+                      std::optional<std::size_t> address_hash, bool has_access_radio) {
   exchange.accept_websocket(sharing::kChunkHeaderSize + kMaxPartSize,
-                            [&pages, &media_files, phones, client = std::move(client),
+                            [&pages, &media_files, phones, client = std::move(client), address_hash,
                              has_access_radio](http::WebSocket& socket) {
                               return std::make_unique<PageSocket>(socket, pages, media_files,
-                                                                  phones, client, has_access_radio);
+                                                                  phones, client, address_hash,
+                                                                  has_access_radio);
                             });
 }
 

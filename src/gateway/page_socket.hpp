@@ -11,6 +11,6 @@ namespace ridgecast::gateway {
 /// for a page on this host. The other arguments outlive the connection.
 void open_page_socket(http::Exchange& exchange, PageService& pages, MediaFiles& media_files,
                       sharing::PhoneCopies* phones, std::optional<cell::Client> client,
-                      bool has_access_radio);
+                      std::optional<std::size_t> address_hash, bool has_access_radio);
 
 }  // namespace ridgecast::gateway

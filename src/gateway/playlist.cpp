@@ -52,6 +52,14 @@ std::string format_playlist(const ndn::Name& name, const std::deque<Period>& per
   return playlist;
 }
 
+/// RFC 8216 lets only a playlist with no EXT-X-PLAYLIST-TYPE lose its first segments.
+std::string format_type_tag(const Stream& stream, const PlaylistOptions& options,
+                            std::string_view type) {
+  const bool can_shrink =
+      stream.kind == StreamKind::live && stream.retention && !options.is_start_fixed;
+  return can_shrink ? "" : fmt::format("#EXT-X-PLAYLIST-TYPE:{}\n", type);
+}
+
 }  // namespace
 
 std::string format_hls_path(const ndn::Name& name, std::string_view file_name) {
@@ -77,18 +85,53 @@ std::string build_vod_playlist(const StreamPtr& stream, const PlaylistOptions& o
       std::min(stream->segment_count.value_or(0), options.end_segment);
   return format_playlist(stream->versioned_name, {{.stream = stream, .end_segment = end_segment}},
                          options.first_segment, options.max_layer_count,
-                         "#EXT-X-PLAYLIST-TYPE:VOD\n", /*has_ended=*/true);
+                         format_type_tag(*stream, options, "VOD"), /*has_ended=*/true);
 }
 
-void Timeline::append_segments(const StreamPtr& stream, SegmentNumber first_segment,
-                               SegmentNumber end_segment, SegmentNumber playback_start) {
+std::string build_event_playlist(const StreamPtr& stream, const PlaylistOptions& options,
+                                 bool has_ended) {
+  return format_playlist(
+      stream->versioned_name,
+      {{.stream = stream, .end_segment = stream->segment_count.value_or(0)}}, options.first_segment,
+      options.max_layer_count,
+      format_type_tag(*stream, options, "EVENT") + "#EXT-X-START:TIME-OFFSET=0\n", has_ended);
+}
+
+Error make_unknown_end_error(const Stream& stream) {
+  return {ErrorCode::not_ready,
+          fmt::format("poles that do not answer may have more of {}; index.m3u8?end={} plays the "
+                      "known segments",
+                      stream.versioned_name.to_uri(), stream.segment_count.value_or(0))};
+}
+
+void Timeline::start_period(const StreamPtr& stream, SegmentNumber first_segment,
+                            std::optional<std::int64_t> offset) {
   if (has_ended_) return;
-  if (periods_.empty() || periods_.back().stream->id != stream->id) {
-    periods_.push_back(
-        {.first_segment = first_segment,
-         .first_sequence = periods_.empty() ? min_sequence_ : periods_.back().get_end_sequence()});
-    if (periods_.size() > kMaxPeriodCount) periods_.pop_front();
+  for (const Period& earlier : periods_) {
+    if (earlier.stream->id == stream->id)
+      first_segment = std::max(first_segment, earlier.end_segment);
   }
+  const std::int64_t first_sequence =
+      std::max<std::int64_t>(get_end_sequence(), offset ? *offset + first_segment : 0);
+  if (offset) {
+    first_segment = static_cast<SegmentNumber>(first_sequence - *offset);
+  } else {
+    set_offset(stream->version, first_sequence - first_segment);
+  }
+  const auto unused_count = static_cast<SegmentNumber>(first_sequence - get_end_sequence());
+  if (periods_.empty()) {
+    min_sequence_ += unused_count;
+  } else if (unused_count > 0) {
+    skipped_count_ += unused_count;
+    last_skip_sequence_ = get_contiguous_end();
+  }
+  periods_.push_back({stream, first_segment, first_segment, get_contiguous_end()});
+  if (periods_.size() > kMaxPeriodCount) periods_.pop_front();
+}
+
+void Timeline::extend_period(const StreamPtr& stream, SegmentNumber end_segment,
+                             SegmentNumber playback_start) {
+  if (has_ended_) return;
   Period& period = periods_.back();
   period.stream = stream;
   period.end_segment = std::max(period.end_segment, end_segment);
@@ -98,17 +141,32 @@ void Timeline::append_segments(const StreamPtr& stream, SegmentNumber first_segm
   }
 }
 
-void Timeline::skip_segments(SegmentNumber count) {
-  if (has_ended_) return;
-  min_sequence_ = (periods_.empty() ? min_sequence_ : periods_.back().get_end_sequence()) + count;
+void Timeline::forget_periods() {
+  min_sequence_ = get_contiguous_end();
   periods_.clear();
 }
 
+void Timeline::set_offset(std::uint64_t version, std::int64_t offset) {
+  if (offsets_.size() == kMaxPeriodCount && !offsets_.contains(version))
+    offsets_.erase(offsets_.begin());
+  offsets_[version] = offset;
+}
+
+std::optional<std::int64_t> Timeline::find_offset(std::uint64_t version) const {
+  const auto found = offsets_.find(version);
+  return found == offsets_.end() ? std::nullopt : std::optional(found->second);
+}
+
 std::string Timeline::build_playlist(const ndn::Name& name, const PlaylistOptions& options) const {
-  const SegmentNumber end_sequence = periods_.back().get_end_sequence();
-  const SegmentNumber listed_count = std::min(end_sequence - min_sequence_, options.window_size);
-  return format_playlist(name, periods_, end_sequence - listed_count, options.max_layer_count, "",
-                         has_ended_);
+  const SegmentNumber end_sequence = get_contiguous_end();
+  SegmentNumber first_sequence =
+      end_sequence - std::min(end_sequence - min_sequence_, options.window_size);
+  std::deque<Period> periods = periods_;
+  if (options.can_skip_numbers) {
+    first_sequence = std::max(first_sequence, last_skip_sequence_) + skipped_count_;
+    for (Period& period : periods) period.first_sequence += skipped_count_;
+  }
+  return format_playlist(name, periods, first_sequence, options.max_layer_count, "", has_ended_);
 }
 
 }  // namespace ridgecast::gateway

@@ -4,6 +4,7 @@
 #include <nlohmann/json_fwd.hpp>
 #include <optional>
 
+#include "directory/directory.hpp"
 #include "gateway/http/exchange.hpp"
 
 namespace ridgecast::gateway {
@@ -23,6 +24,17 @@ auto on_success(http::Exchange& exchange, Function on_value) {
   return [&exchange, on_value = std::move(on_value)](const auto& result) {
     if (!result) return send_error(exchange, result.error());
     on_value(*result);
+  };
+}
+
+/// As on_success(), for a lookup of `name`. See Directory::qualify_lookup_error().
+template <typename Function>
+auto on_name_resolved(http::Exchange& exchange, const Directory& directory, const ndn::Name& name,
+                      Function on_stream) {
+  return [&exchange, &directory, name,
+          on_stream = std::move(on_stream)](const Result<StreamPtr>& stream) {
+    if (!stream) return send_error(exchange, directory.qualify_lookup_error(name, stream.error()));
+    on_stream(*stream);
   };
 }
 

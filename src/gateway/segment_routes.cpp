@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 
 #include <fstream>
+#include <numeric>
+#include <utility>
 
 #include "gateway/playout/page_messages.hpp"
 #include "gateway/responses.hpp"
@@ -15,11 +17,23 @@ struct SegmentQuery : PlayerRequest {
   SegmentNumber timeline_index = 0;
 };
 
+struct SegmentOperation final : Operation {
+  std::unique_ptr<HlsSessions::SegmentRequest> session_request;
+  OperationHandle scheduler_request;
+};
+
+/// Players on this host, such as those behind a proxy, differ only in their User-Agent.
+std::uint64_t compute_client_key(const http::Request& request) {
+  return std::hash<std::string>()(request.client_address +
+                                  (request.is_from_own_host ? request.user_agent : ""));
+}
+
 Result<SegmentQuery> parse_segment_query(const http::Request& request, const StreamPtr& stream,
                                          SegmentNumber segment) {
   if (stream->segment_count && segment >= *stream->segment_count) {
-    return make_error(ErrorCode::not_found, fmt::format("segment {} is past the end of {} segments",
-                                                        segment, *stream->segment_count));
+    return make_error(
+        stream->is_length_estimated ? ErrorCode::not_ready : ErrorCode::not_found,
+        fmt::format("segment {} is past the end of {} segments", segment, *stream->segment_count));
   }
   QueryReader reader(request);
   SegmentQuery query{{.stream = stream, .segment = segment, .is_playing = true}};
@@ -42,8 +56,14 @@ std::optional<cell::Client> describe_client(const http::Request& request) {
                       }};
 }
 
-SegmentRoutes::SegmentRoutes(MediaFiles& media_files, ViewerScheduler& scheduler)
-    : media_files_(media_files), scheduler_(scheduler) {}
+std::optional<std::size_t> hash_client_address(const http::Request& request) {
+  const std::string& address =
+      request.is_from_own_host ? request.forwarded_address : request.client_address;
+  return address.empty() ? std::nullopt : std::optional(std::hash<std::string>()(address));
+}
+
+SegmentRoutes::SegmentRoutes(MediaFiles& media_files, PlayerService& players, HlsSessions& sessions)
+    : media_files_(media_files), players_(players), sessions_(sessions) {}
 
 void SegmentRoutes::serve_segment(http::Exchange& exchange, const StreamPtr& stream,
                                   std::string_view number, bool is_sound_only) {
@@ -57,16 +77,30 @@ void SegmentRoutes::serve_segment(http::Exchange& exchange, const StreamPtr& str
   PlayerConnection connection{
       .client = describe_client(exchange.get_request()),
       .get_outstanding_bytes = [&exchange] { return exchange.get_outstanding_bytes(); },
-      .is_receiver_stalled = [&exchange] { return exchange.is_receiver_stalled(); }};
-  connection.send_response = [this, &exchange, query = *query](const PlayerResponse& answer) {
+      .is_receiver_stalled = [&exchange] { return exchange.is_receiver_stalled(); },
+      .address_hash = hash_client_address(exchange.get_request())};
+  auto operation = std::make_unique<SegmentOperation>();
+  operation->session_request =
+      sessions_.begin_request(compute_client_key(exchange.get_request()), *stream);
+  connection.send_response = [this, &exchange, &session_request = *operation->session_request,
+                              query = *query](const PlayerResponse& answer) {
     auto response = answer.segment.and_then([&](const Segment& segment) {
       return build_response(query, query.timeline_index, segment);
     });
-    if (!response) return send_error(exchange, response.error(), answer.retry_after);
+    if (!response) {
+      session_request.record_error(response.error().code);
+      return send_error(exchange, response.error(), answer.retry_after);
+    }
+    const std::span rates(query.stream->layer_kbps.data(),
+                          query.is_sound_only ? 0 : answer.segment->layers.size());
+    session_request.record_response(std::reduce(rates.begin(), rates.end()), [&exchange] {
+      return exchange.get_outstanding_bytes() == 0 || exchange.is_receiver_stalled();
+    });
     response->category = answer.category;
     exchange.send_response(std::move(*response));
   };
-  exchange.hold_operation(scheduler_.serve_request(*query, std::move(connection)));
+  operation->scheduler_request = players_.serve_request(*query, std::move(connection));
+  exchange.hold_operation(std::move(operation));
 }
 
 Result<http::Response> SegmentRoutes::build_response(const PlayerRequest& request,

@@ -1,17 +1,21 @@
 #pragma once
 
+#include "gateway/hls_sessions.hpp"
 #include "gateway/media_files.hpp"
-#include "gateway/playout/viewer_scheduler.hpp"
+#include "gateway/playout/player_service.hpp"
 
 namespace ridgecast::gateway {
 
 /// Returns nothing for a client on this device, which uses no airtime.
 std::optional<cell::Client> describe_client(const http::Request& request);
 
-/// Serves NUMBER.m4s and NUMBER.m4a through the ViewerScheduler.
+/// Returns nothing for a client on this device that no proxy names.
+std::optional<std::size_t> hash_client_address(const http::Request& request);
+
+/// Serves NUMBER.m4s and NUMBER.m4a.
 class SegmentRoutes {
  public:
-  SegmentRoutes(MediaFiles& media_files, ViewerScheduler& scheduler);
+  SegmentRoutes(MediaFiles& media_files, PlayerService& players, HlsSessions& sessions);
 
   void serve_segment(http::Exchange& exchange, const StreamPtr& stream, std::string_view number,
                      bool is_sound_only);
@@ -21,7 +25,8 @@ class SegmentRoutes {
                                         const Segment& segment);
 
   MediaFiles& media_files_;
-  ViewerScheduler& scheduler_;
+  PlayerService& players_;
+  HlsSessions& sessions_;
 };
 
 }  // namespace ridgecast::gateway

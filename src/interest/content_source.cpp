@@ -4,7 +4,14 @@ namespace ridgecast::interest {
 
 /// What an Interest asks about a video stream.
 struct Query {
-  enum class Kind : std::uint8_t { record, source_record, newest_manifest, packet };
+  enum class Kind : std::uint8_t {
+    record,
+    source_record,
+    certificate,
+    length,
+    newest_manifest,
+    packet
+  };
 
   Kind kind;
   ndn::Name stream_name;  ///< With or without a version.
@@ -14,6 +21,8 @@ struct Query {
 namespace {
 
 namespace type = ndn::component_type;
+
+constexpr std::chrono::milliseconds kLengthFreshnessPeriod = 1s;
 
 std::optional<Query> parse_query(const ndn::Interest& interest) {
   const ndn::Name name = interest.get_data_prefix();
@@ -30,13 +39,20 @@ std::optional<Query> parse_query(const ndn::Interest& interest) {
     return Query{Query::Kind::packet, versioned_name, *packet};
   if (name == make_source_name(versioned_name))
     return Query{Query::Kind::source_record, versioned_name};
+  if (name == make_certificate_name(versioned_name)) {
+    const StreamId stream =
+        compute_stream_id(content_name, *name.get_component(size).to_number(type::kVersion));
+    return Query{Query::Kind::certificate, versioned_name, {.key = {stream, 0}}};
+  }
+  if (name == make_length_prefix(versioned_name) && interest.can_be_prefix)
+    return Query{Query::Kind::length, versioned_name};
   if (name == versioned_name && interest.can_be_prefix)
     return Query{Query::Kind::newest_manifest, versioned_name};
   return std::nullopt;
 }
 
 bool has_segment(const Stream& stream, SegmentNumber segment) {
-  return stream.kind != StreamKind::prefix && !stream.cut && stream.can_have_segment(segment);
+  return stream.kind != StreamKind::prefix && !stream.cut && stream.can_serve_segment(segment);
 }
 
 unsigned get_required_layer_count(const PacketName& name) {
@@ -48,19 +64,28 @@ unsigned get_required_layer_count(const PacketName& name) {
 /// Resolves the stream of a query, then gets a record or a segment.
 class ContentSource::StreamLookup final : public Lookup {
  public:
-  StreamLookup(ContentSource& source, const Query& query, ndn::Name prefix)
+  StreamLookup(ContentSource& source, const Query& query, ndn::Name prefix, Duration timeout)
       : source_(source), kind_(query.kind), packet_(query.packet), prefix_(std::move(prefix)) {
     Directory& directory = source.context_.directory;
     if (kind_ == Query::Kind::packet) {
       source.layer_lookups_[get_layer_key()] = this;
       const auto stream = directory.find_stream(packet_.key.stream);
-      if (stream && has_segment(**stream, packet_.key.segment)) {
+      if (stream && !directory.needs_revalidation(packet_.key.stream) &&
+          has_segment(**stream, packet_.key.segment)) {
         fetch_segment(*stream, packet_.key.segment);
         return;
       }
     }
-    step_ = directory.resolve_name(
-        query.stream_name, kMaxRequestLifetime, [this](const Result<StreamPtr>& stream) {
+    step_ =
+        directory.resolve_name(query.stream_name, timeout, [this](const Result<StreamPtr>& stream) {
+          // The source of a cut is served under its identifier after its name has stopped
+          // resolving.
+          if (!stream &&
+              (kind_ == Query::Kind::certificate ||
+               (stream.error().code == ErrorCode::timeout && kind_ == Query::Kind::packet))) {
+            if (const auto known = source_.context_.directory.find_stream(packet_.key.stream))
+              return on_stream_resolved(*known);
+          }
           stream ? on_stream_resolved(*stream) : finish_lookup(tl::unexpected(stream.error()));
         });
   }
@@ -82,6 +107,12 @@ class ContentSource::StreamLookup final : public Lookup {
       return finish_lookup(make_error(ErrorCode::not_found, "not video"));
     if (kind_ == Query::Kind::record) return finish_lookup(stream->packet);
     if (kind_ == Query::Kind::source_record) return find_source_record(*stream);
+    if (kind_ == Query::Kind::length) return find_length(*stream);
+    if (kind_ == Query::Kind::certificate) {
+      return finish_lookup(
+          ndn::encode_digest_data({.name = make_certificate_name(stream->versioned_name),
+                                   .content = stream->publisher->packet}));
+    }
     if (!has_segment(*stream, packet_.key.segment)) return refuse_lookup();
     if (kind_ == Query::Kind::packet) return fetch_segment(stream, packet_.key.segment);
     if (stream->segment_count) return fetch_segment(stream, *stream->segment_count - 1);
@@ -91,13 +122,25 @@ class ContentSource::StreamLookup final : public Lookup {
         });
   }
 
+  void find_length(const Stream& stream) {
+    if (stream.is_running_feed()) return refuse_lookup();
+    finish_lookup(ndn::encode_digest_data(
+        {.name = make_length_name(stream.versioned_name, *stream.segment_count,
+                                  stream.is_length_estimated),
+         .freshness_period = kLengthFreshnessPeriod}));
+  }
+
   void find_source_record(const Stream& stream) {
     const StreamPtr source =
         stream.cut ? source_.context_.directory.find_stream(stream.cut->source).value_or(nullptr)
                    : nullptr;
     if (!source) return refuse_lookup();
-    finish_lookup(ndn::encode_digest_data(
-        {.name = make_source_name(stream.versioned_name), .content = source->packet}));
+    // The name has no revision, so its content must not change with the source's.
+    finish_lookup(
+        source_.context_.directory.load_first_revision(source->id).map([&](const Buffer& record) {
+          return ndn::encode_digest_data(
+              {.name = make_source_name(stream.versioned_name), .content = record});
+        }));
   }
 
   void fetch_segment(const StreamPtr& stream, SegmentNumber number) {
@@ -139,7 +182,7 @@ Buffer ContentSource::find_packet(const ndn::Interest& interest) {
   return packet;
 }
 
-LookupPtr ContentSource::start_lookup(const ndn::Interest& interest) {
+LookupPtr ContentSource::start_lookup(const ndn::Interest& interest, bool has_producer) {
   if (const auto name = name_parser_.parse_name(interest.name)) {
     const auto running = layer_lookups_.find({name->key, get_required_layer_count(*name)});
     // Two names can hash to one stream identifier.
@@ -149,10 +192,13 @@ LookupPtr ContentSource::start_lookup(const ndn::Interest& interest) {
   }
   const auto query = interest.name.is_scoped() ? std::nullopt : parse_query(interest);
   if (!query) return nullptr;
+  // With a timeout of 0, a pole or publisher that is ready answers from its own records.
+  const bool is_local = has_producer && context_.identity && context_.directory.is_ready();
   return new StreamLookup(*this, *query,
                           query->kind == Query::Kind::packet
                               ? make_manifest_name(query->stream_name, query->packet.key.segment)
-                              : interest.name);
+                              : interest.name,
+                          is_local ? 0s : kMaxRequestLifetime);
 }
 
 }  // namespace ridgecast::interest

@@ -20,8 +20,9 @@ class ContentSource {
   Buffer find_packet(const ndn::Interest& interest);
   /// Returns null if the name does not have the form of a video stream's packet. The lookup
   /// fails with ErrorCode::not_found if it has that form, but there is no such video stream.
-  /// The Interests for one layer share one lookup, and so one block request.
-  [[nodiscard]] LookupPtr start_lookup(const ndn::Interest& interest);
+  /// The Interests for one layer share one lookup, and so one block request. If
+  /// `has_producer` is true, it does not wait for the poles to confirm that there is no stream.
+  [[nodiscard]] LookupPtr start_lookup(const ndn::Interest& interest, bool has_producer);
 
  private:
   /// A segment and a layer count.

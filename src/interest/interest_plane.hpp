@@ -38,7 +38,9 @@ class InterestPlane {
   using PacketSender = std::function<void(ByteSpan wire)>;
 
   virtual ~InterestPlane() = default;
-  virtual std::unique_ptr<ApplicationFace> open_face(FaceScope scope, PacketSender send_packet) = 0;
+  /// The faces of one `client` share one face's quota of pending Interests.
+  virtual std::unique_ptr<ApplicationFace> open_face(FaceScope scope, PacketSender send_packet,
+                                                     std::optional<std::size_t> client = {}) = 0;
   /// Takes a frame from LinkLayer's packet handler.
   virtual void on_frame_received(Neighbor sender, const Frame& frame) = 0;
   virtual void set_neighbor_service(NeighborService service) = 0;

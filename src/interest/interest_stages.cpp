@@ -71,7 +71,10 @@ void Pipeline::on_interest_pending(const PendingTable::Insertion& insertion,
                                    const ndn::Interest& interest) {
   PendingEntry& entry = insertion.entry;
   Downstream& requester = insertion.downstream;
-  if (insertion.is_new_entry) entry.lookup = content_.start_lookup(interest);
+  if (insertion.is_new_entry) {
+    entry.lookup = content_.start_lookup(
+        interest, !prefixes_.find_applications(entry.name, requester.endpoint).empty());
+  }
   if (entry.lookup) return;
   const bool is_retry_due =
       insertion.is_retransmission &&

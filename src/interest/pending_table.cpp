@@ -105,29 +105,38 @@ void PendingTable::remove_downstreams(PendingEntry& entry,
 }
 
 void PendingTable::remove_endpoint(const Endpoint& endpoint) {
-  for (auto next = entries_.begin(); endpoint_units_.contains(endpoint);) {
+  const QuotaOwner owner = get_quota_owner(endpoint);
+  for (auto next = entries_.begin(); next != entries_.end() && owner_units_.contains(owner);) {
     remove_downstreams(
         *next++, [&](const Downstream& downstream) { return downstream.endpoint == endpoint; });
   }
+  clients_.erase(endpoint);
+}
+
+PendingTable::QuotaOwner PendingTable::get_quota_owner(const Endpoint& endpoint) const {
+  const auto client = clients_.find(endpoint);
+  return client == clients_.end() ? QuotaOwner(endpoint) : QuotaOwner(client->second);
 }
 
 tl::expected<void, ErrorCode> PendingTable::reserve_units(const Endpoint& endpoint,
                                                           std::size_t unit_count) {
-  const auto used = endpoint_units_.find(endpoint);
+  const QuotaOwner owner = get_quota_owner(endpoint);
+  const auto used = owner_units_.find(owner);
   // The quota shrinks as the table fills, so that a few endpoints cannot take all of it.
   const std::size_t quota = std::min(unit_limit_ / 4, unit_limit_ - unit_count_);
-  if (used != endpoint_units_.end() && used->second + unit_count > quota) {
+  if (used != owner_units_.end() && used->second + unit_count > quota) {
     return tl::unexpected(ErrorCode::quota_exceeded);
   }
   if (unit_count_ + unit_count > unit_limit_) return tl::unexpected(ErrorCode::congestion);
   unit_count_ += unit_count;
-  endpoint_units_[endpoint] += unit_count;
+  owner_units_[owner] += unit_count;
   return {};
 }
 
 void PendingTable::release_units(const Endpoint& endpoint, std::size_t unit_count) {
   unit_count_ -= unit_count;
-  if ((endpoint_units_[endpoint] -= unit_count) == 0) endpoint_units_.erase(endpoint);
+  const QuotaOwner owner = get_quota_owner(endpoint);
+  if ((owner_units_[owner] -= unit_count) == 0) owner_units_.erase(owner);
 }
 
 void PendingTable::expire_downstreams() {

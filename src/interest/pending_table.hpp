@@ -3,6 +3,7 @@
 #include <boost/container/small_vector.hpp>
 #include <boost/intrusive/set.hpp>
 #include <map>
+#include <variant>
 
 #include "interest/endpoint.hpp"
 #include "interest/lookup.hpp"
@@ -59,6 +60,8 @@ class PendingTable {
   PendingTable(Environment& environment, std::size_t unit_limit);
   ~PendingTable() { entries_.clear_and_dispose(std::default_delete<PendingEntry>()); }
 
+  /// Makes a new `endpoint` share the quota of `client`, until remove_endpoint().
+  void set_client(const Endpoint& endpoint, std::size_t client) { clients_[endpoint] = client; }
   /// Fails with ErrorCode::quota_exceeded, or ErrorCode::congestion if the table is full.
   tl::expected<Insertion, ErrorCode> insert_interest(const ndn::Interest& interest,
                                                      Downstream downstream);
@@ -80,6 +83,10 @@ class PendingTable {
     }
   };
 
+  /// An endpoint, or the client that it belongs to.
+  using QuotaOwner = std::variant<Endpoint, std::size_t>;
+
+  QuotaOwner get_quota_owner(const Endpoint& endpoint) const;
   tl::expected<void, ErrorCode> reserve_units(const Endpoint& endpoint, std::size_t unit_count);
   void release_units(const Endpoint& endpoint, std::size_t unit_count);
   void expire_downstreams();
@@ -89,7 +96,8 @@ class PendingTable {
   std::size_t unit_count_ = 0;
   /// Owns its entries.
   boost::intrusive::set<PendingEntry, boost::intrusive::compare<KeyOrder>> entries_;
-  std::map<Endpoint, std::size_t> endpoint_units_;
+  std::map<QuotaOwner, std::size_t> owner_units_;
+  std::map<Endpoint, std::size_t> clients_;
   Timer expiry_timer_;
 };
 

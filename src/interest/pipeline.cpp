@@ -42,8 +42,11 @@ Pipeline::Pipeline(const InterestContext& context)
   context.directory.add_removal_listener([this](StreamId) { cache_.erase_all(); });
 }
 
-std::unique_ptr<ApplicationFace> Pipeline::open_face(FaceScope scope, PacketSender send_packet) {
-  return std::make_unique<Connection>(*this, faces_.add_application(scope, std::move(send_packet)));
+std::unique_ptr<ApplicationFace> Pipeline::open_face(FaceScope scope, PacketSender send_packet,
+                                                     std::optional<std::size_t> client) {
+  const Application application = faces_.add_application(scope, std::move(send_packet));
+  if (client) pending_.set_client(application, *client);
+  return std::make_unique<Connection>(*this, application);
 }
 
 void Pipeline::on_incoming_frame(const Endpoint& source, const Frame& frame) {

@@ -14,7 +14,8 @@ class Pipeline final : public InterestPlane {
  public:
   explicit Pipeline(const InterestContext& context);
 
-  std::unique_ptr<ApplicationFace> open_face(FaceScope scope, PacketSender send_packet) override;
+  std::unique_ptr<ApplicationFace> open_face(FaceScope scope, PacketSender send_packet,
+                                             std::optional<std::size_t> client) override;
   void on_frame_received(Neighbor sender, const Frame& frame) override {
     on_incoming_frame(sender, frame);
   }

@@ -84,8 +84,9 @@ SegmentReader::SegmentReader(const InterestContext& context)
 
 Buffer SegmentReader::find_packet(const PacketName& name) {
   const auto stream = context_.directory.find_stream(name.key.stream);
-  if (!stream || !(*stream)->can_have_segment(name.key.segment) ||
-      context_.directory.is_segment_expired(name.key)) {
+  if (!stream || !(*stream)->can_serve_segment(name.key.segment) ||
+      context_.directory.is_segment_expired(name.key) ||
+      context_.directory.needs_revalidation(name.key.stream)) {
     return {};
   }
   const auto found = held_segments_.find(name.key);

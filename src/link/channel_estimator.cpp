@@ -92,6 +92,14 @@ const ChannelState& ChannelEstimator::get_state(const LinkProperties& link, Time
     state_.recent_busy_ratio =
         std::lerp(std::clamp(busy_seconds / interval, 0.0, 1.0), state_.recent_busy_ratio,
                   std::exp(-interval / to_seconds(kLinkTuning.recent_time_constant)));
+    // The retries of a few contenders cannot fill the channel, and a lossy link needs them
+    // promptly.
+    const bool is_saturated = link.is_backbone_radio() &&
+                              state_.contenders.max_count > ContenderEstimate::kOrdinaryCount &&
+                              busy_seconds > kLinkTuning.saturated_busy_ratio * interval;
+    const double saturation_step = interval / to_seconds(kLinkTuning.saturation_time);
+    state_.saturation = std::clamp(
+        state_.saturation + (is_saturated ? saturation_step : -saturation_step), 0.0, 1.0);
     const double decay = std::exp(-interval / kLinkTuning.tcp_decay_seconds);
     tcp_totals_.apply_decay(decay);
     recent_tcp_totals_.apply_decay(decay);

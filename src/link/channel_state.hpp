@@ -58,6 +58,9 @@ struct ChannelState {
   double busy_ratio = 0;
   /// The same over the last few hundred milliseconds; on a wire, for the incoming direction.
   double recent_busy_ratio = 0;
+  /// On a backbone radio with many contenders, rises from 0 to 1 in a second with almost no idle
+  /// time, and falls as fast otherwise. The bursts of an ordinary load stay below 0.5.
+  double saturation = 0;
   /// The share of the time in which enhancement layers were paused.
   double pause_ratio = 0;
   /// The estimated share of the time in which this face transmitted, without the gateway's TCP.
@@ -74,6 +77,12 @@ struct ChannelState {
   double compute_base_airtime() const {
     return unicast.base_rate * unicast.frame_seconds + neighbor_total.base_airtime;
   }
+  /// Returns how much longer a message and its reply can wait for the channel. Backoffs advance
+  /// only in idle time, so a timeout that ignores this delay repeats frames that are merely queued,
+  /// and those repeats keep the channel saturated.
+  Duration compute_saturation_delay() const {
+    return from_seconds(std::max(2 * saturation - 1, 0.0) * to_seconds(kMaxSaturationDelay));
+  }
   /// Returns 1 where a detour can avoid a busy area. It falls with the square of the contenders
   /// beyond those of 16 neighbours with line of sight: a detour then stays on the same channel.
   double compute_locality() const {
@@ -81,6 +90,8 @@ struct ChannelState {
     return 1 / (ratio * ratio);
   }
   static constexpr double kMaxLocalContenderCount = 144;
+  /// The radio's retries of one frame can take over 1 s on a saturated channel.
+  static constexpr Duration kMaxSaturationDelay = 1500ms;
   /// The highest busy ratio that a radio reports, since every transmission follows an idle wait.
   static constexpr double kMaxBusyRatio = 0.97;
 };

@@ -52,10 +52,16 @@ std::size_t Face::get_free_frame_count() const {
 void Face::send_message(LinkAddress destination, MessageType type, ByteSpan body) {
   Frame frame;
   frame.add_message(type, body);
+  if (type == MessageType::copy_chunk) return queue_control_frame(destination, std::move(frame));
   send_control_frame(destination, std::move(frame));
 }
 
 void Face::send_control_frame(LinkAddress destination, Frame frame) {
+  if (control_listener_) control_listener_(frame.get_wire_size());
+  queue_control_frame(destination, std::move(frame));
+}
+
+void Face::queue_control_frame(LinkAddress destination, Frame frame) {
   if (destination != kBroadcastAddress && addressees_.front().first != destination) {
     auto found = find_addressee(addressees_, destination);
     if (found == addressees_.end()) *--found = {destination, {}};

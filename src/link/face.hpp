@@ -35,6 +35,10 @@ class Face {
   bool has_failed_since(LinkAddress neighbor, TimePoint time);
   /// Leaves out the broadcasts that wait for the DTIM beacon.
   std::size_t get_queue_depth() const;
+  /// Returns true if the driver holds control frames or base layers of a backbone face.
+  bool has_best_effort_backlog() const {
+    return device_.get_queue_depth(AccessCategory::best_effort) > 0;
+  }
   std::size_t get_free_frame_count() const;
   /// Returns true if the driver holds broadcasts for the DTIM beacon, outside its queue.
   bool are_broadcasts_held() const { return device_.get_beacon_schedule().has_value(); }
@@ -50,6 +54,10 @@ class Face {
 
   void send_message(LinkAddress destination, MessageType type, ByteSpan body);
   void send_control_frame(LinkAddress destination, Frame frame);
+  /// `listener` gets the size of each message and control frame, except uploads to a pole.
+  void set_control_listener(std::function<void(std::size_t)> listener) {
+    control_listener_ = std::move(listener);
+  }
   /// Queues a plain NDN frame, first in, first out. Returns false if the queue is full.
   bool send_packet(LinkAddress destination, Frame frame);
 
@@ -91,6 +99,7 @@ class Face {
     FrameQueue queue;
   };
 
+  void queue_control_frame(LinkAddress destination, Frame frame);
   void fill_driver_queue();
   void record_depths();
   /// Returns true if the driver needs more frames of `category` to stay busy.
@@ -105,6 +114,7 @@ class Face {
   LinkDevice& device_;
   Environment& environment_;
   MessageAuthenticator* authenticator_ = nullptr;
+  std::function<void(std::size_t)> control_listener_;
   ChannelEstimator estimator_;
   PauseController pause_;
   ControlOutbox control_outbox_;

@@ -32,6 +32,8 @@ struct LinkProperties {
   std::size_t queue_frames = 256;
   /// The largest wire size of a frame.
   std::size_t mtu = 1500;
+  /// 0 if unknown.
+  std::uint16_t channel_width_mhz = 0;
 };
 
 /// Cumulative driver counters, refreshed every 100 ms. They stay zero if the driver has none.

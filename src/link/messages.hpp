@@ -99,7 +99,8 @@ struct BlockStatus {
   /// The request stays pending, but its target's disk is slow to read the segment. Only a unicast
   /// status has this flag.
   bool is_target_stalled = false;
-  /// The sender has the whole base layer. Only a unicast status has this flag.
+  /// The sender has the whole base layer or, for a requester that has it, the next layer, which is
+  /// not paused. Only a unicast status has this flag.
   bool has_base_layer = false;
 };
 

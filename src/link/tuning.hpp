@@ -18,6 +18,9 @@ struct LinkTuning {
   Duration window_step = window_time / 8;
   /// The smoothing of the recent busy ratio, which must show the burst of one segment.
   Duration recent_time_constant = 400ms;
+  /// ChannelState::saturation rises to 1 within `saturation_time` above this busy ratio.
+  double saturated_busy_ratio = 0.9;
+  Duration saturation_time = 1s;
   /// A neighbour's airtime report outlasts several lost hellos.
   Duration report_lifetime = 10s;
   /// A service time starts from this many frames at the nominal rate, so that one small frame in a

@@ -26,7 +26,6 @@ void LocalAnnouncements::update_current() {
     return !announcement.area.contains_pole(label_, position_) ||
            std::ranges::count(unconfirmed_, announcement) > 0;
   });
-  announcements.resize(std::min(announcements.size(), kMaxShownAnnouncementCount));
   if (announcements == current_) return;
   current_ = std::move(announcements);
   if (listener_) listener_();

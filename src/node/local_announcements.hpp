@@ -10,7 +10,7 @@ class LocalAnnouncements {
   LocalAnnouncements(Scheduler& scheduler, Directory& directory, std::string label,
                      std::optional<SitePosition> position);
 
-  /// Returns at most kMaxShownAnnouncementCount, newest first.
+  /// Returns all that are in force, newest first.
   const std::vector<Announcement>& get_current() const { return current_; }
   /// `listener` runs from a timer after each change of get_current(). It replaces the previous
   /// one; an owner that ends before the node passes null.

@@ -30,6 +30,7 @@ struct Node::Parts {
                       config.identity ? config.identity->certificate->label : "", config.position),
         segment_store(environment, config.custody_bytes) {
     link.set_authenticator(router->get_message_authenticator());
+    if (config.has_fallback_store) router->advertise_fallback_store();
     if (config.role == NodeRole::relay) cell = cell::Cell::create(environment, link, *router);
     const TransportConfig transport_config{
         config.role, config.identity ? std::optional(config.identity->get_id()) : std::nullopt,
@@ -39,9 +40,14 @@ struct Node::Parts {
     transport = strategy.create_transport ? strategy.create_transport(transport_context)
                                           : create_forwarder(transport_context);
     directory->add_removal_listener([this](StreamId stream) { transport->purge_stream(stream); });
+    // A thief may have supplied a phone's copies, and no other node takes them any longer.
+    if (!config.identity)
+      trust.set_invalidation_listener([this] { eviction_timer.start_after(0s); });
     consumer = create_consumer(
         {environment, *directory, *transport,
-         strategy.create_layer_policy ? strategy.create_layer_policy : create_ceiling_policy});
+         strategy.create_layer_policy ? strategy.create_layer_policy : create_ceiling_policy,
+         [this](const Stream& stream) { return inventory_service->poll_feed_end(stream); },
+         [this](const Stream& stream) { return inventory_service->poll_stored_length(stream); }});
     interest_plane =
         create_interest_plane({environment, link, *router, *router, *directory, *transport, trust,
                                config.identity, config.pending_limit});
@@ -51,11 +57,20 @@ struct Node::Parts {
           std::bind_front(&InterestPlane::on_frame_received, interest_plane.get()));
     }
 
-    inventory_service =
-        create_inventory_service({environment, config.identity, trust, link, *router, *router,
-                                  *router, *directory, segment_store});
+    inventory_service = create_inventory_service(
+        {environment, config.identity, trust, link, *router, *router, *router, *directory,
+         segment_store, config.issued_poles, config.has_fallback_store});
     if (!config.identity) return;
+    // The evicted video may be that of a withdrawal which the disk has refused so far. Without that
+    // record, a restart would take the video for lost.
+    segment_store.set_failure_eviction_listener(
+        [this] { std::ignore = directory->sync_records([](const Result<>&) {}); });
+    directory->set_coverage_source(
+        std::bind_front(&InventoryService::poll_coverage, inventory_service.get()));
 
+    directory->set_route_check([this](NodeId node) {
+      return node == config.identity->get_id() || router->find_route(node);
+    });
     const CustodyContext custody_context{
         environment, *config.identity, trust,      *router,       *router,           *router,
         *router,     *directory,       *transport, segment_store, *inventory_service};
@@ -74,6 +89,8 @@ struct Node::Parts {
   SegmentStore segment_store;
   std::unique_ptr<cell::Cell> cell;
   std::unique_ptr<SegmentTransport> transport;
+  Timer eviction_timer{environment.scheduler,
+                       [this] { transport->evict_streams_of_invalid_keys(); }};
   std::unique_ptr<Consumer> consumer;
   std::unique_ptr<InterestPlane> interest_plane;
   std::unique_ptr<InventoryService> inventory_service;

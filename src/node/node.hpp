@@ -26,6 +26,12 @@ struct NodeConfig {
   std::uint32_t sharing_kbps = 8000;
   /// For the operator's map, and for the areas of safety announcements.
   std::optional<SitePosition> position;
+  /// Poles that the site key is known to have certified. They count as missing even if this node
+  /// has never had a route to them.
+  std::set<NodeId> issued_poles;
+  /// The node cannot open its own store and runs on another. It answers no inventory query, so that
+  /// it counts as a silent pole, which may have any video.
+  bool has_fallback_store = false;
 };
 
 /// The policies that a baseline replaces. An empty function selects Ridgecast's own.

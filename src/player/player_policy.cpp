@@ -55,6 +55,7 @@ void PlayerPolicy::begin_request(ViewerState state, Milliseconds now) {
   ++request_id_;
   set_state(state, now);
   start_at_ = live_origin_ = kNever;
+  discard_count_ = 0;
   is_refused_ = has_ended_ = false;
   is_subscription_due_ = true;
 }
@@ -97,11 +98,16 @@ bool PlayerPolicy::try_accept_segment(Milliseconds now, const SegmentTiming& tim
   const bool is_first_header = live_origin_ == kNever;
   const Milliseconds origin = timing.header_received_at - timing.live_position;
   live_origin_ = get_min(live_origin_, origin);
-  if (is_first_header || (state_ != ViewerState::stalled && get_buffered_time(now) > 0)) {
+  const Milliseconds position = timing.number * kSegmentTime;
+  // The pole chooses another start if this one was within the limit until its transfer.
+  const bool is_live_start = state_ == ViewerState::starting && next_segment_ == kDefaultSegment &&
+                             timing.live_position - position <= timing.max_delay;
+  if ((is_first_header && !is_live_start) ||
+      (state_ != ViewerState::stalled && get_buffered_time(now) > 0)) {
     discard_count_ = 0;
     return true;
   }
-  if (now - live_origin_ - timing.number * kSegmentTime <= timing.max_delay) return true;
+  if (now - live_origin_ - position <= timing.max_delay) return true;
   if (discard_count_ == kMaxDiscardCount) {
     // The estimate is too early if the camera has paused or its clock is slow.
     live_origin_ = origin;

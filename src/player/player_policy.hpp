@@ -76,7 +76,8 @@ class PlayerPolicy {
   /// Call it for every message on the open connection, before the functions below.
   void on_message(Milliseconds now);
   /// Call it for each downloaded segment, before on_segment(). Returns false if the segment would
-  /// end a stall beyond `timing.max_delay`: the caller discards it, and the page subscribes again.
+  /// begin live playback or end a stall beyond `timing.max_delay`: the caller discards it, and the
+  /// page subscribes again.
   bool try_accept_segment(Milliseconds now, const SegmentTiming& timing);
   /// The following segments belong to another version, whose positions have another origin.
   void on_version_changed() { live_origin_ = kNever; }

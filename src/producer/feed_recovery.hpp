@@ -17,7 +17,19 @@ class FeedRecovery {
   FeedRecovery(const CustodyContext& context, Handover& handover,
                InventoryService& inventory_service, std::function<bool(StreamId)> is_feed_open);
 
+  /// Returns true if this node has saved the publication `id`, perhaps under an earlier key.
+  bool is_saved(StreamId id) const;
+
  private:
+  /// Signs an end for each clip of this node that has expired before its hand-over. Poles that get
+  /// its record only now would otherwise list it for one more period.
+  void end_expired_clips();
+  /// Returns false if the directory refuses it, for example because this node's key may not sign
+  /// it.
+  bool publish_end(const FeedEnd& feed_end);
+  /// Ends `feed` with the lower bound of 0 that its key signed when it began, which this pole
+  /// raises to `segment_count`.
+  void publish_presigned_end(const Stream& feed, SegmentNumber segment_count);
   void start_review();
   void review_next_feed();
   void on_inventory(const StreamPtr& feed, const Result<Inventory>& inventory);
@@ -37,6 +49,8 @@ class FeedRecovery {
   OperationHandle operation_;
   Timer review_timer_;
   Timer next_feed_timer_;
+  std::set<StreamId> removed_streams_;
+  Timer expiry_timer_;
 };
 
 }  // namespace ridgecast::producer

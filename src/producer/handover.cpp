@@ -9,7 +9,9 @@ namespace ridgecast::producer {
 namespace {
 
 /// The number is the format version.
+constexpr std::string_view kReleasedPrefix = "released/1/";
 constexpr std::string_view kPublicationPrefix = "publication/1/";
+constexpr std::string_view kPresignedEndPrefix = "presigned-end/1/";
 /// Beyond this many, the oldest publication that has been handed over is forgotten.
 constexpr std::size_t kRememberedPublicationCount = 32;
 constexpr Duration kSaveRetryInterval = 2s;
@@ -27,17 +29,21 @@ Handover::Handover(const CustodyContext& context)
     : context_(context),
       ledger_(context, custody::kPublisherLedgerPrefix),
       replicator_(context, ledger_, /*is_custodian=*/false),
-      released_(context.environment),
+      released_(context.environment, kReleasedPrefix),
       save_timer_(context.environment.scheduler, [this] { repeat_failed_saves(); }) {
   replicator_.set_acknowledgement_listener([this](SegmentKey key, bool is_acknowledged) {
     is_acknowledged ? released_.add_segments(key.stream, key.segment, key.segment + 1)
                     : released_.remove_segments(key.stream, key.segment, key.segment + 1);
+    copy_monitor_.discard_count(key);
   });
   context.directory.add_custody_listener(std::bind_front(&Handover::review_stream, this));
   context.datagrams.set_datagram_handler(
-      DatagramPort::publisher,
-      std::bind_front(&custody::Replicator::on_receipt_received, &replicator_));
+      DatagramPort::publisher, [this](NodeId source, ByteSpan body) {
+        if (!revisions_.on_datagram(source, body) && !copy_monitor_.on_datagram(source, body))
+          replicator_.on_receipt_received(source, body);
+      });
   load_publications();
+  copy_monitor_.schedule_all_counts();
 }
 
 void Handover::load_publications() {
@@ -55,6 +61,11 @@ void Handover::load_publications() {
                      .value_or(nullptr);
       });
   for (const auto& [id, stream] : streams) {
+    if (stream && is_discarded_clip(*stream)) {
+      discard_segments(id);
+      continue;
+    }
+    if (stream) ledger_.erase_corrupt_obligations(*stream);
     load_released_segments(id, stream, released_streams.contains(id));
     if (stream) {
       if (!context_.trust.is_revoked(stream->publisher->public_key.get_id()))
@@ -69,8 +80,38 @@ void Handover::load_publications() {
   std::ranges::stable_sort(saved_streams_, {}, &Stream::published_at);
   for (const StreamPtr& stream : std::vector(saved_streams_)) {
     context_.directory.publish_record(stream->packet, stream->publisher->packet);
+    revisions_.load_revision(stream);
   }
   for (const auto& item : streams) review_stream(item.first);
+  find_unlisted_streams(streams);
+  for (const StreamId id : std::set(unlisted_streams_)) review_stream(id);
+}
+
+bool Handover::is_discarded_clip(const Stream& stream) const {
+  return stream.kind == StreamKind::clip && !stream.cut &&
+         !context_.directory.is_stream_known(stream.id) &&
+         released_.get_segments(stream.id).empty() &&
+         !context_.store.find_last_segment(stream.id) &&
+         !custody::get_stream_range(ledger_.get_obligations(), stream.id);
+}
+
+void Handover::find_unlisted_streams(const std::map<StreamId, StreamPtr>& listed_streams) {
+  const bool is_damaged = ledger_.has_lost_entries();
+  // The segments of forgotten publications are unlisted too.
+  if (!is_damaged && listed_streams.size() >= kRememberedPublicationCount) return;
+  for (const SegmentKey key : context_.store.list_segments()) {
+    if (is_damaged || !context_.store.is_pinned(key)) unlisted_streams_.insert(key.stream);
+  }
+  if (is_damaged) {
+    custody::for_each_version(context_.directory, [&](StreamId id, const VersionHistory& version) {
+      if (!version.ancestors.empty()) unlisted_streams_.insert(id);
+    });
+  }
+  std::erase_if(unlisted_streams_, [&](StreamId id) { return listed_streams.contains(id); });
+  context_.store.protect_unpinned_segments([&](SegmentKey key) {
+    return is_damaged && unlisted_streams_.contains(key.stream) &&
+           !context_.directory.is_stream_known(key.stream);
+  });
 }
 
 void Handover::load_released_segments(StreamId id, const StreamPtr& stream,
@@ -96,11 +137,17 @@ void Handover::load_released_segments(StreamId id, const StreamPtr& stream,
 
 void Handover::review_stream(StreamId id) {
   const Directory& directory = context_.directory;
+  if (directory.is_stream_known(id) && unlisted_streams_.erase(id) > 0) {
+    const auto stream = directory.find_stored_stream(id);
+    if (stream && (*stream)->origin == context_.identity.get_id() && !find_saved_stream(id))
+      recordless_streams_.insert(id);
+  }
   if (recordless_streams_.contains(id)) {
     if (const auto stream = directory.find_stored_stream(id)) {
       recordless_streams_.erase(id);
       // The directory is still evaluating its records.
       saved_streams_.push_back(*stream);
+      ledger_.erase_corrupt_obligations(**stream);
       failed_saves_[id] = [](const Result<>&) {};
       save_timer_.start_after(0s);
     }
@@ -153,12 +200,16 @@ void Handover::add_acknowledged_segments(StreamId stream, SegmentNumber count) {
         released_.add_segments(stream, segment, segment + 1);
     }
   }
+  copy_monitor_.schedule_count(stream);
 }
 
 void Handover::save_publication(const StreamPtr& stream,
                                 std::function<void(const Result<>&)> on_saved) {
   failed_saves_.erase(stream->id);
   recordless_streams_.erase(stream->id);
+  if (const StreamPtr saved = find_saved_stream(stream->id);
+      !saved || saved->revision != stream->revision)
+    revisions_.add_revision(stream);
   write_publication(stream);
   add_missing_obligations(*stream);
   context_.environment.storage.sync_writes(
@@ -174,6 +225,16 @@ void Handover::save_publication(const StreamPtr& stream,
       });
 }
 
+void Handover::save_presigned_end(StreamId id, const Buffer& record) {
+  context_.environment.storage.write_value(make_storage_key(kPresignedEndPrefix, id), {record});
+}
+
+std::optional<Buffer> Handover::load_presigned_end(StreamId id) const {
+  const auto value =
+      context_.environment.storage.read_value(make_storage_key(kPresignedEndPrefix, id));
+  return value && value->size() == 1 ? std::optional(value->front()) : std::nullopt;
+}
+
 void Handover::repeat_failed_saves() {
   for (auto& [id, on_saved] : std::exchange(failed_saves_, {})) {
     if (const StreamPtr stream = find_saved_stream(id))
@@ -183,7 +244,10 @@ void Handover::repeat_failed_saves() {
 
 void Handover::discard_segments(StreamId stream) {
   std::erase_if(saved_streams_, [&](const StreamPtr& saved) { return saved->id == stream; });
+  // The ledger's commit syncs it, before the segments are erased.
+  context_.environment.storage.erase_value(make_storage_key(kPublicationPrefix, stream));
   released_.erase_stream(stream);
+  copy_monitor_.erase_stream(stream);
   ledger_.release_stream(stream);
 }
 
@@ -224,6 +288,13 @@ bool Handover::confirm_publication(StreamId id, const Certificate& publisher) {
   return true;
 }
 
+bool Handover::has_retained_segments(StreamId stream) const {
+  return std::ranges::any_of(
+      custody::get_stream_range(ledger_.get_obligations(), stream), [&](const auto& item) {
+        return item.second.is_retained && context_.store.get_layer_count(item.first) > 0;
+      });
+}
+
 bool Handover::has_backlog(StreamId stream) const {
   return std::ranges::any_of(
       custody::get_stream_range(ledger_.get_obligations(), stream), [&](const auto& item) {
@@ -236,8 +307,11 @@ bool Handover::is_blocked_by_expiry(const Stream& stream) const {
   const bool is_node_expired = context_.identity.certificate->not_after < site_time;
   if ((!is_node_expired && stream.publisher->not_after >= site_time) || !has_backlog(stream.id))
     return false;
+  // The node's key has been renewed, and poles take no segment from after the old key's expiry.
+  const bool is_previous_key_feed =
+      stream.kind == StreamKind::live && stream.origin != context_.identity.get_id();
   // One acknowledgement shows that the record reached the poles in time.
-  return is_node_expired ||
+  return is_node_expired || is_previous_key_feed ||
          std::ranges::none_of(
              custody::get_stream_range(ledger_.get_obligations(), stream.id),
              [&](const auto& item) { return replicator_.count_copies(item.second, 1) > 0; });
@@ -256,12 +330,17 @@ void Handover::write_publication(const StreamPtr& stream) {
                           saved->version == context_.directory.get_highest_version(saved->name);
     // A writer shares the record, and still reports its status.
     if (saved_count < kRememberedPublicationCount || may_grow || saved.use_count() > 1 ||
-        has_backlog(saved->id)) {
+        has_backlog(saved->id) || has_retained_segments(saved->id) ||
+        (revisions_.is_pending(saved->id) && is_playable(saved->id))) {
       return false;
     }
     erase_obligations(saved->id);
     released_.erase_stream(saved->id);
+    copy_monitor_.erase_stream(saved->id);
     storage.erase_value(make_storage_key(kPublicationPrefix, saved->id));
+    if (load_presigned_end(saved->id))
+      storage.erase_value(make_storage_key(kPresignedEndPrefix, saved->id));
+    revisions_.erase_revision(saved->id);
     --saved_count;
     return true;
   });
@@ -293,6 +372,7 @@ PublicationStatus Handover::get_status(const StreamPtr& stream, SegmentNumber se
       add_pending_segment(status, key, found == obligations.end() ? no_obligation : found->second);
     }
   }
+  add_degraded_segments(status);
   if (status.lost_count > 0) {
     status.storage_warning =
         fmt::format("{} segments of {} are lost: neither this node nor its poles have them whole",
@@ -306,8 +386,9 @@ PublicationStatus Handover::get_status(const StreamPtr& stream, SegmentNumber se
     status.error = {ErrorCode::unauthorized,
                     stream->name.to_uri() + " was not handed over before its key expired"};
   }
-  status.is_safe_to_leave =
-      is_finished && status.fully_acknowledged_count == segment_count && is_playable(stream->id);
+  status.is_safe_to_leave = is_finished && status.fully_acknowledged_count == segment_count &&
+                            copy_monitor_.list_degraded_segments(stream->id).empty() &&
+                            !revisions_.is_pending(stream->id) && is_playable(stream->id);
   return status;
 }
 
@@ -324,6 +405,28 @@ void Handover::add_pending_segment(PublicationStatus& status, SegmentKey key,
   status.min_copy_count =
       std::min(status.min_copy_count, replicator_.count_copies(obligation, obligation.layer_count));
   status.backlog_bytes += context_.store.get_segment_bytes(obligation.stored_key);
+}
+
+void Handover::add_degraded_segments(PublicationStatus& status) const {
+  const StreamId id = status.stream->id;
+  if (copy_monitor_.list_degraded_segments(id).empty()) return;
+  status.min_copy_count = std::min(status.min_copy_count, copy_monitor_.get_min_copy_count(id));
+  SegmentSet lost = copy_monitor_.list_lost_segments(id) & SegmentInterval(0, status.segment_count);
+  if (lost.empty()) return;
+  const SegmentNumber lost_count = boost::icl::length(lost);
+  status.lost_count += lost_count;
+  status.base_acknowledged_count -= lost_count;
+  status.fully_acknowledged_count -= lost_count;
+  status.leading_acknowledged_count =
+      std::min(status.leading_acknowledged_count, boost::icl::first(lost));
+  if (status.stream->kind != StreamKind::live) return;
+  status.missing_count += lost_count;
+  for (const SegmentNumber segment : std::exchange(status.missing_segments, {})) lost += segment;
+  while (!lost.empty() &&
+         status.missing_segments.size() < PublicationStatus::kMaxListedMissingCount) {
+    status.missing_segments.insert(status.missing_segments.begin(), boost::icl::last(lost));
+    lost -= status.missing_segments.front();
+  }
 }
 
 std::vector<PublicationStatus> Handover::list_saved_publications() const {

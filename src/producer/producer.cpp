@@ -38,6 +38,7 @@ class NodeProducer final : public Producer {
           return writer && writer->is_open_feed();
         }) {
     inventory_service.set_segment_counter(std::bind_front(&NodeProducer::count_segments, this));
+    inventory_service.set_abandonment_check(std::bind_front(&NodeProducer::is_abandoned, this));
     context.transport.set_segment_counter(std::bind_front(&NodeProducer::count_segments, this));
     source_timer_.start_after(kSourceReviewDelay);
   }
@@ -51,9 +52,10 @@ class NodeProducer final : public Producer {
     return std::make_unique<PublicationHandle>(*this, writer);
   }
 
-  Result<std::unique_ptr<Publication>> finish_interrupted_feed(
-      const StreamDescription& description, const Identity& publisher,
-      SegmentNumber acknowledged_count) override {
+  Result<std::unique_ptr<Publication>> finish_interrupted_feed(const StreamDescription& description,
+                                                               const Identity& publisher,
+                                                               SegmentNumber acknowledged_count,
+                                                               std::size_t packet_size) override {
     if (description.kind != StreamKind::live || description.cut ||
         description.segment_count.value_or(kAnySegment) - acknowledged_count >
             kMaxUnacknowledgedCount) {
@@ -69,18 +71,20 @@ class NodeProducer final : public Producer {
         writer ? writer->get_stream() : find_signed_stream((*trial_stream)->id);
     if (!known && known.error().code != ErrorCode::not_found) return tl::unexpected(known.error());
     const StreamPtr stream = known.value_or(*trial_stream);
-    if (stream->origin != context_.identity.get_id() ||
-        stream->publisher->public_key.get_id() != publisher.get_id()) {
+    const bool is_origin = stream->origin == context_.identity.get_id();
+    const bool has_key = stream->publisher->public_key.get_id() == publisher.get_id();
+    // The node's key may have been renewed since it began the feed.
+    if (is_origin ? !has_key : !known || !feed_recovery_.is_saved(stream->id)) {
       return make_error(ErrorCode::unauthorized,
                         stream->versioned_name.to_uri() + " was begun by another node or key");
     }
     if (!writer) {
-      writer = register_writer({.description = *stream, .publisher = publisher});
+      writer = register_writer({.description = *stream, .publisher = publisher}, packet_size);
       // list_publications() keeps the feed's running version last.
       std::rotate(writers_.begin(), writers_.end() - 1, writers_.end());
       writer->reopen_feed(stream, acknowledged_count, known && stream->segment_count);
     }
-    writer->finish_interrupted_feed(description);
+    has_key ? writer->finish_interrupted_feed(description) : writer->end_feed_as_successor();
     if (std::ranges::none_of(lock_writers(), [&](const auto& other) {
           return other->is_open_feed() && other->get_description().name == description.name;
         })) {
@@ -91,6 +95,18 @@ class NodeProducer final : public Producer {
 
   bool confirm_publication(StreamId id, const Certificate& publisher) override {
     return handover_.confirm_publication(id, publisher);
+  }
+
+  Result<> renew_retention(StreamId id, const Identity& publisher) override {
+    return find_signed_stream(id).and_then([&](const StreamPtr& clip) -> Result<> {
+      if (clip->kind != StreamKind::clip || !clip->retention) return {};
+      StreamDescription description = *clip;
+      ++description.revision;
+      return sign_stream(description, publisher).and_then([&](const StreamPtr& renewed) {
+        return context_.directory.publish_record(renewed->packet, renewed->publisher->packet)
+            .map([&] { handover_.save_publication(renewed, [](const Result<>&) {}); });
+      });
+    });
   }
 
   std::vector<PublicationStatus> list_publications() const override {
@@ -126,8 +142,11 @@ class NodeProducer final : public Producer {
 
     StreamPtr select_version() override {
       if (!std::exchange(is_version_selected_, true) && writer_->check_shadowed()) {
+        PublishRequest request = writer_->get_request();
+        request.description.first_version =
+            request.description.first_version.value_or(request.description.version);
         const auto previous =
-            std::exchange(writer_, (*producer_.lock())->create_writer(writer_->get_request()));
+            std::exchange(writer_, (*producer_.lock())->create_writer(std::move(request)));
         earlier_duration_ += previous->get_nominal_duration();
         previous->finish_stream(previous->get_nominal_duration());
         earlier_writers_.push_back(previous);
@@ -135,13 +154,14 @@ class NodeProducer final : public Producer {
       return writer_->get_stream();
     }
 
-    Result<> append_segment(std::vector<Bytes> payloads, bool is_source_lost) override {
+    Result<> append_segment(std::vector<Bytes> payloads, bool is_source_lost,
+                            SegmentNumber backlog_count) override {
       if (writer_->is_open_feed()) {
         (*producer_.lock())->record_feed_segment(*writer_, is_source_lost);
       }
       select_version();
       is_version_selected_ = false;
-      return writer_->append_segment(std::move(payloads));
+      return writer_->append_segment(std::move(payloads), backlog_count);
     }
 
     Result<> resend_segment(SegmentKey key, std::span<const Bytes> payloads) override {
@@ -189,9 +209,11 @@ class NodeProducer final : public Producer {
         [](const StreamPtr& stream) { return verify_stream(stream->packet, stream->publisher); });
   }
 
-  std::shared_ptr<StreamWriter> register_writer(PublishRequest request) {
-    auto writer = std::make_shared<StreamWriter>(context_, handover_, std::move(request),
-                                                 choose_packet_size(link_));
+  std::shared_ptr<StreamWriter> register_writer(PublishRequest request,
+                                                std::size_t packet_size = 0) {
+    auto writer =
+        std::make_shared<StreamWriter>(context_, handover_, std::move(request),
+                                       packet_size != 0 ? packet_size : choose_packet_size(link_));
     std::erase_if(writers_, [](const auto& other) { return other.expired(); });
     writers_.push_back(writer);
     return writer;
@@ -271,23 +293,41 @@ class NodeProducer final : public Producer {
     return writer ? std::optional(writer->get_written_count()) : std::nullopt;
   }
 
+  /// Such a feed gets no final revision yet, since its client may reconnect and add segments.
+  bool is_abandoned(StreamId stream) const {
+    return std::ranges::any_of(abandoned_feeds_, [&](const auto& item) {
+      const StreamWriter& writer = *item.second;
+      const StreamDescription& feed = writer.get_description();
+      return writer.is_writing_stream(stream) && writer.is_open_feed() &&
+             context_.directory.get_highest_version(feed.name) > feed.version;
+    });
+  }
+
   void open_writers() {
     if (!context_.directory.is_ready()) return readiness_timer_.start_after(kReadinessPollInterval);
     for (const auto& writer : std::exchange(unopened_writers_, {})) {
       if (writer->needs_version()) {
-        writer->open_stream(choose_next_version(writer->get_description().name));
+        writer->open_stream(choose_next_version(writer->get_description()));
       }
     }
   }
 
-  Result<std::uint64_t> choose_next_version(const ndn::Name& name) const {
+  Result<std::uint64_t> choose_next_version(const StreamDescription& stream) const {
+    const ndn::Name& name = stream.name;
     std::uint64_t highest = context_.directory.get_highest_version(name);
     for (const auto& writer : lock_writers()) {
       const StreamDescription& description = writer->get_description();
       if (description.name == name) highest = std::max(highest, description.version);
     }
-    return choose_version(highest, is_isolated(context_.neighbors),
-                          context_.environment.read_wall_clock(), context_.environment.random);
+    const std::chrono::seconds now = context_.environment.read_wall_clock();
+    const SiteTime min_time =
+        std::max(context_.trust.get_site_time(), context_.identity.certificate->not_before);
+    // Clocks order the clips of publishers that cannot hear each other. A running feed needs none:
+    // it takes its name back by the ages of the records.
+    const bool follows_clock =
+        stream.kind == StreamKind::clip && is_clock_plausible(now, min_time, highest);
+    return choose_version(highest, is_isolated(context_.neighbors) && !follows_clock, now,
+                          context_.environment.random);
   }
 
   CustodyContext context_;

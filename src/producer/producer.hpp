@@ -25,10 +25,14 @@ struct PublicationStatus {
   /// The segments that this node cannot hand over: it lacks layers, and so do the poles it has
   /// asked.
   SegmentNumber lost_count = 0;
-  /// The fewest acknowledged copies of any layer of any segment.
+  /// The fewest copies of any layer of any segment, up to kCustodyCopyCount. It falls again when
+  /// custodians go silent or lose copies.
   unsigned min_copy_count = 0;
   std::uint64_t backlog_bytes = 0;
-  /// The publication is finished, playable and fully acknowledged.
+  /// The size of the packets that this node makes of its segments, or 0 if it makes none.
+  std::size_t packet_size = 0;
+  /// The publication is finished, playable and fully acknowledged, and no segment has been found to
+  /// have too few copies since.
   bool is_safe_to_leave = false;
   /// Why the publication has ended without success.
   std::optional<Error> error;
@@ -49,8 +53,9 @@ class Publication {
   virtual StreamPtr select_version() = 0;
   /// Appends the next segment, numbered from 0, with one payload for each layer. A live segment is
   /// available at once; a clip becomes visible only at finish_stream(). `is_source_lost` marks a
-  /// live segment that shows the slate.
-  virtual Result<> append_segment(std::vector<Bytes> payloads, bool is_source_lost = false) = 0;
+  /// live segment that shows the slate. The caller already holds `backlog_count` later ones.
+  virtual Result<> append_segment(std::vector<Bytes> payloads, bool is_source_lost = false,
+                                  SegmentNumber backlog_count = 0) = 0;
   /// Stores a missing segment of one of this feed's versions again. `payloads` must be those that
   /// were appended, because poles may hold a part of the segment.
   virtual Result<> resend_segment(SegmentKey key, std::span<const Bytes> payloads) = 0;
@@ -86,12 +91,16 @@ class Producer {
   /// this node has lost the version. `description` is the last that the client saw, with the
   /// `segment_count` and `duration` of what it sent; a length that is already signed takes
   /// precedence. The client saw the first `acknowledged_count` segments fully acknowledged.
+  /// `packet_size`, unless 0, is that of its last status, so that a resent segment has its first
+  /// bytes.
   virtual Result<std::unique_ptr<Publication>> finish_interrupted_feed(
       const StreamDescription& description, const Identity& publisher,
-      SegmentNumber acknowledged_count) = 0;
+      SegmentNumber acknowledged_count, std::size_t packet_size) = 0;
   /// Makes poles acknowledge the finished publication `id` again. Returns false unless it is
   /// playable, `publisher` signed it and this node still has its segments.
   virtual bool confirm_publication(StreamId id, const Certificate& publisher) = 0;
+  /// Restarts the retention period of the confirmed clip `id`, if it has one, with a new revision.
+  virtual Result<> renew_retention(StreamId id, const Identity& publisher) = 0;
   /// Returns the publications of this node, those recovered from its disk included.
   virtual std::vector<PublicationStatus> list_publications() const = 0;
   /// Returns when each feed last got a segment from its source. A feed is listed until its client

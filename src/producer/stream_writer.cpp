@@ -66,10 +66,33 @@ void StreamWriter::reopen_feed(const StreamPtr& stream, SegmentNumber acknowledg
 void StreamWriter::finish_interrupted_feed(const StreamDescription& description) {
   if (!is_open_feed()) return;
   extend_feed(*description.segment_count);
+  request_.description.previous_revision =
+      std::max(request_.description.revision, description.revision);
   // Poles may hold revisions that neither the client nor this node's disk has.
   request_.description.revision =
       std::max(request_.description.revision, description.revision + kMaxUnseenRevisionCount);
   finish_stream(description.duration);
+}
+
+void StreamWriter::end_feed_as_successor() {
+  if (!is_open_feed()) return;
+  if (const auto last_segment = context_.store.find_last_segment(stream_->id))
+    extend_feed(*last_segment + 1);
+  is_finished_ = is_commit_started_ = is_publication_saved_ = true;
+  const Identity& signer = request_.publisher;
+  Directory& directory = context_.directory;
+  is_committed_ =
+      fail_on_error(sign_feed_end({.name = stream_->name,
+                                   .version = stream_->version,
+                                   .segment_count = written_count_,
+                                   .is_from_successor = true},
+                                  signer)
+                        .and_then([&](const Buffer& record) {
+                          return directory.publish_record(record, signer.certificate->packet);
+                        })
+                        .and_then([&] { return directory.find_stream(stream_->id); })
+                        .map([&](const StreamPtr& ended) { stream_ = ended; }))
+          .has_value();
 }
 
 void StreamWriter::extend_feed(SegmentNumber segment_count) {
@@ -100,6 +123,12 @@ Result<> StreamWriter::resolve_cut() {
     return make_error(ErrorCode::withdrawn, fmt::format("segment {} of {} has expired", segment,
                                                         (*source)->name.to_uri()));
   }
+  if (!can_reach_segments(start, count)) {
+    return make_error(ErrorCode::not_ready,
+                      fmt::format("cannot cut {}: this node does not store the segments, and has "
+                                  "no pole in range",
+                                  (*source)->name.to_uri()));
+  }
   std::vector<StreamId> parents = ((*source)->cut ? (*source)->cut : description.cut)->parents;
   if ((*source)->cut) parents.push_back((*source)->id);
   description.cut = {start.stream, start.segment, std::move(parents)};
@@ -107,6 +136,16 @@ Result<> StreamWriter::resolve_cut() {
   description.layer_kbps = (*source)->layer_kbps;
   written_count_ = count;
   return {};
+}
+
+bool StreamWriter::can_reach_segments(SegmentKey first, SegmentNumber count) const {
+  if (!is_isolated(context_.neighbors)) return true;
+  const auto source = context_.directory.find_stream(first.stream);
+  if (source && context_.routes.find_route((*source)->origin)) return true;
+  for (SegmentKey key = first; key.segment < first.segment + count; ++key.segment) {
+    if (context_.store.get_layer_count(key) == 0) return false;
+  }
+  return true;
 }
 
 Result<> StreamWriter::sign_description() {
@@ -119,6 +158,15 @@ Result<> StreamWriter::start_feed() {
   revised_at_ = context_.environment.now();
   revised_at_wall_time_ = context_.environment.read_wall_clock();
   was_revised_in_isolation_ = is_isolated(context_.neighbors);
+  // A pole's key covers no name, so with a new one it could not end this feed.
+  if (context_.identity.certificate->role == KeyRole::pole) {
+    const FeedEnd feed_end{.name = stream_->name,
+                           .version = stream_->version,
+                           .is_lower_bound = true,
+                           .is_from_successor = true};
+    if (const auto record = sign_feed_end(feed_end, request_.publisher))
+      handover_.save_presigned_end(stream_->id, *record);
+  }
   handover_.save_publication(
       stream_, std::bind_front(&StreamWriter::on_publication_saved, shared_from_this()));
   return publish_record();
@@ -132,8 +180,9 @@ Result<> StreamWriter::update_schedule() {
   const Duration elapsed_time =
       std::max<Duration>(context_.environment.now() - revised_at_,
                          context_.environment.read_wall_clock() - revised_at_wall_time_);
-  // Poles time a revision from when it reaches them.
-  if (std::chrono::abs(elapsed_time - scheduled_time) <=
+  // Poles time a revision from when it reaches them. A backlog moves the schedule for good.
+  if (written_count_ != backlog_last_segment_ &&
+      std::chrono::abs(elapsed_time - scheduled_time) <=
           get_schedule_tolerance(description.revision) &&
       (!was_revised_in_isolation_ || is_isolated(context_.neighbors))) {
     return {};
@@ -145,7 +194,15 @@ Result<> StreamWriter::update_schedule() {
 
 bool StreamWriter::check_shadowed() {
   const Directory& directory = context_.directory;
-  if (!stream_ || !is_open_feed() || !directory.find_stream(stream_->id)) return false;
+  if (!stream_ || !is_open_feed()) return false;
+  const auto in_force = directory.find_stream(stream_->id);
+  if (!in_force) return false;
+  // A copy of the key has signed a revision, whose schedule would decide when later segments
+  // expire.
+  if ((*in_force)->revision >= stream_->revision &&
+      !std::ranges::equal((*in_force)->packet, stream_->packet)) {
+    return true;
+  }
   const auto head = directory.find_head(stream_->name);
   if (!head || head->version <= stream_->version || head->version >= kMinImplausibleVersion)
     return false;
@@ -183,7 +240,7 @@ Result<> StreamWriter::check_key_expiry() const {
                                        : "is not published"));
 }
 
-Result<> StreamWriter::append_segment(std::vector<Bytes> payloads) {
+Result<> StreamWriter::append_segment(std::vector<Bytes> payloads, SegmentNumber backlog_count) {
   if (Result<> result = check_writable(); !result) return result;
   if (Result<> result = fail_on_error(check_key_expiry()); !result) return result;
   const StreamDescription& description = request_.description;
@@ -194,6 +251,10 @@ Result<> StreamWriter::append_segment(std::vector<Bytes> payloads) {
                                   description.layer_kbps.size()));
   }
   if (stream_) {
+    if (backlog_count > 0 && !is_clip()) {
+      backlog_last_segment_ = written_count_ + backlog_count;
+      context_.transport.record_camera_backlog(stream_, *backlog_last_segment_);
+    }
     return (is_clip() ? Result<>() : update_schedule()).and_then([&] {
       return write_segment(payloads);
     });
@@ -224,6 +285,14 @@ Result<> StreamWriter::write_segment(std::span<const Bytes> payloads) {
 
 Result<> StreamWriter::resend_segment(SegmentKey key, std::span<const Bytes> payloads) {
   if (error_) return tl::unexpected(*error_);
+  if (is_writing_stream(key.stream) &&
+      stream_->publisher->public_key.get_id() != request_.publisher.get_id()) {
+    return make_error(
+        ErrorCode::unauthorized,
+        fmt::format(
+            "segment {} of {} is lost, and only this node's previous key could sign it again",
+            key.segment, stream_->versioned_name.to_uri()));
+  }
   if (is_clip() || !is_writing_stream(key.stream) || key.segment >= written_count_ ||
       payloads.size() != stream_->layer_kbps.size()) {
     return make_error(ErrorCode::invalid_input,
@@ -344,6 +413,7 @@ void StreamWriter::unpin_clip_segments() {
 PublicationStatus StreamWriter::get_status() const {
   PublicationStatus status;
   if (stream_) status = handover_.get_status(stream_, handed_over_count_, is_committed_);
+  status.packet_size = packet_size_;
   status.segment_count = written_count_ + waiting_segments_.size();
   if (!is_clip() && is_publication_saved_) {
     const auto first_volatile = volatile_segments_.lower_bound(status.leading_acknowledged_count);

@@ -17,12 +17,15 @@ class StreamWriter : public std::enable_shared_from_this<StreamWriter> {
   /// whether that writer published `stream` as its final revision.
   void reopen_feed(const StreamPtr& stream, SegmentNumber acknowledged_count,
                    bool is_length_signed);
-  Result<> append_segment(std::vector<Bytes> payloads);
+  Result<> append_segment(std::vector<Bytes> payloads, SegmentNumber backlog_count);
   /// See Publication::resend_segment().
   Result<> resend_segment(SegmentKey key, std::span<const Bytes> payloads);
   Result<> finish_stream(Duration duration);
   /// See Producer::finish_interrupted_feed(). It has no effect on a finished feed.
   void finish_interrupted_feed(const StreamDescription& description);
+  /// Replaces finish_interrupted_feed() for a feed of this node's previous key. The present key
+  /// cannot sign its segments, so it ends after those that are stored.
+  void end_feed_as_successor();
   /// Called when the client has gone. An unfinished clip is discarded.
   void close_writer();
 
@@ -33,7 +36,7 @@ class StreamWriter : public std::enable_shared_from_this<StreamWriter> {
   /// Returns true for a feed that is neither finished nor failed.
   bool is_open_feed() const { return !is_clip() && check_writable(); }
   /// Returns true for a running feed whose name resolves to a version that has ended, began earlier
-  /// or has lost its camera. Call it before each segment.
+  /// or has lost its camera, or whose revision in force is forged. Call it before each segment.
   bool check_shadowed();
   const PublishRequest& get_request() const { return request_; }
   bool is_writing_stream(StreamId id) const { return stream_ && stream_->id == id; }
@@ -48,6 +51,9 @@ class StreamWriter : public std::enable_shared_from_this<StreamWriter> {
   Result<> check_writable() const;
   Result<> check_key_expiry() const;
   Result<> resolve_cut();
+  /// Returns false if no holder of the segments could learn of a cut of them, and keep them from
+  /// an erasure.
+  bool can_reach_segments(SegmentKey first, SegmentNumber count) const;
   Result<> sign_description();
   Result<> start_feed();
   /// Signs a new revision if poles would misjudge the time of the next segment.
@@ -80,6 +86,8 @@ class StreamWriter : public std::enable_shared_from_this<StreamWriter> {
   StreamPtr stream_;
   std::vector<std::vector<Bytes>> waiting_segments_;
   std::size_t waiting_bytes_ = 0;
+  /// The newest segment of the client's latest backlog.
+  std::optional<SegmentNumber> backlog_last_segment_;
   SegmentNumber written_count_ = 0;
   SegmentNumber pinned_count_ = 0;
   SegmentNumber unsynced_count_ = 0;

@@ -12,4 +12,9 @@ namespace ridgecast::producer {
 Result<std::uint64_t> choose_version(std::uint64_t highest_known, bool is_isolated,
                                      std::chrono::seconds unix_time, Random& random);
 
+/// Returns false if the wall clock reads `unix_time`, but `min_time` or the version `highest_known`
+/// shows that it is behind.
+bool is_clock_plausible(std::chrono::seconds unix_time, std::chrono::seconds min_time,
+                        std::uint64_t highest_known);
+
 }  // namespace ridgecast::producer

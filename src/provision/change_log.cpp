@@ -4,6 +4,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "control/key_files.hpp"
 #include "runtime/failure.hpp"
 #include "runtime/files.hpp"
 
@@ -18,7 +19,7 @@ std::string compute_files_digest(const std::filesystem::path& directory) {
   std::set<std::string> files;
   for (const auto& entry : std::filesystem::directory_iterator(directory)) {
     const std::filesystem::path& path = entry.path();
-    if (extensions.contains(path.extension()))
+    if (extensions.contains(path.extension()) || path.filename() == kPoleListFile)
       files.insert(path.filename().string() + '/' + read_small_file(path));
   }
   const std::string text = fmt::to_string(fmt::join(files, "\n"));

@@ -125,7 +125,11 @@ std::optional<ChannelPlan> build_keeping_plan(const std::vector<LegalChannel>& c
 bool does_plan_fit(const ChannelPlan& plan, const ChannelRequest& request) {
   if (request.access_mhz != 0 || plan.access_channels[0].width_mhz == 20)
     return 2 * plan.count_sharing_poles() < plan.assignment.size();
-  return plan.count_sharing_poles(2 * kCellRadiusMetres) == 0 &&
+  // With fewer, a pole that is added later, or that detects radar, has no channel to take.
+  constexpr std::size_t kMinWideChannelCount = 2;
+  return count_5ghz_channels(plan.access_channels, plan.access_channels[0].width_mhz) >=
+             kMinWideChannelCount &&
+         plan.count_sharing_poles(2 * kCellRadiusMetres) == 0 &&
          std::ranges::none_of(plan.assignment, [&](const AssignedChannel& assigned) {
            return plan.access_channels[assigned.channel_index].radar_check == RadarCheck::weather;
          });

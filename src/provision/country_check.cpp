@@ -2,7 +2,6 @@
 
 #include <array>
 #include <fstream>
-#include <optional>
 #include <regex>
 
 #include "runtime/failure.hpp"
@@ -18,6 +17,10 @@ constexpr double kMinDistanceRatio = 3;
 /// tzdata lists an overseas territory under its own code, so a position this near to any city may
 /// be right.
 constexpr double kTerritoryRadiusMetres = 100'000;
+/// With no country, the distance beyond which a position may be wrong.
+constexpr double kMinRemoteDistanceMetres = 300'000;
+/// tzdata lists polar stations, which are no likelier sites than a remote position.
+constexpr double kMaxLikelyLatitude = 60;
 
 /// Returns the cities of all countries if `country` is absent.
 std::vector<SurveyPoint> list_cities(std::optional<std::string_view> country) {
@@ -47,7 +50,32 @@ double find_city_distance(SurveyPoint degrees, const std::vector<SurveyPoint>& c
   return distance;
 }
 
+/// Returns false only if the cell of one degree at `degrees`, and the eight around it, are all sea.
+bool is_near_land(SurveyPoint degrees) {
+  static constexpr std::array<const char*, 180> kRows{
+#include "provision/land_mask.inc"
+  };
+  if (std::abs(degrees.x) >= 89 || std::abs(degrees.y) >= 89) return true;
+  const int first_row = static_cast<int>(degrees.y + 89);
+  const int first_column = static_cast<int>(degrees.x + 89);
+  for (int row = first_row; row < first_row + 3; ++row) {
+    for (int column = first_column; column < first_column + 3; ++column) {
+      const int digit = std::stoi(std::string(1, kRows.at(row)[column / 4]), nullptr, 16);
+      if ((digit & (8 >> column % 4)) != 0) return true;
+    }
+  }
+  return false;
+}
+
 }  // namespace
+
+void check_site_on_land(SurveyPoint degrees) {
+  if (is_near_land(degrees) || !is_near_land({degrees.y, degrees.x})) return;
+  throw_invalid_input(
+      "the survey is at latitude {:.2f}, longitude {:.2f}, in the open sea; its latitude and "
+      "longitude columns seem to be exchanged. For a site at sea, give x and y in metres",
+      degrees.y, degrees.x);
+}
 
 void check_axis_order(SurveyPoint degrees, std::string_view country) {
   if (std::abs(degrees.x) > 90) return;
@@ -61,6 +89,20 @@ void check_axis_order(SurveyPoint degrees, std::string_view country) {
       "the survey is at latitude {:.2f}, longitude {:.2f}, far from --country {}; its latitude and "
       "longitude columns seem to be exchanged",
       degrees.y, degrees.x, country);
+}
+
+std::optional<std::string> describe_suspect_axis_order(SurveyPoint degrees) {
+  if (std::abs(degrees.x) > kMaxLikelyLatitude) return std::nullopt;
+  const std::vector<SurveyPoint> cities = list_cities(std::nullopt);
+  const double distance = find_city_distance(degrees, cities);
+  const double exchanged_distance = find_city_distance({degrees.y, degrees.x}, cities);
+  if (distance <= std::max(kMinRemoteDistanceMetres, kMinDistanceRatio * exchanged_distance))
+    return std::nullopt;
+  return fmt::format(
+      "the survey's latitude and longitude columns may be exchanged: latitude {0:.2f}, longitude "
+      "{1:.2f} is {2:.0f} km from the nearest city in tzdata, and latitude {1:.2f}, longitude "
+      "{0:.2f} is {3:.0f} km from one; the site is provisioned at the first position",
+      degrees.y, degrees.x, distance / 1000, exchanged_distance / 1000);
 }
 
 }  // namespace ridgecast::provision

@@ -1,6 +1,7 @@
 #include "provision/link_budget.hpp"
 
 #include <algorithm>
+#include <functional>
 
 #include "provision/channel_plan.hpp"
 
@@ -27,6 +28,13 @@ int get_carrier_sense_threshold(int width_mhz) {
 /// Returns the free-space loss in dB.
 double compute_path_loss(const WifiChannel& channel, double distance_m) {
   return 20 * std::log10(distance_m * channel.get_center_mhz()) - 27.55;
+}
+
+/// Returns the distance at which another pole receives `power_dbm` at `level_dbm`.
+double compute_pole_range(const WifiChannel& channel, LinkConditions conditions, int power_dbm,
+                          int level_dbm) {
+  return std::pow(
+      10, (power_dbm + conditions.get_gain_db() - level_dbm - compute_path_loss(channel, 1)) / 20);
 }
 
 int limit_power(double power_dbm, const LegalChannel& channel, int antenna_gain_dbi) {
@@ -59,10 +67,8 @@ BackboneBudget plan_backbone_budget(std::span<const SurveyPoint> poles, const Le
                                     LinkConditions conditions) {
   const int carrier_sense_dbm = get_carrier_sense_threshold(channel.width_mhz);
   const int threshold_dbm = carrier_sense_dbm + kPeeringMarginDb;
-  const int gain_db = 2 * conditions.antenna_gain_dbi - conditions.obstacle_loss_db;
-  const auto compute_range = [&](int power_dbm, int level_dbm) {
-    return std::pow(10, (power_dbm + gain_db - level_dbm - compute_path_loss(channel, 1)) / 20);
-  };
+  const int gain_db = conditions.get_gain_db();
+  const auto compute_range = std::bind_front(compute_pole_range, channel, conditions);
   // A pole that no legal power reaches must not raise the power of all others.
   const double max_range_m =
       compute_range(channel.max_eirp_dbm - conditions.antenna_gain_dbi, threshold_dbm);
@@ -93,6 +99,12 @@ int plan_access_power(const LegalChannel& channel, int antenna_gain_dbi) {
   return limit_power(kPhoneRoamingThresholdDbm + kBodyLossDb - antenna_gain_dbi +
                          compute_path_loss(channel, kCellRadiusMetres),
                      channel, antenna_gain_dbi);
+}
+
+double compute_access_interference_range(const LegalChannel& channel, LinkConditions conditions) {
+  return compute_pole_range(channel, conditions,
+                            plan_access_power(channel, conditions.antenna_gain_dbi),
+                            get_carrier_sense_threshold(channel.width_mhz));
 }
 
 }  // namespace ridgecast::provision

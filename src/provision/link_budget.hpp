@@ -14,6 +14,9 @@ inline constexpr int kDefaultAntennaGainDbi = 3;
 struct LinkConditions {
   int antenna_gain_dbi = kDefaultAntennaGainDbi;
   int obstacle_loss_db = 0;
+
+  /// Returns what a link between two poles gains over free space.
+  int get_gain_db() const { return 2 * antenna_gain_dbi - obstacle_loss_db; }
 };
 
 struct BackboneBudget {
@@ -35,5 +38,8 @@ MeshPower get_search_power(MeshPower power, std::span<const LegalChannel> channe
 
 /// Returns the power, in dBm, that holds a phone in a crowd at the edge of a cell.
 int plan_access_power(const LegalChannel& channel, int antenna_gain_dbi);
+
+/// Returns the distance, in metres, within which two access radios at that power sense each other.
+double compute_access_interference_range(const LegalChannel& channel, LinkConditions conditions);
 
 }  // namespace ridgecast::provision

@@ -5,9 +5,11 @@
 #include <fstream>
 #include <map>
 
+#include "control/key_files.hpp"
 #include "provision/pole_directory.hpp"
 #include "runtime/failure.hpp"
 #include "runtime/files.hpp"
+#include "security/signed_data.hpp"
 
 namespace ridgecast::provision {
 namespace {
@@ -23,6 +25,15 @@ constexpr std::size_t kMinOffsetCount = 3;
 
 using PositionsByLabel = std::map<std::string, SurveyPoint>;
 
+/// Returns false for other files, for another site's pole, and for a copy under another name.
+bool is_pole_directory(const std::filesystem::path& directory, const Identity& site) {
+  std::error_code error;
+  if (!exists(directory / "pole.cert", error)) return false;
+  const CertificatePtr certificate = load_certificate(directory / "pole.cert");
+  return directory.filename() == certificate->label &&
+         get_signer_id(*ndn::decode_data(certificate->packet)) == site.get_id();
+}
+
 PositionsByLabel read_provisioned_positions(const Survey& survey,
                                             const std::filesystem::path& output_directory,
                                             const Identity& site) {
@@ -30,12 +41,13 @@ PositionsByLabel read_provisioned_positions(const Survey& survey,
   std::error_code error;
   for (const auto& entry : std::filesystem::directory_iterator(output_directory, error)) {
     const std::string label = entry.path().filename();
-    try {
-      if (const auto position = read_provisioned_position(entry, site); position && label[0] != '.')
-        positions[label] = *position;
-    } catch (const Failure&) {
-      // The other entries need not be poles' directories.
-      if (std::ranges::count(survey.poles, label, &SurveyedPole::label) > 0) throw;
+    const bool is_surveyed = std::ranges::count(survey.poles, label, &SurveyedPole::label) > 0;
+    if (!is_surveyed && !is_pole_directory(entry, site)) continue;
+    if (const auto position = read_provisioned_position(entry, site)) {
+      positions[label] = *position;
+    } else if (!is_surveyed) {
+      throw_invalid_input("{} has no position; add {:?} to the survey, or delete its directory",
+                          (entry.path() / "ridgecastd.toml").string(), label);
     }
   }
   return positions;
@@ -58,7 +70,10 @@ SurveyPoint find_offset(const Survey& survey, const PositionsByLabel& provisione
     const bool does_median_agree =
         offsets.size() >= kMinOffsetCount &&
         compute_distance(compute_median_point(offsets), offset) < kProjectionToleranceMetres;
-    if (!does_median_agree && compute_distance(origin, {}) < kMaxOriginDistanceMetres)
+    // Only a survey of all poles can move the site.
+    const bool is_partial = offsets.size() < provisioned.size() && !offsets.empty();
+    if (!does_median_agree &&
+        (is_partial || compute_distance(origin, {}) < kMaxOriginDistanceMetres))
       return offset;
   }
   if (!offsets.empty()) return compute_median_point(offsets);
@@ -69,6 +84,21 @@ SurveyPoint find_offset(const Survey& survey, const PositionsByLabel& provisione
       output_directory.string(), provisioned.begin()->first);
 }
 
+/// The survey's own check compares only its rows with each other.
+void check_distance_to_site(const AlignedSurvey& survey) {
+  if (survey.omitted_poles.empty()) return;
+  double distance = HUGE_VAL;
+  for (const SurveyedPole& pole : survey.poles) {
+    for (const SurveyedPole& omitted_pole : survey.omitted_poles)
+      distance = std::min(distance, compute_distance(pole.position, omitted_pole.position));
+  }
+  if (distance <= kMaxLinkMetres) return;
+  throw_invalid_input(
+      "the survey's poles, such as {:?}, are {:.0f} km from the provisioned poles that it omits, "
+      "such as {:?}; check its coordinates, or delete the directories of removed poles",
+      survey.poles[0].label, distance / 1000, survey.omitted_poles[0].label);
+}
+
 }  // namespace
 
 AlignedSurvey align_with_provisioned_poles(const Survey& survey,
@@ -76,8 +106,9 @@ AlignedSurvey align_with_provisioned_poles(const Survey& survey,
                                            const Identity& site) {
   AlignedSurvey aligned{survey.poles};
   const PositionsByLabel provisioned = read_provisioned_positions(survey, output_directory, site);
+  const SurveyPoint offset =
+      survey.projection ? find_offset(survey, provisioned, output_directory) : SurveyPoint();
   if (survey.projection) {
-    const SurveyPoint offset = find_offset(survey, provisioned, output_directory);
     aligned.origin_degrees = survey.projection->unproject_point({-offset.x, -offset.y});
     for (auto& [label, position] : aligned.poles) {
       position = {position.x + offset.x, position.y + offset.y};
@@ -89,17 +120,29 @@ AlignedSurvey align_with_provisioned_poles(const Survey& survey,
   }
   PositionsByLabel omitted = provisioned;
   for (const SurveyedPole& pole : aligned.poles) omitted.erase(pole.label);
-  for (const SurveyedPole& pole : aligned.poles) {
-    if (provisioned.contains(pole.label)) continue;
-    for (const auto& [label, position] : omitted) {
-      if (compute_distance(pole.position, position) >= kRoundingToleranceMetres) continue;
+  aligned.whole_site = survey;
+  bool has_label_warning = false;
+  for (const auto& [label, position] : omitted) {
+    const auto successor =
+        std::ranges::find_if(aligned.poles, [at = position](const SurveyedPole& pole) {
+          return compute_distance(pole.position, at) < kRoundingToleranceMetres;
+        });
+    if (successor == aligned.poles.end()) {
+      aligned.omitted_poles.push_back({label, position});
+      aligned.whole_site.poles.push_back({label, {position.x - offset.x, position.y - offset.y}});
+    } else if (provisioned.contains(successor->label)) {
+      aligned.warnings.push_back(fmt::format(
+          "{:?} is left out of the plan and of pole-ids, because {:?} has its position; "
+          "add it to the survey, or delete its directory",
+          label, successor->label));
+    } else if (!std::exchange(has_label_warning, true)) {
       aligned.warnings.push_back(
           fmt::format("{:?} gets a new key at the position of {:?}, which the survey omits; check "
                       "its label column",
-                      pole.label, label));
-      return aligned;
+                      successor->label, label));
     }
   }
+  check_distance_to_site(aligned);
   return aligned;
 }
 

@@ -13,6 +13,10 @@ struct AlignedSurvey {
   /// The longitude and latitude of position (0, 0). Absent if the survey is in metres.
   std::optional<SurveyPoint> origin_degrees;
   std::vector<std::string> warnings;
+  /// The provisioned poles that the survey neither has nor replaces by another at their position.
+  std::vector<SurveyedPole> omitted_poles;
+  /// The survey, with `omitted_poles` appended in its own coordinates. They have no channel cells.
+  Survey whole_site;
 };
 
 /// Each survey in degrees is projected from its own corner. Translates its poles to the origin of

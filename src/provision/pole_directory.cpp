@@ -41,7 +41,13 @@ std::string read_config_body(const path& config_path, const toml::table& generat
   return boost::trim_left_copy(body);
 }
 
-std::string format_generated_keys(const SurveyedPole& pole, const SharedSettings& settings) {
+std::string format_keys(const toml::table& keys) {
+  std::ostringstream text;
+  text << toml::toml_formatter(keys, toml::format_flags::allow_unicode_strings) << '\n';
+  return text.str();
+}
+
+toml::table list_generated_keys(const SurveyedPole& pole, const SharedSettings& settings) {
   toml::table keys{{"operator_token_sha256",
                     fmt::format("{:02x}", fmt::join(settings.operator_token_digest, ""))}};
   toml::array certificates{kServerCertificateFile};
@@ -60,20 +66,32 @@ std::string format_generated_keys(const SurveyedPole& pole, const SharedSettings
       keys.insert("second_backbone_interface", "mesh1");
   }
   keys.insert("tls_certificates", certificates);
-  std::ostringstream text;
-  text << toml::toml_formatter(keys, toml::format_flags::allow_unicode_strings);
-  return fmt::format("position = [{:.1f}, {:.1f}]\n{}\n", pole.position.x, pole.position.y,
-                     text.str());
+  return keys;
+}
+
+/// Moves the kLaterWifiKeys from `keys` to their own file.
+void save_later_wifi_keys(const path& directory, toml::table& keys) {
+  toml::table later_keys;
+  for (const char* key : kLaterWifiKeys) {
+    if (const toml::node* value = keys.get(key)) later_keys.insert(key, *value);
+    keys.erase(key);
+  }
+  update_file(directory / kLaterWifiKeysFile, format_keys(later_keys), FileAccess::world_readable);
 }
 
 void update_config(const path& directory, const SurveyedPole& pole,
                    const SharedSettings& settings) {
   const path config_path = directory / kConfigFile;
-  const std::string header = format_generated_keys(pole, settings);
+  toml::table keys = list_generated_keys(pole, settings);
+  if (settings.wifi && exists(config_path) && lacks_later_wifi_keys(load_toml_file(config_path)))
+    save_later_wifi_keys(directory, keys);
+  const std::string header = fmt::format("position = [{:.1f}, {:.1f}]\n{}", pole.position.x,
+                                         pole.position.y, format_keys(keys));
   toml::table generated_keys = parse_toml(header, config_path);
   // An earlier run may have written these.
-  for (const char* key : {"neighbor_access_points", "second_backbone_interface", "wifi_password"}) {
-    if (settings.wifi) generated_keys.insert(key, "");
+  if (settings.wifi) {
+    generated_keys.insert("neighbor_access_points", "");
+    for (const char* key : kLaterWifiKeys) generated_keys.insert(key, "");
   }
   const path& source_path = exists(config_path) ? config_path : settings.last_template_path;
   std::string body = exists(source_path) ? read_config_body(source_path, generated_keys)
@@ -94,11 +112,14 @@ void update_config(const path& directory, const SurveyedPole& pole,
 void update_server_certificate(const path& directory, const SurveyedPole& pole,
                                const SharedSettings& settings, Random& random) {
   const path pem_path = directory / kServerCertificateFile;
-  if (exists(pem_path) && is_certificate_current(read_small_file(pem_path), settings.site,
-                                                 settings.now + kRenewalMargin)) {
+  const std::string pem = exists(pem_path) ? read_small_file(pem_path) : "";
+  if (is_certificate_current(pem, settings.site, settings.now + kRenewalMargin) &&
+      has_issuer(pem, settings.authority_pem)) {
     return;
   }
-  update_file(pem_path, issue_server_certificate(settings.site, pole.label, settings.now, random),
+  update_file(pem_path,
+              issue_server_certificate(settings.site, settings.authority_pem, pole.label,
+                                       settings.now, random),
               FileAccess::owner_only);
 }
 
@@ -146,13 +167,11 @@ std::optional<SurveyPoint> read_provisioned_position(const path& directory, cons
   return SurveyPoint{x, y};
 }
 
-std::set<std::string> list_keys_unknown_to_pole(const path& directory) {
-  if (!exists(directory / kConfigFile)) return {};
-  const toml::table table = load_toml_file(directory / kConfigFile);
-  // Each version that has these keys writes the first one with every Wi-Fi plan.
-  if (!table.contains("backbone_mbps") || table.contains("access_broadcast_mbps")) return {};
-  return {"access_broadcast_mbps", "backbone_broadcast_mbps", "second_backbone_interface",
-          "wifi_password"};
+bool has_planned_radio_settings(const path& directory, const SurveyedPole& pole,
+                                const WifiPlan& plan) {
+  constexpr const char* kFileName = "radio.conf";
+  return exists(directory / kFileName) && read_small_file(directory / kFileName) ==
+                                              format_wifi_files(plan, pole.label).at(kFileName);
 }
 
 void write_pole_directory(const path& directory, const SurveyedPole& pole,

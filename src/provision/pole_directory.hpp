@@ -1,7 +1,6 @@
 #pragma once
 
 #include <filesystem>
-#include <set>
 
 #include "provision/wifi_plan.hpp"
 
@@ -13,6 +12,7 @@ struct SharedSettings {
   Identity site;
   SiteTime now;
   Digest operator_token_digest;
+  std::string authority_pem;
   /// If empty, an existing pole keeps its settings.
   std::filesystem::path template_path;
   /// New poles start from this file or, if it does not exist, from the packaged template.
@@ -27,9 +27,9 @@ enum class DirectoryChange { created, updated, unchanged };
 std::optional<SurveyPoint> read_provisioned_position(const std::filesystem::path& directory,
                                                      const Identity& site);
 
-/// Returns the generated keys that the package installed with `directory` may refuse, because the
-/// version that wrote the directory did not have them.
-std::set<std::string> list_keys_unknown_to_pole(const std::filesystem::path& directory);
+/// Returns true if `directory` has the radio settings that `plan` gives `pole`.
+bool has_planned_radio_settings(const std::filesystem::path& directory, const SurveyedPole& pole,
+                                const WifiPlan& plan);
 
 /// Creates `directory`, or brings it up to date and keeps its key.
 void write_pole_directory(const std::filesystem::path& directory, const SurveyedPole& pole,

@@ -66,6 +66,12 @@ std::vector<LegalChannel> load_usable_channels(const WifiSettings& settings,
   for (const int number : settings.excluded_channels) {
     std::erase_if(channels, std::bind_front(&WifiChannel::overlaps, WifiChannel{number}));
   }
+  // Linux cannot run one check of 10 minutes, and a regulator may reject a series of short ones.
+  if (!settings.allows_weather_channels) {
+    std::erase_if(channels, [](const LegalChannel& channel) {
+      return channel.radar_check == RadarCheck::weather;
+    });
+  }
   return channels;
 }
 
@@ -89,6 +95,14 @@ WifiPlan prepare_wifi_plan(const WifiSettings& settings, const std::filesystem::
     plan.public_pem = certificate.pem;
   }
   return plan;
+}
+
+double WifiPlan::get_access_interference_range() const {
+  // No obstacle makes it shorter than the radio model's.
+  return std::max(
+      kInterferenceRangeMetres,
+      compute_access_interference_range(channels.access_channels.front(),
+                                        {settings.antenna_gain_dbi, settings.obstacle_loss_db}));
 }
 
 ChannelRequest get_channel_request(const WifiSettings& settings) {

@@ -29,6 +29,9 @@ struct WifiPlan {
   std::string player_url;
   /// The operator's private key and certificate chain. Empty: the player uses plain HTTP.
   std::string public_pem;
+
+  /// Returns the distance, in metres, within which two 5 GHz access radios sense each other.
+  double get_access_interference_range() const;
 };
 
 /// Returns a plan that has everything but its channels and what depends on them. Writes nothing.

@@ -10,14 +10,19 @@
 
 namespace ridgecast::provision {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(
-    WifiSettings, country, ssid, host_name, certificate_path, certificate_key_path, backbone_radio,
-    access_radio, backbone_width_mhz, access_width_mhz, excluded_channels, numbered_labels,
-    password, second_backbone_radio, antenna_gain_dbi, obstacle_loss_db, access_channels_by_label)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(WifiSettings, country, ssid, host_name,
+                                                certificate_path, certificate_key_path,
+                                                backbone_radio, access_radio, backbone_width_mhz,
+                                                access_width_mhz, excluded_channels,
+                                                numbered_labels, password, second_backbone_radio,
+                                                antenna_gain_dbi, obstacle_loss_db,
+                                                access_channels_by_label, allows_weather_channels)
 
 namespace {
 
 constexpr std::size_t kMaxSsidSize = 32;
+/// It tells an option that the operator has deleted from one that an earlier version did not have.
+constexpr const char* kVersionKey = "format_version";
 
 /// These values are inserted into scripts and configuration files.
 void check_wifi_settings(const WifiSettings& settings) {
@@ -61,6 +66,8 @@ WifiSettings merge_wifi_settings(WifiSettings requested, const std::set<std::str
   if (exists(path)) {
     try {
       auto merged = nlohmann::json::parse(read_small_file(path));
+      // Earlier versions allowed these channels. Without them, even the backbone's could change.
+      if (!merged.contains(kVersionKey)) merged.emplace("allows_weather_channels", true);
       const nlohmann::json requested_values = requested;
       const nlohmann::json unset_values = WifiSettings();
       for (const auto& [key, value] : requested_values.items()) {
@@ -68,7 +75,8 @@ WifiSettings merge_wifi_settings(WifiSettings requested, const std::set<std::str
         if (!is_set || value == merged[key]) continue;
         merged[key] = value;
         // These change the set of access channels, so the poles get theirs anew.
-        if (key.ends_with("_width_mhz") || key == "country" || key == "excluded_channels")
+        if (key.ends_with("_width_mhz") || key == "country" || key == "excluded_channels" ||
+            key == "allows_weather_channels")
           merged.erase("access_channels_by_label");
       }
       merged.get_to(requested);
@@ -81,7 +89,9 @@ WifiSettings merge_wifi_settings(WifiSettings requested, const std::set<std::str
 }
 
 void save_wifi_settings(const WifiSettings& settings, const std::filesystem::path& path) {
-  update_file(path, nlohmann::json(settings).dump(2) + '\n', FileAccess::owner_only);
+  nlohmann::json json = settings;
+  json[kVersionKey] = 2;
+  update_file(path, json.dump(2) + '\n', FileAccess::owner_only);
 }
 
 }  // namespace ridgecast::provision

@@ -27,6 +27,8 @@ struct WifiSettings {
   /// What a backbone link loses on top of free space.
   int obstacle_loss_db = 0;
   std::vector<int> excluded_channels;
+  /// Access radios may use the channels that need a 10-minute radar check.
+  bool allows_weather_channels = false;
   /// Every pole so far. Its index determines its DHCP range and its BSSID, and is never reused.
   std::vector<std::string> numbered_labels;
   /// The access channel of each pole so far, which it keeps while that channel is in the plan.

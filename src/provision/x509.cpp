@@ -53,16 +53,16 @@ void set_name(X509_NAME* name, const Identity& site, const std::string& unit_nam
   }
 }
 
-constexpr const char* kAuthorityUnitName = "Site authority";
-
-std::string sign_certificate(const Identity& site, const CertificateRequest& request,
-                             Random& random) {
+/// A null `issuer` makes the certificate its own issuer.
+std::string sign_certificate(const Identity& site, const X509* issuer,
+                             const CertificateRequest& request, Random& random) {
   const X509Certificate owner(X509_new());
   X509* certificate = owner.get();
   X509_set_version(certificate, X509_VERSION_3);
   ASN1_INTEGER_set_uint64(X509_get_serialNumber(certificate), random.draw_bits());
-  set_name(X509_get_issuer_name(certificate), site, kAuthorityUnitName);
   set_name(X509_get_subject_name(certificate), site, request.unit_name);
+  check_success(X509_set_issuer_name(
+      certificate, X509_get_subject_name(issuer != nullptr ? issuer : certificate)));
   ASN1_TIME_set(X509_getm_notBefore(certificate), (request.not_before - kClockTolerance).count());
   ASN1_TIME_set(X509_getm_notAfter(certificate), request.not_after.count());
   X509_set_pubkey(certificate, decode_generic_key(request.key.encode_pem()).get());
@@ -103,7 +103,7 @@ std::string find_host_name(const X509* certificate) {
 std::string create_authority_certificate(const Identity& site, Random& random) {
   const CertificateRequest request{
       site.key,
-      kAuthorityUnitName,
+      fmt::format("Site authority {:016x}", random.draw_bits()),
       site.certificate->not_before,
       site.certificate->not_after,
       {{NID_basic_constraints, "critical,CA:TRUE,pathlen:0"},
@@ -112,11 +112,11 @@ std::string create_authority_certificate(const Identity& site, Random& random) {
        {NID_name_constraints,
         fmt::format("critical,permitted;DNS:{},permitted;IP:{}/255.255.255.255", kSiteHostName,
                     kServiceAddress)}}};
-  return sign_certificate(site, request, random);
+  return sign_certificate(site, nullptr, request, random);
 }
 
-std::string issue_server_certificate(const Identity& site, const std::string& label, SiteTime now,
-                                     Random& random) {
+std::string issue_server_certificate(const Identity& site, std::string_view authority_pem,
+                                     const std::string& label, SiteTime now, Random& random) {
   const CertificateRequest request{
       PrivateKey::generate_key(random),
       label,
@@ -126,7 +126,16 @@ std::string issue_server_certificate(const Identity& site, const std::string& la
        {NID_key_usage, "critical,digitalSignature"},
        {NID_ext_key_usage, "serverAuth"},
        {NID_subject_alt_name, fmt::format("DNS:{},IP:{}", kSiteHostName, kServiceAddress)}}};
-  return request.key.encode_pem() + sign_certificate(site, request, random);
+  const X509Certificate authority = decode_x509(authority_pem);
+  check_success(authority != nullptr);
+  return request.key.encode_pem() + sign_certificate(site, authority.get(), request, random);
+}
+
+bool has_issuer(std::string_view pem, std::string_view authority_pem) {
+  const X509Certificate certificate = decode_x509(pem);
+  const X509Certificate authority = decode_x509(authority_pem);
+  return certificate && authority &&
+         X509_check_issued(authority.get(), certificate.get()) == X509_V_OK;
 }
 
 bool is_certificate_current(std::string_view pem, const Identity& site, SiteTime time) {

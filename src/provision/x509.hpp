@@ -8,12 +8,17 @@
 namespace ridgecast::provision {
 
 /// Returns the site key's certificate as an authority. Its name constraints permit only the poles'
-/// name and address, so trusting it exposes no other website.
+/// name and address, so trusting it exposes no other website. Each call gives it a new subject, so
+/// it does not vouch for the certificates of an earlier authority, such as a stolen pole's.
 std::string create_authority_certificate(const Identity& site, Random& random);
 
-/// Returns a new private key and its server certificate, issued by the site's authority.
-std::string issue_server_certificate(const Identity& site, const std::string& label, SiteTime now,
-                                     Random& random);
+/// Returns a new private key and its server certificate, issued by the authority in
+/// `authority_pem`.
+std::string issue_server_certificate(const Identity& site, std::string_view authority_pem,
+                                     const std::string& label, SiteTime now, Random& random);
+
+/// Returns true if the certificate in `pem` names the authority in `authority_pem` as its issuer.
+bool has_issuer(std::string_view pem, std::string_view authority_pem);
 
 /// Returns true if the key of `site` signed the certificate in `pem`, and it expires after `time`.
 bool is_certificate_current(std::string_view pem, const Identity& site, SiteTime time);

@@ -28,7 +28,8 @@ std::optional<LinkAddress> BackboneCredentials::verify_claim(const SenderClaim& 
     if (kind == CredentialKind::tag && adjacency->session.messages.verify_tag(reader, claim.digest))
       return claim.sender.address;
   } else if (kind != CredentialKind::key_and_tag) {
-    return claim.sender.address;
+    // A tag is from a session that this node has lost, so the sender's route may be a loop.
+    if (kind != CredentialKind::tag) return claim.sender.address;
   } else if (const std::optional<LinkAddress> alias = verify_phone(claim, reader)) {
     return alias;
   }

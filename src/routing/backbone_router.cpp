@@ -4,7 +4,8 @@ namespace ridgecast::routing {
 namespace {
 
 RouteInfo to_route_info(NodeId destination, const Route& route) {
-  return {destination, route.is_pole, route.next_hop->neighbor, route.cost};
+  return {destination, route.is_pole, route.next_hop->neighbor, route.cost,
+          route.has_fallback_store};
 }
 
 }  // namespace
@@ -25,7 +26,7 @@ BackboneRouter::BackboneRouter(Environment& environment, MessageLink& link, Trus
       requester_(environment, link_, routes_, exchange_),
       trees_(environment, link, link_, neighbors_, routes_),
       selector_(routes_, requester_, trees_),
-      datagrams_(environment, link_, routes_, selector_),
+      datagrams_(environment, link_, routes_, selector_, identity.key),
       search_(environment, link_, neighbors_, routes_),
       credentials_(environment, link, identity, neighbors_, beacon_senders_) {
   neighbors_.add_observer([this](AdjacencyEvent event, const Adjacency& adjacency) {

@@ -52,6 +52,7 @@ class BackboneRouter final : public RouterBase {
   void on_retune(FaceId) override {}
   void set_viewer_count(std::size_t viewer_count) override;
   void set_battery_low(bool is_low) override { routes_.set_battery_low(is_low); }
+  void advertise_fallback_store() override { routes_.advertise_fallback_store(); }
 
   OperationHandle find_holder(HolderQuery query, Callback<FoundHolder> on_done,
                               DegradedHolderHandler on_degraded_holder) override {

@@ -11,6 +11,14 @@ constexpr Duration kCounterLifetime = 3 * kTuning.hello_interval;
 
 }  // namespace
 
+bool BeaconSource::has_challenge_answer() const {
+  if (challenge_ == Nonce{}) return false;
+  Bytes nonce;
+  ByteWriter(nonce).write_integer(challenge_);
+  return std::search(unverified_beacon_.begin(), unverified_beacon_.end(), nonce.begin(),
+                     nonce.end()) != unverified_beacon_.end();
+}
+
 void BeaconSource::store_beacon(ByteSpan message, TimePoint now) {
   unverified_beacon_.assign(message.begin(), message.end());
   received_at_ = now;
@@ -40,6 +48,16 @@ bool BeaconSource::verify_broadcast(ByteReader credential, const Digest& digest,
   return certificate_->public_key.verify_signature(
              encode_signed_broadcast(epoch_, timestamp, digest), credential.get_remaining()) &&
          received_at < counter_expires_at_ + static_cast<std::int64_t>(timestamp - counter_) * 1ms;
+}
+
+void BeaconSource::record_reply(TimePoint now) {
+  heard_at_ = now;
+  has_replied_ = true;
+  liveness_ = Liveness::proved;
+}
+
+void BeaconSource::record_unanswered_requests() {
+  if (!has_replied_) liveness_ = Liveness::doubted;
 }
 
 void BeaconSource::record_delivery_failure(StreamId stream, TimePoint now) {
@@ -79,6 +97,7 @@ bool BeaconSource::accept_epoch(const Beacon& beacon) {
   }
   if (is_proved) {
     epoch_state_ = EpochState::proved;
+    liveness_ = Liveness::proved;
     challenge_ = {};
   }
   return true;

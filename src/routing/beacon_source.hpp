@@ -12,6 +12,8 @@ namespace ridgecast::routing {
 class BeaconSource {
  public:
   enum class Verdict : std::uint8_t { fresh, repeated, replayed, invalid };
+  /// A recording of beacons answers neither a request nor a challenge.
+  enum class Liveness : std::uint8_t { doubted, unknown, proved };
 
   explicit BeaconSource(Neighbor neighbor) : neighbor_(neighbor) {}
 
@@ -25,13 +27,19 @@ class BeaconSource {
   /// Returns the time of the latest valid beacon or reply.
   TimePoint get_heard_time() const { return heard_at_; }
   bool has_unverified_beacon() const { return !unverified_beacon_.empty(); }
+  /// Returns true if the unverified beacon claims to answer the latest challenge.
+  bool has_challenge_answer() const;
 
   void store_beacon(ByteSpan message, TimePoint now);
   Verdict verify_stored_beacon(TrustStore& trust);
   /// Returns true if `credential` holds the pole's signature of `digest`, with a timestamp that was
   /// recent at `received_at`. It needs a certificate.
   bool verify_broadcast(ByteReader credential, const Digest& digest, TimePoint received_at) const;
-  void record_reply(TimePoint now) { heard_at_ = now; }
+  void record_reply(TimePoint now);
+  void record_attachment() { has_replied_ = false; }
+  /// Doubts the device if it has answered no request since the phone attached to it.
+  void record_unanswered_requests();
+  Liveness get_liveness() const { return liveness_; }
   void record_delivery_failure(StreamId stream, TimePoint now);
   /// The rank is higher with fewer streams that have failed recently, and then with an earlier
   /// failure, so that a phone returns to its pole if the others do no better.
@@ -60,6 +68,8 @@ class BeaconSource {
   std::uint64_t viewer_count_ = 0;
   Nonce epoch_{};
   EpochState epoch_state_ = EpochState::presumed;
+  Liveness liveness_ = Liveness::unknown;
+  bool has_replied_ = false;
   Nonce challenge_{};
   std::uint64_t counter_ = 0;
   TimePoint counter_expires_at_ = TimePoint::min();

@@ -34,7 +34,8 @@ std::optional<ControlClass> classify_message(MessageType type, bool is_broadcast
 
 bool is_sent_along_one_path(ControlClass control_class) {
   return control_class == ControlClass::reply || control_class == ControlClass::urgent ||
-         control_class == ControlClass::exchange || control_class == ControlClass::query;
+         control_class == ControlClass::exchange || control_class == ControlClass::query ||
+         control_class == ControlClass::coverage;
 }
 
 /// These classes can wait, so they spend savings no faster than the channel has idle time.
@@ -150,7 +151,7 @@ Duration ControlBudget::estimate_wait(FaceId face, ControlClass control_class) {
   if (control_class < ControlClass::urgent) return 0s;
   const auto quota = bucket.quota_spent_until.find(control_class);
   const bool has_quota = control_class != ControlClass::pause &&
-                         control_class != ControlClass::background &&
+                         control_class < ControlClass::background &&
                          (quota == bucket.quota_spent_until.end() || quota->second <= now);
   const double deficit = has_quota ? 0 : compute_deficit(bucket, control_class);
   return std::max({from_seconds(deficit / share), Duration{},

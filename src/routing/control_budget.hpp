@@ -6,7 +6,8 @@
 namespace ridgecast::routing {
 
 /// What a control message is for. As a budget runs out, the classes are refused from the last to
-/// the first. All but `pause` and `background` keep a small quota, so that none starves.
+/// the first. All but `pause`, `background` and `coverage` keep a small quota, so that none
+/// starves.
 enum class ControlClass : std::uint8_t {
   reply,       ///< Probe replies and acknowledgements. Never refused: their requests were paid for.
   periodic,    ///< Hellos, route updates and publishers' records. Never refused, but paced.
@@ -20,6 +21,7 @@ enum class ControlClass : std::uint8_t {
   discovery,   ///< The start of a handshake, and directory summaries.
   pole_route,  ///< Seqno requests and urgent routes for poles, which are many.
   background,  ///< Further copies, and repairs.
+  coverage,    ///< Datagrams of DatagramPort::coverage, which anyone can cause.
 };
 
 constexpr ControlClass classify_route(bool is_to_pole) {

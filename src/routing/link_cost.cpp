@@ -41,7 +41,10 @@ void LinkCostEstimator::record_unicasts(const LinkStatistics::Station& station) 
 void LinkCostEstimator::record_channel(const ChannelState& channel, double peer_busy_ratio,
                                        TimePoint now) {
   // Detours that cannot leave a saturated area, or that take its load along, keep it saturated.
-  const bool can_detour = channel.compute_locality() == 1 &&
+  // Penalties on the links into that area are enough. Those within it would only churn its routes.
+  const bool is_interior = std::min(std::max(channel.busy_ratio, channel.recent_busy_ratio),
+                                    peer_busy_ratio) > kTuning.interior_busy_ratio;
+  const bool can_detour = !is_interior && channel.compute_locality() == 1 &&
                           channel.compute_base_airtime() < kTuning.max_detour_base_airtime;
   saturated_busy_ratio_ = std::lerp(ChannelState::kMaxBusyRatio, kTuning.saturated_busy_ratio,
                                     channel.contenders.compute_sparsity());

@@ -34,7 +34,10 @@ LoadExchange::LoadExchange(MessageLink& link, SecureLink& secure_link,
 }
 
 void LoadExchange::set_report(FaceId face, Bytes report, bool is_urgent) {
-  if (is_urgent)
+  // The nodes on a saturated channel hold back their enhancement layers anyway. Hellos and requests
+  // carry a pause to the others.
+  if (is_urgent &&
+      link_.get_channel(face).compute_saturation_delay() <= ChannelState::kMaxSaturationDelay / 2)
     secure_link_.broadcast_on_face(face, encode_record(RecordType::airtime_report, report),
                                    ControlClass::pause);
   reports_[face] = std::move(report);

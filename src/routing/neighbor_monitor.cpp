@@ -70,7 +70,9 @@ void NeighborMonitor::report_silence(Neighbor neighbor) {
   // If the node is dead, its other radio is no alternate. If not, that radio's probe clears it.
   for (auto& [other_neighbor, other] : neighbors_.get_adjacencies()) {
     if (other.get_id() != adjacency->get_id() || other.liveness != Liveness::up) continue;
+    const unsigned probe_count = is_overdue(other) ? other.unanswered_probe_count : 0;
     neighbors_.set_liveness(other, Liveness::suspect);
+    other.unanswered_probe_count = probe_count;
   }
   probe_timer_.start_after(0ms);
   announce_suspicion(adjacency->get_id());
@@ -84,8 +86,10 @@ void NeighborMonitor::report_reply(Neighbor neighbor) {
 }
 
 void NeighborMonitor::start_probes(Adjacency& adjacency, unsigned unanswered_count) {
+  const ChannelState& channel = link_.get_channel(adjacency.neighbor.face);
+  // The recent busy ratio takes about a second to show a jam.
   if (environment_.now() < adjacency.last_heard_at + kTuning.hello_interval ||
-      link_.get_channel(adjacency.neighbor.face).recent_busy_ratio > kMaxSpreadingBusyRatio)
+      channel.recent_busy_ratio > kMaxSpreadingBusyRatio || channel.saturation > 0)
     return;
   adjacency.is_reply_expected = true;
   adjacency.unanswered_probe_count = std::max(adjacency.unanswered_probe_count, unanswered_count);
@@ -113,13 +117,20 @@ Duration NeighborMonitor::get_hello_interval(const Adjacency& adjacency) const {
   return adjacency.hello_interval.value_or(hellos_.get_interval(adjacency.neighbor.face));
 }
 
+bool NeighborMonitor::is_overdue(const Adjacency& adjacency) const {
+  return environment_.now() > adjacency.last_heard_at + kTuning.max_unprobed_silence;
+}
+
 bool NeighborMonitor::needs_probe(const Adjacency& adjacency) const {
   if (adjacency.liveness == Liveness::suspect) return true;
   const Duration silence = environment_.now() - adjacency.last_heard_at;
   // A message from a neighbour that is down proves only one direction of the link.
   if (adjacency.liveness == Liveness::down) return silence <= kTuning.round_trip_timeout;
-  if (adjacency.is_reply_expected) return true;
-  const Duration interval = get_hello_interval(adjacency);
+  if (adjacency.is_reply_expected || is_overdue(adjacency)) return true;
+  // On a saturated channel, hellos collide on all links at once. A link in use is probed anyway.
+  const Duration interval =
+      get_hello_interval(adjacency) +
+      2 * link_.get_channel(adjacency.neighbor.face).compute_saturation_delay();
   return silence > interval * kTuning.missed_hello_limit &&
          to_seconds(silence) > to_seconds(interval) * compute_missed_hello_limit(adjacency);
 }
@@ -138,13 +149,20 @@ double NeighborMonitor::compute_missed_hello_limit(const Adjacency& adjacency) c
 }
 
 Duration NeighborMonitor::compute_probe_timeout(const Adjacency& adjacency) const {
-  const double idle_ratio = std::min(
-      1 - link_.get_channel(adjacency.neighbor.face).recent_busy_ratio, adjacency.idle_ratio);
+  const ChannelState& channel = link_.get_channel(adjacency.neighbor.face);
+  const double idle_ratio = std::min(1 - channel.recent_busy_ratio, adjacency.idle_ratio);
   const double seconds = to_seconds(adjacency.estimator.get_reply_timeout()) *
-                         std::max(kTuning.min_idle_ratio / idle_ratio, 1.0);
+                             std::max(kTuning.min_idle_ratio / idle_ratio, 1.0) +
+                         to_seconds(channel.compute_saturation_delay());
   // On a full channel, a neighbour is down once it has been silent for the neighbour timeout.
+  const TimePoint probed_at = std::max(adjacency.probed_at, adjacency.last_heard_at);
+  const unsigned timeout_count =
+      kTuning.max_transmission_count + 1 -
+      std::clamp(adjacency.unanswered_probe_count, 1U, kTuning.max_transmission_count);
+  const Duration max_timeout =
+      (adjacency.last_heard_at + kTuning.neighbor_timeout - probed_at) / timeout_count;
   return from_seconds(
-      std::min(seconds, to_seconds(kTuning.neighbor_timeout) / kTuning.max_transmission_count));
+      std::min(seconds, to_seconds(std::max(max_timeout, kTuning.min_shortened_timeout))));
 }
 
 bool NeighborMonitor::is_lossy(const Adjacency& adjacency) const {
@@ -191,7 +209,7 @@ void NeighborMonitor::probe_adjacency(Adjacency& adjacency) {
   const bool is_urgent =
       adjacency.liveness == Liveness::suspect ||
       (adjacency.is_reachable() && (adjacency.unanswered_probe_count > 0 || !adjacency.is_pole() ||
-                                    adjacency.is_reply_expected));
+                                    adjacency.is_reply_expected || is_overdue(adjacency)));
   if (!secure_link_.send_records(adjacency.neighbor, encode_record(RecordType::probe, {}),
                                  is_urgent ? ControlClass::urgent : ControlClass::flood))
     return;

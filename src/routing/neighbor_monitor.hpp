@@ -22,6 +22,8 @@ class NeighborMonitor {
 
  private:
   Duration get_hello_interval(const Adjacency& adjacency) const;
+  /// Returns true if the neighbour has been silent for over `max_unprobed_silence`.
+  bool is_overdue(const Adjacency& adjacency) const;
   bool needs_probe(const Adjacency& adjacency) const;
   /// Returns the run of missed hellos after which a probe is worth its airtime.
   double compute_missed_hello_limit(const Adjacency& adjacency) const;

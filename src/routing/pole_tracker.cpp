@@ -42,7 +42,10 @@ const BeaconSource* PoleTracker::find_verified_source(Neighbor neighbor) const {
 }
 
 void PoleTracker::report_silence(Neighbor neighbor) {
-  if (BeaconSource* source = find_source(neighbor)) source->record_silence(environment_.now());
+  if (BeaconSource* source = find_source(neighbor)) {
+    source->record_silence(environment_.now());
+    source->record_unanswered_requests();
+  }
   update_attachment();
 }
 
@@ -97,7 +100,10 @@ void PoleTracker::on_beacon(Neighbor sender, ByteSpan message) {
   if (message.size() > kMaxBeaconSize) {
     return environment_.counters.increment("drop.beacon_invalid");
   }
-  find_or_create_source(sender).store_beacon(message, environment_.now());
+  BeaconSource& source = find_or_create_source(sender);
+  source.store_beacon(message, environment_.now());
+  // The next beacon would replace the answer before the next selection.
+  if (source.has_challenge_answer()) verify_source(source);
   update_attachment();
 }
 
@@ -124,11 +130,14 @@ void PoleTracker::verify_source(BeaconSource& source) {
   }
   link_.record_crowd_size(source.get_neighbor().face,
                           static_cast<double>(source.get_viewer_count()));
-  if (source.needs_challenge() && challenge_limit_.try_consume(now)) {
-    const Nonce challenge = draw_nonce(environment_.random);
-    source.set_challenge(challenge);
-    send_solicitation(source.get_neighbor(), challenge);
-  }
+  if (source.needs_challenge()) challenge_source(source);
+}
+
+void PoleTracker::challenge_source(BeaconSource& source) {
+  if (!challenge_limit_.try_consume(environment_.now())) return;
+  const Nonce challenge = draw_nonce(environment_.random);
+  source.set_challenge(challenge);
+  send_solicitation(source.get_neighbor(), challenge);
 }
 
 void PoleTracker::update_attachment() {
@@ -158,14 +167,24 @@ void PoleTracker::select_pole() {
                       source.get_delivery_rank(now), viewer_count + hysteresis,
                       source.get_certificate()->public_key.get_id());
   };
-  const BeaconSource* best = nullptr;
+  std::vector<BeaconSource*> candidates;
   for (BeaconSource& source : sources_) {
     verify_source(source);
-    if (!is_heard_within(&source, kTuning.pole_timeout)) continue;
-    if (!best || get_rank(source) > get_rank(*best)) best = &source;
+    if (is_heard_within(&source, kTuning.pole_timeout)) candidates.push_back(&source);
   }
-  if (!best) return pole_.reset();
+  if (candidates.empty()) return pole_.reset();
+  BeaconSource* best = std::ranges::max(
+      candidates, {}, [&](const BeaconSource* source) { return get_rank(*source); });
+  // A device that sent beacons and answered nothing may be replaying those of several poles.
+  if (std::ranges::count(sources_, BeaconSource::Liveness::doubted, &BeaconSource::get_liveness)) {
+    BeaconSource* const preferred = best;
+    best = std::ranges::max(candidates, {}, [&](const BeaconSource* source) {
+      return std::tuple(is_reachable(*source), source->get_liveness(), get_rank(*source));
+    });
+    if (best != preferred && best->get_neighbor() == pole_) challenge_source(*preferred);
+  }
   if (std::exchange(pole_, best->get_neighbor()) == best->get_neighbor()) return;
+  best->record_attachment();
   environment_.counters.increment("routing.attachments");
   notification_timer_.start_after(0ms);
 }

@@ -32,6 +32,7 @@ class PoleTracker {
   void on_beacon(Neighbor sender, ByteSpan message);
   void on_solicitation_overheard();
   void verify_source(BeaconSource& source);
+  void challenge_source(BeaconSource& source);
   void update_attachment();
   void select_pole();
   void solicit_beacon();

@@ -14,11 +14,13 @@ constexpr std::size_t kMaxRangeCount = 16;
 
 constexpr std::uint8_t kPoleFlag = 1;
 constexpr std::uint8_t kReachableFlag = 2;
+constexpr std::uint8_t kFallbackStoreFlag = 4;
 
 void write_advertisement(ByteWriter<>& writer, const Advertisement& advertisement) {
   const bool is_reachable = advertisement.cost != kInfiniteCost;
   writer.write_integer<std::uint8_t>((advertisement.is_pole ? kPoleFlag : 0) |
-                                     (is_reachable ? kReachableFlag : 0));
+                                     (is_reachable ? kReachableFlag : 0) |
+                                     (advertisement.has_fallback_store ? kFallbackStoreFlag : 0));
   writer.write_integer(advertisement.destination);
   writer.write_var_number(advertisement.seqno);
   if (!is_reachable) return;
@@ -31,6 +33,7 @@ Advertisement read_advertisement(ByteReader& reader) {
   const auto flags = reader.read_integer<std::uint8_t>();
   Advertisement advertisement{reader.read_integer<NodeId>(), (flags & kPoleFlag) != 0,
                               reader.read_var_number()};
+  advertisement.has_fallback_store = (flags & kFallbackStoreFlag) != 0;
   if (flags & kReachableFlag) {
     advertisement.distance.cost = read_cost(reader);
     advertisement.cost = add_costs(advertisement.distance.cost, read_cost(reader));

@@ -90,8 +90,12 @@ void RouteTable::apply_advertisement(const Adjacency& sender, TableVersion versi
   }
   Route* route = find_or_create_route(advertisement);
   if (!route) return;
-  const Candidate candidate{&sender, version, advertisement.seqno, advertisement.cost,
-                            advertisement.distance};
+  const Candidate candidate{&sender,
+                            version,
+                            advertisement.seqno,
+                            advertisement.cost,
+                            advertisement.distance,
+                            advertisement.has_fallback_store};
   const auto previous = std::ranges::find(route->candidates, &sender, &Candidate::adjacency);
   if (previous == route->candidates.end()) {
     route->candidates.push_back(candidate);
@@ -121,6 +125,12 @@ void RouteTable::set_battery_low(bool is_low) {
   for (auto& [destination, route] : routes_) {
     if (route.next_hop) select_route(route);
   }
+}
+
+void RouteTable::advertise_fallback_store() {
+  Route& route = routes_[local_id_];
+  route.has_fallback_store = true;
+  record_change(route);
 }
 
 void RouteTable::remove_expired_routes() {
@@ -173,6 +183,7 @@ const Candidate* RouteTable::find_best_candidate(const Route& route) const {
 
 void RouteTable::select_route(Route& route) {
   const auto previous = std::tuple(route.seqno, route.cost, route.distance);
+  const bool had_fallback_store = route.has_fallback_store;
   if (!is_pole_) {
     // No path leads through a publisher, so it needs no feasibility history.
     route.seqno = 0;
@@ -187,6 +198,7 @@ void RouteTable::select_route(Route& route) {
   route.cost = kInfiniteCost;
   if (best) {
     route.cost = get_path_cost(*best);
+    route.has_fallback_store = best->has_fallback_store;
     if (best->seqno > route.seqno) route.distance = {};
     route.seqno = std::max(route.seqno, best->seqno);
     // Only publishers are the origins of stream trees, which gain from the finer order.
@@ -194,7 +206,10 @@ void RouteTable::select_route(Route& route) {
         std::min(route.distance,
                  {route.cost, route.is_pole ? std::uint8_t{0} : count_cheaper_candidates(route)});
   }
-  if (!is_pole_ || previous == std::tuple(route.seqno, route.cost, route.distance)) return;
+  if (!is_pole_ || (previous == std::tuple(route.seqno, route.cost, route.distance) &&
+                    had_fallback_store == route.has_fallback_store)) {
+    return;
+  }
   const auto [previous_seqno, previous_cost, previous_distance] = previous;
   route.is_refinement = route.seqno == previous_seqno && route.cost <= previous_cost &&
                         previous_cost != kInfiniteCost;

@@ -34,6 +34,8 @@ struct Advertisement {
   Seqno seqno = 0;
   Cost cost = kInfiniteCost;
   FeasibilityDistance distance;
+  /// See RouteInfo::has_fallback_store.
+  bool has_fallback_store = false;
 };
 
 /// One neighbour's latest advertisement for a destination.
@@ -43,6 +45,7 @@ struct Candidate {
   Seqno seqno = 0;
   Cost cost = kInfiniteCost;
   FeasibilityDistance distance;
+  bool has_fallback_store = false;
 
   Cost get_total_cost() const { return add_costs(cost, adjacency->get_cost()); }
 };
@@ -110,6 +113,7 @@ class RouteTable {
   /// Sets Route::preferred_seqno of the existing route to `destination`.
   void prefer_seqno(NodeId destination, Seqno seqno);
   void set_battery_low(bool is_low);
+  void advertise_fallback_store();
   void remove_expired_routes();
 
  private:

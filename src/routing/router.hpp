@@ -23,6 +23,9 @@ struct RouteInfo {
   bool is_pole = false;
   Neighbor next_hop;
   std::uint32_t cost = 0;
+  /// The destination routes, but cannot read what it has stored; see
+  /// NodeConfig::has_fallback_store.
+  bool has_fallback_store = false;
 };
 
 struct HolderQuery {
@@ -48,7 +51,14 @@ using HeldLayerCounter = std::function<unsigned(const HolderQuery&)>;
 using HolderPrefetcher =
     std::function<OperationHandle(const HolderQuery&, const std::function<void()>& on_ready)>;
 
-enum class DatagramPort : std::uint8_t { custodian, publisher, telemetry, inventory };
+enum class DatagramPort : std::uint8_t {
+  custodian,
+  publisher,
+  telemetry,
+  inventory,
+  /// The inventories that requests for missing names cause. Its datagrams get only spare airtime.
+  coverage,
+};
 
 /// The authenticated nodes one hop away.
 class NeighborView {
@@ -187,6 +197,8 @@ class Router : public NeighborView,
   virtual void broadcast_loss_probe() {}
   /// While `is_low` is true, routes through this pole cost more.
   virtual void set_battery_low(bool is_low) = 0;
+  /// Sets RouteInfo::has_fallback_store in all routes to this node, until it restarts.
+  virtual void advertise_fallback_store() {}
 };
 
 /// `identity` is absent on a phone.

@@ -70,6 +70,10 @@ struct Tuning {
   double min_idle_ratio = 0.3;
   /// The transmissions of a probe or an acknowledged message. Together they outlast any fade.
   unsigned max_transmission_count = 7;
+  /// Probes start after at most this much silence, and are spaced to end within `neighbor_timeout`
+  /// of its start. If they start late, as after a pause, each still waits `min_shortened_timeout`.
+  Duration max_unprobed_silence = 14s;
+  Duration min_shortened_timeout = 750ms;
   /// Requests leave a neighbour after this many probes. With fewer, they would move in every jam.
   unsigned suspect_probe_count = 3;
   /// Certificate checks; they bound the CPU time that forged handshakes take.
@@ -103,6 +107,8 @@ struct Tuning {
   /// Each second above this busy ratio counts as an outage. Many contenders reach it with base
   /// layers alone, which detours would add to, so with their number it approaches the highest.
   double saturated_busy_ratio = 0.9;
+  /// Saturation does not count on a link whose ends are both busier than this.
+  double interior_busy_ratio = 0.8;
   /// Saturation does not count where the base layers of a node and its neighbours take this share.
   double max_detour_base_airtime = 0.3;
   /// If enhancement layers are also paused for this share of the time, no ceiling will relieve the

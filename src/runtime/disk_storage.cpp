@@ -6,6 +6,7 @@
 #include <fstream>
 #include <thread>
 
+#include "runtime/bad_sectors.hpp"
 #include "runtime/failure.hpp"
 #include "runtime/files.hpp"
 
@@ -25,12 +26,28 @@ SqliteDatabase::Header read_header(const std::filesystem::path& directory) {
 
 SqliteDatabase open_database(const std::filesystem::path& path) {
   SqliteDatabase::check_first_page(path);
-  SqliteDatabase database(path);
+  SqliteDatabase database(path, SqliteDatabase::Role::writer);
   database.check_tables();
   return database;
 }
 
+/// SQLite cannot open a database without its first page and its whole log. Once their unreadable
+/// sectors are zeros, they are repaired like any other damage.
+void clear_blocking_sectors(const std::filesystem::path& path) {
+  for (const auto& [suffix, byte_count] :
+       {std::pair("-wal", SIZE_MAX), std::pair("", PageFile::kPageSize)}) {
+    const std::string file_path = path.string() + suffix;
+    if (const std::size_t count = clear_bad_sectors(file_path, byte_count))
+      spdlog::error("{}: overwrote {} unreadable sectors with zeros", file_path, count);
+  }
+}
+
 SqliteDatabase open_or_recover_database(const std::filesystem::path& path) {
+  try {
+    return open_database(path);
+  } catch (const std::runtime_error&) {
+    clear_blocking_sectors(path);
+  }
   // SQLite reports a failed read as corruption, so the fault must persist.
   for (auto retry_count = kReadRetryTimeout / kReadRetryInterval;; --retry_count) {
     try {
@@ -59,7 +76,7 @@ SqliteDatabase open_or_recover_database(const std::filesystem::path& path) {
       std::filesystem::rename(damaged_path, kept_path + suffix);
     }
   }
-  return SqliteDatabase(path);
+  return SqliteDatabase(path, SqliteDatabase::Role::writer);
 }
 
 }  // namespace
@@ -106,6 +123,7 @@ bool DiskStorage::try_repair_database(CheckDepth depth, bool is_starting) {
       index_root_page_ = writer_.get_index_root_page();
       save_header();
     });
+    has_destroyed_values_ = true;  // A damaged free list may have suspended their overwrite.
     return true;
   } catch (const std::runtime_error& error) {
     if (is_starting && dynamic_cast<const UnreadableDisk*>(&error)) throw;
@@ -118,6 +136,8 @@ bool DiskStorage::try_read(const std::function<void()>& read) {
   for (bool is_first_attempt = true;; is_first_attempt = false) {
     try {
       read();
+      // A wrong page number in an interior page hides entries, but fails no read.
+      if (is_check_due() && reader_.take_checksum_mismatch()) schedule_check();
       return true;
     } catch (const UnreadableDisk&) {
       throw;
@@ -129,15 +149,20 @@ bool DiskStorage::try_read(const std::function<void()>& read) {
       }
       const TimePoint now = EventLoop::read_clock();
       if (read_error_log_limit_.try_consume(now)) spdlog::error("read failed: {}", error.what());
-      if (!is_loading_ && now >= next_check_time_) {
-        next_check_time_ = now + check_interval_;
-        check_interval_ = std::min(2 * check_interval_, kMaxCheckInterval);
-        boost::asio::post(writer_thread_,
-                          [this] { try_repair_database(CheckDepth::interior_pages); });
-      }
+      if (is_check_due()) schedule_check();
       return false;
     }
   }
+}
+
+bool DiskStorage::is_check_due() const {
+  return !is_loading_ && EventLoop::read_clock() >= next_check_time_;
+}
+
+void DiskStorage::schedule_check() {
+  next_check_time_ = EventLoop::read_clock() + check_interval_;
+  check_interval_ = std::min(2 * check_interval_, kMaxCheckInterval);
+  boost::asio::post(writer_thread_, [this] { try_repair_database(CheckDepth::interior_pages); });
 }
 
 DiskStorage::~DiskStorage() {
@@ -182,6 +207,12 @@ void DiskStorage::erase_value(std::string_view key) {
 void DiskStorage::destroy_value(std::string_view key) {
   erase_value(key);
   batches_.back().destroyed_keys.emplace(key);
+  batches_.back().should_clear_free_pages = true;
+}
+
+void DiskStorage::overwrite_free_space() {
+  batches_.back().should_clear_free_pages = true;
+  sync_writes([](const Result<>&) {});
 }
 
 void DiskStorage::scan_prefix(std::string_view prefix,
@@ -246,7 +277,7 @@ std::uint64_t DiskStorage::compute_missing_bytes(std::uint64_t batch_bytes,
   // when video does not, however many of them have waited.
   const bool is_small = batch_bytes < (16 << 10) || max_value_bytes <= (4 << 10);
   const std::uint64_t required_bytes =
-      pending_bytes + batch_bytes + (is_small ? 8 << 20 : 24 << 20);
+      pending_bytes + batch_bytes + (is_small ? record_reserve_bytes_ : 24 << 20);
   // The database never shrinks, so erasing video cannot make room for unpacking a fleet release.
   const std::filesystem::space_info space = std::filesystem::space(directory_);
   const std::uint64_t release_bytes =
@@ -292,6 +323,8 @@ void DiskStorage::commit_batches(const std::vector<Batch*>& batches) {
     });
     save_header();
     is_database_checked_ = false;
+    // The damage may be in the free list or an interior page, and not in the erased value.
+    if (writer_.has_damaged_keys()) try_repair_database(CheckDepth::interior_pages);
     if (has_destroyed_values_ || is_log_outdated_) schedule_overwrite();
   } catch (const std::runtime_error& error) {
     spdlog::error("write failed: {}", error.what());
@@ -322,12 +355,17 @@ Result<> DiskStorage::apply_changes(const Batch& batch, std::uint64_t& transacti
                       fmt::format("the disk of {} is full", directory_.string()));
   }
   transaction_bytes += batch_bytes;
-  for (const std::string& key : batch.destroyed_keys) {
-    writer_.destroy_value(key);
+  for (const std::string& key : batch.destroyed_keys) writer_.destroy_value(key);
+  if (batch.should_clear_free_pages) {
+    writer_.request_page_clearing();
     has_destroyed_values_ = is_log_outdated_ = true;
   }
   for (const auto& [key, value] : changes) {
-    value ? writer_.write_value(key, *value) : writer_.erase_value(key);
+    if (value) {
+      writer_.write_value(key, *value);
+    } else {
+      writer_.erase_value(key);
+    }
   }
   return {};
 }
@@ -340,7 +378,9 @@ void DiskStorage::schedule_overwrite() {
 void DiskStorage::overwrite_destroyed_values() {
   is_overwrite_queued_ = false;
   try {
-    has_destroyed_values_ = writer_.overwrite_destroyed_value();
+    has_destroyed_values_ = writer_.overwrite_destroyed_value([this] {
+      try_repair_database(CheckDepth::overflow_chains);
+    }) || writer_.clear_next_free_pages();
     if (has_destroyed_values_) {
       is_log_outdated_ = true;
       schedule_overwrite();

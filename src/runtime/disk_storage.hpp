@@ -32,12 +32,15 @@ class DiskStorage final : public Storage {
   void write_value(std::string_view key, Value value) override;
   void erase_value(std::string_view key) override;
   void destroy_value(std::string_view key) override;
+  void overwrite_free_space() override;
   void scan_prefix(std::string_view prefix,
                    const std::function<void(std::string_view, const Value&)>& visit) override;
   void scan_keys(std::string_view prefix,
                  const std::function<void(std::string_view)>& visit) override;
   void sync_writes(Callback<> on_synced) override;
   std::uint64_t get_missing_bytes(std::uint64_t write_bytes) override;
+  /// Lets small records use the space that is otherwise kept free. It must precede the first write.
+  void disable_record_reserve() { record_reserve_bytes_ = 0; }
 
  private:
   /// An absent value erases its key.
@@ -45,6 +48,7 @@ class DiskStorage final : public Storage {
   struct Batch {
     Changes changes;
     std::set<std::string> destroyed_keys;
+    bool should_clear_free_pages = false;
     Callback<> on_synced;
     Result<> result;  ///< Set by the writer thread.
   };
@@ -54,6 +58,8 @@ class DiskStorage final : public Storage {
   /// Returns false if the repair fails. At the start it throws UnreadableDisk, and later it runs on
   /// the writer thread.
   bool try_repair_database(CheckDepth depth, bool is_starting = false);
+  bool is_check_due() const;
+  void schedule_check();
   /// Returns false if `read` keeps throwing.
   bool try_read(const std::function<void()>& read);
   /// `visit` gets no value for a key whose value is outside the index.
@@ -78,6 +84,8 @@ class DiskStorage final : public Storage {
   boost::asio::posix::stream_descriptor directory_lock_;
   SqliteDatabase writer_;
   SqliteDatabase reader_;
+  /// A batch of small records is refused unless it leaves this much space.
+  std::uint64_t record_reserve_bytes_ = 8 << 20;
   std::ofstream commit_count_file_;
   std::uint32_t index_root_page_ = SqliteDatabase::Header().index_root_page;
   bool is_database_checked_ = false;  ///< Since the last successful commit.
@@ -91,7 +99,7 @@ class DiskStorage final : public Storage {
   bool is_structure_intact_ = false;
   /// All the reads that fail while loading share kReadRetryTimeout.
   std::int64_t remaining_retry_count_ = kReadRetryTimeout / kReadRetryInterval;
-  /// A failed read starts a check of the database, at intervals that double.
+  /// A failed read or a wrong checksum starts a check of the database, at intervals that double.
   TimePoint next_check_time_;
   Duration check_interval_ = kReadRetryTimeout;
   TokenBucket read_error_log_limit_{10s, 10};

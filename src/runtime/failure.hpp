@@ -25,6 +25,13 @@ class Failure : public std::runtime_error {
   ErrorCode code_;
 };
 
+/// The store has a format version that this program does not read. The store is unchanged.
+class UnsupportedStoreFormat : public Failure {
+ public:
+  explicit UnsupportedStoreFormat(const std::string& message)
+      : Failure(ErrorCode::storage_failure, message) {}
+};
+
 /// Returns the exit status of a program that `error` ends.
 inline int get_exit_status(const std::exception& error) {
   const auto* failure = dynamic_cast<const Failure*>(&error);

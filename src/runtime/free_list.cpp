@@ -3,8 +3,7 @@
 namespace ridgecast {
 namespace {
 
-/// SQLite reads two entries fewer than a page has, and writes eight fewer.
-constexpr std::size_t kMaxReadLeafCount = PageFile::kPageSize / 4 - 2;
+/// SQLite writes eight entries fewer than a page has.
 constexpr std::size_t kMaxWrittenLeafCount = PageFile::kPageSize / 4 - 8;
 /// SQLite locks bytes of this page, and never uses it.
 constexpr std::uint32_t kLockPageNumber = (1U << 30) / PageFile::kPageSize + 1;
@@ -25,9 +24,12 @@ FreeList read_free_list(PageFile& file) {
   while (trunk_number != 0) {
     if (!mark_free(trunk_number)) return list;
     const Bytes trunk = file.read_page(trunk_number);
+    if (file.has_wrong_checksum(trunk_number)) return list;
     ByteReader reader(trunk);
+    std::size_t& trunk_size = list.trunk_sizes[trunk_number];
     trunk_number = reader.read_integer<std::uint32_t>();
     auto leaf_count = reader.read_integer<std::uint32_t>();
+    trunk_size = 8 + std::size_t{4} * leaf_count;
     if (!reader.is_valid() || leaf_count > kMaxReadLeafCount) return list;
     for (; leaf_count > 0; --leaf_count) {
       if (!mark_free(reader.read_integer<std::uint32_t>())) return list;
@@ -35,6 +37,18 @@ FreeList read_free_list(PageFile& file) {
   }
   list.is_intact = header.is_valid() && remaining_count == 0;
   return list;
+}
+
+bool clear_free_page(PageFile& file, const FreeList& list, std::uint32_t number) {
+  Bytes page(PageFile::kPageSize);
+  const bool is_read = file.try_read_page(number, page);
+  const auto trunk = list.trunk_sizes.find(number);
+  const std::size_t used_size = trunk == list.trunk_sizes.end() ? 0 : trunk->second;
+  // Commits wait, so a failed read is not repeated: a leaf has no content to preserve.
+  if (is_read ? is_zero(ByteSpan(page).subspan(used_size)) : used_size > 0) return false;
+  page.resize(used_size);
+  file.write_page(number, std::move(page));
+  return true;
 }
 
 void write_free_list(PageFile& file, const std::vector<bool>& is_free) {

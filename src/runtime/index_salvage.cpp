@@ -1,13 +1,13 @@
 #include "runtime/index_salvage.hpp"
 
+#include <utility>
+
 #include "runtime/free_list.hpp"
 
 // The structures are those of the SQLite database file format.
 namespace ridgecast {
 namespace {
 
-constexpr std::uint8_t kInteriorIndexPageType = 2;
-constexpr std::uint8_t kLeafIndexPageType = 10;
 constexpr std::size_t kCellCountOffset = 3;
 constexpr std::size_t kLeafHeaderSize = 8;
 
@@ -79,7 +79,14 @@ class IndexSalvager {
           is_connected = false;
           continue;
         }
-        is_level_intact &= visit_page(file_.read_page(number), children);
+        const Bytes bytes = file_.read_page(number);
+        const bool is_intact = visit_page(number, bytes, children);
+        is_level_intact &= is_intact;
+        if (file_.has_wrong_checksum(number)) is_connected = false;
+        // A page of another kind may be intact, and the pointer to it damaged.
+        if (!is_intact && !has_index_page_type(bytes) &&
+            std::ranges::any_of(bytes, std::identity()))
+          is_connected = false;
       }
       const bool is_leaf_level = children.empty() && level.front() != root_page;
       is_connected &= is_level_intact || is_leaf_level;
@@ -94,9 +101,12 @@ class IndexSalvager {
       if (free_list.is_free[number] || !mark_visited(number)) continue;
       const Bytes bytes = file_.read_page(number);
       std::vector<std::uint32_t> children;
-      if (has_index_page_type(bytes)) visit_page(bytes, children);
+      if (has_index_page_type(bytes)) visit_page(number, bytes, children);
     }
   }
+
+  /// Returns the visited pages that visit_orphan_pages() would take rows from, and forgets them.
+  std::vector<std::uint32_t> take_index_pages() { return std::exchange(index_pages_, {}); }
 
  private:
   /// Returns false if page `number` does not exist or was visited before.
@@ -107,12 +117,17 @@ class IndexSalvager {
   }
 
   /// Returns true if the page is intact. The cells decide its type: the type byte may be damaged.
-  bool visit_page(ByteSpan bytes, std::vector<std::uint32_t>& children) const {
+  bool visit_page(std::uint32_t number, ByteSpan bytes, std::vector<std::uint32_t>& children) {
     const IndexPage leaf = parse_index_page(bytes, /*is_interior=*/false);
     const IndexPage interior = parse_index_page(bytes, /*is_interior=*/true);
     const bool is_interior = !leaf.is_intact && interior.rows.size() > leaf.rows.size();
     const IndexPage& page = is_interior ? interior : leaf;
-    std::ranges::for_each(page.rows, visit_);
+    for (IndexRow row : page.rows) {
+      row.is_suspect = file_.has_wrong_checksum(number);
+      visit_(row);
+    }
+    if (!page.rows.empty() && has_index_page_type(bytes)) index_pages_.push_back(number);
+    if (is_interior && file_.has_wrong_checksum(number)) return false;
     children.insert(children.end(), page.children.begin(), page.children.end());
     return page.is_intact;
   }
@@ -120,14 +135,33 @@ class IndexSalvager {
   PageFile& file_;
   const std::function<void(const IndexRow&)>& visit_;
   std::vector<bool> is_visited_;
+  std::vector<std::uint32_t> index_pages_;
 };
 
 }  // namespace
+
+std::vector<IndexRow> parse_index_leaf(ByteSpan bytes) {
+  return parse_index_page(bytes, /*is_interior=*/false).rows;
+}
 
 void salvage_index_rows(PageFile& file, std::uint32_t root_page,
                         const std::function<void(const IndexRow&)>& visit) {
   IndexSalvager salvager(file, visit);
   if (!salvager.visit_tree(root_page)) salvager.visit_orphan_pages();
+}
+
+void clear_abandoned_index(PageFile& file, std::uint32_t old_root_page, std::uint32_t root_page) {
+  const std::function<void(const IndexRow&)> ignore_row = [](const IndexRow&) {};
+  IndexSalvager salvager(file, ignore_row);
+  // A page is visited once, so this excludes the current pages from the result.
+  if (!salvager.visit_tree(root_page)) throw UnreadableDisk("the rebuilt index cannot be read");
+  salvager.take_index_pages();
+  if (!salvager.visit_tree(old_root_page)) salvager.visit_orphan_pages();
+  const FreeList free_list = read_free_list(file);
+  for (const std::uint32_t number : salvager.take_index_pages()) {
+    if (!free_list.is_free[number]) file.write_page(number, {});
+  }
+  file.sync_pages();
 }
 
 bool has_index_page(PageFile& file) {

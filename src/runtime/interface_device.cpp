@@ -144,6 +144,7 @@ class InterfaceDevice final : public HostDevice {
     LinkProperties properties = get_properties();
     properties.has_access_categories = sample.is_wireless;
     properties.channel_id = sample.frequency_mhz;
+    properties.channel_width_mhz = sample.width_mhz;
     properties.rts_threshold = sample.rts_threshold.value_or(properties.rts_threshold);
     set_properties(properties);
     if (sample.is_wireless && !sockets_.empty()) {

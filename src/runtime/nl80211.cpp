@@ -30,6 +30,11 @@ Duration parse_dtim_period(const nlattr* bss) {
          find_integer<std::uint8_t>(bss, NL80211_STA_BSS_PARAM_DTIM_PERIOD).value_or(0);
 }
 
+std::uint16_t parse_channel_width(std::uint32_t width) {
+  if (width == NL80211_CHAN_WIDTH_20_NOHT || width == NL80211_CHAN_WIDTH_20) return 20;
+  return width == NL80211_CHAN_WIDTH_40 ? 40 : width == NL80211_CHAN_WIDTH_80 ? 80 : 0;
+}
+
 void parse_survey(const nlattr* survey, WirelessSample& sample) {
   const auto busy_ms = find_integer<std::uint64_t>(survey, NL80211_SURVEY_INFO_TIME_BUSY);
   const auto transmit_ms = find_integer<std::uint64_t>(survey, NL80211_SURVEY_INFO_TIME_TX);
@@ -45,6 +50,8 @@ void parse_nl80211_message(nl_msg& message, WirelessSample& sample) {
     sample.is_wireless = true;
     sample.frequency_mhz =
         find_integer<std::uint32_t>(message, NL80211_ATTR_WIPHY_FREQ).value_or(0);
+    if (const auto width = find_integer<std::uint32_t>(message, NL80211_ATTR_CHANNEL_WIDTH))
+      sample.width_mhz = parse_channel_width(*width);
     sample.is_access_point = *type == NL80211_IFTYPE_AP;
   }
   if (const auto size = find_integer<std::uint32_t>(message, NL80211_ATTR_WIPHY_RTS_THRESHOLD)) {

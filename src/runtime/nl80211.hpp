@@ -30,6 +30,7 @@ struct WirelessSample {
   /// Zero until a station has associated.
   Duration dtim_period{};
   std::uint16_t frequency_mhz = 0;
+  std::uint16_t width_mhz = 0;               ///< 0 unless it is 20, 40 or 80.
   std::optional<std::size_t> rts_threshold;  ///< Absent if it was not read; 0 means never.
   std::vector<Station> stations;
 };

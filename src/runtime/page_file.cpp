@@ -7,7 +7,8 @@
 namespace ridgecast {
 namespace {
 
-constexpr std::size_t kMaxUnreadablePageCount = 8;
+/// The kernel has some pages in its cache, so one readable page does not show that the disk works.
+constexpr std::uint32_t kProbePageCount = 32;
 
 }  // namespace
 
@@ -21,7 +22,8 @@ PageFile::PageFile(sqlite3* connection) : path_(sqlite3_db_filename(connection, 
 bool PageFile::try_read_page(std::uint32_t number, Bytes& page) {
   const int status =
       file_->pMethods->xRead(file_, page.data(), kPageSize, (number - 1) * kPageSize);
-  return status == SQLITE_OK || status == SQLITE_IOERR_SHORT_READ;
+  if (status == SQLITE_CORRUPT) mismatched_pages_.insert(number);
+  return status == SQLITE_OK || status == SQLITE_IOERR_SHORT_READ || status == SQLITE_CORRUPT;
 }
 
 Bytes PageFile::read_page(std::uint32_t number) {
@@ -32,17 +34,37 @@ Bytes PageFile::read_page(std::uint32_t number) {
     std::this_thread::sleep_for(kReadRetryInterval);
     if (try_read_page(number, page)) return page;
   }
-  const std::uint32_t other_number = number > page_count_ / 2 ? 1 : page_count_;
-  if (unreadable_pages_.size() == kMaxUnreadablePageCount || !try_read_page(other_number, page)) {
+  if (unreadable_pages_.size() == kMaxUnreadablePageCount || !is_mostly_readable()) {
     throw UnreadableDisk(fmt::format("{}: page {} and others cannot be read", path_, number));
   }
-  // The disk may have recovered just before the other page was read.
+  // The disk may have recovered just before the other pages were read.
   if (try_read_page(number, page)) return page;
   unreadable_pages_.insert(number);
   return {};
 }
 
+bool PageFile::is_mostly_readable() {
+  const std::uint32_t probe_count = std::min(kProbePageCount, page_count_);
+  Bytes page(kPageSize);
+  std::uint32_t readable_count = 0;
+  for (std::uint64_t index = 0; index < probe_count; ++index) {
+    if (try_read_page(1 + index * page_count_ / probe_count, page)) ++readable_count;
+  }
+  return 2 * readable_count > probe_count;
+}
+
+void PageFile::confirm_unreadable_pages() {
+  Bytes page(kPageSize);
+  for (const std::uint32_t number : unreadable_pages_) {
+    if (try_read_page(number, page))
+      throw UnreadableDisk(fmt::format("{}: page {} was unreadable for a while", path_, number));
+  }
+}
+
 void PageFile::write_page(std::uint32_t number, Bytes bytes) {
+  confirm_unreadable_pages();
+  unreadable_pages_.erase(number);
+  mismatched_pages_.erase(number);
   bytes.resize(kPageSize);
   check_status(file_->pMethods->xWrite(file_, bytes.data(), kPageSize, (number - 1) * kPageSize));
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <set>
 
 #include "base/wire.hpp"
@@ -13,6 +14,7 @@ namespace ridgecast {
 /// How long a read must keep failing before its page or value counts as lost.
 inline constexpr std::chrono::seconds kReadRetryTimeout{5};
 inline constexpr std::chrono::milliseconds kReadRetryInterval{100};
+inline constexpr std::size_t kMaxUnreadablePageCount = 8;
 
 /// The disk fails as a whole, perhaps only for a while, so no page may be given up.
 class UnreadableDisk : public Failure {
@@ -35,19 +37,28 @@ class PageFile {
   /// Repeats a failed read for kReadRetryTimeout. Then it returns an empty page if the error is
   /// confined to a few pages, and otherwise throws UnreadableDisk.
   Bytes read_page(std::uint32_t number);
-  /// Pads `bytes` with zeros.
+  /// Reads once into `page`, which must have kPageSize bytes. Returns false on an I/O error.
+  bool try_read_page(std::uint32_t number, Bytes& page);
+  /// Returns the pages that have been read, and whose PageChecksums entries do not match.
+  const std::set<std::uint32_t>& get_mismatched_pages() const { return mismatched_pages_; }
+  bool has_wrong_checksum(std::uint32_t number) const { return mismatched_pages_.contains(number); }
+  /// Throws UnreadableDisk if a page that read_page() gave up on can be read again. It precedes any
+  /// change that loses those pages.
+  void confirm_unreadable_pages();
+  /// Pads `bytes` with zeros. It calls confirm_unreadable_pages().
   void write_page(std::uint32_t number, Bytes bytes);
   void set_page_count(std::uint32_t page_count);
   void sync_pages();
 
  private:
-  bool try_read_page(std::uint32_t number, Bytes& page);
+  bool is_mostly_readable();
   void check_status(int status) const;
 
   sqlite3_file* file_ = nullptr;
   std::string path_;
   std::uint32_t page_count_ = 0;
   std::set<std::uint32_t> unreadable_pages_;
+  std::set<std::uint32_t> mismatched_pages_;
 };
 
 inline ByteReader make_reader_at(ByteSpan page, std::size_t offset) {

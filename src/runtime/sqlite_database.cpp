@@ -1,12 +1,14 @@
 #include "runtime/sqlite_database.hpp"
 
 #include <fcntl.h>
+#include <spdlog/spdlog.h>
 #include <unistd.h>
 
 #include <boost/scope_exit.hpp>
 
 #include "base/wire.hpp"
 #include "runtime/failure.hpp"
+#include "runtime/free_list.hpp"
 #include "runtime/sqlite_query.hpp"
 
 namespace ridgecast {
@@ -14,6 +16,10 @@ namespace {
 
 /// A large value waits under this prefix and its former key to be overwritten.
 constexpr std::string_view kDestroyedPrefix = "destroyed/1/";
+/// Present while free pages may have bytes of a destroyed value.
+constexpr std::string_view kUnclearedPagesKey = "uncleared-pages/1";
+/// Commits wait for one step, which reads and writes at most 4 MiB of free pages.
+constexpr std::size_t kMaxClearedPageCount = 512;
 constexpr std::uintmax_t kReservedLogBytes = 1 << 20;
 /// Larger values go in a table of their own, so that a scan reads consecutive small rows.
 constexpr std::size_t kMaxIndexedValueSize = 1800;
@@ -47,19 +53,20 @@ void SqliteDatabase::Deleter::operator()(sqlite3_stmt* statement) const {
   sqlite3_finalize(statement);
 }
 
-SqliteDatabase::SqliteDatabase(std::filesystem::path path) : path_(std::move(path)) {
+SqliteDatabase::SqliteDatabase(std::filesystem::path path, Role role) : path_(std::move(path)) {
   sqlite3* connection = nullptr;
   const int status = sqlite3_open(path_.c_str(), &connection);
   connection_.reset(connection);
   check_status(status);
+  checksums_ = std::make_unique<PageChecksums>(connection, role == Role::reader);
   // SQLite would otherwise delete the log and its index, and on a full disk fail to create them.
   int is_persistent = 1;
   check_status(sqlite3_file_control(connection, "main", SQLITE_FCNTL_PERSIST_WAL, &is_persistent));
   const auto version = read_integer("PRAGMA user_version");
   if (version != 0 && version != kFormatVersion) {
-    throw Failure(ErrorCode::storage_failure,
-                  fmt::format("{} has format version {}, but this program reads version {}",
-                              path_.string(), version, kFormatVersion));
+    throw UnsupportedStoreFormat(
+        fmt::format("{} has format version {}, but this program reads version {}", path_.string(),
+                    version, kFormatVersion));
   }
   execute_script(fmt::format(R"(
       PRAGMA page_size = {};
@@ -125,19 +132,32 @@ void SqliteDatabase::insert_row(const IndexRow& row) {
   query.step();
 }
 
-void SqliteDatabase::erase_value(std::string_view key) {
+bool SqliteDatabase::has_shared_row(std::string_view key) {
+  if (shared_ids_.empty()) return false;
+  Query entry(*this, "SELECT large_id FROM entries WHERE key = ?", {to_bytes(key)});
+  if (!entry.step() || !shared_ids_.contains(entry.get_integer(0))) return false;
+  Query other(*this, "SELECT 1 FROM entries WHERE key != ? AND large_id = ?", {to_bytes(key)});
+  other.bind_integer(2, entry.get_integer(0));
+  return other.step();
+}
+
+bool SqliteDatabase::erase_value(std::string_view key) {
+  bool is_row_deleted = false;
   try {
-    if (!damaged_keys_.contains(key)) {
+    if (!damaged_keys_.contains(key) && !has_shared_row(key)) {
       Query(*this,
-            "DELETE FROM large_values WHERE id = (SELECT large_id FROM entries WHERE key = ?)",
-            {to_bytes(key)})
+            "DELETE FROM large_values WHERE id = (SELECT large_id FROM entries WHERE key = ?) "
+            "AND NOT EXISTS (SELECT 1 FROM entries WHERE key = CAST(? || id AS BLOB))",
+            {to_bytes(key), to_bytes(kRetainedRowPrefix)})
           .step();
+      is_row_deleted = sqlite3_changes(connection_.get()) > 0;
     }
   } catch (const CorruptDatabase&) {
     damaged_keys_.emplace(key);
     throw;
   }
   Query(*this, "DELETE FROM entries WHERE key = ?", {to_bytes(key)}).step();
+  return is_row_deleted;
 }
 
 void SqliteDatabase::destroy_value(std::string_view key) {
@@ -148,7 +168,7 @@ void SqliteDatabase::destroy_value(std::string_view key) {
   erase_value(key);
 }
 
-bool SqliteDatabase::overwrite_destroyed_value() {
+bool SqliteDatabase::overwrite_destroyed_value(const std::function<void()>& repair) {
   std::string key;
   {
     Query query(*this, "SELECT key FROM entries WHERE key >= ? ORDER BY key",
@@ -163,7 +183,54 @@ bool SqliteDatabase::overwrite_destroyed_value() {
   BOOST_SCOPE_EXIT_ALL(this) {
     sqlite3_exec(connection_.get(), "PRAGMA secure_delete = FAST", nullptr, nullptr, nullptr);
   };
-  run_transaction([&] { erase_value(key); });
+  bool is_overwritten = false;
+  // The first attempt keeps the entry if it meets damage, which may be in a checksum alone.
+  run_transaction([&] { is_overwritten = !has_damaged_keys() && erase_value(key); });
+  if (has_damaged_keys()) {
+    repair();
+    run_transaction([&] { is_overwritten = erase_value(key); });
+  }
+  if (!is_overwritten) {
+    spdlog::error(
+        "{}: an erased value cannot be overwritten, because its entry or its pages are damaged; "
+        "its bytes may remain in the file",
+        path_.string());
+  }
+  return true;
+}
+
+void SqliteDatabase::request_page_clearing() {
+  write_value(kUnclearedPagesKey, {});
+  next_cleared_page_ = 0;
+  is_clearing_suspended_ = false;
+}
+
+bool SqliteDatabase::clear_next_free_pages() {
+  if (is_clearing_suspended_ || !read_value(kUnclearedPagesKey)) return false;
+  std::size_t visited_count = 0;
+  std::uint32_t number = next_cleared_page_;
+  access_pages([&](PageFile& file) {
+    // An unreadable trunk takes kReadRetryTimeout, which must not delay every later commit.
+    is_clearing_suspended_ = true;
+    const FreeList list = read_free_list(file);
+    if (!list.is_intact)
+      throw CorruptDatabase(fmt::format("{}: the list of free pages is damaged", path_.string()));
+    is_clearing_suspended_ = false;
+    // Only the trunks' checksums matter.
+    checksums_->set_enforced(false);
+    BOOST_SCOPE_EXIT_ALL(this) { checksums_->set_enforced(true); };
+    bool is_written = false;
+    for (; number < list.is_free.size() && visited_count < kMaxClearedPageCount; ++number) {
+      if (!list.is_free[number] || checksums_->is_known_zero(number)) continue;
+      ++visited_count;
+      is_written |= clear_free_page(file, list, number);
+    }
+    if (is_written) file.sync_pages();
+    return is_written;
+  });
+  next_cleared_page_ = number;
+  if (visited_count < kMaxClearedPageCount)
+    run_transaction([this] { erase_value(kUnclearedPagesKey); });
   return true;
 }
 

@@ -1,6 +1,10 @@
 // The part of SqliteDatabase that repairs a damaged file in place.
+#include <boost/scope_exit.hpp>
+
+#include "runtime/chain_check.hpp"
 #include "runtime/free_list.hpp"
 #include "runtime/sqlite_query.hpp"
+#include "runtime/table_page.hpp"
 
 namespace ridgecast {
 namespace {
@@ -15,6 +19,8 @@ constexpr std::pair<std::size_t, std::size_t> kConstantRanges[] = {{0, 24}, {44,
 constexpr std::uint8_t kWriteAheadLogMode = 2;
 /// A terabyte. A larger count in a header is damaged.
 constexpr std::uint32_t kMaxPageCount = 1 << 27;
+/// Holds the root page of the index that a repair has replaced, until its pages are cleared.
+constexpr std::string_view kAbandonedIndexKey = "abandoned-index/1";
 
 }  // namespace
 
@@ -89,29 +95,79 @@ bool SqliteDatabase::replace_first_page(const std::filesystem::path& path, const
 
 void SqliteDatabase::repair_database(CheckDepth depth,
                                      const std::function<void(const std::string&)>& on_repair) {
+  const std::optional<std::uint32_t> blocking_page = checksums_->take_mismatched_page();
+  is_clearing_suspended_ = false;
   // The other repairs allocate pages, and must find those that a damaged b-tree no longer reaches.
-  const bool is_free_list_lost = access_pages([](PageFile& file) {
-    if (read_free_list(file).is_intact) return false;
+  access_pages([this](PageFile& file) {
+    if (!is_free_list_lost_ && read_free_list(file).is_intact) return false;
+    is_free_list_lost_ = true;
     write_free_list(file, {});
     return true;
   });
+  // A cached page would hide the damage that a reader has met in the file.
+  check_status(sqlite3_db_release_memory(connection_.get()));
   // SQLite reports a failed read as corruption, so the fault must show twice.
   if (const auto fault = find_index_fault(); fault && find_index_fault()) {
     rebuild_index();
     on_repair(
         fmt::format("the index is damaged ({}); rebuilt it from its readable entries", *fault));
   }
-  if (access_pages([&](PageFile& file) {
-        return repair_table(file, kTableRootPage, depth, [this] { return list_large_ids(); });
-      })) {
-    on_repair("the table of large values is damaged; rebuilt it from its intact pages");
-  }
-  if (!is_free_list_lost) return;
+  find_shared_ids();
+  clear_abandoned_pages();
+  repair_large_values(depth, on_repair);
+  // If none of those repairs has replaced it, it is an erased value's page that a write reuses.
+  if (blocking_page && depth != CheckDepth::interior_pages)
+    checksums_->erase_checksum(*blocking_page);
+  if (!is_free_list_lost_) return;
   on_repair("the list of free pages is damaged; rebuilding it");
   access_pages([this](PageFile& file) {
     write_free_list(file, find_unused_pages(file.get_page_count()));
     return true;
   });
+  is_free_list_lost_ = false;
+}
+
+void SqliteDatabase::repair_large_values(CheckDepth depth,
+                                         const std::function<void(const std::string&)>& on_repair) {
+  bool has_suspect_leaf = false;
+  const bool is_repaired = access_pages([&](PageFile& file) {
+    const bool is_written = repair_table(file, kTableRootPage, depth, [this] {
+      const std::vector<std::int64_t> ids = list_large_ids();
+      return std::set(ids.begin(), ids.end());
+    });
+    for (const std::uint32_t number : std::set(file.get_mismatched_pages())) {
+      const auto page = parse_table_page(number, file.read_page(number));
+      if (page && page->children.empty()) has_suspect_leaf = true;
+    }
+    return is_written;
+  });
+  if (is_repaired)
+    on_repair("the table of large values is damaged; rebuilt it from its intact pages");
+  if (has_suspect_leaf || depth == CheckDepth::overflow_chains) retain_damaged_rows(on_repair);
+}
+
+void SqliteDatabase::retain_damaged_rows(const std::function<void(const std::string&)>& on_repair) {
+  std::vector<std::uint32_t> index_pages;
+  for (Query query(*this, "SELECT pageno FROM dbstat WHERE name = 'entries'"); query.step();)
+    index_pages.push_back(query.get_integer(0));
+  ChainReport report;
+  access_pages([&](PageFile& file) {
+    report = check_overflow_chains(file, kTableRootPage, index_pages);
+    file.confirm_unreadable_pages();
+    return false;
+  });
+  if (report.damaged_ids.empty() && report.mismatched_pages.empty()) return;
+  if (!report.damaged_ids.empty()) {
+    run_transaction([&] {
+      for (const std::int64_t id : report.damaged_ids)
+        write_value(fmt::format("{}{}", kRetainedRowPrefix, id), {});
+    });
+  }
+  for (const std::uint32_t number : report.mismatched_pages) checksums_->erase_checksum(number);
+  on_repair(
+      fmt::format("{} pages did not match their checksums; {} values have damaged page numbers, "
+                  "and keep their pages when erased",
+                  report.mismatched_pages.size(), report.damaged_ids.size()));
 }
 
 bool SqliteDatabase::access_pages(const std::function<bool(PageFile&)>& access) {
@@ -148,22 +204,51 @@ void SqliteDatabase::rebuild_index() {
         DELETE FROM sqlite_schema WHERE name = 'entries';
         PRAGMA writable_schema = RESET;)");
     execute_script(kCreateIndexSql);
-    std::set<std::int64_t> used_ids;
+    Bytes root_value;
+    ByteWriter(root_value).write_integer(root_page);
+    write_value(kAbandonedIndexKey, {Buffer(std::move(root_value))});
+    // A repeated identifier marks an obsolete row, unless the earlier or the later row is suspect.
+    std::set<std::int64_t> trusted_ids;
     salvage_index_rows(file, root_page, [&](const IndexRow& row) {
-      if (!row.large_id || used_ids.insert(*row.large_id).second) insert_row(row);
+      if (!row.large_id || row.is_suspect || trusted_ids.insert(*row.large_id).second)
+        insert_row(row);
     });
+    file.confirm_unreadable_pages();
   });
 }
 
-std::set<std::int64_t> SqliteDatabase::list_large_ids() {
-  std::set<std::int64_t> ids;
+void SqliteDatabase::clear_abandoned_pages() {
+  const auto value = read_value(kAbandonedIndexKey);
+  if (!value || value->empty()) return;
+  const auto old_root_page = ByteReader(value->front()).read_integer<std::uint32_t>();
+  access_pages([&, root_page = get_index_root_page()](PageFile& file) {
+    clear_abandoned_index(file, old_root_page, root_page);
+    return true;
+  });
+  run_transaction([this] { erase_value(kAbandonedIndexKey); });
+}
+
+std::vector<std::int64_t> SqliteDatabase::list_large_ids() {
+  std::vector<std::int64_t> ids;
   Query query(*this, "SELECT large_id FROM entries WHERE large_id NOT NULL");
-  while (query.step()) ids.insert(query.get_integer(0));
+  while (query.step()) ids.push_back(query.get_integer(0));
+  std::ranges::sort(ids);
   return ids;
+}
+
+void SqliteDatabase::find_shared_ids() {
+  const std::vector<std::int64_t> ids = list_large_ids();
+  shared_ids_.clear();
+  for (std::size_t index = 1; index < ids.size(); ++index) {
+    if (ids[index] == ids[index - 1]) shared_ids_.insert(ids[index]);
+  }
 }
 
 std::vector<bool> SqliteDatabase::find_unused_pages(std::uint32_t page_count) {
   std::vector<bool> is_unused(page_count + 1, true);
+  // A damaged value keeps all the pages that it names.
+  checksums_->set_enforced(false);
+  BOOST_SCOPE_EXIT_ALL(this) { checksums_->set_enforced(true); };
   Query query(*this, "SELECT pageno, pagetype = 'corrupted' FROM dbstat");
   while (query.step()) {
     // The pages below a damaged one are unknown, and none of them may be allocated again.

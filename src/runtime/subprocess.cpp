@@ -2,10 +2,13 @@
 
 #include <fcntl.h>
 #include <spawn.h>
+#include <sys/prctl.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
 #include <boost/algorithm/string/trim.hpp>
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/signal_set.hpp>
 #include <system_error>
 
 namespace ridgecast {
@@ -41,6 +44,33 @@ ProgramResult run_program(std::vector<std::string> arguments) {
   int status = -1;
   TEMP_FAILURE_RETRY(waitpid(process, &status, 0));
   return {status == 0, boost::trim_right_copy(output)};
+}
+
+bool supervise_program(std::vector<std::string> arguments, std::chrono::seconds watchdog_timeout) {
+  boost::asio::io_context io_context;
+  boost::asio::signal_set signals(io_context, SIGCHLD, SIGINT, SIGTERM);
+  const std::vector<char*> argv = build_argv(arguments);
+  const pid_t parent = getpid();
+  const pid_t child = fork();
+  if (child < 0) throw std::system_error(errno, std::system_category(), arguments[0]);
+  if (child == 0) {
+    prctl(PR_SET_PDEATHSIG, SIGKILL);
+    closefrom(STDERR_FILENO + 1);
+    alarm(watchdog_timeout.count());
+    if (getppid() == parent) execv(argv[0], argv.data());
+    _exit(EXIT_FAILURE);
+  }
+  bool is_stopped = false;
+  while (waitpid(child, nullptr, WNOHANG) == 0) {
+    signals.async_wait([&](const boost::system::error_code&, int signal_number) {
+      if (signal_number == SIGCHLD) return;
+      is_stopped = true;
+      kill(child, signal_number);
+    });
+    io_context.restart();
+    io_context.run();
+  }
+  return is_stopped;
 }
 
 void execute_program(std::vector<std::string> arguments) {

@@ -7,8 +7,8 @@
 namespace ridgecast {
 
 /// Leaves are a twentieth of the file, so the check at each start reads only the last one, to which
-/// new rows go.
-enum class CheckDepth { interior_pages, all_leaves };
+/// new rows go. `overflow_chains` reads the whole file.
+enum class CheckDepth { interior_pages, all_leaves, overflow_chains };
 
 /// Checks the b-tree of the SQLite rowid table at `root_page`. If it is damaged, this writes new
 /// interior pages over the old ones, for the leaves that are intact, and returns true. No row is

@@ -28,6 +28,7 @@ struct TrustStore::State {
   std::list<NodeId> insertion_order;
   std::size_t certificate_bytes = 0;
   boost::unordered_flat_set<NodeId> revoked_keys;
+  std::function<void()> on_invalidation = [] {};
 
   /// Of two certificates for one key, keeps the one that expires later.
   void store_certificate(const CertificatePtr& certificate) {
@@ -94,12 +95,22 @@ CertificatePtr TrustStore::find_certificate(NodeId key_id) const {
   return certificate;
 }
 
-void TrustStore::revoke_key(NodeId key_id) { state_->revoked_keys.insert(key_id); }
+void TrustStore::revoke_key(NodeId key_id) {
+  if (state_->revoked_keys.insert(key_id).second) state_->on_invalidation();
+}
 
 bool TrustStore::is_revoked(NodeId key_id) const { return state_->revoked_keys.contains(key_id); }
 
 SiteTime TrustStore::get_site_time() const { return state_->site_time; }
 
-void TrustStore::set_site_time(SiteTime time) { state_->site_time = time; }
+void TrustStore::set_site_time(SiteTime time) {
+  const bool is_advance = time > state_->site_time;
+  state_->site_time = time;
+  if (is_advance) state_->on_invalidation();
+}
+
+void TrustStore::set_invalidation_listener(std::function<void()> listener) {
+  state_->on_invalidation = std::move(listener);
+}
 
 }  // namespace ridgecast

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include "security/certificate.hpp"
 
 namespace ridgecast {
@@ -22,6 +24,9 @@ class TrustStore {
   bool is_revoked(NodeId key_id) const;
   SiteTime get_site_time() const;
   void set_site_time(SiteTime time);
+  /// `listener` runs after each new revocation and each advance of site time. It must not call into
+  /// the directory.
+  void set_invalidation_listener(std::function<void()> listener);
 
  private:
   struct State;

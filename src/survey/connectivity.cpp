@@ -81,10 +81,18 @@ std::vector<std::string> describe_isolated_poles(const std::vector<SurveyedPole>
         "check that the coordinates are not in feet",
         range_m, gap.inner_label, gap.outer_label, gap.distance_m)};
   }
-  groups.erase(std::ranges::max_element(
-      groups, {}, [](const PoleGroup& group) { return group.labels.size(); }));
+  const auto largest_group = std::ranges::max_element(
+      groups, {}, [](const PoleGroup& group) { return group.labels.size(); });
   std::vector<std::string> descriptions;
-  descriptions.reserve(groups.size());
+  constexpr double kMetresPerFoot = 0.3048;
+  if (2 * largest_group->labels.size() < poles.size() &&
+      2 * find_pole_groups(poles, range_m / kMetresPerFoot).size() <= groups.size()) {
+    descriptions.push_back(
+        fmt::format("the poles form {} groups out of each other's range ({:.0f} m); check that the "
+                    "coordinates are not in feet",
+                    groups.size(), range_m));
+  }
+  groups.erase(largest_group);
   for (const PoleGroup& group : groups) descriptions.push_back(describe_group(group, range_m));
   return descriptions;
 }

@@ -16,9 +16,6 @@
 namespace ridgecast {
 namespace {
 
-/// No radio link is this long, so a greater distance from the site is a mistyped coordinate.
-constexpr double kMaxLinkMetres = 5000;
-
 /// Without a certain mark, "1.050" beside "950" has a thousands separator, unless the delimiter is
 /// a comma, which locales with a decimal comma do not use.
 char find_file_decimal_mark(const SurveyLayout& layout) {

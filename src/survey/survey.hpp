@@ -13,6 +13,9 @@ namespace ridgecast {
 
 inline constexpr std::size_t kMaxSurveyPoleCount = 10'000;
 
+/// No radio link is this long, so a greater distance from the site is a mistyped coordinate.
+inline constexpr double kMaxLinkMetres = 5000;
+
 struct SurveyedPole {
   /// Unique; "pole-<row index>" if the file has no label for the row.
   std::string label;

@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include "content/stream.hpp"
+#include "telemetry/loss_window.hpp"
 #include "telemetry/radio_diagnosis.hpp"
 
 namespace ridgecast::telemetry {
@@ -82,11 +83,25 @@ void append_key_alerts(std::vector<Alert>& alerts, const std::vector<PoleStatus>
       groups[*node.key_expires_at].push_back(&node);
     }
   }
-  for (const auto& [expiry, group] : groups) {
-    alerts.push_back({group.front()->id, key_expiry, expiry < date,
-                      fmt::format("Key {} {:%F %R} UTC{}. Issue a new key.",
-                                  expiry < date ? "expired" : "expires",
-                                  fmt::gmtime(expiry.count()), describe_other_nodes(group))});
+  const auto add_alert = [&](NodeId node, SiteTime expiry, std::string_view details) {
+    alerts.push_back(
+        {node, key_expiry, expiry < date,
+         fmt::format("Key {} {:%F %R} UTC{}. Issue a new key.",
+                     expiry < date ? "expired" : "expires", fmt::gmtime(expiry.count()), details)});
+  };
+  for (const auto& [expiry, group] : groups)
+    add_alert(group.front()->id, expiry, describe_other_nodes(group));
+  for (const PoleStatus& node : nodes) {
+    // The node's own key has an alert if it ends no later.
+    const auto get_expiry = [](const StreamPtr& feed) { return feed->publisher->not_after; };
+    const auto feed = std::ranges::min_element(node.feeds_of_other_keys, {}, get_expiry);
+    if (feed == node.feeds_of_other_keys.end() ||
+        get_expiry(*feed) >= date + kKeyExpiryWarningPeriod ||
+        get_expiry(*feed) >= node.key_expires_at.value_or(SiteTime::max()))
+      continue;
+    add_alert(
+        node.id, get_expiry(*feed),
+        fmt::format(": {}, which signs {}", (*feed)->publisher->label, (*feed)->name.to_uri()));
   }
 }
 
@@ -94,7 +109,7 @@ void append_report_alerts(std::vector<Alert>& alerts, const std::vector<PoleStat
   const RadioDiagnosis diagnosis(nodes);
   for (const PoleStatus& node : nodes) {
     if (!node.has_current_report()) continue;
-    for (Alert& alert : find_report_alerts(node.id, *node.report)) {
+    for (Alert& alert : find_report_alerts(node.id, diagnosis.get_report(node.id))) {
       if (alert.cause == loss && diagnosis.is_loss_caused_by_neighbor(node.id)) continue;
       if (alert.cause == interference && diagnosis.can_poles_explain_interference(node.id)) {
         alert.message += " A busy pole nearby may be on the same channel.";
@@ -165,7 +180,11 @@ std::vector<Alert> find_report_alerts(NodeId id, const PoleReport& report) {
   }
   if (report.has_high_loss) {
     add_alert(loss, false,
-              fmt::format("Links lose {}% of frames. Check the antenna.", report.loss_percent));
+              fmt::format("Links lose {}% of frames. {}", report.loss_percent,
+                          report.backbone_busy_percent < 100 * kAmbiguousBusyRatio
+                              ? "Check the antenna."
+                              : "Collisions on its busy channel can cause that for some seconds; "
+                                "if it lasts, check the antenna."));
   }
   const Percent busy = std::max(report.backbone_sustained_percent, report.access_busy_percent);
   if (has_access_interference(report)) {

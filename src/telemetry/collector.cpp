@@ -18,6 +18,7 @@ constexpr unsigned kMaxEarlyBatchSize = 15;
 constexpr unsigned kMaxEarlyPollCount = 100;
 constexpr unsigned kRepaymentCount = 2;
 constexpr Duration kMinPollInterval = 2s;
+constexpr Duration kLossRecheckInterval = 20s;
 /// A subscription does not reach the nodes that have no route, and they could not answer it.
 constexpr double kResubscriptionGrowth = 1.25;
 constexpr Duration kLifetimeMargin = 10s;
@@ -26,7 +27,6 @@ constexpr unsigned kMaxUnansweredCount = 4;
 constexpr Duration kDiagnosisDelay = 2s;
 /// A pole that has just started takes this long to learn its routes.
 constexpr Duration kConvergenceTime = 8s;
-constexpr Duration kExpiredCameraLifetime = 48h;
 
 }  // namespace
 
@@ -101,6 +101,17 @@ void Collector::on_data_received(NodeId source, const ndn::Data& data) {
   accept_report(found->second, data);
 }
 
+void Collector::on_fragment_received(NodeId source, ReportFragment fragment) {
+  const auto found = entries_.find(source);
+  if (found == entries_.end() || found->second.pending_names.empty())
+    return environment_.counters.increment("drop.telemetry_unsolicited");
+  const std::optional<Bytes> packet = found->second.assembler.add_fragment(std::move(fragment));
+  if (!packet) return;
+  const auto data = ndn::decode_data(Buffer(*packet));
+  if (!data) return environment_.counters.increment("drop.telemetry_malformed");
+  on_data_received(source, *data);
+}
+
 void Collector::on_notice_received(NodeId source, const ChangeNotice& notice) {
   const auto found = entries_.find(source);
   if (found == entries_.end() || notice.lost_poles.size() > kMaxReportedLostPoles) {
@@ -128,36 +139,56 @@ Collector::Entry* Collector::find_or_add_entry(NodeId id, bool is_pole) {
 }
 
 void Collector::add_expired_publishers() {
-  for (const StreamId id : directory_.list_unfinished_feeds()) {
-    const std::optional<Duration> age = directory_.find_unfinished_feed(id)->key_expiry_age;
-    if (!age || *age >= kExpiredCameraLifetime) continue;
-    const StreamPtr feed = directory_.find_stream(id).value_or(nullptr);
-    if (!feed || feed->publisher->public_key.get_id() != feed->origin) continue;
-    const std::optional<HeadVersion> head = directory_.find_head(feed->name);
-    if (!head || head->version != feed->version || trust_.find_certificate(feed->origin)) continue;
-    Entry* entry = find_or_add_entry(feed->origin, feed->publisher->role == KeyRole::pole);
-    if (!entry) continue;
-    entry->status.label = feed->publisher->label;
-    entry->status.key_expires_at =
-        std::max(entry->status.key_expires_at, std::optional(feed->publisher->not_after));
-    entry->last_routed_at = std::max(entry->last_routed_at, environment_.now() - *age);
-    if (std::ranges::count(entry->last_feeds, feed->name.to_uri()) == 0)
+  for (const auto& [feed, age] : list_expired_feeds(directory_, kExpiredCameraLifetime)) {
+    const Certificate& key = *feed->publisher;
+    add_signing_key(feed);
+    if (key.public_key.get_id() != feed->origin) continue;
+    Entry* entry = add_expired_publisher(feed->origin, key.label, key.not_after, age);
+    if (entry && std::ranges::count(entry->last_feeds, feed->name.to_uri()) == 0)
       entry->last_feeds.push_back(feed->name.to_uri());
   }
+}
+
+Collector::Entry* Collector::add_expired_publisher(NodeId key, const std::string& label,
+                                                   SiteTime not_after, Duration age) {
+  Entry* entry = trust_.find_certificate(key) ? nullptr : find_or_add_entry(key, /*is_pole=*/false);
+  if (!entry) return nullptr;
+  entry->status.label = label;
+  entry->status.key_expires_at = std::max(entry->status.key_expires_at, std::optional(not_after));
+  entry->last_routed_at = std::max(entry->last_routed_at, environment_.now() - age);
+  return entry;
+}
+
+void Collector::add_signing_key(const StreamPtr& feed) {
+  const NodeId key = feed->publisher->public_key.get_id();
+  const auto found = entries_.find(feed->origin);
+  if (found != entries_.end() && key != feed->origin && !trust_.is_revoked(key))
+    found->second.status.feeds_of_other_keys.push_back(feed);
+}
+
+bool Collector::has_successor(const PoleStatus& status) const {
+  return std::ranges::any_of(entries_, [&](const auto& item) {
+    const PoleStatus& other = item.second.status;
+    return other.has_route && other.id != status.id && other.label == status.label;
+  });
 }
 
 void Collector::refresh_entries() {
   if (local_id_) find_or_add_entry(*local_id_);
   for (const RouteInfo& route : routes_.list_routes())
     find_or_add_entry(route.destination, route.is_pole);
+  for (auto& [id, entry] : entries_) {
+    entry.status.feeds.clear();
+    entry.status.feeds_of_other_keys.clear();
+  }
   add_expired_publishers();
-  for (auto& [id, entry] : entries_) entry.status.feeds.clear();
   std::set<std::string> running_feeds;
   for (const StreamPtr& stream : list_running_feeds(directory_)) {
     running_feeds.insert(stream->name.to_uri());
     if (Entry* entry = find_or_add_entry(stream->origin, /*is_pole=*/false)) {
       entry->status.feeds.push_back(stream->name.to_uri());
       entry->last_feeds = entry->status.feeds;
+      add_signing_key(stream);
     }
   }
   for (auto& [id, entry] : entries_) {
@@ -173,12 +204,12 @@ void Collector::refresh_entries() {
     const Entry& entry = item.second;
     const PoleStatus& node = entry.status;
     // The expiry of its key ends a camera's routes and feeds, and needs an alert until a new key
-    // has resumed one of them.
-    const bool needs_new_key = has_expired_key(node) &&
-                               environment_.now() < entry.last_routed_at + kExpiredCameraLifetime &&
-                               std::ranges::none_of(entry.last_feeds, [&](const std::string& name) {
-                                 return running_feeds.contains(name);
-                               });
+    // has resumed one of them or, if it had none, has taken its label.
+    const bool needs_new_key =
+        has_expired_key(node) && (!entry.last_feeds.empty() || !has_successor(node)) &&
+        environment_.now() < entry.last_routed_at + kExpiredCameraLifetime &&
+        std::ranges::none_of(entry.last_feeds,
+                             [&](const std::string& name) { return running_feeds.contains(name); });
     const bool is_gone = trust_.is_revoked(node.id) ||
                          (!node.is_pole && !node.has_route && node.feeds.empty() && !needs_new_key);
     if (is_gone) layout_.erase_placement(node.id);
@@ -216,8 +247,13 @@ void Collector::poll_due_nodes() {
   poll_timer_.start_after(kBatchInterval);
   refresh_entries();
   renew_subscription();
-  for (const auto& [id, entry] : entries_)
+  for (auto& [id, entry] : entries_) {
     if (!entry.status.is_pole) locate_publisher(entry.status);
+    // The notices that the loss has ended can be lost too.
+    if (entry.status.report && entry.status.report->has_high_loss &&
+        now >= entry.received_at + kLossRecheckInterval)
+      entry.change = ReportChange::alerts;
+  }
   catalog_query_ = directory_.list_catalog({.kind = StreamKind::live, .limit = SIZE_MAX},
                                            kBatchInterval, [this](const Result<CatalogPage>& page) {
                                              if (page) live_streams_ = page->streams;
@@ -266,7 +302,8 @@ void Collector::send_interest(Entry& entry) {
   const auto lifetime = duration_cast<std::chrono::milliseconds>(get_report_lifetime());
   datagrams_.send_datagram(
       entry.status.id, DatagramPort::telemetry,
-      ndn::encode_interest({.name = entry.pending_names.back(), .lifetime = lifetime}));
+      ndn::encode_interest(
+          {.name = entry.pending_names.back(), .can_be_prefix = true, .lifetime = lifetime}));
 }
 
 void Collector::accept_report(Entry& entry, const ndn::Data& data) {
@@ -290,6 +327,8 @@ void Collector::accept_report(Entry& entry, const ndn::Data& data) {
   if (!entry.status.is_pole) return;
   entry.lost_poles = list_lost_pole_ids(report);
   add_lost_poles(report);
+  for (const ExpiredKey& key : report.expired_keys)
+    add_expired_publisher(key.id, key.label, SiteTime(key.not_after_seconds), key.age_seconds * 1s);
 }
 
 void Collector::add_lost_poles(const PoleReport& report) {

@@ -30,6 +30,7 @@ class Collector {
   SiteTime estimate_date() const;
 
   void on_data_received(NodeId source, const ndn::Data& data);
+  void on_fragment_received(NodeId source, ReportFragment fragment);
   void on_notice_received(NodeId source, const ChangeNotice& notice);
 
  private:
@@ -42,6 +43,7 @@ class Collector {
     unsigned unanswered_count = 0;
     /// Of the unanswered Interests; a slow path delivers a report after the next Interest.
     std::vector<ndn::Name> pending_names;
+    ReportAssembler assembler;
     /// From its newest report or notice.
     std::vector<NodeId> lost_poles;
     /// Its feeds when it last had any.
@@ -53,6 +55,13 @@ class Collector {
   void refresh_entries();
   /// Adds the publishers whose feeds the expiry of their keys has ended recently.
   void add_expired_publishers();
+  /// Returns null if the table is full, or if `key` is valid after all.
+  Entry* add_expired_publisher(NodeId key, const std::string& label, SiteTime not_after,
+                               Duration age);
+  /// Adds `feed` to the `feeds_of_other_keys` of its origin, unless that node's own key signs it.
+  void add_signing_key(const StreamPtr& feed);
+  /// Returns true if a reachable node other than `status` has its label.
+  bool has_successor(const PoleStatus& status) const;
   /// Subscribes at the start of a collection, and again once much more of the site is reachable.
   void renew_subscription();
   /// Returns the time within which each reachable node is asked again, with a margin.

@@ -14,8 +14,6 @@ constexpr double kRecoveredLossRatio = 0.52;
 constexpr double kMinDeviationCount = 3;
 /// The share of broadcasts that hidden terminals destroy on a channel that is always busy.
 constexpr double kCollisionRatio = 0.4;
-/// Above this busy ratio, a burst of collisions can destroy as many broadcasts as a bad antenna.
-constexpr double kAmbiguousBusyRatio = 0.5;
 constexpr double kMinUnicastAttemptCount = 8;
 constexpr std::size_t kProbingWindowSeconds = 2;
 

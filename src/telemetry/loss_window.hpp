@@ -6,6 +6,9 @@
 
 namespace ridgecast::telemetry {
 
+/// Above this busy ratio, a burst of collisions can destroy as many broadcasts as a bad antenna.
+inline constexpr double kAmbiguousBusyRatio = 0.5;
+
 /// The drivers' cumulative counters for the backbone.
 struct UnicastTotals {
   double attempt_count = 0;

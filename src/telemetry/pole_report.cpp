@@ -1,5 +1,6 @@
 #include "telemetry/pole_report.hpp"
 
+#include "security/keys.hpp"
 #include "telemetry/struct_codec.hpp"
 
 namespace ridgecast::telemetry {
@@ -9,14 +10,17 @@ namespace {
 constexpr std::uint8_t kSubscriptionType = 1;
 constexpr std::uint8_t kNoticeType = 2;
 constexpr std::uint8_t kPositionType = 4;
+constexpr std::uint8_t kFragmentType = 7;
 
 /// Visits the members of PoleReport that `format` has.
 void visit_report_members(ReportFormat format, const auto& visit) {
   using namespace boost::mp11;
   using AllMembers = Members<PoleReport>;
-  constexpr std::size_t kBasicCount = mp_size<AllMembers>::value - 2;
-  mp_for_each<mp_take_c<AllMembers, kBasicCount>>(visit);
-  if (format == ReportFormat::extended) mp_for_each<mp_drop_c<AllMembers, kBasicCount>>(visit);
+  using ExtendedMembers = mp_take_c<AllMembers, mp_size<AllMembers>::value - 2>;
+  using BasicMembers = mp_take_c<AllMembers, mp_size<ExtendedMembers>::value - 2>;
+  if (format == ReportFormat::basic) mp_for_each<BasicMembers>(visit);
+  if (format == ReportFormat::extended) mp_for_each<ExtendedMembers>(visit);
+  if (format == ReportFormat::full) mp_for_each<AllMembers>(visit);
 }
 
 template <typename Message>
@@ -51,7 +55,7 @@ Bytes encode_report(const ReportContent& content, ReportFormat format) {
 std::optional<ReportContent> decode_report(ByteSpan bytes) {
   ByteReader reader(bytes);
   const auto format = reader.read_integer<ReportFormat>();
-  if (format != ReportFormat::basic && format != ReportFormat::extended) return std::nullopt;
+  if (format < ReportFormat::basic || format > ReportFormat::full) return std::nullopt;
   PoleReport report;
   visit_report_members(format, [&](auto member) { read_value(reader, report.*member.pointer); });
   if (!reader.is_valid()) return std::nullopt;
@@ -73,8 +77,48 @@ bool shrink_report(PoleReport& report) {
   // The links are in order of cost. A state with a short reason, or none, still beats no report.
   return remove_last(report.links, kMaxReportedLinks / 4) ||
          remove_last(report.release.error, kMaxReportedErrorSize / 4) ||
-         remove_last(report.lost_poles, 0) || remove_last(report.links, 0) ||
-         remove_last(report.release.error, 0) || remove_last(report.publishing.lost_feed, 0);
+         remove_last(report.expired_keys, 0) || remove_last(report.lost_poles, 0) ||
+         remove_last(report.links, 0) || remove_last(report.release.error, 0) ||
+         remove_last(report.publishing.lost_feed, 0);
+}
+
+std::vector<Bytes> split_report(ByteSpan packet, std::size_t max_size) {
+  if (packet.size() <= max_size) return {Bytes(packet.begin(), packet.end())};
+  const std::size_t payload_size = max_size - kFragmentHeaderSize;
+  const auto checksum = static_cast<std::uint32_t>(truncate_digest(compute_sha256(packet)));
+  std::vector<Bytes> datagrams((packet.size() + payload_size - 1) / payload_size);
+  for (std::size_t index = 0; index < datagrams.size(); ++index) {
+    ByteWriter writer(datagrams[index]);
+    writer.write_integer(kFragmentType);
+    writer.write_integer(checksum);
+    writer.write_integer<std::uint8_t>(index);
+    writer.write_integer<std::uint8_t>(datagrams.size());
+    const ByteSpan rest = packet.subspan(index * payload_size);
+    writer.write_bytes(rest.first(std::min(rest.size(), payload_size)));
+  }
+  return datagrams;
+}
+
+std::optional<ReportFragment> decode_fragment(ByteSpan bytes) {
+  ByteReader reader(bytes);
+  if (reader.read_integer<std::uint8_t>() != kFragmentType) return std::nullopt;
+  ReportFragment fragment{reader.read_integer<std::uint32_t>(), reader.read_integer<std::uint8_t>(),
+                          reader.read_integer<std::uint8_t>()};
+  if (!reader.has_more() || fragment.index >= fragment.count || fragment.count > kMaxFragmentCount)
+    return std::nullopt;
+  const ByteSpan payload = reader.get_remaining();
+  fragment.payload.assign(payload.begin(), payload.end());
+  return fragment;
+}
+
+std::optional<Bytes> ReportAssembler::add_fragment(ReportFragment fragment) {
+  if (std::exchange(checksum_, fragment.checksum) != fragment.checksum) payloads_.clear();
+  payloads_.resize(fragment.count);
+  payloads_[fragment.index] = std::move(fragment.payload);
+  if (std::ranges::any_of(payloads_, &Bytes::empty)) return std::nullopt;
+  Bytes packet;
+  for (const Bytes& payload : std::exchange(payloads_, {})) ByteWriter(packet).write_bytes(payload);
+  return packet;
 }
 
 Bytes encode_subscription(const Subscription& subscription) {

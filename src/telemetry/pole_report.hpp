@@ -5,17 +5,22 @@
 
 #include "audience/counts.hpp"
 #include "base/identifiers.hpp"
+#include "base/time.hpp"
 #include "ndn/name.hpp"
 
 namespace ridgecast::telemetry {
 
-// These limits, and shrink_report(), keep a signed report within one routed datagram.
+// These limits, and shrink_report(), keep a signed report within one routed datagram, unless the
+// site prefix is long.
 inline constexpr std::size_t kMaxReportedLinks = 12;
 inline constexpr std::size_t kMaxReportedLostPoles = 8;
 /// Further lost poles are reported without their labels.
 inline constexpr std::size_t kMaxLabeledLostPoles = 3;
 inline constexpr std::size_t kMaxReportedLabelSize = 40;
 inline constexpr std::size_t kMaxReportedErrorSize = 160;
+inline constexpr std::size_t kMaxReportedExpiredKeys = 4;
+/// How long a publisher stays on the map after its key has expired.
+inline constexpr Duration kExpiredCameraLifetime = 48h;
 
 using audience::AudienceCounts;
 using Percent = std::uint8_t;
@@ -45,6 +50,17 @@ struct LostPole {
   bool operator==(const LostPole&) const = default;
 };
 BOOST_DESCRIBE_STRUCT(LostPole, (), (id, label))
+
+/// A publisher that had no feed, and was a neighbour of the reporting pole until its key expired.
+struct ExpiredKey {
+  NodeId id{};
+  std::string label;
+  std::int64_t not_after_seconds = 0;  ///< In site time.
+  std::uint32_t age_seconds = 0;       ///< The reporting pole's running time since the expiry.
+
+  bool operator==(const ExpiredKey&) const = default;
+};
+BOOST_DESCRIBE_STRUCT(ExpiredKey, (), (id, label, not_after_seconds, age_seconds))
 
 /// How far a pole is with the newest fleet release; see docs/fleet.md.
 BOOST_DEFINE_FIXED_ENUM_CLASS(ReleaseState, std::uint8_t, current, downloading, staged, refused,
@@ -110,6 +126,10 @@ struct PoleReport {
   std::vector<audience::StageAudience> audience;
   /// The positions of `lost_poles`, or of the first ones.
   std::vector<std::optional<MapPosition>> lost_positions;
+  // ReportFormat::extended ends here.
+  /// The LinkProperties::channel_id that goes with `access_busy_percent`; 0 if it is unknown.
+  std::uint16_t access_channel_id = 0;
+  std::vector<ExpiredKey> expired_keys;
 
   bool operator==(const PoleReport&) const = default;
 };
@@ -120,7 +140,7 @@ BOOST_DESCRIBE_STRUCT(PoleReport, (),
                        refusal_count, min_layer_count, max_layer_count, cache_used_bytes,
                        cache_limit_bytes, custody_used_bytes, custody_limit_bytes,
                        lost_segment_count, links, lost_poles, publishing, release, audience,
-                       lost_positions))
+                       lost_positions, access_channel_id, expired_keys))
 
 /// The content of a report's Data packet. Carrying the signer's certificate costs less airtime than
 /// fetching it would.
@@ -131,14 +151,40 @@ struct ReportContent {
 
 /// A report's first byte. Poles of different releases must read each other's reports during a
 /// rollout, so an Interest asks for `extended` by ending in a component of kExtendedNonceType. A
-/// pole that does not know that format ignores the type.
-enum class ReportFormat : std::uint8_t { basic = 2, extended = 3 };
+/// pole that does not know that format ignores the type. With CanBePrefix as well, it asks for
+/// `full`, and accepts ReportFragments.
+enum class ReportFormat : std::uint8_t { basic = 2, extended = 3, full = 4 };
 inline constexpr std::uint16_t kExtendedNonceType = ndn::component_type::kSequenceNumber;
 
-Bytes encode_report(const ReportContent& content, ReportFormat format = ReportFormat::extended);
+Bytes encode_report(const ReportContent& content, ReportFormat format = ReportFormat::full);
 std::optional<ReportContent> decode_report(ByteSpan bytes);
 /// Removes the least useful detail. Returns false if none is left.
 bool shrink_report(PoleReport& report);
+
+/// One part of a signed report that exceeds a datagram.
+struct ReportFragment {
+  std::uint32_t checksum = 0;  ///< Of the whole report. It tells the parts of two reports apart.
+  std::uint8_t index = 0;
+  std::uint8_t count = 0;
+  Bytes payload;
+};
+inline constexpr std::size_t kFragmentHeaderSize = 7;
+inline constexpr std::size_t kMaxFragmentCount = 16;
+
+/// Returns `packet` itself if it fits in `max_size`, and otherwise its encoded fragments.
+std::vector<Bytes> split_report(ByteSpan packet, std::size_t max_size);
+std::optional<ReportFragment> decode_fragment(ByteSpan bytes);
+
+/// Joins the fragments of one node's latest report, which may arrive in any order.
+class ReportAssembler {
+ public:
+  /// Returns the report's packet once it is complete.
+  std::optional<Bytes> add_fragment(ReportFragment fragment);
+
+ private:
+  std::uint32_t checksum_ = 0;
+  std::vector<Bytes> payloads_;
+};
 
 /// Asks every node to send ChangeNotices to `collector`. Poles pass it on to their neighbours.
 struct Subscription {

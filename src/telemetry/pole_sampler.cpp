@@ -107,6 +107,7 @@ void PoleSampler::sample_radios(PoleReport& report) {
     }
     if (link.get_properties(face).is_access && busy_percent > report.access_busy_percent) {
       report.access_busy_percent = busy_percent;
+      report.access_channel_id = link.get_properties(face).channel_id;
       // Other poles transmit on a radio that has both roles, so it is judged as a backbone radio.
       report.access_transmit_percent =
           link.get_properties(face).is_backbone ? busy_percent : transmit_percent;

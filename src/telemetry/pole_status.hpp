@@ -1,5 +1,6 @@
 #pragma once
 
+#include "content/stream.hpp"
 #include "security/certificate.hpp"
 #include "telemetry/pole_report.hpp"
 
@@ -26,6 +27,8 @@ struct PoleStatus {
   Duration report_age{};
   std::vector<std::string> feeds;  ///< The names of its running feeds.
   std::optional<SiteTime> key_expires_at;
+  /// Its feeds that another key signs, and those that such a key's expiry has ended recently.
+  std::vector<StreamPtr> feeds_of_other_keys;
 
   bool has_current_report() const { return report && !is_stale; }
 };

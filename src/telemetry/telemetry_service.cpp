@@ -9,6 +9,9 @@ namespace {
 
 constexpr std::size_t kMaxPendingInterests = 16;
 constexpr Duration kSampleInterval = 1s;
+constexpr std::size_t kMaxDatagramSize = routing::DatagramService::kMaxBodySize;
+/// A report takes another datagram rather than shrink below this size.
+constexpr std::size_t kMinReportSize = 400;
 
 }  // namespace
 
@@ -42,6 +45,8 @@ void TelemetryService::on_datagram_received(NodeId source, ByteSpan body) {
     on_interest_received(source, *interest);
   } else if (const auto data = ndn::decode_data(Buffer(body))) {
     collector_.on_data_received(source, *data);
+  } else if (auto fragment = decode_fragment(body)) {
+    collector_.on_fragment_received(source, std::move(*fragment));
   } else if (const auto subscription = decode_subscription(body)) {
     notifier_.spread_subscription(*subscription, source);
   } else if (const auto notice = decode_notice(body)) {
@@ -73,24 +78,27 @@ void TelemetryService::check_for_changes() {
   sample_timer_.start_after(kSampleInterval);
   sampler_.record_samples();
   roster_.request_position();
+  expired_keys_.record_neighbors(node_.get_router().list_neighbors());
   if (!notifier_.check_subscriptions()) return;
   if (sampler_.needs_loss_probes()) prober_.request_probes();
   notifier_.send_notices(sampler_.sample_pole({}));
 }
 
 void TelemetryService::send_reports() {
-  const PoleReport report = sampler_.sample_pole(list_running_feeds(node_.get_directory()));
+  PoleReport report = sampler_.sample_pole(list_running_feeds(node_.get_directory()));
+  report.expired_keys = expired_keys_.list_keys();
   for (const auto& [requester, interest] : std::exchange(pending_interests_, {})) {
     notifier_.record_report(requester, report, interest.lifetime);
-    node_.get_router().send_datagram(requester, DatagramPort::telemetry,
-                                     sign_report(interest.name, report));
+    for (const Bytes& datagram : split_report(sign_report(interest, report), kMaxDatagramSize))
+      node_.get_router().send_datagram(requester, DatagramPort::telemetry, datagram);
   }
 }
 
-Buffer TelemetryService::sign_report(const ndn::Name& name, PoleReport report) const {
-  const ReportFormat format = name.get_component(name.size() - 1).type == kExtendedNonceType
-                                  ? ReportFormat::extended
-                                  : ReportFormat::basic;
+Buffer TelemetryService::sign_report(const ndn::Interest& interest, PoleReport report) const {
+  const ndn::Name& name = interest.name;
+  ReportFormat format = ReportFormat::basic;
+  if (name.get_component(name.size() - 1).type == kExtendedNonceType)
+    format = interest.can_be_prefix ? ReportFormat::full : ReportFormat::extended;
   const auto encode_content = [&] {
     return encode_report({report, identity_.certificate->packet}, format);
   };
@@ -98,9 +106,11 @@ Buffer TelemetryService::sign_report(const ndn::Name& name, PoleReport report) c
     const Bytes content = encode_content();
     Buffer packet = sign_data({.name = name, .content = content}, identity_);
     const std::size_t overhead = packet.size() - content.size();
+    const std::size_t min_size = overhead + identity_.certificate->packet.size() + kMinReportSize;
+    const std::size_t max_size =
+        format == ReportFormat::full ? std::max(kMaxDatagramSize, min_size) : kMaxDatagramSize;
     bool has_shrunk = false;
-    while (encode_content().size() + overhead > routing::DatagramService::kMaxBodySize &&
-           shrink_report(report))
+    while (encode_content().size() + overhead > max_size && shrink_report(report))
       has_shrunk = true;
     if (!has_shrunk) return packet;
   }

@@ -3,6 +3,7 @@
 #include "ndn/interest.hpp"
 #include "telemetry/change_notifier.hpp"
 #include "telemetry/collector.hpp"
+#include "telemetry/expired_key_roster.hpp"
 #include "telemetry/loss_prober.hpp"
 #include "telemetry/pole_sampler.hpp"
 
@@ -24,12 +25,15 @@ class TelemetryService {
   void on_interest_received(NodeId source, const ndn::Interest& interest);
   void check_for_changes();
   void send_reports();
-  /// Returns a Data packet that fits in one datagram.
-  Buffer sign_report(const ndn::Name& name, PoleReport report) const;
+  /// Returns a Data packet that fits in one datagram, unless the names and the certificate leave
+  /// too little of it and `interest` accepts fragments.
+  Buffer sign_report(const ndn::Interest& interest, PoleReport report) const;
 
   Node& node_;
   const Identity& identity_;
   NeighborRoster roster_;
+  ExpiredKeyRoster expired_keys_{node_.get_environment(), node_.get_trust_store(),
+                                 node_.get_directory()};
   PoleSampler sampler_;
   LossProber prober_{node_.get_environment(), node_.get_router()};
   ChangeNotifier notifier_;

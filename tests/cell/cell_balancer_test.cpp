@@ -45,6 +45,14 @@ TEST_F(CellBalancerTest, FindsCapacityOnlyWherePhonesHaveMoved) {
   EXPECT_FALSE(balancer.has_neighbor_with_capacity(now + 10s));
 }
 
+TEST_F(CellBalancerTest, DisassociatesNoPlayingPhoneThatMayChooseAFullPole) {
+  report_load(1, {0.3, 0.3}, /*departure_count=*/10);
+  report_load(2, {1, 1}, /*departure_count=*/10);
+  EXPECT_EQ(count_moves({1, 1}, /*is_playing=*/true).disassociation_count, 0);
+  EXPECT_GT(count_moves({1, 1}, /*is_playing=*/true, LinkAddress{1}).disassociation_count, 0);
+  EXPECT_GT(count_moves({1, 1}, /*is_playing=*/false).disassociation_count, 0);
+}
+
 TEST_F(CellBalancerTest, KnowsTheChannelsOfItsNeighbors) {
   report_load(1, {0.3, 0.3});
   EXPECT_TRUE(balancer.has_neighbor_on_channel(36));

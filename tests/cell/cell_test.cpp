@@ -100,6 +100,57 @@ TEST_F(CellTest, RefusedViewersLeaveNoAirtimeWithoutABacklog) {
             std::lround(100 * kTuning.retry_load) - admitted_count);
 }
 
+TEST_F(CellTest, AnOverfullPoleLeavesAirtimeForShortBuffers) {
+  for (std::uint64_t id = 0; id < 200; ++id)
+    cell.record_page({ViewerId{id}, [id] { return LinkAddress{id}; }}, /*is_waiting=*/false);
+  cell.record_slack(-1s);
+  EXPECT_EQ(count_admissions(0, 200), 87);
+  EXPECT_EQ(count_admissions(87, 200), 0);
+  cell.record_slack(1s);
+  mesh.run_for(kSegmentDuration);
+  EXPECT_EQ(count_admissions(87, 200), 11);
+}
+
+TEST_F(CellTest, StalledViewersThatNoPoleRemembersLeaveNoReserve) {
+  mesh.run_for(kTuning.report_timeout);
+  for (std::uint64_t id = 0; id < 200; ++id)
+    cell.record_page({ViewerId{id}, [id] { return LinkAddress{id}; }}, /*is_waiting=*/false);
+  cell.record_slack(-1s);
+  EXPECT_EQ(count_admissions(0, 200, /*is_playing=*/true), start_count);
+}
+
+TEST_F(CellTest, ACrowdThatFitsIsAdmittedDespiteShortBuffers) {
+  cell.record_slack(-1s);
+  EXPECT_EQ(count_admissions(0, 100), 100);
+}
+
+TEST_F(CellTest, ShortBuffersEndTheTrustInAnUnusuallyHighGoodput) {
+  const double usual_frame_seconds = compute_tcp_seconds(cell.get_face().get_properties());
+  cell.get_face().get_estimator().record_tcp_delivery(1.25 * 100 / usual_frame_seconds, 100s);
+  mesh.run_for(200ms);
+  cell.record_slack(kTuning.min_slack - 1us);
+  EXPECT_NEAR(count_admissions(0, 100), 80, 1);
+}
+
+TEST_F(CellTest, AViewerThatWasShedResumesBeforeOneThatNeverPlayed) {
+  EXPECT_EQ(count_admissions(0, 100), 100);
+  EXPECT_FALSE(admit_viewer(100));
+  cell.set_node_airtime(0.07 / kTuning.node_airtime_factor);
+  cell.set_late(true);
+  cell.record_slack(-1s);
+  EXPECT_FALSE(admit_viewer(99, /*is_playing=*/true));
+  cell.set_node_airtime(0);
+  EXPECT_FALSE(admit_viewer(100));
+  EXPECT_TRUE(admit_viewer(99, /*is_playing=*/true));
+}
+
+TEST_F(CellTest, NodesLeaveAMarginForTheirRetries) {
+  cell.set_node_airtime(0.85 / kTuning.node_airtime_factor);
+  EXPECT_TRUE(cell.admit_node(0.01));
+  cell.set_node_airtime(0.9 / kTuning.node_airtime_factor);
+  EXPECT_FALSE(cell.admit_node(0.01));
+}
+
 TEST_F(CellTest, NodesAndBrowsersShareOneLoad) {
   cell.set_node_airtime(0.5 / kTuning.node_airtime_factor);
   EXPECT_TRUE(cell.admit_node(0.01));

@@ -49,6 +49,19 @@ TEST_F(SessionTest, PlaysAClipInOrderStartingWithTheBaseLayer) {
   EXPECT_EQ(stall_time, 0s);
 }
 
+TEST_F(SessionTest, SkipsABacklogThatIsStillBeingAppended) {
+  constexpr SegmentNumber kLastSegment = 15;
+  const auto feed = mesh.start_publication(chain[0], "/site/video", StreamKind::live);
+  mesh.run_for(1s);
+  start_watching();
+  for (SegmentNumber segment = 0; segment <= kLastSegment; ++segment) {
+    ASSERT_TRUE(feed->append_segment(make_payloads(1), false, kLastSegment - segment));
+    mesh.run_for(200ms);
+  }
+  ASSERT_TRUE(mesh.run_until([&] { return !numbers.empty(); }, 4s));
+  EXPECT_GE(numbers.front(), kLastSegment - 3);
+}
+
 TEST_F(SessionTest, EndsWithNotFoundForAMissingName) {
   start_watching();
   ASSERT_TRUE(mesh.run_until([&] { return result.has_value(); }, 6s));
@@ -107,6 +120,20 @@ TEST_F(SessionTest, PlaysTheLastSegmentOfAFeedThatEndsDuringAnOutage) {
   ASSERT_TRUE(mesh.run_until([&] { return result.has_value(); }, 30s));
   EXPECT_TRUE(*result);
   EXPECT_EQ(numbers.back(), last_segment);
+}
+
+TEST_F(SessionTest, LeavesTheBacklogWithWhichAVersionBegins) {
+  const auto feed = mesh.start_publication(chain[0], "/site/video", StreamKind::live);
+  feed->append_segment(make_payloads(0));
+  mesh.run_for(300ms);
+  start_watching();
+  mesh.run_for(700ms);
+  for (unsigned number = 1; number < 20; ++number) {
+    feed->append_segment(make_payloads(number));
+    mesh.run_for(number < 14 ? 100ms : kSegmentDuration);
+  }
+  ASSERT_GE(numbers.size(), 5);
+  EXPECT_GE(numbers[1], 10);
 }
 
 TEST_F(SessionTest, FollowsASpareCameraWithinSixSeconds) {

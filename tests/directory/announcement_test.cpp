@@ -115,10 +115,10 @@ TEST_F(AnnouncementTest, ThoseOfBothSidesOfAPartitionAreMerged) {
     EXPECT_THAT(list_texts(index), ElementsAre("east", "west"));
 }
 
-TEST_F(AnnouncementTest, APoleShowsOnlyTheNewestEight) {
+TEST_F(AnnouncementTest, APoleShowsAllInForceNewestFirst) {
   for (int number = 0; number < 10; ++number) announce_text(0, std::to_string(number));
   mesh_.run_for(2s);
-  EXPECT_THAT(list_texts(4), ElementsAre("9", "8", "7", "6", "5", "4", "3", "2"));
+  EXPECT_THAT(list_texts(4), ElementsAre("9", "8", "7", "6", "5", "4", "3", "2", "1", "0"));
 }
 
 TEST_F(AnnouncementTest, OnlyTheSiteKeySignsOne) {

@@ -56,7 +56,7 @@ TEST_F(ArrivalTimeTest, NodeThatLearnsARecordAfterAnOutageKnowsItsArrivalTime) {
   laptop.store->add_records(export_records(), KeyRole::pole);
   const RecordHistory record =
       laptop.store->get_index().list_history({}).at(0).versions.at(0).revisions.at(0);
-  EXPECT_EQ(estimate_arrival_time(record, host.environment.read_wall_clock()), start_time + 1s);
+  EXPECT_EQ(estimate_arrival_time(record, host.environment.read_wall_clock()), start_time);
   EXPECT_LE(record.age, 31s);
 }
 
@@ -111,7 +111,7 @@ TEST_F(ArrivalTimeTest, RecordFromBeforeArrivalTimesArrivedWhenItWasPublished) {
   host.open_store();
   const RecordHistory record =
       host.store->get_index().list_history({}).at(0).versions.at(0).revisions.at(0);
-  EXPECT_EQ(estimate_arrival_time(record, host.environment.read_wall_clock()), start_time + 1s);
+  EXPECT_EQ(estimate_arrival_time(record, host.environment.read_wall_clock()), start_time);
 }
 
 TEST_F(ArrivalTimeTest, CutoffKeepsUnlistedRecordsThatArrivedBeforeIt) {

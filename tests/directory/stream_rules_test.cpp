@@ -235,11 +235,23 @@ TEST_F(StreamRulesTest, FullIndexEvictsTheNewestVersionsOfARevokedKeyFirst) {
 TEST_F(StreamRulesTest, TwoWallClocksTogetherAccountForTheTimeThatTheSiteWasOff) {
   const SiteTime now = start_time + 24h;
   RecordHistory record{.age = 1h, .wall_clock_age = 10h, .published_at = now - 10h};
-  EXPECT_EQ(estimate_arrival_time(record, now), now - 10h + 1s);
+  EXPECT_EQ(estimate_arrival_time(record, now), now - 10h);
   record.wall_clock_age = 1000h;
-  EXPECT_EQ(estimate_arrival_time(record, now), now - 10h + 1s);
+  EXPECT_EQ(estimate_arrival_time(record, now), now - 10h);
   record = {.age = 1h, .wall_clock_age = 1h, .published_at = 0s};
   EXPECT_EQ(estimate_arrival_time(record, now), now - 1h);
+}
+
+TEST_F(StreamRulesTest, ArrivalTimeAfterAnOutageIsALowerBound) {
+  const SiteTime arrival_second = start_time + 1h;
+  const Duration now = arrival_second + 60s + 500ms;
+  // A node that has copied the age can date the record one second later than the first pole.
+  for (const std::chrono::seconds wall_clock_age : {60s, 59s}) {
+    const RecordHistory record{
+        .age = 30s, .wall_clock_age = wall_clock_age, .published_at = start_time};
+    EXPECT_LE(estimate_arrival_time(record, now), arrival_second);
+    EXPECT_GE(estimate_arrival_time(record, now), arrival_second - 1s);
+  }
 }
 
 }  // namespace

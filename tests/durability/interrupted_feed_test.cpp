@@ -39,7 +39,7 @@ class InterruptedFeedTest : public SiteFixture {
     description.duration = kSegmentDuration * segment_count;
     return get_node(kPublisher)
         .get_producer()
-        ->finish_interrupted_feed(description, publisher.value_or(crew), 0);
+        ->finish_interrupted_feed(description, publisher.value_or(crew), 0, packet_size);
   }
 
   void resend_and_expect_in_custody() {
@@ -60,6 +60,7 @@ class InterruptedFeedTest : public SiteFixture {
   std::unique_ptr<Publication> feed;
   StreamPtr stream;
   SegmentNumber sent_count = 0;
+  std::size_t packet_size = 0;
 };
 
 TEST_F(InterruptedFeedTest, DurableCountStopsAtAFailedWriteUntilItIsResent) {
@@ -97,6 +98,23 @@ TEST_F(InterruptedFeedTest, PowerLossIsRepairedInTheSameVersion) {
   EXPECT_THAT(feed->get_status().missing_segments, ElementsAre(2, 3, 4));
   EXPECT_FALSE(feed->get_status().is_safe_to_leave);
   resend_and_expect_in_custody();
+}
+
+TEST_F(InterruptedFeedTest, AResentSegmentHasItsFirstPacketsAfterTheMtuChanges) {
+  set_connected(kPublisher, false);
+  get_storage(kPublisher).set_failing(true);
+  append_segments(1);
+  EXPECT_EQ(feed->get_status().packet_size, kDefaultPacketSize);
+  // The client reports the size of a daemon that had a link with a smaller MTU.
+  packet_size = 1000;
+  cut_power();
+  feed = finish_feed(sent_count).value();
+  resend_and_expect_in_custody();
+  const Segment fetched =
+      fetch_segment(pole_count, {.stream = stream, .segment = 0, .purpose = Purpose::transfer})
+          .value();
+  const Segment expected = package_segment(*stream, 0, make_payloads(0), crew, packet_size).value();
+  EXPECT_EQ(fetched.manifest->blocks[0].index_digest, expected.manifest->blocks[0].index_digest);
 }
 
 TEST_F(InterruptedFeedTest, AVersionThatTheDiskNeverHadIsRepaired) {

@@ -64,6 +64,18 @@ TEST_F(ReadinessTest, PolesThatRestartBehindALossyLinkWaitForTheSite) {
   for (int round = 0; round < 30; ++round) expect_restart_to_catch_up(3, 1, 10s);
 }
 
+TEST_F(ReadinessTest, APoleThatHearsOnlySummariesFor20SecondsWaitsForItsNeighbor) {
+  build_chain(3, 0);
+  expect_restart_to_catch_up(3, 1, 10s);
+  // The pole restarts 10 s from now.
+  frame_filter = [this, end = scheduler.now() + 30s](std::size_t sender, std::size_t receiver,
+                                                     Bytes& wire) {
+    return (sender != 3 && receiver != 3) || scheduler.now() >= end ||
+           has_message(wire, MessageType::directory_summary);
+  };
+  expect_restart_to_catch_up(3, 1, 30s);
+}
+
 TEST_F(ReadinessTest, ARingStopsWaitingWhenTheReadyPoleIsGone) {
   build_chain(5, 0);
   set_link(2, 5, 0);

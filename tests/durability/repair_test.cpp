@@ -260,8 +260,10 @@ TEST_F(RepairTest, NightsOfLowBatteriesAtMostDoubleTheCopies) {
         get_node(pole).set_battery_level(level);
         run_for(45s);
       }
+      // In the second night the custodians run low last, when no charged pole is left.
+      const bool is_doubled = night == 0 && level < 0.5;
+      EXPECT_EQ(list_holders().size(), (is_doubled ? 2 : 1) * kCustodyCopyCount) << night;
     }
-    EXPECT_EQ(list_holders().size(), 2 * kCustodyCopyCount) << night;
   }
 }
 

@@ -162,9 +162,10 @@ TEST_F(SafeToLeaveTest, SegmentsEvictedAfterTheLossOfEveryCustodianAreReportedLo
   run_for(10s);
   EXPECT_EQ(get_newest_status().lost_count, 0);
 
-  // A failed write evicts the segments that are not pinned.
+  // A failed write of video evicts the segments that are not pinned.
   get_storage(kPublisher).set_failing(true);
   const auto feed = start_publication(kPublisher, "/site/main", StreamKind::live);
+  ASSERT_TRUE(feed->append_segment(make_small_payloads()));
   run_for(3s);
   get_storage(kPublisher).set_failing(false);
   get_node(kPublisher).get_transport().clear_cache();

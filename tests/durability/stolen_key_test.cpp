@@ -173,6 +173,27 @@ TEST_F(StolenKeyTest, PhoneTakesNoManifestFromAPhoneAfterTheRevocation) {
   expect_retrievable(add_phone(1), clip);
 }
 
+TEST_F(StolenKeyTest, PhoneDiscardsItsCopiesOnlyWhenItHearsThatTheirKeyIsInvalid) {
+  const std::size_t phone = add_holder();
+  const auto has_copy = [&] {
+    EXPECT_TRUE(resolve_name(phone, clip->name.to_uri()));
+    run_for(1s);
+    const PacketName manifest{.key = {clip->id, 0}, .kind = PacketKind::manifest};
+    return !get_node(phone).get_transport().read_cached_packet(manifest).empty();
+  };
+  publish_record(1, sign_site_time({.time = crew.certificate->not_after - 1h}, site));
+  run_for(40s);
+  EXPECT_TRUE(has_copy());
+  expire_crew_key();
+  run_for(30s);
+  EXPECT_FALSE(has_copy());
+  expect_retrievable(phone, clip);
+  revoke_key(crew);
+  run_for(30s);
+  EXPECT_FALSE(has_copy());
+  expect_retrievable(phone, clip);
+}
+
 TEST_F(StolenKeyTest, PhoneTakesNoManifestFromAPhoneAfterTheExpiry) {
   const std::size_t thief = add_holder();
   set_link(thief, 1, 1);
@@ -185,15 +206,18 @@ TEST_F(StolenKeyTest, PoleTakesNoCopyFromAPhoneAfterTheRevocation) {
   stop_node(kPublisher);
   const std::size_t pole = add_node(NodeRole::relay);
   set_link(pole, 1);
+  set_link(thief, 1, 1);
   revoke_key(crew);
   set_link(pole, 1, 1);
-  set_link(thief, 1, 1);
   set_link(thief, pole);
   ASSERT_TRUE(run_until(
       [&] { return get_node(pole).get_transport().get_phone_copies()->get_phone_count() > 0; },
       300s));
   EXPECT_FALSE(fetch_segment(pole, {.stream = clip}));
   EXPECT_EQ(get_counter(pole, "sharing.uploaded_segments"), 0);
+  // A phone that has heard of the revocation has no copy for `pole` to refuse.
+  const PacketName manifest{.key = {clip->id, 0}, .kind = PacketKind::manifest};
+  EXPECT_FALSE(get_node(thief).get_transport().read_cached_packet(manifest).empty());
 }
 
 TEST_F(StolenKeyTest, WithdrawalThatACutOffPoleAcceptsAfterTheExpiryHasNoEffect) {

@@ -25,14 +25,29 @@ function loadCertificate(path) {
   );
 }
 
+/** The KeyLocator names only a valid certificate; a version that still plays has its own name. */
+async function fetchCertificate(data) {
+  try {
+    const interest = new Interest(data.sigInfo.keyLocator.name, Interest.CanBePrefix);
+    return await consume(interest, { retx });
+  } catch (error) {
+    // A valid key's certificate must be served under its KeyLocator, so the fallback is opt-in.
+    if (!process.env.RIDGECAST_TEST_KEPT_VERSION) throw error;
+    const isRecord = data.name.at(-3).equals(Keyword.create("metadata"));
+    const versionedName = isRecord
+      ? new Decoder(data.content).decode(Name)
+      : data.name.getPrefix(-1);
+    const name = versionedName.append(Keyword.create("certificate"));
+    return Decoder.decode((await consume(name, { retx })).content, Data);
+  }
+}
+
 /** Accepts Data whose signer the site key has certified for a prefix of its name. */
 const verifier = {
   async verify(data) {
-    const interest = new Interest(data.sigInfo.keyLocator.name, Interest.CanBePrefix);
     const siteVerifier = await createVerifier(loadCertificate(siteCertificatePath));
-    const certificate = Certificate.fromData(
-      await consume(interest, { retx, verifier: siteVerifier }),
-    );
+    const certificate = Certificate.fromData(await fetchCertificate(data));
+    await siteVerifier.verify(certificate.data);
     assert(certificate.name.getPrefix(-4).isPrefixOf(data.name));
     await (await createVerifier(certificate)).verify(data);
   },

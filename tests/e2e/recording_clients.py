@@ -26,6 +26,7 @@ class Delivery:
     layer_count: int
     digests: list[str] = field(default_factory=list)
     hls_fragment: bytes = b""
+    is_in_export: bool = False
 
 
 @dataclass
@@ -125,7 +126,7 @@ class RecordingClients:
             }
             contents = b"" if request.error else path.read_bytes()
             request.deliveries = [
-                Delivery(time.monotonic(), segment, 1, [], contents)
+                Delivery(time.monotonic(), segment, 1, [], contents, is_in_export=True)
                 for segment in range(result.get("segment_count", 0) + len(missing))
                 if segment not in missing
             ]

@@ -32,7 +32,7 @@ def test_live_feed_plays_for_30_seconds_while_the_layer_count_changes(
         page.wait_for_script(f"recording.position >= {start_position + 30}")
         recording = page.get_recording()
         page.save_screenshot(tmp_path / "live.png")
-    assert recording["stallCount"] == 0
+    assert recording["stallCount"] == 0, recording["stalls"]
 
 
 def test_ffmpeg_reads_the_same_feed(demo_urls: dict[str, str]) -> None:

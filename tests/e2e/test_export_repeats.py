@@ -131,11 +131,13 @@ def test_one_silent_pole_leaves_an_unsigned_end_unknown(
     feed_site.site.wait_for_routes()
     result = pole.run_json(*arguments, expected_status=3)
     assert [(gap["first_segment"], gap["segment_count"]) for gap in result["gaps"]] == [(3, None)]
-    assert result["is_list_complete"]
+    # Both poles run copies of their disks, which could be older than a version on the third.
+    assert not result["is_list_complete"]
 
     feed_site.start_pole(2, [4, 4, 4, 4, 4])
     feed_site.site.wait_for_routes()
-    assert pole.run_json(*arguments)["duration"] == 11
+    result = pole.run_json(*arguments)
+    assert (result["duration"], result["is_list_complete"]) == (11, True)
 
 
 def test_a_repeat_keeps_segments_that_have_expired(site: Site, tmp_path: Path) -> None:

@@ -1,5 +1,6 @@
 """Ordinary files are published and come back right; unusable ones publish nothing."""
 
+import math
 import random
 import shutil
 import subprocess
@@ -100,6 +101,39 @@ def test_colour(
     )
     video = publish_and_fetch(publisher, tmp_path / "input.mkv")
     assert video.corner_colors[0] == pytest.approx((0x40, 0xA0, 0x60), abs=6)
+
+
+def encode_pq(light: float) -> float:
+    power = math.pow(light, 0.1593017578125)
+    return math.pow((0.8359375 + 18.8515625 * power) / (1 + 18.6875 * power), 78.84375)
+
+
+@pytest.mark.parametrize("nits", [(20, 60, 15), (70, 15, 40), (15, 20, 90)])
+def test_both_bt2020_matrices_give_one_colour(
+    publisher: Node, tmp_path: Path, nits: tuple[int, int, int]
+) -> None:
+    """The samples follow the equations of ITU-T H.273, which ffmpeg lacks for this case."""
+    weights = (0.2627, 0.678, 0.0593)
+    red, green, blue = (encode_pq(value / 10000) for value in nits)
+    colours = []
+    for matrix in ("bt2020nc", "bt2020c"):
+        luma = weights[0] * red + weights[1] * green + weights[2] * blue
+        if matrix == "bt2020c":
+            luma = encode_pq(sum(weight * value for weight, value in zip(weights, nits)) / 10000)
+        samples = [64 + 876 * luma]
+        for signal, weight in ((blue, weights[2]), (red, weights[0])):
+            limit = 1 - weight
+            if matrix == "bt2020c":
+                limit = encode_pq(1 - weight) if signal <= luma else 1 - encode_pq(weight)
+            samples.append(512 + 448 * (signal - luma) / limit)
+        source = "color=s=320x180:r=30:d=0.1,format=yuv420p10le,lutyuv={}:{}:{}".format(
+            *(round(sample) for sample in samples)
+        )
+        tags = f"-color_primaries bt2020 -color_trc smpte2084 -colorspace {matrix}"
+        path = tmp_path / f"{matrix}.mkv"
+        run_program("ffmpeg", "-f", "lavfi", "-i", source, *tags.split(), "-c:v", "ffv1", path)
+        colours.append(publish_and_fetch(publisher, path).corner_colors[0])
+    assert colours[1] == pytest.approx(colours[0], abs=4)
 
 
 @pytest.mark.parametrize(

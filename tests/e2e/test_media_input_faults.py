@@ -1,5 +1,6 @@
 """`publish` refuses or reports input that it cannot publish whole, and admits only its sender."""
 
+import fcntl
 import os
 import signal
 import socket
@@ -9,7 +10,7 @@ from pathlib import Path
 import pytest
 
 from mesh import Node
-from programs import SAMPLE_VIDEO, run_program, wait_until
+from programs import BIN, SAMPLE_VIDEO, run_program, wait_until
 from round_trip import NAME, check_pattern, publish_and_fetch
 from video import create_pattern
 
@@ -32,6 +33,42 @@ def test_a_truncated_pipe_is_refused(publisher: Node, tmp_path: Path, file_name:
     assert status == 2, log
 
 
+def test_a_piped_avi_file_must_reach_its_declared_duration(publisher: Node, tmp_path: Path) -> None:
+    contents = create_pattern(tmp_path / "input.avi", "-c:v mjpeg -an").read_bytes()
+    assert publish_from_pipe(publisher, contents)[0] == 0
+    status, log = publish_from_pipe(
+        publisher, contents[: contents.index(b"00dc", len(contents) // 2)]
+    )
+    assert (status, "is truncated" in log) == (2, True), log
+
+
+@pytest.mark.parametrize("format_name", ["flv", "matroska", "avi"])
+def test_a_streamed_header_may_overstate_the_duration(publisher: Node, format_name: str) -> None:
+    source = "-f lavfi -i testsrc2=size=64x64:duration=2 -t 100 -c:v libx264".split()
+    contents = subprocess.check_output(["ffmpeg", "-v", "error", *source, "-f", format_name, "-"])
+    status, log = publish_from_pipe(publisher, contents)
+    assert status == 0, log
+
+
+@pytest.mark.parametrize(
+    ("file_name", "options", "trailer"),
+    [
+        ("input.mkv", "-live 1", b""),
+        ("input.ogv", "", b"TAG" + bytes(125)),
+        ("input.dv", "-s 720x576 -r 25 -pix_fmt yuv420p", b"TAG" + bytes(125)),
+    ],
+    ids=["matroska", "ogg", "dv"],
+)
+def test_a_whole_file_with_no_declared_length_is_published(
+    publisher: Node, tmp_path: Path, file_name: str, options: str, trailer: bytes
+) -> None:
+    path = tmp_path / file_name
+    run_program("ffmpeg", "-f", "lavfi", "-i", "testsrc2=s=64x64:d=1", *options.split(), path)
+    path.write_bytes(path.read_bytes() + trailer)
+    status = publisher.run_json("publish", NAME, path, "--preset", "light")
+    assert status["stream"]["duration"] == pytest.approx(1, abs=0.1)
+
+
 def test_a_subtitle_may_outlast_the_video(publisher: Node, tmp_path: Path) -> None:
     (tmp_path / "text.srt").write_text("1\n00:00:00,100 --> 00:00:30,000\nHello\n")
     path = create_pattern(tmp_path / "input.mkv", f"-i {tmp_path / 'text.srt'} -c:a flac")
@@ -44,7 +81,7 @@ def test_the_fourth_of_six_unlabelled_channels_is_heard(publisher: Node, tmp_pat
 
 
 def test_an_unsupported_colour_format_is_bad_input(publisher: Node, tmp_path: Path) -> None:
-    tags = "-color_primaries bt2020 -color_trc smpte2084 -colorspace bt2020c"
+    tags = "-color_primaries bt2020 -color_trc bt709 -colorspace ictcp"
     path = create_pattern(tmp_path / "input.mp4", tags)
     assert "unsupported" in publisher.run_command("publish", NAME, path, expected_status=2).stderr
 
@@ -64,6 +101,31 @@ def test_a_feed_outlives_the_reader_of_its_log(publisher: Node, tmp_path: Path) 
     command = publisher.start_command("publish", NAME, path, "--live", stderr=write_descriptor)
     os.close(write_descriptor)
     assert command.wait(timeout=60) == 0
+
+
+def create_full_pipe() -> tuple[int, int]:
+    read_descriptor, write_descriptor = os.pipe()
+    os.write(write_descriptor, bytes(fcntl.fcntl(write_descriptor, fcntl.F_GETPIPE_SZ)))
+    return read_descriptor, write_descriptor
+
+
+def test_a_feed_and_its_daemon_outlast_a_blocked_log(publisher: Node, tmp_path: Path) -> None:
+    name, path = "/hartwell/live/blocked", create_pattern(tmp_path / "input.mp4")
+    read_descriptor, write_descriptor = create_full_pipe()
+    publisher.stop()
+    try:
+        publisher.process = publisher.site.start_process(
+            BIN / "ridgecastd", "--config", publisher.write_config(), stderr=write_descriptor
+        )
+        wait_until(publisher.is_listening, "the control socket")
+        command = publisher.start_command("publish", name, path, "--live", stderr=write_descriptor)
+        assert command.wait(timeout=60) == 0
+        assert publisher.get_publication(name)["fully_acknowledged_count"] == 2
+    finally:
+        os.close(read_descriptor)
+        os.close(write_descriptor)
+        publisher.stop()
+        publisher.start()
 
 
 def test_a_feed_outlives_its_digest_list(publisher: Node, tmp_path: Path) -> None:

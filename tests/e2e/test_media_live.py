@@ -11,7 +11,7 @@ from pathlib import Path
 import pytest
 
 from mesh import Node, Site
-from programs import BIN, wait_until
+from programs import BIN, run_program, wait_until
 from video import BACKGROUND_LEVEL, DecodedVideo, get_pattern_arguments
 
 ENCODER_OPTIONS = "-c:v libx264 -preset veryfast -pix_fmt yuv420p -g 25 -c:a aac".split()
@@ -46,14 +46,22 @@ def count_segments(node: Node, name: str) -> int:
 @pytest.mark.parametrize("template", ["srt://{}", "rtmp://{}/live/key", "rtsp://{}/stream", "-"])
 def test_source_drops_and_returns(publisher: Node, tmp_path: Path, template: str) -> None:
     site, name = publisher.site, f"/hartwell/live/{tmp_path.name}"
-    location = template.format(site.allocate_address())
+    address, camera = site.allocate_address(), None
+    location = template.format(address)
+    if location.startswith("rtsp:"):
+        # `publish` exits if a camera refuses its first connection.
+        camera = site.start_process(*get_sender_command(location, "320x180"))
+        wait_until(lambda: run_program("ss", "-Hltn", "src", address).stdout, "the camera's socket")
     command = publisher.start_command("publish", name, location, "--live", stdin=subprocess.PIPE)
 
     def send_pattern(size: str) -> bool:
         sender = site.start_process(*get_sender_command(location, size), stdout=command.stdin)
         return sender.wait(timeout=60) == 0
 
-    wait_until(lambda: send_pattern("320x180"), "the first connection")
+    if camera:
+        assert camera.wait(timeout=60) == 0
+    else:
+        wait_until(lambda: send_pattern("320x180"), "the first connection")
     segment_count = count_segments(publisher, name)
     wait_until(lambda: count_segments(publisher, name) >= segment_count + 2, "the slate")
     wait_until(lambda: send_pattern("640x360"), "the second connection")

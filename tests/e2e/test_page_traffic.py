@@ -7,6 +7,8 @@ from pathlib import Path
 from statistics import mean
 
 import pytest
+from websockets.frames import DATA_OPCODES, Frame
+from websockets.streams import StreamReader
 
 from browser import open_page
 from counting_proxy import CountingProxy
@@ -47,6 +49,19 @@ def simulate_traffic(directory: Path) -> dict[str, float]:
     return {row["counter"].removeprefix("page."): int(row["value"]) for row in rows}
 
 
+def truncate_channel(stream: bytes, message_count: int, is_masked: bool) -> bytes:
+    """Returns the handshake and the first `message_count` messages of one direction."""
+    reader = StreamReader()
+    reader.feed_data(stream.split(b"\r\n\r\n", 1)[1])
+    reader.feed_eof()
+    while message_count > 0 and reader.buffer:
+        with pytest.raises(StopIteration) as parsed:
+            next(Frame.parse(reader.read_exact, mask=is_masked))
+        frame = parsed.value.value
+        message_count -= frame.fin and frame.opcode in DATA_OPCODES
+    return stream[: len(stream) - len(reader.buffer)]
+
+
 def measure_traffic(site: Site) -> dict[str, float]:
     festival = GatewaySite(site)
     festival.publish_clip()
@@ -71,23 +86,31 @@ def measure_traffic(site: Site) -> dict[str, float]:
             assert sum(connection.is_open for connection in proxy.connections) <= 2
             time.sleep(0.1)
         log = page.get_channel_log()
+    # The page plays on until the browser has closed, so the proxy has recorded more than the log.
+    sent_count = sum(message["isSent"] for message in log)
+    requests, downloaded_bytes = b"", 0
+    for connection in proxy.connections:
+        uploaded, downloaded = bytes(connection.uploaded), bytes(connection.downloaded)
+        if b"GET /channel " in uploaded:
+            uploaded = truncate_channel(uploaded, sent_count, is_masked=True)
+            downloaded = truncate_channel(downloaded, len(log) - sent_count, is_masked=False)
+        requests += uploaded
+        downloaded_bytes += len(downloaded)
     # This gateway has no access radio, so it asks for receipts that the simulated one does not.
     receipts = [message for message in log if message.get("type") == "receipt"]
     sent_receipt_sizes = [
         item["byteCount"] + MASKED_HEADER_SIZE for item in receipts if item["isSent"]
     ]
-    requests = b"".join(connection.uploaded for connection in proxy.connections)
     paths = re.findall(rb"GET (\S+) HTTP/1.1\r\n", requests)
     segments = [message for message in log if message.get("type") == "segment"]
     parts = [message for message in log if message.get("bytes", [None])[0] == SEGMENT_PART_TYPE]
     segment_bytes = sum(part["byteCount"] + LONG_HEADER_SIZE for part in parts)
     # The simulator omits the framing of parts, so it must be negligible.
     assert segment_bytes <= 1.001 * sum(message["size"] for message in segments)
-    downloaded_bytes = sum(len(connection.downloaded) for connection in proxy.connections)
     return {
         "http_requests": len(paths),
         "channels": paths.count(b"/channel"),
-        "sent_messages": sum(message["isSent"] for message in log) - len(sent_receipt_sizes),
+        "sent_messages": sent_count - len(sent_receipt_sizes),
         "sent_bytes": len(requests) - sum(sent_receipt_sizes),
         "segments": len(segments),
         "full_segment_bytes": mean(item["size"] for item in segments if item["layers"] == 4),

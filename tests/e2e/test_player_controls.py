@@ -182,7 +182,8 @@ def test_a_new_announcement_is_in_view_and_hidden_text_is_evident(
                 festival.crew.run_command("safety", "announce", f"No. {index}\na\nb", *key_option)
             page.wait_for_text("No. 8")
             texts = page.evaluate_script(f"[...{box}.querySelectorAll('p')].map(p => p.innerText)")
-            assert texts == [f"No. {index}\na\nb" for index in range(8, 0, -1)]
+            expected_texts = [f"No. {index}\na\nb" for index in range(8, -1, -1)]
+            assert texts == [*expected_texts, ("Walk to gate B. " * 26).strip()]
             page.wait_for_element(".more-text button")
             page.save_screenshot(tmp_path / "announcements.png")
             page.click_element(".more-text button")

@@ -34,22 +34,29 @@ HANG_READS = """const get = IDBObjectStore.prototype.get;
 IDBObjectStore.prototype.get = function repeat(key) {
   get.call(this, key).onsuccess = () => repeat.call(this, key);
 };"""
-# Pauses the video, and gives it an error in the task that completes the next segment.
-FAIL_BEFORE_NEXT_SEGMENT = """const socket = sockets.at(-1), {onmessage} = socket;
-const video = document.querySelector("video");
-socket.onmessage = event => {
-  const [type] = typeof event.data === "string" ? [] : new Uint8Array(event.data);
-  if (type !== 1 || event.data.byteLength > 16384 || window.failed) return onmessage(event);
-  document.querySelector("[aria-label=Pause]").click();
-  Object.assign(window, {failed: video, failedPosition: video.currentTime});
-  const events = [event];
-  socket.onmessage = later => events.push(later);
-  setTimeout(() => {
-    Object.defineProperty(video, "error", {value: {}});
-    events.forEach(socket.onmessage = onmessage);
-  }, 300);
-};
-undefined"""
+# Once `isArmed`, it pauses the video and gives it an error in the task that completes the next
+# segment. It hooks every socket, because the page opens another whenever its pole is slow.
+FAIL_BEFORE_NEXT_SEGMENT = """window.WebSocket = class extends WebSocket {
+  constructor(url) {
+    super(url);
+    let events;
+    this.addEventListener("message", event => {
+      const [type] = typeof event.data === "string" ? [] : new Uint8Array(event.data);
+      if (window.isArmed && type === 1 && event.data.byteLength <= 16384 && !window.failed) {
+        const video = document.querySelector("video");
+        document.querySelector("[aria-label=Pause]").click();
+        Object.assign(window, {failed: video, failedPosition: video.currentTime});
+        events = [];
+        setTimeout(() => {
+          Object.defineProperty(video, "error", {value: {}});
+          events.forEach(delayed => this.onmessage?.(delayed));
+          events = undefined;
+        }, 300);
+      }
+      if (events?.push(event)) event.stopImmediatePropagation();
+    });
+  }
+};"""
 WITHOUT_MSE = "delete window.MediaSource;"
 THUMBNAIL_REQUEST_COUNT = (
     "performance.getEntriesByType('resource').filter(e => e.name.includes('thumbnail')).length"
@@ -117,9 +124,10 @@ def test_a_decode_error_keeps_the_position_and_the_pause(festival: GatewaySite) 
 
 def test_a_decode_error_just_before_a_segment_keeps_the_position(festival: GatewaySite) -> None:
     with open_page() as page:
+        page.add_startup_script(FAIL_BEFORE_NEXT_SEGMENT)
         page.load_url(f"{festival.url}/#{FEED}")
         page.wait_for_playback(1)
-        page.evaluate_script(FAIL_BEFORE_NEXT_SEGMENT)
+        page.evaluate_script("window.isArmed = true")
         page.wait_for_script("window.failed && document.querySelector('video') !== failed")
         page.wait_for_script("document.querySelector('video').readyState >= 2")
         position = page.evaluate_script("document.querySelector('video').currentTime")

@@ -17,6 +17,7 @@ from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from dataclasses import dataclass
+from itertools import pairwise
 
 import pytest
 
@@ -43,7 +44,9 @@ RESTART_ACTIONS = ["kill", "wipe", "roll back"]
 FAULT_ACTIONS = [*RESTART_ACTIONS, "pause", "partition", "corrupt"]
 FAULT_SECONDS = 5
 # The sum of the timeouts of each client's steps; the gateway's steps have at most 10 s each.
-CLIENT_TIMEOUTS = {"fetch_segment": FETCH_TIMEOUT, "get": 30, "hls": 30}
+CLIENT_TIMEOUTS = {"fetch_segment": FETCH_TIMEOUT, "get": 30, "hls": 30, "export": 50}
+# A session retries through a fault, the routes' recovery and one more request of 10 s.
+MAX_SESSION_WAIT_SECONDS = FAULT_SECONDS + SPREAD_SECONDS + 10
 SCHEDULING_ALLOWANCE = 2
 # Errors after which a client does not retry.
 PERMANENT_ERRORS = ["not_found", "withdrawn", "HTTP 404", "HTTP 410"]
@@ -73,18 +76,26 @@ class Version:
                 f"{digest}  {delivery.segment:06}.layer{index}\n" in self.published_digests
                 for index, digest in enumerate(digests)
             )
-            and (bool(delivery.digests) or contains_layers(delivery.hls_fragment, layers))
+            and (bool(delivery.digests) or contains_layers(delivery, layers))
         )
 
 
-def contains_layers(fragment: bytes, layers: list[bytes]) -> bool:
+def contains_layers(delivery: Delivery, layers: list[bytes]) -> bool:
     """Looks for each frame and audio packet, in order. Hiding a frame rewrites its header."""
     for index, layer in enumerate(layers):
         stream = io.BytesIO(layer[1:])
+        frame_count = None
         for header_size in (0 if index == len(layers) - 1 else 96, 0):
-            offset = 0
-            for _ in range(read_number(stream)):
-                offset = fragment.find(stream.read(read_number(stream))[header_size:], offset)
+            offset, count = 0, read_number(stream)
+            if frame_count is None:
+                frame_count = count
+            elif delivery.is_in_export:
+                # A file's sound ends with its picture, to the nearest packet of 20 ms.
+                count = min(count, round(frame_count * 100 / 60))
+            for _ in range(count):
+                offset = delivery.hls_fragment.find(
+                    stream.read(read_number(stream))[header_size:], offset
+                )
                 if offset < 0:
                     return False
     return True
@@ -110,6 +121,7 @@ class FaultRun:
         self.poles[1].config["custody_mb"] = self.poles[2].config["custody_mb"] = 6
         self.active_faults: dict[Node, str] = {}
         self.acknowledged_counts: list[tuple[float, str, int]] = []
+        self.used_ratios: dict[Node, list[float]] = {pole: [] for pole in self.poles}
         self.links = [
             FaultyLink(
                 site.nodes[int(pair[:-1])], site.nodes[int(pair[-1])], 0.05, SEED + int(pair)
@@ -148,6 +160,13 @@ class FaultRun:
             if camera.process:
                 count = camera.get_publication(name)["fully_acknowledged_count"]
                 self.acknowledged_counts.append((time.monotonic(), name, count))
+
+    def sample_used_ratios(self, poles: list[Node]) -> None:
+        for pole in poles:
+            status = pole.get_status()
+            self.used_ratios[pole].append(
+                status["custody_used_bytes"] / status["custody_limit_bytes"]
+            )
 
     def get_acknowledged_count(self, name: str, end_time: float) -> int:
         samples = self.acknowledged_counts
@@ -200,7 +219,9 @@ class FaultRun:
                             actions[index - 1], should_kill_camera=index == 2
                         )
                 self.sample_acknowledged_counts()
-                time.sleep(1)
+                next_fault_at = time.monotonic() + 1
+                self.sample_used_ratios(self.poles[1:3])
+                time.sleep(max(0, next_fault_at - time.monotonic()))
 
     def add_overlapping_fault(self, action: str, should_kill_camera: bool) -> None:
         with self.apply_fault(action, self.choose_pole(action)):
@@ -269,7 +290,11 @@ class FaultRun:
             job.result(timeout=60)
         self.add_version(FEED, self.camera)
         self.recovered_digests = [node.fetch_digests(REPLACED_CLIP) for node in viewers]
-        self.final_statuses = [pole.get_status() for pole in self.poles]
+        self.sample_used_ratios(self.poles)
+        time.sleep(max(0, self.faults[-1].ended_at + SPREAD_SECONDS - time.monotonic()))
+        for name in (FEED, INTERRUPTED_FEED):
+            self.clients.run_export(self.poles[-1], name)
+        self.recovered_exports = self.clients.requests[-2:]
         self.export_from_surviving_disks()
         self.interrupted_camera.start()
         # It reaches no pole, and its own disk does not prove where the feed ended.
@@ -447,6 +472,14 @@ def test_each_request_ends_by_its_deadline_in_data_or_a_reason(run: FaultRun) ->
             assert running_time < timeout, request
 
 
+def test_a_session_never_waits_longer_than_a_fault_explains(run: FaultRun) -> None:
+    for request in run.clients.requests:
+        if request.client == "play_session":
+            arrival_times = [delivery.received_at for delivery in request.deliveries]
+            for start, end in pairwise([request.started_at, *arrival_times, request.ended_at]):
+                assert end - start < MAX_SESSION_WAIT_SECONDS, request
+
+
 def test_acknowledged_segments_survive_without_publishers_or_caches(run: FaultRun) -> None:
     for name in (REPLACED_CLIP, FEED):
         assert run.poles[-1].fetch_digests(name) == run.get_latest_version(name).published_digests
@@ -455,11 +488,10 @@ def test_acknowledged_segments_survive_without_publishers_or_caches(run: FaultRu
 
 
 def test_full_stores_keep_their_limit_and_custody_moves_on(run: FaultRun) -> None:
-    used_ratios = [
-        item["custody_used_bytes"] / item["custody_limit_bytes"] for item in run.final_statuses
-    ]
-    assert 0.8 < used_ratios[2] and max(used_ratios) <= 1
-    assert used_ratios[4] + used_ratios[5] > 0
+    # The erasure of RETAINED_CLIP frees a fifth of pole 2's store, so its last sample may be low.
+    peak_ratios = [max(run.used_ratios[pole]) for pole in run.poles]
+    assert 0.8 < peak_ratios[2] and max(peak_ratios) <= 1
+    assert peak_ratios[4] + peak_ratios[5] > 0
 
 
 def test_an_export_has_each_acknowledged_segment_or_lists_a_gap(run: FaultRun) -> None:
@@ -469,6 +501,13 @@ def test_an_export_has_each_acknowledged_segment_or_lists_a_gap(run: FaultRun) -
         gap_sizes = [gap["segment_count"] for gap in export.gaps]
         expected_count = run.get_acknowledged_count(export.name, export.started_at)
         assert None in gap_sizes or len(export.deliveries) + sum(gap_sizes) >= expected_count
+
+
+def test_an_export_has_no_gap_once_the_faults_have_ended(run: FaultRun) -> None:
+    for export in run.recovered_exports:
+        assert (export.error, export.gaps) == ("", []), export.name
+        assert len(export.deliveries) >= run.get_acknowledged_count(export.name, export.started_at)
+    assert len(run.recovered_exports[0].deliveries) == len(run.get_latest_version(FEED).segments)
 
 
 def test_video_is_served_after_its_key_has_expired(run: FaultRun) -> None:

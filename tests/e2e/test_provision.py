@@ -1,6 +1,7 @@
 """`ridgecast provision`, and the gateway of a pole that it has configured."""
 
 import hashlib
+from pathlib import Path
 
 import pytest
 
@@ -20,15 +21,20 @@ from provisioned_site import (
 )
 
 
-def test_400_poles_stay_unchanged_when_one_is_added(site: Site) -> None:
+def test_only_the_pole_lists_of_400_poles_change_when_one_is_added(site: Site) -> None:
     rows = ["name,x,y", *(f"P{index},{index % 20 * 50},{index // 20 * 50}" for index in range(401))]
     provision_site(site, "\n".join(rows[:-1]))
     first_files = read_files(site.directory / "poles")
     poles = provision_site(site, "\n".join(rows))["poles"]
 
-    assert first_files.items() <= read_files(site.directory / "poles").items()
-    assert len({pole["id"] for pole in poles}) == 401
-    assert [pole["label"] for pole in poles if pole["is_new"] or pole["is_updated"]] == ["P400"]
+    changes = first_files.items() - read_files(site.directory / "poles").items()
+    assert [Path(path).name for path, _ in changes] == ["pole-ids"] * 400
+    pole_ids = {pole["id"] for pole in poles}
+    assert len(pole_ids) == 401
+    assert set((site.directory / "poles/P0/pole-ids").read_text().split()) == pole_ids
+    assert [pole["label"] for pole in poles if not pole["is_updated"]] == ["P400"]
+    repeated_poles = provision_site(site, "\n".join(rows))["poles"]
+    assert not any(pole["is_new"] or pole["is_updated"] for pole in repeated_poles)
     config = read_pole_config(site, "P21")
     token = (site.key_directory / "operator.token").read_bytes().strip()
     assert config["position"] == [50, 50]
@@ -66,6 +72,7 @@ def test_a_template_updates_existing_poles_and_keeps_their_keys(site: Site) -> N
     assert read_pole_config(site, "camp")["cache_mb"] == 99
     config = read_pole_config(site, "barn")
     assert (config["cache_mb"], config["position"]) == (99, [50, 0])
+    del first_files[directory / "pole-ids"]
     previous_config = first_files.pop(directory / "ridgecastd.toml")
     assert (directory / "ridgecastd.toml.previous").read_bytes() == previous_config
     assert first_files.items() <= read_files(directory).items()

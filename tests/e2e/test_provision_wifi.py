@@ -38,7 +38,8 @@ def test_a_later_run_remembers_the_plan_and_gives_a_new_pole_its_own_addresses(s
     first_files = read_files(directory / "barn")
     result = provision_site(site, TWO_POLES.replace("gate", "camp,-60,0\ngate"))
 
-    assert read_files(directory / "barn") == first_files
+    list_path = directory / "barn/pole-ids"
+    assert read_files(directory / "barn") == {**first_files, list_path: list_path.read_bytes()}
     assert [pole["access_channel"] for pole in result["poles"]] == [52, 149, 157]
     assert f"\nap0_ssid_hex={ssid.encode().hex()}\n" in (directory / "camp/radio.conf").read_text()
     config = read_pole_config(site, "gate")
@@ -58,7 +59,9 @@ def test_the_daemon_and_the_simulator_use_the_planned_rates(site: Site) -> None:
         "backbone": dict(
             channels=1, unicast_mbps=184, broadcast_mbps=36, range_m=97, interference_range_m=137
         ),
-        "access": dict(channels=9, channels_2ghz=0, unicast_mbps=72, broadcast_mbps=6),
+        "access": dict(
+            channels=6, channels_2ghz=0, unicast_mbps=72, broadcast_mbps=6, interference_range_m=608
+        ),
     }
     summary = run_ridgecast_json(
         "simulate", scenario_path, "--client", "node", "-o", site.directory / "run"

@@ -19,7 +19,7 @@ BACKBONE, GATE, BARN, SHED = 5500, 5580, 5660, 2437
 def observations(module_site: Site) -> Any:
     site, guest_directory = module_site, module_site.directory / "guest"
     options = "--country GB --access-width 20 --backbone-radio wlbackbone --access-radio wlaccess"
-    provision_site(site, SURVEY, *options.split())
+    provision_site(site, SURVEY, *options.split(), "--weather-radar-channels")
     for label, radios in RADIOS.items():
         install_radios(guest_directory / label, site.directory / "poles" / label, radios)
     return run_scenario(guest_directory, radar_scenario, radio_count=6)

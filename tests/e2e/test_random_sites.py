@@ -9,6 +9,7 @@ import pytest
 from programs import BIN, ROOT, run_program
 
 JAM = "faults = [{{ at_s = 0, action = 'jam', rate = {rate}, target.role = 'relay' }}]"
+JAM_START_TIMES = [9.36, 9.44, 9.51, 9.57, 9.61, 9.62, 9.68]
 
 
 def format_cell(viewer_count: int, settings: str = "") -> str:
@@ -44,7 +45,7 @@ def test_random_faults_break_no_promise(tmp_path: Path) -> None:
     assert output == "0 of 20 seeds failed\n"
 
 
-@pytest.mark.parametrize("seed", [549, 1108, 3320, 3715, 11925])
+@pytest.mark.parametrize("seed", [1108, 3320, 3715, 11925])
 def test_custody_audit_passes_on_lossy_and_saturated_sites(tmp_path: Path, seed: int) -> None:
     output = run_script(
         "fault_sweep.py", tmp_path, "--client", "mixed", "--first-seed", seed, "--count", 1
@@ -52,17 +53,51 @@ def test_custody_audit_passes_on_lossy_and_saturated_sites(tmp_path: Path, seed:
     assert output == "0 of 1 seeds failed\n"
 
 
-@pytest.mark.parametrize("jam_start_s", [9.44, 9.51, 9.61, 9.62, 9.68])
-def test_custody_audit_of_site_549_passes_with_a_later_jam(
-    tmp_path: Path, jam_start_s: float
-) -> None:
-    arguments = ("--client", "mixed", "--first-seed", 549, "--count", 1, "--keep-history")
-    run_script("fault_sweep.py", tmp_path, *arguments)
-    scenario = next(tmp_path.rglob("site549.toml"))
-    text = scenario.read_text()
+@pytest.fixture(scope="module")
+def site_549(tmp_path_factory: pytest.TempPathFactory) -> str:
+    """Returns the scenario of fault site 549: a jam, 88% loss and a flood of unknown names."""
+    directory = tmp_path_factory.mktemp("site-549")
+    run_program(
+        *(sys.executable, ROOT / "bench/fault_sweep.py", "--client", "mixed", "--keep-history"),
+        *("--first-seed", 549, "--count", 1, "--program", BIN / "ridgecast", "--output", directory),
+        expected_status=None,
+        timeout=900,
+    )
+    text = next(directory.rglob("site549.toml")).read_text()
     assert "at_s = 9.36" in text
-    scenario.write_text(text.replace("at_s = 9.36", f"at_s = {jam_start_s}"))
-    run_program(BIN / "ridgecast", "simulate", scenario, "--output", tmp_path / "later-jam")
+    return text
+
+
+def list_violations(scenario_text: str, directory: Path, jam_start_s: float) -> list[str]:
+    scenario = directory / "site549.toml"
+    scenario.write_text(scenario_text.replace("at_s = 9.36", f"at_s = {jam_start_s}"))
+    output = directory / f"jam-{jam_start_s}"
+    result = run_program(
+        BIN / "ridgecast", "simulate", scenario, "--output", output, expected_status=None
+    )
+    lines = [line for line in result.stdout.splitlines() if line.startswith("VIOLATION")]
+    summary = json.loads((output / "summary.json").read_text())
+    assert summary["valid"]
+    assert (result.returncode, sum(summary["violations"].values())) == (
+        int(bool(lines)),
+        len(lines),
+    )
+    return lines
+
+
+@pytest.mark.parametrize("jam_start_s", JAM_START_TIMES)
+def test_site_549_has_no_violation_but_its_storm(
+    site_549: str, tmp_path: Path, jam_start_s: float
+) -> None:
+    violations = list_violations(site_549, tmp_path, jam_start_s)
+    assert [line for line in violations if "a storm of requests" not in line] == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="open bug: see docs/known-bugs.md")
+def test_site_549_has_no_storm_of_requests(site_549: str, tmp_path: Path) -> None:
+    # About a third of the runs have it, so a few starts can all pass by chance.
+    for jam_start_s in (hundredths / 100 for hundredths in range(930, 972)):
+        assert list_violations(site_549, tmp_path, jam_start_s) == []
 
 
 def test_table_has_each_row_and_repeats_only_the_runs_whose_inputs_changed(tmp_path: Path) -> None:

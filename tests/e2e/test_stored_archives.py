@@ -16,7 +16,7 @@ from programs import count_video_frames, run_program
 from test_stored_formats import StoredSite
 
 FIXTURE_DIRECTORY = Path(__file__).parent / "fixtures"
-RELEASES = ["82b5ee6"]
+RELEASES = ["82b5ee6", "1cce79a"]
 FEED = "/hartwell/feed"
 
 

@@ -8,6 +8,7 @@ import os
 import tarfile
 import time
 import tomllib
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -25,6 +26,7 @@ FIXTURES_WITH_HISTORY = [path for path in FIXTURES if path.name != "site-fb38bde
 class StoredSite:
     def __init__(self, site: Site, archive_path: Path) -> None:
         self.site = site
+        self.has_history = archive_path in FIXTURES_WITH_HISTORY
         self.crew = Node(site, "publisher-0", "publisher", {})
         self.poles = [Node(site, f"pole-{index}", "pole", {}) for index in (1, 2, 3)]
         site.nodes += [self.crew, *self.poles]
@@ -44,13 +46,26 @@ class StoredSite:
                 for key in ("listen", "remote"):
                     tunnel[key] = f"{tunnel[key].split(':')[0]}:{site.port}"
 
-    def check_content(self, node: Node) -> None:
+    def check_content(self, node: Node, absence_code: str = "not_found") -> None:
         for name, digests in self.expected["digests"].items():
             assert node.fetch_digests(name) == digests
-        for name in ENDED_NAMES:
+
+        def check_ended_name(name: str) -> None:
             options = ["--raw", node.directory / name]
             result = node.run_json("get", f"/hartwell/{name}", *options, expected_status=1)
-            assert result["error"]["code"] in ("withdrawn", "not_found"), name
+            assert result["error"]["code"] in ("withdrawn", absence_code), name
+
+        # `get` retries not_ready for 30 s.
+        with ThreadPoolExecutor(len(ENDED_NAMES)) as executor:
+            list(executor.map(check_ended_name, ENDED_NAMES))
+
+    def check_export(self, node: Node, is_list_complete: bool = True) -> None:
+        arguments = ["export", "/hartwell/feed", "-o", node.directory / "feed.mkv"]
+        export = node.run_json(*arguments, expected_status=0 if is_list_complete else 3)
+        assert (len(export["streams"]), export["segment_count"]) == (2, 4)
+        assert export["is_list_complete"] == is_list_complete
+        gaps = [(gap["first_segment"], gap["segment_count"]) for gap in export["gaps"]]
+        assert gaps == ([] if is_list_complete else [(2, None)])
 
 
 @pytest.fixture(params=FIXTURES, ids=os.path.basename)
@@ -67,9 +82,10 @@ def test_a_lone_pole_serves_exactly_what_it_served(stored: StoredSite, pole_inde
     assert len(catalog) == len(stored.expected["catalog"])
     for expected in stored.expected["catalog"]:
         assert {key: catalog[expected["name"]][key] for key in expected} == expected
-    stored.check_content(pole)
-    export = pole.run_json("export", "/hartwell/feed", "-o", pole.directory / "feed.mkv")
-    assert (len(export["streams"]), export["segment_count"]) == (2, 4)
+    # A pole of the first release has no roster, so alone it has never seen the other custodians.
+    stored.check_content(pole, "not_found" if stored.has_history else "not_ready")
+    # The first release kept no roster, so the other poles are unseen and may have a later version.
+    stored.check_export(pole, is_list_complete=stored.has_history)
     status = pole.get_status()
     assert status["id"] == stored.expected["node_ids"][pole.label]
     assert 0 <= status["site_time"] - stored.expected["site_time"] < 3600
@@ -111,12 +127,15 @@ def test_the_site_continues_with_its_backlog_and_keys(stored: StoredSite) -> Non
     site.start()
     digests = crew.publish_clip("/hartwell/new", "--key", site.key_directory / "week.key")
     crew.wait_for_custody("/hartwell/backlog")
+    stored.check_content(pole)
+    stored.check_export(pole)
     site.stop()
     pole.start()
     assert pole.fetch_digests("/hartwell/new") == digests
     backlog_digests = (site.directory / "backlog.sha256").read_text()
     assert pole.fetch_digests("/hartwell/backlog") == backlog_digests
-    stored.check_content(pole)
+    # The first release dropped some ended records, and a restarted lone pole confirms no absence.
+    stored.check_content(pole, "not_found" if stored.has_history else "not_ready")
     pole.run_command("withdraw", "/hartwell/feed", "--key", site.key_directory / "site.key")
     names = {stream["name"] for stream in pole.run_json("ls")["streams"]}
     assert "/hartwell/clip" in names and not names & {"/hartwell/feed", "/hartwell/cut"}

@@ -4,6 +4,7 @@ namespace ridgecast::fleet {
 
 FleetMesh::FleetMesh(std::size_t pole_count) {
   mesh_.backbone_channel_id = 5180;
+  mesh_.backbone_width_mhz = 80;
   mesh_.frame_filter = std::bind_front(&FleetMesh::can_deliver, this);
   for (std::size_t index = 0; index < pole_count; ++index) {
     poles_.emplace_back(mesh_.scheduler);
@@ -31,8 +32,7 @@ void FleetMesh::order_trial(const std::vector<std::size_t>& indices) {
 }
 
 void FleetMesh::order_switch() {
-  order_.trial_poles.clear();
-  order_.active = order_.newest;
+  order_.activate_newest();
   submit_order();
 }
 
@@ -85,20 +85,42 @@ void FleetMesh::start_process(std::size_t index) {
   Pole& pole = poles_[index];
   pole.start_times.push_back(mesh_.scheduler.now());
   pole.host.running_release = select_release(pole.host);
-  const bool is_new_format = pole.get_config() == "new format";
+  pole.host.is_fallback_store_enabled = false;
+  if (has_format_recovery_ && pole.has_new_format && !pole.get_config().starts_with("new format"))
+    recover_from_format_change(pole);
+  const bool is_new_format = pole.get_config().starts_with("new format");
   pole.has_new_format |= is_new_format;
-  pole.has_process = pole.get_config() != "crash" && pole.has_new_format == is_new_format;
+  pole.has_process = !pole.get_config().ends_with("crash") &&
+                     (pole.has_new_format == is_new_format || pole.host.has_fallback_store());
   if (!pole.has_process || pole.get_config() == "hang") return;
   mesh_.start_node(index);
   pole.distributor.emplace(mesh_.get_node(index));
-  pole.updater.emplace(mesh_.get_node(index), pole.distributor->get_store(), pole.host, [&pole] {
+  pole.updater.emplace(mesh_.get_node(index), *pole.distributor, pole.host, [this, &pole] {
+    const bool has_radar_check = pole.get_config().ends_with("weather channel");
+    const bool is_checking =
+        has_radar_check && mesh_.scheduler.now() < pole.start_times.back() + 11min;
     return Services{
         .player_host = "::",
         .player_port = static_cast<std::uint16_t>(pole.get_config() == "new port" ? 81 : 80),
+        .has_access_interface = !is_checking && pole.get_config() != "blocked weather channel",
+        .has_long_radar_check = has_radar_check,
         .radio_digest = pole.get_config().ends_with("channel"),
-        .backbone_frequencies_mhz = {
-            static_cast<std::uint16_t>(pole.get_config() == "unused channel" ? 5500 : 5180)}};
+        .backbone_channels = {
+            {static_cast<std::uint16_t>(pole.get_config() == "unused channel" ? 5500 : 5180),
+             static_cast<std::uint16_t>(pole.get_config() == "narrow channel" ? 40 : 80)}}};
   });
+}
+
+void FleetMesh::recover_from_format_change(Pole& pole) {
+  MemoryHost& host = pole.host;
+  const FormatRecovery recovery = select_format_recovery(host.boot_state, host.running_release);
+  const ReleaseId last_resort = host.boot_state.attempt.release;
+  if (recovery == FormatRecovery::supervise_last_resort &&
+      !host.staged_files[last_resort].config.ends_with("crash")) {
+    host.running_release = last_resort;
+  } else {
+    host.is_fallback_store_enabled = recovery != FormatRecovery::exit;
+  }
 }
 
 void FleetMesh::end_process(std::size_t index) {
@@ -116,7 +138,8 @@ bool FleetMesh::can_deliver(std::size_t sender, std::size_t receiver, Bytes& wir
   const auto has_new_protocol = [&](std::size_t index) {
     return poles_[index].get_config() == "new protocol";
   };
-  return poles_[receiver].get_config() != "no reception" &&
+  return !poles_[receiver].get_config().ends_with("no reception") &&
+         (poles_[receiver].get_config() != "no exchange" || !is_plain_frame(*decode_frame(wire))) &&
          (has_new_protocol(sender) == has_new_protocol(receiver) ||
           is_plain_frame(*decode_frame(wire))) &&
          (!extra_filter_ || extra_filter_(sender, receiver, wire));

@@ -10,8 +10,9 @@ namespace ridgecast::fleet {
 
 /// A chain of poles whose processes are started as the launcher and systemd start them. The text of
 /// a release's configuration says how it behaves: "invalid", "crash", "hang", "no reception",
-/// "new port", "new channel", "unused channel" (the radio stays on another), "new protocol" or "new
-/// format" (after it has run, no other release starts).
+/// "new port", "new channel", "unused channel" and "narrow channel" (the radio stays on another),
+/// "no exchange", "weather channel", "blocked weather channel", "new protocol" or "new format"
+/// (after it has run, no other release starts; a fault may follow these words).
 class FleetMesh : public testing::Test {
  protected:
   struct Pole {
@@ -48,11 +49,14 @@ class FleetMesh : public testing::Test {
   /// Three blocks, the last of them short.
   Bytes package_ = test::make_payloads(1, {170'001})[0];
   test::TestMesh::FrameFilter extra_filter_;
+  /// False for programs of earlier versions, which only exit if they cannot open the store.
+  bool has_format_recovery_ = false;
 
  private:
   void submit_order();
   void supervise_processes();
   void start_process(std::size_t index);
+  static void recover_from_format_change(Pole& pole);
   void end_process(std::size_t index);
   bool can_deliver(std::size_t sender, std::size_t receiver, Bytes& wire);
 

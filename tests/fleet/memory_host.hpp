@@ -11,6 +11,7 @@ class MemoryHost final : public ReleaseHost {
   explicit MemoryHost(Scheduler& scheduler) : scheduler_(scheduler) {}
 
   ReleaseId get_running_release() const override { return running_release; }
+  bool has_fallback_store() const override { return is_fallback_store_enabled; }
   BootState load_boot_state() override { return boot_state; }
   Result<> save_boot_state(const BootState& state) override {
     if (is_read_only) return make_error(ErrorCode::storage_failure, "read-only file system");
@@ -20,6 +21,10 @@ class MemoryHost final : public ReleaseHost {
   bool is_staged(ReleaseId release) override { return staged_files.contains(release); }
   OperationHandle stage_release(ReleaseId release, ReleaseFiles files,
                                 std::vector<ReleaseId> retained, Callback<> on_done) override {
+    if (running_release == release_that_cannot_stage)
+      return std::make_unique<Staging>(scheduler_, [=] {
+        Callback<>{on_done}(make_error(ErrorCode::storage_failure, "cannot unpack the package"));
+      });
     std::erase_if(staged_files, [&](const auto& entry) {
       return std::ranges::count(retained, entry.first) == 0;
     });
@@ -43,7 +48,9 @@ class MemoryHost final : public ReleaseHost {
   };
   std::map<ReleaseId, StagedFiles> staged_files;
   BootState boot_state;
+  std::optional<ReleaseId> release_that_cannot_stage;
   bool is_read_only = false;
+  bool is_fallback_store_enabled = false;
   ReleaseId running_release = kInstalledRelease;
   bool is_restart_requested = false;
   TimePoint watchdog_expiry = TimePoint::max();

@@ -18,11 +18,12 @@ TEST(ServicesTest, ThePlayerMustAnswerAtEveryAddressWhereItDid) {
             "the player no longer answered over HTTPS");
 }
 
-TEST(ServicesTest, AnAccessRadioMustRunAgainUnlessItsRadarCheckIsTooLong) {
+TEST(ServicesTest, AnAccessRadioMustRunAgain) {
   const Services previous{.has_access_interface = true};
   EXPECT_EQ(describe_lost_service(previous, previous), "");
   EXPECT_EQ(describe_lost_service(previous, {}), "no access interface was running");
-  EXPECT_EQ(describe_lost_service(previous, {.has_long_radar_check = true}), "");
+  EXPECT_EQ(describe_lost_service(previous, {.has_long_radar_check = true}),
+            "no access interface was running");
 }
 
 }  // namespace

@@ -22,6 +22,12 @@ class SwitchTest : public FleetMesh {
     order_switch();
     ASSERT_TRUE(wait_for_state(ReleaseState::current));
   }
+  void deploy_release_on(const std::vector<std::size_t>& indices, std::string_view config) {
+    send_release(package_, config);
+    ASSERT_TRUE(wait_for_state(ReleaseState::staged, indices));
+    order_switch();
+    ASSERT_TRUE(wait_for_state(ReleaseState::current, indices));
+  }
   /// Starts pole `index` `start_count` times, for `uptime` each.
   void interrupt_starts(std::size_t index, int start_count, Duration uptime = 1s) {
     while (start_count-- > 0) {
@@ -223,6 +229,98 @@ TEST_F(SwitchTest, AfterAPartitionAllPolesRunTheReleaseOfTheWinningSwitch) {
   mesh_.set_link(2, 3, 0);
   ASSERT_TRUE(wait_for_state(ReleaseState::current));
   for (const Pole& pole : poles_) EXPECT_EQ(pole.get_config(), "other side");
+}
+
+TEST_F(SwitchTest, AfterAPartitionEachSideKeepsItsConfirmedReleaseUntilTheConflictIsResolved) {
+  order_.ancestry.emplace();
+  deploy_release("common");
+  const Order common_order = order_;
+  cut_power(3);
+  deploy_release_on({0, 1, 2}, "first side");
+  order_ = common_order;
+  for (int count = 0; count < 3; ++count) {
+    order_.newest = {order_.newest.number + 1, {}, compute_file_id(to_bytes("second side"))};
+    ++order_.sequence;
+  }
+  order_.activate_newest();
+  ASSERT_TRUE(poles_[5].distributor->submit_order(sign_order(order_, mesh_.site)));
+  submit_file(*poles_[5].distributor, to_bytes("second side"), mesh_.site);
+  ASSERT_TRUE(wait_for_state(ReleaseState::current, {4, 5}));
+
+  poles_[3].has_power = true;
+  ASSERT_TRUE(wait_for_state(ReleaseState::current, {3}));
+  ASSERT_TRUE(wait_for_state(ReleaseState::refused, {0, 1, 2}));
+  EXPECT_THAT(poles_[0].updater->get_report().error, testing::HasSubstr("--resolve-conflict"));
+  deploy_release_on({3, 4, 5}, "unmerged");
+  interrupt_starts(1, 1, 60s);
+  for (const std::size_t index : {0, 1, 2}) EXPECT_EQ(poles_[index].get_config(), "first side");
+
+  order_.resolves_conflict = true;
+  cut_power(2);
+  deploy_release_on({0, 1}, "merged");
+  deploy_release_on({0, 1}, "after the merge");
+  poles_[2].has_power = true;
+  ASSERT_TRUE(wait_for_state(ReleaseState::current));
+  for (const Pole& pole : poles_) EXPECT_EQ(pole.get_config(), "after the merge");
+}
+
+TEST_F(SwitchTest, StagingAReleaseThatResolvesAConflictRestartsNoPole) {
+  order_.ancestry.emplace();
+  deploy_release("first side");
+  order_.active = order_.newest = {2};  // As an operator beyond a partition knows them.
+  order_.resolves_conflict = true;
+  stage_release("merged");
+  mesh_.run_for(60s);
+  EXPECT_THAT(list_running_releases(), Each(1));
+}
+
+TEST_F(SwitchTest, APoleThatHasMissedMoreReleasesThanAnOrderListsCatchesUp) {
+  order_.ancestry.emplace();
+  deploy_release("first");
+  for (int count = 0; count < 300; ++count) {
+    order_.newest = {order_.newest.number + 1};
+    order_.activate_newest();
+  }
+  EXPECT_LT(sign_order(order_, mesh_.site).size(), kChunkSize);
+  deploy_release("last");
+}
+
+TEST_F(SwitchTest, AReleaseThatOnlyATrialPoleHadToKeepIsNoConflict) {
+  order_.ancestry.emplace();
+  stage_release("new format");
+  order_trial({5});
+  mesh_.run_for(300s);
+  ASSERT_TRUE(wait_for_state(ReleaseState::current, {5}));
+  order_.trial_poles.clear();
+  for (const auto& [config, state] : {std::pair("new format, crash", ReleaseState::rolled_back),
+                                      {"new format, good", ReleaseState::trial_passed}}) {
+    stage_release(config);
+    order_trial({5});
+    ASSERT_TRUE(wait_for_state(state, {5}));
+    interrupt_starts(5, 1, 60s);
+    EXPECT_EQ(poles_[5].get_config(), "new format");
+    order_.trial_poles.clear();
+  }
+  order_switch();
+  ASSERT_TRUE(wait_for_state(ReleaseState::current));
+  EXPECT_EQ(get_confirmed_number(5), 3);
+}
+
+TEST_F(SwitchTest, ATrialPoleThatRejoinsWithAnotherWidthThanThePlannedOneFails) {
+  stage_release("narrow channel");
+  order_trial({5});
+  EXPECT_TRUE(wait_for_state(ReleaseState::rolled_back, {5}));
+}
+
+TEST_F(SwitchTest, ATrialWaitsForALongRadarCheckAndJudgesItsResult) {
+  for (const auto& [config, state] : {std::pair("weather channel", ReleaseState::trial_passed),
+                                      {"blocked weather channel", ReleaseState::rolled_back}}) {
+    stage_release(config);
+    order_trial({5});
+    mesh_.run_for(10min);
+    EXPECT_EQ(poles_[5].updater->get_report().state, ReleaseState::switching);
+    EXPECT_TRUE(wait_for_state(state, {5}));
+  }
 }
 
 TEST_F(SwitchTest, AWinningOrderThatOnlyStagesRestartsNoPoleUntilItsSwitch) {

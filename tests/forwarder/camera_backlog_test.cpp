@@ -22,6 +22,17 @@ TEST(CameraBacklogTest, ACameraThatHasLostTimeGetsANewScheduleWithItsSecondSegme
   EXPECT_EQ(state.estimate_publication_time(3), TimePoint(34s));
 }
 
+TEST(CameraBacklogTest, AReportedBacklogDatesTheFirstSegmentAndDefersTheLiveEdge) {
+  StreamState state{.backlog = {2, TimePoint(30s)}};
+  EXPECT_EQ(state.record_own_segment(0, TimePoint(30s)), TimePoint(26s));
+  EXPECT_EQ(state.record_own_segment(1, TimePoint(30s)), TimePoint(28s));
+  EXPECT_TRUE(state.is_backlog_pending(TimePoint(31s)));
+  // The client may have died.
+  EXPECT_FALSE(state.is_backlog_pending(TimePoint(32s)));
+  EXPECT_EQ(state.record_own_segment(2, TimePoint(30s)), TimePoint(30s));
+  EXPECT_FALSE(state.is_backlog_pending(TimePoint(30s)));
+}
+
 TEST(CameraBacklogTest, ASegmentThatIsSentAgainDoesNotLookNew) {
   StreamState state;
   state.record_own_segment(10, TimePoint(22s));

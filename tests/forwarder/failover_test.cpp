@@ -72,6 +72,26 @@ TEST_F(FailoverTest, PoleLeavesALinkThatDropsLargeFrames) {
   EXPECT_LT(mesh.scheduler.now() - start, 1s);
 }
 
+TEST_F(FailoverTest, PoleThatHasTheBaseLayerLeavesALinkThatDropsLargeFrames) {
+  const std::size_t pole = add_node(NodeRole::relay, {left, right});
+  publish_clip();
+  mesh.get_node(pole).get_transport().clear_cache();
+  ASSERT_EQ(count_fetched_layers(pole, 0, 1), 1);
+  drop_large_frames(find_next_hop(pole), pole);
+  EXPECT_EQ(count_fetched_layers(pole, 0), kMaxLayerCount);
+}
+
+TEST_F(FailoverTest, PoleDoesNotBlameANeighborThatWaitsForEnhancementLayers) {
+  const std::size_t viewer = add_node(NodeRole::relay, {left});
+  publish_clip();
+  mesh.get_node(viewer).get_transport().clear_cache();
+  ASSERT_EQ(count_fetched_layers(viewer, 0, 1), 1);
+  drop_large_frames(root, left);
+  EXPECT_LT(count_fetched_layers(viewer, 0), kMaxLayerCount);
+  EXPECT_GT(mesh.get_counter(left, "forwarder.delivery_failed"), 0);
+  EXPECT_EQ(mesh.get_counter(viewer, "forwarder.delivery_failed"), 0);
+}
+
 TEST_F(FailoverTest, PoleTakesALongerPathThanALinkThatDropsLargeFrames) {
   const std::size_t detour = add_node(NodeRole::relay, {add_node(NodeRole::relay, {right})});
   mesh.set_link(left, detour);

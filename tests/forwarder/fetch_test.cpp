@@ -200,6 +200,11 @@ TEST_F(FetchTest, PollutedRepairSymbolsAreReplacedWithAdmissionToo) {
   expect_playback_despite_pollution(kMaxLayerCount - 1);
 }
 
+TEST_F(FetchTest, AdmissionGrantsAllLayersDespitePollutedRepairSymbols) {
+  publish_on_chain(1);
+  expect_playback_despite_pollution(kMaxLayerCount);
+}
+
 TEST_F(FetchTest, PoleWithALowBatteryPassesOnTwoLayersForPlayback) {
   publish_on_chain(2);
   mesh.get_node(chain.back()).set_battery_level(0.05);

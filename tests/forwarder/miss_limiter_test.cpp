@@ -56,6 +56,15 @@ TEST_F(MissLimiterTest, LookupOutsideAMissingRunGoesBeforeOlderOnesInsideIt) {
   EXPECT_THAT(granted_segments, testing::Contains(40));
 }
 
+TEST_F(MissLimiterTest, ScatteredMissesDelayALaterSegmentByAtMostTwoSeconds) {
+  acquire_all_tokens(StreamId{1});
+  for (SegmentNumber segment = 200; segment <= 4000; segment += 200)
+    enqueue_lookup(StreamId{1}, segment);
+  enqueue_lookup(StreamId{1}, 5000);
+  run_for(2100ms);
+  EXPECT_THAT(granted_segments, testing::Contains(5000));
+}
+
 TEST_F(MissLimiterTest, RepeatedLookupsTakeTurns) {
   for (SegmentNumber segment = 0; segment < 8; ++segment) {
     ASSERT_TRUE(limiter.try_acquire_token({{StreamId{1}, segment}}));

@@ -2,7 +2,6 @@
 
 #include <gmock/gmock.h>
 
-#include "forwarder/segment_rate.hpp"
 #include "link/link_layer.hpp"
 #include "support/test_mesh.hpp"
 
@@ -72,8 +71,7 @@ TEST_F(PauseTest, PauseHoldsOnlyEnhancementLayersAndEnds) {
   EXPECT_LT(measure_fetch_time(1), 200ms);
   const Duration fetch_time = measure_fetch_time(2);
   EXPECT_GT(fetch_time, 2s);
-  // A hello can repeat a report that is one allocation interval old.
-  EXPECT_LT(fetch_time, 2s + PauseController::kMaxPause + SegmentRate::kInterval);
+  EXPECT_LT(fetch_time, 3200ms);
 }
 
 TEST_F(PauseTest, WaitingViewerPausesItsWholePathButNotForLong) {

@@ -1,3 +1,4 @@
+#include "forwarder/face_scheduler.hpp"
 #include "forwarder/stage_fixture.hpp"
 
 namespace ridgecast {
@@ -20,7 +21,12 @@ class SendLimitTest : public StageTest {
 
   double measure_kbps() {
     run_for(4s);
-    return static_cast<double>(symbols.size() * radio.properties.mtu) * 8e-3 / 4;
+    return count_sent_kilobits() / 4;
+  }
+
+  /// Includes 62 bytes of link, IPv6 and UDP headers for each frame.
+  double count_sent_kilobits() const {
+    return static_cast<double>(symbols.size() * (radio.properties.mtu + 62)) * 8e-3;
   }
 
   UnicastQueue unicasts{environment, table, face, kMaxKbps};
@@ -37,6 +43,26 @@ TEST_F(SendLimitTest, CountsUnicastsAndBroadcastsTogether) {
   start_broadcast();
   add_delivery(unicasts, 2, create_request(1));
   EXPECT_NEAR(measure_kbps(), kMaxKbps, 0.1 * kMaxKbps);
+}
+
+TEST_F(SendLimitTest, CountsControlFrames) {
+  const FaceScheduler scheduler(
+      environment, table, streams, face, options, kMaxKbps, [](const AirtimeReport&, bool) {},
+      nullptr);
+  start_broadcast();
+  // These take half of the rate.
+  for (int index = 0; index < 40; ++index) {
+    face.send_message(kBroadcastAddress, MessageType::copy_control, Bytes(1180));
+    run_for(100ms);
+  }
+  EXPECT_NEAR(count_sent_kilobits() / 4, kMaxKbps / 2, 0.1 * kMaxKbps);
+}
+
+TEST_F(SendLimitTest, AnAggregateStaysWithinTheBurst) {
+  radio.properties.aggregation_frames = 32;
+  add_delivery(unicasts, 2, create_request(1));
+  run_for(100ms);
+  EXPECT_LE(count_sent_kilobits(), kMaxKbps / 2);
 }
 
 }  // namespace

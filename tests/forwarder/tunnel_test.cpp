@@ -72,6 +72,24 @@ TEST_F(TunnelTest, AdmitsAStreamOnceAnotherHasEnded) {
   EXPECT_FALSE(request_clip(3, 0));
 }
 
+TEST_F(TunnelTest, AdmitsTheNextVersionOfAFeedThatItCarries) {
+  const auto add_version = [&](unsigned added_kbps, std::optional<SegmentNumber> segment_count) {
+    StreamDescription description = *clips[0];
+    description.version += clips.size();
+    description.kind = StreamKind::live;
+    description.segment_count = segment_count;
+    description.layer_kbps.front() += added_kbps;
+    clips.push_back(sign_stream(description, site.publisher).value());
+    return clips.size() - 1;
+  };
+  for (const std::size_t index : {add_version(0, {}), 1UL, 2UL})
+    EXPECT_FALSE(request_clip(index, 0));
+  EXPECT_EQ(request_clip(add_version(0, 10), 0), ErrorCode::congestion);
+  EXPECT_EQ(request_clip(add_version(300, {}), 0), ErrorCode::congestion);
+  EXPECT_FALSE(request_clip(add_version(0, {}), 0));
+  EXPECT_EQ(request_clip(3, 0), ErrorCode::congestion);
+}
+
 TEST_F(TunnelTest, AdmitsTheOnlyStreamAtAnyRate) {
   radio.properties.unicast_mbps = 0.2;
   EXPECT_FALSE(request_clip(0, 0));
@@ -81,6 +99,20 @@ TEST_F(TunnelTest, LearnsARoundTripTimeThatExceedsTheTimeout) {
   EXPECT_GT(count_requests(0, 150ms), 1);
   EXPECT_EQ(count_requests(1, 150ms), 1);
   EXPECT_EQ(count_requests(2, 180ms), 1);
+}
+
+// It is expected to fail: see tests/open_bugs.cmake.
+TEST_F(TunnelTest, RefusesAViewerOfACarriedClipAtAPositionThatDoesNotFit) {
+  StreamDescription description = SampleSite::describe_clip("/site/live/long");
+  description.segment_count = 1000;
+  description.duration = 1000 * kSegmentDuration;
+  clips[0] = sign_stream(description, site.publisher).value();
+  for (SegmentNumber number = 0; number < 4; ++number) {
+    for (const SegmentNumber start : {0, 100, 200}) EXPECT_FALSE(request_clip(0, start + number));
+    run_for(kSegmentDuration / 2);
+    EXPECT_EQ(request_clip(0, 300 + number), ErrorCode::congestion);
+    run_for(kSegmentDuration / 2);
+  }
 }
 
 }  // namespace

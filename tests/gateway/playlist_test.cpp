@@ -19,13 +19,28 @@ class TimelineTest : public ::testing::Test {
  protected:
   std::string build_playlist(std::uint64_t version, SegmentNumber end_segment,
                              SegmentNumber playback_start = 0) {
-    timeline.append_segments(create_stream(version), 0, end_segment, playback_start);
+    const StreamPtr stream = create_stream(version);
+    if (const StreamPtr last = timeline.get_last_stream(); !last || last->id != stream->id)
+      timeline.start_period(stream, 0, std::nullopt);
+    timeline.extend_period(stream, end_segment, playback_start);
     return timeline.build_playlist(parse_name("/a"), options);
   }
 
   PlaylistOptions options{.window_size = 2};
   Timeline timeline;
 };
+
+TEST_F(TimelineTest, SkipsUnusedNumbersOnlyIfThePlayerCan) {
+  build_playlist(5, 4);
+  timeline.start_period(create_stream(6), 10, 4);
+  const std::string skipping = build_playlist(6, 11);
+  EXPECT_THAT(skipping, testing::HasSubstr("MEDIA-SEQUENCE:14\n"));
+  EXPECT_THAT(skipping, EndsWith("init.mp4\"\n#EXTINF:2,\n/hls/a/v=6/10.m4s?at=14\n"));
+  options.can_skip_numbers = false;
+  const std::string contiguous = build_playlist(6, 11);
+  EXPECT_THAT(contiguous, testing::HasSubstr("MEDIA-SEQUENCE:3\n"));
+  EXPECT_THAT(contiguous, EndsWith("/v=5/3.m4s\n#EXTINF:2,\n/hls/a/v=6/10.m4s?at=4\n"));
+}
 
 TEST(VodPlaylistTest, TheLastSegmentHasTheRemainingDuration) {
   const auto stream = create_stream(5);

@@ -173,6 +173,18 @@ TEST_F(ForwardingTest, TableIsCappedAndAClosedFaceFreesItsShare) {
   EXPECT_EQ(producer.interests.size(), 50);
 }
 
+TEST_F(ForwardingTest, TheFacesOfOneClientShareOneQuota) {
+  std::list<TestApplication> applications;
+  for (int count = 0; count < 3; ++count)
+    send_distinct_interests(applications.emplace_back(node, FaceScope::remote, 1), 6);
+  EXPECT_THAT(producer.interests, SizeIs(10));
+  applications.pop_front();
+  send_distinct_interests(applications.back(), 7);
+  EXPECT_THAT(producer.interests, SizeIs(16));
+  send_distinct_interests(applications.emplace_back(node, FaceScope::remote, 2), 10);
+  EXPECT_THAT(producer.interests, SizeIs(26));
+}
+
 TEST_F(ForwardingTest, FourFacesLeaveRoomForAnother) {
   std::list<TestApplication> applications;
   for (int count = 0; count < 4; ++count)

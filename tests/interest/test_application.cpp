@@ -29,9 +29,9 @@ void sign_interest(ndn::Interest& interest, const Identity& signer) {
 
 }  // namespace
 
-TestApplication::TestApplication(Node& node, FaceScope scope)
-    : face_(node.get_interest_plane().open_face(scope,
-                                                [this](ByteSpan wire) { record_packet(wire); })) {}
+TestApplication::TestApplication(Node& node, FaceScope scope, std::optional<std::size_t> client)
+    : face_(node.get_interest_plane().open_face(
+          scope, [this](ByteSpan wire) { record_packet(wire); }, client)) {}
 
 void TestApplication::send_frame(const Frame& frame) {
   Bytes wire;

@@ -18,7 +18,8 @@ using testing::SizeIs;
 /// An NDN application that records what its node sends to it.
 class TestApplication {
  public:
-  explicit TestApplication(Node& node, FaceScope scope = FaceScope::host);
+  explicit TestApplication(Node& node, FaceScope scope = FaceScope::host,
+                           std::optional<std::size_t> client = {});
 
   void send_bytes(ByteSpan wire) { face_->receive_packet(wire); }
   void send_frame(const Frame& frame);

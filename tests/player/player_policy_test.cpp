@@ -256,6 +256,36 @@ TEST_F(LateSegmentTest, DiscardsAtMostTwoSegmentsUntilOneArrivesBeforeAStall) {
   EXPECT_FALSE(deliver_segment(17'000, 6));
 }
 
+TEST_F(LateSegmentTest, AStalledPageNeverResumesBeyondTheDelayLimit) {
+  EXPECT_FALSE(deliver_segment(4500, 1));
+  EXPECT_FALSE(deliver_segment(7000, 2));
+  EXPECT_FALSE(deliver_segment(9500, 3));
+}
+
+TEST_F(LateSegmentTest, AStartingPageDiscardsAtMostTwoSegmentsThatTheirTransferMadeLate) {
+  for (int tap = 0; tap < 2; ++tap) {
+    policy.start_watching(now, kDefaultSegment);
+    for (const bool is_accepted : {false, false, true}) {
+      const SegmentTiming timing{0, now, kInitialPosition, 8000};
+      const int request_id = policy.get_status(now).request_id;
+      run_until(now + 2001);
+      // The page reports a new version until it has accepted a segment.
+      policy.on_version_changed();
+      EXPECT_EQ(policy.try_accept_segment(now, timing), is_accepted);
+      EXPECT_EQ(policy.get_status(now).request_id, request_id + (is_accepted ? 0 : 1));
+    }
+  }
+}
+
+TEST_F(LateSegmentTest, AStartingPageAcceptsATimelySegmentOrOneThatThePoleChoseLate) {
+  for (const auto& [position, transfer_time] : {std::pair(6000.0, 2000), std::pair(9000.0, 100)}) {
+    policy.start_watching(now, kDefaultSegment);
+    const SegmentTiming timing{0, now, position, 8000};
+    run_until(now + transfer_time);
+    EXPECT_TRUE(policy.try_accept_segment(now, timing));
+  }
+}
+
 TEST_F(LateSegmentTest, ANewVersionResetsTheOrigin) {
   policy.on_version_changed();
   for (const int number : {0, 1}) {

@@ -30,6 +30,16 @@ TEST_F(VersionOrderTest, LaterPublicationWinsAcrossAPartition) {
   }
 }
 
+TEST_F(VersionOrderTest, RapidOrIsolatedPublicationsLeaveTheOrderToTheClocks) {
+  for (const bool is_isolated : {false, true}) {
+    const std::uint64_t shared =
+        choose_version(choose_version(0, is_isolated, kNow), is_isolated, kNow);
+    const std::uint64_t earlier =
+        choose_version(choose_version(shared, false, kNow + 5s), false, kNow + 6s);
+    EXPECT_GT(choose_version(shared, false, kNow + 7s), earlier);
+  }
+}
+
 TEST_F(VersionOrderTest, LaterOfTwoIsolatedPublishersWins) {
   for (int index = 0; index < 20; ++index)
     EXPECT_GT(choose_version(0, true, kNow + 1s), choose_version(0, true, kNow));

@@ -35,14 +35,44 @@ TEST(JamCollapseTest, EnhancementLayersDoNotKeepAJammedChainFrozen) {
   EXPECT_LT(compute_mean_stall_ratio(scenario, 24), 0.18);
 }
 
-// Only one small crowd and some walking viewers are behind the faults.
-TEST(JamCollapseTest, AJamOnASideBranchSparesAFullMainField) {
+/// Only one small crowd and some walking viewers are behind the faults.
+Scenario load_side_branch_scenario() {
   Scenario scenario = load_scenario(RIDGECAST_SOURCE_DIR
                                     "/tests/cases/overload/side_branch_jam_collapses_site.toml");
   scenario.settings.duration = 70s;
-  const CheckResult result = simulate_and_check(build_test_plan(scenario));
-  EXPECT_GT(result.summary.at("good_session_ratio").to_number<double>(), 0.9);
+  return scenario;
 }
+
+// About half of the seeds miss this bound.
+TEST(JamCollapseTest, AJamOnASideBranchSparesAFullMainField) {
+  Scenario scenario = load_side_branch_scenario();
+  for (int index = 0; index < 6; ++index, ++scenario.settings.seed) {
+    const CheckResult result = simulate_and_check(build_test_plan(scenario));
+    ASSERT_GT(result.summary.at("good_session_ratio").to_number<double>(), 0.9) << index;
+  }
+}
+
+/// Checks the means of three seeds, from the scenario's seed plus `seed_offset`. Six seeds in one
+/// test would approach the timeout of the sanitizer build.
+void expect_no_retry_storm(std::uint64_t seed_offset) {
+  constexpr int kSeedCount = 3;
+  Scenario scenario = load_side_branch_scenario();
+  scenario.settings.seed += seed_offset;
+  double good_ratio_sum = 0;
+  double stall_ratio_sum = 0;
+  for (int index = 0; index < kSeedCount; ++index, ++scenario.settings.seed) {
+    const CheckResult result = simulate_and_check(build_test_plan(scenario));
+    good_ratio_sum += result.summary.at("good_session_ratio").to_number<double>();
+    stall_ratio_sum += result.summary.at_pointer("/stall_ratio/mean").to_number<double>();
+  }
+  // A storm of retries gives a good session ratio of about 0.06 and a stall ratio of about 0.44.
+  EXPECT_GT(good_ratio_sum / kSeedCount, 0.6);
+  EXPECT_LT(stall_ratio_sum / kSeedCount, 0.12);
+}
+
+TEST(JamCollapseTest, AJamOnASideBranchStartsNoStormOfRetries) { expect_no_retry_storm(0); }
+
+TEST(JamCollapseTest, AJamOnASideBranchStartsNoStormOnTheNextSeeds) { expect_no_retry_storm(3); }
 
 }  // namespace
 }  // namespace ridgecast::testbed

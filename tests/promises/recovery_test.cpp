@@ -80,34 +80,48 @@ INSTANTIATE_TEST_SUITE_P(
       return fmt::format("{}With{}mRange", std::get<0>(info.param).name, std::get<1>(info.param));
     });
 
-/// All 260 phones return to the first pole, which has room for 200. Only `outer` hears another.
-TEST(CrowdRecoveryTest, AFullPoleKeepsThePhonesThatHaveNoOtherPole) {
-  const CheckResult result = simulate_and_check(build_test_plan(parse_scenario(R"(
+/// All phones return to the first pole, which has room for 200. Only `outer` hears another. Returns
+/// how many play `kRecoveryTimeout` after the outage.
+std::ptrdiff_t count_recovered_viewers(int inner_count, int outer_count, std::uint64_t seed = 1) {
+  Scenario scenario = parse_scenario(R"(
     duration_s = 91
     relays.positions = [[0, 0], [70, 0]]
     cameras = [{ name = "/site/live", position = [35, 20] }]
     faults = [{ at_s = 25, for_s = 55, action = "partition", target.role = "relay" }]
     [[audience]]
     name = "inner"
-    count = 120
+    count = 1
     client = "browser"
     area = { center = [0, 0], radius_m = 15 }
     watch = ["/site/live"]
     start_s = [10, 20]
     [[audience]]
     name = "outer"
-    count = 140
+    count = 1
     client = "browser"
     area = { center = [28, 0], radius_m = 6 }
     watch = ["/site/live"]
     start_s = [10, 20]
-  )")));
+  )");
+  scenario.settings.seed = seed;
+  scenario.audience.at(0).count = inner_count;
+  scenario.audience.at(1).count = outer_count;
+  const CheckResult result = simulate_and_check(build_test_plan(scenario));
 
   EXPECT_TRUE(result.has_passed());
   const auto is_playing = [](const Session& session) {
     return session.get_layer_count(80s + kRecoveryTimeout) > 0;
   };
-  EXPECT_GE(std::ranges::count_if(result.sessions, is_playing), 258);
+  return std::ranges::count_if(result.sessions, is_playing);
+}
+
+TEST(CrowdRecoveryTest, AFullPoleKeepsThePhonesThatHaveNoOtherPole) {
+  EXPECT_GE(count_recovered_viewers(120, 140), 258);
+}
+
+TEST(CrowdRecoveryTest, TwoNearlyFullPolesResumeAllTheirViewers) {
+  for (std::uint64_t seed = 1; seed <= 8; ++seed)
+    ASSERT_GE(count_recovered_viewers(170, 170, seed), 337) << "seed " << seed;
 }
 
 }  // namespace

@@ -9,8 +9,8 @@ namespace {
 constexpr Duration kMaxStartup = 4s;
 
 /// Each file's margin is calibrated for its own seed, so only playback uses the test seed.
-Scenario load_margin_scenario(const std::string& name) {
-  return load_scenario(RIDGECAST_SOURCE_DIR "/scenarios/margin/" + name + ".toml");
+Scenario load_margin_scenario(const std::string& name, const ScenarioOverrides& overrides = {}) {
+  return load_scenario(RIDGECAST_SOURCE_DIR "/scenarios/margin/" + name + ".toml", overrides);
 }
 
 /// The custodians lie on the path, so base custody adds no bytes to those of the base layer.
@@ -30,14 +30,43 @@ TEST(SpareCapacityTest, ChainHasTenPercentAndPlaysWithoutAStall) {
   expect_no_stall(simulate_and_check(build_test_plan(scenario)), kMaxStartup);
 }
 
-TEST(SpareCapacityTest, OverloadedChainFreezesViewersOnlyForItsDeficit) {
-  SitePlan plan = build_test_plan(load_margin_scenario("chain"));
+constexpr double kOverloadedChainDeficit = 0.22;
+
+double measure_worst_stall_ratio_on_overloaded_chain(unsigned seed_offset,
+                                                     const ScenarioOverrides& overrides = {}) {
+  Scenario scenario = load_margin_scenario("chain", overrides);
+  scenario.settings.seed += seed_offset;
+  SitePlan plan = build_test_plan(scenario);
   // Raw frames carry 78% of this rate.
   plan.settings.layer_kbps[0] = 3000;
   const CheckResult result = simulate_and_check(plan);
   EXPECT_TRUE(result.has_passed());
-  ASSERT_FALSE(result.sessions.empty());
-  for (const Session& session : result.sessions) EXPECT_LT(session.compute_stall_ratio(), 0.22);
+  EXPECT_FALSE(result.sessions.empty());
+  double worst_ratio = 0;
+  for (const Session& session : result.sessions)
+    worst_ratio = std::max(worst_ratio, session.compute_stall_ratio());
+  return worst_ratio;
+}
+
+TEST(SpareCapacityTest, OverloadedChainFreezesViewersOnlyForItsDeficit) {
+  EXPECT_LT(measure_worst_stall_ratio_on_overloaded_chain(0), kOverloadedChainDeficit);
+}
+
+TEST(SpareCapacityTest, OverloadedChainKeepsToItsDeficitOnMostSeeds) {
+  std::vector<double> ratios;
+  for (unsigned seed_offset = 0; seed_offset < 9; ++seed_offset)
+    ratios.push_back(measure_worst_stall_ratio_on_overloaded_chain(seed_offset));
+  std::ranges::sort(ratios);
+  EXPECT_LT(ratios[ratios.size() / 2], kOverloadedChainDeficit) << testing::PrintToString(ratios);
+}
+
+TEST(SpareCapacityTest, OverloadedChainKeepsPagesToItsDeficitOnAverage) {
+  constexpr unsigned kSeedCount = 9;
+  double sum = 0;
+  for (unsigned seed_offset = 0; seed_offset < kSeedCount; ++seed_offset)
+    sum +=
+        measure_worst_stall_ratio_on_overloaded_chain(seed_offset, {.client = ClientType::browser});
+  EXPECT_LT(sum / kSeedCount, kOverloadedChainDeficit);
 }
 
 TEST(SpareCapacityTest, PathBesideAHiddenFlowHasTenPercentAndPlaysWithoutAStall) {

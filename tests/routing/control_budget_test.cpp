@@ -73,6 +73,13 @@ TEST_P(ControlBudgetTest, PausesAndRepairsHaveNoQuota) {
   EXPECT_EQ(shares[ControlClass::background], 0);
 }
 
+TEST_P(ControlBudgetTest, CoverageChecksLeaveMostOfTheBucketToSearches) {
+  offer_messages(std::array{ControlClass::coverage});
+  EXPECT_TRUE(budget.has_room(0, ControlClass::pause));
+  const auto shares = offer_messages(std::array{ControlClass::flood, ControlClass::coverage});
+  EXPECT_FALSE(shares.contains(ControlClass::coverage));
+}
+
 TEST_P(ControlBudgetTest, AllClassesTogetherStayBelowTenPercent) {
   EXPECT_LT(sum_shares(kClassesWithQuota),
             0.1 - kTuning.hello_budget_share * kTuning.control_share);

@@ -23,7 +23,7 @@ RouterNode& add_ring_publisher(RouterMesh& mesh) {
 }
 
 /// Returns every next hop that `node` would use for `destination`, except neighbours that have
-/// restarted and lost the session with `node`.
+/// restarted and lost the session with `node`. Those drop its messages; see RestartLoopTest.
 std::vector<Neighbor> list_next_hops(RouterMesh& mesh, RouterNode& node, NodeId destination) {
   std::vector<Neighbor> next_hops;
   if (!node.is_running()) return next_hops;

@@ -64,6 +64,46 @@ TEST_F(HostileNeighborTest, PublisherCannotAdvertiseOtherNodes) {
   EXPECT_EQ(pole.get_counter("drop.route_unauthorized"), 10);
 }
 
+TEST_F(HostileNeighborTest, APoleCannotSendADatagramAsAnotherNode) {
+  RouterNode& other_pole = mesh.add_pole({80, 0});
+  RouterNode& hostile_node = mesh.add_pole({-80, 0});
+  make_hostile(hostile_node);
+  std::vector<NodeId> sources;
+  pole.get_router().set_datagram_handler(
+      DatagramPort::inventory, [&](NodeId source, ByteSpan) { sources.push_back(source); });
+  Bytes signed_part;
+  ByteWriter signed_writer(signed_part);
+  signed_writer.write_bytes(to_bytes("ridgecast datagram"));
+  signed_writer.write_integer(pole.get_id());
+  signed_writer.write_integer(DatagramPort::inventory);
+  const Bytes signature = hostile_node.get_identity().key.sign_message(signed_part);
+  for (const RouterNode* source : {&other_pole, &hostile_node}) {
+    for (const RouterNode* key_owner : {&other_pole, &hostile_node}) {
+      Bytes value;
+      ByteWriter writer(value);
+      writer.write_integer(source->get_id());
+      writer.write_integer(pole.get_id());
+      writer.write_integer(DatagramPort::inventory);
+      writer.write_integer<std::uint8_t>(1);
+      for (const ByteSpan field :
+           {key_owner->get_identity().key.get_public_key().get_der(), ByteSpan(signature)}) {
+        writer.write_integer<std::uint8_t>(field.size());
+        writer.write_bytes(field);
+      }
+      hostile->send_record(RecordType::datagram, value);
+      mesh.run_for(10ms);
+    }
+  }
+  EXPECT_EQ(sources, std::vector{hostile_node.get_id()});
+}
+
+TEST_F(HostileNeighborTest, APoleCannotInventARoute) {
+  make_hostile(mesh.add_pole({}));
+  hostile->advertise_routes(1, 1);
+  mesh.run_for(10ms);
+  EXPECT_EQ(pole.get_router().select_next_hop(NodeId{1}, {}, {}), std::nullopt);
+}
+
 TEST_F(HostileNeighborTest, RouteTableIsCappedAndRoutesExpire) {
   RouterNode& hostile_node = mesh.add_pole({});
   make_hostile(hostile_node);

@@ -50,6 +50,25 @@ class FeedSite {
     publish_site_record(*sign_revocation(revocation, mesh.site));
   }
 
+  /// Adds `count` poles to the site, kills them, and returns them.
+  std::vector<std::size_t> kill_extra_poles(std::size_t count) {
+    std::vector<std::size_t> extra_poles;
+    while (extra_poles.size() < count) {
+      extra_poles.push_back(mesh.add_node(NodeRole::relay));
+      mesh.set_link(extra_poles.back(), poles[1]);
+    }
+    mesh.run_for(15s);
+    for (const std::size_t pole : extra_poles) mesh.kill_node(pole);
+    return extra_poles;
+  }
+
+  /// Restarts the node of `camera`, which then signs the length that the poles report.
+  void interrupt_feed(std::unique_ptr<Camera>& camera) {
+    camera.reset();
+    mesh.kill_node(main_node);
+    mesh.start_node(main_node);
+  }
+
   /// Sets the loss of the link through which the phone, or else the last pole, reaches the site.
   void set_viewer_loss(bool is_phone, double loss_ratio) {
     mesh.set_link(is_phone ? phone : poles[1], poles.back(), loss_ratio);

@@ -30,6 +30,7 @@ class TestMesh::Device final : public LinkDevice {
           if (on_drained) on_drained();
         }) {
     properties_.channel_id = is_access ? mesh.access_channel_id : mesh.backbone_channel_id;
+    properties_.channel_width_mhz = is_access ? 0 : mesh.backbone_width_mhz;
   }
 
   const LinkProperties& get_properties() const override { return properties_; }
@@ -128,6 +129,8 @@ void TestMesh::start_node(std::size_t index) {
 }
 
 Node& TestMesh::get_node(std::size_t index) { return hosts_[index]->node.value(); }
+
+NodeConfig& TestMesh::get_config(std::size_t index) { return hosts_[index]->config; }
 
 MemoryStorage& TestMesh::get_storage(std::size_t index) { return hosts_[index]->storage; }
 

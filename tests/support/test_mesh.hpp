@@ -35,6 +35,8 @@ class TestMesh {
   void kill_node(std::size_t index);
   void start_node(std::size_t index);
   Node& get_node(std::size_t index);
+  /// A change takes effect at the node's next start.
+  NodeConfig& get_config(std::size_t index);
   MemoryStorage& get_storage(std::size_t index);
   std::uint64_t get_counter(std::size_t index, std::string_view name);
   Identity create_publisher(std::string_view prefix = "/site");
@@ -69,6 +71,7 @@ class TestMesh {
   double unicast_mbps = 150;
   std::uint16_t access_channel_id = 0;
   std::uint16_t backbone_channel_id = 0;
+  std::uint16_t backbone_width_mhz = 0;
   FrameFilter frame_filter;
   bool drops_broadcasts = false;
 

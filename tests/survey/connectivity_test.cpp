@@ -29,5 +29,12 @@ TEST(Connectivity, SuspectsFeetIfThereIsNoLink) {
                           "apart; check that the coordinates are not in feet"));
 }
 
+TEST(Connectivity, SuspectsFeetIfOnlyOnePairHasALink) {
+  const std::vector<SurveyedPole> poles{
+      {"A", {0, 0}}, {"B", {80, 0}}, {"C", {244, 0}}, {"D", {408, 0}}, {"E", {572, 0}}};
+  EXPECT_THAT(describe_isolated_poles(poles, 90),
+              testing::Contains(testing::HasSubstr("not in feet")));
+}
+
 }  // namespace
 }  // namespace ridgecast

@@ -72,6 +72,38 @@ TEST(AlertsTest, ABusyBackboneIsInterferenceUnlessThePolesOwnFramesExplainIt) {
   EXPECT_THAT(find_alerts(create_chain(5, report), 0s), IsEmpty());
 }
 
+TEST(AlertsTest, FartherPolesExplainLessOfABusyBackbone) {
+  std::vector<PoleStatus> poles = create_chain(9, {.backbone_busy_percent = 80,
+                                                   .backbone_sustained_percent = 80,
+                                                   .backbone_transmit_percent = 12});
+  // The middle poles' neighbours within two links would explain it, if all were sensed in turn.
+  poles[0].report.value().backbone_transmit_percent =
+      poles[8].report.value().backbone_transmit_percent = 40;
+  EXPECT_THAT(find_alerts(poles, 0s),
+              testing::Contains(testing::Field(&Alert::cause, AlertCause::interference)));
+
+  poles = create_chain(7, {.backbone_busy_percent = 40, .backbone_sustained_percent = 40});
+  poles[6].report.value().backbone_transmit_percent = 60;
+  EXPECT_THAT(find_alerts(poles, 0s), IsEmpty());
+}
+
+TEST(AlertsTest, ANeighborOnTheSameAccessChannelIsNoInterference) {
+  std::vector<PoleStatus> poles = create_chain(
+      2, {.access_busy_percent = 60, .access_transmit_percent = 10, .access_channel_id = 5660});
+  PoleReport& other = poles[1].report.value();
+  other.access_busy_percent = 40;
+  other.access_transmit_percent = 50;
+  EXPECT_THAT(find_alerts(poles, 0s), IsEmpty());
+
+  const auto is_interference =
+      ElementsAre(match_alert(0, AlertCause::interference, false, "Interference"));
+  other.access_channel_id = 5680;
+  EXPECT_THAT(find_alerts(poles, 0s), is_interference);
+  other.access_channel_id = 5660;
+  poles[0].report.value().access_busy_percent = 85;
+  EXPECT_THAT(find_alerts(poles, 0s), is_interference);
+}
+
 TEST(AlertsTest, LossIsAttributedToThePoleThatAllLossyLinksShare) {
   EXPECT_THAT(find_alerts(create_chain(3, {.loss_percent = 70, .has_high_loss = true}), 0s),
               ElementsAre(match_alert(1, AlertCause::loss, false, "Links lose 70%")));

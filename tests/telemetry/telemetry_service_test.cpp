@@ -325,6 +325,71 @@ TEST_F(TelemetryServiceTest, AnEarlierReleaseIsAnsweredInItsOwnFormat) {
   EXPECT_TRUE(std::ranges::equal(decoded.certificate, get_identity(3).certificate->packet));
 }
 
+TEST_F(TelemetryServiceTest, AKeyThatOnlySignsAFeedHasAnAlertBeforeAndAfterItsExpiry) {
+  const SiteTime key_end = mesh.site.certificate->not_before + 100h;
+  const Identity key = issue_identity(
+      mesh.site, {KeyRole::publisher, *ndn::Name::parse_uri("/site"), "day-key", key_end},
+      mesh.random);
+  const StreamDescription description{.name = *ndn::Name::parse_uri("/site/live"),
+                                      .version = 1,
+                                      .kind = StreamKind::live,
+                                      .origin = get_identity(0).get_id(),
+                                      .layer_kbps = {300}};
+  Directory& directory = mesh.get_node(1).get_directory();
+  ASSERT_TRUE(directory.publish_record(sign_stream(description, key).value()->packet,
+                                       key.certificate->packet));
+  const auto list_key_alerts = [&](SiteTime date) {
+    watch_pole(get_identity(1), 10s);
+    std::vector<Alert> alerts = find_alerts(services[1]->get_collector().list_nodes(), date);
+    std::erase_if(alerts, [](const Alert& alert) { return alert.cause != AlertCause::key_expiry; });
+    return alerts;
+  };
+  EXPECT_TRUE(list_key_alerts(key_end - 49h).empty());
+  EXPECT_NE(list_key_alerts(key_end - 1h).at(0).message.find("day-key, which signs /site/live"),
+            std::string::npos);
+  ASSERT_TRUE(directory.publish_record(*sign_site_time({0, key_end + 1h}, mesh.site), {}));
+  EXPECT_TRUE(list_key_alerts(key_end + 1h).at(0).is_critical);
+}
+
+TEST_F(TelemetryServiceTest, NeighborsRememberAnExpiredKeyAcrossRestartsFor48Hours) {
+  Node& node = mesh.get_node(1);
+  const SiteTime key_end = mesh.site.certificate->not_before + 1h;
+  const Identity key = issue_identity(
+      mesh.site, {KeyRole::publisher, *ndn::Name::parse_uri("/site"), "day-key", key_end},
+      mesh.random);
+  std::optional<ExpiredKeyRoster> roster;
+  const auto restart_roster = [&] {
+    roster.emplace(node.get_environment(), node.get_trust_store(), node.get_directory());
+  };
+  restart_roster();
+  roster->record_neighbors({{.id = key.get_id(), .certificate = key.certificate}});
+  EXPECT_TRUE(roster->list_keys().empty());
+  ASSERT_TRUE(
+      node.get_directory().publish_record(*sign_site_time({0, key_end + 1h}, mesh.site), {}));
+  roster->record_neighbors({});
+  for (int hour = 0; hour < 48; ++hour) {
+    restart_roster();
+    ASSERT_EQ(roster->list_keys().at(0).label, "day-key");
+    for (int second = 0; second < 3600; ++second) roster->record_neighbors({});
+  }
+  restart_roster();
+  EXPECT_TRUE(roster->list_keys().empty());
+}
+
+TEST(PoleReportTest, FragmentsAreJoinedInAnyOrderAndNeverWithThoseOfAnotherReport) {
+  const Bytes packet = test::make_payloads(1, {3000})[0];
+  const std::vector<Bytes> fragments = split_report(packet, 1200);
+  ASSERT_EQ(fragments.size(), 3);
+  ReportAssembler assembler;
+  const auto add_datagram = [&](const Bytes& datagram) {
+    EXPECT_LE(datagram.size(), 1200);
+    return assembler.add_fragment(decode_fragment(datagram).value());
+  };
+  EXPECT_FALSE(add_datagram(split_report(Bytes(3000, 1), 1200)[1]));
+  for (const std::size_t index : {2, 0, 0}) EXPECT_FALSE(add_datagram(fragments[index]));
+  EXPECT_EQ(add_datagram(fragments[1]), packet);
+}
+
 TEST(PoleReportTest, EveryTruncationIsRejected) {
   const Bytes bytes =
       encode_report({{.battery_percent = 5, .lost_poles = {{NodeId{1}, "pole-1"}}}});

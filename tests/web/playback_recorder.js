@@ -4,6 +4,7 @@ window.recording = {
   startupMs: null,
   stallCount: 0,
   underrunCount: 0,
+  stalls: [],
   frameCount: 0,
   heights: [],
   position: 0,
@@ -43,9 +44,22 @@ new MutationObserver(() => {
   const video = document.querySelector("video");
   if (!video || video.loadedAt) return;
   video.loadedAt = performance.now();
+  // A start and a seek also fire `waiting`. Only the order of the events identifies those, because
+  // `seeking` and `played` can change between the queueing of an event and its dispatch.
+  let hasStarted = false;
+  let isSeeking = false;
+  video.addEventListener("playing", () => (hasStarted = true));
+  video.addEventListener("emptied", () => (hasStarted = isSeeking = false));
+  video.addEventListener("seeking", () => (isSeeking = true));
+  video.addEventListener("seeked", () => (isSeeking = false));
   video.addEventListener("waiting", () => {
-    if (video.seeking || video.played.length === 0) return;
+    if (isSeeking || !hasStarted) return;
     window.recording.stallCount++;
+    window.recording.stalls.push({
+      playedSeconds: video.played.length && video.currentTime - video.played.start(0),
+      bufferedSeconds: getBufferedSeconds(video),
+      height: video.videoHeight,
+    });
     // On a busy host the decoder also stalls, although seconds of video have been delivered.
     if (getBufferedSeconds(video) < 1) window.recording.underrunCount++;
   });

@@ -19,6 +19,8 @@ class LimitedTcpStream : public boost::beast::tcp_stream {
         limiter_(std::move(limiter)),
         client_(client) {}
 
+  void set_client(ClientKey client) { client_ = client; }
+
   void async_read_some(const auto& buffers, auto handler) {
     boost::beast::tcp_stream::async_read_some(
         buffers, [weak_limiter = limiter_, client = client_, handler = std::move(handler)](

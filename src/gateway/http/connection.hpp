@@ -20,8 +20,18 @@ class Connection;
 
 struct Peer {
   boost::asio::ip::address address;
-  /// Absent for a client on this host, such as a reverse proxy, which stands for many clients.
+  /// The peer is on this host. It may be a reverse proxy, which stands for many clients.
+  bool is_own_host = false;
+  /// `address` or, during a proxy's request, the address of the client that the proxy names.
+  std::optional<boost::asio::ip::address> client_address;
+  /// The hash of `client_address`.
   ClientKey key;
+
+  void set_client_address(const std::optional<boost::asio::ip::address>& client) {
+    client_address = client;
+    key = client ? ClientKey(std::hash<std::string>()(client->to_string())) : std::nullopt;
+  }
+  boost::asio::ip::address get_counted_address() const { return client_address.value_or(address); }
 };
 
 /// What the connections of one Server share.
@@ -36,6 +46,11 @@ struct ServerContext {
   TokenBucketTable byte_budgets{4096,
                                 {limits.unscheduled_byte_interval, limits.unscheduled_burst_bytes}};
   std::map<std::shared_ptr<Connection>, boost::asio::ip::address> open_connections;
+
+  std::size_t count_connections(const boost::asio::ip::address& address) const {
+    return std::ranges::count_if(open_connections,
+                                 [&](const auto& entry) { return entry.second == address; });
+  }
 };
 
 /// Pending I/O handlers share the ownership of a connection, so a closed one can outlive the
@@ -49,17 +64,26 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void close_connection() {
     if (context_ == nullptr) return;
     const auto self = shared_from_this();
-    ServerContext& context = *std::exchange(context_, nullptr);
-    context.open_connections.erase(self);
-    pacing_timer_.cancel();
-    context.loop.call_node([this] { release_resources(); });
+    // call_node() first runs the due timers, which may still write a queued response.
+    context_->loop.call_node([&] {
+      if (context_ == nullptr) return;
+      std::exchange(context_, nullptr)->open_connections.erase(self);
+      pacing_timer_.cancel();
+      release_resources();
+    });
   }
 
  protected:
   bool is_open() const { return context_ != nullptr; }
   ServerContext& get_context() const { return *context_; }
   const Peer& get_peer() const { return peer_; }
-  bool is_airtime_shared() const { return context_->schedule_response && peer_.key; }
+  bool is_airtime_shared() const { return context_->schedule_response && !peer_.is_own_host; }
+
+  /// Counts this connection and its later handlers against `address`, or against no client.
+  void set_client_address(const std::optional<boost::asio::ip::address>& address) {
+    peer_.set_client_address(address);
+    context_->open_connections.at(shared_from_this()) = peer_.get_counted_address();
+  }
 
   /// Returns an I/O handler that owns this connection and calls `function`, within the
   /// client's share of the CPU, if it is still open.

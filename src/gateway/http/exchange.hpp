@@ -21,6 +21,8 @@ struct Request {
   std::string user_agent;
   std::string if_none_match;
   std::string client_address;
+  /// The client that a proxy on this host names in X-Forwarded-For, or an empty string.
+  std::string forwarded_address;
   bool accepts_gzip = false;
   bool is_from_loopback = false;
   /// The client has the very address to which it connected.
@@ -54,6 +56,9 @@ struct WebSocketMessage {
   Bytes prefix;
   Body body;
   ByteSpan body_part;
+  /// The connection's next snapshot replaces this one if it is still waiting behind another
+  /// message.
+  bool is_snapshot = false;
 };
 
 /// The sending side of one WebSocket. It outlives its session.

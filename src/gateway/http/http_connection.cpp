@@ -1,3 +1,4 @@
+#include <boost/algorithm/string/trim.hpp>
 #include <boost/asio/write.hpp>
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/http/parser.hpp>
@@ -43,6 +44,17 @@ std::optional<Request> convert_request(const RequestMessage& message) {
       .body = message.body()};
 }
 
+/// Returns the last address in X-Forwarded-For, which the proxy added. The client chose the others.
+std::optional<boost::asio::ip::address> find_forwarded_address(const RequestMessage& message) {
+  const auto [begin, end] = message.equal_range("X-Forwarded-For");
+  if (begin == end) return std::nullopt;
+  const std::string list = std::prev(end)->value();
+  error_code error;
+  const auto address =
+      boost::asio::ip::make_address(boost::trim_copy(list.substr(list.rfind(',') + 1)), error);
+  return error ? std::nullopt : std::optional(address);
+}
+
 /// Serves the requests of one TCP connection, one at a time.
 class HttpConnection final : public Connection, public Exchange {
  public:
@@ -68,6 +80,8 @@ class HttpConnection final : public Connection, public Exchange {
 
   void read_request() {
     const ServerLimits& limits = get_context().limits;
+    // A proxy reuses its connection for other clients.
+    if (get_peer().is_own_host) set_forwarded_address(std::nullopt);
     parser_.emplace();
     parser_->header_limit(limits.max_header_bytes);
     parser_->body_limit(limits.max_body_bytes);
@@ -164,8 +178,37 @@ class HttpConnection final : public Connection, public Exchange {
     request_ = std::move(*request);
     request_.is_from_loopback = get_peer().address.is_loopback();
     request_.client_address = get_peer().address.to_string();
-    request_.is_from_own_host = !get_peer().key;
+    request_.is_from_own_host = get_peer().is_own_host;
     request_.is_encrypted = stream_.is_encrypted();
+    const auto forwarded_address =
+        get_peer().is_own_host ? find_forwarded_address(request_message_) : std::nullopt;
+    forwarded_address ? admit_forwarded_request(*forwarded_address) : handle_request();
+  }
+
+  void set_forwarded_address(const std::optional<boost::asio::ip::address>& address) {
+    set_client_address(address);
+    stream_.next_layer().set_client(get_peer().key);
+  }
+
+  /// Applies the limits on connections and CPU time to the proxy's client at `address`.
+  void admit_forwarded_request(const boost::asio::ip::address& address) {
+    ServerContext& context = get_context();
+    const std::size_t max_count =
+        std::max(context.limits.max_connections_per_address, context.limits.max_connections / 4);
+    if (context.open_connections.size() > max_count &&
+        context.count_connections(address) >= max_count) {
+      context.counters.increment("drop.gateway_address_limit");
+      return send_response({.status = 429,
+                            .content_type = "text/plain",
+                            .body = create_body("this address has too many connections\n"),
+                            .is_last_on_connection = true});
+    }
+    set_forwarded_address(address);
+    request_.forwarded_address = address.to_string();
+    bind_handler([this](const error_code&) { handle_request(); })(error_code());
+  }
+
+  void handle_request() {
     is_response_pending_ = true;
     ServerContext& context = get_context();
     context.loop.call_node([&] { context.handler(*this); });

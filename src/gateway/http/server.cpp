@@ -57,21 +57,18 @@ class Server::Listener : public std::enable_shared_from_this<Listener> {
     if (peer.is_v6() && peer.to_v6().is_v4_mapped()) {
       peer = make_address_v4(boost::asio::ip::v4_mapped, peer.to_v6());
     }
-    const std::size_t peer_connection_count = std::ranges::count_if(
-        context_.open_connections, [&](const auto& entry) { return entry.second == peer; });
     if (context_.open_connections.size() >= context_.limits.max_connections) {
       context_.counters.increment("drop.gateway_connection_limit");
     } else if (!peer.is_loopback() &&
-               peer_connection_count >= context_.limits.max_connections_per_address) {
+               context_.count_connections(peer) >= context_.limits.max_connections_per_address) {
       context_.counters.increment("drop.gateway_address_limit");
     } else {
       error_code ignored_error;
-      ClientKey key;
-      if (socket.local_endpoint(ignored_error).address() !=
-          socket.remote_endpoint(ignored_error).address()) {
-        key = std::hash<std::string>()(peer.to_string());
-      }
-      start_http_connection(context_, std::move(socket), {peer, key});
+      Peer description{.address = peer,
+                       .is_own_host = socket.local_endpoint(ignored_error).address() ==
+                                      socket.remote_endpoint(ignored_error).address()};
+      if (!description.is_own_host) description.set_client_address(peer);
+      start_http_connection(context_, std::move(socket), description);
     }
   }
 

@@ -14,7 +14,8 @@ struct ServerContext;
 
 struct ServerLimits {
   std::size_t max_connections = 4096;
-  /// Loopback addresses are exempt.
+  /// Loopback addresses are exempt. A client that a proxy on this host names may be a whole office,
+  /// so it may have a quarter of `max_connections` if that is more.
   std::size_t max_connections_per_address = 32;
   std::uint32_t max_header_bytes = 32 << 10;
   std::size_t max_body_bytes = 1024;

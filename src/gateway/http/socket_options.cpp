@@ -36,6 +36,11 @@ void enable_reset_on_close(int descriptor) {
   setsockopt(descriptor, SOL_SOCKET, SO_LINGER, &value, sizeof value);
 }
 
+void enable_linear_timeouts(int descriptor) {
+  const int value = 1;
+  setsockopt(descriptor, IPPROTO_TCP, TCP_THIN_LINEAR_TIMEOUTS, &value, sizeof value);
+}
+
 std::size_t read_unacknowledged_bytes(int descriptor) {
   int byte_count = 0;
   ioctl(descriptor, SIOCOUTQ, &byte_count);

@@ -12,6 +12,8 @@ void set_access_category(int descriptor, AccessCategory category);
 void set_cork(int descriptor, bool is_corked);
 /// Makes a close of the TCP socket `descriptor` discard its unsent bytes and send a reset.
 void enable_reset_on_close(int descriptor);
+/// Makes the TCP socket `descriptor` retransmit a short message six times before it backs off.
+void enable_linear_timeouts(int descriptor);
 /// Returns the bytes written to the TCP socket `descriptor` that its peer has not acknowledged.
 std::size_t read_unacknowledged_bytes(int descriptor);
 /// Returns the bytes that its peer has acknowledged since the connection opened.

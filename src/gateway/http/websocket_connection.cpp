@@ -1,7 +1,8 @@
+#include <algorithm>
 #include <boost/asio/post.hpp>
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/websocket/stream.hpp>
-#include <deque>
+#include <list>
 
 #include "gateway/http/connection.hpp"
 
@@ -26,6 +27,7 @@ class WebSocketConnection final : public Connection, public WebSocket {
                       std::size_t max_message_size)
       : Connection(context, peer), stream_(std::move(stream)) {
     boost::beast::get_lowest_layer(stream_).expires_never();
+    enable_linear_timeouts(get_descriptor());
     stream_.auto_fragment(false);
     stream_.read_message_max(max_message_size);
     stream_.set_option(websocket::stream_base::decorator(
@@ -47,6 +49,7 @@ class WebSocketConnection final : public Connection, public WebSocket {
 
   bool send_message(WebSocketMessage message) override {
     if (!is_open()) return false;
+    if (message.is_snapshot) discard_waiting_snapshot();
     const std::size_t memory_size = get_memory_size(message);
     if (queue_memory_size_ + memory_size > get_context().limits.max_websocket_queue_bytes) {
       get_context().counters.increment("drop.gateway_websocket_queue_full");
@@ -77,6 +80,17 @@ class WebSocketConnection final : public Connection, public WebSocket {
 
  private:
   int get_descriptor() { return stream_.next_layer().get_descriptor(); }
+
+  void discard_waiting_snapshot() {
+    if (output_queue_.empty()) return;
+    // The write of the first message may have begun.
+    const auto found = std::ranges::find_if(std::next(output_queue_.begin()), output_queue_.end(),
+                                            &WebSocketMessage::is_snapshot);
+    if (found == output_queue_.end()) return;
+    queue_memory_size_ -= get_memory_size(*found);
+    unwritten_bytes_ -= get_frame_size(*found);
+    output_queue_.erase(found);
+  }
 
   void post_task(auto task) {
     boost::asio::post(stream_.get_executor(),
@@ -135,7 +149,7 @@ class WebSocketConnection final : public Connection, public WebSocket {
 
   websocket::stream<ClientStream, /*deflateSupported=*/false> stream_;
   boost::beast::flat_buffer input_;
-  std::deque<WebSocketMessage> output_queue_;
+  std::list<WebSocketMessage> output_queue_;
   std::size_t queue_memory_size_ = 0;
   /// The bytes of the queued messages whose write has not begun.
   std::size_t unwritten_bytes_ = 0;
@@ -151,7 +165,7 @@ void start_websocket_connection(ServerContext& context, ClientStream stream, con
                                 const WebSocketFactory& create_session) {
   const auto connection =
       std::make_shared<WebSocketConnection>(context, std::move(stream), peer, max_message_size);
-  context.open_connections.emplace(connection, peer.address);
+  context.open_connections.emplace(connection, peer.get_counted_address());
   connection->accept_upgrade(upgrade, create_session);
 }
 

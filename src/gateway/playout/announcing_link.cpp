@@ -8,7 +8,7 @@ namespace ridgecast::gateway {
 
 AnnouncingLink::AnnouncingLink(PageLink& link, Scheduler& scheduler, ResponseQueue* queue)
     : link_(link), scheduler_(scheduler), queue_(queue), priority_timer_(scheduler, [this] {
-        if (pending_message_) add_queue_entry(kAnnouncementDelay);
+        if (pending_message_) add_queue_entry(/*is_urgent=*/true);
       }) {}
 
 void AnnouncingLink::queue_announcements(std::shared_ptr<const std::string> message,
@@ -16,25 +16,27 @@ void AnnouncingLink::queue_announcements(std::shared_ptr<const std::string> mess
   if (std::exchange(pending_message_, std::move(message))) return;
   if (queue_ == nullptr) return flush_announcements();
   priority_timer_.start_after(max_delay);
-  add_queue_entry(kThumbnailDelay);
+  add_queue_entry(/*is_urgent=*/false);
 }
 
-void AnnouncingLink::add_queue_entry(Duration delay) {
+void AnnouncingLink::add_queue_entry(bool is_urgent) {
   const auto write_message = [this](AccessCategory) {
-    link_.send_text(*std::exchange(pending_message_, nullptr));
+    link_.send_announcements(*std::exchange(pending_message_, nullptr));
   };
   // A segment in flight on this connection already counts in the window.
   const auto get_outstanding_bytes = [this] {
     return std::min<std::size_t>(link_.get_outstanding_bytes(), 1);
   };
-  queue_entry_ =
-      queue_->add_response({scheduler_.now() + delay, write_message, get_outstanding_bytes});
+  queue_entry_ = queue_->add_response({.deadline = scheduler_.now() + kThumbnailDelay,
+                                       .write_response = write_message,
+                                       .get_outstanding_bytes = get_outstanding_bytes,
+                                       .is_urgent_message = is_urgent});
 }
 
 void AnnouncingLink::flush_announcements() {
   if (!pending_message_) return;
   queue_entry_.reset();
-  link_.send_text(*std::exchange(pending_message_, nullptr));
+  link_.send_announcements(*std::exchange(pending_message_, nullptr));
 }
 
 void AnnouncingLink::send_text(const std::string& text) {

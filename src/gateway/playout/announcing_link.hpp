@@ -13,7 +13,7 @@ class AnnouncingLink final : public PageLink {
   AnnouncingLink(PageLink& link, Scheduler& scheduler, ResponseQueue* queue);
 
   /// Replaces the pending `announcements` message. Unless another message takes it along, it is
-  /// sent as soon as the radio is idle, and after `max_delay` ahead of all waiting segments.
+  /// sent as soon as the radio is idle, and after `max_delay` without waiting for segments.
   void queue_announcements(std::shared_ptr<const std::string> message, Duration max_delay);
   /// Sends the pending message, if any.
   void flush_announcements();
@@ -24,12 +24,13 @@ class AnnouncingLink final : public PageLink {
                                       bool is_sound_only) override;
   std::size_t get_outstanding_bytes() override { return link_.get_outstanding_bytes(); }
   bool is_receiver_stalled() override { return link_.is_receiver_stalled(); }
+  std::optional<std::size_t> get_address_hash() const override { return link_.get_address_hash(); }
   bool is_progress_visible() const override { return link_.is_progress_visible(); }
   void abort_connection() override { link_.abort_connection(); }
 
  private:
-  /// Replaces `queue_entry_` with one whose deadline is `delay` from now.
-  void add_queue_entry(Duration delay);
+  /// Replaces `queue_entry_` with an urgent message, or with one that waits for an idle radio.
+  void add_queue_entry(bool is_urgent);
 
   PageLink& link_;
   Scheduler& scheduler_;

@@ -13,6 +13,7 @@ namespace {
 /// Leaves out what a page does not show, since every open page is sent each change.
 Json summarize_page(const CatalogPage& page) {
   Json summary = page;
+  summary.erase("offline_feeds");
   for (Json& stream : summary["streams"]) {
     for (const char* key : {"version", "revision", "origin", "media_parameters", "retain_until",
                             "retention", "layer_kbps"})

@@ -33,6 +33,8 @@ Subscription read_subscription(const Json& json) {
   Subscription subscription{.name = read_name(json.at("name"))};
   if (json.contains("revision"))
     subscription.revision = read_number(json, "revision", 0, 0, UINT32_MAX);
+  if (json.contains("segment_count"))
+    subscription.segment_count = read_number(json, "segment_count", 0, 0, UINT32_MAX);
   subscription.is_live = json.value("is_live", true);
   subscription.has_played_live = json.value("has_played_live", false);
   subscription.max_layer_count = read_number(json, "max_layers", kMaxLayerCount, 1, kMaxLayerCount);
@@ -55,6 +57,7 @@ Json write_subscription(const Subscription& subscription) {
             {"max_layers", subscription.max_layer_count},
             {"received_layers", subscription.received_layer_count}};
   if (subscription.revision) json["revision"] = *subscription.revision;
+  if (subscription.segment_count) json["segment_count"] = *subscription.segment_count;
   if (subscription.has_played_live) json["has_played_live"] = true;
   if (subscription.accepts_sound_only) json["accepts_sound_only"] = true;
   if (subscription.is_sound_only) json["is_sound_only"] = true;
@@ -160,8 +163,11 @@ std::string encode_pole_message(const SegmentMessage& message) {
 }
 
 std::string encode_pole_message(const EndMessage& message) {
-  return format_json(
-      {{"type", "end"}, {"request", message.request_id}, {"segment_count", message.segment_count}});
+  return format_json({{"type", "end"},
+                      {"request", message.request_id},
+                      {"segment_count", message.segment_count},
+                      {"name", message.name},
+                      {"is_length_estimated", message.is_length_estimated}});
 }
 
 std::string encode_pole_message(const ErrorMessage& message) {

@@ -36,6 +36,8 @@ struct Subscription {
   ndn::Name name;
   /// The revision of that version's record and init segment that the page holds, if any.
   std::optional<std::uint32_t> revision;
+  /// The length in that record, which can change with no new revision. Absent for a running feed.
+  std::optional<SegmentNumber> segment_count;
   /// The page stays close to the camera, and moves to each new version of a feed.
   bool is_live = true;
   /// The page has played a running feed of this name, so `is_live` also leaves an ended version.
@@ -97,6 +99,10 @@ struct SegmentMessage {
 struct EndMessage {
   int request_id = 0;
   SegmentNumber segment_count = 0;
+  /// The version that has ended.
+  ndn::Name name;
+  /// Later segments may exist, so the page keeps its copies of them.
+  bool is_length_estimated = false;
 };
 
 /// The subscription stays in force after `over_capacity` and `not_found`, and ends after any other.

@@ -7,6 +7,8 @@ namespace ridgecast::gateway {
 namespace {
 
 constexpr Duration kReachabilityCheckPeriod = 2s;
+/// A quarter of a WebSocket's output queue, whose overflow resets the connection.
+constexpr std::size_t kMaxAnnouncementsSize = 64 << 10;
 
 /// A phone has no routes, so it cannot tell.
 bool is_reachable(Node& node, NodeId destination) {
@@ -158,8 +160,15 @@ void PageService::check_catalog() {
 }
 
 std::string PageService::encode_announcements() const {
-  return format_json(
-      {{"type", "announcements"}, {"announcements", node_.get_announcements().get_current()}});
+  Json announcements = Json::array();
+  std::size_t size = 0;
+  for (const Announcement& announcement : node_.get_announcements().get_current()) {
+    Json item = announcement;
+    size += format_json(item).size();
+    if (size > kMaxAnnouncementsSize) break;
+    announcements.push_back(std::move(item));
+  }
+  return format_json({{"type", "announcements"}, {"announcements", std::move(announcements)}});
 }
 
 }  // namespace ridgecast::gateway

@@ -31,6 +31,12 @@ struct PlayerRequest {
   bool is_overdue = false;
 };
 
+/// Returns the key under which `segment` is cached, which for a cut is its source's.
+inline SegmentKey get_cache_key(const Stream& stream, SegmentNumber segment) {
+  return stream.cut ? SegmentKey{stream.cut->source, stream.cut->first_segment + segment}
+                    : SegmentKey{stream.id, segment};
+}
+
 struct PlayerResponse {
   /// ErrorCode::over_capacity is a refusal.
   Result<Segment> segment;
@@ -57,6 +63,8 @@ struct PlayerConnection {
   std::function<std::size_t()> get_outstanding_bytes;
   /// Optional. Returns true if those bytes wait for the client to read, and so take no airtime.
   std::function<bool()> is_receiver_stalled;
+  /// Identifies the client's address, or the one that a proxy names. Its connections share limits.
+  std::optional<std::size_t> address_hash;
 };
 
 /// Answers players' segment requests: Ridgecast's ViewerScheduler, or a baseline's proxy.
@@ -76,7 +84,6 @@ class PlayerService {
 };
 
 /// How long a response other than a segment yields to segments.
-inline constexpr Duration kAnnouncementDelay = -10s;
 inline constexpr Duration kPageFileDelay = 2s;
 inline constexpr Duration kThumbnailDelay = 60s;
 

@@ -68,9 +68,14 @@ class PlayoutService::SharedFetch {
     waiter.on_fetch_changed();
   }
 
-  /// Fetches `layer_count` layers, unless that many have been requested without an error.
+  /// Fetches `layer_count` layers, unless that many have been requested without an error, and no
+  /// holder of the missing ones has been found since.
   void request_layers(unsigned layer_count, bool is_urgent) {
-    if (layer_count <= requested_layer_count_) return;
+    const bool can_get_more_layers =
+        !is_running() && result_ && result_->layers.size() < layer_count &&
+        service_.transport_.has_fuller_holder_since(*stream_, requested_at_);
+    if (layer_count <= requested_layer_count_ && !can_get_more_layers) return;
+    requested_at_ = service_.environment_.now();
     requested_layer_count_ = layer_count;
     expiry_timer_.cancel();
     operation_ = service_.consumer_.fetch_segment(
@@ -108,6 +113,7 @@ class PlayoutService::SharedFetch {
   StreamPtr stream_;
   SegmentNumber segment_;
   unsigned requested_layer_count_ = 0;
+  TimePoint requested_at_;
   Result<Segment> result_;
   OperationHandle operation_;
   WaiterList<Waiter> waiters_;
@@ -150,7 +156,7 @@ OperationHandle PlayoutService::fetch_segment(const PlayerRequest& request,
       fetch->is_running_or_complete() ? kTuning.default_enhancement_timeout : 0s);
   const bool is_urgent = enhancement_timeout == 0s;
   const unsigned cached_count =
-      transport_.get_cached_layer_count({request.stream->id, request.segment});
+      transport_.get_cached_layer_count(get_cache_key(*request.stream, request.segment));
   fetch->request_layers(is_urgent ? std::max(std::min(cached_count, request.max_layer_count), 1U)
                                   : choose_layer_count(request),
                         is_urgent);

@@ -17,6 +17,8 @@ constexpr double kMaxResponseShare = 0.4;
 /// All the dozing phones in the window wake at one beacon, and more than about 40 would collide for
 /// so long that they doze again.
 constexpr double kMinResponseShare = 1.0 / 30;
+/// The urgent messages in flight. Their phones wake at the same beacon as those 30.
+constexpr std::ptrdiff_t kMaxUrgentMessageCount = 8;
 
 /// The parts of the window that the responses in flight hold, by AccessCategory.
 using WindowShares = std::array<double, kAccessCategoryCount>;
@@ -51,13 +53,33 @@ ResponseQueue::Entry::~Entry() {
 }
 
 OperationHandle ResponseQueue::add_response(QueuedResponse response) {
-  file_byte_rate_ =
-      get_file_byte_rate() + static_cast<double>(response.file_bytes) / to_seconds(kPageFileDelay);
-  file_added_at_ = scheduler_.now();
+  add_file_bytes(static_cast<double>(response.file_bytes));
   auto entry = std::make_unique<Entry>(*this, std::move(response));
-  if (waiting_.empty()) timer_.start_after(0s);
-  waiting_.insert(*entry);
+  if (entry->response.is_urgent_message && estimator_.is_channel_shared()) {
+    // There it displaces segments, which halves the late deliveries beside a hidden pole.
+    entry->response.is_urgent_message = false;
+    entry->response.deadline = TimePoint{};
+  }
+  EntrySet& entries = entry->response.is_urgent_message ? waiting_messages_ : waiting_;
+  if (entries.empty()) timer_.start_after(0s);
+  entries.insert(*entry);
   return entry;
+}
+
+void ResponseQueue::record_refusal() {
+  discount_airtime(kTuning.refusal_airtime);
+  add_file_bytes(to_seconds(kTuning.refusal_airtime) * get_byte_capacity());
+}
+
+void ResponseQueue::add_file_bytes(double byte_count) {
+  file_byte_rate_ = get_file_byte_rate() + byte_count / to_seconds(kPageFileDelay);
+  file_added_at_ = scheduler_.now();
+}
+
+void ResponseQueue::discount_airtime(Duration airtime) {
+  // A link that reports no busy time has no known cost for each transmission.
+  if (estimator_.get_state(link_, scheduler_.now()).busy_ratio > 0)
+    unreported_start_airtime_ += airtime;
 }
 
 double ResponseQueue::get_byte_capacity() {
@@ -162,24 +184,18 @@ void ResponseQueue::start_responses() {
   for (auto next = in_flight_.begin(); next != in_flight_.end();) {
     Entry& entry = *next++;
     poll_socket(entry);
-    if (entry.outstanding_bytes > 0) count_response(entry);
+    if (entry.outstanding_bytes > 0 && !entry.response.is_urgent_message) count_response(entry);
   }
   report_delivery();
+  start_messages();
   while (!waiting_.empty()) {
     Entry& entry = choose_response();
     const std::optional<AccessCategory> category =
         choose_category(shares, compute_window_share(entry.response.deadline - now),
                         estimator_.is_channel_shared());
     if (!category) break;
-    entry.SetHook::unlink();
-    in_flight_.push_back(entry);
-    entry.category = *category;
-    // A link that reports no busy time has no known cost for each transmission.
-    if (entry.response.is_first_segment && estimator_.get_state(link_, now).busy_ratio > 0)
-      unreported_start_airtime_ += kTuning.start_airtime;
-    entry.response.write_response(entry.category);
-    entry.outstanding_bytes = entry.response.get_outstanding_bytes();
-    entry.started_at = entry.progressed_at = now;
+    if (entry.response.is_first_segment) discount_airtime(kTuning.start_airtime);
+    write_entry(entry, *category);
     if (entry.outstanding_bytes > 0) count_response(entry);
   }
   const bool has_segment = std::ranges::any_of(waiting_, &Entry::is_segment);
@@ -191,11 +207,33 @@ void ResponseQueue::start_responses() {
   const bool is_full = (!waiting_.empty() || client_count * kMaxResponseShare >= 1) &&
                        counted_bytes >= full_bytes * 3 / 4;
   backlog_start_ = is_full ? std::optional(backlog_start_.value_or(now)) : std::nullopt;
-  if (!waiting_.empty()) {
+  if (!waiting_.empty() || !waiting_messages_.empty()) {
     timer_.start_after(kTuning.socket_poll_period);
   } else if (!in_flight_.empty()) {
     timer_.start_after(window_time);
   }
+}
+
+void ResponseQueue::start_messages() {
+  std::ptrdiff_t message_count = std::ranges::count_if(in_flight_, [this](const Entry& entry) {
+    // After one beacon the phone is awake or unreachable, and must not delay the other pages.
+    return entry.response.is_urgent_message &&
+           scheduler_.now() < entry.started_at + get_window_time();
+  });
+  while (!waiting_messages_.empty() && message_count < kMaxUrgentMessageCount) {
+    Entry& entry = *waiting_messages_.begin();
+    write_entry(entry, AccessCategory::video);
+    message_count += entry.outstanding_bytes > 0 ? 1 : 0;
+  }
+}
+
+void ResponseQueue::write_entry(Entry& entry, AccessCategory category) {
+  entry.SetHook::unlink();
+  in_flight_.push_back(entry);
+  entry.category = category;
+  entry.response.write_response(category);
+  entry.outstanding_bytes = entry.response.get_outstanding_bytes();
+  entry.started_at = entry.progressed_at = scheduler_.now();
 }
 
 void ResponseQueue::poll_socket(Entry& entry) {

@@ -28,6 +28,9 @@ struct QueuedResponse {
   std::optional<ViewerId> client;
   /// See PlayerConnection.
   std::function<bool()> is_receiver_stalled;
+  /// A short message that waits for no segment. Such messages have a window of their own, because
+  /// the radio would idle while they held the segments' window until the next beacon.
+  bool is_urgent_message = false;
 };
 
 /// Passes responses to the kernel a window at a time, and measures how fast they are acknowledged.
@@ -40,6 +43,9 @@ class ResponseQueue {
 
   /// Keep the handle until the client has the response. It must not outlive this queue.
   [[nodiscard]] OperationHandle add_response(QueuedResponse response);
+  /// Moves the airtime of a page's refusal from the measured capacity, which would recover only
+  /// slowly after a wave of arrivals, to get_file_byte_rate().
+  void record_refusal();
   /// Returns how much later the waiting responses could start, and still all end by their deadlines
   /// with their `min_bytes`. It is negative if one will be late.
   Duration compute_slack() { return compute_slack(get_byte_capacity()); }
@@ -77,7 +83,12 @@ class ResponseQueue {
     TimePoint progressed_at;
   };
 
+  using EntrySet = boost::intrusive::multiset<Entry, boost::intrusive::constant_time_size<false>>;
+
   Duration compute_slack(double byte_rate) const;
+  void add_file_bytes(double byte_count);
+  /// Excludes `airtime` that will not recur from the measurement of the radio's capacity.
+  void discount_airtime(Duration airtime);
   Duration get_window_time() const;
   bool is_progressing(const Entry& entry) const;
   /// Returns the part of the window that a response with `remaining_time` to its deadline may use.
@@ -85,13 +96,17 @@ class ResponseQueue {
   /// Returns the response with the earliest deadline, unless that is a file and a segment is late.
   Entry& choose_response();
   void start_responses();
+  /// Writes the waiting urgent messages for which their window has room.
+  void start_messages();
+  void write_entry(Entry& entry, AccessCategory category);
   void poll_socket(Entry& entry);
   void report_delivery();
 
   Scheduler& scheduler_;
   ChannelEstimator& estimator_;
   const LinkProperties& link_;
-  boost::intrusive::multiset<Entry, boost::intrusive::constant_time_size<false>> waiting_;
+  EntrySet waiting_;
+  EntrySet waiting_messages_;
   /// The responses that have been written and may still be acknowledged.
   WaiterList<Entry> in_flight_;
   /// Since when the window has been full.

@@ -82,8 +82,13 @@ void SegmentPusher::advance() {
   if (check_version() || request_) return;
   if (!next_segment_ || (stream_->is_running_feed() && !live_origin_)) return find_live_edge();
   if (end_segment_ && *next_segment_ >= *end_segment_) {
+    const FeedEndState end_state = context_.inventory_service.poll_feed_end(*stream_);
+    if (end_state == FeedEndState::unknown) send_error(ErrorCode::not_ready);
+    if (end_state != FeedEndState::confirmed) return;
     is_finished_ = true;
-    return link_.send_text(encode_pole_message(EndMessage{request_id_, *end_segment_}));
+    return link_.send_text(encode_pole_message(
+        EndMessage{request_id_, *end_segment_, stream_->versioned_name,
+                   stream_->is_length_estimated || stream_->is_running_feed()}));
   }
   if (const Duration excess = get_buffered_time() - kTuning.max_buffered_time; excess > 0s)
     return timer_.start_after(state_ == ViewerState::paused ? kTuning.max_buffered_time : excess);
@@ -120,10 +125,12 @@ void SegmentPusher::on_inventory(const Result<Inventory>& inventory) {
   // Unreachable poles may store more, so the end is unknown. The page may prefer the newer version.
   if (!inventory->is_complete() || inventory->get_segment_count() > *next_segment_) {
     if (inventory->get_layer_count(*next_segment_) == 0 && is_newest_version_reachable())
-      send_error(ErrorCode::not_found);
+      send_error(ErrorCode::not_ready);
     return;
   }
-  end_segment_ = next_segment_;
+  // A page can seek beyond the end, so only a segment that it has received extends the feed.
+  end_segment_ =
+      has_sent_segment_ ? *next_segment_ : std::max(inventory->get_segment_count(), live_edge_ + 1);
   if (!transfer_) request_.reset();
   timer_.start_after(0s);
 }
@@ -137,18 +144,25 @@ bool SegmentPusher::is_newest_version_reachable() const {
 }
 
 void SegmentPusher::resolve_stream(bool should_advance) {
+  // A page that opens its stored copies asks for a segment, but has no record from a pole yet.
+  const bool is_opened_from_store = !subscription_.revision && !subscription_.has_played_live &&
+                                    !subscription_.copies.layer_counts.empty();
   lookup_ = follower_.resolve_stream(
-      subscription_.is_live, [this, should_advance](const Result<StreamPtr>& stream) {
+      subscription_.is_live,
+      [this, should_advance](const Result<StreamPtr>& stream) {
         on_stream_resolved(stream);
         if (!is_finished_ && std::exchange(is_segment_withdrawn_, false)) resume_after_refusal();
         if (should_advance) timer_.start_after(0s);
         lookup_.reset();
-      });
+      },
+      /*is_stalled=*/!stream_ && (!next_segment_ || is_opened_from_store));
 }
 
 void SegmentPusher::on_stream_resolved(const Result<StreamPtr>& result) {
   if (!result) {
-    if (!stream_ || result.error().code == ErrorCode::withdrawn) report_error(result.error().code);
+    if (!stream_ || result.error().code == ErrorCode::withdrawn)
+      report_error(
+          context_.directory.qualify_lookup_error(subscription_.name, result.error()).code);
     return;
   }
   const StreamPtr& stream = *result;
@@ -174,7 +188,13 @@ void SegmentPusher::on_stream_resolved(const Result<StreamPtr>& result) {
   stream_ = stream;
   if (stream->is_running_feed()) return;
   end_segment_ = stream->segment_count;
-  if (!next_segment_) next_segment_ = context_.directory.get_playback_start(*stream);
+  if (!next_segment_)
+    next_segment_ = std::max(context_.directory.get_playback_start(*stream), get_resume_segment());
+}
+
+SegmentNumber SegmentPusher::get_resume_segment() const {
+  const auto found = sent_ends_.find(stream_->id);
+  return found == sent_ends_.end() ? 0 : found->second;
 }
 
 void SegmentPusher::start_new_version() {
@@ -202,14 +222,20 @@ void SegmentPusher::resume_after_refusal() {
 }
 
 Result<> SegmentPusher::announce_stream(bool is_sound_only) {
-  if (subscription_.revision == stream_->revision && subscription_.is_sound_only == is_sound_only)
+  // Only a feed's length changes within a revision. A page may know the end of a replaced feed
+  // from an earlier request.
+  const bool is_length_current = subscription_.segment_count == stream_->segment_count ||
+                                 stream_->kind != StreamKind::live ||
+                                 (is_superseded_ && stream_->is_running_feed());
+  if (subscription_.revision == stream_->revision && is_length_current &&
+      subscription_.is_sound_only == is_sound_only)
     return {};
   subscription_.revision = stream_->revision;
+  subscription_.segment_count = stream_->segment_count;
   subscription_.is_sound_only = is_sound_only;
-  link_.send_text(encode_pole_message(StreamMessage{request_id_, stream_,
-                                                    context_.directory.get_playback_start(*stream_),
-                                                    stream_->segment_count.value_or(live_edge_ + 1),
-                                                    create_header().live_position, is_sound_only}));
+  link_.send_text(encode_pole_message(StreamMessage{
+      request_id_, stream_, context_.directory.get_playback_start(*stream_),
+      stream_->segment_count.value_or(live_edge_ + 1), get_live_position(), is_sound_only}));
   return link_.send_init_segment(stream_, is_sound_only);
 }
 
@@ -257,7 +283,7 @@ void SegmentPusher::request_segment() {
                   on_response(response, is_sound_only);
                 },
                 [this] { return transfer_ ? link_.get_outstanding_bytes() : 0; },
-                [this] { return link_.is_receiver_stalled(); }});
+                [this] { return link_.is_receiver_stalled(); }, link_.get_address_hash()});
 }
 
 void SegmentPusher::on_response(const PlayerResponse& response, bool is_sound_only) {
@@ -327,11 +353,16 @@ void SegmentPusher::on_request_failed(ErrorCode code, bool is_sound_only) {
   }
 }
 
+Duration SegmentPusher::get_live_position() const {
+  if (!live_origin_ || !stream_->is_running_feed()) return {};
+  return now() - *live_origin_;
+}
+
 SegmentMessage SegmentPusher::create_header() const {
   // A page that has reconnected with an empty buffer keeps its old position until it gets a jump.
   const bool is_jump = is_jump_ || (!has_sent_segment_ && state_ != ViewerState::starting);
   SegmentMessage header{.request_id = request_id_, .number = *next_segment_, .is_jump = is_jump};
-  if (live_origin_ && stream_->is_running_feed()) header.live_position = now() - *live_origin_;
+  header.live_position = get_live_position();
   if (is_following_live()) {
     header.hold_time = std::max(
         has_sent_segment_ ? hold_end_ - now() : kTuning.target_delay - compute_live_delay(), 0us);
@@ -354,7 +385,7 @@ void SegmentPusher::record_sent_segment(const SegmentMessage& header) {
         std::min(base + header.hold_time, buffer_end_ + from_milliseconds(player::kMaxStartTime));
   }
   buffer_end_ = (is_jump_ ? base : std::max(buffer_end_, base)) + kSegmentDuration;
-  ++*next_segment_;
+  sent_ends_[stream_->id] = ++*next_segment_;
   requested_at_.reset();
   subscription_.received_layer_count = header.layer_count;
   has_sent_segment_ = true;
@@ -428,8 +459,11 @@ bool SegmentPusher::should_cancel_enhancement_layers() const {
 void SegmentPusher::report_error(ErrorCode code) {
   retry_at_ = now() + kTuning.retry_period;
   is_finished_ = code == ErrorCode::withdrawn || code == ErrorCode::invalid_input;
-  const bool is_reported = is_finished_ || code == ErrorCode::over_capacity ||
-                           (code == ErrorCode::not_found && !stream_);
+  // A pole that is catching up will have an answer soon.
+  const bool is_name_unknown = code == ErrorCode::not_found ||
+                               (code == ErrorCode::not_ready && context_.directory.is_ready());
+  const bool is_reported =
+      is_finished_ || code == ErrorCode::over_capacity || (is_name_unknown && !stream_);
   if (is_reported) send_error(code);
 }
 
@@ -445,7 +479,7 @@ Duration SegmentPusher::get_buffered_time() const {
 }
 
 bool SegmentPusher::is_successor_cached() const {
-  return context_.transport.get_cached_layer_count({stream_->id, *next_segment_ + 1}) > 0;
+  return context_.transport.get_cached_layer_count(get_cache_key(*stream_, *next_segment_ + 1)) > 0;
 }
 
 }  // namespace ridgecast::gateway

@@ -62,6 +62,8 @@ class SegmentPusher {
   void resolve_stream(bool should_advance = false);
   void on_stream_resolved(const Result<StreamPtr>& stream);
   void start_new_version();
+  /// Returns the first segment of `stream_` that a return to it may send.
+  SegmentNumber get_resume_segment() const;
   /// Skips or reports a segment that was refused as withdrawn, if the directory confirms that.
   void resume_after_refusal();
   void find_live_edge();
@@ -77,6 +79,7 @@ class SegmentPusher {
   void on_response(const PlayerResponse& response, bool is_sound_only);
   void on_request_failed(ErrorCode code, bool is_sound_only);
   SegmentMessage create_header() const;
+  Duration get_live_position() const;
   void record_sent_segment(const SegmentMessage& header);
   /// Returns true once the phone has acknowledged the segment that was sent last.
   bool poll_acknowledgement();
@@ -130,6 +133,8 @@ class SegmentPusher {
 
   StreamFollower follower_;
   StreamPtr stream_;
+  /// For each version: the number after the last segment that was sent.
+  std::map<StreamId, SegmentNumber> sent_ends_;
   /// Known once a feed has ended, or has been replaced without a final record.
   std::optional<SegmentNumber> end_segment_;
   /// The feed has a newer version, to which the page has not subscribed.

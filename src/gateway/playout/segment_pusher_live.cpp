@@ -77,6 +77,12 @@ void SegmentPusher::on_live_edge(const Result<SegmentNumber>& edge) {
     retain_lag(std::max(start_window_->earliest, start_window_->latest) - published_at -
                (std::int64_t{start} - *edge) * kSegmentDuration);
   }
+  if (!next_segment_ && get_resume_segment() > start) {
+    start = get_resume_segment();
+    // The camera may have stopped, and the page must learn that it has left the other version.
+    if (const Result<> announced = announce_stream(subscription_.is_sound_only); !announced)
+      return report_error(announced.error().code);
+  }
   if (next_segment_ && start <= *next_segment_) return;
   is_jump_ = has_sent_segment_;
   next_segment_ = start;

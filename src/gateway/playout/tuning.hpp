@@ -27,6 +27,8 @@ struct Tuning {
   /// The short transmissions of a session's start: its messages, and the rounds of TCP's slow
   /// start. They do not recur, so the measured capacity excludes them.
   Duration start_airtime = 3ms;
+  /// The same for a page's subscription and its refusal.
+  Duration refusal_airtime = 1400us;
   /// Linux reports no event when a socket's bytes are acknowledged.
   Duration socket_poll_period = 20ms;
   /// A page whose phone acknowledges nothing for this long has opened another connection or left.

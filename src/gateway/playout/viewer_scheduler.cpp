@@ -64,6 +64,10 @@ class ViewerScheduler::ScheduledRequest final : public Operation {
         owner_.cell_->admit_browser(*connection_.client, get_min_byte_rate(), request_.is_playing);
     if (admission != cell::Admission::admitted) {
       owner_.environment_.counters.increment("drop.gateway_over_capacity");
+      // The later attempts for a page send nothing.
+      if (request_.buffered_time && !request_.is_playing &&
+          request_.stalled_time < kTuning.retry_period)
+        owner_.responses_->record_refusal();
       owner_.limiter_.refund_request(connection_.client->id);
       return send_error(to_error(admission));
     }
@@ -82,9 +86,9 @@ class ViewerScheduler::ScheduledRequest final : public Operation {
   }
 
   void limit_layers() {
-    const unsigned ceiling =
-        owner_.transport_.admit_viewer(connection_.client->id, request_.stream,
-                                       request_.max_layer_count, request_.received_layer_count);
+    const unsigned ceiling = owner_.transport_.admit_viewer(
+        connection_.client->id, request_.stream, request_.max_layer_count,
+        request_.is_playing ? request_.received_layer_count : 0);
     if (request_.max_layer_count == kMaxLayerCount) owner_.layer_limit_ = ceiling;
     request_.prefetch_layer_count = ceiling;
     request_.max_layer_count =
@@ -184,6 +188,7 @@ void ViewerScheduler::update_cell() {
 void ViewerScheduler::check_slack() {
   const Duration slack = responses_->compute_slack();
   cell_->set_late(slack < 0s);
+  cell_->record_slack(slack);
   if (slack < kTuning.deadline_margin / 2) {
     cell_->get_face().get_pause().record_lateness(kTuning.deadline_margin / 2 - slack,
                                                   environment_.now());

@@ -1,5 +1,6 @@
 #include "media/codec/conversion.hpp"
 
+#include <cmath>
 #include <cstring>
 
 #include "media/codec/downmix.hpp"
@@ -49,6 +50,36 @@ bool has_wide_gamut(const AVFrame& frame) {
   return frame.color_primaries >= AVCOL_PRI_FILM && frame.color_primaries <= AVCOL_PRI_SMPTE432;
 }
 
+/// Returns the PQ or HLG signal for `light`, a fraction of the peak (ITU-R BT.2100).
+double encode_light(AVColorTransferCharacteristic transfer, double light) {
+  if (transfer == AVCOL_TRC_ARIB_STD_B67) {
+    return light <= 1.0 / 12 ? std::sqrt(3 * light)
+                             : 0.17883277 * std::log(12 * light - 0.28466892) + 0.55991073;
+  }
+  const double power = std::pow(light, 0.1593017578125);
+  return std::pow((0.8359375 + 18.8515625 * power) / (1 + 18.6875 * power), 78.84375);
+}
+
+/// Converts HDR with the BT.2020 constant-luminance matrix (ITU-T H.273) to linear RGB, which
+/// zscale does only for the BT.709 transfer function. With rescaled chroma, the other BT.2020
+/// matrix gives red and blue. Green follows from those and the luminance, in linear light.
+std::string describe_constant_luminance(const AVFrame& frame, std::string_view linearization) {
+  constexpr double kRed = 0.2627;
+  constexpr double kBlue = 0.0593;
+  constexpr double kGreen = 1 - kRed - kBlue;
+  const auto describe_chroma = [&](double weight) {
+    return fmt::format("'32768+(val-32768)*if(lt(val,32768),{},{})'",
+                       encode_light(frame.color_trc, 1 - weight) / (1 - weight),
+                       (1 - encode_light(frame.color_trc, weight)) / (1 - weight));
+  };
+  return fmt::format(
+      "format=yuv444p16le,lutyuv=y=val:u={}:v={},setparams=colorspace=bt2020nc,zscale,"
+      "format=gbrpf32le,colorchannelmixer=gr={}:gg={}:gb={},zscale={},format=gbrpf32le,"
+      "colorchannelmixer=gr={}:gg={}:gb={}",
+      describe_chroma(kBlue), describe_chroma(kRed), kRed, kGreen, kBlue, linearization,
+      -kRed / kGreen, 1 / kGreen, -kBlue / kGreen);
+}
+
 std::string describe_scaling(const AVFrame& frame, FrameSize size) {
   // Scaling comes first because zscale and tone mapping are slow.
   const std::string scale = fmt::format("scale={}:{}", size.width, size.height);
@@ -57,9 +88,14 @@ std::string describe_scaling(const AVFrame& frame, FrameSize size) {
       fmt::format("{}:out_range={},zscale", scale, is_full_range ? "full" : "auto");
   if (is_high_dynamic_range(frame)) {
     // 203 cd/m2 is HDR reference white.
-    return zscale +
-           "=t=linear:npl=203,format=gbrpf32le,zscale=p=709,"
-           "tonemap=mobius:desat=0,zscale=t=709:m=709:r=limited";
+    constexpr std::string_view kLinearization = "t=linear:npl=203";
+    const std::string linear_rgb =
+        frame.colorspace == AVCOL_SPC_BT2020_CL
+            ? fmt::format("{}:in_range={}:out_range=limited,{}", scale,
+                          is_full_range ? "full" : "auto",
+                          describe_constant_luminance(frame, kLinearization))
+            : fmt::format("{}={},format=gbrpf32le", zscale, kLinearization);
+    return linear_rgb + ",zscale=p=709,tonemap=mobius:desat=0,zscale=t=709:m=709:r=limited";
   }
   const bool is_linear = frame.color_trc == AVCOL_TRC_LINEAR;
   if (has_wide_gamut(frame) || is_linear || frame.colorspace == AVCOL_SPC_YCGCO) {
@@ -83,7 +119,7 @@ void complete_color_tags(AVFrame& frame) {
     frame.color_primaries = is_bt2020 ? AVCOL_PRI_BT2020 : AVCOL_PRI_BT709;
   }
   const AVPixFmtDescriptor* format = av_pix_fmt_desc_get(static_cast<AVPixelFormat>(frame.format));
-  if ((format->flags & AV_PIX_FMT_FLAG_RGB) != 0) {
+  if ((format->flags & (AV_PIX_FMT_FLAG_RGB | AV_PIX_FMT_FLAG_PAL)) != 0) {
     frame.colorspace = AVCOL_SPC_RGB;
   } else if (frame.colorspace == AVCOL_SPC_UNSPECIFIED || frame.colorspace == AVCOL_SPC_RESERVED) {
     const bool is_high_definition = frame.width >= 1280 || frame.height > 576;
@@ -110,6 +146,8 @@ std::string describe_video_conversion(const AVFrame& frame, const Ladder& ladder
   if (orientation.is_transposed) std::swap(size.width, size.height);
 
   std::string chain = describe_video_source(frame);
+  // libswscale converts a palette with the BT.601 matrix, whichever is asked for.
+  if (frame.format == AV_PIX_FMT_PAL8) chain += ",format=rgb24";
   if (is_interlaced) chain += ",bwdif=mode=send_frame:deint=interlaced";
   chain += "," + describe_scaling(frame, size) + ",format=yuv420p";
   if (orientation.is_transposed) chain += ",transpose=cclock_flip";
@@ -129,11 +167,12 @@ std::string prepare_audio_conversion(AVFrame& frame) {
     av_channel_layout_uninit(&frame.ch_layout);
     frame.ch_layout = {.order = AV_CHANNEL_ORDER_UNSPEC, .nb_channels = channel_count};
   }
-  // A timestamp error over 5 ms is resampled away at up to 0.5%; one over 40 ms is cut or padded.
+  // A timestamp error over 5 ms is resampled away at up to 0.5%.
   return fmt::format(
-      "{},{}aresample={}:async=240:min_comp=0.005:min_hard_comp=0.04,"
+      "{},{}aresample={}:async=240:min_comp=0.005:min_hard_comp={},"
       "aformat=sample_fmts=s16:channel_layouts=stereo,abuffersink",
-      describe_audio_source(frame), downmix ? *downmix + "," : "", kAudioSampleRate);
+      describe_audio_source(frame), downmix ? *downmix + "," : "", kAudioSampleRate,
+      to_seconds(kMaxResampledError));
 }
 
 std::string describe_resizing(const AVFrame& picture, int width, int height) {

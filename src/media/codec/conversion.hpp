@@ -5,6 +5,10 @@
 
 namespace ridgecast::media {
 
+/// The audio conversion stretches the sound over a smaller timestamp error, and cuts or pads it for
+/// a larger one.
+inline constexpr Duration kMaxResampledError = 40ms;
+
 /// Replaces the missing colour tags of `frame` with what players assume.
 void complete_color_tags(AVFrame& frame);
 

@@ -4,6 +4,7 @@
 
 #include "media/codec/codec_names.hpp"
 #include "media/codec/container_orientation.hpp"
+#include "media/codec/srt_listener.hpp"
 
 extern "C" {
 #include <libavdevice/avdevice.h>
@@ -36,6 +37,13 @@ bool is_image_format(const AVFormatContext& context) {
   return type == "gif" || type == "apng" || type == "avif" || type == "avis";
 }
 
+bool has_failed_to_listen(const Input& input, int status) {
+  return status == AVERROR(EADDRINUSE) || status == AVERROR(EADDRNOTAVAIL) ||
+         status == AVERROR(EACCES) ||
+         (input.url.starts_with("srt:") && input.options.at("mode") == "listener" &&
+          input.url.find("mode=rendezvous") == std::string::npos && !has_started_srt_listener());
+}
+
 /// Parameters that this cannot find are taken from the decoded frames.
 void probe_streams(AVFormatContext& context) {
   // The probe overwrites what the container states with the decoder's defaults.
@@ -63,7 +71,7 @@ Demuxer::Demuxer(const Input& input, bool is_live, std::function<bool()> is_stop
       verified_file_(verified_file),
       context_(open_input()),
       video_(*context_, AVMEDIA_TYPE_VIDEO),
-      audio_(*context_, AVMEDIA_TYPE_AUDIO),
+      audio_(*context_, AVMEDIA_TYPE_AUDIO, video_.get_stream()),
       corrector_(
           [this](Duration step) {
             on_notice_(
@@ -99,8 +107,16 @@ Demuxer::ContextPtr Demuxer::open_input() {
   if (!is_real_time_) inspect_first_stream(*context);
   if (!input_.stream_key.empty()) key_check_.emplace(input_.stream_key);
   const std::string url = key_check_ ? StreamKeyCheck::get_listener_url(input_.url) : input_.url;
+  std::optional<LogListener> header_listener;
+  if (!key_check_) {
+    header_listener.emplace(
+        [this](std::string_view format, std::va_list /*arguments*/, bool /*is_demuxer_error*/) {
+          truncation_detector_.record_missing_segment(format);
+        });
+  }
   const int status = avformat_open_input(
       &context, url.c_str(), input_.is_device ? av_find_input_format("v4l2") : nullptr, &options);
+  header_listener.reset();
   ContextPtr owner(context);
   const FfmpegPtr<AVDictionary, av_dict_free> unused_options(options);
 
@@ -108,12 +124,13 @@ Demuxer::ContextPtr Demuxer::open_input() {
   if (key_check_ && (status < 0 ? key_check_->has_wrong_key() : !key_check_->has_correct_key()))
     throw_invalid_input("a sender at {} is refused: its stream key is not the URL's", name);
   key_check_.reset();
+  if (truncation_detector_.has_byte_ranges())
+    throw_invalid_input(
+        "{} lists byte ranges, which cannot be read; remux its media files into one", name);
   if (status == AVERROR_INVALIDDATA || status == AVERROR_EOF) {
     throw_invalid_input("{} is not a video file, or is truncated before its index", name);
   }
-  if (input_.kind == InputKind::listener &&
-      (status == AVERROR(EADDRINUSE) || status == AVERROR(EADDRNOTAVAIL) ||
-       status == AVERROR(EACCES))) {
+  if (input_.kind == InputKind::listener && status < 0 && has_failed_to_listen(input_, status)) {
     throw BindFailure(ErrorCode::invalid_input,
                       fmt::format("cannot listen at {}: {}", name, describe_status(status)));
   }
@@ -122,7 +139,10 @@ Demuxer::ContextPtr Demuxer::open_input() {
     throw_invalid_input("{} has no input option '{}'", name, unused->key);
   }
   check_format(*context);
+  if (context->iformat == av_find_input_format("mpegts")) history_.emplace(*context);
+  if (!is_real_time_) truncation_detector_.record_pipe(*context);
   import_orientations(*context);
+  const LogListener listener = truncation_detector_.watch_log();
   probe_streams(*context);
   return owner;
 }
@@ -137,7 +157,10 @@ void Demuxer::inspect_first_stream(AVFormatContext& context) {
         opened->io_open = self.open_stream_;
         const int status = opened->io_open(opened, stream, url, flags, options);
         if (status >= 0) self.truncation_detector_.inspect_header(**stream);
-        return status;
+        // libavformat would misread the ranges of a local file, and never return.
+        if (!self.truncation_detector_.has_byte_ranges()) return status;
+        avio_closep(stream);
+        return AVERROR_PATCHWELCOME;
       });
 }
 
@@ -147,7 +170,8 @@ void Demuxer::check_format(const AVFormatContext& context) const {
   if (format == "tty") throw_invalid_input("{} is text, not a video file", name);
   if (input_.kind == InputKind::file &&
       (format == "image2" || format == "ico" || format.ends_with("_pipe"))) {
-    throw_invalid_input("{} is a still image, not a video file", name);
+    throw_invalid_input("{} is a still image, or several with no frame rate, not a video file",
+                        name);
   }
   // libavformat would skip to the end of such a playlist, and wait for more.
   if (!is_real_time_ && format == "hls" && context.duration == AV_NOPTS_VALUE) {
@@ -213,7 +237,11 @@ PacketPtr Demuxer::read_container_packet() {
   PacketPtr packet(av_packet_alloc());
   // A demuxer can repeat a read that timed out, so the protocol's own timeout is not a bound.
   if (input_.can_reconnect()) read_deadline_ = std::chrono::steady_clock::now() + kReadTimeout;
-  read_status_ = av_read_frame(context_.get(), packet.get());
+  {
+    const LogListener listener = truncation_detector_.watch_log();
+    read_status_ = av_read_frame(context_.get(), packet.get());
+  }
+  if (history_ && history_->has_lost_sync()) truncation_detector_.record_skipped_data();
   check_unchanged(read_status_ < 0 ? nullptr : packet.get());
   if (read_status_ < 0) return nullptr;
   ++read_packet_count_;
@@ -229,30 +257,53 @@ PacketPtr Demuxer::read_container_packet() {
 void Demuxer::select_next_packets() {
   PacketPtr packet = read_container_packet();
   if (!packet) {
-    queue_packets(video_.flush_packets());
-    queue_packets(audio_.flush_packets());
+    for (TrackSelector* track : {&video_, &audio_}) {
+      const AVStream* previous_stream = track->get_stream();
+      continue_track(*track, previous_stream, track->flush_packets());
+    }
     return;
   }
   const AVStream& stream = get_stream(*packet);
   TrackSelector& track = audio_.is_candidate(stream) ? audio_ : video_;
   if (!track.is_candidate(stream)) return record_dropped_track(stream);
+  if (&track == &audio_ && video_.is_in_dropped_program(stream)) {
+    track_notices_.insert(
+        fmt::format("Track {} of {} is not published: it is another programme's sound",
+                    stream.index, input_.display_name));
+    return;
+  }
   if (++packet_counts_[stream.index] == 1 && context_->iformat == av_find_input_format("flv")) {
     reject_enhanced_rtmp(*packet);
   }
   const AVStream* previous_stream = track.get_stream();
-  queue_packets(track.select_packets(std::move(packet)));
-  if (track.has_concurrent_stream()) {
-    track_notices_.insert(fmt::format(
-        "{} has several {} tracks; only track {} is published", input_.display_name,
-        av_get_media_type_string(stream.codecpar->codec_type), track.get_stream()->index));
+  continue_track(track, previous_stream, track.select_packets(std::move(packet)));
+}
+
+void Demuxer::continue_track(const TrackSelector& track, const AVStream* previous_stream,
+                             std::deque<PacketPtr> packets) {
+  const bool has_history = history_ && &track == &video_;
+  for (PacketPtr& packet : packets) {
+    const AVStream& stream = get_stream(*packet);
+    if (previous_stream != nullptr && previous_stream != &stream) {
+      if (has_history) {
+        for (PacketPtr& picture : history_->read_held_pictures(*previous_stream, packet->pos))
+          queue_packet(std::move(picture));
+      }
+      const char* track_name = av_get_media_type_string(stream.codecpar->codec_type);
+      on_notice_(context_->nb_programs == 0
+                     ? fmt::format("The {} track changed its codec", track_name)
+                     : fmt::format("The {} track moved from PID {} to PID {}", track_name,
+                                   previous_stream->id, stream.id));
+    }
+    previous_stream = &stream;
+    if (has_history) history_->record_picture(*packet);
+    queue_packet(std::move(packet));
   }
-  if (previous_stream != nullptr && track.get_stream() != previous_stream) {
-    const char* track_name = av_get_media_type_string(stream.codecpar->codec_type);
-    on_notice_(context_->nb_programs == 0
-                   ? fmt::format("The {} track changed its codec", track_name)
-                   : fmt::format("The {} track moved from PID {} to PID {}; the last frames of the "
-                                 "old PID can be lost",
-                                 track_name, previous_stream->id, stream.id));
+  if (track.has_concurrent_stream()) {
+    const AVStream& stream = *track.get_stream();
+    track_notices_.insert(
+        fmt::format("{} has several {} tracks; only track {} is published", input_.display_name,
+                    av_get_media_type_string(stream.codecpar->codec_type), stream.index));
   }
 }
 
@@ -269,22 +320,28 @@ void Demuxer::record_dropped_track(const AVStream& stream) {
       describe_codec(codec)));
 }
 
-void Demuxer::queue_packets(std::deque<PacketPtr> packets) {
+void Demuxer::queue_packet(PacketPtr packet) {
   std::optional<Duration> arrival_time;
   if (is_real_time_) {
     arrival_time = duration_cast<Duration>(std::chrono::steady_clock::now().time_since_epoch());
   }
-  for (PacketPtr& packet : packets) {
-    corrector_.correct_packet(*packet, audio_.is_candidate(get_stream(*packet)), arrival_time);
-    packets_.push_back(std::move(packet));
-  }
+  corrector_.correct_packet(*packet, audio_.is_candidate(get_stream(*packet)), arrival_time);
+  packets_.push_back(std::move(packet));
 }
 
 FileSummary Demuxer::verify_file() {
   if (context_->pb != nullptr) truncation_detector_.check_size(*context_, avio_size(context_->pb));
   FileSummary summary;
-  while (const PacketPtr packet = read_container_packet())
+  PictureSizeProbe size_probe;
+  while (PacketPtr packet = read_container_packet()) {
     summary.packet_checksums.push_back(compute_checksum(*packet));
+    if (!video_.is_candidate(get_stream(*packet))) continue;
+    for (const PacketPtr& picture : video_.select_packets(std::move(packet)))
+      size_probe.inspect_packet(get_stream(*picture), *picture);
+  }
+  for (const PacketPtr& picture : video_.flush_packets())
+    size_probe.inspect_packet(get_stream(*picture), *picture);
+  summary.largest_picture = size_probe.get_largest_picture();
   check_end();
   if (summary.packet_checksums.size() <= context_->nb_streams && is_image_format(*context_))
     throw_invalid_input("{} is a still image, not a video file", input_.display_name);

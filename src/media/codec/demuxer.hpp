@@ -4,9 +4,11 @@
 #include <set>
 
 #include "media/codec/input.hpp"
+#include "media/codec/picture_size_probe.hpp"
 #include "media/codec/stream_key_check.hpp"
 #include "media/codec/timestamp_corrector.hpp"
 #include "media/codec/track_selector.hpp"
+#include "media/codec/transport_history.hpp"
 #include "media/codec/truncation_detector.hpp"
 
 namespace ridgecast::media {
@@ -14,6 +16,7 @@ namespace ridgecast::media {
 /// What one pass over a file has read.
 struct FileSummary {
   Duration duration{};
+  PictureSize largest_picture;
   /// One for each packet of any track.
   std::vector<std::uint32_t> packet_checksums;
 };
@@ -44,7 +47,7 @@ class Demuxer {
   /// After the last packet, throws if a read error ended the input, if it had no video, or if it
   /// is a truncated recording.
   void check_end() const;
-  /// Reads a whole file without decoding it. Throws if it is truncated.
+  /// Reads a whole file, and decodes only some key frames. Throws if it is truncated.
   FileSummary verify_file();
 
  private:
@@ -58,7 +61,10 @@ class Demuxer {
   PacketPtr read_container_packet();
   void select_next_packets();
   void record_dropped_track(const AVStream& stream);
-  void queue_packets(std::deque<PacketPtr> packets);
+  /// Queues `packets`, which `track` has selected after those of `previous_stream`.
+  void continue_track(const TrackSelector& track, const AVStream* previous_stream,
+                      std::deque<PacketPtr> packets);
+  void queue_packet(PacketPtr packet);
 
   const Input& input_;
   bool is_real_time_;
@@ -73,6 +79,8 @@ class Demuxer {
   /// Present while a listener with a stream key opens a connection.
   std::optional<StreamKeyCheck> key_check_;
   decltype(AVFormatContext::io_open) open_stream_ = nullptr;
+  /// Present for MPEG-TS.
+  std::optional<TransportHistory> history_;
   ContextPtr context_;
   TrackSelector video_;
   TrackSelector audio_;

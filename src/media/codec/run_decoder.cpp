@@ -14,10 +14,14 @@ constexpr Duration kMaxPrimingDuration = 200ms;
 constexpr unsigned kMaxPrimingPacketCount = 4;
 
 /// Each decoder thread delays the pictures by one frame.
-unsigned get_decoder_thread_count(AVMediaType type, bool is_live) {
+unsigned get_decoder_thread_count(const AVCodecParameters& codec, bool is_live) {
   constexpr unsigned kAutomaticThreadCount = 0;
-  if (type == AVMEDIA_TYPE_AUDIO) return 1;
-  return is_live ? 2 : kAutomaticThreadCount;
+  if (codec.codec_type == AVMEDIA_TYPE_AUDIO) return 1;
+  if (is_live) return 2;
+  // With frame threads, the concealment of damage and its flag on the frame vary between runs.
+  const bool has_concealment =
+      codec.codec_id == AV_CODEC_ID_H264 || codec.codec_id == AV_CODEC_ID_MPEG4;
+  return has_concealment ? 1 : kAutomaticThreadCount;
 }
 
 }  // namespace
@@ -27,7 +31,7 @@ void RunDecoder::decode_packet(const AVStream& stream, const AVPacket& packet) {
   Track& track = get_track(type);
   if (!track.decoder || !track.decoder->can_decode(stream)) {
     run_decoder(type, nullptr);
-    track.decoder.emplace(stream, get_decoder_thread_count(type, options_.is_live),
+    track.decoder.emplace(stream, get_decoder_thread_count(*stream.codecpar, options_.is_live),
                           std::bind_front(&RunDecoder::output_frame, this, type));
     if (type == AVMEDIA_TYPE_VIDEO) video_codec_name_ = describe_codec(*stream.codecpar);
   }

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "media/codec/run_decoder.hpp"
+#include "media/codec/srt_listener.hpp"
 
 namespace ridgecast::media {
 namespace {
@@ -116,8 +117,13 @@ void Source::decode_run(Demuxer& demuxer) {
 
 PacketPtr Source::read_packet(Demuxer& demuxer) {
   PacketPtr packet = demuxer.read_packet([this] { return should_disconnect(); });
-  // A closed connection also returns packets: those that libavformat's parsers held.
-  if (demuxer.is_open()) acceptor_.reset();
+  if (is_draining_srt_buffer()) {
+    // The next sender must be able to connect during the latency of the previous one.
+    should_disconnect();
+  } else if (demuxer.is_open()) {
+    // A closed connection also returns packets: those that libavformat's parsers held.
+    acceptor_.reset();
+  }
   for (const std::string& notice : demuxer.get_track_notices()) report_once(notice);
   return packet;
 }

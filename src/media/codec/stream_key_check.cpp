@@ -1,15 +1,7 @@
 #include "media/codec/stream_key_check.hpp"
 
-#include <string_view>
-
-extern "C" {
-#include <libavutil/log.h>
-}
-
 namespace ridgecast::media {
 namespace {
-
-thread_local StreamKeyCheck* current_key_check = nullptr;
 
 /// Removes the query, and the affixes that FFmpeg's sender adds to or removes from a file name.
 std::string_view normalize_stream_key(std::string_view key) {
@@ -31,21 +23,17 @@ bool is_matching_stream_key(std::string_view sent_key, std::string_view expected
 
 }  // namespace
 
-StreamKeyCheck::StreamKeyCheck(std::string expected_key) : expected_key_(std::move(expected_key)) {
-  av_log_set_callback(on_log_message);
-  current_key_check = this;
-}
+StreamKeyCheck::StreamKeyCheck(std::string expected_key)
+    : expected_key_(std::move(expected_key)),
+      listener_([this](std::string_view format, std::va_list arguments, bool /*is_demuxer_error*/) {
+        on_log_message(format, arguments);
+      }) {}
 
-StreamKeyCheck::~StreamKeyCheck() { current_key_check = nullptr; }
-
-void StreamKeyCheck::on_log_message(void* /*context*/, int /*level*/, const char* format,
-                                    std::va_list arguments) {
-  StreamKeyCheck* check = current_key_check;
-  if (check == nullptr || !std::string_view(format).starts_with("Unexpected stream %s")) return;
+void StreamKeyCheck::on_log_message(std::string_view format, std::va_list arguments) {
+  if (!format.starts_with("Unexpected stream %s")) return;
   const std::string_view key = va_arg(arguments, const char*);
   // One connection gets one guess.
-  check->is_key_correct_ =
-      !check->has_wrong_key() && is_matching_stream_key(key, check->expected_key_);
+  is_key_correct_ = !has_wrong_key() && is_matching_stream_key(key, expected_key_);
 }
 
 }  // namespace ridgecast::media

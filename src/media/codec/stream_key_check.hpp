@@ -1,8 +1,9 @@
 #pragma once
 
-#include <cstdarg>
 #include <optional>
 #include <string>
+
+#include "media/codec/log_listener.hpp"
 
 namespace ridgecast::media {
 
@@ -12,8 +13,6 @@ namespace ridgecast::media {
 class StreamKeyCheck {
  public:
   explicit StreamKeyCheck(std::string expected_key);
-  StreamKeyCheck(const StreamKeyCheck&) = delete;
-  ~StreamKeyCheck();
 
   /// Returns the URL that libavformat must listen at instead of `url`.
   static std::string get_listener_url(const std::string& url) { return url + "/(unmatched)"; }
@@ -21,10 +20,11 @@ class StreamKeyCheck {
   bool has_correct_key() const { return is_key_correct_ == true; }
 
  private:
-  static void on_log_message(void* context, int level, const char* format, std::va_list arguments);
+  void on_log_message(std::string_view format, std::va_list arguments);
 
   std::string expected_key_;
   std::optional<bool> is_key_correct_;
+  LogListener listener_;
 };
 
 }  // namespace ridgecast::media

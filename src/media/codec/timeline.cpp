@@ -33,9 +33,11 @@ Duration get_samples_duration(std::int64_t sample_count) {
 
 }  // namespace
 
-Timeline::Timeline(FrameSize max_size, TrackLagLimits lag_limits, TimelineHandlers handlers)
+Timeline::Timeline(FrameSize max_size, TrackLagLimits lag_limits, bool is_live,
+                   TimelineHandlers handlers)
     : max_size_(max_size),
       lag_limits_(lag_limits),
+      max_audio_overlap_(is_live ? kMaxDroppedOverlap : kMaxResampledError),
       handlers_(std::move(handlers)),
       video_filters_(kFrameTimeBase,
                      [this](FramePtr picture) { output_picture(std::move(picture)); }),
@@ -56,8 +58,25 @@ void Timeline::add_frame(SourceFrame source_frame) {
   pad_lagging_track(source_frame.is_audio_expected);
 }
 
+void Timeline::create_ladder(const AVFrame& first_picture) {
+  // Only the first picture is sure to have the orientation that a bitstream states once.
+  const bool is_largest =
+      std::int64_t{first_picture.width} * first_picture.height >= largest_picture_.pixel_count;
+  if (is_largest) largest_picture_ = {};
+  largest_picture_.try_grow(first_picture);
+  handlers_.on_ladder(ladder_.emplace(largest_picture_.display_size, max_size_));
+}
+
+void Timeline::report_larger_picture(const AVFrame& picture) {
+  if (!largest_picture_.try_grow(picture)) return;
+  const FrameSize size = ladder_->get_layer_sizes().back();
+  if (Ladder(largest_picture_.display_size, max_size_).get_layer_sizes().back() == size) return;
+  report_flaw(fmt::format("The source's size rose to {}x{}, but the stream keeps its {}x{}",
+                          picture.width, picture.height, size.width, size.height));
+}
+
 void Timeline::begin_run(const AVFrame& first_picture) {
-  if (!ladder_) handlers_.on_ladder(ladder_.emplace(get_display_size(first_picture), max_size_));
+  if (!ladder_) create_ladder(first_picture);
   Duration start(first_picture.pts);
   if (!early_audio_.empty() && Duration(early_audio_.front()->pts) < start - kAudioPadding) {
     start = Duration(early_audio_.front()->pts);
@@ -76,6 +95,8 @@ void Timeline::begin_run(const AVFrame& first_picture) {
   is_interlaced_ = false;
   picture_timestamp_.reset();
   audio_end_time_ = {};
+  audio_end_timestamp_.reset();
+  audio_gap_total_ = {};
   for (FramePtr& audio : std::exchange(early_audio_, {})) add_audio(std::move(audio));
 }
 
@@ -155,8 +176,25 @@ void Timeline::remove_backward_step(const AVFrame& picture) {
   picture_timestamp_ = timestamp;
 }
 
+void Timeline::remove_backward_audio_step(const AVFrame& audio) {
+  const Duration timestamp(audio.pts);
+  const Duration overlap = audio_end_time_ - (timestamp + *run_offset_);
+  if (audio_end_time_ > 0s && overlap > kMaxResampledError) {
+    // A step that undoes earlier gaps is jitter, and delays for it would accumulate.
+    const bool is_removed = overlap - audio_gap_total_ > max_audio_overlap_;
+    report_flaw(fmt::format("The audio steps back by {:.2f} s at {:.1f} s: {}", to_seconds(overlap),
+                            to_seconds(audio_end_time_),
+                            is_removed ? "delaying both tracks" : "dropping the overlap"));
+    if (is_removed) *run_offset_ += overlap;
+  }
+  const Duration gap = timestamp - audio_end_timestamp_.value_or(timestamp);
+  audio_gap_total_ = std::max(audio_gap_total_ + gap, Duration{});
+  audio_end_timestamp_ = timestamp + Duration(audio.pkt_duration);
+}
+
 void Timeline::add_picture(FramePtr picture) {
   if (!run_offset_) begin_run(*picture);
+  report_larger_picture(*picture);
   const bool is_first_picture = !picture_timestamp_;
   remove_backward_step(*picture);
   resume_after_slate(Duration(picture->pts), get_frames_duration(frame_count_));
@@ -189,13 +227,10 @@ void Timeline::add_audio(FramePtr audio) {
     return;
   }
   resume_after_slate(Duration(audio->pts), get_samples_duration(sample_count_));
+  remove_backward_audio_step(*audio);
   audio->pts += run_offset_->count();
   const Duration time(audio->pts);
   audio_lag_.record_frame(time, get_frames_duration(get_leading_frame_count()));
-  if (audio_end_time_ > 0s && time + kMaxDroppedOverlap < audio_end_time_) {
-    report_flaw(fmt::format("The audio steps back by {:.2f} s at {:.1f} s: dropping the overlap",
-                            to_seconds(audio_end_time_ - time), to_seconds(audio_end_time_)));
-  }
   // The resampler would buffer a long gap as silence, and release it slowly.
   if (time > audio_end_time_ + kAudioPadding) audio_filters_.flush_frames();
   audio_end_time_ = time + Duration(audio->pkt_duration);

@@ -2,6 +2,7 @@
 
 #include "media/codec/audio_encoder.hpp"
 #include "media/codec/filter_chain.hpp"
+#include "media/codec/picture_size_probe.hpp"
 #include "media/codec/polarity_corrector.hpp"
 #include "media/codec/source.hpp"
 #include "media/codec/track_lag.hpp"
@@ -22,8 +23,10 @@ struct TimelineHandlers {
 /// comes from its timestamp, never from a count of frames, so the tracks cannot drift apart.
 class Timeline {
  public:
-  Timeline(FrameSize max_size, TrackLagLimits lag_limits, TimelineHandlers handlers);
+  Timeline(FrameSize max_size, TrackLagLimits lag_limits, bool is_live, TimelineHandlers handlers);
 
+  /// Makes the stream large enough for pictures of `size`. It precedes any frame.
+  void expect_picture_size(PictureSize size) { largest_picture_ = size; }
   void add_frame(SourceFrame source_frame);
   /// Outputs all that is buffered and pads the shorter track. The next picture, whatever its
   /// timestamp, continues from there.
@@ -40,10 +43,14 @@ class Timeline {
 
  private:
   void begin_run(const AVFrame& first_picture);
+  void create_ladder(const AVFrame& first_picture);
+  void report_larger_picture(const AVFrame& picture);
   void flush_filters();
   void resume_after_slate(Duration timestamp, Duration track_end);
   /// Delays the rest of the run if `picture` is earlier than the previous one.
   void remove_backward_step(const AVFrame& picture);
+  /// Delays the rest of the run if `audio` steps back by more than earlier gaps explain.
+  void remove_backward_audio_step(const AVFrame& audio);
   /// Limits the notices of an input that has many flaws.
   void report_flaw(const std::string& notice);
   void add_picture(FramePtr picture);
@@ -55,7 +62,11 @@ class Timeline {
   void pad_lagging_track(bool is_audio_expected);
 
   FrameSize max_size_;
+  /// The largest picture that the ladder was made for, or that a notice has reported.
+  PictureSize largest_picture_;
   TrackLagLimits lag_limits_;
+  /// A larger backward step of the audio delays both tracks.
+  Duration max_audio_overlap_;
   TimelineHandlers handlers_;
   std::optional<Ladder> ladder_;
   FilterChain video_filters_;
@@ -80,6 +91,10 @@ class Timeline {
   std::int64_t slate_end_index_ = 0;
   /// The output time at which the newest source audio ends.
   Duration audio_end_time_{};
+  /// The source timestamp at which it ends.
+  std::optional<Duration> audio_end_timestamp_;
+  /// The gaps in the run's audio timestamps that no backward step has undone.
+  Duration audio_gap_total_{};
   /// The source timestamp of the run's newest picture.
   std::optional<Duration> picture_timestamp_;
   std::uint64_t flaw_count_ = 0;

@@ -8,19 +8,36 @@ namespace {
 /// Another stream takes over after this many packets in a row: 1 to 3 s.
 constexpr std::size_t kTakeoverPacketCount = 75;
 
-/// The default stream wins, else the first; decodable streams take precedence.
-auto get_stream_rank(const AVStream& stream) {
-  return std::pair(avcodec_find_decoder(stream.codecpar->codec_id) != nullptr,
-                   stream.disposition & AV_DISPOSITION_DEFAULT);
+/// Returns the streams that share an MPEG-TS programme with `stream`. The programmes of other
+/// formats are variants of one recording.
+std::vector<int> list_program_streams(AVFormatContext& context, const AVStream& stream) {
+  std::vector<int> indexes;
+  if (context.iformat != av_find_input_format("mpegts")) return indexes;
+  for (AVProgram* program = nullptr;
+       (program = av_find_program_from_stream(&context, program, stream.index)) != nullptr;) {
+    std::copy_n(program->stream_index, program->nb_stream_indexes, std::back_inserter(indexes));
+  }
+  return indexes;
+}
+
+/// The default stream wins, else the first; decodable streams take precedence, and before those
+/// the ones in `preferred_indexes`.
+auto get_stream_rank(const AVStream& stream, const std::vector<int>& preferred_indexes) {
+  return std::tuple(std::ranges::count(preferred_indexes, stream.index) > 0,
+                    avcodec_find_decoder(stream.codecpar->codec_id) != nullptr,
+                    stream.disposition & AV_DISPOSITION_DEFAULT);
 }
 
 }  // namespace
 
-TrackSelector::TrackSelector(AVFormatContext& context, AVMediaType type)
+TrackSelector::TrackSelector(AVFormatContext& context, AVMediaType type, const AVStream* video)
     : context_(context), type_(type) {
+  const auto preferred =
+      video != nullptr ? list_program_streams(context, *video) : std::vector<int>();
   for (const AVStream* stream : std::span(context.streams, context.nb_streams)) {
     if (!is_candidate(*stream)) continue;
-    if (stream_ == nullptr || get_stream_rank(*stream) > get_stream_rank(*stream_))
+    if (stream_ == nullptr ||
+        get_stream_rank(*stream, preferred) > get_stream_rank(*stream_, preferred))
       stream_ = stream;
   }
 }
@@ -31,8 +48,21 @@ bool TrackSelector::is_candidate(const AVStream& stream) const {
 }
 
 bool TrackSelector::has_concurrent_stream() const {
-  return std::ranges::any_of(other_streams_,
-                             [](const auto& entry) { return entry.second.is_concurrent; });
+  return has_dropped_stream_ || std::ranges::any_of(other_streams_, [](const auto& entry) {
+           return entry.second.is_concurrent;
+         });
+}
+
+bool TrackSelector::is_in_dropped_program(const AVStream& stream) const {
+  // Once the selected track's programme has ended, another one is about to take over.
+  if (stream_ == nullptr || list_program_streams(context_, *stream_).empty()) return false;
+  bool has_dropped_track = false;
+  for (const int index : list_program_streams(context_, stream)) {
+    if (context_.streams[index] == stream_) return false;
+    const auto other = other_streams_.find(index);
+    has_dropped_track |= other != other_streams_.end() && other->second.is_concurrent;
+  }
+  return has_dropped_track;
 }
 
 std::deque<PacketPtr> TrackSelector::select_packets(PacketPtr packet) {
@@ -61,6 +91,7 @@ std::deque<PacketPtr> TrackSelector::select_packets(PacketPtr packet) {
     if (packet->pos < last_byte_offset_) return {};
     other.first_byte_offset = packet->pos;
   }
+  other.last_byte_offset = std::max(other.last_byte_offset, packet->pos);
   other.packets.push_back(std::move(packet));
   if (other.packets.size() < kTakeoverPacketCount) return {};
   if (is_successor(other)) return switch_stream(stream_index);
@@ -82,8 +113,29 @@ bool TrackSelector::is_successor(const OtherStream& other) const {
 }
 
 std::deque<PacketPtr> TrackSelector::switch_stream(int stream_index) {
-  stream_ = context_.streams[stream_index];
-  std::deque<PacketPtr> packets = std::move(other_streams_[stream_index].packets);
+  // A stream that ended before it could take over precedes or follows the given one.
+  std::map<std::int64_t, OtherStream*> sequence;
+  OtherStream& successor = other_streams_[stream_index];
+  sequence[successor.first_byte_offset] = &successor;
+  for (auto& entry : other_streams_) {
+    OtherStream& other = entry.second;
+    if (&other == &successor || other.packets.empty()) continue;
+    const bool is_interleaved = std::ranges::any_of(sequence, [&](const auto& part) {
+      return other.first_byte_offset <= part.second->last_byte_offset &&
+             part.first <= other.last_byte_offset;
+    });
+    if (is_interleaved) {
+      has_dropped_stream_ = true;
+    } else if (is_successor(other)) {
+      sequence[other.first_byte_offset] = &other;
+    }
+  }
+  std::deque<PacketPtr> packets;
+  for (const auto& [offset, part] : sequence) {
+    std::ranges::move(part->packets, std::back_inserter(packets));
+    last_byte_offset_ = std::max(last_byte_offset_, part->last_byte_offset);
+  }
+  stream_ = context_.streams[packets.back()->stream_index];
   other_streams_.clear();
   return packets;
 }

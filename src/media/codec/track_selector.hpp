@@ -11,13 +11,16 @@ namespace ridgecast::media {
 /// MPEG-TS it can move to another PID, which libavformat reports as another stream.
 class TrackSelector {
  public:
-  TrackSelector(AVFormatContext& context, AVMediaType type);
+  /// In MPEG-TS, a track in the programme of `video` is preferred.
+  TrackSelector(AVFormatContext& context, AVMediaType type, const AVStream* video = nullptr);
 
   /// Returns null until the track appears.
   const AVStream* get_stream() const { return stream_; }
   bool is_candidate(const AVStream& stream) const;
   /// Returns true once the packets of another track have been dropped.
   bool has_concurrent_stream() const;
+  /// Returns true if `stream`, of another type, accompanies only a track that is being dropped.
+  bool is_in_dropped_program(const AVStream& stream) const;
   /// `packet` belongs to a candidate and has timestamps in kMicroseconds. Returns the packets that
   /// continue the track, in order.
   std::deque<PacketPtr> select_packets(PacketPtr packet);
@@ -29,6 +32,7 @@ class TrackSelector {
     /// What has arrived since the last packet of the selected stream.
     std::deque<PacketPtr> packets;
     std::int64_t first_byte_offset = 0;
+    std::int64_t last_byte_offset = 0;
     /// True if it was interleaved with the selected stream, as a second language is.
     bool is_concurrent = false;
   };
@@ -39,6 +43,7 @@ class TrackSelector {
   AVMediaType type_;
   const AVStream* stream_ = nullptr;
   std::int64_t last_byte_offset_ = -1;
+  bool has_dropped_stream_ = false;
   std::map<int, OtherStream> other_streams_;  ///< By stream index.
 };
 

@@ -58,9 +58,28 @@ class Transcoder::Pipeline {
   void run_conversion() try {
     Timeline timeline(
         options_.preset.max_size, options_.is_live ? kLiveLagLimits : kClipLagLimits,
+        options_.is_live,
         {std::bind_front(&Pipeline::start_stream, this),
          std::bind_front(&Pipeline::write_picture, this),
          std::bind_front(&SegmentEncoder::write_samples, &encoder_), options_.on_notice});
+    if (verified_file_) timeline.expect_picture_size(verified_file_->largest_picture);
+    std::exception_ptr input_failure;
+    try {
+      convert_frames(timeline);
+    } catch (const Failure&) {
+      // A feed keeps what was read before the error.
+      if (!options_.is_live || !has_picture_) throw;
+      input_failure = std::current_exception();
+    }
+    end_run(timeline);
+    encoder_.finish_stream();
+    if (input_failure) ladders_.close(input_failure);
+  } catch (...) {
+    encoder_.cancel_stream();
+    throw;
+  }
+
+  void convert_frames(Timeline& timeline) {
     while (!is_past_end(timeline.get_complete_frame_count())) {
       try {
         if (!fill_outage(timeline) && !convert_frame(timeline)) break;
@@ -68,11 +87,6 @@ class Transcoder::Pipeline {
         reject_run(error);
       }
     }
-    end_run(timeline);
-    encoder_.finish_stream();
-  } catch (...) {
-    encoder_.cancel_stream();
-    throw;
   }
 
   /// Returns false at the end of the input.

@@ -75,6 +75,22 @@ const char* get_container_name(const std::filesystem::path& path) {
   throw_invalid_input("the output file {} must end in .mp4, .mkv or .webm", path.string());
 }
 
+FrameSize measure_frame_size(std::span<const Bytes> payloads) {
+  constexpr const char* kAction = "measure a picture";
+  av_log_set_level(AV_LOG_QUIET);
+  const Bytes sample = get_or_throw(reassemble_segment(payloads)).video_frames.at(0);
+  const PacketPtr packet(av_packet_alloc());
+  check_status(av_new_packet(packet.get(), sample.size()), kAction);
+  std::ranges::copy(sample, packet->data);
+  const AVCodec* codec = avcodec_find_decoder_by_name("libvpx-vp9");
+  const FfmpegPtr<AVCodecContext, avcodec_free_context> decoder(avcodec_alloc_context3(codec));
+  const FramePtr frame(av_frame_alloc());
+  check_status(avcodec_open2(decoder.get(), codec, nullptr), kAction);
+  check_status(avcodec_send_packet(decoder.get(), packet.get()), kAction);
+  check_status(avcodec_receive_frame(decoder.get(), frame.get()), kAction);
+  return {static_cast<std::uint16_t>(frame->width), static_cast<std::uint16_t>(frame->height)};
+}
+
 VideoFileWriter::VideoFileWriter(const std::filesystem::path& path, const char* container_name,
                                  FrameSize size, VideoEncoding encoding)
     : action_("write " + path.string()) {

@@ -12,6 +12,9 @@ namespace ridgecast::media {
 /// (invalid_input) for any other.
 const char* get_container_name(const std::filesystem::path& path);
 
+/// Returns the picture size of the segment that consists of the layers in `payloads`.
+FrameSize measure_frame_size(std::span<const Bytes> payloads);
+
 enum class VideoEncoding {
   /// Re-encoded to one layer: H.264 and AAC in MP4, H.264 and Opus in Matroska, VP9 and Opus in
   /// WebM.

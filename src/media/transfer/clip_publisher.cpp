@@ -33,33 +33,78 @@ std::optional<PublicationStatus> find_publication(control::Client& client,
   return std::nullopt;
 }
 
+/// Returns true if a higher version than that of `clip` has its name, although it had reached the
+/// poles `elapsed` ago.
+bool is_replaced_by_earlier_version(control::Client& client, const Stream& clip, Duration elapsed) {
+  const std::uint64_t highest_version = client.get_highest_version(clip.name);
+  if (highest_version <= clip.version) return false;
+  const NameHistory history = client.get_history(clip.name);
+  bool is_replaced = false;
+  for (const VersionHistory& version : history.versions) {
+    if (version.version <= clip.version || version.version > highest_version ||
+        version.underlying_state != VersionState::active) {
+      continue;
+    }
+    // An age is a lower bound, so this one may be a later publication.
+    if (version.revisions.front().age <= elapsed) return false;
+    is_replaced = true;
+  }
+  return is_replaced;
+}
+
 }  // namespace
 
 PublicationStatus publish_clip(PublisherConnection& connection,
                                const StreamDescription& description, ClipSpool* spool) {
   StreamPtr awaited;
-  return connection.wait_for_custody([&](control::Client& client) {
+  bool is_reused = false;
+  unsigned confirmed_disconnection_count = 0;
+  const auto started_at = std::chrono::steady_clock::now();
+  const auto start_version = [&](control::Client& client) {
+    is_reused = false;
+    connection.start_publication(description);
+    if (spool != nullptr) {
+      spool->read_segments([&](const auto& payloads) { client.append_segment(payloads); });
+    }
+    client.finish_publication(description.duration);
+  };
+  const auto poll_status = [&](control::Client& client) {
     if (!connection.has_publication()) {
       // Until then the daemon cannot tell whether an earlier version is still playable.
       if (client.get_status().at("is_ready") == false) return PublicationStatus{};
       if (awaited) connection.check_not_withdrawn(*awaited);
       const auto existing =
           find_publication(client, description, connection.get_retention(), awaited);
-      if (existing && (!existing->stream || (awaited && existing->stream->id == awaited->id)))
+      if (existing && !existing->stream) return *existing;
+      // A crash of the daemon can undo confirm_publication(), and so the renewal of the retention.
+      const bool needs_confirmation =
+          is_reused && connection.get_disconnection_count() != confirmed_disconnection_count;
+      if (existing && awaited && existing->stream->id == awaited->id && !needs_confirmation)
         return *existing;
       if (existing && connection.confirm_publication(existing->stream->id)) {
         awaited = existing->stream;
+        is_reused = true;
+        confirmed_disconnection_count = connection.get_disconnection_count();
         return PublicationStatus{.segment_count = existing->segment_count};
       }
-      connection.start_publication(description);
-      if (spool != nullptr) {
-        spool->read_segments([&](const auto& payloads) { client.append_segment(payloads); });
-      }
-      client.finish_publication(description.duration);
+      start_version(client);
     }
     PublicationStatus status = client.get_publication_status();
     if (status.stream) awaited = status.stream;
     return status;
+  };
+  return connection.wait_for_custody([&](control::Client& client) {
+    PublicationStatus status = poll_status(client);
+    if (!status.is_safe_to_leave) return status;
+    // The version was chosen by the records that the node had, perhaps out of range. Poles that
+    // hold a reused one acknowledge it before the node has caught up.
+    if (is_reused) client.check_directory_coverage();
+    client.wait_until_ready();
+    const auto elapsed = std::chrono::ceil<Duration>(std::chrono::steady_clock::now() - started_at);
+    if (!is_replaced_by_earlier_version(client, *status.stream, elapsed)) return status;
+    awaited = nullptr;
+    start_version(client);
+    return PublicationStatus{.segment_count = status.segment_count};
   });
 }
 

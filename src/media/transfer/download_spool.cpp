@@ -60,6 +60,10 @@ std::filesystem::path DownloadSpool::get_segment_path(SegmentKey key) const {
                                   key.segment, kSegmentExtension);
 }
 
+std::filesystem::path DownloadSpool::get_stream_path(StreamId id) const {
+  return directory_ / fmt::format("{:016x}{}", static_cast<std::uint64_t>(id), kStreamExtension);
+}
+
 control::LayerPayloads DownloadSpool::load_segment(SegmentKey key) const {
   const std::string contents = read_damageable_file(get_segment_path(key));
   control::LayerPayloads payloads;
@@ -110,10 +114,8 @@ void DownloadSpool::extend_selection(Selection& selection) const {
 }
 
 void DownloadSpool::save_stream(const StreamPtr& stream) const {
-  if (!stream->retain_until) return;
   const std::string text = format_json(stream);
-  replace_file_durably(directory_ / fmt::format("{:016x}{}", static_cast<std::uint64_t>(stream->id),
-                                                kStreamExtension),
+  replace_file_durably(get_stream_path(stream->id),
                        to_string_view(append_checksum(Bytes(text.begin(), text.end()))),
                        FileAccess::world_readable);
 }
@@ -177,8 +179,14 @@ std::optional<OutputContents> DownloadSpool::migrate_timestamp_record(unsigned l
   return contents;
 }
 
-void DownloadSpool::remove_contents() const {
+void DownloadSpool::remove_contents(const std::set<StreamId>& kept_streams) const {
+  std::set<std::filesystem::path> kept_paths;
+  for (const SegmentKey key : list_segments()) {
+    if (kept_streams.contains(key.stream))
+      kept_paths.insert({get_segment_path(key), get_stream_path(key.stream)});
+  }
   for (const auto& entry : std::filesystem::directory_iterator(directory_)) {
+    if (kept_paths.contains(entry.path())) continue;
     const std::string name = entry.path().filename();
     if (name.starts_with(kOutputRecordName) || name.find(kSegmentExtension) != std::string::npos ||
         name.find(kStreamExtension) != std::string::npos) {

@@ -27,8 +27,8 @@ class DownloadSpool {
   std::set<SegmentKey> list_segments() const;
   /// Extends `selection` to the last requested segment that an earlier attempt has saved.
   void extend_selection(Selection& selection) const;
-  /// Durably records `stream` if it has a retention period, so that its segments can be used when
-  /// no node describes it any more.
+  /// Durably records `stream`, so that its segments can be identified when no node describes it any
+  /// more.
   void save_stream(const StreamPtr& stream) const;
   /// Returns the streams that save_stream() has recorded, except those whose files are damaged.
   std::vector<StreamPtr> load_streams() const;
@@ -41,10 +41,12 @@ class DownloadSpool {
   /// Returns the contents of the existing output, or nothing unless it is a recorded file. Where
   /// the record is unclear about a segment, it is taken to have `layer_count` layers.
   std::optional<OutputContents> find_output_contents(unsigned layer_count) const;
-  void remove_contents() const;
+  /// Removes all but the segments and descriptions of `kept_streams`.
+  void remove_contents(const std::set<StreamId>& kept_streams = {}) const;
 
  private:
   std::filesystem::path get_segment_path(SegmentKey key) const;
+  std::filesystem::path get_stream_path(StreamId id) const;
   std::filesystem::path get_record_path(const std::filesystem::path& video_path) const;
   std::optional<OutputContents> migrate_timestamp_record(unsigned layer_count) const;
 

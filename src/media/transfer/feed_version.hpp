@@ -11,13 +11,15 @@ namespace ridgecast::media {
 /// and the last segments, which the daemon can still lose.
 class FeedVersion {
  public:
-  explicit FeedVersion(StreamPtr stream) : status_{.stream = std::move(stream)} {}
+  explicit FeedVersion(StreamPtr stream, std::size_t packet_size = 0)
+      : status_{.stream = std::move(stream)}, packet_size_(packet_size) {}
 
   const Stream& get_stream() const { return *status_.stream; }
   const PublicationStatus& get_status() const { return status_; }
   /// Returns the stream's description with the length of what was sent.
   StreamDescription describe_end() const;
   SegmentNumber get_acknowledged_count() const { return acknowledged_count_; }
+  std::size_t get_packet_size() const { return packet_size_; }
   bool is_acknowledged() const { return acknowledged_count_ >= sent_count_; }
   std::size_t get_kept_count() const { return kept_segments_.size(); }
 
@@ -42,6 +44,7 @@ class FeedVersion {
   SegmentNumber get_first_kept() const { return sent_count_ - kept_segments_.size(); }
 
   PublicationStatus status_;
+  std::size_t packet_size_;
   SegmentNumber sent_count_ = 0;
   std::int64_t frame_count_ = 0;
   /// Every segment below this number was reported in custody, which a daemon may forget.

@@ -20,10 +20,16 @@ LivePublisher::LivePublisher(PublisherConnection& connection, StreamDescription 
 
 void LivePublisher::append_segment(EncodedSegment segment) {
   backlog_.push_back(std::move(segment));
-  connection_.try_calls([this](control::Client& client) {
-    synchronize_feed(client);
-    connection_.report_status(versions_.back().get_status());
-  });
+  if (backlog_.size() >= min_sent_backlog_size_) {
+    const auto start_time = std::chrono::steady_clock::now();
+    connection_.try_calls([this](control::Client& client) {
+      synchronize_feed(client);
+      connection_.report_status(versions_.back().get_status());
+    });
+    // What was encoded while a daemon hung joins the backlog first, where limit_memory() sees it.
+    const auto encoded_count = (std::chrono::steady_clock::now() - start_time) / kSegmentDuration;
+    min_sent_backlog_size_ = backlog_.empty() ? 0 : backlog_.size() + encoded_count;
+  }
   limit_memory();
 }
 
@@ -54,7 +60,8 @@ void LivePublisher::finish_interrupted_versions(control::Client& client) {
     PublicationStatus status;
     try {
       status = client.finish_interrupted_feed(version.describe_end(), connection_.get_identity(),
-                                              version.get_acknowledged_count());
+                                              version.get_acknowledged_count(),
+                                              version.get_packet_size());
     } catch (const Failure& failure) {
       status.error = {failure.get_code(), failure.what()};
     }
@@ -74,12 +81,15 @@ void LivePublisher::send_backlog(control::Client& client) {
       continue;
     }
     if (versions_.empty() || versions_.back().get_stream().id != stream->id)
-      versions_.emplace_back(stream);
+      versions_.emplace_back(stream, client.get_publication_status().packet_size);
+    // A daemon that restarts out of range cannot know of a withdrawal, which must cover the version
+    // that it begins too.
+    if (!description_.first_version) description_.first_version = stream->version;
     const EncodedSegment& segment =
         versions_.back().add_segment(stream, std::move(backlog_.front()));
     backlog_.pop_front();
     open_frame_count_ += segment.frame_count;
-    client.append_segment(segment.payloads, segment.is_source_lost);
+    client.append_segment(segment.payloads, segment.is_source_lost, backlog_.size());
   }
 }
 
@@ -99,9 +109,21 @@ bool LivePublisher::update_version(FeedVersion& version, const PublicationStatus
     return true;
   }
   if (&version == &versions_.back() && backlog_.empty()) throw Failure(*status.error);
-  // The withdrawal or the retention period of an earlier version ends its custody on purpose.
-  if (status.error->code != ErrorCode::withdrawn && !version.is_acknowledged())
+  if (version.is_acknowledged()) return false;
+  if (status.error->code != ErrorCode::withdrawn) {
     deferred_error_ = status.error;
+    return false;
+  }
+  // The withdrawal or the retention period of an earlier version ends its custody on purpose. The
+  // revocation of its key gives the same error code.
+  const std::optional<VersionState> state = connection_.find_version_state(version.get_stream());
+  if (state == VersionState::active || state == VersionState::untrusted) {
+    deferred_error_ = {ErrorCode::unauthorized,
+                       fmt::format("the key of {} was revoked or expired before its segments from "
+                                   "{} on were acknowledged, so they may not be in custody",
+                                   version.get_stream().versioned_name.to_uri(),
+                                   version.get_acknowledged_count())};
+  }
   return false;
 }
 

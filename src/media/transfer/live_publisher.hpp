@@ -37,6 +37,8 @@ class LivePublisher {
   StreamDescription description_;
   /// The segments that have no version yet.
   std::deque<EncodedSegment> backlog_;
+  /// The daemon is called again once the backlog has this size.
+  std::size_t min_sent_backlog_size_ = 0;
   /// Oldest first.
   std::list<FeedVersion> versions_;
   /// The frames that were sent to the connection's publication, until it is finished.

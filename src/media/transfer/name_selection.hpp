@@ -15,16 +15,21 @@ struct NameSelection {
   std::optional<std::string> coverage_error;
   /// The requested name, if it is a feed and no range limits the selection.
   std::optional<ndn::Name> whole_feed_name;
+  /// The versions in the spool that have been withdrawn since, and that the output may lose.
+  std::map<StreamId, ndn::Name> withdrawn_versions;
+  /// The streams in the spool that neither it nor the node describes.
+  std::set<StreamId> unknown_streams;
 
   bool has_all_versions() const { return skipped_versions.empty() && !coverage_error; }
 };
 
 /// Selects `range` of a clip, or of all playable versions of a feed. If `name` has a version, the
-/// later ones are left out.
+/// later ones are left out. See Client::check_directory_coverage() for `spare_pole_count`.
 NameSelection select_across_versions(control::Client& client, const ndn::Name& name,
-                                     const TimeRange& range);
+                                     const TimeRange& range, unsigned spare_pole_count);
 
-/// Adds to a selection of a whole feed the versions that `spool` has and that have wholly expired.
+/// Adds to a selection of a whole feed the versions that `spool` has and that have wholly expired,
+/// and lists the other streams of `spool` that are not selected.
 void add_expired_versions(control::Client& client, const DownloadSpool& spool,
                           NameSelection& selection);
 

@@ -21,7 +21,8 @@ bool includes_contents(const OutputContents& contents, const OutputContents& sub
 
 OutputGuard::OutputGuard(std::filesystem::path path, Replacement replacement,
                          const DownloadSpool* spool, const std::vector<Selection>& selections,
-                         unsigned layer_count)
+                         unsigned layer_count,
+                         const std::map<StreamId, ndn::Name>& withdrawn_versions)
     : path_(std::move(path)), replacement_(replacement) {
   if (replacement == Replacement::any_file || !initial_state_) return;
   if (spool) contents_ = spool->find_output_contents(layer_count);
@@ -29,6 +30,8 @@ OutputGuard::OutputGuard(std::filesystem::path path, Replacement replacement,
     if (replacement == Replacement::own_or_unrecorded_output) return;
     throw_invalid_input("{} exists; pass --force to replace it", path_.string());
   }
+  std::erase_if(*contents_,
+                [&](const auto& item) { return withdrawn_versions.contains(item.first.stream); });
   for (const auto& [key, saved_layer_count] : *contents_) {
     if (is_selected(selections, key) && saved_layer_count <= layer_count) continue;
     throw_invalid_input(

@@ -18,9 +18,10 @@ enum class Replacement : std::uint8_t {
 class OutputGuard {
  public:
   /// Throws Failure (invalid_input) if no download of `layer_count` layers of `selections` could
-  /// replace the file. `spool` may be null.
+  /// replace the file. `spool` may be null. The file may lose the segments of `withdrawn_versions`.
   OutputGuard(std::filesystem::path path, Replacement replacement, const DownloadSpool* spool,
-              const std::vector<Selection>& selections, unsigned layer_count);
+              const std::vector<Selection>& selections, unsigned layer_count,
+              const std::map<StreamId, ndn::Name>& withdrawn_versions);
 
   /// Throws Failure unless `new_path`, which `report` describes, may replace the file as it is now.
   void check_new_output(const std::filesystem::path& new_path, const DownloadReport& report) const;

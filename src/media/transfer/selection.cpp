@@ -43,7 +43,9 @@ Selection select_version(control::Client& client, const StreamPtr& stream) {
 std::vector<Selection> apply_range(const std::vector<Selection>& versions, const TimeRange& range) {
   const Stream& latest = *versions.back().stream;
   if (sum_durations(versions) == 0s) {
-    throw Failure(ErrorCode::not_found,
+    if (versions.back().expired_count > 0 && !versions.back().is_end_unknown)
+      throw Failure(ErrorCode::withdrawn, latest.versioned_name.to_uri() + " has expired");
+    throw Failure(versions.back().is_end_unknown ? ErrorCode::not_ready : ErrorCode::not_found,
                   fmt::format("no reachable node has a segment of {}", latest.name.to_uri()));
   }
   // Times count from the start of the first version, even if that has expired.
@@ -66,11 +68,15 @@ Selection select_range(control::Client& client, const StreamPtr& stream, const T
   return apply_range({select_version(client, stream)}, range).front();
 }
 
+bool is_segment_stored(const Stream& stream, SegmentNumber number, const Inventory& inventory) {
+  return inventory.get_layer_count(custody::get_stored_key(stream, number).segment) >=
+         stream.layer_kbps.size();
+}
+
 Selection trim_to_stored_segments(Selection selection, const Inventory& inventory) {
   const Stream& stream = *selection.stream;
   const auto is_stored = [&](SegmentNumber number) {
-    return inventory.get_layer_count(custody::get_stored_key(stream, number).segment) >=
-           stream.layer_kbps.size();
+    return is_segment_stored(stream, number, inventory);
   };
   SegmentNumber first = selection.segments.first;
   SegmentNumber end = selection.segments.get_end();

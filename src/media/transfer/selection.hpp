@@ -38,4 +38,7 @@ Selection select_range(control::Client& client, const StreamPtr& stream, const T
 /// Failure (not_found) if such a segment remains between others, or if no segment remains.
 Selection trim_to_stored_segments(Selection selection, const Inventory& inventory);
 
+/// Returns true if `inventory` has all layers of segment `number` of `stream`.
+bool is_segment_stored(const Stream& stream, SegmentNumber number, const Inventory& inventory);
+
 }  // namespace ridgecast::media

@@ -20,8 +20,7 @@ std::vector<VersionHistory> list_archivable_versions(const NameHistory& history)
         (version.kind == StreamKind::live || (version.kind == StreamKind::clip && !is_replaced))) {
       versions.push_back(version);
     }
-    is_replaced |=
-        version.state != VersionState::untrusted && version.state <= VersionState::expired;
+    is_replaced |= version.underlying_state == VersionState::active;
   }
   std::ranges::reverse(versions);
   return versions;

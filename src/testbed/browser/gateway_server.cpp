@@ -148,6 +148,7 @@ class GatewayServer::Connection final : public gateway::PageLink {
 
   void open_channel() {
     get_counters().increment("page.channels");
+    socket_->set_settings({.has_linear_timeouts = true});
     send_message({MessageKind::response});
     const Neighbor peer = socket_->get_peer();
     const cell::Client client{static_cast<ViewerId>(peer.address), [peer] { return peer.address; }};

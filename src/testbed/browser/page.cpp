@@ -125,6 +125,7 @@ gateway::Subscription Page::create_subscription(int next_segment) const {
   if (session_->stream && next_segment != player::kDefaultSegment) {
     subscription.name = session_->stream->versioned_name;
     subscription.revision = session_->stream->revision;
+    subscription.has_played_live = session_->has_played_live;
   }
   if (const auto id = stream_ids_.find(session_->name); id != stream_ids_.end())
     subscription.copies = store_.describe_copies(id->second, std::max(next_segment, 0));
@@ -169,6 +170,7 @@ void Page::on_text(const Json& json, const MessageBody& body, TimePoint started_
   if (type == "stream") {
     const StreamPtr previous_stream = session_->stream;
     session_->stream = json.at("stream");
+    session_->has_played_live |= session_->stream->is_running_feed();
     if (previous_stream && previous_stream->id != session_->stream->id)
       policy_.on_version_changed();
     stream_ids_[session_->name] = session_->stream->id;

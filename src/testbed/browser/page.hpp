@@ -41,6 +41,7 @@ class Page {
     PageObserver& observer;
     StreamPtr stream;
     unsigned received_layer_count = 0;
+    bool has_played_live = false;
     /// The segments that wait for playback to start; absent afterwards.
     std::optional<std::vector<std::function<void()>>> held_segments{std::in_place};
   };

@@ -10,6 +10,9 @@ constexpr Duration kInitialRoundTrip = 333ms;  ///< Gives the initial timeout of
 /// acknowledgement buffer hides them from TCP, and the radio model has none.
 constexpr Duration kLinkRetryTime = 30ms;
 constexpr unsigned kMaxBackoffExponent = 10;
+/// Linux's tcp_stream_is_thin() and TCP_THIN_LINEAR_RETRIES.
+constexpr unsigned kMaxThinFrameCount = 3;
+constexpr unsigned kLinearTimeoutCount = 6;
 
 }  // namespace
 
@@ -152,7 +155,11 @@ Duration TcpSender::get_retransmission_timeout() const {
       round_trip_ == 0s
           ? 3 * kInitialRoundTrip
           : round_trip_ + std::max(4 * round_trip_deviation_, settings_.min_retransmission_timeout);
-  return std::min(timeout * (1 << std::min(timeout_count_, kMaxBackoffExponent)),
+  const bool is_thin =
+      settings_.has_linear_timeouts && sent_end_ - acked_end_ <= kMaxThinFrameCount;
+  const unsigned exponent =
+      timeout_count_ - (is_thin ? std::min<unsigned>(timeout_count_, kLinearTimeoutCount) : 0);
+  return std::min(timeout * (1 << std::min(exponent, kMaxBackoffExponent)),
                   settings_.max_retransmission_timeout);
 }
 

@@ -11,6 +11,9 @@ struct TcpSettings {
   /// Added to the round trip.
   Duration min_retransmission_timeout = 200ms;
   Duration max_retransmission_timeout = 120s;
+  /// TCP_THIN_LINEAR_TIMEOUTS: with under four unacknowledged frames, the first six timeouts do not
+  /// double the next.
+  bool has_linear_timeouts = false;
   /// If false, neither a loss nor a timeout shrinks the congestion window.
   bool is_loss_congestion = true;
 };

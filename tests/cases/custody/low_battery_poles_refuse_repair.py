@@ -28,16 +28,18 @@ def detect_fault(is_control):
         site.stop_nodes(*holders[1:])
 
         def count_copies():
-            return sum(
-                len(site.list_stored_segments(pole, stream_id)) == 2
+            # The two segments may go to different poles.
+            stored = [
+                site.list_stored_segments(pole, stream_id)
                 for pole in POLES
                 if pole not in holders[1:]
-            )
+            ]
+            return min(sum(segment in segments for segments in stored) for segment in range(2))
 
         is_repaired = wait_until(
             lambda: count_copies() >= 3, int(os.environ.get("COPY_TIMEOUT_S", 100))
         )
-        log_message(f"{count_copies()} running poles hold the clip; expected 3")
+        log_message(f"{count_copies()} running poles hold each segment; expected 3")
         return not is_repaired
 
 

@@ -27,7 +27,10 @@ def detect_fault(is_control):
         subprocess.run(["fallocate", "-l", str(filler_bytes + (12 << 20)), "p3/filler"], check=True)
         for index in range(5 if is_control else RECORD_COUNT):
             require_condition(
-                site.run_cli("p1", "revoke", f"{index + 1:016x}", is_quiet=True).returncode == 0,
+                site.run_cli(
+                    "p1", "revoke", f"{index + 1:016x}", "--force", is_quiet=True
+                ).returncode
+                == 0,
                 "a record is published",
             )
         time.sleep(3)

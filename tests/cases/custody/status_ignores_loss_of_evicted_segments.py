@@ -4,12 +4,22 @@
 All three poles return with empty disks. Expected: the clip can be fetched, or its status is not
 safe. --control gives the publisher room to keep the clip.
 """
+import contextlib
 import shutil
+import sqlite3
 import time
 
 from custody_site import Site, create_video, require_condition, run_case, wait_until
 
 POLES = ["p1", "p2", "p3"]
+SEGMENT_COUNT = 5
+
+
+def count_ledger_entries(stream_id):
+    prefix = b"handover/1/" + bytes.fromhex(stream_id)
+    with contextlib.closing(sqlite3.connect("file:crew/store.db?mode=ro", uri=True)) as database:
+        query = "SELECT COUNT(*) FROM entries WHERE key > ? AND key < ?"
+        return database.execute(query, [prefix, prefix + b"\xff"]).fetchone()[0]
 
 
 def detect_fault(is_control):
@@ -24,9 +34,16 @@ def detect_fault(is_control):
 
         site.start_nodes()
         for seed, name in enumerate(("/h/old", "/h/new")):
-            video = create_video("input.y4m", 10, seed=seed, amplitude=128)
+            video = create_video("input.y4m", 2 * SEGMENT_COUNT, seed=seed, amplitude=128)
             site.run_checked("crew", "publish", name, video, "--timeout", "40")
-        time.sleep(8)  # The publisher saves its record of the hand-over.
+        old_id = site.list_publications("crew")[0]["stream"]["id"]
+        stored_count = len(site.list_stored_segments("crew", old_id))
+        require_condition((stored_count < SEGMENT_COUNT) != is_control, "an eviction")
+        require_condition(
+            wait_until(lambda: count_ledger_entries(old_id) == stored_count, 30),
+            "the publisher erases the ledger entries of the evicted segments",
+        )
+        time.sleep(3)  # It saves its record of the hand-over.
         site.stop_nodes("crew", *POLES)
         for pole in POLES:
             shutil.rmtree(pole)

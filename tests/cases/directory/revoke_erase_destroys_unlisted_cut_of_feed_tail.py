@@ -25,7 +25,7 @@ def run_scenario(checkout, is_control):
         (cut,) = site.list_states("editor", CUT)
         site.require_cli("p2", "get", CUT, "--raw", "before")
         site.stop_nodes("camera", "editor")
-        options = () if is_control else ("--erase", "--yes")
+        options = () if is_control else ("--erase", "--yes", "--trust-dates")
         revocation = site.require_cli(
             "p5", "revoke", "keys/camera.cert", "--keep-before", cutoff, *options
         )

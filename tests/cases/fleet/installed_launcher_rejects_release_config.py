@@ -33,12 +33,7 @@ def detect_fault(checkout, is_control):
         )
 
         (site.directory / "keys/operator.token").unlink()
-        result = site.run_json(
-            None, "provision", "poles.csv", "--output", "poles", checkout=checkout
-        )
-        if "error" in result or result["warnings"]:
-            print("provision refuses or warns:", result.get("error") or result["warnings"])
-            return False
+        site.check_cli(None, "provision", "poles.csv", "--output", "poles", checkout=checkout)
         site.stop_nodes("p1")
         site.install_files("p1")
         if is_control:

@@ -4,7 +4,8 @@ the feed's viewers.
 
 Six clients of the camera's NDN socket each keep 1,000 Interests pending, within the quota of a
 face.
-Expected: a viewer on a pole keeps playing. Control: one client.
+Expected: a viewer on a pole keeps playing, the table stays within its caps, and it empties once
+the Interests have expired. Control: one client.
 """
 import contextlib
 import threading
@@ -51,7 +52,14 @@ def check_behavior(checkout, is_control):
             f"stalled for {stall_s:.1f} s:"
             f" {viewer.format_history()}\n{status['usage']} {status['counters']}"
         )
-        return stall_s < 3
+        usage, limit = status["usage"], status["pending_limit"]
+        is_capped = (
+            usage["pending_peak_count"] <= limit and usage["pending_peak_bytes"] <= 512 * limit
+        )
+        is_drained = wait_until(
+            lambda: site.get_status("camera")["usage"]["pending_count"] < 10, 12
+        )
+        return stall_s < 3 and is_capped and bool(is_drained)
 
 
 run_script(check_behavior)

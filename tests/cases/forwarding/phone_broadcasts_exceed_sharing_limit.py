@@ -2,7 +2,8 @@
 """A phone's broadcasts to other phones are not limited by sharing_kbps.
 
 A phone with sharing_kbps = 200 holds a clip, and the pole is gone. Eight phones play the clip.
-The holder may send at most 1.5 times its limit over 30 s.
+The holder may send at most its limit over 30 s, with headers and control messages, and
+3% more for the bursts at both ends.
 Usage: SCRIPT CHECKOUT [--control]. The control has one viewer, which is served by unicast.
 """
 
@@ -62,7 +63,7 @@ def check_behavior(checkout, is_control):
             f"{len(viewers)} viewers: the holder sent {sent_kbps:.0f} kbit/s with sharing_kbps ="
             f" {SHARING_KBPS}"
         )
-        return sent_kbps <= 1.5 * SHARING_KBPS
+        return sent_kbps <= 1.03 * SHARING_KBPS
 
 
 run_script(check_behavior)

@@ -1,7 +1,9 @@
 #!/usr/bin/python3 -B
 """`media.m3u8` of an ended feed with --retention changes after EXT-X-ENDLIST, if opened directly.
 
-RFC 8216 forbids that. --control opens the URL that index.m3u8 names.
+This is an open bug: GW3 promises that a playlist never changes after EXT-X-ENDLIST, and this one
+loses its expired segments.
+--control opens the URL that index.m3u8 names.
 """
 import time
 

@@ -107,6 +107,9 @@ def check_behaviour(checkout, is_control):
                 first_frames[kind] = read_saved_frames()
         site.stop_nodes(*FIRST_POLES)
         site.start_nodes(*SECOND_POLES)
+        # Three missing poles could hold another version, so the archive would stay incomplete.
+        for pole in FIRST_POLES:
+            site.run_checked("p4", "revoke", f"keys/{pole}.cert")
 
         all_frames, faults = list(range(DURATION_S * FRAME_RATE)), []
         for kind, calls in itertools.product(EXPORTS, SYSTEM_CALLS):

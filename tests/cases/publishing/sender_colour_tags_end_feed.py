@@ -1,8 +1,8 @@
 #!/usr/bin/python3 -B
 """PUB6: one sender whose colour tags the filter chain rejects ends `publish --live`.
 
-Three senders connect in turn. The second is tagged BT.2020 constant luminance with PQ; with
---control, BT.2020 non-constant luminance with PQ.
+Three senders connect in turn. The second is tagged ICtCp with the BT.709 transfer function; with
+--control, BT.2020 non-constant luminance.
 """
 import signal
 import time
@@ -19,9 +19,9 @@ def check_behaviour(checkout, is_control):
             "-color_primaries",
             "bt2020",
             "-color_trc",
-            "smpte2084",
+            "bt709",
             "-colorspace",
-            "bt2020nc" if is_control else "bt2020c",
+            "bt2020nc" if is_control else "ictcp",
         )
         paths = [
             create_video("first.mp4", SENDER_DURATION_S),

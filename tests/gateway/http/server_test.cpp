@@ -6,6 +6,7 @@
 #include <boost/asio/read.hpp>
 #include <boost/asio/read_until.hpp>
 #include <boost/asio/write.hpp>
+#include <filesystem>
 
 #include "runtime/failure.hpp"
 #include "runtime/loop_fixture.hpp"
@@ -50,8 +51,8 @@ class ServerTest : public LoopFixture {
   }
 
   /// The client has an address of its own, and a receive buffer of a few kilobytes.
-  tcp::socket send_request(const std::string& request) {
-    tcp::socket socket(loop.get_io_context(), {boost::asio::ip::make_address("127.0.0.2"), 0});
+  tcp::socket send_request(const std::string& request, const char* source = "127.0.0.2") {
+    tcp::socket socket(loop.get_io_context(), {boost::asio::ip::make_address(source), 0});
     socket.set_option(tcp::socket::receive_buffer_size(4096));
     socket.connect({boost::asio::ip::address_v4::loopback(), port});
     write(socket, boost::asio::buffer(request));
@@ -93,6 +94,39 @@ class ServerTest : public LoopFixture {
   std::uint16_t port = 0;
   WebSocket* websocket = nullptr;
 };
+
+TEST_F(ServerTest, OnlyAProxyOnThisHostNamesAClientAndOnlyItsLastAddressCounts) {
+  handle_request = [](Exchange& exchange) {
+    exchange.send_response(
+        {.body = create_body("<" + exchange.get_request().forwarded_address + ">")});
+  };
+  start_server();
+  const auto fetch_address = [&](const std::string& list, const char* source) {
+    return read_until_closed(
+        send_request("GET / HTTP/1.0\r\nX-Forwarded-For: " + list + "\r\n\r\n", source));
+  };
+  EXPECT_THAT(fetch_address("192.0.2.1", "127.0.0.2"), EndsWith("<>"));
+  EXPECT_THAT(fetch_address("unknown", "127.0.0.1"), EndsWith("<>"));
+  EXPECT_THAT(fetch_address("192.0.2.1, 2001:db8::2", "127.0.0.1"), EndsWith("<2001:db8::2>"));
+  EXPECT_THAT(fetch_address("192.0.2.1\r\nx-forwarded-for: 192.0.2.3", "127.0.0.1"),
+              EndsWith("<192.0.2.3>"));
+}
+
+TEST_F(ServerTest, AProxiedClientGetsAQuarterOfTheConnectionsAndAnIdleOneCountsForNoClient) {
+  start_server({.max_connections = 8, .max_connections_per_address = 1});
+  const auto send_proxied = [&](const std::string& line, const std::string& address) {
+    return send_request("GET " + line + "\r\nX-Forwarded-For: " + address + "\r\n\r\n",
+                        "127.0.0.1");
+  };
+  const tcp::socket idle = send_proxied("/?text=idle HTTP/1.1", "192.0.2.1");
+  run_until([&] { return idle.available() > 0; });
+  const tcp::socket first = send_proxied("/pending HTTP/1.1", "192.0.2.1");
+  const tcp::socket second = send_proxied("/pending HTTP/1.1", "192.0.2.1");
+  wait_for_operation_count(3);
+  EXPECT_THAT(read_until_closed(send_proxied("/?text=a HTTP/1.0", "192.0.2.1")),
+              StartsWith("HTTP/1.0 429"));
+  EXPECT_THAT(read_until_closed(send_proxied("/?text=b HTTP/1.0", "192.0.2.2")), EndsWith("b"));
+}
 
 TEST_F(ServerTest, AnExceptionClosesOnlyItsConnection) {
   start_server();
@@ -191,6 +225,43 @@ TEST_F(ServerTest, CountsEachOutstandingByteOfAWebSocketOnce) {
   EXPECT_EQ(Bytes(received.begin() + 14, received.begin() + 16), (Bytes{1, 7}));
 }
 
+TEST_F(ServerTest, ASnapshotReplacesOnlyAWaitingSnapshot) {
+  tcp::socket socket = open_websocket();
+  constexpr std::size_t kSnapshotSize = 60'000;
+  for (std::uint8_t index = 0; index < 10; ++index) {
+    ASSERT_TRUE(
+        websocket->send_message({.prefix = Bytes(kSnapshotSize, index), .is_snapshot = true}));
+    if (index == 1) websocket->send_message({.prefix = {42}});
+  }
+  Bytes expected{0x82, 126, kSnapshotSize >> 8, kSnapshotSize & 0xff};
+  expected.insert(expected.end(), kSnapshotSize, 0);
+  expected.insert(expected.end(),
+                  {0x82, 1, 42, 0x82, 126, kSnapshotSize >> 8, kSnapshotSize & 0xff});
+  expected.insert(expected.end(), kSnapshotSize, 9);
+  ASSERT_EQ(websocket->get_outstanding_bytes(), expected.size());
+
+  Bytes received(expected.size());
+  bool is_read = false;
+  async_read(socket, boost::asio::buffer(received), [&](auto&&...) { is_read = true; });
+  run_until([&] { return is_read && websocket->get_outstanding_bytes() == 0; });
+  EXPECT_EQ(received, expected);
+}
+
+TEST_F(ServerTest, AWebSocketHasLinearTimeouts) {
+  const tcp::socket socket = open_websocket();
+  int is_linear = 0;
+  for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd")) {
+    const int descriptor = std::stoi(entry.path().filename());
+    tcp::endpoint peer;
+    socklen_t size = peer.capacity();
+    if (getpeername(descriptor, peer.data(), &size) != 0 || peer != socket.local_endpoint())
+      continue;
+    size = sizeof is_linear;
+    getsockopt(descriptor, IPPROTO_TCP, TCP_THIN_LINEAR_TIMEOUTS, &is_linear, &size);
+  }
+  EXPECT_EQ(is_linear, 1);
+}
+
 TEST_F(ServerTest, AnAbortedWebSocketIsReset) {
   tcp::socket socket = open_websocket();
   websocket->abort_connection();
@@ -212,6 +283,22 @@ TEST_F(ServerTest, AFloodOfWebSocketPingsIsLimited) {
       async_write(socket, boost::asio::buffer(frames), [&](auto&&...) { is_writing = false; });
     return counters.get_value("gateway.deferred_handlers") > 0;
   });
+}
+
+TEST_F(ServerTest, AResponseCanBecomeDueWhileItsConnectionCloses) {
+  start_server();
+  std::optional<Timer> write_timer;
+  server->set_response_scheduler([&](Exchange&, std::size_t, const auto& write_response) {
+    write_timer.emplace(loop.get_scheduler(),
+                        std::bind_front(write_response, AccessCategory::video));
+    return nullptr;
+  });
+  const tcp::socket socket = send_request("GET /large HTTP/1.1\r\n\r\n");
+  run_until([&] { return write_timer.has_value(); });
+  write_timer->start_after(0s);
+  server.reset();
+  EXPECT_FALSE(write_timer->is_running());
+  wait_for_operation_count(0);
 }
 
 TEST_F(ServerTest, PacesOnlyTheResponsesThatHaveNoCategory) {

@@ -23,6 +23,8 @@ class ScriptedConsumer final : public Consumer {
   MOCK_METHOD(OperationHandle, start_session, (const ndn::Name&, SessionObserver&), (override));
   MOCK_METHOD(OperationHandle, resolve_name, (const ndn::Name&, Duration, Callback<StreamPtr>),
               (override));
+  MOCK_METHOD(OperationHandle, measure_replaced_feed,
+              (StreamPtr, std::function<void(const StreamPtr&)>), (override));
   OperationHandle fetch_segment(FetchRequest request, Callback<Segment> on_done) override {
     fetches.push_back({std::move(request), std::move(on_done)});
     return std::make_unique<Operation>();

@@ -59,6 +59,49 @@ class ResponseQueueTest : public testing::Test {
   std::map<int, OperationHandle> handles;
 };
 
+TEST_F(ResponseQueueTest, UrgentMessagesAndSegmentsDoNotWaitForEachOther) {
+  int message_count = 0;
+  for (int id = 100; id < 200; ++id) {
+    handles[id] = queue.add_response({.deadline = scheduler.now(),
+                                      .write_response = [&](AccessCategory) { ++message_count; },
+                                      .get_outstanding_bytes = [] { return 1; },
+                                      .is_urgent_message = true});
+  }
+  for (int id = 1; id < 50; ++id) add_response(id);
+  run_for(1ms);
+  EXPECT_EQ(message_count, 8);
+  EXPECT_GT(written.size(), 1);
+  // Phones that acknowledge nothing do not block the other pages' messages.
+  run_for(2s);
+  EXPECT_EQ(message_count, 100);
+}
+
+TEST_F(ResponseQueueTest, NoSegmentPrecedesAWaitingUrgentMessage) {
+  int message_count = 0;
+  add_response(1);
+  for (int id = 100; id < 200; ++id) {
+    handles[id] = queue.add_response({.deadline = scheduler.now(),
+                                      .write_response = [&](AccessCategory) { ++message_count; },
+                                      .get_outstanding_bytes = [] { return 1; },
+                                      .is_urgent_message = true});
+  }
+  run_for(1ms);
+  EXPECT_TRUE(written.empty() || message_count == 100);
+}
+
+TEST_F(ResponseQueueTest, UrgentMessagesDisplaceSegmentsOnASharedChannel) {
+  estimator.set_cochannel_neighbor(true);
+  add_response(1);
+  for (int id = 100; id < 200; ++id) {
+    handles[id] = queue.add_response({.deadline = scheduler.now() + kThumbnailDelay,
+                                      .write_response = [](AccessCategory) {},
+                                      .get_outstanding_bytes = [] { return 1; },
+                                      .is_urgent_message = true});
+  }
+  run_for(1ms);
+  EXPECT_TRUE(written.empty());
+}
+
 TEST_F(ResponseQueueTest, SlowReadersDoNotLowerTheCapacity) {
   const double capacity = queue.get_byte_capacity();
   // One client that acknowledges slowly, and then many whose receive windows are closed.

@@ -157,6 +157,84 @@ TEST_P(ViewerEventsTest, ALiveViewerReturnsWhenTheReplacingKeyIsRevoked) {
   expect_live_playback();
 }
 
+TEST_P(ViewerEventsTest, AViewerThatReturnsToADeadCameraGetsNoSegmentTwice) {
+  auto genuine = start_camera(main_node, 10s);
+  const std::uint64_t genuine_version = get_head()->version;
+  start_viewer(name);
+  genuine.reset();
+  mesh.kill_node(main_node);
+  mesh.run_for(8s);
+  const auto thief = start_camera(spare_node, 4s);
+  ASSERT_TRUE(wait_for_version(get_head()->version, 8s));
+  revoke_key(*get_head());
+  mesh.run_for(15s);
+  EXPECT_EQ(log.version, genuine_version);
+  EXPECT_EQ(std::set(log.positions.begin(), log.positions.end()).size(), log.positions.size());
+}
+
+TEST_P(ViewerEventsTest, AReplacedVersionWhoseCameraLostPowerPlaysAsARecording) {
+  auto first = start_camera(main_node, 21s);
+  const StreamPtr stream = get_head();
+  const SegmentNumber segment_count = first->get_segment_count();
+  first.reset();
+  mesh.kill_node(main_node);
+  const auto spare = start_camera(spare_node, 4s);
+  start_viewer(stream->versioned_name);
+  ASSERT_TRUE(wait_for_ending(40s));
+  EXPECT_EQ(log.ending, "end");
+  EXPECT_EQ(log.positions.size(), segment_count);
+  EXPECT_EQ(log.positions.back(), std::pair(stream->version, segment_count - 1));
+}
+
+TEST_P(ViewerEventsTest, AReplacedVersionsRecordingSkipsNothingAfterAnOutage) {
+  auto first = start_camera(main_node, 61s);
+  const StreamPtr stream = get_head();
+  const SegmentNumber segment_count = first->get_segment_count();
+  first.reset();
+  mesh.kill_node(main_node);
+  const auto spare = start_camera(spare_node, 4s);
+  start_viewer(stream->versioned_name);
+  set_viewer_loss(is_on_phone(), 1);
+  mesh.run_for(32s);
+  set_viewer_loss(is_on_phone(), 0);
+  ASSERT_TRUE(mesh.run_until([&] { return log.ending == "end"; }, 120s)) << log.ending;
+  EXPECT_EQ(log.positions.size(), segment_count);
+}
+
+TEST_P(ViewerEventsTest, AnEstimatedEndIsConfirmedIfSilentPolesReturnSoonAfterIt) {
+  const std::vector<std::size_t> silent_poles = kill_extra_poles(kCustodyCopyCount);
+  auto camera = start_camera(main_node, 20s);
+  start_viewer(name);
+  interrupt_feed(camera);
+  ASSERT_TRUE(mesh.run_until([&] { return !get_head()->is_running_feed(); }, 90s));
+  mesh.run_for(15s);
+  for (const std::size_t pole : silent_poles) mesh.start_node(pole);
+  EXPECT_TRUE(mesh.run_until([&] { return log.ending == "end"; }, 40s)) << log.ending;
+}
+
+TEST_P(ViewerEventsTest, APinnedViewerGetsTheEndWhenItsDeadCameraIsReplaced) {
+  auto first = start_camera(main_node, 11s);
+  start_viewer(get_head()->versioned_name);
+  const SegmentNumber segment_count = first->get_segment_count();
+  mesh.run_for(500ms);
+  first.reset();
+  mesh.kill_node(main_node);
+  EXPECT_FALSE(wait_for_ending(30s));
+  const auto spare = start_camera(spare_node, 1s);
+  ASSERT_TRUE(wait_for_ending(40s));
+  EXPECT_EQ(log.ending, "end");
+  EXPECT_GE(log.positions.back().second + 1, segment_count);
+}
+
+TEST_P(ViewerEventsTest, AReplacedVersionWhoseCameraRunsStaysLive) {
+  const auto first = start_camera(main_node, 20s);
+  const StreamPtr stream = get_head();
+  const auto spare = start_camera(spare_node, 4s);
+  start_viewer(stream->versioned_name);
+  EXPECT_GT(log.positions.front().second, 5);
+  EXPECT_FALSE(wait_for_ending(40s));
+}
+
 TEST_P(ViewerEventsTest, ALiveViewerReturnsAfterMissingTheRevocation) {
   const auto genuine = start_camera(main_node, 10s);
   start_viewer(name);
@@ -234,6 +312,37 @@ TEST_P(ViewerEventsTest, AViewerGetsTheEndOfAFeedWhoseKeyExpires) {
   EXPECT_EQ(log.ending, "end");
 }
 
+TEST_P(ViewerEventsTest, AnEstimatedEndIsAnErrorWhileThreePolesAreSilent) {
+  kill_extra_poles(kCustodyCopyCount);
+  auto camera = start_camera(main_node, 20s);
+  start_viewer(name);
+  interrupt_feed(camera);
+  ASSERT_TRUE(wait_for_ending(90s));
+  EXPECT_EQ(log.ending, "not_ready");
+}
+
+TEST_P(ViewerEventsTest, AnEstimatedEndIsConfirmedWhileOnePoleIsSilent) {
+  kill_extra_poles(1);
+  auto camera = start_camera(main_node, 20s);
+  start_viewer(name);
+  interrupt_feed(camera);
+  ASSERT_TRUE(wait_for_ending(90s));
+  EXPECT_TRUE(get_head()->is_length_estimated);
+  EXPECT_EQ(log.ending, "end");
+}
+
+TEST_P(ViewerEventsTest, AMissingNameIsAnErrorWhileThreePolesAreSilent) {
+  kill_extra_poles(kCustodyCopyCount);
+  Node& node = mesh.get_node(is_on_phone() ? phone : poles.back());
+  if (is_page()) {
+    viewer = std::make_unique<PageViewer>(node, Json{{"name", name}}, -1, log);
+  } else {
+    viewer = std::make_unique<SessionViewer>(node, name, log);
+  }
+  ASSERT_TRUE(wait_for_ending(8s));
+  EXPECT_EQ(log.ending, "not_ready");
+}
+
 TEST_P(ViewerEventsTest, AReplaySkipsExpiredSegments) {
   const auto camera = start_camera(main_node, 120s, /*retention=*/100s);
   const SegmentNumber last_segment = camera->finish_feed();
@@ -308,8 +417,58 @@ TEST_F(PageEventsTest, AReplacedFeedWithAnUnknownEndIsReportedOnlyIfItsSuccessor
   EXPECT_FALSE(wait_for_ending(50s)) << log.ending;
   mesh.set_link(spare_node, poles[0], 0);
   ASSERT_TRUE(wait_for_ending(40s));
-  EXPECT_EQ(log.ending, "not_found");
+  EXPECT_EQ(log.ending, "not_ready");
   EXPECT_FALSE(page.last_messages.contains("end"));
+}
+
+TEST_F(PageEventsTest, APageGetsTheRecordOnlyIfItHoldsAnotherLength) {
+  const auto camera = start_camera(main_node, 20s);
+  const StreamPtr running = get_head();
+  revoke_key(*running, 6);
+  for (const SegmentNumber held_count : {0U, 5U, 6U}) {
+    log = {};
+    Json subscription{{"name", running->versioned_name}, {"revision", running->revision}};
+    if (held_count > 0) subscription["segment_count"] = held_count;
+    PageViewer page(pole, subscription, 2, log);
+    ASSERT_TRUE(wait_for_ending(15s));
+    EXPECT_EQ(page.last_messages.contains("stream"), held_count != 6) << held_count;
+    EXPECT_EQ(page.last_messages["end"]["name"], running->versioned_name.to_uri());
+    EXPECT_EQ(page.last_messages["end"]["is_length_estimated"], false);
+  }
+}
+
+TEST_F(PageEventsTest, ASeekBeyondAReplacedFeedGetsItsStoredLength) {
+  auto first = start_camera(main_node, 20s);
+  const StreamPtr replaced = get_head();
+  const SegmentNumber published_count = first->get_segment_count();
+  first.reset();
+  mesh.kill_node(main_node);
+  const auto spare = start_camera(spare_node, 30s);
+  PageViewer page(pole, {{"name", replaced->versioned_name}, {"is_live", false}}, 20, log);
+  ASSERT_TRUE(wait_for_ending(30s));
+  ASSERT_EQ(log.ending, "end");
+  EXPECT_NEAR(page.last_messages["end"]["segment_count"].get<double>(), published_count, 1);
+  EXPECT_EQ(page.last_messages["end"]["is_length_estimated"], true);
+}
+
+TEST_F(PageEventsTest, ALivePageReturnsFromTheMiddleOfARevokedClip) {
+  const auto genuine = start_camera(main_node, 10s);
+  const Identity key = issue_identity(
+      mesh.site, {.role = KeyRole::publisher, .prefix = name, .label = "intruder"}, mesh.random);
+  const StreamDescription description{
+      .name = name, .kind = StreamKind::clip, .layer_kbps = {300, 450, 750, 1500}};
+  const auto clip =
+      mesh.get_node(spare_node).get_producer()->start_publication({description, key}).value();
+  for (int index = 0; index < 30; ++index) clip->append_segment(test::make_payloads(index));
+  clip->finish_stream(30 * kSegmentDuration);
+  mesh.run_for(6s);
+  const StreamPtr revoked = get_head();
+  const PageViewer page(pole, {{"name", revoked->versioned_name}, {"has_played_live", true}}, 0,
+                        log);
+  ASSERT_TRUE(wait_for_version(revoked->version, 5s));
+  revoke_key(*revoked);
+  EXPECT_TRUE(wait_for_version(genuine->get_stream()->version, 8s));
+  EXPECT_EQ(log.ending, "");
 }
 
 TEST_F(PageEventsTest, AWithdrawalNamesTheVersion) {

@@ -24,5 +24,22 @@ TEST(InputTest, AnSrtPassphraseIsPassedUnchanged) {
   EXPECT_THROW(resolve_input("srt://127.0.0.1:1", {{"passphrase", "short"}}), Failure);
 }
 
+TEST(InputTest, AListenerAcceptsOnlyValidOptionsOfItsProtocol) {
+  const std::string srt = "srt://127.0.0.1:1";
+  const std::string rtmp = "rtmp://127.0.0.1:1/live/key";
+  EXPECT_NO_THROW(resolve_input(srt, {{"latency", "200000"},
+                                      {"transtype", "live"},
+                                      {"streamid", "camera"},
+                                      {"fflags", "+genpts"},
+                                      {"scan_all_pmts", "1"}}));
+  EXPECT_NO_THROW(resolve_input(
+      rtmp, {{"rtmp_buffer", "100"}, {"recv_buffer_size", "65536"}, {"flv_metadata", "true"}}));
+  EXPECT_THROW(resolve_input(srt, {{"rtsp_transport", "tcp"}}), Failure);
+  EXPECT_THROW(resolve_input(srt, {{"video_size", "640x360"}}), Failure);
+  EXPECT_THROW(resolve_input(srt, {{"probesize", "1"}}), Failure);
+  EXPECT_THROW(resolve_input(rtmp, {{"passphrase", "0123456789ab"}}), Failure);
+  EXPECT_THROW(resolve_input(rtmp, {{"rtmp_buffer", "abc"}}), Failure);
+}
+
 }  // namespace
 }  // namespace ridgecast::media

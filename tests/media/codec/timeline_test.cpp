@@ -17,6 +17,13 @@ class TimelineTest : public testing::Test {
   static constexpr int kPictureSize = 32;
   static constexpr std::int16_t kLoudLevel = 20000;
 
+  explicit TimelineTest(bool is_live = true)
+      : timeline(kStandardPreset.max_size, {.initial = 1s, .maximum = 30s}, is_live,
+                 {[](const Ladder&) {},
+                  [this](const AVFrame& picture, auto) { lumas.push_back(picture.data[0][0]); },
+                  [this](auto samples) { record_samples(samples); },
+                  [this](const std::string& notice) { notices.push_back(notice); }}) {}
+
   void add_picture(double time_s, std::uint8_t luma, unsigned run_index = 1) {
     FramePtr frame(av_frame_alloc());
     frame->format = AV_PIX_FMT_YUV420P;
@@ -45,6 +52,7 @@ class TimelineTest : public testing::Test {
   void record_samples(std::span<const StereoSample> samples) {
     for (const StereoSample& sample : samples) {
       if (!loud_time_s && sample[0] > kLoudLevel / 2) loud_time_s = 1.0 * sample_count / 48000;
+      if (sample[0] > kLoudLevel / 2) ++loud_sample_count;
       ++sample_count;
     }
   }
@@ -64,13 +72,9 @@ class TimelineTest : public testing::Test {
   std::vector<std::string> notices;
   std::vector<int> lumas;
   std::int64_t sample_count = 0;
+  std::int64_t loud_sample_count = 0;
   std::optional<double> loud_time_s;
-  Timeline timeline{kStandardPreset.max_size,
-                    {.initial = 1s, .maximum = 30s},
-                    {[](const Ladder&) {},
-                     [this](const AVFrame& picture, auto) { lumas.push_back(picture.data[0][0]); },
-                     [this](auto samples) { record_samples(samples); },
-                     [this](const std::string& notice) { notices.push_back(notice); }}};
+  Timeline timeline;
 };
 
 TEST_F(TimelineTest, KeepsEverySecondPictureOf60Fps) {
@@ -98,6 +102,45 @@ TEST_F(TimelineTest, KeepsThePicturesAfterAnOutlyingTimestamp) {
   for (int index = 0; index < 10; ++index) add_picture(index == 5 ? 0.9 : index / 30.0, 20 + index);
   EXPECT_EQ(std::unique(lumas.begin(), lumas.end()) - lumas.begin(), 10);
   EXPECT_THAT(notices, testing::Contains(testing::HasSubstr("The pictures step back by 0.70 s")));
+}
+
+TEST_F(TimelineTest, KeepsTheAudioAfterASmallBackwardStep) {
+  add_tracks(0, 2, 0, /*loud_s=*/0);
+  audio_time_s -= 0.3;
+  add_tracks(1.7, 4, 0, /*loud_s=*/0);
+  timeline.end_run();
+  EXPECT_NEAR(loud_sample_count / 48000.0, audio_time_s + 0.3, 0.01);
+}
+
+TEST_F(TimelineTest, ReportsTheOverlapThatALiveFeedDrops) {
+  add_tracks(0, 2, 0, /*loud_s=*/0);
+  audio_time_s -= 0.08;
+  add_tracks(2, 4, 0, /*loud_s=*/0);
+  EXPECT_THAT(notices, ElementsAre(testing::EndsWith("dropping the overlap")));
+}
+
+class ClipTimelineTest : public TimelineTest, public testing::WithParamInterface<double> {
+ protected:
+  ClipTimelineTest() : TimelineTest(/*is_live=*/false) {}
+};
+
+TEST_P(ClipTimelineTest, KeepsTheAudioAfterAStepThatTheResamplerWouldCut) {
+  add_tracks(0, 2, 0, /*loud_s=*/0);
+  audio_time_s -= GetParam();
+  add_tracks(2, 4, 0, /*loud_s=*/0);
+  timeline.end_run();
+  EXPECT_NEAR(loud_sample_count / 48000.0, audio_time_s + GetParam(), 0.01);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seconds, ClipTimelineTest, testing::Values(0.045, 0.07, 0.099));
+
+TEST_F(TimelineTest, AudioJitterDoesNotAccumulateDelay) {
+  for (int second = 0; second < 10; ++second) {
+    add_tracks(second, second + 1, 0, /*loud_s=*/0);
+    audio_time_s += second % 2 == 0 ? -0.2 : 0.2;
+  }
+  timeline.end_run();
+  EXPECT_LE(lumas.size(), 310U);
 }
 
 TEST_F(TimelineTest, KeepsAudioThatPrecedesTheFirstPicture) {

@@ -153,6 +153,13 @@ class BasePriority : public HistoryFixture {
                 AirtimeSample{.enhancement = time == 11s ? lowest_enhancement_airtime : 500ms});
     }
   }
+  /// Requests and control frames take 120 ms of each second from `start` until the drop.
+  void add_drop_beside_overhead(Duration start, Duration base_airtime) {
+    add_event(14200ms, 0, BaseLayerDropped{{kLive, 7}, 0, kReceiver, 1s});
+    for (Duration time = start; time <= 14s; time += 1s)
+      add_event(time, kReceiver,
+                AirtimeSample{.data = base_airtime, .request = 70ms, .control = 50ms});
+  }
 };
 
 TEST_F(BasePriority, DetectsAMissedBaseLayerBesideEnhancementTraffic) {
@@ -187,6 +194,21 @@ TEST_F(BasePriority, DetectsADropWhoseReceiverRanDuringPartOfTheWait) {
   add_fault(FaultAction::kill, {14s, 20s}, kReceiver);
   add_fault(FaultAction::jam, {10s, 20s}, kReceiver, 0.5);
   EXPECT_THAT(list_broken_promises(), ElementsAre(Promise::base_priority));
+}
+
+TEST_F(BasePriority, DetectsAMissedBaseLayerInACongestionCollapse) {
+  add_drop_beside_overhead(5s, 110ms);
+  EXPECT_THAT(list_broken_promises(), ElementsAre(Promise::base_priority));
+}
+
+TEST_F(BasePriority, NeedsOverheadThroughoutTenSeconds) {
+  add_drop_beside_overhead(6s, 10ms);
+  EXPECT_THAT(list_broken_promises(), IsEmpty());
+}
+
+TEST_F(BasePriority, IgnoresOverheadBelowTheAirtimeOfBaseLayers) {
+  add_drop_beside_overhead(5s, 130ms);
+  EXPECT_THAT(list_broken_promises(), IsEmpty());
 }
 
 TEST_F(BasePriority, IgnoresADropThatNoViewerMissed) {

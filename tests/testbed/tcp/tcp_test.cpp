@@ -184,6 +184,16 @@ TEST_F(TcpTest, ProbesOnceAndThenDoublesItsTimeout) {
   EXPECT_TRUE(accepted->is_closed());
 }
 
+TEST_F(TcpTest, LinearTimeoutsDelayTheBackoffOfAShortMessage) {
+  establish_connection();
+  accepted->set_settings({.has_linear_timeouts = true});
+  server_port.drop_all_frames();
+  write_message(1);
+  mesh.run_for(3s);
+  EXPECT_THAT(server_port.list_intervals(Type::data),
+              ElementsAre(202, 202, 202, 202, 202, 202, 202, 202, 404, 808));
+}
+
 TEST_F(TcpTest, SettingsLimitTheSynTimeout) {
   client_port.drop_all_frames();
   socket = client.connect(*pole, {.syn_timeout = 100ms, .max_retransmission_timeout = 300ms});

@@ -3,6 +3,7 @@ import {
   COPY_MESSAGE_TYPE,
   type Announcement,
   type CatalogMessage,
+  type EndMessage,
   type PoleMessage,
   type Subscription,
 } from "./messages";
@@ -23,7 +24,7 @@ export interface Subscriber {
   loadCopy(segment: number): void;
   startPlayback(): void;
   onSegment(segment: ReceivedSegment): void;
-  onEnd(segmentCount: number): void;
+  onEnd(message: EndMessage): void;
   /** `name` is the version, or the name with all its versions, that the error is about. */
   onError(code: string, name?: string): void;
 }
@@ -164,7 +165,7 @@ export class Channel {
     if (message.type === "catalog") this.catalog.value = message;
     if (message.type === "announcements") this.announcements.value = message.announcements;
     if (message.type === "stream" || message.type === "segment") assembler.addHeader(message);
-    if (message.type === "end") this.#findSubscriber(message)?.onEnd(message.segment_count);
+    if (message.type === "end") this.#findSubscriber(message)?.onEnd(message);
     if (message.type === "error")
       this.#findSubscriber(message)?.onError(message.code, message.name);
   }

@@ -7,6 +7,7 @@ export const [INIT_SEGMENT_TYPE, SEGMENT_PART_TYPE, COPY_MESSAGE_TYPE] = [0, 1, 
 export interface Subscription {
   name: string;
   revision?: number;
+  segment_count?: number;
   is_live: boolean;
   has_played_live?: true;
   max_layers: number;
@@ -49,10 +50,19 @@ export interface SegmentMessage {
   max_delay_ms?: number;
 }
 
+export interface EndMessage {
+  type: "end";
+  request: number;
+  segment_count: number;
+  /** The version that has ended. Absent if the pole runs an older release, as is the next key. */
+  name?: string;
+  is_length_estimated?: boolean;
+}
+
 export type PlaybackMessage =
   | StreamMessage
   | SegmentMessage
-  | { type: "end"; request: number; segment_count: number }
+  | EndMessage
   | { type: "error"; request: number; code: string; name?: string };
 
 export type PoleMessage =

@@ -21,6 +21,8 @@ export interface Stream {
 export interface ResolvedStream extends Stream {
   revision: number;
   layer_kbps: number[];
+  /** The feed may have more than `segment_count` segments. */
+  is_length_estimated?: boolean;
   /** The segments before this one have expired, or are about to. */
   start_segment?: number;
 }

@@ -4,6 +4,7 @@ import type { MediaSink, MediaType, SinkStatus } from "./media_sink";
 
 const BACK_BUFFER_SECONDS = 10;
 const VIDEO_CODEC = "vp09.00.31.08";
+const IS_WEBKIT = navigator.vendor.startsWith("Apple");
 
 type MediaSourceClasses = Partial<Record<"MediaSource" | "ManagedMediaSource", typeof MediaSource>>;
 const classes: MediaSourceClasses = window;
@@ -89,8 +90,9 @@ export class MseSink implements MediaSink {
   }
 
   endStream(): void {
-    // WebKitGTK crashes if the stream ends before it has decoded the first frame.
-    if (!this.#hasDecodedFrame) {
+    // WebKitGTK crashes if the stream ends before it has decoded the first frame. Chromium decodes
+    // the last few frames only once the stream has ended.
+    if (IS_WEBKIT && !this.#hasDecodedFrame) {
       this.#isEndPending = true;
     } else if (this.#source.readyState === "open" && !this.#buffer.updating) {
       this.#source.endOfStream();

@@ -1,5 +1,5 @@
 import type { Channel, Subscriber } from "../channel/channel";
-import type { Subscription } from "../channel/messages";
+import type { EndMessage, Subscription } from "../channel/messages";
 import { DEFAULT_SEGMENT, VIEWER_STATES } from "../channel/player_policy";
 import type { ReceivedSegment, Rendition } from "../channel/segment_assembler";
 import {
@@ -26,7 +26,7 @@ const STALL_THRESHOLD_MS = 500;
 const EMPTY_BUFFER_MS = 500;
 const VERSION_PATTERN = /\/v=\d+$/;
 
-export type Failure = "not_found" | "withdrawn" | "undecodable";
+export type Failure = "not_found" | "unavailable" | "withdrawn" | "undecodable";
 export type Phase = "loading" | "playing" | "paused" | "ended" | "outage" | "refused" | Failure;
 
 export interface SessionStatus extends SinkStatus {
@@ -38,6 +38,8 @@ export interface SessionStatus extends SinkStatus {
   isFollowingLive: boolean;
   /** The feed has restarted, and the viewer is still at a position in its previous version. */
   hasNewerVersion: boolean;
+  /** Poles that are out of reach may store more of this version. */
+  isEndUnknown: boolean;
   acceptsSoundOnly: boolean;
   isSoundOnly: boolean;
   layerCount: number;
@@ -54,8 +56,16 @@ export class Session implements Subscriber {
   #failure?: Failure;
   /** The subscription names the version of `#rendition`, not whichever is the latest. */
   #isPinned = false;
-  /** What an unpinned subscription names. */
-  #requestedName: string;
+  /** A link or a saved card names one version, which the session never leaves. */
+  readonly #isVersionFixed: boolean;
+  /** The version that the pole has given for the name, in place of the stored one. */
+  #resolvedName?: string;
+  /** The request only asks whether the version that has been played to its end is withdrawn. */
+  #isCheckingVersion = false;
+  /** The catalogue entry that led to the last such request. */
+  #checkedEntry?: Stream;
+  /** The version that ended before the pole had sent any of it. */
+  #emptyVersionName?: string;
   #isFollowingLive = false;
   /** The viewer has asked for the live picture, so a feed that has ended is shown at its end. */
   #hasRequestedLive = false;
@@ -81,7 +91,7 @@ export class Session implements Subscriber {
     private readonly channel: Channel,
     sinkFactories: SinkFactory[],
   ) {
-    this.#requestedName = name;
+    this.#isVersionFixed = VERSION_PATTERN.test(name);
     this.#stored = new StoredVideo(name);
     this.#sink = new SinkDriver(sinkFactories, () => this.#resumePlayback());
     channel.subscriber = this;
@@ -137,7 +147,10 @@ export class Session implements Subscriber {
     const phase = this.#failure ?? this.#getPhase(status, bufferedMs);
     if (!this.#failure) this.#updatePolicy(status, bufferedMs);
     const isExhausted = status.hasEnded || (phase === "outage" && this.#isNextSegmentMissing);
-    if (isExhausted && hasNewerVersion && !this.#failure) this.#requestLatest(true);
+    if (isExhausted && !this.#failure) this.#followName(status.isPaused);
+    if (this.#emptyVersionName) this.#leaveEmptyVersion();
+    if (this.#isOpenedFromStore && !this.#failure)
+      this.#tryLeaveStoredVersion(this.#findHeadName());
     if (phase === "outage" && this.#isOpenedFromStore) this.#skipUnsavedSegments(status.position);
     if (!this.#rendition && this.#shouldOpenFromStore()) void this.#openFromStore();
     return {
@@ -148,6 +161,7 @@ export class Session implements Subscriber {
       endPosition: this.#getEndPosition(),
       isFollowingLive: this.#isFollowingLive && this.#isRunningFeed(),
       hasNewerVersion,
+      isEndUnknown: this.#isNextSegmentMissing,
       acceptsSoundOnly: this.#acceptsSoundOnly,
       isSoundOnly: this.#rendition?.isSoundOnly ?? false,
       layerCount: this.#layerCounts.get(toSegment(status.position)) ?? 0,
@@ -163,9 +177,12 @@ export class Session implements Subscriber {
     const rendition = this.#isPinned ? this.#rendition : undefined;
     const nextSegment = this.channel.policy.getNextSegment();
     this.#maxLayerCount = this.#chooseMaxLayerCount();
+    // The pole resolves the name of a stored video again, since it may have been republished.
+    const record = this.#isOpenedFromStore ? undefined : rendition?.stream;
     return {
-      name: rendition?.stream.versioned_name ?? this.#requestedName,
-      revision: this.#isOpenedFromStore ? undefined : rendition?.stream.revision,
+      name: record?.versioned_name ?? this.name,
+      revision: record?.revision,
+      segment_count: record?.segment_count ?? undefined,
       is_live: this.#isFollowingLive && (this.#hasPlayedLive || !rendition),
       has_played_live: (rendition && this.#hasPlayedLive) || undefined,
       max_layers: this.#maxLayerCount,
@@ -194,7 +211,10 @@ export class Session implements Subscriber {
 
   onSegment({ header, headerReceivedAt, body, rendition }: ReceivedSegment): void {
     const next = rendition ?? this.#rendition;
-    if (!next) return;
+    if (!next || this.#tryLeaveStoredVersion(next.stream.versioned_name)) return;
+    if (rendition && !isLive(next.stream) && !next.stream.is_length_estimated)
+      this.#stored.truncateCopies(next.stream.versioned_name, next.stream.segment_count!);
+    if (header.is_jump && this.#tryKeepPausedPosition()) return;
     if (!body && this.#stored.getLayerCount(next, header.number) === 0)
       return this.channel.policy.onCopyMissing();
     const isSameVersion = next.stream.versioned_name === this.#rendition?.stream.versioned_name;
@@ -218,26 +238,44 @@ export class Session implements Subscriber {
     this.#addSegment(header.number, header.layers, header.is_jump, startTime, body);
   }
 
-  onEnd(segmentCount: number): void {
+  onEnd({ name, segment_count: segmentCount, is_length_estimated: isEstimated }: EndMessage): void {
+    if (this.#tryLeaveStoredVersion(name)) return;
     const rendition = this.#rendition;
-    if (!rendition || !this.#isPinned) return this.#failSession("not_found");
+    if (name && !isEstimated) {
+      const savedStart = this.#stored.findSavedFeedStart() ?? -1;
+      this.#stored.truncateCopies(name, segmentCount);
+      const isSavedPartWithdrawn = toSegment(savedStart) >= segmentCount;
+      if (isSavedPartWithdrawn && (!rendition || this.#isOpenedFromStore))
+        return this.#failSession("withdrawn");
+    }
+    if (!rendition || !this.#isPinned) return this.#awaitOtherVersion(name);
+    this.#isNextSegmentMissing = false;
     if (rendition.stream.segment_count !== segmentCount)
       this.#rendition = { ...rendition, stream: toEndedStream(rendition.stream, segmentCount) };
+    const { position } = this.#sink.pollStatus();
+    const hasExcessSegments = !isEstimated && this.#layerCounts.has(segmentCount);
+    if (hasExcessSegments && toSegment(position) < segmentCount)
+      return this.#requestPosition(position);
+    if (this.#layerCounts.size === 0 || (!isEstimated && toSegment(position) >= segmentCount))
+      this.#discardBuffer(this.#getEndPosition());
     this.#endPlayback();
   }
 
   onError(code: string, name = this.name): void {
+    if (code !== "withdrawn" && VERSION_PATTERN.test(name) && this.#tryLeaveStoredVersion(name))
+      return;
     if (code === "over_capacity") {
       this.#failure = undefined;
       this.channel.policy.onRefusal();
     } else if (code === "withdrawn") {
       this.#stored.deleteCopies(name);
-      this.#failSession("withdrawn");
+      if (this.#isCheckingVersion) this.#requestLatest(true);
+      else this.#failSession("withdrawn");
     } else if (!this.#rendition) {
       // The subscription stays in force, and a later segment clears the failure.
-      this.#failure = "not_found";
+      this.#failure = code === "not_found" ? "not_found" : "unavailable";
       this.channel.policy.onNameMissing();
-    } else if (code === "not_found") {
+    } else if (code === "not_ready" || code === "not_found") {
       this.#isNextSegmentMissing = true;
     }
   }
@@ -248,10 +286,10 @@ export class Session implements Subscriber {
     this.#requestLatest(isPlaying);
   }
 
-  /** Lets the pole choose the position and, unless `#requestedName` has one, the version. */
+  /** Lets the pole choose the position and, unless `name` has one, the version. */
   #requestLatest(isFollowingLive: boolean): void {
-    this.#isFollowingLive = isFollowingLive;
-    this.#requestedName = this.#rendition?.stream.name ?? this.name;
+    // The pole would move a live viewer to the next version.
+    this.#isFollowingLive = isFollowingLive && !this.#isVersionFixed;
     this.#isPinned = false;
     this.#discardBuffer(this.#getEndPosition());
     this.#startRequest(DEFAULT_SEGMENT);
@@ -264,8 +302,17 @@ export class Session implements Subscriber {
     this.#startRequest(toSegment(position));
   }
 
+  /** Requests the position again if the viewer has paused since the pole chose to leave it. */
+  #tryKeepPausedPosition(): boolean {
+    const { isPaused, position } = this.#sink.pollStatus();
+    if (!isPaused || this.#isSuspended || this.#layerCounts.size === 0) return false;
+    this.#isFollowingLive = false;
+    this.#requestPosition(position);
+    return true;
+  }
+
   #startRequest(firstSegment: number): void {
-    this.#isNextSegmentMissing = false;
+    this.#isNextSegmentMissing = this.#isCheckingVersion = false;
     const now = (this.#progressedAt = performance.now());
     this.channel.policy.startWatching(now, firstSegment);
     this.channel.reporter.setSessionName(this.name);
@@ -284,7 +331,7 @@ export class Session implements Subscriber {
   /** A versioned name keeps its version, and a saved feed opens at its stored part. */
   #openName(): void {
     const savedStart = this.#stored.findSavedFeedStart();
-    if (savedStart === undefined) return this.#requestLatest(!VERSION_PATTERN.test(this.name));
+    if (savedStart === undefined) return this.#requestLatest(true);
     this.#discardBuffer(savedStart);
     this.#startRequest(toSegment(savedStart));
   }
@@ -334,15 +381,37 @@ export class Session implements Subscriber {
     this.close();
   }
 
+  /** Shows that the name has nothing to play, until the catalogue lists another version. */
+  #awaitOtherVersion(emptyVersionName?: string): void {
+    if (this.#isVersionFixed || !emptyVersionName) return this.#failSession("not_found");
+    this.#failure = "not_found";
+    this.#emptyVersionName = emptyVersionName;
+    this.channel.policy.stopWatching(performance.now());
+    this.channel.runPolicy();
+  }
+
+  #leaveEmptyVersion(): void {
+    const other = this.channel.catalog.value?.stages.streams.find(
+      (stream) => stream.name === this.name && stream.versioned_name !== this.#emptyVersionName,
+    );
+    if (!other || other === this.#checkedEntry || this.channel.subscriber !== this) return;
+    this.#checkedEntry = other;
+    this.#failure = this.#emptyVersionName = undefined;
+    this.#requestLatest(true);
+  }
+
   #shouldOpenFromStore(): boolean {
-    if (this.channel.subscriber !== this) return false;
+    if (this.channel.subscriber !== this || this.#emptyVersionName) return false;
     const hasWaited = performance.now() - this.#openedAt >= SAVED_OPEN_DELAY_MS;
-    const isUnavailable = !this.channel.isReachable.value || this.#failure === "not_found";
+    const isUnavailable =
+      !this.channel.isReachable.value ||
+      this.#failure === "not_found" ||
+      this.#failure === "unavailable";
     return hasWaited || isUnavailable || this.#stored.findSavedFeedStart() !== undefined;
   }
 
   async #openFromStore(): Promise<void> {
-    const saved = await this.#stored.openSavedVideo(this.#findListedStream()?.versioned_name);
+    const saved = await this.#stored.openSavedVideo(this.#findHeadName());
     if (!saved || this.#rendition || this.channel.subscriber !== this) return;
     this.#rendition = saved.rendition;
     this.#isOpenedFromStore = true;
@@ -350,12 +419,25 @@ export class Session implements Subscriber {
     this.seekTo(saved.startPosition);
   }
 
-  /** Returns the newest record of the name that the catalogue or a tapped card has shown. */
-  #findListedStream(): Stream | undefined {
+  /** Opens the name again if the pole has resolved it to another version than the stored one. */
+  #tryLeaveStoredVersion(versionedName?: string): boolean {
+    if (!this.#isOpenedFromStore || !versionedName) return false;
+    if (versionedName === this.#rendition!.stream.versioned_name) return false;
+    this.#resolvedName = versionedName;
+    this.#discardBuffer(0);
+    this.#rendition = undefined;
+    this.#isOpenedFromStore = false;
+    this.#requestLatest(true);
+    return true;
+  }
+
+  /** Returns the version that the pole, the catalogue or a tapped card has given for the name. */
+  #findHeadName(): string | undefined {
+    if (this.#resolvedName) return this.#resolvedName;
     const { stages, replays } = this.channel.catalog.value ?? {};
     return [...(stages?.streams ?? []), ...(replays?.streams ?? []), tappedCard.value].find(
       (stream) => stream?.name === this.name,
-    );
+    )?.versioned_name;
   }
 
   /** A seek, an outage or a change of stage leaves a gap between the stored segments. */
@@ -364,16 +446,33 @@ export class Session implements Subscriber {
     if (nextPosition !== undefined) this.seekTo(nextPosition);
   }
 
-  /** An ended or paused page is sent no records, so it learns this from the catalogue. */
-  #hasNewerVersion(): boolean {
+  /** An ended or paused page is sent no records, so it learns of other versions from the catalogue. */
+  #findOtherVersion(): Stream | undefined {
     const playing = this.#isPinned ? this.#rendition?.stream : undefined;
-    // A link to one version stays with it.
-    if (!playing || VERSION_PATTERN.test(this.#requestedName)) return false;
-    return (this.channel.catalog.value?.stages.streams ?? []).some(
-      ({ name, versioned_name: versionedName }) =>
-        name === playing.name &&
-        versionedName.localeCompare(playing.versioned_name, "en", { numeric: true }) > 0,
+    if (!playing || this.#isVersionFixed) return;
+    return this.channel.catalog.value?.stages.streams.find(
+      (stream) => stream.name === playing.name && stream.versioned_name !== playing.versioned_name,
     );
+  }
+
+  #hasNewerVersion(): boolean {
+    const otherName = this.#findOtherVersion()?.versioned_name;
+    if (!otherName) return false;
+    const playingName = this.#rendition!.stream.versioned_name;
+    return otherName.localeCompare(playingName, "en", { numeric: true }) > 0;
+  }
+
+  /** Goes on with the feed that the name means now, once this version has nothing left to play. */
+  #followName(isPaused: boolean): void {
+    if (this.#hasNewerVersion()) return this.#requestLatest(!isPaused);
+    const other = this.#findOtherVersion();
+    if (!other || !isLive(other) || this.#isRunningFeed() || other === this.#checkedEntry) return;
+    // A lower version is listed after a revocation, but also in a stale catalogue.
+    this.#checkedEntry = other;
+    this.#isFollowingLive = false;
+    this.#discardBuffer(this.#getEndPosition());
+    this.#startRequest(this.#rendition!.stream.segment_count!);
+    this.#isCheckingVersion = true;
   }
 
   #trackProgress(status: SinkStatus, bufferedMs: number): void {

@@ -29,6 +29,8 @@ export class SinkDriver {
   };
   /** Stands in for the sink's position until it has media there. */
   #isSeeking = false;
+  /** The stream has ended with no media at the position of the seek, which a sink cannot report. */
+  #hasEndedEmpty = false;
   #isMuted = false;
   #releaseHold?: () => void;
 
@@ -61,7 +63,8 @@ export class SinkDriver {
     const status = this.#sink?.getStatus();
     if (status?.hasDecodeError) this.#status = { ...this.#status, hasDecodeError: true };
     else if (status && !this.#isSeeking) this.#status = status;
-    else if (status) this.#status = { ...status, position: this.#status.position, hasEnded: false };
+    else if (status)
+      this.#status = { ...status, position: this.#status.position, hasEnded: this.#hasEndedEmpty };
     return this.#status;
   }
 
@@ -101,7 +104,11 @@ export class SinkDriver {
   }
 
   endStream(): void {
-    this.#enqueueCall((sink) => Promise.resolve(sink.endStream()));
+    this.#enqueueCall((sink) => {
+      if (this.#isSeeking) this.#hasEndedEmpty = true;
+      else sink.endStream();
+      return Promise.resolve();
+    });
   }
 
   setPaused(isPaused: boolean): void {
@@ -134,6 +141,7 @@ export class SinkDriver {
 
   #discardCalls(): void {
     this.#generation++;
+    this.#hasEndedEmpty = false;
     this.releaseHold();
   }
 

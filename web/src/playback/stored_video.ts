@@ -8,6 +8,7 @@ import {
   INIT_SEGMENT,
   readBody,
   saveCopy,
+  type Copy,
 } from "../copies/copy_store";
 import { listSavedStreams, type SavedStream } from "../copies/saved_streams";
 
@@ -32,6 +33,17 @@ export class StoredVideo {
   /** Deletes one version, or all versions of an unversioned `name`. */
   deleteCopies(name: string): void {
     deleteCopies(({ stream }) => [stream.name, stream.versioned_name].includes(name));
+  }
+
+  /** Deletes the segments of one version from `segmentCount` on. */
+  truncateCopies(versionedName: string, segmentCount: number): void {
+    const isInVersion = ({ stream }: Copy) => stream.versioned_name === versionedName;
+    const isKept = (copy: Copy) => isInVersion(copy) && copy.segment < segmentCount;
+    deleteCopies(
+      (copy) =>
+        isInVersion(copy) &&
+        (copy.segment === INIT_SEGMENT ? !copies.value.some(isKept) : !isKept(copy)),
+    );
   }
 
   /** Returns 0 if `segment` cannot be played from the store. */

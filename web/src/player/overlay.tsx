@@ -6,11 +6,20 @@ const MESSAGES: Partial<Record<Phase, string>> = {
   outage: "No signal right now. The video will come back by itself.",
   refused: "Too many people are watching here. The video will start by itself when there is room.",
   not_found: "Nothing is published under this name yet.",
+  unavailable: "This video cannot be reached right now. It will start by itself when it can.",
   withdrawn: "This video has been withdrawn.",
   undecodable: "This video cannot be played on this device.",
 };
 
-function getMessage({ phase, stream, isSoundOnly }: SessionStatus): string | undefined {
+function getMessage({
+  phase,
+  stream,
+  isSoundOnly,
+  isEndUnknown,
+}: SessionStatus): string | undefined {
+  if (phase === "ended" && isEndUnknown) {
+    return "There may be more of this feed, but it cannot be reached right now.";
+  }
   if (phase === "ended" && stream?.kind === "live") {
     return "This live feed has ended. Press play to watch it again.";
   }

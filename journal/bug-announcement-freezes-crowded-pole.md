@@ -1,0 +1,18 @@
+# A safety announcement froze a crowded pole's viewers
+
+Found in simulation by the model that wrote [safety-announcements.md](safety-announcements.md).
+
+**Symptom.** With 1,300 browsers on front-row, three announcements lowered `admitted_good_ratio` from 0.75-0.93 to 0.53-0.66.
+
+**Cause.** We expected [full buffers](bug-overfull-pole-freezes-viewers.md) to be enough, but the ratio still fell from 0.95 to 0.72 (seed 44). Each announcement for a refused page held a thirtieth of the
+segments' window until the phone's next beacon. The radio's busy time fell from 0.83 to 0.37, and one announcement cost the viewers 1.1 s of buffer.
+
+**Fix.** Such messages have a window of their own, for 8 pages at a time. The same seed then had 0.948, and with the final admission rule 0.994, against 0.995 with no announcement.
+
+**Tests.** `ResponseQueueTest.UrgentMessagesAndSegmentsDoNotWaitForEachOther`; `tests/cases/simulation/announcement_freezes_crowded_pole.py`.
+
+**Cost.** The 99th percentile of the delay on that site rose from 2.7 to 3.2 s. A pole wakes about 80 pages a second for it; the others get it with their next ping.
+On a shared channel the old rule stays, because [more deliveries were late](bug-announcements-late-or-hidden.md) without it.
+
+**Open.** Announcements no longer go ahead of all waiting segments, as a later review noted: beyond 8 pages they wait for each other while segments go on. That order is what froze the viewers, so it was not restored.
+`ResponseQueueTest.NoSegmentPrecedesAWaitingUrgentMessage` is expected to fail.

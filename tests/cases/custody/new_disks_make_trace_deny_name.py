@@ -1,0 +1,29 @@
+#!/usr/bin/python3 -B
+"""DIR3: a pole with a new disk takes a silent custodian for a spare, and denies its clip.
+
+p1-p3 acknowledge a clip. p1 and p2 return with empty disks while p3 is off, p4 is deployed, and a
+second clip is published. Expected: `trace` does not answer not_found for the first clip.
+--control keeps the disk of p2.
+"""
+import shutil
+
+from custody_site import Site, create_video, run_case, wait_until
+
+
+def detect_fault(is_control):
+    with Site(["crew", "cam", "p1", "p2", "p3", "p4"]) as site:
+        site.start_nodes("crew", "p1", "p2", "p3")
+        site.run_checked("crew", "publish", "/h/clip", create_video("input.y4m", 2))
+        site.stop_nodes("crew", "p1", "p2", "p3")
+        for pole in ["p1"] if is_control else ["p1", "p2"]:
+            shutil.rmtree(pole)
+        site.start_nodes("cam", "p1", "p2", "p4")
+        site.run_checked("cam", "publish", "/h/other", "input.y4m")
+
+        def is_name_denied():
+            return "not_found" in site.run_cli("p1", "trace", "/h/clip", "--json").output
+
+        return bool(wait_until(is_name_denied, 40, 1))
+
+
+run_case(detect_fault)

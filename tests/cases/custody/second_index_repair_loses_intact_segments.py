@@ -1,0 +1,73 @@
+#!/usr/bin/python3 -B
+"""CUS7: a second repair of the index takes rows from the pages that the first one abandoned.
+
+A pole repairs a damaged index leaf. Its newest clip is erased, it restarts, and it takes another
+clip. Then the index's root page is damaged. Expected: it loses at most the entries on that page.
+--control leaves out the first damage.
+"""
+import contextlib
+import signal
+import sqlite3
+import struct
+import time
+
+from custody_site import Site, create_video, log_message, require_condition, run_case
+
+POLES = ["p1", "p2", "p3"]
+SEGMENT_COUNT = 15
+
+
+def damage_index_page(node, is_root):
+    """Zeroes the root or the first leaf of the index, and returns how many entries it had."""
+    with contextlib.closing(sqlite3.connect(f"file:{node}/store.db?mode=ro", uri=True)) as database:
+        (page_size,) = database.execute("PRAGMA page_size").fetchone()
+        (number,) = database.execute(
+            "SELECT rootpage FROM sqlite_schema WHERE name = 'entries'"
+        ).fetchone()
+    with open(f"{node}/store.db", "r+b") as file:
+        file.seek((number - 1) * page_size)
+        page = file.read(page_size)
+        require_condition(page[0] == 2, "the root is an interior page")
+        if not is_root:
+            (cell_offset,) = struct.unpack_from(">H", page, 12)
+            (number,) = struct.unpack_from(">I", page, cell_offset)
+            file.seek((number - 1) * page_size)
+            page = file.read(page_size)
+        file.seek((number - 1) * page_size)
+        file.write(bytes(page_size))
+    return struct.unpack_from(">H", page, 3)[0]
+
+
+def detect_fault(is_control):
+    with Site(["crew", *POLES]) as site:
+
+        def publish_clip(name, seed):
+            video = create_video("input.y4m", 2 * SEGMENT_COUNT, seed, amplitude=16)
+            site.run_checked("crew", "publish", name, video)
+            return site.list_publications("crew")[-1]["stream"]["id"]
+
+        site.start_nodes()
+        publish_clip("/h/first", 1)
+        publish_clip("/h/mistake", 2)
+        site.stop_nodes("p1", signal_number=signal.SIGTERM)
+        if not is_control:
+            damage_index_page("p1", is_root=False)
+        site.start_nodes("p1")
+        site.run_checked("p1", "withdraw", "/h/mistake", "--erase", "--yes")
+        time.sleep(3)
+        site.stop_nodes("p1", signal_number=signal.SIGTERM)
+        site.start_nodes("p1")
+        stream_id = publish_clip("/h/last", 3)
+        site.stop_nodes("crew", *POLES, signal_number=signal.SIGTERM)
+        entry_count = damage_index_page("p1", is_root=True)
+        site.start_nodes("p1")
+        stored_count = len(site.list_stored_segments("p1", stream_id))
+        log_message(site.read_log("p1"))
+        log_message(
+            f"the root had {entry_count} entries; p1 has {stored_count} of {SEGMENT_COUNT} segments"
+        )
+        site.fetch_digests("p1", "/h/last", timeout_s=3)
+        return stored_count < SEGMENT_COUNT - entry_count
+
+
+run_case(detect_fault)

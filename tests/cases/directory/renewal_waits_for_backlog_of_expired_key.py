@@ -1,0 +1,12 @@
+#!/usr/bin/python3 -B
+"""CUS1, CUS2: `publish --live` waits without limit for the backlog of an expired key.
+
+Trigger and control: see renewal_scenario.py.
+Expected: status 1, or all the recorded segments are served.
+"""
+from functools import partial
+
+from lifecycle_site import run_script
+from renewal_scenario import run_renewal
+
+run_script(partial(run_renewal, should_revoke=False))

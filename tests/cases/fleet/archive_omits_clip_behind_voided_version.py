@@ -1,0 +1,42 @@
+#!/usr/bin/python3 -B
+"""EXP7, EXP8: `export --all` exits with 0 without a clip that `ls` lists and `get` plays.
+
+A stolen key replaces the crew's clip by a version with --retention. The operator follows the
+runbook (`revoke --keep-before`), so the crew's clip returns. The thief's version then expires.
+--control publishes the thief's version with no retention. Harness: tests/cases/fleet.
+"""
+import time
+
+from operator_site import Site, require_condition, run_script, wait_until
+
+NAME = "/hartwell/replay/goal"
+
+
+def detect_fault(checkout, is_control):
+    with Site(checkout, ["p1", "p2", "p3"], ["crew"]) as site:
+        site.provision_site()
+        site.start_nodes()
+        site.wait_for_routes("crew", 3)
+        site.check_cli("crew", "publish", NAME, site.create_video("goal.y4m", 2))
+        site.check_cli("crew", "publish", "/hartwell/replay/other", "goal.y4m")
+        expected_digests = site.fetch_digests("p1", NAME)
+        time.sleep(3)
+        cutoff = time.strftime("%Y-%m-%d %H:%M:%S UTC", time.gmtime())
+        time.sleep(4)
+        options = () if is_control else ("--retention", 10)
+        site.check_cli("crew", "publish", NAME, site.create_video("thief.y4m", 2, 1), *options)
+        site.stop_nodes("crew")
+        site.check_cli("p1", "revoke", "keys/crew.cert", "--keep-before", cutoff, is_quiet=False)
+        require_condition(
+            is_control
+            or wait_until(lambda: " expired " in site.check_cli("p1", "ls", "--all").output, 30),
+            "the thief's version has not expired after 30 s",
+        )
+        site.run_cli("p1", "ls", "--all")
+        site.run_cli("p1", "ls")
+        require_condition(site.fetch_digests("p1", NAME) == expected_digests, "no clip to archive")
+        export = site.run_cli("p1", "export", "--all", "-o", "archive", "--copy")
+        return export.returncode == 0 and not list(site.directory.glob("archive/*goal*.mkv"))
+
+
+run_script(detect_fault)

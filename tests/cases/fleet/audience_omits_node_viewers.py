@@ -1,0 +1,44 @@
+#!/usr/bin/python3 -B
+"""The site's audience figures omit a viewer who plays a clip through a node of their own.
+
+Expected: `ridgecast_site_sessions` is not 0. --control also requests a segment by HLS.
+"""
+import json
+import re
+import socket
+import time
+
+from operator_site import Site, encode_element, require_condition, run_script, wait_until
+
+NAME = "/hartwell/clip"
+
+
+def play_session(site, node):
+    header = json.dumps({"protocol": 1, "method": "play_session", "name": NAME}).encode()
+    with socket.socket(socket.AF_UNIX) as connection:
+        connection.settimeout(10)
+        connection.connect(str(site.get_host_directory(node) / "control.sock"))
+        connection.sendall(encode_element(128, encode_element(129, header)))
+        time.sleep(4)
+        events = connection.recv(1 << 20)
+    require_condition(b'"segment"' in events, f"the session has no segment: {events[:300]}")
+
+
+def detect_fault(checkout, is_control):
+    links = [("p1", "p2"), ("p2", "p3"), ("crew", "p3"), ("p1", "viewer")]
+    with Site(checkout, ["p1", "p2", "p3"], ["crew", "viewer"], links) as site:
+        site.provision_site()
+        site.start_nodes()
+        site.wait_for_routes("crew", 3)
+        site.check_cli("crew", "publish", NAME, site.create_video("clip.y4m", 6))
+        play_session(site, "viewer")
+        if is_control:
+            media_path = site.fetch_path("p1", f"/hls{NAME}/index.m3u8").decode().split()[-1]
+            site.fetch_path(
+                "p1", re.findall(r"(?m)^/\S+", site.fetch_path("p1", media_path).decode())[0]
+            )
+        pattern = rb"(?m)^ridgecast_site_sessions [1-9]"
+        return not wait_until(lambda: re.search(pattern, site.fetch_path("p1", "/metrics")), 20, 1)
+
+
+run_script(detect_fault)

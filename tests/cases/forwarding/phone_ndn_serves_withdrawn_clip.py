@@ -1,0 +1,42 @@
+#!/usr/bin/python3 -B
+"""A phone's NDN socket serves a withdrawn clip without time limit, with its pole in range.
+
+The phone has fetched the clip, and is out of range for 3 s while it is withdrawn. 65 s later an
+NDN client asks for the manifest and a chunk by their versioned names, and must get NoRoute.
+AREA: forwarding. Usage: SCRIPT CHECKOUT [--control]. In the control the phone stays in range.
+"""
+
+import time
+
+from mesh_harness import ControlClient, Site, express_interest, publish_stream
+from mesh_harness import require_value, run_script
+
+
+def check_behavior(checkout, is_control):
+    with Site(checkout, ["camera", "pole", "phone"]) as site:
+        site.link_nodes("camera", "pole")
+        proxy = site.link_nodes("pole", "phone", delay_s=0.001)
+        site.start_nodes()
+        name = f"/h/clip/v={publish_stream('camera', '/h/clip', 2)['version']}"
+        publish_stream("camera", "/h/other", 1)
+        site.wait_for_name("phone", "/h/clip")
+        uris = [f"{name}/seq=0", f"{name}/seq=0/0/seg=0"]
+        for uri in uris:
+            require_value(express_interest("phone", uri)[0] == "data", f"Data for {uri}")
+        proxy.is_blocked = [not is_control] * 2
+        site.run_cli("pole", "withdraw", "/h/clip")
+        time.sleep(3)
+        proxy.is_blocked = [False, False]
+        time.sleep(65)
+        site.wait_for_name("phone", "/h/other")
+        with ControlClient("phone") as client:
+            page = client.get_result("list_catalog", prefix="/h", kind=None, offset=0, limit=9)
+        print("the phone lists", [stream["name"] for stream in page["streams"]])
+        replies = {
+            node: [express_interest(node, uri)[0] for uri in uris] for node in ("pole", "phone")
+        }
+        print(replies)
+        return "data" not in replies["phone"]
+
+
+run_script(check_behavior)

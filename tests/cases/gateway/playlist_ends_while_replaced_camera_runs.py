@@ -1,0 +1,71 @@
+#!/usr/bin/python3 -B
+"""GW3: playlists of a replaced version are wrong after its camera was out of range for 20 s.
+
+Two cameras publish one name. Expected once the first is back: a playlist that had EXT-X-ENDLIST is
+unchanged, and a new player of NAME/v=FIRST gets the running feed.
+AREA: gateway. --control leaves out the outage.
+"""
+import subprocess
+import time
+
+from gateway_harness import Site, create_video, log_event, parse_playlist, run_script
+
+FEED = "/h/live"
+
+
+def run_scenario(checkout, is_control):
+    with Site(checkout, ["camera", "spare", "p1", "p2", "p3"]) as site:
+        site.start_nodes()
+        path = create_video("a.y4m", 4)
+        site.start_camera("camera", FEED, path)
+        first = site.wait_for_stream("p1", FEED, 3)
+        name = first["versioned_name"]
+        site.start_camera("spare", FEED, path)
+        site.wait_for_stream("p1", FEED, 2, excluded_ids=[first["id"]])
+
+        def fetch_variant_uri():
+            return site.fetch_path("p1", f"/hls{name}/index.m3u8").body.decode().split()[-1]
+
+        def poll_playlist(uri, duration_s):
+            deadline = time.monotonic() + duration_s
+            while True:
+                response = site.fetch_path("p1", uri)
+                if time.monotonic() >= deadline:
+                    return parse_playlist(response.body)
+                time.sleep(2)
+
+        live_uri = fetch_variant_uri()
+        poll_playlist(live_uri, 2)
+        address = "127.0.1.99" if is_control else site.get_address("camera")
+        subprocess.run(
+            ["/usr/sbin/nft", "-f", "-"],
+            check=True,
+            text=True,
+            input=(
+                "table inet cut { chain input { type filter hook input priority 0;\nip saddr"
+                f" {address} udp dport 6363 drop; ip daddr {address} udp dport 6363 drop; }}\n}}\n"
+            ),
+        )
+        poll_playlist(live_uri, 20)
+        outage_uri = fetch_variant_uri()
+        before = poll_playlist(outage_uri, 0)
+        subprocess.run(["/usr/sbin/nft", "delete table inet cut"], check=True)
+        after = poll_playlist(outage_uri, 40)
+        latest = poll_playlist(fetch_variant_uri(), 0)
+        published_count = site.describe_stream("p1", name)["published_segment_count"]
+        log_event(outage_uri, "published:", published_count)
+        faults = []
+        if before.has_ended and after.text != before.text:
+            faults.append(
+                f"a playlist with ENDLIST and {len(before.uris)} segments now has "
+                f"{len(after.uris)} (ENDLIST: {after.has_ended})"
+            )
+        if latest.has_ended:
+            faults.append(
+                f"a new player gets ENDLIST after {latest.get_end_sequence()} segments of a "
+                f"running feed that has {published_count}"
+            )
+        return "; ".join(faults)
+
+
+run_script(run_scenario)

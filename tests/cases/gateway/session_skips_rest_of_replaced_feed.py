@@ -1,0 +1,80 @@
+#!/usr/bin/python3 -B
+"""COR4, COR5: a session on a replaced feed's recording skips to its last segment after an outage.
+
+The first camera lost power, so the poles measure the length. The viewer's pole is cut off for 32 s.
+Expected: every segment in order, and then the end.
+AREA: gateway. --control stops the first `publish` with SIGINT.
+"""
+import io
+import json
+import signal
+import socket
+import subprocess
+import threading
+import time
+
+from gateway_harness import Site, create_video, log_event, require_condition, run_script
+
+FEED = "/h/live"
+
+
+def read_element(stream):
+    _, length = stream.read(2)
+    if length >= 253:
+        length = int.from_bytes(stream.read(2 << (length - 253)), "big")
+    return stream.read(length)
+
+
+def record_session(node, name, headers):
+    header = json.dumps({"protocol": 1, "method": "play_session", "name": name}).encode()
+    with socket.socket(socket.AF_UNIX) as connection:
+        connection.connect(f"{node}.sock")
+        connection.sendall(bytes([128, len(header) + 2, 129, len(header)]) + header)
+        stream = connection.makefile("rb")
+        while not headers or not {"result", "error"} & headers[-1].keys():
+            headers.append(json.loads(read_element(io.BytesIO(read_element(stream)))))
+
+
+def run_scenario(checkout, is_control):
+    # p1 is the farthest pole, so it is no custodian.
+    nodes = ["camera", "spare", "p2", "p3", "p4"]
+    links = [(a, b) for a in nodes for b in nodes if a < b] + [("p1", "p4")]
+    with Site(checkout, [*nodes, "p1"], links) as site:
+        site.start_nodes()
+        path = create_video("a.y4m", 4)
+        camera = site.start_camera("camera", FEED, path)
+        first = site.wait_for_stream("p2", FEED, 18)
+        if is_control:
+            camera.send_signal(signal.SIGINT)
+            camera.wait(30)
+        camera.kill()
+        site.stop_nodes("camera")
+        site.start_camera("spare", FEED, path)
+        site.wait_for_stream("p1", FEED, 4, excluded_ids=[first["id"]])
+        headers = []
+        thread = threading.Thread(
+            target=record_session, args=("p1", first["versioned_name"], headers), daemon=True
+        )
+        thread.start()
+        time.sleep(4)
+        address = site.get_address("p1")
+        subprocess.run(
+            ["/usr/sbin/nft", "-f", "-"],
+            check=True,
+            text=True,
+            input=(
+                "table inet cut { chain input { type filter hook input priority 0;\nip saddr"
+                f" {address} udp dport 6363 drop; ip daddr {address} udp dport 6363 drop; }}\n}}\n"
+            ),
+        )
+        time.sleep(32)
+        subprocess.run(["/usr/sbin/nft", "delete table inet cut"], check=True)
+        thread.join(40)
+        numbers = [header["segment"] for header in headers if "segment" in header]
+        log_event(numbers, headers[-1])
+        require_condition(numbers[:1] == [0], "the session did not start at segment 0")
+        if numbers != list(range(max(len(numbers), 18))) or "result" not in headers[-1]:
+            return f"the session delivered {numbers} and then {headers[-1]}"
+
+
+run_script(run_scenario)
