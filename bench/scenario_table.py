@@ -33,6 +33,8 @@ from runs import (
     load_scenario,
 )
 
+MAX_DEFAULT_DURATION_S = 600
+MAX_DEFAULT_PHONE_COUNT = 5000
 BASELINES = ["ndn", "cdn"]
 MIN_AUDIENCE_SCALE = 1 / 64
 # The capacity search ends when the passing and the failing scale are within this factor.
@@ -210,10 +212,22 @@ def print_capacities(runner: Runner, rows: list[Row], max_scale: float) -> None:
     print(format_table(table) + format_ratios(worst_counts, "Viewers"))
 
 
+def list_default_scenarios() -> list[Path]:
+    """Returns the bundled scenarios of which one run takes minutes, not hours."""
+    scenarios = {
+        path: load_scenario(path) for path in (REPOSITORY_ROOT / "scenarios").glob("*.toml")
+    }
+    return sorted(
+        path
+        for path, scenario in scenarios.items()
+        if scenario["duration_s"] <= MAX_DEFAULT_DURATION_S
+        and sum(group["count"] for group in scenario["audience"]) <= MAX_DEFAULT_PHONE_COUNT
+    )
+
+
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
-    bundled_scenarios = sorted((REPOSITORY_ROOT / "scenarios").glob("*.toml"))
-    parser.add_argument("scenarios", nargs="*", type=Path, default=bundled_scenarios)
+    parser.add_argument("scenarios", nargs="*", type=Path, default=list_default_scenarios())
     parser.add_argument("--strategies", nargs="+", default=["ridgecast", *BASELINES])
     parser.add_argument(
         "--clients", nargs="+", choices=["browser", "node"], default=["browser", "node"]
