@@ -63,7 +63,10 @@ class ReliableFace final : public TrafficSource {
   };
 
   Peer& get_peer(LinkAddress address);
-  bool has_driver_retries() const { return !face_.get_statistics().stations.empty(); }
+  bool has_driver_retries() const {
+    return std::ranges::any_of(face_.get_statistics().stations,
+                               &LinkStatistics::Station::attempt_count);
+  }
   const AckOptions& get_ack_options() const;
   Duration get_timeout(const Peer& peer) const;
   bool has_frame_due(const Peer& peer) const;

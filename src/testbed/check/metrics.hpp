@@ -9,6 +9,9 @@ namespace ridgecast::testbed {
 
 using SessionList = std::vector<const Session*>;
 
+/// The interval at which a phone's coverage is sampled.
+inline constexpr Duration kCoverageStep = 500ms;
+
 void add_session_metrics(const RunIndex& run, const SessionList& sessions,
                          boost::json::object& output);
 void add_airtime_metrics(const RunIndex& run, boost::json::object& output);
@@ -23,6 +26,7 @@ boost::json::array summarise_jams(const RunIndex& run);
 /// Returns null if the run has no safety announcement.
 boost::json::value summarise_announcements(const RunIndex& run);
 Metric compute_redundant_reply_ratio(const RunIndex& run);
+Metric compute_recovery_seconds(const RunIndex& run, const SessionList& sessions);
 std::size_t count_herd_swings(const RunIndex& run, const SessionList& sessions);
 /// Returns for how long no usable pole was in range of the phone of `session`.
 Duration compute_uncovered_time(const RunIndex& run, const Session& session);

@@ -24,6 +24,8 @@ struct Session {
   std::string name;
   bool is_live = false;
   Interval period;
+  /// It is its viewer's first.
+  bool is_first = false;
   std::vector<Playback> playbacks;
   std::string last_error;
   /// The network refused it for lack of capacity at some time.

@@ -4,8 +4,6 @@
 namespace ridgecast::testbed {
 namespace {
 
-constexpr Duration kCoverageStep = 500ms;
-
 /// Applies `measure` to each session and returns the values that are present.
 std::vector<double> collect_values(const SessionList& sessions, auto measure) {
   std::vector<double> values;
@@ -104,6 +102,7 @@ void add_session_metrics(const RunIndex& run, const SessionList& sessions,
   output["live_delay_s"] = summarise_values(collect_live_delays(sessions), {50, 99});
   output["played_kbps"] = summarise_values(collect_values(sessions, get_kbps), {5});
   output["worst_feed_kbps"] = to_json_value(compute_worst_feed_mean(sessions, get_kbps));
+  output["recovery_s"] = to_json_value(compute_recovery_seconds(run, sessions));
   output["layer_switches_per_min"] =
       summarise_values(collect_values(sessions, &Session::compute_switches_per_minute), {99});
   output["herd_swing_count"] = count_herd_swings(run, sessions);

@@ -1,4 +1,5 @@
 #include <set>
+#include <utility>
 
 #include "testbed/check/session.hpp"
 
@@ -158,12 +159,13 @@ std::vector<Session> reconstruct_sessions(const RunIndex& run, Violations& viola
     std::optional<std::size_t>& current = current_builders[event.node];
     if (const auto* started = std::get_if<SessionStarted>(&event.data)) {
       if (current) builders[*current].end_no_later_than(started->scheduled_at);
-      current = builders.size();
+      const bool is_first = !std::exchange(current, builders.size());
       builders.emplace_back(run, violations,
                             Session{event.node,
                                     started->name,
                                     live_names.contains(started->name),
-                                    {started->scheduled_at, run.settings.duration}});
+                                    {started->scheduled_at, run.settings.duration},
+                                    is_first});
       if (is_refused[event.node]) builders.back().record_association_refusal(started->scheduled_at);
     } else if (current) {
       builders[*current].add_event(event);

@@ -28,7 +28,9 @@ void visit_members(auto visit) {
 inline bool is_later_member(std::string_view name) {
   return name == "doze" || name == "obey_ratio" || name == "inactivity" ||
          name == "backbone_channel_count" || name == "pole_channels" ||
-         name == "access_2ghz_channel_count" || name == "access_2ghz_unicast_mbps";
+         name == "access_2ghz_channel_count" || name == "access_2ghz_unicast_mbps" ||
+         name == "capture_ratio" || name == "capture_miss" || name == "rate_steps" ||
+         name == "thinned_kbps";
 }
 }  // namespace detail
 

@@ -49,22 +49,33 @@ double SiteState::get_worst_loss(NodeIndex first, NodeIndex second, Interval per
   return std::max(model_loss, fault_loss);
 }
 
-std::optional<NodeIndex> SiteState::find_serving_pole(NodeIndex phone, Duration time) const {
-  const std::vector<PoleChange>& changes = pole_changes_[phone];
-  const auto next = std::ranges::upper_bound(changes, time, {}, &PoleChange::time);
-  const auto is_usable = [&](NodeIndex pole) {
-    return is_running(pole, {time, time}) && !is_partitioned(phone, pole, {time, time});
-  };
-  if (next != changes.begin()) {
-    const std::optional<NodeIndex> pole = std::prev(next)->pole;
-    return pole && is_usable(*pole) ? pole : std::nullopt;
-  }
+bool SiteState::is_usable(NodeIndex pole, NodeIndex phone, Duration time) const {
+  return is_running(pole, {time, time}) && !is_partitioned(phone, pole, {time, time});
+}
+
+std::optional<NodeIndex> SiteState::find_nearest_usable_pole(NodeIndex phone, Duration time) const {
   const PlannedNode& node = plan_.nodes[phone];
   for (const NodeIndex pole : node.is_offsite ? std::vector{plan_.pole_count}
                                               : access_index_.find_poles(node.get_position(time))) {
-    if (is_usable(pole)) return pole;
+    if (is_usable(pole, phone, time)) return pole;
   }
   return std::nullopt;
+}
+
+std::optional<NodeIndex> SiteState::find_serving_pole(NodeIndex phone, Duration time) const {
+  const std::vector<PoleChange>& changes = pole_changes_[phone];
+  const auto next = std::ranges::upper_bound(changes, time, {}, &PoleChange::time);
+  if (next == changes.begin()) return find_nearest_usable_pole(phone, time);
+  const std::optional<NodeIndex> pole = std::prev(next)->pole;
+  return pole && is_usable(*pole, phone, time) ? pole : std::nullopt;
+}
+
+bool SiteState::has_pole_in_range(NodeIndex phone, Duration time) const {
+  // The serving pole nearly always answers this, and is much quicker to find.
+  const std::optional<NodeIndex> pole = find_serving_pole(phone, time);
+  const Circle range{plan_.nodes[phone].get_position(time), plan_.settings.access.range_m};
+  return (pole && range.contains(plan_.nodes[*pole].get_position())) ||
+         find_nearest_usable_pole(phone, time);
 }
 
 std::vector<NodeIndex> SiteState::list_adjacent_relays(NodeIndex node) const {

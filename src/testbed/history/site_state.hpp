@@ -33,6 +33,8 @@ class SiteState {
   /// Returns the pole that `phone` had selected, if it is running and not partitioned from it. With
   /// no recorded selection (a site with one channel), returns the nearest such pole in range.
   std::optional<NodeIndex> find_serving_pole(NodeIndex phone, Duration time) const;
+  /// Returns true if any pole in range of `phone` is running and not partitioned from it.
+  bool has_pole_in_range(NodeIndex phone, Duration time) const;
   /// Returns the relays, ascending, that the relay or publisher `origin` can reach throughout
   /// `period` over links whose loss is at most `max_loss`. A running relay reaches itself.
   std::vector<NodeIndex> list_reachable_relays(NodeIndex origin, Interval period,
@@ -45,6 +47,8 @@ class SiteState {
   };
 
   bool is_partitioned(NodeIndex first, NodeIndex second, Interval period) const;
+  bool is_usable(NodeIndex pole, NodeIndex phone, Duration time) const;
+  std::optional<NodeIndex> find_nearest_usable_pole(NodeIndex phone, Duration time) const;
   /// Returns the highest mean loss that the link can have during `period`.
   double get_worst_loss(NodeIndex first, NodeIndex second, Interval period) const;
   std::vector<NodeIndex> list_adjacent_relays(NodeIndex node) const;

@@ -277,14 +277,30 @@ void Channel::remove_idle_listeners() {
   });
 }
 
+double Channel::select_rate_mbps(const Radio& sender, NodeIndex destination) const {
+  if (destination == kAllNodes) return settings_.broadcast_mbps;
+  const std::vector<RateStep>& steps = settings_.rate_steps;
+  const bool is_station_link = sender.access_point ? destination >= sender.access_point->pole_count
+                                                   : destination == sender.device.associated_pole;
+  if (steps.empty() || !is_station_link) return settings_.unicast_mbps;
+  // The last step also applies beyond its distance, and to a phone that has left the channel.
+  const auto peer = radios_by_node_.find(destination);
+  const auto step = std::find_if(steps.begin(), steps.end() - 1, [&](RateStep candidate) {
+    return peer != radios_by_node_.end() &&
+           is_within_range(sender.position, peer->second->position, candidate.distance_m);
+  });
+  return settings_.unicast_mbps * step->factor;
+}
+
 RadioTime Channel::begin_attempts(Radio& radio) {
-  const bool is_broadcast = radio.queue.get_selected_frame(0).destination == kAllNodes;
-  const double mbps = is_broadcast ? settings_.broadcast_mbps : settings_.unicast_mbps;
-  RadioTime airtime = is_broadcast ? kPreambleTime : kPreambleTime + kAcknowledgementTime;
+  const NodeIndex destination = radio.queue.get_selected_frame(0).destination;
+  radio.emission_mbps = select_rate_mbps(radio, destination);
+  RadioTime airtime =
+      destination == kAllNodes ? kPreambleTime : kPreambleTime + kAcknowledgementTime;
   for (std::size_t index = 0; index < radio.queue.get_selected_count(); ++index) {
     ModelFrame& frame = radio.queue.get_selected_frame(index);
     begin_attempt(radio, frame);
-    airtime += compute_frame_time(frame.wire_size, mbps);
+    airtime += compute_frame_time(frame.wire_size, radio.emission_mbps);
   }
   radio.handshake_failure_counts[radio.queue.get_selected_queue()] = 0;
   return airtime;

@@ -80,6 +80,8 @@ class Channel final : public Medium {
   void start_transmission(Radio& radio);
   /// Begins an attempt for each selected frame, and returns their airtime with no handshake.
   RadioTime begin_attempts(Radio& radio);
+  /// Rules 4, 5 and 15.
+  double select_rate_mbps(const Radio& sender, NodeIndex destination) const;
   /// Returns true if one of the radios can interfere at a receiver of the other.
   bool can_conflict(const Radio& first, const Radio& second) const {
     return is_within_range(first.position, second.position,

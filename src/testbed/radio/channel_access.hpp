@@ -1,5 +1,6 @@
 #pragma once
 
+#include "link/access_edca.hpp"
 #include "testbed/radio/model_random.hpp"
 #include "testbed/radio/transmit_queue.hpp"
 
@@ -7,9 +8,24 @@ namespace ridgecast::testbed {
 
 inline constexpr RadioTime kSlotTime = 9us;
 
-/// Rules 2 and 10: one radio's carrier sense, and the EDCA backoff of each of its queues.
+/// By QueueIndex.
+using EdcaTable = std::array<EdcaParameters, kQueueCount>;
+
+/// Rules 2 and 10: video, best effort, background, and broadcasts released at a DTIM beacon.
+inline constexpr EdcaTable kDefaultEdca{{{1, 7, 15}, {2, 15, 1023}, {6, 15, 1023}, {2, 15, 15}}};
+// Rule 16.
+inline constexpr EdcaTable kPoleAccessEdca{kAccessEdca.pole[0], kAccessEdca.pole[1],
+                                           kAccessEdca.pole[2], kDefaultEdca[kDtimQueue]};
+inline constexpr EdcaTable kPhoneAccessEdca{kAccessEdca.phone, kAccessEdca.phone, kAccessEdca.phone,
+                                            kAccessEdca.phone};
+
+/// One radio's carrier sense, and the EDCA backoff of each of its queues.
 class ChannelAccess {
  public:
+  /// `table` outlives this object.
+  void set_parameters(const EdcaTable& table) { parameters_ = &table; }
+  const EdcaTable& get_parameters() const { return *parameters_; }
+
   /// Only the countdowns of enabled queues pause. The best-effort queue is always enabled.
   void enable_queue(QueueIndex queue) {
     first_queue_ = std::min(first_queue_, queue);
@@ -20,7 +36,7 @@ class ChannelAccess {
   /// transmissions, and counts it down whether or not it has another frame.
   void start_countdown(QueueIndex queue, RadioTime time, ModelRandom& random) {
     Backoff& backoff = backoffs_[queue];
-    backoff.slots_start = std::max(time, get_deferral_end()) + kParameters[queue].idle_wait;
+    backoff.slots_start = std::max(time, get_deferral_end()) + get_idle_wait(queue);
     backoff.slot_count = static_cast<std::int32_t>(random.draw_bits() & get_window(queue));
   }
   /// Reports that `queue` has a frame at `time`. If its countdown has already ended, the frame
@@ -29,7 +45,7 @@ class ChannelAccess {
     if (get_countdown_end(queue) >= time) return;
     if (get_deferral_end() > time) return start_countdown(queue, time, random);
     Backoff& backoff = backoffs_[queue];
-    backoff.slots_start = std::max(time, get_deferral_end() + kParameters[queue].idle_wait);
+    backoff.slots_start = std::max(time, get_deferral_end() + get_idle_wait(queue));
     backoff.slot_count = 0;
   }
   /// Returns when the countdown ends if the channel stays idle. It never moves earlier.
@@ -56,20 +72,11 @@ class ChannelAccess {
   bool is_busy(RadioTime time) const { return busy_end_ > time; }
 
   void double_window(QueueIndex queue) {
-    if (get_window(queue) < kParameters[queue].max_window) ++backoffs_[queue].doubling_count;
+    if (get_window(queue) < get_parameters()[queue].max_window) ++backoffs_[queue].doubling_count;
   }
   void reset_window(QueueIndex queue) { backoffs_[queue].doubling_count = 0; }
 
  private:
-  struct Parameters {
-    RadioTime idle_wait;
-    std::uint32_t min_window;
-    std::uint32_t max_window;
-  };
-  /// Video, best effort, background, and broadcasts released at a DTIM beacon.
-  static constexpr std::array<Parameters, kQueueCount> kParameters{
-      {{25us, 7, 15}, {34us, 15, 1023}, {70us, 15, 1023}, {34us, 15, 15}}};
-
   struct Backoff {
     /// The end of the idle wait.
     RadioTime slots_start = -1ns;
@@ -78,7 +85,10 @@ class ChannelAccess {
   };
 
   std::uint32_t get_window(QueueIndex queue) const {
-    return ((kParameters[queue].min_window + 1) << backoffs_[queue].doubling_count) - 1;
+    return ((get_parameters()[queue].min_window + 1U) << backoffs_[queue].doubling_count) - 1;
+  }
+  RadioTime get_idle_wait(QueueIndex queue) const {
+    return 16us + get_parameters()[queue].aifs_slot_count * kSlotTime;
   }
   RadioTime get_deferral_end() const { return std::max(busy_end_, silence_end_); }
 
@@ -91,10 +101,11 @@ class ChannelAccess {
         backoff.slot_count -=
             static_cast<std::int32_t>((start - backoff.slots_start) / kSlotTime) + 1;
       }
-      backoff.slots_start = std::max(backoff.slots_start, end + kParameters[queue].idle_wait);
+      backoff.slots_start = std::max(backoff.slots_start, end + get_idle_wait(queue));
     }
   }
 
+  const EdcaTable* parameters_ = &kDefaultEdca;
   RadioTime busy_end_{};
   RadioTime busy_time_{};  ///< Up to `busy_end_`.
   QueueIndex first_queue_ = kBestEffortQueue;

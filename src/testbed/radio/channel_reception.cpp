@@ -72,6 +72,8 @@ void Channel::finish_unicast(Radio& sender) {
   Radio* receiver = find_receiver(sender, sender.queue.get_selected_frame(0).destination);
   draw_aggregate_outcomes(sender, receiver);
   record_aggregate(sender);
+  if (sender.access_point && !settings_.rate_steps.empty())
+    sender.counters.set_rate(sender.queue.get_selected_frame(0).destination, sender.emission_mbps);
   FrameBatch delivered;
   delivered.reserve(std::ranges::count(outcomes_, FrameOutcome::delivered));
   bool has_dropped = false;
@@ -111,8 +113,8 @@ void Channel::draw_aggregate_outcomes(Radio& sender, const Radio* receiver) {
   RadioTime start = sender.emission.start + get_handshake_time(sender);
   RadioTime end = start + kPreambleTime;
   for (std::size_t index = 0; index < outcomes_.size(); ++index, start = end) {
-    end += compute_frame_time(sender.queue.get_selected_frame(index).wire_size,
-                              settings_.unicast_mbps);
+    end +=
+        compute_frame_time(sender.queue.get_selected_frame(index).wire_size, sender.emission_mbps);
     outcomes_[index] = draw_outcome(sender, *receiver, receiver->node, start, end);
   }
 }
@@ -123,7 +125,7 @@ void Channel::record_aggregate(Radio& sender) {
   AirtimeUsage usage{.transmission_count = 1};
   for (std::size_t index = 0; index < outcomes_.size(); ++index) {
     const ModelFrame& frame = sender.queue.get_selected_frame(index);
-    const RadioTime frame_time = compute_frame_time(frame.wire_size, settings_.unicast_mbps);
+    const RadioTime frame_time = compute_frame_time(frame.wire_size, sender.emission_mbps);
     add_attempt(usage, frame, frame_time + overhead_share);
     usage.add_outcome(outcomes_[index], frame_time);
     if (index + 1 == outcomes_.size() ||

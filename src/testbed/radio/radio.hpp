@@ -66,6 +66,7 @@ struct Radio : Port {
   /// The current or latest transmission, and the others that overlap it nearby.
   Emission emission;
   std::vector<Emission> interferers;
+  double emission_mbps = 0;  ///< The rate of its frames.
   Handshake handshake = Handshake::none;
   /// The receiver that sent the CTS, if `handshake` has succeeded.
   Radio* handshake_peer = nullptr;

@@ -13,17 +13,26 @@ void RadioCounters::add_usage(bool is_broadcast, FrameKind kind, const AirtimeUs
   totals_.unicast_collision_count += usage.get_outcome_count(FrameOutcome::collision);
 }
 
-void RadioCounters::add_attempts(NodeIndex destination, std::size_t attempt_count,
-                                 std::size_t failure_count) {
-  const LinkAddress address = to_link_address(destination);
+LinkStatistics::Station& RadioCounters::update_station(NodeIndex node) {
+  const LinkAddress address = to_link_address(node);
   auto station =
       std::ranges::lower_bound(stations_, address, {}, &LinkStatistics::Station::address);
   if (station == stations_.end() || station->address != address) {
     station = stations_.insert(station, {address});
   }
-  station->attempt_count += attempt_count;
-  station->failure_count += failure_count;
   have_stations_changed_ = true;
+  return *station;
+}
+
+void RadioCounters::add_attempts(NodeIndex destination, std::size_t attempt_count,
+                                 std::size_t failure_count) {
+  LinkStatistics::Station& station = update_station(destination);
+  station.attempt_count += attempt_count;
+  station.failure_count += failure_count;
+}
+
+void RadioCounters::set_rate(NodeIndex destination, double mbps) {
+  update_station(destination).link_mbps = mbps;
 }
 
 std::optional<AirtimeSample> RadioCounters::take_sample(RadioTime busy_time) {

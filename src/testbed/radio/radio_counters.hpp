@@ -11,6 +11,8 @@ class RadioCounters {
   void add_usage(bool is_broadcast, FrameKind kind, const AirtimeUsage& usage);
   /// Adds to the station counters of `destination`.
   void add_attempts(NodeIndex destination, std::size_t attempt_count, std::size_t failure_count);
+  /// Records the rate of the latest unicast to `destination`.
+  void set_rate(NodeIndex destination, double mbps);
 
   /// Returns the totals since the previous call, unless nothing was transmitted. `busy_time` is
   /// cumulative. The caller sets the face and the channel.
@@ -28,6 +30,9 @@ class RadioCounters {
     std::uint32_t unicast_attempt_count = 0;
     std::uint32_t unicast_collision_count = 0;
   };
+
+  /// Adds the station if it is new.
+  LinkStatistics::Station& update_station(NodeIndex node);
 
   bool have_stations_changed_ = false;
   RadioTime busy_time_at_reset_{};

@@ -72,6 +72,8 @@ Radio& SiteNetwork::add_radio(NodeIndex node, std::uint16_t channel) {
     for (QueueIndex queue = 0; queue < kAccessCategoryCount; ++queue)
       radio.access.enable_queue(queue);
   }
+  if (!is_backbone)
+    radio.access.set_parameters(node < plan_.pole_count ? kPoleAccessEdca : kPhoneAccessEdca);
   radio.accountant = &nodes_[node].accountants.at(radio.face);
   radio.position = plan_.nodes[node].get_position();
   if (node < plan_.pole_count && !is_backbone) {

@@ -108,6 +108,7 @@ Table list_main_metrics(const Summary& summary) {
                           "startup_s",
                           "stall_ratio",
                           "live_delay_s",
+                          "recovery_s",
                           "layer_switches_per_min",
                           "herd_swing_count",
                           "backbone_airtime_s",

@@ -42,6 +42,13 @@ BOOST_DEFINE_ENUM_CLASS(Profile, field, lab)
 BOOST_DEFINE_ENUM_CLASS(PhoneLinks, direct, pole)
 BOOST_DEFINE_ENUM_CLASS(ClientType, node, browser)
 
+/// Rule 15: up to `distance_m`, a phone and its pole use `factor` times the unicast rate.
+struct RateStep {
+  double distance_m = 0;
+  double factor = 1;
+};
+BOOST_DESCRIBE_STRUCT(RateStep, (), (distance_m, factor))
+
 /// The initializers are the `lab` profile's.
 struct RadioSettings {
   double range_m = 90;
@@ -60,7 +67,14 @@ struct RadioSettings {
   bool has_access_categories = false;
   bool has_transmit_status = true;
 
+  // Backbone radio only.
+  /// Rule 14: the share of the poles that have a monitor interface.
+  double capture_ratio = 0;
+  /// The probability that such a pole misses a whole aggregate.
+  double capture_miss = 0.1;
+
   // Access radio only.
+  std::vector<RateStep> rate_steps;  ///< By ascending distance.
   Duration dtim{};
   std::size_t dtim_frames = 128;  ///< Broadcasts released at one beacon.
   std::size_t max_stations = 0;   ///< 0 means any number.
@@ -77,8 +91,8 @@ BOOST_DESCRIBE_STRUCT(RadioSettings, (),
                       (range_m, interference_range_m, broadcast_mbps, unicast_mbps,
                        aggregation_frames, retry_limit, queue_frames, mtu, delay, loss,
                        rts_threshold, has_access_categories, has_transmit_status, dtim, dtim_frames,
-                       max_stations, phone_links, beacon_loss, retune, doze, obey_ratio,
-                       inactivity))
+                       max_stations, phone_links, beacon_loss, retune, doze, obey_ratio, inactivity,
+                       capture_ratio, capture_miss, rate_steps))
 
 struct UplinkSettings {
   Position position;
@@ -118,6 +132,8 @@ struct SiteSettings {
   /// `cdn` only: element N is the single-layer rate that looks as good as layers 0 to N. It has as
   /// many elements as `layer_kbps`.
   std::vector<std::uint32_t> rendition_kbps{255, 465, 1160, 2430};
+  /// The rate of a thinned base layer; at most `layer_kbps[0]`.
+  std::uint32_t thinned_kbps = 200;
   double size_jitter = 0.15;
   RadioSettings backbone;
   /// Equal to `backbone` if `access_channel_count` is 0.
@@ -149,9 +165,10 @@ struct SiteSettings {
 };
 BOOST_DESCRIBE_STRUCT(SiteSettings, (),
                       (name, seed, duration, profile, relay_cache_bytes, relay_custody_bytes,
-                       phone_cache_bytes, pending_limit, layer_kbps, rendition_kbps, size_jitter,
-                       backbone, access, access_channel_count, access_2ghz_channel_count,
-                       access_2ghz_unicast_mbps, backbone_channel_count, uplink, power))
+                       phone_cache_bytes, pending_limit, layer_kbps, rendition_kbps, thinned_kbps,
+                       size_jitter, backbone, access, access_channel_count,
+                       access_2ghz_channel_count, access_2ghz_unicast_mbps, backbone_channel_count,
+                       uplink, power))
 
 struct PoleGrid {
   unsigned columns = 20;

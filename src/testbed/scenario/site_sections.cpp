@@ -12,6 +12,7 @@ namespace ridgecast::testbed {
 namespace {
 
 constexpr NumberRange kRateRange{0.001, 1e6};
+constexpr NumberRange kRateFactorRange{0.01, 100};
 /// Keeps a segment within the size that one manifest can list.
 constexpr double kMaxTotalKbps = 35'000;
 
@@ -53,6 +54,7 @@ void parse_radio(const TomlValue& table, std::vector<std::string_view> keys, Rad
 void apply_field_profile(SiteSettings& settings) {
   settings.access.rts_threshold = 9000;
   settings.backbone.has_access_categories = true;
+  settings.backbone.capture_ratio = 1;
   RadioSettings& access = settings.access;
   access.has_access_categories = true;
   access.dtim = 102'400us;
@@ -65,12 +67,30 @@ void apply_field_profile(SiteSettings& settings) {
   access.retune = 500ms;
 }
 
+std::vector<RateStep> parse_rate_steps(const TomlValue& value) {
+  std::vector<RateStep> steps;
+  for (const TomlValue& element : value.get_elements()) {
+    const auto [distance_m, factor] = element.get_pair(kDistanceRange);
+    if (factor < kRateFactorRange.min || factor > kRateFactorRange.max) {
+      element.throw_error(fmt::format("has the factor {}, expected {} to {}", factor,
+                                      kRateFactorRange.min, kRateFactorRange.max));
+    }
+    if (!steps.empty() && distance_m <= steps.back().distance_m) {
+      element.throw_error(fmt::format("has the distance {} after {}, expected ascending distances",
+                                      distance_m, steps.back().distance_m));
+    }
+    steps.push_back({distance_m, factor});
+  }
+  return steps;
+}
+
 void parse_access_radio(const TomlValue& table, RadioSettings& radio) {
-  parse_radio(
-      table,
-      {"channels", "channels_2ghz", "unicast_mbps_2ghz", "dtim_ms", "dtim_frames", "max_stations",
-       "phone_links", "beacon_loss_ms", "retune_ms", "doze_ms", "obey_ratio", "inactivity_s"},
-      radio);
+  parse_radio(table,
+              {"channels", "channels_2ghz", "unicast_mbps_2ghz", "dtim_ms", "dtim_frames",
+               "max_stations", "phone_links", "beacon_loss_ms", "retune_ms", "doze_ms",
+               "obey_ratio", "inactivity_s", "rate_steps"},
+              radio);
+  radio.rate_steps = parse_rate_steps(table["rate_steps"]);
   table["dtim_ms"].read_duration(radio.dtim, {0, 10'000});
   table["dtim_frames"].read_integer(radio.dtim_frames, {1, 65536});
   table["max_stations"].read_integer(radio.max_stations, {0, 1e6});
@@ -87,7 +107,9 @@ void parse_access_radio(const TomlValue& table, RadioSettings& radio) {
 void parse_radios(const TomlValue& table, SiteSettings& settings) {
   if (settings.profile == Profile::field) apply_field_profile(settings);
   table.check_keys({"backbone", "access"});
-  parse_radio(table["backbone"], {"channels"}, settings.backbone);
+  parse_radio(table["backbone"], {"channels", "capture_ratio", "capture_miss"}, settings.backbone);
+  table["backbone"]["capture_ratio"].read_number(settings.backbone.capture_ratio, kFractionRange);
+  table["backbone"]["capture_miss"].read_number(settings.backbone.capture_miss, kFractionRange);
   if (settings.profile == Profile::field && !table["backbone"]["rts_threshold"])
     settings.backbone.rts_threshold =
         compute_backbone_rts_threshold(settings.backbone.unicast_mbps);
@@ -128,7 +150,7 @@ std::vector<std::uint32_t> derive_rendition_rates(const std::vector<std::uint32_
 }
 
 void parse_media(const TomlValue& table, std::size_t max_layer_count, SiteSettings& settings) {
-  table.check_keys({"layer_kbps", "rendition_kbps", "size_jitter"});
+  table.check_keys({"layer_kbps", "rendition_kbps", "thinned_kbps", "size_jitter"});
   table["size_jitter"].read_number(settings.size_jitter, kFractionRange);
   std::vector<std::uint32_t>& layer_kbps = settings.layer_kbps;
   if (const TomlValue rates = table["layer_kbps"]) {
@@ -139,6 +161,11 @@ void parse_media(const TomlValue& table, std::size_t max_layer_count, SiteSettin
           fmt::format("must list 1 to 4 layers of at most {} kbps in total", kMaxTotalKbps));
     }
   }
+  const SiteSettings defaults;
+  const TomlValue thinned = table["thinned_kbps"];
+  settings.thinned_kbps =
+      std::lround(thinned ? thinned.get_number({1, static_cast<double>(layer_kbps[0])})
+                          : 1.0 * layer_kbps[0] * defaults.thinned_kbps / defaults.layer_kbps[0]);
   const TomlValue renditions = table["rendition_kbps"];
   settings.rendition_kbps =
       renditions ? parse_rates(renditions) : derive_rendition_rates(layer_kbps);

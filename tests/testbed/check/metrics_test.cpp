@@ -216,5 +216,71 @@ TEST_F(Metrics, CountsAPhoneThatNoPoleHasRoomForAsUncovered) {
   EXPECT_DOUBLE_EQ(get_metric("/lost_coverage_ratio"), 0.5);
 }
 
+TEST_F(Metrics, MeasuresRecoveryFromTheLastViewersFirstTap) {
+  EXPECT_TRUE(check_history().summary.at("recovery_s").is_null());
+  add_session({4s, 60s});
+  play_segments(6s, {kLive, 2}, std::string(27, '1'));
+  EXPECT_EQ(get_metric("/recovery_s"), 0);
+  // The second viewer plays from 15 s to 23 s, which is under 10 s, and again from 24 s.
+  add_session({10s, 34s}, "/site/live", kPhone + 1);
+  play_segments(15s, {kLive, 6}, "1111", kPhone + 1);
+  play_segments(24s, {kLive, 10}, "11111", kPhone + 1);
+  // A later tap of the same viewer starts no measurement.
+  add_session({34s, 60s}, "/site/live", kPhone + 1);
+  EXPECT_EQ(get_metric("/recovery_s"), 14);
+  EXPECT_EQ(get_metric("/groups/crowd/recovery_s"), 14);
+}
+
+TEST_F(Metrics, MeasuresTheLongestRecoveryFromTheEndOfAFault) {
+  add_session({2s, 60s});
+  play_segments(2s, {kLive, 0}, "11111111");
+  play_segments(27s, {kLive, 12}, "111111");
+  add_fault(FaultAction::kill, {15s, kNever}, 3);
+  EXPECT_EQ(get_metric("/recovery_s"), 0);
+  add_fault(FaultAction::kill, {15s, 20s}, 2);
+  EXPECT_EQ(get_metric("/recovery_s"), 7);
+  // Playback stops for good at 39 s, so this fault counts the rest of the run.
+  add_fault(FaultAction::jam, {25s, 30s}, 1);
+  EXPECT_EQ(get_metric("/recovery_s"), 30);
+}
+
+TEST_F(Metrics, RecoveryCountsRefusedSessionsButNotThoseWithNoPoleInRange) {
+  add_session({10s, 60s});
+  play_segments(10s, {kLive, 4}, std::string(25, '1'));
+  add_session({10s, 60s}, "/site/live", kPhone + 1);
+  add_event(0s, kPhone + 1, PoleSelected{});
+  add_event(5s, kPhone + 1, AssociationRefused{});
+  EXPECT_EQ(get_metric("/recovery_s"), 50);
+  history.plan.nodes[kPhone + 1].trajectory = {{0s, {0, 51}}};
+  EXPECT_EQ(get_metric("/recovery_s"), 0);
+}
+
+TEST_F(Metrics, RecoveryToleratesOneFrozenSessionInAHundred) {
+  const PlannedNode phone = history.plan.nodes.back();
+  history.plan.nodes.resize(kPhone + 100, phone);
+  add_session({10s, 30s});
+  for (NodeIndex offset = 1; offset < 100; ++offset) {
+    if (offset == 99) {
+      EXPECT_EQ(get_metric("/recovery_s"), 20);
+    }
+    add_session({10s, 30s}, "/site/live", kPhone + offset);
+    play_segments(10s, {kLive, 4}, std::string(10, '1'), kPhone + offset);
+  }
+  EXPECT_EQ(get_metric("/recovery_s"), 0);
+}
+
+TEST_F(Metrics, ReportsTheLowestMeanRateOfAnyCamera) {
+  history.plan.publications.push_back({kCamera, "/site/other", true});
+  publish_stream(kCamera, {4, "/site/other", 1, true}, 10);
+  add_session({10s, 14s});
+  play_segments(10s, {kLive, 4}, "44");
+  for (const NodeIndex phone : {kPhone + 1, kPhone + 2})
+    add_session({10s, 14s}, "/site/other", phone);
+  play_segments(10s, {4, 4}, "11", kPhone + 1);
+  play_segments(10s, {4, 4}, "22", kPhone + 2);
+  add_session({10s, 14s}, "/site/clip", kPhone + 3);
+  EXPECT_EQ(get_metric("/worst_feed_kbps"), (300 + 750) / 2);
+}
+
 }  // namespace
 }  // namespace ridgecast::testbed

@@ -36,6 +36,10 @@ TEST(Scenario, HasTheSpecifiedDefaults) {
       FieldsAre(1, 120s, Profile::lab, 256 << 20, 32768ULL << 20, 64 << 20, 4096, 0.15, 12, 1));
   EXPECT_THAT(settings.layer_kbps, ElementsAre(300, 450, 750, 1500));
   EXPECT_THAT(settings.rendition_kbps, ElementsAre(255, 465, 1160, 2430));
+  EXPECT_EQ(settings.thinned_kbps, 200);
+  EXPECT_EQ(settings.backbone.capture_ratio, 0);
+  EXPECT_EQ(settings.backbone.capture_miss, 0.1);
+  EXPECT_TRUE(settings.access.rate_steps.empty());
   EXPECT_FALSE(settings.power);
   EXPECT_THAT(get_link_settings(settings.backbone),
               FieldsAre(90, 130, 54, 400, 64, 7, 256, 1500, 1ms, loss));
@@ -60,6 +64,20 @@ TEST(Scenario, TakesDefaultsFromTheProfileUnlessAKeyIsSet) {
       get_profile_settings(settings.access),
       FieldsAre(9000, true, false, 102'400us, 128, 9, PhoneLinks::pole, 1s, 500ms, 200ms, 0.5));
   EXPECT_EQ(settings.access_channel_count, 9);
+  EXPECT_EQ(settings.backbone.capture_ratio, 1);
+}
+
+TEST(Scenario, ReadsCaptureRateStepsAndTheThinnedRate) {
+  const SiteSettings settings = parse_scenario(R"(
+    media.thinned_kbps = 220
+    radio.backbone = { capture_ratio = 0.75, capture_miss = 0 }
+    radio.access.rate_steps = [[20, 2], [50, 0.67]])")
+                                    .settings;
+  EXPECT_EQ(settings.thinned_kbps, 220);
+  EXPECT_EQ(settings.backbone.capture_ratio, 0.75);
+  EXPECT_EQ(settings.backbone.capture_miss, 0);
+  EXPECT_THAT(settings.access.rate_steps, ElementsAre(FieldsAre(20, 2), FieldsAre(50, 0.67)));
+  EXPECT_EQ(parse_scenario("media.layer_kbps = [30]").settings.thinned_kbps, 20);
 }
 
 TEST(Scenario, LimitsLayersAndRenditionsTogether) {
@@ -144,6 +162,12 @@ TEST(Scenario, NamesTheKeyAndLineOfEachError) {
            {"radio.backbone.loss.min = 0.5", "has min = 0.5 above max = 0.4"},
            {"media.layer_kbps = [20000, 20000]", "at most 35000 kbps in total"},
            {"media.rendition_kbps = [200]", "must list a rate for each of the 4 layers"},
+           {"media.thinned_kbps = 301", "'media.thinned_kbps' must be between 1 and 300"},
+           {"radio.backbone.capture_ratio = 2", "'radio.backbone.capture_ratio' must be between"},
+           {"radio.access.capture_ratio = 1", "'radio.access.capture_ratio' is an unknown key"},
+           {"radio.access.rate_steps = [[20, 0]]", "has the factor 0, expected 0.01 to 100"},
+           {"radio.access.rate_steps = [[20, 1], [20, 2]]", "expected ascending distances"},
+           {"radio.access.rate_steps = [20, 1]", "must be an array of two numbers"},
            {"profile = 'ideal'", R"(must be "field" or "lab", not "ideal")"},
            {"radio.access.tx_status = 1", "'radio.access.tx_status' must be true or false"},
            {"radio.backbone.max_stations = 1", "'radio.backbone.max_stations' is an unknown key"},

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <algorithm>
+#include <bit>
+
+#include "link/access_category.hpp"
+
+/// The EDCA parameters of a pole's access radio and of its phones. `provision` writes them for
+/// hostapd, and the radio model uses them (rule 16 of docs/radio-model.md).
+namespace ridgecast {
+
+/// One queue's parameters. It sends one aggregate for each channel access: its TXOP limit is 0.
+struct EdcaParameters {
+  /// AIFSN: the queue waits for 16 µs and this many slots of 9 µs.
+  std::uint8_t aifs_slot_count = 0;
+  /// CWmin and CWmax, in slots. Each is a power of two, less one.
+  std::uint16_t min_window = 0;
+  std::uint16_t max_window = 0;
+};
+
+struct AccessEdca {
+  /// By AccessCategory: hostapd's tx_queue_data1_*, tx_queue_data2_* and tx_queue_data3_*.
+  std::array<EdcaParameters, kAccessCategoryCount> pole;
+  /// Phones send best effort: hostapd's wmm_ac_be_*, which states each window as an exponent.
+  EdcaParameters phone;
+};
+
+/// Returns true if hostapd accepts `edca`, no queue waits under 25 µs or has a window below 7, and
+/// a phone waits at least 34 µs.
+constexpr bool is_within_bounds(const AccessEdca& edca) {
+  const auto is_valid = [](EdcaParameters queue) {
+    return queue.aifs_slot_count >= 1 && queue.aifs_slot_count <= 15 && queue.min_window >= 7 &&
+           queue.min_window <= queue.max_window && queue.max_window <= 32767 &&
+           std::has_single_bit(queue.min_window + 1U) && std::has_single_bit(queue.max_window + 1U);
+  };
+  return std::ranges::all_of(edca.pole, is_valid) && is_valid(edca.phone) &&
+         edca.phone.aifs_slot_count >= 2;
+}
+
+inline constexpr AccessEdca kAccessEdca{.pole = {{{1, 7, 15}, {2, 15, 1023}, {6, 15, 1023}}},
+                                        .phone = {2, 15, 1023}};
+static_assert(is_within_bounds(kAccessEdca));
+
+}  // namespace ridgecast
