@@ -19,7 +19,7 @@ FetchReport create_fetch_report(const FetchRequest& request, const Result<Segmen
 
 PlayoutBuffer::PlayoutBuffer(Environment& environment, const SegmentTransport& transport,
                              Consumer& consumer, std::unique_ptr<LayerPolicy> policy,
-                             StreamPtr stream, SegmentNumber first_segment, StartWindow start,
+                             StreamPtr stream, PlayoutCursor& cursor, StartWindow start,
                              std::function<void()> on_change)
     : environment_(environment),
       transport_(transport),
@@ -27,15 +27,17 @@ PlayoutBuffer::PlayoutBuffer(Environment& environment, const SegmentTransport& t
       stream_(std::move(stream)),
       policy_(std::move(policy)),
       on_change_(std::move(on_change)),
-      next_number_(first_segment),
+      cursor_(cursor),
       created_at_(environment.now()),
-      next_due_at_(std::max(created_at_, start.earliest)),
       start_(start),
       last_arrival_at_(created_at_) {}
 
+unsigned PlayoutBuffer::count_cached_layers(SegmentNumber offset) const {
+  return transport_.get_cached_layer_count({stream_->id, cursor_.get_next_segment() + offset});
+}
+
 TimePoint PlayoutBuffer::get_last_arrival_time() const {
-  const bool has_next_base = transport_.get_cached_layer_count({stream_->id, next_number_}) > 0;
-  return has_next_base ? environment_.now() : last_arrival_at_;
+  return count_cached_layers(0) > 0 ? environment_.now() : last_arrival_at_;
 }
 
 std::optional<Segment> PlayoutBuffer::take_segment() {
@@ -43,78 +45,69 @@ std::optional<Segment> PlayoutBuffer::take_segment() {
     return std::nullopt;
   if (environment_.now() < get_start_time()) return std::nullopt;
   if (try_skip_stale_segments()) return take_segment();
-  skip_count_ = 0;
   std::optional<Segment> segment = std::move(slots_.front().segment);
-  if (const auto published_at = transport_.estimate_publication_time({stream_->id, next_number_});
-      published_at && !has_started_)
-    retained_lag_ = compute_retained_lag(transport_.get_live_path(stream_->id),
-                                         environment_.now() - *published_at);
+  if (const auto feed = find_live_feed(transport_, stream_->id); feed && !cursor_.has_started())
+    cursor_.retain_delay(feed->path, cursor_.compute_delay(*feed, environment_.now()));
   slots_.pop_front();
-  ++next_number_;
-  has_started_ = true;
-  next_due_at_ = std::max(next_due_at_, environment_.now()) + kSegmentDuration;
+  cursor_.record_delivery(stream_->id, environment_.now());
   return segment;
 }
 
-Duration PlayoutBuffer::compute_excess_lag(LivePath path) const {
-  const auto published_at = transport_.estimate_publication_time({stream_->id, next_number_});
-  if (!published_at || !stream_->is_running_feed()) return 0s;
-  return std::max(next_due_at_, environment_.now()) - *published_at -
-         std::max(compute_max_lag(path), retained_lag_);
+Duration PlayoutBuffer::compute_excess_delay() const {
+  const auto feed = find_live_feed(transport_, stream_->id);
+  if (!feed || !stream_->is_running_feed()) return 0s;
+  return cursor_.compute_delay(*feed, environment_.now()) - cursor_.compute_max_delay(feed->path);
 }
 
-void PlayoutBuffer::skip_segments(Duration excess_lag) {
-  const auto count = static_cast<SegmentNumber>(1 + excess_lag / kSegmentDuration);
+void PlayoutBuffer::skip_segments(Duration excess_delay) {
+  const auto count = static_cast<SegmentNumber>(1 + excess_delay / kSegmentDuration);
   for (SegmentNumber index = 0; index < count && !slots_.empty(); ++index) slots_.pop_front();
-  next_number_ += count;
+  cursor_.move_to(cursor_.get_next_segment() + count);
 }
 
 bool PlayoutBuffer::try_skip_stale_segments() {
-  const LivePath path = transport_.get_live_path(stream_->id);
-  const Duration excess = compute_excess_lag(path);
-  if (excess <= 0s || !is_stalled() || !is_fast_path(path) ||
-      skip_count_ >= kConsumerTuning.max_skip_count)
+  const Duration excess = compute_excess_delay();
+  if (excess <= 0s || !is_stalled() || !is_fast_path(transport_.get_live_path(stream_->id)) ||
+      !cursor_.try_count_skip())
     return false;
-  ++skip_count_;
   skip_segments(excess);
   return true;
 }
 
-void PlayoutBuffer::limit_live_lag() {
-  if (!has_started_ || !stream_->is_running_feed()) return;
-  const LivePath path = transport_.get_live_path(stream_->id);
+void PlayoutBuffer::limit_live_delay() {
+  if (!cursor_.has_started()) return;
   // While fetches are outstanding, the path may have no room to catch up. But a broadcast's
   // enhancement layers last until the next request, however fast the path.
-  const bool is_caught_up =
-      slots_.empty() || (slots_.size() == 1 && is_fast_path(path) &&
-                         transport_.get_cached_layer_count({stream_->id, next_number_}) > 0);
-  if (const Duration excess = compute_excess_lag(path); is_caught_up && excess > 0s)
+  const bool is_caught_up = slots_.empty() || (slots_.size() == 1 && count_cached_layers(0) > 0 &&
+                                               is_fast_path(transport_.get_live_path(stream_->id)));
+  if (const Duration excess = compute_excess_delay(); is_caught_up && excess > 0s)
     skip_segments(excess);
 }
 
 TimePoint PlayoutBuffer::start_fetches() {
-  limit_live_lag();
+  limit_live_delay();
   const TimePoint now = environment_.now();
   TimePoint next_call_at = get_start_time() > now ? get_start_time() : TimePoint::max();
+  const SegmentNumber next_number = cursor_.get_next_segment();
   unsigned fetch_count = 0;
-  for (SegmentNumber offset = 0; stream_->can_have_segment(next_number_ + offset) &&
+  for (SegmentNumber offset = 0; stream_->can_have_segment(next_number + offset) &&
                                  fetch_count < policy_->get_max_concurrent_fetches();
        ++offset) {
-    const TimePoint due_at = std::max(next_due_at_, now) + offset * kSegmentDuration;
-    const TimePoint request_at = get_request_time(next_number_ + offset, due_at);
+    const TimePoint due_at = now + cursor_.get_time_until_due(now) + offset * kSegmentDuration;
+    const TimePoint request_at = get_request_time(next_number + offset, due_at);
     if (request_at > now) return std::min(next_call_at, request_at);
     if (offset == slots_.size()) slots_.emplace_back();
     Slot& slot = slots_[offset];
     if (!slot.fetch && !slot.segment) {
       if (now >= slot.retry_at) {
-        start_fetch(slot, next_number_ + offset, due_at - now);
+        start_fetch(slot, next_number + offset, due_at - now);
       } else {
         next_call_at = std::min(next_call_at, slot.retry_at);
       }
     }
     // Later segments would compete with the first, unless the path is so long that they must
     // overlap.
-    if (!has_started_) {
+    if (!cursor_.has_started()) {
       const TimePoint overlap_at =
           created_at_ + (offset + 1) * kConsumerTuning.startup_fetch_interval;
       if (now < overlap_at) return std::min(next_call_at, overlap_at);
@@ -125,14 +118,13 @@ TimePoint PlayoutBuffer::start_fetches() {
 }
 
 TimePoint PlayoutBuffer::get_start_time() const {
-  if (has_started_) return {};
-  if (slots_.size() < 2) return std::max(next_due_at_, start_.latest);
-  if (!slots_[0].segment ||
-      transport_.get_cached_layer_count({stream_->id, next_number_ + 1}) > 0 || slots_[1].segment)
-    return next_due_at_;
+  if (cursor_.has_started()) return {};
+  const TimePoint earliest = cursor_.get_buffer_end();
+  if (slots_.size() < 2) return std::max(earliest, start_.latest);
+  if (!slots_[0].segment || count_cached_layers(1) > 0 || slots_[1].segment) return earliest;
   const Duration lateness =
       slots_[0].arrived_at - created_at_ - kConsumerTuning.startup_fetch_interval;
-  return std::max({next_due_at_, start_.latest,
+  return std::max({earliest, start_.latest,
                    std::min(slots_[0].arrived_at + kConsumerTuning.startup_wait_factor * lateness,
                             slots_[0].arrived_at < start_.prompt_limit
                                 ? start_.prompt_limit
@@ -150,12 +142,13 @@ TimePoint PlayoutBuffer::get_request_time(SegmentNumber number, TimePoint due_at
 }
 
 void PlayoutBuffer::start_fetch(Slot& slot, SegmentNumber number, Duration time_until_due) {
-  FetchRequest request{.stream = stream_,
-                       .segment = number,
-                       .layer_count = 1,
-                       .timeout = time_until_due + kConsumerTuning.urgent_timeout,
-                       .is_urgent = (!has_started_ && number == next_number_) ||
-                                    time_until_due <= 2 * kConsumerTuning.delivery_margin};
+  FetchRequest request{
+      .stream = stream_,
+      .segment = number,
+      .layer_count = 1,
+      .timeout = time_until_due + kConsumerTuning.urgent_timeout,
+      .is_urgent = (!cursor_.has_started() && number == cursor_.get_next_segment()) ||
+                   time_until_due <= 2 * kConsumerTuning.delivery_margin};
   if (request.is_urgent) {
     request.layer_count = std::max(1U, transport_.get_cached_layer_count({stream_->id, number}));
   } else {
@@ -178,7 +171,7 @@ void PlayoutBuffer::start_fetch(Slot& slot, SegmentNumber number, Duration time_
       slot.arrived_at = now;
       last_arrival_at_ = now;
     } else if (result.error().code != ErrorCode::timeout) {
-      is_refused_ = !has_started_ && result.error().code == ErrorCode::congestion;
+      is_refused_ = !cursor_.has_started() && result.error().code == ErrorCode::congestion;
       slot.retry_at =
           now + std::min(++slot.failure_count * kMinRetryDelay, kConsumerTuning.max_retry_interval);
     }

@@ -5,32 +5,32 @@
 #include "base/environment.hpp"
 #include "consumer/consumer.hpp"
 #include "consumer/layer_policy.hpp"
-#include "consumer/live_start.hpp"
+#include "consumer/playout_cursor.hpp"
 
 namespace ridgecast {
 
 FetchReport create_fetch_report(const FetchRequest& request, const Result<Segment>& result,
                                 Duration elapsed);
 
-/// Fetches consecutive segments of one stream ahead of a playout clock, and releases each in order
+/// Fetches consecutive segments of one stream ahead of a PlayoutCursor, and releases each in order
 /// once its layers are complete or it is due. The clock starts with the first segment and stops
 /// while a base layer is late.
 class PlayoutBuffer {
  public:
-  /// `on_change` runs when a fetch ends; the owner should then call the functions below.
+  /// `cursor` has just been restarted. `on_change` runs when a fetch ends; the owner should then
+  /// call the functions below.
   PlayoutBuffer(Environment& environment, const SegmentTransport& transport, Consumer& consumer,
-                std::unique_ptr<LayerPolicy> policy, StreamPtr stream, SegmentNumber first_segment,
+                std::unique_ptr<LayerPolicy> policy, StreamPtr stream, PlayoutCursor& cursor,
                 StartWindow start, std::function<void()> on_change);
 
   /// Takes another revision of the stream, which may have another length.
   void set_stream(StreamPtr stream) { stream_ = std::move(stream); }
-  SegmentNumber get_next_number() const { return next_number_; }
-  bool is_finished() const { return !stream_->can_have_segment(next_number_); }
+  bool is_finished() const { return !stream_->can_have_segment(cursor_.get_next_segment()); }
   /// Returns true if the network has no capacity for the first segment.
-  bool is_refused() const { return is_refused_ && !has_started_; }
+  bool is_refused() const { return is_refused_ && !cursor_.has_started(); }
   /// Returns true if the latest fetch of the next segment was refused as withdrawn or expired.
   bool is_next_segment_withdrawn() const { return !slots_.empty() && slots_.front().is_withdrawn; }
-  bool is_stalled() const { return environment_.now() > next_due_at_; }
+  bool is_stalled() const { return cursor_.get_stalled_time(environment_.now()) > 0s; }
   /// Returns when the base layer of a new segment last arrived.
   TimePoint get_last_arrival_time() const;
 
@@ -49,13 +49,14 @@ class PlayoutBuffer {
     bool is_withdrawn = false;
   };
 
-  /// Returns by how much the next segment would play beyond the greatest lag for `path`.
-  Duration compute_excess_lag(LivePath path) const;
-  void skip_segments(Duration excess_lag);
+  unsigned count_cached_layers(SegmentNumber offset) const;
+  /// Returns by how much the next segment would play beyond the delay limit.
+  Duration compute_excess_delay() const;
+  void skip_segments(Duration excess_delay);
   /// Skips the segment that ends a stall, and those after it, if they would play too late.
   bool try_skip_stale_segments();
   /// Skips the live segments by which a stall has left the playout clock too far behind.
-  void limit_live_lag();
+  void limit_live_delay();
   /// Returns the time before which the first segment is held back.
   TimePoint get_start_time() const;
   TimePoint get_request_time(SegmentNumber number, TimePoint due_at) const;
@@ -67,16 +68,12 @@ class PlayoutBuffer {
   StreamPtr stream_;
   std::unique_ptr<LayerPolicy> policy_;
   std::function<void()> on_change_;
-  SegmentNumber next_number_;
-  unsigned skip_count_ = 0;
-  bool has_started_ = false;
+  PlayoutCursor& cursor_;
   bool is_refused_ = false;
-  Duration retained_lag_{};
   TimePoint created_at_;
-  TimePoint next_due_at_;
   StartWindow start_;
   TimePoint last_arrival_at_;
-  /// From `next_number_` up.
+  /// From the cursor's next segment up.
   std::deque<Slot> slots_;
 };
 

@@ -1,6 +1,5 @@
 #include "consumer/session.hpp"
 
-#include "consumer/live_start.hpp"
 #include "consumer/tuning.hpp"
 #include "content/naming.hpp"
 
@@ -21,7 +20,8 @@ Session::Session(const ConsumerContext& context, Consumer& consumer, ndn::Name n
 
 Session::~Session() {
   const TimePoint now = context_.environment.now();
-  stopped_viewers_.insert(delivered_ends_.empty() ? admitted_until_ : now + kMaxRequestLifetime);
+  stopped_viewers_.insert(cursor_.has_delivered_segments() ? now + kMaxRequestLifetime
+                                                           : admitted_until_);
   stopped_viewers_.erase(stopped_viewers_.begin(), stopped_viewers_.upper_bound(now));
 }
 
@@ -58,9 +58,8 @@ void Session::advance_playout() {
   skip_if_far_behind();
   skip_if_schedule_moved();
   while (const std::optional<Segment> segment = playout_->take_segment()) {
-    delivered_ends_[stream_->id] = playout_->get_next_number();
     end_deadline_.reset();
-    observer_.on_segment_ready(playout_->get_next_number() - 1, *segment);
+    observer_.on_segment_ready(cursor_.get_next_segment() - 1, *segment);
   }
   if (playout_->is_finished()) {
     const TimePoint end_at = is_live() ? follower_.get_takeover_deadline() : TimePoint{};
@@ -75,7 +74,8 @@ void Session::advance_playout() {
                   ? Result<>()
                   : make_error(ErrorCode::not_ready, "poles that do not answer may have more of " +
                                                          stream_->versioned_name.to_uri());
-  } else if (playout_->is_refused() && delivered_ends_.empty() && !try_claim_admission()) {
+  } else if (playout_->is_refused() && !cursor_.has_delivered_segments() &&
+             !try_claim_admission()) {
     result_ =
         make_error(ErrorCode::congestion, "no capacity for a new viewer of " + name_.to_uri());
   } else {
@@ -89,11 +89,6 @@ void Session::resolve_stream() {
 }
 
 bool Session::is_live() const { return !parse_version(name_); }
-
-SegmentNumber Session::get_first_undelivered_number() const {
-  const auto found = delivered_ends_.find(stream_->id);
-  return found == delivered_ends_.end() ? 0 : found->second;
-}
 
 void Session::on_stream_resolved(const Result<StreamPtr>& stream) {
   schedule_lookup();
@@ -111,14 +106,14 @@ void Session::on_stream_resolved(const Result<StreamPtr>& stream) {
   if (!stream_ || (*stream)->id != stream_->id) {
     stream_ = *stream;
     playout_.reset();
-    joined_origin_time_.reset();
+    joined_origin_.reset();
     observer_.on_stream_resolved(stream_);
   } else if (is_revision_of(**stream, *stream_)) {
     stream_ = *stream;
     if (playout_) playout_->set_stream(stream_);
     // A skip extrapolates the live edge, so it can pass an end that was not known yet.
     if (playout_ && playout_->is_finished() &&
-        get_first_undelivered_number() < stream_->segment_count)
+        cursor_.get_resume_segment(stream_->id) < stream_->segment_count)
       start_playout(*stream_->segment_count - 1, {});
   }
   if (playout_ && playout_->is_next_segment_withdrawn()) skip_withdrawn_segments();
@@ -128,15 +123,15 @@ void Session::on_stream_resolved(const Result<StreamPtr>& stream) {
     if (!playout_ || (is_waiting_for_segment_ && !is_pinned_recording_)) find_live_edge();
   } else if (!playout_) {
     is_pinned_recording_ = !is_live();
-    start_playout(
-        std::max(context_.directory.get_playback_start(*stream_), get_first_undelivered_number()),
-        {.prompt_limit = started_at_ + kMaxStartDelay});
+    start_playout(std::max(context_.directory.get_playback_start(*stream_),
+                           cursor_.get_resume_segment(stream_->id)),
+                  {.prompt_limit = started_at_ + kMaxStartDelay});
   }
 }
 
 void Session::skip_withdrawn_segments() {
   if (playout_->is_finished()) return;
-  const SegmentNumber number = playout_->get_next_number();
+  const SegmentNumber number = cursor_.get_next_segment();
   const Result<SegmentNumber> next = find_resume_segment(context_.directory, *stream_, number);
   if (!next) {
     result_ = tl::unexpected(next.error());
@@ -146,7 +141,7 @@ void Session::skip_withdrawn_segments() {
 }
 
 bool Session::is_backlog_arriving() const {
-  return delivered_ends_.contains(stream_->id) &&
+  return cursor_.get_resume_segment(stream_->id) > 0 &&
          is_delivering_backlog(context_.transport.get_live_path(stream_->id),
                                context_.environment.now() - playout_->get_last_arrival_time());
 }
@@ -157,30 +152,26 @@ void Session::find_live_edge() {
         if (edge && (!playout_ || (playout_->is_stalled() && !is_backlog_arriving()))) {
           const auto published_at =
               context_.transport.estimate_publication_time({stream_->id, *edge});
-          join_live_feed(*edge,
-                         published_at.value_or(context_.environment.now() - kSegmentDuration / 2),
-                         *edge);
+          const TimePoint origin = LiveFeed::compute_origin(
+              *edge, published_at.value_or(context_.environment.now() - kSegmentDuration / 2));
+          join_live_feed({origin, context_.transport.get_live_path(stream_->id)}, *edge);
         }
         schedule_lookup();
       });
 }
 
-void Session::join_live_feed(SegmentNumber reference, TimePoint published_at,
-                             SegmentNumber last_segment, Duration min_delay) {
-  const TimePoint earliest = context_.environment.now() + min_delay;
-  const LivePath path = context_.transport.get_live_path(stream_->id);
-  const LiveStart start(reference, published_at, path);
-  // Behind a slow path, the next segment is already on its way.
-  const std::int64_t first_segment =
-      std::max<std::int64_t>(std::min(start.choose_segment(earliest),
-                                      std::int64_t{last_segment} + (is_slow_path(path) ? 1 : 0)),
-                             get_first_undelivered_number());
+void Session::join_live_feed(const LiveFeed& feed, SegmentNumber edge, Duration min_wait) {
+  const TimePoint earliest = context_.environment.now() + min_wait;
+  const std::int64_t first_segment = std::max<std::int64_t>(
+      cursor_.choose_start_segment(feed, edge, earliest), cursor_.get_resume_segment(stream_->id));
   // A segment that is merely slow is not abandoned for the next, which would be no quicker.
-  const std::int64_t skipped_count = playout_ ? first_segment - playout_->get_next_number() : -1;
+  const std::int64_t skipped_count = playout_ ? first_segment - cursor_.get_next_segment() : -1;
   if (skipped_count == 0 || skipped_count == 1) return;
   joined_at_ = context_.environment.now();
-  joined_origin_time_ = context_.transport.estimate_publication_time({stream_->id, 0});
-  StartWindow window = start.choose_window(first_segment, started_at_, context_.environment.random);
+  const auto measured_feed = find_live_feed(context_.transport, stream_->id);
+  joined_origin_ = measured_feed ? std::optional(measured_feed->origin) : std::nullopt;
+  StartWindow window =
+      cursor_.choose_start_window(feed, first_segment, started_at_, context_.environment.random);
   window.earliest = std::max(window.earliest, earliest);
   start_playout(first_segment, window);
 }
@@ -189,29 +180,27 @@ void Session::skip_if_far_behind() {
   if (!stream_->is_running_feed() || is_pinned_recording_ || !playout_->is_stalled() ||
       context_.environment.now() < joined_at_ + kConsumerTuning.backlog_timeout)
     return;
-  const SegmentNumber number = playout_->get_next_number();
-  const auto published_at = context_.transport.estimate_publication_time({stream_->id, number});
-  const LivePath path = context_.transport.get_live_path(stream_->id);
-  const Duration max_lag =
-      compute_max_backlog_lag(path, context_.environment.now() - playout_->get_last_arrival_time());
-  if (published_at &&
-      context_.environment.now() - *published_at > max_lag + kConsumerTuning.max_excess_lag)
-    join_live_feed(number, *published_at, kAnySegment - 1);
+  const auto feed = find_live_feed(context_.transport, stream_->id);
+  const TimePoint now = context_.environment.now();
+  if (feed && cursor_.compute_delay(*feed, now) - kConsumerTuning.max_excess_lag >
+                  cursor_.compute_max_delay(feed->path, now - playout_->get_last_arrival_time()))
+    join_live_feed(*feed, kAnySegment - 1);
 }
 
 void Session::skip_if_schedule_moved() {
-  if (!stream_->is_running_feed() || !joined_origin_time_) return;
-  const auto origin_time = context_.transport.estimate_publication_time({stream_->id, 0});
-  if (!origin_time || *joined_origin_time_ - *origin_time <= get_schedule_tolerance(0)) return;
-  joined_origin_time_ = origin_time;
+  if (!stream_->is_running_feed() || !joined_origin_) return;
+  const auto feed = find_live_feed(context_.transport, stream_->id);
+  if (!feed || *joined_origin_ - feed->origin <= get_schedule_tolerance(0)) return;
+  joined_origin_ = feed->origin;
   // The camera may still be appending its backlog, which the next fetches will show.
-  join_live_feed(0, *origin_time, kAnySegment - 1, kSegmentDuration);
+  join_live_feed(*feed, kAnySegment - 1, kSegmentDuration);
 }
 
 void Session::start_playout(SegmentNumber first_segment, StartWindow start) {
+  cursor_.restart_at(first_segment, std::max(context_.environment.now(), start.earliest));
   playout_.emplace(context_.environment, context_.transport, consumer_,
-                   context_.create_layer_policy(context_.environment, stream_), stream_,
-                   first_segment, start, [this] { timer_.start_after(0s); });
+                   context_.create_layer_policy(context_.environment, stream_), stream_, cursor_,
+                   start, [this] { timer_.start_after(0s); });
 }
 
 void Session::schedule_lookup() {

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <map>
 #include <set>
 
 #include "consumer/consumer_context.hpp"
@@ -33,16 +32,14 @@ class Session final : public Operation {
   /// Returns true if the session has begun to play and a slow path is delivering its backlog.
   bool is_backlog_arriving() const;
   void find_live_edge();
-  /// Plays from the newest segment, up to `last_segment`, that is old enough, given that segment
-  /// `reference` was published at `published_at`. Playback starts no sooner than after `min_delay`.
-  void join_live_feed(SegmentNumber reference, TimePoint published_at, SegmentNumber last_segment,
-                      Duration min_delay = 0s);
+  /// Plays from the newest segment of `feed`, up to `edge`, that is old enough. Playback starts no
+  /// sooner than after `min_wait`.
+  void join_live_feed(const LiveFeed& feed, SegmentNumber edge, Duration min_wait = 0s);
   void skip_if_far_behind();
   /// Joins again if later segments show that the session has joined in a backlog of the camera.
   void skip_if_schedule_moved();
   /// Returns false for a versioned name, whose session keeps that version.
   bool is_live() const;
-  SegmentNumber get_first_undelivered_number() const;
   void start_playout(SegmentNumber first_segment, StartWindow start);
   void schedule_lookup();
 
@@ -64,10 +61,9 @@ class Session final : public Operation {
   /// The session opened a versioned name as a recording, so it never skips to a live edge.
   bool is_pinned_recording_ = false;
   TimePoint joined_at_;
-  /// The publication time of segment 0, as estimated at `joined_at_`.
-  std::optional<TimePoint> joined_origin_time_;
-  /// For each version of which a segment was delivered: the number after the last one.
-  std::map<StreamId, SegmentNumber> delivered_ends_;
+  /// The feed's origin, as estimated at `joined_at_`.
+  std::optional<TimePoint> joined_origin_;
+  PlayoutCursor cursor_{kNodeTarget};
   std::optional<PlayoutBuffer> playout_;
   /// When the wait for a confirmed end fails. Set once the last known segment is delivered.
   std::optional<TimePoint> end_deadline_;

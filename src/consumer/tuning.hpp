@@ -7,25 +7,20 @@ namespace ridgecast {
 
 /// The constants of a node's player. journal/slow-links.md has the measurements.
 struct ConsumerTuning {
-  // The lag behind a live feed.
+  // What a path adds to a PlayoutTarget. A lag counts from a segment's publication.
 
-  /// Enough for a segment to cross the mesh in `usual_transit_time`, and to survive a failover.
-  Duration min_target_lag = 3400ms;
+  /// A target delay lets a segment cross the mesh in this time, and survive a failover.
   Duration usual_transit_time = 1s;
   /// A long burst may have to wait for the one ahead of it at each hop.
   Duration fast_transit_time = 400ms;
-  int lag_per_transit_time = 3;
+  int delay_per_transit_time = 3;
   /// The first segment of a new feed waits only this long, since the viewer is waiting too.
   Duration min_first_segment_lag = 1200ms;
-  /// How long a viewer waits for the target lag: on a fast path, and as the first viewer behind a
-  /// slow path.
-  Duration fast_start_delay = 700ms;
+  /// How long the first viewer behind a slow path waits for the target delay.
   Duration max_cold_start_delay = 3800ms;
   Duration slow_transit_time = 1200ms;
-  /// With a segment's own duration, the delay from the camera is at most 8 s. The rest is for the
-  /// error in a node's estimate of the publication time.
-  Duration max_playback_lag = 5800ms;
-  /// On a path that is too slow for that, the lag exceeds the transit time by this much.
+  /// On a path that is too slow for the target's `max_delay`, the lag exceeds the transit time by
+  /// this much.
   Duration min_transit_reserve = 1500ms;
   /// A skip discards the segments in transit, so a viewer keeps a backlog up to this lag, unless no
   /// segment arrives for `backlog_timeout`.
@@ -47,7 +42,7 @@ struct ConsumerTuning {
   /// times the excess, and no longer than `max_startup_wait` in all.
   unsigned startup_wait_factor = 3;
   Duration max_startup_wait = 3100ms;
-  /// If newer segments are just as late, the path has no room to catch up, and the late one plays.
+  /// See PlayoutCursor::try_count_skip().
   unsigned max_skip_count = 2;
   /// The longest delay before a refused fetch is repeated. A segment then gets two attempts.
   Duration max_retry_interval = 1s;
@@ -66,9 +61,6 @@ struct ConsumerTuning {
   Duration revalidation_interval = 30s;
   /// A stalled session that has fallen this far beyond its path's greatest lag skips ahead.
   Duration max_excess_lag = 1s;
-
-  /// Starting on a segment boundary adds up to one segment duration to this lag.
-  constexpr Duration get_max_initial_lag() const { return max_playback_lag - kSegmentDuration; }
 };
 
 inline constexpr ConsumerTuning kConsumerTuning;

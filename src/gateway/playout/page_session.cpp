@@ -123,7 +123,7 @@ void PageSession::on_catalog_timer() {
   send_catalog();
 }
 
-PageService::PageService(Node& node, PlayerService& players)
+PageService::PageService(Node& node, PlayerService& players, PlayoutTarget live_target)
     : node_(node),
       context_{node.get_environment(),
                node.get_consumer(),
@@ -132,7 +132,8 @@ PageService::PageService(Node& node, PlayerService& players)
                node.get_inventory_service(),
                players,
                node.get_cell(),
-               std::bind_front(is_reachable, std::ref(node))},
+               std::bind_front(is_reachable, std::ref(node)),
+               live_target},
       // The other pages get the change with their next message or timer, which spreads its airtime.
       catalog_(context_.environment.scheduler, node.get_directory(), context_.is_reachable,
                [this] {

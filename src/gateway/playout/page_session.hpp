@@ -54,7 +54,7 @@ class PageSession : public WaiterHook {
 class PageService {
  public:
   /// `node` and `players` outlive the service, which outlives its sessions.
-  PageService(Node& node, PlayerService& players);
+  PageService(Node& node, PlayerService& players, PlayoutTarget live_target = {});
   ~PageService();
 
  private:

@@ -29,6 +29,8 @@ struct PlayerRequest {
   /// The live segment exceeds the delay limit. The player may skip the next ones, so they are not
   /// prefetched.
   bool is_overdue = false;
+  /// Sets the thresholds with which `buffered_time` is compared.
+  PlayoutTarget target;
 };
 
 /// Returns the key under which `segment` is cached, which for a cut is its source's.

@@ -4,7 +4,7 @@
 
 #include <utility>
 
-#include "consumer/live_start.hpp"
+#include "consumer/playout_cursor.hpp"
 #include "gateway/playout/tuning.hpp"
 #include "gateway/playout/waiter_list.hpp"
 

@@ -95,17 +95,24 @@ bool ResponseQueue::is_backlogged() const {
   return segment_wait_start_ && scheduler_.now() > *segment_wait_start_ + kSegmentDuration;
 }
 
-Duration ResponseQueue::compute_slack(double byte_rate) const {
+template <typename Converter>
+Duration ResponseQueue::find_min_slack(double byte_rate, Converter convert_slack) const {
   Duration slack = Duration::max();
   TimePoint end = scheduler_.now();
   for (const Entry& entry : waiting_) {
     if (!entry.is_segment()) continue;
     end += from_seconds(static_cast<double>(entry.response.min_bytes) / byte_rate);
+    // Neither a slow mesh nor a client's claim may look like overload.
+    const PlayoutTarget& target = entry.response.target;
     const TimePoint deadline =
-        std::max(entry.response.deadline, entry.queued_at + kTuning.deadline_margin);
-    slack = std::min(slack, deadline - end);
+        std::max(entry.response.deadline, entry.queued_at + target.get_deadline_margin());
+    slack = std::min(slack, convert_slack(target, deadline - end));
   }
   return slack;
+}
+
+Duration ResponseQueue::compute_slack() {
+  return find_min_slack(get_byte_capacity(), std::mem_fn(&PlayoutTarget::normalize_time));
 }
 
 Duration ResponseQueue::compute_backlog_time() {
@@ -118,9 +125,11 @@ double ResponseQueue::compute_spare_bytes(TimePoint deadline) {
   const ChannelState& channel = estimator_.get_state(link_, scheduler_.now());
   const double byte_rate =
       kVideoBytesPerFrame / std::max(channel.tcp_frame_seconds, channel.recent_tcp_frame_seconds);
-  double byte_count =
-      byte_rate * to_seconds(std::min(compute_slack(byte_rate) - kTuning.reserved_slack,
-                                      deadline - scheduler_.now()));
+  const Duration spare_time =
+      find_min_slack(byte_rate, [](const PlayoutTarget& target, Duration slack) {
+        return slack - target.get_reserved_slack();
+      });
+  double byte_count = byte_rate * to_seconds(std::min(spare_time, deadline - scheduler_.now()));
   for (const Entry& entry : in_flight_)
     if (is_progressing(entry)) byte_count -= static_cast<double>(entry.outstanding_bytes);
   return byte_count;
@@ -135,11 +144,13 @@ Duration ResponseQueue::get_window_time() const {
   return std::max(kTuning.window_time, estimator_.get_beacon_period() * 5 / 4);
 }
 
-double ResponseQueue::compute_window_share(Duration remaining_time) {
+double ResponseQueue::compute_window_share(const QueuedResponse& response) {
   const double utilization = estimator_.get_state(link_, scheduler_.now()).unicast.allocated_rate *
                              compute_tcp_seconds(link_);
-  const double urgency = 1 - to_seconds(remaining_time - kTuning.deadline_margin) /
-                                 to_seconds(kTuning.window_ramp_time);
+  const Duration spare_time =
+      response.deadline - scheduler_.now() - response.target.get_deadline_margin();
+  const double urgency =
+      1 - to_seconds(spare_time) / to_seconds(response.target.get_urgency_horizon());
   return std::clamp(std::max(utilization, urgency), kTuning.min_window_share, 1.0);
 }
 
@@ -190,9 +201,8 @@ void ResponseQueue::start_responses() {
   start_messages();
   while (!waiting_.empty()) {
     Entry& entry = choose_response();
-    const std::optional<AccessCategory> category =
-        choose_category(shares, compute_window_share(entry.response.deadline - now),
-                        estimator_.is_channel_shared());
+    const std::optional<AccessCategory> category = choose_category(
+        shares, compute_window_share(entry.response), estimator_.is_channel_shared());
     if (!category) break;
     if (entry.response.is_first_segment) discount_airtime(kTuning.start_airtime);
     write_entry(entry, *category);

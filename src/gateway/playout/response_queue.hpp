@@ -5,6 +5,7 @@
 #include "base/identifiers.hpp"
 #include "base/result.hpp"
 #include "base/scheduler.hpp"
+#include "content/playout_target.hpp"
 #include "gateway/playout/waiter_list.hpp"
 #include "link/channel_estimator.hpp"
 
@@ -31,6 +32,8 @@ struct QueuedResponse {
   /// A short message that waits for no segment. Such messages have a window of their own, because
   /// the radio would idle while they held the segments' window until the next beacon.
   bool is_urgent_message = false;
+  /// That of the viewer who waits for a segment.
+  PlayoutTarget target;
 };
 
 /// Passes responses to the kernel a window at a time, and measures how fast they are acknowledged.
@@ -47,12 +50,13 @@ class ResponseQueue {
   /// slowly after a wave of arrivals, to get_file_byte_rate().
   void record_refusal();
   /// Returns how much later the waiting responses could start, and still all end by their deadlines
-  /// with their `min_bytes`. It is negative if one will be late.
-  Duration compute_slack() { return compute_slack(get_byte_capacity()); }
+  /// with their `min_bytes`. It is negative if one will be late. Each one's slack counts relative
+  /// to its `target`, as PlayoutTarget::normalize_time() gives it.
+  Duration compute_slack();
   /// Returns how long the radio needs for the `min_bytes` of all waiting responses.
   Duration compute_backlog_time();
   /// Returns the size of the largest response that ends by `deadline` after the bytes in flight,
-  /// and leaves the waiting responses `reserved_slack`. The result can be negative.
+  /// and leaves the waiting responses their reserved slack. The result can be negative.
   double compute_spare_bytes(TimePoint deadline);
   /// Returns the radio's TCP goodput in bytes a second.
   double get_byte_capacity();
@@ -85,14 +89,16 @@ class ResponseQueue {
 
   using EntrySet = boost::intrusive::multiset<Entry, boost::intrusive::constant_time_size<false>>;
 
-  Duration compute_slack(double byte_rate) const;
+  /// Returns the minimum of `convert_slack(target, slack)` over the waiting segments.
+  template <typename Converter>
+  Duration find_min_slack(double byte_rate, Converter convert_slack) const;
   void add_file_bytes(double byte_count);
   /// Excludes `airtime` that will not recur from the measurement of the radio's capacity.
   void discount_airtime(Duration airtime);
   Duration get_window_time() const;
   bool is_progressing(const Entry& entry) const;
-  /// Returns the part of the window that a response with `remaining_time` to its deadline may use.
-  double compute_window_share(Duration remaining_time);
+  /// Returns the part of the window that `response` may use.
+  double compute_window_share(const QueuedResponse& response);
   /// Returns the response with the earliest deadline, unless that is a file and a segment is late.
   Entry& choose_response();
   void start_responses();

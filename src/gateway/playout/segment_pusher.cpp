@@ -2,7 +2,6 @@
 
 #include <numeric>
 
-#include "consumer/tuning.hpp"
 #include "content/naming.hpp"
 #include "gateway/playout/tuning.hpp"
 
@@ -25,27 +24,29 @@ SegmentPusher::SegmentPusher(const PageContext& context, PageLink& link,
       client_(std::move(client)),
       subscription_(std::move(subscription)),
       request_id_(status.request_id),
+      cursor_(context.live_target),
       follower_(context.environment, context.directory, context.consumer, subscription_.name,
                 parse_version(subscription_.name) && subscription_.has_played_live),
-      max_live_delay_(kTuning.max_delay),
       timer_(context.environment.scheduler, [this] { advance(); }) {
-  if (status.next_segment != player::kDefaultSegment) next_segment_ = status.next_segment;
-  has_sent_segment_ = status.buffered_time > 0;
+  if (status.next_segment != player::kDefaultSegment) cursor_.move_to(status.next_segment);
+  if (status.buffered_time > 0) cursor_.mark_started();
   update_status(status);
 }
 
 void SegmentPusher::update_status(const player::PlayerStatus& status) {
   state_ = status.state;
   reported_at_ = now();
+  cursor_.set_pause_time(state_ == ViewerState::paused ? std::optional(now()) : std::nullopt);
   timer_.start_after(0s);
   // Segments are on their way that the page has not seen, and perhaps a jump.
-  const std::int64_t unseen_count = std::int64_t{next_segment_.value_or(0)} - status.next_segment;
-  if (has_sent_segment_ && (status.next_segment == player::kDefaultSegment || unseen_count != 0)) {
-    if (state_ == ViewerState::paused) buffer_end_ = std::max(buffer_end_, now());
+  const std::int64_t unseen_count = std::int64_t{cursor_.get_next_segment()} - status.next_segment;
+  if (cursor_.has_started() &&
+      (status.next_segment == player::kDefaultSegment || unseen_count != 0)) {
+    if (state_ == ViewerState::paused) cursor_.set_buffer_end(now() + get_buffered_time());
     return;
   }
-  buffer_end_ = now() + from_milliseconds(status.buffered_time > 0 ? status.buffered_time
-                                                                   : -status.waited_time);
+  cursor_.set_buffer_end(now() + from_milliseconds(status.buffered_time > 0 ? status.buffered_time
+                                                                            : -status.waited_time));
 }
 
 void SegmentPusher::update_subscription(const Subscription& subscription) {
@@ -80,8 +81,9 @@ void SegmentPusher::advance() {
   if (!stream_) return resolve_stream();
   check_superseded_end();
   if (check_version() || request_) return;
-  if (!next_segment_ || (stream_->is_running_feed() && !live_origin_)) return find_live_edge();
-  if (end_segment_ && *next_segment_ >= *end_segment_) {
+  if (!cursor_.has_position() || (stream_->is_running_feed() && !live_origin_))
+    return find_live_edge();
+  if (end_segment_ && cursor_.get_next_segment() >= *end_segment_) {
     const FeedEndState end_state = context_.inventory_service.poll_feed_end(*stream_);
     if (end_state == FeedEndState::unknown) send_error(ErrorCode::not_ready);
     if (end_state != FeedEndState::confirmed) return;
@@ -111,7 +113,7 @@ void SegmentPusher::check_superseded_end() {
   // may hold only early segments, so it is a lower bound of the end. A timeout above
   // `max_buffered_time` would freeze the page at the true end.
   if (!is_superseded_ || subscription_.is_live || end_segment_ || !requested_at_ ||
-      *next_segment_ <= live_edge_ ||
+      cursor_.get_next_segment() <= live_edge_ ||
       now() < std::max(*requested_at_ + kTuning.max_buffered_time, next_inventory_at_))
     return;
   next_inventory_at_ = now() + kInventoryInterval;
@@ -120,17 +122,19 @@ void SegmentPusher::check_superseded_end() {
 }
 
 void SegmentPusher::on_inventory(const Result<Inventory>& inventory) {
-  if (!inventory || inventory->has_origin || !is_superseded_ || end_segment_ || !next_segment_)
+  if (!inventory || inventory->has_origin || !is_superseded_ || end_segment_ ||
+      !cursor_.has_position())
     return;
   // Unreachable poles may store more, so the end is unknown. The page may prefer the newer version.
-  if (!inventory->is_complete() || inventory->get_segment_count() > *next_segment_) {
-    if (inventory->get_layer_count(*next_segment_) == 0 && is_newest_version_reachable())
+  if (!inventory->is_complete() || inventory->get_segment_count() > cursor_.get_next_segment()) {
+    if (inventory->get_layer_count(cursor_.get_next_segment()) == 0 &&
+        is_newest_version_reachable())
       send_error(ErrorCode::not_ready);
     return;
   }
   // A page can seek beyond the end, so only a segment that it has received extends the feed.
-  end_segment_ =
-      has_sent_segment_ ? *next_segment_ : std::max(inventory->get_segment_count(), live_edge_ + 1);
+  end_segment_ = cursor_.has_started() ? cursor_.get_next_segment()
+                                       : std::max(inventory->get_segment_count(), live_edge_ + 1);
   if (!transfer_) request_.reset();
   timer_.start_after(0s);
 }
@@ -155,7 +159,7 @@ void SegmentPusher::resolve_stream(bool should_advance) {
         if (should_advance) timer_.start_after(0s);
         lookup_.reset();
       },
-      /*is_stalled=*/!stream_ && (!next_segment_ || is_opened_from_store));
+      /*is_stalled=*/!stream_ && (!cursor_.has_position() || is_opened_from_store));
 }
 
 void SegmentPusher::on_stream_resolved(const Result<StreamPtr>& result) {
@@ -184,41 +188,36 @@ void SegmentPusher::on_stream_resolved(const Result<StreamPtr>& result) {
     end_segment_.reset();
     subscription_.revision.reset();
   }
-  if (!transfer_ && (!next_segment_ || !stream->can_have_segment(*next_segment_))) request_.reset();
+  if (!transfer_ &&
+      (!cursor_.has_position() || !stream->can_have_segment(cursor_.get_next_segment())))
+    request_.reset();
   stream_ = stream;
   if (stream->is_running_feed()) return;
   end_segment_ = stream->segment_count;
-  if (!next_segment_)
-    next_segment_ = std::max(context_.directory.get_playback_start(*stream), get_resume_segment());
-}
-
-SegmentNumber SegmentPusher::get_resume_segment() const {
-  const auto found = sent_ends_.find(stream_->id);
-  return found == sent_ends_.end() ? 0 : found->second;
+  if (!cursor_.has_position())
+    cursor_.move_to(std::max(context_.directory.get_playback_start(*stream),
+                             cursor_.get_resume_segment(stream->id)));
 }
 
 void SegmentPusher::start_new_version() {
-  next_segment_.reset();
+  cursor_.jump_to(std::nullopt);
   live_origin_.reset();
   subscription_.revision.reset();
   end_segment_.reset();
   live_edge_ = 0;
   is_segment_withdrawn_ = false;
-  max_live_delay_ = kTuning.max_delay;
-  is_jump_ = has_sent_segment_;
 }
 
 void SegmentPusher::resume_after_refusal() {
-  if (!next_segment_ || !stream_->can_have_segment(*next_segment_)) return;
+  if (!cursor_.has_position() || !stream_->can_have_segment(cursor_.get_next_segment())) return;
   const Result<SegmentNumber> next =
-      find_resume_segment(context_.directory, *stream_, *next_segment_);
+      find_resume_segment(context_.directory, *stream_, cursor_.get_next_segment());
   if (!next) return report_error(next.error().code);
-  if (*next == *next_segment_) {
+  if (*next == cursor_.get_next_segment()) {
     retry_at_ = now() + kTuning.retry_period;
     return;
   }
-  next_segment_ = *next;
-  is_jump_ = has_sent_segment_;
+  cursor_.jump_to(*next);
 }
 
 Result<> SegmentPusher::announce_stream(bool is_sound_only) {
@@ -240,13 +239,13 @@ Result<> SegmentPusher::announce_stream(bool is_sound_only) {
 }
 
 bool SegmentPusher::try_offer_copy() {
-  const SegmentKey key{stream_->id, *next_segment_};
+  const SegmentKey key{stream_->id, cursor_.get_next_segment()};
   const unsigned layer_count = subscription_.copies.get_layer_count(key);
   const unsigned expected_count =
       std::min(subscription_.max_layer_count, context_.players.estimate_layer_count(stream_));
   if (layer_count == 0 || subscription_.is_sound_only ||
       context_.directory.is_segment_expired(key) ||
-      (layer_count < expected_count && has_sent_segment_ && !is_refused()) ||
+      (layer_count < expected_count && cursor_.has_started() && !is_refused()) ||
       !announce_stream(/*is_sound_only=*/false))
     return false;
   SegmentMessage header = create_header();
@@ -259,23 +258,25 @@ bool SegmentPusher::try_offer_copy() {
 
 void SegmentPusher::request_segment() {
   const bool is_sound_only = std::exchange(should_request_sound_, false);
-  const Duration buffered_time = is_jump_ ? 0s : get_buffered_time();
+  const Duration buffered_time = cursor_.get_time_until_due(now());
+  const PlayoutTarget target = get_target();
   is_request_overdue_ = is_next_segment_overdue();
   const PlayerRequest request{
       .stream = stream_,
-      .segment = *next_segment_,
+      .segment = cursor_.get_next_segment(),
       .max_layer_count = is_sound_only ? 1
                                        : link_rate_.count_fitting_layers(
                                              stream_->layer_kbps, subscription_.max_layer_count),
-      .enhancement_timeout = buffered_time < kTuning.min_enhancement_buffered_time
+      .enhancement_timeout = buffered_time < target.get_min_enhancement_buffer()
                                  ? 0us
-                                 : buffered_time - kTuning.enhancement_reserve,
+                                 : buffered_time - target.get_enhancement_reserve(),
       .buffered_time = buffered_time,
-      .stalled_time = std::max(now() - buffer_end_, 0us),
-      .is_playing = has_sent_segment_ || state_ != ViewerState::starting,
+      .stalled_time = cursor_.get_stalled_time(now()),
+      .is_playing = cursor_.has_started() || state_ != ViewerState::starting,
       .received_layer_count = subscription_.received_layer_count,
       .is_sound_only = is_sound_only,
-      .is_overdue = is_request_overdue_};
+      .is_overdue = is_request_overdue_,
+      .target = target};
   if (!requested_at_) requested_at_ = now();
   request_ = context_.players.serve_request(
       request, {client_,
@@ -290,14 +291,14 @@ void SegmentPusher::on_response(const PlayerResponse& response, bool is_sound_on
   is_request_answered_ = true;
   timer_.start_after(0s);
   if (!response.segment) return on_request_failed(response.segment.error().code, is_sound_only);
-  live_edge_ = std::max(live_edge_, *next_segment_);
+  const SegmentNumber number = cursor_.get_next_segment();
+  live_edge_ = std::max(live_edge_, number);
   if (response.published_at && stream_->is_running_feed())
-    live_origin_ = *response.published_at - (*next_segment_ + 1) * kSegmentDuration;
-  if (has_sent_segment_ && !is_jump_ && is_sound_only != subscription_.is_sound_only) {
+    live_origin_ = LiveFeed::compute_origin(number, *response.published_at);
+  if (cursor_.has_started() && !cursor_.is_jump() && is_sound_only != subscription_.is_sound_only) {
     // The page discards its buffer for the other media type, so it needs those segments again.
-    is_jump_ = true;
-    *next_segment_ -=
-        std::min<SegmentNumber>(get_buffered_time() / kSegmentDuration, *next_segment_);
+    cursor_.jump_to(number -
+                    std::min<SegmentNumber>(get_buffered_time() / kSegmentDuration, number));
     should_request_sound_ = is_sound_only;
     return;
   }
@@ -306,17 +307,17 @@ void SegmentPusher::on_response(const PlayerResponse& response, bool is_sound_on
   if (is_following_live()) {
     // A page that resumed at the live edge would freeze again whenever a segment took longer.
     if (const Duration hold_time =
-            kSegmentDuration + kTuning.deadline_margin - compute_live_delay();
-        hold_time > kTuning.window_time && has_sent_segment_ && get_buffered_time() == 0s) {
+            kSegmentDuration + get_target().get_deadline_margin() - compute_live_delay();
+        hold_time > kTuning.window_time && cursor_.has_started() && get_buffered_time() == 0s) {
       retry_at_ = now() + hold_time;
       return;
     }
     // The transfer adds to the delay as far as the page's buffer does not cover it.
     const Duration transfer_time = 2 * kTuning.window_time;
-    const Duration margin = std::max(transfer_time - (is_jump_ ? 0s : get_buffered_time()), 0us);
+    const Duration margin = std::max(transfer_time - cursor_.get_time_until_due(now()), 0us);
     if (const Duration delay = compute_live_delay(); delay + margin > compute_max_live_delay()) {
-      if (skip_count_++ < kConsumerTuning.max_skip_count) return schedule_skip();
-      if (is_jump_ && !is_request_overdue_) max_live_delay_ = delay + kSegmentDuration;
+      if (cursor_.try_count_skip()) return schedule_skip();
+      if (cursor_.is_jump() && !is_request_overdue_) cursor_.accept_delay(delay);
     }
   }
   if (const Duration wait_time = compute_start_wait(); wait_time > 0s) {
@@ -348,7 +349,7 @@ void SegmentPusher::on_request_failed(ErrorCode code, bool is_sound_only) {
   report_error(code);
   // The feed moves on meanwhile.
   if (is_stalled_beyond_max_delay()) {
-    skip_count_ = 1;
+    cursor_.set_skipping(true);
     live_origin_.reset();
   }
 }
@@ -360,16 +361,17 @@ Duration SegmentPusher::get_live_position() const {
 
 SegmentMessage SegmentPusher::create_header() const {
   // A page that has reconnected with an empty buffer keeps its old position until it gets a jump.
-  const bool is_jump = is_jump_ || (!has_sent_segment_ && state_ != ViewerState::starting);
-  SegmentMessage header{.request_id = request_id_, .number = *next_segment_, .is_jump = is_jump};
+  const bool is_jump =
+      cursor_.is_jump() || (!cursor_.has_started() && state_ != ViewerState::starting);
+  SegmentMessage header{
+      .request_id = request_id_, .number = cursor_.get_next_segment(), .is_jump = is_jump};
   header.live_position = get_live_position();
   if (is_following_live()) {
-    header.hold_time = std::max(
-        has_sent_segment_ ? hold_end_ - now() : kTuning.target_delay - compute_live_delay(), 0us);
+    header.hold_time = cursor_.compute_hold_time(get_live_feed(), now());
     // On a backlogged radio, a discarded segment's replacement would make other pages late.
-    if (estimate_queue_time() < kTuning.deadline_margin)
+    if (estimate_queue_time() < get_target().get_deadline_margin())
       header.max_delay = compute_max_live_delay() - kTuning.max_origin_error;
-  } else if (!has_sent_segment_ && stream_->can_have_segment(*next_segment_ + 1) &&
+  } else if (!cursor_.has_started() && stream_->can_have_segment(cursor_.get_next_segment() + 1) &&
              !is_successor_cached()) {
     // The mesh may be slow to bring the second segment, whose header ends the wait.
     header.hold_time = from_milliseconds(player::kMaxStartTime);
@@ -378,21 +380,15 @@ SegmentMessage SegmentPusher::create_header() const {
 }
 
 void SegmentPusher::record_sent_segment(const SegmentMessage& header) {
-  const TimePoint base = state_ == ViewerState::paused ? reported_at_ : now();
-  if (!has_sent_segment_) {
-    if (is_following_live()) retain_lag(compute_live_delay() - kSegmentDuration);
-    buffer_end_ = hold_end_ =
-        std::min(base + header.hold_time, buffer_end_ + from_milliseconds(player::kMaxStartTime));
+  if (!cursor_.has_started()) {
+    if (is_following_live()) cursor_.retain_delay(get_live_feed().path, compute_live_delay());
+    cursor_.hold_playback(header.hold_time, from_milliseconds(player::kMaxStartTime), now());
   }
-  buffer_end_ = (is_jump_ ? base : std::max(buffer_end_, base)) + kSegmentDuration;
-  sent_ends_[stream_->id] = ++*next_segment_;
+  cursor_.record_delivery(stream_->id, now());
   requested_at_.reset();
   subscription_.received_layer_count = header.layer_count;
-  has_sent_segment_ = true;
   sent_at_ = now();
-  is_jump_ = false;
   if (is_following_live()) highest_delay_ = std::max(highest_delay_, compute_live_delay());
-  skip_count_ = 0;
   error_.reset();
 }
 
@@ -413,10 +409,10 @@ bool SegmentPusher::poll_acknowledgement() {
     const Duration silence = now() - transfer_->progressed_at;
     transfer_->was_interrupted |= link_.is_progress_visible() && silence >= kTuning.max_window_stay;
     // A stalled page would discard this segment, and a starting one would play it too late.
-    const bool is_stale =
-        transfer_->was_interrupted && is_following_live() &&
-        now() + 2 * kTuning.window_time >
-            *live_origin_ + (*next_segment_ - 1) * kSegmentDuration + compute_max_live_delay();
+    const bool is_stale = transfer_->was_interrupted && is_following_live() &&
+                          now() + 2 * kTuning.window_time >
+                              get_live_feed().get_capture_time(cursor_.get_next_segment() - 1) +
+                                  compute_max_live_delay();
     if (should_cancel_enhancement_layers()) {
       context_.environment.counters.increment("gateway.cancelled_transfers");
       link_.abort_connection();
@@ -433,7 +429,7 @@ bool SegmentPusher::poll_acknowledgement() {
   link_rate_.record_transfer(transfer_->size, now() - transfer_->started_at);
   transfer_.reset();
   if (!client_) return true;
-  if (get_buffered_time() >= kTuning.min_move_buffered_time) {
+  if (get_buffered_time() >= get_target().get_min_move_buffer()) {
     context_.cell->offer_move(*client_);
   } else {
     context_.cell->plan_move(*client_);
@@ -445,7 +441,8 @@ bool SegmentPusher::should_cancel_enhancement_layers() const {
   const Duration elapsed = now() - transfer_->started_at;
   const Duration remaining_time = get_buffered_time() - kSegmentDuration;
   if (!client_ || subscription_.received_layer_count == 1 || state_ == ViewerState::paused ||
-      elapsed < kTuning.max_window_stay || remaining_time > kTuning.min_cached_layers_buffered_time)
+      elapsed < kTuning.max_window_stay ||
+      remaining_time > get_target().get_cached_layers_reserve())
     return false;
   const auto outstanding_bytes = static_cast<double>(transfer_->outstanding_bytes);
   const auto size = static_cast<double>(transfer_->size);
@@ -453,7 +450,8 @@ bool SegmentPusher::should_cancel_enhancement_layers() const {
   const double base_size = size * stream_->layer_kbps.front() / get_video_kbps();
   return outstanding_bytes > 2 * base_size &&
          outstanding_bytes * to_seconds(elapsed) >
-             (size - outstanding_bytes) * to_seconds(remaining_time - kTuning.deadline_margin / 2);
+             (size - outstanding_bytes) *
+                 to_seconds(remaining_time - get_target().get_deadline_margin() / 2);
 }
 
 void SegmentPusher::report_error(ErrorCode code) {
@@ -474,12 +472,9 @@ void SegmentPusher::send_error(ErrorCode code) {
       ErrorMessage{request_id_, code, stream_ ? stream_->versioned_name : subscription_.name}));
 }
 
-Duration SegmentPusher::get_buffered_time() const {
-  return std::max(buffer_end_ - (state_ == ViewerState::paused ? reported_at_ : now()), 0us);
-}
-
 bool SegmentPusher::is_successor_cached() const {
-  return context_.transport.get_cached_layer_count(get_cache_key(*stream_, *next_segment_ + 1)) > 0;
+  return context_.transport.get_cached_layer_count(
+             get_cache_key(*stream_, cursor_.get_next_segment() + 1)) > 0;
 }
 
 }  // namespace ridgecast::gateway

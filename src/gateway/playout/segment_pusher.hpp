@@ -1,6 +1,6 @@
 #pragma once
 
-#include "consumer/live_start.hpp"
+#include "consumer/playout_cursor.hpp"
 #include "consumer/stream_follower.hpp"
 #include "custody/inventory.hpp"
 #include "directory/directory.hpp"
@@ -22,6 +22,7 @@ struct PageContext {
   /// Null if there is no access radio.
   cell::Cell* cell;
   std::function<bool(NodeId)> is_reachable;
+  PlayoutTarget live_target;
 };
 
 /// Serves one subscription. It resolves the name, chooses where to start, and sends one segment at
@@ -62,8 +63,6 @@ class SegmentPusher {
   void resolve_stream(bool should_advance = false);
   void on_stream_resolved(const Result<StreamPtr>& stream);
   void start_new_version();
-  /// Returns the first segment of `stream_` that a return to it may send.
-  SegmentNumber get_resume_segment() const;
   /// Skips or reports a segment that was refused as withdrawn, if the directory confirms that.
   void resume_after_refusal();
   void find_live_edge();
@@ -72,7 +71,7 @@ class SegmentPusher {
   void on_live_edge(const Result<SegmentNumber>& edge);
   Result<> announce_stream(bool is_sound_only);
   bool try_offer_copy();
-  /// Returns true if the live edge must be queried before `next_segment_` is requested.
+  /// Returns true if the live edge must be queried before the next segment is requested.
   bool try_skip_overdue_segment();
   void schedule_skip();
   void request_segment();
@@ -91,23 +90,25 @@ class SegmentPusher {
   void send_error(ErrorCode code);
 
   TimePoint now() const { return context_.environment.now(); }
-  Duration get_buffered_time() const;
-  /// Returns the delay from the camera at which `next_segment_` would play.
-  Duration compute_live_delay() const;
-  /// Raises `max_live_delay_`, so that a page behind a slow path keeps `initial_lag`.
-  void retain_lag(Duration initial_lag);
+  Duration get_buffered_time() const { return cursor_.get_buffered_time(now()); }
+  /// Returns the cursor's target while the page follows a live feed, and otherwise the default.
+  PlayoutTarget get_target() const;
+  /// Requires `live_origin_`.
+  LiveFeed get_live_feed() const;
+  /// Returns the delay from the camera at which the next segment would play.
+  Duration compute_live_delay() const { return cursor_.compute_delay(get_live_feed(), now()); }
   /// Returns the delay from the camera beyond which the page skips ahead.
   Duration compute_max_live_delay() const;
   /// Returns how long a first segment may wait for other pages' segments.
   Duration estimate_queue_time() const;
   /// Returns how long to withhold the first segment, since a page waits only for kMaxStartTime.
   Duration compute_start_wait() const;
-  /// Returns true if this node has the segment after `next_segment_`.
+  /// Returns true if this node has the segment after the next.
   bool is_successor_cached() const;
   /// Returns true if a page would start too far behind, and has time to wait for a newer segment.
   bool should_await_successor() const;
   bool is_stalled_beyond_max_delay() const;
-  /// Returns true if `next_segment_` exceeds the delay limit even if it plays now. This uses its
+  /// Returns true if the next segment exceeds the delay limit even if it plays now. This uses its
   /// publication time, because `live_origin_` follows the live edge, which an outage leaves stale.
   bool is_next_segment_overdue() const;
   bool is_following_live() const;
@@ -120,43 +121,31 @@ class SegmentPusher {
 
   // The model of the page.
   player::ViewerState state_{};
-  std::optional<SegmentNumber> next_segment_;
-  /// When the page runs out of what it has been sent. While it is paused, as of `reported_at_`.
-  TimePoint buffer_end_;
-  /// Until when the first segment's header has asked the page to wait.
-  TimePoint hold_end_;
+  PlayoutCursor cursor_;
   TimePoint reported_at_;
   TimePoint sent_at_ = TimePoint::min();
-  bool has_sent_segment_ = false;
-  bool is_jump_ = false;
   std::optional<ErrorCode> error_;
 
   StreamFollower follower_;
   StreamPtr stream_;
-  /// For each version: the number after the last segment that was sent.
-  std::map<StreamId, SegmentNumber> sent_ends_;
   /// Known once a feed has ended, or has been replaced without a final record.
   std::optional<SegmentNumber> end_segment_;
   /// The feed has a newer version, to which the page has not subscribed.
   bool is_superseded_ = false;
   OperationHandle inventory_;
   TimePoint next_inventory_at_ = TimePoint::min();
-  /// When `next_segment_` was first requested from the mesh.
+  /// When the next segment was first requested from the mesh.
   std::optional<TimePoint> requested_at_;
   /// When the live position was zero.
   std::optional<TimePoint> live_origin_;
   SegmentNumber live_edge_ = 0;
-  /// Rises if a skip does not help, since the path is then too slow for the usual delay.
-  Duration max_live_delay_;
   /// When the first segment is to play. Absent on a fast path.
   std::optional<StartWindow> start_window_;
   Duration highest_delay_{};
-  /// The attempts to skip ahead since a segment was last sent.
-  unsigned skip_count_ = 0;
   bool is_awaiting_successor_ = false;
   bool is_finished_ = false;
   bool should_request_sound_ = false;
-  /// `next_segment_` was refused as withdrawn, and the directory has yet to be asked.
+  /// The next segment was refused as withdrawn, and the directory has yet to be asked.
   bool is_segment_withdrawn_ = false;
 
   struct Transfer {

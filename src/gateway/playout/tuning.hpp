@@ -15,7 +15,6 @@ struct Tuning {
   /// A phone's backoff hardly advances while the pole saturates the channel. So responses use only
   /// this part of the window, unless the traffic needs more or their deadlines are near.
   double min_window_share = 0.5;
-  Duration window_ramp_time = 3s;
   /// A response leaves the window once it has made no progress for three windows, or has been in it
   /// for this long. Its client has then left or reads slowly.
   Duration max_window_stay = 1s;
@@ -34,34 +33,11 @@ struct Tuning {
   /// A page whose phone acknowledges nothing for this long has opened another connection or left.
   Duration acknowledgement_timeout = 5s;
 
-  /// A response is due this long before its segment plays, or after a player with nothing to play
-  /// began to wait. No response counts as due sooner than this after its segment's arrival, so that
-  /// neither a slow mesh nor a client's claim looks like overload.
-  Duration deadline_margin = 900ms;
-  /// A segment waits for its enhancement layers until the viewer has this much left.
-  Duration enhancement_reserve = 2s;
-  /// A viewer with less waits for no enhancement layer. On a shared channel it gets the base layer
-  /// alone, since a long transfer could not be repeated.
-  Duration min_enhancement_buffered_time = 2500ms;
-  /// On other channels it gets cached layers down to this buffer. Under 1% of transfers take 1 s.
-  Duration min_cached_layers_buffered_time = 1500ms;
-  /// Enhancement layers leave the waiting responses this much slack, for viewers who arrive
-  /// meanwhile.
-  Duration reserved_slack = 1s;
   /// A file yields to late segments until this long after its deadline. Without a limit, phones
   /// that arrive at a full pole would never get the page.
   Duration max_file_lateness = 4s;
   /// A page is sent at most this much ahead of its position.
   Duration max_buffered_time = 8s;
-  /// A move costs the phone's retune and the page's silence timeout, which must fit in its buffer.
-  Duration min_move_buffered_time = 3400ms;
-
-  /// Delays from the camera. A page starts with the segment that is at most `start_delay` old, and
-  /// waits a moment if it can for `target_delay`, since that is all the time that later segments
-  /// have. Beyond `max_delay` it skips ahead.
-  Duration start_delay = 7s;
-  Duration target_delay = 6900ms;
-  Duration max_delay = 8s;
   /// A page underestimates its delay by the transit time of its fastest header, so the limit in a
   /// header is lower by this much.
   Duration max_origin_error = 50ms;

@@ -13,15 +13,16 @@ TimePoint compute_deadline(const PlayerRequest& request, TimePoint now) {
   // A stock player buffers at least one segment.
   const Duration buffered_time = request.buffered_time.value_or(
       kSegmentDuration + request.enhancement_timeout.value_or(kSegmentDuration));
-  return now + (buffered_time == 0s ? std::max(kTuning.deadline_margin - request.stalled_time, 0us)
-                                    : buffered_time - kTuning.deadline_margin);
+  const Duration margin = request.target.get_deadline_margin();
+  return now + (buffered_time == 0s ? std::max(margin - request.stalled_time, 0us)
+                                    : buffered_time - margin);
 }
 
 /// A viewer that cannot wait keeps its layer count if a transfer of cached layers fits its buffer.
 unsigned count_timely_layers(const PlayerRequest& request, bool is_channel_shared) {
   if (request.enhancement_timeout != 0s) return kMaxLayerCount;
   const bool has_time =
-      request.buffered_time > kTuning.min_cached_layers_buffered_time && !is_channel_shared;
+      request.buffered_time > request.target.get_cached_layers_reserve() && !is_channel_shared;
   return has_time ? std::max(request.received_layer_count, 1U) : 1;
 }
 
@@ -109,7 +110,8 @@ class ViewerScheduler::ScheduledRequest final : public Operation {
          .min_bytes = static_cast<std::size_t>(get_min_byte_rate() * to_seconds(kSegmentDuration)),
          .is_first_segment = !request_.is_playing,
          .client = connection_.client ? std::optional(connection_.client->id) : std::nullopt,
-         .is_receiver_stalled = connection_.is_receiver_stalled});
+         .is_receiver_stalled = connection_.is_receiver_stalled,
+         .target = request_.target});
   }
 
   void send_segment(AccessCategory category) {
@@ -189,10 +191,8 @@ void ViewerScheduler::check_slack() {
   const Duration slack = responses_->compute_slack();
   cell_->set_late(slack < 0s);
   cell_->record_slack(slack);
-  if (slack < kTuning.deadline_margin / 2) {
-    cell_->get_face().get_pause().record_lateness(kTuning.deadline_margin / 2 - slack,
-                                                  environment_.now());
-  }
+  cell_->get_face().get_pause().record_lateness(PlayoutTarget{}.get_deadline_margin() / 2 - slack,
+                                                environment_.now());
 }
 
 }  // namespace ridgecast::gateway

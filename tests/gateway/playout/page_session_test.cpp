@@ -140,6 +140,22 @@ TEST_F(PageSessionTest, StartsALiveFeedAtTheTargetDelay) {
   }
 }
 
+TEST_F(PageSessionTest, ALowerTargetDelayKeepsEnhancementLayers) {
+  PageService low_delay_pages{pole, scheduler, {.delay = 3800ms}};
+  PageSession low_delay_session{low_delay_pages, link,
+                                cell::Client{ViewerId{2}, [] { return std::nullopt; }}};
+  const test::Camera camera(mesh, nodes[0]);
+  mesh.run_for(21s);
+  low_delay_session.on_text(
+      R"({"state":"starting","request":1,"segment":-1,"watch":{"name":"/site/video"}})");
+  mesh.run_for(60s);
+  const auto get_first = [&](const char* key) -> int {
+    return link.list_values("segment", key).at(0);
+  };
+  EXPECT_NEAR(get_first("live_ms") + get_first("hold_ms") - 2000 * get_first("number"), 3800, 10);
+  EXPECT_EQ(link.list_values("segment", "layers").back(), kMaxLayerCount);
+}
+
 TEST_F(PageSessionTest, FetchesThePredictedSegmentDuringTheQueryForTheLiveEdge) {
   const test::Camera camera(mesh, nodes[0]);
   mesh.run_for(20s);
