@@ -41,7 +41,7 @@ set(open_bug_tests
     # A search waits its turn among those for missing segments of its stream.
     forwarder.MissLimiterTest.ScatteredMissesDelayALaterSegmentByAtMostTwoSeconds
     # Segments go ahead of the announcements for more than 8 pages.
-    playout.ResponseQueueTest.NoSegmentPrecedesAWaitingUrgentMessage
+    cell.ResponseQueueTest.NoSegmentPrecedesAWaitingUrgentMessage
     # Routes stay missing for long on a dense site with a busy channel.
     routing.RouteConvergenceTest.DenseSiteConvergesWithin30SecondsOnABusyChannel
     # On some of six seeds, a jam on a side branch stalls over a tenth of the viewers.

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "gateway/playout/waiter_list.hpp"
+#include "base/waiter_list.hpp"
 
 namespace ridgecast::gateway {
 

@@ -61,7 +61,8 @@ OperationHandle FetchLimitedPlayers::serve_request(const PlayerRequest& request,
       [this, deadline, &delayed = *operation, request = request, connection]() mutable {
         delayed.timeout_timer->start_at(deadline);
         request.enhancement_timeout =
-            std::min(request.enhancement_timeout.value_or(0s), (deadline - scheduler_.now()) / 2);
+            std::min(request.enhancement_timeout.value_or(request.buffered_time.value_or(0s)),
+                     (deadline - scheduler_.now()) / 2);
         delayed.scheduler_request = players_.serve_request(request, std::move(connection));
       });
   return operation;

@@ -66,11 +66,10 @@ Gateway::Gateway(EventLoop& loop, Node& node, GatewayConfig config, telemetry::C
       collector_(collector),
       static_files_(config_.web_root),
       media_files_(node.get_environment().counters, node.get_directory()),
-      playout_(node.get_environment(), node.get_consumer(), node.get_transport()),
-      viewer_scheduler_(node.get_environment(), playout_, node.get_transport(), node.get_cell()),
+      playout_(node.get_environment(), node.get_consumer(), node.get_transport(), node.get_cell()),
       catalog_routes_(node.get_directory(), playout_),
       hls_sessions_(node.get_environment().scheduler, node.get_audience()),
-      players_(node.get_environment().scheduler, node.get_transport(), viewer_scheduler_),
+      players_(node.get_environment().scheduler, node.get_transport(), playout_),
       hls_routes_(node.get_environment().scheduler, media_files_, node.get_directory(),
                   node.get_inventory_service(), node.get_consumer(), playout_, players_,
                   hls_sessions_),
@@ -79,7 +78,7 @@ Gateway::Gateway(EventLoop& loop, Node& node, GatewayConfig config, telemetry::C
               {.max_connections = config_.max_connections,
                .max_connections_per_address = config_.max_connections_per_address},
               std::bind_front(&Gateway::route_request, this), load_certificates(config_)) {
-  if (viewer_scheduler_.get_response_queue() != nullptr)
+  if (playout_.get_response_queue() != nullptr)
     server_.set_response_scheduler(std::bind_front(&Gateway::queue_response, this));
 }
 
@@ -87,7 +86,7 @@ OperationHandle Gateway::queue_response(http::Exchange& exchange, std::size_t bo
                                         std::function<void(AccessCategory)> write_response) {
   const bool is_thumbnail = exchange.get_request().path.ends_with("/thumbnail.mp4");
   const auto client = describe_client(exchange.get_request());
-  return viewer_scheduler_.get_response_queue()->add_response(
+  return playout_.get_response_queue()->add_response(
       {.deadline =
            node_.get_environment().now() + (is_thumbnail ? kThumbnailDelay : kPageFileDelay),
        .write_response = std::move(write_response),
@@ -173,9 +172,9 @@ void Gateway::serve_metrics(http::Exchange& exchange) {
       QueryReader(exchange.get_request()).read_text("scope").value_or("site");
   if (scope != "site" && scope != "node")
     return send_error(exchange, {ErrorCode::invalid_input, "scope must be site or node"});
-  const GatewayUsage usage{server_.get_connection_count(), viewer_scheduler_.count_viewers(),
-                           viewer_scheduler_.get_layer_limit(),
-                           viewer_scheduler_.estimate_byte_capacity()};
+  const GatewayUsage usage{server_.get_connection_count(), playout_.get_scheduler().count_viewers(),
+                           playout_.get_scheduler().get_layer_limit(),
+                           playout_.get_scheduler().estimate_byte_capacity()};
   MetricList metrics;
   add_local_metrics(metrics, collect_status(node_), usage);
   if (collector_ != nullptr && scope == "site") add_site_metrics(metrics, *collector_);

@@ -5,7 +5,7 @@
 #include "gateway/hls_routes.hpp"
 #include "gateway/http/server.hpp"
 #include "gateway/playout/page_session.hpp"
-#include "gateway/playout/viewer_scheduler.hpp"
+#include "gateway/playout/playout_service.hpp"
 #include "gateway/static_files.hpp"
 #include "runtime/config.hpp"
 #include "telemetry/collector.hpp"
@@ -39,7 +39,6 @@ class Gateway {
   StaticFiles static_files_;
   MediaFiles media_files_;
   PlayoutService playout_;
-  ViewerScheduler viewer_scheduler_;
   CatalogRoutes catalog_routes_;
   HlsSessions hls_sessions_;
   FetchLimitedPlayers players_;

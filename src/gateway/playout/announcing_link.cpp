@@ -2,7 +2,7 @@
 
 #include <utility>
 
-#include "gateway/playout/response_queue.hpp"
+#include "cell/response_queue.hpp"
 
 namespace ridgecast::gateway {
 

@@ -2,8 +2,8 @@
 
 #include <utility>
 
+#include "base/waiter_list.hpp"
 #include "gateway/playout/tuning.hpp"
-#include "gateway/playout/waiter_list.hpp"
 #include "link/site_limits.hpp"
 
 namespace ridgecast::gateway {

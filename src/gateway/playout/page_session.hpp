@@ -1,10 +1,10 @@
 #pragma once
 
+#include "base/waiter_list.hpp"
 #include "gateway/playout/announcing_link.hpp"
 #include "gateway/playout/catalog_feed.hpp"
 #include "gateway/playout/segment_pusher.hpp"
 #include "gateway/playout/session_tracker.hpp"
-#include "gateway/playout/waiter_list.hpp"
 #include "node/node.hpp"
 
 namespace ridgecast::gateway {

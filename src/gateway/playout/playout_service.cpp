@@ -4,9 +4,9 @@
 
 #include <utility>
 
+#include "base/waiter_list.hpp"
 #include "consumer/playout_cursor.hpp"
 #include "gateway/playout/tuning.hpp"
-#include "gateway/playout/waiter_list.hpp"
 
 namespace ridgecast::gateway {
 namespace {
@@ -19,16 +19,18 @@ constexpr std::size_t kMaxSharedFetchCount = 256;
 /// One player's request for the result of a SharedFetch.
 class PlayoutService::Waiter final : public Operation, public WaiterHook {
  public:
-  Waiter(PlayoutService& service, const PlayerRequest& request, std::shared_ptr<SharedFetch> fetch,
-         Duration enhancement_timeout, Callback<Segment> on_done)
+  Waiter(PlayoutService& service, const PlayerRequest& request, const cell::LayerPlan& plan,
+         std::shared_ptr<SharedFetch> fetch, Duration enhancement_timeout,
+         Callback<Segment> on_done)
       : service_(service),
         request_(request),
+        plan_(plan),
         fetch_(std::move(fetch)),
         enhancement_deadline_(service.environment_.now() + enhancement_timeout),
         on_done_(std::move(on_done)),
         timer_(service.environment_.scheduler, [this] { finish_request(); }),
         prefetch_timer_(service.environment_.scheduler,
-                        [this] { service_.prefetch_after(request_); }) {
+                        [this] { service_.prefetch_after(request_, plan_.prefetch_layer_count); }) {
     timer_.start_after(kMaxRequestLifetime);
     // If this segment is slow to come, the next would be too, and the player has no buffer for
     // that.
@@ -42,6 +44,7 @@ class PlayoutService::Waiter final : public Operation, public WaiterHook {
 
   PlayoutService& service_;
   PlayerRequest request_;
+  cell::LayerPlan plan_;
   std::shared_ptr<SharedFetch> fetch_;
   TimePoint enhancement_deadline_;
   Callback<Segment> on_done_;
@@ -122,7 +125,7 @@ class PlayoutService::SharedFetch {
 
 void PlayoutService::Waiter::on_fetch_changed() {
   const Result<Segment>& result = fetch_->get_result();
-  if (!fetch_->is_running() || (result && result->layers.size() >= request_.max_layer_count)) {
+  if (!fetch_->is_running() || (result && result->layers.size() >= plan_.layer_count)) {
     timer_.start_after(0s);
   } else if (result) {
     timer_.start_no_later_than(std::max(enhancement_deadline_, service_.environment_.now()));
@@ -134,42 +137,46 @@ void PlayoutService::Waiter::finish_request() {
   prefetch_timer_.cancel();
   Result<Segment> result = std::exchange(fetch_, nullptr)->get_result();
   if (result) {
-    result->layers.resize(std::min<std::size_t>(result->layers.size(), request_.max_layer_count));
-    service_.prefetch_after(request_);
+    result->layers.resize(std::min<std::size_t>(result->layers.size(), plan_.layer_count));
+    service_.prefetch_after(request_, plan_.prefetch_layer_count);
   }
   std::exchange(on_done_, {})(std::move(result));
 }
 
 PlayoutService::PlayoutService(Environment& environment, Consumer& consumer,
-                               const SegmentTransport& transport)
+                               SegmentTransport& transport, cell::Cell* cell)
     : environment_(environment),
       consumer_(consumer),
       transport_(transport),
-      live_edges_(environment, consumer) {}
+      live_edges_(environment, consumer),
+      scheduler_(environment, transport, cell,
+                 std::bind_front(&PlayoutService::fetch_segment, this)) {}
 
 PlayoutService::~PlayoutService() = default;
 
 OperationHandle PlayoutService::fetch_segment(const PlayerRequest& request,
+                                              const cell::LayerPlan& plan,
                                               Callback<Segment> on_done) {
   const std::shared_ptr<SharedFetch> fetch = get_fetch(request.stream, request.segment);
-  const Duration enhancement_timeout = request.enhancement_timeout.value_or(
+  const Duration enhancement_timeout = plan.enhancement_timeout.value_or(
       fetch->is_running_or_complete() ? kTuning.default_enhancement_timeout : 0s);
   const bool is_urgent = enhancement_timeout == 0s;
   const unsigned cached_count =
       transport_.get_cached_layer_count(get_cache_key(*request.stream, request.segment));
-  fetch->request_layers(is_urgent ? std::max(std::min(cached_count, request.max_layer_count), 1U)
-                                  : choose_layer_count(request),
+  fetch->request_layers(is_urgent ? std::max(std::min(cached_count, plan.layer_count), 1U)
+                                  : limit_to_mesh(request.stream, plan.layer_count),
                         is_urgent);
   // The next segments would be published before this one has arrived.
-  if (is_slow_path(transport_.get_live_path(request.stream->id))) prefetch_after(request);
-  auto waiter =
-      std::make_unique<Waiter>(*this, request, fetch, enhancement_timeout, std::move(on_done));
+  if (is_slow_path(transport_.get_live_path(request.stream->id)))
+    prefetch_after(request, plan.prefetch_layer_count);
+  auto waiter = std::make_unique<Waiter>(*this, request, plan, fetch, enhancement_timeout,
+                                         std::move(on_done));
   fetch->add_waiter(*waiter);
   return waiter;
 }
 
-unsigned PlayoutService::choose_layer_count(const PlayerRequest& request) {
-  return std::min(request.max_layer_count, consumer_.choose_layer_count(request.stream));
+unsigned PlayoutService::limit_to_mesh(const StreamPtr& stream, unsigned layer_count) {
+  return std::min(layer_count, consumer_.choose_layer_count(stream));
 }
 
 std::shared_ptr<PlayoutService::SharedFetch> PlayoutService::get_fetch(const StreamPtr& stream,
@@ -181,9 +188,8 @@ std::shared_ptr<PlayoutService::SharedFetch> PlayoutService::get_fetch(const Str
   return fetch;
 }
 
-void PlayoutService::prefetch_after(PlayerRequest request) {
+void PlayoutService::prefetch_after(const PlayerRequest& request, unsigned layer_count) {
   if (request.is_overdue) return;
-  request.max_layer_count = request.prefetch_layer_count.value_or(request.max_layer_count);
   const SegmentNumber end = std::min(request.segment + 1 + kTuning.prefetch_count,
                                      request.stream->segment_count.value_or(~SegmentNumber{0}));
   for (SegmentNumber segment = request.segment + 1; segment < end; ++segment) {
@@ -191,7 +197,7 @@ void PlayoutService::prefetch_after(PlayerRequest request) {
       return environment_.counters.increment("drop.gateway_prefetch_table_full");
     }
     get_fetch(request.stream, segment)
-        ->request_layers(choose_layer_count(request), /*is_urgent=*/false);
+        ->request_layers(limit_to_mesh(request.stream, layer_count), /*is_urgent=*/false);
   }
 }
 

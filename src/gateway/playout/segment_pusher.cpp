@@ -27,6 +27,7 @@ SegmentPusher::SegmentPusher(const PageContext& context, PageLink& link,
       cursor_(context.live_target),
       follower_(context.environment, context.directory, context.consumer, subscription_.name,
                 parse_version(subscription_.name) && subscription_.has_played_live),
+      transfer_(context.environment, context.cell, client_),
       timer_(context.environment.scheduler, [this] { advance(); }) {
   if (status.next_segment != player::kDefaultSegment) cursor_.move_to(status.next_segment);
   if (status.buffered_time > 0) cursor_.mark_started();
@@ -72,7 +73,7 @@ std::uint32_t SegmentPusher::get_video_kbps() const {
 void SegmentPusher::advance() {
   if (is_finished_) return;
   timer_.start_after(kTuning.retry_period);
-  if (transfer_ && !poll_acknowledgement()) return;
+  if (transfer_.is_running() && !poll_acknowledgement()) return;
   if (is_request_answered_) request_.reset();
   is_request_answered_ = false;
   if (client_ && context_.cell->has_departed(*client_)) return link_.abort_connection();
@@ -95,7 +96,7 @@ void SegmentPusher::advance() {
   if (const Duration excess = get_buffered_time() - kTuning.max_buffered_time; excess > 0s)
     return timer_.start_after(state_ == ViewerState::paused ? kTuning.max_buffered_time : excess);
   if (is_awaiting_successor_ && should_await_successor())
-    return timer_.start_after(kTuning.socket_poll_period);
+    return timer_.start_after(cell::kTuning.socket_poll_period);
   if (!try_offer_copy() && !try_skip_overdue_segment()) request_segment();
 }
 
@@ -135,7 +136,7 @@ void SegmentPusher::on_inventory(const Result<Inventory>& inventory) {
   // A page can seek beyond the end, so only a segment that it has received extends the feed.
   end_segment_ = cursor_.has_started() ? cursor_.get_next_segment()
                                        : std::max(inventory->get_segment_count(), live_edge_ + 1);
-  if (!transfer_) request_.reset();
+  if (!transfer_.is_running()) request_.reset();
   timer_.start_after(0s);
 }
 
@@ -175,7 +176,7 @@ void SegmentPusher::on_stream_resolved(const Result<StreamPtr>& result) {
       is_superseded_ && !subscription_.is_live && stream->is_running_feed()) {
     requested_at_.reset();
     live_origin_.reset();
-    if (!transfer_) request_.reset();
+    if (!transfer_.is_running()) request_.reset();
   }
   const std::optional<std::uint64_t> known_version =
       stream_ ? stream_->version : parse_version(subscription_.name);
@@ -188,7 +189,7 @@ void SegmentPusher::on_stream_resolved(const Result<StreamPtr>& result) {
     end_segment_.reset();
     subscription_.revision.reset();
   }
-  if (!transfer_ &&
+  if (!transfer_.is_running() &&
       (!cursor_.has_position() || !stream->can_have_segment(cursor_.get_next_segment())))
     request_.reset();
   stream_ = stream;
@@ -258,32 +259,27 @@ bool SegmentPusher::try_offer_copy() {
 
 void SegmentPusher::request_segment() {
   const bool is_sound_only = std::exchange(should_request_sound_, false);
-  const Duration buffered_time = cursor_.get_time_until_due(now());
-  const PlayoutTarget target = get_target();
   is_request_overdue_ = is_next_segment_overdue();
   const PlayerRequest request{
       .stream = stream_,
       .segment = cursor_.get_next_segment(),
-      .max_layer_count = is_sound_only ? 1
-                                       : link_rate_.count_fitting_layers(
-                                             stream_->layer_kbps, subscription_.max_layer_count),
-      .enhancement_timeout = buffered_time < target.get_min_enhancement_buffer()
-                                 ? 0us
-                                 : buffered_time - target.get_enhancement_reserve(),
-      .buffered_time = buffered_time,
+      .max_layer_count = subscription_.max_layer_count,
+      .buffered_time = cursor_.get_time_until_due(now()),
       .stalled_time = cursor_.get_stalled_time(now()),
       .is_playing = cursor_.has_started() || state_ != ViewerState::starting,
       .received_layer_count = subscription_.received_layer_count,
+      .link_kbps = transfer_.get_link_rate().estimate_usable_kbps(),
+      .is_first_attempt = cursor_.get_stalled_time(now()) < kTuning.retry_period,
       .is_sound_only = is_sound_only,
       .is_overdue = is_request_overdue_,
-      .target = target};
+      .target = get_target()};
   if (!requested_at_) requested_at_ = now();
   request_ = context_.players.serve_request(
       request, {client_,
                 [this, is_sound_only](const PlayerResponse& response) {
                   on_response(response, is_sound_only);
                 },
-                [this] { return transfer_ ? link_.get_outstanding_bytes() : 0; },
+                [this] { return transfer_.is_running() ? link_.get_outstanding_bytes() : 0; },
                 [this] { return link_.is_receiver_stalled(); }, link_.get_address_hash()});
 }
 
@@ -308,12 +304,13 @@ void SegmentPusher::on_response(const PlayerResponse& response, bool is_sound_on
     // A page that resumed at the live edge would freeze again whenever a segment took longer.
     if (const Duration hold_time =
             kSegmentDuration + get_target().get_deadline_margin() - compute_live_delay();
-        hold_time > kTuning.window_time && cursor_.has_started() && get_buffered_time() == 0s) {
+        hold_time > cell::kTuning.window_time && cursor_.has_started() &&
+        get_buffered_time() == 0s) {
       retry_at_ = now() + hold_time;
       return;
     }
     // The transfer adds to the delay as far as the page's buffer does not cover it.
-    const Duration transfer_time = 2 * kTuning.window_time;
+    const Duration transfer_time = 2 * cell::kTuning.window_time;
     const Duration margin = std::max(transfer_time - cursor_.get_time_until_due(now()), 0us);
     if (const Duration delay = compute_live_delay(); delay + margin > compute_max_live_delay()) {
       if (cursor_.try_count_skip()) return schedule_skip();
@@ -321,7 +318,7 @@ void SegmentPusher::on_response(const PlayerResponse& response, bool is_sound_on
     }
   }
   if (const Duration wait_time = compute_start_wait(); wait_time > 0s) {
-    retry_at_ = now() + std::min(wait_time, kTuning.window_time);
+    retry_at_ = now() + std::min(wait_time, cell::kTuning.window_time);
     return;
   }
   const Result<SegmentMessage> header = announce_stream(is_sound_only).and_then([&] {
@@ -329,7 +326,10 @@ void SegmentPusher::on_response(const PlayerResponse& response, bool is_sound_on
   });
   if (!header) return report_error(header.error().code);
   record_sent_segment(*header);
-  transfer_ = {now(), now(), header->size, link_.get_outstanding_bytes()};
+  const double base_share = header->layer_count > 1 && get_video_kbps() > 0
+                                ? 1.0 * stream_->layer_kbps.front() / get_video_kbps()
+                                : 1;
+  transfer_.start_transfer(header->size, base_share, link_.get_outstanding_bytes());
 }
 
 void SegmentPusher::on_request_failed(ErrorCode code, bool is_sound_only) {
@@ -393,65 +393,21 @@ void SegmentPusher::record_sent_segment(const SegmentMessage& header) {
 }
 
 bool SegmentPusher::poll_acknowledgement() {
-  const std::size_t outstanding_bytes = link_.get_outstanding_bytes();
-  if (outstanding_bytes < std::exchange(transfer_->outstanding_bytes, outstanding_bytes))
-    transfer_->progressed_at = now();
-  if (client_) {
-    using enum cell::TransferState;
-    const bool is_answered =
-        std::max(transfer_->progressed_at, reported_at_) > transfer_->started_at;
-    context_.cell->record_transfer(*client_, now() - transfer_->started_at,
-                                   outstanding_bytes == 0 ? complete
-                                   : is_answered          ? incomplete
-                                                          : unanswered);
-  }
-  if (outstanding_bytes > 0) {
-    const Duration silence = now() - transfer_->progressed_at;
-    transfer_->was_interrupted |= link_.is_progress_visible() && silence >= kTuning.max_window_stay;
-    // A stalled page would discard this segment, and a starting one would play it too late.
-    const bool is_stale = transfer_->was_interrupted && is_following_live() &&
-                          now() + 2 * kTuning.window_time >
-                              get_live_feed().get_capture_time(cursor_.get_next_segment() - 1) +
-                                  compute_max_live_delay();
-    if (should_cancel_enhancement_layers()) {
-      context_.environment.counters.increment("gateway.cancelled_transfers");
-      link_.abort_connection();
-    } else if (is_stale || silence >= kTuning.acknowledgement_timeout ||
-               (client_ && context_.cell->has_departed(*client_))) {
-      context_.environment.counters.increment("gateway.abandoned_pages");
-      link_.abort_connection();
-    } else {
-      timer_.start_after(
-          std::clamp(silence / 2, 2 * kTuning.socket_poll_period, kTuning.window_time));
-    }
-    return false;
-  }
-  link_rate_.record_transfer(transfer_->size, now() - transfer_->started_at);
-  transfer_.reset();
-  if (!client_) return true;
-  if (get_buffered_time() >= get_target().get_min_move_buffer()) {
-    context_.cell->offer_move(*client_);
-  } else {
-    context_.cell->plan_move(*client_);
-  }
-  return true;
-}
-
-bool SegmentPusher::should_cancel_enhancement_layers() const {
-  const Duration elapsed = now() - transfer_->started_at;
-  const Duration remaining_time = get_buffered_time() - kSegmentDuration;
-  if (!client_ || subscription_.received_layer_count == 1 || state_ == ViewerState::paused ||
-      elapsed < kTuning.max_window_stay ||
-      remaining_time > get_target().get_cached_layers_reserve())
-    return false;
-  const auto outstanding_bytes = static_cast<double>(transfer_->outstanding_bytes);
-  const auto size = static_cast<double>(transfer_->size);
-  // The reconnection takes about as long as the base layer that follows it.
-  const double base_size = size * stream_->layer_kbps.front() / get_video_kbps();
-  return outstanding_bytes > 2 * base_size &&
-         outstanding_bytes * to_seconds(elapsed) >
-             (size - outstanding_bytes) *
-                 to_seconds(remaining_time - get_target().get_deadline_margin() / 2);
+  const TimePoint stale_at =
+      is_following_live() ? get_live_feed().get_capture_time(cursor_.get_next_segment() - 1) +
+                                compute_max_live_delay()
+                          : TimePoint::max();
+  const cell::TransferOutcome outcome =
+      transfer_.poll_transfer({.outstanding_bytes = link_.get_outstanding_bytes(),
+                               .is_progress_visible = link_.is_progress_visible(),
+                               .heard_at = reported_at_,
+                               .buffered_time = get_buffered_time(),
+                               .is_paused = state_ == ViewerState::paused,
+                               .stale_at = stale_at,
+                               .target = get_target()});
+  if (outcome == cell::TransferOutcome::cancelled) link_.abort_connection();
+  if (outcome == cell::TransferOutcome::running) timer_.start_after(transfer_.get_poll_delay());
+  return outcome == cell::TransferOutcome::complete;
 }
 
 void SegmentPusher::report_error(ErrorCode code) {

@@ -1,10 +1,10 @@
 #pragma once
 
+#include "cell/transfer_monitor.hpp"
 #include "consumer/playout_cursor.hpp"
 #include "consumer/stream_follower.hpp"
 #include "custody/inventory.hpp"
 #include "directory/directory.hpp"
-#include "gateway/playout/link_rate_estimator.hpp"
 #include "gateway/playout/page_link.hpp"
 
 namespace ridgecast::gateway {
@@ -82,9 +82,6 @@ class SegmentPusher {
   void record_sent_segment(const SegmentMessage& header);
   /// Returns true once the phone has acknowledged the segment that was sent last.
   bool poll_acknowledgement();
-  /// Returns true if `transfer_` will end after the page's buffer does, and a new connection would
-  /// deliver its base layer sooner. Only a reset recalls bytes from the kernel.
-  bool should_cancel_enhancement_layers() const;
   void report_error(ErrorCode code);
   /// Sends nothing if `code` is the last error that was sent since the latest segment.
   void send_error(ErrorCode code);
@@ -148,15 +145,7 @@ class SegmentPusher {
   /// The next segment was refused as withdrawn, and the directory has yet to be asked.
   bool is_segment_withdrawn_ = false;
 
-  struct Transfer {
-    TimePoint started_at;
-    TimePoint progressed_at;
-    std::size_t size = 0;
-    std::size_t outstanding_bytes = 0;
-    bool was_interrupted = false;
-  };
-  std::optional<Transfer> transfer_;
-  LinkRateEstimator link_rate_;
+  cell::TransferMonitor transfer_;
 
   OperationHandle lookup_;
   OperationHandle predicted_fetch_;

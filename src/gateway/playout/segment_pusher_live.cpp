@@ -54,7 +54,8 @@ void SegmentPusher::on_live_edge(const Result<SegmentNumber>& edge) {
     retry_at_ = now() + wait_time;
   const TimePoint arrival_at =
       now() + estimate_queue_time() +
-      std::min(link_rate_.estimate_base_transfer_time(stream_->layer_kbps), get_buffered_time());
+      std::min(transfer_.get_link_rate().estimate_base_transfer_time(stream_->layer_kbps),
+               get_buffered_time());
   SegmentNumber start =
       std::max<std::int64_t>(cursor_.choose_start_segment(fast_feed, *edge, arrival_at), 0);
   if (!is_fast_path(path) && !cursor_.has_started()) {
@@ -96,8 +97,8 @@ bool SegmentPusher::try_skip_overdue_segment() {
 
 void SegmentPusher::schedule_skip() {
   // A jump replaces the buffer, so the page first plays all but what the transfer takes.
-  retry_at_ = now() + get_buffered_time() - 2 * kTuning.window_time -
-              link_rate_.estimate_base_transfer_time(stream_->layer_kbps);
+  retry_at_ = now() + get_buffered_time() - 2 * cell::kTuning.window_time -
+              transfer_.get_link_rate().estimate_base_transfer_time(stream_->layer_kbps);
   live_origin_.reset();
 }
 
@@ -119,18 +120,18 @@ Duration SegmentPusher::compute_start_wait() const {
   if (cursor_.has_started() || !start_window_ || !is_following_live()) return 0s;
   Duration wait_time =
       std::min(start_window_->earliest - now(),
-               cursor_.compute_max_delay({}) - kTuning.window_time - compute_live_delay());
+               cursor_.compute_max_delay({}) - cell::kTuning.window_time - compute_live_delay());
   if (!is_successor_cached() && is_slow_path(context_.transport.get_live_path(stream_->id)))
     wait_time = std::max(wait_time, start_window_->latest - now());
-  return wait_time - 2 * kTuning.window_time;
+  return wait_time - 2 * cell::kTuning.window_time;
 }
 
 bool SegmentPusher::should_await_successor() const {
   return !cursor_.has_started() && state_ == player::ViewerState::starting && is_following_live() &&
-         now() + kTuning.window_time + estimate_queue_time() <
+         now() + cell::kTuning.window_time + estimate_queue_time() <
              cursor_.get_buffer_end() + from_milliseconds(player::kMaxStartTime) &&
          !is_successor_cached() &&
-         compute_live_delay() + 2 * kTuning.window_time > compute_max_live_delay();
+         compute_live_delay() + 2 * cell::kTuning.window_time > compute_max_live_delay();
 }
 
 Duration SegmentPusher::compute_max_live_delay() const {

@@ -1,11 +1,11 @@
 #pragma once
 
-#include "gateway/playout/viewer_scheduler.hpp"
+#include "gateway/playout/playout_service.hpp"
 #include "testbed/browser/gateway_server.hpp"
 
 namespace ridgecast::testbed {
 
-/// Serves a pole's simulated pages through the ViewerScheduler that its real gateway also uses.
+/// Serves a pole's simulated pages through the PlayoutService that its real gateway also uses.
 class MeshBackend final : public GatewayBackend {
  public:
   /// Returns the payload of one layer, in slices of the given size.
@@ -14,11 +14,10 @@ class MeshBackend final : public GatewayBackend {
   MeshBackend(HttpHost& host, LayerSlicer slice_layer)
       : slice_size_(host.slice_size),
         slice_layer_(std::move(slice_layer)),
-        playout_(host.node.get_environment(), host.node.get_consumer(), host.node.get_transport()),
-        scheduler_(host.node.get_environment(), playout_, host.node.get_transport(),
-                   host.node.get_cell()) {}
+        playout_(host.node.get_environment(), host.node.get_consumer(), host.node.get_transport(),
+                 host.node.get_cell()) {}
 
-  gateway::PlayerService& get_players() override { return scheduler_; }
+  gateway::PlayerService& get_players() override { return playout_; }
 
   MessageBody build_body(const gateway::PlayerResponse& response) override {
     const Segment& segment = *response.segment;
@@ -32,7 +31,6 @@ class MeshBackend final : public GatewayBackend {
   std::size_t slice_size_;
   LayerSlicer slice_layer_;
   gateway::PlayoutService playout_;
-  gateway::ViewerScheduler scheduler_;
 };
 
 }  // namespace ridgecast::testbed

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "gateway/playout/waiter_list.hpp"
+#include "base/waiter_list.hpp"
 #include "testbed/cdn/upstream_fetch.hpp"
 
 namespace ridgecast::testbed {
@@ -18,12 +18,12 @@ class CachingProxy {
   void store_rendition(RenditionKey key, const Result<RenditionPtr>& rendition);
 
  private:
-  struct Waiter final : Operation, gateway::WaiterHook {
+  struct Waiter final : Operation, WaiterHook {
     Callback<RenditionPtr> on_done;
   };
   struct PendingFetch {
     std::optional<UpstreamFetch> fetch;
-    gateway::WaiterList<Waiter> waiters;
+    WaiterList<Waiter> waiters;
   };
 
   HttpHost& host_;

@@ -58,7 +58,7 @@ class CdnBackend::Request final : public Operation {
       const cell::Admission admission = node.get_cell()->admit_browser(
           *connection_.client, owner_.rendition_kbps_[0] * 125.0, request_.is_playing);
       if (admission != cell::Admission::admitted)
-        return connection_.send_response({tl::unexpected(gateway::to_error(admission))});
+        return connection_.send_response({tl::unexpected(cell::to_error(admission))});
     }
     const Duration spare_time = get_buffered_time() - kFallbackBufferedTime;
     const unsigned rendition =

@@ -1,7 +1,7 @@
 #pragma once
 
+#include "cell/response_queue.hpp"
 #include "consumer/layer_policy.hpp"
-#include "gateway/playout/response_queue.hpp"
 #include "testbed/browser/gateway_server.hpp"
 #include "testbed/cdn/caching_proxy.hpp"
 

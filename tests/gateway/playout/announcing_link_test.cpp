@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "gateway/playout/response_queue.hpp"
+#include "cell/response_queue.hpp"
 
 namespace ridgecast::gateway {
 namespace {

@@ -3,7 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "control/json.hpp"
-#include "gateway/playout/viewer_scheduler.hpp"
+#include "gateway/playout/playout_service.hpp"
 #include "support/camera.hpp"
 
 namespace ridgecast::gateway {
@@ -44,14 +44,14 @@ class RecordingLink final : public PageLink {
   bool is_aborted = false;
 };
 
-class RecordingScheduler final : public ViewerScheduler {
+class RecordingScheduler final : public PlayoutService {
  public:
-  using ViewerScheduler::ViewerScheduler;
+  using PlayoutService::PlayoutService;
 
   OperationHandle serve_request(const PlayerRequest& request,
                                 PlayerConnection connection) override {
     requested_segments.push_back(request.segment);
-    return ViewerScheduler::serve_request(request, std::move(connection));
+    return PlayoutService::serve_request(request, std::move(connection));
   }
 
   std::vector<SegmentNumber> requested_segments;
@@ -74,8 +74,7 @@ class PageSessionTest : public testing::Test {
   test::TestMesh mesh;
   std::vector<std::size_t> nodes = mesh.add_chain(3);
   Node& pole = mesh.get_node(nodes.back());
-  PlayoutService playout{pole.get_environment(), pole.get_consumer(), pole.get_transport()};
-  RecordingScheduler scheduler{pole.get_environment(), playout, pole.get_transport(),
+  RecordingScheduler scheduler{pole.get_environment(), pole.get_consumer(), pole.get_transport(),
                                pole.get_cell()};
   PageService pages{pole, scheduler};
   RecordingLink link;

@@ -50,9 +50,10 @@ class PlayoutServiceTest : public ::testing::Test {
   /// Appends the layer count of the answer to `answers`, or 0 for an error.
   void request_segment(PlayerRequest request) {
     request.stream = stream;
-    operations.push_back(service.fetch_segment(request, [this](const Result<Segment>& result) {
-      answers.push_back(result ? result->layers.size() : 0);
-    }));
+    operations.push_back(service.fetch_segment(
+        request, cell::plan_layers(request, std::nullopt), [this](const Result<Segment>& result) {
+          answers.push_back(result ? result->layers.size() : 0);
+        }));
     run_for(0s);
   }
   void request_live_edge() {
@@ -75,7 +76,7 @@ class PlayoutServiceTest : public ::testing::Test {
   ScriptedConsumer consumer;
   test::TestMesh mesh;
   PlayoutService service{environment, consumer,
-                         mesh.get_node(mesh.add_node(NodeRole::phone)).get_transport()};
+                         mesh.get_node(mesh.add_node(NodeRole::phone)).get_transport(), nullptr};
   std::shared_ptr<Stream> stream = std::make_shared<Stream>();
   std::vector<OperationHandle> operations;
   std::vector<std::size_t> answers;

@@ -4,7 +4,7 @@
 #include "content/naming.hpp"
 #include "control/json.hpp"
 #include "gateway/playout/page_session.hpp"
-#include "gateway/playout/viewer_scheduler.hpp"
+#include "gateway/playout/playout_service.hpp"
 #include "support/feed_site.hpp"
 
 namespace ridgecast::gateway {
@@ -40,9 +40,9 @@ class PageViewer final : public Operation, public PageLink {
  public:
   PageViewer(Node& node, const Json& subscription, int segment, ViewerLog& log)
       : log_(log),
-        playout_(node.get_environment(), node.get_consumer(), node.get_transport()),
-        scheduler_(node.get_environment(), playout_, node.get_transport(), node.get_cell()),
-        pages_(node, scheduler_),
+        playout_(node.get_environment(), node.get_consumer(), node.get_transport(),
+                 node.get_cell()),
+        pages_(node, playout_),
         session_(pages_, *this, std::nullopt) {
     session_.on_text(Json{
         {"state", "starting"},
@@ -77,7 +77,6 @@ class PageViewer final : public Operation, public PageLink {
  private:
   ViewerLog& log_;
   PlayoutService playout_;
-  ViewerScheduler scheduler_;
   PageService pages_;
   PageSession session_;
 };

@@ -1,16 +1,14 @@
-#include "gateway/playout/viewer_scheduler.hpp"
-
 #include <gtest/gtest.h>
 
-#include "gateway/playout/tuning.hpp"
+#include "gateway/playout/playout_service.hpp"
 #include "support/test_mesh.hpp"
 
 namespace ridgecast::gateway {
 namespace {
 
-class ViewerSchedulerTest : public testing::Test {
+class LastHopTest : public testing::Test {
  protected:
-  ViewerSchedulerTest() {
+  LastHopTest() {
     mesh.run_for(3s);
     clip = mesh.publish_clip(nodes[0], "/site/video",
                              std::vector(10, test::make_payloads(1, {800, 1200, 2000, 7000})));
@@ -41,18 +39,18 @@ class ViewerSchedulerTest : public testing::Test {
   std::vector<std::size_t> nodes = mesh.add_chain(1);
   Node& pole = mesh.get_node(nodes.back());
   cell::Cell& cell = *pole.get_cell();
-  PlayoutService playout{pole.get_environment(), pole.get_consumer(), pole.get_transport()};
-  ViewerScheduler scheduler{pole.get_environment(), playout, pole.get_transport(), &cell};
+  PlayoutService playout{pole.get_environment(), pole.get_consumer(), pole.get_transport(), &cell};
+  cell::LastHopScheduler& scheduler = playout.get_scheduler();
   StreamPtr clip;
 };
 
-TEST_F(ViewerSchedulerTest, SendsEnhancementLayersAsVideoOnAnUnsharedChannel) {
+TEST_F(LastHopTest, SendsEnhancementLayersAsVideoOnAnUnsharedChannel) {
   const PlayerResponse response = fetch_response(ViewerId{1});
   EXPECT_EQ(response.segment.value().layers.size(), 4);
   EXPECT_EQ(response.category, AccessCategory::video);
 }
 
-TEST_F(ViewerSchedulerTest, AViewerWithAShortBufferKeepsCachedLayersOnlyOnAnUnsharedChannel) {
+TEST_F(LastHopTest, AViewerWithAShortBufferKeepsCachedLayersOnlyOnAnUnsharedChannel) {
   const PlayerRequest request{
       .enhancement_timeout = 0s, .buffered_time = 2s, .received_layer_count = 3};
   EXPECT_EQ(fetch_response(ViewerId{1}, request).segment.value().layers.size(), 3);
@@ -60,7 +58,7 @@ TEST_F(ViewerSchedulerTest, AViewerWithAShortBufferKeepsCachedLayersOnlyOnAnUnsh
   EXPECT_EQ(fetch_response(ViewerId{1}, request).segment.value().layers.size(), 1);
 }
 
-TEST_F(ViewerSchedulerTest, SendsEnhancementLayersAsBestEffortOnASharedChannel) {
+TEST_F(LastHopTest, SendsEnhancementLayersAsBestEffortOnASharedChannel) {
   cell.get_face().get_estimator().set_cochannel_neighbor(true);
   const PlayerResponse response = fetch_response(ViewerId{1});
   EXPECT_EQ(response.segment.value().layers.size(), 4);
@@ -68,7 +66,7 @@ TEST_F(ViewerSchedulerTest, SendsEnhancementLayersAsBestEffortOnASharedChannel) 
   EXPECT_EQ(scheduler.count_viewers(), 1);
 }
 
-TEST_F(ViewerSchedulerTest, AViewerThatCannotWaitGetsTheBaseLayerAsVideo) {
+TEST_F(LastHopTest, AViewerThatCannotWaitGetsTheBaseLayerAsVideo) {
   fetch_response(ViewerId{1});
   const PlayerResponse response =
       fetch_response(ViewerId{2}, {.enhancement_timeout = 0s, .buffered_time = 0s});
@@ -76,22 +74,22 @@ TEST_F(ViewerSchedulerTest, AViewerThatCannotWaitGetsTheBaseLayerAsVideo) {
   EXPECT_EQ(response.category, AccessCategory::video);
 }
 
-TEST_F(ViewerSchedulerTest, APauseOfTheRadioRemovesCachedEnhancementLayers) {
+TEST_F(LastHopTest, APauseOfTheRadioRemovesCachedEnhancementLayers) {
   fetch_response(ViewerId{1});
   cell.get_face().get_pause().extend_pause(PauseController::kMaxPause, mesh.scheduler.now());
   EXPECT_EQ(fetch_response(ViewerId{1}).segment.value().layers.size(), 1);
 }
 
-TEST_F(ViewerSchedulerTest, AFullRadioRefusesANewViewerWithARetryDelay) {
+TEST_F(LastHopTest, AFullRadioRefusesANewViewerWithARetryDelay) {
   occupy_radio();
   const PlayerResponse response = fetch_response(ViewerId{1});
   ASSERT_FALSE(response.segment);
   EXPECT_EQ(response.segment.error().code, ErrorCode::over_capacity);
-  EXPECT_GE(response.retry_after, kTuning.refusal_delay);
-  EXPECT_LE(response.retry_after, 2 * kTuning.refusal_delay);
+  EXPECT_GE(response.retry_after, cell::kTuning.refusal_delay);
+  EXPECT_LE(response.retry_after, 2 * cell::kTuning.refusal_delay);
 }
 
-TEST_F(ViewerSchedulerTest, APageOffTheRadioStartsWithTheBaseLayerOfACachedSegment) {
+TEST_F(LastHopTest, APageOffTheRadioStartsWithTheBaseLayerOfACachedSegment) {
   const auto count_layers = [&](const PlayerRequest& request) {
     return fetch_response(std::nullopt, request).segment.value().layers.size();
   };
@@ -101,7 +99,7 @@ TEST_F(ViewerSchedulerTest, APageOffTheRadioStartsWithTheBaseLayerOfACachedSegme
   EXPECT_EQ(count_layers({.enhancement_timeout = 0s}), 4);
 }
 
-TEST_F(ViewerSchedulerTest, APlayerOnThisDeviceBypassesAdmission) {
+TEST_F(LastHopTest, APlayerOnThisDeviceBypassesAdmission) {
   occupy_radio();
   EXPECT_TRUE(fetch_response(std::nullopt).segment);
   EXPECT_EQ(scheduler.count_viewers(), 1);

@@ -2,7 +2,7 @@
 
 #include <boost/intrusive/list.hpp>
 
-namespace ridgecast::gateway {
+namespace ridgecast {
 
 /// The base of an element of a WaiterList. Destruction removes the element from its list.
 using WaiterHook =
@@ -12,4 +12,4 @@ template <typename Waiter>
 using WaiterList = boost::intrusive::list<Waiter, boost::intrusive::base_hook<WaiterHook>,
                                           boost::intrusive::constant_time_size<false>>;
 
-}  // namespace ridgecast::gateway
+}  // namespace ridgecast

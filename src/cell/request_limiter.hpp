@@ -6,7 +6,7 @@
 #include "base/result.hpp"
 #include "base/scheduler.hpp"
 
-namespace ridgecast::gateway {
+namespace ridgecast::cell {
 
 /// Holds each client to little more than one player's rate of segment requests, however many it
 /// sends. It allows the bursts of a start or a seek.
@@ -35,4 +35,4 @@ class RequestLimiter {
   std::map<ViewerId, std::unique_ptr<Client>> clients_;
 };
 
-}  // namespace ridgecast::gateway
+}  // namespace ridgecast::cell

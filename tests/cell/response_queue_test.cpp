@@ -1,11 +1,10 @@
-#include "gateway/playout/response_queue.hpp"
+#include "cell/response_queue.hpp"
 
 #include <gmock/gmock.h>
 
-#include "gateway/playout/player_service.hpp"
-#include "gateway/playout/tuning.hpp"
+#include "cell/tuning.hpp"
 
-namespace ridgecast::gateway {
+namespace ridgecast::cell {
 namespace {
 
 using testing::ElementsAre;
@@ -289,4 +288,4 @@ TEST_F(ResponseQueueTest, ADeadlineThatHadPassedOnArrivalIsNotOverload) {
 }
 
 }  // namespace
-}  // namespace ridgecast::gateway
+}  // namespace ridgecast::cell

@@ -1,13 +1,13 @@
-#include "gateway/playout/request_limiter.hpp"
+#include "cell/request_limiter.hpp"
 
 #include <utility>
 
 #include "base/token_bucket.hpp"
+#include "base/waiter_list.hpp"
+#include "cell/tuning.hpp"
 #include "content/stream.hpp"
-#include "gateway/playout/tuning.hpp"
-#include "gateway/playout/waiter_list.hpp"
 
-namespace ridgecast::gateway {
+namespace ridgecast::cell {
 
 struct RequestLimiter::Ticket final : Operation, WaiterHook {
   /// Empty once the request has had its turn.
@@ -73,4 +73,4 @@ void RequestLimiter::serve_client(ViewerId viewer) {
   }
 }
 
-}  // namespace ridgecast::gateway
+}  // namespace ridgecast::cell

@@ -1,14 +1,13 @@
-#include "gateway/playout/response_queue.hpp"
+#include "cell/response_queue.hpp"
 
 #include <boost/container/small_vector.hpp>
 #include <cmath>
 #include <utility>
 
-#include "gateway/playout/player_service.hpp"
-#include "gateway/playout/tuning.hpp"
+#include "cell/tuning.hpp"
 #include "link/airtime.hpp"
 
-namespace ridgecast::gateway {
+namespace ridgecast::cell {
 namespace {
 
 /// So that a few clients never hold the whole window, however large their responses. A lower
@@ -269,4 +268,4 @@ void ResponseQueue::report_delivery() {
       is_saturated ? std::optional(now - start - start_airtime) : std::nullopt);
 }
 
-}  // namespace ridgecast::gateway
+}  // namespace ridgecast::cell

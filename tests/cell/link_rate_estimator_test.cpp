@@ -1,10 +1,10 @@
-#include "gateway/playout/link_rate_estimator.hpp"
+#include "cell/link_rate_estimator.hpp"
 
 #include <gtest/gtest.h>
 
-#include "gateway/playout/tuning.hpp"
+#include "cell/layer_rules.hpp"
 
-namespace ridgecast::gateway {
+namespace ridgecast::cell {
 namespace {
 
 class LinkRateEstimatorTest : public testing::Test {
@@ -14,6 +14,13 @@ class LinkRateEstimatorTest : public testing::Test {
     const double byte_count = usable_kbps * 125 / kTuning.max_link_utilization;
     estimator.record_transfer(static_cast<std::size_t>(byte_count), 1s + 2 * kTuning.window_time);
   }
+  unsigned count_layers(unsigned max_layer_count) const {
+    const auto stream = std::make_shared<Stream>();
+    stream->layer_kbps = layer_kbps;
+    return count_accepted_layers({.stream = stream,
+                                  .max_layer_count = max_layer_count,
+                                  .link_kbps = estimator.estimate_usable_kbps()});
+  }
 
   std::vector<std::uint32_t> layer_kbps{300, 400, 800, 1500};
   LinkRateEstimator estimator;
@@ -21,27 +28,27 @@ class LinkRateEstimatorTest : public testing::Test {
 
 TEST_F(LinkRateEstimatorTest, AWaitInTheResponseWindowLimitsNothing) {
   estimator.record_transfer(100, 2 * kTuning.window_time);
-  EXPECT_EQ(estimator.count_fitting_layers(layer_kbps, 4), 4);
+  EXPECT_EQ(count_layers(4), 4);
   EXPECT_EQ(estimator.estimate_base_transfer_time(layer_kbps), 0s);
 }
 
 TEST_F(LinkRateEstimatorTest, CountsTheLayersWhoseSumFitsUpToThePagesLimit) {
   record_transfer(1600);
-  EXPECT_EQ(estimator.count_fitting_layers(layer_kbps, 4), 3);
-  EXPECT_EQ(estimator.count_fitting_layers(layer_kbps, 2), 2);
+  EXPECT_EQ(count_layers(4), 3);
+  EXPECT_EQ(count_layers(2), 2);
 }
 
 TEST_F(LinkRateEstimatorTest, ALinkBelowTheBaseRateStillGetsTheBaseLayer) {
   record_transfer(200);
-  EXPECT_EQ(estimator.count_fitting_layers(layer_kbps, 4), 1);
+  EXPECT_EQ(count_layers(4), 1);
   EXPECT_NEAR(to_seconds(estimator.estimate_base_transfer_time(layer_kbps)), 3, 1e-3);
 }
 
 TEST_F(LinkRateEstimatorTest, RecoversFromOneSlowTransfer) {
   record_transfer(200);
   for (int index = 0; index < 5; ++index) record_transfer(4000);
-  EXPECT_EQ(estimator.count_fitting_layers(layer_kbps, 4), 4);
+  EXPECT_EQ(count_layers(4), 4);
 }
 
 }  // namespace
-}  // namespace ridgecast::gateway
+}  // namespace ridgecast::cell

@@ -1,10 +1,8 @@
-#include "gateway/playout/viewer_scheduler.hpp"
+#include "cell/last_hop_scheduler.hpp"
 
 #include <utility>
 
-#include "gateway/playout/tuning.hpp"
-
-namespace ridgecast::gateway {
+namespace ridgecast::cell {
 namespace {
 
 constexpr double kBytesPerKilobit = 125;
@@ -18,29 +16,11 @@ TimePoint compute_deadline(const PlayerRequest& request, TimePoint now) {
                                     : buffered_time - margin);
 }
 
-/// A viewer that cannot wait keeps its layer count if a transfer of cached layers fits its buffer.
-unsigned count_timely_layers(const PlayerRequest& request, bool is_channel_shared) {
-  if (request.enhancement_timeout != 0s) return kMaxLayerCount;
-  const bool has_time =
-      request.buffered_time > request.target.get_cached_layers_reserve() && !is_channel_shared;
-  return has_time ? std::max(request.received_layer_count, 1U) : 1;
-}
-
-/// A page that is not on the access radio can be behind a slow link too. With a short buffer, it
-/// would freeze on a segment with all the layers that other viewers have brought into the cache.
-PlayerRequest limit_unscheduled_layers(PlayerRequest request) {
-  if (!request.buffered_time) return request;
-  request.prefetch_layer_count = request.max_layer_count;
-  request.max_layer_count =
-      std::min(request.max_layer_count, count_timely_layers(request, /*is_channel_shared=*/false));
-  return request;
-}
-
 }  // namespace
 
-class ViewerScheduler::ScheduledRequest final : public Operation {
+class LastHopScheduler::ScheduledRequest final : public Operation {
  public:
-  ScheduledRequest(ViewerScheduler& owner, PlayerRequest request, PlayerConnection connection)
+  ScheduledRequest(LastHopScheduler& owner, PlayerRequest request, PlayerConnection connection)
       : owner_(owner),
         request_(std::move(request)),
         connection_(std::move(connection)),
@@ -61,22 +41,19 @@ class ViewerScheduler::ScheduledRequest final : public Operation {
 
   void admit_request(Duration lead) {
     owner_.update_cell();
-    const cell::Admission admission =
+    const Admission admission =
         owner_.cell_->admit_browser(*connection_.client, get_min_byte_rate(), request_.is_playing);
-    if (admission != cell::Admission::admitted) {
+    if (admission != Admission::admitted) {
       owner_.environment_.counters.increment("drop.gateway_over_capacity");
-      // The later attempts for a page send nothing.
-      if (request_.buffered_time && !request_.is_playing &&
-          request_.stalled_time < kTuning.retry_period)
-        owner_.responses_->record_refusal();
+      if (request_.is_first_attempt && !request_.is_playing) owner_.responses_->record_refusal();
       owner_.limiter_.refund_request(connection_.client->id);
       return send_error(to_error(admission));
     }
     if (!request_.buffered_time) limit_deadline();
     deadline_ = owner_.cell_->adjust_deadline(*connection_.client, deadline_) + lead;
-    if (!request_.is_sound_only) limit_layers();
-    fetch_ = owner_.playout_.fetch_segment(
-        request_, std::bind_front(&ScheduledRequest::queue_response, this));
+    const RadioLimits limits = owner_.acquire_radio_limits(connection_.client->id, request_);
+    fetch_ = owner_.fetch_segment_(request_, plan_layers(request_, limits),
+                                   std::bind_front(&ScheduledRequest::queue_response, this));
   }
 
   /// A stock player reports no buffer, but cannot have more than it has asked for.
@@ -84,20 +61,6 @@ class ViewerScheduler::ScheduledRequest final : public Operation {
     const PlayerRequest estimate{
         .buffered_time = owner_.limiter_.estimate_buffered_time(connection_.client->id)};
     deadline_ = std::min(deadline_, compute_deadline(estimate, owner_.environment_.now()));
-  }
-
-  void limit_layers() {
-    const unsigned ceiling = owner_.transport_.admit_viewer(
-        connection_.client->id, request_.stream, request_.max_layer_count,
-        request_.is_playing ? request_.received_layer_count : 0);
-    if (request_.max_layer_count == kMaxLayerCount) owner_.layer_limit_ = ceiling;
-    request_.prefetch_layer_count = ceiling;
-    request_.max_layer_count =
-        std::min(ceiling, count_timely_layers(request_, is_channel_shared()));
-  }
-
-  bool is_channel_shared() const {
-    return owner_.cell_->get_face().get_estimator().is_channel_shared();
   }
 
   void queue_response(Result<Segment> segment) {
@@ -109,25 +72,19 @@ class ViewerScheduler::ScheduledRequest final : public Operation {
          .get_outstanding_bytes = connection_.get_outstanding_bytes,
          .min_bytes = static_cast<std::size_t>(get_min_byte_rate() * to_seconds(kSegmentDuration)),
          .is_first_segment = !request_.is_playing,
-         .client = connection_.client ? std::optional(connection_.client->id) : std::nullopt,
+         .client = connection_.client->id,
          .is_receiver_stalled = connection_.is_receiver_stalled,
          .target = request_.target});
   }
 
   void send_segment(AccessCategory category) {
-    const TimePoint now = owner_.environment_.now();
-    if (segment_.layers.size() > 1) {
-      owner_.check_slack();
-      const bool is_paused = owner_.cell_->get_face().get_pause().get_end() > now;
-      double spare_bytes = is_paused ? 0 : owner_.responses_->compute_spare_bytes(deadline_);
-      const std::size_t fitting_count = std::ranges::count_if(
-          segment_.manifest->layers,
-          [&](const Manifest::Layer& layer) { return (spare_bytes -= layer.payload_size) >= 0; });
-      segment_.layers.resize(std::clamp<std::size_t>(fitting_count, 1, segment_.layers.size()));
-    }
+    if (segment_.layers.size() > 1)
+      segment_.layers.resize(
+          count_sendable_layers(segment_, owner_.compute_spare_bytes(deadline_)));
     // Phones acknowledge as best effort, and would starve behind two poles' long responses sent as
     // video. A pole that has the channel to itself delivers a third more as video.
-    if (segment_.layers.size() > 1 && is_channel_shared()) category = AccessCategory::best_effort;
+    if (segment_.layers.size() > 1 && owner_.is_channel_shared())
+      category = AccessCategory::best_effort;
     ticket_.reset();
     const auto published_at = owner_.transport_.estimate_publication_time(segment_.manifest->key);
     connection_.send_response({std::move(segment_), category, {}, published_at});
@@ -144,7 +101,7 @@ class ViewerScheduler::ScheduledRequest final : public Operation {
                                .retry_after = std::chrono::round<std::chrono::seconds>(delay)});
   }
 
-  ViewerScheduler& owner_;
+  LastHopScheduler& owner_;
   PlayerRequest request_;
   PlayerConnection connection_;
   TimePoint deadline_;
@@ -154,32 +111,48 @@ class ViewerScheduler::ScheduledRequest final : public Operation {
   OperationHandle response_;
 };
 
-ViewerScheduler::ViewerScheduler(Environment& environment, PlayoutService& playout,
-                                 SegmentTransport& transport, cell::Cell* cell)
+LastHopScheduler::LastHopScheduler(Environment& environment, SegmentTransport& transport,
+                                   Cell* cell, SegmentSource fetch_segment)
     : environment_(environment),
-      playout_(playout),
       transport_(transport),
       cell_(cell),
+      fetch_segment_(std::move(fetch_segment)),
       limiter_(environment.scheduler) {
   if (cell == nullptr) return;
   responses_.emplace(environment.scheduler, cell->get_face().get_estimator(),
                      cell->get_face().get_properties());
 }
 
-OperationHandle ViewerScheduler::serve_request(const PlayerRequest& request,
-                                               PlayerConnection connection) {
+OperationHandle LastHopScheduler::serve_request(const PlayerRequest& request,
+                                                PlayerConnection connection) {
   if (cell_ != nullptr && connection.client)
     return std::make_unique<ScheduledRequest>(*this, request, std::move(connection));
   const SegmentKey key{request.stream->id, request.segment};
-  return playout_.fetch_segment(
-      limit_unscheduled_layers(request),
+  return fetch_segment_(
+      request, plan_layers(request, std::nullopt),
       [this, key, send_response = std::move(connection.send_response)](Result<Segment> segment) {
         send_response({.segment = std::move(segment),
                        .published_at = transport_.estimate_publication_time(key)});
       });
 }
 
-void ViewerScheduler::update_cell() {
+RadioLimits LastHopScheduler::acquire_radio_limits(ViewerId viewer, const PlayerRequest& request) {
+  if (request.is_sound_only) return {.ceiling = 1};
+  const unsigned accepted_count = count_accepted_layers(request);
+  const unsigned ceiling =
+      transport_.admit_viewer(viewer, request.stream, accepted_count,
+                              request.is_playing ? request.received_layer_count : 0);
+  if (accepted_count == kMaxLayerCount) layer_limit_ = ceiling;
+  return {ceiling, is_channel_shared()};
+}
+
+double LastHopScheduler::compute_spare_bytes(TimePoint deadline) {
+  check_slack();
+  const bool is_paused = cell_->get_face().get_pause().get_end() > environment_.now();
+  return is_paused ? 0 : responses_->compute_spare_bytes(deadline);
+}
+
+void LastHopScheduler::update_cell() {
   if (environment_.now() < next_update_at_) return;
   next_update_at_ = environment_.now() + kTuning.socket_poll_period;
   cell_->set_file_byte_rate(responses_->get_file_byte_rate());
@@ -187,7 +160,7 @@ void ViewerScheduler::update_cell() {
   check_slack();
 }
 
-void ViewerScheduler::check_slack() {
+void LastHopScheduler::check_slack() {
   const Duration slack = responses_->compute_slack();
   cell_->set_late(slack < 0s);
   cell_->record_slack(slack);
@@ -195,4 +168,4 @@ void ViewerScheduler::check_slack() {
                                                 environment_.now());
 }
 
-}  // namespace ridgecast::gateway
+}  // namespace ridgecast::cell

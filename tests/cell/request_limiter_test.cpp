@@ -1,8 +1,8 @@
-#include "gateway/playout/request_limiter.hpp"
+#include "cell/request_limiter.hpp"
 
 #include <gtest/gtest.h>
 
-namespace ridgecast::gateway {
+namespace ridgecast::cell {
 namespace {
 
 class RequestLimiterTest : public testing::Test {
@@ -57,4 +57,4 @@ TEST_F(RequestLimiterTest, AClientHasAtMostThreeUnansweredRequests) {
 }
 
 }  // namespace
-}  // namespace ridgecast::gateway
+}  // namespace ridgecast::cell

@@ -5,11 +5,15 @@
 #include "base/identifiers.hpp"
 #include "base/result.hpp"
 #include "base/scheduler.hpp"
+#include "base/waiter_list.hpp"
 #include "content/playout_target.hpp"
-#include "gateway/playout/waiter_list.hpp"
 #include "link/channel_estimator.hpp"
 
-namespace ridgecast::gateway {
+namespace ridgecast::cell {
+
+/// How long a response other than a segment yields to segments.
+inline constexpr Duration kPageFileDelay = 2s;
+inline constexpr Duration kThumbnailDelay = 60s;
 
 struct QueuedResponse {
   /// Responses start in ascending order of deadline, and of arrival among equals.
@@ -129,4 +133,4 @@ class ResponseQueue {
   Timer timer_;
 };
 
-}  // namespace ridgecast::gateway
+}  // namespace ridgecast::cell
