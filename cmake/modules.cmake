@@ -14,7 +14,8 @@ function(ridgecast_add_tests name directory)
   gtest_discover_tests(${name}_tests TEST_PREFIX ${name}. DISCOVERY_MODE PRE_TEST
                        DISCOVERY_TIMEOUT 60)
   set_property(DIRECTORY APPEND PROPERTY TEST_INCLUDE_FILES
-                                         ${PROJECT_SOURCE_DIR}/tests/open_bugs.cmake)
+                                         ${PROJECT_SOURCE_DIR}/tests/open_bugs.cmake
+                                         ${PROJECT_SOURCE_DIR}/tests/durations.cmake)
 endfunction()
 
 # ridgecast_add_module(<name> <libraries>...) builds the current directory as the static library

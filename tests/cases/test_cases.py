@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import re
 import signal
 import subprocess
 import tomllib
@@ -15,6 +16,14 @@ TOOL_NAMES = ("record_history.py", "record_core_history.py", "check_history.py")
 OPEN_BUGS = tomllib.loads((CASE_DIRECTORY / "open_bugs.toml").read_text())
 FAULT_STATUS = 1
 SCRIPT_TIMEOUT_S = 900
+REPORTED_LINE_COUNT = 12
+NAME_FILTER = os.environ.get("RIDGECAST_TEST_FILTER", "")
+DURATIONS_S = {
+    name: int(seconds)
+    for seconds, name in re.findall(
+        r"^(\d+) (.*)", (CHECKOUT / "tests/durations.txt").read_text(), re.MULTILINE
+    )
+}
 
 
 class FaultShown(Exception):
@@ -38,25 +47,33 @@ def list_cases():
             marks[name] = pytest.mark.xfail(
                 reason=f"open bug: {name}", raises=FaultShown, **options
             )
-    return [
-        pytest.param(path, id=name, marks=marks.get(name, ())) for name, path in scripts.items()
-    ]
+    names = [name for name in scripts if re.search(NAME_FILTER, name)]
+    names.sort(key=lambda name: -DURATIONS_S.get(name, 0))
+    return [pytest.param(scripts[name], id=name, marks=marks.get(name, ())) for name in names]
 
 
 @pytest.mark.timeout(SCRIPT_TIMEOUT_S + 30)
 @pytest.mark.parametrize("script", list_cases())
-def test_case(script):
+def test_case(script, capfd):
     process = subprocess.Popen(
         [script, CHECKOUT],
         stdin=subprocess.DEVNULL,
+        stderr=subprocess.STDOUT,
         env={**os.environ, "PATH": f"/usr/bin:{os.environ['PATH']}"},
         start_new_session=True,
     )
     try:
         status = process.wait(SCRIPT_TIMEOUT_S)
+    except subprocess.TimeoutExpired:
+        status = None
     finally:
         with contextlib.suppress(ProcessLookupError):
             os.killpg(process.pid, signal.SIGKILL)
+    output = capfd.readouterr().out
+    print(output)
+    last_lines = "\n".join(output.splitlines()[-REPORTED_LINE_COUNT:])
     if status == FAULT_STATUS:
-        raise FaultShown(script.name)
-    assert status == 0, "the script's set-up failed"
+        raise FaultShown(last_lines)
+    if status != 0:
+        cause = f"no exit in {SCRIPT_TIMEOUT_S} s" if status is None else f"exit status {status}"
+        pytest.fail(f"{cause}\n{last_lines}", pytrace=False)

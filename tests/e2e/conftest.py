@@ -1,11 +1,24 @@
 """Fixtures that provide an empty Site. A daemon that crashes or hangs on exit fails the test."""
 
+import os
+import re
 from collections.abc import Iterator
 
 import pytest
 
 from gateway_site import GatewaySite
 from mesh import Node, Site
+
+
+def pytest_configure() -> None:
+    """Pins this process tree to the cores that CTest has allocated; see modules.cmake."""
+    cores = sorted(os.sched_getaffinity(0))
+    allocated_cores = {
+        cores[int(re.findall(r"id:(\d+)", value)[0]) % len(cores)]
+        for name, value in os.environ.items()
+        if re.fullmatch(r"CTEST_RESOURCE_GROUP_\d+_CORES", name)
+    }
+    os.sched_setaffinity(0, allocated_cores or cores)
 
 
 def provide_site(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Site]:
