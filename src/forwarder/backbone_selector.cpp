@@ -12,13 +12,12 @@ bool is_for_viewers(const PendingEntry& entry, const RequestTerms& terms) {
 
 /// Keeps `target` for `entry` until it fails, runs out of layers, or a search finds another.
 void pin_target(PendingEntry& entry, NodeId target, unsigned layer_count = kMaxLayerCount) {
-  UpstreamRequest& upstream = entry.upstream;
-  upstream.failed_target.reset();
-  if (std::exchange(upstream.target, target) != target) upstream.is_target_stalled = false;
-  upstream.target_layer_count = layer_count;
-  upstream.is_target_found = true;
-  upstream.retry_at = {};
-  entry.table.schedule_service(entry);
+  TargetSelection& selection = entry.selection;
+  selection.failed_target.reset();
+  if (std::exchange(selection.target, target) != target) entry.upstream.is_target_stalled = false;
+  selection.search.target_layer_count = layer_count;
+  selection.search.has_found_target = true;
+  entry.schedule_retry();
 }
 
 HolderQuery create_holder_query(const PendingEntry& entry) {
@@ -27,7 +26,7 @@ HolderQuery create_holder_query(const PendingEntry& entry) {
 
 void pin_holder(PendingEntry& entry, const HolderQuery& query, const FoundHolder& holder) {
   // A holder that has refused may have lost a layer that it did not verify.
-  const bool has_refused = entry.upstream.failed_target == holder.id;
+  const bool has_refused = entry.selection.failed_target == holder.id;
   pin_target(entry, holder.id, has_refused ? query.layer_count : holder.layer_count);
 }
 
@@ -41,31 +40,31 @@ class BackboneSelector final : public UpstreamSelector {
         local_id_(local_id) {}
 
   Choice select_upstream(PendingEntry& entry, const RequestTerms& terms) override {
-    UpstreamRequest& upstream = entry.upstream;
+    TargetSelection& selection = entry.selection;
     if (should_retry_target(entry)) {
-      upstream.failed_target.reset();
-      upstream.holder_search.reset();
-      upstream.is_target_found = false;
-      upstream.target_layer_count = kMaxLayerCount;
+      selection.failed_target.reset();
+      selection.search.operation.reset();
+      selection.search.has_found_target = false;
+      selection.search.target_layer_count = kMaxLayerCount;
     }
     const bool is_target_given = terms.target != NodeId{};
     const NodeId target = is_target_given ? terms.target : choose_target(entry);
-    if (std::exchange(upstream.target, target) != target) upstream.is_target_stalled = false;
-    if (target == local_id_) upstream.is_target_stalled = entry.prefetch != nullptr;
+    if (std::exchange(selection.target, target) != target) entry.upstream.is_target_stalled = false;
+    if (target == local_id_) entry.upstream.is_target_stalled = entry.prefetch != nullptr;
     if (blocks_better_target(entry, terms) || blocks_other_target(entry, terms))
       return tl::unexpected(ErrorCode::no_route);
     // The request stays in place meanwhile, since a slow disk may have the only copy.
-    const bool needs_faster_disk = !is_target_given && upstream.is_target_stalled &&
-                                   std::exchange(upstream.stalled_target, target) != target;
+    const bool needs_faster_disk = !is_target_given && entry.upstream.is_target_stalled &&
+                                   std::exchange(selection.search.stalled_target, target) != target;
     if (needs_faster_disk || needs_better_target(entry, terms)) {
       start_holder_search(entry);
-      pin_target(entry, upstream.target);
+      pin_target(entry, selection.target);
     }
-    if (upstream.target != upstream.failed_target && !is_target_exhausted(entry)) {
-      if (upstream.target == local_id_) {
+    if (selection.target != selection.failed_target && !is_target_exhausted(entry)) {
+      if (selection.target == local_id_) {
         if (entry.prefetch || can_serve_locally(entry, terms)) return std::nullopt;
       } else if (const auto next_hop = select_next_hop(entry, terms)) {
-        if (!upstream.is_target_found) upstream.holder_search.reset();
+        if (!selection.search.has_found_target) selection.search.operation.reset();
         if (must_wait_for_slot(entry, *next_hop)) return std::nullopt;
         router_.expect_reply(*next_hop);
         return next_hop;
@@ -75,8 +74,8 @@ class BackboneSelector final : public UpstreamSelector {
     }
     // The node where a request entered the backbone searches, so that each hop after it routes
     // towards one target and no request can loop.
-    if (is_target_given || upstream.has_search_failed) return tl::unexpected(ErrorCode::no_route);
-    if (!upstream.holder_search || upstream.target != upstream.failed_target)
+    if (is_target_given || selection.search.has_failed) return tl::unexpected(ErrorCode::no_route);
+    if (!selection.search.operation || selection.target != selection.failed_target)
       start_holder_search(entry);
     return std::nullopt;
   }
@@ -106,10 +105,10 @@ class BackboneSelector final : public UpstreamSelector {
   }
 
   NodeId choose_target(const PendingEntry& entry) {
-    if (entry.upstream.is_target_found) return entry.upstream.target;
+    if (entry.selection.search.has_found_target) return entry.selection.target;
     const StreamState& state = entry.state;
     // Only its origin has the next segments of a running feed, so that is always tried first.
-    const bool may_use_holder = !state.stream->is_running_feed() || entry.upstream.failed_target;
+    const bool may_use_holder = !state.stream->is_running_feed() || entry.selection.failed_target;
     const bool has_holder = environment_.now() < state.holder_expiry;
     return may_use_holder && has_holder ? find_fuller_holder(entry).value_or(state.holder)
                                         : state.stream->origin;
@@ -150,7 +149,7 @@ class BackboneSelector final : public UpstreamSelector {
 
   std::optional<Neighbor> select_next_hop(const PendingEntry& entry, const RequestTerms& terms) {
     const Stream& stream = *entry.state.stream;
-    const NodeId target = entry.upstream.target;
+    const NodeId target = entry.selection.target;
     std::optional<StreamId> tree;
     if (target == stream.origin && is_for_viewers(entry, terms)) tree = stream.id;
 
@@ -182,9 +181,10 @@ class BackboneSelector final : public UpstreamSelector {
 
   /// Returns true if a transfer's first target lies behind a lossy link, where a custodian may not.
   bool needs_better_target(const PendingEntry& entry, const RequestTerms& terms) const {
-    const UpstreamRequest& upstream = entry.upstream;
-    return terms.target == NodeId{} && !is_for_viewers(entry, terms) && !upstream.is_target_found &&
-           !upstream.failed_target && router_.is_route_lossy(upstream.target);
+    const TargetSelection& selection = entry.selection;
+    return terms.target == NodeId{} && !is_for_viewers(entry, terms) &&
+           !selection.search.has_found_target && !selection.failed_target &&
+           router_.is_route_lossy(selection.target);
   }
 
   /// Returns true if a transfer from a custodian behind a lossy link would hold up a merged one
@@ -209,61 +209,61 @@ class BackboneSelector final : public UpstreamSelector {
 
   /// Returns true if a delayed search would keep `entry` from a target that may have returned.
   bool should_retry_target(const PendingEntry& entry) const {
-    const UpstreamRequest& upstream = entry.upstream;
-    if (!upstream.holder_search || !upstream.is_search_delayed) return false;
-    if (upstream.had_no_route && router_.find_route(upstream.target)) return true;
+    const TargetSelection& selection = entry.selection;
+    if (!selection.search.operation || !selection.search.is_delayed) return false;
+    if (selection.search.had_no_route && router_.find_route(selection.target)) return true;
     // A pole on the way may have had no route, and only the origin has a feed's next segments.
     const Stream& stream = *entry.state.stream;
     return stream.is_running_feed() && router_.find_route(stream.origin) &&
-           environment_.now() - upstream.waiting_since > kSegmentDuration;
+           environment_.now() - entry.recovery.get_wait_start() > kSegmentDuration;
   }
 
   bool should_wait_for_route(const PendingEntry& entry, const RequestTerms& terms) const {
     const bool had_route = terms.target != NodeId{} || entry.state.stream->is_running_feed();
     return had_route &&
            (entry.upstream.neighbor ||
-            environment_.now() - entry.upstream.waiting_since < kTransportTuning.route_timeout);
+            environment_.now() - entry.recovery.get_wait_start() < kTransportTuning.route_timeout);
   }
 
   void start_holder_search(PendingEntry& entry) {
-    entry.upstream.failed_target = entry.upstream.target;
-    fuller_holders_.erase_holder(entry.get_key().stream, entry.upstream.target);
+    entry.selection.failed_target = entry.selection.target;
+    fuller_holders_.erase_holder(entry.get_key().stream, entry.selection.target);
     if (search_limiter_.try_acquire_token(create_holder_query(entry)))
       return run_holder_search(entry);
     environment_.counters.increment("forwarder.search_delayed");
-    entry.upstream.is_search_delayed = true;
-    entry.upstream.had_no_route = !router_.find_route(entry.upstream.target);
-    entry.upstream.holder_search = search_limiter_.wait_for_token(
+    entry.selection.search.is_delayed = true;
+    entry.selection.search.had_no_route = !router_.find_route(entry.selection.target);
+    entry.selection.search.operation = search_limiter_.wait_for_token(
         create_holder_query(entry), [this, &entry] { run_holder_search(entry); });
   }
 
   void run_holder_search(PendingEntry& entry) {
     const HolderQuery query = create_holder_query(entry);
-    entry.upstream.has_search_token = true;
-    entry.upstream.is_search_delayed = false;
+    entry.selection.search.has_token = true;
+    entry.selection.search.is_delayed = false;
     const auto on_holder_found = [this, &entry, query](const FoundHolder& holder) {
-      if (std::exchange(entry.upstream.has_search_token, false))
+      if (std::exchange(entry.selection.search.has_token, false))
         search_limiter_.return_token(query);
       pin_holder(entry, query, holder);
     };
     const auto on_done = [this, &entry, on_holder_found](const Result<FoundHolder>& holder) {
       // A full search table says nothing about holders, so the next selection searches again.
       if (!holder && holder.error().code == ErrorCode::congestion)
-        return entry.upstream.holder_search.reset();
+        return entry.selection.search.operation.reset();
       if (holder) {
         on_holder_found(*holder);
       } else if (!entry.upstream.is_target_stalled) {
         pin_target(entry, entry.state.stream->origin);
       }
-      entry.upstream.has_search_failed = !holder;
+      entry.selection.search.has_failed = !holder;
       if (holder && !holder->is_degraded) {
         entry.state.holder = holder->id;
         entry.state.holder_expiry = environment_.now() + kTransportTuning.holder_lifetime;
         prefer_fuller_holder(entry, *holder);
       }
-      entry.upstream.holder_search.reset();
+      entry.selection.search.operation.reset();
     };
-    entry.upstream.holder_search = router_.find_holder(query, on_done, on_holder_found);
+    entry.selection.search.operation = router_.find_holder(query, on_done, on_holder_found);
   }
 
   Environment& environment_;
@@ -278,10 +278,10 @@ class BackboneSelector final : public UpstreamSelector {
 }  // namespace
 
 bool is_target_exhausted(const PendingEntry& entry) {
-  if (entry.upstream.copy_layer_count > 0)
-    return entry.get_complete_layer_count() >= entry.upstream.copy_layer_count;
-  return entry.upstream.transfer_layer_count > entry.upstream.target_layer_count &&
-         entry.get_complete_layer_count() >= entry.upstream.target_layer_count;
+  if (entry.selection.copy.is_in_use())
+    return entry.get_complete_layer_count() >= entry.selection.copy.layer_count;
+  return entry.upstream.transfer_layer_count > entry.selection.search.target_layer_count &&
+         entry.get_complete_layer_count() >= entry.selection.search.target_layer_count;
 }
 
 std::unique_ptr<UpstreamSelector> create_backbone_selector(

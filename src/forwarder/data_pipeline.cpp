@@ -26,7 +26,8 @@ Reception DataPipeline::on_symbol(Neighbor sender, const SymbolHeader& header,
   PendingEntry* entry = table_.find_entry(header.key);
   if (!is_acceptable(sender, entry)) return {};
   // One polluted repair symbol spoils a whole decoding, so after the first only packets are used.
-  if (entry != nullptr && entry->upstream.corrupt_count > 0 && header.symbol >= header.packet_count)
+  if (entry != nullptr && entry->recovery.has_corrupt_frame() &&
+      header.symbol >= header.packet_count)
     return {};
   CachedSegment* segment = entry != nullptr ? entry->segment : store_.find_segment(header.key);
   return finish_reception({entry, assembler_.add_symbol(segment, header, symbol), header.layer});

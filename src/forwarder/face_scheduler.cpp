@@ -1,6 +1,7 @@
 #include "forwarder/face_scheduler.hpp"
 
-#include "forwarder/broadcast_listener.hpp"
+#include <bit>
+
 #include "forwarder/transport_tuning.hpp"
 #include "link/airtime.hpp"
 
@@ -29,6 +30,24 @@ bool can_broadcast(const UnicastDelivery& delivery) {
   return delivery.is_for_phone || terms.target == delivery.get_entry().state.stream->origin;
 }
 
+/// Returns how many layers lie below the first enhancement layer of which half is `missing`. A
+/// phone that lacks so much did not hear the layer's broadcast, and would need a whole copy.
+unsigned count_repairable_layers(const PendingEntry& entry,
+                                 std::span<const BlockRequest::MissingPackets> missing) {
+  if (entry.segment == nullptr) return kMaxLayerCount;
+  const std::vector<Manifest::Block>& blocks = entry.segment->get_manifest()->blocks;
+  std::array<int, kMaxLayerCount> spare_counts{};
+  for (const Manifest::Block& block : blocks) spare_counts[block.layer] += block.packet_count;
+  for (const auto& [block, mask] : missing) {
+    if (block < blocks.size())
+      spare_counts[blocks[block].layer] -=
+          kTransportTuning.repairable_loss_divisor * std::popcount(mask);
+  }
+  return std::find_if(spare_counts.begin() + 1, spare_counts.end(),
+                      [](int count) { return count < 0; }) -
+         spare_counts.begin();
+}
+
 bool is_published(const PendingEntry& entry) {
   const StreamState& state = entry.state;
   return !state.stream->is_running_feed() ||
@@ -48,7 +67,8 @@ FaceScheduler::FaceScheduler(Environment& environment, PendingTable& table,
       options_(options),
       publish_report_(std::move(publish_report)),
       flows_(environment, streams, options, std::bind_front(&Face::get_channel, &face)),
-      broadcasts_(environment, table, face, max_kbps),
+      broadcast_medium_(environment.scheduler, face),
+      groups_(environment, table, face, broadcast_medium_, max_kbps),
       unicasts_(environment, table, face, max_kbps, options.tuning.layer_interval),
       timer_(environment.scheduler, [this] { update_allocation(); }) {
   if (max_kbps == 0 || std::isinf(max_kbps)) return;
@@ -153,13 +173,13 @@ void FaceScheduler::report_node_airtime() {
 bool FaceScheduler::has_broadcast_begun(const PendingEntry& entry) const {
   if (entry.get_complete_layer_count() == 0) return false;
   const auto& edge = entry.state.edge;
-  return broadcasts_.find_delivery(entry.get_key()) != nullptr ||
+  return groups_.find_delivery(entry.get_key()) != nullptr ||
          (edge && entry.segment_number < edge->segment);
 }
 
 unsigned FaceScheduler::count_shared_layers(const PendingEntry& entry,
                                             const BlockRequest& request) const {
-  const BroadcastDelivery* broadcast = broadcasts_.find_delivery(request.key);
+  const GroupDelivery* broadcast = groups_.find_delivery(request.key);
   // A phone that asks before the first enhancement layer has begun has missed none of them.
   if (!request.has_manifest)
     return broadcast != nullptr && broadcast->count_started_layers() <= 1 ? broadcast->get_ceiling()
@@ -189,17 +209,16 @@ bool FaceScheduler::try_broadcast(UnicastDelivery& delivery) {
   // The controller has left the beacons to other flows, whose layers this broadcast would displace.
   if (is_for_phone && delivery.is_allocated && delivery.flow_kind == FlowKind::audience &&
       flow != nullptr && !flow->get_grant().is_broadcast && face_.are_broadcasts_held() &&
-      entry.state.stream->is_running_feed() &&
-      broadcasts_.find_delivery(entry.get_key()) == nullptr)
+      entry.state.stream->is_running_feed() && groups_.find_delivery(entry.get_key()) == nullptr)
     return false;
   const bool is_allocated = delivery.is_allocated && flow != nullptr &&
                             flow->get_grant().is_broadcast && !has_broadcast_begun(entry);
-  if (is_allocated) broadcasts_.set_audience_size(entry.state, flow->get_copy_count());
+  if (is_allocated) broadcast_medium_.set_audience_size(entry.state, flow->get_copy_count());
   double expected_count = is_allocated ? HUGE_VAL : 0;
   if (!is_allocated && entry.segment != nullptr && is_for_phone &&
       (delivery.is_allocated || delivery.terms.is_urgent))
     expected_count = count_request(*entry.segment, delivery.sequence <= 1, environment_.now());
-  BroadcastDelivery* broadcast = broadcasts_.merge_deliveries(deliveries, expected_count);
+  GroupDelivery* broadcast = groups_.merge_deliveries(deliveries, expected_count);
   if (broadcast == nullptr) return false;
   if (is_allocated && !std::exchange(broadcast->is_allocated, true))
     flows_.record_broadcast(entry.get_key().stream, entry.state.get_redundancy());
@@ -221,17 +240,17 @@ Duration FaceScheduler::measure_lateness() {
     // On a long path a viewer can wait for seconds while no single hop is late. A segment that
     // takes longer than a start may be unreachable, and must cause no lasting pause.
     if (is_urgent && upstream.playback_layer_count > 0 && is_published(*entry) &&
-        environment_.now() < upstream.created_at + kSegmentDuration)
-      waits.push_back({upstream.created_at + PauseController::kCheckInterval, TimePoint{}});
+        environment_.now() < entry->created_at + kSegmentDuration)
+      waits.push_back({entry->created_at + PauseController::kCheckInterval, TimePoint{}});
     if ((upstream.playback_layer_count > 0 || is_urgent) &&
-        (upstream.manifest_received_at || upstream.unanswered_count > 0)) {
+        (entry->recovery.get_manifest_time() || entry->recovery.is_unanswered())) {
       // An unanswered request delays nothing before its segment exists.
       const TimePoint published_at =
           entry->state.estimate_publication_time(key.segment).value_or(TimePoint{});
       const TimePoint needed_at = key.segment == kAnySegment
-                                      ? upstream.waiting_since
-                                      : std::max(upstream.waiting_since, published_at);
-      waits.push_back({upstream.manifest_received_at.value_or(needed_at),
+                                      ? entry->recovery.get_wait_start()
+                                      : std::max(entry->recovery.get_wait_start(), published_at);
+      waits.push_back({entry->recovery.get_manifest_time().value_or(needed_at),
                        is_urgent ? TimePoint{} : upstream.expiry});
     }
   }
@@ -277,7 +296,7 @@ void FaceScheduler::update_allocation() {
   flows_.advance_interval();
   if (cell_ != nullptr) report_node_airtime();
   unicasts_.apply_allocation(flows_);
-  broadcasts_.apply_allocation(flows_);
+  groups_.apply_allocation(flows_);
   publish_report(std::abs(flows_.get_allocation().report.airtime_change - reported_change_) >
                  tuning.urgent_airtime_change);
 }

@@ -1,7 +1,8 @@
 #pragma once
 
 #include "cell/cell.hpp"
-#include "forwarder/broadcast_queue.hpp"
+#include "forwarder/broadcast_medium.hpp"
+#include "forwarder/group_queue.hpp"
 #include "forwarder/unicast_queue.hpp"
 
 namespace ridgecast {
@@ -21,7 +22,7 @@ class FaceScheduler {
   Face& get_face() { return face_; }
   FlowTable& get_flows() { return flows_; }
   UnicastQueue& get_unicast_queue() { return unicasts_; }
-  BroadcastQueue& get_broadcast_queue() { return broadcasts_; }
+  GroupQueue& get_group_queue() { return groups_; }
 
   /// Runs the controller from now on. A phone has no need of it until a peer asks it for data.
   void start_updates();
@@ -71,7 +72,8 @@ class FaceScheduler {
   const ForwarderOptions& options_;
   ReportSink publish_report_;
   FlowTable flows_;
-  BroadcastQueue broadcasts_;
+  BroadcastMedium broadcast_medium_;
+  GroupQueue groups_;
   UnicastQueue unicasts_;
   TimePoint next_allocation_at_;
   TimePoint announced_pause_end_;

@@ -2,16 +2,17 @@
 
 #include <fmt/core.h>
 
-#include "forwarder/broadcast_listener.hpp"
 #include "forwarder/congestion_relay.hpp"
 #include "forwarder/local_content.hpp"
 #include "forwarder/local_fetch.hpp"
 #include "forwarder/overheard_frames.hpp"
 #include "forwarder/phone_fetch_limiter.hpp"
+#include "forwarder/phone_recovery.hpp"
 #include "forwarder/request_pipeline.hpp"
 #include "forwarder/speculation_gate.hpp"
 #include "forwarder/transport_tuning.hpp"
 #include "forwarder/upstream_requester.hpp"
+#include "link/link_layer.hpp"
 #include "sharing/copy_locator.hpp"
 #include "sharing/phone_sharing.hpp"
 
@@ -292,20 +293,15 @@ class Forwarder final : public SegmentTransport {
 
   void on_upstream_changed() {
     streams_.clear_notices();
-    for (const auto& [key, entry] : table_.get_entries()) {
-      entry->upstream.retry_at = {};
-      table_.schedule_service(*entry);
-    }
+    for (const auto& [key, entry] : table_.get_entries()) entry->schedule_retry();
   }
 
   void reroute_unanswered_requests() {
     for (const auto& [key, entry] : table_.get_entries()) {
-      UpstreamRequest& upstream = entry->upstream;
-      if (!upstream.neighbor || upstream.unanswered_count == 0 || upstream.copy_layer_count > 0 ||
-          node_.router.is_successor(upstream.target, *upstream.neighbor))
-        continue;
-      upstream.retry_at = {};
-      table_.schedule_service(*entry);
+      const std::optional<Neighbor>& neighbor = entry->upstream.neighbor;
+      if (neighbor && entry->recovery.is_unanswered() && !entry->selection.copy.is_in_use() &&
+          !node_.router.is_successor(entry->selection.target, *neighbor))
+        entry->schedule_retry();
     }
   }
 
@@ -464,7 +460,7 @@ class Forwarder final : public SegmentTransport {
     }
     node_.router.add_neighbor_listener([this](const NeighborInfo&) {
       // The new pole may reach what the last one could not.
-      for (const auto& [key, entry] : table_.get_entries()) entry->upstream.failed_target.reset();
+      for (const auto& [key, entry] : table_.get_entries()) entry->selection.failed_target.reset();
       on_upstream_changed();
     });
     return create_phone_selector(environment_, node_.link, node_.router,
@@ -504,7 +500,8 @@ class Forwarder final : public SegmentTransport {
       [this](Neighbor sender) { return node_.router.get_neighbor_role(sender).has_value(); },
       [this](const Stream& stream) { return node_.directory.has_valid_key(stream); },
       is_phone_};
-  UpstreamRequester requester_{environment_, node_.link, store_, assembler_, *selector_, is_phone_};
+  UpstreamRequester requester_ = create_upstream_requester(
+      node_.config.role, environment_, node_.link, store_, assembler_, *selector_);
   std::vector<std::unique_ptr<FaceParts>> faces_;
   CongestionRelay congestion_relay_;
   OperationHandle stream_lookup_;

@@ -20,7 +20,7 @@ double sum_ingress_frame_rates(const PendingTable& table) {
   std::set<StreamId> streams;
   double frame_rate = 0;
   for (const auto& [key, entry] : table.get_entries()) {
-    if (entry->upstream.ingress != IngressState::none && streams.insert(key.stream).second)
+    if (entry->ingress != IngressState::none && streams.insert(key.stream).second)
       frame_rate += compute_frame_rate(*entry->state.stream, 0);
   }
   return frame_rate;
@@ -30,8 +30,8 @@ double sum_ingress_frame_rates(const PendingTable& table) {
 
 bool IngressSchedule::try_acquire_slot(PendingEntry& entry, TimePoint now) {
   UpstreamRequest& upstream = entry.upstream;
-  if (upstream.ingress == IngressState::granted) return true;
-  upstream.ingress = IngressState::none;
+  if (entry.ingress == IngressState::granted) return true;
+  entry.ingress = IngressState::none;
   if (!entry.state.path.has_long_bursts || !entry.state.edge || upstream.neighbor ||
       entry.segment_number == kAnySegment || entry.get_complete_layer_count() > 0)
     return true;
@@ -42,23 +42,23 @@ bool IngressSchedule::try_acquire_slot(PendingEntry& entry, TimePoint now) {
   const TimePoint reply_at = now + kTransportTuning.initial_round_trip;
   TimePoint start = std::max(rank.second - kTransportTuning.initial_round_trip, next_request_at_);
   for (const auto& [key, other] : entry.table.get_entries()) {
-    if (other->upstream.ingress != IngressState::waiting) continue;
+    if (other->ingress != IngressState::waiting) continue;
     if (const auto other_rank = get_ingress_rank(*other);
         other_rank.second < reply_at && other_rank < rank)
       start = std::max(start, reply_at);
   }
   if (now < active_until_ && start > now) {
-    upstream.ingress = IngressState::waiting;
+    entry.ingress = IngressState::waiting;
     upstream.retry_at = std::min(start, now + kTransportTuning.selection_interval);
     return false;
   }
-  upstream.ingress = IngressState::granted;
+  entry.ingress = IngressState::granted;
   next_request_at_ = now + kTransportTuning.silence_timeout;
   return true;
 }
 
 void IngressSchedule::record_reception(const PendingEntry& entry, TimePoint now) {
-  if (entry.upstream.ingress == IngressState::granted)
+  if (entry.ingress == IngressState::granted)
     next_request_at_ = std::max(now, next_transmission_at_) + kTransportTuning.reply_timeout;
 }
 
@@ -78,7 +78,7 @@ void IngressSchedule::record_statistics(const LinkStatistics& statistics) {
 
 void IngressSchedule::record_transmission(const PendingEntry& entry, double frame_seconds,
                                           TimePoint end) {
-  if (entry.upstream.ingress != IngressState::granted) return;
+  if (entry.ingress != IngressState::granted) return;
   const double total_frame_rate = sum_ingress_frame_rates(entry.table);
   const unsigned packet_count = entry.segment->get_manifest()->get_packet_count(0);
   // Half a burst with no failure shows that the link's failures are collisions.

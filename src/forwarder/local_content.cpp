@@ -12,7 +12,7 @@ std::optional<SegmentNumber> LocalContent::find_live_edge(const PendingEntry& en
                         kTransportTuning.max_edge_age + state.path.transit_time)
     return state.edge->segment;
   const bool is_last_resort = state.stream->origin == local_id_ || terms.target == local_id_ ||
-                              entry.upstream.has_search_failed;
+                              entry.selection.search.has_failed;
   if (!is_last_resort) return std::nullopt;
   // The disk lacks the newest segments if it is full.
   const bool is_edge_cached =

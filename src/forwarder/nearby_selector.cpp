@@ -16,26 +16,27 @@ class NearbySelector final : public UpstreamSelector {
         fallback_(std::move(fallback)) {}
 
   Choice select_upstream(PendingEntry& entry, const RequestTerms& terms) override {
-    UpstreamRequest& upstream = entry.upstream;
-    if (upstream.copy_layer_count > 0) {
+    TargetSelection& selection = entry.selection;
+    if (selection.copy.is_in_use()) {
       // A node that is itself a target waits for no neighbour, so no two wait for each other.
-      if (upstream.neighbor && upstream.corrupt_count == 0 && terms.target != local_id_ &&
-          entry.get_complete_layer_count() < upstream.copy_layer_count)
-        return upstream.neighbor;
-      if (!upstream.neighbor)
-        locator_.report_missing_copy(entry.get_key().stream, upstream.copy_holder);
-      upstream.neighbor.reset();
-      upstream.copy_layer_count = 0;
+      if (entry.upstream.neighbor && !entry.recovery.has_corrupt_frame() &&
+          terms.target != local_id_ &&
+          entry.get_complete_layer_count() < selection.copy.layer_count)
+        return entry.upstream.neighbor;
+      if (!entry.upstream.neighbor)
+        locator_.report_missing_copy(entry.get_key().stream, selection.copy.holder);
+      entry.upstream.neighbor.reset();
+      selection.copy.layer_count = 0;
       // The next hop counts only a first request as demand.
-      upstream.sequence = 0;
+      entry.recovery.reset_sequence();
     }
-    const auto source = upstream.neighbor ? std::nullopt : request_copy(entry, terms);
+    const auto source = entry.upstream.neighbor ? std::nullopt : request_copy(entry, terms);
     if (!source) return fallback_->select_upstream(entry, terms);
-    upstream.holder_search.reset();
+    selection.search.operation.reset();
     if (!source->pole) return std::nullopt;
-    ++upstream.copy_request_count;
-    upstream.copy_holder = source->pole->id;
-    upstream.copy_layer_count = source->layer_count;
+    ++selection.copy.request_count;
+    selection.copy.holder = source->pole->id;
+    selection.copy.layer_count = source->layer_count;
     return source->pole->neighbor;
   }
 
@@ -52,7 +53,7 @@ class NearbySelector final : public UpstreamSelector {
  private:
   std::optional<sharing::CopySource> request_copy(const PendingEntry& entry,
                                                   const RequestTerms& terms) {
-    const UpstreamRequest& upstream = entry.upstream;
+    const TargetSelection& selection = entry.selection;
     const Stream& stream = *entry.state.stream;
     const bool is_target_given = terms.target != NodeId{};
     const unsigned layer_count = std::max(terms.playback_layer_count, terms.transfer_layer_count);
@@ -65,16 +66,17 @@ class NearbySelector final : public UpstreamSelector {
 
     NodeId target =
         scheduler_.now() < entry.state.holder_expiry ? entry.state.holder : stream.origin;
-    if (upstream.is_target_found) target = upstream.target;
+    if (selection.search.has_found_target) target = selection.target;
     if (is_target_given) target = terms.target;
-    const auto route = target == upstream.failed_target ? std::nullopt : router_.find_route(target);
+    const auto route =
+        target == selection.failed_target ? std::nullopt : router_.find_route(target);
     // A phone may have left, so it is not worth a frozen player's time while a route exists.
     const bool has_time =
-        scheduler_.now() < upstream.created_at + (terms.expiry - upstream.created_at) / 4;
+        scheduler_.now() < entry.created_at + (terms.expiry - entry.created_at) / 4;
     // A cell can list more absent phones than there is time to try, so after that time no upload
     // starts unless a search has failed.
     const bool may_overrun =
-        upstream.has_search_failed || locator_.get_phone_copies().is_uploading(entry.get_key());
+        selection.search.has_failed || locator_.get_phone_copies().is_uploading(entry.get_key());
     return locator_.request_copy(
         {.stream = stream,
          .segment = entry.segment_number,
@@ -83,7 +85,7 @@ class NearbySelector final : public UpstreamSelector {
          .route = route,
          .may_ask_neighbors =
              target != local_id_ &&
-             upstream.copy_request_count < (route ? 1 : kTransportTuning.max_copy_request_count),
+             selection.copy.request_count < (route ? 1 : kTransportTuning.max_copy_request_count),
          .may_ask_phones = route ? has_time && !terms.is_urgent : has_time || may_overrun});
   }
 

@@ -5,7 +5,7 @@ namespace ridgecast {
 unsigned Waiter::get_granted_layer_count() const { return entry_->get_granted_layer_count(terms); }
 
 bool PendingEntry::has_partial_layer() const {
-  if (segment == nullptr) return upstream.has_symbols;
+  if (segment == nullptr) return recovery.has_symbols();
   const unsigned layer = segment->get_complete_layer_count();
   for (unsigned block = segment->get_block_count(layer);
        block < segment->get_block_count(layer + 1); ++block) {

@@ -4,7 +4,9 @@
 #include <boost/intrusive/set.hpp>
 
 #include "cache/cached_segment.hpp"
+#include "forwarder/recovery_state.hpp"
 #include "forwarder/stream_table.hpp"
+#include "forwarder/target_selection.hpp"
 #include "link/message_link.hpp"
 
 namespace ridgecast {
@@ -65,60 +67,19 @@ class Waiter : public boost::intrusive::list_base_hook<> {
 /// See IngressSchedule.
 enum class IngressState : std::uint8_t { none, waiting, granted };
 
-/// The one request that a node has outstanding for all the waiters of an entry.
+/// The one request that a node has outstanding for all the waiters of an entry: what
+/// UpstreamRequester has asked of which neighbour, and what that neighbour grants.
 struct UpstreamRequest {
   std::optional<Neighbor> neighbor;
-  NodeId target{};
-  /// The target that last could not be reached or did not have the segment.
-  std::optional<NodeId> failed_target;
-  /// The target to which this node last searched for an alternative, because its disk was slow.
-  NodeId stalled_target{};
-  OperationHandle holder_search;
-  TimePoint created_at;
-  TimePoint sent_at;
   TimePoint expiry;
-  /// Since when the request has had no reply, or no neighbour to send it to.
-  TimePoint waiting_since;
-  /// When `neighbor` was chosen, came to have the base layer, or last sent data.
-  TimePoint progress_at;
+  /// When the neighbour is selected and asked again.
   TimePoint retry_at;
-  /// While `copy_layer_count` is above 0, `neighbor` is `copy_holder`, and is asked for no more
-  /// layers than that, in place of `target`.
-  NodeId copy_holder{};
-  std::uint8_t copy_layer_count = 0;
-  std::uint8_t copy_request_count = 0;
-  std::optional<TimePoint> manifest_received_at;
-  std::uint8_t sequence = 0;
-  /// The sequence of the latest status. A later request may still be on its way.
-  std::uint8_t acknowledged_sequence = 0;
   std::uint8_t playback_layer_count = 0;
   std::uint8_t transfer_layer_count = 0;
   std::uint8_t ceiling = kMaxLayerCount;
-  /// How many layers the target is known to hold; a transfer asks it for no more.
-  std::uint8_t target_layer_count = kMaxLayerCount;
-  std::uint8_t unanswered_count = 0;
-  /// Answered requests since data last arrived.
-  std::uint8_t idle_retry_count = 0;
   std::uint8_t refusal_count = 0;
-  std::uint8_t corrupt_count = 0;
   bool is_urgent = false;
-  IngressState ingress = IngressState::none;
-  bool is_broadcast = false;
-  /// `neighbor` has sent a status for the request. Data alone may be another phone's broadcast.
-  bool has_status = false;
-  /// `neighbor` has said that it has the whole base layer.
-  bool is_base_available = false;
-  /// Base-layer symbols have arrived, even if their manifest has not.
-  bool has_symbols = false;
-  /// `target` is the result of a search for this entry.
-  bool is_target_found = false;
-  bool has_search_failed = false;
-  /// The search has yet to get a token. If `had_no_route`, `failed_target` was unreachable.
-  bool is_search_delayed = false;
-  bool had_no_route = false;
-  /// The search has yet to return its token to the MissLimiter.
-  bool has_search_token = false;
-  /// `target`, which may be this node, holds the segment, but its disk has yet to return it.
+  /// The target, which may be this node, holds the segment, but its disk has yet to return it.
   bool is_target_stalled = false;
 };
 
@@ -144,8 +105,14 @@ struct PendingEntry
   bool is_satisfied(const RequestTerms& terms) const {
     return segment != nullptr && get_complete_layer_count() >= get_granted_layer_count(terms);
   }
+  bool is_request_satisfied() const {
+    return is_satisfied({.playback_layer_count = upstream.playback_layer_count,
+                         .transfer_layer_count = upstream.transfer_layer_count});
+  }
   /// Returns the terms of one request that serves all the waiters.
   RequestTerms merge_terms() const;
+  /// Selects and asks a neighbour again no later than `time`; by default, after the current event.
+  void schedule_retry(TimePoint time = {});
 
   PendingTable& table;
   StreamState& state;
@@ -153,6 +120,8 @@ struct PendingEntry
   std::uint8_t prefetched_layer_count = 0;
   /// See PhoneFetchLimiter.
   bool is_fetch_admitted = false;
+  IngressState ingress = IngressState::none;
+  TimePoint created_at;
   /// Set while this node reads the segment from its disk.
   OperationHandle prefetch;
   /// From this time on, the entry no longer waits for `prefetch` alone.
@@ -163,7 +132,9 @@ struct PendingEntry
   /// Pinned in the content store; null until the manifest is known.
   CachedSegment* segment = nullptr;
   boost::intrusive::list<Waiter, boost::intrusive::constant_time_size<false>> waiters;
+  TargetSelection selection;
   UpstreamRequest upstream;
+  RecoveryState recovery;
   /// See PendingTable::schedule_service().
   TimePoint service_at;
 

@@ -19,6 +19,11 @@ void Waiter::detach_from_entry() {
   if (entry->waiters.empty()) entry->table.schedule_service(*entry);
 }
 
+void PendingEntry::schedule_retry(TimePoint time) {
+  upstream.retry_at = std::min(upstream.retry_at, time);
+  table.schedule_service(*this, upstream.retry_at);
+}
+
 PendingEntry* PendingTable::find_entry(SegmentKey key) const {
   const auto found = entries_.find(key);
   return found == entries_.end() ? nullptr : found->second.get();
@@ -119,8 +124,8 @@ PendingEntry& PendingTable::create_entry(const StreamPtr& stream, SegmentNumber 
   auto& entry = entries_[{stream->id, number}] =
       std::make_unique<PendingEntry>(*this, state, number);
   usage_.pending_peak_count = std::max(usage_.pending_peak_count, ++usage_.pending_count);
-  entry->upstream.waiting_since = now;
-  entry->upstream.created_at = now;
+  entry->created_at = now;
+  entry->recovery.restart(now);
   // Starting from the stream's recent ceiling saves a correction down the whole tree.
   entry->upstream.ceiling = state.get_ceiling(now);
   if (CachedSegment* segment = store_.find_segment(entry->get_key())) set_segment(*entry, *segment);

@@ -15,8 +15,8 @@ class PhoneSelector final : public UpstreamSelector {
 
   Choice select_upstream(PendingEntry& entry, const RequestTerms& terms) override {
     const std::optional<Neighbor> pole = router_.find_pole();
-    const Duration waited = environment_.now() - entry.upstream.waiting_since;
-    if (pole && !entry.upstream.failed_target) return pole;
+    const Duration waited = environment_.now() - entry.recovery.get_wait_start();
+    if (pole && !entry.selection.failed_target) return pole;
     if (pole && waited > kTransportTuning.peer_timeout && !entry.upstream.neighbor)
       return tl::unexpected(ErrorCode::no_route);
     if (!pole && !entry.upstream.neighbor && waited < kTransportTuning.pole_timeout &&
@@ -26,7 +26,7 @@ class PhoneSelector final : public UpstreamSelector {
     const unsigned layer_count = std::max(
         1U, std::min<unsigned>(entry.get_complete_layer_count() + 1, terms.transfer_layer_count));
     const std::optional<Neighbor> peer = peers_.find_peer({entry.get_key(), layer_count}, !pole);
-    if (peer) entry.upstream.target = to_peer_target(peer->address);
+    if (peer) entry.selection.target = to_peer_target(peer->address);
     return peer;
   }
 

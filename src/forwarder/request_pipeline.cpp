@@ -1,6 +1,5 @@
 #include "forwarder/request_pipeline.hpp"
 
-#include "forwarder/broadcast_listener.hpp"
 #include "forwarder/transport_tuning.hpp"
 #include "link/site_limits.hpp"
 
@@ -46,8 +45,7 @@ std::optional<ErrorCode> RequestPipeline::on_request(LinkAddress sender, bool is
     request.target = {};
     limit_viewer_count(sender, request);
   }
-  if (scheduler_.get_broadcast_queue().absorb_request(sender, is_phone, request))
-    return std::nullopt;
+  if (scheduler_.get_group_queue().absorb_request(sender, is_phone, request)) return std::nullopt;
   const auto accepted = accept_request(sender, is_phone, request);
   if (!accepted) return accepted.error();
 
@@ -69,7 +67,7 @@ void RequestPipeline::limit_viewer_count(LinkAddress phone, BlockRequest& reques
   TokenBucket& quota = viewer_quotas_.get_bucket(static_cast<std::size_t>(phone));
   const bool is_counted = request.is_initial() && !request.is_urgent && !request.is_after_broadcast;
   // Only a sample of a broadcast's audience stands for more than the first segments of a session.
-  const bool is_sample = scheduler_.get_broadcast_queue().find_delivery(request.key) != nullptr;
+  const bool is_sample = scheduler_.get_group_queue().find_delivery(request.key) != nullptr;
   const double token_count =
       quota.get_token_count(environment_.now()) - (is_sample ? 0 : kMaxPhoneViewerCount);
   request.viewer_count = std::clamp<double>(is_counted ? token_count : 0, 0, request.viewer_count);

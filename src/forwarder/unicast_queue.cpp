@@ -310,7 +310,7 @@ void UnicastQueue::send_batch(std::size_t max_frame_count) {
     charge_quota(*delivery, frame_count / static_cast<double>(packet_count));
   }
   if (layer == 0 && is_burst_source(*delivery)) delay_next_burst(delivery->get_entry());
-  if (layer == 0 && delivery->get_entry().upstream.ingress == IngressState::granted &&
+  if (layer == 0 && delivery->get_entry().ingress == IngressState::granted &&
       !delivery->is_for_phone && face_.get_properties().is_backbone_radio()) {
     table_.get_ingress_schedule().record_statistics(face_.get_statistics());
     const double frame_seconds = compute_unicast_seconds(face_.get_properties());

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "forwarder/neighbor_feedback.hpp"
 #include "forwarder/pending_table.hpp"
 #include "forwarder/transport_context.hpp"
 
@@ -10,21 +11,13 @@ class CopyLocator;
 }
 
 /// The forwarding strategy: which neighbour to ask for a segment.
-class UpstreamSelector {
+class UpstreamSelector : public NeighborFeedback {
  public:
   /// A neighbour, nothing if the entry has to wait, or the reason to refuse its waiters.
   using Choice = tl::expected<std::optional<Neighbor>, ErrorCode>;
 
-  virtual ~UpstreamSelector() = default;
   /// `terms` are the merged terms of the entry's waiters. It may lower the entry's ceiling.
   virtual Choice select_upstream(PendingEntry& entry, const RequestTerms& terms) = 0;
-  /// Prefers other neighbours to `neighbor` for `duration`.
-  virtual void avoid_neighbor(Neighbor neighbor, Duration duration) = 0;
-  /// Reports that `neighbor` has answered a request, or has left several unanswered.
-  virtual void report_liveness(Neighbor neighbor, bool has_replied) = 0;
-  /// Reports that `neighbor` answers requests but does not deliver `stream`, for a reason that may
-  /// last.
-  virtual void report_delivery_failure(Neighbor /*neighbor*/, StreamId /*stream*/) {}
 };
 
 /// Returns true if a transfer has all the layers that its target holds, and wants more.

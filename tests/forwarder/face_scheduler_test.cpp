@@ -50,13 +50,14 @@ TEST_F(FaceSchedulerTest, UrgentBaseLayerCausesAPauseSoonerButNotForAPhone) {
 }
 
 TEST_F(FaceSchedulerTest, BaseLayerThatStopsArrivingCausesAPauseButAnUnpublishedOneDoesNot) {
-  UpstreamRequest& upstream = add_delivery(queue, 1, create_request(0)).get_entry().upstream;
+  PendingEntry& entry = add_delivery(queue, 1, create_request(0)).get_entry();
+  UpstreamRequest& upstream = entry.upstream;
   upstream.neighbor = Neighbor{0, LinkAddress{2}};
   upstream.playback_layer_count = 1;
   upstream.expiry = scheduler.now() + 5s;
   run_for(2s);
   EXPECT_TRUE(reported_pauses.empty());
-  upstream.manifest_received_at = scheduler.now();
+  entry.recovery.record_data(std::nullopt, scheduler.now());
   run_for(1200ms);
   EXPECT_GT(get_pause(), 0s);
 }
@@ -83,7 +84,8 @@ TEST_F(FaceSchedulerTest, UnansweredRequestIsLateOnlyOnceItsSegmentExists) {
   PendingEntry& entry = add_delivery(queue, 1, create_request(0)).get_entry();
   entry.state.advance_edge(0, scheduler.now() + 2s);
   entry.upstream.neighbor = Neighbor{0, LinkAddress{2}};
-  entry.upstream.playback_layer_count = entry.upstream.unanswered_count = 1;
+  entry.upstream.playback_layer_count = 1;
+  entry.recovery.record_request(scheduler.now());
   entry.upstream.expiry = scheduler.now() + 5s;
   run_for(2500ms);
   EXPECT_TRUE(reported_pauses.empty());

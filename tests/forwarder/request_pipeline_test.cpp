@@ -59,7 +59,7 @@ TEST_F(RequestPipelineTest, OnePhoneCannotPassForACrowd) {
   request.viewer_count = 1000;
   for (; request.key.segment < 10; ++request.key.segment) send_request(1, request);
   EXPECT_LE(face_scheduler.get_flows().count_viewers(), 4);
-  EXPECT_EQ(face_scheduler.get_broadcast_queue().find_delivery({stream->id, 9}), nullptr);
+  EXPECT_EQ(face_scheduler.get_group_queue().find_delivery({stream->id, 9}), nullptr);
 }
 
 TEST_F(RequestPipelineTest, ClaimsOfALateBaseLayerCauseNoPause) {
@@ -94,7 +94,7 @@ TEST_F(RequestPipelineTest, FeedWithAUnicastGrantLeavesTheBeaconsToOthers) {
   lookup_result = stream;
   radio.beacon_schedule = {.period = 102400us, .last_beacon = scheduler.now()};
   for (std::uint64_t phone = 1; phone <= 4; ++phone) send_request(phone, create_request(0));
-  EXPECT_EQ(face_scheduler.get_broadcast_queue().find_delivery({stream->id, 0}), nullptr);
+  EXPECT_EQ(face_scheduler.get_group_queue().find_delivery({stream->id, 0}), nullptr);
 }
 
 }  // namespace

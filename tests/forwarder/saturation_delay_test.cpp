@@ -1,4 +1,5 @@
-#include "forwarder/request_timer.hpp"
+#include "forwarder/backbone_recovery.hpp"
+#include "forwarder/local_fetch.hpp"
 #include "forwarder/stage_fixture.hpp"
 
 namespace ridgecast {
@@ -7,7 +8,7 @@ namespace {
 class SaturationDelayTest : public StageTest {
  protected:
   SaturationDelayTest() {
-    upstream.unanswered_count = 1;
+    entry.upstream.neighbor = Neighbor{0, LinkAddress{1}};
     face.get_estimator().set_contenders({.max_count = 50});
   }
 
@@ -23,14 +24,20 @@ class SaturationDelayTest : public StageTest {
   Duration get_delay() { return face.get_channel().compute_saturation_delay(); }
 
   void send_request() {
-    face.send_message(LinkAddress{1}, MessageType::block_request,
-                      encode_block_request(create_request(0)));
-    upstream.sent_at = scheduler.now();
+    policy.send_request(entry, create_request(0), kMaxLayerCount);
     run_blocked_for(1ms);
   }
 
-  RequestTimer timer{face, environment};
-  UpstreamRequest upstream;
+  bool is_retry_omitted() {
+    RequestTerms terms = entry.merge_terms();
+    return policy.try_omit_request(entry, terms, false);
+  }
+
+  BlockAssembler assembler{store, nullptr};
+  FakeNeighborFeedback feedback;
+  BackboneRecovery policy{environment, face, assembler, feedback};
+  LocalFetch fetch{environment, table, {.stream = stream, .timeout = 10s}, [](const auto&) {}};
+  PendingEntry& entry = fetch.get_entry();
 };
 
 TEST_F(SaturationDelayTest, FollowsAJamButNotTheBurstsOfSegments) {
@@ -55,30 +62,34 @@ TEST_F(SaturationDelayTest, RequestIsNotRepeatedWhileASaturatedDriverHoldsIt) {
   run_busy_for(2s, 0.95);
   send_request();
   run_busy_for(1s, 0.95);
-  EXPECT_TRUE(timer.is_request_queued(upstream));
+  EXPECT_TRUE(is_retry_omitted());
   radio.frames.clear();
-  EXPECT_FALSE(timer.is_request_queued(upstream));
+  EXPECT_FALSE(is_retry_omitted());
 }
 
 TEST_F(SaturationDelayTest, LastingBacklogDoesNotPreventRetries) {
   run_busy_for(2s, 0.95);
   send_request();
   run_busy_for(ChannelState::kMaxSaturationDelay, 0.95);
-  EXPECT_FALSE(timer.is_request_queued(upstream));
+  EXPECT_FALSE(is_retry_omitted());
 }
 
 TEST_F(SaturationDelayTest, BacklogOnAChannelWithIdleTimeDelaysNoRetry) {
   run_busy_for(2s, 0.8);
   send_request();
-  EXPECT_FALSE(timer.is_request_queued(upstream));
+  EXPECT_FALSE(is_retry_omitted());
 }
 
 // A pole that does not hear a jam loses most frames to its jammed neighbour.
 TEST_F(SaturationDelayTest, SaturatedNeighborDelaysOnlyRetriesForEnhancementLayers) {
   face.get_estimator().add_report(LinkAddress{1}, {.busy_ratio = 0.96}, scheduler.now());
   run_busy_for(1s, 0.2);
-  EXPECT_LT(timer.get_retry_time(upstream, 0), scheduler.now() + 200ms);
-  EXPECT_GT(timer.get_retry_time(upstream, 1), scheduler.now() + 2s);
+  send_request();
+  EXPECT_LT(policy.compute_retry_time(entry), scheduler.now() + 200ms);
+  const Segment segment = create_segment(0);
+  table.set_segment(entry, store.insert_manifest(*stream, segment.manifest));
+  store.insert_layer(*entry.segment, 0, segment.layers[0]);
+  EXPECT_GT(policy.compute_retry_time(entry), scheduler.now() + 2s);
 }
 
 }  // namespace

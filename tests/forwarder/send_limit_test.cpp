@@ -30,7 +30,8 @@ class SendLimitTest : public StageTest {
   }
 
   UnicastQueue unicasts{environment, table, face, kMaxKbps};
-  BroadcastQueue broadcasts{environment, table, face, kMaxKbps};
+  BroadcastMedium medium{scheduler, face};
+  GroupQueue broadcasts{environment, table, face, medium, kMaxKbps};
 };
 
 TEST_F(SendLimitTest, LimitsBroadcasts) {

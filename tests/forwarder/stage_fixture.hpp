@@ -5,6 +5,7 @@
 #include "base/memory_storage.hpp"
 #include "content/sample_site.hpp"
 #include "forwarder/face_scheduler.hpp"
+#include "forwarder/neighbor_feedback.hpp"
 #include "link/link_layer.hpp"
 
 namespace ridgecast {
@@ -43,6 +44,13 @@ struct FakeRadio final : LinkDevice {
   std::optional<BeaconSchedule> beacon_schedule;
   LinkStatistics statistics;
   std::vector<SentFrame> frames;
+};
+
+struct FakeNeighborFeedback final : NeighborFeedback {
+  void avoid_neighbor(Neighbor, Duration) override { ++avoidance_count; }
+  void report_liveness(Neighbor, bool) override {}
+
+  unsigned avoidance_count = 0;
 };
 
 /// The tables of one pole, with one face on a FakeRadio, for testing a single stage.

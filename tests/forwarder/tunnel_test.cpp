@@ -52,7 +52,8 @@ class TunnelTest : public StageTest, public UpstreamSelector {
                            table,          streams,
                            face_scheduler, [this](const BlockRequest&) { return stream; }};
   BlockAssembler assembler{store, nullptr};
-  UpstreamRequester requester{environment, link, store, assembler, *this, false};
+  UpstreamRequester requester =
+      create_upstream_requester(NodeRole::relay, environment, link, store, assembler, *this);
 };
 
 TEST_F(TunnelTest, RefusesAStreamWhoseBaseLayerDoesNotFit) {

@@ -26,7 +26,7 @@ class UpstreamRequesterTest : public StageTest, public UpstreamSelector {
 
   void receive_status(std::optional<ErrorCode> refusal, std::uint8_t ceiling) {
     requester.on_status(entry, neighbor,
-                        {entry.get_key(), entry.upstream.sequence, refusal, ceiling});
+                        {entry.get_key(), entry.recovery.get_sequence(), refusal, ceiling});
   }
 
   void receive_all_layers() {
@@ -39,7 +39,8 @@ class UpstreamRequesterTest : public StageTest, public UpstreamSelector {
   Neighbor neighbor{0, LinkAddress{1}};
   unsigned silence_count = 0;
   BlockAssembler assembler{store, nullptr};
-  UpstreamRequester requester{environment, link, store, assembler, *this, false};
+  UpstreamRequester requester =
+      create_upstream_requester(NodeRole::relay, environment, link, store, assembler, *this);
   LocalFetch fetch{
       environment, table, {.stream = stream, .layer_count = 2, .timeout = 5s}, [](const auto&) {}};
   PendingEntry& entry = fetch.get_entry();
@@ -82,8 +83,8 @@ TEST_F(UpstreamRequesterTest, RequestsMoreLayersFromANearbyCopyThanTheEarlierTar
   const LocalFetch transfer(environment, table,
                             {.stream = stream, .layer_count = 3, .purpose = Purpose::transfer},
                             [](const auto&) {});
-  entry.upstream.target_layer_count = 1;
-  entry.upstream.copy_layer_count = 2;
+  entry.selection.search.target_layer_count = 1;
+  entry.selection.copy.layer_count = 2;
   update_for(2ms);
   EXPECT_EQ(requests.at(0).second.transfer_layer_count, 2);
 }

@@ -4,16 +4,15 @@
 
 namespace ridgecast {
 
-class BroadcastQueue;
+class GroupQueue;
 
-/// The merged requests of any number of phones for a segment, and the symbols still to broadcast.
+/// The merged requests of a set of receivers for a segment, and the coded symbols still to send.
 /// Each layer's blocks are interleaved and paced over a time span much longer than a fade, so that
 /// every receiver loses about the same share of every block.
-class BroadcastDelivery final : public Waiter {
+class GroupDelivery final : public Waiter {
  public:
   /// `max_span` is the longest time over which the symbols of one layer are spread.
-  BroadcastDelivery(BroadcastQueue& queue, Duration max_span)
-      : queue_(queue), max_span_(max_span) {}
+  GroupDelivery(GroupQueue& queue, Duration max_span) : queue_(queue), max_span_(max_span) {}
 
   void on_entry_updated() override;
   void on_request_failed(ErrorCode reason) override;
@@ -26,7 +25,7 @@ class BroadcastDelivery final : public Waiter {
   void limit_layers(unsigned layer_count);
   /// Returns how many layers reach up to the highest of which a symbol has been sent.
   unsigned count_started_layers() const;
-  /// Returns how many of the granted layers a phone could still play.
+  /// Returns how many of the granted layers a receiver could still play.
   unsigned count_useful_layers(TimePoint now) const;
   double count_planned_symbols(unsigned first_layer, unsigned end_layer) const;
   /// These functions need the manifest.
@@ -51,22 +50,15 @@ class BroadcastDelivery final : public Waiter {
   /// Returns true once the first copy of `layer` has been sent.
   bool is_repeating(unsigned layer) const { return layers_[layer].first_copy_count < 0; }
 
+  /// The earliest time by which a receiver needs the symbols now planned.
+  TimePoint deadline = TimePoint::max();
   /// The first copy is part of its flow's Demand.
   bool is_allocated = false;
-  /// The earliest time by which a phone needs the symbols now planned.
-  TimePoint deadline = TimePoint::max();
   /// True until the manifest arrives and the first full copy can be planned.
   bool needs_plan = false;
-  /// Only phones need notices; a pole gets its own statuses.
+  /// A pole keeps its UnicastDelivery for statuses and the manifest, but a phone does not.
   bool has_phones = false;
-  /// How many phones lacked the average block after its broadcast, as a multiple of the target.
-  double shortfall = 0;
   std::uint8_t admitted_layer_count = 1;
-  /// The ceiling for phones that asked after the first broadcast began.
-  std::optional<std::uint8_t> repeat_layer_count;
-  std::uint8_t notified_ceiling = 0;
-  /// How many more times the notice is broadcast.
-  std::uint8_t notice_count = 0;
 
  private:
   struct BlockState {
@@ -87,7 +79,7 @@ class BroadcastDelivery final : public Waiter {
 
   Frame build_next_symbol(unsigned block);
 
-  BroadcastQueue& queue_;
+  GroupQueue& queue_;
   Duration max_span_;
   std::vector<BlockState> blocks_;
   std::array<LayerState, kMaxLayerCount> layers_;

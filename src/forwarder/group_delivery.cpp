@@ -1,18 +1,18 @@
-#include "forwarder/broadcast_delivery.hpp"
+#include "forwarder/group_delivery.hpp"
 
-#include "forwarder/broadcast_queue.hpp"
+#include "forwarder/group_queue.hpp"
 #include "forwarder/transport_tuning.hpp"
 #include "link/erasure_code.hpp"
 
 namespace ridgecast {
 
-void BroadcastDelivery::on_entry_updated() { queue_.on_delivery_updated(*this); }
+void GroupDelivery::on_entry_updated() { queue_.on_delivery_updated(*this); }
 
-void BroadcastDelivery::on_request_failed(ErrorCode reason) {
+void GroupDelivery::on_request_failed(ErrorCode reason) {
   queue_.on_delivery_failed(*this, reason);
 }
 
-void BroadcastDelivery::merge_terms(std::span<UnicastDelivery* const> deliveries, TimePoint now) {
+void GroupDelivery::merge_terms(std::span<UnicastDelivery* const> deliveries, TimePoint now) {
   if (is_finished() || deadline < now) deadline = TimePoint::max();
   for (const UnicastDelivery* delivery : deliveries) {
     const RequestTerms& merged = delivery->terms;
@@ -26,39 +26,37 @@ void BroadcastDelivery::merge_terms(std::span<UnicastDelivery* const> deliveries
     terms.is_urgent |= merged.is_urgent;
     deadline = std::min(deadline, merged.expiry);
     admitted_layer_count = std::max(admitted_layer_count, delivery->admitted_layer_count);
-    if (delivery->flow_kind == FlowKind::latecomers)
-      repeat_layer_count = delivery->admitted_layer_count;
     if (delivery->is_for_phone && delivery->needs_manifest())
       manifest_count_ = kTransportTuning.manifest_copy_count;
   }
   limit_layers(max_layer_count_);
 }
 
-void BroadcastDelivery::limit_layers(unsigned layer_count) {
+void GroupDelivery::limit_layers(unsigned layer_count) {
   max_layer_count_ = layer_count;
   admitted_layer_count = std::min(admitted_layer_count, max_layer_count_);
   terms.playback_layer_count = std::min(terms.playback_layer_count, max_layer_count_);
 }
 
-unsigned BroadcastDelivery::count_started_layers() const {
+unsigned GroupDelivery::count_started_layers() const {
   unsigned layer_count = kMaxLayerCount;
   while (layer_count > 0 && layers_[layer_count - 1].next_block == 0) --layer_count;
   return layer_count;
 }
 
-unsigned BroadcastDelivery::count_useful_layers(TimePoint now) const {
+unsigned GroupDelivery::count_useful_layers(TimePoint now) const {
   // The playout times of an audience spread over one segment duration.
   return now - kSegmentDuration / 2 > deadline ? 1 : get_granted_layer_count();
 }
 
-double BroadcastDelivery::count_planned_symbols(unsigned first_layer, unsigned end_layer) const {
+double GroupDelivery::count_planned_symbols(unsigned first_layer, unsigned end_layer) const {
   double symbol_count = 0;
   for (unsigned layer = first_layer; layer < end_layer; ++layer)
     symbol_count += layers_[layer].planned_count;
   return symbol_count;
 }
 
-void BroadcastDelivery::plan_symbols(unsigned block, unsigned count) {
+void GroupDelivery::plan_symbols(unsigned block, unsigned count) {
   const Manifest& manifest = *get_entry().segment->get_manifest();
   blocks_.resize(manifest.blocks.size());
   count = std::min(count, kSymbolCount - 1);
@@ -70,7 +68,7 @@ void BroadcastDelivery::plan_symbols(unsigned block, unsigned count) {
   layer.has_new_symbols = true;
 }
 
-void BroadcastDelivery::skip_to_repair(unsigned block, Random& random) {
+void GroupDelivery::skip_to_repair(unsigned block, Random& random) {
   const Manifest& manifest = *get_entry().segment->get_manifest();
   blocks_.resize(manifest.blocks.size());
   // An earlier broadcast, here or at another pole, has probably used the lowest repair symbols.
@@ -78,7 +76,7 @@ void BroadcastDelivery::skip_to_repair(unsigned block, Random& random) {
     blocks_[block].next_symbol = kSymbolCount / 2 + random.draw_index(kSymbolCount / 2);
 }
 
-std::optional<TimePoint> BroadcastDelivery::get_due_time(unsigned layer, TimePoint now) {
+std::optional<TimePoint> GroupDelivery::get_due_time(unsigned layer, TimePoint now) {
   LayerState& state = layers_[layer];
   if (state.planned_count == 0 || layer >= get_entry().segment->get_complete_layer_count()) {
     state.due_at.reset();
@@ -97,7 +95,7 @@ std::optional<TimePoint> BroadcastDelivery::get_due_time(unsigned layer, TimePoi
   return state.due_at;
 }
 
-Frame BroadcastDelivery::build_next_frame(unsigned layer, TimePoint now) {
+Frame GroupDelivery::build_next_frame(unsigned layer, TimePoint now) {
   if (manifest_count_ > 0 && now >= next_manifest_at_) {
     --manifest_count_;
     next_manifest_at_ = now + max_span_ / (2 * kTransportTuning.manifest_copy_count);
@@ -117,7 +115,7 @@ Frame BroadcastDelivery::build_next_frame(unsigned layer, TimePoint now) {
   return build_next_symbol(block);
 }
 
-Frame BroadcastDelivery::build_next_symbol(unsigned block) {
+Frame GroupDelivery::build_next_symbol(unsigned block) {
   const CachedSegment& segment = *get_entry().segment;
   const std::span<const Buffer> packets = segment.get_packets(block);
   BlockState& state = blocks_[block];
@@ -139,7 +137,7 @@ Frame BroadcastDelivery::build_next_symbol(unsigned block) {
   return frame;
 }
 
-bool BroadcastDelivery::is_finished() const {
+bool GroupDelivery::is_finished() const {
   return !needs_plan &&
          std::ranges::all_of(std::span(layers_).first(get_granted_layer_count()),
                              [](const LayerState& layer) { return layer.planned_count == 0; });

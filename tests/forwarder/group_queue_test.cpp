@@ -3,30 +3,31 @@
 namespace ridgecast {
 namespace {
 
-class BroadcastQueueTest : public StageTest {
+class GroupQueueTest : public StageTest {
  protected:
-  BroadcastQueueTest() {
+  GroupQueueTest() {
     use_access_radio();
     cache_segment(0);
   }
 
-  BroadcastDelivery* merge_request(double expected_count, SegmentNumber number = 0,
-                                   Duration lifetime = 5s) {
+  GroupDelivery* merge_request(double expected_count, SegmentNumber number = 0,
+                               Duration lifetime = 5s) {
     BlockRequest request = create_request(number);
     request.lifetime = lifetime;
     UnicastDelivery* delivery = &add_delivery(unicasts, 1, request);
-    BroadcastDelivery* broadcast = queue.merge_deliveries({&delivery, 1}, expected_count);
+    GroupDelivery* broadcast = queue.merge_deliveries({&delivery, 1}, expected_count);
     unicasts.erase_delivery(*delivery);
     return broadcast;
   }
 
   UnicastQueue unicasts{environment, table, face, HUGE_VAL};
-  BroadcastQueue queue{environment, table, face};
+  BroadcastMedium medium{scheduler, face};
+  GroupQueue queue{environment, table, face, medium};
 };
 
-TEST_F(BroadcastQueueTest, LeavesAFewPhonesToUnicast) { EXPECT_EQ(merge_request(3), nullptr); }
+TEST_F(GroupQueueTest, LeavesAFewPhonesToUnicast) { EXPECT_EQ(merge_request(3), nullptr); }
 
-TEST_F(BroadcastQueueTest, SpreadsRedundantSymbolsAndEndsTheBaseLayerFirst) {
+TEST_F(GroupQueueTest, SpreadsRedundantSymbolsAndEndsTheBaseLayerFirst) {
   const TimePoint start = scheduler.now();
   ASSERT_NE(merge_request(50), nullptr);
   run_for(3s);
@@ -42,14 +43,14 @@ TEST_F(BroadcastQueueTest, SpreadsRedundantSymbolsAndEndsTheBaseLayerFirst) {
   EXPECT_TRUE(statuses.back().is_broadcast);
 }
 
-TEST_F(BroadcastQueueTest, DoesNotOverflowTheDtimBuffer) {
+TEST_F(GroupQueueTest, DoesNotOverflowTheDtimBuffer) {
   radio.beacon_schedule = {.period = 102400us, .last_beacon = scheduler.now()};
   merge_request(50);
   run_blocked_for(2s);
   EXPECT_EQ(radio.get_broadcast_queue_depth(), ChannelEstimator::kMaxHeldFrameCount);
 }
 
-TEST_F(BroadcastQueueTest, AbsorbsRepairRequestsOnlyWhileItIsSending) {
+TEST_F(GroupQueueTest, AbsorbsRepairRequestsOnlyWhileItIsSending) {
   merge_request(50);
   BlockRequest repair = create_request(0);
   repair.is_after_broadcast = repair.has_manifest = true;
@@ -62,20 +63,20 @@ TEST_F(BroadcastQueueTest, AbsorbsRepairRequestsOnlyWhileItIsSending) {
   EXPECT_GT(streams.find_state(stream->id)->get_redundancy(), redundancy);
 }
 
-TEST_F(BroadcastQueueTest, RedundancyGrowsWithTheAudienceAndTheCostOfUnicastRepair) {
+TEST_F(GroupQueueTest, RedundancyGrowsWithTheAudienceAndTheCostOfUnicastRepair) {
   StreamState& state = streams.acquire_state(stream, scheduler.now());
-  queue.set_audience_size(state, 6);
+  medium.set_audience_size(state, 6);
   const double small_audience_redundancy = state.get_redundancy();
   EXPECT_LT(small_audience_redundancy, 1.4);
-  queue.set_audience_size(state, 200);
+  medium.set_audience_size(state, 200);
   EXPECT_GT(state.get_redundancy(), small_audience_redundancy + 0.3);
   radio.properties.aggregation_frames = 1;
   run_for(1s);
-  queue.set_audience_size(state, 6);
+  medium.set_audience_size(state, 6);
   EXPECT_GT(state.get_redundancy(), small_audience_redundancy + 0.1);
 }
 
-TEST_F(BroadcastQueueTest, BacklogIsSentInDeadlineOrder) {
+TEST_F(GroupQueueTest, BacklogIsSentInDeadlineOrder) {
   cache_segment(1);
   merge_request(50, 1, 6s);
   merge_request(50, 0, 4s);
@@ -88,11 +89,11 @@ TEST_F(BroadcastQueueTest, BacklogIsSentInDeadlineOrder) {
                                      [](const SentSymbol& symbol) { return symbol.key.segment; }));
 }
 
-TEST_F(BroadcastQueueTest, BacklogCancelsTheTopLayersThatWouldBeLate) {
+TEST_F(GroupQueueTest, BacklogCancelsTheTopLayersThatWouldBeLate) {
   use_live_feed();
   radio.properties.broadcast_mbps = 6;
   for (const SegmentNumber number : {1, 2, 3}) cache_segment(number);
-  BroadcastDelivery& first = *merge_request(50, 1, 3s);
+  GroupDelivery& first = *merge_request(50, 1, 3s);
   first.is_allocated = true;
   const FlowTable flows{environment, streams, options, std::bind_front(&Face::get_channel, &face)};
   queue.apply_allocation(flows);

@@ -1,24 +1,24 @@
-#include "forwarder/request_timer.hpp"
+#include "forwarder/round_trip_timer.hpp"
 
 #include "forwarder/stage_fixture.hpp"
+#include "forwarder/transport_tuning.hpp"
 
 namespace ridgecast {
 namespace {
 
-class RequestTimerTest : public StageTest {
+class RoundTripTimerTest : public StageTest {
  protected:
   /// Returns the timeout of a first request after 100 exchanges that each took `round_trip`.
   Duration measure_timeout(Duration round_trip) {
     for (int index = 0; index < 100; ++index) timer.record_round_trip(round_trip);
-    UpstreamRequest upstream;
-    upstream.unanswered_count = 1;
-    return timer.get_retry_time(upstream) - scheduler.now();
+    return timer.scale_timeout(kTransportTuning.reply_timeout, kTransportTuning.reply_frame_count,
+                               1);
   }
 
-  RequestTimer timer{face, environment};
+  RoundTripTimer timer{face};
 };
 
-TEST_F(RequestTimerTest, TimeoutOnAWireFollowsTheRoundTrip) {
+TEST_F(RoundTripTimerTest, TimeoutOnAWireFollowsTheRoundTrip) {
   radio.properties.is_point_to_point = true;
   for (const Duration round_trip : {10ms, 300ms, 10ms}) {
     const Duration timeout = measure_timeout(round_trip);
@@ -27,7 +27,7 @@ TEST_F(RequestTimerTest, TimeoutOnAWireFollowsTheRoundTrip) {
   }
 }
 
-TEST_F(RequestTimerTest, TimeoutOnARadioGrowsWithTheBusyTime) {
+TEST_F(RoundTripTimerTest, TimeoutOnARadioGrowsWithTheBusyTime) {
   const Duration idle_timeout = measure_timeout(10ms);
   for (int sample = 0; sample < 20; ++sample) {
     run_blocked_for(100ms);

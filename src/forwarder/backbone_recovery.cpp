@@ -1,0 +1,125 @@
+#include "forwarder/backbone_recovery.hpp"
+
+#include "forwarder/segment_rate.hpp"
+#include "forwarder/transport_tuning.hpp"
+#include "link/airtime.hpp"
+
+namespace ridgecast {
+namespace {
+
+/// Returns the extra wait before a request for enhancement layers is repeated. Neither end of a
+/// link sends them while its channel is saturated.
+Duration compute_enhancement_delay(const ChannelState& channel, const PendingEntry& entry) {
+  if (entry.get_complete_layer_count() == 0) return {};
+  return 2 * (channel.neighbor_total.busy_ratio > kTransportTuning.saturated_neighbor_busy_ratio
+                  ? ChannelState::kMaxSaturationDelay
+                  : channel.compute_saturation_delay());
+}
+
+}  // namespace
+
+void BackboneRecovery::schedule_renewal(PendingEntry& entry, TimePoint expiry) {
+  UpstreamRequest& upstream = entry.upstream;
+  if (expiry <= upstream.expiry) return;
+  upstream.retry_at =
+      std::min(upstream.retry_at,
+               std::max(upstream.expiry - kTransportTuning.renewal_lead,
+                        entry.recovery.get_request_time() + kTransportTuning.renewal_lead / 2));
+}
+
+bool BackboneRecovery::try_omit_request(PendingEntry& entry, RequestTerms& terms, bool is_first) {
+  Face& face = get_face();
+  const RecoveryState& recovery = entry.recovery;
+  if (recovery.is_unanswered() && face.get_channel().compute_saturation_delay() > 0s &&
+      face.has_best_effort_backlog() &&
+      get_environment().now() < recovery.get_request_time() + ChannelState::kMaxSaturationDelay)
+    return true;
+  return !is_first && try_wait_for_group(entry, terms);
+}
+
+TimePoint BackboneRecovery::compute_retry_time(const PendingEntry& entry) {
+  const ChannelState& channel = get_face().get_channel();
+  // A request that the radio has dropped needs a prompt retry; see try_omit_request().
+  const Duration delay =
+      channel.compute_saturation_delay() / 6 + compute_enhancement_delay(channel, entry);
+  return get_environment().now() + delay +
+         compute_reply_timeout(entry, std::clamp(compute_contention_factor(), 1.15, 1.5));
+}
+
+TimePoint BackboneRecovery::compute_repair_time(const PendingEntry& entry) {
+  const ChannelState& channel = get_face().get_channel();
+  Duration delay = compute_enhancement_delay(channel, entry);
+  // A base layer that has not begun to arrive is probably queued upstream.
+  if (entry.get_complete_layer_count() == 0 && !entry.has_partial_layer())
+    delay += channel.compute_saturation_delay() / 2;
+  return compute_data_deadline(entry, delay);
+}
+
+double BackboneRecovery::compute_contention_factor() {
+  // With many senders, retries at a fixed rate would fill the channel, and then keep it full.
+  const ChannelState& channel = get_face().get_channel();
+  const double idle_ratio =
+      1 - std::max(channel.recent_busy_ratio, channel.neighbor_total.busy_ratio);
+  return std::clamp(std::min(kTransportTuning.uncontended_idle_ratio / idle_ratio,
+                             1 / channel.contenders.compute_local_share()),
+                    1.0, kTransportTuning.max_contention_factor);
+}
+
+Duration BackboneRecovery::compute_silence_allowance() {
+  // Contention slows retries down, but not the detection of a dead neighbour.
+  const Duration timeout = from_seconds(to_seconds(kTransportTuning.saturated_silence_timeout) /
+                                        compute_contention_factor());
+  return scale_timeout(timeout, 0) + 2 * get_face().get_channel().compute_saturation_delay();
+}
+
+bool BackboneRecovery::check_delivery(const PendingEntry& entry) {
+  return is_base_layer_stuck(entry) || is_enhancement_transfer_stuck(entry);
+}
+
+unsigned BackboneRecovery::compute_repair_factor(unsigned idle_retry_count) const {
+  // The repair may have been lost too, and a pole's whole subtree waits, so it backs off gradually.
+  return std::min(idle_retry_count, kTransportTuning.enhancement_queue_factor);
+}
+
+bool BackboneRecovery::is_sender_known(const Reception& reception) const {
+  // Anyone can send symbols under a pole's address, but a manifest has a credential. A pole whose
+  // own symbols are corrupt fails to deliver; see check_delivery().
+  return !reception.symbol_layer && reception.entry->segment == nullptr;
+}
+
+void BackboneRecovery::prepare_request(PendingEntry& entry, BlockRequest& request) {
+  if (!request.has_manifest && entry.recovery.has_symbols()) request.missing.emplace_back();
+  const LinkProperties& link = get_face().get_properties();
+  entry.state.path.has_long_bursts =
+      link.is_backbone_radio() &&
+      compute_base_burst_time(*entry.state.stream, compute_unicast_seconds(link)) >=
+          kTransportTuning.min_long_burst_time;
+}
+
+void BackboneRecovery::on_progress(const Reception& reception) {
+  PendingEntry& entry = *reception.entry;
+  RecoveryState& recovery = entry.recovery;
+  // A repair request can wait in the driver for a whole burst, and would then fetch it again.
+  if (reception.symbol_layer && entry.is_request_satisfied() && recovery.acknowledge_request())
+    send_cancellation(entry);
+  // The manifest of symbols that came first lets the node say which packets it lacks.
+  if (!reception.symbol_layer && recovery.has_symbols() && recovery.get_sequence() > 1)
+    entry.upstream.retry_at = get_environment().now();
+  if (entry.segment == nullptr || entry.has_end_of_partial_layer()) on_gap_detected(entry);
+}
+
+bool BackboneRecovery::is_enhancement_transfer_stuck(const PendingEntry& entry) {
+  const RecoveryState& recovery = entry.recovery;
+  const unsigned layer_count = entry.get_complete_layer_count();
+  if (layer_count == 0 || layer_count >= entry.upstream.transfer_layer_count ||
+      !recovery.is_next_layer_available() ||
+      recovery.get_idle_retry_count() < kTransportTuning.silent_request_count)
+    return false;
+  // A transfer can wait behind other segments, so any symbol shows that the link works.
+  const TimePoint waiting_since =
+      std::max({recovery.get_progress_time(), last_symbol_at_, get_face().get_pause().get_end()});
+  return get_environment().now() - waiting_since > 2 * kTransportTuning.delivery_timeout &&
+         has_spare_airtime();
+}
+
+}  // namespace ridgecast
