@@ -1,5 +1,103 @@
 # Where the time goes
 
+The main job at full size, before overhearing, parts or any new control of overload: festival-full, with 400 poles, 30,000 phones and 10,000 browsers.
+Each later big change adds its table below this one.
+
+    ridgecast simulate scenarios/festival-full.toml --seed 6001 --skip-audit --output DIR
+    bench/time_table.py DIR
+    bench/roofline.py DIR
+
+Nothing was tuned on seeds 6001, 6002 and 6003. They give 0.9979, 0.9983 and 0.9992 good sessions, and 595, 568 and 577 kbps.
+Tables are of seed 6001, from 50 s to the end; the other seeds are in brackets where they differ by more than a fifth.
+
+## The result beside the limit
+
+| | measured | limit | how the limit was counted |
+| --- | --- | --- | --- |
+| camera to screen, median | 6.92 s | 3.8 s with whole segments | 2 s of capture, 0.3 s to the median viewer of a full pole, and 1.5 s of buffer for a change of pole (1 s of lost beacons and a 0.5 s retune) |
+| picture | 595 kbps | 1,043 kbps at 50% busy, 1,573 with an ideal schedule | the [linear programme](../docs/roofline.md) on unicast trees. The access radios alone allow about 1,940 |
+| tap to picture, median | 0.69 s | 0.01 s | one 75 kB base layer at 87 Mbit/s |
+
+The delay and the picture are each within twice the limit of today's design, so only a change of design gains much.
+
+## Phases of a live segment, in seconds
+
+| | half | 90% | 99% | last | least |
+| --- | --- | --- | --- | --- | --- |
+| capture | 2 | 2 | 2 | 2 | one part |
+| publication to a pole, base layer | 0.25 | 0.49 (0.45, 0.70) | 1.71 | 5.90 | 0.04: 75 kB over 14 hops of 235 Mbit/s, each waiting for the whole layer |
+| the same, layer 1 | 0.50 | 0.80 (0.86, 1.05) | 1.76 | 3.40 | a camera holds layer N for N x 0.25 s |
+| the same, layer 2 | 0.81 | 1.23 | 1.90 | 3.02 | |
+| publication to the first viewer of a pole | 0.55 | 1.10 | 2.01 | 4.37 | 0.05 |
+| from that viewer to each viewer of the pole | 0.12 | 0.85 | 2.00 | 5.56 | 0.5 for the last: 74 viewers of the top feed on a pole with 200, at 87 Mbit/s |
+| publication to a viewer | 0.74 | 1.47 | 2.60 | 5.88 | |
+| **in the viewer's buffer** | **4.10** | 4.56 | 4.79 | 5.58 | 1.5 |
+| tap to picture | 0.69 | 1.50 | 1.50 | 19.9 (10.5, 3.9) | 0.01; the 1.5 s is a deliberate hold |
+
+The long tail, from 90% of the arrivals to the last, is 4.4 s: three times the time to the 90%. The buffer exists to cover it, and so every viewer pays for it.
+
+## What the poles do meanwhile
+
+Radios, from the simulation, as shares of a pole's time:
+
+| | half | 90% | busiest |
+| --- | --- | --- | --- |
+| backbone: sending | 0.02 | 0.04 | 0.07 |
+| backbone: channel busy | 0.45 | 0.54 | 0.63 |
+| access: sending | 0.06 | 0.49 | 0.72 |
+| access: channel busy | 0.06 | 0.54 | 0.82 |
+
+| share of the airtime | delivered | overhead | lost | failed handshakes | collided | broadcast | of all: base layers, requests, control |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| backbone | 54% | 25% | 9% | 8% | 3% | 2% | 38%, 8%, 4% |
+| access | 63% | 18% | 11% | 7% | 1% | 0% | 49%, 12%, 2% |
+
+The median pole sends on the backbone for 2% of the time and hears others for 43%, nearly all of it frames for other poles. Random access saturates near 55%.
+
 **The question for several hosts.** Simulated poles have unlimited CPU and instant disks, so a simulation cannot say how much of a pole's time is computing or on disk.
 400 real daemons took about 24 cores in an earlier trial, before their 10,000 clients, so one 32-core host cannot hold the site. That trial had 0.969 good sessions,
 on hosts that also ran the encoders. With footage that is encoded beforehand: what are the poles' shares of CPU, disk and waiting, and does the 0.969 come from the product or from the hosts?
+
+**The run.** 400 `ridgecastd` with real gateways and disks on 16 virtual machines of 8 EPYC cores, UDP tunnels of 50 Mbit/s between poles within 90 m, and a 74 Mbit/s `tc tbf` for each access radio.
+Eight cameras looped 10 s of encoded noise, and 10,000 standing clients ran the page's own `Channel` and `Session`, with a model of the decoder. They arrived within 20 s and watched for 120 s more.
+There was no radio model: no loss, contention, dozing, roaming or replays. The harness was a throwaway. CPU and run-queue times are from `/proc`, and disk waits from 2,000 samples of each thread's state.
+Two runs, with the same audience, on the same daemons:
+
+| share of a pole's time | half | 90% | busiest |
+| --- | --- | --- | --- |
+| computing, user | 0.021, 0.023 | 0.046, 0.049 | 0.079, 0.079 |
+| computing, kernel | 0.038, 0.025 | 0.064, 0.059 | 0.097, 0.097 |
+| waiting for a core of its shared host | 0.093, 0.074 | 0.178, 0.173 | 0.319, 0.323 |
+| event loop in a disk wait | 0 | 0 | 0.002, 0.001 |
+| another thread in a disk wait | 0 | 0.001, 0.001 | 0.010, 0.015 |
+| asleep, waiting for packets or timers | 0.85, 0.87 | | |
+| its access link sending | 0.35, 0.35 | 1.00, 1.00 | 1.00, 1.00 |
+
+- **All 10,000 sessions were good in both runs,** at 1,386 and 1,380 kbps. So the 0.969 came from the encoders' hosts. These hosts were still 73% busy at the median and 88% at most, and none stalled for over 0.23 s.
+  The figure says nothing about radios; it says that the daemon, its gateway and the page's code have no limit of their own at this size.
+- A segment reached half of its viewers 1.2 and 1.1 s after its publication, 90% after 2.5 s and the last after 3.2 and 3.3 s. That is later than in the simulation, with over twice the bytes, on full access links.
+- A pole with at most 10 viewers takes 4% of a core, and one with 150 or more 12%. A Cortex-A53 is assumed to be 8 to 17% of such a core, so **a full pole has no CPU to spare,** and relaying alone takes a quarter to a half of it.
+- Only 24 of the 400 poles wrote video: three for each camera, at 0.9 MB/s. These disks sync in under 1 ms, so the disk shares do not hold for an SD card.
+- The median pole's peak RSS was 294 and 302 MB, with a cache of 256 MiB.
+
+## Why the last ones were last
+
+Each arrival has the first cause that applies. The ranges are over the three seeds.
+
+| | all arrivals | slowest 10% | slowest 1% | slowest 0.1% |
+| --- | --- | --- | --- | --- |
+| the viewer changed poles in the last 4 s | 7% | 32 to 35% | **69 to 86%** | 78 to 82% |
+| most of the time passed before its pole's first viewer had the segment | 70 to 74% | 32 to 38% | 3 to 8% | 1% |
+| it waited at a pole whose access channel is over 70% busy | 10 to 16% | 16 to 24% | 8 to 16% | 9 to 10% |
+| it waited at another pole | 7 to 9% | 6 to 11% | 3 to 8% | 7 to 12% |
+
+Of the 38 sessions that were not good on seed 6001, 31 were the main stage's, and 18 were at one pole.
+
+## What follows
+
+1. **The typical viewer waits, in its own buffer, for a tail that is not its own.** Three quarters of the slowest 1% had just changed poles, and the backbone explains under a tenth of them.
+   The expectation was that a busy backbone makes the tail; it makes the median. So a delay for each viewer, and a faster resumption at the new pole, come before a faster backbone. Only parts shorten the 2 s of capture.
+2. **The backbone is busy, so it needs less to do.** It sets the picture: 62% of the played segments have only the base layer, while the median access channel is idle 94% of the time.
+   Collisions are 3% of its airtime, so better coordination gains little. Each pole gets its own copy of what its neighbours already heard, which overhearing removes.
+3. **About 40 access radios are over half busy, and the rest are nearly idle.** Viewers are limited by how the crowd is spread, not by the sum of the radios.
+4. **CPU is the next limit, and no controller sees it.** Over half of it is in the kernel. Capture will add up to 6,000 frames a second.
