@@ -9,7 +9,7 @@ import csv
 import heapq
 import json
 from collections import Counter, defaultdict
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 from statistics import fmean
@@ -49,7 +49,7 @@ class RadioUsage:
     sample_count: int = 0
 
 
-def read_events(history_directory: Path) -> Iterator[Event]:
+def read_events(history_directory: Path) -> Iterable[Event]:
     files = [map(json.loads, path.open()) for path in sorted(history_directory.glob("*.jsonl"))]
     return heapq.merge(*files, key=lambda event: int(event["time"]))
 

@@ -76,7 +76,7 @@ Two runs, with the same audience, on the same daemons:
 - **All 10,000 sessions were good in both runs,** at 1,386 and 1,380 kbps. So the 0.969 came from the encoders' hosts. These hosts were still 73% busy at the median and 88% at most, and none stalled for over 0.23 s.
   The figure says nothing about radios; it says that the daemon, its gateway and the page's code have no limit of their own at this size.
 - A segment reached half of its viewers 1.2 and 1.1 s after its publication, 90% after 2.5 s and the last after 3.2 and 3.3 s. That is later than in the simulation, with over twice the bytes, on full access links.
-- A pole with at most 10 viewers takes 4% of a core, and one with 150 or more 12%. A Cortex-A53 is assumed to be 8 to 17% of such a core, so **a full pole has no CPU to spare,** and relaying alone takes a quarter to a half of it.
+- A pole with at most 10 viewers takes 4% of a core, and one with 150 or more 12%. A Cortex-A53 is assumed to be 8 to 17% of such a core, so **a full pole has little or no CPU to spare,** and relaying alone takes a quarter to a half of it.
 - Only 24 of the 400 poles wrote video: three for each camera, at 0.9 MB/s. These disks sync in under 1 ms, so the disk shares do not hold for an SD card.
 - The median pole's peak RSS was 294 and 302 MB, with a cache of 256 MiB.
 
