@@ -192,14 +192,22 @@ DaemonConfig load_release_config(const std::filesystem::path& path,
   return config;
 }
 
-void apply_radio_settings(const DaemonConfig& config) {
+bool has_new_radio_settings(const DaemonConfig& config) {
   const std::filesystem::path path = config.data_directory / kRadioSettingsFile;
   // The data directory may be the pole's provisioned one, whose file is not a release's.
-  if (exists(config.data_directory / "wifi.sh")) return;
-  if (!config.radio_settings.empty()) {
-    update_file(path, config.radio_settings, FileAccess::owner_only);
-  } else if (std::error_code error; exists(path, error)) {
+  if (exists(config.data_directory / "wifi.sh")) return false;
+  std::error_code error;
+  if (!exists(path, error)) return !config.radio_settings.empty();
+  return config.radio_settings.empty() || read_small_file(path) != config.radio_settings;
+}
+
+void apply_radio_settings(const DaemonConfig& config) {
+  if (!has_new_radio_settings(config)) return;
+  const std::filesystem::path path = config.data_directory / kRadioSettingsFile;
+  if (config.radio_settings.empty()) {
     remove(path);
+  } else {
+    update_file(path, config.radio_settings, FileAccess::owner_only);
   }
 }
 

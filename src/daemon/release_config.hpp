@@ -34,6 +34,8 @@ std::vector<std::string> list_config_changes(const ReleaseConfig& before,
 /// Loads `path` with the configuration of the release in `release_directory`, unless that is empty.
 DaemonConfig load_release_config(const std::filesystem::path& path,
                                  const std::filesystem::path& release_directory);
+/// Returns true if apply_radio_settings() would change the file.
+bool has_new_radio_settings(const DaemonConfig& config);
 /// Makes the kRadioSettingsFile in the data directory equal to that of `config`, or removes it.
 void apply_radio_settings(const DaemonConfig& config);
 

@@ -6,6 +6,7 @@
 #include <boost/asio/read.hpp>
 #include <sstream>
 
+#include "daemon/release_config.hpp"
 #include "fleet/order.hpp"
 #include "wifi/wifi_channel.hpp"
 
@@ -37,6 +38,7 @@ ServiceProbe::ServiceProbe(EventLoop& loop, const DaemonConfig& config,
     if (interface.properties.is_access) access_interface_names_.push_back(interface.name);
   }
   services_.radio_digest = fleet::compute_file_id(to_bytes(config.radio_settings)).digest;
+  services_.has_changed_radio_settings = has_new_radio_settings(config);
   services_.has_long_radar_check =
       config.radio_settings.find("ap0_radar_check_minutes=10") != std::string::npos;
   for (const std::string_view key : {"\nmesh0_channel=", "\nmesh1_channel="}) {

@@ -3,8 +3,9 @@
 namespace ridgecast::fleet {
 namespace {
 
-// The interval doubles after each advertisement, from one of the first two values to the third.
+// The interval doubles after each advertisement, from one of the first three values to the fourth.
 constexpr Duration kNewOrderInterval = 50ms;
+constexpr Duration kRestartInterval = 250ms;
 constexpr Duration kProgressInterval = 2s;
 constexpr Duration kIdleInterval = 16s;
 constexpr Duration kPeerTimeout = 4 * kIdleInterval;
@@ -34,7 +35,14 @@ bool Advertiser::handle_interest(Neighbor sender, const ndn::Interest& interest)
   return true;
 }
 
+bool Advertiser::has_order(Neighbor neighbor) const {
+  const auto found = peers_.find(neighbor);
+  return found != peers_.end() && found->second.order_rank >= store_.get_order_rank();
+}
+
 void Advertiser::advertise_new_order() { shorten_interval(kNewOrderInterval); }
+
+void Advertiser::advertise_before_restart() { shorten_interval(kRestartInterval); }
 
 void Advertiser::advertise_progress() { shorten_interval(kProgressInterval); }
 
@@ -54,7 +62,8 @@ void Advertiser::on_advertisement(Neighbor sender, ByteReader reader) {
                                           [](const auto& peer) { return peer.second.heard_at; }));
   }
   Peer& peer = peers_[sender];
-  peer = {.heard_at = environment_.now(), .timeout_count = peer.timeout_count / 2};
+  peer = {
+      .order_rank = rank, .heard_at = environment_.now(), .timeout_count = peer.timeout_count / 2};
   const std::vector<FileId> files = store_.get_order().list_files();
   while (reader.has_more()) {
     const FileId file = read_file_id(reader);

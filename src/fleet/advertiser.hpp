@@ -8,6 +8,7 @@ namespace ridgecast::fleet {
 
 /// What a neighbour claims to have. Nothing authenticates the claim.
 struct Peer {
+  FileStore::OrderRank order_rank;
   std::map<FileId, std::size_t> block_counts;
   TimePoint heard_at;
   /// Requests that it has recently left unanswered.
@@ -26,7 +27,11 @@ class Advertiser {
   std::optional<TimePoint> get_heard_time() const { return heard_at_; }
   /// Returns false if `interest` is neither an advertisement nor a request for the order.
   bool handle_interest(Neighbor sender, const ndn::Interest& interest);
+  /// Returns true if `neighbor` has advertised this node's order, or one that outranks it.
+  bool has_order(Neighbor neighbor) const;
   void advertise_new_order();
+  /// Advertises several times a second for as long as this is called that often.
+  void advertise_before_restart();
   void advertise_progress();
 
  private:

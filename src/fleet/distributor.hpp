@@ -13,7 +13,7 @@ class Distributor {
   explicit Distributor(Node& node);
 
   FileStore& get_store() { return store_; }
-  const Advertiser& get_advertiser() const { return advertiser_; }
+  Advertiser& get_advertiser() { return advertiser_; }
   /// See FileStore::accept_order().
   Result<> submit_order(const Buffer& packet);
   /// Stores one block of a file of the order, over any copy that it has. Blocks come in order.

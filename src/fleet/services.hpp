@@ -23,6 +23,8 @@ struct Services {
   bool has_long_radar_check = false;
   /// Identifies the radio settings that the release has delivered; 0 if it has none.
   std::uint64_t radio_digest = 0;
+  /// This start of the daemon has replaced other radio settings, so the radios restart.
+  bool has_changed_radio_settings = false;
   /// The backbone channels of those settings.
   std::vector<Channel> backbone_channels;
 };

@@ -10,7 +10,7 @@ namespace {
 using Outcome = Attempt::Outcome;
 
 constexpr Duration kUpdateInterval = 250ms;
-/// A pole passes an order on for this long before it restarts.
+/// A pole passes an order on for at least this long before it restarts.
 constexpr Duration kRestartDelay = 3s;
 /// A confirmed release that has run for this long has started successfully.
 constexpr Duration kStableUptime = 10s;
@@ -18,7 +18,8 @@ constexpr Duration kStableUptime = 10s;
 constexpr Duration kRadioChangeDelay = 15s;
 /// A 10-minute radar check, with the restarts of the interface and of hostapd.
 constexpr std::chrono::seconds kLongRadarCheckDuration = 12min;
-/// After rejoining, a release must run for this fraction of the rejoin timeout.
+/// After rejoining, a release must run for this fraction of the rejoin timeout. A pole waits no
+/// longer than that to pass an order on, so its attempt overlaps those of its neighbours.
 constexpr int kProbationDivisor = 4;
 /// A pole that is no better connected after its rollback tries again after this many timeouts.
 constexpr int kRetryTimeoutCount = 5;
@@ -34,6 +35,10 @@ std::string describe_failure(const Attempt& attempt) {
     return "the release crashed, hung or lost power at each start";
   return fmt::format("the pole did not rejoin the mesh within {} s",
                      attempt.rejoin_timeout.count());
+}
+
+Duration get_radio_change_delay(Duration rejoin_timeout) {
+  return std::min(kRadioChangeDelay, rejoin_timeout / 2);
 }
 
 }  // namespace
@@ -68,7 +73,8 @@ telemetry::ReleaseReport Updater::get_report() {
   if (!save_error_.empty()) {
     report.state = refused;
     report.error = save_error_;
-  } else if (state_.attempt.outcome == Outcome::pending || !timer_.is_running() || plan_attempt()) {
+  } else if (state_.attempt.outcome == Outcome::pending || !timer_.is_running() || is_retuning() ||
+             plan_attempt()) {
     report.state = switching;
   } else if (has_conflict(newest)) {
     report.state = refused;
@@ -77,6 +83,8 @@ telemetry::ReleaseReport Updater::get_report() {
         "both sides with --resolve-conflict";
   } else if (running_ == newest.get_id() && !is_running_rejected_release()) {
     report.state = current;
+    if (is_off_planned_channel(probe_services_()))
+      report.error = "it has found the mesh on another backbone channel than the planned one";
   } else if (outcome == Outcome::passed && state_.attempt.is_trial) {
     report.state = trial_passed;
   } else if (outcome != Outcome::none || running_ == newest.get_id()) {
@@ -118,7 +126,7 @@ void Updater::update_state() {
     stager_.try_stage_release(
         release, {running_, state_.confirmed, order.active.get_id(), order.newest.get_id()});
   }
-  start_planned_attempt();
+  if (!is_retuning()) start_planned_attempt();
 }
 
 void Updater::record_successful_start() {
@@ -196,6 +204,13 @@ bool Updater::has_conflict(const Release& release) const {
          !store_.get_order().can_replace(release, running_);
 }
 
+bool Updater::is_retuning() {
+  const Duration uptime = scheduler_.now() - started_at_;
+  const Duration timeout = state_.attempt.rejoin_timeout;
+  return uptime < timeout && (uptime < get_radio_change_delay(timeout) || !has_rejoined()) &&
+         probe_services_().has_changed_radio_settings;
+}
+
 void Updater::start_planned_attempt() {
   const TimePoint now = scheduler_.now();
   const std::optional<Attempt> attempt = plan_attempt();
@@ -205,10 +220,14 @@ void Updater::start_planned_attempt() {
       planned_attempt_->is_trial != attempt->is_trial) {
     planned_attempt_ = attempt;
     planned_at_ = now;
+    next_hops_.clear();
   }
   if (!attempt) return;
   const Services services = probe_services_();
   const bool is_restoration = attempt->release == state_.confirmed;
+  if (!is_restoration && !propagate_order() &&
+      now < planned_at_ + attempt->rejoin_timeout / kProbationDivisor)
+    return;
   // A restoration waits until the power has stopped failing.
   if (now < planned_at_ + (is_restoration ? kStableUptime : kRestartDelay)) return;
   planned_attempt_->services = store_.get_order().may_change_services || is_restoration
@@ -219,6 +238,14 @@ void Updater::start_planned_attempt() {
   restart_with_state({keeps_confirmed ? state_.confirmed : running_, 0, *planned_attempt_});
 }
 
+bool Updater::propagate_order() {
+  advertiser_.advertise_before_restart();
+  for (const RouteInfo& route : node_.get_router().list_routes()) {
+    if (route.is_pole) next_hops_.insert(route.next_hop);
+  }
+  return std::ranges::all_of(next_hops_, std::bind_front(&Advertiser::has_order, &advertiser_));
+}
+
 void Updater::judge_attempt() {
   const Attempt& attempt = state_.attempt;
   if (running_ != attempt.release) return end_attempt(Outcome::not_started);
@@ -227,7 +254,7 @@ void Updater::judge_attempt() {
   const Services services = probe_services_();
   const Duration radio_delay = services.radio_digest == attempt.services.radio_digest
                                    ? Duration()
-                                   : std::min(kRadioChangeDelay, timeout / 2);
+                                   : get_radio_change_delay(timeout);
   // A trial pole that finds no peer on a new channel returns to the old one, which proves nothing.
   const bool is_off_channel =
       attempt.is_trial && radio_delay > 0s && is_off_planned_channel(services);

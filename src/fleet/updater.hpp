@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "fleet/distributor.hpp"
 #include "fleet/stager.hpp"
 #include "node/node.hpp"
@@ -35,7 +37,13 @@ class Updater {
   void restore_release_exchange();
   /// Returns true if the pole runs a confirmed release that `release` must not replace.
   bool has_conflict(const Release& release) const;
+  /// Returns true until the radios have the settings that this start has written, and the pole has
+  /// rejoined with them or timed out. Before that, its links may be about to go down.
+  bool is_retuning();
   void start_planned_attempt();
+  /// Advertises the order. Returns true once each neighbour that has been the next hop to a pole
+  /// since `planned_at_` has it: a restart may change the channel, and cut that neighbour off.
+  bool propagate_order();
   void judge_attempt();
   void end_attempt(Attempt::Outcome outcome, std::string lost_service = "");
   /// Returns the attempt that the order calls for now, if any.
@@ -56,7 +64,7 @@ class Updater {
   Node& node_;
   Scheduler& scheduler_;
   const FileStore& store_;
-  const Advertiser& advertiser_;
+  Advertiser& advertiser_;
   ReleaseHost& host_;
   std::function<Services()> probe_services_;
   Stager stager_;
@@ -73,6 +81,7 @@ class Updater {
   TimePoint next_exchange_check_at_;
   std::optional<Attempt> planned_attempt_;
   TimePoint planned_at_;
+  std::set<Neighbor> next_hops_;
   Timer timer_;
 };
 

@@ -12,10 +12,6 @@
 namespace ridgecast {
 namespace {
 
-constexpr Duration kPeerPollInterval = 5s;
-/// Two poles that scan at the same time cannot hear each other.
-constexpr Duration kMaxScanJitter = 15s;
-
 class MeshRunner {
  public:
   MeshRunner(const MeshSettings& settings, std::function<std::optional<bool>()> query_majority)
@@ -44,8 +40,9 @@ class MeshRunner {
  private:
   /// Returns true for radar.
   bool wait_for_radar_or_search() {
-    schedule_.restart(EventLoop::read_clock() + random_.draw_duration(0s, kMaxScanJitter));
-    while (!radio_.wait_for_radar(channel_, kPeerPollInterval)) {
+    schedule_.restart(EventLoop::read_clock(), channel_ == settings_.channel,
+                      random_.draw_duration(0s, MeshSearchSchedule::kMaxScanJitter));
+    while (!radio_.wait_for_radar(channel_, MeshSearchSchedule::kUpdateInterval)) {
       has_peer_ = radio_.has_live_peer();
       if (!settings_.search_channels.empty() &&
           schedule_.update(EventLoop::read_clock(), has_peer_, poll_majority())) {

@@ -33,11 +33,19 @@ WifiChannel select_mesh_channel(const std::vector<WifiChannel>& beacons, WifiCha
   });
 }
 
+void MeshSearchSchedule::restart(TimePoint now, bool is_planned_channel, Duration jitter) {
+  last_majority_time_ = now + jitter;
+  last_peer_time_ = is_planned_channel ? now + jitter : now;
+  is_planned_channel_ = is_planned_channel;
+}
+
 bool MeshSearchSchedule::update(TimePoint now, bool has_peer, std::optional<bool> has_majority) {
   if (has_peer) last_peer_time_ = now;
   if (has_majority.value_or(true)) last_majority_time_ = now;
-  if (has_majority.value_or(false)) minority_timeout_ = kPartitionTimeout;
-  if (now - last_peer_time_ >= kIsolationTimeout) return true;
+  if (has_majority.value_or(false))
+    minority_timeout_ = is_planned_channel_ ? kPartitionTimeout : kUnplannedChannelTimeout;
+  if (now - last_peer_time_ >= (is_planned_channel_ ? kIsolationTimeout : kUnplannedChannelTimeout))
+    return true;
   if (now - last_majority_time_ < minority_timeout_) return false;
   minority_timeout_ *= 2;
   return true;

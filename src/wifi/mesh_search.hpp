@@ -23,20 +23,29 @@ WifiChannel select_mesh_channel(const std::vector<WifiChannel>& beacons, WifiCha
 /// scans, and no forged beacon can move it.
 class MeshSearchSchedule {
  public:
+  static constexpr Duration kUpdateInterval = 5s;
+  /// Two poles that scan at the same time cannot hear each other.
+  static constexpr Duration kMaxScanJitter = 15s;
   static constexpr Duration kIsolationTimeout = 20s;
+  /// Replaces kIsolationTimeout and kPartitionTimeout on a channel that only a scan has selected,
+  /// where the mesh is probably about to move. It expires first, so a pole that has followed a
+  /// trial pole returns to the planned channel before that pole follows it in turn.
+  static constexpr Duration kUnplannedChannelTimeout = 10s;
   /// Longer than a fleet trial, in which three poles are alone on a new channel.
   static constexpr Duration kFirstMinorityTimeout = 90s;
   /// A pole that has reached most of the site is probably cut off, and still serves viewers.
   static constexpr Duration kPartitionTimeout = 600s;
 
-  /// The radio has joined a channel. The timeouts count from `now`.
-  void restart(TimePoint now) { last_peer_time_ = last_majority_time_ = now; }
+  /// The radio has joined a channel. `jitter` delays the timeouts, but for an isolated pole on
+  /// another channel than the planned one.
+  void restart(TimePoint now, bool is_planned_channel = true, Duration jitter = {});
   /// `has_majority` is absent while the daemon does not answer. Returns true if a scan is due.
   bool update(TimePoint now, bool has_peer, std::optional<bool> has_majority);
 
  private:
   TimePoint last_peer_time_;
   TimePoint last_majority_time_;
+  bool is_planned_channel_ = true;
   Duration minority_timeout_ = kFirstMinorityTimeout;
 };
 

@@ -2,7 +2,7 @@
 
 namespace ridgecast::fleet {
 
-FleetMesh::FleetMesh(std::size_t pole_count) {
+FleetMesh::FleetMesh(std::size_t pole_count, std::uint64_t seed) : mesh_(seed) {
   mesh_.backbone_channel_id = 5180;
   mesh_.backbone_width_mhz = 80;
   mesh_.frame_filter = std::bind_front(&FleetMesh::can_deliver, this);
@@ -95,7 +95,13 @@ void FleetMesh::start_process(std::size_t index) {
   if (!pole.has_process || pole.get_config() == "hang") return;
   mesh_.start_node(index);
   pole.distributor.emplace(mesh_.get_node(index));
-  pole.updater.emplace(mesh_.get_node(index), *pole.distributor, pole.host, [this, &pole] {
+  const bool has_radio_settings = pole.get_config().find("channel") != std::string::npos;
+  const std::string radio_settings = has_radio_settings ? pole.get_config() : "";
+  const bool has_changed = std::exchange(pole.radio_settings, radio_settings) != radio_settings;
+  pole.updater.emplace(mesh_.get_node(index), *pole.distributor, pole.host, [=, this, &pole] {
+    const std::uint16_t frequency_mhz = pole.get_config() == "unused channel" ? 5500
+                                        : pole.get_config() == "channel 40"   ? 5200
+                                                                              : 5180;
     const bool has_radar_check = pole.get_config().ends_with("weather channel");
     const bool is_checking =
         has_radar_check && mesh_.scheduler.now() < pole.start_times.back() + 11min;
@@ -104,9 +110,10 @@ void FleetMesh::start_process(std::size_t index) {
         .player_port = static_cast<std::uint16_t>(pole.get_config() == "new port" ? 81 : 80),
         .has_access_interface = !is_checking && pole.get_config() != "blocked weather channel",
         .has_long_radar_check = has_radar_check,
-        .radio_digest = pole.get_config().ends_with("channel"),
+        .radio_digest = has_radio_settings,
+        .has_changed_radio_settings = has_changed,
         .backbone_channels = {
-            {static_cast<std::uint16_t>(pole.get_config() == "unused channel" ? 5500 : 5180),
+            {frequency_mhz,
              static_cast<std::uint16_t>(pole.get_config() == "narrow channel" ? 40 : 80)}}};
   });
 }

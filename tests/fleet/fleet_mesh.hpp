@@ -11,8 +11,9 @@ namespace ridgecast::fleet {
 /// A chain of poles whose processes are started as the launcher and systemd start them. The text of
 /// a release's configuration says how it behaves: "invalid", "crash", "hang", "no reception",
 /// "new port", "new channel", "unused channel" and "narrow channel" (the radio stays on another),
-/// "no exchange", "weather channel", "blocked weather channel", "new protocol" or "new format"
-/// (after it has run, no other release starts; a fault may follow these words).
+/// "channel 40" (see RetuningMesh), "no exchange", "weather channel", "blocked weather channel",
+/// "new protocol" or "new format" (after it has run, no other release starts; a fault may follow
+/// these words).
 class FleetMesh : public testing::Test {
  protected:
   struct Pole {
@@ -30,9 +31,11 @@ class FleetMesh : public testing::Test {
     bool has_new_format = false;
     bool has_process = false;
     std::vector<TimePoint> start_times;
+    /// The configuration whose radio settings the daemon has last written; empty if it had none.
+    std::string radio_settings;
   };
 
-  explicit FleetMesh(std::size_t pole_count = 6);
+  explicit FleetMesh(std::size_t pole_count = 6, std::uint64_t seed = get_test_seed());
 
   /// Stages a release from pole 0. An empty `package` keeps that of the active release.
   void send_release(const Bytes& package, std::string_view config);

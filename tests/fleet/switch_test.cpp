@@ -312,6 +312,23 @@ TEST_F(SwitchTest, ATrialPoleThatRejoinsWithAnotherWidthThanThePlannedOneFails) 
   EXPECT_TRUE(wait_for_state(ReleaseState::rolled_back, {5}));
 }
 
+TEST_F(SwitchTest, APoleThatConfirmsAReleaseOnAnotherChannelThanThePlannedOneReportsIt) {
+  deploy_release("unused channel");
+  EXPECT_THAT(poles_[5].updater->get_report().error,
+              testing::HasSubstr("another backbone channel"));
+  deploy_release("new channel");
+  EXPECT_EQ(poles_[5].updater->get_report().error, "");
+}
+
+TEST_F(SwitchTest, APoleWaitsForADeadNeighborForAQuarterOfTheTimeout) {
+  stage_release("good");
+  cut_power(5);
+  order_.rejoin_timeout = 60s;
+  order_switch();
+  ASSERT_TRUE(wait_for_state(ReleaseState::current));
+  EXPECT_NEAR(to_seconds(poles_[4].start_times.back() - poles_[3].start_times.back()), 15 - 3, 1);
+}
+
 TEST_F(SwitchTest, ATrialWaitsForALongRadarCheckAndJudgesItsResult) {
   for (const auto& [config, state] : {std::pair("weather channel", ReleaseState::trial_passed),
                                       {"blocked weather channel", ReleaseState::rolled_back}}) {

@@ -45,6 +45,10 @@ class TestMesh::Device final : public LinkDevice {
   }
   std::size_t get_broadcast_queue_depth() const override { return queue_depths_[kMulticastSocket]; }
   const LinkStatistics& get_statistics() override { return statistics_; }
+  void set_channel(std::uint16_t channel_id, std::uint16_t width_mhz) {
+    properties_.channel_id = channel_id;
+    properties_.channel_width_mhz = width_mhz;
+  }
 
   std::function<void()> on_drained;
 
@@ -109,6 +113,11 @@ std::vector<std::size_t> TestMesh::add_chain(std::size_t relay_count, double los
 void TestMesh::set_link(std::size_t first, std::size_t second, double loss_ratio) {
   hosts_[first]->loss_by_neighbor[second] = loss_ratio;
   hosts_[second]->loss_by_neighbor[first] = loss_ratio;
+}
+
+void TestMesh::set_backbone_channel(std::size_t index, std::uint16_t channel_id,
+                                    std::uint16_t width_mhz) {
+  hosts_[index]->backbone.set_channel(channel_id, width_mhz);
 }
 
 void TestMesh::kill_node(std::size_t index) {

@@ -30,6 +30,8 @@ class TestMesh {
   std::vector<std::size_t> add_chain(std::size_t relay_count, double loss_ratio = 0);
   /// Links two nodes: by the access radio if either is a phone. Loss 1 cuts the link.
   void set_link(std::size_t first, std::size_t second, double loss_ratio = 0);
+  /// Changes only what the node's backbone device reports. `frame_filter` decides what it hears.
+  void set_backbone_channel(std::size_t index, std::uint16_t channel_id, std::uint16_t width_mhz);
 
   /// Cuts the node's power. Its operation handles must have been destroyed.
   void kill_node(std::size_t index);

@@ -38,6 +38,16 @@ TEST(MeshSearchSchedule, AMinorityBacksOffAndWaitsLongerAfterAPartition) {
   EXPECT_THAT(list_scan_times(schedule, true, false), testing::ElementsAre(600, 1800));
 }
 
+TEST(MeshSearchSchedule, APoleOnAnUnplannedChannelScansSoonAfterTheMeshHasLeft) {
+  for (const bool has_peer : {false, true}) {
+    MeshSearchSchedule schedule;
+    schedule.restart(TimePoint(), /*is_planned_channel=*/false, /*jitter=*/15s);
+    EXPECT_FALSE(schedule.update(TimePoint(5s), true, true));
+    EXPECT_FALSE(schedule.update(TimePoint(10s), has_peer, false));
+    EXPECT_TRUE(schedule.update(TimePoint(15s), has_peer, false));
+  }
+}
+
 TEST(MeshSearch, PrefersTheMostCommonOtherChannel) {
   const WifiChannel configured{100, 80}, current{100, 40}, other{132, 40};
   EXPECT_EQ(select_mesh_channel({current, current, current, configured, other, other}, current,

@@ -1,0 +1,1 @@
+target_link_libraries(fleet_tests PRIVATE ridgecast_wifi)
