@@ -11,10 +11,6 @@ from systemd_pole import boot_pole
 LABELS = ["pole-0", "pole-1", "pole-2"]
 REJOIN_TIMEOUT = 8
 INSTALL_SCRIPT = """
-for path in /usr /etc/alternatives; do
-  mkdir -p /upper$path /overlay-work$path
-  mount -t overlay -o lowerdir=$path,upperdir=/upper$path,workdir=/overlay-work$path overlay $path
-done
 mkdir -p /var/lib/dpkg/info /var/lib/dpkg/updates /var/log
 dpkg --force-depends --install good.deb
 ip link add mesh up type bridge mcast_snooping 0
@@ -45,6 +41,7 @@ def expect_first_release() -> None:
     for label in LABELS:
         program = Path(f"/proc/{get_process_id(label)}/exe").readlink()
         assert program.match("/var/lib/private/ridgecast/releases/1*/usr/bin/ridgecastd"), program
+        assert "seeded_entropy" in Path(f"/proc/{get_process_id(label)}/maps").read_text()
         assert run_command("status", label=label)["cache_limit_bytes"] == 33 << 20
 
 

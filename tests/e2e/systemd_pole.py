@@ -34,6 +34,9 @@ SYSTEM_FILES = {
     "etc/systemd/system/sysinit.target": "[Unit]\n",
     "etc/systemd/system/service.d/log.conf": "[Service]\nStandardOutput=append:/var/log/units\n",
     "etc/systemd/system/service.d/path.conf": "[Service]\nEnvironment=PATH=/opt:/usr/sbin:/bin\n",
+    "etc/systemd/system/service.d/seed.conf": (
+        "[Service]\nPassEnvironment=LD_PRELOAD RIDGECAST_TEST_SEED\n"
+    ),
     "var/lib/misc/placeholder": "",
     "var/log/units": "",
     "var/www/index.html": "player",
@@ -84,4 +87,3 @@ def boot_pole(root: Path, radios_by_interface: dict[str, int]) -> None:
         exec nsenter --net=/run/netns/{root.name} unshare --pid --fork --mount --cgroup sh -ec "$0"
         """
     subprocess.Popen(["sh", "-c", script, BOOT_SCRIPT], cwd=root)
-    subprocess.Popen(["tail", "-f", root / "var/log/units"])
