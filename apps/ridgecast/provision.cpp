@@ -148,6 +148,9 @@ void add_wifi_options(CLI::App& command, provision::SiteRequest& request) {
       ->check(CLI::IsMember({20, 40, 80}));
   add_option("--antenna-gain", wifi.antenna_gain_dbi, "DBI", "Of the poles' antennas (default: 3)")
       ->check(CLI::Range(1, 20));
+  add_option("--max-stations", wifi.max_station_count, "COUNT",
+             "The size of the access radio's station table (default: 512)")
+      ->check(CLI::Range(1, 2007));
   add_option("--obstacle-loss", wifi.obstacle_loss_db, "DB",
              "What a backbone link loses on top of free space (default: 0)")
       ->check(CLI::Range(0, 40))

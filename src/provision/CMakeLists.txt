@@ -1,5 +1,6 @@
-ridgecast_add_module(provision ridgecast_base ridgecast_control ridgecast_daemon ridgecast_runtime
-                     ridgecast_security ridgecast_survey ridgecast_toml ridgecast_wifi)
+ridgecast_add_module(provision ridgecast_base ridgecast_control ridgecast_daemon ridgecast_link
+                     ridgecast_runtime ridgecast_security ridgecast_survey ridgecast_toml
+                     ridgecast_wifi)
 
 # templates.inc has one {name, text} pair for each template.
 file(GLOB template_paths CONFIGURE_DEPENDS templates/* ${PROJECT_SOURCE_DIR}/packaging/ridgecastd.toml)

@@ -6,6 +6,7 @@
 #include <bit>
 #include <boost/asio/ip/address_v4.hpp>
 
+#include "link/access_edca.hpp"
 #include "provision/access_network.hpp"
 #include "provision/templates.hpp"
 #include "survey/rts_threshold.hpp"
@@ -89,6 +90,20 @@ std::string format_radio_settings(const WifiPlan& plan, const LegalChannel& chan
        {"key_hex", derive_shared_key(plan.settings.password, ssid)}});
 }
 
+std::string format_edca_settings() {
+  std::string text;
+  // hostapd's queue 0 is voice.
+  for (unsigned number = 1; const EdcaParameters& queue : kAccessEdca.pole) {
+    text += fmt::format("{0}_aifs={1}\n{0}_cwmin={2}\n{0}_cwmax={3}\n{0}_burst=0\n",
+                        fmt::format("tx_queue_data{}", number++), queue.aifs_slot_count,
+                        queue.min_window, queue.max_window);
+  }
+  const EdcaParameters& phone = kAccessEdca.phone;
+  return text + fmt::format("{0}_aifs={1}\n{0}_cwmin={2}\n{0}_cwmax={3}\n{0}_txop_limit=0",
+                            "wmm_ac_be", phone.aifs_slot_count, std::bit_width(phone.min_window),
+                            std::bit_width(phone.max_window));
+}
+
 TemplateValues list_address_values(const WifiPlan& plan, std::size_t address_block) {
   const std::uint32_t block_offset = address_block * kAddressBlockSize;
   const std::string portal_option =
@@ -111,6 +126,8 @@ std::map<std::string, std::string> format_wifi_files(const WifiPlan& plan,
   const WifiSettings& settings = plan.settings;
   TemplateValues values{{"country", settings.country},
                         {"bssid", access_point.bssid},
+                        {"edca_settings", format_edca_settings()},
+                        {"max_station_count", fmt::to_string(settings.max_station_count)},
                         {"mesh_id", plan.mesh_id},
                         {"backbone_radio", settings.backbone_radio},
                         {"second_backbone_radio", settings.second_backbone_radio},

@@ -10,12 +10,16 @@
 namespace ridgecast::provision {
 namespace {
 
+/// The station table that docs/hardware.md asks for at a stage.
+constexpr int kDefaultMaxStationCount = 512;
+
 void apply_defaults(WifiSettings& settings) {
   if (settings.country.empty()) throw_invalid_input("the Wi-Fi options need --country");
   if (settings.ssid.empty()) settings.ssid = "Ridgecast";
   if (settings.backbone_radio.empty()) settings.backbone_radio = "phy0";
   if (settings.access_radio.empty()) settings.access_radio = "phy1";
   if (settings.antenna_gain_dbi == 0) settings.antenna_gain_dbi = kDefaultAntennaGainDbi;
+  if (settings.max_station_count == 0) settings.max_station_count = kDefaultMaxStationCount;
   if (settings.backbone_radio == settings.access_radio) {
     throw_invalid_input("--backbone-radio and --access-radio are both {}", settings.access_radio);
   }

@@ -10,13 +10,11 @@
 
 namespace ridgecast::provision {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(WifiSettings, country, ssid, host_name,
-                                                certificate_path, certificate_key_path,
-                                                backbone_radio, access_radio, backbone_width_mhz,
-                                                access_width_mhz, excluded_channels,
-                                                numbered_labels, password, second_backbone_radio,
-                                                antenna_gain_dbi, obstacle_loss_db,
-                                                access_channels_by_label, allows_weather_channels)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(
+    WifiSettings, country, ssid, host_name, certificate_path, certificate_key_path, backbone_radio,
+    access_radio, backbone_width_mhz, access_width_mhz, excluded_channels, numbered_labels,
+    password, second_backbone_radio, antenna_gain_dbi, obstacle_loss_db, access_channels_by_label,
+    allows_weather_channels, max_station_count)
 
 namespace {
 

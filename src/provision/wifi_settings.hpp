@@ -24,6 +24,8 @@ struct WifiSettings {
   int backbone_width_mhz = 0;
   int access_width_mhz = 0;
   int antenna_gain_dbi = 0;
+  /// The size of the access radio's station table.
+  int max_station_count = 0;
   /// What a backbone link loses on top of free space.
   int obstacle_loss_db = 0;
   std::vector<int> excluded_channels;

@@ -14,9 +14,6 @@ constexpr Duration kStatusPollInterval = 1s;
 constexpr Duration kStationListingInterval = 30s;
 constexpr Duration kNeighborLifetime = 60s;
 constexpr std::size_t kMaxReportedNeighborCount = 8;
-/// Reachable, with the same security and key scope, QoS, HT and VHT (IEEE 802.11, figure 9-337).
-constexpr std::uint32_t kBssidInformation = 0x182f;
-constexpr unsigned kVhtPhyType = 9;
 
 unsigned get_channel_number(unsigned frequency_mhz) {
   return (frequency_mhz - (frequency_mhz < 5000 ? 2407 : 5000)) / 5;
@@ -28,6 +25,25 @@ unsigned get_operating_class(unsigned channel) {
   if (channel < 52) return 115;
   if (channel < 100) return 118;
   return channel < 149 ? 121 : 125;
+}
+
+/// The fields of a neighbour report element that follow the BSSID (IEEE 802.11, figure 9-336).
+struct NeighborFields {
+  std::uint32_t bssid_information = 0;
+  unsigned operating_class = 0;
+  unsigned channel = 0;
+  unsigned phy_type = 0;
+};
+
+NeighborFields describe_neighbor(const AccessPointId& neighbor) {
+  // Reachable, with the same security and key scope, QoS and HT.
+  constexpr std::uint32_t kHtInformation = 0x82f;
+  constexpr std::uint32_t kVhtFlag = 0x1000;
+  constexpr unsigned kHtPhyType = 7, kVhtPhyType = 9;
+  const unsigned channel = get_channel_number(neighbor.channel_id);
+  const bool has_vht = neighbor.channel_id >= 5000;  // It does not exist at 2.4 GHz.
+  return {kHtInformation | (has_vht ? kVhtFlag : 0), get_operating_class(channel), channel,
+          has_vht ? kVhtPhyType : kHtPhyType};
 }
 
 /// Returns the text after `key` up to the next space or newline, or an empty string.
@@ -59,11 +75,11 @@ void HostapdClient::request_station_move(LinkAddress station,
       fmt::format("BSS_TM_REQ {} pref=1 abridged=1 valid_int=255", format_mac_address(station));
   unsigned preference = 255;
   for (const AccessPointId& candidate : candidates) {
-    const unsigned channel = get_channel_number(candidate.channel_id);
+    const NeighborFields fields = describe_neighbor(candidate);
     // Subelement 3 is the preference.
     command += fmt::format(" neighbor={},{},{},{},{},0301{:02x}",
-                           format_mac_address(candidate.address), kBssidInformation,
-                           get_operating_class(channel), channel, kVhtPhyType, preference--);
+                           format_mac_address(candidate.address), fields.bssid_information,
+                           fields.operating_class, fields.channel, fields.phy_type, preference--);
   }
   send_counted_command(std::move(command));
   for (const AccessPointId& candidate : candidates) report_neighbor(candidate);
@@ -171,13 +187,13 @@ void HostapdClient::report_neighbor(const AccessPointId& neighbor) {
   ReportedNeighbor& entry = neighbors_[neighbor.address];
   entry.expiry = loop_.get_scheduler().now() + kNeighborLifetime;
   if (std::exchange(entry.frequency_mhz, neighbor.channel_id) == neighbor.channel_id) return;
-  const unsigned channel = get_channel_number(neighbor.channel_id);
+  const NeighborFields fields = describe_neighbor(neighbor);
   // The BSSID information is little-endian.
   send_counted_command(fmt::format("SET_NEIGHBOR {} ssid={} nr={}{:08x}{:02x}{:02x}{:02x}",
                                    format_mac_address(neighbor.address), ssid_hex_,
                                    format_mac_address(neighbor.address, ""),
-                                   boost::endian::endian_reverse(kBssidInformation),
-                                   get_operating_class(channel), channel, kVhtPhyType));
+                                   boost::endian::endian_reverse(fields.bssid_information),
+                                   fields.operating_class, fields.channel, fields.phy_type));
 }
 
 void HostapdClient::remove_expired_neighbors() {

@@ -1,5 +1,6 @@
 """Runs `ridgecast provision`, and the daemon of a pole that it has configured."""
 
+import re
 import tomllib
 from pathlib import Path
 from typing import Any
@@ -39,6 +40,12 @@ def prepare_hwsim_options(site: Site) -> list[object]:
 
 def read_pole_config(site: Site, label: str) -> Any:
     return tomllib.loads((site.directory / "poles" / label / "ridgecastd.toml").read_text())
+
+
+def read_access_edca() -> list[list[int]]:
+    """Returns AIFSN, CWmin, CWmax and the TXOP limit of the pole's three queues and of a phone."""
+    header = (ROOT / "src/link/access_edca.hpp").read_text()
+    return [[*map(int, queue), 0] for queue in re.findall(r"{(\d+), (\d+), (\d+)}", header)]
 
 
 def read_files(directory: Path) -> dict[Path, bytes]:

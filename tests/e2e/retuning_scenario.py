@@ -4,18 +4,27 @@ Three poles have a new backbone channel and width. Two were off at the time, and
 ones. While they search, a phone is moved and disassociated at two of the others.
 """
 
+import contextlib
 import json
 import os
 import re
+import socket
 import subprocess
 import time
 from pathlib import Path
 from typing import Any
 
+from air_capture import open_monitor_socket
 from programs import run_program, wait_until
 from roaming_scenario import BSSIDS, SSID, run_supplicant_command, wait_for_pole
 from systemd_pole import boot_pole
-from wifi_scenario import RESULT_PREFIX, WifiProbe, run_on_node
+from wifi_scenario import (
+    RESULT_PREFIX,
+    WifiProbe,
+    read_queue_parameters,
+    run_on_node,
+    start_queue_log,
+)
 
 RADIOS = {
     "gate": {"wlbackbone": 0, "wlsecond": 1, "wlaccess": 2},
@@ -63,6 +72,20 @@ def start_phone() -> None:
     run_supplicant_command("bssid", "0", "00:00:00:00:00:00")
 
 
+def list_probe_responders() -> list[str]:
+    """Scans with wlan10, and returns the BSSIDs that answer."""
+    probe_response, address = 0x50, bytes([2, 0, 0, 0, 10, 0])
+    responders = set()
+    with open_monitor_socket() as monitor, contextlib.suppress(BlockingIOError):
+        run_program("sh", "-ec", "ip link set wlan10 up; iw wlan10 scan; ip link set wlan10 down")
+        while packet := monitor.recv(64, socket.MSG_DONTWAIT):
+            frame = packet[int.from_bytes(packet[2:4], "little") :]
+            if frame[0] == probe_response and frame[4:10] == address:
+                responders.add(frame[10:16].hex(":"))
+    run_program("ip", "link", "set", "hwsim0", "down")
+    return sorted(responders)
+
+
 def observe_stations() -> dict[str, Any]:
     barn = WifiProbe("barn", "ap0")
     start_phone()
@@ -70,6 +93,9 @@ def observe_stations() -> dict[str, Any]:
     gate.wait_for_value("station_count")
     observations: dict[str, Any] = {"beacon": run_program("iw", "wlan4", "scan", "dump").stdout}
     observations["phone"] = run_supplicant_command("status")
+    observations["probe_responders"] = list_probe_responders()
+    observations["pole_queues"] = read_queue_parameters(RADIOS["gate"]["wlaccess"])
+    observations["phone_queues"] = read_queue_parameters(4)
 
     frequency = barn.run_command("status")["frequency"]
     candidates = f"02:52:43:01:00:08 5220 {BSSIDS['barn']} {frequency} 02:52:43:01:00:09 5220"
@@ -110,6 +136,7 @@ def run_with_lesser_radio(capability: str) -> str:
 
 def main() -> None:
     start_time = time.monotonic()
+    start_queue_log()
     for label, radios in RADIOS.items():
         boot_mesh_pole(label, radios)
     wait_for_mesh("lake", [36, 80, 1])

@@ -18,7 +18,7 @@ from urllib.parse import urljoin, urlsplit
 
 from programs import run_program, wait_until
 from systemd_pole import boot_pole
-from wifi_scenario import CLIP, RESULT_PREFIX, run_on_node
+from wifi_scenario import CLIP, RESULT_PREFIX, read_queue_parameters, run_on_node, start_queue_log
 
 SSID = "Hartwell Ridge"
 BSSIDS = {"gate": "02:52:43:01:00:01", "barn": "02:52:43:01:00:02"}
@@ -113,9 +113,12 @@ def join_network() -> subprocess.Popen[bytes]:
 
 
 def main() -> None:
+    start_queue_log()
     boot_site()
     observations: dict[str, Any] = {label: describe_radios(label) for label in BSSIDS}
     dhcp_client = join_network()
+    observations["pole_queues"] = read_queue_parameters(1)
+    observations["phone_queues"] = read_queue_parameters(4)
     responses = map(request_url, PROBE_URLS)
     observations["probes"] = [[status, body.decode()] for status, body in responses]
     wait_until(lambda: request_url(PLAYLIST_URL)[0] == 200, "the playlist")

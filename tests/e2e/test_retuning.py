@@ -7,7 +7,12 @@ import pytest
 
 import retuning_scenario
 from mesh import Site
-from provisioned_site import NARROW_BACKBONE_OPTIONS, prepare_hwsim_options, provision_site
+from provisioned_site import (
+    NARROW_BACKBONE_OPTIONS,
+    prepare_hwsim_options,
+    provision_site,
+    read_access_edca,
+)
 from retuning_scenario import OLD_POLES, PASSWORD, PHONE_ADDRESS, RADIOS
 from roaming_scenario import BSSIDS, SSID
 from systemd_pole import install_radios
@@ -33,8 +38,9 @@ def observations(module_site: Site) -> Any:
         [label for label in RADIOS if label not in OLD_POLES],
         *NARROW_BACKBONE_OPTIONS,
         *("--second-backbone-radio", "wlsecond", "--ssid", SSID, "--wifi-password", PASSWORD),
+        *("--max-stations", 1),
     )
-    return run_scenario(guest_directory, retuning_scenario, radio_count=10)
+    return run_scenario(guest_directory, retuning_scenario, radio_count=11)
 
 
 def test_two_poles_that_were_off_leave_their_own_mesh_for_that_of_the_site(
@@ -66,6 +72,16 @@ def test_beacons_announce_what_the_planned_rates_and_steering_need(
     observations: Any, feature: str
 ) -> None:
     assert feature in observations["beacon"]
+
+
+def test_a_full_pole_answers_no_probe_request(observations: Any) -> None:
+    assert observations["probe_responders"] == [BSSIDS["barn"]]
+
+
+def test_the_pole_and_the_phone_contend_as_in_the_radio_model(observations: Any) -> None:
+    *pole_queues, phone_queue = read_access_edca()
+    assert observations["pole_queues"] == pole_queues
+    assert observations["phone_queues"][1] == phone_queue
 
 
 def test_the_phone_joins_with_the_password(observations: Any) -> None:

@@ -5,6 +5,7 @@ A second access point has the same SSID.
 """
 
 import json
+import re
 import socket
 import struct
 import subprocess
@@ -34,6 +35,19 @@ RESULT_PREFIX = "observations: "
 
 def run_on_node(node: str, command: str) -> str:
     return run_program("nsenter", f"--net=/run/netns/{node}", "sh", "-ec", command).stdout
+
+
+def start_queue_log() -> None:
+    """Makes hwsim log the contention parameters that Linux gives each queue."""
+    Path("/sys/kernel/debug/dynamic_debug/control").write_text("func mac80211_hwsim_conf_tx +p")
+
+
+def read_queue_parameters(radio: int) -> list[list[int]]:
+    """Returns AIFSN, CWmin, CWmax and the TXOP limit for video, best effort and background."""
+    pattern = rf"phy{radio}: .*queue=(\d) txop=(\d+) cw_min=(\d+) cw_max=(\d+) aifs=(\d+)"
+    entries = [list(map(int, entry)) for entry in re.findall(pattern, run_program("dmesg").stdout)]
+    latest = {queue: [aifs, *windows, txop] for queue, txop, *windows, aifs in entries}
+    return [latest[queue] for queue in (1, 2, 3)]
 
 
 class WifiProbe:

@@ -81,9 +81,11 @@ TEST_F(HostapdClientTest, TransitionRequestRanksItsCandidatesAndReportsThemAsNei
   exchange_messages();
   EXPECT_THAT(commands, Contains("BSS_TM_REQ 02:11:22:33:44:55 pref=1 abridged=1 valid_int=255"
                                  " neighbor=02:00:00:00:00:0a,6191,121,100,9,0301ff"
-                                 " neighbor=02:00:00:00:00:0b,6191,81,6,9,0301fe"));
+                                 " neighbor=02:00:00:00:00:0b,2095,81,6,7,0301fe"));
   EXPECT_THAT(commands,
               Contains("SET_NEIGHBOR 02:00:00:00:00:0a ssid=4142 nr=02000000000a2f180000796409"));
+  EXPECT_THAT(commands,
+              Contains("SET_NEIGHBOR 02:00:00:00:00:0b ssid=4142 nr=02000000000b2f080000510607"));
 }
 
 TEST_F(HostapdClientTest, ReportsTheStationsThatWereThereAndThoseThatComeAndGo) {
