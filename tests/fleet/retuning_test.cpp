@@ -107,6 +107,7 @@ INSTANTIATE_TEST_SUITE_P(
     Sites, RetuningTest,
     testing::Values(RetuningSite{"TwoPoles"},
                     RetuningSite{"TwoPolesWithTheDefaultTimeout", 2, 1, 0, {0, 1}, 240s},
+                    RetuningSite{"TwoPolesWithAShortOutage", 2, 1, 0, {0, 1}, 30s, 5s},
                     RetuningSite{"TrialAtTheOperator", 6, 1, 0, {0, 1, 2}, 240s},
                     RetuningSite{"TrialInTheMiddle", 7, 1, 0, {3, 4, 5}, 240s},
                     RetuningSite{"LossyChain", 6, 1, 0.3, {2, 3, 4}, 240s},

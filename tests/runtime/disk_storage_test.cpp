@@ -150,6 +150,8 @@ TEST_F(DiskStorageTest, DestroyedValuesLeaveTheFilesAlsoAcrossARestart) {
   for (int index = 1; index < 200; index += 2) storage->destroy_value(std::to_string(index));
   reopen_storage();
   EXPECT_FALSE(storage->read_value("199"));
+  // The storage has entries of its own until it has cleared the free pages too.
+  run_until([&] { return list_entries(*storage, "").size() == 100; });
   run_until([&] {
     return std::ranges::none_of(std::filesystem::directory_iterator(directory), [](auto& entry) {
       std::ostringstream contents;
@@ -157,7 +159,6 @@ TEST_F(DiskStorageTest, DestroyedValuesLeaveTheFilesAlsoAcrossARestart) {
       return contents.str().find(std::string(32, 'D')) != std::string::npos;
     });
   });
-  EXPECT_EQ(list_entries(*storage, "").size(), 100);
   EXPECT_EQ(to_strings(storage->read_value("198")), to_strings(make_value(99'000, 'k')));
 }
 
