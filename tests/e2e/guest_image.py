@@ -18,7 +18,12 @@ ENTROPY_LIBRARY = "/usr/lib/libseeded_entropy.so"
 # The guest has the programs of these packages, and the libraries that they load.
 PACKAGES = """coreutils dash diffutils dnsmasq-base dpkg findutils grep hostapd iproute2 iw kmod
     libc-bin mount procps python3-minimal sed systemd tar util-linux wpasupplicant""".split()
-DATA_PATTERNS = ["usr/lib/firmware/regulatory.db*", "usr/lib/python3.11/**/*", "usr/share/dpkg/*"]
+DATA_PATTERNS = [
+    "usr/lib/firmware/regulatory.db*",
+    "usr/lib/python3.11/**/*",
+    "usr/libexec/coreutils/*",
+    "usr/share/dpkg/*",
+]
 MODULES = ["mac80211_hwsim", "bridge", "macvlan", "veth"]
 # The kernel loads these by the name of an algorithm.
 MODULE_DIRECTORIES = ["crypto", "arch/x86/crypto"]

@@ -10,7 +10,7 @@ import pytest
 import roaming_scenario
 from mesh import Site
 from programs import ROOT
-from provisioned_site import TWO_POLES, provision_site
+from provisioned_site import TWO_POLES, provision_site, read_access_edca
 from roaming_scenario import BSSIDS, SSID
 from systemd_pole import install_pole
 from wifi_guest import run_scenario
@@ -51,6 +51,12 @@ def test_the_radios_follow_the_plan(observations: Any, label: str, access_channe
         assert parameter in radios.splitlines()
     assert "mesh_rssi_threshold = -73 dBm" in radios
     assert re.findall(r"txpower (\d+)", radios) == ["15", "8"]
+
+
+def test_linux_raises_the_contention_parameters_to_the_etsi_minimums(observations: Any) -> None:
+    minimums = [[1, 7, 15, 0], [3, 15, 63, 0], [7, 15, 1023, 0], [3, 15, 1023, 0]]
+    expected = [list(map(max, *queues)) for queues in zip(read_access_edca(), minimums)]
+    assert [*observations["pole_queues"], observations["phone_queues"][1]] == expected
 
 
 def test_probes_succeed_and_other_pages_lead_to_the_player(observations: Any) -> None:

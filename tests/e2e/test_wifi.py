@@ -73,7 +73,7 @@ def test_detected_phase_is_that_of_the_dtim_beacon(observations: Any) -> None:
     lags = [
         math.remainder(detected_time - time, DTIM_PERIOD) for time in observations["beacon_times"]
     ]
-    # A loaded host delays the guest's timers, so the earliest beacon gives the true phase.
+    # A busy guest sends some beacons late, so the earliest beacon gives the true phase.
     assert max(lags) == pytest.approx(0, abs=0.01)
 
 
