@@ -148,17 +148,17 @@ class AccessSite:
 
     def start_crowd(
         self,
-        name: str,
+        name: str | list[str],
         arrival_times_s: list[float],
         duration_s: float,
         client_kinds: Sequence[str] = ("page",),
     ) -> subprocess.Popen[bytes]:
-        """Each viewer starts `name` 1 s after its arrival. Viewers cycle through `client_kinds`."""
+        """Each viewer starts its `name` 1 s after arriving. They cycle through `client_kinds`."""
         phone = self.add_phone()
         options = {
             "url": GATEWAY_URL,
             "addresses": self.add_stations(phone, len(arrival_times_s)),
-            "name": name,
+            "names": name if isinstance(name, list) else [name] * len(arrival_times_s),
             "arrival_times_s": arrival_times_s,
             "client_kinds": client_kinds,
             "browse_s": 1,

@@ -97,10 +97,10 @@ async function fetchPlaylistUrls(url, agent) {
   return lines.filter((line) => /^[^#]/.test(line)).map((line) => new URL(line, url).href);
 }
 
-async function runHlsClient({ agent, sink, result }) {
+async function runHlsClient({ name, agent, sink, result }) {
   await sleep(1000 * options.browse_s);
   const tappedAt = performance.now();
-  const [mediaUrl] = await fetchPlaylistUrls(`${options.url}/hls${options.name}/index.m3u8`, agent);
+  const [mediaUrl] = await fetchPlaylistUrls(`${options.url}/hls${name}/index.m3u8`, agent);
   let lastUrl;
   while (performance.now() < endsAt) {
     const urls = await fetchPlaylistUrls(mediaUrl, agent);
@@ -118,7 +118,7 @@ async function runHlsClient({ agent, sink, result }) {
   return tappedAt;
 }
 
-async function runPageClient({ agent, sink, result }) {
+async function runPageClient({ name, agent, sink, result }) {
   await fetchFile(options.url, agent);
   let liveOrigin;
   const channel = new Channel(() => {
@@ -148,7 +148,7 @@ async function runPageClient({ agent, sink, result }) {
   await sleep(1000 * options.browse_s);
 
   const tappedAt = performance.now();
-  const session = new Session(options.name, channel, [() => sink]);
+  const session = new Session(name, channel, [() => sink]);
   while (performance.now() < endsAt) {
     const expectedAt = performance.now() + STATUS_INTERVAL_MS;
     await sleep(STATUS_INTERVAL_MS);
@@ -178,7 +178,7 @@ async function runViewer(index) {
   };
   const clientKind = options.client_kinds[index % options.client_kinds.length];
   const runClient = { page: runPageClient, hls: runHlsClient }[clientKind];
-  const tappedAt = await runClient({ agent, sink, result });
+  const tappedAt = await runClient({ name: options.names[index], agent, sink, result });
   sink.getStatus();
   const hasStarted = sink.startedAt !== null;
   return {
