@@ -7,7 +7,9 @@ from pathlib import Path
 from fleet_packages import build_package
 from mesh import Site
 from systemd_pole import install_pole
-from wifi_guest import run_guest
+from wifi_guest import GUEST_TEST_MARK, run_guest
+
+pytestmark = GUEST_TEST_MARK
 
 # It passes the check, hangs at its first start, and fails as on a bad configuration at the others.
 BAD_DAEMON = """

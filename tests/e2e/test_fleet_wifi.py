@@ -10,7 +10,9 @@ from fleet_wifi_scenario import RADIOS
 from mesh import Site
 from provisioned_site import NARROW_BACKBONE_OPTIONS, prepare_hwsim_options, provision_site
 from systemd_pole import install_radios
-from wifi_guest import run_scenario
+from wifi_guest import GUEST_TEST_MARK, run_scenario
+
+pytestmark = GUEST_TEST_MARK
 
 SURVEY = "name,x,y\ngate,0,0\nbarn,50,0\ncamp,100,0\n"
 

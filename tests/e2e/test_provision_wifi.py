@@ -60,7 +60,12 @@ def test_the_daemon_and_the_simulator_use_the_planned_rates(site: Site) -> None:
             channels=1, unicast_mbps=184, broadcast_mbps=36, range_m=97, interference_range_m=137
         ),
         "access": dict(
-            channels=6, channels_2ghz=0, unicast_mbps=72, broadcast_mbps=6, interference_range_m=608
+            channels=6,
+            channels_2ghz=0,
+            unicast_mbps=72,
+            broadcast_mbps=6,
+            interference_range_m=608,
+            max_stations=512,
         ),
     }
     summary = run_ridgecast_json(

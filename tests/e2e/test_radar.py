@@ -9,7 +9,9 @@ from mesh import Site
 from provisioned_site import provision_site
 from radar_scenario import RADIOS
 from systemd_pole import install_radios
-from wifi_guest import run_scenario
+from wifi_guest import GUEST_TEST_MARK, run_scenario
+
+pytestmark = GUEST_TEST_MARK
 
 SURVEY = "name,x,y,channel\ngate,0,0,116\nbarn,50,0,132\nmast,100,0,124\nshed,150,0,6\n"
 BACKBONE, GATE, BARN, SHED = 5500, 5580, 5660, 2437

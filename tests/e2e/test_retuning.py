@@ -16,7 +16,9 @@ from provisioned_site import (
 from retuning_scenario import OLD_POLES, PASSWORD, PHONE_ADDRESS, RADIOS
 from roaming_scenario import BSSIDS, SSID
 from systemd_pole import install_radios
-from wifi_guest import run_scenario
+from wifi_guest import GUEST_TEST_MARK, run_scenario
+
+pytestmark = GUEST_TEST_MARK
 
 SURVEY = "name,x,y\n" + "".join(f"{label},{50 * index},0\n" for index, label in enumerate(RADIOS))
 

@@ -13,8 +13,10 @@ from programs import ROOT
 from provisioned_site import TWO_POLES, provision_site, read_access_edca
 from roaming_scenario import BSSIDS, SSID
 from systemd_pole import install_pole
-from wifi_guest import run_scenario
+from wifi_guest import GUEST_TEST_MARK, run_scenario
 from wifi_scenario import CLIP
+
+pytestmark = GUEST_TEST_MARK
 
 
 @pytest.fixture(scope="module")
@@ -55,7 +57,9 @@ def test_the_radios_follow_the_plan(observations: Any, label: str, access_channe
 
 def test_linux_raises_the_contention_parameters_to_the_etsi_minimums(observations: Any) -> None:
     minimums = [[1, 7, 15, 0], [3, 15, 63, 0], [7, 15, 1023, 0], [3, 15, 1023, 0]]
-    expected = [list(map(max, *queues)) for queues in zip(read_access_edca(), minimums)]
+    expected = [
+        [max(pair) for pair in zip(*queues)] for queues in zip(read_access_edca(), minimums)
+    ]
     assert [*observations["pole_queues"], observations["phone_queues"][1]] == expected
 
 

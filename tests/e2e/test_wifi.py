@@ -7,8 +7,10 @@ import pytest
 
 import wifi_scenario
 from mesh import Site
-from wifi_guest import run_scenario
+from wifi_guest import GUEST_TEST_MARK, run_scenario
 from wifi_scenario import CLIP, PHONE, POLE, CUSTODIAN
+
+pytestmark = GUEST_TEST_MARK
 
 DTIM_PERIOD = 0.2048
 

@@ -15,6 +15,8 @@ from pathlib import Path
 from types import ModuleType
 from typing import Any
 
+import pytest
+
 from guest_image import ENTROPY_LIBRARY, KERNEL_CACHE, prepare_kernel, write_initramfs
 from programs import BIN, run_program
 from wifi_scenario import RESULT_PREFIX
@@ -23,7 +25,10 @@ SUCCESS_MARKER = "guest command succeeded"
 LOG_MARKER = "logs of the guest's poles"
 # On the guest's clock. The interrupt makes Python print where it was waiting.
 COMMAND_TIMEOUT_SECONDS = 600
-HOST_TIMEOUT_SECONDS = 540
+# The longest guest needs about 150 s of the host's CPU time, however loaded the host is.
+CPU_LIMIT_SECONDS = 600
+WALL_TIMEOUT_SECONDS = 3600
+GUEST_TEST_MARK = pytest.mark.timeout(WALL_TIMEOUT_SECONDS)
 
 INIT_SCRIPT = """#!/busybox sh
 set -e
@@ -93,16 +98,16 @@ def run_scenario(directory: Path, scenario: ModuleType, radio_count: int) -> Any
 
 
 def boot_kernel(kernel: Path, initramfs: Path) -> str:
-    """Returns the console's output, and QEMU's own messages."""
+    """Returns the console's output, and QEMU's own messages and exit status."""
     options = "-accel tcg -nic none -nodefaults -display none -serial stdio -no-reboot -m 2048"
     clock_options = "-icount shift=0,sleep=off -rtc clock=vm"
     # QEMU caches translated code by virtual address, so randomised addresses defeat the cache.
     parameters = "console=ttyS0 quiet panic=-1 mitigations=off cryptomgr.notests norandmaps nokaslr"
     result = run_program(
-        *("timeout", "--verbose", HOST_TIMEOUT_SECONDS, "qemu-system-x86_64", "-cpu", "Westmere"),
+        *("prlimit", f"--cpu={CPU_LIMIT_SECONDS}", "qemu-system-x86_64", "-cpu", "Westmere"),
         *(*options.split(), *clock_options.split()),
         *("-append", parameters, "-kernel", kernel, "-initrd", initramfs),
         expected_status=None,
-        timeout=2 * HOST_TIMEOUT_SECONDS,
+        timeout=WALL_TIMEOUT_SECONDS,
     )
-    return result.stdout + result.stderr
+    return f"{result.stdout}{result.stderr}QEMU exited with {result.returncode}"
