@@ -6,7 +6,7 @@ namespace ridgecast::media {
 
 std::pair<Duration, Duration> TimeRange::get_interval(Duration length) const {
   if (!last) return {start, duration ? start + *duration : length};
-  return {length - *last, length - *last + std::min(*last, duration.value_or(*last))};
+  return {length - *last, length - *last + duration.value_or(*last)};
 }
 
 SegmentRange SegmentRange::select_subrange(SegmentNumber from_segment,

@@ -43,6 +43,12 @@ TEST(SegmentRange, DoesNotMoveARangeThatStartsBeforeTheStream) {
   EXPECT_THROW(select_segments(kFeed, 4, {.last = 20s, .duration = 4s}), Failure);
 }
 
+TEST(SegmentRange, ADurationThatPassesTheEndIsStillRequested) {
+  const TimeRange range{.last = 4s, .duration = 10s};
+  EXPECT_EQ(range.get_interval(20s).second, 26s);
+  EXPECT_EQ(select_segments(kFeed, 10, range), (SegmentRange{8, 2, 4s}));
+}
+
 TEST(SegmentRange, RoundsOutwardsAndStopsAtTheEnd) {
   EXPECT_EQ(select_segments(kFeed, 100, {.start = 3s, .duration = 2s}), (SegmentRange{1, 2, 4s}));
   EXPECT_EQ(select_segments(kClip, 3, {.start = 3s, .duration = 1h}), (SegmentRange{1, 2, 2500ms}));
