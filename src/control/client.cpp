@@ -204,10 +204,11 @@ StreamPtr Client::select_version() {
 }
 
 void Client::append_segment(const LayerPayloads& payloads, bool is_source_lost,
-                            std::size_t backlog_count) {
-  connection_->call_method("append_segment",
-                           {{"is_source_lost", is_source_lost}, {"backlog_count", backlog_count}},
-                           payloads);
+                            std::size_t backlog_count, std::optional<FeedDelay> delay) {
+  connection_->call_method(
+      "append_segment",
+      {{"is_source_lost", is_source_lost}, {"backlog_count", backlog_count}, {"delay", delay}},
+      payloads);
 }
 
 void Client::resend_segment(SegmentKey key, const LayerPayloads& payloads) {

@@ -75,7 +75,7 @@ class Client {
   StreamPtr select_version();
   /// See Publication::append_segment().
   void append_segment(const LayerPayloads& payloads, bool is_source_lost = false,
-                      std::size_t backlog_count = 0);
+                      std::size_t backlog_count = 0, std::optional<FeedDelay> delay = {});
   /// See Publication::resend_segment(). `key` may be in a feed of finish_interrupted_feed().
   void resend_segment(SegmentKey key, const LayerPayloads& payloads);
   void finish_publication(Duration duration);

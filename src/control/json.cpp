@@ -37,6 +37,7 @@ BOOST_DESCRIBE_STRUCT(PublicationStatus, (),
                        leading_acknowledged_count, durable_count, missing_count, missing_segments,
                        lost_count, min_copy_count, backlog_bytes, packet_size, is_safe_to_leave,
                        storage_warning, error))
+BOOST_DESCRIBE_STRUCT(FeedDelay, (), (duration, cause))
 BOOST_DESCRIBE_STRUCT(Inventory::Run, (), (first, count, layer_count))
 BOOST_DESCRIBE_STRUCT(Inventory, (),
                       (runs, pole_runs, unreachable_pole_count, has_origin, new_disk_pole_count,
@@ -120,6 +121,18 @@ void from_json(const Json& json, StreamKind& kind) {
     throw_invalid_input("kind must be live, clip or prefix, not {}", format_json(json));
   }
 }
+
+void to_json(Json& json, DelayCause cause) {
+  json = boost::describe::enum_to_string(cause, "unknown");
+}
+void from_json(const Json& json, DelayCause& cause) {
+  if (!boost::describe::enum_from_string(json.get<std::string>().c_str(), cause)) {
+    throw_invalid_input("cause must be source, track, encoder or daemon, not {}",
+                        format_json(json));
+  }
+}
+void to_json(Json& json, const FeedDelay& delay) { write_members(json, delay); }
+void from_json(const Json& json, FeedDelay& delay) { read_members(json, delay); }
 
 void to_json(Json& json, const Error& error) {
   json = {{"code", to_string(error.code)}, {"number", error.code}, {"message", error.message}};

@@ -170,7 +170,8 @@ void RequestHandler::select_version(Message& /*request*/) {
 void RequestHandler::append_segment(Message& request) {
   get_or_throw(get_publication().append_segment(
       std::move(request.attachments), request.header.value("is_source_lost", false),
-      request.header.value("backlog_count", std::uint16_t{0})));
+      request.header.value("backlog_count", std::uint16_t{0}),
+      request.header.value("delay", std::optional<FeedDelay>())));
   send_result();
 }
 

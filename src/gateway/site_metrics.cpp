@@ -59,6 +59,11 @@ void add_report_metrics(MetricList& metrics, const PoleStatus& node) {
   }
   metrics.add_sample("node_loss_ratio", "Lost share of the neighbours' broadcasts",
                      report.loss_percent / 100.0, labels);
+  for (const telemetry::FeedDelayReport& feed : report.feed_delays) {
+    metrics.add_sample("feed_delay_seconds", "Time from a feed's capture to its publication",
+                       feed.delay_milliseconds / 1000.0,
+                       create_node_labels(node, {{"feed", feed.feed}}));
+  }
   if (!node.is_pole) return;
   for (const auto& [radio, percent] : {std::pair("backbone", report.backbone_busy_percent),
                                        std::pair("access", report.access_busy_percent)}) {

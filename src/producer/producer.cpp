@@ -155,9 +155,9 @@ class NodeProducer final : public Producer {
     }
 
     Result<> append_segment(std::vector<Bytes> payloads, bool is_source_lost,
-                            SegmentNumber backlog_count) override {
+                            SegmentNumber backlog_count, std::optional<FeedDelay> delay) override {
       if (writer_->is_open_feed()) {
-        (*producer_.lock())->record_feed_segment(*writer_, is_source_lost);
+        (*producer_.lock())->record_feed_segment(*writer_, is_source_lost, delay);
       }
       select_version();
       is_version_selected_ = false;
@@ -243,15 +243,17 @@ class NodeProducer final : public Producer {
     }
   }
 
-  void record_feed_segment(const StreamWriter& writer, bool is_source_lost) {
+  void record_feed_segment(const StreamWriter& writer, bool is_source_lost,
+                           std::optional<FeedDelay> delay) {
     const ndn::Name& name = writer.get_description().name;
     const TimePoint now = context_.environment.now();
     feed_sources_ = list_feed_sources();
     const auto source = std::ranges::find(feed_sources_, name, &FeedSource::name);
     if (source == feed_sources_.end())
-      return feed_sources_.push_back({name, now, now, writer.get_stream()});
+      return feed_sources_.push_back({name, now, now, writer.get_stream(), delay});
     source->stream = writer.get_stream();
     source->last_segment_at = now;
+    source->delay = delay;
     if (!is_source_lost) source->last_input_at = now;
   }
 

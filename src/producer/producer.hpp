@@ -1,5 +1,6 @@
 #pragma once
 
+#include "content/feed_delay.hpp"
 #include "custody/custody_context.hpp"
 #include "custody/inventory.hpp"
 
@@ -53,9 +54,11 @@ class Publication {
   virtual StreamPtr select_version() = 0;
   /// Appends the next segment, numbered from 0, with one payload for each layer. A live segment is
   /// available at once; a clip becomes visible only at finish_stream(). `is_source_lost` marks a
-  /// live segment that shows the slate. The caller already holds `backlog_count` later ones.
+  /// live segment that shows the slate. The caller already holds `backlog_count` later ones,
+  /// and has measured `delay`.
   virtual Result<> append_segment(std::vector<Bytes> payloads, bool is_source_lost = false,
-                                  SegmentNumber backlog_count = 0) = 0;
+                                  SegmentNumber backlog_count = 0,
+                                  std::optional<FeedDelay> delay = {}) = 0;
   /// Stores a missing segment of one of this feed's versions again. `payloads` must be those that
   /// were appended, because poles may hold a part of the segment.
   virtual Result<> resend_segment(SegmentKey key, std::span<const Bytes> payloads) = 0;
@@ -70,6 +73,8 @@ struct FeedSource {
   TimePoint last_segment_at;
   /// The version that it last wrote; null until that has opened.
   StreamPtr stream;
+  /// Of the last segment, if its client has measured it.
+  std::optional<FeedDelay> delay;
 };
 
 struct PublishRequest {

@@ -16,6 +16,8 @@ constexpr Percent kLowBatteryPercent = 20;
 constexpr Percent kCriticalBatteryPercent = 10;
 constexpr Percent kSaturatedBusyPercent = 90;
 constexpr Percent kFullCustodyPercent = 90;
+/// Beyond this, no viewer can be as close to the stage as a good session requires.
+constexpr Duration kCriticalFeedDelay = 8s;
 constexpr Duration kMaxBaseBacklog = 30s;
 /// Enhancement layers yield to viewers, so they may wait longer.
 constexpr Duration kMaxBacklog = 5min;
@@ -146,6 +148,12 @@ std::vector<Alert> find_report_alerts(NodeId id, const PoleReport& report) {
               fmt::format(
                   "Source lost: {} gets no picture. Check the video cable and the publish command.",
                   publishing.lost_feed));
+  }
+  for (const FeedDelayReport& feed : report.feed_delays) {
+    const FeedDelay delay{std::chrono::milliseconds(feed.delay_milliseconds), feed.cause};
+    if (!delay.is_late()) continue;
+    add_alert(late_feed, delay.duration >= kCriticalFeedDelay,
+              fmt::format("Late feed: {} is {}", feed.feed, describe_late_feed(delay)));
   }
   if (const Duration backlog = kSegmentDuration * publishing.base_backlog_count;
       backlog >= kMaxBaseBacklog) {

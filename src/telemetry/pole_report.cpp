@@ -16,7 +16,7 @@ constexpr std::uint8_t kFragmentType = 7;
 void visit_report_members(ReportFormat format, const auto& visit) {
   using namespace boost::mp11;
   using AllMembers = Members<PoleReport>;
-  using ExtendedMembers = mp_take_c<AllMembers, mp_size<AllMembers>::value - 2>;
+  using ExtendedMembers = mp_take_c<AllMembers, mp_size<AllMembers>::value - 3>;
   using BasicMembers = mp_take_c<AllMembers, mp_size<ExtendedMembers>::value - 2>;
   if (format == ReportFormat::basic) mp_for_each<BasicMembers>(visit);
   if (format == ReportFormat::extended) mp_for_each<ExtendedMembers>(visit);
@@ -77,8 +77,9 @@ bool shrink_report(PoleReport& report) {
   // The links are in order of cost. A state with a short reason, or none, still beats no report.
   return remove_last(report.links, kMaxReportedLinks / 4) ||
          remove_last(report.release.error, kMaxReportedErrorSize / 4) ||
-         remove_last(report.expired_keys, 0) || remove_last(report.lost_poles, 0) ||
-         remove_last(report.links, 0) || remove_last(report.release.error, 0) ||
+         remove_last(report.feed_delays, 1) || remove_last(report.expired_keys, 0) ||
+         remove_last(report.lost_poles, 0) || remove_last(report.links, 0) ||
+         remove_last(report.release.error, 0) || remove_last(report.feed_delays, 0) ||
          remove_last(report.publishing.lost_feed, 0);
 }
 

@@ -6,6 +6,7 @@
 #include "audience/counts.hpp"
 #include "base/identifiers.hpp"
 #include "base/time.hpp"
+#include "content/feed_delay.hpp"
 #include "ndn/name.hpp"
 
 namespace ridgecast::telemetry {
@@ -19,6 +20,7 @@ inline constexpr std::size_t kMaxLabeledLostPoles = 3;
 inline constexpr std::size_t kMaxReportedLabelSize = 40;
 inline constexpr std::size_t kMaxReportedErrorSize = 160;
 inline constexpr std::size_t kMaxReportedExpiredKeys = 4;
+inline constexpr std::size_t kMaxReportedFeedDelays = 16;
 /// How long a publisher stays on the map after its key has expired.
 inline constexpr Duration kExpiredCameraLifetime = 48h;
 
@@ -93,6 +95,16 @@ struct PublishingReport {
 BOOST_DESCRIBE_STRUCT(PublishingReport, (),
                       (lost_feed, lost_source_seconds, base_backlog_count, backlog_count))
 
+/// The FeedDelay of the newest segment of a feed that the reporting node publishes.
+struct FeedDelayReport {
+  std::string feed;
+  std::uint32_t delay_milliseconds = 0;
+  DelayCause cause{};
+
+  bool operator==(const FeedDelayReport&) const = default;
+};
+BOOST_DESCRIBE_STRUCT(FeedDelayReport, (), (feed, delay_milliseconds, cause))
+
 /// The measurements of one pole or publisher. The order of the described members is the wire
 /// format.
 struct PoleReport {
@@ -130,6 +142,7 @@ struct PoleReport {
   /// The LinkProperties::channel_id that goes with `access_busy_percent`; 0 if it is unknown.
   std::uint16_t access_channel_id = 0;
   std::vector<ExpiredKey> expired_keys;
+  std::vector<FeedDelayReport> feed_delays;  ///< The longest first.
 
   bool operator==(const PoleReport&) const = default;
 };
@@ -140,7 +153,7 @@ BOOST_DESCRIBE_STRUCT(PoleReport, (),
                        refusal_count, min_layer_count, max_layer_count, cache_used_bytes,
                        cache_limit_bytes, custody_used_bytes, custody_limit_bytes,
                        lost_segment_count, links, lost_poles, publishing, release, audience,
-                       lost_positions, access_channel_id, expired_keys))
+                       lost_positions, access_channel_id, expired_keys, feed_delays))
 
 /// The content of a report's Data packet. Carrying the signer's certificate costs less airtime than
 /// fetching it would.

@@ -8,6 +8,8 @@ namespace ridgecast::telemetry {
 namespace {
 
 constexpr Duration kSourceTimeout = 3 * kSegmentDuration;
+/// A feed that has had no segment for longer has stopped, and has no delay.
+constexpr Duration kFeedDelayLifetime = 30s;
 /// A disk that has less room than a segment needs is full.
 constexpr std::uint64_t kSegmentReserveBytes = 1 << 20;
 
@@ -76,6 +78,7 @@ PoleReport PoleSampler::sample_pole(const std::vector<StreamPtr>& live_streams) 
   sample_custody(report);
   sample_links(report);
   sample_publishing(report.publishing);
+  report.feed_delays = sample_feed_delays();
   sample_layers(report, live_streams);
   return report;
 }
@@ -126,6 +129,23 @@ void PoleSampler::sample_links(PoleReport& report) {
   }
   report.loss_percent = to_percent(loss_window_.get_loss_ratio());
   report.has_high_loss = loss_window_.has_high_loss();
+}
+
+std::vector<FeedDelayReport> PoleSampler::sample_feed_delays() {
+  constexpr std::size_t kMaxNameSize = UINT8_MAX;
+  std::vector<FeedDelayReport> delays;
+  for (const FeedSource& source : node_.get_producer()->list_feed_sources()) {
+    if (!source.delay ||
+        node_.get_environment().now() > source.last_segment_at + kFeedDelayLifetime)
+      continue;
+    const std::int64_t milliseconds =
+        std::min<std::int64_t>(source.delay->duration / 1ms, UINT32_MAX);
+    delays.push_back({source.name.to_uri().substr(0, kMaxNameSize),
+                      static_cast<std::uint32_t>(milliseconds), source.delay->cause});
+  }
+  std::ranges::stable_sort(delays, std::greater(), &FeedDelayReport::delay_milliseconds);
+  delays.resize(std::min(delays.size(), kMaxReportedFeedDelays));
+  return delays;
 }
 
 void PoleSampler::sample_publishing(PublishingReport& report) {

@@ -29,6 +29,7 @@ class PoleSampler {
   void sample_custody(PoleReport& report);
   void sample_radios(PoleReport& report);
   void sample_links(PoleReport& report);
+  std::vector<FeedDelayReport> sample_feed_delays();
   void sample_publishing(PublishingReport& report);
   void sample_layers(PoleReport& report, const std::vector<StreamPtr>& live_streams);
 

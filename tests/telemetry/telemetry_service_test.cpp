@@ -193,6 +193,30 @@ TEST_F(TelemetryServiceTest, ASourceIsLostDuringTheSlateAndAfterACrashButNotAfte
   EXPECT_TRUE(watch_alerts(20s).empty());
 }
 
+TEST_F(TelemetryServiceTest, ReportsEachFeedsDelayAndAnAlertWhileItIsLate) {
+  const auto feed = mesh.start_publication(0, "/site/live", StreamKind::live);
+  const auto publish_segments = [&](Duration delay) {
+    for (int index = 0; index < 4; ++index) {
+      EXPECT_TRUE(feed->append_segment(test::make_payloads(index), false, 0,
+                                       FeedDelay{delay, DelayCause::encoder}));
+      watch_alerts(kSegmentDuration);
+    }
+    return find_alerts(services[1]->get_collector().list_nodes(), 0s);
+  };
+  EXPECT_TRUE(publish_segments(250ms).empty());
+  const std::vector<PoleStatus> nodes = services[1]->get_collector().list_nodes();
+  EXPECT_EQ(std::ranges::find(nodes, get_identity(0).get_id(), &PoleStatus::id)
+                ->report.value()
+                .feed_delays,
+            (std::vector<FeedDelayReport>{{"/site/live", 250, DelayCause::encoder}}));
+  const std::vector<Alert> alerts = publish_segments(19s);
+  ASSERT_EQ(alerts.size(), 1);
+  EXPECT_EQ(alerts[0].cause, AlertCause::late_feed);
+  EXPECT_TRUE(alerts[0].is_critical);
+  EXPECT_TRUE(alerts[0].message.starts_with("Late feed: /site/live is 19.0 s late: the encoder"));
+  EXPECT_TRUE(publish_segments(250ms).empty());
+}
+
 TEST_F(TelemetryServiceTest, AFeedWithTwoPolesBuildsACustodyBacklog) {
   services.erase(3);
   mesh.kill_node(3);

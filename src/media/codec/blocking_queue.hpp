@@ -16,11 +16,13 @@ class BlockingQueue {
   explicit BlockingQueue(std::size_t capacity = SIZE_MAX) : capacity_(capacity) {}
 
   /// Waits for room. Throws if the queue is closed, which unwinds a cancelled producer.
-  void push(Item item) {
+  /// The item takes `size` units of the capacity.
+  void push(Item item, std::size_t size = 1) {
     std::unique_lock lock(mutex_);
-    changed_.wait(lock, [this] { return is_closed_ || items_.size() < capacity_; });
+    changed_.wait(lock, [this] { return is_closed_ || total_size_ < capacity_; });
     if (is_closed_) throw std::runtime_error("the queue is closed");
-    items_.push_back(std::move(item));
+    items_.emplace_back(std::move(item), size);
+    total_size_ += size;
     changed_.notify_all();
   }
 
@@ -32,7 +34,8 @@ class BlockingQueue {
       if (error_) std::rethrow_exception(error_);
       return std::nullopt;
     }
-    Item item = std::move(items_.front());
+    Item item = std::move(items_.front().first);
+    total_size_ -= items_.front().second;
     items_.pop_front();
     changed_.notify_all();
     return item;
@@ -42,11 +45,6 @@ class BlockingQueue {
   bool wait_until(std::chrono::steady_clock::time_point deadline) {
     std::unique_lock lock(mutex_);
     return changed_.wait_until(lock, deadline, [this] { return is_readable(); });
-  }
-
-  bool is_empty() {
-    const std::lock_guard lock(mutex_);
-    return items_.empty();
   }
 
   void close(const std::exception_ptr& error = nullptr) {
@@ -62,7 +60,8 @@ class BlockingQueue {
   std::size_t capacity_;
   std::mutex mutex_;
   std::condition_variable changed_;
-  std::deque<Item> items_;
+  std::deque<std::pair<Item, std::size_t>> items_;
+  std::size_t total_size_ = 0;
   bool is_closed_ = false;
   std::exception_ptr error_;
 };

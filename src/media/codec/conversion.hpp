@@ -8,6 +8,8 @@ namespace ridgecast::media {
 /// The audio conversion stretches the sound over a smaller timestamp error, and cuts or pads it for
 /// a larger one.
 inline constexpr Duration kMaxResampledError = 40ms;
+/// It can follow timestamps that run this much faster or slower than the samples, inaudibly.
+inline constexpr double kMaxSlewRate = 0.004;
 
 /// Replaces the missing colour tags of `frame` with what players assume.
 void complete_color_tags(AVFrame& frame);

@@ -86,10 +86,11 @@ Demuxer::Demuxer(const Input& input, bool is_live, std::function<bool()> is_stop
 }
 
 bool Demuxer::should_interrupt() {
-  is_interrupted_ = is_interrupted_ || is_stop_requested_() ||
-                    (key_check_ && key_check_->has_wrong_key()) ||
-                    (read_deadline_ && std::chrono::steady_clock::now() > *read_deadline_ &&
-                     should_disconnect_());
+  if (!is_interrupted_ && (is_stop_requested_() || (key_check_ && key_check_->has_wrong_key()) ||
+                           (read_deadline_ && std::chrono::steady_clock::now() > *read_deadline_ &&
+                            should_disconnect_()))) {
+    is_interrupted_ = true;
+  }
   return is_interrupted_;
 }
 
@@ -321,10 +322,7 @@ void Demuxer::record_dropped_track(const AVStream& stream) {
 }
 
 void Demuxer::queue_packet(PacketPtr packet) {
-  std::optional<Duration> arrival_time;
-  if (is_real_time_) {
-    arrival_time = duration_cast<Duration>(std::chrono::steady_clock::now().time_since_epoch());
-  }
+  const auto arrival_time = is_real_time_ ? std::optional(get_monotonic_time()) : std::nullopt;
   corrector_.correct_packet(*packet, audio_.is_candidate(get_stream(*packet)), arrival_time);
   packets_.push_back(std::move(packet));
 }

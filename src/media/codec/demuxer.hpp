@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <optional>
 #include <set>
 
@@ -42,6 +43,8 @@ class Demuxer {
   /// Returns the next packet of either track, with timestamps in kMicroseconds, or null at the end
   /// of the input. After kReadTimeout without data, it polls `should_disconnect`.
   PacketPtr read_packet(std::function<bool()> should_disconnect);
+  /// Makes a blocked or later read fail. Any thread may call it.
+  void cancel_reading() { is_interrupted_ = true; }
   /// Returns false once a read has failed or met the end, although packets may remain.
   bool is_open() const;
   /// After the last packet, throws if a read error ended the input, if it had no video, or if it
@@ -71,7 +74,7 @@ class Demuxer {
   std::function<bool()> is_stop_requested_;
   std::optional<std::chrono::steady_clock::time_point> read_deadline_;
   std::function<bool()> should_disconnect_;
-  bool is_interrupted_ = false;
+  std::atomic<bool> is_interrupted_ = false;
   NoticeHandler on_notice_;
   const FileSummary* verified_file_;
   std::size_t read_packet_count_ = 0;

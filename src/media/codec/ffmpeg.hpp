@@ -27,6 +27,10 @@ using NoticeHandler = std::function<void(const std::string&)>;
 /// The time base of all demuxed packets and decoded frames: that of Duration.
 inline constexpr AVRational kMicroseconds{1, AV_TIME_BASE};
 
+inline Duration get_monotonic_time() {
+  return duration_cast<Duration>(std::chrono::steady_clock::now().time_since_epoch());
+}
+
 inline std::string describe_status(int status) {
   std::array<char, AV_ERROR_MAX_STRING_SIZE> text{};
   return av_make_error_string(text.data(), text.size(), status);

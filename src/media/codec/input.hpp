@@ -9,8 +9,6 @@ namespace ridgecast::media {
 
 /// After this much silence a camera is opened again, and a listener accepts another sender.
 inline constexpr Duration kReadTimeout = 3s;
-/// A live source may run this much faster than real time, because it has its own clock.
-inline constexpr double kMaxSourceSpeed = 1.002;
 
 enum class InputKind {
   file,      ///< A regular file.

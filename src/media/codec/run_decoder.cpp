@@ -13,11 +13,12 @@ constexpr unsigned kMaxUndecodedPacketCount = 300;
 constexpr Duration kMaxPrimingDuration = 200ms;
 constexpr unsigned kMaxPrimingPacketCount = 4;
 
-/// Each decoder thread delays the pictures by one frame.
+/// Each further thread holds one picture, which delays a still screen until its next change.
 unsigned get_decoder_thread_count(const AVCodecParameters& codec, bool is_live) {
   constexpr unsigned kAutomaticThreadCount = 0;
   if (codec.codec_type == AVMEDIA_TYPE_AUDIO) return 1;
-  if (is_live) return 2;
+  constexpr std::int64_t kMaxSingleThreadPixelCount = 1920 * 1200;
+  if (is_live) return std::int64_t{codec.width} * codec.height > kMaxSingleThreadPixelCount ? 2 : 1;
   // With frame threads, the concealment of damage and its flag on the frame vary between runs.
   const bool has_concealment =
       codec.codec_id == AV_CODEC_ID_H264 || codec.codec_id == AV_CODEC_ID_MPEG4;

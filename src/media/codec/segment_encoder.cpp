@@ -44,11 +44,6 @@ SegmentEncoder::Worker& SegmentEncoder::get_next_worker() {
   return workers_[written_frame_count_ / kFramesPerSegment % workers_.size()];
 }
 
-bool SegmentEncoder::is_overloaded() {
-  return is_live_ && written_frame_count_ % kFramesPerSegment == 0 &&
-         !get_next_worker().pictures.is_empty();
-}
-
 void SegmentEncoder::write_picture(const AVFrame& picture) {
   get_next_worker().pictures.push(
       {FramePtr(av_frame_clone(&picture)), scene_detector_.detect_change(picture)});
@@ -88,7 +83,7 @@ void SegmentEncoder::run_worker(Worker& worker) {
     controller.choose_base_size();
     std::optional<Layers> layers;
     while (!(layers = encode_segment(input, controller))) controller.set_base_reduced(true);
-    worker.segments.push(std::move(*layers));
+    worker.segments.push({std::move(*layers), get_monotonic_time()});
   }
 }
 
@@ -137,17 +132,19 @@ std::optional<SegmentEncoder::Layers> SegmentEncoder::encode_pictures(
 }
 
 std::optional<EncodedSegment> SegmentEncoder::read_segment() {
-  auto layers = workers_[read_segment_count_++ % workers_.size()].segments.pop();
-  if (!layers) return std::nullopt;
-  SegmentSamples& base = layers->front();
-  EncodedSegment segment{.frame_count = static_cast<unsigned>(base.video_frames.size())};
+  auto result = workers_[read_segment_count_++ % workers_.size()].segments.pop();
+  if (!result) return std::nullopt;
+  auto& [layers, encoded_time] = *result;
+  SegmentSamples& base = layers.front();
+  EncodedSegment segment{.frame_count = static_cast<unsigned>(base.video_frames.size()),
+                         .timing = {.encoded_time = encoded_time}};
   while (base.audio_packets.size() * kFramesPerSegment <
          segment.frame_count * kAudioPacketsPerSegment) {
     auto packet = audio_packets_.pop();
     if (!packet) return std::nullopt;
     base.audio_packets.push_back(std::move(*packet));
   }
-  for (const SegmentSamples& layer : *layers) {
+  for (const SegmentSamples& layer : layers) {
     segment.payloads.push_back(encode_layer_payload(layer));
   }
   return segment;

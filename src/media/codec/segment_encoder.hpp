@@ -19,8 +19,6 @@ class SegmentEncoder {
   /// Precedes the first picture.
   void start_stream(const Ladder& ladder);
   void write_picture(const AVFrame& picture);
-  /// Returns true if a live segment is due to start while every worker is still busy.
-  bool is_overloaded();
   void write_samples(std::span<const StereoSample> samples);
   /// The samples written so far must last at least as long as the pictures.
   void finish_stream();
@@ -41,7 +39,8 @@ class SegmentEncoder {
     explicit Worker(std::size_t queue_capacity) : pictures(queue_capacity) {}
 
     BlockingQueue<Picture> pictures;
-    BlockingQueue<Layers> segments;
+    /// Each with the time at which it was finished.
+    BlockingQueue<std::pair<Layers, Duration>> segments;
     std::jthread thread;
   };
   /// The pictures of one segment, read on demand and kept in case the segment is restarted.

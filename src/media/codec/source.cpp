@@ -24,7 +24,13 @@ void Source::cancel_reading() {
 }
 
 bool Source::should_stop() const {
-  return is_cancelled_ || (options_.is_stop_requested && options_.is_stop_requested());
+  if (is_cancelled_) return true;
+  if (!options_.is_stop_requested || !options_.is_stop_requested()) return false;
+  // An SRT connection still holds what it received during its latency.
+  const Duration now = get_monotonic_time();
+  Duration no_stop_time = Duration::max();
+  stop_time_.compare_exchange_strong(no_stop_time, now + get_srt_latency());
+  return !is_connected_ || now >= stop_time_.load();
 }
 
 void Source::read_runs() {
@@ -102,20 +108,34 @@ void Source::read_run() {
 }
 
 void Source::decode_run(Demuxer& demuxer) {
+  // It precedes the decoder, which refers to its streams.
+  std::optional<PacketBuffer> buffer;
+  if (options_.is_real_time()) buffer.emplace(demuxer, [&] { return read_packet(demuxer); });
+  SourcePacket input;
   const auto push_frame = [&](FramePtr frame) {
     if (rejected_run_index_ == run_count_)
       throw_invalid_input("{} was refused", options_.input.display_name);
-    frames_.push({std::move(frame), run_count_, demuxer.is_audio_expected()});
+    frames_.push({std::move(frame), run_count_, input.is_audio_expected, input.arrival_time});
   };
   RunDecoder decoder(options_, push_frame, std::bind_front(&Source::report_once, this));
-  while (const PacketPtr packet = should_stop() ? nullptr : read_packet(demuxer))
-    decoder.decode_packet(demuxer.get_stream(*packet), *packet);
+  while (auto next_input = buffer ? buffer->pop_packet() : read_packet(demuxer)) {
+    input = std::move(*next_input);
+    decoder.decode_packet(*input.stream, *input.packet);
+  }
   decoder.flush_frames();
   if (!should_stop()) demuxer.check_end();
   decoder.check_end();
 }
 
-PacketPtr Source::read_packet(Demuxer& demuxer) {
+void Source::pace_pipe(const AVPacket& packet, bool is_audio) {
+  if (packet.dts == AV_NOPTS_VALUE) return;
+  const Duration due_time = start_time_ + pipe_pacer_.get_due_time(is_audio, Duration(packet.dts));
+  while (get_monotonic_time() < due_time && !should_stop())
+    std::this_thread::sleep_for(std::min(due_time - get_monotonic_time(), kSenderPollInterval));
+}
+
+std::optional<SourcePacket> Source::read_packet(Demuxer& demuxer) {
+  if (should_stop()) return std::nullopt;
   PacketPtr packet = demuxer.read_packet([this] { return should_disconnect(); });
   if (is_draining_srt_buffer()) {
     // The next sender must be able to connect during the latency of the previous one.
@@ -125,12 +145,18 @@ PacketPtr Source::read_packet(Demuxer& demuxer) {
     acceptor_.reset();
   }
   for (const std::string& notice : demuxer.get_track_notices()) report_once(notice);
-  return packet;
+  if (!packet) return std::nullopt;
+  const AVStream& stream = demuxer.get_stream(*packet);
+  if (options_.is_live && options_.input.kind == InputKind::pipe)
+    pace_pipe(*packet, stream.codecpar->codec_type == AVMEDIA_TYPE_AUDIO);
+  return SourcePacket{std::move(packet), &stream, demuxer.is_audio_expected(),
+                      get_monotonic_time()};
 }
 
 void Source::report_once(const std::string& notice) {
   // A listener's senders could otherwise grow the set without limit.
   constexpr std::size_t kMaxNoticeCount = 100;
+  const std::lock_guard lock(notices_mutex_);
   if (reported_notices_.size() < kMaxNoticeCount && reported_notices_.insert(notice).second) {
     options_.on_notice(notice);
   }

@@ -3,7 +3,8 @@
 #include <atomic>
 #include <set>
 
-#include "media/codec/blocking_queue.hpp"
+#include "media/codec/packet_buffer.hpp"
+#include "media/codec/pipe_pacer.hpp"
 #include "media/codec/sender_acceptor.hpp"
 #include "media/codec/transcode_options.hpp"
 
@@ -15,6 +16,8 @@ struct SourceFrame {
   /// Counts connections, or passes over a file. Timestamps are comparable only within one run.
   unsigned run_index = 0;
   bool is_audio_expected = false;
+  /// Of the packet that made the decoder output the frame.
+  Duration arrival_time{};
 };
 
 /// Demuxes and decodes an input on its own thread, reconnecting or looping as `options` asks.
@@ -39,7 +42,8 @@ class Source {
   void read_runs();
   void read_run();
   void decode_run(Demuxer& demuxer);
-  PacketPtr read_packet(Demuxer& demuxer);
+  std::optional<SourcePacket> read_packet(Demuxer& demuxer);
+  void pace_pipe(const AVPacket& packet, bool is_audio);
   void report_once(const std::string& notice);
   void report_failure(const std::exception& failure);
 
@@ -52,6 +56,11 @@ class Source {
   std::optional<SenderAcceptor> acceptor_;
   unsigned run_count_ = 0;
   std::string last_failure_;
+  Duration start_time_ = get_monotonic_time();
+  PipePacer pipe_pacer_;
+  /// When reading ends, once a stop has been requested.
+  mutable std::atomic<Duration> stop_time_ = Duration::max();
+  std::mutex notices_mutex_;
   std::set<std::string> reported_notices_;
   BlockingQueue<SourceFrame> frames_{16};
   std::jthread thread_;

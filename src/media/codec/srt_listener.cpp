@@ -2,6 +2,7 @@
 
 #include <dlfcn.h>
 
+#include <atomic>
 #include <thread>
 
 namespace ridgecast::media {
@@ -13,6 +14,8 @@ constexpr int kPeerIdleTimeoutOption = 55;      // SRTO_PEERIDLETIMEO
 
 thread_local bool is_srt_listener_started = false;
 thread_local bool is_srt_buffer_draining = false;
+std::atomic<int> measured_socket = -1;
+std::atomic<Duration> srt_latency;
 
 template <typename Function>
 Function* find_srt_function(const char* name) {
@@ -30,6 +33,8 @@ int get_srt_option(int socket, int option) {
 }  // namespace
 
 bool has_started_srt_listener() { return is_srt_listener_started; }
+
+Duration get_srt_latency() { return srt_latency; }
 
 bool is_draining_srt_buffer() { return is_srt_buffer_draining; }
 
@@ -65,6 +70,8 @@ extern "C" [[gnu::visibility("default")]] int srt_recvmsg(int socket, char* buff
   constexpr Duration kRetryInterval = 2ms;
   constexpr Duration kMaxClockDrift = 1s;
   static const auto receive = find_srt_function<decltype(srt_recvmsg)>("srt_recvmsg");
+  if (measured_socket.exchange(socket) != socket)
+    srt_latency = 1ms * get_srt_option(socket, kReceiveLatencyOption);
   int status = receive(socket, buffer, size);
   if (status >= 0) return status;
   const auto deadline = std::chrono::steady_clock::now() + kMaxClockDrift +

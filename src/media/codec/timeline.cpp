@@ -34,11 +34,12 @@ Duration get_samples_duration(std::int64_t sample_count) {
 }  // namespace
 
 Timeline::Timeline(FrameSize max_size, TrackLagLimits lag_limits, bool is_live,
-                   TimelineHandlers handlers)
+                   TimelineHandlers handlers, FeedClock* clock)
     : max_size_(max_size),
       lag_limits_(lag_limits),
       max_audio_overlap_(is_live ? kMaxDroppedOverlap : kMaxResampledError),
       handlers_(std::move(handlers)),
+      clock_(clock),
       video_filters_(kFrameTimeBase,
                      [this](FramePtr picture) { output_picture(std::move(picture)); }),
       audio_filters_({1, kAudioSampleRate}, [this](FramePtr audio) { output_audio(*audio); }),
@@ -50,6 +51,7 @@ void Timeline::add_frame(SourceFrame source_frame) {
     end_run();
     early_audio_.clear();
   }
+  arrival_time_ = source_frame.arrival_time;
   if (source_frame.frame->nb_samples > 0) {
     add_audio(std::move(source_frame.frame));
   } else {
@@ -89,6 +91,8 @@ void Timeline::begin_run(const AVFrame& first_picture) {
   next_input_index_ = frame_count_;
   video_lag_.begin_run(output_time);
   audio_lag_.begin_run(output_time);
+  if (clock_ != nullptr) clock_->begin_run();
+  picture_smoother_ = {};
   has_dropped_early_audio_ = false;
   slate_frame_count_ = 0;
   slate_delay_ = {};
@@ -128,9 +132,29 @@ void Timeline::fill_outage(std::int64_t frame_count) {
   slate_frame_count_ += frame_count;
 }
 
-void Timeline::resume_after_slate(Duration timestamp, Duration track_end) {
+Duration Timeline::get_output_time(const AVFrame& frame) const {
+  const Duration correction = clock_ != nullptr ? clock_->get_correction(frame.nb_samples > 0) : 0s;
+  return Duration(frame.pts) + run_offset_.value_or(0s) + correction;
+}
+
+Duration Timeline::schedule_frame(const AVFrame& frame, TrackLag& lag) {
+  Duration time = Duration(frame.pts) + run_offset_.value_or(0s);
+  if (clock_ != nullptr) {
+    time = clock_->schedule_frame(
+        {.is_audio = frame.nb_samples > 0,
+         .timestamp = Duration(frame.pts),
+         .time = time,
+         .duration = Duration(frame.pkt_duration),
+         .arrival_time = arrival_time_,
+         .padding_end = get_frames_duration(std::llround(to_frames(lag.get_padding_end())))});
+  }
+  lag.record_frame(time, get_frames_duration(get_leading_frame_count()));
+  return time;
+}
+
+void Timeline::resume_after_slate(const AVFrame& frame, Duration track_end) {
   if (!run_offset_) return;
-  const Duration time = timestamp + *run_offset_;
+  const Duration time = get_output_time(frame);
   if (slate_frame_count_ > 0) {
     const Duration slate = get_frames_duration(std::exchange(slate_frame_count_, 0));
     slate_delay_ = std::clamp(track_end - time, Duration{}, slate);
@@ -178,7 +202,8 @@ void Timeline::remove_backward_step(const AVFrame& picture) {
 
 void Timeline::remove_backward_audio_step(const AVFrame& audio) {
   const Duration timestamp(audio.pts);
-  const Duration overlap = audio_end_time_ - (timestamp + *run_offset_);
+  const Duration overlap =
+      audio_end_timestamp_.value_or(timestamp) + audio_offset_ - (timestamp + *run_offset_);
   if (audio_end_time_ > 0s && overlap > kMaxResampledError) {
     // A step that undoes earlier gaps is jitter, and delays for it would accumulate.
     const bool is_removed = overlap - audio_gap_total_ > max_audio_overlap_;
@@ -197,9 +222,9 @@ void Timeline::add_picture(FramePtr picture) {
   report_larger_picture(*picture);
   const bool is_first_picture = !picture_timestamp_;
   remove_backward_step(*picture);
-  resume_after_slate(Duration(picture->pts), get_frames_duration(frame_count_));
-  const Duration time = Duration(picture->pts) + *run_offset_;
-  video_lag_.record_frame(time, get_frames_duration(get_leading_frame_count()));
+  picture->pts = picture_smoother_.smooth_timestamp(Duration(picture->pts)).count();
+  resume_after_slate(*picture, get_frames_duration(frame_count_));
+  const Duration time = schedule_frame(*picture, video_lag_);
   const double position = to_frames(time);
   const std::int64_t gap_index = std::max({video_end_index_, next_input_index_, frame_count_});
   if (!is_first_picture && position > static_cast<double>(gap_index + kMinReportedGapFrames)) {
@@ -226,11 +251,11 @@ void Timeline::add_audio(FramePtr audio) {
     }
     return;
   }
-  resume_after_slate(Duration(audio->pts), get_samples_duration(sample_count_));
+  resume_after_slate(*audio, get_samples_duration(sample_count_));
   remove_backward_audio_step(*audio);
-  audio->pts += run_offset_->count();
-  const Duration time(audio->pts);
-  audio_lag_.record_frame(time, get_frames_duration(get_leading_frame_count()));
+  const Duration time = schedule_frame(*audio, audio_lag_);
+  audio_offset_ = *run_offset_;
+  audio->pts = time.count();
   // The resampler would buffer a long gap as silence, and release it slowly.
   if (time > audio_end_time_ + kAudioPadding) audio_filters_.flush_frames();
   audio_end_time_ = time + Duration(audio->pkt_duration);
@@ -279,10 +304,14 @@ void Timeline::output_silence_until(std::int64_t sample_index) {
 void Timeline::pad_lagging_track(bool is_audio_expected) {
   if (!run_offset_) return;
   const Duration leading_time = get_frames_duration(get_leading_frame_count());
-  repeat_picture_until(std::llround(to_frames(video_lag_.advance_padding(leading_time))));
+  const auto advance_padding = [&](TrackLag& lag) {
+    const auto timeout =
+        clock_ != nullptr ? clock_->get_track_timeout(&lag == &audio_lag_) : std::nullopt;
+    return std::llround(to_frames(lag.advance_padding(leading_time, timeout)));
+  };
+  repeat_picture_until(advance_padding(video_lag_));
   if (is_audio_expected) {
-    output_silence_until(std::llround(to_frames(audio_lag_.advance_padding(leading_time))) *
-                         kSamplesPerFrame);
+    output_silence_until(advance_padding(audio_lag_) * kSamplesPerFrame);
   } else if (frame_count_ > kFramesPerSegment) {
     // A track may still appear, so only whole segments get silence, and the encoder's look-ahead.
     const std::int64_t end_index = (frame_count_ - 1) / kFramesPerSegment * kFramesPerSegment + 1;

@@ -1,10 +1,12 @@
 #pragma once
 
 #include "media/codec/audio_encoder.hpp"
+#include "media/codec/feed_clock.hpp"
 #include "media/codec/filter_chain.hpp"
 #include "media/codec/picture_size_probe.hpp"
 #include "media/codec/polarity_corrector.hpp"
 #include "media/codec/source.hpp"
+#include "media/codec/timestamp_smoother.hpp"
 #include "media/codec/track_lag.hpp"
 
 namespace ridgecast::media {
@@ -23,7 +25,9 @@ struct TimelineHandlers {
 /// comes from its timestamp, never from a count of frames, so the tracks cannot drift apart.
 class Timeline {
  public:
-  Timeline(FrameSize max_size, TrackLagLimits lag_limits, bool is_live, TimelineHandlers handlers);
+  /// `clock` corrects the timestamps of a real-time source, and is null for a recording.
+  Timeline(FrameSize max_size, TrackLagLimits lag_limits, bool is_live, TimelineHandlers handlers,
+           FeedClock* clock = nullptr);
 
   /// Makes the stream large enough for pictures of `size`. It precedes any frame.
   void expect_picture_size(PictureSize size) { largest_picture_ = size; }
@@ -46,7 +50,11 @@ class Timeline {
   void create_ladder(const AVFrame& first_picture);
   void report_larger_picture(const AVFrame& picture);
   void flush_filters();
-  void resume_after_slate(Duration timestamp, Duration track_end);
+  /// Returns the output time that the timestamp of `frame` has with the current corrections.
+  Duration get_output_time(const AVFrame& frame) const;
+  /// Returns the final output time of `frame`.
+  Duration schedule_frame(const AVFrame& frame, TrackLag& lag);
+  void resume_after_slate(const AVFrame& frame, Duration track_end);
   /// Delays the rest of the run if `picture` is earlier than the previous one.
   void remove_backward_step(const AVFrame& picture);
   /// Delays the rest of the run if `audio` steps back by more than earlier gaps explain.
@@ -68,11 +76,15 @@ class Timeline {
   /// A larger backward step of the audio delays both tracks.
   Duration max_audio_overlap_;
   TimelineHandlers handlers_;
+  FeedClock* clock_;
+  /// Of the frame that is being added.
+  Duration arrival_time_{};
   std::optional<Ladder> ladder_;
   FilterChain video_filters_;
   FilterChain audio_filters_;
   TrackLag video_lag_;
   TrackLag audio_lag_;
+  TimestampSmoother picture_smoother_;
   PolarityCorrector polarity_corrector_;
   bool has_reported_polarity_ = false;
 
@@ -93,6 +105,8 @@ class Timeline {
   Duration audio_end_time_{};
   /// The source timestamp at which it ends.
   std::optional<Duration> audio_end_timestamp_;
+  /// The `run_offset_` of that audio.
+  Duration audio_offset_{};
   /// The gaps in the run's audio timestamps that no backward step has undone.
   Duration audio_gap_total_{};
   /// The source timestamp of the run's newest picture.

@@ -7,7 +7,6 @@ namespace {
 
 /// Multiplexers and decoders put this much between two tracks that are on time.
 constexpr Duration kInterleavingLag = 1s;
-constexpr Duration kOverlapTolerance = 100ms;
 /// A decoder holds up to this much through a pause, which does not make its track late.
 constexpr Duration kMaxDecoderDelay = 250ms;
 
@@ -39,12 +38,12 @@ void TrackLag::record_frame(Duration time, Duration leading_time) {
                          to_seconds(padding_end_)));
 }
 
-Duration TrackLag::advance_padding(Duration leading_time) {
+Duration TrackLag::advance_padding(Duration leading_time, std::optional<Duration> timeout) {
   const bool has_ended = leading_time > arrival_time_ + limits_.maximum;
   const Duration max_lag = has_ended ? kInterleavingLag
                                      : std::clamp(arrival_time_ - frame_time_ + kInterleavingLag,
                                                   limits_.initial, limits_.maximum);
-  padding_end_ = std::max(padding_end_, leading_time - max_lag);
+  padding_end_ = std::max(padding_end_, leading_time - timeout.value_or(max_lag));
   if (state_ == State::on_time && padding_end_ > frame_time_ + kOverlapTolerance) {
     state_ = State::missing;
     on_notice_(fmt::format("No {} since {:.1f} s: padding that track", track_name_,

@@ -13,6 +13,12 @@ struct TrackLagLimits {
   Duration maximum;
 };
 
+inline constexpr TrackLagLimits kLiveLagLimits{.initial = 6s, .maximum = 30s};
+/// The encoded video that waits for its audio takes 23 MB a minute.
+inline constexpr TrackLagLimits kClipLagLimits{.initial = 10min, .maximum = 10min};
+/// A frame that is further than this in the padding is late.
+inline constexpr Duration kOverlapTolerance = 100ms;
+
 /// Decides when a track that is behind the other one is padded, and reports what that costs. All
 /// times are output times; `leading_time` is the end of the track that is ahead.
 class TrackLag {
@@ -25,8 +31,10 @@ class TrackLag {
   /// Both tracks were extended by `duration`.
   void skip_outage(Duration duration);
   void record_frame(Duration time, Duration leading_time);
-  /// Returns the time up to which the track must be output now, with padding if necessary.
-  Duration advance_padding(Duration leading_time);
+  /// Returns the time up to which the track must be output now, with padding if necessary. A
+  /// `timeout` replaces the limits.
+  Duration advance_padding(Duration leading_time, std::optional<Duration> timeout);
+  Duration get_padding_end() const { return padding_end_; }
 
  private:
   enum class State { on_time, missing, late };

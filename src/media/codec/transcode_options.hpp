@@ -16,15 +16,29 @@ struct TranscodeOptions {
   Preset preset = kStandardPreset;
   /// Optional, and polled from another thread. Once it returns true, the stream ends normally.
   std::function<bool()> is_stop_requested;
-  /// Called from other threads when a live source connects or is lost, or the encoder lags.
+  /// Called from other threads when a live source connects or is lost, or a track has a flaw.
   std::function<void(const std::string&)> on_notice = [](const std::string&) {};
+
+  /// Returns true if the input's frames arrive as they are captured.
+  bool is_real_time() const { return is_live && input.kind != InputKind::file; }
+};
+
+/// Where a live segment has spent its time. Times are on the clock of get_monotonic_time().
+struct SegmentTiming {
+  /// From the capture of the frame that completed the segment until its arrival.
+  Duration source_delay{};
+  /// How far the other track was beyond the segment's end by then.
+  Duration track_delay{};
+  Duration arrival_time{};
+  Duration encoded_time{};
+  /// The feed was showing the slate when this segment was complete.
+  bool is_source_lost = false;
 };
 
 struct EncodedSegment {
   std::vector<Bytes> payloads;  ///< One for each layer, base first.
   unsigned frame_count = 0;
-  /// The feed was showing the slate when this segment was complete.
-  bool is_source_lost = false;
+  SegmentTiming timing;
 };
 
 }  // namespace ridgecast::media

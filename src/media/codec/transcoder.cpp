@@ -1,6 +1,5 @@
 #include "media/codec/transcoder.hpp"
 
-#include "media/codec/outage_timer.hpp"
 #include "media/codec/segment_encoder.hpp"
 #include "media/codec/timeline.hpp"
 
@@ -9,11 +8,7 @@ namespace {
 
 using Clock = std::chrono::steady_clock;
 
-constexpr TrackLagLimits kLiveLagLimits{.initial = 6s, .maximum = 30s};
-/// The encoded video that waits for its audio takes 23 MB a minute.
-constexpr TrackLagLimits kClipLagLimits{.initial = 10min, .maximum = 10min};
 constexpr Duration kOutagePollInterval = 100ms;
-constexpr unsigned kMaxBurstSegmentCount = 4;
 
 void check_options(const TranscodeOptions& options) {
   const std::string& name = options.input.display_name;
@@ -48,7 +43,11 @@ class Transcoder::Pipeline {
     if (!ladder_) ladder_ = ladders_.pop();
     auto segment = ladder_ ? encoder_.read_segment() : std::nullopt;
     if (!segment) ladders_.pop();  // Throws the error that ended the conversion, if any.
-    if (segment) segment->is_source_lost = is_source_lost_;
+    if (const auto timing = segment ? timings_.pop() : std::nullopt) {
+      const Duration encoded_time = std::max(segment->timing.encoded_time, timing->encoded_time);
+      segment->timing = *timing;
+      segment->timing.encoded_time = encoded_time;
+    }
     return segment;
   }
 
@@ -56,25 +55,28 @@ class Transcoder::Pipeline {
 
  private:
   void run_conversion() try {
-    Timeline timeline(
-        options_.preset.max_size, options_.is_live ? kLiveLagLimits : kClipLagLimits,
-        options_.is_live,
-        {std::bind_front(&Pipeline::start_stream, this),
-         std::bind_front(&Pipeline::write_picture, this),
-         std::bind_front(&SegmentEncoder::write_samples, &encoder_), options_.on_notice});
+    Timeline timeline(options_.preset.max_size, options_.is_live ? kLiveLagLimits : kClipLagLimits,
+                      options_.is_live,
+                      {std::bind_front(&Pipeline::start_stream, this),
+                       std::bind_front(&Pipeline::write_picture, this),
+                       std::bind_front(&Pipeline::write_samples, this), options_.on_notice},
+                      options_.is_real_time() ? &clock_ : nullptr);
     if (verified_file_) timeline.expect_picture_size(verified_file_->largest_picture);
     std::exception_ptr input_failure;
     try {
       convert_frames(timeline);
     } catch (const Failure&) {
       // A feed keeps what was read before the error.
-      if (!options_.is_live || !has_picture_) throw;
+      if (!options_.is_live || frame_count_ == 0) throw;
       input_failure = std::current_exception();
     }
     end_run(timeline);
+    record_timing(/*track_delay=*/0s);
+    timings_.close();
     encoder_.finish_stream();
     if (input_failure) ladders_.close(input_failure);
   } catch (...) {
+    timings_.close();
     encoder_.cancel_stream();
     throw;
   }
@@ -97,10 +99,12 @@ class Transcoder::Pipeline {
     // The previous run can fail as it is flushed, which must not count against this one.
     if (frame->run_index != run_index_) end_run(timeline);
     run_index_ = frame->run_index;
+    arrival_time_ = frame->arrival_time;
+    is_audio_expected_ = frame->is_audio_expected;
+    if (timeline.is_in_run()) is_source_lost_ = false;
     timeline.add_frame(std::move(*frame));
-    if (!timeline.is_in_run()) return true;
-    is_source_lost_ = false;
-    outage_timer_.record_progress(timeline.get_leading_frame_count(), get_elapsed_time());
+    if (timeline.is_in_run())
+      clock_.record_progress(timeline.get_leading_frame_count(), get_monotonic_time());
     return true;
   }
 
@@ -125,22 +129,21 @@ class Transcoder::Pipeline {
   /// Waits briefly for a live source and outputs any slate that is due. Returns true if the source
   /// has no frame yet.
   bool fill_outage(Timeline& timeline) {
-    if (!options_.is_live || options_.input.kind == InputKind::file || !has_picture_) return false;
+    if (!options_.is_real_time() || frame_count_ == 0) return false;
     const bool has_frame = source_.get_frames().wait_until(Clock::now() + kOutagePollInterval);
     // Audio that precedes a run's first picture does not advance the feed.
     const bool is_in_run = timeline.is_in_run() && run_index_ != rejected_run_index_;
     if (has_frame && is_in_run) return false;
     const bool is_connected = source_.is_connected() && is_in_run;
-    if (const auto frame_count =
-            outage_timer_.take_slate_frames(is_connected, get_elapsed_time())) {
+    const Duration now = get_monotonic_time();
+    if (const auto frame_count = clock_.take_slate_frames(is_connected, now)) {
+      arrival_time_ = now;
       if (!is_connected) end_run(timeline);
       is_source_lost_ = true;
       timeline.fill_outage(frame_count);
     }
     return !has_frame;
   }
-
-  Duration get_elapsed_time() const { return duration_cast<Duration>(Clock::now() - start_time_); }
 
   void start_stream(const Ladder& ladder) {
     encoder_.start_stream(ladder);
@@ -149,20 +152,40 @@ class Transcoder::Pipeline {
 
   void write_picture(const AVFrame& picture, std::int64_t frame_index) {
     if (is_past_end(frame_index)) return;
-    if (options_.is_live && !options_.input.can_reconnect()) {
-      const double speed = options_.input.kind == InputKind::pipe ? kMaxSourceSpeed : 1;
-      std::this_thread::sleep_until(start_time_ + get_frames_duration(frame_index) / speed);
+    if (options_.is_live && !options_.is_real_time()) {
+      arrival_time_ = start_time_ + get_frames_duration(frame_index);
+      std::this_thread::sleep_for(arrival_time_ - get_monotonic_time());
     }
-    if (frame_index % kFramesPerSegment == 0) check_overload();
     encoder_.write_picture(picture);
-    has_picture_ = true;
+    ++frame_count_;
+    record_complete_segments();
   }
 
-  /// A burst of input also occupies every worker, but only briefly.
-  void check_overload() {
-    overloaded_segment_count_ = encoder_.is_overloaded() ? overloaded_segment_count_ + 1 : 0;
-    if (overloaded_segment_count_ != kMaxBurstSegmentCount) return;
-    options_.on_notice("The encoder is slower than real time: try --preset light");
+  void write_samples(std::span<const StereoSample> samples) {
+    encoder_.write_samples(samples);
+    sample_count_ += std::ssize(samples);
+    record_complete_segments();
+  }
+
+  void record_complete_segments() {
+    const std::int64_t audio_frame_count = sample_count_ * kFrameRate / kAudioSampleRate;
+    while (std::min(frame_count_, audio_frame_count) >= segment_end_index_) {
+      // A file's audio is read ahead of its time, so only its pictures can be held up. A source
+      // without audio is not late because its start has waited for a track to appear.
+      const std::int64_t leading_count =
+          options_.is_real_time() ? std::max(frame_count_, audio_frame_count) : frame_count_;
+      record_timing(is_audio_expected_ ? get_frames_duration(leading_count - segment_end_index_)
+                                       : 0s);
+    }
+  }
+
+  void record_timing(Duration track_delay) {
+    timings_.push({.source_delay = is_source_lost_ ? 0s : clock_.get_source_delay(),
+                   .track_delay = track_delay,
+                   .arrival_time = arrival_time_,
+                   .encoded_time = get_monotonic_time(),
+                   .is_source_lost = is_source_lost_});
+    segment_end_index_ += kFramesPerSegment;
   }
 
   bool is_past_end(std::int64_t frame_index) const {
@@ -173,11 +196,18 @@ class Transcoder::Pipeline {
   std::optional<FileSummary> verified_file_;
   unsigned run_index_ = 0;
   unsigned rejected_run_index_ = 0;
-  Clock::time_point start_time_ = Clock::now();
-  OutageTimer outage_timer_;
-  bool has_picture_ = false;
-  std::atomic<bool> is_source_lost_ = false;
-  unsigned overloaded_segment_count_ = 0;
+  Duration start_time_ = get_monotonic_time();
+  FeedClock clock_{options_.on_notice};
+  /// When the input that is being converted arrived, or was due.
+  Duration arrival_time_{};
+  bool is_audio_expected_ = false;
+  bool is_source_lost_ = false;
+  /// What the encoder has been given.
+  std::int64_t frame_count_ = 0;
+  std::int64_t sample_count_ = 0;
+  /// One for each segment that ends before `segment_end_index_`.
+  BlockingQueue<SegmentTiming> timings_;
+  std::int64_t segment_end_index_ = kFramesPerSegment;
   Source source_;
   SegmentEncoder encoder_;
   /// Carries the one ladder, and then the outcome of the conversion, to the reading thread.

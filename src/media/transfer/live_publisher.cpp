@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "media/codec/ffmpeg.hpp"
+
 namespace ridgecast::media {
 namespace {
 
@@ -89,7 +91,13 @@ void LivePublisher::send_backlog(control::Client& client) {
         versions_.back().add_segment(stream, std::move(backlog_.front()));
     backlog_.pop_front();
     open_frame_count_ += segment.frame_count;
-    client.append_segment(segment.payloads, segment.is_source_lost, backlog_.size());
+    // A feed's short last segment has waited for the end of the input.
+    const auto delay = segment.frame_count == kFramesPerSegment
+                           ? std::optional(compute_feed_delay(segment.timing, get_monotonic_time()))
+                           : std::nullopt;
+    client.append_segment(segment.payloads, segment.timing.is_source_lost, backlog_.size(), delay);
+    if (const auto notice = delay ? delay_reporter_.record_delay(*delay) : std::nullopt)
+      connection_.report_notice(*notice);
   }
 }
 

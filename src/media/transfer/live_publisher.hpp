@@ -2,6 +2,7 @@
 
 #include <list>
 
+#include "media/transfer/delay_reporter.hpp"
 #include "media/transfer/feed_version.hpp"
 #include "media/transfer/publisher_connection.hpp"
 
@@ -45,6 +46,7 @@ class LivePublisher {
   std::int64_t open_frame_count_ = 0;
   unsigned handled_disconnection_count_ = 0;
   std::chrono::steady_clock::time_point next_resend_time_;
+  DelayReporter delay_reporter_;
   /// The failure of an earlier version. It does not stop the feed.
   std::optional<Error> deferred_error_;
 };

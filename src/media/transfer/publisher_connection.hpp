@@ -41,6 +41,7 @@ class PublisherConnection {
   void check_not_withdrawn(const Stream& stream);
   /// Passes `status` to PublishSettings::on_status, or throws its error.
   void report_status(const PublicationStatus& status) const;
+  void report_notice(const std::string& notice) const { settings_.on_notice(notice); }
 
   /// Polls `get_status`, across disconnections, until it is safe to leave.
   PublicationStatus wait_for_custody(

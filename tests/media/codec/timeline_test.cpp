@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <numeric>
+
 #include "base/random.hpp"
 #include "support/test_seed.hpp"
 
@@ -97,6 +99,27 @@ TEST_F(TimelineTest, DropsNoPictureOfAJittery2997FpsSource) {
   EXPECT_NEAR(lumas.size(), kPictureCount * 1.001, 1);
   EXPECT_EQ(std::unique(lumas.begin(), lumas.end()) - lumas.begin(), kPictureCount);
 }
+
+class FrameRateTest : public TimelineTest, public testing::WithParamInterface<double> {};
+
+TEST_P(FrameRateTest, MillisecondTimestampsGiveAnEvenCadence) {
+  constexpr int kLumaCount = 200;
+  const double rate = GetParam();
+  for (int index = 0; index < 70 * rate; ++index)
+    add_picture(std::round(index * 1000 / rate) / 1000, 20 + index % kLumaCount);
+  // The nominal rate's cadence has a period. NTSC's only ever slips back from it, whereas jitter
+  // would alternate between the old and the new phase.
+  const int nominal_rate = static_cast<int>(std::lround(rate));
+  const int period = kFrameRate / std::gcd(nominal_rate, int{kFrameRate});
+  for (std::size_t index = 2 * kFrameRate; index + period < lumas.size(); ++index) {
+    const int step = (lumas[index + period] - lumas[index] + kLumaCount) % kLumaCount;
+    ASSERT_LE(step, nominal_rate * period / kFrameRate) << "at output frame " << index;
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(FramesPerSecond, FrameRateTest,
+                         testing::Values(15 / 1.001, 24 / 1.001, 24, 25, 30 / 1.001, 30, 48 / 1.001,
+                                         48, 50, 60 / 1.001, 60, 90, 100, 120 / 1.001, 120));
 
 TEST_F(TimelineTest, KeepsThePicturesAfterAnOutlyingTimestamp) {
   for (int index = 0; index < 10; ++index) add_picture(index == 5 ? 0.9 : index / 30.0, 20 + index);
