@@ -77,7 +77,8 @@ std::string build_multivariant_playlist(const Stream& stream,
   return fmt::format(
       "{}#EXT-X-STREAM-INF:BANDWIDTH={},CODECS=\"{}\",RESOLUTION={}x{},FRAME-RATE={}\n{}\n",
       kPlaylistHeader, 1000 * std::accumulate(rates.begin(), rates.end(), std::uint64_t{0}),
-      media::kMp4Codecs, size.width, size.height, media::kFrameRate, media_uri);
+      media::format_mp4_codecs(take_layers(parameters.layer_sizes)), size.width, size.height,
+      media::kFrameRate, media_uri);
 }
 
 std::string build_vod_playlist(const StreamPtr& stream, const PlaylistOptions& options) {

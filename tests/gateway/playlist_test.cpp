@@ -67,7 +67,7 @@ TEST(MultivariantPlaylistTest, DescribesTheSelectedLayers) {
   stream->layer_kbps = {300, 450, 750};
   EXPECT_THAT(
       build_multivariant_playlist(*stream, {{{320, 180}, {640, 360}, {1280, 720}}}, 2, "/b"),
-      EndsWith("#EXT-X-STREAM-INF:BANDWIDTH=750000,CODECS=\"vp09.00.31.08,opus\","
+      EndsWith("#EXT-X-STREAM-INF:BANDWIDTH=750000,CODECS=\"vp09.00.21.08,Opus\","
                "RESOLUTION=640x360,FRAME-RATE=30\n/b\n"));
 }
 

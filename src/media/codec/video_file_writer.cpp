@@ -1,6 +1,7 @@
 #include "media/codec/video_file_writer.hpp"
 
 #include "base/wire.hpp"
+#include "media/format/vp9_level.hpp"
 
 namespace ridgecast::media {
 namespace {
@@ -23,13 +24,15 @@ std::array<EncoderSettings, 2> choose_encoders(std::string_view container_name,
   return {container_name == "webm" ? kVp9Encoder : kH264Encoder, {}};
 }
 
-void configure_video_stream(AVStream& stream, FrameSize size) {
+void configure_video_stream(AVStream& stream, std::span<const FrameSize> layer_sizes) {
+  const FrameSize size = layer_sizes.back();
   stream.time_base = kSampleDurations[kVideoStream];
   stream.avg_frame_rate = {kFrameRate, 1};
   AVCodecParameters& codec = *stream.codecpar;
   codec.codec_type = AVMEDIA_TYPE_VIDEO;
   codec.codec_id = AV_CODEC_ID_VP9;
   codec.format = AV_PIX_FMT_YUV420P;
+  codec.level = compute_vp9_level(layer_sizes);
   codec.width = size.width;
   codec.height = size.height;
   codec.color_range = AVCOL_RANGE_MPEG;
@@ -92,7 +95,7 @@ FrameSize measure_frame_size(std::span<const Bytes> payloads) {
 }
 
 VideoFileWriter::VideoFileWriter(const std::filesystem::path& path, const char* container_name,
-                                 FrameSize size, VideoEncoding encoding)
+                                 std::span<const FrameSize> layer_sizes, VideoEncoding encoding)
     : action_("write " + path.string()) {
   av_log_set_level(AV_LOG_QUIET);
   const std::string url = "file:" + path.string();
@@ -100,7 +103,7 @@ VideoFileWriter::VideoFileWriter(const std::filesystem::path& path, const char* 
   check_status(avformat_alloc_output_context2(&context, nullptr, container_name, url.c_str()),
                action_);
   context_.reset(context);
-  configure_video_stream(*avformat_new_stream(stored_context_.get(), nullptr), size);
+  configure_video_stream(*avformat_new_stream(stored_context_.get(), nullptr), layer_sizes);
   configure_audio_stream(*avformat_new_stream(stored_context_.get(), nullptr));
   for (const int index : {kVideoStream, kAudioStream}) {
     add_track(*stored_context_->streams[index], choose_encoders(container_name, encoding)[index]);

@@ -26,8 +26,8 @@ enum class VideoEncoding {
 /// Writes segments to an ordinary, seekable video file.
 class VideoFileWriter {
  public:
-  VideoFileWriter(const std::filesystem::path& path, const char* container_name, FrameSize size,
-                  VideoEncoding encoding);
+  VideoFileWriter(const std::filesystem::path& path, const char* container_name,
+                  std::span<const FrameSize> layer_sizes, VideoEncoding encoding);
   VideoFileWriter(const VideoFileWriter&) = delete;
 
   /// Appends the segment that consists of the layers in `payloads`.

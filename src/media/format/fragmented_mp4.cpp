@@ -1,8 +1,11 @@
 #include "media/format/fragmented_mp4.hpp"
 
+#include <fmt/format.h>
+
 #include "media/format/mp4_box.hpp"
 #include "media/format/mp4_movie.hpp"
 #include "media/format/vp9_header.hpp"
+#include "media/format/vp9_level.hpp"
 
 namespace ridgecast::media {
 namespace {
@@ -51,8 +54,12 @@ Bytes build_fragment(const SegmentSamples& samples, SegmentNumber segment_index)
 
 }  // namespace
 
+std::string format_mp4_codecs(std::span<const FrameSize> layer_sizes) {
+  return fmt::format("vp09.00.{}.08,Opus", compute_vp9_level(layer_sizes));
+}
+
 Bytes build_init_segment(const MediaParameters& parameters) {
-  return build_movie_header(parameters.layer_sizes.back(), /*has_audio=*/true);
+  return build_movie_header(parameters.layer_sizes, /*has_audio=*/true);
 }
 
 Result<Bytes> build_media_segment(std::span<const Bytes> payloads, SegmentNumber segment_index) {
@@ -60,7 +67,7 @@ Result<Bytes> build_media_segment(std::span<const Bytes> payloads, SegmentNumber
       [&](const SegmentSamples& samples) { return build_fragment(samples, segment_index); });
 }
 
-Bytes build_sound_init_segment() { return build_movie_header(std::nullopt, /*has_audio=*/true); }
+Bytes build_sound_init_segment() { return build_movie_header({}, /*has_audio=*/true); }
 
 Result<Bytes> build_sound_segment(ByteSpan base_payload, SegmentNumber segment_index) {
   return decode_layer_payload(base_payload).map([&](const SegmentSamples& base) {
@@ -75,8 +82,9 @@ Result<Bytes> build_thumbnail(ByteSpan base_payload) {
         Vp9ReferenceWidths reference_widths{};
         const std::optional<Vp9Header> header = parse_vp9_header(frame, reference_widths);
         if (!header) return make_error(ErrorCode::invalid_input, "frame 0 is not a VP9 key frame");
-        return join_fields(build_movie_header(header->key_frame_size, /*has_audio=*/false),
-                           build_fragment({.video_frames = {frame}}, 0));
+        return join_fields(
+            build_movie_header(std::array{header->key_frame_size}, /*has_audio=*/false),
+            build_fragment({.video_frames = {frame}}, 0));
       });
 }
 

@@ -5,8 +5,8 @@
 
 namespace ridgecast::media {
 
-/// The RFC 6381 names of the two tracks' codecs.
-inline constexpr std::string_view kMp4Codecs = "vp09.00.31.08,opus";
+/// Returns the RFC 6381 names of the two tracks' codecs, for the layers of `layer_sizes`.
+std::string format_mp4_codecs(std::span<const FrameSize> layer_sizes);
 
 /// Returns the fMP4 initialisation segment, which serves every layer count of the stream.
 Bytes build_init_segment(const MediaParameters& parameters);

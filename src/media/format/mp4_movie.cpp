@@ -1,6 +1,7 @@
 #include "media/format/mp4_movie.hpp"
 
 #include "media/format/mp4_box.hpp"
+#include "media/format/vp9_level.hpp"
 
 namespace ridgecast::media::mp4 {
 namespace {
@@ -17,9 +18,9 @@ Bytes build_identity_matrix() {
   return join_fields(to_fixed_point(1), kZeros<12>, to_fixed_point(1), kZeros<12>, U32{1} << 30);
 }
 
-Bytes build_vp9_sample_entry(FrameSize size) {
+Bytes build_vp9_sample_entry(std::span<const FrameSize> layer_sizes) {
+  const FrameSize size = layer_sizes.back();
   constexpr U8 kProfile = 0;
-  constexpr U8 kLevel = 31;
   constexpr U8 kEightBit420LimitedRange = 0x80;
   constexpr U8 kBt709 = 1;  // Primaries, transfer characteristics and matrix.
   constexpr U32 kResolution = to_fixed_point(72);
@@ -28,7 +29,7 @@ Bytes build_vp9_sample_entry(FrameSize size) {
   return build_box("vp09", kZeros<6>, kDataReferenceIndex, kZeros<16>, size.width, size.height,
                    kResolution, kResolution, kZeros<4>, kFramesPerSample, kZeros<32>, kColorDepth,
                    U16{0xffff},
-                   build_full_box("vpcC", {.version = 1}, kProfile, kLevel,
+                   build_full_box("vpcC", {.version = 1}, kProfile, compute_vp9_level(layer_sizes),
                                   kEightBit420LimitedRange, kBt709, kBt709, kBt709, kZeros<2>));
 }
 
@@ -71,10 +72,10 @@ Bytes build_track(const Track& track, std::string_view handler, FrameSize size, 
                 build_full_box("hdlr", {}, kZeros<4>, handler, kZeros<13>), media_information));
 }
 
-Bytes build_video_track(FrameSize size) {
-  return build_track(kVideoTrack, "vide", size, 0,
+Bytes build_video_track(std::span<const FrameSize> layer_sizes) {
+  return build_track(kVideoTrack, "vide", layer_sizes.back(), 0,
                      build_media_information(build_full_box("vmhd", {.flags = 1}, kZeros<8>),
-                                             build_vp9_sample_entry(size)));
+                                             build_vp9_sample_entry(layer_sizes)));
 }
 
 Bytes build_audio_track() {
@@ -91,7 +92,8 @@ Bytes build_track_defaults(const Track& track) {
 
 }  // namespace
 
-Bytes build_movie_header(std::optional<FrameSize> size, bool has_audio) {
+Bytes build_movie_header(std::span<const FrameSize> layer_sizes, bool has_audio) {
+  const bool has_video = !layer_sizes.empty();
   constexpr U32 kMovieTimescale = 1000;
   constexpr U32 kNextTrackId = kAudioTrack.id + 1;
   return join_fields(
@@ -100,9 +102,9 @@ Bytes build_movie_header(std::optional<FrameSize> size, bool has_audio) {
                 build_full_box("mvhd", {}, kCreationAndModificationTimes, kMovieTimescale,
                                kUnknownDuration, to_fixed_point(1), kFullVolume, kZeros<10>,
                                build_identity_matrix(), kZeros<24>, kNextTrackId),
-                size ? build_video_track(*size) : Bytes{},
+                has_video ? build_video_track(layer_sizes) : Bytes{},
                 has_audio ? build_audio_track() : Bytes{},
-                build_box("mvex", size ? build_track_defaults(kVideoTrack) : Bytes{},
+                build_box("mvex", has_video ? build_track_defaults(kVideoTrack) : Bytes{},
                           has_audio ? build_track_defaults(kAudioTrack) : Bytes{})));
 }
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <optional>
+#include <span>
 
 #include "media/format/media_parameters.hpp"
 
@@ -19,7 +19,8 @@ inline constexpr std::uint32_t kDependentSampleFlags = 0x0101'0000;
 inline constexpr Track kVideoTrack{1, 90000, 90000 / kFrameRate, kDependentSampleFlags};
 inline constexpr Track kAudioTrack{2, kAudioSampleRate, kSamplesPerAudioPacket, kSyncSampleFlags};
 
-/// Returns the ftyp and moov boxes of a fragmented file, which has video if `size` is given.
-Bytes build_movie_header(std::optional<FrameSize> size, bool has_audio);
+/// Returns the ftyp and moov boxes of a fragmented file, which has video if there are
+/// `layer_sizes`.
+Bytes build_movie_header(std::span<const FrameSize> layer_sizes, bool has_audio);
 
 }  // namespace ridgecast::media::mp4

@@ -10,8 +10,8 @@ namespace fs = std::filesystem;
 
 class VideoOutput final : public DownloadOutput {
  public:
-  VideoOutput(const fs::path& path, FrameSize size, VideoEncoding encoding)
-      : file_(path), writer_(file_.get_path(), get_container_name(path), size, encoding) {}
+  VideoOutput(const fs::path& path, std::span<const FrameSize> layer_sizes, VideoEncoding encoding)
+      : file_(path), writer_(file_.get_path(), get_container_name(path), layer_sizes, encoding) {}
 
   void add_segment(SegmentNumber /*number*/, std::span<const Bytes> payloads) override {
     writer_.write_segment(payloads);
@@ -59,7 +59,9 @@ std::unique_ptr<DownloadOutput> create_video_output(const fs::path& path, const 
     throw_invalid_input("{} exists and is not a regular file", path.string());
   }
   const MediaParameters parameters = get_or_throw(decode_media_parameters(stream.media_parameters));
-  return std::make_unique<VideoOutput>(path, parameters.layer_sizes.at(layer_count - 1), encoding);
+  const std::span sizes(parameters.layer_sizes);
+  return std::make_unique<VideoOutput>(
+      path, sizes.first(std::min<std::size_t>(layer_count, sizes.size())), encoding);
 }
 
 std::unique_ptr<DownloadOutput> create_raw_output(const fs::path& directory) {

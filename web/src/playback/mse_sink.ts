@@ -3,7 +3,8 @@ import { waitForEvent } from "../common/async";
 import type { MediaSink, MediaType, SinkStatus } from "./media_sink";
 
 const BACK_BUFFER_SECONDS = 10;
-const VIDEO_CODEC = "vp09.00.31.08";
+// Four layers of up to 720p need level 4, because the lower ones are decoded too.
+const VIDEO_CODEC = "vp09.00.40.08";
 const IS_WEBKIT = navigator.vendor.startsWith("Apple");
 
 type MediaSourceClasses = Partial<Record<"MediaSource" | "ManagedMediaSource", typeof MediaSource>>;
