@@ -80,6 +80,7 @@ def test_one_pole_shows_what_a_viewer_at_another_gets(site: Site, tmp_path: Path
         prometheus.wait_for_series(f'ridgecast_pole_viewers{{node="{viewer_pole.label}"}} == 1')
         prometheus.wait_for_series(f'ridgecast_stage_sessions{{stage="{FEED}"}} == 1')
         prometheus.wait_for_series(f"ridgecast_pole_sessions{{node=`{label}`}} == 0")
+        prometheus.wait_for_series(f'ridgecast_feed_delay_seconds{{feed="{FEED}"}} > 0')
         dashboard = json.loads((MONITORING_DIRECTORY / "grafana-dashboard.json").read_text())
         for panel in dashboard["panels"]:
             for target in panel["targets"]:

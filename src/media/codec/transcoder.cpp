@@ -99,7 +99,7 @@ class Transcoder::Pipeline {
     // The previous run can fail as it is flushed, which must not count against this one.
     if (frame->run_index != run_index_) end_run(timeline);
     run_index_ = frame->run_index;
-    arrival_time_ = frame->arrival_time;
+    if (options_.is_real_time()) arrival_time_ = frame->arrival_time;
     is_audio_expected_ = frame->is_audio_expected;
     if (timeline.is_in_run()) is_source_lost_ = false;
     timeline.add_frame(std::move(*frame));

@@ -98,6 +98,10 @@ function listReadings(
   const { lost_source_seconds: lostSeconds, base_backlog_count, backlog_count } = report.publishing;
   return [
     ["Source", { text: lostSeconds > 0 ? `Lost for ${formatDuration(lostSeconds)}` : "Not lost" }],
+    ...report.feed_delays.map(({ feed, delay_milliseconds }): [string, { text: string }] => [
+      `Delay of ${feed.split("/").at(-1) ?? feed}`,
+      { text: `${(delay_milliseconds / 1000).toFixed(1)} s from capture` },
+    ]),
     ["Custody backlog", { text: `${backlog_count} segments; base layers: ${base_backlog_count}` }],
     ["Battery", readPoleMetric("Battery", report)],
     ["Loss", readPoleMetric("Loss", report)],

@@ -37,6 +37,7 @@ export interface PoleReport {
   custody_limit_bytes: number;
   links: { neighbor: string; loss_percent: number }[];
   publishing: { lost_source_seconds: number; base_backlog_count: number; backlog_count: number };
+  feed_delays: { feed: string; delay_milliseconds: number }[];
   release: { version: string };
 }
 

@@ -1,0 +1,60 @@
+# A live feed follows the wall clock, or says how late it is
+
+## The problem
+
+Four scripts on real processes showed one fault: nothing compared a live source's timestamps with real time.
+
+| source | before | after |
+| --- | --- | --- |
+| audio clock at 90%, 420 s | 149 s silent, all from 271 s on | sound throughout, padded by the missing 10% |
+| pipe that stalls for 20 s | newest picture 16.5 s old, 34 s later | 0.5 s |
+| one slide every 10 s, with sound | page stalled 6.6 of 60 s; wrong slide for 4.0 s | 0.0 s; 0.0 s |
+| 15 pictures a second stamped as 30 | page frozen 17.5 of 40 s, no notice | 0.0 s, and a warning with the delay |
+| 59.94 fps with millisecond timestamps | 56 uneven steps in 60 s | within the script's limit of 10 |
+
+These are single runs. A starved encoder had one warning with no figure, and the operator saw nothing.
+
+## The design
+
+`FeedClock` reads no clock, so `feed_clock_test.cpp` runs modelled senders through the real `Timeline` in virtual time. It replaces `OutageTimer` and the encoder's overload check.
+
+- **The sound follows the pictures** (`TrackAligner`). The skew is sampled where a picture follows audio in the input. That order is the sender's, so a congested network, a burst or a
+  starved host cannot change it, and it works for a sender at 12 times real time.
+- **The pictures follow the wall clock**, by 0.4% if there is sound, and without limit if there is none.
+- **A frame that arrives in padding is moved, not dropped.** The first seven are moved singly, because a decoder holds frames through a pause. The eighth shifts its track.
+- **The rest is measured** (`SourceDelayMeter`, `SegmentTiming`) and goes to the crew and, with each segment, to the daemon and its telemetry.
+- **Packets are read on their own thread** (`PacketBuffer`). Before, a slow encoder blocked the reader: arrival times then measured the encoder, a source without sound would have been stretched
+  onto an overloaded host, and SRT, RTP and V4L2 drop what is not read.
+
+Each change by itself: the pipe's delay came only from pacing by the feed's frames, slate included; `PipePacer` counts the source's. The slides needed the 1.5 s timeout (it was 6 s) against the stall, and
+one decoder thread against the wrong slide, since a second thread holds one picture. `TimestampSmoother` alone removes the judder.
+
+Timing is recorded when both tracks pass a boundary, in `record_complete_segments()`. Parts of a segment need only a shorter step there.
+
+## Options that were rejected without being built
+
+| option | why not |
+| --- | --- |
+| Stamp frames with their arrival time | Jitter and bursts would drop and repeat pictures, and a file in a pipe has no useful arrival times. |
+| Follow the median of the three clocks | A fast video clock, or any burst, would drop pictures. |
+| Compare each track's lowest lag behind the wall clock | For a file in a pipe the difference is the container's interleaving, not a drift. |
+| Correct any skew over 0.15 s | A constant-rate MPEG-TS multiplexer moves video by up to 1 s against audio, with correct timestamps. So the tight tolerance starts only after a source has exceeded 1 s. |
+| Pad a slow source that has sound | A slow link looks the same as two slow clocks, and its recording would be chopped for good. It is reported instead. |
+| Shift a track for its first late frame, and give the shift back at the next gap | It leaves an error of one chunk after each ordinary pause. |
+| Hysteresis at the frame selection's threshold, against the judder | It helps only where the rates have a ratio of 2. A least-squares line through the timestamps serves every rate. |
+
+## What the tests found
+
+| symptom | cause |
+| --- | --- |
+| With an audio clock at 110%, the feed ran 3.9 s ahead in 40 s | Cutting the sound looked like a backward step of its timestamps, which delays both tracks. That check now ignores the clock's corrections. |
+| After a pause of 1.3 s with a stopped audio clock, the tracks stayed 1.3 s apart | The pause counted as the container's chunk length, and so as tolerance. The tolerance now comes from the current window, and the chunk length decays. |
+| One of 600 pictures was lost at half speed | I blamed the 100 ms tolerance for late frames, which was only a part. The padding is rounded to whole frames, and the picture went to the unrounded time. |
+| A source without sound was "8.8 s late" at its start | FLV and MPEG-TS declare no tracks, so the first segments wait for audio. That wait no longer counts. |
+
+## Limits
+
+- A track whose delivery becomes later by over 1 s, and stays so, cannot be told from one whose clock stopped. It is shifted, with a notice.
+- An audio clock that is off by more than 0.4% gives a short gap or cut now and then. Resampling by the measured ratio would restore the pitch of a mislabelled sample rate.
+- A fast video clock makes the feed run ahead, so its viewers fall behind until their player catches up.
+- A burst after a slate leaves viewers who were playing behind by the slate's length. New viewers start at the newest segment.
