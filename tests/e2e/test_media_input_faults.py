@@ -33,6 +33,59 @@ def test_a_truncated_pipe_is_refused(publisher: Node, tmp_path: Path, file_name:
     assert status == 2, log
 
 
+@pytest.mark.parametrize("flags", ["faststart", "frag_keyframe+empty_moov"])
+def test_another_format_after_a_piped_mp4_is_refused(
+    publisher: Node, tmp_path: Path, flags: str
+) -> None:
+    contents = create_pattern(tmp_path / "input.mp4", f"-g 30 -movflags {flags}").read_bytes()
+    assert publish_from_pipe(publisher, contents + b"TAG" + bytes(125))[0] == 0
+    status, log = publish_from_pipe(
+        publisher, contents + create_pattern(tmp_path / "input.ts").read_bytes()
+    )
+    assert (status, "another recording" in log) == (2, True), log
+
+
+def test_a_pipe_that_ends_inside_a_fragment_header_is_refused(
+    publisher: Node, tmp_path: Path
+) -> None:
+    path = create_pattern(tmp_path / "input.mp4", "-g 30 -movflags frag_keyframe+empty_moov")
+    contents = path.read_bytes()
+    for byte_count in (4, 8, 20, 24, 40):
+        status, log = publish_from_pipe(
+            publisher, contents[: contents.rindex(b"moof") + byte_count]
+        )
+        assert status == 2, (byte_count, log)
+
+
+def test_a_truncated_part_of_a_list_is_refused(publisher: Node, tmp_path: Path) -> None:
+    contents = create_pattern(tmp_path / "whole.ts").read_bytes()
+    (tmp_path / "short.ts").write_bytes(contents[: len(contents) * 2 // 3 | 1])
+    path = tmp_path / "input.ffconcat"
+    path.write_text("ffconcat version 1.0\nfile whole.ts\nfile whole.ts\n")
+    publisher.run_command("publish", NAME, path, "--preset", "light")
+    path.write_text("ffconcat version 1.0\r\nfile 'short.ts'\r\nfile whole.ts\r\n")
+    result = publisher.run_command("publish", NAME, path, expected_status=2)
+    assert "short.ts is truncated" in result.stderr
+
+
+@pytest.mark.parametrize(
+    ("file_name", "options"), [("input.mxf", "-c:v mpeg2video"), ("input.h264", "-bf 0")]
+)
+def test_a_zeroed_picture_gets_a_notice(
+    publisher: Node, tmp_path: Path, file_name: str, options: str
+) -> None:
+    path = tmp_path / file_name
+    source = ("-f", "lavfi", "-i", "testsrc2=s=320x240:r=25:d=2", "-g", 1)
+    run_program("ffmpeg", *source, *options.split(), path)
+    arguments = ("publish", NAME, path, "--preset", "light")
+    assert "damaged" not in publisher.run_command(*arguments).stderr
+    probe = run_program("ffprobe", "-show_entries", "packet=pos", "-of", "csv=p=0", path)
+    start, end = (int(line.strip(",")) for line in probe.stdout.split()[20:22])
+    contents = path.read_bytes()
+    path.write_bytes(contents[:start] + bytes(end - start) + contents[end:])
+    assert "damaged" in publisher.run_command(*arguments).stderr
+
+
 def test_a_piped_avi_file_must_reach_its_declared_duration(publisher: Node, tmp_path: Path) -> None:
     contents = create_pattern(tmp_path / "input.avi", "-c:v mjpeg -an").read_bytes()
     assert publish_from_pipe(publisher, contents)[0] == 0
@@ -92,6 +145,8 @@ def test_a_cut_that_lacks_the_end_of_its_range_warns(publisher: Node, tmp_path: 
         options = ("--start", 1, "--duration", duration_s)
         result = publisher.run_json("cut", NAME, "/hartwell/replay/cut", *options)
         assert result["is_shortened"] == is_shortened
+    result = publisher.run_json("cut", NAME, "/hartwell/replay/cut", "--last", 2, "--duration", 4)
+    assert (result["is_shortened"], result["requested_duration"]) == (True, 4)
 
 
 def test_a_feed_outlives_the_reader_of_its_log(publisher: Node, tmp_path: Path) -> None:

@@ -1,10 +1,12 @@
 """Each kind of live source is published, and its feed continues when it drops and returns."""
 
 import os
+import re
 import signal
 import socket
 import subprocess
 import sys
+import time
 from itertools import pairwise
 from pathlib import Path
 
@@ -12,7 +14,7 @@ import pytest
 
 from mesh import Node, Site
 from programs import BIN, run_program, wait_until
-from video import BACKGROUND_LEVEL, DecodedVideo, get_pattern_arguments
+from video import BACKGROUND_LEVEL, DecodedVideo, create_pattern, get_pattern_arguments
 
 ENCODER_OPTIONS = "-c:v libx264 -preset veryfast -pix_fmt yuv420p -g 25 -c:a aac".split()
 
@@ -104,6 +106,71 @@ def test_a_frozen_sender_is_replaced(publisher: Node, tmp_path: Path, template: 
     wait_until(lambda: connect_sender(2), "the second connection")
     senders[0].kill()
     assert senders[1].wait(timeout=60) == 0
+    command.send_signal(signal.SIGINT)
+    assert command.wait(timeout=60) == 0
+
+
+def start_logged_feed(
+    publisher: Node, log_path: Path, *arguments: object
+) -> subprocess.Popen[bytes]:
+    name = f"/hartwell/live/{log_path.parent.name}"
+    with log_path.open("w") as log:
+        return publisher.start_command(
+            "publish", name, *arguments, "--live", "--preset", "light", stderr=log
+        )
+
+
+def test_an_rtmp_port_is_open_when_its_sender_leaves(publisher: Node, tmp_path: Path) -> None:
+    address, log_path = publisher.site.allocate_address(), tmp_path / "log"
+    url = f"rtmp://{address}/live/key"
+    sender_command = f"ffmpeg -v error -re -f lavfi -i testsrc2=s=64x64 -f flv {url}".split()
+    command = start_logged_feed(publisher, log_path, url)
+
+    def start_sender(connection_count: int) -> subprocess.Popen[bytes]:
+        sender = publisher.site.start_process(*sender_command)
+        wait_until(lambda: log_path.read_text().count("Receiving") == connection_count, "a sender")
+        return sender
+
+    def wait_for_port() -> None:
+        wait_until(lambda: run_program("ss", "-Hltn", "src", address).stdout, "the listener")
+
+    wait_for_port()
+    first_sender = start_sender(1)
+    wait_for_port()
+    first_sender.kill()
+    second_sender = start_sender(2)
+    wait_for_port()
+    assert publisher.site.start_process(*sender_command).wait(timeout=60) != 0
+    wait_until(lambda: "A second sender" in log_path.read_text(), "the notice")
+    assert second_sender.poll() is None
+    command.send_signal(signal.SIGINT)
+    assert command.wait(timeout=60) == 0
+    second_sender.kill()
+
+
+def test_a_stop_signal_keeps_the_srt_latency_buffer(publisher: Node, tmp_path: Path) -> None:
+    address, log_path = publisher.site.allocate_address(), tmp_path / "log"
+    path = create_pattern(tmp_path / "input.ts", "-c:v libx264", duration=5, marker_time=4)
+    command = start_logged_feed(publisher, log_path, f"srt://{address}?latency=3000000")
+    wait_until(lambda: run_program("ss", "-Hlun", "src", address).stdout, "the listener")
+    url = f"srt://{address}?linger=30&connect_timeout=30000"
+    run_program("ffmpeg", "-re", "-i", path, "-c", "copy", "-f", "mpegts", url)
+    wait_until(lambda: "Receiving" in log_path.read_text(), "the first packets")
+    command.send_signal(signal.SIGINT)
+    assert command.wait(timeout=60) == 0
+    publisher.run_command("get", f"/hartwell/live/{tmp_path.name}", "-o", tmp_path / "feed.mp4")
+    assert max(DecodedVideo(tmp_path / "feed.mp4").background_levels) > 180
+
+
+def test_a_starved_publisher_reports_how_late_it_is(publisher: Node, tmp_path: Path) -> None:
+    log_path, path = tmp_path / "log", create_pattern(tmp_path / "input.mp4")
+    command = start_logged_feed(publisher, log_path, path, "--loop")
+    wait_until(lambda: count_segments(publisher, f"/hartwell/live/{tmp_path.name}"), "a segment")
+    command.send_signal(signal.SIGSTOP)
+    # The next segment is due within 2 s, and is late 3 s after that.
+    time.sleep(5.5)
+    command.send_signal(signal.SIGCONT)
+    wait_until(lambda: re.search(r"the feed is [\d.]+ s late", log_path.read_text()), "the warning")
     command.send_signal(signal.SIGINT)
     assert command.wait(timeout=60) == 0
 

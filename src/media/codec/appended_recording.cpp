@@ -2,8 +2,6 @@
 
 #include <map>
 
-#include "base/buffer.hpp"
-
 namespace ridgecast::media {
 namespace {
 
@@ -45,33 +43,19 @@ std::optional<BoxHeader> find_box(AVIOContext& stream, std::int64_t first_offset
   return std::nullopt;
 }
 
-/// Returns true if the bytes at `offset` are MPEG-TS or another container, or zeros and an MP4
-/// file.
-bool starts_recording(AVIOContext& stream, std::int64_t offset) {
-  constexpr int kProbeSize = 8192;
-  Bytes block(kProbeSize + AVPROBE_PADDING_SIZE);
+Bytes read_probe_block(AVIOContext& stream, std::int64_t offset) {
+  Bytes block(kProbeSize);
   avio_seek(&stream, offset, SEEK_SET);
-  const AVProbeData data{.filename = "",
-                         .buf = block.data(),
-                         .buf_size = std::max(avio_read(&stream, block.data(), kProbeSize), 0)};
-  const std::string_view text = to_string_view(block);
-  // Only the last byte of the size of an `ftyp` box is not 0.
-  const std::size_t size_index = text.find_first_not_of('\0');
-  if (size_index != std::string_view::npos && text.substr(size_index + 1).starts_with("ftyp"))
-    return true;
-  int score = AVPROBE_SCORE_RETRY;
-  const AVInputFormat* format = av_probe_input_format2(&data, /*is_opened=*/1, &score);
-  // Cameras append thumbnails, and taggers append ID3.
-  return format != nullptr &&
-         (format == av_find_input_format("mpegts") || format == av_find_input_format("matroska") ||
-          !get_file_signature(*format).empty());
+  block.resize(std::max(avio_read(&stream, block.data(), kProbeSize), 0));
+  return block;
 }
 
 /// A box may embed a preview file, so only those at the top level count.
 std::optional<std::int64_t> find_file_after_movie(AVIOContext& stream, std::int64_t first_offset) {
   constexpr std::uint32_t kType = MKTAG('f', 't', 'y', 'p');
   const auto box = find_box(stream, first_offset, kType);
-  const bool is_found = box && (box->type == kType || starts_recording(stream, box->offset));
+  const bool is_found =
+      box && (box->type == kType || starts_recording(read_probe_block(stream, box->offset)));
   return is_found ? std::optional(box->offset) : std::nullopt;
 }
 
@@ -84,6 +68,23 @@ bool is_fragmented(AVIOContext& stream) {
 }
 
 }  // namespace
+
+bool starts_recording(Bytes block) {
+  const auto size = static_cast<int>(block.size());
+  block.resize(size + AVPROBE_PADDING_SIZE);
+  const AVProbeData data{.filename = "", .buf = block.data(), .buf_size = size};
+  const std::string_view text = to_string_view(block);
+  // Only the last byte of the size of an `ftyp` box is not 0.
+  const std::size_t size_index = text.find_first_not_of('\0');
+  if (size_index != std::string_view::npos && text.substr(size_index + 1).starts_with("ftyp"))
+    return true;
+  int score = AVPROBE_SCORE_RETRY;
+  const AVInputFormat* format = av_probe_input_format2(&data, /*is_opened=*/1, &score);
+  // Cameras append thumbnails, and taggers append ID3.
+  return format != nullptr &&
+         (format == av_find_input_format("mpegts") || format == av_find_input_format("matroska") ||
+          !get_file_signature(*format).empty());
+}
 
 std::optional<std::int64_t> find_damaged_fragment(AVIOContext& stream, std::int64_t end_offset) {
   // Some programs pad a file to a whole disk block, or append a tag.

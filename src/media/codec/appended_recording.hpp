@@ -2,9 +2,16 @@
 
 #include <optional>
 
+#include "base/buffer.hpp"
 #include "media/codec/ffmpeg.hpp"
 
 namespace ridgecast::media {
+
+/// This many bytes are enough to recognise a format.
+inline constexpr int kProbeSize = 8192;
+
+/// Returns true if `block` begins MPEG-TS or another container, or has zeros and an MP4 file.
+bool starts_recording(Bytes block);
 
 /// Returns the position of an invalid box after the last packet of a fragmented MP4 file, which
 /// ends at `end_offset`. The demuxer takes such a box for the end. It moves the read position.

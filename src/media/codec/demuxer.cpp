@@ -3,6 +3,7 @@
 #include <span>
 
 #include "media/codec/codec_names.hpp"
+#include "media/codec/concat_list.hpp"
 #include "media/codec/container_orientation.hpp"
 #include "media/codec/srt_listener.hpp"
 
@@ -57,6 +58,21 @@ void probe_streams(AVFormatContext& context) {
     if (field_order != AV_FIELD_UNKNOWN) codec.field_order = field_order;
     if (layout.order != AV_CHANNEL_ORDER_AMBISONIC) continue;
     check_status(av_channel_layout_copy(&codec.ch_layout, &layout), "copy a channel layout");
+  }
+}
+
+/// The demuxer of a list reads each part as far as it goes, and checks none.
+void check_concat_parts(const Input& list) {
+  for (const Input& part : list_whole_parts(list)) {
+    AVFormatContext* context = nullptr;
+    // A part that cannot be opened fails when the list reaches it.
+    if (avformat_open_input(&context, part.url.c_str(), nullptr, nullptr) < 0) continue;
+    const FfmpegPtr<AVFormatContext, avformat_close_input> owner(context);
+    if (context->pb == nullptr) continue;
+    TruncationDetector detector(part);
+    avio_seek(context->pb, 0, SEEK_SET);
+    detector.inspect_header(*context);
+    detector.check_size(*context, avio_size(context->pb));
   }
 }
 
@@ -141,7 +157,7 @@ Demuxer::ContextPtr Demuxer::open_input() {
   }
   check_format(*context);
   if (context->iformat == av_find_input_format("mpegts")) history_.emplace(*context);
-  if (!is_real_time_) truncation_detector_.record_pipe(*context);
+  if (!is_real_time_) truncation_detector_.record_format(*context);
   import_orientations(*context);
   const LogListener listener = truncation_detector_.watch_log();
   probe_streams(*context);
@@ -157,7 +173,7 @@ void Demuxer::inspect_first_stream(AVFormatContext& context) {
         Demuxer& self = *static_cast<Demuxer*>(opened->opaque);
         opened->io_open = self.open_stream_;
         const int status = opened->io_open(opened, stream, url, flags, options);
-        if (status >= 0) self.truncation_detector_.inspect_header(**stream);
+        if (status >= 0 && stream == &opened->pb) self.truncation_detector_.inspect_header(*opened);
         // libavformat would misread the ranges of a local file, and never return.
         if (!self.truncation_detector_.has_byte_ranges()) return status;
         avio_closep(stream);
@@ -329,6 +345,7 @@ void Demuxer::queue_packet(PacketPtr packet) {
 
 FileSummary Demuxer::verify_file() {
   if (context_->pb != nullptr) truncation_detector_.check_size(*context_, avio_size(context_->pb));
+  if (context_->iformat == av_find_input_format("concat")) check_concat_parts(input_);
   FileSummary summary;
   PictureSizeProbe size_probe;
   while (PacketPtr packet = read_container_packet()) {

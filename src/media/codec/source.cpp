@@ -10,6 +10,8 @@ namespace {
 
 constexpr Duration kReconnectInterval = 200ms;
 constexpr Duration kSenderPollInterval = 20ms;
+/// A sender's last packets can be read for this long after its successor has connected.
+constexpr Duration kMaxSenderOverlap = 1s;
 
 }  // namespace
 
@@ -30,7 +32,7 @@ bool Source::should_stop() const {
   const Duration now = get_monotonic_time();
   Duration no_stop_time = Duration::max();
   stop_time_.compare_exchange_strong(no_stop_time, now + get_srt_latency());
-  return !is_connected_ || now >= stop_time_.load();
+  return !is_connected_ || (now >= stop_time_.load() && !is_draining_srt_buffer());
 }
 
 void Source::read_runs() {
@@ -48,7 +50,7 @@ void Source::read_runs() {
                                 dynamic_cast<const BindFailure*>(&failure) == nullptr;
       if (!input.can_reconnect() || (run_count_ == 0 && !is_listening)) throw;
       report_failure(failure);
-      std::this_thread::sleep_for(kReconnectInterval);
+      if (!is_always_listening()) std::this_thread::sleep_for(kReconnectInterval);
     }
   } while ((options_.is_looped || input.can_reconnect()) && !should_stop());
 }
@@ -80,7 +82,7 @@ std::unique_ptr<Demuxer> Source::accept_sender() {
     std::this_thread::sleep_for(kSenderPollInterval);
   }
   auto demuxer = acceptor_->take_sender();
-  acceptor_.reset();
+  if (!is_always_listening()) acceptor_.reset();
   return demuxer;
 }
 
@@ -95,10 +97,27 @@ bool Source::should_disconnect() {
   }
 }
 
+/// An RTMP sender does not repeat a refused connection, so the port must be open when the previous
+/// sender leaves. SRT callers retry by themselves.
+bool Source::is_always_listening() const {
+  return options_.input.kind == InputKind::listener && options_.input.url.starts_with("rtmp:");
+}
+
+void Source::refuse_concurrent_sender() {
+  const Duration now = get_monotonic_time();
+  if (!should_disconnect() || !acceptor_) return;
+  if (now < next_sender_time_.emplace(next_sender_time_.value_or(now)) + kMaxSenderOverlap) return;
+  next_sender_time_.reset();
+  acceptor_->take_sender();
+  report_once(fmt::format("A second sender at {} was disconnected: the first one is still sending",
+                          options_.input.display_name));
+}
+
 void Source::read_run() {
   const auto demuxer = options_.input.kind == InputKind::listener
                            ? accept_sender()
                            : open_demuxer([] { return false; });
+  next_sender_time_.reset();
   ++run_count_;
   is_connected_ = true;
   last_failure_.clear();
@@ -140,6 +159,8 @@ std::optional<SourcePacket> Source::read_packet(Demuxer& demuxer) {
   if (is_draining_srt_buffer()) {
     // The next sender must be able to connect during the latency of the previous one.
     should_disconnect();
+  } else if (demuxer.is_open() && is_always_listening()) {
+    refuse_concurrent_sender();
   } else if (demuxer.is_open()) {
     // A closed connection also returns packets: those that libavformat's parsers held.
     acceptor_.reset();

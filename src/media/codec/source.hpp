@@ -38,6 +38,8 @@ class Source {
   bool should_disconnect();
   std::unique_ptr<Demuxer> open_demuxer(std::function<bool()> is_cancelled) const;
   bool poll_next_sender();
+  bool is_always_listening() const;
+  void refuse_concurrent_sender();
   std::unique_ptr<Demuxer> accept_sender();
   void read_runs();
   void read_run();
@@ -52,8 +54,6 @@ class Source {
   std::atomic<unsigned> rejected_run_index_ = 0;
   std::atomic<bool> is_cancelled_ = false;
   std::atomic<bool> is_connected_ = false;
-  /// Present while a listener has no sender, or a silent one.
-  std::optional<SenderAcceptor> acceptor_;
   unsigned run_count_ = 0;
   std::string last_failure_;
   Duration start_time_ = get_monotonic_time();
@@ -62,6 +62,10 @@ class Source {
   mutable std::atomic<Duration> stop_time_ = Duration::max();
   std::mutex notices_mutex_;
   std::set<std::string> reported_notices_;
+  /// Present while a listener is open for another sender. Its threads use the members above.
+  std::optional<SenderAcceptor> acceptor_;
+  /// When another sender became ready beside the one that is being read.
+  std::optional<Duration> next_sender_time_;
   BlockingQueue<SourceFrame> frames_{16};
   std::jthread thread_;
 };

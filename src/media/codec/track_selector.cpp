@@ -8,11 +8,9 @@ namespace {
 /// Another stream takes over after this many packets in a row: 1 to 3 s.
 constexpr std::size_t kTakeoverPacketCount = 75;
 
-/// Returns the streams that share an MPEG-TS programme with `stream`. The programmes of other
-/// formats are variants of one recording.
+/// Returns the streams that share a programme with `stream`.
 std::vector<int> list_program_streams(AVFormatContext& context, const AVStream& stream) {
   std::vector<int> indexes;
-  if (context.iformat != av_find_input_format("mpegts")) return indexes;
   for (AVProgram* program = nullptr;
        (program = av_find_program_from_stream(&context, program, stream.index)) != nullptr;) {
     std::copy_n(program->stream_index, program->nb_stream_indexes, std::back_inserter(indexes));
@@ -20,12 +18,29 @@ std::vector<int> list_program_streams(AVFormatContext& context, const AVStream& 
   return indexes;
 }
 
-/// The default stream wins, else the first; decodable streams take precedence, and before those
-/// the ones in `preferred_indexes`.
-auto get_stream_rank(const AVStream& stream, const std::vector<int>& preferred_indexes) {
+bool is_transport_stream(const AVFormatContext& context) {
+  return context.iformat == av_find_input_format("mpegts");
+}
+
+/// Returns true for video that a programme lists, but of which the probe has seen no packet.
+bool is_off_air(const AVFormatContext& context, const AVStream& stream) {
+  // The probe of a live source can end before a key frame has given the picture size.
+  const AVCodecParserContext* parser = av_stream_get_parser(&stream);
+  return is_transport_stream(context) && stream.codecpar->codec_type == AVMEDIA_TYPE_VIDEO &&
+         stream.codecpar->width == 0 &&
+         (parser == nullptr || (parser->flags & PARSER_FLAG_FETCHED_OFFSET) == 0);
+}
+
+/// The highest rank wins, and of equal ones the first stream.
+auto get_stream_rank(const AVFormatContext& context, const AVStream& stream,
+                     const std::vector<int>& preferred_indexes) {
+  constexpr int kSecondaryDispositions = AV_DISPOSITION_COMMENT | AV_DISPOSITION_VISUAL_IMPAIRED |
+                                         AV_DISPOSITION_HEARING_IMPAIRED |
+                                         AV_DISPOSITION_DESCRIPTIONS;
   return std::tuple(std::ranges::count(preferred_indexes, stream.index) > 0,
                     avcodec_find_decoder(stream.codecpar->codec_id) != nullptr,
-                    stream.disposition & AV_DISPOSITION_DEFAULT);
+                    !is_off_air(context, stream), stream.disposition & AV_DISPOSITION_DEFAULT,
+                    (stream.disposition & kSecondaryDispositions) == 0);
 }
 
 }  // namespace
@@ -36,8 +51,8 @@ TrackSelector::TrackSelector(AVFormatContext& context, AVMediaType type, const A
       video != nullptr ? list_program_streams(context, *video) : std::vector<int>();
   for (const AVStream* stream : std::span(context.streams, context.nb_streams)) {
     if (!is_candidate(*stream)) continue;
-    if (stream_ == nullptr ||
-        get_stream_rank(*stream, preferred) > get_stream_rank(*stream_, preferred))
+    if (stream_ == nullptr || get_stream_rank(context, *stream, preferred) >
+                                  get_stream_rank(context, *stream_, preferred))
       stream_ = stream;
   }
 }
@@ -54,15 +69,18 @@ bool TrackSelector::has_concurrent_stream() const {
 }
 
 bool TrackSelector::is_in_dropped_program(const AVStream& stream) const {
-  // Once the selected track's programme has ended, another one is about to take over.
-  if (stream_ == nullptr || list_program_streams(context_, *stream_).empty()) return false;
-  bool has_dropped_track = false;
-  for (const int index : list_program_streams(context_, stream)) {
-    if (context_.streams[index] == stream_) return false;
-    const auto other = other_streams_.find(index);
-    has_dropped_track |= other != other_streams_.end() && other->second.is_concurrent;
+  // The programmes of other formats are variants of one recording. Once the selected track's
+  // programme has ended, another one is about to take over.
+  if (!is_transport_stream(context_) || stream_ == nullptr ||
+      list_program_streams(context_, *stream_).empty()) {
+    return false;
   }
-  return has_dropped_track;
+  const std::vector<int> indexes = list_program_streams(context_, stream);
+  return !indexes.empty() && std::ranges::none_of(indexes, [this](int index) {
+    const auto other = other_streams_.find(index);
+    const bool is_concurrent = other != other_streams_.end() && other->second.is_concurrent;
+    return is_candidate(*context_.streams[index]) && (index == stream_->index || !is_concurrent);
+  });
 }
 
 std::deque<PacketPtr> TrackSelector::select_packets(PacketPtr packet) {

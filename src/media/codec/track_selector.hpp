@@ -11,7 +11,7 @@ namespace ridgecast::media {
 /// MPEG-TS it can move to another PID, which libavformat reports as another stream.
 class TrackSelector {
  public:
-  /// In MPEG-TS, a track in the programme of `video` is preferred.
+  /// A track in the programme of `video` is preferred.
   TrackSelector(AVFormatContext& context, AVMediaType type, const AVStream* video = nullptr);
 
   /// Returns null until the track appears.
@@ -19,7 +19,8 @@ class TrackSelector {
   bool is_candidate(const AVStream& stream) const;
   /// Returns true once the packets of another track have been dropped.
   bool has_concurrent_stream() const;
-  /// Returns true if `stream`, of another type, accompanies only a track that is being dropped.
+  /// Returns true if `stream`, of another type, is in a programme that has neither the selected
+  /// track nor a possible successor.
   bool is_in_dropped_program(const AVStream& stream) const;
   /// `packet` belongs to a candidate and has timestamps in kMicroseconds. Returns the packets that
   /// continue the track, in order.

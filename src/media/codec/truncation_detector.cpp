@@ -103,14 +103,27 @@ bool is_finalized_flv(std::string_view header) {
          header.find(kUnknownSize) == std::string_view::npos;
 }
 
+/// No unit of an Annex B stream has three zero bytes in a row. Encoders pad units with a few.
+bool contains_zero_run(const AVPacket& packet) {
+  constexpr int kMinRunSize = 256;
+  const ByteSpan bytes(packet.data, packet.size);
+  return std::search_n(bytes.begin(), bytes.end(), kMinRunSize, 0) != bytes.end();
+}
+
 [[noreturn]] void throw_appended_recording(const std::string& name, std::int64_t offset) {
   throw_invalid_input("{} has another recording near byte {}; publish each one separately", name,
                       offset);
 }
 
+[[noreturn]] void throw_damaged_fragment(const std::string& name, std::int64_t offset) {
+  throw_invalid_input("{} is damaged or truncated at byte {}: the rest cannot be read", name,
+                      offset);
+}
+
 }  // namespace
 
-void TruncationDetector::inspect_header(AVIOContext& stream) {
+void TruncationDetector::inspect_header(AVFormatContext& context) {
+  AVIOContext& stream = *context.pb;
   constexpr std::uint64_t kEbmlHeaderId = 0x1a45dfa3;
   // One read stays within the buffer, so a pipe can seek back too.
   std::array<std::uint8_t, 4096> header{};
@@ -118,6 +131,12 @@ void TruncationDetector::inspect_header(AVIOContext& stream) {
   if (read_count <= 0) return;
   avio_seek(&stream, 0, SEEK_SET);
   const std::string_view header_text = to_string_view(ByteSpan(header).first(read_count));
+  // The MP4 demuxer keeps the stream with which it has read the header.
+  if (input_.kind == InputKind::pipe && header_text.find("ftyp") == sizeof(std::uint32_t)) {
+    pipe_recording_.emplace(
+        context, std::bind_front(&PipedMovieScanner::add_bytes, &movie_scanner_.emplace()));
+    return;
+  }
   has_byte_ranges_ =
       header_text.find("<MPD") != std::string_view::npos && lists_byte_ranges(stream);
   declared_size_ = std::max(read_asf_data_end(header_text), read_swf_size(header_text));
@@ -135,8 +154,9 @@ void TruncationDetector::inspect_header(AVIOContext& stream) {
     declared_size_ = read_count - reader.get_remaining().size() + size;
 }
 
-void TruncationDetector::record_pipe(AVFormatContext& context) {
+void TruncationDetector::record_format(AVFormatContext& context) {
   const std::string_view format = context.iformat->name;
+  is_raw_bitstream_ = format == "h264" || format == "hevc";
   if (input_.kind == InputKind::pipe && (format == "asf" || format == "flv" || format == "ogg"))
     pipe_recording_.emplace(context);
 }
@@ -179,6 +199,7 @@ void TruncationDetector::record_packet(const AVPacket& packet, bool is_video) {
   if (is_video && packet.size >= 2 && AV_RB16(packet.data) == kDvHeaderId)
     dv_end_offset_ = packet.pos + packet.size;
   if (is_video && packet.dts != AV_NOPTS_VALUE) record_picture_time(Duration(packet.dts));
+  has_zero_run_ = has_zero_run_ || (is_raw_bitstream_ && contains_zero_run(packet));
   ++packet_count_;
   track_durations_[packet.stream_index] += Duration(packet.duration);
   if (packet.pos >= 0) end_offset_ = std::max(end_offset_, packet.pos + packet.size);
@@ -256,15 +277,38 @@ void TruncationDetector::check_pipe_tail(const AVFormatContext& context) const {
   });
 }
 
+void TruncationDetector::check_piped_movie(AVIOContext& stream) const {
+  if (!movie_scanner_) return;
+  std::array<std::uint8_t, 4096> buffer{};
+  while (!movie_scanner_->is_finished() &&
+         avio_read_partial(&stream, buffer.data(), buffer.size()) > 0) {
+  }
+  if (const auto offset = movie_scanner_->find_appended_recording(end_offset_))
+    throw_appended_recording(input_.display_name, *offset);
+  if (const auto offset = movie_scanner_->find_truncated_fragment())
+    throw_damaged_fragment(input_.display_name, *offset);
+}
+
+bool TruncationDetector::has_zeroed_data(const AVFormatContext& context) const {
+  // The MXF demuxer searches for the next key, and each track declares its exact duration.
+  constexpr Duration kRoundingTolerance = 10ms;
+  if (context.iformat != av_find_input_format("mxf")) return has_zero_run_;
+  return std::ranges::any_of(track_durations_, [&](const auto& track) {
+    const AVStream& stream = *context.streams[track.first];
+    if (track.second == 0s || stream.duration == AV_NOPTS_VALUE) return false;
+    const Duration declared(av_rescale_q(stream.duration, stream.time_base, kMicroseconds));
+    // Each packet's duration is rounded to a microsecond.
+    return track.second + kRoundingTolerance + 1us * packet_count_ < declared;
+  });
+}
+
 bool TruncationDetector::check_movie(const AVFormatContext& context) const {
   constexpr std::int64_t kMaxIndexEntrySize = 32;
   constexpr std::int64_t kMaxIndexHeaderSize = 4096;
   if (context.iformat != av_find_input_format("mp4")) return false;
   if (context.pb->seekable != 0) {
-    if (const auto offset = find_damaged_fragment(*context.pb, end_offset_)) {
-      throw_invalid_input("{} is damaged or truncated at byte {}: the rest cannot be read",
-                          input_.display_name, *offset);
-    }
+    if (const auto offset = find_damaged_fragment(*context.pb, end_offset_))
+      throw_damaged_fragment(input_.display_name, *offset);
     return false;
   }
   // The header of a fragmented file lists at most the first fragment's pictures.
@@ -289,7 +333,9 @@ void TruncationDetector::check_end(AVFormatContext& context, const AVStream* vid
   if (is_last_packet_partial_ || has_partial_block_ || has_partial_raw_picture) {
     throw_invalid_input("{} is truncated inside a frame", name);
   }
-  if (pipe_recording_) {
+  if (movie_scanner_) {
+    check_piped_movie(*context.pb);
+  } else if (pipe_recording_) {
     check_pipe_tail(context);
   } else if (context.pb != nullptr) {
     check_tail(*context.iformat, *context.pb, 0);
@@ -314,7 +360,7 @@ void TruncationDetector::check_end(AVFormatContext& context, const AVStream* vid
         return track.second + kDeclaredDurationTolerance < declared;
       });
   if (lacks_segment || has_skipped_data_ || has_corrupt_packet || lacks_indexed_picture ||
-      has_unread_fragment) {
+      has_unread_fragment || has_zeroed_data(context)) {
     on_notice(fmt::format("{} is damaged or spliced: some frames may be missing or wrong", name));
   }
   check_duration(context, video, on_notice);

@@ -6,6 +6,7 @@
 #include "media/codec/ffmpeg.hpp"
 #include "media/codec/input.hpp"
 #include "media/codec/log_listener.hpp"
+#include "media/codec/piped_movie_scanner.hpp"
 #include "media/codec/recording_stream.hpp"
 
 namespace ridgecast::media {
@@ -16,13 +17,14 @@ class TruncationDetector {
  public:
   explicit TruncationDetector(const Input& input) : input_(input) {}
 
-  /// Reads the size that a Matroska, ASF or SWF header declares. `stream` stays at its start.
-  void inspect_header(AVIOContext& stream);
+  /// Reads the size that a Matroska, ASF or SWF header declares. The input stream of `context` has
+  /// just been opened, and stays at its start. Close `context` before this object.
+  void inspect_header(AVFormatContext& context);
   /// Returns true if that header is a DASH manifest whose segments are parts of one file.
   bool has_byte_ranges() const { return has_byte_ranges_; }
-  /// Keeps the end of a pipe whose demuxer passes over it with no error. Call it once `context` is
-  /// open, and close that before this object.
-  void record_pipe(AVFormatContext& context);
+  /// Call it once `context` is open. It keeps the end of a pipe whose demuxer passes over it with
+  /// no error.
+  void record_format(AVFormatContext& context);
   /// The result must exist while libavformat reads packets.
   LogListener watch_log();
   /// Notes a playlist's segment that cannot be opened, from the `format` of a log message.
@@ -50,6 +52,9 @@ class TruncationDetector {
   bool check_movie(const AVFormatContext& context) const;
   void check_duration(const AVFormatContext& context, const AVStream* video,
                       const NoticeHandler& on_notice) const;
+  void check_piped_movie(AVIOContext& stream) const;
+  /// Returns true if the format skips or accepts zeroed data with no error, and there was some.
+  bool has_zeroed_data(const AVFormatContext& context) const;
   void record_picture_time(Duration time);
   void record_picture_flags(const AVPacket& packet);
   std::int64_t count_bytes(AVIOContext& stream) const;
@@ -58,6 +63,11 @@ class TruncationDetector {
 
   const Input& input_;
   std::optional<RecordingStream> pipe_recording_;
+  /// Present for an MP4 file in a pipe.
+  std::optional<PipedMovieScanner> movie_scanner_;
+  /// Whether the format is a raw Annex B stream, and whether a packet has a long run of zeros.
+  bool is_raw_bitstream_ = false;
+  bool has_zero_run_ = false;
   std::int64_t declared_size_ = 0;
   bool has_byte_ranges_ = false;
   bool is_duration_final_ = false;
