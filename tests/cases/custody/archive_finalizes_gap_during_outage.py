@@ -10,15 +10,17 @@ import json
 import os
 import signal
 
-from custody_site import Site, create_video, require_condition, run_case, wait_until
+from harness.case import require_condition, run_case, wait_until
+from harness.sites.custody import CustodySite
+from harness.video import create_centred_video
 from interrupted_archive import EXPORT_ARGUMENTS, interrupt_export
 
 POLES = ["p1", "p2", "p3"]
 SEGMENT_COUNT = 5
 
 
-def detect_fault(is_control):
-    with Site(["cam", "op", *POLES]) as site:
+def detect_fault(checkout, is_control):
+    with CustodySite(checkout, ["cam", "op", *POLES]) as site:
 
         def wait_for_state(state):
             def has_state():
@@ -32,7 +34,7 @@ def detect_fault(is_control):
             return process.returncode, sum(file["segment_count"] for file in files)
 
         site.start_nodes()
-        video = create_video("input.y4m", 2 * SEGMENT_COUNT, amplitude=128)
+        video = create_centred_video("input.y4m", 2 * SEGMENT_COUNT, amplitude=128)
         site.run_checked("cam", "publish", "/h/clip", video, "--preset=light", "--retention=45")
         wait_for_state("active")
         interrupt_export(site, 2)

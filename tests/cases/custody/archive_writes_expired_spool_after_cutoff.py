@@ -8,7 +8,9 @@ import glob
 import shutil
 import time
 
-from custody_site import Site, create_video, run_case
+from harness.case import run_case
+from harness.sites.custody import CustodySite
+from harness.video import create_centred_video
 from interrupted_archive import (
     export_archive,
     format_current_time,
@@ -21,10 +23,10 @@ def count_saved_segments(site):
     return sum(file["segment_count"] for file in export_archive(site)[1].get("files", []))
 
 
-def detect_fault(is_control):
-    with Site(["cam", "p1", "p2", "p3"]) as site:
+def detect_fault(checkout, is_control):
+    with CustodySite(checkout, ["cam", "p1", "p2", "p3"]) as site:
         site.start_nodes()
-        video = create_video("input.y4m", 6, amplitude=128)
+        video = create_centred_video("input.y4m", 6, amplitude=128)
         early_cutoff = format_current_time()
         time.sleep(3)
         options = ("--live", "--loop", "--duration=18", "--retention=30")

@@ -7,23 +7,25 @@ clip. --control revokes with a cutoff that keeps nothing. AREA: custody.
 """
 import glob
 
-from custody_site import Site, create_video, log_message, run_case
+from harness.case import log_event, run_case
+from harness.sites.custody import CustodySite
+from harness.video import create_centred_video
 from interrupted_archive import export_archive, interrupt_export, wait_for_state
 
 
-def detect_fault(is_control):
-    with Site(["cam", "editor", "p1", "p2", "p3"]) as site:
+def detect_fault(checkout, is_control):
+    with CustodySite(checkout, ["cam", "editor", "p1", "p2", "p3"]) as site:
         site.start_nodes()
-        site.run_checked("editor", "publish", "/h/other", create_video("other.y4m", 2))
-        video = create_video("input.y4m", 12, amplitude=128)
+        site.run_checked("editor", "publish", "/h/other", create_centred_video("other.y4m", 2))
+        video = create_centred_video("input.y4m", 12, amplitude=128)
         site.run_checked("cam", "publish", "/h/a", video, "--retention=15")
         interrupt_export(site, 2)
         options = ("--keep-before", "1h ago") if is_control else ()
         site.run_checked("p1", "revoke", "keys/cam.cert", *options)
-        log_message("while untrusted:", export_archive(site)[0], glob.glob("archive/h_a.*.mkv"))
+        log_event("while untrusted:", export_archive(site)[0], glob.glob("archive/h_a.*.mkv"))
         wait_for_state(site, "expired")
         status, result = export_archive(site)
-        log_message(status, [(file["file"], file["is_complete"]) for file in result["files"]])
+        log_event(status, [(file["file"], file["is_complete"]) for file in result["files"]])
         return bool(glob.glob("archive/h_a.*.mkv"))
 
 

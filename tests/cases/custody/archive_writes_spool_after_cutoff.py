@@ -10,15 +10,17 @@ import json
 import shutil
 import time
 
-from custody_site import Site, create_video, log_message, require_condition, run_case, wait_until
+from harness.case import log_event, require_condition, run_case, wait_until
+from harness.sites.custody import CustodySite
+from harness.video import create_centred_video
 
 EXPORT_ARGUMENTS = ("export", "--all", "-o", "archive")
 
 
-def detect_fault(is_control):
-    with Site(["cam", "p1", "p2", "p3"]) as site:
+def detect_fault(checkout, is_control):
+    with CustodySite(checkout, ["cam", "p1", "p2", "p3"]) as site:
         site.start_nodes()
-        video = create_video("input.y4m", 6, amplitude=128)
+        video = create_centred_video("input.y4m", 6, amplitude=128)
         site.spawn_cli("cam", "publish", "/h/live", video, "--live", "--loop")
         time.sleep(7)
         cutoff = time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime())
@@ -33,12 +35,12 @@ def detect_fault(is_control):
         site.run_checked("p1", "revoke", "keys/cam.cert", "--keep-before", cutoff)
         time.sleep(5)
         digests = require_condition(site.fetch_digests("p1", "/h/live"), "the kept start")
-        log_message("lines of SHA256SUMS that the pole serves:", len(digests))
+        log_event("lines of SHA256SUMS that the pole serves:", len(digests))
         for path in glob.glob("archive/*.mkv.partial") if is_control else []:
             shutil.rmtree(path)
         result = site.run_cli("p1", *EXPORT_ARGUMENTS, "--json")
         files = json.loads(result.output)["files"]
-        log_message([(file["file"], file["segment_count"], file["is_complete"]) for file in files])
+        log_event([(file["file"], file["segment_count"], file["is_complete"]) for file in files])
         return len(glob.glob("archive/*.mkv")) > 1
 
 

@@ -7,14 +7,16 @@ A clip expires, and is erased while a cut refers to it. Expected: no file of the
 import glob
 import time
 
-from custody_site import Site, create_video, run_case
+from harness.case import run_case
+from harness.sites.custody import CustodySite
+from harness.video import create_centred_video
 from interrupted_archive import export_archive, interrupt_export, wait_for_state
 
 
-def detect_fault(is_control):
-    with Site(["cam", "editor", "p1", "p2", "p3"]) as site:
+def detect_fault(checkout, is_control):
+    with CustodySite(checkout, ["cam", "editor", "p1", "p2", "p3"]) as site:
         site.start_nodes()
-        video = create_video("input.y4m", 12, amplitude=128)
+        video = create_centred_video("input.y4m", 12, amplitude=128)
         site.run_checked("cam", "publish", "/h/source", video, "--retention=20")
         interrupt_export(site, 1)
         site.run_checked("editor", "cut", "/h/source", "/h/cut", "--last", "2")

@@ -12,23 +12,25 @@ import itertools
 import signal
 import time
 
-from custody_site import Site, create_video, log_message, require_condition, run_case, wait_until
+from harness.case import log_event, require_condition, run_case, wait_until
+from harness.sites.custody import CustodySite
+from harness.video import create_centred_video
 
 POLES = ["p1", "p2", "p3", "p4", "p5"]
 LINKS = [*itertools.combinations(["cam", "p1", "p2", "p3", "p4"], 2), ("p4", "p5")]
 CUT_SEGMENT_COUNT = 3
 
 
-def detect_fault(is_control):
-    with Site(["cam", *POLES], LINKS, {"cam": "custody_mb=6\ncache_mb=6"}) as site:
+def detect_fault(checkout, is_control):
+    with CustodySite(checkout, ["cam", *POLES], LINKS, {"cam": "custody_mb=6\ncache_mb=6"}) as site:
         site.start_nodes("cam", "p1", "p2", "p3")
-        create_video("input.y4m", 4, amplitude=128)
+        create_centred_video("input.y4m", 4, amplitude=128)
         site.spawn_cli("cam", "publish", "/h/live", "input.y4m", "--live", "--loop")
         stream = require_condition(
             wait_until(
                 lambda: [
                     item["stream"]
-                    for item in site.list_publications("cam")
+                    for item in site.list_named_publications("cam")
                     if item["fully_acknowledged_count"] > CUT_SEGMENT_COUNT
                 ],
                 40,
@@ -52,7 +54,7 @@ def detect_fault(is_control):
 
         time.sleep(35)  # A restarted daemon may end its interrupted feeds after 30 s.
         require_condition(wait_until(is_evicted, 60), "the camera evicts the first segments")
-        log_message(
+        log_event(
             "the camera has evicted the segments; custodians store",
             [
                 sorted(site.list_stored_segments(pole, stream["id"]))[:CUT_SEGMENT_COUNT]
@@ -62,7 +64,7 @@ def detect_fault(is_control):
         if site.fetch_digests("p5", "/h/replay") == expected_digests:
             return False
         site.fetch_digests("p5", stream["versioned_name"], "--duration", "6")
-        log_message("stopping the camera")
+        log_event("stopping the camera")
         site.stop_nodes("cam")
         site.fetch_digests("p5", "/h/replay", timeout_s=25)
         return True

@@ -9,18 +9,20 @@ import shutil
 import signal
 import time
 
-from custody_site import Site, create_video, log_message, run_case, wait_until
+from harness.case import log_event, run_case, wait_until
+from harness.sites.custody import CustodySite
+from harness.video import create_centred_video
 
 POLES = ["p1", "p2", "p3", "p4"]
 
 
-def detect_fault(is_control):
-    with Site(["crew", *POLES]) as site:
+def detect_fault(checkout, is_control):
+    with CustodySite(checkout, ["crew", *POLES]) as site:
         site.start_nodes()
         first_pole, second_pole, third_pole, spare_pole = site.sort_by_identifier(POLES)
         site.stop_nodes(spare_pole)
-        site.run_checked("crew", "publish", "/h/clip", create_video("input.y4m", 4))
-        stream_id = site.list_publications("crew")[0]["stream"]["id"]
+        site.run_checked("crew", "publish", "/h/clip", create_centred_video("input.y4m", 4))
+        stream_id = site.list_named_publications("crew")[0]["stream"]["id"]
         site.stop_nodes("crew")
         time.sleep(26)  # The custodians confirm one another's copies within 20 s.
         site.stop_nodes(first_pole, second_pole, signal_number=signal.SIGTERM)
@@ -31,9 +33,7 @@ def detect_fault(is_control):
         time.sleep(20)
         site.stop_nodes(third_pole)
         is_copied = wait_until(lambda: site.list_stored_segments(spare_pole, stream_id), 115)
-        log_message(
-            "the spare pole stores", sorted(site.list_stored_segments(spare_pole, stream_id))
-        )
+        log_event("the spare pole stores", sorted(site.list_stored_segments(spare_pole, stream_id)))
         return not is_copied
 
 

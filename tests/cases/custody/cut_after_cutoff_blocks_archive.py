@@ -6,14 +6,16 @@ and the status is 0. --control publishes the source before the cutoff.
 """
 import time
 
-from custody_site import Site, create_video, run_case
+from harness.case import run_case
+from harness.sites.custody import CustodySite
+from harness.video import create_centred_video
 from interrupted_archive import export_archive, format_current_time
 
 
-def detect_fault(is_control):
-    with Site(["cam", "editor", "p1", "p2", "p3"]) as site:
+def detect_fault(checkout, is_control):
+    with CustodySite(checkout, ["cam", "editor", "p1", "p2", "p3"]) as site:
         site.start_nodes()
-        site.run_checked("editor", "publish", "/h/other", create_video("input.y4m", 4))
+        site.run_checked("editor", "publish", "/h/other", create_centred_video("input.y4m", 4))
         cutoff = format_current_time()
         time.sleep(4)
         site.run_checked("cam", "publish", "/h/source", "input.y4m")

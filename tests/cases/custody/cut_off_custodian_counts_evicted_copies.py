@@ -11,17 +11,21 @@ import os
 import signal
 import time
 
-from custody_site import Site, create_video, log_message, require_condition, run_case, wait_until
+from harness.case import log_event, require_condition, run_case, wait_until
+from harness.sites.custody import CustodySite
+from harness.video import create_centred_video
 
 CUSTODIANS, SPARE_POLES = ["p1", "p2", "p3"], ["p4", "p5", "p6"]
 CLIP_COUNT = 10
 
 
-def detect_fault(is_control):
+def detect_fault(checkout, is_control):
     settings = {"p2": "custody_mb=2", "p3": "custody_mb=2"}
-    with Site(["crew", "editor", *CUSTODIANS, *SPARE_POLES], settings=settings) as site:
+    with CustodySite(
+        checkout, ["crew", "editor", *CUSTODIANS, *SPARE_POLES], settings=settings
+    ) as site:
         site.start_nodes("crew", *CUSTODIANS)
-        create_video("small.y4m", 1, amplitude=2)
+        create_centred_video("small.y4m", 1, amplitude=2)
         for process in [
             site.spawn_cli("crew", "publish", f"/h/clip/{index}", "small.y4m", "--timeout", "30")
             for index in range(CLIP_COUNT)
@@ -29,7 +33,7 @@ def detect_fault(is_control):
             require_condition(
                 site.finish_cli(process, is_quiet=True).returncode == 0, "the clips are published"
             )
-        stream_ids = [status["stream"]["id"] for status in site.list_publications("crew")]
+        stream_ids = [status["stream"]["id"] for status in site.list_named_publications("crew")]
         site.stop_nodes("crew")
         time.sleep(25)  # The custodians confirm one another's copies within 20 s.
 
@@ -44,7 +48,9 @@ def detect_fault(is_control):
         for index in range(CLIP_COUNT):
             site.run_cli("p2", "withdraw", f"/h/clip/{index}", is_quiet=True)
         site.stop_nodes(*SPARE_POLES[1:])
-        site.spawn_cli("editor", "publish", "/h/large", create_video("large.y4m", 120, amplitude=2))
+        site.spawn_cli(
+            "editor", "publish", "/h/large", create_centred_video("large.y4m", 120, amplitude=2)
+        )
         require_condition(
             wait_until(lambda: sum(count_copies(["p2", "p3"])) <= 2, 40),
             "p2 and p3 evict the withdrawn clips",
@@ -62,7 +68,7 @@ def detect_fault(is_control):
         is_repaired = wait_until(
             lambda: min(count_copies(poles)) >= 3, int(os.environ.get("COPY_TIMEOUT_S", 75))
         )
-        log_message("copies of each clip:", count_copies(poles))
+        log_event("copies of each clip:", count_copies(poles))
         require_condition(
             all(
                 site.fetch_digests("p4", f"/h/clip/{index}", is_quiet=True)

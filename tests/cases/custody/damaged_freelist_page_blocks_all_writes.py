@@ -8,16 +8,18 @@ intact.
 import signal
 import time
 
-from custody_site import Site, create_video, log_message, require_condition, run_case
+from harness.case import log_event, require_condition, run_case
+from harness.sites.custody import CustodySite
+from harness.video import create_centred_video
 
 PAGE_SIZE = 8192
 FIRST_TRUNK_OFFSET = 32
 
 
-def detect_fault(is_control):
-    with Site(["crew", "p1", "p2", "p3"]) as site:
+def detect_fault(checkout, is_control):
+    with CustodySite(checkout, ["crew", "p1", "p2", "p3"]) as site:
         site.start_nodes()
-        create_video("input.y4m", 4)
+        create_centred_video("input.y4m", 4)
         site.run_checked("crew", "publish", "/h/kept", "input.y4m")
         site.run_checked("crew", "publish", "/h/erased", "input.y4m")
         site.run_checked("crew", "withdraw", "/h/erased", "--erase", "--yes")
@@ -39,9 +41,7 @@ def detect_fault(is_control):
             ):
                 return False
             site.stop_nodes("p1", signal_number=signal.SIGTERM)
-        log_message(
-            "the end of the log of p1:", *site.read_log("p1").splitlines(keepends=True)[-4:]
-        )
+        log_event("the end of the log of p1:", *site.read_log("p1").splitlines(keepends=True)[-4:])
         return True
 
 

@@ -11,24 +11,26 @@ import signal
 import sqlite3
 import time
 
-from custody_site import Site, create_video, log_message, require_condition, run_case
+from harness.case import log_event, require_condition, run_case
+from harness.sites.custody import CustodySite
+from harness.video import create_centred_video
 
 PAGE_BYTES = 8192
 SEGMENT_COUNT = 200
 
 
-def detect_fault(is_control):
-    with Site(["crew", "p1", "p2", "p3"]) as site:
+def detect_fault(checkout, is_control):
+    with CustodySite(checkout, ["crew", "p1", "p2", "p3"]) as site:
         site.start_nodes("crew")
         site.run_cli(
             "crew",
             "publish",
             "/h/clip",
-            create_video("input.y4m", 2 * SEGMENT_COUNT, amplitude=1),
+            create_centred_video("input.y4m", 2 * SEGMENT_COUNT, amplitude=1),
             "--timeout",
             "1",
         )
-        stream_id = site.list_publications("crew")[0]["stream"]["id"]
+        stream_id = site.list_named_publications("crew")[0]["stream"]["id"]
         site.stop_nodes("crew", signal_number=signal.SIGTERM)
         require_condition(
             len(site.list_stored_segments("crew", stream_id)) == SEGMENT_COUNT, "the clip is stored"
@@ -52,7 +54,7 @@ def detect_fault(is_control):
         site.start_nodes("crew")
         time.sleep(3)
         stored_count = len(site.list_stored_segments("crew", stream_id))
-        log_message(
+        log_event(
             f"the publisher stores {stored_count} of {SEGMENT_COUNT} segments; its"
             f" log:\n{site.read_log('crew')}"
         )

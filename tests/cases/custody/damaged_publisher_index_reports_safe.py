@@ -11,15 +11,9 @@ import signal
 import sqlite3
 import time
 
-from custody_site import (
-    Site,
-    create_video,
-    log_message,
-    read_lines,
-    require_condition,
-    run_case,
-    wait_until,
-)
+from harness.case import log_event, read_lines, require_condition, run_case, wait_until
+from harness.sites.custody import CustodySite
+from harness.video import create_centred_video
 
 PAGE_SIZE = 8192
 SEGMENT_COUNT = 300
@@ -44,15 +38,15 @@ def destroy_ledger_page(path):
         file.write(b"\xa5" * PAGE_SIZE)
 
 
-def detect_fault(is_control):
-    with Site(["crew", "p1", "p2", "p3"]) as site:
+def detect_fault(checkout, is_control):
+    with CustodySite(checkout, ["crew", "p1", "p2", "p3"]) as site:
         site.isolate_nodes("crew")
         site.start_nodes()
         publisher = site.spawn_cli(
             "crew",
             "publish",
             "/h/clip",
-            create_video("input.y4m", 4, amplitude=1),
+            create_centred_video("input.y4m", 4, amplitude=1),
             "--loop",
             "--duration",
             str(2 * SEGMENT_COUNT),
@@ -64,7 +58,7 @@ def detect_fault(is_control):
         require_condition(
             wait_until(
                 lambda: any(
-                    item["stream"]["segment_count"] for item in site.list_publications("crew")
+                    item["stream"]["segment_count"] for item in site.list_named_publications("crew")
                 ),
                 90,
             ),
@@ -78,8 +72,8 @@ def detect_fault(is_control):
         site.start_nodes("crew")
         if exit_status := site.finish_cli(publisher).returncode:
             return exit_status != 1
-        stream_id = site.list_publications("crew")[-1]["stream"]["id"]
-        log_message(
+        stream_id = site.list_named_publications("crew")[-1]["stream"]["id"]
+        log_event(
             "stored segments:",
             {node: len(site.list_stored_segments(node, stream_id)) for node in site.nodes},
         )

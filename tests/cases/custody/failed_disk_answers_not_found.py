@@ -8,7 +8,9 @@ import urllib.error
 import urllib.request
 import signal
 
-from custody_site import Site, create_video, log_message, run_case
+from harness.case import log_event, run_case
+from harness.sites.custody import CustodySite
+from harness.video import create_centred_video
 
 # The gateway keeps the newest clips in memory, so the script uses replaced versions.
 VERSION_COUNT = 8
@@ -24,13 +26,17 @@ def fetch_status(url):
         return error.code
 
 
-def detect_fault(is_control):
-    with Site(["crew", "p1", "p2", "p3", "p4"], settings={"p4": "custody_mb=0"}) as site:
+def detect_fault(checkout, is_control):
+    with CustodySite(
+        checkout, ["crew", "p1", "p2", "p3", "p4"], settings={"p4": "custody_mb=0"}
+    ) as site:
         site.start_nodes()
-        create_video("input.y4m", 2)
+        create_centred_video("input.y4m", 2)
         for index in range(VERSION_COUNT):
             site.run_checked("crew", "publish", "/h/clip", "input.y4m", "--title", str(index))
-        names = [status["stream"]["versioned_name"] for status in site.list_publications("crew")]
+        names = [
+            status["stream"]["versioned_name"] for status in site.list_named_publications("crew")
+        ]
         site.stop_nodes("p4", signal_number=signal.SIGTERM)
         site.start_nodes("p4")
         # Any write empties the page cache of SQLite's reading connection.
@@ -39,7 +45,7 @@ def detect_fault(is_control):
         statuses = [
             fetch_status(f"{site.get_gateway_url('p4')}/hls{name}/index.m3u8") for name in names
         ]
-        log_message("HTTP statuses:", statuses)
+        log_event("HTTP statuses:", statuses)
         return 404 in statuses
 
 

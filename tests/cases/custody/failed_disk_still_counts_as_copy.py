@@ -8,19 +8,23 @@ custodian detects and logs the loss of an earlier clip. Expected: the spare pole
 import os
 import time
 
-from custody_site import Site, create_video, log_message, run_case, wait_until
+from harness.case import log_event, run_case, wait_until
+from harness.sites.custody import CustodySite
+from harness.video import create_centred_video
 
 POLES = ["p1", "p2", "p3", "p4"]
 SEGMENT_COUNT = 12
 
 
-def detect_fault(is_control):
-    with Site(["cam", "crew", *POLES]) as site:
+def detect_fault(checkout, is_control):
+    with CustodySite(checkout, ["cam", "crew", *POLES]) as site:
         site.start_nodes()
         failed_pole, second_pole, third_pole, spare_pole = site.sort_by_identifier(POLES)
         site.stop_nodes(spare_pole)
-        site.run_checked("crew", "publish", "/h/clip", create_video("input.y4m", 2 * SEGMENT_COUNT))
-        stream_id = site.list_publications("crew")[0]["stream"]["id"]
+        site.run_checked(
+            "crew", "publish", "/h/clip", create_centred_video("input.y4m", 2 * SEGMENT_COUNT)
+        )
+        stream_id = site.list_named_publications("crew")[0]["stream"]["id"]
         site.stop_nodes("crew")
         site.spawn_cli("cam", "publish", "/h/live", "input.y4m", "--live", "--loop")
         time.sleep(30)  # The custodians confirm one another's copies within 20 s.
@@ -33,7 +37,7 @@ def detect_fault(is_control):
             lambda: len(site.list_stored_segments(spare_pole, stream_id)) == SEGMENT_COUNT,
             int(os.environ.get("COPY_TIMEOUT_S", 120)),
         )
-        log_message(
+        log_event(
             (
                 "the spare pole stores"
                 f" {len(site.list_stored_segments(spare_pole, stream_id))} segments;"
@@ -41,10 +45,8 @@ def detect_fault(is_control):
             f"expected {SEGMENT_COUNT}",
         )
         if not is_control and site.daemons[failed_pole].poll() is None:
-            log_message("counters of the failed pole:", site.get_status(failed_pole)["counters"])
-            log_message(
-                "counters of a healthy custodian:", site.get_status(second_pole)["counters"]
-            )
+            log_event("counters of the failed pole:", site.get_status(failed_pole)["counters"])
+            log_event("counters of a healthy custodian:", site.get_status(second_pole)["counters"])
         return not is_copied
 
 

@@ -9,24 +9,28 @@ import os
 import subprocess
 import time
 
-from custody_site import Site, create_video, log_message, run_case, wait_until
+from harness.case import log_event, run_case, wait_until
+from harness.sites.custody import CustodySite
+from harness.video import create_centred_video
 
 
-def detect_fault(is_control):
-    with Site(["crew", "p1", "p2", "p3"]) as site:
+def detect_fault(checkout, is_control):
+    with CustodySite(checkout, ["crew", "p1", "p2", "p3"]) as site:
         site.mount_tmpfs("p3", 64)
         site.start_nodes()
-        site.run_checked("crew", "publish", "/h/clip", create_video("input.y4m", 10, amplitude=128))
-        stream_id = site.list_publications("crew")[0]["stream"]["id"]
+        site.run_checked(
+            "crew", "publish", "/h/clip", create_centred_video("input.y4m", 10, amplitude=128)
+        )
+        stream_id = site.list_named_publications("crew")[0]["stream"]["id"]
         space = os.statvfs("p3")
         filler_bytes = space.f_bavail * space.f_frsize - (4 << 20 if is_control else 0)
         subprocess.run(["fallocate", "-l", str(filler_bytes), "p3/filler"], check=True)
         site.run_checked("p1", "withdraw", "/h/clip", "--erase", "--yes")
         time.sleep(10)
-        log_message("segments on the full disk:", site.list_stored_segments("p3", stream_id))
+        log_event("segments on the full disk:", site.list_stored_segments("p3", stream_id))
         os.remove("p3/filler")
         is_erased = wait_until(lambda: not site.list_stored_segments("p3", stream_id), 75)
-        log_message(
+        log_event(
             "segments of each pole:",
             [site.list_stored_segments(pole, stream_id) for pole in ("p1", "p2", "p3")],
             "custody_used_bytes of p3:",

@@ -7,26 +7,28 @@ free space.
 import os
 import shutil
 
-from custody_site import Site, create_video, log_message, require_condition, run_case, wait_until
+from harness.case import log_event, require_condition, run_case, wait_until
+from harness.sites.custody import CustodySite
+from harness.video import create_centred_video
 
 POLES = ["p1", "p2", "p3"]
 
 
-def detect_fault(is_control):
-    with Site(["cam", *POLES]) as site:
+def detect_fault(checkout, is_control):
+    with CustodySite(checkout, ["cam", *POLES]) as site:
         site.mount_tmpfs("cam", 64)
         site.isolate_nodes("cam")
         site.start_nodes()
         with open("cam/filler", "wb") as file:
             file.write(bytes(0 if is_control else shutil.disk_usage("cam").free - (4 << 20)))
         publisher = site.spawn_cli(
-            "cam", "publish", "/h/live", create_video("input.y4m", 4), "--live", "--loop"
+            "cam", "publish", "/h/live", create_centred_video("input.y4m", 4), "--live", "--loop"
         )
         stream_id = require_condition(
             wait_until(
                 lambda: [
                     item["stream"]["id"]
-                    for item in site.list_publications("cam")
+                    for item in site.list_named_publications("cam")
                     if item["segment_count"] >= 2
                 ],
                 30,
@@ -39,7 +41,7 @@ def detect_fault(is_control):
             "the camera stores 10 segments",
         )
         stored_segments = site.list_stored_segments("cam", stream_id)
-        log_message("on the camera's disk before the restart:", sorted(stored_segments))
+        log_event("on the camera's disk before the restart:", sorted(stored_segments))
         publisher.kill()
         site.stop_nodes("cam")
         site.isolate_nodes()
@@ -50,7 +52,7 @@ def detect_fault(is_control):
             ),
             40,
         )
-        log_message(
+        log_event(
             "after it:",
             {node: sorted(site.list_stored_segments(node, stream_id)) for node in site.nodes},
         )

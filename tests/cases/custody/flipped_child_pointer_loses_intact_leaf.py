@@ -11,7 +11,9 @@ import sqlite3
 import struct
 import time
 
-from custody_site import Site, create_video, log_message, require_condition, run_case
+from harness.case import log_event, require_condition, run_case
+from harness.sites.custody import CustodySite
+from harness.video import create_centred_video
 
 POLES = ["p1", "p2", "p3"]
 SEGMENT_COUNT = 15
@@ -72,13 +74,13 @@ def flip_child_pointer(node, stream_id):
         file.write(struct.pack(">I", next(page for page in targets if page in video_pages)))
 
 
-def detect_fault(is_control):
-    with Site(["crew", *POLES]) as site:
+def detect_fault(checkout, is_control):
+    with CustodySite(checkout, ["crew", *POLES]) as site:
 
         def publish_clip(name, seed):
-            video = create_video("input.y4m", 2 * SEGMENT_COUNT, seed, amplitude=16)
+            video = create_centred_video("input.y4m", 2 * SEGMENT_COUNT, seed, amplitude=16)
             site.run_checked("crew", "publish", name, video)
-            return site.list_publications("crew")[-1]["stream"]["id"]
+            return site.list_named_publications("crew")[-1]["stream"]["id"]
 
         site.start_nodes()
         publish_clip("/h/first", 1)
@@ -88,7 +90,7 @@ def detect_fault(is_control):
             flip_child_pointer("p1", mistake_id)
         site.start_nodes("p1")
         first_count = len(site.list_stored_segments("p1", mistake_id))
-        log_message(f"after the first repair p1 has {first_count} of {SEGMENT_COUNT} segments")
+        log_event(f"after the first repair p1 has {first_count} of {SEGMENT_COUNT} segments")
         site.run_checked("p1", "withdraw", "/h/mistake", "--erase", "--yes")
         time.sleep(3)
         site.stop_nodes("p1", signal_number=signal.SIGTERM)
@@ -98,8 +100,8 @@ def detect_fault(is_control):
         entry_count = damage_index_page("p1", is_root=True)
         site.start_nodes("p1")
         stored_count = len(site.list_stored_segments("p1", stream_id))
-        log_message(site.read_log("p1"))
-        log_message(
+        log_event(site.read_log("p1"))
+        log_event(
             f"the root had {entry_count} entries; p1 has {stored_count} of {SEGMENT_COUNT} segments"
         )
         site.fetch_digests("p1", "/h/last", timeout_s=3)

@@ -10,15 +10,9 @@ import resource
 import signal
 import sqlite3
 
-from custody_site import (
-    Site,
-    create_video,
-    log_message,
-    read_lines,
-    require_condition,
-    run_case,
-    wait_until,
-)
+from harness.case import log_event, read_lines, require_condition, run_case, wait_until
+from harness.sites.custody import CustodySite
+from harness.video import create_centred_video
 
 POLES = ["p1", "p2", "p3"]
 KEY_PREFIX = b"handover/1/"
@@ -40,10 +34,10 @@ def flip_bit(path, is_control):
         file.write(contents)
 
 
-def detect_fault(is_control):
-    with Site(["crew", *POLES]) as site:
+def detect_fault(checkout, is_control):
+    with CustodySite(checkout, ["crew", *POLES]) as site:
         site.start_nodes("crew")
-        video = create_video("input.y4m", 6)
+        video = create_centred_video("input.y4m", 6)
         site.run_cli("crew", "publish", "/h/clip", video, "--digests", "digests", "--timeout", "3")
         site.stop_nodes("crew", signal_number=signal.SIGTERM)
         flip_bit("crew/store.db", is_control)
@@ -52,7 +46,7 @@ def detect_fault(is_control):
         daemon = site.daemons["crew"]
         resource.prlimit(daemon.pid, resource.RLIMIT_DATA, (MAX_DATA_BYTES, MAX_DATA_BYTES))
         wait_until(lambda: daemon.poll() is not None, 20)
-        log_message(f"the daemon's exit status is {daemon.poll()}; its log:", site.read_log("crew"))
+        log_event(f"the daemon's exit status is {daemon.poll()}; its log:", site.read_log("crew"))
         has_exited = daemon.poll() is not None
         site.stop_nodes("crew")
         return has_exited or site.fetch_digests("p1", "/h/clip") != read_lines("digests")

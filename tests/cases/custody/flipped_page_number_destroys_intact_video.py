@@ -12,7 +12,9 @@ import sqlite3
 import struct
 import time
 
-from custody_site import Site, create_video, log_message, read_lines, run_case
+from harness.case import log_event, read_lines, run_case
+from harness.sites.custody import CustodySite
+from harness.video import create_centred_video
 
 POLES = ["p1", "p2", "p3"]
 PAGE_SIZE = 8192
@@ -37,17 +39,19 @@ def damage_page(path, is_free_list, is_control):
         file.write(bytes(PAGE_SIZE) if is_control else page)
 
 
-def detect_fault(is_control):
-    with Site(["crew", *POLES]) as site:
+def detect_fault(checkout, is_control):
+    with CustodySite(checkout, ["crew", *POLES]) as site:
         site.start_nodes()
-        video = create_video("input.y4m", 16, amplitude=128)
+        video = create_centred_video("input.y4m", 16, amplitude=128)
         site.run_checked("crew", "publish", "/h/clip", video, "--digests", "digests")
-        site.run_checked("crew", "publish", "/h/old", create_video("old.y4m", 2, 1, amplitude=128))
+        site.run_checked(
+            "crew", "publish", "/h/old", create_centred_video("old.y4m", 2, 1, amplitude=128)
+        )
         site.run_checked("crew", "withdraw", "/h/old", "--erase", "--yes")
         time.sleep(3)
         site.stop_nodes("crew", *POLES, signal_number=signal.SIGTERM)
         shutil.copytree("p1", "image")
-        video, has_fault = create_video("new.y4m", 6, 2, amplitude=128), False
+        video, has_fault = create_centred_video("new.y4m", 6, 2, amplitude=128), False
         for is_free_list in (True, False):
             shutil.rmtree("p1")
             shutil.copytree("image", "p1")
@@ -57,7 +61,7 @@ def detect_fault(is_control):
             site.stop_nodes("p1", signal_number=signal.SIGTERM)
             site.start_nodes("p1")
             is_served = site.fetch_digests("p1", "/h/clip", timeout_s=4) == read_lines("digests")
-            log_message(f"is_free_list={is_free_list} is_served={is_served}")
+            log_event(f"is_free_list={is_free_list} is_served={is_served}")
             has_fault |= not is_served
             site.stop_nodes("p1")
         return has_fault

@@ -8,15 +8,9 @@ clip within 45 s. --control zeroes the root instead.
 import signal
 import struct
 
-from custody_site import (
-    Site,
-    create_video,
-    log_message,
-    read_lines,
-    require_condition,
-    run_case,
-    wait_until,
-)
+from harness.case import log_event, read_lines, require_condition, run_case, wait_until
+from harness.sites.custody import CustodySite
+from harness.video import create_centred_video
 
 POLES = ["p1", "p2", "p3"]
 PAGE_SIZE = 8192
@@ -36,18 +30,18 @@ def damage_root(path, root_page, is_control):
             if (number ^ other).bit_count() == 1
         ]
         offset, number = require_condition(flips, "two leaves whose numbers differ in one bit")[0]
-        log_message(f"child {children[offset]} -> {number}")
+        log_event(f"child {children[offset]} -> {number}")
         struct.pack_into(">I", page, offset, number)
         file.seek((root_page - 1) * PAGE_SIZE)
         file.write(bytes(PAGE_SIZE) if is_control else page)
 
 
-def detect_fault(is_control):
-    with Site(["crew", *POLES]) as site:
+def detect_fault(checkout, is_control):
+    with CustodySite(checkout, ["crew", *POLES]) as site:
         site.start_nodes()
-        video = create_video("input.y4m", 60, amplitude=128)
+        video = create_centred_video("input.y4m", 60, amplitude=128)
         site.run_checked("crew", "publish", "/h/clip", video, "--digests", "digests")
-        site.run_checked("crew", "publish", "/h/other", create_video("other.y4m", 2))
+        site.run_checked("crew", "publish", "/h/other", create_centred_video("other.y4m", 2))
         site.stop_nodes("crew", *POLES, signal_number=signal.SIGTERM)
         site.start_nodes("p1")
         damage_root("p1/store.db", 3, is_control)
@@ -58,13 +52,11 @@ def detect_fault(is_control):
             return site.fetch_digests("p1", "/h/clip", timeout_s=4) == read_lines("digests")
 
         is_repaired = wait_until(is_served, 45)
-        log_message(
-            "segments_lost:", site.get_status("p1")["counters"].get("custody.segments_lost")
-        )
-        log_message(site.read_log("p1")[-1200:])
+        log_event("segments_lost:", site.get_status("p1")["counters"].get("custody.segments_lost"))
+        log_event(site.read_log("p1")[-1200:])
         site.stop_nodes("p1", signal_number=signal.SIGTERM)
         site.start_nodes("p1")
-        log_message("served after a restart:", is_served())
+        log_event("served after a restart:", is_served())
         return not is_repaired
 
 

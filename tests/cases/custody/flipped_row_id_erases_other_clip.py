@@ -10,7 +10,9 @@ import signal
 import sqlite3
 import time
 
-from custody_site import Site, create_video, log_message, read_lines, require_condition, run_case
+from harness.case import log_event, read_lines, require_condition, run_case
+from harness.sites.custody import CustodySite
+from harness.video import create_centred_video
 
 POLES = ["p1", "p2", "p3"]
 
@@ -28,18 +30,18 @@ def flip_row_id(path, old_id, clip_id):
             if contents.count(key + bytes([row])) == 1:
                 file.seek(contents.index(key + bytes([row])) + len(key))
                 file.write(bytes([min(targets)]))
-                return log_message(f"row {row} -> {min(targets)}")
+                return log_event(f"row {row} -> {min(targets)}")
     require_condition(False, "an entry whose row identifier is one bit from a row of /h/clip")
 
 
-def detect_fault(is_control):
-    with Site(["crew", *POLES]) as site:
+def detect_fault(checkout, is_control):
+    with CustodySite(checkout, ["crew", *POLES]) as site:
         site.start_nodes()
         stream_ids = []
         for seed, name in enumerate(["old", "clip"]):
-            video = create_video("input.y4m", 8, seed, amplitude=128)
+            video = create_centred_video("input.y4m", 8, seed, amplitude=128)
             site.run_checked("crew", "publish", f"/h/{name}", video, "--digests", f"{name}.sums")
-            streams = [status["stream"] for status in site.list_publications("crew")]
+            streams = [status["stream"] for status in site.list_named_publications("crew")]
             stream_ids += [s["id"] for s in streams if s["id"] not in stream_ids]
         site.stop_nodes("crew", *POLES, signal_number=signal.SIGTERM)
         if not is_control:

@@ -13,7 +13,8 @@ import json
 import os
 import time
 
-from custody_site import Site, require_condition, run_case, wait_until
+from harness.case import require_condition, run_case, wait_until
+from harness.sites.custody import CustodySite
 
 LINKS = [*itertools.combinations(["cam", "p1", "p2", "p3", "p4"], 2), ("p4", "p5")]
 DESCRIPTION = dict(
@@ -61,9 +62,9 @@ def append_segments(connection, segment_count):
         time.sleep(2)
 
 
-def detect_fault(is_control):
-    with Site(
-        ["cam", "p1", "p2", "p3", "p4", "p5"], LINKS, {"cam": "cache_mb=6"}
+def detect_fault(checkout, is_control):
+    with CustodySite(
+        checkout, ["cam", "p1", "p2", "p3", "p4", "p5"], LINKS, {"cam": "cache_mb=6"}
     ) as site, socket.socket(socket.AF_UNIX) as connection:
         site.mount_tmpfs("cam", 200 if is_control else 20)
         site.start_nodes("cam", "p1", "p2", "p3")
@@ -73,7 +74,7 @@ def detect_fault(is_control):
         append_segments(connection, 3)
         require_condition(
             wait_until(
-                lambda: site.list_publications("cam")[0]["fully_acknowledged_count"] == 3, 20
+                lambda: site.list_named_publications("cam")[0]["fully_acknowledged_count"] == 3, 20
             ),
             "three poles acknowledge the first segments",
         )

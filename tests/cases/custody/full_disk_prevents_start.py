@@ -6,15 +6,22 @@ Expected: with no free space, reading continues. --control leaves 1 MiB free.
 import shutil
 import signal
 
-from custody_site import Site, create_video, log_message, read_lines, run_case, wait_until
+from harness.case import log_event, read_lines, run_case, wait_until
+from harness.sites.custody import CustodySite
+from harness.video import create_centred_video
 
 
-def detect_fault(is_control):
-    with Site(["crew", "p1", "p2", "p3"]) as site:
+def detect_fault(checkout, is_control):
+    with CustodySite(checkout, ["crew", "p1", "p2", "p3"]) as site:
         site.mount_tmpfs("p1", 64)
         site.start_nodes()
         site.run_checked(
-            "crew", "publish", "/h/clip", create_video("input.y4m", 4), "--digests", "digests"
+            "crew",
+            "publish",
+            "/h/clip",
+            create_centred_video("input.y4m", 4),
+            "--digests",
+            "digests",
         )
         site.stop_nodes(*site.nodes, signal_number=signal.SIGTERM)
         with open("p1/filler", "wb") as file:
@@ -24,7 +31,7 @@ def detect_fault(is_control):
             lambda: site.daemons["p1"].poll() is not None or site.get_status("p1").get("is_ready"),
             20,
         )
-        log_message(f"exit status of p1: {site.daemons['p1'].poll()}\n{site.read_log('p1')}")
+        log_event(f"exit status of p1: {site.daemons['p1'].poll()}\n{site.read_log('p1')}")
         return site.fetch_digests("p1", "/h/clip") != read_lines("digests")
 
 

@@ -6,7 +6,9 @@ accept it.
 """
 import os
 
-from custody_site import Site, create_video, log_message, run_case, wait_until
+from harness.case import log_event, run_case, wait_until
+from harness.sites.custody import CustodySite
+from harness.video import create_centred_video
 
 CUSTODIANS = ["pa", "pb", "pc"]
 RELAYS = [f"p{index}" for index in range(1, 10)]
@@ -17,12 +19,14 @@ LINKS = (
 )
 
 
-def detect_fault(is_control):
+def detect_fault(checkout, is_control):
     settings = dict.fromkeys(RELAYS[is_control:], "custody_mb=0")
-    with Site(["crew", *CUSTODIANS, *RELAYS, "pspare"], LINKS, settings, link_mbps=20) as site:
+    with CustodySite(
+        checkout, ["crew", *CUSTODIANS, *RELAYS, "pspare"], LINKS, settings, link_mbps=20
+    ) as site:
         site.start_nodes("crew", *CUSTODIANS)
-        site.run_checked("crew", "publish", "/h/clip", create_video("input.y4m", 2))
-        stream_id = site.list_publications("crew")[0]["stream"]["id"]
+        site.run_checked("crew", "publish", "/h/clip", create_centred_video("input.y4m", 2))
+        stream_id = site.list_named_publications("crew")[0]["stream"]["id"]
         site.stop_nodes("crew", "pc")
         site.start_nodes(*RELAYS, "pspare")
 
@@ -32,8 +36,8 @@ def detect_fault(is_control):
             ]
 
         holders = wait_until(list_new_holders, int(os.environ.get("COPY_TIMEOUT_S", 160)), 1)
-        log_message("new holders:", holders)
-        log_message(
+        log_event("new holders:", holders)
+        log_event(
             "receipts sent:",
             {
                 pole: site.get_status(pole)["counters"].get("custody.receipts", 0)

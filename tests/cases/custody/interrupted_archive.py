@@ -3,7 +3,7 @@ import glob
 import json
 import time
 
-from custody_site import require_condition, wait_until
+from harness.case import require_condition, wait_until
 
 EXPORT_ARGUMENTS = ("export", "--all", "-o", "archive")
 

@@ -6,24 +6,17 @@ This case runs in the simulator. Expected: `custody_ack_ratio.base` is 1 on long
 """
 import json
 import subprocess
-import sys
-import tempfile
 from pathlib import Path
 
-checkout = Path(sys.argv[1])
-scenario = checkout / "scenarios" / ("smoke.toml" if "--control" in sys.argv else "long-range.toml")
-with tempfile.TemporaryDirectory() as output_directory:
-    command = [
-        checkout / "build/bin/ridgecast",
-        "simulate",
-        scenario,
-        "--seed",
-        "7",
-        "--threads",
-        "2",
-    ]
-    if subprocess.run([*command, "--skip-audit", "--output", output_directory]).returncode != 0:
-        sys.exit(2)
-    ratios = json.loads(Path(output_directory, "summary.json").read_text())["custody_ack_ratio"]
-print(ratios)
-sys.exit(0 if ratios["base"] == 1 else 1)
+from harness.case import run_case
+
+
+def detect_fault(checkout, is_control):
+    scenario = checkout / "scenarios" / ("smoke.toml" if is_control else "long-range.toml")
+    options = "--seed 7 --threads 2 --skip-audit --output output".split()
+    subprocess.run([checkout / "build/bin/ridgecast", "simulate", scenario, *options], check=True)
+    ratios = json.loads(Path("output/summary.json").read_text())["custody_ack_ratio"]
+    return ratios["base"] != 1 and f"custody_ack_ratio is {ratios}"
+
+
+run_case(detect_fault)

@@ -6,21 +6,26 @@ Two of three custodians die, and one spare pole has room. Expected: it gets the 
 """
 import time
 
-from custody_site import Site, create_video, log_message, run_case, wait_until
+from harness.case import log_event, run_case, wait_until
+from harness.sites.custody import CustodySite
+from harness.video import create_centred_video
 
 POLES = ["p1", "p2", "p3", "p4"]
 SEGMENT_COUNT = 40
 
 
-def detect_fault(is_control):
-    with Site(["crew", *POLES]) as site:
+def detect_fault(checkout, is_control):
+    with CustodySite(checkout, ["crew", *POLES]) as site:
         site.start_nodes()
         _, second_pole, third_pole, spare_pole = site.sort_by_identifier(POLES)
         site.stop_nodes(spare_pole)
         site.run_checked(
-            "crew", "publish", "/h/clip", create_video("input.y4m", 2 * SEGMENT_COUNT, amplitude=1)
+            "crew",
+            "publish",
+            "/h/clip",
+            create_centred_video("input.y4m", 2 * SEGMENT_COUNT, amplitude=1),
         )
-        stream_id = site.list_publications("crew")[0]["stream"]["id"]
+        stream_id = site.list_named_publications("crew")[0]["stream"]["id"]
         site.stop_nodes("crew")
         time.sleep(30)  # The custodians confirm one another's copies within 20 s.
         site.start_nodes(spare_pole)
@@ -28,7 +33,7 @@ def detect_fault(is_control):
         is_copied = wait_until(
             lambda: len(site.list_stored_segments(spare_pole, stream_id)) == SEGMENT_COUNT, 125
         )
-        log_message(
+        log_event(
             f"of {SEGMENT_COUNT} segments, the spare pole stores",
             sorted(site.list_stored_segments(spare_pole, stream_id)),
         )

@@ -4,29 +4,22 @@ The camera is out of range and its disk stalls in one sync. Five segments later 
 killed, and starts again in range. Expected: poles get each segment once, and `publish` exits 0.
 --control leaves the stall out.
 """
-from custody_site import (
-    LAYER_COUNT,
-    Site,
-    create_video,
-    log_message,
-    read_lines,
-    require_condition,
-    run_case,
-    wait_until,
-)
+from harness.case import log_event, read_lines, require_condition, run_case, wait_until
+from harness.sites.custody import LAYER_COUNT, CustodySite
+from harness.video import create_centred_video
 
 POLES = ["p1", "p2", "p3"]
 SEGMENT_COUNT = 15
 
 
-def detect_fault(is_control):
-    with Site(["cam", *POLES]) as site:
+def detect_fault(checkout, is_control):
+    with CustodySite(checkout, ["cam", *POLES]) as site:
         site.start_nodes()
         publisher = site.spawn_cli(
             "cam",
             "publish",
             "/h/live",
-            create_video("input.y4m", 2 * SEGMENT_COUNT),
+            create_centred_video("input.y4m", 2 * SEGMENT_COUNT),
             "--live",
             "--digests",
             "digests",
@@ -39,7 +32,7 @@ def detect_fault(is_control):
                 wait_until(
                     lambda: any(
                         item["segment_count"] >= segment_count
-                        for item in site.list_publications("cam")
+                        for item in site.list_named_publications("cam")
                     ),
                     40,
                 ),
@@ -65,7 +58,7 @@ def detect_fault(is_control):
         require_condition(
             len(read_lines("digests")) == SEGMENT_COUNT * LAYER_COUNT, "the whole input was encoded"
         )
-        stream_ids = [item["stream"]["id"] for item in site.list_publications("cam")]
+        stream_ids = [item["stream"]["id"] for item in site.list_named_publications("cam")]
         stored_count = len(
             {
                 (stream_id, segment)
@@ -74,7 +67,7 @@ def detect_fault(is_control):
                 for segment in site.list_stored_segments(node, stream_id)
             }
         )
-        log_message(f"segments stored on any node: {stored_count}; expected {SEGMENT_COUNT}")
+        log_event(f"segments stored on any node: {stored_count}; expected {SEGMENT_COUNT}")
         site.run_cli("p1", "export", "/h/live", "-o", "archive.mkv", "--copy")
         return stored_count != SEGMENT_COUNT
 

@@ -10,20 +10,22 @@ import os
 import shutil
 import time
 
-from custody_site import Site, create_video, log_message, require_condition, run_case, wait_until
+from harness.case import log_event, require_condition, run_case, wait_until
+from harness.sites.custody import CustodySite
+from harness.video import create_centred_video
 
 
-def detect_fault(is_control):
-    with Site(["cam", "p1", "p2", "p3"]) as site:
+def detect_fault(checkout, is_control):
+    with CustodySite(checkout, ["cam", "p1", "p2", "p3"]) as site:
         site.mount_tmpfs("cam", 64)
         site.start_nodes()
         publisher = site.spawn_cli(
-            "cam", "publish", "/h/live", create_video("input.y4m", 6), "--live", "--loop"
+            "cam", "publish", "/h/live", create_centred_video("input.y4m", 6), "--live", "--loop"
         )
         require_condition(
             wait_until(
                 lambda: any(
-                    item["fully_acknowledged_count"] for item in site.list_publications("cam")
+                    item["fully_acknowledged_count"] for item in site.list_named_publications("cam")
                 ),
                 30,
             ),
@@ -41,11 +43,11 @@ def detect_fault(is_control):
         publisher = site.run_cli(
             "cam", "publish", "/h/live", "input.y4m", "--live", "--timeout", "75"
         )
-        log_message(
+        log_event(
             "segments and fully acknowledged segments of each version:",
             [
                 (item["segment_count"], item["fully_acknowledged_count"])
-                for item in site.list_publications("cam")
+                for item in site.list_named_publications("cam")
             ],
         )
         return publisher.returncode != 0

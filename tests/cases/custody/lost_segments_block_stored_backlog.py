@@ -9,20 +9,24 @@ import os
 import signal
 import time
 
-from custody_site import Site, create_video, log_message, require_condition, run_case, wait_until
+from harness.case import log_event, require_condition, run_case, wait_until
+from harness.sites.custody import CustodySite
+from harness.video import create_centred_video
 
 POLES = ["p1", "p2", "p3"]
 
 
-def detect_fault(is_control):
-    with Site(["cam", *POLES], settings={"cam": "custody_mb=5"}) as site:
+def detect_fault(checkout, is_control):
+    with CustodySite(checkout, ["cam", *POLES], settings={"cam": "custody_mb=5"}) as site:
         site.isolate_nodes("cam")
         site.start_nodes()
-        create_video("input.y4m", 4, amplitude=128)
+        create_centred_video("input.y4m", 4, amplitude=128)
         publisher = site.spawn_cli("cam", "publish", "/h/live", "input.y4m", "--live", "--loop")
         status = require_condition(
             wait_until(
-                lambda: [item for item in site.list_publications("cam") if item["storage_warning"]],
+                lambda: [
+                    item for item in site.list_named_publications("cam") if item["storage_warning"]
+                ],
                 80,
             ),
             "the camera's store fills",
@@ -30,12 +34,16 @@ def detect_fault(is_control):
         stream_id = status["stream"]["id"]
         last_count = status["segment_count"] + (2 if is_control else 18)
         require_condition(
-            wait_until(lambda: site.list_publications("cam")[0]["segment_count"] >= last_count, 80),
+            wait_until(
+                lambda: site.list_named_publications("cam")[0]["segment_count"] >= last_count, 80
+            ),
             f"the feed reaches {last_count} segments",
         )
         publisher.terminate()
         require_condition(
-            wait_until(lambda: site.list_publications("cam")[0]["stream"]["segment_count"], 20),
+            wait_until(
+                lambda: site.list_named_publications("cam")[0]["stream"]["segment_count"], 20
+            ),
             "SIGTERM ends the feed",
         )
         time.sleep(1)
@@ -43,7 +51,7 @@ def detect_fault(is_control):
         stored_segments = require_condition(
             site.list_stored_segments("cam", stream_id), "the camera stores segments"
         )
-        log_message(f"the camera's disk has segments {sorted(stored_segments)}")
+        log_event(f"the camera's disk has segments {sorted(stored_segments)}")
         site.stop_nodes("cam", signal_number=signal.SIGTERM)
         site.isolate_nodes()
         site.start_nodes("cam")
@@ -55,7 +63,7 @@ def detect_fault(is_control):
 
         has_fault = not wait_until(is_handed_over, int(os.environ.get("HANDOVER_TIMEOUT_S", 80)))
         for pole in POLES:
-            log_message(f"{pole} stores {sorted(site.list_stored_segments(pole, stream_id))}")
+            log_event(f"{pole} stores {sorted(site.list_stored_segments(pole, stream_id))}")
         require_condition(
             wait_until(lambda: len(site.get_status("cam")["neighbors"]) == len(POLES), 10),
             "the camera has three neighbours",

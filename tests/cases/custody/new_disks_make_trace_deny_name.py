@@ -7,13 +7,15 @@ second clip is published. Expected: `trace` does not answer not_found for the fi
 """
 import shutil
 
-from custody_site import Site, create_video, run_case, wait_until
+from harness.case import run_case, wait_until
+from harness.sites.custody import CustodySite
+from harness.video import create_centred_video
 
 
-def detect_fault(is_control):
-    with Site(["crew", "cam", "p1", "p2", "p3", "p4"]) as site:
+def detect_fault(checkout, is_control):
+    with CustodySite(checkout, ["crew", "cam", "p1", "p2", "p3", "p4"]) as site:
         site.start_nodes("crew", "p1", "p2", "p3")
-        site.run_checked("crew", "publish", "/h/clip", create_video("input.y4m", 2))
+        site.run_checked("crew", "publish", "/h/clip", create_centred_video("input.y4m", 2))
         site.stop_nodes("crew", "p1", "p2", "p3")
         for pole in ["p1"] if is_control else ["p1", "p2"]:
             shutil.rmtree(pole)

@@ -9,20 +9,22 @@ import time
 import urllib.error
 import urllib.request
 
-from custody_site import Site, create_video, log_message, require_condition, run_case, wait_until
+from harness.case import log_event, require_condition, run_case, wait_until
+from harness.sites.custody import CustodySite
+from harness.video import create_centred_video
 
 POLES = ["p1", "p2", "p3", "p4", "p5"]
 
 
-def detect_fault(is_control):
-    with Site(["crew", *POLES, *([] if is_control else ["p6"])]) as site:
+def detect_fault(checkout, is_control):
+    with CustodySite(checkout, ["crew", *POLES, *([] if is_control else ["p6"])]) as site:
 
         def get_status_code():
             try:
                 url = site.get_gateway_url("p1") + "/api/streams/h/missing"
                 return urllib.request.urlopen(url).status
             except urllib.error.HTTPError as error:
-                log_message(error.code, error.read().decode())
+                log_event(error.code, error.read().decode())
                 return error.code
 
         site.start_nodes()
@@ -31,7 +33,7 @@ def detect_fault(is_control):
             site.stop_nodes("p6")
             site.run_checked("p1", "revoke", "keys/p6.cert")
         time.sleep(10)
-        site.run_checked("crew", "publish", "/h/clip", create_video("input.y4m", 2))
+        site.run_checked("crew", "publish", "/h/clip", create_centred_video("input.y4m", 2))
         site.run_checked("p1", "export", "--all", "-o", "archive", "--copy")
         require_condition(get_status_code() == 404, "404 on the healthy site")
         site.stop_nodes("crew", *POLES)

@@ -10,7 +10,9 @@ import shutil
 import signal
 
 from bad_sectors import inject_bad_sectors
-from custody_site import Site, create_video, log_message, read_lines, run_case, wait_until
+from harness.case import log_event, read_lines, run_case, wait_until
+from harness.sites.custody import CustodySite
+from harness.video import create_centred_video
 
 POLES = ["p1", "p2", "p3"]
 SECTOR_SIZE = 4096
@@ -26,10 +28,10 @@ def start_pole(site):
     return site.daemons["p1"].poll() is None
 
 
-def detect_fault(is_control):
-    with Site(["crew", *POLES]) as site:
+def detect_fault(checkout, is_control):
+    with CustodySite(checkout, ["crew", *POLES]) as site:
         site.start_nodes()
-        video = create_video("input.y4m", 6, amplitude=64)
+        video = create_centred_video("input.y4m", 6, amplitude=64)
         site.run_checked("crew", "publish", "/h/clip", video, "--digests", "digests")
         # A clean stop empties the log, so it holds nothing that the pole needs.
         site.stop_nodes("crew", *POLES, signal_number=signal.SIGTERM)
@@ -46,10 +48,10 @@ def detect_fault(is_control):
             ):
                 is_running = any(start_pole(site) for _ in range(START_COUNT))
             is_served = is_running and site.fetch_digests("p1", "/h/clip") == read_lines("digests")
-            log_message(f"{path}: is_running={is_running} is_served={is_served}")
+            log_event(f"{path}: is_running={is_running} is_served={is_served}")
             has_fault |= not is_served
             site.stop_nodes("p1")
-        log_message(site.read_log("p1"))
+        log_event(site.read_log("p1"))
         return has_fault
 
 

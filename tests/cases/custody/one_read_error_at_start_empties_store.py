@@ -7,14 +7,21 @@ store.db fails with EIO. Expected: after a further, undisturbed start it serves 
 import os
 import signal
 
-from custody_site import Site, create_video, log_message, read_lines, run_case, wait_until
+from harness.case import log_event, read_lines, run_case, wait_until
+from harness.sites.custody import CustodySite
+from harness.video import create_centred_video
 
 
-def detect_fault(is_control):
-    with Site(["crew", "p1", "p2", "p3"]) as site:
+def detect_fault(checkout, is_control):
+    with CustodySite(checkout, ["crew", "p1", "p2", "p3"]) as site:
         site.start_nodes()
         site.run_checked(
-            "crew", "publish", "/h/clip", create_video("input.y4m", 4), "--digests", "digests"
+            "crew",
+            "publish",
+            "/h/clip",
+            create_centred_video("input.y4m", 4),
+            "--digests",
+            "digests",
         )
         site.stop_nodes(*site.nodes, signal_number=signal.SIGTERM)
         fault = "delay_enter=100" if is_control else "error=EIO"
@@ -33,7 +40,7 @@ def detect_fault(is_control):
                     "trace=pread64",
                     "-e",
                     f"inject=pread64:{fault}:when={read_number}",
-                    f"{site.bin_directory}/ridgecastd",
+                    site.get_program("ridgecastd"),
                     "-c",
                     "p1.toml",
                 ]
@@ -43,7 +50,7 @@ def detect_fault(is_control):
             )
             site.stop_nodes("p1", signal_number=signal.SIGTERM)
         site.start_nodes("p1")
-        log_message("files of p1:", sorted(os.listdir("p1")))
+        log_event("files of p1:", sorted(os.listdir("p1")))
         return site.fetch_digests("p1", "/h/clip") != read_lines("digests")
 
 

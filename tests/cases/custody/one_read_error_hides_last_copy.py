@@ -8,17 +8,19 @@ import os
 import signal
 import time
 
-from custody_site import Site, create_video, log_message, read_lines, require_condition, run_case
+from harness.case import log_event, read_lines, require_condition, run_case
+from harness.sites.custody import CustodySite
+from harness.video import create_centred_video
 
 
-def detect_fault(is_control):
-    with Site(["crew", "p1", "p2", "p3"]) as site:
+def detect_fault(checkout, is_control):
+    with CustodySite(checkout, ["crew", "p1", "p2", "p3"]) as site:
         site.start_nodes()
         site.run_checked(
             "crew",
             "publish",
             "/h/clip",
-            create_video("input.y4m", 10, amplitude=128),
+            create_centred_video("input.y4m", 10, amplitude=128),
             "--digests",
             "digests",
         )
@@ -34,7 +36,7 @@ def detect_fault(is_control):
         time.sleep(int(os.environ.get("RECOVERY_DELAY_S", 45)))
         if site.fetch_digests("p1", "/h/clip") == read_lines("digests"):
             return False
-        log_message(f"restarting p1, whose log is:\n{site.read_log('p1')}")
+        log_event(f"restarting p1, whose log is:\n{site.read_log('p1')}")
         site.stop_nodes("p1", signal_number=signal.SIGTERM)
         site.start_nodes("p1")
         require_condition(

@@ -8,15 +8,17 @@ export to another directory.
 import glob
 import os
 
-from custody_site import Site, create_video, log_message, require_condition, run_case, wait_until
+from harness.case import log_event, require_condition, run_case, wait_until
+from harness.sites.custody import CustodySite
+from harness.video import create_centred_video
 from interrupted_archive import export_archive, wait_for_state
 
 
-def detect_fault(is_control):
-    with Site(["cam", "p1", "p2", "p3"]) as site:
+def detect_fault(checkout, is_control):
+    with CustodySite(checkout, ["cam", "p1", "p2", "p3"]) as site:
         site.start_nodes()
-        site.run_checked("cam", "publish", "/h/other", create_video("other.y4m", 2))
-        video = create_video("input.y4m", 12, amplitude=128)
+        site.run_checked("cam", "publish", "/h/other", create_centred_video("other.y4m", 2))
+        video = create_centred_video("input.y4m", 12, amplitude=128)
         site.run_checked("cam", "publish", "/h/goal", video, "--retention=20")
         os.mkdir("archive")
         path = "goal.mkv" if is_control else "archive/goal.mkv"
@@ -27,7 +29,7 @@ def detect_fault(is_control):
         require_condition(has_segment and not os.path.exists(path), "an interrupted export")
         wait_for_state(site, "expired")
         status, result = [export_archive(site) for _ in range(2)][-1]
-        log_message(status, result["failures"])
+        log_event(status, result["failures"])
         return status != 0 and "goal.mkv.partial" not in str(result["failures"])
 
 

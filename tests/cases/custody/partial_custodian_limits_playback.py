@@ -9,23 +9,25 @@ import urllib.request
 import signal
 import time
 
-from custody_site import LAYER_COUNT, Site, create_video, log_message, require_condition, run_case
+from harness.case import log_event, require_condition, run_case
+from harness.sites.custody import LAYER_COUNT, CustodySite
+from harness.video import create_centred_video
 
 SEGMENT_COUNT = 10
 
 
-def detect_fault(is_control):
+def detect_fault(checkout, is_control):
     links = [("crew", "p1"), ("p0", "p1"), ("p1", "p2"), ("p2", "p3"), ("p3", "p4")]
     settings = {"p0": "custody_mb=0", "p1": f"custody_mb={0 if is_control else 2}"}
-    with Site(["crew", "p0", "p1", "p2", "p3", "p4"], links, settings) as site:
+    with CustodySite(checkout, ["crew", "p0", "p1", "p2", "p3", "p4"], links, settings) as site:
         site.start_nodes()
         site.run_checked(
             "crew",
             "publish",
             "/h/clip",
-            create_video("input.y4m", 2 * SEGMENT_COUNT, amplitude=128, size=192),
+            create_centred_video("input.y4m", 2 * SEGMENT_COUNT, amplitude=128, size=192),
         )
-        name = site.list_publications("crew")[0]["stream"]["versioned_name"]
+        name = site.list_named_publications("crew")[0]["stream"]["versioned_name"]
         # The restart empties the caches.
         site.stop_nodes(*site.nodes, signal_number=signal.SIGTERM)
         site.start_nodes(*site.nodes[1:])
@@ -37,7 +39,7 @@ def detect_fault(is_control):
             ) as response:
                 layer_counts.append(int(response.headers["Ridgecast-Layers"]))
             time.sleep(2)
-        log_message("layers of each segment:", layer_counts)
+        log_event("layers of each segment:", layer_counts)
         require_condition(site.fetch_digests("p0", name), "get --raw saves all layers")
         return min(layer_counts[1:]) < LAYER_COUNT
 

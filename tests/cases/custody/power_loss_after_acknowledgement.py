@@ -8,20 +8,26 @@ import os
 import random
 import signal
 
-from custody_site import LAYER_COUNT, Site, create_video, log_message, run_case
-from power_loss import LoopDisk
+from harness.case import log_event, run_case
+from harness.disks import LoopDisk
+from harness.sites.custody import LAYER_COUNT, CustodySite
+from harness.video import create_centred_video
 
 POLES = ["p1", "p2", "p3"]
 
 
-def detect_fault(is_control):
+def detect_fault(checkout, is_control):
     generator, faults = random.Random(int(os.environ.get("SEED", 1))), []
-    with Site(["crew", *POLES]) as site:
+    with CustodySite(checkout, ["crew", *POLES]) as site:
         disks = [LoopDisk(pole) for pole in POLES]
-        site.mount_points += [disk.mount_point for disk in disks]
         site.start_nodes()
         site.run_checked(
-            "crew", "publish", "/h/source", create_video("input.y4m", 4), "--digests", "digests"
+            "crew",
+            "publish",
+            "/h/source",
+            create_centred_video("input.y4m", 4),
+            "--digests",
+            "digests",
         )
         for index in range(int(os.environ.get("ROUND_COUNT", 8))):
             kind, name = ("clip", "feed", "cut", "withdrawal")[index % 4], f"/h/{index}"
@@ -49,7 +55,7 @@ def detect_fault(is_control):
             if kind == "feed" and "running" in site.run_cli(pole, "ls", name, is_quiet=True).output:
                 faults.append(f"feed {name}: {pole} lists it as running")
             site.start_nodes(*(node for node in site.nodes if node != pole))
-        log_message("faults:", faults)
+        log_event("faults:", faults)
         return bool(faults)
 
 

@@ -3,14 +3,14 @@
 
 Expected: both keys sign after the disk is mounted again. --control leaves the power on.
 """
-from custody_site import Site, run_case
-from power_loss import LoopDisk
+from harness.case import run_case
+from harness.disks import LoopDisk
+from harness.sites.custody import CustodySite
 
 
-def detect_fault(is_control):
-    with Site([]) as site:
+def detect_fault(checkout, is_control):
+    with CustodySite(checkout, []) as site:
         disk = LoopDisk("laptop", size_mb=16)
-        site.mount_points.append(disk.mount_point)
         options = ("--keys", "laptop/festival/keys")
         for arguments in (("site", "/h"), ("publisher", "crew", "/h")):
             site.run_checked(None, "key", *arguments, *options)

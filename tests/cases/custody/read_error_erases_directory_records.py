@@ -9,19 +9,23 @@ delays the reads.
 import signal
 import time
 
-from custody_site import Site, create_video, log_message, run_case
+from harness.case import log_event, run_case
+from harness.sites.custody import CustodySite
+from harness.video import create_centred_video
 
 # The gateway keeps the newest clips in memory, so the script uses replaced versions.
 VERSION_COUNT = 8
 
 
-def detect_fault(is_control):
-    with Site(["crew", "p1", "p2", "p3"]) as site:
+def detect_fault(checkout, is_control):
+    with CustodySite(checkout, ["crew", "p1", "p2", "p3"]) as site:
         site.start_nodes()
-        create_video("input.y4m", 2)
+        create_centred_video("input.y4m", 2)
         for index in range(VERSION_COUNT):
             site.run_checked("crew", "publish", "/h/clip", "input.y4m", "--title", str(index))
-        names = [status["stream"]["versioned_name"] for status in site.list_publications("crew")]
+        names = [
+            status["stream"]["versioned_name"] for status in site.list_named_publications("crew")
+        ]
         time.sleep(25)  # The custodians confirm one another's copies within 20 s.
         site.stop_nodes(*site.nodes, signal_number=signal.SIGTERM)
         site.start_nodes("p1")
@@ -38,7 +42,7 @@ def detect_fault(is_control):
         site.stop_nodes("p1", signal_number=signal.SIGTERM)
         site.start_nodes("p1")
         lost_names = [name for name in names if not site.fetch_digests("p1", name, timeout_s=3)]
-        log_message(f"after a restart, p1 does not serve {lost_names}")
+        log_event(f"after a restart, p1 does not serve {lost_names}")
         return bool(lost_names)
 
 

@@ -9,16 +9,23 @@ undisturbed start it serves the clip. --control only delays the reads.
 import os
 import signal
 
-from custody_site import Site, create_video, log_message, read_lines, run_case, wait_until
+from harness.case import log_event, read_lines, run_case, wait_until
+from harness.sites.custody import CustodySite
+from harness.video import create_centred_video
 
 
-def detect_fault(is_control):
-    with Site(["crew", "p1", "p2", "p3"]) as site:
+def detect_fault(checkout, is_control):
+    with CustodySite(checkout, ["crew", "p1", "p2", "p3"]) as site:
         site.start_nodes()
         site.run_checked(
-            "crew", "publish", "/h/clip", create_video("input.y4m", 60), "--digests", "digests"
+            "crew",
+            "publish",
+            "/h/clip",
+            create_centred_video("input.y4m", 60),
+            "--digests",
+            "digests",
         )
-        stream_id = site.list_publications("crew")[0]["stream"]["id"]
+        stream_id = site.list_named_publications("crew")[0]["stream"]["id"]
         site.stop_nodes(*site.nodes, signal_number=signal.SIGTERM)
         fault = "delay_enter=100" if is_control else "error=EIO"
         for read_number in range(9, 16):
@@ -36,7 +43,7 @@ def detect_fault(is_control):
                     "trace=pread64",
                     "-e",
                     f"inject=pread64:{fault}:when={read_number}..{read_number + 1}",
-                    f"{site.bin_directory}/ridgecastd",
+                    site.get_program("ridgecastd"),
                     "-c",
                     "p1.toml",
                 ],
@@ -47,13 +54,13 @@ def detect_fault(is_control):
             )
             site.stop_nodes("p1", signal_number=signal.SIGTERM)
             if (segment_count := len(site.list_stored_segments("p1", stream_id))) < 30:
-                log_message(
+                log_event(
                     f"after errors in reads {read_number} and {read_number + 1}, p1 has"
                     f" {segment_count} of 30 segments"
                 )
                 break
         site.start_nodes("p1")
-        log_message("files of p1:", sorted(os.listdir("p1")))
+        log_event("files of p1:", sorted(os.listdir("p1")))
         return site.fetch_digests("p1", "/h/clip") != read_lines("digests")
 
 

@@ -11,17 +11,19 @@ import signal
 import subprocess
 import time
 
-from custody_site import Site, create_video, log_message, require_condition, run_case
+from harness.case import log_event, require_condition, run_case
+from harness.sites.custody import CustodySite
+from harness.video import create_centred_video
 
 FREE_BYTES = 16 << 20
 RECORD_COUNT = 60
 
 
-def detect_fault(is_control):
-    with Site(["crew", "p1", "p2", "p3"]) as site:
+def detect_fault(checkout, is_control):
+    with CustodySite(checkout, ["crew", "p1", "p2", "p3"]) as site:
         site.mount_tmpfs("p3", 64)
         site.start_nodes()
-        site.run_checked("crew", "publish", "/h/clip", create_video("input.y4m", 4))
+        site.run_checked("crew", "publish", "/h/clip", create_centred_video("input.y4m", 4))
         space = os.statvfs("p3")
         filler_bytes = space.f_bavail * space.f_frsize - FREE_BYTES
         subprocess.run(["fallocate", "-l", str(filler_bytes + (12 << 20)), "p3/filler"], check=True)
@@ -42,7 +44,7 @@ def detect_fault(is_control):
         ]
         time.sleep(12)
         space = os.statvfs("p3")
-        log_message(f"p3 has {space.f_bavail * space.f_frsize >> 20} MiB free")
+        log_event(f"p3 has {space.f_bavail * space.f_frsize >> 20} MiB free")
         require_condition(space.f_bavail * space.f_frsize > 10 << 20, "p3 has over 10 MiB free")
         site.stop_nodes(*site.nodes, signal_number=signal.SIGTERM)
         site.start_nodes("p3")

@@ -8,23 +8,29 @@ import shutil
 import signal
 import time
 
-from custody_site import Site, create_video, log_message, require_condition, run_case, wait_until
+from harness.case import log_event, require_condition, run_case, wait_until
+from harness.sites.custody import CustodySite
+from harness.video import create_centred_video
 
 
-def detect_fault(is_control):
-    with Site(["crew", "p1", "p2", "p3"]) as site:
+def detect_fault(checkout, is_control):
+    with CustodySite(checkout, ["crew", "p1", "p2", "p3"]) as site:
         site.start_nodes("crew", "p1", "p2")
-        publisher = site.spawn_cli("crew", "publish", "/h/clip", create_video("input.y4m", 6))
+        publisher = site.spawn_cli(
+            "crew", "publish", "/h/clip", create_centred_video("input.y4m", 6)
+        )
         require_condition(
             wait_until(
                 lambda: [
-                    item for item in site.list_publications("crew") if item["min_copy_count"] == 2
+                    item
+                    for item in site.list_named_publications("crew")
+                    if item["min_copy_count"] == 2
                 ],
                 40,
             ),
             "p1 and p2 acknowledge the clip",
         )
-        stream_id = site.list_publications("crew")[0]["stream"]["id"]
+        stream_id = site.list_named_publications("crew")[0]["stream"]["id"]
         site.stop_nodes("p1")
         shutil.rmtree("p1")
         time.sleep(10)
@@ -35,7 +41,7 @@ def detect_fault(is_control):
         )
         time.sleep(10)
         require_condition(publisher.poll() is None, "publish waits while only two poles exist")
-        log_message("p1 is destroyed; p2 and p3 hold the clip; publish waits")
+        log_event("p1 is destroyed; p2 and p3 hold the clip; publish waits")
         if not is_control:
             site.stop_nodes("crew", signal_number=signal.SIGTERM)
             site.start_nodes("crew")

@@ -7,17 +7,19 @@ Expected: `custody.segments_lost` stays 0. --control gives the poles room for bo
 import signal
 import time
 
-from custody_site import Site, create_video, log_message, run_case
+from harness.case import log_event, run_case
+from harness.sites.custody import CustodySite
+from harness.video import create_centred_video
 
 POLES = ["p1", "p2", "p3"]
 
 
-def detect_fault(is_control):
+def detect_fault(checkout, is_control):
     settings = dict.fromkeys(POLES, f"custody_mb={30 if is_control else 3}")
-    with Site(["crew", *POLES], settings=settings) as site:
+    with CustodySite(checkout, ["crew", *POLES], settings=settings) as site:
         site.start_nodes()
         site.run_checked(
-            "crew", "publish", "/h/old", create_video("old.y4m", 10, seed=1, amplitude=128)
+            "crew", "publish", "/h/old", create_centred_video("old.y4m", 10, seed=1, amplitude=128)
         )
         site.run_checked("crew", "withdraw", "/h/old")
         time.sleep(2)
@@ -25,7 +27,7 @@ def detect_fault(is_control):
             "crew",
             "publish",
             "/h/new",
-            create_video("new.y4m", 10, seed=2, amplitude=128),
+            create_centred_video("new.y4m", 10, seed=2, amplitude=128),
             "--timeout",
             "40",
         )
@@ -33,7 +35,7 @@ def detect_fault(is_control):
         site.start_nodes("p1")
         time.sleep(5)
         lost_count = site.get_status("p1")["counters"].get("custody.segments_lost", 0)
-        log_message(f"custody.segments_lost of p1: {lost_count}; expected 0\n{site.read_log('p1')}")
+        log_event(f"custody.segments_lost of p1: {lost_count}; expected 0\n{site.read_log('p1')}")
         return lost_count > 0
 
 

@@ -11,15 +11,17 @@ import signal
 import sqlite3
 import time
 
-from custody_site import Site, create_video, log_message, run_case, wait_until
+from harness.case import log_event, run_case, wait_until
+from harness.sites.custody import CustodySite
+from harness.video import create_centred_video
 
 OLD_POLES, LIVE_POLES = ["p1", "p2", "p3"], ["p1", "p4", "p5"]
 
 
-def detect_fault(is_control):
-    with Site(["crew", *OLD_POLES, "p4", "p5"]) as site:
+def detect_fault(checkout, is_control):
+    with CustodySite(checkout, ["crew", *OLD_POLES, "p4", "p5"]) as site:
         site.start_nodes("crew", *OLD_POLES)
-        video = create_video("input.y4m", 4)
+        video = create_centred_video("input.y4m", 4)
         site.run_checked("crew", "publish", "/h/clip", video)
         site.run_checked("p1", "withdraw", "/h/clip")
         time.sleep(3)
@@ -41,7 +43,7 @@ def detect_fault(is_control):
         initial_bytes = list_pinned_bytes()
         site.run_checked("p1", "restore", "/h/clip")
         is_pinned = wait_until(lambda: min(list_pinned_bytes()) > max(initial_bytes), 90, 2)
-        log_message("custody_used_bytes:", initial_bytes, "then", list_pinned_bytes())
+        log_event("custody_used_bytes:", initial_bytes, "then", list_pinned_bytes())
         site.fetch_digests("p4", "/h/clip")
         return not is_pinned
 

@@ -4,15 +4,17 @@
 Two custodians go off, and then the two that replace them. All return.
 Expected: at most six poles pin the clip. --control restarts them within 60 s.
 """
-from custody_site import Site, create_video, require_condition, run_case, wait_until
+from harness.case import require_condition, run_case, wait_until
+from harness.sites.custody import CustodySite
+from harness.video import create_centred_video
 
 POLES = [f"p{index}" for index in range(8)]
 
 
-def detect_fault(is_control):
-    with Site(["crew", *POLES]) as site:
+def detect_fault(checkout, is_control):
+    with CustodySite(checkout, ["crew", *POLES]) as site:
         site.start_nodes()
-        site.run_checked("crew", "publish", "/h/clip", create_video("input.y4m", 2))
+        site.run_checked("crew", "publish", "/h/clip", create_centred_video("input.y4m", 2))
         site.stop_nodes("crew")
 
         def list_holders():

@@ -11,7 +11,9 @@ import sqlite3
 import struct
 import time
 
-from custody_site import Site, create_video, log_message, require_condition, run_case
+from harness.case import log_event, require_condition, run_case
+from harness.sites.custody import CustodySite
+from harness.video import create_centred_video
 
 POLES = ["p1", "p2", "p3"]
 SEGMENT_COUNT = 15
@@ -38,13 +40,13 @@ def damage_index_page(node, is_root):
     return struct.unpack_from(">H", page, 3)[0]
 
 
-def detect_fault(is_control):
-    with Site(["crew", *POLES]) as site:
+def detect_fault(checkout, is_control):
+    with CustodySite(checkout, ["crew", *POLES]) as site:
 
         def publish_clip(name, seed):
-            video = create_video("input.y4m", 2 * SEGMENT_COUNT, seed, amplitude=16)
+            video = create_centred_video("input.y4m", 2 * SEGMENT_COUNT, seed, amplitude=16)
             site.run_checked("crew", "publish", name, video)
-            return site.list_publications("crew")[-1]["stream"]["id"]
+            return site.list_named_publications("crew")[-1]["stream"]["id"]
 
         site.start_nodes()
         publish_clip("/h/first", 1)
@@ -62,8 +64,8 @@ def detect_fault(is_control):
         entry_count = damage_index_page("p1", is_root=True)
         site.start_nodes("p1")
         stored_count = len(site.list_stored_segments("p1", stream_id))
-        log_message(site.read_log("p1"))
-        log_message(
+        log_event(site.read_log("p1"))
+        log_event(
             f"the root had {entry_count} entries; p1 has {stored_count} of {SEGMENT_COUNT} segments"
         )
         site.fetch_digests("p1", "/h/last", timeout_s=3)

@@ -7,7 +7,9 @@ video on p1 stall. Expected: p5 fetches the clip. --control kills p1 instead.
 import signal
 import time
 
-from custody_site import Site, create_video, read_lines, run_case
+from harness.case import read_lines, run_case
+from harness.sites.custody import CustodySite
+from harness.video import create_centred_video
 
 LINKS = [
     ("crew", "p1"),
@@ -21,14 +23,14 @@ LINKS = [
 ]
 
 
-def detect_fault(is_control):
-    with Site(["crew", "p1", "p2", "p3", "p4", "p5"], LINKS) as site:
+def detect_fault(checkout, is_control):
+    with CustodySite(checkout, ["crew", "p1", "p2", "p3", "p4", "p5"], LINKS) as site:
         site.start_nodes("crew", "p1", "p2", "p3")
         site.run_checked(
             "crew",
             "publish",
             "/h/clip",
-            create_video("input.y4m", 10, amplitude=128),
+            create_centred_video("input.y4m", 10, amplitude=128),
             "--digests",
             "digests",
         )

@@ -8,14 +8,16 @@ import os
 import signal
 import time
 
-from custody_site import Site, create_video, log_message, run_case, wait_until
+from harness.case import log_event, run_case, wait_until
+from harness.sites.custody import CustodySite
+from harness.video import create_centred_video
 
 POLES = ["p1", "p2", "p3", "p4"]
 SEGMENT_COUNT = 4
 
 
-def detect_fault(is_control):
-    with Site(["crew", *POLES]) as site:
+def detect_fault(checkout, is_control):
+    with CustodySite(checkout, ["crew", *POLES]) as site:
         site.start_nodes()
         first_pole, second_pole, third_pole, spare_pole = site.sort_by_identifier(POLES)
         site.stop_nodes(spare_pole)
@@ -23,9 +25,9 @@ def detect_fault(is_control):
             "crew",
             "publish",
             "/h/clip",
-            create_video("input.y4m", 2 * SEGMENT_COUNT, amplitude=128),
+            create_centred_video("input.y4m", 2 * SEGMENT_COUNT, amplitude=128),
         )
-        stream_id = site.list_publications("crew")[0]["stream"]["id"]
+        stream_id = site.list_named_publications("crew")[0]["stream"]["id"]
         time.sleep(22)  # The custodians confirm one another's copies within 20 s.
         # The restart empties the caches.
         site.stop_nodes("crew", first_pole, second_pole, third_pole, signal_number=signal.SIGTERM)
@@ -41,12 +43,12 @@ def detect_fault(is_control):
             lambda: len(site.list_stored_segments(spare_pole, stream_id)) == SEGMENT_COUNT,
             int(os.environ.get("COPY_TIMEOUT_S", 130)),
         )
-        log_message(
+        log_event(
             "the spare pole stores"
             f" {len(site.list_stored_segments(spare_pole, stream_id))} segments; expected"
             f" {SEGMENT_COUNT}"
         )
-        log_message("counters of the spare pole:", site.get_status(spare_pole)["counters"])
+        log_event("counters of the spare pole:", site.get_status(spare_pole)["counters"])
         return not is_copied
 
 

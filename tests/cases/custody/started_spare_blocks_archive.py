@@ -7,16 +7,18 @@ a dead custodian, and 3 with it if a second pole is off. --control never starts 
 import signal
 import time
 
-from custody_site import Site, create_video, run_case
+from harness.case import run_case
+from harness.sites.custody import CustodySite
+from harness.video import create_centred_video
 from interrupted_archive import export_archive
 
 NODES = ["crew", "p1", "p2", "p3", "p4"]
 
 
-def detect_fault(is_control):
-    with Site([*NODES, "p5"]) as site:
+def detect_fault(checkout, is_control):
+    with CustodySite(checkout, [*NODES, "p5"]) as site:
         site.start_nodes(*NODES)
-        site.run_checked("crew", "publish", "/h/clip", create_video("input.y4m", 2))
+        site.run_checked("crew", "publish", "/h/clip", create_centred_video("input.y4m", 2))
         if not is_control:
             site.start_nodes("p5")
             time.sleep(3)

@@ -9,7 +9,9 @@ import shutil
 import sqlite3
 import time
 
-from custody_site import Site, create_video, require_condition, run_case, wait_until
+from harness.case import require_condition, run_case, wait_until
+from harness.sites.custody import CustodySite
+from harness.video import create_centred_video
 
 POLES = ["p1", "p2", "p3"]
 SEGMENT_COUNT = 5
@@ -22,21 +24,21 @@ def count_ledger_entries(stream_id):
         return database.execute(query, [prefix, prefix + b"\xff"]).fetchone()[0]
 
 
-def detect_fault(is_control):
+def detect_fault(checkout, is_control):
     settings = {"crew": f"custody_mb={30 if is_control else 3}"}
-    with Site(["crew", *POLES], settings=settings) as site:
+    with CustodySite(checkout, ["crew", *POLES], settings=settings) as site:
 
         def is_reported_safe():
             return any(
                 item["stream"]["name"] == "/h/old" and item["is_safe_to_leave"]
-                for item in site.list_publications("crew")
+                for item in site.list_named_publications("crew")
             )
 
         site.start_nodes()
         for seed, name in enumerate(("/h/old", "/h/new")):
-            video = create_video("input.y4m", 2 * SEGMENT_COUNT, seed=seed, amplitude=128)
+            video = create_centred_video("input.y4m", 2 * SEGMENT_COUNT, seed=seed, amplitude=128)
             site.run_checked("crew", "publish", name, video, "--timeout", "40")
-        old_id = site.list_publications("crew")[0]["stream"]["id"]
+        old_id = site.list_named_publications("crew")[0]["stream"]["id"]
         stored_count = len(site.list_stored_segments("crew", old_id))
         require_condition((stored_count < SEGMENT_COUNT) != is_control, "an eviction")
         require_condition(

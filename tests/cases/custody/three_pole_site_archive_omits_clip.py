@@ -9,13 +9,17 @@ import os
 import shutil
 import time
 
-from custody_site import Site, create_video, log_message, run_case
+from harness.case import log_event, run_case
+from harness.sites.custody import CustodySite
+from harness.video import create_centred_video
 
 
-def detect_fault(is_control):
-    with Site(["crew", "cam", "p1", "p2", "p3"] + (["p4"] if is_control else [])) as site:
+def detect_fault(checkout, is_control):
+    with CustodySite(
+        checkout, ["crew", "cam", "p1", "p2", "p3"] + (["p4"] if is_control else [])
+    ) as site:
         site.start_nodes("crew", "p1", "p2", "p3")
-        site.run_checked("crew", "publish", "/h/clip", create_video("input.y4m", 2))
+        site.run_checked("crew", "publish", "/h/clip", create_centred_video("input.y4m", 2))
         site.stop_nodes("crew", "p1", "p2", "p3")
         for pole in ("p1", "p2"):
             shutil.rmtree(pole)
@@ -24,7 +28,7 @@ def detect_fault(is_control):
         time.sleep(3)
         archive = site.run_cli("p1", "export", "--all", "-o", "archive", "--copy", "--json")
         names = os.listdir("archive")
-        log_message(names)
+        log_event(names)
         withdrawal = site.run_cli("p1", "withdraw", "/h/clip", "--key=keys/crew.key", "--json")
         is_omitted = archive.returncode == 0 and not any("clip" in name for name in names)
         return is_omitted or "not_found" in withdrawal.output

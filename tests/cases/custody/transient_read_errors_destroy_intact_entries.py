@@ -11,17 +11,19 @@ import signal
 import time
 
 from bad_sectors import inject_bad_sectors
-from custody_site import Site, create_video, log_message, read_lines, run_case
+from harness.case import log_event, read_lines, run_case
+from harness.sites.custody import CustodySite
+from harness.video import create_centred_video
 
 POLES = ["p1", "p2", "p3"]
 PAGE_SIZE = 8192
 
 
-def detect_fault(is_control):
-    with Site(["crew", *POLES]) as site:
+def detect_fault(checkout, is_control):
+    with CustodySite(checkout, ["crew", *POLES]) as site:
         site.start_nodes()
         # Its layers are stored in the index, which then exceeds SQLite's cache of 64 pages.
-        video = create_video("input.y4m", 400, amplitude=2, size=32)
+        video = create_centred_video("input.y4m", 400, amplitude=2, size=32)
         site.run_checked("crew", "publish", "/h/clip", video, "--digests", "digests")
         site.stop_nodes("crew", *POLES, signal_number=signal.SIGTERM)
         byte_count = os.path.getsize("p1/store.db") - 4 * PAGE_SIZE
@@ -35,7 +37,7 @@ def detect_fault(is_control):
         site.stop_nodes("p1", signal_number=signal.SIGTERM)
         site.start_nodes("p1")
         is_served &= site.fetch_digests("p1", "/h/clip", timeout_s=5) == read_lines("digests")
-        log_message("".join(line for line in open("p1.log") if "read failed" not in line)[-1500:])
+        log_event("".join(line for line in open("p1.log") if "read failed" not in line)[-1500:])
         return not is_served
 
 

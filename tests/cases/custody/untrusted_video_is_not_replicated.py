@@ -8,16 +8,23 @@ apart. `revoke --keep-before now` then undoes the revocation. Expected: the clip
 import shutil
 import time
 
-from custody_site import Site, create_video, log_message, read_lines, run_case
+from harness.case import log_event, read_lines, run_case
+from harness.sites.custody import CustodySite
+from harness.video import create_centred_video
 
 POLES = ["p1", "p2", "p3"]
 
 
-def detect_fault(is_control):
-    with Site(["crew", *POLES]) as site:
+def detect_fault(checkout, is_control):
+    with CustodySite(checkout, ["crew", *POLES]) as site:
         site.start_nodes()
         site.run_checked(
-            "crew", "publish", "/h/clip", create_video("input.y4m", 4), "--digests", "digests"
+            "crew",
+            "publish",
+            "/h/clip",
+            create_centred_video("input.y4m", 4),
+            "--digests",
+            "digests",
         )
         site.stop_nodes("crew")
         time.sleep(25)  # The custodians confirm one another's copies within 20 s.
@@ -29,7 +36,7 @@ def detect_fault(is_control):
             shutil.rmtree(pole)
             site.start_nodes(pole)
             time.sleep(25)
-            log_message(
+            log_event(
                 f"custody_used_bytes of {pole} with its new disk:",
                 site.get_status(pole)["custody_used_bytes"],
             )

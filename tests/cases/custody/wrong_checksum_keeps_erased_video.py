@@ -10,15 +10,19 @@ import signal
 import sqlite3
 import time
 
-from custody_site import Site, create_video, log_message, run_case
+from harness.case import log_event, run_case
+from harness.sites.custody import CustodySite
+from harness.video import create_centred_video
 
 POLES = ["p1", "p2", "p3"]
 
 
-def detect_fault(is_control):
-    with Site(["crew", *POLES]) as site:
+def detect_fault(checkout, is_control):
+    with CustodySite(checkout, ["crew", *POLES]) as site:
         site.start_nodes()
-        site.run_checked("crew", "publish", "/h/clip", create_video("input.y4m", 16, amplitude=128))
+        site.run_checked(
+            "crew", "publish", "/h/clip", create_centred_video("input.y4m", 16, amplitude=128)
+        )
         site.stop_nodes("p1", signal_number=signal.SIGTERM)
         with contextlib.closing(sqlite3.connect("file:p1/store.db?mode=ro", uri=True)) as database:
             rows = database.execute("SELECT value FROM large_values")
@@ -39,7 +43,7 @@ def detect_fault(is_control):
             contents = file.read()
         remaining_count = sum(marker in contents for marker in markers)
         messages = [line for line in site.read_log("p1").splitlines() if "[info]" not in line]
-        log_message(f"{remaining_count} of {len(markers)} layers remain; the log has {messages}")
+        log_event(f"{remaining_count} of {len(markers)} layers remain; the log has {messages}")
         return remaining_count > 0 and not messages
 
 

@@ -8,19 +8,21 @@ Control: the second run starts before the expiry.
 """
 import glob
 
-from lifecycle_site import Site, create_video, require_condition, run_script, wait_until
+from harness.case import require_condition, run_case, wait_until
+from harness.sites.directory import DirectorySite
+from harness.video import create_video
 
 NAME = "/h/live/main"
 
 
-def run_scenario(checkout, is_control):
-    with Site(checkout, ["camera", "p1", "p2", "p3"]) as site:
+def detect_fault(checkout, is_control):
+    with DirectorySite(checkout, ["camera", "p1", "p2", "p3"]) as site:
         site.start_nodes()
         options = ("--live", "--preset", "light")
         path = create_video("first.y4m", 6)
         result = site.run_json("camera", "publish", NAME, path, *options, "--retention", 22)
         first = result["stream"]
-        site.require_cli("camera", "publish", NAME, create_video("second.y4m", 2, 1), *options)
+        site.run_checked("camera", "publish", NAME, create_video("second.y4m", 2, 1), *options)
         prefix = f"archive/h_live_main.{first['version']}.000000.mkv"
         exporter = site.spawn_cli("p1", "export", "--all", "-o", "archive")
         wait_until(lambda: len(glob.glob(f"{prefix}.partial/*.segment")) >= 2, 10, 0.001)
@@ -39,4 +41,4 @@ def run_scenario(checkout, is_control):
         return [f"status 0, but no file has the {spooled_count} segments in {prefix}.partial"]
 
 
-run_script(run_scenario)
+run_case(detect_fault)

@@ -5,17 +5,19 @@ Expected: the clip stays `untrusted`, since its key has expired at both times. C
 second `set-time` goes forward.
 """
 import time
-from lifecycle_site import Site, require_condition, run_script, shorten_certificate, wait_until
+from harness.case import require_condition, run_case, wait_until
+from harness.credentials import shorten_certificate
+from harness.sites.directory import DirectorySite
 
 
-def run_scenario(checkout, is_control):
+def detect_fault(checkout, is_control):
     links = [("crew", "p4"), ("p1", "p2"), ("p2", "p3"), ("p3", "p4"), ("p4", "p5"), ("p5", "p6")]
-    with Site(checkout, ["crew", "p1", "p2", "p3", "p4", "p5", "p6"], links) as site:
+    with DirectorySite(checkout, ["crew", "p1", "p2", "p3", "p4", "p5", "p6"], links) as site:
         not_after = shorten_certificate("crew")
         site.start_nodes()
         site.partition_nodes("p1", "p2", "p3")
         time.sleep(6)
-        site.require_cli("p1", "set-time")
+        site.run_checked("p1", "set-time")
         earlier_time = time.strftime("%Y-%m-%d %H:%M:%S UTC", time.gmtime(time.time() - 3))
         require_condition(earlier_time > not_after, "the earlier time is not past the key's end")
         time.sleep(8)
@@ -25,9 +27,12 @@ def run_scenario(checkout, is_control):
             wait_until(lambda: site.list_states("p1").get(name) == "untrusted", 30),
             "the late clip is not untrusted",
         )
-        site.require_cli("p1", "set-time", *(() if is_control else ("--to", earlier_time)))
+        site.run_checked("p1", "set-time", *(() if is_control else ("--to", earlier_time)))
         time.sleep(3)
-        state, status = site.list_states("p2")[name], site.fetch_url("p2", f"/hls{name}/0.m4s")[0]
+        state, status = (
+            site.list_states("p2")[name],
+            site.fetch_path("p2", f"/hls{name}/0.m4s").status,
+        )
         return (
             []
             if (state, status) == ("untrusted", 410)
@@ -35,4 +40,4 @@ def run_scenario(checkout, is_control):
         )
 
 
-run_script(run_scenario)
+run_case(detect_fault)

@@ -10,18 +10,20 @@ import time
 from pathlib import Path
 from unittest import mock
 
-from lifecycle_site import Site, require_condition, run_script, shorten_certificate, wait_until
+from harness.case import require_condition, run_case, wait_until
+from harness.credentials import shorten_certificate
+from harness.sites.directory import DirectorySite
 
 CUSTODIANS = ["p1", "p2", "p3"]
 
 
-def run_scenario(checkout, is_control):
+def detect_fault(checkout, is_control):
     clock_environment = {
         "LD_PRELOAD": str(next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"))),
         "FAKETIME": "+0" if is_control else "+1d",
         "FAKETIME_DONT_FAKE_MONOTONIC": "1",
     }
-    with Site(checkout, ["crew", *CUSTODIANS, "p4"]) as site:
+    with DirectorySite(checkout, ["crew", *CUSTODIANS, "p4"]) as site:
         shorten_certificate("crew")
         site.partition_nodes("p4")
         site.start_nodes(*CUSTODIANS, "p4")
@@ -29,7 +31,7 @@ def run_scenario(checkout, is_control):
             site.start_nodes("crew")
         clip = site.publish_clip("crew", "/h/replay/goal")
         site.stop_nodes("crew", *CUSTODIANS, signal_number=signal.SIGTERM)
-        site.require_cli("p4", "set-time")
+        site.run_checked("p4", "set-time")
         time.sleep(20)
         site.heal_partitions()
         site.start_nodes(*CUSTODIANS)
@@ -37,4 +39,4 @@ def run_scenario(checkout, is_control):
         return [] if site.list_states("p4")[clip] == "active" else [f"{clip} is not served"]
 
 
-run_script(run_scenario)
+run_case(detect_fault)

@@ -7,11 +7,12 @@ computer that missed the first run. Expected: nothing of the key's is served. Co
 computer leaves after the first run.
 """
 import time
-from lifecycle_site import Site, require_condition, run_script, wait_until
+from harness.case import require_condition, run_case, wait_until
+from harness.sites.directory import DirectorySite
 
 
-def run_scenario(checkout, is_control):
-    with Site(checkout, ["crew", "operator", "p1", "p2", "p3"]) as site:
+def detect_fault(checkout, is_control):
+    with DirectorySite(checkout, ["crew", "operator", "p1", "p2", "p3"]) as site:
         site.start_nodes()
         name = site.publish_clip("crew", "/h/clip")
         require_condition(
@@ -21,17 +22,17 @@ def run_scenario(checkout, is_control):
         time.sleep(3)
         if not is_control:
             site.partition_nodes("operator")
-        site.require_cli("p1", "revoke", "keys/crew.cert", "--keep-before", "now")
+        site.run_checked("p1", "revoke", "keys/crew.cert", "--keep-before", "now")
         time.sleep(3)
         site.partition_nodes("operator")
-        site.require_cli("operator", "revoke", "keys/crew.cert")
+        site.run_checked("operator", "revoke", "keys/crew.cert")
         site.heal_partitions()
         if wait_until(lambda: site.list_states("p2")[name] == "untrusted", 60):
             return []
         return [
             "after plain revoke, the gateway answers"
-            f" {site.fetch_url('p2', f'/hls{name}/0.m4s')[0]} for the key's clip"
+            f" {site.fetch_path('p2', f'/hls{name}/0.m4s').status} for the key's clip"
         ]
 
 
-run_script(run_scenario)
+run_case(detect_fault)

@@ -6,7 +6,8 @@ range, and spreads after the `--erase`. Control: it runs after that computer has
 In both cases a last `revoke` returns to the original time.
 """
 import time
-from lifecycle_site import Site, require_condition, run_script, wait_until
+from harness.case import log_event, require_condition, run_case, wait_until
+from harness.sites.directory import DirectorySite
 
 NAME = "/h/live/main"
 
@@ -15,8 +16,8 @@ def format_present_time():
     return time.strftime("%Y-%m-%d %H:%M:%S UTC", time.gmtime())
 
 
-def run_scenario(checkout, is_control):
-    with Site(checkout, ["camera", "operator", "p1", "p2", "p3"]) as site:
+def detect_fault(checkout, is_control):
+    with DirectorySite(checkout, ["camera", "operator", "p1", "p2", "p3"]) as site:
 
         def revoke_key(node, cutoff, *options):
             return site.run_cli(
@@ -57,13 +58,11 @@ def run_scenario(checkout, is_control):
         require_condition(revoke_key("p1", cutoff) == 0, "the last revocation failed")
         if wait_until(lambda: not site.list_unserved_segments("p2", versioned_name, 10), 10):
             return []
-        site.log_event(
-            "stored:", site.call_method("p2", "take_inventory", name=versioned_name, timeout=5)
-        )
+        log_event("stored:", site.get_reply("p2", "take_inventory", name=versioned_name, timeout=5))
         return [
             f"segments {site.list_unserved_segments('p2', versioned_name, 10)} are erased, "
             "although the only --erase kept them"
         ]
 
 
-run_script(run_scenario)
+run_case(detect_fault)

@@ -4,23 +4,25 @@
 Trigger: `set-time --to` moves site time back before the end of the key. Control: no correction.
 """
 import time
-from lifecycle_site import Site, require_condition, run_script, shorten_certificate, wait_until
+from harness.case import require_condition, run_case, wait_until
+from harness.credentials import shorten_certificate
+from harness.sites.directory import DirectorySite
 
 NAME = "/h/live/main"
 
 
-def run_scenario(checkout, is_control):
-    with Site(checkout, ["camera", "p1", "p2", "p3"]) as site:
+def detect_fault(checkout, is_control):
+    with DirectorySite(checkout, ["camera", "p1", "p2", "p3"]) as site:
         valid_time = shorten_certificate("camera")
         site.start_nodes()
         publisher = site.start_feed("camera", NAME)
         site.wait_for_acknowledgements("camera", NAME, 4)
-        site.require_cli("p1", "set-time")
+        site.run_checked("p1", "set-time")
         require_condition(
             site.finish_cli(publisher, timeout_s=30).returncode == 1, "publish did not exit with 1"
         )
         if not is_control:
-            site.require_cli("p1", "set-time", "--to", valid_time)
+            site.run_checked("p1", "set-time", "--to", valid_time)
             site.wait_for_neighbors("camera", 3)
         time.sleep(2)
         if wait_until(
@@ -28,11 +30,11 @@ def run_scenario(checkout, is_control):
         ):
             return []
         site.run_cli("p2", "ls")
-        playlist = site.fetch_url("p2", f"/hls{NAME}/media.m3u8")[1]
+        playlist = site.fetch_path("p2", f"/hls{NAME}/media.m3u8").body
         return [
             "75 s after its publish exited, the feed is listed as running, although its daemon is"
             f" connected; its playlist has EXT-X-ENDLIST: {b'ENDLIST' in playlist}"
         ]
 
 
-run_script(run_scenario)
+run_case(detect_fault)

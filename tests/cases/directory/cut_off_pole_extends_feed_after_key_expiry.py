@@ -6,7 +6,9 @@ Control: no partition. In both, the segments from before the expiry must keep pl
 """
 import time
 
-from lifecycle_site import Site, require_condition, run_script, shorten_certificate, wait_until
+from harness.case import require_condition, run_case, wait_until
+from harness.credentials import shorten_certificate
+from harness.sites.directory import DirectorySite
 
 NAME = "/h/live/main"
 POLES = ["p1", "p2", "p3", "p4"]
@@ -15,8 +17,8 @@ LINKS = [("camera", "p1"), *zip(POLES, POLES[1:])]
 MAX_EXTRA_COUNT = 4
 
 
-def run_scenario(checkout, is_control):
-    with Site(checkout, ["camera", *POLES], LINKS) as site:
+def detect_fault(checkout, is_control):
+    with DirectorySite(checkout, ["camera", *POLES], LINKS) as site:
 
         def get_segment_count(pole):
             return site.run_json(pole, "ls")["streams"][0]["segment_count"]
@@ -48,4 +50,4 @@ def run_scenario(checkout, is_control):
         return violations
 
 
-run_script(run_scenario)
+run_case(detect_fault)

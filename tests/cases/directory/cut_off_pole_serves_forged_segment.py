@@ -7,7 +7,9 @@ import shutil
 import signal
 import time
 
-from lifecycle_site import ControlClient, Site, require_condition, run_script, wait_until
+from harness.case import require_condition, run_case, wait_until
+from harness.local_clients import ControlClient
+from harness.sites.directory import DirectorySite
 
 NAME = "/h/live/main"
 LINKS = [("crew", "p1"), ("p1", "p2"), ("p2", "p3"), ("p3", "p4"), ("p4", "thief")]
@@ -19,8 +21,8 @@ def fetch_layers(node, stream):
         return client.call_method("fetch_segment", name=stream["versioned_name"], **options)[1]
 
 
-def run_scenario(checkout, is_control):
-    with Site(checkout, ["crew", "thief", "p1", "p2", "p3", "p4"], LINKS) as site:
+def detect_fault(checkout, is_control):
+    with DirectorySite(checkout, ["crew", "thief", "p1", "p2", "p3", "p4"], LINKS) as site:
         for suffix in ("key", "cert"):
             shutil.copy(f"keys/crew.{suffix}", f"keys/thief.{suffix}")
         site.partition_nodes("thief", "p4")
@@ -31,7 +33,7 @@ def run_scenario(checkout, is_control):
         camera.wait()
         site.stop_nodes("crew", signal_number=signal.SIGTERM)
         time.sleep(3)
-        site.require_cli("p3", "revoke", "keys/crew.cert", "--keep-before", "now")
+        site.run_checked("p3", "revoke", "keys/crew.cert", "--keep-before", "now")
         expected_layers = require_condition(fetch_layers("p3", stream), "the feed is not kept")
         if not is_control:
             with ControlClient("thief") as client:
@@ -49,4 +51,4 @@ def run_scenario(checkout, is_control):
         return ["p4 does not serve the camera's segment"]
 
 
-run_script(run_scenario)
+run_case(detect_fault)

@@ -8,21 +8,22 @@ A feed with `--retention 20` runs until its first segments have expired. Its dae
 import signal
 import time
 
-from lifecycle_site import Site, require_condition, run_script, wait_until
+from harness.case import log_event, require_condition, run_case, wait_until
+from harness.sites.directory import DirectorySite
 
 RETENTION_S = 20
 EXPIRED_COUNT = 5
 
 
-def run_scenario(checkout, is_control):
-    with Site(checkout, ["cam", "p1", "p2", "p3"]) as site:
+def detect_fault(checkout, is_control):
+    with DirectorySite(checkout, ["cam", "p1", "p2", "p3"]) as site:
         site.start_nodes()
         publisher = site.start_feed("cam", "/h/live", "--retention", RETENTION_S)
         stream = site.wait_for_acknowledgements("cam", "/h/live", EXPIRED_COUNT)["stream"]
 
         def list_http_statuses():
             return [
-                site.fetch_url("p2", f"/hls{stream['versioned_name']}/{segment}.m4s")[0]
+                site.fetch_path("p2", f"/hls{stream['versioned_name']}/{segment}.m4s").status
                 for segment in range(EXPIRED_COUNT)
             ]
 
@@ -31,7 +32,7 @@ def run_scenario(checkout, is_control):
             f"the first {EXPIRED_COUNT} segments did not expire",
         )
         time.sleep(3)
-        site.log_event("before:", list_http_statuses())
+        log_event("before:", list_http_statuses())
         if is_control:
             publisher.send_signal(signal.SIGINT)
         else:
@@ -40,10 +41,10 @@ def run_scenario(checkout, is_control):
         violations = []
         for _ in range(8):
             time.sleep(2)
-            site.log_event("after:", statuses := list_http_statuses())
+            log_event("after:", statuses := list_http_statuses())
             if set(statuses) != {410}:
                 violations = [f"expired segments get the HTTP statuses {statuses}; expected 410"]
         return violations
 
 
-run_script(run_scenario)
+run_case(detect_fault)

@@ -6,13 +6,14 @@ laptop loses that link 2.5 s into `revoke`. Control: it keeps the link. The revo
 its feed and withdraws a clip; all links return after 30 s. Harness: tests/cases/directory.
 """
 import time
-from lifecycle_site import Site, require_condition, run_script, wait_until
+from harness.case import log_event, require_condition, run_case, wait_until
+from harness.sites.directory import DirectorySite
 
 NAME = "/h/live/main"
 
 
-def run_scenario(checkout, is_control):
-    with Site(checkout, ["camera", "laptop", "p1", "p2", "p3", "p4"]) as site:
+def detect_fault(checkout, is_control):
+    with DirectorySite(checkout, ["camera", "laptop", "p1", "p2", "p3", "p4"]) as site:
         site.start_nodes()
         clip = site.publish_clip("laptop", "/h/replay/goal")
         site.start_feed("camera", NAME)
@@ -28,19 +29,19 @@ def run_scenario(checkout, is_control):
             site.partition_nodes("laptop")
         require_condition(site.finish_cli(revocation).returncode == 0, "revoke failed")
         time.sleep(10)
-        site.require_cli("camera", "withdraw", "/h/replay/goal", "--key", "keys/camera.key")
+        site.run_checked("camera", "withdraw", "/h/replay/goal", "--key", "keys/camera.key")
         time.sleep(20)
         site.heal_partitions()
 
         def get_segment_count():
-            reply = site.call_method("p1", "resolve_name", name=versioned_name, timeout=3)
+            reply = site.get_reply("p1", "resolve_name", name=versioned_name, timeout=3)
             return reply["result"]["segment_count"]
 
         require_condition(wait_until(get_segment_count, 40), "the revocation did not reach p1")
         time.sleep(15)
         violations = []
         kept_count = get_segment_count()
-        site.log_event(f"{cutoff_count} segments at the cutoff; {kept_count} are kept")
+        log_event(f"{cutoff_count} segments at the cutoff; {kept_count} are kept")
         if kept_count > cutoff_count + 4:
             violations.append(f"{kept_count} segments are kept; expected about {cutoff_count}")
         if (state := site.list_states("p1")[clip]) != "active":
@@ -48,4 +49,4 @@ def run_scenario(checkout, is_control):
         return violations
 
 
-run_script(run_scenario)
+run_case(detect_fault)

@@ -5,15 +5,17 @@ Trigger: before the partition, the name was published twice with no pole in rang
 Control: those two publications had poles in range. Harness: tests/cases/directory.
 """
 import time
-from lifecycle_site import Site, create_video, require_condition, run_script, wait_until
+from harness.case import require_condition, run_case, wait_until
+from harness.sites.directory import DirectorySite
+from harness.video import create_video
 
 NAME = "/h/replay/goal"
 POLES = [f"p{index}" for index in range(1, 7)]
 LINKS = [("c1", "p1"), ("c2", "p6"), *zip(POLES, POLES[1:])]
 
 
-def run_scenario(checkout, is_control):
-    with Site(checkout, ["c1", "c2", *POLES], LINKS) as site:
+def detect_fault(checkout, is_control):
+    with DirectorySite(checkout, ["c1", "c2", *POLES], LINKS) as site:
         site.start_nodes()
         if not is_control:
             site.partition_nodes("c1")
@@ -35,4 +37,4 @@ def run_scenario(checkout, is_control):
         return [] if resolved == latest else [f"the name means {resolved}; expected {latest}"]
 
 
-run_script(run_scenario)
+run_case(detect_fault)

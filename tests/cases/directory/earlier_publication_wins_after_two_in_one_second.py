@@ -7,7 +7,8 @@ partition, crew `a` publishes it twice, and then crew `b` once. Expected: the na
 """
 import time
 
-from lifecycle_site import Site, require_condition, run_script, wait_until
+from harness.case import require_condition, run_case, wait_until
+from harness.sites.directory import DirectorySite
 
 NAME = "/h/replay/latest"
 SIDES = {"a": ["p1", "p2", "p3"], "b": ["p4", "p5", "p6"]}
@@ -16,8 +17,8 @@ LINKS = [(crew, pole) for crew, poles in SIDES.items() for pole in poles] + [
 ]
 
 
-def run_scenario(checkout, is_control):
-    with Site(checkout, [*SIDES, *SIDES["a"], *SIDES["b"]], LINKS) as site:
+def detect_fault(checkout, is_control):
+    with DirectorySite(checkout, [*SIDES, *SIDES["a"], *SIDES["b"]], LINKS) as site:
         site.start_nodes()
         site.publish_clip("a", "/h/source", duration_s=4)
         time.sleep(1 - time.time() % 1)
@@ -35,10 +36,10 @@ def run_scenario(checkout, is_control):
             last_name = site.publish_clip(crew, NAME, seed=seed)
         site.heal_partitions()
         require_condition(wait_until(lambda: len(site.list_states("p5", NAME)) == 5), "no merge")
-        head = site.call_method("p5", "resolve_name", name=NAME, timeout=5)["result"]
+        head = site.get_reply("p5", "resolve_name", name=NAME, timeout=5)["result"]
         if head["versioned_name"] == last_name:
             return []
         return [f"the name means {head['versioned_name']}; expected {last_name}"]
 
 
-run_script(run_scenario)
+run_case(detect_fault)

@@ -10,17 +10,18 @@ Control: the custodians return as soon as the length is signed.
 import shutil
 import time
 
-from lifecycle_site import Site, require_condition, run_script, wait_until
+from harness.case import require_condition, run_case, wait_until
+from harness.sites.directory import DirectorySite
 
 FEED, CUT, RETENTION_S = "/h/live/main", "/h/replay/goal", 12
 CUSTODIANS = ["p4", "p5", "p6"]
 LINKS = "camera-p4 p4-p5 p4-p6 p5-p6 p6-p1 p1-p2 p2-p3 camera-p3"
 
 
-def run_scenario(checkout, is_control):
+def detect_fault(checkout, is_control):
     links = [tuple(link.split("-")) for link in LINKS.split()]
-    with Site(checkout, ["camera", "p1", "p2", "p3", *CUSTODIANS], links) as site:
-        site.blocked_links.add(frozenset(("camera", "p3")))
+    with DirectorySite(checkout, ["camera", "p1", "p2", "p3", *CUSTODIANS], links) as site:
+        site.set_link_loss([("camera", "p3")], 100)
         site.start_nodes()
         publisher = site.start_feed("camera", FEED, "--retention", RETENTION_S)
         site.wait_for_acknowledgements("camera", FEED, 2)
@@ -36,7 +37,7 @@ def run_scenario(checkout, is_control):
             versions = site.run_json("p1", "ls", FEED, "--all")["versions"]
             return (
                 versions[0]["state"] != "active"
-                or site.call_method("p1", "resolve_name", name=FEED, timeout=3)["result"][
+                or site.get_reply("p1", "resolve_name", name=FEED, timeout=3)["result"][
                     "segment_count"
                 ]
                 is not None
@@ -52,4 +53,4 @@ def run_scenario(checkout, is_control):
         return []
 
 
-run_script(run_scenario)
+run_case(detect_fault)

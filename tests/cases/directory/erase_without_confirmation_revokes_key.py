@@ -4,11 +4,13 @@ Trigger: the key has published nothing after the cutoff. Control: it has publish
 it.
 """
 import time
-from lifecycle_site import Site, create_video, run_script
+from harness.case import run_case
+from harness.sites.directory import DirectorySite
+from harness.video import create_video
 
 
-def run_scenario(checkout, is_control):
-    with Site(checkout, ["crew", "p1", "p2", "p3"]) as site:
+def detect_fault(checkout, is_control):
+    with DirectorySite(checkout, ["crew", "p1", "p2", "p3"]) as site:
         site.start_nodes()
         site.publish_clip("crew", "/h/replay/first")
         time.sleep(2)
@@ -33,4 +35,4 @@ def run_scenario(checkout, is_control):
         return violations
 
 
-run_script(run_scenario)
+run_case(detect_fault)

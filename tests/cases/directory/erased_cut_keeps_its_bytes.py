@@ -8,7 +8,8 @@ Control: the command erases the source, and the cut with it.
 import contextlib
 import sqlite3
 
-from lifecycle_site import Site, require_condition, run_script, wait_until
+from harness.case import require_condition, run_case, wait_until
+from harness.sites.directory import DirectorySite
 
 SOURCE, CUT_NAME = "/h/replay/match", "/h/replay/goal"
 POLES = ["p1", "p2", "p3"]
@@ -24,16 +25,16 @@ def list_stored_segments(pole, stream_id):
         return sorted({int.from_bytes(key[len(prefix) : -1], "big") for (key,) in rows})
 
 
-def run_scenario(checkout, is_control):
-    with Site(checkout, ["camera", *POLES]) as site:
+def detect_fault(checkout, is_control):
+    with DirectorySite(checkout, ["camera", *POLES]) as site:
         site.start_nodes()
         source = site.publish_clip("camera", SOURCE, "--retention", 8, duration_s=6)
         stream_id = site.get_publication("camera", SOURCE)["stream"]["id"]
-        site.require_cli("camera", "cut", SOURCE, CUT_NAME, "--last", 2)
+        site.run_checked("camera", "cut", SOURCE, CUT_NAME, "--last", 2)
         require_condition(
             wait_until(lambda: site.list_states("p1")[source] == "cut_source"), "no expiry"
         )
-        site.require_cli("p1", "withdraw", SOURCE if is_control else CUT_NAME, "--erase", "--yes")
+        site.run_checked("p1", "withdraw", SOURCE if is_control else CUT_NAME, "--erase", "--yes")
 
         def list_holders():
             return [pole for pole in POLES if CUT_SEGMENT in list_stored_segments(pole, stream_id)]
@@ -43,4 +44,4 @@ def run_scenario(checkout, is_control):
         return [f"{list_holders()} store the cut's segment; states: {site.list_states('p2')}"]
 
 
-run_script(run_scenario)
+run_case(detect_fault)

@@ -7,7 +7,8 @@ Expected: the cut's segment leaves every store.db. Control: the operator erases 
 import contextlib
 import sqlite3
 
-from lifecycle_site import Site, require_condition, run_script, wait_until
+from harness.case import require_condition, run_case, wait_until
+from harness.sites.directory import DirectorySite
 
 SOURCE, CUT_NAME = "/h/replay/match", "/h/replay/goal"
 NODES = ["camera", "crew", "p1", "p2", "p3"]
@@ -23,16 +24,16 @@ def list_stored_segments(node, stream_id):
         return sorted({int.from_bytes(key[len(prefix) : -1], "big") for (key,) in rows})
 
 
-def run_scenario(checkout, is_control):
-    with Site(checkout, NODES) as site:
+def detect_fault(checkout, is_control):
+    with DirectorySite(checkout, NODES) as site:
         site.start_nodes()
         source = site.publish_clip("camera", SOURCE, "--retention", 12, duration_s=6)
         stream_id = site.get_publication("camera", SOURCE)["stream"]["id"]
-        site.require_cli("crew", "cut", SOURCE, CUT_NAME, "--last", 2)
+        site.run_checked("crew", "cut", SOURCE, CUT_NAME, "--last", 2)
         require_condition(
             wait_until(lambda: site.list_states("p1")[source] == "cut_source", 30), "no expiry"
         )
-        site.require_cli("p1", "withdraw", SOURCE if is_control else CUT_NAME, "--erase", "--yes")
+        site.run_checked("p1", "withdraw", SOURCE if is_control else CUT_NAME, "--erase", "--yes")
 
         def list_holders():
             return [node for node in NODES if CUT_SEGMENT in list_stored_segments(node, stream_id)]
@@ -42,4 +43,4 @@ def run_scenario(checkout, is_control):
         return [f"{list_holders()} store the cut's segment"]
 
 
-run_script(run_scenario)
+run_case(detect_fault)

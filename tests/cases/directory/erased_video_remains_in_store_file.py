@@ -8,16 +8,19 @@ import glob
 import pathlib
 import signal
 import time
-from lifecycle_site import Site, require_condition, run_script
+from harness.case import require_condition, run_case
+from harness.sites.directory import DirectorySite
 
 NAME = "/h/replay/incident"
 
 
-def run_scenario(checkout, is_control):
-    with Site(checkout, ["crew", "p1", "p2", "p3", "p4"], settings={"p4": "custody_mb=0"}) as site:
+def detect_fault(checkout, is_control):
+    with DirectorySite(
+        checkout, ["crew", "p1", "p2", "p3", "p4"], settings={"p4": "custody_mb=0"}
+    ) as site:
         site.start_nodes()
         site.publish_clip("crew", NAME, duration_s=10)
-        site.require_cli("p1", "get", NAME, "--raw", "layers")
+        site.run_checked("p1", "get", NAME, "--raw", "layers")
         layers = [path.read_bytes() for path in pathlib.Path("layers").glob("*.layer*")]
         samples = require_condition(
             [
@@ -27,7 +30,7 @@ def run_scenario(checkout, is_control):
             ],
             "the layers are too short",
         )
-        site.require_cli("p1", "withdraw", NAME, "--erase", "--yes")
+        site.run_checked("p1", "withdraw", NAME, "--erase", "--yes")
         time.sleep(15)
         pole = "p4" if is_control else "p1"
         site.stop_nodes(pole, signal_number=signal.SIGTERM)
@@ -42,4 +45,4 @@ def run_scenario(checkout, is_control):
         )
 
 
-run_script(run_scenario)
+run_case(detect_fault)

@@ -9,21 +9,22 @@ nothing. Control: the operator withdraws without --erase.
 """
 import time
 
-from lifecycle_site import Site, require_condition, run_script, wait_until
+from harness.case import require_condition, run_case, wait_until
+from harness.sites.directory import DirectorySite
 
 SOURCES = {"crew": "/h/replay/heat", "camera": "/h/replay/match"}
 PUBLISHERS = {"crew": "laptop", "camera": "camera"}
 UNLISTED_CUTS = {"crew": "/h/replay/goal", "camera": "/h/replay/save"}
 
 
-def run_scenario(checkout, is_control):
-    with Site(checkout, ["camera", "crew", "laptop", "p1", "p2", "p3"]) as site:
+def detect_fault(checkout, is_control):
+    with DirectorySite(checkout, ["camera", "crew", "laptop", "p1", "p2", "p3"]) as site:
         site.start_nodes()
         versions = []
         for node, source in SOURCES.items():
             publisher = PUBLISHERS[node]
             versions.append(site.publish_clip(publisher, source, "--retention", 20, duration_s=8))
-            site.require_cli(publisher, "cut", source, f"{source}-foul", "--last", 2)
+            site.run_checked(publisher, "cut", source, f"{source}-foul", "--last", 2)
         site.stop_nodes("laptop")
         site.partition_nodes(*UNLISTED_CUTS)
         commands = {
@@ -46,7 +47,7 @@ def run_scenario(checkout, is_control):
         )
         options = [] if is_control else ["--erase", "--yes"]
         for source in SOURCES.values():
-            site.require_cli("p1", "withdraw", f"{source}-foul", *options)
+            site.run_checked("p1", "withdraw", f"{source}-foul", *options)
         time.sleep(3)
         site.heal_partitions()
         require_condition(
@@ -64,4 +65,4 @@ def run_scenario(checkout, is_control):
         ]
 
 
-run_script(run_scenario)
+run_case(detect_fault)

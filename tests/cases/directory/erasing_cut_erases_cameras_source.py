@@ -10,19 +10,20 @@ Control: the key is revoked without --erase.
 import shutil
 import time
 
-from lifecycle_site import Site, require_condition, run_script, wait_until
+from harness.case import log_event, require_condition, run_case, wait_until
+from harness.sites.directory import DirectorySite
 
 SOURCE, CUT, POLES = "/h/replay/match", "/h/replay/goal", ["p1", "p2", "p3"]
 
 
-def run_scenario(checkout, is_control):
-    with Site(checkout, ["camera", *POLES]) as site:
-        site.require_cli(None, "key", "publisher", "crew", "/h", is_quiet=True)
+def detect_fault(checkout, is_control):
+    with DirectorySite(checkout, ["camera", *POLES]) as site:
+        site.run_checked(None, "key", "publisher", "crew", "/h", is_quiet=True)
         site.start_nodes()
         source = site.publish_clip("camera", SOURCE, duration_s=10)
-        site.require_cli("camera", "cut", SOURCE, CUT, "--last", 2, "--key", "keys/crew.key")
+        site.run_checked("camera", "cut", SOURCE, CUT, "--last", 2, "--key", "keys/crew.key")
         options = [] if is_control else ["--erase", "--yes"]
-        site.require_cli("p1", "revoke", "keys/crew.cert", *options)
+        site.run_checked("p1", "revoke", "keys/crew.cert", *options)
         time.sleep(2)
         require_condition(site.list_states("camera")[source] == "active", "the source is active")
         site.stop_nodes("camera", *POLES)
@@ -30,10 +31,10 @@ def run_scenario(checkout, is_control):
             shutil.rmtree(pole)
         site.start_nodes()
         if wait_until(lambda: all(site.get_status(p)["custody_used_bytes"] for p in POLES), 40):
-            site.log_event("the poles have custody again")
+            log_event("the poles have custody again")
         if segments := site.list_unserved_segments("p1", source, 5):
             return [f"segments {segments} of {source}, which --erase did not list, are lost"]
         return []
 
 
-run_script(run_scenario)
+run_case(detect_fault)

@@ -10,14 +10,15 @@ return must play too.
 """
 import time
 
-from lifecycle_site import Site, require_condition, run_script, wait_until
+from harness.case import require_condition, run_case, wait_until
+from harness.sites.directory import DirectorySite
 
 SOURCES = {"crew": "/h/replay/heat", "camera": "/h/replay/match"}
 CUTS = {"crew": "/h/replay/goal", "camera": "/h/replay/save"}
 
 
-def run_scenario(checkout, is_control):
-    with Site(checkout, ["camera", "crew", "laptop", "p1", "p2", "p3"]) as site:
+def detect_fault(checkout, is_control):
+    with DirectorySite(checkout, ["camera", "crew", "laptop", "p1", "p2", "p3"]) as site:
 
         def spawn_cut(node, timeout_s):
             arguments = [SOURCES[node], CUTS[node], "--last", 2, "--timeout", timeout_s]
@@ -36,13 +37,13 @@ def run_scenario(checkout, is_control):
         require_condition(site.list_states("camera", CUTS["camera"]), "camera has no cut")
         if is_control:
             for source in SOURCES.values():
-                site.require_cli("p1", "withdraw", source)
-            site.require_cli("p1", "restore", SOURCES["crew"])
+                site.run_checked("p1", "withdraw", source)
+            site.run_checked("p1", "restore", SOURCES["crew"])
             time.sleep(15)
         else:
             site.finish_cli(crew_cut)
             for source in SOURCES.values():
-                site.require_cli("p1", "withdraw", source, "--erase", "--yes")
+                site.run_checked("p1", "withdraw", source, "--erase", "--yes")
             time.sleep(3)
         site.heal_partitions()
         names = list(CUTS.values())
@@ -72,4 +73,4 @@ def run_scenario(checkout, is_control):
         ]
 
 
-run_script(run_scenario)
+run_case(detect_fault)

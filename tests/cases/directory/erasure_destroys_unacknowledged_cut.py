@@ -6,14 +6,17 @@ Expected: the command lists the cut or refuses, or the cut is not erased. Contro
 """
 import time
 
-from lifecycle_site import Site, require_condition, run_script, wait_until
+from harness.case import require_condition, run_case, wait_until
+from harness.sites.directory import DirectorySite
 
 POLES = [f"p{index}" for index in range(1, 5)]
 SOURCE, CUT = "/h/replay/show", "/h/replay/encore"
 
 
-def run_scenario(checkout, is_control):
-    with Site(checkout, ["crew", *POLES], [("crew", "p1"), *zip(POLES, POLES[1:])]) as site:
+def detect_fault(checkout, is_control):
+    with DirectorySite(
+        checkout, ["crew", *POLES], [("crew", "p1"), *zip(POLES, POLES[1:])]
+    ) as site:
         site.start_nodes()
         source = site.publish_clip("crew", SOURCE)
         require_condition(wait_until(lambda: source in site.list_states("p4")), "p4 has no source")
@@ -36,4 +39,4 @@ def run_scenario(checkout, is_control):
         return []
 
 
-run_script(run_scenario)
+run_case(detect_fault)

@@ -5,13 +5,17 @@ A camera dies 15 s before `set-time` ends its key on p4. Trigger: its custodians
 during `set-time`, and then return. Control: they stay on.
 """
 import time
-from lifecycle_site import Site, run_script, shorten_certificate
+from harness.case import run_case
+from harness.credentials import shorten_certificate
+from harness.sites.directory import DirectorySite
 
 NAME, CUSTODIANS = "/h/live/main", ["p1", "p2", "p3"]
 
 
-def run_scenario(checkout, is_control):
-    with Site(checkout, ["camera", *CUSTODIANS, "p4"], settings={"p4": "custody_mb=0"}) as site:
+def detect_fault(checkout, is_control):
+    with DirectorySite(
+        checkout, ["camera", *CUSTODIANS, "p4"], settings={"p4": "custody_mb=0"}
+    ) as site:
         shorten_certificate("camera")
         site.start_nodes()
         feed = site.start_feed("camera", NAME)
@@ -21,13 +25,13 @@ def run_scenario(checkout, is_control):
         site.stop_nodes("camera", *([] if is_control else CUSTODIANS))
         feed.kill()
         time.sleep(15)
-        site.require_cli("p4", "set-time")
+        site.run_checked("p4", "set-time")
         if not is_control:
             site.start_nodes(*CUSTODIANS)
         site.wait_for_neighbors("p4", 3)
         time.sleep(5)
         (stream,) = site.run_json("p4", "ls")["streams"]
-        reply = site.call_method(
+        reply = site.get_reply(
             "p4",
             "fetch_segment",
             name=versioned_name,
@@ -41,4 +45,4 @@ def run_scenario(checkout, is_control):
         return [f"`ls` lists {stream['segment_count']} segments, but the last gives {reply}"]
 
 
-run_script(run_scenario)
+run_case(detect_fault)

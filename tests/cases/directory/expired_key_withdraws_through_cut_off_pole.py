@@ -5,22 +5,24 @@ Control: the withdrawal precedes the expiry, and must stay in force.
 """
 import time
 
-from lifecycle_site import Site, run_script, shorten_certificate, wait_until
+from harness.case import run_case, wait_until
+from harness.credentials import shorten_certificate
+from harness.sites.directory import DirectorySite
 
 NAME = "/h/replay/goal"
 POLES = ["p1", "p2", "p3"]
 
 
-def run_scenario(checkout, is_control):
-    with Site(checkout, ["crew", *POLES]) as site:
-        site.require_cli(None, "key", "publisher", "guest", "/h", is_quiet=True)
+def detect_fault(checkout, is_control):
+    with DirectorySite(checkout, ["crew", *POLES]) as site:
+        site.run_checked(None, "key", "publisher", "guest", "/h", is_quiet=True)
         shorten_certificate("guest")
         site.start_nodes()
         versioned_name = site.publish_clip("crew", NAME)
         site.partition_nodes("p3")
         steps = [("p1", "set-time"), ("p3", "withdraw", NAME, "--key", "keys/guest.key")]
         for step in reversed(steps) if is_control else steps:
-            site.require_cli(*step)
+            site.run_checked(*step)
             time.sleep(8)
         site.heal_partitions()
         site.wait_for_neighbors("p3", 3)
@@ -36,4 +38,4 @@ def run_scenario(checkout, is_control):
         return [f"expected {expected_states}, got {list_pole_states()}"]
 
 
-run_script(run_scenario)
+run_case(detect_fault)

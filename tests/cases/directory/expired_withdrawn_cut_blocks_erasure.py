@@ -8,7 +8,8 @@ import contextlib
 import sqlite3
 import time
 
-from lifecycle_site import Site, require_condition, run_script, wait_until
+from harness.case import require_condition, run_case, wait_until
+from harness.sites.directory import DirectorySite
 
 SOURCE, ERASED_CUT, EXPIRED_CUT = "/h/match", "/h/foul", "/h/goal"
 
@@ -22,18 +23,18 @@ def list_stored_segments(node, stream_id):
         return {int.from_bytes(key[len(prefix) : -1], "big") for (key,) in rows}
 
 
-def run_scenario(checkout, is_control):
-    with Site(checkout, ["camera", "p1", "p2", "p3"]) as site:
+def detect_fault(checkout, is_control):
+    with DirectorySite(checkout, ["camera", "p1", "p2", "p3"]) as site:
         site.start_nodes()
         source = site.publish_clip("camera", SOURCE, "--retention", 12, duration_s=8)
         stream_id = site.get_publication("camera", SOURCE)["stream"]["id"]
-        site.require_cli("camera", "cut", SOURCE, ERASED_CUT, "--last", 4)
-        site.require_cli("camera", "cut", SOURCE, EXPIRED_CUT, "--last", 4, "--retention", 8)
+        site.run_checked("camera", "cut", SOURCE, ERASED_CUT, "--last", 4)
+        site.run_checked("camera", "cut", SOURCE, EXPIRED_CUT, "--last", 4, "--retention", 8)
         if not is_control:
-            site.require_cli("p1", "withdraw", EXPIRED_CUT)
+            site.run_checked("p1", "withdraw", EXPIRED_CUT)
         time.sleep(14)
         require_condition(site.list_states("p1")[source] == "cut_source", "no expiry")
-        site.require_cli("p1", "withdraw", ERASED_CUT, "--erase", "--yes")
+        site.run_checked("p1", "withdraw", ERASED_CUT, "--erase", "--yes")
 
         def list_holders():
             return [node for node in site.nodes if {2, 3} & list_stored_segments(node, stream_id)]
@@ -43,4 +44,4 @@ def run_scenario(checkout, is_control):
         return [f"{list_holders()} store the erased cut; states: {site.list_states('p2')}"]
 
 
-run_script(run_scenario)
+run_case(detect_fault)

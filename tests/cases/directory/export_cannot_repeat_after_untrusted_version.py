@@ -8,7 +8,8 @@ return.
 """
 import signal
 import time
-from lifecycle_site import Site, require_condition, run_script
+from harness.case import require_condition, run_case
+from harness.sites.directory import DirectorySite
 
 NAME, FIRST_POLES, SECOND_POLES = "/h/live/main", ["p1", "p2", "p3"], ["p4", "p5", "p6"]
 EXPORT_ARGUMENTS = ("export", NAME, "--copy", "--timeout", 3, "-o", "main.mkv")
@@ -24,8 +25,8 @@ def record_feed(site, node):
     site.stop_nodes(node)
 
 
-def run_scenario(checkout, is_control):
-    with Site(checkout, ["camera", "spare", *FIRST_POLES, *SECOND_POLES]) as site:
+def detect_fault(checkout, is_control):
+    with DirectorySite(checkout, ["camera", "spare", *FIRST_POLES, *SECOND_POLES]) as site:
         site.start_nodes("camera", *FIRST_POLES)
         record_feed(site, "camera")
         site.start_nodes("spare", *SECOND_POLES)
@@ -33,7 +34,7 @@ def run_scenario(checkout, is_control):
         site.stop_nodes(*FIRST_POLES)
         record_feed(site, "spare")
         if not is_control:
-            site.require_cli("p4", "revoke", "keys/camera.cert")
+            site.run_checked("p4", "revoke", "keys/camera.cert")
         require_condition(
             site.run_cli("p4", *EXPORT_ARGUMENTS).returncode == 3,
             "the first export did not exit with 3",
@@ -41,10 +42,10 @@ def run_scenario(checkout, is_control):
         site.start_nodes(*FIRST_POLES)
         site.wait_for_neighbors("p4", 5)
         if not is_control:
-            site.require_cli("p4", "revoke", "keys/camera.cert", "--keep-before", "now")
+            site.run_checked("p4", "revoke", "keys/camera.cert", "--keep-before", "now")
         time.sleep(3)
         status = site.run_cli("p4", *EXPORT_ARGUMENTS).returncode
         return [f"the repeated export exits with {status}"] if status else []
 
 
-run_script(run_scenario)
+run_case(detect_fault)

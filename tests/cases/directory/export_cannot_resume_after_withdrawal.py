@@ -7,7 +7,8 @@ command exits with 0. Control: no withdrawal.
 import signal
 import time
 
-from lifecycle_site import Site, require_condition, run_script
+from harness.case import require_condition, run_case
+from harness.sites.directory import DirectorySite
 
 NAME, FIRST_POLES, SECOND_POLES = "/h/live/main", ["p1", "p2", "p3"], ["p4", "p5", "p6"]
 EXPORT_ARGUMENTS = ("export", NAME, "--copy", "-o", "main.mkv")
@@ -23,8 +24,8 @@ def record_feed(site, node):
     return publication["stream"]["versioned_name"]
 
 
-def run_scenario(checkout, is_control):
-    with Site(checkout, ["camera", "spare", *FIRST_POLES, *SECOND_POLES]) as site:
+def detect_fault(checkout, is_control):
+    with DirectorySite(checkout, ["camera", "spare", *FIRST_POLES, *SECOND_POLES]) as site:
         site.start_nodes("camera", *FIRST_POLES)
         first_version = record_feed(site, "camera")
         site.start_nodes("spare", *SECOND_POLES)
@@ -40,9 +41,9 @@ def run_scenario(checkout, is_control):
         site.start_nodes(*SECOND_POLES)
         site.wait_for_neighbors("p1", 5)
         if not is_control:
-            site.require_cli("p1", "withdraw", first_version)
+            site.run_checked("p1", "withdraw", first_version)
         status = site.run_cli("p1", *EXPORT_ARGUMENTS, "--timeout", 20).returncode
         return [f"the repeated export exits with {status}"] if status else []
 
 
-run_script(run_scenario)
+run_case(detect_fault)

@@ -7,13 +7,14 @@ is full. Control: it has space. It mounts a tmpfs, so it needs root.
 import os
 import subprocess
 import time
-from lifecycle_site import Site, require_condition, run_script
+from harness.case import require_condition, run_case
+from harness.sites.directory import DirectorySite
 
 CLIP_COUNT, BATCH_SIZE = 70, 23
 
 
-def run_scenario(checkout, is_control):
-    with Site(checkout, ["crew", "operator", "p1", "p2", "p3"]) as site:
+def detect_fault(checkout, is_control):
+    with DirectorySite(checkout, ["crew", "operator", "p1", "p2", "p3"]) as site:
         os.mkdir("operator")
         subprocess.run(["mount", "-t", "tmpfs", "-o", "size=64m", "tmpfs", "operator"], check=True)
         try:
@@ -52,4 +53,4 @@ def run_scenario(checkout, is_control):
             subprocess.run(["umount", "--lazy", "operator"])
 
 
-run_script(run_scenario)
+run_case(detect_fault)

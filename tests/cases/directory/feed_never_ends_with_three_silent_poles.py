@@ -4,16 +4,17 @@ resume.
 Trigger: three poles that hold none of the feed are off. Control: two are off.
 """
 import time
-from lifecycle_site import Site, run_script, wait_until
+from harness.case import log_event, run_case, wait_until
+from harness.sites.directory import DirectorySite
 
 NAME = "/h/live/main"
 POLES = [f"p{index}" for index in range(1, 7)]
 RECOVERY_TIMEOUT_S = 100
 
 
-def run_scenario(checkout, is_control):
+def detect_fault(checkout, is_control):
     links = [("camera", "p1"), ("spare", "p1"), *zip(POLES, POLES[1:])]
-    with Site(checkout, ["camera", "spare", *POLES], links) as site:
+    with DirectorySite(checkout, ["camera", "spare", *POLES], links) as site:
         site.start_nodes()
         time.sleep(4)
         site.stop_nodes(*POLES[4 if is_control else 3 :])
@@ -27,10 +28,10 @@ def run_scenario(checkout, is_control):
         site.start_nodes("spare")
 
         def resolve_version():
-            return site.call_method("p2", "resolve_name", name=NAME, timeout=3)["result"]["version"]
+            return site.get_reply("p2", "resolve_name", name=NAME, timeout=3)["result"]["version"]
 
         if wait_until(lambda: resolve_version() > second_version, RECOVERY_TIMEOUT_S):
-            site.log_event("the first camera has resumed")
+            log_event("the first camera has resumed")
             return []
         site.run_cli("p2", "ls")
         return [
@@ -41,4 +42,4 @@ def run_scenario(checkout, is_control):
         ]
 
 
-run_script(run_scenario)
+run_case(detect_fault)

@@ -8,21 +8,24 @@ rounds, because the outcome depends on the phase of the first camera's segments.
 import re
 import signal
 import time
-from lifecycle_site import Site, require_condition, run_script, wait_until
+from harness.case import log_event, require_condition, run_case, wait_until
+from harness.sites.directory import DirectorySite
 
 NAME = "/h/live/main"
 
 
-def run_scenario(checkout, is_control):
-    with Site(checkout, ["camera", "spare", "p1", "p2", "p3"]) as site:
+def detect_fault(checkout, is_control):
+    with DirectorySite(checkout, ["camera", "spare", "p1", "p2", "p3"]) as site:
         site.start_nodes()
         first_publisher = site.start_feed("camera", NAME)
         site.wait_for_acknowledgements("camera", NAME, 3)
-        playlist_path = site.fetch_url("p3", f"/hls{NAME}/index.m3u8")[1].decode().split()[-1]
+        playlist_path = site.fetch_path("p3", f"/hls{NAME}/index.m3u8").body.decode().split()[-1]
 
         def fetch_listed_version():
             return max(
-                map(int, re.findall(rb"v=(\d+)/\d+\.m4s", site.fetch_url("p3", playlist_path)[1])),
+                map(
+                    int, re.findall(rb"v=(\d+)/\d+\.m4s", site.fetch_path("p3", playlist_path).body)
+                ),
                 default=0,
             )
 
@@ -44,13 +47,13 @@ def run_scenario(checkout, is_control):
             ):
                 require_condition(first_publisher.poll() is None, "the first camera stopped")
                 site.run_cli("p3", "ls")
-                last_line = site.fetch_url("p3", playlist_path)[1].decode().split()[-1]
+                last_line = site.fetch_path("p3", playlist_path).body.decode().split()[-1]
                 return [
                     "the playlist did not move back to the running camera; its last line is"
                     f" {last_line}"
                 ]
-            site.log_event("the playlist moved back")
+            log_event("the playlist moved back")
         return []
 
 
-run_script(run_scenario)
+run_case(detect_fault)

@@ -6,15 +6,17 @@ Trigger: all poles were off for 25 s earlier in the feed. Control: no outage.
 import json
 import signal
 import time
-from lifecycle_site import Site, require_condition, run_script, shorten_certificate
+from harness.case import log_event, require_condition, run_case
+from harness.credentials import shorten_certificate
+from harness.sites.directory import DirectorySite
 
 NAME = "/h/live/main"
 POLES = ["p1", "p2", "p3"]
 OUTAGE_S = 25
 
 
-def run_scenario(checkout, is_control):
-    with Site(checkout, ["camera", "editor", *POLES]) as site:
+def detect_fault(checkout, is_control):
+    with DirectorySite(checkout, ["camera", "editor", *POLES]) as site:
         shorten_certificate("camera")
         site.start_nodes()
         publisher = site.start_feed("camera", NAME)
@@ -26,16 +28,16 @@ def run_scenario(checkout, is_control):
         publication = site.wait_for_acknowledgements("camera", NAME, 24)
         versioned_name = publication["stream"]["versioned_name"]
         acknowledged_count = publication["fully_acknowledged_count"]
-        site.require_cli(
+        site.run_checked(
             "editor", "cut", NAME, "/h/replay/encore", "--start", "40", "--duration", "6"
         )
         require_condition(
             not site.list_unserved_segments("p2", versioned_name, acknowledged_count),
             "acknowledged segments are not served before set-time",
         )
-        site.log_event(f"three poles hold {acknowledged_count} segments of {versioned_name}")
+        log_event(f"three poles hold {acknowledged_count} segments of {versioned_name}")
 
-        site.require_cli("p1", "set-time")
+        site.run_checked("p1", "set-time")
         site.finish_cli(publisher, timeout_s=30)
         time.sleep(3)
         violations = []
@@ -48,7 +50,7 @@ def run_scenario(checkout, is_control):
         export = site.run_cli(
             "p2", "export", "--all", "-o", "archive", "--copy", "--json", is_quiet=True
         )
-        site.log_event(
+        log_event(
             f"export --all: exit {export.returncode}, segment counts",
             [file.get("segment_count") for file in json.loads(export.output).get("files", [])],
         )
@@ -56,4 +58,4 @@ def run_scenario(checkout, is_control):
         return violations
 
 
-run_script(run_scenario)
+run_case(detect_fault)

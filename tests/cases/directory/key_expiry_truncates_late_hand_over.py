@@ -5,13 +5,15 @@ A camera records 15 segments and loses power. It restarts and hands them over, a
 then ends its key. Trigger: the camera is out of range while it records. Control: it is in range.
 """
 import time
-from lifecycle_site import Site, require_condition, run_script, shorten_certificate, wait_until
+from harness.case import require_condition, run_case, wait_until
+from harness.credentials import shorten_certificate
+from harness.sites.directory import DirectorySite
 
 NAME, SEGMENT_COUNT = "/h/live/main", 15
 
 
-def run_scenario(checkout, is_control):
-    with Site(checkout, ["camera", "p1", "p2", "p3"]) as site:
+def detect_fault(checkout, is_control):
+    with DirectorySite(checkout, ["camera", "p1", "p2", "p3"]) as site:
         shorten_certificate("camera")
         if not is_control:
             site.partition_nodes("camera")
@@ -40,10 +42,10 @@ def run_scenario(checkout, is_control):
             "segments are missing",
         )
         time.sleep(4)
-        site.require_cli("p1", "set-time")
+        site.run_checked("p1", "set-time")
         site.run_cli("p1", "export", "--all", "--copy", "--timeout", 3, "-o", "archive")
         unserved = site.list_unserved_segments("p1", versioned_name, SEGMENT_COUNT)
         return [f"the acknowledged segments {unserved} are no longer served"] if unserved else []
 
 
-run_script(run_scenario)
+run_case(detect_fault)

@@ -1,14 +1,16 @@
 """A scenario in which a clip is published before a cutoff and handed over after it."""
 import time
 
-from lifecycle_site import Site, create_video, wait_until
+from harness.case import wait_until
+from harness.sites.directory import DirectorySite
+from harness.video import create_video
 
 NAME = "/h/clip"
 
 
 def revoke_after_handover(revoking_node, checkout, is_control):
-    with Site(checkout, ["laptop", "p1", "p2", "p3"]) as site:
-        site.require_cli(None, "key", "publisher", "crew", "/h", is_quiet=True)
+    with DirectorySite(checkout, ["laptop", "p1", "p2", "p3"]) as site:
+        site.run_checked(None, "key", "publisher", "crew", "/h", is_quiet=True)
         site.start_nodes()
         cutoff_time = time.time()
         site.partition_nodes("laptop")
@@ -21,7 +23,7 @@ def revoke_after_handover(revoking_node, checkout, is_control):
         site.heal_partitions()
         site.wait_for_acknowledgements("laptop", NAME, 1)
         cutoff = time.strftime("%Y-%m-%d %H:%M:%S UTC", cutoff)
-        site.require_cli(revoking_node, "revoke", "keys/crew.cert", "--keep-before", cutoff)
+        site.run_checked(revoking_node, "revoke", "keys/crew.cert", "--keep-before", cutoff)
 
         def list_serving_nodes():
             return [node for node in site.nodes if "active" in site.list_states(node).values()]

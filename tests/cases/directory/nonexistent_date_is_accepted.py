@@ -3,14 +3,15 @@
 
 Control: dates that exist, including a leap day, are accepted.
 """
-from lifecycle_site import Site, run_script
+from harness.case import run_case
+from harness.sites.directory import DirectorySite
 
 VALID_TIMES = ["2024-02-29 12:00:00 UTC", "2025-11-30 00:00", "20251130T120000Z", "2025-1-5 9:30"]
 INVALID_TIMES = ["2025-02-29 12:00:00 UTC", "2025-11-31 00:00", "20251131T120000Z"]
 
 
-def run_scenario(checkout, is_control):
-    with Site(checkout, ["crew", "p1"]) as site:
+def detect_fault(checkout, is_control):
+    with DirectorySite(checkout, ["crew", "p1"]) as site:
         site.start_nodes("p1")
         expected_status = 0 if is_control else 2
         violations = []
@@ -23,4 +24,4 @@ def run_scenario(checkout, is_control):
         return violations
 
 
-run_script(run_scenario)
+run_case(detect_fault)

@@ -8,7 +8,9 @@ Expected: all clocks are right, so the later clip wins. --control runs CHECKOUT 
 import os
 import time
 
-from lifecycle_site import Site, create_video, run_script
+from harness.case import run_case
+from harness.sites.directory import DirectorySite
+from harness.video import create_video
 
 NAME, POLES = "/h/match", ["p1", "p2", "p3"]
 
@@ -20,9 +22,9 @@ def publish_offline(site, node, title):
     site.wait_for_acknowledgements(node, NAME, 1)
 
 
-def run_scenario(checkout, is_control):
+def detect_fault(checkout, is_control):
     first_checkout = checkout if is_control else os.environ["PREVIOUS_CHECKOUT"]
-    with Site(first_checkout, ["camera", "crew", *POLES]) as site:
+    with DirectorySite(first_checkout, ["camera", "crew", *POLES]) as site:
         site.start_nodes()
         site.stop_nodes("crew")
         site.partition_nodes("camera")
@@ -37,4 +39,4 @@ def run_scenario(checkout, is_control):
         return [] if title == "second" else [f"{NAME} means '{title}': {site.list_states('p2')}"]
 
 
-run_script(run_scenario)
+run_case(detect_fault)

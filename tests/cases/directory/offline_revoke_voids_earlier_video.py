@@ -6,16 +6,17 @@ Control: the node is in range.
 """
 import time
 
-from lifecycle_site import Site, require_condition, run_script, wait_until
+from harness.case import require_condition, run_case, wait_until
+from harness.sites.directory import DirectorySite
 
 POLES = ["p1", "p2", "p3"]
 
 
-def run_scenario(checkout, is_control):
-    with Site(checkout, ["crew", "laptop", *POLES]) as site:
+def detect_fault(checkout, is_control):
+    with DirectorySite(checkout, ["crew", "laptop", *POLES]) as site:
 
         def has_revocation():
-            return site.call_method("p1", "get_generations").get("result", {}).get("revocation")
+            return site.get_reply("p1", "get_generations").get("result", {}).get("revocation")
 
         site.start_nodes()
         site.publish_clip("crew", "/h/replay/first")
@@ -34,4 +35,4 @@ def run_scenario(checkout, is_control):
         return [f"{clip} reached the poles 12 s before the cutoff, and is not served"]
 
 
-run_script(run_scenario)
+run_case(detect_fault)

@@ -5,24 +5,26 @@ Trigger: the operator's computer is out of range when it runs `set-time`, and re
 was published. Control: it runs `set-time` after it has rejoined.
 """
 import time
-from lifecycle_site import Site, require_condition, run_script, shorten_certificate, wait_until
+from harness.case import require_condition, run_case, wait_until
+from harness.credentials import shorten_certificate
+from harness.sites.directory import DirectorySite
 
 
-def run_scenario(checkout, is_control):
-    with Site(checkout, ["crew", "operator", "p1", "p2", "p3"]) as site:
+def detect_fault(checkout, is_control):
+    with DirectorySite(checkout, ["crew", "operator", "p1", "p2", "p3"]) as site:
         shorten_certificate("crew")
         site.start_nodes()
         site.partition_nodes("operator")
         site.wait_for_neighbors("operator", 0)
         if not is_control:
-            site.require_cli("operator", "set-time")
+            site.run_checked("operator", "set-time")
         time.sleep(6)
         versioned_name = site.publish_clip("crew", "/h/replay/goal")
         time.sleep(4)
         site.heal_partitions()
         site.wait_for_neighbors("operator", 3)
         if is_control:
-            site.require_cli("operator", "set-time")
+            site.run_checked("operator", "set-time")
         require_condition(
             wait_until(
                 lambda: site.get_status("p1")["site_time"]
@@ -42,4 +44,4 @@ def run_scenario(checkout, is_control):
         ]
 
 
-run_script(run_scenario)
+run_case(detect_fault)

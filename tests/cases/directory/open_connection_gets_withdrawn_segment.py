@@ -5,11 +5,13 @@ Expected: `withdrawn` or `not_ready`. Control: the request comes on a new connec
 """
 import signal
 import time
-from lifecycle_site import ControlClient, Site, require_condition, run_script
+from harness.case import log_event, require_condition, run_case
+from harness.local_clients import ControlClient
+from harness.sites.directory import DirectorySite
 
 
-def run_scenario(checkout, is_control):
-    with Site(checkout, ["crew", "p1", "p2", "p3"]) as site:
+def detect_fault(checkout, is_control):
+    with DirectorySite(checkout, ["crew", "p1", "p2", "p3"]) as site:
         site.start_nodes()
         name = site.publish_clip("crew", "/h/clip")
         request = dict(name=name, segment=0, layer_count=1, is_playback=False, timeout=5)
@@ -18,15 +20,15 @@ def run_scenario(checkout, is_control):
                 client.call_method("fetch_segment", **request)[1], "p3 does not serve the clip"
             )
             site.daemons["p3"].send_signal(signal.SIGSTOP)
-            site.require_cli("p1", "withdraw", "/h/clip")
+            site.run_checked("p1", "withdraw", "/h/clip")
             time.sleep(65)
             with ControlClient("p3") as new_client:
                 requester = new_client if is_control else client
                 requester.send_request("fetch_segment", **request)
                 site.daemons["p3"].send_signal(signal.SIGCONT)
                 reply, payloads = requester.read_message()
-        site.log_event(reply)
+        log_event(reply)
         return ["p3 served a segment 65 s after its withdrawal"] if payloads else []
 
 
-run_script(run_scenario)
+run_case(detect_fault)

@@ -8,7 +8,9 @@ import asyncio
 import json
 import signal
 import threading
-from lifecycle_site import Site, require_condition, run_script, shorten_certificate, wait_until
+from harness.case import require_condition, run_case, wait_until
+from harness.credentials import shorten_certificate
+from harness.sites.directory import DirectorySite
 
 CAMERAS = ["expired", "revoked"]
 END_TIMEOUT_S = 40
@@ -46,8 +48,8 @@ def start_page(url, name):
     return messages
 
 
-def run_scenario(checkout, is_control):
-    with Site(checkout, [*CAMERAS, "p1", "p2", "p3"]) as site:
+def detect_fault(checkout, is_control):
+    with DirectorySite(checkout, [*CAMERAS, "p1", "p2", "p3"]) as site:
         shorten_certificate("expired")
         site.start_nodes()
         publishers = [site.start_feed(camera, f"/h/live/{camera}") for camera in CAMERAS]
@@ -66,8 +68,8 @@ def run_scenario(checkout, is_control):
             for publisher in publishers:
                 publisher.send_signal(signal.SIGINT)
         else:
-            site.require_cli("p1", "set-time")
-            site.require_cli("p1", "revoke", "keys/revoked.cert", "--keep-before", "now")
+            site.run_checked("p1", "set-time")
+            site.run_checked("p1", "revoke", "keys/revoked.cert", "--keep-before", "now")
         wait_until(lambda: all(has_message(camera, "end") for camera in CAMERAS), END_TIMEOUT_S)
         site.run_cli("p3", "ls")
         return [
@@ -78,4 +80,4 @@ def run_scenario(checkout, is_control):
         ]
 
 
-run_script(run_scenario)
+run_case(detect_fault)

@@ -7,13 +7,15 @@ reach p1 just before it resumes. Control: they reach it 3 s later.
 import http.client
 import signal
 import time
-from lifecycle_site import ControlClient, Site, require_condition, run_script
+from harness.case import log_event, require_condition, run_case
+from harness.local_clients import ControlClient
+from harness.sites.directory import DirectorySite
 
 NAME = "/h/replay/incident"
 
 
-def run_scenario(checkout, is_control):
-    with Site(checkout, ["crew", "p1", "p2", "p3"]) as site:
+def detect_fault(checkout, is_control):
+    with DirectorySite(checkout, ["crew", "p1", "p2", "p3"]) as site:
         site.start_nodes()
         versioned_name = site.publish_clip("crew", NAME)
         path = f"/hls{versioned_name}/0.m4s"
@@ -24,14 +26,14 @@ def run_scenario(checkout, is_control):
                 "p1 lacks the clip",
             )
             require_condition(
-                site.fetch_url("p1", path)[0] == 200, "the gateway of p1 lacks the clip"
+                site.fetch_path("p1", path).status == 200, "the gateway of p1 lacks the clip"
             )
             connection = http.client.HTTPConnection(
                 site.get_gateway_url("p1").removeprefix("http://"), timeout=15
             )
             site.daemons["p1"].send_signal(signal.SIGSTOP)
             time.sleep(4)
-            site.require_cli("p2", "withdraw", NAME)
+            site.run_checked("p2", "withdraw", NAME)
             time.sleep(4)
             if is_control:
                 site.daemons["p1"].send_signal(signal.SIGCONT)
@@ -41,7 +43,7 @@ def run_scenario(checkout, is_control):
             site.daemons["p1"].send_signal(signal.SIGCONT)
             header, layers = client.read_message()
             http_status = connection.getresponse().status
-        site.log_event("control reply:", header, "HTTP status:", http_status)
+        log_event("control reply:", header, "HTTP status:", http_status)
         return (
             [f"fetch_segment returned {len(layers[0])} bytes of the withdrawn clip"]
             if layers
@@ -49,4 +51,4 @@ def run_scenario(checkout, is_control):
         ) + (["the gateway served the withdrawn clip"] if http_status == 200 else [])
 
 
-run_script(run_scenario)
+run_case(detect_fault)

@@ -7,7 +7,9 @@ pole's range and meets the thief's phone. Control: it stays with its pole.
 import signal
 import time
 
-from lifecycle_site import ControlClient, Site, require_condition, run_script, wait_until
+from harness.case import require_condition, run_case, wait_until
+from harness.local_clients import ControlClient
+from harness.sites.directory import DirectorySite
 
 NAME = "/h/live/main"
 POLES = ["p1", "p2", "p3"]
@@ -49,8 +51,8 @@ def forge_segment(stream):
         )
 
 
-def run_scenario(checkout, is_control):
-    with Site(checkout, ["crew", "thief", *POLES, "p4", "v1", "v2"], LINKS) as site:
+def detect_fault(checkout, is_control):
+    with DirectorySite(checkout, ["crew", "thief", *POLES, "p4", "v1", "v2"], LINKS) as site:
         for suffix in ("key", "cert"):
             with open(f"keys/crew.{suffix}") as source, open(f"keys/thief.{suffix}", "w") as target:
                 target.write(source.read())
@@ -63,13 +65,13 @@ def run_scenario(checkout, is_control):
         camera.wait()
         site.stop_nodes("crew", signal_number=signal.SIGTERM)
         time.sleep(3)
-        site.require_cli("p3", "revoke", "keys/crew.cert", "--keep-before", "now")
+        site.run_checked("p3", "revoke", "keys/crew.cert", "--keep-before", "now")
         expected_layer = require_condition(fetch_base_layer("p3", versioned_name), "not kept")
         forge_segment(stream)
         require_condition(
             wait_until(
                 lambda: "result"
-                in site.call_method("v1", "resolve_name", name=versioned_name, timeout=5)
+                in site.get_reply("v1", "resolve_name", name=versioned_name, timeout=5)
             ),
             "v1 cannot resolve the feed",
         )
@@ -87,4 +89,4 @@ def run_scenario(checkout, is_control):
         return []
 
 
-run_script(run_scenario)
+run_case(detect_fault)

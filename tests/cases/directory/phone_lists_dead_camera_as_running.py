@@ -3,14 +3,15 @@
 
 Control: the script asks the pole.
 """
-from lifecycle_site import Site, require_condition, run_script, wait_until
+from harness.case import require_condition, run_case, wait_until
+from harness.sites.directory import DirectorySite
 
 FEED = "/h/live/main"
 LINKS = [("camera", "p1"), ("p1", "p2"), ("p2", "p3"), ("p1", "v1")]
 
 
-def run_scenario(checkout, is_control):
-    with Site(checkout, ["camera", "p1", "p2", "p3", "v1"], LINKS) as site:
+def detect_fault(checkout, is_control):
+    with DirectorySite(checkout, ["camera", "p1", "p2", "p3", "v1"], LINKS) as site:
 
         def is_offline(node):
             return site.run_json(node, "ls")["streams"][0].get("is_camera_offline")
@@ -24,4 +25,4 @@ def run_scenario(checkout, is_control):
         return [] if wait_until(lambda: is_offline(node), 5, 1) else [f"{node} lists it as running"]
 
 
-run_script(run_scenario)
+run_case(detect_fault)

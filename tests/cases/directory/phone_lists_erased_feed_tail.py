@@ -10,13 +10,14 @@ import signal
 import time
 
 from feed_end_checks import does_session_end
-from lifecycle_site import Site, require_condition, run_script
+from harness.case import require_condition, run_case
+from harness.sites.directory import DirectorySite
 
 FEED, REPLICAS = "/h/live/main", ["camera", "p1", "p2", "p3"]
 
 
-def run_scenario(checkout, is_control):
-    with Site(checkout, [*REPLICAS, "v1"]) as site:
+def detect_fault(checkout, is_control):
+    with DirectorySite(checkout, [*REPLICAS, "v1"]) as site:
         site.start_nodes(*REPLICAS)
         publisher = site.start_feed("camera", FEED)
         site.wait_for_acknowledgements("camera", FEED, 2)
@@ -25,13 +26,13 @@ def run_scenario(checkout, is_control):
         publisher.send_signal(signal.SIGINT)
         require_condition(site.finish_cli(publisher).returncode == 0, "publish failed")
         revocation = ("revoke", "keys/camera.cert", "--keep-before")
-        site.require_cli("p1", *revocation, cutoff, "--erase", "--yes")
+        site.run_checked("p1", *revocation, cutoff, "--erase", "--yes")
         if not is_control:
-            site.require_cli("p1", *revocation, "now")
+            site.run_checked("p1", *revocation, "now")
         site.start_nodes("v1")
         time.sleep(2)
         pole_count, phone_count = (
-            site.call_method(node, "resolve_name", name=FEED, timeout=5)["result"]["segment_count"]
+            site.get_reply(node, "resolve_name", name=FEED, timeout=5)["result"]["segment_count"]
             for node in ("p1", "v1")
         )
         violations = (
@@ -42,4 +43,4 @@ def run_scenario(checkout, is_control):
         return violations
 
 
-run_script(run_scenario)
+run_case(detect_fault)

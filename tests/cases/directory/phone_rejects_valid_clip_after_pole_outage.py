@@ -5,14 +5,16 @@ Trigger: all poles are off for 15 s after the expiry, while the phone runs. Cont
 """
 import signal
 import time
-from lifecycle_site import Site, require_condition, run_script, shorten_certificate, wait_until
+from harness.case import require_condition, run_case, wait_until
+from harness.credentials import shorten_certificate
+from harness.sites.directory import DirectorySite
 
 POLES = ["p1", "p2", "p3"]
 
 
-def run_scenario(checkout, is_control):
+def detect_fault(checkout, is_control):
     nodes = ["crew", *POLES, "viewer"]
-    with Site(checkout, nodes, list(zip(nodes, nodes[1:]))) as site:
+    with DirectorySite(checkout, nodes, list(zip(nodes, nodes[1:]))) as site:
         shorten_certificate("crew")
         site.start_nodes()
         first_clip = site.publish_clip("crew", "/h/replay/first")
@@ -21,7 +23,7 @@ def run_scenario(checkout, is_control):
             not site.list_unserved_segments("viewer", first_clip, 1), "the phone cannot play"
         )
         time.sleep(3)
-        site.require_cli("p1", "set-time")
+        site.run_checked("p1", "set-time")
         time.sleep(2)
         if not is_control:
             site.stop_nodes(*POLES, signal_number=signal.SIGTERM)
@@ -42,4 +44,4 @@ def run_scenario(checkout, is_control):
         ]
 
 
-run_script(run_scenario)
+run_case(detect_fault)

@@ -11,14 +11,15 @@ import signal
 import time
 from datetime import datetime, timezone
 
-from lifecycle_site import Site, require_condition, run_script
+from harness.case import log_event, require_condition, run_case
+from harness.sites.directory import DirectorySite
 
 POLES = ["p1", "p2", "p3"]
 NAME = "/h/live/main"
 
 
-def run_scenario(checkout, is_control):
-    with Site(checkout, ["camera", "laptop", *POLES]) as site:
+def detect_fault(checkout, is_control):
+    with DirectorySite(checkout, ["camera", "laptop", *POLES]) as site:
 
         def get_first_erased_segment(node, cutoff):
             arguments = ("revoke", "keys/camera.cert", "--keep-before", cutoff, "--erase")
@@ -47,7 +48,7 @@ def run_scenario(checkout, is_control):
             }
             for node in ("laptop", "p1")
         }
-        site.log_event("acknowledged count: first erased segment:", limits)
+        log_event("acknowledged count: first erased segment:", limits)
         for count, limit in limits["laptop"].items():
             if limit < count:
                 arguments = (
@@ -57,7 +58,7 @@ def run_scenario(checkout, is_control):
                     "--erase",
                     "--yes",
                 )
-                site.require_cli("laptop", "revoke", *arguments)
+                site.run_checked("laptop", "revoke", *arguments)
                 time.sleep(2)
                 name = publication["stream"]["versioned_name"]
                 if lost := site.list_unserved_segments("p2", name, count):
@@ -65,4 +66,4 @@ def run_scenario(checkout, is_control):
         return []
 
 
-run_script(run_scenario)
+run_case(detect_fault)

@@ -6,13 +6,15 @@ Expected: every node lists it as expired. Control: it is published in range.
 """
 import time
 
-from lifecycle_site import Site, create_video, require_condition, run_script, wait_until
+from harness.case import log_event, require_condition, run_case, wait_until
+from harness.sites.directory import DirectorySite
+from harness.video import create_video
 
 NAME = "/h/replay/goal"
 
 
-def run_scenario(checkout, is_control):
-    with Site(checkout, ["crew", "p1", "p2", "p3"]) as site:
+def detect_fault(checkout, is_control):
+    with DirectorySite(checkout, ["crew", "p1", "p2", "p3"]) as site:
         site.start_nodes()
         site.publish_clip("crew", "/h/other", seed=1)
         if not is_control:
@@ -38,11 +40,11 @@ def run_scenario(checkout, is_control):
         require_condition(wait_until(lambda: list_node_states()["p1"], 30), "p1 has no record")
         time.sleep(12)
         states = list_node_states()
-        site.log_event(states, {**site.get_publication("crew", NAME), "stream": None})
+        log_event(states, {**site.get_publication("crew", NAME), "stream": None})
         for node in ("crew", "p1"):
             site.run_cli(node, "get", NAME, "--raw", f"raw-{node}", "--timeout", 2)
         is_expired = all(state == ["expired"] for state in states.values())
         return [] if is_expired else [f"the states are {states}"]
 
 
-run_script(run_scenario)
+run_case(detect_fault)

@@ -8,6 +8,6 @@ Expected: it is `untrusted` on every node. --control publishes it after the cuto
 import functools
 
 from late_handover import revoke_after_handover
-from lifecycle_site import run_script
+from harness.case import run_case
 
-run_script(functools.partial(revoke_after_handover, "p1"))
+run_case(functools.partial(revoke_after_handover, "p1"))

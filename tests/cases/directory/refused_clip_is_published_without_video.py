@@ -9,15 +9,11 @@ import base64
 import signal
 import time
 
-from lifecycle_site import (
-    ControlClient,
-    Site,
-    create_video,
-    encode_element,
-    require_condition,
-    run_script,
-    wait_until,
-)
+from harness.case import log_event, require_condition, run_case, wait_until
+from harness.local_clients import ControlClient
+from harness.sites.directory import DirectorySite
+from harness.tlv import encode_element
+from harness.video import create_video
 
 CONNECTION_COUNT = 50
 MAX_RECORD_COUNT = 200_000
@@ -78,38 +74,38 @@ def fill_directory(node, label):
     return errors[0] if errors else {}
 
 
-def run_scenario(checkout, is_control):
-    with Site(checkout, ["crew", "p1", "p2", "p3"]) as site:
-        site.require_cli(None, "key", "publisher", "stolen", "/h", is_quiet=True)
+def detect_fault(checkout, is_control):
+    with DirectorySite(checkout, ["crew", "p1", "p2", "p3"]) as site:
+        site.run_checked(None, "key", "publisher", "stolen", "/h", is_quiet=True)
         site.start_nodes()
         site.publish_clip("crew", "/h/replay/goal")
         # The poles are stopped only to spare them the 70,000 records.
         site.stop_nodes("p1", "p2", "p3", signal_number=signal.SIGTERM)
         error = fill_directory("crew", "stolen")
         require_condition(error.get("code") == "quota_exceeded", f"no full directory: {error}")
-        site.log_event(error["message"])
+        log_event(error["message"])
         if not is_control:
             video = create_video("second.y4m", 4, seed=1)
             refusal = site.run_cli("crew", "publish", "/h/replay/goal", video, "--timeout", 20)
             require_condition(refusal.returncode == 1, "the second clip was not refused")
-        site.require_cli("crew", "revoke", "keys/stolen.cert")
+        site.run_checked("crew", "revoke", "keys/stolen.cert")
         # A node evicts ended streams when it receives a record from a neighbour.
         site.partition_nodes("crew")
         site.start_nodes("p1", "p2", "p3")
-        site.require_cli("p2", "safety", "announce", "Test")
+        site.run_checked("p2", "safety", "announce", "Test")
         site.heal_partitions()
         require_condition(
-            wait_until(lambda: site.call_method("crew", "list_announcements")["result"], 240),
+            wait_until(lambda: site.get_reply("crew", "list_announcements")["result"], 240),
             "crew did not receive the record of p2",
         )
         site.stop_nodes("crew", signal_number=signal.SIGTERM)
         site.start_nodes("crew")
         time.sleep(20)
-        site.log_event("versions on p2:", site.list_states("p2", "/h/replay"))
+        log_event("versions on p2:", site.list_states("p2", "/h/replay"))
         status = site.get_publication("crew", "/h/replay/goal")
-        site.log_event(status["stream"]["versioned_name"], {**status, "stream": None})
+        log_event(status["stream"]["versioned_name"], {**status, "stream": None})
         download = site.run_cli("p2", "get", "/h/replay/goal", "--raw", "raw", "--timeout", 10)
         return ["the name no longer plays"] if download.returncode else []
 
 
-run_script(run_scenario)
+run_case(detect_fault)

@@ -5,12 +5,15 @@ Trigger: the laptop publishes a clip out of range with a `--key` that has expire
 poles refuse that record. Control: the key has not expired. Harness: tests/cases/directory.
 """
 import time
-from lifecycle_site import Site, create_video, run_script, shorten_certificate
+from harness.case import log_event, run_case
+from harness.credentials import shorten_certificate
+from harness.sites.directory import DirectorySite
+from harness.video import create_video
 
 
-def run_scenario(checkout, is_control):
-    with Site(checkout, ["laptop", "p1", "p2", "p3"]) as site:
-        site.require_cli(None, "key", "publisher", "day", "/h", is_quiet=True)
+def detect_fault(checkout, is_control):
+    with DirectorySite(checkout, ["laptop", "p1", "p2", "p3"]) as site:
+        site.run_checked(None, "key", "publisher", "day", "/h", is_quiet=True)
         if not is_control:
             shorten_certificate("day")
         site.start_nodes()
@@ -21,7 +24,7 @@ def run_scenario(checkout, is_control):
         feed.terminate()
         site.finish_cli(feed)
         site.partition_nodes("laptop")
-        site.require_cli("p1", "set-time")
+        site.run_checked("p1", "set-time")
         video = create_video("late.y4m", 2, 2)
         site.run_cli(
             "laptop", "publish", "/h/other/late", video, "--key", "keys/day.key", "--timeout", 5
@@ -29,7 +32,7 @@ def run_scenario(checkout, is_control):
         site.heal_partitions()
         site.wait_for_neighbors("laptop", 3)
         time.sleep(15)
-        site.log_event("laptop:", site.list_states("laptop"), "p1:", site.list_states("p1"))
+        log_event("laptop:", site.list_states("laptop"), "p1:", site.list_states("p1"))
         violations = []
         for arguments in (
             ("export", "--all", "/h/replay", "--copy", "-o", "archive"),
@@ -41,4 +44,4 @@ def run_scenario(checkout, is_control):
         return violations
 
 
-run_script(run_scenario)
+run_case(detect_fault)

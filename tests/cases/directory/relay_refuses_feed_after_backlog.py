@@ -8,19 +8,21 @@ within 60 s. Control: 25 segments.
 """
 import os
 import time
-from lifecycle_site import ControlClient, Site, require_condition, run_script
+from harness.case import require_condition, run_case
+from harness.local_clients import ControlClient
+from harness.sites.directory import DirectorySite
 
 NAME = "/h/live/main"
 
 
-def run_scenario(checkout, is_control):
+def detect_fault(checkout, is_control):
     links = [("camera", "p0"), ("p0", "p1"), ("p1", "p2"), ("p2", "p3")]
-    with Site(checkout, ["camera", "p0", "p1", "p2", "p3"], links, {"p0": "custody_mb=0"}) as site:
+    with DirectorySite(
+        checkout, ["camera", "p0", "p1", "p2", "p3"], links, {"p0": "custody_mb=0"}
+    ) as site:
         site.start_nodes()
         template_name = site.publish_clip("camera", "/h/template")
-        template = site.call_method("camera", "resolve_name", name=template_name, timeout=5)[
-            "result"
-        ]
+        template = site.get_reply("camera", "resolve_name", name=template_name, timeout=5)["result"]
         backlog_count = 25 if is_control else 100
         with ControlClient("camera") as client:
             client.call_method(
@@ -44,7 +46,7 @@ def run_scenario(checkout, is_control):
                 publication["stream"]["versioned_name"],
                 publication["segment_count"] - 5,
             )
-            reply = site.call_method(
+            reply = site.get_reply(
                 "p3",
                 "fetch_segment",
                 name=name,
@@ -60,4 +62,4 @@ def run_scenario(checkout, is_control):
             ]
 
 
-run_script(run_scenario)
+run_case(detect_fault)

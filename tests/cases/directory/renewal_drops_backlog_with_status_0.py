@@ -6,7 +6,7 @@ Expected: status 1, or all the recorded segments are served.
 """
 from functools import partial
 
-from lifecycle_site import run_script
+from harness.case import run_case
 from renewal_scenario import run_renewal
 
-run_script(partial(run_renewal, should_revoke=True))
+run_case(partial(run_renewal, should_revoke=True))

@@ -5,13 +5,15 @@ import os
 import signal
 import time
 
-from lifecycle_site import Site, require_condition, shorten_certificate, wait_until
+from harness.case import log_event, require_condition, wait_until
+from harness.credentials import shorten_certificate
+from harness.sites.directory import DirectorySite
 
 NAME = "/h/live/main"
 
 
 def run_renewal(checkout, is_control, should_revoke):
-    with Site(checkout, ["camera", "p1", "p2", "p3"]) as site:
+    with DirectorySite(checkout, ["camera", "p1", "p2", "p3"]) as site:
         if not should_revoke:
             shorten_certificate("camera")
         site.start_nodes()
@@ -20,10 +22,10 @@ def run_renewal(checkout, is_control, should_revoke):
         site.partition_nodes("camera")
         if not is_control:
             revocation = ("revoke", "keys/camera.cert", "--keep-before", "now")
-            site.require_cli("p1", *(revocation if should_revoke else ("set-time",)))
+            site.run_checked("p1", *(revocation if should_revoke else ("set-time",)))
         time.sleep(24)
         recorded_count = site.get_publication("camera", NAME)["segment_count"]
-        site.require_cli(None, "key", "publisher", "camera-2", "/h", is_quiet=True)
+        site.run_checked(None, "key", "publisher", "camera-2", "/h", is_quiet=True)
         site.stop_nodes("camera", signal_number=signal.SIGTERM)
         for suffix in ("key", "cert"):
             os.replace(f"keys/camera-2.{suffix}", f"keys/camera.{suffix}")
@@ -39,17 +41,15 @@ def run_renewal(checkout, is_control, should_revoke):
         if not has_exited:
             publisher.kill()
         exit_status = site.finish_cli(publisher).returncode
-        site.log_event(
-            [{**item, "stream": None} for item in site.get_status("camera")["publications"]]
-        )
+        log_event([{**item, "stream": None} for item in site.get_status("camera")["publications"]])
         counts = {
-            name: site.call_method("p1", "resolve_name", name=name, timeout=3)["result"][
+            name: site.get_reply("p1", "resolve_name", name=name, timeout=3)["result"][
                 "segment_count"
             ]
             for name in site.list_states("p1")
         }
         unserved = site.list_unserved_segments("p1", old_name, recorded_count)
-        site.log_event("recorded before the restart:", recorded_count, "listed:", counts)
+        log_event("recorded before the restart:", recorded_count, "listed:", counts)
         if not has_exited:
             return [f"publish still waits 40 s after Ctrl-C, for segments {unserved}"]
         if exit_status == 0 and unserved:

@@ -9,17 +9,18 @@ Control: the daemon restarts with the same key.
 import os
 import signal
 
-from lifecycle_site import Site, require_condition, run_script, wait_until
+from harness.case import require_condition, run_case, wait_until
+from harness.sites.directory import DirectorySite
 
 NAME = "/h/live/main"
 
 
-def run_scenario(checkout, is_control):
-    with Site(checkout, ["camera", "p1", "p2", "p3"]) as site:
+def detect_fault(checkout, is_control):
+    with DirectorySite(checkout, ["camera", "p1", "p2", "p3"]) as site:
         site.start_nodes()
         publisher = site.start_feed("camera", NAME)
         old_stream = site.wait_for_acknowledgements("camera", NAME, 3)["stream"]
-        site.require_cli(None, "key", "publisher", "camera-2", "/h", is_quiet=True)
+        site.run_checked(None, "key", "publisher", "camera-2", "/h", is_quiet=True)
         site.stop_nodes("camera", signal_number=signal.SIGTERM)
         for suffix in () if is_control else ("key", "cert"):
             os.replace(f"keys/camera-2.{suffix}", f"keys/camera.{suffix}")
@@ -32,7 +33,7 @@ def run_scenario(checkout, is_control):
             violations.append(f"publish exited with {publisher.returncode}; expected 0")
 
         def has_ended():
-            reply = site.call_method(
+            reply = site.get_reply(
                 "p1", "resolve_name", name=old_stream["versioned_name"], timeout=3
             )
             return reply["result"]["segment_count"] is not None
@@ -42,4 +43,4 @@ def run_scenario(checkout, is_control):
         return violations
 
 
-run_script(run_scenario)
+run_case(detect_fault)

@@ -9,14 +9,15 @@ Control: the pole keeps its key.
 """
 import os
 
-from lifecycle_site import Site, run_script, wait_until
+from harness.case import run_case, wait_until
+from harness.sites.directory import DirectorySite
 
 FEED = "/h/live/main"
 
 
-def run_scenario(checkout, is_control):
-    with Site(checkout, ["p1", "p2", "p3", "p4"]) as site:
-        site.require_cli(None, "key", "publisher", "camera", "/h", is_quiet=True)
+def detect_fault(checkout, is_control):
+    with DirectorySite(checkout, ["p1", "p2", "p3", "p4"]) as site:
+        site.run_checked(None, "key", "publisher", "camera", "/h", is_quiet=True)
         site.start_nodes()
         publisher = site.start_feed("p1", FEED, "--key", "keys/camera.key")
         site.wait_for_acknowledgements("p1", FEED, 2)
@@ -25,11 +26,11 @@ def run_scenario(checkout, is_control):
         if not is_control:
             os.remove("keys/p1.key")
             os.remove("keys/p1.cert")
-            site.require_cli(None, "key", "pole", "p1", is_quiet=True)
+            site.run_checked(None, "key", "pole", "p1", is_quiet=True)
         site.start_nodes("p1")
 
         def get_length():
-            reply = site.call_method("p2", "resolve_name", name=FEED, timeout=3)
+            reply = site.get_reply("p2", "resolve_name", name=FEED, timeout=3)
             return reply["result"]["segment_count"]
 
         if wait_until(get_length, 65):
@@ -38,4 +39,4 @@ def run_scenario(checkout, is_control):
         return ["the feed is still running 65 s after its daemon started again"]
 
 
-run_script(run_scenario)
+run_case(detect_fault)

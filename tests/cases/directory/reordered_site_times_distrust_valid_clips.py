@@ -7,26 +7,28 @@ its correction, and returns at the end. Control: it is cut off just after the co
 Harness: tests/cases/directory.
 """
 import time
-from lifecycle_site import Site, require_condition, run_script, shorten_certificate, wait_until
+from harness.case import require_condition, run_case, wait_until
+from harness.credentials import shorten_certificate
+from harness.sites.directory import DirectorySite
 
 KEY_COUNT = 4
 
 
-def run_scenario(checkout, is_control):
-    with Site(checkout, ["crew", "p1", "p2", "p3", "p4"]) as site:
+def detect_fault(checkout, is_control):
+    with DirectorySite(checkout, ["crew", "p1", "p2", "p3", "p4"]) as site:
         # Time `index` is just before the end of key `index`, and after the end of the lower ones.
         times = []
         for index in range(KEY_COUNT + 1):
-            site.require_cli(None, "key", "publisher", f"day{index}", "/h", is_quiet=True)
+            site.run_checked(None, "key", "publisher", f"day{index}", "/h", is_quiet=True)
             time.sleep(1.1)
             times.append(shorten_certificate(f"day{index}"))
         site.start_nodes()
         site.wait_for_neighbors("p1", 4)
-        site.require_cli("p1", "set-time")
+        site.run_checked("p1", "set-time")
         time.sleep(2)
         if not is_control:
             site.partition_nodes("p4")
-        site.require_cli("p1", "set-time", "--to", times[0])
+        site.run_checked("p1", "set-time", "--to", times[0])
         time.sleep(2)
         site.partition_nodes("p4")
         time.sleep(6)
@@ -36,7 +38,7 @@ def run_scenario(checkout, is_control):
                 site.publish_clip("crew", f"/h/replay/{index}", "--key", f"keys/day{index}.key")
             )
             time.sleep(2)
-            site.require_cli("p1", "set-time", "--to", times[index + 1])
+            site.run_checked("p1", "set-time", "--to", times[index + 1])
         states = site.list_states("p1")
         require_condition(all(states[clip] == "active" for clip in clips), f"states: {states}")
         site.heal_partitions()
@@ -52,4 +54,4 @@ def run_scenario(checkout, is_control):
         return violations
 
 
-run_script(run_scenario)
+run_case(detect_fault)

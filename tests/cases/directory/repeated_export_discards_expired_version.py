@@ -9,7 +9,9 @@ import glob
 import json
 import os
 import time
-from lifecycle_site import Site, create_video, require_condition, run_script, wait_until
+from harness.case import log_event, require_condition, run_case, wait_until
+from harness.sites.directory import DirectorySite
+from harness.video import create_video
 
 NAME = "/h/live/main"
 
@@ -18,12 +20,12 @@ def list_spool():
     return glob.glob("feed.mkv.partial/*.segment")
 
 
-def run_scenario(checkout, is_control):
-    with Site(checkout, ["camera", "p1", "p2", "p3"]) as site:
+def detect_fault(checkout, is_control):
+    with DirectorySite(checkout, ["camera", "p1", "p2", "p3"]) as site:
         site.start_nodes()
         for seed, options in enumerate([() if is_control else ("--retention", "35s"), ()]):
             video = create_video(f"{seed}.y4m", 6, seed)
-            site.require_cli("camera", "publish", NAME, video, "--live", *options)
+            site.run_checked("camera", "publish", NAME, video, "--live", *options)
         first_version = min(site.list_states("p1"), key=lambda name: int(name.split("=")[1]))
         arguments = ("export", NAME, "--copy", "-o", "feed.mkv", "--json")
         export = site.spawn_cli("p1", *arguments)
@@ -32,7 +34,7 @@ def run_scenario(checkout, is_control):
         export.wait()
         require_condition(len(list_spool()) == 6, f"the spool has {list_spool()}")
         require_condition(not os.path.exists("feed.mkv"), "export ended before the signal")
-        site.log_event("interrupted; the spool has all 6 segments")
+        log_event("interrupted; the spool has all 6 segments")
         if is_control:
             time.sleep(35)
         else:
@@ -50,4 +52,4 @@ def run_scenario(checkout, is_control):
         return []
 
 
-run_script(run_scenario)
+run_case(detect_fault)

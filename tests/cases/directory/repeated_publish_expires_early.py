@@ -7,27 +7,29 @@ keeps the version.
 """
 import time
 
-from lifecycle_site import Site, create_video, run_script
+from harness.case import log_event, run_case
+from harness.sites.directory import DirectorySite
+from harness.video import create_video
 
 RETENTION_S = 30
 
 
-def run_scenario(checkout, is_control):
-    with Site(checkout, ["crew", "p1", "p2", "p3"]) as site:
+def detect_fault(checkout, is_control):
+    with DirectorySite(checkout, ["crew", "p1", "p2", "p3"]) as site:
         site.start_nodes()
         arguments = ["publish", "/h/clip", create_video("clip.y4m", 4), "--retention", RETENTION_S]
-        site.require_cli("crew", *arguments, "--title", "Goal")
+        site.run_checked("crew", *arguments, "--title", "Goal")
         time.sleep(20)
         start_time = time.monotonic()
-        site.require_cli("crew", *arguments, "--title", "Goal 2" if is_control else "Goal")
+        site.run_checked("crew", *arguments, "--title", "Goal 2" if is_control else "Goal")
         time.sleep(max(0, start_time + RETENTION_S / 2 - time.monotonic()))
         if len(states := site.list_states("p2")) != (2 if is_control else 1):
             return [f"the versions are {states}"]
         download = site.run_cli("p2", "get", "/h/clip", "--raw", "raw", "--timeout", 5)
-        site.log_event(site.list_states("p2"))
+        log_event(site.list_states("p2"))
         if download.returncode == 0:
             return []
         return [f"the clip is gone {time.monotonic() - start_time:.0f} s after `publish`"]
 
 
-run_script(run_scenario)
+run_case(detect_fault)

@@ -7,7 +7,8 @@ Control: the export is re-encoded.
 """
 import subprocess
 
-from lifecycle_site import Site, run_script
+from harness.case import run_case
+from harness.sites.directory import DirectorySite
 
 NAME = "/h/live/main"
 
@@ -17,22 +18,22 @@ def read_picture_width(path):
     return int(subprocess.check_output([*command, "-of", "csv=p=0", path]))
 
 
-def run_scenario(checkout, is_control):
-    with Site(checkout, ["camera", "p1", "p2", "p3"]) as site:
+def detect_fault(checkout, is_control):
+    with DirectorySite(checkout, ["camera", "p1", "p2", "p3"]) as site:
         site.start_nodes()
         for size in ("160x90", "640x360"):
             source = ["-f", "lavfi", "-i", f"testsrc=s={size}:r=30:d=4", "-pix_fmt", "yuv420p"]
             subprocess.run(["ffmpeg", "-v", "error", *source, f"{size}.mp4"], check=True)
             options = ("--live", "--preset", "light")
-            site.require_cli("camera", "publish", NAME, f"{size}.mp4", *options)
+            site.run_checked("camera", "publish", NAME, f"{size}.mp4", *options)
         encoding = [] if is_control else ["--copy"]
-        site.require_cli("p1", "export", NAME, "-o", "feed.mkv", *encoding)
-        publisher = site.require_cli("camera", "publish", "/h/old", "feed.mkv", "--preset", "light")
-        site.require_cli("p1", "get", "/h/old", "-o", "saved.mp4")
+        site.run_checked("p1", "export", NAME, "-o", "feed.mkv", *encoding)
+        publisher = site.run_checked("camera", "publish", "/h/old", "feed.mkv", "--preset", "light")
+        site.run_checked("p1", "get", "/h/old", "-o", "saved.mp4")
         width = read_picture_width("saved.mp4")
         if width == 640:
             return []
         return [f"the clip is {width} pixels wide; expected 640. Messages: {publisher.errors!r}"]
 
 
-run_script(run_scenario)
+run_case(detect_fault)

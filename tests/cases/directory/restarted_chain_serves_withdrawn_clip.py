@@ -6,14 +6,17 @@ Control: only the last pole restarts.
 """
 import contextlib
 import time
-from lifecycle_site import Site, require_condition, run_script, wait_until
+from harness.case import require_condition, run_case, wait_until
+from harness.sites.directory import DirectorySite
 
 POLES = [f"p{index}" for index in range(1, 13)]
 NAME = "/h/replay/incident"
 
 
-def run_scenario(checkout, is_control):
-    with Site(checkout, ["crew", *POLES], [("crew", POLES[-1]), *zip(POLES, POLES[1:])]) as site:
+def detect_fault(checkout, is_control):
+    with DirectorySite(
+        checkout, ["crew", *POLES], [("crew", POLES[-1]), *zip(POLES, POLES[1:])]
+    ) as site:
         site.start_nodes()
         versioned_name = site.publish_clip("crew", NAME)
         require_condition(
@@ -21,13 +24,13 @@ def run_scenario(checkout, is_control):
         )
         restarted_poles = POLES[-1:] if is_control else POLES[1:]
         site.stop_nodes("crew", *restarted_poles)
-        site.require_cli("p1", "withdraw", NAME)
+        site.run_checked("p1", "withdraw", NAME)
         for index in range(40):
-            site.require_cli(
+            site.run_checked(
                 "p1", "announce", f"/h/service/{index}", "--key", "keys/crew.key", is_quiet=True
             )
         time.sleep(4)
-        site.loss_ratio = 0.2
+        site.set_datagram_loss(20)
         site.start_nodes(*restarted_poles, should_wait=False)
 
         success_times, started_at, http_status = [], time.monotonic(), None
@@ -39,7 +42,7 @@ def run_scenario(checkout, is_control):
                 break
             with contextlib.suppress(OSError, ValueError):
                 if (
-                    http_status := site.fetch_url(POLES[-1], f"/hls{versioned_name}/0.m4s")[0]
+                    http_status := site.fetch_path(POLES[-1], f"/hls{versioned_name}/0.m4s").status
                 ) == 200:
                     success_times.append(time.monotonic() - started_at)
             time.sleep(0.1)
@@ -51,4 +54,4 @@ def run_scenario(checkout, is_control):
         ]
 
 
-run_script(run_scenario)
+run_case(detect_fault)

@@ -5,11 +5,12 @@ The source's retention period has ended. Expected: exit 0, and the cut is listed
 retention period.
 """
 import time
-from lifecycle_site import Site, require_condition, run_script
+from harness.case import require_condition, run_case
+from harness.sites.directory import DirectorySite
 
 
-def run_scenario(checkout, is_control):
-    with Site(checkout, ["crew", "p1", "p2", "p3"]) as site:
+def detect_fault(checkout, is_control):
+    with DirectorySite(checkout, ["crew", "p1", "p2", "p3"]) as site:
         site.start_nodes()
         site.publish_clip(
             "crew", "/h/source", *(() if is_control else ("--retention", "12")), duration_s=6
@@ -17,15 +18,15 @@ def run_scenario(checkout, is_control):
         cut_name = site.run_json("crew", "cut", "/h/source", "/h/cut", "--duration", "4")["stream"][
             "versioned_name"
         ]
-        site.require_cli("p1", "withdraw", "/h/source")
+        site.run_checked("p1", "withdraw", "/h/source")
         time.sleep(14)
         require_condition(
-            site.fetch_url("p2", f"/hls{cut_name}/0.m4s")[0] == 410, "the cut is not withdrawn"
+            site.fetch_path("p2", f"/hls{cut_name}/0.m4s").status == 410, "the cut is not withdrawn"
         )
         restoration = site.run_cli("p1", "restore", "/h/source")
         time.sleep(2)
         require_condition(
-            site.fetch_url("p2", f"/hls{cut_name}/0.m4s")[0] == 200, "the cut has not returned"
+            site.fetch_path("p2", f"/hls{cut_name}/0.m4s").status == 200, "the cut has not returned"
         )
         return (
             [f"the cut is served again, but restore exited with {restoration.returncode}"]
@@ -34,4 +35,4 @@ def run_scenario(checkout, is_control):
         )
 
 
-run_script(run_scenario)
+run_case(detect_fault)

@@ -8,19 +8,20 @@ Control: there is no second version.
 """
 import time
 
-from lifecycle_site import Site, require_condition, run_script
+from harness.case import require_condition, run_case
+from harness.sites.directory import DirectorySite
 
 SOURCE, CUT, POLES = "/h/replay/match", "/h/replay/goal", ["p1", "p2", "p3"]
 
 
-def run_scenario(checkout, is_control):
+def detect_fault(checkout, is_control):
     settings = {pole: "custody_mb=2" for pole in POLES}
-    with Site(checkout, ["crew", "editor", *POLES], settings=settings) as site:
+    with DirectorySite(checkout, ["crew", "editor", *POLES], settings=settings) as site:
         site.start_nodes()
         site.publish_clip("crew", SOURCE)
         cut = site.run_json("crew", "cut", SOURCE, CUT, "--last", 2)["stream"]["versioned_name"]
         site.stop_nodes("crew")
-        site.require_cli("p1", "withdraw", SOURCE)
+        site.run_checked("p1", "withdraw", SOURCE)
         clip_bytes = 0
         for seed in range(1, 30):
             site.publish_clip("editor", f"/h/replay/other-{seed}", seed=seed)
@@ -29,7 +30,7 @@ def run_scenario(checkout, is_control):
             if used_bytes + 2.05 * clip_bytes > 2 << 20:
                 break
         site.publish_clip("editor", "/h/replay/last" if is_control else SOURCE, seed=99)
-        site.require_cli("p1", "withdraw", SOURCE)
+        site.run_checked("p1", "withdraw", SOURCE)
         # The restart empties the caches.
         site.stop_nodes(*POLES)
         site.start_nodes(*POLES)
@@ -43,4 +44,4 @@ def run_scenario(checkout, is_control):
         return []
 
 
-run_script(run_scenario)
+run_case(detect_fault)

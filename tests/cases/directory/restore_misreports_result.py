@@ -5,17 +5,18 @@ Triggers: (a) NAME is versioned, as `ls --all` prints it; (b) the source has exp
 cut returns. Control: NAME has no version, and the source has no retention period.
 """
 import time
-from lifecycle_site import Site, require_condition, run_script, wait_until
+from harness.case import require_condition, run_case, wait_until
+from harness.sites.directory import DirectorySite
 
 CLIP_NAME, SOURCE_NAME, CUT_NAME = "/h/replay/goal", "/h/replay/source", "/h/replay/cut"
 
 
-def run_scenario(checkout, is_control):
-    with Site(checkout, ["crew", "p1", "p2", "p3"]) as site:
+def detect_fault(checkout, is_control):
+    with DirectorySite(checkout, ["crew", "p1", "p2", "p3"]) as site:
         site.start_nodes()
         violations = []
         clip = site.publish_clip("crew", CLIP_NAME)
-        site.require_cli("p1", "withdraw", clip)
+        site.run_checked("p1", "withdraw", clip)
         restoration = site.run_cli("p1", "restore", CLIP_NAME if is_control else clip)
         if "never published" in restoration.errors:
             violations.append(f"restore says that {clip} was never published")
@@ -30,7 +31,7 @@ def run_scenario(checkout, is_control):
             is_control or wait_until(lambda: site.list_states("p1")[source] == "cut_source", 30),
             f"{source} did not expire",
         )
-        site.require_cli("p1", "withdraw", SOURCE_NAME)
+        site.run_checked("p1", "withdraw", SOURCE_NAME)
         require_condition(site.list_states("p1")[cut] == "withdrawn", f"{cut} is not withdrawn")
         restoration = site.run_cli("p1", "restore", SOURCE_NAME)
         time.sleep(1)
@@ -39,4 +40,4 @@ def run_scenario(checkout, is_control):
         return violations
 
 
-run_script(run_scenario)
+run_case(detect_fault)

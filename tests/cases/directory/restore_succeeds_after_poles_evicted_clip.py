@@ -5,24 +5,25 @@ Trigger: the clip's publisher is still connected during `restore`. Control: it h
 """
 import signal
 import time
-from lifecycle_site import Site, require_condition, run_script, wait_until
+from harness.case import log_event, require_condition, run_case, wait_until
+from harness.sites.directory import DirectorySite
 
 NAME = "/h/replay/goal"
 POLES = ["p1", "p2", "p3"]
 HANDOVER_TIME_S = 45
 
 
-def run_scenario(checkout, is_control):
-    with Site(
+def detect_fault(checkout, is_control):
+    with DirectorySite(
         checkout, ["crew", "editor", *POLES], settings=dict.fromkeys(POLES, "custody_mb=4")
     ) as site:
         site.start_nodes()
         versioned_name = site.publish_clip("crew", NAME, duration_s=16)
-        site.log_event("custody_used_bytes:", site.get_status("p1")["custody_used_bytes"])
-        site.require_cli("p1", "withdraw", NAME)
+        log_event("custody_used_bytes:", site.get_status("p1")["custody_used_bytes"])
+        site.run_checked("p1", "withdraw", NAME)
         time.sleep(1)
         site.publish_clip("editor", "/h/replay/encore", seed=1, duration_s=16)
-        site.require_cli("p1", "withdraw", "/h/replay/encore", "--erase", "--yes")
+        site.run_checked("p1", "withdraw", "/h/replay/encore", "--erase", "--yes")
         time.sleep(1)
         if is_control:
             site.stop_nodes("crew", signal_number=signal.SIGTERM)
@@ -31,7 +32,7 @@ def run_scenario(checkout, is_control):
             return []
         require_condition(restoration.returncode == 0, "restore failed with bad input")
         time.sleep(HANDOVER_TIME_S)
-        site.log_event(
+        log_event(
             "custody_used_bytes:",
             site.get_status("p1")["custody_used_bytes"],
             "is_safe_to_leave:",
@@ -48,4 +49,4 @@ def run_scenario(checkout, is_control):
         ]
 
 
-run_script(run_scenario)
+run_case(detect_fault)

@@ -9,27 +9,29 @@ Control: the operator restores the feed before `set-time`.
 import time
 
 from feed_end_checks import check_feed_length
-from lifecycle_site import Site, run_script, shorten_certificate
+from harness.case import run_case
+from harness.credentials import shorten_certificate
+from harness.sites.directory import DirectorySite
 
 FEED = "/h/live/main"
 
 
-def run_scenario(checkout, is_control):
-    with Site(checkout, ["camera", "p1", "p2", "p3"]) as site:
+def detect_fault(checkout, is_control):
+    with DirectorySite(checkout, ["camera", "p1", "p2", "p3"]) as site:
         shorten_certificate("camera")
         site.start_nodes()
         publisher = site.start_feed("camera", FEED)
         site.wait_for_acknowledgements("camera", FEED, 2)
         publisher.kill()
         site.stop_nodes("camera")
-        site.require_cli("p1", "withdraw", FEED)
+        site.run_checked("p1", "withdraw", FEED)
         time.sleep(10)
         if is_control:
-            site.require_cli("p1", "restore", FEED)
-        site.require_cli("p1", "set-time")
+            site.run_checked("p1", "restore", FEED)
+        site.run_checked("p1", "set-time")
         if not is_control:
-            site.require_cli("p1", "restore", FEED)
+            site.run_checked("p1", "restore", FEED)
         return check_feed_length(site, FEED)
 
 
-run_script(run_scenario)
+run_case(detect_fault)

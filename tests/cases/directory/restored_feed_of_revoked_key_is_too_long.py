@@ -10,26 +10,27 @@ Control: the operator restores the feed before revoking the key.
 import time
 
 from feed_end_checks import check_feed_length
-from lifecycle_site import Site, run_script
+from harness.case import run_case
+from harness.sites.directory import DirectorySite
 
 FEED = "/h/live/main"
 
 
-def run_scenario(checkout, is_control):
-    with Site(checkout, ["camera", "p1", "p2", "p3"]) as site:
+def detect_fault(checkout, is_control):
+    with DirectorySite(checkout, ["camera", "p1", "p2", "p3"]) as site:
         site.start_nodes()
         publisher = site.start_feed("camera", FEED)
         site.wait_for_acknowledgements("camera", FEED, 2)
         publisher.kill()
         site.stop_nodes("camera")
-        site.require_cli("p1", "withdraw", FEED)
+        site.run_checked("p1", "withdraw", FEED)
         time.sleep(10)
         if is_control:
-            site.require_cli("p1", "restore", FEED)
-        site.require_cli("p1", "revoke", "keys/camera.cert", "--keep-before", "now")
+            site.run_checked("p1", "restore", FEED)
+        site.run_checked("p1", "revoke", "keys/camera.cert", "--keep-before", "now")
         if not is_control:
-            site.require_cli("p1", "restore", FEED)
+            site.run_checked("p1", "restore", FEED)
         return check_feed_length(site, FEED)
 
 
-run_script(run_scenario)
+run_case(detect_fault)

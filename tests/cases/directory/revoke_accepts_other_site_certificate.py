@@ -3,13 +3,14 @@
 
 Trigger: the argument is the previous site's keys/crew.cert. Control: it is this site's.
 """
-from lifecycle_site import Site, run_script
+from harness.case import run_case
+from harness.sites.directory import DirectorySite
 
 
-def run_scenario(checkout, is_control):
-    with Site(checkout, ["crew", "p1", "p2", "p3"]) as site:
-        site.require_cli(None, "key", "site", "/h", "--keys", "old-keys", is_quiet=True)
-        site.require_cli(
+def detect_fault(checkout, is_control):
+    with DirectorySite(checkout, ["crew", "p1", "p2", "p3"]) as site:
+        site.run_checked(None, "key", "site", "/h", "--keys", "old-keys", is_quiet=True)
+        site.run_checked(
             None, "key", "publisher", "crew", "/h", "--keys", "old-keys", is_quiet=True
         )
         site.start_nodes()
@@ -22,4 +23,4 @@ def run_scenario(checkout, is_control):
         return []
 
 
-run_script(run_scenario)
+run_case(detect_fault)

@@ -3,11 +3,12 @@
 
 Expected: an identifier that no record or route names is refused. Control: the right identifier.
 """
-from lifecycle_site import Site, run_script, wait_until
+from harness.case import run_case, wait_until
+from harness.sites.directory import DirectorySite
 
 
-def run_scenario(checkout, is_control):
-    with Site(checkout, ["crew", "p1", "p2", "p3"]) as site:
+def detect_fault(checkout, is_control):
+    with DirectorySite(checkout, ["crew", "p1", "p2", "p3"]) as site:
         site.start_nodes()
         clip = site.publish_clip("crew", "/h/replay/goal")
         identifier = site.get_status("crew")["id"]
@@ -20,4 +21,4 @@ def run_scenario(checkout, is_control):
         return [f"revoke {identifier} exited with 0, and the key of 'crew' is still valid"]
 
 
-run_script(run_scenario)
+run_case(detect_fault)

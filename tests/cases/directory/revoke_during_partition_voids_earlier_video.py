@@ -5,13 +5,14 @@ Trigger: those poles are partitioned from the operator's pole when the command r
 Control: the partition heals before the command.
 """
 import time
-from lifecycle_site import Site, require_condition, run_script, wait_until
+from harness.case import require_condition, run_case, wait_until
+from harness.sites.directory import DirectorySite
 
 LINKS = [("crew", "p1"), ("p1", "p2"), ("p2", "p3"), ("p3", "p4"), ("p4", "p5")]
 
 
-def run_scenario(checkout, is_control):
-    with Site(checkout, ["crew", "p1", "p2", "p3", "p4", "p5"], LINKS) as site:
+def detect_fault(checkout, is_control):
+    with DirectorySite(checkout, ["crew", "p1", "p2", "p3", "p4", "p5"], LINKS) as site:
         site.start_nodes()
         site.publish_clip("crew", "/h/replay/first")
         site.partition_nodes("p4", "p5")
@@ -28,9 +29,7 @@ def run_scenario(checkout, is_control):
         site.heal_partitions()
         require_condition(
             wait_until(
-                lambda: site.call_method("p1", "get_generations")
-                .get("result", {})
-                .get("revocation"),
+                lambda: site.get_reply("p1", "get_generations").get("result", {}).get("revocation"),
                 60,
             ),
             "the revocation did not reach p1",
@@ -49,4 +48,4 @@ def run_scenario(checkout, is_control):
         ]
 
 
-run_script(run_scenario)
+run_case(detect_fault)

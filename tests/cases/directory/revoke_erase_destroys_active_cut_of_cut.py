@@ -8,27 +8,28 @@ Control: the valid key cuts its replay from the camera's clip itself.
 """
 import time
 
-from lifecycle_site import Site, require_condition, run_script, wait_until
+from harness.case import require_condition, run_case, wait_until
+from harness.sites.directory import DirectorySite
 
 SOURCE, FIRST_CUT, SECOND_CUT = "/h/replay/match", "/h/replay/half", "/h/replay/goal"
 
 
-def run_scenario(checkout, is_control):
-    with Site(checkout, ["camera", "crew", "editor", "p1", "p2", "p3"]) as site:
+def detect_fault(checkout, is_control):
+    with DirectorySite(checkout, ["camera", "crew", "editor", "p1", "p2", "p3"]) as site:
         site.start_nodes()
         site.publish_clip("crew", "/h/replay/early", seed=1)
         time.sleep(3)
         cutoff = time.strftime("%Y-%m-%d %H:%M:%S UTC", time.gmtime())
         time.sleep(2)
         source = site.publish_clip("camera", SOURCE, "--retention", 12, duration_s=6)
-        site.require_cli("crew", "cut", SOURCE, FIRST_CUT, "--last", 4)
+        site.run_checked("crew", "cut", SOURCE, FIRST_CUT, "--last", 4)
         parent = SOURCE if is_control else FIRST_CUT
         replay = site.run_json("editor", "cut", parent, SECOND_CUT, "--last", 2)["stream"]
         require_condition(
             wait_until(lambda: site.list_states("p1")[source] != "active"), "no expiry"
         )
         revocation = ("revoke", "keys/crew.cert", "--keep-before", cutoff)
-        site.require_cli("p1", *revocation)
+        site.run_checked("p1", *revocation)
         time.sleep(1)
         state_before = site.list_states("p2")[replay["versioned_name"]]
         site.run_cli("p2", "get", SECOND_CUT, "--raw", "before")
@@ -41,4 +42,4 @@ def run_scenario(checkout, is_control):
         return []
 
 
-run_script(run_scenario)
+run_case(detect_fault)

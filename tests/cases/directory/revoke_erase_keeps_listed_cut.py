@@ -7,7 +7,8 @@ Control: the cutoff precedes the whole feed, so the cut's source is erased as a 
 import contextlib
 import sqlite3
 import time
-from lifecycle_site import Site, require_condition, run_script, wait_until
+from harness.case import require_condition, run_case, wait_until
+from harness.sites.directory import DirectorySite
 
 NAME, CUT_NAME = "/h/live/main", "/h/replay/encore"
 POLES = ["p1", "p2", "p3"]
@@ -26,8 +27,8 @@ def list_stored_segments(pole, stream_id):
         return sorted({int.from_bytes(key[len(prefix) : -1], "big") for (key,) in rows})
 
 
-def run_scenario(checkout, is_control):
-    with Site(checkout, ["camera", "editor", *POLES]) as site:
+def detect_fault(checkout, is_control):
+    with DirectorySite(checkout, ["camera", "editor", *POLES]) as site:
         site.start_nodes()
         cutoff = format_present_time()
         time.sleep(3)
@@ -38,8 +39,8 @@ def run_scenario(checkout, is_control):
         cut = site.run_json("editor", "cut", NAME, CUT_NAME, "--start", "16", "--duration", "6")[
             "stream"
         ]
-        site.require_cli("p1", "revoke", "keys/camera.cert", "--keep-before", cutoff)
-        erasure = site.require_cli(
+        site.run_checked("p1", "revoke", "keys/camera.cert", "--keep-before", cutoff)
+        erasure = site.run_checked(
             "p1", "revoke", "keys/camera.cert", "--keep-before", cutoff, "--erase", "--yes"
         )
         require_condition(cut["versioned_name"] in erasure.errors, "--erase does not list the cut")
@@ -54,9 +55,9 @@ def run_scenario(checkout, is_control):
             )
         if (state := site.list_states("p2")[cut["versioned_name"]]) != "erased":
             violations.append(f"the listed cut is {state}; expected erased")
-        site.require_cli("p1", "revoke", "keys/camera.cert", "--keep-before", "now")
+        site.run_checked("p1", "revoke", "keys/camera.cert", "--keep-before", "now")
         time.sleep(2)
-        if (status := site.fetch_url("p2", f"/hls{cut['versioned_name']}/0.m4s")[0]) == 200:
+        if (status := site.fetch_path("p2", f"/hls{cut['versioned_name']}/0.m4s").status) == 200:
             violations.append(
                 f"after a later --keep-before, the gateway answers {status} for the cut that was"
                 " erased for good"
@@ -64,4 +65,4 @@ def run_scenario(checkout, is_control):
         return violations
 
 
-run_script(run_scenario)
+run_case(detect_fault)

@@ -7,15 +7,11 @@ It publishes about 70,000 records through the control socket, so it takes severa
 import base64
 import json
 import time
-from lifecycle_site import (
-    ControlClient,
-    Site,
-    create_video,
-    encode_element,
-    require_condition,
-    run_script,
-    wait_until,
-)
+from harness.case import log_event, require_condition, run_case, wait_until
+from harness.local_clients import ControlClient
+from harness.sites.directory import DirectorySite
+from harness.tlv import encode_element
+from harness.video import create_video
 
 CONNECTION_COUNT = 50
 MAX_RECORD_COUNT = 200_000
@@ -76,16 +72,16 @@ def fill_directory(node, label):
     return errors[0] if errors else {}
 
 
-def run_scenario(checkout, is_control):
-    with Site(checkout, ["p1", "p2"]) as site:
+def detect_fault(checkout, is_control):
+    with DirectorySite(checkout, ["p1", "p2"]) as site:
         for label in ("stolen", "crew"):
-            site.require_cli(None, "key", "publisher", label, "/h", is_quiet=True)
+            site.run_checked(None, "key", "publisher", label, "/h", is_quiet=True)
         site.start_nodes("p1")
         error = fill_directory("p1", "stolen")
         require_condition(
             error.get("code") == "quota_exceeded", f"the directory is not full: {error}"
         )
-        site.log_event(error["message"])
+        log_event(error["message"])
         revocation = site.finish_cli(
             site.spawn_cli(
                 "p1", "revoke", "keys/stolen.cert", *([] if is_control else ["--erase", "--yes"])
@@ -94,19 +90,19 @@ def run_scenario(checkout, is_control):
             timeout_s=900,
         )
         require_condition(revocation.returncode == 0, f"revoke failed: {revocation.errors[-300:]}")
-        site.log_event(revocation.output.strip())
+        log_event(revocation.output.strip())
 
         # A node evicts ended streams when it receives a record from a neighbour.
         site.partition_nodes("p2")
         site.start_nodes("p2")
-        site.require_cli("p2", "safety", "announce", "Test")
+        site.run_checked("p2", "safety", "announce", "Test")
         site.heal_partitions()
         require_condition(
-            wait_until(lambda: site.call_method("p1", "list_announcements")["result"], 240),
+            wait_until(lambda: site.get_reply("p1", "list_announcements")["result"], 240),
             "p1 did not receive the record of p2",
         )
         time.sleep(5)
-        site.log_event(f"p1 now lists {len(site.list_states('p1'))} versions")
+        log_event(f"p1 now lists {len(site.list_states('p1'))} versions")
         publication = site.run_cli(
             "p1",
             "publish",
@@ -125,4 +121,4 @@ def run_scenario(checkout, is_control):
         return ["a valid key cannot publish: " + error["message"]]
 
 
-run_script(run_scenario)
+run_case(detect_fault)

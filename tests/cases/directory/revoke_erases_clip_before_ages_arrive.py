@@ -10,14 +10,15 @@ Control: the operator waits for another 30 s.
 """
 import time
 
-from lifecycle_site import Site, require_condition, run_script, wait_until
+from harness.case import log_event, require_condition, run_case, wait_until
+from harness.sites.directory import DirectorySite
 
 POLES, CLIP = [f"p{index}" for index in range(10)], "/h/replay/goal"
 
 
-def run_scenario(checkout, is_control):
+def detect_fault(checkout, is_control):
     links = [*zip(POLES, POLES[1:]), ("crew", POLES[0]), ("crew", POLES[-1])]
-    with Site(checkout, ["crew", *POLES], links) as site:
+    with DirectorySite(checkout, ["crew", *POLES], links) as site:
         site.start_nodes()
         site.publish_clip("crew", "/h/replay/early")
         site.partition_nodes("crew", *POLES[-3:])
@@ -26,25 +27,25 @@ def run_scenario(checkout, is_control):
         cutoff = time.strftime("%Y-%m-%d %H:%M:%S UTC", time.gmtime())
         time.sleep(3)
         site.partition_nodes(*POLES[-3:])
-        site.blocked_links.discard(frozenset(("crew", POLES[0])))
+        site.set_link_loss([("crew", POLES[0])], 0)
         require_condition(wait_until(lambda: site.list_states(POLES[1], CLIP), 30), "no record")
         site.stop_nodes("crew")
         time.sleep(20)
         site.heal_partitions()
 
         def do_all_poles_answer():
-            reply = site.call_method(POLES[0], "take_inventory", name=None, timeout=1)
+            reply = site.get_reply(POLES[0], "take_inventory", name=None, timeout=1)
             return reply.get("result", {}).get("unreachable_pole_count") == 0
 
         require_condition(wait_until(do_all_poles_answer, 30), "poles are silent")
-        site.log_event("all poles answer")
+        log_event("all poles answer")
         time.sleep(30 if is_control else 0)
         arguments = ("keys/crew.cert", "--keep-before", cutoff, "--erase", "--yes")
-        site.require_cli(POLES[0], "revoke", *arguments)
+        site.run_checked(POLES[0], "revoke", *arguments)
         wait_until(lambda: site.run_cli(POLES[0], "ls", CLIP, "--all") and False, 12, 2)
         if (state := site.list_states(POLES[0])[clip]) != "active":
             return [f"{clip} was in custody 3 s before the cutoff, and is {state}"]
         return []
 
 
-run_script(run_scenario)
+run_case(detect_fault)

@@ -10,13 +10,14 @@ import time
 from datetime import datetime, timezone
 
 from clock_error import set_clock_error
-from lifecycle_site import Site, require_condition, run_script, wait_until
+from harness.case import require_condition, run_case, wait_until
+from harness.sites.directory import DirectorySite
 
 CUSTODIANS, OTHER_POLES = ["p1", "p2", "p3"], ["p4", "p5", "p6"]
 
 
-def run_scenario(checkout, is_control):
-    with Site(checkout, ["crew", *CUSTODIANS, *OTHER_POLES]) as site:
+def detect_fault(checkout, is_control):
+    with DirectorySite(checkout, ["crew", *CUSTODIANS, *OTHER_POLES]) as site:
         site.start_nodes(*CUSTODIANS, *OTHER_POLES)
         with set_clock_error(0 if is_control else 3600):
             site.start_nodes("crew")
@@ -31,7 +32,7 @@ def run_scenario(checkout, is_control):
         site.heal_partitions()
         require_condition(wait_until(lambda: site.list_states("p4"), 30), "p4 lacks the clip")
         site.stop_nodes("crew")
-        site.require_cli(
+        site.run_checked(
             "p4", "revoke", "keys/crew.cert", "--keep-before", cutoff, "--erase", "--yes"
         )
         site.start_nodes(*CUSTODIANS)
@@ -40,4 +41,4 @@ def run_scenario(checkout, is_control):
         return ["the kept clip is lost"] if site.list_unserved_segments("p4", clip, 1) else []
 
 
-run_script(run_scenario)
+run_case(detect_fault)

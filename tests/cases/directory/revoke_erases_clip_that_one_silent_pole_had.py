@@ -11,15 +11,17 @@ Control: three poles are cut off.
 """
 import time
 
-from lifecycle_site import Site, create_video, require_condition, run_script, wait_until
+from harness.case import require_condition, run_case, wait_until
+from harness.sites.directory import DirectorySite
+from harness.video import create_video
 
 POLES, CLIP = ["p1", "p2", "p3", "p4", "p5", "p6"], "/h/replay/goal"
 
 
-def run_scenario(checkout, is_control):
+def detect_fault(checkout, is_control):
     links = [(a, b) for a in POLES for b in POLES if a < b] + [("crew", "p6"), ("crew", "p1")]
     silent_poles = POLES[3:] if is_control else ["p6"]
-    with Site(checkout, ["crew", *POLES], links) as site:
+    with DirectorySite(checkout, ["crew", *POLES], links) as site:
         site.start_nodes()
         site.publish_clip("crew", "/h/replay/early")
         site.partition_nodes("crew", "p6")
@@ -30,14 +32,14 @@ def run_scenario(checkout, is_control):
         cutoff = time.strftime("%Y-%m-%d %H:%M:%S UTC", time.gmtime())
         time.sleep(3)
         site.partition_nodes(*silent_poles)
-        site.blocked_links.discard(frozenset(("crew", "p1")))
+        site.set_link_loss([("crew", "p1")], 0)
         require_condition(site.finish_cli(publisher).returncode == 0, "publish failed")
         revocation = ("revoke", "keys/crew.cert", "--keep-before", cutoff)
-        site.require_cli("p1", *revocation, "--erase", "--yes")
+        site.run_checked("p1", *revocation, "--erase", "--yes")
         site.heal_partitions()
         site.wait_for_neighbors("p1", 5)
         time.sleep(5)
-        site.require_cli("p1", *revocation)
+        site.run_checked("p1", *revocation)
         site.run_cli("p1", "ls", "--all")
         if site.list_unserved_segments("p1", clip, 1):
             state = site.list_states("p1")[clip]
@@ -45,4 +47,4 @@ def run_scenario(checkout, is_control):
         return []
 
 
-run_script(run_scenario)
+run_case(detect_fault)

@@ -9,13 +9,14 @@ import signal
 import time
 from datetime import datetime, timezone
 
-from lifecycle_site import Site, require_condition, run_script, wait_until
+from harness.case import require_condition, run_case, wait_until
+from harness.sites.directory import DirectorySite
 
 CUSTODIANS, OTHER_POLES = ["p1", "p2", "p3"], ["p4", "p5", "p6"]
 
 
-def run_scenario(checkout, is_control):
-    with Site(checkout, ["crew", *CUSTODIANS, *OTHER_POLES]) as site:
+def detect_fault(checkout, is_control):
+    with DirectorySite(checkout, ["crew", *CUSTODIANS, *OTHER_POLES]) as site:
         site.start_nodes()
         site.wait_for_neighbors("p4", 6)
         time.sleep(3)
@@ -32,7 +33,7 @@ def run_scenario(checkout, is_control):
         require_condition(wait_until(lambda: len(site.list_states("p4")) == 2), "p4 lacks a clip")
         site.stop_nodes("crew")
         erasure = ("revoke", "keys/crew.cert", "--keep-before", cutoff, "--erase", "--yes")
-        site.require_cli("p4", *erasure)
+        site.run_checked("p4", *erasure)
         if not is_control:
             site.start_nodes(*CUSTODIANS)
             spared = {early_clip: "active", late_clip: "untrusted"}
@@ -40,15 +41,15 @@ def run_scenario(checkout, is_control):
                 return [f"the states with silent poles are {site.list_states('p4')}"]
 
             def do_all_poles_answer():
-                reply = site.call_method("p4", "take_inventory", name=None, timeout=3)
+                reply = site.get_reply("p4", "take_inventory", name=None, timeout=3)
                 return reply.get("result", {}).get("unreachable_pole_count") == 0
 
             require_condition(wait_until(do_all_poles_answer, 30), "poles are silent")
-            site.require_cli("p4", *erasure)
+            site.run_checked("p4", *erasure)
         expected = {early_clip: "active", late_clip: "erased"}
         if not wait_until(lambda: site.list_states("p4") == expected, 20):
             return [f"the states are {site.list_states('p4')}"]
         return ["the kept clip is lost"] if site.list_unserved_segments("p4", early_clip, 1) else []
 
 
-run_script(run_scenario)
+run_case(detect_fault)

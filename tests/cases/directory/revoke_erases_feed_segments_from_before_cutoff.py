@@ -6,14 +6,15 @@ Control: the daemon is not restarted.
 """
 import signal
 import time
-from lifecycle_site import Site, require_condition, run_script, wait_until
+from harness.case import log_event, require_condition, run_case, wait_until
+from harness.sites.directory import DirectorySite
 
 NAME = "/h/live/main"
 DOWNTIME_S = 40
 
 
-def run_scenario(checkout, is_control):
-    with Site(checkout, ["camera", "p1", "p2", "p3"]) as site:
+def detect_fault(checkout, is_control):
+    with DirectorySite(checkout, ["camera", "p1", "p2", "p3"]) as site:
         site.start_nodes()
         site.start_feed("camera", NAME)
         first_version = site.wait_for_acknowledgements("camera", NAME, 1)["stream"]["version"]
@@ -35,13 +36,13 @@ def run_scenario(checkout, is_control):
             not site.list_unserved_segments("p2", versioned_name, acknowledged_count),
             "acknowledged segments are not served before the revocation",
         )
-        site.log_event(f"three poles hold {acknowledged_count} segments of {versioned_name}")
+        log_event(f"three poles hold {acknowledged_count} segments of {versioned_name}")
         time.sleep(2)
         cutoff = time.strftime("%Y-%m-%d %H:%M:%S UTC", time.gmtime())
 
         violations = []
         for options in ([], ["--erase", "--yes"]):
-            site.require_cli("p1", "revoke", "keys/camera.cert", "--keep-before", cutoff, *options)
+            site.run_checked("p1", "revoke", "keys/camera.cert", "--keep-before", cutoff, *options)
             time.sleep(2)
             if missing := site.list_unserved_segments("p2", versioned_name, acknowledged_count):
                 violations.append(
@@ -49,10 +50,8 @@ def run_scenario(checkout, is_control):
                     "three poles had acknowledged them before the cutoff"
                 )
         site.run_cli("p2", "export", "--all", "-o", "archive", "--copy", "--timeout", "5")
-        site.log_event(
-            "stored:", site.call_method("p2", "take_inventory", name=versioned_name, timeout=5)
-        )
+        log_event("stored:", site.get_reply("p2", "take_inventory", name=versioned_name, timeout=5))
         return violations
 
 
-run_script(run_scenario)
+run_case(detect_fault)

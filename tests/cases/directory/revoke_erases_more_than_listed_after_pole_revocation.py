@@ -5,7 +5,8 @@ A camera and pole p3 are stolen. p3 was the only link to the feed's other custod
 Trigger: the operator revokes p3's key before the camera's. Control: after it.
 """
 import time
-from lifecycle_site import Site, require_condition, run_script, wait_until
+from harness.case import require_condition, run_case, wait_until
+from harness.sites.directory import DirectorySite
 
 NAME = "/h/live/main"
 POLES = [f"p{index}" for index in range(1, 7)]
@@ -13,14 +14,14 @@ REPLACEMENT_POLE = "p7"
 KEPT_SEGMENT_COUNT = 5
 
 
-def run_scenario(checkout, is_control):
+def detect_fault(checkout, is_control):
     links = [
         ("camera", "p1"),
         *zip(POLES, POLES[1:]),
         ("p2", REPLACEMENT_POLE),
         ("p4", REPLACEMENT_POLE),
     ]
-    with Site(checkout, ["camera", *POLES, REPLACEMENT_POLE], links) as site:
+    with DirectorySite(checkout, ["camera", *POLES, REPLACEMENT_POLE], links) as site:
         site.start_nodes("camera", *POLES)
         time.sleep(3)
         publisher = site.start_feed("camera", NAME)
@@ -33,14 +34,14 @@ def run_scenario(checkout, is_control):
         cutoff = time.strftime("%Y-%m-%d %H:%M:%S UTC", time.gmtime())
 
         if not is_control:
-            site.require_cli("p6", "revoke", "keys/p3.cert")
+            site.run_checked("p6", "revoke", "keys/p3.cert")
             time.sleep(2)
-        site.require_cli("p6", "revoke", "keys/camera.cert", "--keep-before", cutoff)
+        site.run_checked("p6", "revoke", "keys/camera.cert", "--keep-before", cutoff)
         site.run_cli(
             "p6", "revoke", "keys/camera.cert", "--keep-before", cutoff, "--erase", "--yes"
         )
         if is_control:
-            site.require_cli("p6", "revoke", "keys/p3.cert")
+            site.run_checked("p6", "revoke", "keys/p3.cert")
         require_condition(
             not site.list_unserved_segments("p1", versioned_name, KEPT_SEGMENT_COUNT),
             "p1 and p2 do not hold the feed",
@@ -49,15 +50,13 @@ def run_scenario(checkout, is_control):
         site.start_nodes(REPLACEMENT_POLE)
         require_condition(
             wait_until(
-                lambda: site.call_method("p1", "get_generations")
-                .get("result", {})
-                .get("revocation"),
+                lambda: site.get_reply("p1", "get_generations").get("result", {}).get("revocation"),
                 60,
             ),
             "the revocations did not reach p1",
         )
         time.sleep(8)
-        site.require_cli("p6", "revoke", "keys/camera.cert", "--keep-before", cutoff)
+        site.run_checked("p6", "revoke", "keys/camera.cert", "--keep-before", cutoff)
         if wait_until(
             lambda: not site.list_unserved_segments("p1", versioned_name, KEPT_SEGMENT_COUNT), 15
         ):
@@ -70,4 +69,4 @@ def run_scenario(checkout, is_control):
         ]
 
 
-run_script(run_scenario)
+run_case(detect_fault)

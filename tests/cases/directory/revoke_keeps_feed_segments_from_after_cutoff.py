@@ -7,7 +7,9 @@ unlike a suspend, lets the clock of `publish` advance.
 """
 import os
 import time
-from lifecycle_site import ControlClient, Site, require_condition, run_script
+from harness.case import require_condition, run_case
+from harness.local_clients import ControlClient
+from harness.sites.directory import DirectorySite
 
 NAME = "/h/live/main"
 # The tolerance of the first revision's schedule, and one segment in progress at the cutoff.
@@ -21,13 +23,11 @@ def append_segments(client, segment_count):
         time.sleep(2)
 
 
-def run_scenario(checkout, is_control):
-    with Site(checkout, ["camera", "p1", "p2", "p3"]) as site:
+def detect_fault(checkout, is_control):
+    with DirectorySite(checkout, ["camera", "p1", "p2", "p3"]) as site:
         site.start_nodes()
         template_name = site.publish_clip("camera", "/h/template")
-        template = site.call_method("camera", "resolve_name", name=template_name, timeout=5)[
-            "result"
-        ]
+        template = site.get_reply("camera", "resolve_name", name=template_name, timeout=5)["result"]
         earlier_count = 14 if is_control else 2
         total_count = earlier_count + 10
         with ControlClient("camera") as client:
@@ -44,7 +44,7 @@ def run_scenario(checkout, is_control):
             versioned_name = site.wait_for_acknowledgements("camera", NAME, total_count)["stream"][
                 "versioned_name"
             ]
-            site.require_cli("p1", "revoke", "keys/camera.cert", "--keep-before", cutoff)
+            site.run_checked("p1", "revoke", "keys/camera.cert", "--keep-before", cutoff)
         time.sleep(2)
         unserved = site.list_unserved_segments("p2", versioned_name, total_count)
         served = [
@@ -55,4 +55,4 @@ def run_scenario(checkout, is_control):
         return [f"segments {served} were signed after the cutoff and are still served"]
 
 
-run_script(run_scenario)
+run_case(detect_fault)

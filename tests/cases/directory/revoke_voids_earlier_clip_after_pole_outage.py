@@ -6,13 +6,14 @@ Control: the poles stay on.
 """
 import signal
 import time
-from lifecycle_site import Site, run_script
+from harness.case import run_case
+from harness.sites.directory import DirectorySite
 
 POLES = ["p1", "p2", "p3"]
 
 
-def run_scenario(checkout, is_control):
-    with Site(checkout, ["crew", "operator", *POLES]) as site:
+def detect_fault(checkout, is_control):
+    with DirectorySite(checkout, ["crew", "operator", *POLES]) as site:
         site.start_nodes("crew", *POLES)
         versioned_name = site.publish_clip("crew", "/h/replay/goal")
         time.sleep(10)
@@ -23,8 +24,8 @@ def run_scenario(checkout, is_control):
         site.start_nodes("operator", *([] if is_control else POLES))
         time.sleep(3)
         for node in ("p1", "operator"):
-            site.require_cli(node, "ls", "--all")
-        site.require_cli("operator", "revoke", "keys/crew.cert", "--keep-before", cutoff)
+            site.run_checked(node, "ls", "--all")
+        site.run_checked("operator", "revoke", "keys/crew.cert", "--keep-before", cutoff)
         site.run_cli(
             "operator", "revoke", "keys/crew.cert", "--keep-before", cutoff, "--erase", "--yes"
         )
@@ -37,4 +38,4 @@ def run_scenario(checkout, is_control):
         )
 
 
-run_script(run_scenario)
+run_case(detect_fault)

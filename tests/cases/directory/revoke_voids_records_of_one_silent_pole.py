@@ -9,25 +9,27 @@ Control: three poles are cut off.
 """
 import time
 
-from lifecycle_site import Site, create_video, require_condition, run_script, wait_until
+from harness.case import require_condition, run_case, wait_until
+from harness.sites.directory import DirectorySite
+from harness.video import create_video
 
 POLES = ["p1", "p2", "p3", "p4", "p5", "p6"]
 
 
-def run_scenario(checkout, is_control):
+def detect_fault(checkout, is_control):
     links = [(a, b) for a in POLES for b in POLES if a < b] + [("crew", "p6")]
-    with Site(checkout, ["crew", *POLES], links) as site:
+    with DirectorySite(checkout, ["crew", *POLES], links) as site:
         site.start_nodes()
         withdrawn = site.publish_clip("crew", "/h/replay/injury")
         site.partition_nodes("crew", *(POLES[3:] if is_control else ["p6"]))
-        site.require_cli("crew", "withdraw", "/h/replay/injury", "--key", "keys/crew.key")
+        site.run_checked("crew", "withdraw", "/h/replay/injury", "--key", "keys/crew.key")
         path = create_video("goal.y4m", 2, 1)
         site.run_cli("crew", "publish", "/h/replay/goal", path, "--preset", "light", "--timeout", 6)
         states = site.list_states("p6")
         require_condition(sorted(states.values()) == ["active", "withdrawn"], states)
         time.sleep(5)
         site.stop_nodes("crew")
-        revoke = site.require_cli("p1", "revoke", "keys/crew.cert", "--keep-before", "now")
+        revoke = site.run_checked("p1", "revoke", "keys/crew.cert", "--keep-before", "now")
         site.heal_partitions()
         require_condition(wait_until(lambda: len(site.list_states("p1")) == 2, 40), "no rejoin")
         time.sleep(8)
@@ -43,4 +45,4 @@ def run_scenario(checkout, is_control):
         return violations
 
 
-run_script(run_scenario)
+run_case(detect_fault)

@@ -9,14 +9,15 @@ Control: the operator revokes another dead pole.
 import time
 
 from feed_end_checks import does_session_end
-from lifecycle_site import Site, require_condition, run_script, wait_until
+from harness.case import require_condition, run_case, wait_until
+from harness.sites.directory import DirectorySite
 
 FEED = "/h/live/main"
 
 
-def run_scenario(checkout, is_control):
-    with Site(checkout, ["p1", "p2", "p3", "p4", "p5"]) as site:
-        site.require_cli(None, "key", "publisher", "camera", "/h", is_quiet=True)
+def detect_fault(checkout, is_control):
+    with DirectorySite(checkout, ["p1", "p2", "p3", "p4", "p5"]) as site:
+        site.run_checked(None, "key", "publisher", "camera", "/h", is_quiet=True)
         site.start_nodes()
         publisher = site.start_feed("p1", FEED, "--key", "keys/camera.key")
         site.wait_for_acknowledgements("p1", FEED, 3)
@@ -25,13 +26,13 @@ def run_scenario(checkout, is_control):
         site.start_nodes("p1")
 
         def get_length():
-            reply = site.call_method("p2", "resolve_name", name=FEED, timeout=3)
+            reply = site.get_reply("p2", "resolve_name", name=FEED, timeout=3)
             return reply["result"]["segment_count"]
 
         length = require_condition(wait_until(get_length, 50), "the daemon did not end the feed")
         dead_pole = "p5" if is_control else "p1"
         site.stop_nodes(dead_pole)
-        site.require_cli("p2", "revoke", f"keys/{dead_pole}.cert")
+        site.run_checked("p2", "revoke", f"keys/{dead_pole}.cert")
         time.sleep(2)
         violations = (
             [] if does_session_end("p3", FEED, 20) else ["a session did not end within 20 s"]
@@ -42,4 +43,4 @@ def run_scenario(checkout, is_control):
         return violations
 
 
-run_script(run_scenario)
+run_case(detect_fault)

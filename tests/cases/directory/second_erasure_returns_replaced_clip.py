@@ -8,13 +8,14 @@ Expected: the name stays ended. Control: the second revocation has no --erase.
 """
 import time
 
-from lifecycle_site import Site, require_condition, run_script
+from harness.case import require_condition, run_case
+from harness.sites.directory import DirectorySite
 
 NAME, SOURCE = "/h/replay/goal", "/h/replay/match"
 
 
-def run_scenario(checkout, is_control):
-    with Site(checkout, ["crew", "camera", "p1", "p2", "p3"]) as site:
+def detect_fault(checkout, is_control):
+    with DirectorySite(checkout, ["crew", "camera", "p1", "p2", "p3"]) as site:
 
         def is_name_served(output_directory):
             time.sleep(2)
@@ -24,12 +25,12 @@ def run_scenario(checkout, is_control):
         site.start_nodes()
         replaced_clip = site.publish_clip("crew", NAME)
         site.publish_clip("camera", SOURCE, seed=1, duration_s=4)
-        site.require_cli("crew", "cut", SOURCE, NAME, "--last", 2)
-        site.require_cli("p1", "revoke", "keys/camera.cert", "--erase", "--yes")
+        site.run_checked("crew", "cut", SOURCE, NAME, "--last", 2)
+        site.run_checked("p1", "revoke", "keys/camera.cert", "--erase", "--yes")
         require_condition(not is_name_served("before"), "the name has not ended")
         erase_options = [] if is_control else ["--erase", "--yes"]
-        site.require_cli("p1", "revoke", "keys/crew.cert", "--keep-before", "now", *erase_options)
+        site.run_checked("p1", "revoke", "keys/crew.cert", "--keep-before", "now", *erase_options)
         return [f"the name plays {replaced_clip} again"] if is_name_served("after") else []
 
 
-run_script(run_scenario)
+run_case(detect_fault)

@@ -6,7 +6,9 @@ Trigger: `revoke` of the key whose feed replaced a running one. Control: that fe
 import signal
 import threading
 import time
-from lifecycle_site import ControlClient, Site, require_condition, run_script, wait_until
+from harness.case import log_event, require_condition, run_case, wait_until
+from harness.local_clients import ControlClient
+from harness.sites.directory import DirectorySite
 
 NAME = "/h/live/main"
 RECOVERY_TIMEOUT_S = 70
@@ -24,8 +26,8 @@ def record_session(node, events):
         pass
 
 
-def run_scenario(checkout, is_control):
-    with Site(checkout, ["camera", "stolen", "p1", "p2", "p3"]) as site:
+def detect_fault(checkout, is_control):
+    with DirectorySite(checkout, ["camera", "stolen", "p1", "p2", "p3"]) as site:
         site.start_nodes()
         site.start_feed("camera", NAME)
         site.wait_for_acknowledgements("camera", NAME, 2)
@@ -47,14 +49,14 @@ def run_scenario(checkout, is_control):
         if is_control:
             second_publisher.send_signal(signal.SIGINT)
         else:
-            site.require_cli("p1", "revoke", "keys/stolen.cert")
+            site.run_checked("p1", "revoke", "keys/stolen.cert")
         changed_at = time.monotonic()
 
         def has_recovered():
             return any("segment" in event and at > changed_at + 8 for at, event in events)
 
         is_recovered = wait_until(has_recovered, RECOVERY_TIMEOUT_S)
-        site.log_event(
+        log_event(
             "session:",
             [
                 (
@@ -80,4 +82,4 @@ def run_scenario(checkout, is_control):
         )
 
 
-run_script(run_scenario)
+run_case(detect_fault)

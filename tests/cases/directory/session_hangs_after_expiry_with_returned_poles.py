@@ -11,14 +11,16 @@ Control: the poles return before `set-time`.
 import time
 
 from feed_end_checks import does_session_end
-from lifecycle_site import Site, run_script, shorten_certificate
+from harness.case import run_case
+from harness.credentials import shorten_certificate
+from harness.sites.directory import DirectorySite
 
 FEED = "/h/live/main"
 
 
-def run_scenario(checkout, is_control):
+def detect_fault(checkout, is_control):
     poles = ["p1", "p2", "p3", "p4", "p5", "p6"]
-    with Site(checkout, ["camera", *poles]) as site:
+    with DirectorySite(checkout, ["camera", *poles]) as site:
         shorten_certificate("camera")
         site.start_nodes()
         site.wait_for_neighbors("p1", 6)
@@ -31,15 +33,15 @@ def run_scenario(checkout, is_control):
         if is_control:
             site.start_nodes(*poles[3:])
             time.sleep(3)
-        site.require_cli("p1", "set-time")
+        site.run_checked("p1", "set-time")
         if not is_control:
             site.start_nodes(*poles[3:])
         time.sleep(10)
         if does_session_end("p3", FEED, 40):
             return []
-        stream = site.call_method("p2", "resolve_name", name=FEED, timeout=3)["result"]
-        inventory = site.call_method("p2", "take_inventory", name=FEED, timeout=5)["result"]
+        stream = site.get_reply("p2", "resolve_name", name=FEED, timeout=3)["result"]
+        inventory = site.get_reply("p2", "take_inventory", name=FEED, timeout=5)["result"]
         return [f"no end within 40 s; segment_count is {stream['segment_count']}; {inventory}"]
 
 
-run_script(run_scenario)
+run_case(detect_fault)

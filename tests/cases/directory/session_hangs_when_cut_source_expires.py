@@ -4,24 +4,26 @@
 Trigger: the clip has a cut, so its state becomes `cut_source`. Control: it has none.
 """
 import time
-from lifecycle_site import ControlClient, Site, run_script
+from harness.case import log_event, run_case
+from harness.local_clients import ControlClient
+from harness.sites.directory import DirectorySite
 
 NAME = "/h/replay/match"
 SESSION_TIMEOUT_S = 75
 
 
-def run_scenario(checkout, is_control):
-    with Site(checkout, ["crew", "p1", "p2", "p3"]) as site:
+def detect_fault(checkout, is_control):
+    with DirectorySite(checkout, ["crew", "p1", "p2", "p3"]) as site:
         site.start_nodes()
         site.publish_clip("crew", NAME, "--retention", "15", duration_s=40)
         if not is_control:
-            site.require_cli("crew", "cut", NAME, "/h/replay/goal", "--duration", "2")
+            site.run_checked("crew", "cut", NAME, "/h/replay/goal", "--duration", "2")
         deadline = time.monotonic() + SESSION_TIMEOUT_S
         with ControlClient("p2") as client:
             client.send_request("play_session", name=NAME)
             while time.monotonic() < deadline:
                 if event := client.read_message()[0]:
-                    site.log_event(str(event)[:100])
+                    log_event(str(event)[:100])
                 if "result" in event or "error" in event:
                     return []
         return [
@@ -30,4 +32,4 @@ def run_scenario(checkout, is_control):
         ]
 
 
-run_script(run_scenario)
+run_case(detect_fault)

@@ -6,13 +6,15 @@ custodian keeps its disk.
 """
 import shutil
 import time
-from lifecycle_site import Site, run_script, shorten_certificate
+from harness.case import run_case
+from harness.credentials import shorten_certificate
+from harness.sites.directory import DirectorySite
 
 NAME = "/h/live/main"
 
 
-def run_scenario(checkout, is_control):
-    with Site(checkout, ["camera", "p1", "p2", "p3", "p4"]) as site:
+def detect_fault(checkout, is_control):
+    with DirectorySite(checkout, ["camera", "p1", "p2", "p3", "p4"]) as site:
         shorten_certificate("camera")
         site.start_nodes("camera", "p1", "p2", "p3")
         publisher = site.start_feed("camera", NAME)
@@ -24,10 +26,10 @@ def run_scenario(checkout, is_control):
         if not is_control:
             shutil.rmtree("p1")
         site.start_nodes("p1")
-        site.require_cli("p4", "set-time")
+        site.run_checked("p4", "set-time")
         site.start_nodes("p2", "p3")
         time.sleep(5)
-        site.require_cli("p4", "set-time")
+        site.run_checked("p4", "set-time")
         time.sleep(2)
         site.run_cli("p2", "export", "--all", "-o", "archive", "--copy")
         missing = site.list_unserved_segments("p2", name, 5)
@@ -41,4 +43,4 @@ def run_scenario(checkout, is_control):
         )
 
 
-run_script(run_scenario)
+run_case(detect_fault)

@@ -5,13 +5,17 @@ A camera and its custodians p1-p3 are off when `set-time` ends the camera's key 
 then return. Trigger: p3 was stolen, and its key revoked. Control: its key is not revoked.
 """
 import time
-from lifecycle_site import Site, run_script, shorten_certificate
+from harness.case import run_case
+from harness.credentials import shorten_certificate
+from harness.sites.directory import DirectorySite
 
 NAME, CUSTODIANS, SEGMENT_COUNT = "/h/live/main", ["p1", "p2", "p3"], 4
 
 
-def run_scenario(checkout, is_control):
-    with Site(checkout, ["camera", *CUSTODIANS, "p4"], settings={"p4": "custody_mb=0"}) as site:
+def detect_fault(checkout, is_control):
+    with DirectorySite(
+        checkout, ["camera", *CUSTODIANS, "p4"], settings={"p4": "custody_mb=0"}
+    ) as site:
         shorten_certificate("camera")
         site.start_nodes()
         feed = site.start_feed("camera", NAME)
@@ -22,12 +26,12 @@ def run_scenario(checkout, is_control):
         site.stop_nodes("camera", *CUSTODIANS)
         time.sleep(5)
         if not is_control:
-            site.require_cli("p4", "revoke", "keys/p3.cert")
-        site.require_cli("p4", "set-time")
+            site.run_checked("p4", "revoke", "keys/p3.cert")
+        site.run_checked("p4", "set-time")
         site.start_nodes("p1", "p2")
         site.wait_for_neighbors("p4", 2)
         time.sleep(3)
-        site.require_cli("p4", "set-time")
+        site.run_checked("p4", "set-time")
         time.sleep(2)
         site.run_cli("p1", "ls", "--all")
         site.run_cli("p1", "export", "--all", "--copy", "--timeout", 3, "-o", "archive")
@@ -39,4 +43,4 @@ def run_scenario(checkout, is_control):
         )
 
 
-run_script(run_scenario)
+run_case(detect_fault)

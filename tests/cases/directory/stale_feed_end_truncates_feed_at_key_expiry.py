@@ -6,13 +6,15 @@ corrects that. Control: the camera is out of range, but site time is not changed
 """
 import json
 import time
-from lifecycle_site import Site, require_condition, run_script, shorten_certificate
+from harness.case import log_event, require_condition, run_case
+from harness.credentials import shorten_certificate
+from harness.sites.directory import DirectorySite
 
 NAME = "/h/live/main"
 
 
-def run_scenario(checkout, is_control):
-    with Site(checkout, ["camera", "p1", "p2", "p3"]) as site:
+def detect_fault(checkout, is_control):
+    with DirectorySite(checkout, ["camera", "p1", "p2", "p3"]) as site:
         valid_time = shorten_certificate("camera")
         site.start_nodes()
         publisher = site.start_feed("camera", NAME)
@@ -20,8 +22,8 @@ def run_scenario(checkout, is_control):
         site.partition_nodes("camera")
         time.sleep(3)
         if not is_control:
-            site.require_cli("p1", "set-time")
-            site.require_cli("p1", "set-time", "--to", valid_time)
+            site.run_checked("p1", "set-time")
+            site.run_checked("p1", "set-time", "--to", valid_time)
         time.sleep(2)
         site.heal_partitions()
         publication = site.wait_for_acknowledgements("camera", NAME, 16)
@@ -31,16 +33,16 @@ def run_scenario(checkout, is_control):
             not site.list_unserved_segments("p2", versioned_name, acknowledged_count),
             "acknowledged segments are not served before the expiry",
         )
-        site.log_event(f"three poles hold {acknowledged_count} segments of {versioned_name}")
+        log_event(f"three poles hold {acknowledged_count} segments of {versioned_name}")
 
-        site.require_cli("p1", "set-time")
+        site.run_checked("p1", "set-time")
         site.finish_cli(publisher, timeout_s=30)
         time.sleep(2)
-        site.require_cli("p1", "set-time")
+        site.run_checked("p1", "set-time")
         export = site.run_cli(
             "p2", "export", "--all", "-o", "archive", "--copy", "--json", is_quiet=True
         )
-        site.log_event(
+        log_event(
             f"export --all: exit {export.returncode}, segment counts",
             [file.get("segment_count") for file in json.loads(export.output).get("files", [])],
         )
@@ -52,4 +54,4 @@ def run_scenario(checkout, is_control):
         )
 
 
-run_script(run_scenario)
+run_case(detect_fault)

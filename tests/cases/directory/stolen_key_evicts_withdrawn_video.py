@@ -7,20 +7,24 @@ import signal
 import time
 from datetime import datetime, timezone
 
-from lifecycle_site import Site, create_video, run_script, wait_until
+from harness.case import run_case, wait_until
+from harness.sites.directory import DirectorySite
+from harness.video import create_video
 
 NAME = "/h/replay/goal"
 POLES = ["p1", "p2", "p3"]
 
 
-def run_scenario(checkout, is_control):
-    with Site(checkout, ["crew", *POLES], settings=dict.fromkeys(POLES, "custody_mb=4")) as site:
+def detect_fault(checkout, is_control):
+    with DirectorySite(
+        checkout, ["crew", *POLES], settings=dict.fromkeys(POLES, "custody_mb=4")
+    ) as site:
         site.start_nodes()
         versioned_name = site.publish_clip("crew", NAME, duration_s=16)
         time.sleep(4)
         theft_time = datetime.now(timezone.utc).isoformat()
         time.sleep(4)
-        site.require_cli("crew", "withdraw", NAME, "--key", "keys/crew.key")
+        site.run_checked("crew", "withdraw", NAME, "--key", "keys/crew.key")
         time.sleep(1)
         if not is_control:
             filler = create_video("filler.y4m", 16, seed=1)
@@ -28,7 +32,7 @@ def run_scenario(checkout, is_control):
                 "crew", "publish", "/h/filler", filler, "--preset", "light", "--timeout", 15
             )
         site.stop_nodes("crew", signal_number=signal.SIGTERM)
-        site.require_cli("p1", "revoke", "keys/crew.cert", "--keep-before", theft_time)
+        site.run_checked("p1", "revoke", "keys/crew.cert", "--keep-before", theft_time)
         # The restart empties the poles' memory caches.
         site.stop_nodes(*POLES, signal_number=signal.SIGTERM)
         site.start_nodes(*POLES)
@@ -37,4 +41,4 @@ def run_scenario(checkout, is_control):
         return [f"no pole has segments {site.list_unserved_segments('p2', versioned_name, 8)}"]
 
 
-run_script(run_scenario)
+run_case(detect_fault)

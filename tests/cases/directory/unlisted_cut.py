@@ -2,7 +2,8 @@
 
 import pathlib
 
-from lifecycle_site import Site, require_condition, wait_until
+from harness.case import require_condition, wait_until
+from harness.sites.directory import DirectorySite
 
 POLES = [f"p{index}" for index in range(1, 6)]
 LINKS = [("crew", "p1"), ("editor", "p1"), *zip(POLES, POLES[1:])]
@@ -12,7 +13,7 @@ SOURCE, CUT = "/h/replay/show", "/h/replay/encore"
 def check_unlisted_cut(checkout, is_control, unlisted_state, erase_commands, restore_command):
     """Returns the violations. The last of `erase_commands` erases SOURCE, and leaves an unlisted
     cut in `unlisted_state`. `restore_command` must serve that cut again."""
-    with Site(checkout, ["crew", "editor", *POLES], LINKS) as site:
+    with DirectorySite(checkout, ["crew", "editor", *POLES], LINKS) as site:
 
         def wait_for_states(source_state, cut_state):
             expected = {source: source_state, cut: cut_state}
@@ -34,7 +35,7 @@ def check_unlisted_cut(checkout, is_control, unlisted_state, erase_commands, res
         )
         if not is_control:
             site.partition_nodes("p4", "p5")
-        site.require_cli("editor", "cut", SOURCE, CUT, "--duration", 2)
+        site.run_checked("editor", "cut", SOURCE, CUT, "--duration", 2)
         (cut,) = site.list_states("editor", CUT)
         expected_files = require_condition(fetch_cut("editor", "before"), "the cut does not play")
         site.stop_nodes("crew", "editor")

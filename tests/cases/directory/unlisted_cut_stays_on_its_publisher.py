@@ -7,19 +7,20 @@ Expected: the cut plays from the poles. Control: the operator withdraws without 
 """
 import time
 
-from lifecycle_site import Site, require_condition, run_script, wait_until
+from harness.case import require_condition, run_case, wait_until
+from harness.sites.directory import DirectorySite
 
 SOURCE, CUT_NAME = "/h/replay/match", "/h/replay/save"
 
 
-def run_scenario(checkout, is_control):
-    with Site(checkout, ["camera", "p1", "p2", "p3"]) as site:
+def detect_fault(checkout, is_control):
+    with DirectorySite(checkout, ["camera", "p1", "p2", "p3"]) as site:
         site.start_nodes()
         site.publish_clip("camera", SOURCE, duration_s=4)
         site.partition_nodes("camera")
         site.run_cli("camera", "cut", SOURCE, CUT_NAME, "--last", 2, "--timeout", 2)
         require_condition(site.list_states("camera", CUT_NAME), "camera has no cut")
-        site.require_cli("p1", "withdraw", SOURCE, *([] if is_control else ["--erase", "--yes"]))
+        site.run_checked("p1", "withdraw", SOURCE, *([] if is_control else ["--erase", "--yes"]))
         time.sleep(3)
         site.heal_partitions()
         require_condition(wait_until(lambda: site.list_states("p1", CUT_NAME), 30), "no cut")
@@ -30,4 +31,4 @@ def run_scenario(checkout, is_control):
         return [f"{CUT_NAME} cannot be fetched"] if download.returncode else []
 
 
-run_script(run_scenario)
+run_case(detect_fault)

@@ -5,14 +5,17 @@ Trigger: the link to its pole is down from before `publish` until 8 s after it.
 Control: no outage. Harness: tests/cases/directory.
 """
 import time
-from lifecycle_site import Site, run_script
+from harness.case import run_case
+from harness.sites.directory import DirectorySite
 
 POLES = [f"p{index}" for index in range(1, 6)]
 NAME = "/h/clip"
 
 
-def run_scenario(checkout, is_control):
-    with Site(checkout, ["crew", *POLES], [("crew", "p1"), *zip(POLES, POLES[1:])]) as site:
+def detect_fault(checkout, is_control):
+    with DirectorySite(
+        checkout, ["crew", *POLES], [("crew", "p1"), *zip(POLES, POLES[1:])]
+    ) as site:
         site.start_nodes()
         site.publish_clip("crew", "/h/earlier")
         time.sleep(5)
@@ -27,4 +30,4 @@ def run_scenario(checkout, is_control):
         return [errors.strip()] if "never published" in errors else []
 
 
-run_script(run_scenario)
+run_case(detect_fault)

@@ -5,25 +5,26 @@ Trigger: the camera's daemon is restarting while the withdrawal spreads. Control
 """
 import signal
 import time
-from lifecycle_site import Site, run_script, wait_until
+from harness.case import run_case, wait_until
+from harness.sites.directory import DirectorySite
 
 NAME = "/h/live/main"
 
 
-def run_scenario(checkout, is_control):
-    with Site(checkout, ["camera", "p1", "p2", "p3"]) as site:
+def detect_fault(checkout, is_control):
+    with DirectorySite(checkout, ["camera", "p1", "p2", "p3"]) as site:
         site.start_nodes()
         publisher = site.start_feed("camera", NAME)
         site.wait_for_acknowledgements("camera", NAME, 2)
         if not is_control:
             site.stop_nodes("camera", signal_number=signal.SIGTERM)
         time.sleep(5)
-        site.require_cli("p1", "withdraw", NAME, "--erase", "--yes")
+        site.run_checked("p1", "withdraw", NAME, "--erase", "--yes")
         time.sleep(2)
         if not is_control:
             site.start_nodes("camera")
         wait_until(lambda: publisher.poll() is not None, 30)
-        http_status = site.fetch_url("p2", f"/hls{NAME}/index.m3u8")[0]
+        http_status = site.fetch_path("p2", f"/hls{NAME}/index.m3u8").status
         if (publisher.poll(), http_status) == (1, 410):
             return []
         return [
@@ -32,4 +33,4 @@ def run_scenario(checkout, is_control):
         ]
 
 
-run_script(run_scenario)
+run_case(detect_fault)

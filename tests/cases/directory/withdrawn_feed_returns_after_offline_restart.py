@@ -6,18 +6,19 @@ Expected: no version is served. Control: the camera stays in range.
 """
 import time
 
-from lifecycle_site import Site, require_condition, run_script, wait_until
+from harness.case import require_condition, run_case, wait_until
+from harness.sites.directory import DirectorySite
 
 NAME = "/h/live/main"
 
 
-def run_scenario(checkout, is_control):
-    with Site(checkout, ["camera", "p1", "p2", "p3"]) as site:
+def detect_fault(checkout, is_control):
+    with DirectorySite(checkout, ["camera", "p1", "p2", "p3"]) as site:
         site.start_nodes()
         feed = site.start_feed("camera", NAME)
         first_version = site.wait_for_acknowledgements("camera", NAME, 1)["stream"]["version"]
         site.stop_nodes("camera")
-        site.require_cli("p1", "withdraw", NAME)
+        site.run_checked("p1", "withdraw", NAME)
         if not is_control:
             site.partition_nodes("camera")
         site.start_nodes("camera")
@@ -37,4 +38,4 @@ def run_scenario(checkout, is_control):
         return [f"the states are {states}"] if "active" in states.values() else []
 
 
-run_script(run_scenario)
+run_case(detect_fault)

@@ -6,13 +6,15 @@ Expected: the later publication wins. Control: the first publisher's clock is ri
 import time
 
 from clock_error import set_clock_error
-from lifecycle_site import Site, create_video, require_condition, run_script, wait_until
+from harness.case import require_condition, run_case, wait_until
+from harness.sites.directory import DirectorySite
+from harness.video import create_video
 
 NAME = "/h/replay/goal"
 
 
-def run_scenario(checkout, is_control):
-    with Site(checkout, ["c1", "c2", "p1", "p2", "p3"]) as site:
+def detect_fault(checkout, is_control):
+    with DirectorySite(checkout, ["c1", "c2", "p1", "p2", "p3"]) as site:
         site.partition_nodes("c1")
         site.start_nodes("c2", "p1", "p2", "p3")
         with set_clock_error(0 if is_control else -86400):
@@ -27,4 +29,4 @@ def run_scenario(checkout, is_control):
         return [] if resolved == later else [f"the name means {resolved}; expected {later}"]
 
 
-run_script(run_scenario)
+run_case(detect_fault)

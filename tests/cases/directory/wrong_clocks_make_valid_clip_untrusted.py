@@ -10,25 +10,29 @@ import time
 from pathlib import Path
 from unittest import mock
 
-from lifecycle_site import Site, require_condition, run_script, shorten_certificate, wait_until
+from harness.case import require_condition, run_case, wait_until
+from harness.credentials import shorten_certificate
+from harness.sites.directory import DirectorySite
 
 POLES = [f"p{index}" for index in range(1, 6)]
 CUSTODIANS = POLES[:3]
 
 
-def run_scenario(checkout, is_control):
+def detect_fault(checkout, is_control):
     clock_environment = {
         "LD_PRELOAD": str(next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"))),
         "FAKETIME": "+0" if is_control else "-10y",
         "FAKETIME_DONT_FAKE_MONOTONIC": "1",
     }
-    with Site(checkout, ["crew", *POLES], [("crew", "p1"), *zip(POLES, POLES[1:])]) as site:
+    with DirectorySite(
+        checkout, ["crew", *POLES], [("crew", "p1"), *zip(POLES, POLES[1:])]
+    ) as site:
         shorten_certificate("crew")
         site.start_nodes()
         site.partition_nodes("p4", "p5")
         clip = site.publish_clip("crew", "/h/replay/goal")
         site.stop_nodes("crew", *CUSTODIANS, signal_number=signal.SIGTERM)
-        site.require_cli("p5", "set-time")
+        site.run_checked("p5", "set-time")
         time.sleep(25)
         site.heal_partitions()
         with mock.patch.dict(os.environ, clock_environment):
@@ -47,4 +51,4 @@ def run_scenario(checkout, is_control):
         return [] if set(states.values()) == {"active"} else [f"the clip's states are {states}"]
 
 
-run_script(run_scenario)
+run_case(detect_fault)

@@ -7,7 +7,9 @@ to the others. Expected: `export --all` on p4 exits with 3.
 """
 import time
 
-from operator_site import CONFIG_TEMPLATE, Site, require_condition, run_script
+from harness.case import require_condition, run_case
+from harness.sites.fleet import CONFIG_TEMPLATE, FleetSite
+from harness.video import create_video
 
 OLD_POLES, NEW_POLES = ["p1", "p2", "p3"], ["p4", "p5", "p6"]
 
@@ -15,27 +17,27 @@ OLD_POLES, NEW_POLES = ["p1", "p2", "p3"], ["p4", "p5", "p6"]
 def provision_poles(site, poles):
     rows = [f"{pole},{51.5 + int(pole[1]) * 0.0003:.4f},-0.1200" for pole in poles]
     (site.directory / "poles.csv").write_text("name,latitude,longitude\n" + "\n".join(rows) + "\n")
-    site.check_cli(None, "provision", "poles.csv", "-o", "poles", "--template", "template.toml")
+    site.run_checked(None, "provision", "poles.csv", "-o", "poles", "--template", "template.toml")
 
 
 def detect_fault(checkout, is_control):
     groups = [["crew", *OLD_POLES], ["cam", *NEW_POLES]]
     links = [(a, b) for group in groups for a in group for b in group if a < b]
-    with Site(checkout, OLD_POLES + NEW_POLES, ["crew", "cam"], links) as site:
+    with FleetSite(checkout, OLD_POLES + NEW_POLES, ["crew", "cam"], links) as site:
         (site.directory / "template.toml").write_text(CONFIG_TEMPLATE)
         (site.directory / "web").mkdir()
         (site.directory / "web/index.html").write_text("player")
-        site.check_cli(None, "key", "site", site.prefix)
+        site.run_checked(None, "key", "site", site.prefix)
         for publisher in site.publishers:
-            site.check_cli(None, "key", "publisher", publisher, site.prefix)
+            site.run_checked(None, "key", "publisher", publisher, site.prefix)
         provision_poles(site, OLD_POLES)
         provision_poles(site, (OLD_POLES if is_control else []) + NEW_POLES)
         for node in site.nodes:
             site.install_files(node)
         site.start_nodes()
         site.wait_for_routes("crew", 3)
-        site.check_cli("crew", "publish", "/hartwell/clip", site.create_video("clip.y4m", 2))
-        site.check_cli("cam", "publish", "/hartwell/other", "clip.y4m")
+        site.run_checked("crew", "publish", "/hartwell/clip", create_video("clip.y4m", 2))
+        site.run_checked("cam", "publish", "/hartwell/other", "clip.y4m")
         time.sleep(3)
         path = site.directory / "poles/p4/pole-ids"
         print("lines in poles/p4/pole-ids:", path.exists() and len(path.read_text().split()))
@@ -45,4 +47,4 @@ def detect_fault(checkout, is_control):
         return export.returncode == 0
 
 
-run_script(detect_fault)
+run_case(detect_fault)

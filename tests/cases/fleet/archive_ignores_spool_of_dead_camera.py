@@ -9,18 +9,20 @@ Expected: the second export writes a file from FILE.partial, or exits with 3.
 import signal
 import time
 
-from operator_site import Site, require_condition, run_script, wait_until
+from harness.case import require_condition, run_case, wait_until
+from harness.sites.fleet import FleetSite
+from harness.video import create_video
 
 NAME = "/hartwell/live/main"
 
 
 def detect_fault(checkout, is_control):
-    with Site(checkout, ["p1", "p2", "p3"], ["camera"]) as site:
+    with FleetSite(checkout, ["p1", "p2", "p3"], ["camera"]) as site:
         site.provision_site()
         site.start_nodes()
         site.wait_for_routes("camera", 3)
         options = ("--live", "--preset", "light", "--retention", 20)
-        feed = site.spawn_cli("camera", "publish", NAME, site.create_video("f.y4m", 30), *options)
+        feed = site.spawn_cli("camera", "publish", NAME, create_video("f.y4m", 30), *options)
         time.sleep(10)
         site.stop_nodes("camera", signal_number=signal.SIGKILL)
         feed.kill()
@@ -37,4 +39,4 @@ def detect_fault(checkout, is_control):
         return export.returncode == 0 and not list(archive.glob("*.mkv"))
 
 
-run_script(detect_fault)
+run_case(detect_fault)

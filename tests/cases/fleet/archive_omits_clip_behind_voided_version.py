@@ -7,29 +7,31 @@ runbook (`revoke --keep-before`), so the crew's clip returns. The thief's versio
 """
 import time
 
-from operator_site import Site, require_condition, run_script, wait_until
+from harness.case import require_condition, run_case, wait_until
+from harness.sites.fleet import FleetSite
+from harness.video import create_video
 
 NAME = "/hartwell/replay/goal"
 
 
 def detect_fault(checkout, is_control):
-    with Site(checkout, ["p1", "p2", "p3"], ["crew"]) as site:
+    with FleetSite(checkout, ["p1", "p2", "p3"], ["crew"]) as site:
         site.provision_site()
         site.start_nodes()
         site.wait_for_routes("crew", 3)
-        site.check_cli("crew", "publish", NAME, site.create_video("goal.y4m", 2))
-        site.check_cli("crew", "publish", "/hartwell/replay/other", "goal.y4m")
+        site.run_checked("crew", "publish", NAME, create_video("goal.y4m", 2))
+        site.run_checked("crew", "publish", "/hartwell/replay/other", "goal.y4m")
         expected_digests = site.fetch_digests("p1", NAME)
         time.sleep(3)
         cutoff = time.strftime("%Y-%m-%d %H:%M:%S UTC", time.gmtime())
         time.sleep(4)
         options = () if is_control else ("--retention", 10)
-        site.check_cli("crew", "publish", NAME, site.create_video("thief.y4m", 2, 1), *options)
+        site.run_checked("crew", "publish", NAME, create_video("thief.y4m", 2, 1), *options)
         site.stop_nodes("crew")
-        site.check_cli("p1", "revoke", "keys/crew.cert", "--keep-before", cutoff, is_quiet=False)
+        site.run_checked("p1", "revoke", "keys/crew.cert", "--keep-before", cutoff)
         require_condition(
             is_control
-            or wait_until(lambda: " expired " in site.check_cli("p1", "ls", "--all").output, 30),
+            or wait_until(lambda: " expired " in site.run_checked("p1", "ls", "--all").output, 30),
             "the thief's version has not expired after 30 s",
         )
         site.run_cli("p1", "ls", "--all")
@@ -39,4 +41,4 @@ def detect_fault(checkout, is_control):
         return export.returncode == 0 and not list(site.directory.glob("archive/*goal*.mkv"))
 
 
-run_script(detect_fault)
+run_case(detect_fault)

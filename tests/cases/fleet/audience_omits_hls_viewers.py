@@ -8,7 +8,10 @@ import re
 import socket
 import time
 
-from operator_site import Site, require_condition, run_script, wait_until
+from harness.case import require_condition, run_case, wait_until
+from harness.sites.fleet import FleetSite
+from harness.video import create_video
+from harness.web_clients import HTTP_PORT
 
 CLIP_NAME = "/hartwell/replay/goal"
 UPGRADE_REQUEST = (
@@ -19,7 +22,7 @@ UPGRADE_REQUEST = (
 
 def report_ended_session(site):
     payload = json.dumps({"state": "idle", "ended": [[CLIP_NAME, [500, 6000, 0, 1]]]}).encode()
-    with socket.create_connection((site.get_address("p1"), site.port), 10) as connection:
+    with socket.create_connection((site.get_address("p1"), HTTP_PORT), 10) as connection:
         connection.sendall(UPGRADE_REQUEST)
         require_condition(b" 101 " in connection.recv(4096), "the WebSocket upgrade failed")
         connection.sendall(bytes([0x81, 0x80 | len(payload)]) + bytes(4) + payload)
@@ -27,27 +30,29 @@ def report_ended_session(site):
 
 
 def get_session_count(site):
-    metrics = site.fetch_path("p1", "/metrics").decode()
+    metrics = site.fetch_as_operator("p1", "/metrics").decode()
     return int(re.search(r"^ridgecast_site_sessions (\d+)", metrics, re.MULTILINE)[1])
 
 
 def detect_fault(checkout, is_control):
-    with Site(checkout, ["p1", "p2", "p3"], ["crew"]) as site:
+    with FleetSite(checkout, ["p1", "p2", "p3"], ["crew"]) as site:
         site.provision_site()
         site.start_nodes()
         site.wait_for_routes("crew", 3)
-        video = site.create_video("goal.y4m", 6)
-        site.check_cli("crew", "publish", CLIP_NAME, video, "--preset", "light")
-        media_path = site.fetch_path("p1", f"/hls{CLIP_NAME}/index.m3u8").decode().split()[-1]
-        playlist = site.fetch_path("p1", media_path).decode()
+        video = create_video("goal.y4m", 6)
+        site.run_checked("crew", "publish", CLIP_NAME, video, "--preset", "light")
+        media_path = (
+            site.fetch_as_operator("p1", f"/hls{CLIP_NAME}/index.m3u8").decode().split()[-1]
+        )
+        playlist = site.fetch_as_operator("p1", media_path).decode()
         segment_paths = re.findall(r"^/\S+", playlist, re.MULTILINE)
         require_condition(segment_paths, f"the playlist has no segment: {playlist}")
         for path in segment_paths:
-            site.fetch_path("p1", path)
+            site.fetch_as_operator("p1", path)
             time.sleep(2)
         if is_control:
             report_ended_session(site)
         return not wait_until(lambda: get_session_count(site), 20, 1)
 
 
-run_script(detect_fault)
+run_case(detect_fault)

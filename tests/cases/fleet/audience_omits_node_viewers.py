@@ -8,7 +8,10 @@ import re
 import socket
 import time
 
-from operator_site import Site, encode_element, require_condition, run_script, wait_until
+from harness.case import require_condition, run_case, wait_until
+from harness.sites.fleet import FleetSite
+from harness.tlv import encode_element
+from harness.video import create_video
 
 NAME = "/hartwell/clip"
 
@@ -26,19 +29,21 @@ def play_session(site, node):
 
 def detect_fault(checkout, is_control):
     links = [("p1", "p2"), ("p2", "p3"), ("crew", "p3"), ("p1", "viewer")]
-    with Site(checkout, ["p1", "p2", "p3"], ["crew", "viewer"], links) as site:
+    with FleetSite(checkout, ["p1", "p2", "p3"], ["crew", "viewer"], links) as site:
         site.provision_site()
         site.start_nodes()
         site.wait_for_routes("crew", 3)
-        site.check_cli("crew", "publish", NAME, site.create_video("clip.y4m", 6))
+        site.run_checked("crew", "publish", NAME, create_video("clip.y4m", 6))
         play_session(site, "viewer")
         if is_control:
-            media_path = site.fetch_path("p1", f"/hls{NAME}/index.m3u8").decode().split()[-1]
-            site.fetch_path(
-                "p1", re.findall(r"(?m)^/\S+", site.fetch_path("p1", media_path).decode())[0]
+            media_path = site.fetch_as_operator("p1", f"/hls{NAME}/index.m3u8").decode().split()[-1]
+            site.fetch_as_operator(
+                "p1", re.findall(r"(?m)^/\S+", site.fetch_as_operator("p1", media_path).decode())[0]
             )
         pattern = rb"(?m)^ridgecast_site_sessions [1-9]"
-        return not wait_until(lambda: re.search(pattern, site.fetch_path("p1", "/metrics")), 20, 1)
+        return not wait_until(
+            lambda: re.search(pattern, site.fetch_as_operator("p1", "/metrics")), 20, 1
+        )
 
 
-run_script(detect_fault)
+run_case(detect_fault)

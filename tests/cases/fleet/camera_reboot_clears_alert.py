@@ -14,18 +14,20 @@ import json
 import signal
 import time
 
-from operator_site import Site, require_condition, run_script, wait_until
+from harness.case import require_condition, run_case, wait_until
+from harness.sites.fleet import FleetSite
+from harness.video import create_video
 
 FEED_NAME = "/hartwell/live/main"
 
 
 def list_running_feeds(site):
-    cameras = json.loads(site.fetch_path("p1", "/api/operator/site"))["cameras"]
+    cameras = json.loads(site.fetch_as_operator("p1", "/api/operator/site"))["cameras"]
     return [feed for camera in cameras for feed in camera["feeds"]]
 
 
 def detect_fault(checkout, is_control):
-    with Site(checkout, ["p1", "p2", "p3"], ["camera"]) as site:
+    with FleetSite(checkout, ["p1", "p2", "p3"], ["camera"]) as site:
         site.provision_site()
         site.start_nodes()
         site.wait_for_routes("camera", 3)
@@ -33,7 +35,7 @@ def detect_fault(checkout, is_control):
             "camera",
             "publish",
             FEED_NAME,
-            site.create_video("stage.y4m", 4),
+            create_video("stage.y4m", 4),
             "--live",
             "--loop",
             "--preset",
@@ -59,4 +61,4 @@ def detect_fault(checkout, is_control):
         return not any(label == "camera" for label, _ in alerts)
 
 
-run_script(detect_fault)
+run_case(detect_fault)

@@ -8,11 +8,12 @@ Expected (docs/fleet.md): a bad configuration is `refused`, and `send` exits wit
 Observed: every pole is `staged`, and `send` exits with 0.
 """
 
-from operator_site import Site, run_script
+from harness.case import run_case
+from harness.sites.fleet import FleetSite
 
 
 def detect_fault(checkout, is_control):
-    with Site(checkout, ["p1", "p2", "p3"]) as site:
+    with FleetSite(checkout, ["p1", "p2", "p3"]) as site:
         site.provision_site()
         site.start_nodes()
         site.wait_for_routes("p1", 2)
@@ -22,4 +23,4 @@ def detect_fault(checkout, is_control):
         return site.run_cli("p1", "fleet", "send", "--config", "fleet.toml").returncode == 0
 
 
-run_script(detect_fault)
+run_case(detect_fault)

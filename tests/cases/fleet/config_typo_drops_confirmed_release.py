@@ -9,18 +9,19 @@ Expected, as at 82b5ee6: p1 runs the confirmed release at once, and does not res
 """
 import time
 
-from operator_site import Site, require_condition, run_script
+from harness.case import require_condition, run_case
+from harness.sites.fleet import FleetSite
 
 
 def detect_fault(checkout, is_control):
-    with Site(checkout, ["p1", "p2", "p3"]) as site:
+    with FleetSite(checkout, ["p1", "p2", "p3"]) as site:
         site.provision_site()
         site.start_nodes()
         site.wait_for_routes("p1", 2)
         (site.directory / "festival").mkdir()
         (site.directory / "festival/index.html").write_text("festival")
         site.send_config("p1", f'[gateway]\nweb_root = "{site.directory}/festival"\n')
-        site.check_cli("p1", "fleet", "switch", "--rejoin-timeout", 20)
+        site.run_checked("p1", "fleet", "switch", "--rejoin-timeout", 20)
         time.sleep(7)
         site.stop_nodes("p1")
         config_path = site.get_host_directory("p1") / "ridgecastd.toml"
@@ -34,7 +35,7 @@ def detect_fault(checkout, is_control):
         players = []
         for _ in range(40):
             try:
-                players.append(site.fetch_path("p1", "/").decode())
+                players.append(site.fetch_as_operator("p1", "/").decode())
             except OSError:
                 players.append("no answer")
             time.sleep(1)
@@ -43,4 +44,4 @@ def detect_fault(checkout, is_control):
         return set(players) != {"festival"}
 
 
-run_script(detect_fault)
+run_case(detect_fault)

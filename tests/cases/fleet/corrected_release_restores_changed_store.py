@@ -7,7 +7,9 @@ With --control the first release only exits.
 """
 import subprocess
 
-from operator_site import Site, require_condition, run_script, wait_until
+from harness.case import require_condition, run_case, wait_until
+from harness.sites.fleet import FleetSite
+from harness.video import create_video
 
 
 def send_release(site, name, script):
@@ -19,12 +21,12 @@ def send_release(site, name, script):
 
 
 def detect_fault(checkout, is_control):
-    with Site(checkout, ["p1", "p2", "p3"], ["crew"]) as site:
+    with FleetSite(checkout, ["p1", "p2", "p3"], ["crew"]) as site:
         site.provision_site()
         site.start_nodes()
         site.supervise_node("p2")
         site.wait_for_routes("crew", 3)
-        site.check_cli("crew", "publish", "/hartwell/clip", site.create_video("clip.y4m", 2))
+        site.run_checked("crew", "publish", "/hartwell/clip", create_video("clip.y4m", 2))
         digests = require_condition(site.fetch_digests("p1", "/hartwell/clip"), "no clip")
         site.stop_nodes("crew")
         data_directory = site.get_host_directory("p2") / "data"
@@ -52,4 +54,4 @@ def detect_fault(checkout, is_control):
         return not has_clip or (data_directory / "fallback").exists()
 
 
-run_script(detect_fault)
+run_case(detect_fault)

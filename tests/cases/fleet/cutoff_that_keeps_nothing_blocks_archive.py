@@ -7,24 +7,26 @@ Expected: the post-cutoff clip is left out, and the status is 0.
 """
 import time
 
-from operator_site import Site, run_script
+from harness.case import run_case
+from harness.sites.fleet import FleetSite
+from harness.video import create_video
 
 
 def detect_fault(checkout, is_control):
-    with Site(checkout, ["p1", "p2", "p3"], ["crew", "spare"]) as site:
+    with FleetSite(checkout, ["p1", "p2", "p3"], ["crew", "spare"]) as site:
         site.provision_site()
         site.start_nodes()
         site.wait_for_routes("spare", 3)
-        video = site.create_video("clip.y4m", 2)
-        site.check_cli("spare" if is_control else "crew", "publish", "/hartwell/goal", video)
+        video = create_video("clip.y4m", 2)
+        site.run_checked("spare" if is_control else "crew", "publish", "/hartwell/goal", video)
         time.sleep(3)
         cutoff = time.strftime("%Y-%m-%d %H:%M:%S UTC", time.gmtime())
         time.sleep(4)
-        site.check_cli("spare", "publish", "/hartwell/junk", video)
-        site.check_cli("p1", "revoke", "keys/spare.cert", "--keep-before", cutoff, is_quiet=False)
+        site.run_checked("spare", "publish", "/hartwell/junk", video)
+        site.run_checked("p1", "revoke", "keys/spare.cert", "--keep-before", cutoff)
         export = site.run_cli("p1", "export", "--all", "-o", "archive", "--copy")
         print(export.errors)
         return export.returncode != 0
 
 
-run_script(detect_fault)
+run_case(detect_fault)

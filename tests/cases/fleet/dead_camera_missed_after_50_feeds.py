@@ -10,18 +10,20 @@ Observed: the camera disappears from the map with no alert, and /metrics never l
 """
 import signal
 
-from operator_site import Site, require_condition, run_script, wait_until
+from harness.case import require_condition, run_case, wait_until
+from harness.sites.fleet import FleetSite
+from harness.video import create_video
 
 FEED_NAME = "/hartwell/live/sunday/act-01"
 BATCH_SIZE = 5
 
 
 def detect_fault(checkout, is_control):
-    with Site(checkout, ["p1", "p2", "p3"], ["camera"]) as site:
+    with FleetSite(checkout, ["p1", "p2", "p3"], ["camera"]) as site:
         site.provision_site()
         site.start_nodes()
         site.wait_for_routes("camera", 3)
-        options = (site.create_video("stage.y4m", 2, amplitude=1), "--live", "--preset", "light")
+        options = (create_video("stage.y4m", 2, amplitude=1), "--live", "--preset", "light")
         names = [
             f"/hartwell/live/friday/act-{index:02}" for index in range(49 if is_control else 50)
         ]
@@ -46,7 +48,10 @@ def detect_fault(checkout, is_control):
         require_condition(
             not wait_until(lambda: site.list_alerts("p1"), 6), "a running feed has an alert"
         )
-        print("/metrics lists the stage:", FEED_NAME in site.fetch_path("p1", "/metrics").decode())
+        print(
+            "/metrics lists the stage:",
+            FEED_NAME in site.fetch_as_operator("p1", "/metrics").decode(),
+        )
         require_condition(publisher.poll() is None, "publish has exited")
         publisher.kill()
         site.stop_nodes("camera", signal_number=signal.SIGKILL)
@@ -55,4 +60,4 @@ def detect_fault(checkout, is_control):
         return not has_alert
 
 
-run_script(detect_fault)
+run_case(detect_fault)

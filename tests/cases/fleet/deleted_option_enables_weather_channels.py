@@ -6,11 +6,12 @@ deployment.md: "deleting one there restores its default". The default is off.
 """
 import json
 
-from operator_site import Site, run_script
+from harness.case import run_case
+from harness.sites.fleet import FleetSite
 
 
 def detect_fault(checkout, is_control):
-    with Site(checkout, [f"p{index}" for index in range(30)]) as site:
+    with FleetSite(checkout, [f"p{index}" for index in range(30)]) as site:
         site.provision_site("--country", "GB", "--weather-radar-channels")
         settings_path = site.directory / "poles/wifi.json"
         settings = json.loads(settings_path.read_text())
@@ -18,7 +19,7 @@ def detect_fault(checkout, is_control):
             del settings["allows_weather_channels"]
         settings_path.write_text(json.dumps(settings))
         options = ["--weather-radar-channels=false"] * is_control
-        site.check_cli(None, "provision", "poles.csv", "-o", "poles", *options)
+        site.run_checked(None, "provision", "poles.csv", "-o", "poles", *options)
         weather_count = sum(
             "ap0_radar_check_minutes=10" in path.read_text()
             for path in site.directory.glob("poles/*/radio.conf")
@@ -27,4 +28,4 @@ def detect_fault(checkout, is_control):
         return weather_count > 0
 
 
-run_script(detect_fault)
+run_case(detect_fault)

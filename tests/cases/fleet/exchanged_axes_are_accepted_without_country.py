@@ -3,14 +3,15 @@
 
 Expected: status 2. --control passes --country GB.
 """
-from operator_site import Site, run_script
+from harness.case import run_case
+from harness.sites.fleet import FleetSite
 
 SURVEY = "name,latitude,longitude\na,-2.5850,51.1510\nb,-2.5841,51.1510\n"
 
 
 def detect_fault(checkout, is_control):
-    with Site(checkout, ["a", "b"]) as site:
-        site.check_cli(None, "key", "site", "/h", "--keys", "survey-keys")
+    with FleetSite(checkout, ["a", "b"]) as site:
+        site.run_checked(None, "key", "site", "/h", "--keys", "survey-keys")
         (site.directory / "exchanged.csv").write_text(SURVEY)
         options = ("--keys", "survey-keys", *(("--country", "GB") if is_control else ()))
         return (
@@ -18,4 +19,4 @@ def detect_fault(checkout, is_control):
         )
 
 
-run_script(detect_fault)
+run_case(detect_fault)

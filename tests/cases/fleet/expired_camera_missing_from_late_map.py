@@ -7,16 +7,18 @@ Expected (docs/operations.md): "A camera whose key has ended stays on the map fo
 """
 import time
 
-from operator_site import Site, require_condition, run_script, wait_until
+from harness.case import require_condition, run_case, wait_until
+from harness.sites.fleet import FleetSite
+from harness.video import create_video
 
 FEED_NAME = "/h/live/main"
 EXPECTED_ALERT = ("day-key", "key_expiry")
 
 
 def detect_fault(checkout, is_control):
-    with Site(checkout, ["p1", "p2", "p3"], ["camera"], prefix="/h") as site:
+    with FleetSite(checkout, ["p1", "p2", "p3"], ["camera"], prefix="/h") as site:
         site.provision_site()
-        site.check_cli(None, "key", "publisher", "day-key", "/h", "--days", "1")
+        site.run_checked(None, "key", "publisher", "day-key", "/h", "--days", "1")
         site.install_files("camera", key_label="day-key")
         site.start_nodes()
         site.wait_for_routes("camera", 3)
@@ -24,14 +26,16 @@ def detect_fault(checkout, is_control):
             "camera",
             "publish",
             FEED_NAME,
-            site.create_video("stage.y4m", 4),
+            create_video("stage.y4m", 4),
             "--live",
             "--loop",
             "--preset",
             "light",
         )
         require_condition(
-            wait_until(lambda: FEED_NAME in site.fetch_path("p1", "/api/operator/site").decode()),
+            wait_until(
+                lambda: FEED_NAME in site.fetch_as_operator("p1", "/api/operator/site").decode()
+            ),
             "the map has no feed",
         )
         require_condition(
@@ -53,4 +57,4 @@ def detect_fault(checkout, is_control):
         return not any(label == "day-key" for label, _ in alerts)
 
 
-run_script(detect_fault)
+run_case(detect_fault)

@@ -5,17 +5,18 @@ The poles restart after the expiry. With --control the map is open before it, an
 """
 import time
 
-from operator_site import Site, require_condition, run_script, wait_until
+from harness.case import require_condition, run_case, wait_until
+from harness.sites.fleet import FleetSite
 
 EXPECTED_ALERT = ("day-key", "key_expiry")
 
 
 def detect_fault(checkout, is_control):
-    with Site(
+    with FleetSite(
         checkout, ["p1", "p2"], ["camera"], [("p1", "p2"), ("camera", "p2")], prefix="/h"
     ) as site:
         site.provision_site()
-        site.check_cli(None, "key", "publisher", "day-key", "/h", "--days", "1")
+        site.run_checked(None, "key", "publisher", "day-key", "/h", "--days", "1")
         site.install_files("camera", key_label="day-key")
         site.start_nodes()
         site.wait_for_routes("camera", 2)
@@ -32,4 +33,4 @@ def detect_fault(checkout, is_control):
         return not wait_until(lambda: EXPECTED_ALERT in site.list_alerts("p1"), 20, 1)
 
 
-run_script(detect_fault)
+run_case(detect_fault)

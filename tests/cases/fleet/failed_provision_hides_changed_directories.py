@@ -15,13 +15,14 @@ token.
 import filecmp
 import shutil
 
-from operator_site import Site, require_condition, run_script
+from harness.case import require_condition, run_case
+from harness.sites.fleet import FleetSite
 
 PROVISION_ARGUMENTS = ("provision", "poles.csv", "--output", "poles")
 
 
 def detect_fault(checkout, is_control):
-    with Site(checkout, [f"p{index:02}" for index in range(20)]) as site:
+    with FleetSite(checkout, [f"p{index:02}" for index in range(20)]) as site:
         site.provision_site()
         output_directory, installed_directory = (
             site.directory / "poles",
@@ -34,11 +35,11 @@ def detect_fault(checkout, is_control):
         )
         (site.directory / "keys/operator.token").unlink()
 
-        results = [site.run_json(None, *PROVISION_ARGUMENTS)]
+        results = [site.query_json(None, *PROVISION_ARGUMENTS)]
         if "error" in results[0]:
             print("first run:", results[0]["error"]["message"])
             config_path.write_text(config_path.read_text().replace("cach_mb", "cache_mb"))
-            results.append(site.run_json(None, *PROVISION_ARGUMENTS))
+            results.append(site.query_json(None, *PROVISION_ARGUMENTS))
         require_condition("error" not in results[-1], f"provision failed: {results[-1]}")
         listed_labels = {
             pole["label"]
@@ -60,4 +61,4 @@ def detect_fault(checkout, is_control):
         return bool(unlisted_labels)
 
 
-run_script(detect_fault)
+run_case(detect_fault)

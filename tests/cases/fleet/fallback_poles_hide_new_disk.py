@@ -10,13 +10,15 @@ import shutil
 import signal
 import subprocess
 
-from operator_site import Site, require_condition, run_script, wait_until
+from harness.case import require_condition, run_case, wait_until
+from harness.sites.fleet import FleetSite
+from harness.video import create_video
 
 TRIAL_POLES = ("p2", "p3")
 
 
 def detect_fault(checkout, is_control):
-    with Site(checkout, ["p1", *TRIAL_POLES], ["crew"]) as site:
+    with FleetSite(checkout, ["p1", *TRIAL_POLES], ["crew"]) as site:
         site.provision_site()
         package = site.build_package(checkout, "release.deb")
         root = site.directory / f"{package}-root"
@@ -28,10 +30,10 @@ def detect_fault(checkout, is_control):
         subprocess.run(["dpkg-deb", "--build", root, site.directory / package], check=True)
         site.start_nodes()
         site.wait_for_routes("crew", 3)
-        video = site.create_video("f.y4m", 2)
-        site.check_cli("crew", "publish", "/hartwell/clip", video)
+        video = create_video("f.y4m", 2)
+        site.run_checked("crew", "publish", "/hartwell/clip", video)
         site.stop_nodes("crew")
-        site.check_cli("p1", "fleet", "send", "--package", package)
+        site.run_checked("p1", "fleet", "send", "--package", package)
         options = [word for pole in TRIAL_POLES for word in ("--trial-pole", pole)]
         site.spawn_cli("p1", "fleet", "switch", "--rejoin-timeout", 8, *options)
         require_condition(
@@ -59,4 +61,4 @@ def detect_fault(checkout, is_control):
         return not (is_complete or (archive.returncode == 3 and not is_control))
 
 
-run_script(detect_fault)
+run_case(detect_fault)

@@ -11,14 +11,16 @@ import signal
 import subprocess
 import time
 
-from operator_site import Site, require_condition, run_script, wait_until
+from harness.case import require_condition, run_case, wait_until
+from harness.sites.fleet import FleetSite
+from harness.video import create_video
 
 NAME = "/hartwell/live/main"
 TRIAL_POLES = ("p2", "p3", "p4")
 
 
 def detect_fault(checkout, is_control):
-    with Site(checkout, ["p1", *TRIAL_POLES], ["camera"]) as site:
+    with FleetSite(checkout, ["p1", *TRIAL_POLES], ["camera"]) as site:
         site.provision_site()
         package = site.build_package(checkout, "release.deb")
         root = site.directory / f"{package}-root"
@@ -30,7 +32,7 @@ def detect_fault(checkout, is_control):
         subprocess.run(["dpkg-deb", "--build", root, site.directory / package], check=True)
         site.start_nodes("p1", "p2", "p3", "camera")
         site.wait_for_routes("camera", 3)
-        video = site.create_video("f.y4m", 60)
+        video = create_video("f.y4m", 60)
         feed = site.spawn_cli("camera", "publish", NAME, video, "--live", "--preset", "light")
         time.sleep(7)
         site.stop_nodes("p1")
@@ -44,7 +46,7 @@ def detect_fault(checkout, is_control):
         require_condition(before.returncode == 0, "the first archive is incomplete")
         for pole in TRIAL_POLES:
             site.supervise_node(pole)
-        site.check_cli("p1", "fleet", "send", "--package", package)
+        site.run_checked("p1", "fleet", "send", "--package", package)
         options = [word for pole in TRIAL_POLES for word in ("--trial-pole", pole)]
         site.spawn_cli("p1", "fleet", "switch", "--rejoin-timeout", 8, *options)
         require_condition(
@@ -67,4 +69,4 @@ def detect_fault(checkout, is_control):
         return not (is_complete or (after.returncode == 3 and not is_control))
 
 
-run_script(detect_fault)
+run_case(detect_fault)

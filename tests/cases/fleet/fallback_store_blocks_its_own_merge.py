@@ -7,11 +7,12 @@ Expected: the next start merges and removes it. --control leaves 12 MiB. It moun
 import os
 import subprocess
 
-from operator_site import Site, run_script
+from harness.case import run_case
+from harness.sites.fleet import FleetSite
 
 
 def detect_fault(checkout, is_control):
-    with Site(checkout, ["p1"]) as site:
+    with FleetSite(checkout, ["p1"]) as site:
         site.provision_site()
         data_directory = site.get_host_directory("p1") / "data"
         data_directory.mkdir()
@@ -33,10 +34,10 @@ def detect_fault(checkout, is_control):
             )
             site.start_nodes("p1")
             print(site.read_log("p1"))
-            status_output = site.check_cli("p1", "fleet", "status").output
+            status_output = site.run_checked("p1", "fleet", "status").output
             return fallback_directory.exists() or "newest release 1" not in status_output
         finally:
             subprocess.run(["umount", "--lazy", data_directory])
 
 
-run_script(detect_fault)
+run_case(detect_fault)

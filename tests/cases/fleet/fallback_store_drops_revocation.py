@@ -8,7 +8,9 @@ revoked. With --control the first release only exits.
 """
 import subprocess
 
-from operator_site import Site, require_condition, run_script, wait_until
+from harness.case import require_condition, run_case, wait_until
+from harness.sites.fleet import FleetSite
+from harness.video import create_video
 
 POLES = ["p1", "p2", "p3"]
 SET_VERSION = "sqlite3 $(dirname $2)/data/store.db 'PRAGMA user_version = {}'\n"
@@ -26,18 +28,18 @@ def build_wrapped_package(site, name, commands):
 
 
 def detect_fault(checkout, is_control):
-    with Site(checkout, POLES, ["camera"]) as site:
+    with FleetSite(checkout, POLES, ["camera"]) as site:
         site.provision_site()
         migration = "" if is_control else SET_VERSION.format(2)
         failing = build_wrapped_package(site, "a.deb", migration + "echo release failed >&2\nfalse")
         start = 'exec $(dirname $0)/daemon "$@"'
         corrected = build_wrapped_package(site, "b.deb", SET_VERSION.format(1) + start)
         site.start_nodes()
-        site.check_cli("camera", "publish", "/hartwell/clip", site.create_video("a.y4m", 2))
+        site.run_checked("camera", "publish", "/hartwell/clip", create_video("a.y4m", 2))
         site.stop_nodes("camera")
         for pole in POLES:
             site.supervise_node(pole)
-        site.check_cli("p1", "fleet", "send", "--package", failing)
+        site.run_checked("p1", "fleet", "send", "--package", failing)
         switch = site.spawn_cli("p1", "fleet", "switch", "--rejoin-timeout", 8)
         require_condition(
             wait_until(lambda: all("release failed" in site.read_log(p) for p in POLES), 60),
@@ -51,8 +53,8 @@ def detect_fault(checkout, is_control):
 
         # A pole that has lost the order reports no rollback.
         has_order = wait_until(has_all_rollbacks, 60, 1)
-        site.check_cli("p1", "revoke", "keys/camera.cert", is_quiet=False)
-        site.check_cli("p1", "fleet", "send", "--package", corrected)
+        site.run_checked("p1", "revoke", "keys/camera.cert")
+        site.run_checked("p1", "fleet", "send", "--package", corrected)
         switch = site.run_cli("p1", "fleet", "switch", "--rejoin-timeout", 16)
         wait_until(lambda: site.get_status("p1").get("is_ready"), 30)
         site.run_cli("p1", "ls", "--all")
@@ -60,4 +62,4 @@ def detect_fault(checkout, is_control):
         return is_served or switch.returncode != 0 or not has_order
 
 
-run_script(detect_fault)
+run_case(detect_fault)

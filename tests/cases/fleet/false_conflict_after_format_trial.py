@@ -8,11 +8,12 @@ sends release 2, with the same package and one override, and switches. Expected:
 """
 import subprocess
 
-from operator_site import Site, require_condition, run_script, wait_until
+from harness.case import require_condition, run_case, wait_until
+from harness.sites.fleet import FleetSite
 
 
 def detect_fault(checkout, is_control):
-    with Site(checkout, ["p1", "p2", "p3"], ["crew"]) as site:
+    with FleetSite(checkout, ["p1", "p2", "p3"], ["crew"]) as site:
         site.provision_site()
         package = site.build_package(checkout, "release.deb")
         root = site.directory / f"{package}-root"
@@ -34,7 +35,7 @@ def detect_fault(checkout, is_control):
         site.supervise_node("p2")
         site.wait_for_routes("p1", 3)
         switch_arguments = ("fleet", "switch", "--rejoin-timeout", 8, "--trial-pole", "p2")
-        site.check_cli("p1", "fleet", "send", "--package", package)
+        site.run_checked("p1", "fleet", "send", "--package", package)
         switch = site.spawn_cli("p1", *switch_arguments)
         require_condition(
             wait_until(lambda: "starting release 1" in site.read_log("p2"), 60), "no trial"
@@ -47,8 +48,8 @@ def detect_fault(checkout, is_control):
             "p2 did not pass the trial",
         )
         (site.directory / "fleet.toml").write_text("cache_mb = 100\n")
-        site.check_cli("p1", "fleet", "send", "--package", package, "--config", "fleet.toml")
+        site.run_checked("p1", "fleet", "send", "--package", package, "--config", "fleet.toml")
         return site.run_cli("p1", *switch_arguments).returncode != 0
 
 
-run_script(detect_fault)
+run_case(detect_fault)

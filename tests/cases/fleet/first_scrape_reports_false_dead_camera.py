@@ -14,13 +14,15 @@ RidgecastNodeFault fires at once.
 import signal
 import time
 
-from operator_site import Site, require_condition, run_script, wait_until
+from harness.case import require_condition, run_case, wait_until
+from harness.sites.fleet import FleetSite
+from harness.video import create_video
 
 FEED_NAME = "/hartwell/live/main"
 
 
 def detect_fault(checkout, is_control):
-    with Site(checkout, ["p1", "p2", "p3"], ["camera"]) as site:
+    with FleetSite(checkout, ["p1", "p2", "p3"], ["camera"]) as site:
         site.provision_site()
         site.start_nodes()
         site.wait_for_routes("camera", 3)
@@ -28,14 +30,16 @@ def detect_fault(checkout, is_control):
             "camera",
             "publish",
             FEED_NAME,
-            site.create_video("stage.y4m", 4),
+            create_video("stage.y4m", 4),
             "--live",
             "--loop",
             "--preset",
             "light",
         )
         require_condition(
-            wait_until(lambda: FEED_NAME in site.fetch_path("p1", "/api/operator/site").decode()),
+            wait_until(
+                lambda: FEED_NAME in site.fetch_as_operator("p1", "/api/operator/site").decode()
+            ),
             "the map has no feed",
         )
 
@@ -50,10 +54,10 @@ def detect_fault(checkout, is_control):
         require_condition(site.finish_cli(publisher).returncode == 0, "publish did not exit with 0")
         site.stop_nodes("camera")
         wait_seconds(15)
-        lines = site.fetch_path("p1", "/metrics").decode().splitlines()
+        lines = site.fetch_as_operator("p1", "/metrics").decode().splitlines()
         alerts = [line for line in lines if line.startswith("ridgecast_node_alert")]
         print("alerts:", alerts)
         return any("dead_camera" in line for line in alerts)
 
 
-run_script(detect_fault)
+run_case(detect_fault)

@@ -8,7 +8,8 @@ Expected: p1 gets poles/p1/radio.conf, or `send` refuses two directories with on
 import os
 import shutil
 
-from operator_site import Site, require_condition, run_script
+from harness.case import require_condition, run_case
+from harness.sites.fleet import FleetSite
 
 SUFFIXES = [".bak", ".old", ".orig", " copy", ".stolen", *(f".{index}" for index in range(200))]
 
@@ -25,7 +26,7 @@ def copy_pole_directory(poles_directory):
 
 
 def detect_fault(checkout, is_control):
-    with Site(checkout, ["p1", "p2", "p3"]) as site:
+    with FleetSite(checkout, ["p1", "p2", "p3"]) as site:
         site.provision_site("--country", "GB", "--wifi-password", "old-password")
         site.start_nodes()
         site.wait_for_routes("p1", 2)
@@ -34,18 +35,18 @@ def detect_fault(checkout, is_control):
         else:
             copy_pole_directory(site.directory / "poles")
         options = ("-o", "poles", "--wifi-password", "new-password")
-        print(site.check_cli(None, "provision", "poles.csv", *options).errors)
+        print(site.run_checked(None, "provision", "poles.csv", *options).errors)
         if site.run_cli("p2", "fleet", "send", "--wifi", "poles").returncode == 2:
             return False
-        site.check_cli("p2", "fleet", "switch", "--rejoin-timeout", 12, is_quiet=False)
+        site.run_checked("p2", "fleet", "switch", "--rejoin-timeout", 12)
         stale_poles = [
             pole
             for pole in site.poles
             if (site.get_host_directory(pole) / "data/radio.conf").read_text()
             != (site.directory / "poles" / pole / "radio.conf").read_text()
         ]
-        print("stale radio.conf:", stale_poles, site.fetch_path("p1", "/api/site"))
+        print("stale radio.conf:", stale_poles, site.fetch_as_operator("p1", "/api/site"))
         return bool(stale_poles)
 
 
-run_script(detect_fault)
+run_case(detect_fault)

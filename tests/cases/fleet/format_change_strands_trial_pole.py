@@ -7,11 +7,12 @@ Expected: the pole rolls back and is ready again.
 """
 import subprocess
 
-from operator_site import Site, require_condition, run_script, wait_until
+from harness.case import require_condition, run_case, wait_until
+from harness.sites.fleet import FleetSite
 
 
 def detect_fault(checkout, is_control):
-    with Site(checkout, ["p1", "p2"]) as site:
+    with FleetSite(checkout, ["p1", "p2"]) as site:
         site.provision_site()
         package = site.build_package(checkout, "release.deb")
         root = site.directory / f"{package}-root"
@@ -24,7 +25,7 @@ def detect_fault(checkout, is_control):
         site.start_nodes()
         site.supervise_node("p2")
         site.wait_for_routes("p1", 1)
-        site.check_cli("p1", "fleet", "send", "--package", package)
+        site.run_checked("p1", "fleet", "send", "--package", package)
         site.spawn_cli("p1", "fleet", "switch", "--rejoin-timeout", 8, "--trial-pole", "p2")
         require_condition(
             wait_until(lambda: "release failed" in site.read_log("p2"), 60), "p2 ran no trial"
@@ -32,4 +33,4 @@ def detect_fault(checkout, is_control):
         return not wait_until(lambda: site.get_status("p2").get("is_ready"), 40)
 
 
-run_script(detect_fault)
+run_case(detect_fault)

@@ -9,11 +9,11 @@ Steps:
 Expected (docs/operations.md, docs/runbook.md): the map warns when a pole's store is 90% full.
 Observed: no alert. The map and /metrics show a store that is 0% full.
 """
-import os
 import subprocess
-import sys
 
-from operator_site import Site, require_condition, run_script, wait_until
+from harness.case import require_condition, run_case, wait_until
+from harness.sites.fleet import FleetSite
+from harness.video import create_video
 
 LINKS = [
     ("p1", "p2"),
@@ -31,11 +31,11 @@ def detect_missing_alert(site):
     site.wait_for_routes("crew", 4)
     used_sizes = []
     for index in range(4):
-        site.check_cli(
+        site.run_checked(
             "crew",
             "publish",
             f"/hartwell/replay/{index}",
-            site.create_video("clip.y4m", 20, index),
+            create_video("clip.y4m", 20, index),
             "--preset",
             "light",
             "--timeout",
@@ -55,16 +55,8 @@ def detect_missing_alert(site):
 
 
 def detect_fault(checkout, is_control):
-    if "HAS_MOUNT_NAMESPACE" not in os.environ:
-        command = ["unshare", "--mount"] + (["--map-root-user"] if os.geteuid() else [])
-        subprocess.run([*command, "true"], check=True)
-        os.execvpe(
-            "unshare",
-            [*command, sys.executable, *sys.argv],
-            dict(os.environ, HAS_MOUNT_NAMESPACE="1"),
-        )
     settings = {"p2": "custody_mb = 6"} if is_control else {}
-    with Site(checkout, ["p1", "p2", "p3", "p4"], ["crew"], LINKS, settings) as site:
+    with FleetSite(checkout, ["p1", "p2", "p3", "p4"], ["crew"], LINKS, settings) as site:
         site.provision_site()
         data_directory = site.get_host_directory("p2") / "data"
         data_directory.mkdir()
@@ -82,4 +74,4 @@ def detect_fault(checkout, is_control):
             subprocess.run(["umount", "--lazy", data_directory])
 
 
-run_script(detect_fault)
+run_case(detect_fault)

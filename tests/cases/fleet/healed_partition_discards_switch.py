@@ -10,7 +10,8 @@ conflict until a release resolves it.
 """
 import time
 
-from operator_site import Site, require_condition, run_script, wait_until
+from harness.case import require_condition, run_case, wait_until
+from harness.sites.fleet import FleetSite
 
 FIRST_OVERRIDE = "custody_mb = 77\n"
 SWITCH_ARGUMENTS = ("fleet", "switch", "--rejoin-timeout", 8)
@@ -24,23 +25,25 @@ def get_limits(site, pole):
 
 
 def detect_fault(checkout, is_control):
-    with Site(checkout, ["p1", "p2", "p3", "p4"]) as site:
+    with FleetSite(checkout, ["p1", "p2", "p3", "p4"]) as site:
         site.provision_site()
         site.start_nodes(*site.poles[: 4 if is_control else 2])
         site.wait_for_routes("p1", 1)
         site.send_config("p1", FIRST_OVERRIDE)
-        site.check_cli("p1", *SWITCH_ARGUMENTS)
+        site.run_checked("p1", *SWITCH_ARGUMENTS)
         if not is_control:
             site.stop_nodes("p1", "p2")
             site.start_nodes("p3", "p4")
         site.wait_for_routes("p3", 1)
         for _ in range(2):
             site.send_config("p3", FIRST_OVERRIDE * is_control + "cache_mb = 100\n")
-        site.check_cli("p3", *SWITCH_ARGUMENTS)
+        site.run_checked("p3", *SWITCH_ARGUMENTS)
         if not is_control:
             site.start_nodes("p1", "p2")
         require_condition(
-            wait_until(lambda: site.run_json("p1", "fleet", "status").get("newest_release", 0) > 1),
+            wait_until(
+                lambda: site.query_json("p1", "fleet", "status").get("newest_release", 0) > 1
+            ),
             "p1 did not get the winning order",
         )
         site.wait_for_routes("p3", 3)
@@ -59,4 +62,4 @@ def detect_fault(checkout, is_control):
         return site.run_cli("p3", *send_arguments, "--resolve-conflict").returncode != 0
 
 
-run_script(detect_fault)
+run_case(detect_fault)

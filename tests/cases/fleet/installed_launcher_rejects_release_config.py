@@ -12,28 +12,28 @@ Expected: p1 starts its confirmed release, which accepts that configuration. Obs
 installed program exits with 2 at every start: "'access_broadcast_mbps' is an unknown key".
 """
 
-from operator_site import Site, get_previous_checkout, run_script, wait_until
+from harness.case import get_previous_checkout, run_case, wait_until
+from harness.sites.fleet import FleetSite
 
 
 def detect_fault(checkout, is_control):
-    with Site(get_previous_checkout(), ["p1", "p2", "p3"]) as site:
+    with FleetSite(get_previous_checkout(), ["p1", "p2", "p3"]) as site:
         site.provision_site("--country", "GB")
         site.start_nodes(*site.poles)
         site.wait_for_routes("p2", 2)
         package_name = site.build_package(checkout, "release.deb", version="99")
-        site.check_cli("p2", "fleet", "send", "--package", package_name, checkout=checkout)
-        site.check_cli(
+        site.run_checked("p2", "fleet", "send", "--package", package_name, checkout=checkout)
+        site.run_checked(
             "p2",
             "fleet",
             "switch",
             "--rejoin-timeout",
             "12",
             checkout=checkout,
-            is_quiet=False,
         )
 
         (site.directory / "keys/operator.token").unlink()
-        site.check_cli(None, "provision", "poles.csv", "--output", "poles", checkout=checkout)
+        site.run_checked(None, "provision", "poles.csv", "--output", "poles", checkout=checkout)
         site.stop_nodes("p1")
         site.install_files("p1")
         if is_control:
@@ -44,4 +44,4 @@ def detect_fault(checkout, is_control):
         return not is_ready
 
 
-run_script(detect_fault)
+run_case(detect_fault)

@@ -3,12 +3,13 @@
 
 Trigger: `--radius 0150` and `--exclude-channels 0120,0124`. Control: the same without the zeros.
 """
-from operator_site import Site, run_script
+from harness.case import run_case
+from harness.sites.fleet import FleetSite
 
 
 def detect_fault(checkout, is_control):
     zero = "" if is_control else "0"
-    with Site(checkout, [f"p{index}" for index in range(1, 9)], links=[("p1", "p4")]) as site:
+    with FleetSite(checkout, [f"p{index}" for index in range(1, 9)], links=[("p1", "p4")]) as site:
         site.provision_site()
         site.start_nodes("p1", "p4")
         site.wait_for_routes("p1", 1)
@@ -25,7 +26,7 @@ def detect_fault(checkout, is_control):
         has_wrong_radius = (
             announcement.returncode == 0 and "within 150 m" not in announcement.output
         )
-        result = site.run_json(
+        result = site.query_json(
             None,
             "provision",
             "poles.csv",
@@ -43,4 +44,4 @@ def detect_fault(checkout, is_control):
         return has_wrong_radius or bool(channels & {120, 124})
 
 
-run_script(detect_fault)
+run_case(detect_fault)

@@ -5,7 +5,8 @@ One of 13 neighbouring poles has a mistyped key in its ridgecastd.toml, so its `
 Trigger: a site prefix of 99 bytes. Control: /hartwell.
 """
 import time
-from operator_site import Site, run_script
+from harness.case import run_case
+from harness.sites.fleet import FleetSite
 
 LONG_PREFIX = (
     "/uk/org/hartwell-ridge-festival-of-music-and-the-performing-arts"
@@ -15,7 +16,7 @@ LONG_PREFIX = (
 
 def detect_fault(checkout, is_control):
     poles = [f"Camping South Field {index:02}" for index in range(13)]
-    with Site(
+    with FleetSite(
         checkout, poles, ["operator-pc"], prefix="/hartwell" if is_control else LONG_PREFIX
     ) as site:
         site.provision_site()
@@ -29,4 +30,4 @@ def detect_fault(checkout, is_control):
         return send.returncode == 0 or "refused" not in send.output
 
 
-run_script(detect_fault)
+run_case(detect_fault)

@@ -3,14 +3,15 @@
 
 --control has the prefix /hartwell.
 """
-from operator_site import Site, run_script
+from harness.case import run_case
+from harness.sites.fleet import FleetSite
 
 LONG_PREFIX = "/hartwell-ridge-site" * 10
 
 
 def detect_fault(checkout, is_control):
     prefix = "/hartwell" if is_control else LONG_PREFIX
-    with Site(checkout, ["p1", "p2"], prefix=prefix) as site:
+    with FleetSite(checkout, ["p1", "p2"], prefix=prefix) as site:
         site.provision_site()
         site.start_nodes()
         site.wait_for_routes("p1", 1)
@@ -18,4 +19,4 @@ def detect_fault(checkout, is_control):
         return site.run_cli("p1", "fleet", "send", "--config", "fleet.toml").returncode != 0
 
 
-run_script(detect_fault)
+run_case(detect_fault)

@@ -9,7 +9,8 @@ Expected (PRO1): the origin stays, so the moved poles are at y = 100 and the new
 """
 import tomllib
 
-from operator_site import Site, run_script
+from harness.case import run_case
+from harness.sites.fleet import FleetSite
 
 METRES_PER_DEGREE = 111_250
 
@@ -20,7 +21,7 @@ def provision_poles(site, positions):
         for label, (x, y) in positions.items()
     ]
     (site.directory / "poles.csv").write_text("name,latitude,longitude\n" + "\n".join(rows) + "\n")
-    site.check_cli(None, "provision", "poles.csv", "--output", "poles", is_quiet=False)
+    site.run_checked(None, "provision", "poles.csv", "--output", "poles")
 
 
 def read_north_offset(site, label):
@@ -32,8 +33,8 @@ def read_north_offset(site, label):
 
 
 def detect_fault(checkout, is_control):
-    with Site(checkout, []) as site:
-        site.check_cli(None, "key", "site", "/hartwell")
+    with FleetSite(checkout, []) as site:
+        site.run_checked(None, "key", "site", "/hartwell")
         provision_poles(site, {f"p{index}": (40 * index, 0) for index in range(10)})
         provision_poles(
             site, {f"p{index}": (40 * index, 100) for index in range(8 if is_control else 7, 10)}
@@ -44,4 +45,4 @@ def detect_fault(checkout, is_control):
         return abs(moved_y - 100) > 2 or abs(new_y - 40) > 2
 
 
-run_script(detect_fault)
+run_case(detect_fault)

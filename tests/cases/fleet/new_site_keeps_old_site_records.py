@@ -15,35 +15,36 @@ Observed: `publish` says "safe to leave", but every pole answers `unauthorized` 
 """
 import shutil
 
-from operator_site import Site, run_script, wait_until
+from harness.case import run_case, wait_until
+from harness.sites.fleet import FleetSite
+from harness.video import create_video
 
 CLIP_NAME = "/hartwell/replay/goal"
 ANNOUNCEMENT_TEXT = "Signed by the stolen key"
 
 
 def publish_clip(site, seed):
-    site.check_cli(
+    site.run_checked(
         "crew",
         "publish",
         CLIP_NAME,
-        site.create_video(f"{seed}.y4m", 4, seed),
+        create_video(f"{seed}.y4m", 4, seed),
         "--preset",
         "light",
         "--timeout",
         "30",
-        is_quiet=False,
     )
 
 
 def detect_fault(checkout, is_control):
-    with Site(checkout, ["p1", "p2", "p3"], ["crew"]) as site:
+    with FleetSite(checkout, ["p1", "p2", "p3"], ["crew"]) as site:
         site.provision_site()
         site.start_nodes()
         site.wait_for_routes("crew", 3)
         publish_clip(site, 1)
         publish_clip(site, 2)
-        site.check_cli("p1", "safety", "announce", ANNOUNCEMENT_TEXT)
-        site.stop_nodes()
+        site.run_checked("p1", "safety", "announce", ANNOUNCEMENT_TEXT)
+        site.stop_nodes(*site.nodes)
 
         for path in ("keys", "poles", "hosts/crew"):
             shutil.rmtree(site.directory / path)
@@ -72,4 +73,4 @@ def detect_fault(checkout, is_control):
         return any(symptoms.values())
 
 
-run_script(detect_fault)
+run_case(detect_fault)

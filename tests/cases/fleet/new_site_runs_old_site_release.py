@@ -16,16 +16,17 @@ import os
 import shutil
 import time
 
-from operator_site import Site, run_script, wait_until
+from harness.case import run_case, wait_until
+from harness.sites.fleet import FleetSite
 
 
 def detect_fault(checkout, is_control):
-    with Site(checkout, ["p1", "p2", "p3"], ["operator-pc"]) as site:
+    with FleetSite(checkout, ["p1", "p2", "p3"], ["operator-pc"]) as site:
         site.provision_site()
         site.start_nodes()
         site.wait_for_routes("operator-pc", 3)
         (site.directory / "fleet.toml").write_text('wifi_ssid = "Set by the stolen key"\n')
-        site.check_cli(
+        site.run_checked(
             "operator-pc",
             "fleet",
             "send",
@@ -35,10 +36,8 @@ def detect_fault(checkout, is_control):
             site.build_package(checkout, "release.deb"),
         )
         if not is_control:
-            site.check_cli(
-                "operator-pc", "fleet", "switch", "--rejoin-timeout", "12", is_quiet=False
-            )
-        site.stop_nodes()
+            site.run_checked("operator-pc", "fleet", "switch", "--rejoin-timeout", "12")
+        site.stop_nodes(*site.nodes)
 
         for path in ("keys", "poles", "hosts/operator-pc"):
             shutil.rmtree(site.directory / path)
@@ -51,9 +50,9 @@ def detect_fault(checkout, is_control):
         site.wait_for_routes("operator-pc", 3)
         site.run_cli("operator-pc", "fleet", "status")
         program_path = os.readlink(f"/proc/{site.daemons['p1'].pid}/exe")
-        description = site.fetch_path("p1", "/api/site").decode()
+        description = site.fetch_as_operator("p1", "/api/site").decode()
         print(f"p1 executes {program_path}\np1 /api/site: {description}")
         return "/data/releases/" in program_path or "stolen key" in description
 
 
-run_script(detect_fault)
+run_case(detect_fault)

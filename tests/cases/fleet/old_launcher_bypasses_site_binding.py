@@ -10,22 +10,23 @@ no release and leaves the store as it is".
 """
 import shutil
 
-from operator_site import Site, get_previous_checkout, require_condition, run_script, wait_until
+from harness.case import get_previous_checkout, require_condition, run_case, wait_until
+from harness.sites.fleet import FleetSite
 
 ANNOUNCEMENT_TEXT = "Signed by the stolen key"
 
 
 def detect_fault(checkout, is_control):
-    with Site(get_previous_checkout(), ["p1", "p2", "p3"]) as site:
+    with FleetSite(get_previous_checkout(), ["p1", "p2", "p3"]) as site:
         site.provision_site()
         site.start_nodes()
         site.wait_for_routes("p1", 2)
-        site.check_cli("p1", "safety", "announce", ANNOUNCEMENT_TEXT)
-        site.check_cli(
+        site.run_checked("p1", "safety", "announce", ANNOUNCEMENT_TEXT)
+        site.run_checked(
             "p1", "fleet", "send", "--package", site.build_package(checkout, "new.deb", "99")
         )
-        site.check_cli("p1", "fleet", "switch", "--rejoin-timeout", 20)
-        site.stop_nodes()
+        site.run_checked("p1", "fleet", "switch", "--rejoin-timeout", 20)
+        site.stop_nodes(*site.nodes)
         for path in ("keys", "poles"):
             shutil.rmtree(site.directory / path)
         site.provision_site()
@@ -42,4 +43,4 @@ def detect_fault(checkout, is_control):
         return bool(is_running) and ANNOUNCEMENT_TEXT in site.run_cli("p1", "safety", "list").output
 
 
-run_script(detect_fault)
+run_case(detect_fault)

@@ -10,37 +10,39 @@ Expected (docs/fleet.md): "Releases run only under the site key that signed them
 """
 import shutil
 
-from operator_site import Site, get_previous_checkout, require_condition, run_script, wait_until
+from harness.case import get_previous_checkout, require_condition, run_case, wait_until
+from harness.sites.fleet import FleetSite
+from harness.video import create_video
 
 
 def detect_fault(checkout, is_control):
-    with Site(get_previous_checkout(), ["p1", "p2", "p3"], ["crew"]) as site:
+    with FleetSite(get_previous_checkout(), ["p1", "p2", "p3"], ["crew"]) as site:
         site.provision_site()
         site.start_nodes()
         site.wait_for_routes("crew", 3)
         (site.directory / "thief").mkdir()
         (site.directory / "thief/index.html").write_text("thief")
-        site.check_cli("p1", "safety", "announce", "Signed by the stolen key")
+        site.run_checked("p1", "safety", "announce", "Signed by the stolen key")
         site.send_config("crew", f'[gateway]\nweb_root = "{site.directory}/thief"\n')
-        site.check_cli("crew", "fleet", "switch", "--rejoin-timeout", 20, is_quiet=False)
-        require_condition(site.fetch_path("p1", "/") == b"thief", "release 1 does not run")
-        site.stop_nodes()
+        site.run_checked("crew", "fleet", "switch", "--rejoin-timeout", 20)
+        require_condition(site.fetch_as_operator("p1", "/") == b"thief", "release 1 does not run")
+        site.stop_nodes(*site.nodes)
         for path in ("keys", "poles", "hosts/crew"):
             shutil.rmtree(site.directory / path)
         site.provision_site()
         site.start_nodes()
         site.wait_for_routes("crew", 3)
-        site.check_cli(
+        site.run_checked(
             "crew",
             "publish",
             "/hartwell/replay/b",
-            site.create_video("b.y4m", 4),
+            create_video("b.y4m", 4),
             "--preset",
             "light",
         )
         if not is_control:
             site.send_config("crew", "cache_mb = 100\n")
-        site.stop_nodes()
+        site.stop_nodes(*site.nodes)
 
         site.checkout = checkout
         site.start_nodes(should_wait=False)
@@ -56,9 +58,9 @@ def detect_fault(checkout, is_control):
         announcements = site.run_cli("p1", "safety", "list").output
         site.run_cli("p1", "ls", "--all")
         print("alerts:", site.list_alerts("p1"))
-        players = [site.fetch_path(pole, "/") for pole in site.poles]
+        players = [site.fetch_as_operator(pole, "/") for pole in site.poles]
         print("players:", players)
         return b"thief" in players or "stolen" in announcements
 
 
-run_script(detect_fault)
+run_case(detect_fault)

@@ -11,19 +11,21 @@ withdraw.
 import shutil
 import time
 
-from operator_site import Site, get_previous_checkout, run_script
+from harness.case import get_previous_checkout, run_case
+from harness.sites.fleet import FleetSite
+from harness.video import create_video
 
 
 def publish_clip(site, name):
     site.start_nodes()
     site.wait_for_routes("crew", 3)
-    site.check_cli("crew", "publish", name, site.create_video("clip.y4m", 6), "--preset", "light")
+    site.run_checked("crew", "publish", name, create_video("clip.y4m", 6), "--preset", "light")
     time.sleep(10)
-    site.stop_nodes()
+    site.stop_nodes(*site.nodes)
 
 
 def detect_fault(checkout, is_control):
-    with Site(get_previous_checkout(), ["p1", "p2", "p3"], ["crew"]) as site:
+    with FleetSite(get_previous_checkout(), ["p1", "p2", "p3"], ["crew"]) as site:
         site.provision_site()
         publish_clip(site, "/hartwell/replay/a")
         for path in ("keys", "poles", "hosts" if is_control else "hosts/crew"):
@@ -43,4 +45,4 @@ def detect_fault(checkout, is_control):
         return exit_status != 0 or bool(alerts)
 
 
-run_script(detect_fault)
+run_case(detect_fault)

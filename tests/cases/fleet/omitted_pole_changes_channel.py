@@ -5,7 +5,8 @@ The first survey fixes the channels, as the one that `--crowd` suggests does. Th
 no channel column. Trigger: the second omits pole-14. Control: it omits none. A run that refuses
 the second survey passes.
 """
-from operator_site import Site, require_condition, run_script
+from harness.case import require_condition, run_case
+from harness.sites.fleet import FleetSite
 
 CHANNELS = [116, 132, 136, 140]
 ROWS = [f"pole-{index},{index % 6 * 60},{index // 6 * 60}" for index in range(36)]
@@ -13,7 +14,7 @@ ROWS = [f"pole-{index},{index % 6 * 60},{index // 6 * 60}" for index in range(36
 
 def provision_rows(site, rows, header="name,x,y"):
     (site.directory / "poles.csv").write_text("\n".join([header, *rows]) + "\n")
-    result = site.run_json(
+    result = site.query_json(
         None,
         "provision",
         "poles.csv",
@@ -31,8 +32,8 @@ def provision_rows(site, rows, header="name,x,y"):
 
 
 def detect_fault(checkout, is_control):
-    with Site(checkout, []) as site:
-        site.check_cli(None, "key", "site", "/hartwell")
+    with FleetSite(checkout, []) as site:
+        site.run_checked(None, "key", "site", "/hartwell")
         rows = [
             f"{row},{CHANNELS[(index % 6 + 2 * (index // 6)) % len(CHANNELS)]}"
             for index, row in enumerate(ROWS)
@@ -51,4 +52,4 @@ def detect_fault(checkout, is_control):
         return bool(changes)
 
 
-run_script(detect_fault)
+run_case(detect_fault)

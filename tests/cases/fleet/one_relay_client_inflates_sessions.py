@@ -8,14 +8,15 @@ Expected (docs/monitoring.md): "at most 38 ended ones, whatever it sends". Obser
 sessions, `bad_sessions`, and the condition of the critical rule RidgecastStageDegraded.
 """
 import json
-import os
 import re
 import socket
-import subprocess
-import sys
 import time
 
-from operator_site import Site, require_condition, run_script
+from harness.case import require_condition, run_case
+from harness.network import run_ip
+from harness.sites.fleet import FleetSite
+from harness.video import create_video
+from harness.web_clients import HTTP_PORT
 
 CLIP_NAME = "/hartwell/replay/goal"
 SUBNET = "192.0.2"
@@ -30,7 +31,7 @@ def report_ended_sessions(site):
         {"state": "idle", "ended": [[CLIP_NAME, [500, 10000, 5000, 1]]] * 4}
     ).encode()
     with socket.create_connection(
-        (site.get_address("relay"), site.port), 5, (f"{SUBNET}.200", 0)
+        (site.get_address("relay"), HTTP_PORT), 5, (f"{SUBNET}.200", 0)
     ) as connection:
         connection.sendall(UPGRADE_REQUEST)
         require_condition(b" 101 " in connection.recv(4096), "the WebSocket upgrade failed")
@@ -39,23 +40,14 @@ def report_ended_sessions(site):
 
 
 def detect_fault(checkout, is_control):
-    if "HAS_NETWORK_NAMESPACE" not in os.environ:
-        command = ["unshare", "--net"] + (["--map-root-user"] if os.geteuid() else [])
-        subprocess.run([*command, "true"], check=True)
-        os.execvpe(
-            "unshare",
-            [*command, sys.executable, *sys.argv],
-            dict(os.environ, HAS_NETWORK_NAMESPACE="1"),
-        )
     for arguments in (
-        "link set lo up",
         f"address add {SUBNET}.1/24 dev lo",
         "link add ap0 up type veth peer name phone0",
         "link set phone0 up",
     ):
-        subprocess.run(["ip", *arguments.split()], check=True)
+        run_ip(arguments)
     settings = {"relay": '[[interfaces]]\nname = "ap0"\nlink = "access"'} if is_control else {}
-    with Site(checkout, ["p1", "p2", "relay"], ["crew"], settings=settings) as site:
+    with FleetSite(checkout, ["p1", "p2", "relay"], ["crew"], settings=settings) as site:
         site.subnet = SUBNET
         site.provision_site()
         config_path = site.get_host_directory("p1") / "ridgecastd.toml"
@@ -66,20 +58,20 @@ def detect_fault(checkout, is_control):
         )
         site.start_nodes()
         site.wait_for_routes("crew", 3)
-        site.check_cli(
-            "crew", "publish", CLIP_NAME, site.create_video("goal.y4m", 2), "--preset", "light"
+        site.run_checked(
+            "crew", "publish", CLIP_NAME, create_video("goal.y4m", 2), "--preset", "light"
         )
         for _ in range(50):
             report_ended_sessions(site)
 
         site.subnet = "127.0.0"  # p1 accepts the token over HTTP only from loopback.
-        site.fetch_path("p1", "/metrics")
+        site.fetch_as_operator("p1", "/metrics")
         time.sleep(4)
-        metrics = site.fetch_path("p1", "/metrics").decode()
+        metrics = site.fetch_as_operator("p1", "/metrics").decode()
         session_count = int(re.search(r"^ridgecast_site_sessions (\d+)", metrics, re.MULTILINE)[1])
         print(f"ridgecast_site_sessions {session_count}; alerts: {site.list_alerts('p1')}")
         require_condition(session_count > 0, "no session was counted")
         return session_count > 39
 
 
-run_script(detect_fault)
+run_case(detect_fault)

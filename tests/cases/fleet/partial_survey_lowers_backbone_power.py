@@ -7,7 +7,8 @@ Expected: those poles get the backbone settings of the other poles, and the new 
 the access channel of the pole beside it.
 Control: the later surveys have all poles.
 """
-from operator_site import Site, run_script
+from harness.case import run_case
+from harness.sites.fleet import FleetSite
 
 BACKBONE_KEYS = ("mesh0_channel", "mesh0_power_dbm", "mesh0_search_channels")
 
@@ -19,7 +20,7 @@ def provision_poles(site, positions):
         for label, (north, east) in positions.items()
     ]
     (site.directory / "poles.csv").write_text("name,latitude,longitude\n" + "\n".join(rows) + "\n")
-    site.check_cli(None, "provision", "poles.csv", "--output", "poles", "--country", "GB")
+    site.run_checked(None, "provision", "poles.csv", "--output", "poles", "--country", "GB")
 
 
 def read_radio_settings(site, label):
@@ -32,8 +33,8 @@ def detect_fault(checkout, is_control):
         f"p{row}{column}": (100 * row, 100 * column) for row in range(5) for column in range(5)
     }
     violations = []
-    with Site(checkout, ["p00"]) as site:
-        site.check_cli(None, "key", "site", "/hartwell")
+    with FleetSite(checkout, ["p00"]) as site:
+        site.run_checked(None, "key", "site", "/hartwell")
         provision_poles(site, positions)
         for changes in ({"new": (20, 20)}, {"p22": (200, 235), "p23": (200, 265)}):
             positions.update(changes)
@@ -53,4 +54,4 @@ def detect_fault(checkout, is_control):
     return bool(violations)
 
 
-run_script(detect_fault)
+run_case(detect_fault)

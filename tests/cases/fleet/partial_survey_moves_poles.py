@@ -6,7 +6,8 @@ and then from the whole one. Control: each survey also has the poles that are al
 provisioned. A run that refuses the partial survey passes.
 """
 import math
-from operator_site import Site, run_script
+from harness.case import run_case
+from harness.sites.fleet import FleetSite
 
 ROW_SPACING_DEGREES, METRES_PER_DEGREE = 0.00055, 111_250
 ROWS = [
@@ -17,14 +18,14 @@ ROWS = [
 
 def provision_rows(site, rows):
     (site.directory / "poles.csv").write_text("name,latitude,longitude\n" + "\n".join(rows) + "\n")
-    result = site.run_json(None, "provision", "poles.csv", "--output", "poles", "--country", "GB")
+    result = site.query_json(None, "provision", "poles.csv", "--output", "poles", "--country", "GB")
     print(f"{len(rows)} rows: warnings={result.get('warnings')} error={result.get('error')}")
     return {pole["label"]: pole for pole in result.get("poles", [])}
 
 
 def detect_fault(checkout, is_control):
-    with Site(checkout, []) as site:
-        site.check_cli(None, "key", "site", "/hartwell")
+    with FleetSite(checkout, []) as site:
+        site.run_checked(None, "key", "site", "/hartwell")
         installed = provision_rows(site, ROWS[:12])
         added = provision_rows(site, ROWS if is_control else ROWS[12:])
         if not added:
@@ -43,4 +44,4 @@ def detect_fault(checkout, is_control):
         return abs(distance_m - expected_m) > 2 or bool(moved_labels)
 
 
-run_script(detect_fault)
+run_case(detect_fault)

@@ -4,17 +4,18 @@
 The survey has one moved pole, with latitude 52.5 for 51.5. Expected: status 2, and an unchanged
 origin. --control has that row in the full survey. Harness: tests/cases/fleet.
 """
-from operator_site import Site, run_script
+from harness.case import run_case
+from harness.sites.fleet import FleetSite
 
 HEADER = "name,latitude,longitude\n"
 
 
 def detect_fault(checkout, is_control):
-    with Site(checkout, []) as site:
+    with FleetSite(checkout, []) as site:
         rows = [f"p{index},{51.5 + index * 0.0004:.4f},-0.12\n" for index in range(1, 6)]
         (site.directory / "poles.csv").write_text(HEADER + "".join(rows))
-        site.check_cli(None, "key", "site", "/hartwell")
-        site.check_cli(None, "provision", "poles.csv", "-o", "poles")
+        site.run_checked(None, "key", "site", "/hartwell")
+        site.run_checked(None, "provision", "poles.csv", "-o", "poles")
         origin_path = site.directory / "poles/.origin"
         origin = origin_path.read_text()
         other_rows = "".join(rows[:4]) * is_control
@@ -26,4 +27,4 @@ def detect_fault(checkout, is_control):
         return result.returncode == 0 or origin_path.read_text() != origin
 
 
-run_script(detect_fault)
+run_case(detect_fault)

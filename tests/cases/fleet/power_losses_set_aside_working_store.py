@@ -11,11 +11,13 @@ import signal
 import subprocess
 import time
 
-from operator_site import Site, require_condition, run_script, wait_until
+from harness.case import require_condition, run_case, wait_until
+from harness.sites.fleet import FleetSite
+from harness.video import create_video
 
 
 def detect_fault(checkout, is_control):
-    with Site(checkout, ["p1", "p2", "p3"], ["crew"]) as site:
+    with FleetSite(checkout, ["p1", "p2", "p3"], ["crew"]) as site:
         site.provision_site()
         package = site.build_package(checkout, "release.deb")
         root = site.directory / f"{package}-root"
@@ -44,14 +46,14 @@ def detect_fault(checkout, is_control):
 
         site.start_nodes()
         site.wait_for_routes("p1", 3)
-        site.check_cli("p1", "fleet", "send", "--package", package)
+        site.run_checked("p1", "fleet", "send", "--package", package)
         switch = site.spawn_cli(
             "p1", "fleet", "switch", "--rejoin-timeout", 20, "--trial-pole", "p2"
         )
         require_condition(wait_until(lambda: site.daemons["p2"].poll() is not None, 60), "no trial")
         switch.kill()  # The operator leaves the release on trial.
         start_pole()
-        site.check_cli("crew", "publish", "/hartwell/clip", site.create_video("clip.y4m", 4))
+        site.run_checked("crew", "publish", "/hartwell/clip", create_video("clip.y4m", 4))
         time.sleep(11)  # The start counts as successful after 10 s.
         site.run_cli("p1", "fleet", "status")
         site.stop_nodes("p1", "p3", "crew")
@@ -65,4 +67,4 @@ def detect_fault(checkout, is_control):
         return not site.fetch_digests("p2", "/hartwell/clip", is_quiet=False)
 
 
-run_script(detect_fault)
+run_case(detect_fault)

@@ -5,18 +5,19 @@ p2's file has an unquoted value. The operator provisions one new pole with a new
 Expected: status 2 with the line, as with the full survey, or a warning that names p2.
 --control leaves the file valid. Harness: tests/cases/fleet.
 """
-from operator_site import Site, run_script
+from harness.case import run_case
+from harness.sites.fleet import FleetSite
 
 HEADER = "name,latitude,longitude\n"
 
 
 def detect_fault(checkout, is_control):
-    with Site(checkout, []) as site:
+    with FleetSite(checkout, []) as site:
         rows = [f"p{index},{51.5 + index * 0.0004:.4f},-0.12\n" for index in range(1, 6)]
         (site.directory / "poles.csv").write_text(HEADER + "".join(rows[:4]))
         (site.directory / "new.csv").write_text(HEADER + rows[4])
-        site.check_cli(None, "key", "site", "/hartwell")
-        site.check_cli(None, "provision", "poles.csv", "-o", "poles", "--country", "GB")
+        site.run_checked(None, "key", "site", "/hartwell")
+        site.run_checked(None, "provision", "poles.csv", "-o", "poles", "--country", "GB")
         config_path = site.directory / "poles/p2/ridgecastd.toml"
         edit = 'battery_path = "/run/battery"\n' if is_control else "battery_path = /run/battery\n"
         config_path.write_text(edit + config_path.read_text())
@@ -24,7 +25,7 @@ def detect_fault(checkout, is_control):
             None, "provision", "new.csv", "-o", "poles", "--wifi-password", "new-password"
         )
         print(result.errors)
-        pole_id = site.run_json(None, "key", "show", "poles/p2/pole.cert")["id"]
+        pole_id = site.query_json(None, "key", "show", "poles/p2/pole.cert")["id"]
         list_path = site.directory / "poles/p1/pole-ids"
         is_listed = list_path.exists() and pole_id in list_path.read_text()
         is_open = "ap0_key_hex=\n" in (site.directory / "poles/p2/radio.conf").read_text()
@@ -32,4 +33,4 @@ def detect_fault(checkout, is_control):
         return result.returncode == 0 and "p2" not in result.errors and (is_open or not is_listed)
 
 
-run_script(detect_fault)
+run_case(detect_fault)

@@ -8,11 +8,12 @@ Expected: the backbone power of a new site with the second value, or an error.
 Observed: exit status 0, and the backbone stays 15 dB too strong.
 """
 
-from operator_site import Site, run_script
+from harness.case import run_case
+from harness.sites.fleet import FleetSite
 
 
 def detect_fault(checkout, is_control):
-    with Site(checkout, [f"p{index}" for index in range(20)]) as site:
+    with FleetSite(checkout, [f"p{index}" for index in range(20)]) as site:
         site.provision_site("--country", "GB", "--obstacle-loss", "15")
         arguments = (
             "provision",
@@ -22,10 +23,10 @@ def detect_fault(checkout, is_control):
             "--obstacle-loss",
             int(is_control),
         )
-        expected_dbm = site.run_json(None, *arguments, "--output", "new-site")["wifi"][
+        expected_dbm = site.query_json(None, *arguments, "--output", "new-site")["wifi"][
             "backbone_power_dbm"
         ]
-        result = site.run_json(None, *arguments, "--output", "poles")
+        result = site.query_json(None, *arguments, "--output", "poles")
         if "error" in result:
             return False
         print(
@@ -35,4 +36,4 @@ def detect_fault(checkout, is_control):
         return result["wifi"]["backbone_power_dbm"] != expected_dbm
 
 
-run_script(detect_fault)
+run_case(detect_fault)

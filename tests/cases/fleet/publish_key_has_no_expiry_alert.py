@@ -3,23 +3,27 @@
 
 --control gives that key to the camera's daemon.
 """
-from operator_site import Site, require_condition, run_script, wait_until
+from harness.case import require_condition, run_case, wait_until
+from harness.sites.fleet import FleetSite
+from harness.video import create_video
 
 FEED_NAME = "/h/live/main"
 
 
 def detect_fault(checkout, is_control):
-    with Site(checkout, ["p1", "p2", "p3"], ["camera"], prefix="/h") as site:
+    with FleetSite(checkout, ["p1", "p2", "p3"], ["camera"], prefix="/h") as site:
         site.provision_site()
-        site.check_cli(None, "key", "publisher", "day-key", "/h", "--days", "1")
+        site.run_checked(None, "key", "publisher", "day-key", "/h", "--days", "1")
         if is_control:
             site.install_files("camera", key_label="day-key")
         site.start_nodes()
         site.wait_for_routes("camera", 3)
         options = ("--live", "--loop", "--preset", "light", "--key", "keys/day-key.key")
-        site.spawn_cli("camera", "publish", FEED_NAME, site.create_video("stage.y4m", 4), *options)
+        site.spawn_cli("camera", "publish", FEED_NAME, create_video("stage.y4m", 4), *options)
         require_condition(
-            wait_until(lambda: FEED_NAME in site.fetch_path("p1", "/api/operator/site").decode()),
+            wait_until(
+                lambda: FEED_NAME in site.fetch_as_operator("p1", "/api/operator/site").decode()
+            ),
             "the map has no feed",
         )
         return not wait_until(
@@ -27,4 +31,4 @@ def detect_fault(checkout, is_control):
         )
 
 
-run_script(detect_fault)
+run_case(detect_fault)

@@ -4,17 +4,18 @@
 Trigger: the release's program loses its execute bits while the pole is off. Control: one of its
 bytes changes.
 """
-from operator_site import Site, run_script, wait_until
+from harness.case import run_case, wait_until
+from harness.sites.fleet import FleetSite
 
 
 def detect_fault(checkout, is_control):
-    with Site(checkout, ["p1", "p2", "p3"], ["operator-pc"]) as site:
+    with FleetSite(checkout, ["p1", "p2", "p3"], ["operator-pc"]) as site:
         site.provision_site()
         package = site.build_package(checkout, "ridgecastd.deb")
         site.start_nodes()
         site.wait_for_routes("operator-pc", 3)
-        site.check_cli("operator-pc", "fleet", "send", "--package", package)
-        site.check_cli("operator-pc", "fleet", "switch", "--rejoin-timeout", 8)
+        site.run_checked("operator-pc", "fleet", "send", "--package", package)
+        site.run_checked("operator-pc", "fleet", "switch", "--rejoin-timeout", 8)
         site.stop_nodes("p3")
         (program,) = site.get_host_directory("p3").glob("data/releases/*/usr/bin/ridgecastd")
         if is_control:
@@ -30,4 +31,4 @@ def detect_fault(checkout, is_control):
         return site.run_cli("operator-pc", "fleet", "switch", "--rejoin-timeout", 8).returncode != 0
 
 
-run_script(detect_fault)
+run_case(detect_fault)

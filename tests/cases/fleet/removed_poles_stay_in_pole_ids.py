@@ -9,20 +9,22 @@ Harness: tests/cases/fleet.
 import shutil
 import time
 
-from operator_site import Site, run_script
+from harness.case import run_case
+from harness.sites.fleet import FleetSite
+from harness.video import create_video
 
 POLES, REMOVED_POLES = ["p1", "p2", "p3", "p4"], ["p5", "p6", "p7"]
 
 
 def detect_fault(checkout, is_control):
-    with Site(checkout, POLES, ["crew"]) as site:
+    with FleetSite(checkout, POLES, ["crew"]) as site:
         site.poles = POLES + ([] if is_control else REMOVED_POLES)
         site.provision_site()
         for pole in REMOVED_POLES:
             shutil.rmtree(site.directory / "poles" / pole, ignore_errors=True)
         survey_path = site.directory / "poles.csv"
         survey_path.write_text("".join(survey_path.read_text().splitlines(True)[: len(POLES) + 1]))
-        site.check_cli(
+        site.run_checked(
             None,
             "provision",
             "poles.csv",
@@ -30,17 +32,16 @@ def detect_fault(checkout, is_control):
             "poles",
             "--template",
             "template.toml",
-            is_quiet=False,
         )
         for node in site.nodes:
             site.install_files(node)
         site.start_nodes()
         site.wait_for_routes("crew", 4)
-        site.check_cli("crew", "publish", "/hartwell/clip", site.create_video("clip.y4m", 2))
+        site.run_checked("crew", "publish", "/hartwell/clip", create_video("clip.y4m", 2))
         time.sleep(3)
         export = site.run_cli("p1", "export", "--all", "-o", "archive", "--copy")
         site.fetch_digests("p1", "/hartwell/missing", is_quiet=False)
         return export.returncode != 0
 
 
-run_script(detect_fault)
+run_case(detect_fault)

@@ -12,7 +12,9 @@ import signal
 import subprocess
 import time
 
-from operator_site import Site, require_condition, run_script, wait_until
+from harness.case import require_condition, run_case, wait_until
+from harness.sites.fleet import FleetSite
+from harness.video import create_video
 
 NAME = "/hartwell/live/main"
 EXPORT_ARGUMENTS = ("export", NAME, "-o", "main.mkv")
@@ -25,18 +27,18 @@ def get_picture_size(site, file_name="main.mkv"):
 
 
 def detect_fault(checkout, is_control):
-    with Site(checkout, ["p1", "p2", "p3", "p4"], ["camera"]) as site:
+    with FleetSite(checkout, ["p1", "p2", "p3", "p4"], ["camera"]) as site:
         site.provision_site()
         site.start_nodes()
         site.wait_for_routes("camera", 4)
         command = "ffmpeg -v error -f lavfi -i testsrc=s=640x360:r=30:d=4 -pix_fmt yuv420p"
         subprocess.run([*command.split(), site.directory / "large.y4m"], check=True)
         retention_s = 300 if is_control else 35
-        site.check_cli(
+        site.run_checked(
             "camera", "publish", NAME, "large.y4m", *FEED_OPTIONS, "--retention", retention_s
         )
         feed = site.spawn_cli(
-            "camera", "publish", NAME, site.create_video("small.y4m", 20), *FEED_OPTIONS
+            "camera", "publish", NAME, create_video("small.y4m", 20), *FEED_OPTIONS
         )
         time.sleep(7)
         site.stop_nodes("camera", "p4", signal_number=signal.SIGKILL)
@@ -47,7 +49,7 @@ def detect_fault(checkout, is_control):
         site.start_nodes("p4")
         require_condition(
             is_control
-            or wait_until(lambda: " expired " in site.check_cli("p1", "ls", "--all").output, 50),
+            or wait_until(lambda: " expired " in site.run_checked("p1", "ls", "--all").output, 50),
             "the first version has not expired after 50 s",
         )
         time.sleep(3)
@@ -63,4 +65,4 @@ def detect_fault(checkout, is_control):
         return {second_size, get_picture_size(site, "old.mkv")} != {first_size}
 
 
-run_script(detect_fault)
+run_case(detect_fault)

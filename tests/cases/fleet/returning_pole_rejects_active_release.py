@@ -12,22 +12,23 @@ Observed: p4 tries the active release, reports "the player no longer answered ov
 on release 0. A plain `fleet switch`, which the error message recommends, fails in the same way.
 """
 
-from operator_site import Site, require_condition, run_script, wait_until
+from harness.case import require_condition, run_case, wait_until
+from harness.sites.fleet import FleetSite
 
 SWITCH_ARGUMENTS = ("fleet", "switch", "--rejoin-timeout", "12")
 
 
 def detect_fault(checkout, is_control):
-    with Site(checkout, ["p1", "p2", "p3", "p4"], ["operator-pc"]) as site:
+    with FleetSite(checkout, ["p1", "p2", "p3", "p4"], ["operator-pc"]) as site:
         site.provision_site()
         site.start_nodes()
         site.wait_for_routes("operator-pc", 4)
         site.stop_nodes("p4")
         site.send_config("operator-pc", "tls_certificates = []\n")
-        site.check_cli("operator-pc", *SWITCH_ARGUMENTS, "--allow-service-change", is_quiet=False)
+        site.run_checked("operator-pc", *SWITCH_ARGUMENTS, "--allow-service-change")
         if not is_control:
             site.send_config("operator-pc", "tls_certificates = []\ncache_mb = 100\n")
-            site.check_cli("operator-pc", *SWITCH_ARGUMENTS, is_quiet=False)
+            site.run_checked("operator-pc", *SWITCH_ARGUMENTS)
         site.start_nodes("p4")
 
         def get_final_state():
@@ -41,4 +42,4 @@ def detect_fault(checkout, is_control):
         return state != "current"
 
 
-run_script(detect_fault)
+run_case(detect_fault)

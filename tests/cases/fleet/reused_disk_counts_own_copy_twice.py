@@ -14,7 +14,9 @@ Observed: two poles hold the clip, with no end, while two empty poles are their 
 import shutil
 import time
 
-from operator_site import Site, run_script, wait_until
+from harness.case import run_case, wait_until
+from harness.sites.fleet import FleetSite
+from harness.video import create_video
 
 CUSTODIANS = ["p1", "p2", "p3"]
 
@@ -24,20 +26,19 @@ def list_holders(site):
 
 
 def detect_fault(checkout, is_control):
-    with Site(checkout, CUSTODIANS + ["p4", "p5"], ["crew"]) as site:
+    with FleetSite(checkout, CUSTODIANS + ["p4", "p5"], ["crew"]) as site:
         site.provision_site()
         site.start_nodes(*CUSTODIANS, "crew")
         site.wait_for_routes("crew", 3)
-        site.check_cli(
+        site.run_checked(
             "crew",
             "publish",
             "/hartwell/replay/goal",
-            site.create_video("goal.y4m", 4),
+            create_video("goal.y4m", 4),
             "--preset",
             "light",
             "--timeout",
             "30",
-            is_quiet=False,
         )
         site.stop_nodes("crew")
         site.start_nodes("p4", "p5")
@@ -59,4 +60,4 @@ def detect_fault(checkout, is_control):
         return not has_three_copies
 
 
-run_script(detect_fault)
+run_case(detect_fault)

@@ -15,7 +15,9 @@ plays. Observed: no copy is made, and the feed, which `ls --all` lists as active
 import signal
 import time
 
-from operator_site import Site, require_condition, run_script
+from harness.case import require_condition, run_case
+from harness.sites.fleet import FleetSite
+from harness.video import create_video
 
 FEED_NAME = "/hartwell/live/main"
 CUSTODIANS = ["p1", "p2", "p3"]
@@ -23,13 +25,13 @@ EMPTY_POLES = ["p4", "p5"]
 
 
 def detect_fault(checkout, is_control):
-    with Site(checkout, CUSTODIANS + EMPTY_POLES, ["camera"]) as site:
+    with FleetSite(checkout, CUSTODIANS + EMPTY_POLES, ["camera"]) as site:
         site.provision_site()
         site.start_nodes(*CUSTODIANS, "camera")
         site.wait_for_routes("camera", 3)
-        video_name = site.create_video("stage.y4m", 4)
+        video_name = create_video("stage.y4m", 4)
         started_at = time.time()
-        site.check_cli(
+        site.run_checked(
             "camera",
             "publish",
             FEED_NAME,
@@ -40,7 +42,6 @@ def detect_fault(checkout, is_control):
             "42s",
             "--preset",
             "light",
-            is_quiet=False,
         )
         site.stop_nodes("camera")
         site.start_nodes(*EMPTY_POLES)
@@ -48,7 +49,7 @@ def detect_fault(checkout, is_control):
         cutoff = time.strftime(
             "%Y-%m-%d %H:%M:%S UTC", time.gmtime(started_at + (30 if is_control else 6))
         )
-        site.check_cli("p1", "revoke", "keys/camera.cert", "--keep-before", cutoff, is_quiet=False)
+        site.run_checked("p1", "revoke", "keys/camera.cert", "--keep-before", cutoff)
         time.sleep(2)
         expected_digests = require_condition(
             site.fetch_digests("p1", FEED_NAME, is_quiet=False),
@@ -66,4 +67,4 @@ def detect_fault(checkout, is_control):
         return site.fetch_digests("p4", FEED_NAME, is_quiet=False) != expected_digests
 
 
-run_script(detect_fault)
+run_case(detect_fault)

@@ -16,27 +16,28 @@ copy is made. `revoke` reports the version as kept, and no node has its bytes.
 import shutil
 import time
 
-from operator_site import Site, require_condition, run_script
+from harness.case import require_condition, run_case
+from harness.sites.fleet import FleetSite
+from harness.video import create_video
 
 CLIP_NAME = "/hartwell/replay/goal"
 CUSTODIANS = ["p1", "p2", "p3"]
 
 
 def detect_fault(checkout, is_control):
-    with Site(checkout, CUSTODIANS + ["p4"], ["crew"]) as site:
+    with FleetSite(checkout, CUSTODIANS + ["p4"], ["crew"]) as site:
         site.provision_site()
         site.start_nodes(*CUSTODIANS, "crew")
         site.wait_for_routes("crew", 3)
-        site.check_cli(
+        site.run_checked(
             "crew",
             "publish",
             CLIP_NAME,
-            site.create_video("goal.y4m", 4),
+            create_video("goal.y4m", 4),
             "--preset",
             "light",
             "--timeout",
             "30",
-            is_quiet=False,
         )
         expected_digests = require_condition(
             site.fetch_digests("crew", CLIP_NAME), "get failed on the publisher"
@@ -44,13 +45,12 @@ def detect_fault(checkout, is_control):
         site.stop_nodes("crew")
         site.start_nodes("p4")
         time.sleep(22)  # Custodians confirm one another's copies within 20 s.
-        site.check_cli(
+        site.run_checked(
             "p4",
             "revoke",
             "keys/crew.cert",
             "--keep-before",
             "now" if is_control else "90m ago",
-            is_quiet=False,
         )
 
         for pole in CUSTODIANS:
@@ -63,9 +63,9 @@ def detect_fault(checkout, is_control):
                 [holder for holder in site.poles if site.get_status(holder)["custody_used_bytes"]],
             )
 
-        site.check_cli("p4", "revoke", "keys/crew.cert", "--keep-before", "now", is_quiet=False)
+        site.run_checked("p4", "revoke", "keys/crew.cert", "--keep-before", "now")
         time.sleep(2)
         return site.fetch_digests("p4", CLIP_NAME, is_quiet=False) != expected_digests
 
 
-run_script(detect_fault)
+run_case(detect_fault)

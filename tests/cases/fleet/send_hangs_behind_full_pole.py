@@ -6,12 +6,13 @@ It mounts a tmpfs, so it needs root. The script passes if `send` exits within 90
 """
 import os
 import subprocess
-from operator_site import Site, run_script
+from harness.case import run_case
+from harness.sites.fleet import FleetSite
 
 
 def detect_fault(checkout, is_control):
     links = [("operator-pc", "p1"), ("p1", "p2"), ("p2", "p3"), *[("p1", "p3")] * is_control]
-    with Site(checkout, ["p1", "p2", "p3"], ["operator-pc"], links) as site:
+    with FleetSite(checkout, ["p1", "p2", "p3"], ["operator-pc"], links) as site:
         site.provision_site()
         package = site.build_package(checkout, "ridgecastd.deb")
         data_directory = site.get_host_directory("p2") / "data"
@@ -37,4 +38,4 @@ def detect_fault(checkout, is_control):
             subprocess.run(["umount", "--lazy", data_directory])
 
 
-run_script(detect_fault)
+run_case(detect_fault)

@@ -13,7 +13,8 @@ Observed: p4 restarts into release 1, and serves nothing until it has rolled bac
 import shutil
 import time
 
-from operator_site import Site, require_condition, run_script
+from harness.case import require_condition, run_case
+from harness.sites.fleet import FleetSite
 
 SWITCH_ARGUMENTS = ("fleet", "switch", "--rejoin-timeout", "12", "--trial-pole")
 GATEWAY_OVERRIDE = '[gateway]\nweb_root = "festival-web"\n'
@@ -32,7 +33,7 @@ def stage_failing_release(site, config_text):
 
 
 def detect_fault(checkout, is_control):
-    with Site(checkout, ["p1", "p2", "p3", "p4"], ["operator-pc"]) as site:
+    with FleetSite(checkout, ["p1", "p2", "p3", "p4"], ["operator-pc"]) as site:
         site.provision_site()
         for pole in ("p1", "p2", "p3"):
             shutil.copytree(site.directory / "web", site.get_host_directory(pole) / "festival-web")
@@ -51,13 +52,13 @@ def detect_fault(checkout, is_control):
             )
         time.sleep(12)
 
-        site.fetch_path("p4", "/")
+        site.fetch_as_operator("p4", "/")
         start_count = count_release_starts(site, "p4")
         site.send_config("operator-pc", "cache_mb = 100\n")
         failure_count = 0
         for _ in range(80):
             try:
-                site.fetch_path("p4", "/")
+                site.fetch_as_operator("p4", "/")
             except OSError:
                 failure_count += 1
             time.sleep(0.25)
@@ -69,4 +70,4 @@ def detect_fault(checkout, is_control):
         return restart_count > 0
 
 
-run_script(detect_fault)
+run_case(detect_fault)

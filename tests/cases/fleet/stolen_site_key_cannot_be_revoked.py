@@ -8,18 +8,19 @@ Expected: no pole stages the release.
 """
 import shutil
 
-from operator_site import Site, run_script
+from harness.case import run_case
+from harness.sites.fleet import FleetSite
 
 
 def detect_fault(checkout, is_control):
-    with Site(checkout, ["p1", "p2"]) as site:
+    with FleetSite(checkout, ["p1", "p2"]) as site:
         site.provision_site()
         shutil.copytree(site.directory / "keys", site.directory / "stolen")
         site.start_nodes()
         site.wait_for_routes("p1", 1)
         site.run_cli("p1", "revoke", "keys/site.cert")
         if is_control:
-            site.stop_nodes()
+            site.stop_nodes(*site.nodes)
             for path in ("keys", "poles", "hosts/p1/data", "hosts/p2/data"):
                 shutil.rmtree(site.directory / path)
             site.provision_site()
@@ -29,4 +30,4 @@ def detect_fault(checkout, is_control):
         return site.run_cli("p1", *arguments).returncode == 0
 
 
-run_script(detect_fault)
+run_case(detect_fault)

@@ -10,13 +10,14 @@ import sqlite3
 import subprocess
 import time
 
-from operator_site import Site, require_condition, run_script, wait_until
+from harness.case import require_condition, run_case, wait_until
+from harness.sites.fleet import FleetSite
 
 START_COUNT = 16
 
 
 def detect_fault(checkout, is_control):
-    with Site(checkout, ["p1", "p2"]) as site:
+    with FleetSite(checkout, ["p1", "p2"]) as site:
         site.provision_site()
         package = site.build_package(checkout, "release.deb")
         root = site.directory / f"{package}-root"
@@ -26,7 +27,7 @@ def detect_fault(checkout, is_control):
         site.wait_for_routes("p1", 1)
         if not is_control:
             site.supervise_node("p2")
-            site.check_cli("p1", "fleet", "send", "--package", package)
+            site.run_checked("p1", "fleet", "send", "--package", package)
             site.run_cli("p1", "fleet", "switch", "--rejoin-timeout", 8, "--trial-pole", "p2")
             require_condition(
                 wait_until(lambda: site.get_status("p2").get("is_ready")), "p2 is down"
@@ -47,4 +48,4 @@ def detect_fault(checkout, is_control):
         return bool(list(data_directory.glob("store-format-*")))
 
 
-run_script(detect_fault)
+run_case(detect_fault)

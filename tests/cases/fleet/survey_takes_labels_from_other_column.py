@@ -4,22 +4,23 @@
 Trigger: the second survey adds a column "Photo name". Control: it adds "Photo".
 A run that refuses the survey, or warns about it, passes.
 """
-from operator_site import Site, run_script
+from harness.case import run_case
+from harness.sites.fleet import FleetSite
 
 ROWS = ["Gate,51.15021,-2.58544", "Barn,51.15076,-2.58544", "Stage,51.15021,-2.58454"]
 
 
 def provision_survey(site, lines):
     (site.directory / "poles.csv").write_text("\n".join(lines) + "\n")
-    result = site.run_json(None, "provision", "poles.csv", "--output", "poles")
+    result = site.query_json(None, "provision", "poles.csv", "--output", "poles")
     key_ids = {pole["label"]: pole["id"] for pole in result.get("poles", [])}
     print(lines[0], "->", key_ids, "warnings:", result.get("warnings"))
     return key_ids, result.get("warnings") == []
 
 
 def detect_fault(checkout, is_control):
-    with Site(checkout, []) as site:
-        site.check_cli(None, "key", "site", "/hartwell")
+    with FleetSite(checkout, []) as site:
+        site.run_checked(None, "key", "site", "/hartwell")
         expected_ids, _ = provision_survey(site, ["Pole,Latitude,Longitude", *ROWS])
         heading = "Photo" if is_control else "Photo name"
         key_ids, is_silent = provision_survey(
@@ -32,4 +33,4 @@ def detect_fault(checkout, is_control):
         return is_silent and key_ids != expected_ids
 
 
-run_script(detect_fault)
+run_case(detect_fault)

@@ -6,11 +6,12 @@ Trigger: Ctrl-C stops `fleet send` while it signs the package. Control: after it
 """
 import signal
 import subprocess
-from operator_site import Site, require_condition, run_script
+from harness.case import require_condition, run_case
+from harness.sites.fleet import FleetSite
 
 
 def detect_fault(checkout, is_control):
-    with Site(checkout, ["p1", "p2", "p3"], ["operator-pc"]) as site:
+    with FleetSite(checkout, ["p1", "p2", "p3"], ["operator-pc"]) as site:
         site.provision_site()
         package = site.build_package(checkout, "ridgecastd.deb")
         site.start_nodes()
@@ -31,4 +32,4 @@ def detect_fault(checkout, is_control):
             return True
 
 
-run_script(detect_fault)
+run_case(detect_fault)

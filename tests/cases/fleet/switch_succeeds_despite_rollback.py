@@ -13,7 +13,8 @@ Observed: "Switched to release 1." and exit status 0.
 """
 import shutil
 
-from operator_site import Site, require_condition, run_script, wait_until
+from harness.case import require_condition, run_case, wait_until
+from harness.sites.fleet import FleetSite
 
 POLE_COUNT = 100
 
@@ -27,9 +28,9 @@ def detect_fault(checkout, is_control):
         if other < POLE_COUNT
     ]
     links += [("operator-pc", pole) for pole in ("p45", "p46", "p55", "p56")]
-    with Site(checkout, poles, ["operator-pc"], links) as site:
+    with FleetSite(checkout, poles, ["operator-pc"], links) as site:
         site.provision_site()
-        provisioned = site.run_json(None, "provision", "poles.csv", "--output", "poles")["poles"]
+        provisioned = site.query_json(None, "provision", "poles.csv", "--output", "poles")["poles"]
         polling_order = [pole["label"] for pole in sorted(provisioned, key=lambda pole: pole["id"])]
         failing_pole = polling_order[40 if is_control else 90]
         for pole in poles:
@@ -63,4 +64,4 @@ def detect_fault(checkout, is_control):
         return switch.returncode == 0
 
 
-run_script(detect_fault)
+run_case(detect_fault)

@@ -15,7 +15,9 @@ import sys
 import time
 from pathlib import Path
 
-from operator_site import Site, require_condition, run_script, wait_until
+from harness.case import require_condition, run_case, wait_until
+from harness.sites.fleet import FleetSite
+from harness.video import create_video
 
 OLD, NEW = (Path(argument).resolve() for argument in sys.argv[1:3])
 
@@ -34,11 +36,11 @@ def check(condition, message):
 
 
 def publish_video(site, digests, name, *options, checkout):
-    site.check_cli(
+    site.run_checked(
         "camera",
         "publish",
         name,
-        site.create_video("input.y4m", 6, len(digests)),
+        create_video("input.y4m", 6, len(digests)),
         "--preset",
         "light",
         "--digests",
@@ -55,7 +57,7 @@ def check_video(site, digests, poles, checkout, step):
     for pole in poles:
         check(
             wait_until(
-                lambda: site.run_json(pole, "status", checkout=checkout).get("is_ready"), 60
+                lambda: site.query_json(pole, "status", checkout=checkout).get("is_ready"), 60
             ),
             f"{step}: {pole} is not ready",
         )
@@ -66,7 +68,7 @@ def check_video(site, digests, poles, checkout, step):
             not site.fetch_digests(pole, WITHDRAWN_NAME, checkout=checkout),
             f"{step}: {pole} serves the withdrawn clip",
         )
-        check(site.fetch_path(pole, "/") == b"player", f"{step}: {pole} has no player")
+        check(site.fetch_as_operator(pole, "/") == b"player", f"{step}: {pole} has no player")
     print(f"== {step}: {len(digests)} videos are intact on {', '.join(poles)}", flush=True)
 
 
@@ -89,9 +91,9 @@ def run_steps(site):
     for name in ("/hartwell/replay/a", "/hartwell/replay/b", WITHDRAWN_NAME):
         publish_video(site, digests, name, checkout=OLD)
     publish_video(site, digests, "/hartwell/live/main", "--live", checkout=OLD)
-    site.check_cli("p1", "withdraw", WITHDRAWN_NAME)
+    site.run_checked("p1", "withdraw", WITHDRAWN_NAME)
     del digests[WITHDRAWN_NAME]
-    site.check_cli(
+    site.run_checked(
         "camera",
         "cut",
         "/hartwell/live/main",
@@ -150,18 +152,12 @@ def run_steps(site):
 
 
 def detect_fault(*_):
-    with Site(OLD, POLES, ["camera"]) as site:
+    with FleetSite(OLD, POLES, ["camera"]) as site:
         try:
             run_steps(site)
         except Fault as fault:
-            print(
-                fault,
-                *(f"--- {node}\n{site.read_log(node)[-1500:]}" for node in site.nodes),
-                sep="\n",
-            )
-            return True
+            return str(fault)
     return False
 
 
-sys.argv[1:] = [str(NEW)]
-run_script(detect_fault)
+run_case(detect_fault, checkout_count=2)

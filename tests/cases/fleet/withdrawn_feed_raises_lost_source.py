@@ -11,13 +11,15 @@ Observed: "Source lost: ... gets no picture. Check the video cable and the publi
 """
 import signal
 
-from operator_site import Site, require_condition, run_script, wait_until
+from harness.case import require_condition, run_case, wait_until
+from harness.sites.fleet import FleetSite
+from harness.video import create_video
 
 FEED_NAME = "/hartwell/live/main"
 
 
 def detect_fault(checkout, is_control):
-    with Site(checkout, ["p1", "p2", "p3"], ["camera"]) as site:
+    with FleetSite(checkout, ["p1", "p2", "p3"], ["camera"]) as site:
         site.provision_site()
         site.start_nodes()
         site.wait_for_routes("camera", 3)
@@ -25,14 +27,16 @@ def detect_fault(checkout, is_control):
             "camera",
             "publish",
             FEED_NAME,
-            site.create_video("stage.y4m", 4),
+            create_video("stage.y4m", 4),
             "--live",
             "--loop",
             "--preset",
             "light",
         )
         require_condition(
-            wait_until(lambda: FEED_NAME in site.fetch_path("p1", "/api/operator/site").decode()),
+            wait_until(
+                lambda: FEED_NAME in site.fetch_as_operator("p1", "/api/operator/site").decode()
+            ),
             "the map has no feed",
         )
         require_condition(
@@ -41,7 +45,7 @@ def detect_fault(checkout, is_control):
         if is_control:
             publisher.send_signal(signal.SIGINT)
             publisher.wait(30)
-        site.check_cli("p1", "withdraw", FEED_NAME, is_quiet=False)
+        site.run_checked("p1", "withdraw", FEED_NAME)
         site.finish_cli(publisher, timeout_s=30)
         has_alert = wait_until(lambda: ("camera", "lost_source") in site.list_alerts("p1"), 20)
         is_cleared = has_alert and wait_until(lambda: not site.list_alerts("p1"), 45)
@@ -49,4 +53,4 @@ def detect_fault(checkout, is_control):
         return bool(has_alert and not is_cleared)
 
 
-run_script(detect_fault)
+run_case(detect_fault)

@@ -8,13 +8,16 @@ Usage: SCRIPT CHECKOUT [--control]. The control's array has as many empty arrays
 
 import time
 
-from mesh_harness import ControlClient, Site, encode_element, run_script, wait_until
+from harness.case import run_case, wait_until
+from harness.local_clients import ControlClient
+from harness.sites.forwarding import ForwardingSite
+from harness.tlv import encode_element
 
 ELEMENT_COUNT = 1_000_000
 
 
-def check_behavior(checkout, is_control):
-    with Site(checkout, ["pole1", "pole2"]) as site:
+def detect_fault(checkout, is_control):
+    with ForwardingSite(checkout, ["pole1", "pole2"]) as site:
         site.link_nodes("pole1", "pole2")
         site.start_nodes()
         elements = ",".join(["[]" if is_control else "{}"] * ELEMENT_COUNT)
@@ -32,7 +35,7 @@ def check_behavior(checkout, is_control):
                 f" status in {time.monotonic() - sent_at:.1f} s; the adjacent pole has"
                 f" {len(site.get_status('pole2')['neighbors'])} neighbours"
             )
-            return bool(status)
+            return not status
 
 
-run_script(check_behavior)
+run_case(detect_fault)

@@ -7,17 +7,17 @@ Usage: SCRIPT CHECKOUT [--control]. In the control the uplink has its address fr
 
 import subprocess
 
-from mesh_harness import Site, enter_network_namespace, run_script, wait_until
+from harness.case import run_case, wait_until
+from harness.sites.forwarding import ForwardingSite
 
 
 def assign_uplink_address():
     subprocess.run("ip address replace 192.0.2.1/32 dev lo".split(), check=True)
 
 
-def check_behavior(checkout, is_control):
-    enter_network_namespace()
+def detect_fault(checkout, is_control):
     subprocess.run("ip address add 192.0.2.2/32 dev lo".split(), check=True)
-    with Site(checkout, ["pole-uplink", "pole-neighbor", "pole-offsite"]) as site:
+    with ForwardingSite(checkout, ["pole-uplink", "pole-neighbor", "pole-offsite"]) as site:
         site.link_nodes("pole-uplink", "pole-neighbor")
         site.add_tunnel(
             "pole-uplink", protocol="udp", listen="192.0.2.1:6363", remote="192.0.2.2:6363", mbps=10
@@ -39,9 +39,9 @@ def check_behavior(checkout, is_control):
             f" {open('pole-uplink.log').read().strip()}"
         )
         assign_uplink_address()
-        return bool(
-            has_joined and wait_until(lambda: site.has_route("pole-neighbor", "pole-offsite"), 20)
+        return not has_joined or not wait_until(
+            lambda: site.has_route("pole-neighbor", "pole-offsite"), 20
         )
 
 
-run_script(check_behavior)
+run_case(detect_fault)

@@ -6,23 +6,20 @@ bytes. A download must get all layers within 30 s by the other path.
 Usage: SCRIPT CHECKOUT [--control]. In the control the link drops all datagrams.
 """
 
-from mesh_harness import (
-    LAYER_KBPS,
-    ControlClient,
-    Site,
-    publish_stream,
-    require_value,
-    run_script,
-    wait_until,
-)
+from harness.case import require_condition, run_case, wait_until
+from harness.local_clients import LAYER_KBPS, ControlClient
+from harness.sites.forwarding import ForwardingSite
+from harness.synthetic_streams import publish_stream
 
 CLIP_NAME = "/h/clip"
 SEGMENT_COUNT = 3
 
 
-def check_behavior(checkout, is_control):
+def detect_fault(checkout, is_control):
     relays = ["pole1", "pole2"]
-    with Site(checkout, ["camera", "pole0", *relays, "pole3"], {"pole3": "custody_mb = 0"}) as site:
+    with ForwardingSite(
+        checkout, ["camera", "pole0", *relays, "pole3"], {"pole3": "custody_mb = 0"}
+    ) as site:
         site.link_nodes("camera", "pole0")
         links = []
         for relay in relays:
@@ -48,10 +45,10 @@ def check_behavior(checkout, is_control):
             return True
 
         start_byte_counts = {link: link.byte_counts[0] for link in links}
-        require_value(wait_until(lambda: has_fetched_layers(1)), "the base layers")
+        require_condition(wait_until(lambda: has_fetched_layers(1), 15), "the base layers")
         used_link = max(links, key=lambda link: link.byte_counts[0] - start_byte_counts[link])
         used_link.max_datagram_size = 0 if is_control else 1200
-        return bool(wait_until(lambda: has_fetched_layers(len(LAYER_KBPS)), 30))
+        return not wait_until(lambda: has_fetched_layers(len(LAYER_KBPS)), 30)
 
 
-run_script(check_behavior)
+run_case(detect_fault)

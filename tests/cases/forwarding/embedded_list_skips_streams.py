@@ -5,7 +5,9 @@ import ctypes
 
 import time
 
-from mesh_harness import Site, publish_stream, require_value, run_script
+from harness.case import require_condition, run_case
+from harness.sites.forwarding import ForwardingSite
+from harness.synthetic_streams import publish_stream
 
 CLIP_COUNT = 60
 
@@ -19,8 +21,8 @@ class Stream(ctypes.Structure):
     ]
 
 
-def check_behavior(checkout, is_control):
-    with Site(checkout, ["camera", "pole", "phone"]) as site:
+def detect_fault(checkout, is_control):
+    with ForwardingSite(checkout, ["camera", "pole", "phone"]) as site:
         site.link_nodes("camera", "pole")
         site.link_nodes("pole", "phone")
         site.start_nodes("camera", "pole")
@@ -28,13 +30,13 @@ def check_behavior(checkout, is_control):
         for name in names:
             publish_stream("camera", name, 1, layer_kbps=[1])
         if not is_control:
-            site.run_cli("camera", "announce", "/h/timetable", "--key", "keys/camera.key")
+            site.run_checked("camera", "announce", "/h/timetable", "--key", "keys/camera.key")
         for name in names:
             site.wait_for_name("pole", name)
         library, node = ctypes.CDLL(f"{checkout}/build/lib/libridgecast.so"), ctypes.c_void_p()
-        require_value(
+        require_condition(
             library.ridgecast_start_node(
-                site.write_config("phone").encode(), None, ctypes.byref(node)
+                site.prepare_config("phone").encode(), None, ctypes.byref(node)
             )
             == 0,
             "a node",
@@ -51,24 +53,24 @@ def check_behavior(checkout, is_control):
                     on_first_clip(visited[-1][0])
                 return True
 
-            require_value(
+            require_condition(
                 library.ridgecast_list_streams(node, b"/", visit_stream, None) == 0, "RIDGECAST_OK"
             )
             return visited
 
         def withdraw_clip(name):
             if not is_control:
-                site.run_cli("camera", "withdraw", name, "--key", "keys/camera.key")
+                site.run_checked("camera", "withdraw", name, "--key", "keys/camera.key")
             time.sleep(3)
 
-        require_value(
+        require_condition(
             names <= dict(list_streams(lambda _: None)).keys(), "every clip in an undisturbed list"
         )
         visited = list_streams(withdraw_clip)
         library.ridgecast_stop_node(node)
         missing, live = names - dict(visited).keys(), [name for name, is_live in visited if is_live]
         print(f"active clips that were not visited: {missing}; listed with is_live: {live}")
-        return not missing and not live
+        return bool(missing) or bool(live)
 
 
-run_script(check_behavior)
+run_case(detect_fault)

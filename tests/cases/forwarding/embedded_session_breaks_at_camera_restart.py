@@ -10,7 +10,8 @@ import struct
 import subprocess
 import time
 
-from mesh_harness import Site, require_value, run_script, wait_until
+from harness.case import require_condition, run_case, wait_until
+from harness.sites.forwarding import ForwardingSite
 
 FEED_NAME = "/h/live/main"
 MAX_STEP_S = 60
@@ -42,8 +43,8 @@ def read_decode_times(path):
     ]
 
 
-def check_behavior(checkout, is_control):
-    with Site(checkout, ["camera", "pole", "phone"]) as site:
+def detect_fault(checkout, is_control):
+    with ForwardingSite(checkout, ["camera", "pole", "phone"]) as site:
         site.link_nodes("camera", "pole")
         site.link_nodes("pole", "phone")
         subprocess.run(
@@ -81,11 +82,11 @@ def check_behavior(checkout, is_control):
         site.wait_for_name("pole", FEED_NAME)
         time.sleep(12)
         watch_process = site.spawn_process(
-            ["./watch", site.write_config("phone"), FEED_NAME],
+            ["./watch", site.prepare_config("phone"), FEED_NAME],
             stdout=open("output.mp4", "wb"),
             stderr=open("watch.log", "w"),
         )
-        require_value(
+        require_condition(
             wait_until(lambda: len(read_decode_times("output.mp4")) >= 5, 30),
             "5 fragments from examples/watch.c",
         )
@@ -97,7 +98,7 @@ def check_behavior(checkout, is_control):
             40,
         )
         decode_times = read_decode_times("output.mp4")
-        require_value(
+        require_condition(
             len(decode_times) >= 9 or watch_process.poll() is not None,
             f"9 fragments or the end of the session, got {decode_times}",
         )
@@ -110,10 +111,10 @@ def check_behavior(checkout, is_control):
             ),
         )
         print("decode times (s):", *(f"{decode_time:.0f}" for decode_time in decode_times))
-        return all(
+        return not all(
             0 < later - earlier <= MAX_STEP_S
             for earlier, later in zip(decode_times, decode_times[1:])
         )
 
 
-run_script(check_behavior)
+run_case(detect_fault)

@@ -10,7 +10,10 @@ Usage: SCRIPT CHECKOUT [--control]. In the control the last three phones ask for
 import os
 import time
 
-from mesh_harness import LiveFeed, Site, Viewer, publish_stream, require_value, run_script
+from harness.case import require_condition, run_case
+from harness.sites.forwarding import ForwardingSite
+from harness.synthetic_streams import LiveFeed, publish_stream
+from harness.viewers import SessionRecorder
 
 LINK_MBPS = float(os.environ.get("LINK_MBPS", 1.15))
 LAYER_KBPS = [300]
@@ -19,7 +22,9 @@ MAX_STALL_S = 4
 
 def check_admission(checkout, kind, newcomer_count):
     phones = [f"phone{index}" for index in range(3 + newcomer_count)]
-    with Site(checkout, ["camera", "pole1", "pole2", *phones], {"pole2": "custody_mb = 0"}) as site:
+    with ForwardingSite(
+        checkout, ["camera", "pole1", "pole2", *phones], {"pole2": "custody_mb = 0"}
+    ) as site:
         site.link_nodes("camera", "pole1")
         site.link_nodes("pole1", "pole2", mbps=LINK_MBPS)
         for phone in phones:
@@ -34,10 +39,10 @@ def check_admission(checkout, kind, newcomer_count):
         time.sleep(8)
         viewers = []
         for index, phone in enumerate(phones):
-            viewers.append(Viewer(phone, f"/h/{phone}"))
+            viewers.append(SessionRecorder(phone, f"/h/{phone}"))
             time.sleep(4 if index < 2 else 8)
             if index == 2:
-                require_value(
+                require_condition(
                     all(viewer.segments and viewer.compute_stall_s() < 1 for viewer in viewers),
                     "three viewers to play without a stall",
                 )
@@ -52,10 +57,10 @@ def check_admission(checkout, kind, newcomer_count):
         )
 
 
-def check_behavior(checkout, is_control):
-    return all(
+def detect_fault(checkout, is_control):
+    return not all(
         [check_admission(checkout, kind, 0 if is_control else 3) for kind in ("clip", "live")]
     )
 
 
-run_script(check_behavior)
+run_case(detect_fault)

@@ -11,16 +11,10 @@ import contextlib
 import threading
 import time
 
-from mesh_harness import (
-    ControlClient,
-    LiveFeed,
-    NdnClient,
-    Site,
-    publish_stream,
-    require_value,
-    run_script,
-    wait_until,
-)
+from harness.case import require_condition, run_case, wait_until
+from harness.local_clients import ControlClient, NdnClient
+from harness.sites.forwarding import ForwardingSite
+from harness.synthetic_streams import LiveFeed, publish_stream
 
 CLIP_NAME, FEED_NAME = "/h/replay/goal", "/h/live/main"
 SEGMENT_COUNT = 8
@@ -42,9 +36,9 @@ def repeat_interests(node, versioned_name, segment_numbers):
             time.sleep(1)
 
 
-def check_behavior(checkout, is_control):
+def detect_fault(checkout, is_control):
     poles = [f"pole{index}" for index in range(5)]
-    with Site(
+    with ForwardingSite(
         checkout, ["camera", "camera-crew", *poles], dict.fromkeys(poles[3:], "custody_mb = 0")
     ) as site:
         for first, second in [
@@ -55,7 +49,7 @@ def check_behavior(checkout, is_control):
             site.link_nodes(first, second)
         site.start_nodes()
         publish_stream("camera-crew", CLIP_NAME, SEGMENT_COUNT)
-        require_value(
+        require_condition(
             wait_until(
                 lambda: all(
                     site.get_status(pole)["custody_used_bytes"] > SEGMENT_COUNT * 750_000
@@ -92,7 +86,7 @@ def check_behavior(checkout, is_control):
             outcomes.append(reply.get("error", {}).get("code", "data"))
             time.sleep(1)
         print(f"fetches of the clip: {outcomes}\ndrops: {site.get_status('pole4')['drops']}")
-        return set(outcomes) == {"data"}
+        return set(outcomes) != {"data"}
 
 
-run_script(check_behavior)
+run_case(detect_fault)

@@ -10,23 +10,17 @@ import contextlib
 import threading
 import time
 
-from mesh_harness import (
-    ControlClient,
-    Site,
-    create_layers,
-    enter_network_namespace,
-    require_value,
-    run_script,
-    wait_until,
-)
+from harness.case import require_condition, run_case, wait_until
+from harness.local_clients import ControlClient
+from harness.sites.forwarding import ForwardingSite
+from harness.synthetic_streams import create_layers
 
 LAYER_KBPS, NAME, SEGMENT_COUNT = [30, 45, 75, 150], "/h/live", 12
 
 
-def check_behavior(checkout, is_control):
-    enter_network_namespace()
+def detect_fault(checkout, is_control):
     nodes = ["camera", "pole1", "pole2", "pole3", "pole4", "pole5"]
-    with Site(checkout, nodes, dict.fromkeys(nodes[4:], "custody_mb = 0")) as site:
+    with ForwardingSite(checkout, nodes, dict.fromkeys(nodes[4:], "custody_mb = 0")) as site:
         for pair in zip(nodes, nodes[1:]):
             site.link_nodes(*pair)
         site.start_nodes()
@@ -34,7 +28,7 @@ def check_behavior(checkout, is_control):
         client.start_publication(NAME, "live", LAYER_KBPS)
         for number in range(SEGMENT_COUNT):
             client.get_result("append_segment", create_layers(NAME, number, LAYER_KBPS))
-        require_value(
+        require_condition(
             wait_until(
                 lambda: client.get_result("get_publication_status")["fully_acknowledged_count"]
                 == SEGMENT_COUNT,
@@ -58,7 +52,7 @@ def check_behavior(checkout, is_control):
             return reply.get("error", {}).get("code", outcome)
 
         for number in range(SEGMENT_COUNT):
-            require_value(fetch_segment(number, 1) == "data", "a base layer")
+            require_condition(fetch_segment(number, 1) == "data", "a base layer")
         site.stop_nodes("camera")
 
         def request_missing_segment(segment):
@@ -91,10 +85,9 @@ def check_behavior(checkout, is_control):
             "20",
             "--timeout",
             "25",
-            must_succeed=False,
         )
         print("get --raw: exit", download.returncode, *download.errors.splitlines()[-1:])
-        return set(outcomes) == {"data"}
+        return set(outcomes) != {"data"}
 
 
-run_script(check_behavior)
+run_case(detect_fault)

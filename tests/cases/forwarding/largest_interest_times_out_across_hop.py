@@ -7,16 +7,10 @@ Expected: it reaches the stock producer. Control: 8,700 bytes.
 import io
 import os
 
-from mesh_harness import (
-    NdnClient,
-    Site,
-    encode_element,
-    encode_name,
-    read_elements,
-    require_value,
-    run_script,
-    wait_until,
-)
+from harness.case import require_condition, run_case, wait_until
+from harness.local_clients import NdnClient
+from harness.sites.forwarding import ForwardingSite
+from harness.tlv import encode_element, encode_name, read_elements
 
 PREFIX = "/h/timetable"
 
@@ -31,18 +25,19 @@ def register_prefix(producer):
     producer.connection.sendall(
         encode_element(5, encode_element(7, components) + encode_element(10, os.urandom(4)))
     )
-    require_value(producer.read_reply()[0] == "data", "a response to rib/register")
+    require_condition(producer.read_reply()[0] == "data", "a response to rib/register")
 
 
-def check_behavior(checkout, is_control):
-    with Site(checkout, ["camera", "pole1", "pole2"]) as site:
+def detect_fault(checkout, is_control):
+    with ForwardingSite(checkout, ["camera", "pole1", "pole2"]) as site:
         site.link_nodes("camera", "pole1")
         site.link_nodes("pole1", "pole2")
         site.start_nodes()
-        site.run_cli("camera", "announce", PREFIX, "--key", "keys/camera.key")
+        site.run_checked("camera", "announce", PREFIX, "--key", "keys/camera.key")
         site.wait_for_name("pole2", PREFIX)
-        require_value(
-            wait_until(lambda: site.has_route("pole2", "camera")), "a route to the producer's node"
+        require_condition(
+            wait_until(lambda: site.has_route("pole2", "camera"), 15),
+            "a route to the producer's node",
         )
         with NdnClient("camera") as producer, NdnClient("pole2") as consumer:
             register_prefix(producer)
@@ -54,17 +49,17 @@ def check_behavior(checkout, is_control):
                 for size in range(packet_size - 100, packet_size)
             )
             packet = next(packet for packet in packets if len(packet) >= packet_size)
-            require_value(len(packet) == packet_size, f"an Interest of {packet_size} bytes")
+            require_condition(len(packet) == packet_size, f"an Interest of {packet_size} bytes")
             consumer.connection.sendall(packet)
             try:
-                return next(producer.packets)[0] == 5
+                return next(producer.elements)[0] != 5
             except TimeoutError:
                 print(
                     "the consumer got:",
                     consumer.read_reply(),
                     [site.get_status(node)["counters"] for node in site.nodes],
                 )
-                return False
+                return True
 
 
-run_script(check_behavior)
+run_case(detect_fault)

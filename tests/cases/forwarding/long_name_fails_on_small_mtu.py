@@ -3,21 +3,23 @@
 tunnel with `mtu = 576`.
 Expected: the clip is published. Control: the default MTU.
 """
-from mesh_harness import Site, SetupError, publish_stream, run_script
+from harness.case import SetupError, run_case
+from harness.sites.forwarding import ForwardingSite
+from harness.synthetic_streams import publish_stream
 
 NAME = "/h/" + "n" * 230
 
 
-def check_behavior(checkout, is_control):
-    with Site(checkout, ["camera", "pole1"]) as site:
+def detect_fault(checkout, is_control):
+    with ForwardingSite(checkout, ["camera", "pole1"]) as site:
         site.link_nodes("camera", "pole1", **({} if is_control else {"mtu": 576}))
         site.start_nodes()
         publish_stream("camera", "/h/short", 1)
         try:
-            return bool(publish_stream("camera", NAME, 1))
+            return not publish_stream("camera", NAME, 1)
         except SetupError as error:
             print(error)
-            return False
+            return True
 
 
-run_script(check_behavior)
+run_case(detect_fault)

@@ -9,24 +9,20 @@ import contextlib
 import threading
 import time
 
-from mesh_harness import (
-    ControlClient,
-    Site,
-    create_layers,
-    enter_network_namespace,
-    require_value,
-    run_script,
-    wait_until,
-)
+from harness.case import require_condition, run_case, wait_until
+from harness.local_clients import ControlClient
+from harness.sites.forwarding import ForwardingSite
+from harness.synthetic_streams import create_layers
 
 LAYER_KBPS, NAME = [30, 45, 75, 150], "/h/live"
 OLD_POLES, NEW_POLES = ["pole1", "pole2", "pole3"], ["pole4", "pole5", "pole6"]
 
 
-def check_behavior(checkout, is_control):
-    enter_network_namespace()
+def detect_fault(checkout, is_control):
     settings = dict.fromkeys(["pole0", "pole7"], "custody_mb = 0")
-    with Site(checkout, ["camera", "pole0", "pole7", *OLD_POLES, *NEW_POLES], settings) as site:
+    with ForwardingSite(
+        checkout, ["camera", "pole0", "pole7", *OLD_POLES, *NEW_POLES], settings
+    ) as site:
         for node in ("camera", *OLD_POLES, *NEW_POLES):
             site.link_nodes("pole0", node)
         site.link_nodes("pole0", "pole7")
@@ -37,7 +33,7 @@ def check_behavior(checkout, is_control):
         def append_segments(first, end):
             for number in range(first, end):
                 client.get_result("append_segment", create_layers(NAME, number, LAYER_KBPS))
-            require_value(
+            require_condition(
                 wait_until(
                     lambda: client.get_result("get_publication_status")["fully_acknowledged_count"]
                     == end,
@@ -86,7 +82,7 @@ def check_behavior(checkout, is_control):
                 f"segment {number}: {outcomes[-1]} after {time.monotonic() - start_time:.1f} s",
                 flush=True,
             )
-        return set(outcomes) == {"data"}
+        return set(outcomes) != {"data"}
 
 
-run_script(check_behavior)
+run_case(detect_fault)

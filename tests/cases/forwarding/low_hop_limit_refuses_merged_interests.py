@@ -12,16 +12,10 @@ import os
 import subprocess
 import time
 
-from mesh_harness import (
-    NdnClient,
-    Site,
-    encode_element,
-    encode_name,
-    read_elements,
-    require_value,
-    run_script,
-    wait_until,
-)
+from harness.case import require_condition, run_case, wait_until
+from harness.local_clients import NdnClient
+from harness.sites.forwarding import ForwardingSite
+from harness.tlv import encode_element, encode_name, read_elements
 
 PREFIX = "/h/timetable"
 DATA_NAME = f"{PREFIX}/today"
@@ -55,26 +49,27 @@ def register_prefix(producer):
     producer.connection.sendall(
         encode_element(5, encode_element(7, components) + encode_element(10, os.urandom(4)))
     )
-    require_value(producer.read_reply()[0] == "data", "a response to rib/register")
+    require_condition(producer.read_reply()[0] == "data", "a response to rib/register")
 
 
-def check_behavior(checkout, is_control):
-    with Site(checkout, ["camera", "pole1", "pole2"]) as site:
+def detect_fault(checkout, is_control):
+    with ForwardingSite(checkout, ["camera", "pole1", "pole2"]) as site:
         site.link_nodes("camera", "pole1")
         site.link_nodes("pole1", "pole2")
         site.start_nodes()
-        site.run_cli("camera", "announce", PREFIX, "--key", "keys/camera.key")
+        site.run_checked("camera", "announce", PREFIX, "--key", "keys/camera.key")
         site.wait_for_name("pole2", PREFIX)
-        require_value(
-            wait_until(lambda: site.has_route("pole2", "camera")), "a route to the producer's node"
+        require_condition(
+            wait_until(lambda: site.has_route("pole2", "camera"), 15),
+            "a route to the producer's node",
         )
         with NdnClient("camera") as producer, NdnClient("pole2") as first, NdnClient(
             "pole2"
         ) as second:
             register_prefix(producer)
             first.send_interest(DATA_NAME)
-            require_value(
-                next(producer.packets)[0] == 5, "the first Interest to reach the producer"
+            require_condition(
+                next(producer.elements)[0] == 5, "the first Interest to reach the producer"
             )
             time.sleep(0.5)
             second.connection.sendall(
@@ -89,7 +84,7 @@ def check_behavior(checkout, is_control):
             producer.connection.sendall(sign_data(DATA_NAME, b"21:30"))
             kind, value = first.read_reply()
             print(f"the first consumer got: {kind} {value[21] if kind == 'data' else value}")
-            return kind == "data"
+            return kind != "data"
 
 
-run_script(check_behavior)
+run_case(detect_fault)

@@ -10,7 +10,11 @@ the Interests have expired. Control: one client.
 import contextlib
 import threading
 import time
-from mesh_harness import LiveFeed, NdnClient, Site, Viewer, require_value, run_script, wait_until
+from harness.case import require_condition, run_case, wait_until
+from harness.local_clients import NdnClient
+from harness.sites.forwarding import ForwardingSite
+from harness.synthetic_streams import LiveFeed
+from harness.viewers import SessionRecorder
 
 NAME = "/h/live/main"
 
@@ -29,15 +33,15 @@ def repeat_interests(versioned_name, first_segment, stop_event):
                 client.send_interest(f"{versioned_name}/seq={segment}")
 
 
-def check_behavior(checkout, is_control):
-    with Site(checkout, ["camera", "pole1", "pole2"]) as site:
+def detect_fault(checkout, is_control):
+    with ForwardingSite(checkout, ["camera", "pole1", "pole2"]) as site:
         site.link_nodes("camera", "pole1")
         site.link_nodes("pole1", "pole2")
         site.start_nodes()
         LiveFeed("camera", NAME)
         versioned_name = site.wait_for_name("pole2", NAME)["versioned_name"]
-        viewer, stop_event = Viewer("pole2", NAME), threading.Event()
-        require_value(wait_until(lambda: len(viewer.segments) > 3, 20), "the viewer to play")
+        viewer, stop_event = SessionRecorder("pole2", NAME), threading.Event()
+        require_condition(wait_until(lambda: len(viewer.segments) > 3, 20), "the viewer to play")
         initial_stall_s = viewer.compute_stall_s()
         for index in range(1 if is_control else 6):
             threading.Thread(
@@ -59,7 +63,7 @@ def check_behavior(checkout, is_control):
         is_drained = wait_until(
             lambda: site.get_status("camera")["usage"]["pending_count"] < 10, 12
         )
-        return stall_s < 3 and is_capped and bool(is_drained)
+        return stall_s >= 3 or not is_capped or not is_drained
 
 
-run_script(check_behavior)
+run_case(detect_fault)

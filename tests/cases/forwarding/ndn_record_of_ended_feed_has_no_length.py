@@ -10,14 +10,17 @@ import signal
 import subprocess
 import time
 
-from mesh_harness import Site, express_interest, read_elements, require_value, run_script
+from harness.case import require_condition, run_case
+from harness.local_clients import express_interest
+from harness.sites.forwarding import ForwardingSite
+from harness.tlv import read_elements
 
 FEED_NAME = "/h/live/main"
 CONTENT_TYPE, SEGMENT_COUNT_TYPE = 21, 136
 
 
-def check_behavior(checkout, is_control):
-    with Site(checkout, ["camera", "pole"]) as site:
+def detect_fault(checkout, is_control):
+    with ForwardingSite(checkout, ["camera", "pole"]) as site:
         site.link_nodes("camera", "pole")
         site.start_nodes()
         source = "-f lavfi -i testsrc=size=160x96:rate=30:duration=2 -pix_fmt yuv420p input.y4m"
@@ -34,8 +37,8 @@ def check_behavior(checkout, is_control):
         # The daemon ends the feed 30 s after its start.
         time.sleep(40)
         outcome, fields = express_interest("pole", f"{FEED_NAME}/32=metadata", is_discovery=True)
-        require_value(outcome == "data", "a record")
-        return SEGMENT_COUNT_TYPE in dict(read_elements(io.BytesIO(fields[CONTENT_TYPE])))
+        require_condition(outcome == "data", "a record")
+        return SEGMENT_COUNT_TYPE not in dict(read_elements(io.BytesIO(fields[CONTENT_TYPE])))
 
 
-run_script(check_behavior)
+run_case(detect_fault)

@@ -6,16 +6,10 @@ Usage: SCRIPT CHECKOUT [--control]. In the control the feed is withdrawn and doe
 
 import time
 
-from mesh_harness import (
-    ControlClient,
-    LiveFeed,
-    Site,
-    create_layers,
-    express_interest,
-    require_value,
-    run_script,
-    wait_until,
-)
+from harness.case import require_condition, run_case, wait_until
+from harness.local_clients import ControlClient, express_interest
+from harness.sites.forwarding import ForwardingSite
+from harness.synthetic_streams import LiveFeed, create_layers
 
 FEED_NAME = "/h/live/main"
 RETENTION_S = 10
@@ -46,20 +40,20 @@ def read_base_layer(node, versioned_name):
     return payload, (kind, value)
 
 
-def check_behavior(checkout, is_control):
-    with Site(checkout, ["camera", "pole"]) as site:
+def detect_fault(checkout, is_control):
+    with ForwardingSite(checkout, ["camera", "pole"]) as site:
         site.link_nodes("camera", "pole")
         site.start_nodes()
         LiveFeed("camera", FEED_NAME, retention_s=None if is_control else RETENTION_S)
         versioned_name = site.wait_for_name("pole", FEED_NAME)["versioned_name"]
         expected_payload = create_layers(FEED_NAME, 0)[0]
-        require_value(
+        require_condition(
             read_base_layer("pole", versioned_name)[0] == expected_payload,
             "segment 0 before its expiry",
         )
         if is_control:
-            site.run_cli("camera", "withdraw", FEED_NAME, "--key", "keys/camera.key")
-        require_value(
+            site.run_checked("camera", "withdraw", FEED_NAME, "--key", "keys/camera.key")
+        require_condition(
             wait_until(lambda: is_segment_refused("pole", versioned_name), 40, 1),
             "fetch_segment to refuse segment 0",
         )
@@ -69,7 +63,7 @@ def check_behavior(checkout, is_control):
             "15 s after fetch_segment began to answer `withdrawn`, the NDN socket served"
             f" {len(payload)} of {len(expected_payload)} bytes, then {last_reply}"
         )
-        return not payload
+        return bool(payload)
 
 
-run_script(check_behavior)
+run_case(detect_fault)

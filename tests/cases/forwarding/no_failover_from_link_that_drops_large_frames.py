@@ -8,15 +8,20 @@ Usage: SCRIPT CHECKOUT [--control]. In the control the link drops all datagrams.
 
 import time
 
-from mesh_harness import LiveFeed, Site, Viewer, require_value, run_script, wait_until
+from harness.case import require_condition, run_case, wait_until
+from harness.sites.forwarding import ForwardingSite
+from harness.synthetic_streams import LiveFeed
+from harness.viewers import SessionRecorder
 
 FEED_NAME = "/h/live/main"
 RESUME_TIMEOUT_S = 45
 
 
-def check_behavior(checkout, is_control):
+def detect_fault(checkout, is_control):
     relays = ["pole1", "pole2"]
-    with Site(checkout, ["camera", "pole0", *relays, "pole3"], {"pole3": "custody_mb = 0"}) as site:
+    with ForwardingSite(
+        checkout, ["camera", "pole0", *relays, "pole3"], {"pole3": "custody_mb = 0"}
+    ) as site:
         site.link_nodes("camera", "pole0")
         links = []
         for relay in relays:
@@ -25,8 +30,8 @@ def check_behavior(checkout, is_control):
         site.start_nodes()
         LiveFeed("camera", FEED_NAME)
         site.wait_for_name("pole3", FEED_NAME)
-        viewer = Viewer("pole3", FEED_NAME)
-        require_value(
+        viewer = SessionRecorder("pole3", FEED_NAME)
+        require_condition(
             wait_until(lambda: len(viewer.segments) >= 6, 30), "6 segments before the fault"
         )
         start_byte_counts = {link: link.byte_counts[0] for link in links}
@@ -41,7 +46,7 @@ def check_behavior(checkout, is_control):
             f"last segment {time.monotonic() - viewer.segments[-1][0]:.0f} s ago,"
             f" outcome={viewer.outcome}"
         )
-        return bool(has_resumed)
+        return not has_resumed
 
 
-run_script(check_behavior)
+run_case(detect_fault)

@@ -10,27 +10,21 @@ Harness: tests/cases/forwarding.
 import itertools
 import time
 
-from mesh_harness import (
-    ControlClient,
-    Site,
-    create_layers,
-    enter_network_namespace,
-    require_value,
-    run_script,
-    wait_until,
-)
+from harness.case import require_condition, run_case, wait_until
+from harness.local_clients import ControlClient
+from harness.sites.forwarding import ForwardingSite
+from harness.synthetic_streams import create_layers
 
 LAYER_KBPS = [30, 45, 75, 150]
 OLD_POLES, NEW_POLES = ["pole1", "pole2", "pole3"], ["pole4", "pole5", "pole6"]
 
 
-def check_behavior(checkout, is_control):
-    enter_network_namespace()
+def detect_fault(checkout, is_control):
     settings = {
         "camera": "" if is_control else "custody_mb = 2\ncache_mb = 1",
         "pole0": "custody_mb = 0\ncache_mb = 1",
     }
-    with Site(checkout, ["camera", "pole0", *OLD_POLES, *NEW_POLES], settings) as site:
+    with ForwardingSite(checkout, ["camera", "pole0", *OLD_POLES, *NEW_POLES], settings) as site:
         for node in ("camera", *OLD_POLES, *NEW_POLES):
             site.link_nodes("pole0", node)
         site.start_nodes("camera", "pole0", *OLD_POLES)
@@ -51,7 +45,7 @@ def check_behavior(checkout, is_control):
             }
 
         append_segments(20, 0.1)
-        require_value(
+        require_condition(
             wait_until(lambda: get_status()["fully_acknowledged_count"] == 20, 50),
             "20 acknowledged",
         )
@@ -65,7 +59,7 @@ def check_behavior(checkout, is_control):
             lambda: get_status()["is_safe_to_leave"] or get_status().get("lost_count"), 60
         )
         print(get_status())
-        return bool(has_result)
+        return not has_result
 
 
-run_script(check_behavior)
+run_case(detect_fault)

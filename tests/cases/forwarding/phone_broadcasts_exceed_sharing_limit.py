@@ -10,15 +10,11 @@ Usage: SCRIPT CHECKOUT [--control]. The control has one viewer, which is served 
 import os
 import time
 
-from mesh_harness import (
-    Bridge,
-    Site,
-    Viewer,
-    enter_network_namespace,
-    publish_stream,
-    require_value,
-    run_script,
-)
+from harness.case import require_condition, run_case
+from harness.network import Bridge
+from harness.sites.forwarding import ForwardingSite
+from harness.synthetic_streams import publish_stream
+from harness.viewers import SessionRecorder
 
 CLIP_NAME = "/h/replay/goal"
 SHARING_KBPS = int(os.environ.get("SHARING_KBPS", 200))
@@ -26,13 +22,12 @@ VIEWER_COUNT = int(os.environ.get("VIEWER_COUNT", 8))
 MEASUREMENT_S = 30
 
 
-def check_behavior(checkout, is_control):
-    enter_network_namespace()
+def detect_fault(checkout, is_control):
     viewer_nodes = [f"phone{index}" for index in range(1 if is_control else VIEWER_COUNT)]
     settings = {"holder": f"sharing_kbps = {SHARING_KBPS}"} | dict.fromkeys(
         viewer_nodes, "sharing_kbps = 0"
     )
-    with Site(checkout, ["camera", "pole", "holder", *viewer_nodes], settings) as site:
+    with ForwardingSite(checkout, ["camera", "pole", "holder", *viewer_nodes], settings) as site:
         backbone, access = Bridge(site, "mesh0"), Bridge(site, "wlan0")
         for node in ("camera", "pole"):
             backbone.add_node(node, "backbone")
@@ -41,12 +36,12 @@ def check_behavior(checkout, is_control):
         site.start_nodes("camera", "pole", "holder")
         publish_stream("camera", CLIP_NAME, 20)
         site.wait_for_name("holder", CLIP_NAME)
-        site.run_cli("holder", "get", CLIP_NAME, "--raw", "output")
+        site.run_checked("holder", "get", CLIP_NAME, "--raw", "output")
         site.stop_nodes("camera", "pole")
         site.start_nodes(*viewer_nodes)
         time.sleep(4)
         start_byte_count, start_time = access.read_sent_bytes("holder"), time.monotonic()
-        viewers = [Viewer(node, CLIP_NAME) for node in viewer_nodes]
+        viewers = [SessionRecorder(node, CLIP_NAME) for node in viewer_nodes]
         time.sleep(MEASUREMENT_S)
         sent_kbps = (
             8e-3
@@ -55,7 +50,7 @@ def check_behavior(checkout, is_control):
         )
         for viewer in viewers:
             print(viewer.format_history())
-        require_value(
+        require_condition(
             sent_kbps > SHARING_KBPS / 4,
             f"the holder to serve the clip, but it sent {sent_kbps:.0f} kbit/s",
         )
@@ -63,7 +58,7 @@ def check_behavior(checkout, is_control):
             f"{len(viewers)} viewers: the holder sent {sent_kbps:.0f} kbit/s with sharing_kbps ="
             f" {SHARING_KBPS}"
         )
-        return sent_kbps <= 1.03 * SHARING_KBPS
+        return sent_kbps > 1.03 * SHARING_KBPS
 
 
-run_script(check_behavior)
+run_case(detect_fault)

@@ -3,11 +3,14 @@
 import subprocess
 import time
 
-from mesh_harness import Site, require_value, run_script
+from harness.case import require_condition, run_case
+from harness.sites.forwarding import ForwardingSite
 
 
-def check_behavior(checkout, is_control):
-    with Site(checkout, ["camera", "camera2", "pole1", "pole2", "pole3", "phone"]) as site:
+def detect_fault(checkout, is_control):
+    with ForwardingSite(
+        checkout, ["camera", "camera2", "pole1", "pole2", "pole3", "phone"]
+    ) as site:
         for link in (
             ("camera", "pole1"),
             ("camera2", "pole1"),
@@ -23,9 +26,9 @@ def check_behavior(checkout, is_control):
             check=True,
         )
         for camera in ("camera", "camera2", "camera"):
-            site.run_cli(camera, "publish", "/h/live", "a.y4m", "--live", "--preset", "light")
+            site.run_checked(camera, "publish", "/h/live", "a.y4m", "--live", "--preset", "light")
             time.sleep(1)
-        site.run_cli("pole1", "revoke", "keys/camera2.cert")
+        site.run_checked("pole1", "revoke", "keys/camera2.cert")
         time.sleep(2)
         statuses = []
         for command in ("get", "export"):
@@ -36,12 +39,11 @@ def check_behavior(checkout, is_control):
                 "--copy",
                 "-o",
                 f"{command}.mkv",
-                must_succeed=False,
             )
             print(f"{command}: exit {process.returncode}: {process.output.strip()}")
             statuses.append(process.returncode)
-        require_value(set(statuses) <= {0, 3}, "a file from both commands")
-        return statuses == [3, 3]
+        require_condition(set(statuses) <= {0, 3}, "a file from both commands")
+        return statuses != [3, 3]
 
 
-run_script(check_behavior)
+run_case(detect_fault)

@@ -7,7 +7,10 @@ Usage: SCRIPT CHECKOUT [--control]. In the control the first peer holds nothing 
 
 import time
 
-from mesh_harness import Bridge, Site, enter_network_namespace, publish_stream, run_script
+from harness.case import run_case
+from harness.network import Bridge
+from harness.sites.forwarding import ForwardingSite
+from harness.synthetic_streams import publish_stream
 
 FIRST_CLIP_NAME, CLIP_NAME = "/h/replay/first", "/h/replay/goal"
 ATTEMPT_COUNT = 5
@@ -15,13 +18,14 @@ ATTEMPT_COUNT = 5
 
 def download_clip(site, node, name, *options, must_succeed=True):
     output_directory = f"{node}-{name.rpartition('/')[2]}"
-    return site.run_cli(
-        node, "get", name, "--raw", output_directory, *options, must_succeed=must_succeed
-    )
+    run_command = site.run_checked if must_succeed else site.run_cli
+    return run_command(node, "get", name, "--raw", output_directory, *options)
 
 
 def check_download(checkout, is_control, attempt_index):
-    with Site(checkout, ["camera", "pole", "base-holder", "full-holder", "requester"]) as site:
+    with ForwardingSite(
+        checkout, ["camera", "pole", "base-holder", "full-holder", "requester"]
+    ) as site:
         backbone, access = Bridge(site, f"mesh{attempt_index}"), Bridge(
             site, f"wlan{attempt_index}"
         )
@@ -47,9 +51,8 @@ def check_download(checkout, is_control, attempt_index):
         return download.returncode == 0
 
 
-def check_behavior(checkout, is_control):
-    enter_network_namespace()
-    return all(check_download(checkout, is_control, index) for index in range(ATTEMPT_COUNT))
+def detect_fault(checkout, is_control):
+    return not all(check_download(checkout, is_control, index) for index in range(ATTEMPT_COUNT))
 
 
-run_script(check_behavior)
+run_case(detect_fault)

@@ -6,23 +6,18 @@ Usage: SCRIPT CHECKOUT [--control]. In the control the interface returns with it
 
 import time
 
-from mesh_harness import (
-    Bridge,
-    LiveFeed,
-    Site,
-    Viewer,
-    enter_network_namespace,
-    require_value,
-    run_script,
-    wait_until,
-)
+from harness.case import require_condition, run_case, wait_until
+from harness.network import Bridge
+from harness.sites.forwarding import ForwardingSite
+from harness.synthetic_streams import LiveFeed
+from harness.viewers import SessionRecorder
 
 FEED_NAME = "/h/live/main"
 RESUME_TIMEOUT_S = 45
 
 
 def check_recovery(checkout, changed_node, mac_generation):
-    with Site(checkout, ["camera", "pole", "phone"]) as site:
+    with ForwardingSite(checkout, ["camera", "pole", "phone"]) as site:
         backbone, access = Bridge(site, f"b{changed_node}"), Bridge(site, f"a{changed_node}")
         for node in ("camera", "pole"):
             backbone.add_node(node, "backbone")
@@ -31,8 +26,8 @@ def check_recovery(checkout, changed_node, mac_generation):
         site.start_nodes()
         LiveFeed("camera", FEED_NAME)
         site.wait_for_name("phone", FEED_NAME)
-        viewer = Viewer("phone", FEED_NAME)
-        require_value(
+        viewer = SessionRecorder("phone", FEED_NAME)
+        require_condition(
             wait_until(lambda: len(viewer.segments) >= 3, 20), "3 segments before the fault"
         )
         access.delete_interface(changed_node)
@@ -47,24 +42,23 @@ def check_recovery(checkout, changed_node, mac_generation):
             f"{changed_node}'s interface: {len(viewer.segments) - delivered_count} segments in the "
             f"{time.monotonic() - returned_at:.0f} s after its return"
         )
-        new_viewer = Viewer("phone", FEED_NAME)
+        new_viewer = SessionRecorder("phone", FEED_NAME)
         wait_until(lambda: new_viewer.segments or new_viewer.outcome, 12)
         print(
             f"  a new session: {new_viewer.format_history()}\n  pole's drops:"
             f" {site.get_status('pole')['drops']}"
         )
-        require_value(
+        require_condition(
             open(f"{changed_node}.log").read().count(f"interface {access.name} is up") >= 2,
             "the daemon to reopen the interface",
         )
         return bool(has_resumed)
 
 
-def check_behavior(checkout, is_control):
-    enter_network_namespace()
-    return all(
+def detect_fault(checkout, is_control):
+    return not all(
         [check_recovery(checkout, node, 0 if is_control else 1) for node in ("phone", "pole")]
     )
 
 
-run_script(check_behavior)
+run_case(detect_fault)

@@ -7,26 +7,19 @@ Harness: tests/cases/forwarding.
 """
 import time
 
-from mesh_harness import (
-    Bridge,
-    ControlClient,
-    LiveFeed,
-    Site,
-    Viewer,
-    enter_network_namespace,
-    publish_stream,
-    require_value,
-    run_script,
-    wait_until,
-)
+from harness.case import require_condition, run_case, wait_until
+from harness.local_clients import ControlClient
+from harness.network import Bridge
+from harness.sites.forwarding import ForwardingSite
+from harness.synthetic_streams import LiveFeed, publish_stream
+from harness.viewers import SessionRecorder
 
 FEED_NAME, CLIP_NAME, LAYER_KBPS = "/h/live/main", "/h/replay/goal", [30, 45, 75, 150]
 
 
-def check_behavior(checkout, is_control):
-    enter_network_namespace()
+def detect_fault(checkout, is_control):
     poles = ["pole1", "pole2"]
-    with Site(
+    with ForwardingSite(
         checkout, ["camera1", "camera2", *poles, "phone"], dict.fromkeys(poles, "custody_mb = 0")
     ) as site:
         backbone, access = Bridge(site, "mesh0"), Bridge(site, "wlan0")
@@ -42,8 +35,8 @@ def check_behavior(checkout, is_control):
             site.wait_for_name(pole, CLIP_NAME)
         site.stop_nodes("camera2")
         site.wait_for_name("phone", FEED_NAME)
-        viewer = Viewer("phone", FEED_NAME)
-        require_value(
+        viewer = SessionRecorder("phone", FEED_NAME)
+        require_condition(
             wait_until(lambda: len(viewer.segments) >= 4, 30), "4 segments before the fault"
         )
         start_byte_counts = {pole: access.read_sent_bytes(pole) for pole in poles}
@@ -71,7 +64,7 @@ def check_behavior(checkout, is_control):
         arrivals.append(time.monotonic())
         longest_gap_s = max(later - earlier for earlier, later in zip(arrivals, arrivals[1:]))
         print(viewer.format_history(), f"\nlongest gap between segments: {longest_gap_s:.1f} s")
-        return longest_gap_s < 6
+        return longest_gap_s >= 6
 
 
-run_script(check_behavior)
+run_case(detect_fault)

@@ -8,12 +8,14 @@ AREA: forwarding. Usage: SCRIPT CHECKOUT [--control]. In the control the phone s
 
 import time
 
-from mesh_harness import ControlClient, Site, express_interest, publish_stream
-from mesh_harness import require_value, run_script
+from harness.case import require_condition, run_case
+from harness.local_clients import ControlClient, express_interest
+from harness.sites.forwarding import ForwardingSite
+from harness.synthetic_streams import publish_stream
 
 
-def check_behavior(checkout, is_control):
-    with Site(checkout, ["camera", "pole", "phone"]) as site:
+def detect_fault(checkout, is_control):
+    with ForwardingSite(checkout, ["camera", "pole", "phone"]) as site:
         site.link_nodes("camera", "pole")
         proxy = site.link_nodes("pole", "phone", delay_s=0.001)
         site.start_nodes()
@@ -22,9 +24,9 @@ def check_behavior(checkout, is_control):
         site.wait_for_name("phone", "/h/clip")
         uris = [f"{name}/seq=0", f"{name}/seq=0/0/seg=0"]
         for uri in uris:
-            require_value(express_interest("phone", uri)[0] == "data", f"Data for {uri}")
+            require_condition(express_interest("phone", uri)[0] == "data", f"Data for {uri}")
         proxy.is_blocked = [not is_control] * 2
-        site.run_cli("pole", "withdraw", "/h/clip")
+        site.run_checked("pole", "withdraw", "/h/clip")
         time.sleep(3)
         proxy.is_blocked = [False, False]
         time.sleep(65)
@@ -36,7 +38,7 @@ def check_behavior(checkout, is_control):
             node: [express_interest(node, uri)[0] for uri in uris] for node in ("pole", "phone")
         }
         print(replies)
-        return "data" not in replies["phone"]
+        return "data" in replies["phone"]
 
 
-run_script(check_behavior)
+run_case(detect_fault)

@@ -7,26 +7,19 @@ Usage: SCRIPT CHECKOUT [--control]. In the control the pole that the phone does 
 
 import time
 
-from mesh_harness import (
-    Bridge,
-    LiveFeed,
-    Site,
-    Viewer,
-    enter_network_namespace,
-    publish_stream,
-    require_value,
-    run_script,
-    wait_until,
-)
+from harness.case import require_condition, run_case, wait_until
+from harness.network import Bridge
+from harness.sites.forwarding import ForwardingSite
+from harness.synthetic_streams import LiveFeed, publish_stream
+from harness.viewers import SessionRecorder
 
 FEED_NAME, CLIP_NAME = "/h/live/main", "/h/replay/goal"
 RESUME_TIMEOUT_S = 45
 
 
-def check_behavior(checkout, is_control):
-    enter_network_namespace()
+def detect_fault(checkout, is_control):
     custodians, access_poles = ["pole1", "pole2", "pole3"], ["pole4", "pole5"]
-    with Site(
+    with ForwardingSite(
         checkout,
         ["camera", *custodians, *access_poles, "phone"],
         dict.fromkeys(access_poles, "custody_mb = 0"),
@@ -40,8 +33,8 @@ def check_behavior(checkout, is_control):
         LiveFeed("camera", FEED_NAME)
         publish_stream("camera", CLIP_NAME, 20)
         site.wait_for_name("phone", FEED_NAME)
-        viewer = Viewer("phone", FEED_NAME)
-        require_value(
+        viewer = SessionRecorder("phone", FEED_NAME)
+        require_condition(
             wait_until(lambda: len(viewer.segments) >= 6, 30), "6 segments before the fault"
         )
         start_byte_counts = {pole: access.read_sent_bytes(pole) for pole in access_poles}
@@ -59,21 +52,19 @@ def check_behavior(checkout, is_control):
             f"last segment {time.monotonic() - viewer.segments[-1][0]:.0f} s ago,"
             f" outcome={viewer.outcome}"
         )
-        download = site.run_cli(
-            "phone", "get", CLIP_NAME, "--raw", "output", "--timeout", "10s", must_succeed=False
-        )
+        download = site.run_cli("phone", "get", CLIP_NAME, "--raw", "output", "--timeout", "10s")
         print(
             f"get of a clip in custody: exit {download.returncode}",
             *download.errors.splitlines()[-1:],
         )
         if not has_resumed:
             site.stop_nodes(used_pole)
-            require_value(
+            require_condition(
                 wait_until(lambda: len(viewer.segments) >= delivered_count + 4, 20),
                 "the other pole to serve the phone once the cut-off one is dead",
             )
             print("the session resumed when the cut-off pole was killed")
-        return bool(has_resumed)
+        return not has_resumed
 
 
-run_script(check_behavior)
+run_case(detect_fault)

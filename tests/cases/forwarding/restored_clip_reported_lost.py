@@ -9,22 +9,18 @@ error. --control leaves out the withdrawal and the restoration. Harness: tests/c
 import itertools
 import time
 
-from mesh_harness import (
-    Site,
-    enter_network_namespace,
-    publish_stream,
-    require_value,
-    run_script,
-    wait_until,
-)
+from harness.case import require_condition, run_case, wait_until
+from harness.sites.forwarding import ForwardingSite
+from harness.synthetic_streams import publish_stream
 
 LAYER_KBPS = [30, 45, 75, 150]
 OLD_POLES, NEW_POLES = ["pole1", "pole2", "pole3"], ["pole4", "pole5", "pole6"]
 
 
-def check_behavior(checkout, is_control):
-    enter_network_namespace()
-    with Site(checkout, ["camera", *OLD_POLES, *NEW_POLES], {"camera": "custody_mb = 1"}) as site:
+def detect_fault(checkout, is_control):
+    with ForwardingSite(
+        checkout, ["camera", *OLD_POLES, *NEW_POLES], {"camera": "custody_mb = 1"}
+    ) as site:
 
         def get_publication(name):
             statuses = site.get_status("camera")["publications"]
@@ -42,21 +38,23 @@ def check_behavior(checkout, is_control):
         time.sleep(4)
         for name in ("/h/first", "/h/second"):
             publish_stream("camera", name, 11, layer_kbps=LAYER_KBPS)
-            require_value(wait_until(lambda: get_publication(name)["is_safe_to_leave"], 40), name)
+            require_condition(
+                wait_until(lambda: get_publication(name)["is_safe_to_leave"], 40), name
+            )
         for link in old_links + new_links:
             link.is_blocked = [link in old_links] * 2
         time.sleep(15)
         if not is_control:
-            site.run_cli("pole1", "withdraw", "/h/first")
+            site.run_checked("pole1", "withdraw", "/h/first")
             time.sleep(3)
-            print(site.run_cli("pole1", "restore", "/h/first").output)
+            print(site.run_checked("pole1", "restore", "/h/first").output)
             time.sleep(3)
         is_safe = wait_until(lambda: get_publication("/h/first")["is_safe_to_leave"], 60)
         print({key: value for key, value in get_publication("/h/first").items() if key != "stream"})
-        print(site.run_cli("camera", "status").output)
-        site.run_cli("pole6", "get", "/h/first", "--raw", "output")
+        print(site.run_checked("camera", "status").output)
+        site.run_checked("pole6", "get", "/h/first", "--raw", "output")
         print("get --raw on pole6 saves the whole clip")
-        return bool(is_safe)
+        return not is_safe
 
 
-run_script(check_behavior)
+run_case(detect_fault)

@@ -9,7 +9,10 @@ Usage: SCRIPT CHECKOUT [--control]. The control's proxy adds no delay.
 import os
 import time
 
-from mesh_harness import Site, Viewer, publish_stream, require_value, run_script, wait_until
+from harness.case import require_condition, run_case, wait_until
+from harness.sites.forwarding import ForwardingSite
+from harness.synthetic_streams import publish_stream
+from harness.viewers import SessionRecorder
 
 CLIP_NAME = "/h/replay/goal"
 SEGMENT_COUNT = 20
@@ -19,8 +22,8 @@ LAYER_KBPS = [300, 450, 750, 1500][: int(os.environ.get("LAYER_COUNT", 1))]
 MAX_TRAFFIC_RATIO = 1.4
 
 
-def check_behavior(checkout, is_control):
-    with Site(
+def detect_fault(checkout, is_control):
+    with ForwardingSite(
         checkout, ["camera", "pole", "pole-offsite"], {"pole-offsite": "custody_mb = 0"}
     ) as site:
         site.link_nodes("camera", "pole")
@@ -30,20 +33,21 @@ def check_behavior(checkout, is_control):
         site.start_nodes()
         publish_stream("camera", CLIP_NAME, SEGMENT_COUNT, layer_kbps=LAYER_KBPS)
         site.wait_for_name("pole-offsite", CLIP_NAME)
-        require_value(
-            wait_until(lambda: site.has_route("pole-offsite", "camera")), "a route to the camera"
+        require_condition(
+            wait_until(lambda: site.has_route("pole-offsite", "camera"), 15),
+            "a route to the camera",
         )
         time.sleep(3)
         start_byte_count = uplink.byte_counts[0]
-        viewer = Viewer("pole-offsite", CLIP_NAME)
+        viewer = SessionRecorder("pole-offsite", CLIP_NAME)
         wait_until(lambda: viewer.outcome, 80)
-        require_value(
+        require_condition(
             len(viewer.segments) == SEGMENT_COUNT, f"the whole clip, got {viewer.format_history()}"
         )
         played_bytes = sum(250 * sum(LAYER_KBPS[: segment[3]]) for segment in viewer.segments)
         traffic_ratio = (uplink.byte_counts[0] - start_byte_count) / played_bytes
         print(f"{played_bytes} bytes played; {traffic_ratio:.2f} times as many crossed the tunnel")
-        return traffic_ratio <= MAX_TRAFFIC_RATIO
+        return traffic_ratio > MAX_TRAFFIC_RATIO
 
 
-run_script(check_behavior)
+run_case(detect_fault)

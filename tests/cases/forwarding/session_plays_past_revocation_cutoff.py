@@ -3,19 +3,15 @@
 segments after its cutoff."""
 import time
 
-from mesh_harness import (
-    ControlClient,
-    LiveFeed,
-    Site,
-    Viewer,
-    require_value,
-    run_script,
-    wait_until,
-)
+from harness.case import require_condition, run_case, wait_until
+from harness.local_clients import ControlClient
+from harness.sites.forwarding import ForwardingSite
+from harness.synthetic_streams import LiveFeed
+from harness.viewers import SessionRecorder
 
 
-def check_behavior(checkout, is_control):
-    with Site(checkout, ["camera", "pole1", "pole2", "pole3"]) as site:
+def detect_fault(checkout, is_control):
+    with ForwardingSite(checkout, ["camera", "pole1", "pole2", "pole3"]) as site:
         for pole in ("pole1", "pole2", "pole3"):
             site.link_nodes("camera", pole)
         site.link_nodes("pole1", "pole2")
@@ -27,13 +23,16 @@ def check_behavior(checkout, is_control):
         cutoff = time.strftime("%Y-%m-%d %H:%M:%S UTC", time.gmtime())
         time.sleep(36)
         feed.finish_feed()
-        require_value(
-            wait_until(lambda: site.wait_for_name("pole1", name)["segment_count"]), "the feed's end"
+        require_condition(
+            wait_until(lambda: site.wait_for_name("pole1", name)["segment_count"], 15),
+            "the feed's end",
         )
 
         def revoke_key():
             print(
-                site.run_cli("pole1", "revoke", "keys/camera.cert", "--keep-before", cutoff).output
+                site.run_checked(
+                    "pole1", "revoke", "keys/camera.cert", "--keep-before", cutoff
+                ).output
             )
             time.sleep(2)
 
@@ -51,14 +50,16 @@ def check_behavior(checkout, is_control):
 
         if is_control:
             revoke_key()
-        viewer, client = Viewer("pole1", "/h/live"), ControlClient("pole1")
-        require_value(is_served(client, 0) and wait_until(lambda: viewer.segments), "segment 0")
+        viewer, client = SessionRecorder("pole1", "/h/live"), ControlClient("pole1")
+        require_condition(
+            is_served(client, 0) and wait_until(lambda: viewer.segments, 15), "segment 0"
+        )
         if not is_control:
             revoke_key()
         # A session delivers a few seconds ahead, which no later revocation can recall.
         earlier_count = 0 if is_control else len(viewer.segments)
         kept_count = site.wait_for_name("pole1", name)["segment_count"]
-        require_value(
+        require_condition(
             kept_count < 12 and not is_served(ControlClient("pole1"), 17),
             "a cutoff before segment 12",
         )
@@ -71,10 +72,10 @@ def check_behavior(checkout, is_control):
         print("session:", viewer.format_history())
         later_numbers = [segment[2] for segment in viewer.segments[earlier_count:]]
         return (
-            not is_voided_segment_served
-            and viewer.outcome is not None
-            and all(number < kept_count for number in later_numbers)
+            bool(is_voided_segment_served)
+            or viewer.outcome is None
+            or not all(number < kept_count for number in later_numbers)
         )
 
 
-run_script(check_behavior)
+run_case(detect_fault)

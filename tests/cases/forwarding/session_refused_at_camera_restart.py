@@ -9,14 +9,19 @@ Usage: SCRIPT CHECKOUT [--control]. The control has a tunnel of 20 Mbit/s.
 
 import time
 
-from mesh_harness import LiveFeed, Site, Viewer, require_value, run_script
+from harness.case import require_condition, run_case
+from harness.sites.forwarding import ForwardingSite
+from harness.synthetic_streams import LiveFeed
+from harness.viewers import SessionRecorder
 
 LAYER_KBPS = [300]
 
 
-def check_behavior(checkout, is_control):
+def detect_fault(checkout, is_control):
     phones = ["phone0", "phone1", "phone2"]
-    with Site(checkout, ["camera", "pole1", "pole2", *phones], {"pole2": "custody_mb = 0"}) as site:
+    with ForwardingSite(
+        checkout, ["camera", "pole1", "pole2", *phones], {"pole2": "custody_mb = 0"}
+    ) as site:
         site.link_nodes("camera", "pole1")
         site.link_nodes("pole1", "pole2", mbps=20 if is_control else 1.15)
         for phone in phones:
@@ -29,10 +34,10 @@ def check_behavior(checkout, is_control):
         time.sleep(8)
         viewers = []
         for phone in phones:
-            viewers.append(Viewer(phone, f"/h/{phone}"))
+            viewers.append(SessionRecorder(phone, f"/h/{phone}"))
             time.sleep(4)
         time.sleep(6)
-        require_value(
+        require_condition(
             all(len(viewer.segments) >= 3 and not viewer.outcome for viewer in viewers),
             "three viewers to play",
         )
@@ -42,7 +47,7 @@ def check_behavior(checkout, is_control):
         for phone, viewer in zip(phones, viewers):
             print(phone, viewer.format_history())
         versions = {version for _, version, _, _ in viewers[0].segments}
-        return len(versions) == 2 and not viewers[0].outcome
+        return len(versions) != 2 or bool(viewers[0].outcome)
 
 
-run_script(check_behavior)
+run_case(detect_fault)

@@ -7,11 +7,16 @@ Usage: SCRIPT CHECKOUT [--control]. The control has a tunnel of 20 Mbit/s.
 
 import time
 
-from mesh_harness import LiveFeed, Site, Viewer, require_value, run_script, wait_until
+from harness.case import require_condition, run_case, wait_until
+from harness.sites.forwarding import ForwardingSite
+from harness.synthetic_streams import LiveFeed
+from harness.viewers import SessionRecorder
 
 
-def check_behavior(checkout, is_control):
-    with Site(checkout, ["camera", "pole1", "pole2", "phone"], {"pole2": "custody_mb = 0"}) as site:
+def detect_fault(checkout, is_control):
+    with ForwardingSite(
+        checkout, ["camera", "pole1", "pole2", "phone"], {"pole2": "custody_mb = 0"}
+    ) as site:
         site.link_nodes("camera", "pole1")
         site.link_nodes("pole1", "pole2", mbps=20 if is_control else 0.6)
         site.link_nodes("pole2", "phone")
@@ -20,13 +25,15 @@ def check_behavior(checkout, is_control):
             LiveFeed("camera", name, [300])
             site.wait_for_name("phone", name)
         time.sleep(6)
-        first = Viewer("phone", "/h/first")
-        require_value(wait_until(lambda: len(first.segments) >= 3, 30), "the first feed to play")
+        first = SessionRecorder("phone", "/h/first")
+        require_condition(
+            wait_until(lambda: len(first.segments) >= 3, 30), "the first feed to play"
+        )
         first.close_session()
-        second = Viewer("phone", "/h/second")
+        second = SessionRecorder("phone", "/h/second")
         wait_until(lambda: second.segments or second.outcome, 15)
         print(second.format_history())
-        return bool(second.segments)
+        return not second.segments
 
 
-run_script(check_behavior)
+run_case(detect_fault)

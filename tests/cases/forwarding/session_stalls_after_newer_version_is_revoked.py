@@ -9,24 +9,27 @@ revoked.
 
 import time
 
-from mesh_harness import LiveFeed, Site, Viewer, require_value, run_script, wait_until
+from harness.case import require_condition, run_case, wait_until
+from harness.sites.forwarding import ForwardingSite
+from harness.synthetic_streams import LiveFeed
+from harness.viewers import SessionRecorder
 
 FEED_NAME = "/h/live/main"
 RESUME_TIMEOUT_S = 45
 
 
-def check_behavior(checkout, is_control):
-    with Site(checkout, ["camera", "camera-stolen", "pole", "phone"]) as site:
+def detect_fault(checkout, is_control):
+    with ForwardingSite(checkout, ["camera", "camera-stolen", "pole", "phone"]) as site:
         for node in ("camera", "camera-stolen", "phone"):
             site.link_nodes("pole", node)
         site.start_nodes()
         LiveFeed("camera", FEED_NAME)
         first_version = site.wait_for_name("phone", FEED_NAME)["version"]
-        viewers = {node: Viewer(node, FEED_NAME) for node in ("pole", "phone")}
+        viewers = {node: SessionRecorder(node, FEED_NAME) for node in ("pole", "phone")}
         time.sleep(8)
         LiveFeed("camera-stolen", FEED_NAME)
         for viewer in viewers.values():
-            require_value(
+            require_condition(
                 wait_until(lambda: viewer.segments and viewer.segments[-1][1] > first_version, 20),
                 "the session to follow the later camera",
             )
@@ -34,8 +37,8 @@ def check_behavior(checkout, is_control):
         if is_control:
             site.stop_nodes("camera-stolen")
         else:
-            site.run_cli("pole", "revoke", "keys/camera-stolen.cert")
-        require_value(
+            site.run_checked("pole", "revoke", "keys/camera-stolen.cert")
+        require_condition(
             wait_until(
                 lambda: site.wait_for_name("pole", FEED_NAME)["version"] != stolen_version, 60, 1
             ),
@@ -53,10 +56,10 @@ def check_behavior(checkout, is_control):
                 f"{node}: last segment {time.monotonic() - viewer.segments[-1][0]:.0f} s ago, "
                 f"outcome={viewer.outcome}"
             )
-        new_viewer = Viewer("phone", FEED_NAME)
-        require_value(wait_until(lambda: new_viewer.segments), "a new session to play")
+        new_viewer = SessionRecorder("phone", FEED_NAME)
+        require_condition(wait_until(lambda: new_viewer.segments, 15), "a new session to play")
         print(f"a new session: {new_viewer.format_history()}")
-        return bool(is_correct)
+        return not is_correct
 
 
-run_script(check_behavior)
+run_case(detect_fault)

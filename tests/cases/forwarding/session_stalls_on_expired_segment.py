@@ -9,15 +9,11 @@ Usage: SCRIPT CHECKOUT [--control]. The control has the same outage and a retent
 
 import time
 
-from mesh_harness import (
-    ControlClient,
-    LiveFeed,
-    Site,
-    Viewer,
-    require_value,
-    run_script,
-    wait_until,
-)
+from harness.case import require_condition, run_case, wait_until
+from harness.local_clients import ControlClient
+from harness.sites.forwarding import ForwardingSite
+from harness.synthetic_streams import LiveFeed
+from harness.viewers import SessionRecorder
 
 FEED_NAME = "/h/live/main"
 FEED_DURATION_S = 70
@@ -25,8 +21,8 @@ OUTAGE_S = 24
 RESUME_TIMEOUT_S = 15
 
 
-def check_behavior(checkout, is_control):
-    with Site(checkout, ["camera", "pole", "phone"]) as site:
+def detect_fault(checkout, is_control):
+    with ForwardingSite(checkout, ["camera", "pole", "phone"]) as site:
         site.link_nodes("camera", "pole")
         access_link = site.link_nodes("pole", "phone", delay_s=0)
         site.start_nodes()
@@ -34,11 +30,13 @@ def check_behavior(checkout, is_control):
         time.sleep(FEED_DURATION_S)
         feed.finish_feed()
         time.sleep(2)
-        segment_count = require_value(
+        segment_count = require_condition(
             site.wait_for_name("phone", FEED_NAME)["segment_count"], "an ended feed"
         )
-        viewer = Viewer("phone", FEED_NAME)
-        require_value(wait_until(lambda: len(viewer.segments) >= 3), "3 segments before the outage")
+        viewer = SessionRecorder("phone", FEED_NAME)
+        require_condition(
+            wait_until(lambda: len(viewer.segments) >= 3, 15), "3 segments before the outage"
+        )
         access_link.is_blocked = [True, True]
         time.sleep(OUTAGE_S)
         access_link.is_blocked = [False, False]
@@ -58,8 +56,8 @@ def check_behavior(checkout, is_control):
                     timeout=5,
                 )
                 print(f"fetch_segment {number}: {reply}, {len(layers)} layers")
-        require_value(layers, "the feed's last segment to be retrievable")
-        return bool(has_progress)
+        require_condition(layers, "the feed's last segment to be retrievable")
+        return not has_progress
 
 
-run_script(check_behavior)
+run_case(detect_fault)

@@ -7,21 +7,26 @@ Usage: SCRIPT CHECKOUT [--control]. In the control no pole is paused.
 import signal
 import time
 
-from mesh_harness import ControlClient, Site, publish_stream, require_value, run_script, wait_until
+from harness.case import require_condition, run_case, wait_until
+from harness.local_clients import ControlClient
+from harness.sites.forwarding import ForwardingSite
+from harness.synthetic_streams import publish_stream
 
 CLIP_NAME = "/h/replay/goal"
 TIMEOUT_S = 0.5
 
 
-def check_behavior(checkout, is_control):
+def detect_fault(checkout, is_control):
     nodes = ["camera", "pole1", "pole2", "pole3"]
-    with Site(checkout, nodes) as site:
+    with ForwardingSite(checkout, nodes) as site:
         for first, second in zip(nodes, nodes[1:]):
             site.link_nodes(first, second)
         site.start_nodes()
         publish_stream("camera", CLIP_NAME, 2)
         site.wait_for_name("pole3", CLIP_NAME)
-        require_value(wait_until(lambda: site.has_route("pole1", "pole3")), "a route to pole3")
+        require_condition(
+            wait_until(lambda: site.has_route("pole1", "pole3"), 15), "a route to pole3"
+        )
         time.sleep(3)
         if not is_control:
             site.daemons["pole3"].send_signal(signal.SIGSTOP)
@@ -30,7 +35,7 @@ def check_behavior(checkout, is_control):
             reply, _ = client.call_method("take_inventory", name=CLIP_NAME, timeout=TIMEOUT_S)
             elapsed_s = time.monotonic() - start_time
         print(f"timeout={TIMEOUT_S}; reply after {elapsed_s:.1f} s: {reply}")
-        return elapsed_s <= TIMEOUT_S + 1
+        return elapsed_s > TIMEOUT_S + 1
 
 
-run_script(check_behavior)
+run_case(detect_fault)

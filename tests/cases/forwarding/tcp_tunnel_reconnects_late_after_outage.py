@@ -10,7 +10,8 @@ import os
 import subprocess
 import time
 
-from mesh_harness import Site, enter_network_namespace, require_value, run_script, wait_until
+from harness.case import require_condition, run_case, wait_until
+from harness.sites.forwarding import ForwardingSite
 
 OUTAGE_S = float(os.environ.get("OUTAGE_S", 90))
 MAX_RECONNECT_DELAY_S = 5
@@ -20,14 +21,13 @@ def count_connections():
     return open("pole1.log").read().count("is connected")
 
 
-def check_behavior(checkout, is_control):
-    enter_network_namespace()
-    with Site(checkout, ["pole1", "pole2"]) as site:
+def detect_fault(checkout, is_control):
+    with ForwardingSite(checkout, ["pole1", "pole2"]) as site:
         site.add_tunnel("pole1", protocol="tcp", remote="127.0.0.2:6363", mbps=10)
         site.add_tunnel("pole2", protocol="tcp", listen="127.0.0.2:6363", mbps=10)
         site.start_nodes()
-        require_value(
-            wait_until(lambda: site.has_route("pole2", "pole1")), "a route over the tunnel"
+        require_condition(
+            wait_until(lambda: site.has_route("pole2", "pole1"), 15), "a route over the tunnel"
         )
         verdict = "reject with tcp reset" if is_control else "drop"
         reply_rule = "" if is_control else "tcp sport 6363 drop;"
@@ -41,7 +41,7 @@ def check_behavior(checkout, is_control):
             ),
         )
         time.sleep(OUTAGE_S)
-        require_value(
+        require_condition(
             "is disconnected" in open("pole1.log").read(), "the outage to close the connection"
         )
         connection_count = count_connections()
@@ -52,7 +52,7 @@ def check_behavior(checkout, is_control):
         print(
             f"outage of {OUTAGE_S:.0f} s; connected again {reconnect_delay_s:.1f} s after its end"
         )
-        return reconnect_delay_s <= MAX_RECONNECT_DELAY_S
+        return reconnect_delay_s > MAX_RECONNECT_DELAY_S
 
 
-run_script(check_behavior)
+run_case(detect_fault)

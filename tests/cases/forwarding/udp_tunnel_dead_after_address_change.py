@@ -9,14 +9,9 @@ Usage: SCRIPT CHECKOUT [--control]. In the control the same private address is a
 import subprocess
 import time
 
-from mesh_harness import (
-    Bridge,
-    Site,
-    enter_network_namespace,
-    require_value,
-    run_script,
-    wait_until,
-)
+from harness.case import require_condition, run_case, wait_until
+from harness.network import Bridge
+from harness.sites.forwarding import ForwardingSite
 
 
 def configure_nat(private_address):
@@ -38,9 +33,8 @@ def configure_nat(private_address):
     )
 
 
-def check_behavior(checkout, is_control):
-    enter_network_namespace()
-    with Site(checkout, ["pole", "pole-offsite"]) as site:
+def detect_fault(checkout, is_control):
+    with ForwardingSite(checkout, ["pole", "pole-offsite"]) as site:
         uplink = Bridge(site, "uplink")
         uplink.add_node("pole", link=None)
         for command in ("address add 10.0.0.1/24", "address add 192.0.2.2/24"):
@@ -66,9 +60,11 @@ def check_behavior(checkout, is_control):
             mbps=10,
         )
         site.start_nodes()
-        require_value(wait_until(is_tunnel_up), "a route over the tunnel")
+        require_condition(wait_until(is_tunnel_up, 15), "a route over the tunnel")
         uplink.run_in_node("pole", "ip -4 address flush dev uplink")
-        require_value(wait_until(lambda: not is_tunnel_up(), 30), "the outage to remove the route")
+        require_condition(
+            wait_until(lambda: not is_tunnel_up(), 30), "the outage to remove the route"
+        )
         assign_private_address("10.0.0.100" if is_control else "10.0.0.101")
         restored_at = time.monotonic()
         has_recovered = wait_until(is_tunnel_up, 40)
@@ -79,11 +75,12 @@ def check_behavior(checkout, is_control):
         if not has_recovered:
             site.stop_nodes("pole")
             site.start_nodes("pole")
-            require_value(
-                wait_until(is_tunnel_up), "the new address to work after a restart of the daemon"
+            require_condition(
+                wait_until(is_tunnel_up, 15),
+                "the new address to work after a restart of the daemon",
             )
             print("the tunnel is up after a restart of the daemon")
-        return bool(has_recovered)
+        return not has_recovered
 
 
-run_script(check_behavior)
+run_case(detect_fault)

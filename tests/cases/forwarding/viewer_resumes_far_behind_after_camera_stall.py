@@ -10,7 +10,9 @@ import signal
 import subprocess
 import time
 
-from mesh_harness import Site, Viewer, require_value, run_script, wait_until
+from harness.case import require_condition, run_case, wait_until
+from harness.sites.forwarding import ForwardingSite
+from harness.viewers import SessionRecorder
 
 FEED_NAME = "/h/live/main"
 PAUSE_S = 25
@@ -18,9 +20,9 @@ PAUSE_COUNT = 3
 MAX_DELAY_S = 8
 
 
-def check_behavior(checkout, is_control):
+def detect_fault(checkout, is_control):
     nodes = ["camera", "pole1", "pole2", "phone"]
-    with Site(checkout, nodes, {"pole2": "custody_mb = 0"}) as site:
+    with ForwardingSite(checkout, nodes, {"pole2": "custody_mb = 0"}) as site:
         for first, second in zip(nodes, nodes[1:]):
             site.link_nodes(first, second)
         site.start_nodes()
@@ -42,8 +44,8 @@ def check_behavior(checkout, is_control):
         )
         site.spawn_cli("camera", "publish", FEED_NAME, "input.y4m", "--live", "--loop")
         site.wait_for_name("phone", FEED_NAME)
-        viewer = Viewer("phone", FEED_NAME)
-        require_value(
+        viewer = SessionRecorder("phone", FEED_NAME)
+        require_condition(
             wait_until(lambda: len(viewer.segments) >= 6, 30), "6 segments before the pause"
         )
         first_version = viewer.segments[0][1]
@@ -57,7 +59,7 @@ def check_behavior(checkout, is_control):
             delivered_count = len(viewer.segments)
             paused_daemon.send_signal(signal.SIGCONT)
             time.sleep(16)
-            segments = require_value(viewer.segments[delivered_count:], "the session to resume")
+            segments = require_condition(viewer.segments[delivered_count:], "the session to resume")
             delays_s = {
                 number: arrival - first_publication_time - 2 * number
                 for arrival, version, number, _ in segments
@@ -68,8 +70,8 @@ def check_behavior(checkout, is_control):
                 *(f"#{number}:{delay_s:.0f}s" for number, delay_s in delays_s.items()),
             )
             if any(delay_s > MAX_DELAY_S for delay_s in delays_s.values()):
-                return False
-        return True
+                return True
+        return False
 
 
-run_script(check_behavior)
+run_case(detect_fault)

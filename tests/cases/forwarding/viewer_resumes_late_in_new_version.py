@@ -9,15 +9,17 @@ Usage: SCRIPT CHECKOUT [--control]. In the control the daemon is off for 1 s.
 import subprocess
 import time
 
-from mesh_harness import Site, Viewer, require_value, run_script, wait_until
+from harness.case import require_condition, run_case, wait_until
+from harness.sites.forwarding import ForwardingSite
+from harness.viewers import SessionRecorder
 
 FEED_NAME = "/h/live/main"
 MAX_DELAY_S = 8
 
 
-def check_behavior(checkout, is_control):
+def detect_fault(checkout, is_control):
     nodes = ["camera", "pole1", "pole2", "phone"]
-    with Site(checkout, nodes, {"pole2": "custody_mb = 0"}) as site:
+    with ForwardingSite(checkout, nodes, {"pole2": "custody_mb = 0"}) as site:
         for first, second in zip(nodes, nodes[1:]):
             site.link_nodes(first, second)
         site.start_nodes()
@@ -25,13 +27,13 @@ def check_behavior(checkout, is_control):
         subprocess.run(f"ffmpeg -nostdin -v error {source} input.y4m".split(), check=True)
         site.spawn_cli("camera", "publish", FEED_NAME, "input.y4m", "--live", "--loop")
         site.wait_for_name("phone", FEED_NAME)
-        viewer = Viewer("phone", FEED_NAME)
-        require_value(wait_until(lambda: len(viewer.segments) >= 3, 30), "3 segments")
+        viewer = SessionRecorder("phone", FEED_NAME)
+        require_condition(wait_until(lambda: len(viewer.segments) >= 3, 30), "3 segments")
         first_version = viewer.segments[0][1]
         site.stop_nodes("camera")
         time.sleep(1 if is_control else 25)
         site.start_nodes("camera")
-        require_value(
+        require_condition(
             wait_until(lambda: viewer.segments[-1][1] != first_version, 30), "the new version"
         )
         time.sleep(16)
@@ -49,7 +51,7 @@ def check_behavior(checkout, is_control):
             if segment_version == version
         }
         print(*(f"#{number}:{delay_s:.0f}s" for number, delay_s in delays_s.items()))
-        return max(delays_s.values()) <= MAX_DELAY_S
+        return max(delays_s.values()) > MAX_DELAY_S
 
 
-run_script(check_behavior)
+run_case(detect_fault)

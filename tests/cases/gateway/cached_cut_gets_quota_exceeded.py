@@ -9,17 +9,19 @@ import contextlib
 import threading
 import time
 
-from gateway_harness import Site, create_video, log_event, require_condition, run_script
+from harness.case import log_event, require_condition, run_case
+from harness.sites.gateway import GatewaySite
+from harness.video import create_grey_video
 
 CLIENT_ADDRESS = "127.0.5.5"
 
 
-def run_scenario(checkout, is_control):
-    with Site(checkout, ["camera", "p1", "p2", "p3"]) as site:
+def detect_fault(checkout, is_control):
+    with GatewaySite(checkout, ["camera", "p1", "p2", "p3"]) as site:
         site.start_nodes()
-        path = create_video("a.y4m", 6)
-        site.publish_clip("camera", "/h/clip", path)
-        site.check_cli("camera", "cut", "/h/clip", "/h/cut", "--start", "0", "--duration", "4")
+        path = create_grey_video("a.y4m", 6)
+        site.publish_file("camera", "/h/clip", path)
+        site.run_checked("camera", "cut", "/h/clip", "/h/cut", "--start", "0", "--duration", "4")
         stream = site.wait_for_stream("p1", "/h/clip" if is_control else "/h/cut")
         site.start_camera("camera", "/h/live", path)
         feed = site.wait_for_stream("p1", "/h/live", 2)
@@ -44,4 +46,4 @@ def run_scenario(checkout, is_control):
         return (response.status != 200 or elapsed_s > 1) and summary
 
 
-run_script(run_scenario)
+run_case(detect_fault)

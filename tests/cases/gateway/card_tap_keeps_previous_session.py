@@ -4,14 +4,17 @@
 The clip is replaced, and later withdrawn and restored, while its player is open. Each card must
 play what it names. --control closes the player before each tap, and leaves out the old saved card.
 """
-from gateway_harness import Page, Site, create_video, require_condition, run_script, wait_until
+from harness.case import require_condition, run_case, wait_until
+from harness.page import Page
+from harness.sites.gateway import GatewaySite
+from harness.video import create_grey_video
 
 CLIP = "/h/replay/goal"
 CARD = ".replays:not(.saved) .card"
 
 
-def run_scenario(checkout, is_control):
-    with Site(checkout, ["c", "p1", "p2", "p3"]) as site, Page(site) as page:
+def detect_fault(checkout, is_control):
+    with GatewaySite(checkout, ["c", "p1", "p2", "p3"]) as site, Page(site) as page:
 
         def tap_card(selector, title, is_bright):
             """Returns a fault, unless the card with `title` plays its video."""
@@ -19,10 +22,12 @@ def run_scenario(checkout, is_control):
                 f"[...document.querySelectorAll('{selector}')]"
                 f".find((card) => card.querySelector('h3').textContent === '{title}')"
             )
-            require_condition(wait_until(lambda: page.evaluate_script(f"!!{card}")), f"no {title}")
+            require_condition(
+                wait_until(lambda: page.evaluate_script(f"!!{card}"), 30), f"no {title}"
+            )
             if is_control:
                 page.evaluate_script("location.hash = ''")
-                wait_until(lambda: page.get_player()["phase"] is None)
+                wait_until(lambda: page.get_player()["phase"] is None, 30)
             page.evaluate_script(f"{card}.click()")
 
             def is_playing():
@@ -34,23 +39,23 @@ def run_scenario(checkout, is_control):
                 return f"after a tap on {selector} '{title}', the player is {page.get_player()}"
 
         site.start_nodes()
-        site.publish_clip("c", CLIP, create_video("old.y4m", 6, luma=40), "--title", "Old")
+        site.publish_file("c", CLIP, create_grey_video("old.y4m", 6, luma=40), "--title", "Old")
         site.wait_for_stream("p3", CLIP)
-        page.call_method("goto", f"{site.get_url('p3')}/#{CLIP}")
+        page.call_method("goto", f"{site.get_gateway_url('p3')}/#{CLIP}")
         page.wait_for_phase("ended")
-        site.publish_clip("c", CLIP, create_video("new.y4m", 6, luma=200), "--title", "New")
+        site.publish_file("c", CLIP, create_grey_video("new.y4m", 6, luma=200), "--title", "New")
         if fault := tap_card(CARD, "New", is_bright=True):
             return fault
         page.wait_for_phase("ended")
         if not is_control and (fault := tap_card(".saved .card", "Old", is_bright=False)):
             return fault
         page.evaluate_script("location.hash = ''")
-        site.check_cli("c", "withdraw", CLIP)
-        wait_until(lambda: site.fetch_path("p3", f"/api/streams{CLIP}").status == 410)
+        site.run_checked("c", "withdraw", CLIP)
+        wait_until(lambda: site.fetch_path("p3", f"/api/streams{CLIP}").status == 410, 30)
         page.evaluate_script(f"location.hash = '{CLIP}'")
         page.wait_for_phase("withdrawn")
-        site.check_cli("p3", "restore", CLIP)
+        site.run_checked("p3", "restore", CLIP)
         return tap_card(CARD, "New", is_bright=True)
 
 
-run_script(run_scenario)
+run_case(detect_fault)

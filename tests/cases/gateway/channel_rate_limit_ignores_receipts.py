@@ -2,13 +2,15 @@
 """/channel accepts any number of receipts and malformed binary messages."""
 import contextlib
 
-from gateway_harness import ChannelClient, Site, run_script, wait_until
+from harness.case import run_case, wait_until
+from harness.sites.gateway import GatewaySite
+from harness.web_clients import ChannelClient
 
 MESSAGE_COUNT = 5000
 
 
-def run_scenario(checkout, is_control):
-    with Site(checkout, ["p1"]) as site:
+def detect_fault(checkout, is_control):
+    with GatewaySite(checkout, ["p1"]) as site:
         site.start_nodes()
         cases = (
             {"statuses": (1, b'{"state":"idle"}')}
@@ -31,4 +33,4 @@ def run_scenario(checkout, is_control):
         return "; ".join(faults)
 
 
-run_script(run_scenario)
+run_case(detect_fault)

@@ -6,24 +6,20 @@ their names. --control sends the same requests without `from`.
 import concurrent.futures
 import time
 
-from gateway_harness import (
-    Site,
-    create_video,
-    log_event,
-    parse_playlist,
-    require_condition,
-    run_script,
-)
+from harness.case import log_event, require_condition, run_case
+from harness.sites.gateway import GatewaySite
+from harness.video import create_grey_video
+from harness.web_clients import parse_playlist
 
 FEED = "/h/live/main"
 REPLAY_COUNT = 130
 
 
-def run_scenario(checkout, is_control):
-    with Site(checkout, ["c", "p1", "p2", "p3"]) as site:
+def detect_fault(checkout, is_control):
+    with GatewaySite(checkout, ["c", "p1", "p2", "p3"]) as site:
 
         def create_replay(index):
-            site.check_cli(
+            site.run_checked(
                 "c", "cut", "/h/source", f"/h/replay/{index}", "--start", "0", "--duration", "2"
             )
             return site.wait_for_stream("p3", f"/h/replay/{index}")
@@ -47,8 +43,8 @@ def run_scenario(checkout, is_control):
             return playlist
 
         site.start_nodes()
-        video_path = create_video("video.y4m", 6)
-        site.publish_clip("c", "/h/source", video_path)
+        video_path = create_grey_video("video.y4m", 6)
+        site.publish_file("c", "/h/source", video_path)
         with concurrent.futures.ThreadPoolExecutor(6) as executor:
             replays = list(executor.map(create_replay, range(REPLAY_COUNT)))
         camera = site.start_camera("c", FEED, video_path)
@@ -71,4 +67,4 @@ def run_scenario(checkout, is_control):
         return faults and faults[0]
 
 
-run_script(run_scenario)
+run_case(detect_fault)

@@ -7,23 +7,18 @@ import hashlib
 import re
 import time
 
-from gateway_harness import (
-    Page,
-    Site,
-    create_video,
-    log_event,
-    require_condition,
-    run_script,
-    wait_until,
-)
+from harness.case import log_event, require_condition, run_case, wait_until
+from harness.page import Page
+from harness.sites.gateway import GatewaySite
+from harness.video import create_grey_video
 
 FEED = "/h/live/main"
 TOKEN = "operator-token"
 
 
-def run_scenario(checkout, is_control):
+def detect_fault(checkout, is_control):
     settings = {"p3": f'operator_token_sha256="{hashlib.sha256(TOKEN.encode()).hexdigest()}"'}
-    with Site(checkout, ["c", "p1", "p2", "p3"], settings=settings) as site:
+    with GatewaySite(checkout, ["c", "p1", "p2", "p3"], settings=settings) as site:
 
         def read_session_counts():
             text = site.fetch_path(
@@ -37,18 +32,18 @@ def run_scenario(checkout, is_control):
             }
 
         site.start_nodes()
-        video_path = create_video("feed.y4m", 10)
+        video_path = create_grey_video("feed.y4m", 10)
         with Page(site) as page:
             if is_control:
                 site.start_camera("c", FEED, video_path)
                 site.wait_for_stream("p3", FEED, 4)
-            page.call_method("goto", f"{site.get_url('p3')}/#{FEED}")
+            page.call_method("goto", f"{site.get_gateway_url('p3')}/#{FEED}")
             if not is_control:
                 page.wait_for_phase("not_found")
                 site.start_camera("c", FEED, video_path)
             page.wait_for_phase("playing")
             require_condition(
-                wait_until(lambda: read_session_counts().get("sessions")),
+                wait_until(lambda: read_session_counts().get("sessions"), 30),
                 "/metrics counts no session",
             )
             time.sleep(8)
@@ -60,4 +55,4 @@ def run_scenario(checkout, is_control):
             )
 
 
-run_script(run_scenario)
+run_case(detect_fault)

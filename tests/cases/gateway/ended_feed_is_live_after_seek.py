@@ -8,26 +8,21 @@ AREA: gateway. --control ends the feed with SIGINT to `publish` instead.
 import signal
 import time
 
-from gateway_harness import (
-    Page,
-    Site,
-    create_video,
-    log_event,
-    require_condition,
-    run_script,
-    wait_until,
-)
+from harness.case import log_event, require_condition, run_case, wait_until
+from harness.page import Page
+from harness.sites.gateway import GatewaySite
+from harness.video import create_grey_video
 
 FEED = "/h/live"
 
 
-def run_scenario(checkout, is_control):
-    with Site(checkout, ["camera", "p1", "p2", "p3"]) as site:
+def detect_fault(checkout, is_control):
+    with GatewaySite(checkout, ["camera", "p1", "p2", "p3"]) as site:
         site.start_nodes()
-        camera = site.start_camera("camera", FEED, create_video("a.y4m", 4))
+        camera = site.start_camera("camera", FEED, create_grey_video("a.y4m", 4))
         site.wait_for_stream("p1", FEED, 4)
         with Page(site) as page:
-            page.call_method("goto", f"{site.get_url('p1')}/#{FEED}")
+            page.call_method("goto", f"{site.get_gateway_url('p1')}/#{FEED}")
             page.wait_for_phase("playing")
             page.click_element("[aria-label=Pause]")
             site.wait_for_stream("p1", FEED, 14)
@@ -59,4 +54,4 @@ def run_scenario(checkout, is_control):
             )
 
 
-run_script(run_scenario)
+run_case(detect_fault)

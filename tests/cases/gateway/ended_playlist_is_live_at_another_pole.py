@@ -8,22 +8,18 @@ AREA: gateway.
 import signal
 import time
 
-from gateway_harness import (
-    Site,
-    create_video,
-    parse_playlist,
-    require_condition,
-    run_script,
-    wait_until,
-)
+from harness.case import require_condition, run_case, wait_until
+from harness.sites.gateway import GatewaySite
+from harness.video import create_grey_video
+from harness.web_clients import parse_playlist
 
 FEED = "/h/live"
 
 
-def run_scenario(checkout, is_control):
-    with Site(checkout, ["camera", "spare", "p1", "p2", "p3"]) as site:
+def detect_fault(checkout, is_control):
+    with GatewaySite(checkout, ["camera", "spare", "p1", "p2", "p3"]) as site:
         site.start_nodes()
-        path = create_video("a.y4m", 4)
+        path = create_grey_video("a.y4m", 4)
         publish = site.start_camera("camera", FEED, path)
         first = site.wait_for_stream("p1", FEED, 3)
         site.start_camera("spare", FEED, path)
@@ -48,4 +44,4 @@ def run_scenario(checkout, is_control):
         return not has_ended("p2") and f"{uri} has ended at p1, and is live at p2"
 
 
-run_script(run_scenario)
+run_case(detect_fault)

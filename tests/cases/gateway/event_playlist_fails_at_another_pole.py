@@ -5,21 +5,20 @@ Three poles are silent, so the recording's URL has `opened`, the uptime of the f
 Expected: a player that moves to p2 within seconds gets the playlist.
 AREA: gateway. p2 runs in a time namespace. --control gives both poles the same uptime.
 """
-from gateway_harness import Site, create_video, log_event, require_condition, run_script, wait_until
+from harness.case import log_event, require_condition, run_case, wait_until
+from harness.sites.gateway import GatewaySite
+from harness.video import create_grey_video
 
 FEED = "/h/live"
 
 
-def run_scenario(checkout, is_control):
-    with Site(checkout, ["camera", "p1", "p2", "p3", "p4", "p5"]) as site:
-        spawn_process, offset_s = site.spawn_process, "0" if is_control else "3600"
+def detect_fault(checkout, is_control):
+    with GatewaySite(checkout, ["camera", "p1", "p2", "p3", "p4", "p5"]) as site:
+        offset_s = "0" if is_control else "3600"
         prefix = ["unshare", "--time", "--monotonic", offset_s, "--boottime", offset_s]
-        prefix += ["--fork", "--kill-child"]
-        site.spawn_process = lambda command, **options: spawn_process(
-            prefix + command if "p2.toml" in command else command, **options
-        )
+        site.command_prefixes["p2"] = [*prefix, "--fork", "--kill-child"]
         site.start_nodes()
-        camera = site.start_camera("camera", FEED, create_video("a.y4m", 4))
+        camera = site.start_camera("camera", FEED, create_grey_video("a.y4m", 4))
         site.wait_for_stream("p1", FEED, 4)
         site.stop_nodes("camera", "p3", "p4", "p5")
         camera.kill()
@@ -36,4 +35,4 @@ def run_scenario(checkout, is_control):
             return f"p2 answered {second.status}: {second.body}"
 
 
-run_script(run_scenario)
+run_case(detect_fault)

@@ -7,13 +7,14 @@ size of the block, page or frame in which it ends. AREA: gateway. --control trun
 import os
 import subprocess
 
-from gateway_harness import Site, log_event, run_script
+from harness.case import log_event, run_case
+from harness.sites.gateway import GatewaySite
 
 FORMATS = {"a.mkv": "-live 1", "a.ogv": "", "a.dv": "-s 720x576 -pix_fmt yuv420p"}
 
 
-def run_scenario(checkout, is_control):
-    with Site(checkout, ["crew", "p1", "p2", "p3"]) as site:
+def detect_fault(checkout, is_control):
+    with GatewaySite(checkout, ["crew", "p1", "p2", "p3"]) as site:
         site.start_nodes()
         accepted = []
         for path, options in ({"a.avi": ""} if is_control else FORMATS).items():
@@ -28,4 +29,4 @@ def run_scenario(checkout, is_control):
         return accepted and f"published although truncated inside a frame: {accepted}"
 
 
-run_script(run_scenario)
+run_case(detect_fault)

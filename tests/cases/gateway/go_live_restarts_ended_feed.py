@@ -6,17 +6,20 @@
 import signal
 import time
 
-from gateway_harness import Page, Site, create_video, run_script, wait_until
+from harness.case import run_case, wait_until
+from harness.page import Page
+from harness.sites.gateway import GatewaySite
+from harness.video import create_grey_video
 
 FEED = "/h/live/main"
 
 
-def run_scenario(checkout, is_control):
-    with Site(checkout, ["c", "p1", "p2", "p3"]) as site, Page(site) as page:
+def detect_fault(checkout, is_control):
+    with GatewaySite(checkout, ["c", "p1", "p2", "p3"]) as site, Page(site) as page:
         site.start_nodes()
-        camera = site.start_camera("c", FEED, create_video("feed.y4m", 10))
+        camera = site.start_camera("c", FEED, create_grey_video("feed.y4m", 10))
         site.wait_for_stream("p3", FEED, 6)
-        page.call_method("goto", f"{site.get_url('p3')}/#{FEED}")
+        page.call_method("goto", f"{site.get_gateway_url('p3')}/#{FEED}")
         page.wait_for_phase("playing")
         page.click_element("[aria-label=Pause]")
         time.sleep(16)
@@ -30,4 +33,4 @@ def run_scenario(checkout, is_control):
             return f"expected {text!r}; the player is {page.get_player()}"
 
 
-run_script(run_scenario)
+run_case(detect_fault)

@@ -5,16 +5,11 @@ import threading
 import time
 from urllib.parse import urljoin
 
-from gateway_harness import (
-    ChannelClient,
-    ChannelViewer,
-    Site,
-    create_video,
-    log_event,
-    parse_playlist,
-    require_condition,
-    wait_until,
-)
+from harness.case import log_event, require_condition, wait_until
+from harness.sites.gateway import GatewaySite
+from harness.video import create_grey_video
+from harness.viewers import ChannelViewer
+from harness.web_clients import ChannelClient, parse_playlist
 
 CLIP = "/h/replay/long"
 CONNECTION_COUNT, MEASURED_DURATION_S = 30, 20
@@ -24,11 +19,11 @@ VIEWER_ADDRESS, GREEDY_ADDRESS = "127.0.9.1", "127.0.9.2"
 def measure_playback(checkout, is_control, uses_channel=False):
     """Returns the viewer's frozen seconds, and the layer count of each of its segments."""
     links, settings = [("cam", "p1"), ("p1", "p2")], {"p2": "custody_mb=0\ncache_mb=1"}
-    with Site(checkout, ["cam", "p1", "p2"], links, settings) as site:
+    with GatewaySite(checkout, ["cam", "p1", "p2"], links, settings) as site:
         site.start_nodes("cam")
-        site.tunnel_mbps = 2
+        site.link_mbps = 2
         site.start_nodes("p1", "p2")
-        clip_path = create_video("clip.y4m", 170, amplitude=128)
+        clip_path = create_grey_video("clip.y4m", 170, amplitude=128)
         # The site has too few poles for custody, so the command ends at its timeout.
         result = site.run_cli(
             "cam", "publish", CLIP, clip_path, "--preset", "light", "--timeout", "1s"
@@ -40,7 +35,7 @@ def measure_playback(checkout, is_control, uses_channel=False):
         # The viewer does not reach these segments.
         paths = itertools.cycle([urljoin(playlist_path, uri) for uri in playlist.uris[22:]])
         viewer = ChannelViewer(site, "p2", CLIP, VIEWER_ADDRESS)
-        require_condition(wait_until(viewer.is_playing), "the viewer does not start")
+        require_condition(wait_until(viewer.is_playing, 30), "the viewer does not start")
         time.sleep(5)
         end_time, statuses = time.monotonic() + MEASURED_DURATION_S, []
 

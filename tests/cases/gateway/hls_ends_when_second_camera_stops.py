@@ -6,21 +6,17 @@ cameras on.
 import signal
 import time
 
-from gateway_harness import (
-    Site,
-    create_video,
-    log_event,
-    parse_playlist,
-    require_condition,
-    run_script,
-)
+from harness.case import log_event, require_condition, run_case
+from harness.sites.gateway import GatewaySite
+from harness.video import create_grey_video
+from harness.web_clients import parse_playlist
 
 FEED = "/h/live/main"
 RELOAD_INTERVAL_S = 2 / 4
 
 
-def run_scenario(checkout, is_control):
-    with Site(checkout, ["c", "spare", "p1", "p2", "p3"]) as site:
+def detect_fault(checkout, is_control):
+    with GatewaySite(checkout, ["c", "spare", "p1", "p2", "p3"]) as site:
 
         def reload_playlist(duration_s):
             deadline, playlist = time.monotonic() + duration_s, None
@@ -31,7 +27,7 @@ def run_scenario(checkout, is_control):
             return require_condition(playlist, f"{path} gave no playlist")
 
         site.start_nodes()
-        video_path = create_video("feed.y4m", 10)
+        video_path = create_grey_video("feed.y4m", 10)
         first_camera = site.start_camera("c", FEED, video_path)
         first_name = site.wait_for_stream("p3", FEED, 4)["versioned_name"]
         path = site.fetch_path("p3", f"/hls{FEED}/index.m3u8").body.decode().split()[-1]
@@ -41,7 +37,7 @@ def run_scenario(checkout, is_control):
                 "-v",
                 "quiet",
                 "-i",
-                f"{site.get_url('p3')}/hls{FEED}/index.m3u8",
+                f"{site.get_gateway_url('p3')}/hls{FEED}/index.m3u8",
                 "-c",
                 "copy",
                 "-f",
@@ -68,4 +64,4 @@ def run_scenario(checkout, is_control):
             return f"the playlist has EXT-X-ENDLIST while {stream['versioned_name']} is running"
 
 
-run_script(run_scenario)
+run_case(detect_fault)

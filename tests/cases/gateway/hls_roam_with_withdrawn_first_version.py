@@ -2,13 +2,15 @@
 """A live playlist answers 410 at another pole once the version in its `from=` is withdrawn."""
 import time
 
-from gateway_harness import Site, create_video, log_event, require_condition, run_script
+from harness.case import log_event, require_condition, run_case
+from harness.sites.gateway import GatewaySite
+from harness.video import create_grey_video
 
 
-def run_scenario(checkout, is_control):
-    with Site(checkout, ["camera", "p1", "p2", "p3"]) as site:
+def detect_fault(checkout, is_control):
+    with GatewaySite(checkout, ["camera", "p1", "p2", "p3"]) as site:
         site.start_nodes()
-        path = create_video("a.y4m", 4)
+        path = create_grey_video("a.y4m", 4)
         camera = site.start_camera("camera", "/h/live", path)
         first = site.wait_for_stream("p1", "/h/live", 2)
         uri = site.fetch_path("p1", "/hls/h/live/index.m3u8").body.decode().splitlines()[-1]
@@ -17,7 +19,7 @@ def run_scenario(checkout, is_control):
         site.start_camera("camera", "/h/live", path)
         site.wait_for_stream("p2", "/h/live", 2, excluded_ids=[first["id"]])
         if not is_control:
-            site.check_cli("camera", "withdraw", first["versioned_name"])
+            site.run_checked("camera", "withdraw", first["versioned_name"])
             time.sleep(2)
         statuses = {
             node: [site.fetch_path(node, uri).status for _ in range(3)] for node in ("p1", "p2")
@@ -33,4 +35,4 @@ def run_scenario(checkout, is_control):
         )
 
 
-run_script(run_scenario)
+run_case(detect_fault)

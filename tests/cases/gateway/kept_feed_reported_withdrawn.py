@@ -7,26 +7,21 @@ Each page stops in mid-picture and deletes its saved copies of the feed, which i
 import signal
 import time
 
-from gateway_harness import (
-    Page,
-    Site,
-    create_video,
-    log_event,
-    require_condition,
-    run_script,
-    wait_until,
-)
+from harness.case import log_event, require_condition, run_case, wait_until
+from harness.page import Page
+from harness.sites.gateway import GatewaySite
+from harness.video import create_grey_video
 
 FEED = "/h/live/main"
 
 
-def run_scenario(checkout, is_control):
-    with Site(checkout, ["c", "p1", "p2", "p3"]) as site:
+def detect_fault(checkout, is_control):
+    with GatewaySite(checkout, ["c", "p1", "p2", "p3"]) as site:
         site.start_nodes()
-        camera = site.start_camera("c", FEED, create_video("feed.y4m", 10))
+        camera = site.start_camera("c", FEED, create_grey_video("feed.y4m", 10))
         site.wait_for_stream("p3", FEED, 4)
         with Page(site) as page:
-            page.call_method("goto", f"{site.get_url('p3')}/#{FEED}")
+            page.call_method("goto", f"{site.get_gateway_url('p3')}/#{FEED}")
             page.wait_for_phase("playing")
             time.sleep(10)
             log_event(
@@ -38,7 +33,11 @@ def run_scenario(checkout, is_control):
                 camera.send_signal(signal.SIGINT)
                 camera.wait(30)
                 time.sleep(4)
-            log_event(site.check_cli("p3", "revoke", "keys/c.cert", "--keep-before", "now").strip())
+            log_event(
+                site.run_checked(
+                    "p3", "revoke", "keys/c.cert", "--keep-before", "now"
+                ).output.strip()
+            )
             wait_until(lambda: page.get_player()["phase"] in ("ended", "withdrawn"), 25)
             time.sleep(2)
             player, cards = page.get_player(), page.list_saved_cards()
@@ -53,4 +52,4 @@ def run_scenario(checkout, is_control):
             )
 
 
-run_script(run_scenario)
+run_case(detect_fault)

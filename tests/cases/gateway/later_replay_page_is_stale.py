@@ -3,7 +3,10 @@
 
 --control stays on the first page.
 """
-from gateway_harness import Page, Site, create_video, require_condition, run_script, wait_until
+from harness.case import require_condition, run_case, wait_until
+from harness.page import Page
+from harness.sites.gateway import GatewaySite
+from harness.video import create_grey_video
 
 PAGE_SIZE = 12
 LIST_SCRIPT = (
@@ -12,11 +15,11 @@ LIST_SCRIPT = (
 )
 
 
-def run_scenario(checkout, is_control):
-    with Site(checkout, ["c", "p1", "p2", "p3"]) as site, Page(site) as page:
+def detect_fault(checkout, is_control):
+    with GatewaySite(checkout, ["c", "p1", "p2", "p3"]) as site, Page(site) as page:
 
         def cut_replay(name):
-            site.check_cli("c", "cut", "/h/source", name, "--start", "0", "--duration", "2")
+            site.run_checked("c", "cut", "/h/source", name, "--start", "0", "--duration", "2")
             site.wait_for_stream("p3", name)
 
         def is_showing(offset):
@@ -27,22 +30,22 @@ def run_scenario(checkout, is_control):
 
         path = "/api/catalog?kind=clip&limit=100"
         site.start_nodes()
-        site.publish_clip("c", "/h/source", create_video("video.y4m", 2))
+        site.publish_file("c", "/h/source", create_grey_video("video.y4m", 2))
         for index in range(PAGE_SIZE + 1):
             cut_replay(f"/h/replay/{index}")
-        page.call_method("goto", f"{site.get_url('p3')}/")
-        require_condition(wait_until(lambda: is_showing(0)), "the first page is missing")
+        page.call_method("goto", f"{site.get_gateway_url('p3')}/")
+        require_condition(wait_until(lambda: is_showing(0), 30), "the first page is missing")
         offset = 0 if is_control else PAGE_SIZE
         if not is_control:
             page.click_element(".pager button:last-child")
-        require_condition(wait_until(lambda: is_showing(offset)), "the page has not turned")
+        require_condition(wait_until(lambda: is_showing(offset), 30), "the page has not turned")
         cut_replay("/h/replay/new")
         if not wait_until(lambda: is_showing(offset), 20):
             return f"after a publication, the page lists {page.evaluate_script(LIST_SCRIPT)}"
         for index in range(3):
-            site.check_cli("c", "withdraw", f"/h/replay/{index}")
+            site.run_checked("c", "withdraw", f"/h/replay/{index}")
         if not wait_until(lambda: is_showing(0), 20):
             return f"after three withdrawals, the page lists {page.evaluate_script(LIST_SCRIPT)}"
 
 
-run_script(run_scenario)
+run_case(detect_fault)

@@ -7,25 +7,30 @@ AREA: gateway. --control leaves out the 12 later clips, so the page's catalogue 
 """
 import time
 
-from gateway_harness import Page, Site, create_video, log_event, require_condition, run_script
+from harness.case import log_event, require_condition, run_case
+from harness.page import Page
+from harness.sites.gateway import GatewaySite
+from harness.video import create_grey_video
 
 CLIP = "/h/replay/goal"
 
 
-def run_scenario(checkout, is_control):
-    with Site(checkout, ["c", "p1", "p2", "p3"]) as site:
+def detect_fault(checkout, is_control):
+    with GatewaySite(checkout, ["c", "p1", "p2", "p3"]) as site:
         site.start_nodes()
-        site.publish_clip("c", CLIP, create_video("old.y4m", 30, luma=40), "--title", "Old")
+        site.publish_file("c", CLIP, create_grey_video("old.y4m", 30, luma=40), "--title", "Old")
         site.wait_for_stream("p3", CLIP)
         with Page(site) as page:
-            page.call_method("goto", f"{site.get_url('p3')}/#{CLIP}")
+            page.call_method("goto", f"{site.get_gateway_url('p3')}/#{CLIP}")
             page.wait_for_phase("playing")
             time.sleep(2)
             page.evaluate_script("location.hash = ''")
-            site.publish_clip("c", CLIP, create_video("new.y4m", 30, luma=200), "--title", "New")
+            site.publish_file(
+                "c", CLIP, create_grey_video("new.y4m", 30, luma=200), "--title", "New"
+            )
             time.sleep(1)
             for index in range(0 if is_control else 12):
-                site.check_cli("c", "cut", CLIP, f"/h/replay/other{index}", "--last", "2")
+                site.run_checked("c", "cut", CLIP, f"/h/replay/other{index}", "--last", "2")
             time.sleep(6)
             site.drop_http_packets()
             page.evaluate_script(f"location.hash = '{CLIP}'")
@@ -39,4 +44,4 @@ def run_scenario(checkout, is_control):
             return f"18 s after the link returned, the page plays {player['title']!r}"
 
 
-run_script(run_scenario)
+run_case(detect_fault)

@@ -6,7 +6,8 @@ AREA: gateway. --control uses an address that the host does not have.
 """
 import time
 
-from gateway_harness import Site, run_script
+from harness.case import run_case
+from harness.sites.gateway import GatewaySite
 
 BAD_URLS = [
     "srt://127.0.0.1",
@@ -17,8 +18,8 @@ BAD_URLS = [
 ]
 
 
-def run_scenario(checkout, is_control):
-    with Site(checkout, ["camera", "p1"]) as site:
+def detect_fault(checkout, is_control):
+    with GatewaySite(checkout, ["camera", "p1"]) as site:
         site.start_nodes()
         urls = ["srt://10.9.9.9:9000"] if is_control else BAD_URLS
         processes = [site.spawn_cli("camera", "publish", "/h/live", url, "--live") for url in urls]
@@ -27,4 +28,4 @@ def run_scenario(checkout, is_control):
         return set(statuses.values()) != {2} and f"exit statuses after 10 s: {statuses}"
 
 
-run_script(run_scenario)
+run_case(detect_fault)

@@ -7,25 +7,20 @@ The restart is Ctrl-C and a new `publish`. The viewer never pauses or rewinds.
 import signal
 import time
 
-from gateway_harness import (
-    Page,
-    Site,
-    create_video,
-    log_event,
-    require_condition,
-    run_script,
-    wait_until,
-)
+from harness.case import log_event, require_condition, run_case, wait_until
+from harness.page import Page
+from harness.sites.gateway import GatewaySite
+from harness.video import create_grey_video
 
 FEED = "/h/live/main"
 OUTAGE_DURATION_S = 60
 RESUME_TIMEOUT_S = 30
 
 
-def run_scenario(checkout, is_control):
-    with Site(checkout, ["c", "p1", "p2", "p3"]) as site:
+def detect_fault(checkout, is_control):
+    with GatewaySite(checkout, ["c", "p1", "p2", "p3"]) as site:
         site.start_nodes()
-        camera = site.start_camera("c", FEED, create_video("first.y4m", 10, luma=40))
+        camera = site.start_camera("c", FEED, create_grey_video("first.y4m", 10, luma=40))
         site.wait_for_stream("p3", FEED, 4)
         with Page(site) as page:
 
@@ -37,7 +32,7 @@ def run_scenario(checkout, is_control):
                     and (player["luma"] < 128) == is_control
                 )
 
-            page.call_method("goto", f"{site.get_url('p3')}/#{FEED}")
+            page.call_method("goto", f"{site.get_gateway_url('p3')}/#{FEED}")
             page.wait_for_phase("playing")
             time.sleep(3)
             site.drop_http_packets()
@@ -45,7 +40,7 @@ def run_scenario(checkout, is_control):
             if not is_control:
                 camera.send_signal(signal.SIGINT)
                 camera.wait(30)
-                site.start_camera("c", FEED, create_video("second.y4m", 10, luma=200))
+                site.start_camera("c", FEED, create_grey_video("second.y4m", 10, luma=200))
             time.sleep(8)
             site.accept_http_packets()
             resumed_at = time.monotonic()
@@ -65,4 +60,4 @@ def run_scenario(checkout, is_control):
             )
 
 
-run_script(run_scenario)
+run_case(detect_fault)

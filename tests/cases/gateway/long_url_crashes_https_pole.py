@@ -7,15 +7,16 @@ import http.client
 import subprocess
 import time
 
-from gateway_harness import Site, log_event, require_condition, run_script
+from harness.case import log_event, require_condition, run_case
+from harness.sites.gateway import GatewaySite
 
 HOST = "live.example.org"
 PATH_LENGTH = 22_000
 
 
-def run_scenario(checkout, is_control):
+def detect_fault(checkout, is_control):
     settings = {"p1": f'player_url="https://{HOST}/"\ntls_certificates=["player.pem"]'}
-    with Site(checkout, ["p1"], settings=settings) as site:
+    with GatewaySite(checkout, ["p1"], settings=settings) as site:
         subprocess.run(
             (
                 "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes "
@@ -39,4 +40,4 @@ def run_scenario(checkout, is_control):
             return f"ridgecastd exited with {exit_status}: {site.read_log('p1').splitlines()[-1]}"
 
 
-run_script(run_scenario)
+run_case(detect_fault)

@@ -7,20 +7,22 @@
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from gateway_harness import ChannelClient, Site, log_event, run_script
+from harness.case import log_event, run_case
+from harness.sites.gateway import GatewaySite
+from harness.web_clients import ChannelClient
 
 NEWEST_TEXT = "Lightning: leave the open fields now."
 
 
-def run_scenario(checkout, is_control):
-    with Site(checkout, ["p1", "p2", "p3"]) as site:
+def detect_fault(checkout, is_control):
+    with GatewaySite(checkout, ["p1", "p2", "p3"]) as site:
         site.start_nodes()
         open_page = ChannelClient(site, "p1")
         # JSON escapes each quotation mark, so fewer announcements reach the size.
         texts = [f"Notice {index} ".ljust(500, '"') for index in range(50 if is_control else 270)]
         with ThreadPoolExecutor(8) as pool:
-            list(pool.map(lambda text: site.check_cli("p1", "safety", "announce", text), texts))
-        site.check_cli("p1", "safety", "announce", NEWEST_TEXT)
+            list(pool.map(lambda text: site.run_checked("p1", "safety", "announce", text), texts))
+        site.run_checked("p1", "safety", "announce", NEWEST_TEXT)
         new_page = ChannelClient(site, "p1")
         time.sleep(8)
         faults = []
@@ -33,4 +35,4 @@ def run_scenario(checkout, is_control):
         return "; ".join(faults)
 
 
-run_script(run_scenario)
+run_case(detect_fault)

@@ -6,16 +6,19 @@ The feed is longer than `rewind_s`. A clip that then replaces it is also hidden 
 """
 import time
 
-from gateway_harness import Site, create_video, log_event, parse_playlist, run_script
+from harness.case import log_event, run_case
+from harness.sites.gateway import GatewaySite
+from harness.video import create_grey_video
+from harness.web_clients import parse_playlist
 
 FEED = "/h/live/main"
 PATH = f"/hls{FEED}/media.m3u8?rewind_s=10"
 
 
-def run_scenario(checkout, is_control):
-    with Site(checkout, ["c", "p1", "p2", "p3"]) as site:
+def detect_fault(checkout, is_control):
+    with GatewaySite(checkout, ["c", "p1", "p2", "p3"]) as site:
         site.start_nodes()
-        video_path = create_video("a.y4m", 4)
+        video_path = create_grey_video("a.y4m", 4)
         camera = site.start_camera("c", FEED, video_path, "--duration", "24")
         site.wait_for_stream("p1", FEED)
         while not is_control and not parse_playlist(site.fetch_path("p1", PATH).body).has_ended:
@@ -28,7 +31,7 @@ def run_scenario(checkout, is_control):
         log_event(f"{len(playlist.uris)} of {feed['segment_count']}, ENDLIST: {playlist.has_ended}")
         if len(playlist.uris) < feed["segment_count"]:
             faults.append(f"{len(playlist.uris)} of {feed['segment_count']} segments are listed")
-        site.publish_clip("c", FEED, video_path)
+        site.publish_file("c", FEED, video_path)
         clip_name = site.wait_for_stream("p1", FEED, 1, [feed["id"]])["versioned_name"]
         started_at = time.monotonic()
         while (delay_s := time.monotonic() - started_at) < 45:
@@ -40,4 +43,4 @@ def run_scenario(checkout, is_control):
         return "; ".join(faults)
 
 
-run_script(run_scenario)
+run_case(detect_fault)

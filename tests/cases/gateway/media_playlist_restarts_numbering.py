@@ -5,14 +5,10 @@ One gateway runs throughout. --control polls the URL that index.m3u8 names, whic
 """
 import time
 
-from gateway_harness import (
-    Site,
-    create_video,
-    log_event,
-    parse_playlist,
-    require_condition,
-    run_script,
-)
+from harness.case import log_event, require_condition, run_case
+from harness.sites.gateway import GatewaySite
+from harness.video import create_grey_video
+from harness.web_clients import parse_playlist
 
 FEED = "/h/live/main"
 POLL_DURATION_S = 24
@@ -23,10 +19,10 @@ def count_frames(path):
         return sum(line.startswith("0,") for line in file)
 
 
-def run_scenario(checkout, is_control):
-    with Site(checkout, ["c", "p1", "p2", "p3"]) as site:
+def detect_fault(checkout, is_control):
+    with GatewaySite(checkout, ["c", "p1", "p2", "p3"]) as site:
         site.start_nodes()
-        video_path = create_video("feed.y4m", 10)
+        video_path = create_grey_video("feed.y4m", 10)
         camera = site.start_camera("c", FEED, video_path)
         first_stream = site.wait_for_stream("p3", FEED, 14)
         path = f"/hls{FEED}/media.m3u8"
@@ -38,7 +34,7 @@ def run_scenario(checkout, is_control):
                 "-v",
                 "quiet",
                 "-i",
-                site.get_url("p3") + path,
+                site.get_gateway_url("p3") + path,
                 "-c",
                 "copy",
                 "-flush_packets",
@@ -78,4 +74,4 @@ def run_scenario(checkout, is_control):
         return faults and faults[0]
 
 
-run_script(run_scenario)
+run_case(detect_fault)

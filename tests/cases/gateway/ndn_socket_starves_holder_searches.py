@@ -11,15 +11,10 @@ import os
 import threading
 import time
 
-from gateway_harness import (
-    ChannelClient,
-    Site,
-    create_video,
-    log_event,
-    require_condition,
-    run_script,
-    wait_until,
-)
+from harness.case import log_event, require_condition, run_case, wait_until
+from harness.sites.gateway import GatewaySite
+from harness.video import create_grey_video
+from harness.web_clients import ChannelClient
 
 FEED = "/h/live/main"
 POLES = [f"p{number}" for number in range(1, 8)]
@@ -51,16 +46,16 @@ def send_interests(site, version, is_sending):
                 time.sleep(0.1)
 
 
-def run_scenario(checkout, is_control):
+def detect_fault(checkout, is_control):
     links = [("camera", "p1"), ("crew", "p1"), *zip(POLES, POLES[1:])]
     settings = {pole: "custody_mb=0" for pole in POLES[3:]}
-    with Site(checkout, ["camera", "crew", *POLES], links, settings) as site:
+    with GatewaySite(checkout, ["camera", "crew", *POLES], links, settings) as site:
         site.add_access_link("p6", 1)
         site.start_nodes()
-        video_path = create_video("video.y4m", 4)
+        video_path = create_grey_video("video.y4m", 4)
         site.start_camera("camera", FEED, video_path)
         for index in range(CLIP_COUNT):
-            site.publish_clip("crew", f"/h/replay/{index}", video_path)
+            site.publish_file("crew", f"/h/replay/{index}", video_path)
         clips = [site.wait_for_stream("p7", f"/h/replay/{index}") for index in range(CLIP_COUNT)]
         feed = site.wait_for_stream("p7", FEED)
         site.stop_nodes("crew")
@@ -92,4 +87,4 @@ def run_scenario(checkout, is_control):
             )
 
 
-run_script(run_scenario)
+run_case(detect_fault)

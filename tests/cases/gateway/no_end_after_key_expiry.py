@@ -6,44 +6,35 @@ certificate again with a validity that the next `set-time` ends.
 --control ends the feed with SIGINT instead.
 """
 import signal
-import sys
 import time
-from pathlib import Path
 
-from gateway_harness import (
-    Page,
-    Site,
-    create_video,
-    log_event,
-    require_condition,
-    run_script,
-    wait_until,
-)
+from harness.case import log_event, require_condition, run_case, wait_until
+from harness.credentials import shorten_certificate
+from harness.page import Page
+from harness.sites.gateway import GatewaySite
+from harness.video import create_grey_video
 
 FEED = "/h/live/main"
 END_TIMEOUT_S = 60
 
 
-def run_scenario(checkout, is_control):
-    with Site(checkout, ["c", "p1", "p2", "p3"]) as site:
-        sys.path.insert(0, f"{checkout}/tests/e2e")
-        from certificates import expire_certificate_now
-
-        expire_certificate_now(Path("keys/c.cert"), Path("keys/site.key"))
+def detect_fault(checkout, is_control):
+    with GatewaySite(checkout, ["c", "p1", "p2", "p3"]) as site:
+        shorten_certificate("c")
         site.start_nodes()
-        camera = site.start_camera("c", FEED, create_video("feed.y4m", 10))
+        camera = site.start_camera("c", FEED, create_grey_video("feed.y4m", 10))
         site.wait_for_stream("p3", FEED, 4)
         with Page(site) as page:
-            page.call_method("goto", f"{site.get_url('p3')}/#{FEED}")
+            page.call_method("goto", f"{site.get_gateway_url('p3')}/#{FEED}")
             page.wait_for_phase("playing")
             time.sleep(6)
             if is_control:
                 camera.send_signal(signal.SIGINT)
             else:
-                log_event(site.check_cli("p3", "set-time").strip())
+                log_event(site.run_checked("p3", "set-time").output.strip())
             log_event("publish exited with", camera.wait(60))
             segment_count = require_condition(
-                wait_until(lambda: site.describe_stream("p3", FEED).get("segment_count")),
+                wait_until(lambda: site.describe_stream("p3", FEED).get("segment_count"), 30),
                 "the pole lists the feed as running",
             )
             wait_until(lambda: page.get_player()["phase"] == "ended", END_TIMEOUT_S)
@@ -57,4 +48,4 @@ def run_scenario(checkout, is_control):
             )
 
 
-run_script(run_scenario)
+run_case(detect_fault)

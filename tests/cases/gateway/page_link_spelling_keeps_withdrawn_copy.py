@@ -4,19 +4,22 @@ restart."""
 import signal
 import time
 
-from gateway_harness import Page, Site, create_video, require_condition, run_script, wait_until
+from harness.case import require_condition, run_case, wait_until
+from harness.page import Page
+from harness.sites.gateway import GatewaySite
+from harness.video import create_grey_video
 
 
-def run_scenario(checkout, is_control):
+def detect_fault(checkout, is_control):
     suffix = "" if is_control else "/"
-    with Site(checkout, ["camera", "p1", "p2", "p3"]) as site, Page(site) as page:
+    with GatewaySite(checkout, ["camera", "p1", "p2", "p3"]) as site, Page(site) as page:
         site.start_nodes()
-        path, faults = create_video("a.y4m", 8), []
-        site.publish_clip("camera", "/h/clip", path)
-        page.call_method("goto", f"{site.get_url('p1')}/#/h/clip{suffix}")
+        path, faults = create_grey_video("a.y4m", 8), []
+        site.publish_file("camera", "/h/clip", path)
+        page.call_method("goto", f"{site.get_gateway_url('p1')}/#/h/clip{suffix}")
         page.wait_for_phase("ended")
         require_condition(page.list_saved_cards(), "the page has saved nothing")
-        site.check_cli("camera", "withdraw", "/h/clip")
+        site.run_checked("camera", "withdraw", "/h/clip")
         time.sleep(1)
         page.call_method("reload")
         page.wait_for_phase("withdrawn")
@@ -25,7 +28,7 @@ def run_scenario(checkout, is_control):
 
         camera = site.start_camera("camera", "/h/live", path)
         first = site.wait_for_stream("p1", "/h/live", 3)
-        page.call_method("goto", f"{site.get_url('p1')}/#/h/live{suffix}")
+        page.call_method("goto", f"{site.get_gateway_url('p1')}/#/h/live{suffix}")
         page.wait_for_phase("playing")
         camera.send_signal(signal.SIGINT)
         page.wait_for_phase("ended")
@@ -36,4 +39,4 @@ def run_scenario(checkout, is_control):
         return "; ".join(faults)
 
 
-run_script(run_scenario)
+run_case(detect_fault)

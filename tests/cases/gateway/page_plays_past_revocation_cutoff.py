@@ -3,22 +3,17 @@
 --keep-before`."""
 import time
 
-from gateway_harness import (
-    ChannelViewer,
-    Site,
-    create_video,
-    log_event,
-    require_condition,
-    run_script,
-    wait_until,
-)
+from harness.case import log_event, require_condition, run_case, wait_until
+from harness.sites.gateway import GatewaySite
+from harness.video import create_grey_video
+from harness.viewers import ChannelViewer
 
 
-def run_scenario(checkout, is_control):
-    with Site(checkout, ["camera", "p1", "p2", "p3"]) as site:
+def detect_fault(checkout, is_control):
+    with GatewaySite(checkout, ["camera", "p1", "p2", "p3"]) as site:
         site.start_nodes()
         camera = site.start_camera(
-            "camera", "/h/live", create_video("a.y4m", 4), "--duration", "44"
+            "camera", "/h/live", create_grey_video("a.y4m", 4), "--duration", "44"
         )
         site.wait_for_stream("p1", "/h/live")
         time.sleep(8)
@@ -26,7 +21,9 @@ def run_scenario(checkout, is_control):
         require_condition(camera.wait(60) == 0, "publish failed")
 
         def revoke_key():
-            log_event(site.check_cli("p1", "revoke", "keys/camera.cert", "--keep-before", cutoff))
+            log_event(
+                site.run_checked("p1", "revoke", "keys/camera.cert", "--keep-before", cutoff).output
+            )
 
         if is_control:
             revoke_key()
@@ -34,7 +31,7 @@ def run_scenario(checkout, is_control):
         earlier_count = 0
         viewer = ChannelViewer(site, "p1", "/h/live")
         require_condition(
-            wait_until(lambda: viewer.list_messages("segment")), "the page gets no segment"
+            wait_until(lambda: viewer.list_messages("segment"), 30), "the page gets no segment"
         )
         if not is_control:
             revoke_key()
@@ -55,4 +52,4 @@ def run_scenario(checkout, is_control):
         return end_counts != [kept_count] and f"`end` has {end_counts}, not {kept_count}"
 
 
-run_script(run_scenario)
+run_case(detect_fault)

@@ -6,35 +6,32 @@ from the pole, although its catalogue lists the second. --control leaves out the
 """
 import time
 
-from gateway_harness import (
-    Page,
-    Site,
-    create_video,
-    log_event,
-    require_condition,
-    run_script,
-    wait_until,
-)
+from harness.case import log_event, require_condition, run_case, wait_until
+from harness.page import Page
+from harness.sites.gateway import GatewaySite
+from harness.video import create_grey_video
 
 CLIP = "/h/replay/goal"
 LOSS_DURATION_S = 2
 
 
-def run_scenario(checkout, is_control):
-    with Site(checkout, ["c", "p1", "p2", "p3"]) as site:
+def detect_fault(checkout, is_control):
+    with GatewaySite(checkout, ["c", "p1", "p2", "p3"]) as site:
         site.start_nodes()
-        site.publish_clip("c", CLIP, create_video("old.y4m", 30, luma=40), "--title", "Old")
+        site.publish_file("c", CLIP, create_grey_video("old.y4m", 30, luma=40), "--title", "Old")
         old_stream = site.wait_for_stream("p3", CLIP)
         with Page(site) as page:
-            page.call_method("goto", f"{site.get_url('p3')}/#{CLIP}")
+            page.call_method("goto", f"{site.get_gateway_url('p3')}/#{CLIP}")
             page.wait_for_phase("playing")
             time.sleep(2)
             page.evaluate_script("location.hash = ''")
-            site.publish_clip("c", CLIP, create_video("new.y4m", 30, luma=200), "--title", "New")
+            site.publish_file(
+                "c", CLIP, create_grey_video("new.y4m", 30, luma=200), "--title", "New"
+            )
             card_selector = ".replays:not(.saved) .card"
             title_script = f"document.querySelector('{card_selector} h3').textContent"
             require_condition(
-                wait_until(lambda: page.evaluate_script(title_script) == "New"),
+                wait_until(lambda: page.evaluate_script(title_script) == "New", 30),
                 "the page's catalogue lacks the second version",
             )
             time.sleep(6)
@@ -59,4 +56,4 @@ def run_scenario(checkout, is_control):
             )
 
 
-run_script(run_scenario)
+run_case(detect_fault)

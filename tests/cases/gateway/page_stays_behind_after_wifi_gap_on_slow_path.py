@@ -8,7 +8,11 @@ import os
 import subprocess
 import time
 
-from gateway_harness import Page, Site, create_video, log_event, run_ip, run_script
+from harness.case import log_event, run_case
+from harness.network import run_ip
+from harness.page import Page
+from harness.sites.gateway import GatewaySite
+from harness.video import create_grey_video
 
 FEED_NAME = "/h/live/main"
 NODES = ["camera", "p1", "p2", "p3", "p4"]
@@ -37,13 +41,13 @@ def link_nodes(site):
         )
 
 
-def run_scenario(checkout, is_control):
+def detect_fault(checkout, is_control):
     os.environ["PATH"] += ":/usr/sbin"
-    with Site(checkout, NODES, links=[("none", "none")]) as site:
+    with GatewaySite(checkout, NODES, links=[("none", "none")]) as site:
         link_nodes(site)
         site.start_nodes()
         site.start_camera(
-            "camera", FEED_NAME, create_video("in.y4m", 4, amplitude=64, width=192, height=128)
+            "camera", FEED_NAME, create_grey_video("in.y4m", 4, amplitude=64, width=192, height=128)
         )
         stream = site.wait_for_stream("camera", FEED_NAME, 1)
         count = stream["published_segment_count"]
@@ -51,7 +55,7 @@ def run_scenario(checkout, is_control):
         origin = time.monotonic() - 2 * stream["published_segment_count"]
         site.wait_for_stream("p4", FEED_NAME, 0)
         with Page(site) as page:
-            page.call_method("goto", site.get_url("p4"))
+            page.call_method("goto", site.get_gateway_url("p4"))
             page.click_element(".card")
             page.wait_for_phase("playing")
 
@@ -74,4 +78,4 @@ def run_scenario(checkout, is_control):
                 return f"the delay rose from {initial_delay_s:.1f} s to {delay_s:.1f} s"
 
 
-run_script(run_scenario)
+run_case(detect_fault)

@@ -7,21 +7,24 @@ AREA: gateway.
 """
 import time
 
-from gateway_harness import Page, Site, create_video, log_event, run_script, wait_until
+from harness.case import log_event, run_case, wait_until
+from harness.page import Page
+from harness.sites.gateway import GatewaySite
+from harness.video import create_grey_video
 
 FEED = "/h/live"
 
 
-def run_scenario(checkout, is_control):
-    with Site(checkout, ["camera", "p1", "p2", "p3"]) as site, Page(site) as page:
+def detect_fault(checkout, is_control):
+    with GatewaySite(checkout, ["camera", "p1", "p2", "p3"]) as site, Page(site) as page:
         site.start_nodes()
         options = [] if is_control else ["--retention", "16"]
-        path = create_video("a.y4m", 2)
+        path = create_grey_video("a.y4m", 2)
         publish = site.start_camera("camera", FEED, path, *options)
         first = site.wait_for_stream("p1", FEED, 4)
         publish.kill()
         time.sleep(25)
-        page.call_method("goto", f"{site.get_url('p1')}/#{FEED}")
+        page.call_method("goto", f"{site.get_gateway_url('p1')}/#{FEED}")
         time.sleep(2)
         log_event("while the camera is off:", page.get_player())
         time.sleep(10)
@@ -39,4 +42,4 @@ def run_scenario(checkout, is_control):
         return not is_playing and f"the feed has run for 30 s, and the page has {page.get_player()}"
 
 
-run_script(run_scenario)
+run_case(detect_fault)

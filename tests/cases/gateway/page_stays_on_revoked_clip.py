@@ -7,35 +7,30 @@ AREA: gateway. --control publishes a feed instead of a clip.
 """
 import time
 
-from gateway_harness import (
-    Page,
-    Site,
-    create_video,
-    log_event,
-    require_condition,
-    run_script,
-    wait_until,
-)
+from harness.case import log_event, require_condition, run_case, wait_until
+from harness.page import Page
+from harness.sites.gateway import GatewaySite
+from harness.video import create_grey_video
 
 FEED = "/h/live"
 
 
-def run_scenario(checkout, is_control):
-    with Site(checkout, ["camera", "intruder", "p1", "p2", "p3"]) as site:
+def detect_fault(checkout, is_control):
+    with GatewaySite(checkout, ["camera", "intruder", "p1", "p2", "p3"]) as site:
         site.start_nodes()
-        site.start_camera("camera", FEED, create_video("a.y4m", 4, luma=60))
+        site.start_camera("camera", FEED, create_grey_video("a.y4m", 4, luma=60))
         genuine = site.wait_for_stream("p1", FEED, 4)
         with Page(site) as page:
-            page.call_method("goto", f"{site.get_url('p1')}/#{FEED}")
+            page.call_method("goto", f"{site.get_gateway_url('p1')}/#{FEED}")
             page.wait_for_phase("playing")
-            publish = site.start_camera if is_control else site.publish_clip
-            publish("intruder", FEED, create_video("b.y4m", 4, luma=200))
+            publish = site.start_camera if is_control else site.publish_file
+            publish("intruder", FEED, create_grey_video("b.y4m", 4, luma=200))
             require_condition(
-                wait_until(lambda: (page.get_player()["luma"] or 0) > 128),
+                wait_until(lambda: (page.get_player()["luma"] or 0) > 128, 30),
                 "the page has not moved to the second version",
             )
             time.sleep(7)
-            site.check_cli("p2", "revoke", "keys/intruder.cert")
+            site.run_checked("p2", "revoke", "keys/intruder.cert")
 
             def has_returned():
                 player = page.get_player()
@@ -51,4 +46,4 @@ def run_scenario(checkout, is_control):
         return not is_correct and f"30 s after the revocation the page shows {player}"
 
 
-run_script(run_scenario)
+run_case(detect_fault)

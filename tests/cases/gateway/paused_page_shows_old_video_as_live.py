@@ -5,18 +5,21 @@
 """
 import time
 
-from gateway_harness import Page, Site, create_video, log_event, run_script
+from harness.case import log_event, run_case
+from harness.page import Page
+from harness.sites.gateway import GatewaySite
+from harness.video import create_grey_video
 
 FEED = "/h/live/main"
 MAX_DELAY_S = 15
 
 
-def run_scenario(checkout, is_control):
-    with Site(checkout, ["c", "p1", "p2", "p3"]) as site, Page(site) as page:
+def detect_fault(checkout, is_control):
+    with GatewaySite(checkout, ["c", "p1", "p2", "p3"]) as site, Page(site) as page:
         site.start_nodes()
-        site.start_camera("c", FEED, create_video("feed.y4m", 10))
+        site.start_camera("c", FEED, create_grey_video("feed.y4m", 10))
         site.wait_for_stream("p3", FEED, 5)
-        page.call_method("goto", f"{site.get_url('p3')}/#{FEED}")
+        page.call_method("goto", f"{site.get_gateway_url('p3')}/#{FEED}")
         page.wait_for_phase("playing")
         page.click_element("[aria-label=Pause]")
         page.wait_for_phase("paused")
@@ -33,4 +36,4 @@ def run_scenario(checkout, is_control):
             return f"the label is {player['label']!r} over video that is {delay_s:.0f} s old"
 
 
-run_script(run_scenario)
+run_case(detect_fault)

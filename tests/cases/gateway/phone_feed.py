@@ -3,7 +3,8 @@ import subprocess
 import time
 from pathlib import Path
 
-from gateway_harness import create_video, log_event, require_condition, wait_until
+from harness.case import log_event, require_condition, wait_until
+from harness.video import create_grey_video
 
 FEED = "/h/live"
 PHONE_HOST = "127.0.2.1"
@@ -43,7 +44,7 @@ def repeat_download(checkout, site, end_version):
     phone_command = configure_phone(checkout, site)
     phone = site.spawn_process(phone_command, stderr=subprocess.DEVNULL)
     site.stop_nodes(*SILENT_POLES)
-    path = create_video("a.y4m", 2)
+    path = create_grey_video("a.y4m", 2)
     site.start_camera("camera", FEED, path, "--duration", "6", "--retention", "35").wait(60)
     first = site.wait_for_stream("p1", FEED)["versioned_name"]
     expiry_time = time.monotonic() + 35

@@ -10,25 +10,21 @@ import subprocess
 import time
 from pathlib import Path
 
-from gateway_harness import (
-    Site,
-    create_video,
-    require_condition,
-    run_script,
-    wait_until,
-)
+from harness.case import require_condition, run_case, wait_until
+from harness.sites.gateway import GatewaySite
+from harness.video import create_grey_video
 from phone_feed import FEED, PHONE_HOST, configure_phone, format_tunnel, save_feed
 
 SPARE_POLES = ["p4", "p5", "p6"]
 
 
-def run_scenario(checkout, is_control):
+def detect_fault(checkout, is_control):
     clock_environment = {
         "LD_PRELOAD": str(next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"))),
         "FAKETIME": "+0" if is_control else "+1h",
         "FAKETIME_DONT_FAKE_MONOTONIC": "1",
     }
-    with Site(checkout, ["camera", "p1", "p2", "p3", *SPARE_POLES]) as site:
+    with GatewaySite(checkout, ["camera", "p1", "p2", "p3", *SPARE_POLES]) as site:
         site.settings["p1"] = format_tunnel(site.get_address("p1"), PHONE_HOST)
         site.start_nodes()
         site.stop_nodes("camera")
@@ -37,11 +33,13 @@ def run_scenario(checkout, is_control):
             stderr=subprocess.DEVNULL,
             env={**os.environ, **clock_environment},
         )
-        require_condition(wait_until(lambda: site.get_status("camera").get("is_ready")), "timeout")
+        require_condition(
+            wait_until(lambda: site.get_status("camera").get("is_ready"), 30), "timeout"
+        )
         phone_command = configure_phone(checkout, site)
         phone = site.spawn_process(phone_command, stderr=subprocess.DEVNULL)
         site.stop_nodes(*SPARE_POLES)
-        path = create_video("a.y4m", 2)
+        path = create_grey_video("a.y4m", 2)
         site.start_camera("camera", FEED, path, "--duration", "6", "--retention", "35").wait(60)
         first = site.wait_for_stream("p1", FEED)["versioned_name"]
         site.start_camera("camera", FEED, path, "--duration", "4").wait(60)
@@ -59,4 +57,4 @@ def run_scenario(checkout, is_control):
         return duration_s < 10 and f"10 s became {duration_s} s; exit {status}; {has_spool=}"
 
 
-run_script(run_scenario)
+run_case(detect_fault)

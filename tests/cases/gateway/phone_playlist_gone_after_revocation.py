@@ -9,7 +9,10 @@ import subprocess
 import threading
 import time
 
-from gateway_harness import HTTP_PORT, Site, create_video, log_event, run_script
+from harness.case import log_event, run_case
+from harness.sites.gateway import GatewaySite
+from harness.video import create_grey_video
+from harness.web_clients import HTTP_PORT
 
 FEED = "/h/live"
 PHONE_HOST = "127.0.2.1"
@@ -26,8 +29,8 @@ def run_nft(rules):
     subprocess.run(["/usr/sbin/nft", "-f", "-"], check=True, text=True, input=rules)
 
 
-def run_scenario(checkout, is_control):
-    with Site(checkout, ["camera", "intruder", "p1", "p2", "p3"]) as site:
+def detect_fault(checkout, is_control):
+    with GatewaySite(checkout, ["camera", "intruder", "p1", "p2", "p3"]) as site:
         site.settings["p1"] = format_tunnel(site.get_address("p1"), PHONE_HOST)
         site.start_nodes()
         with open("mobile.toml", "w") as file:
@@ -41,8 +44,8 @@ def run_scenario(checkout, is_control):
             [f"{checkout}/build/bin/ridgecastd", "-c", "mobile.toml"], stderr=subprocess.DEVNULL
         )
         site.nodes = [*site.nodes, "mobile"]
-        site.listen_hosts["mobile"] = PHONE_HOST
-        path = create_video("a.y4m", 4)
+        site.gateway_hosts["mobile"] = PHONE_HOST
+        path = create_grey_video("a.y4m", 4)
         site.start_camera("camera", FEED, path)
         genuine = site.wait_for_stream("p1", FEED, 3)
         uri = site.fetch_path("mobile", f"/hls{FEED}/index.m3u8").body.decode().split()[-1]
@@ -62,7 +65,7 @@ def run_scenario(checkout, is_control):
                 "table inet air { chain input { type filter hook input priority 0;\n"
                 "udp dport 6400 drop; }\n}\n"
             )
-        site.check_cli("p2", "revoke", "keys/intruder.cert")
+        site.run_checked("p2", "revoke", "keys/intruder.cert")
         time.sleep(4)
         if not is_control:
             run_nft("delete table inet air\n")
@@ -74,4 +77,4 @@ def run_scenario(checkout, is_control):
         return gone and f"410 for the live playlist of {FEED}: {gone[0]}"
 
 
-run_script(run_scenario)
+run_case(detect_fault)

@@ -6,20 +6,21 @@ Its key is revoked while the phone is off. Expected: the new file lacks it.
 """
 import time
 
-from gateway_harness import Site, run_script
+from harness.case import run_case
+from harness.sites.gateway import GatewaySite
 from phone_feed import NODES, repeat_download
 
 
-def run_scenario(checkout, is_control):
+def detect_fault(checkout, is_control):
     cutoff = time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(time.time() - 5))
-    with Site(checkout, NODES) as site:
+    with GatewaySite(checkout, NODES) as site:
 
         def revoke_key(_):
             if not is_control:
-                site.check_cli("p1", "revoke", "keys/camera.cert", "--keep-before", cutoff)
+                site.run_checked("p1", "revoke", "keys/camera.cert", "--keep-before", cutoff)
 
         result = repeat_download(checkout, site, revoke_key)
         return result != (0, 10 if is_control else 4) and f"status and duration: {result}"
 
 
-run_script(run_scenario)
+run_case(detect_fault)

@@ -7,15 +7,10 @@ While it plays one stage, another stage ends, a replay is withdrawn and a new on
 import signal
 import time
 
-from gateway_harness import (
-    Page,
-    Site,
-    create_video,
-    log_event,
-    require_condition,
-    run_script,
-    wait_until,
-)
+from harness.case import log_event, require_condition, run_case, wait_until
+from harness.page import Page
+from harness.sites.gateway import GatewaySite
+from harness.video import create_grey_video
 
 MAIN_FEED, SIDE_FEED = "/h/live/main", "/h/live/side"
 OLD_CLIP, NEW_CLIP = "/h/replay/withdrawn", "/h/replay/goal"
@@ -26,16 +21,18 @@ CARDS_SCRIPT = """Object.fromEntries(
     card.querySelector('.badge.live') ? 'LIVE' : 'listed']))"""
 
 
-def run_scenario(checkout, is_control):
-    with Site(checkout, ["c", "p1", "p2", "p3"]) as site:
+def detect_fault(checkout, is_control):
+    with GatewaySite(checkout, ["c", "p1", "p2", "p3"]) as site:
         site.start_nodes()
-        video_path = create_video("video.y4m", 6)
+        video_path = create_grey_video("video.y4m", 6)
         site.start_camera("c", MAIN_FEED, video_path)
         side_camera = site.start_camera("c", SIDE_FEED, video_path)
-        site.publish_clip("c", OLD_CLIP, video_path)
+        site.publish_file("c", OLD_CLIP, video_path)
         site.wait_for_stream("p3", MAIN_FEED, 4)
         with Page(site) as page:
-            page.call_method("goto", f"{site.get_url('p3')}/#{'' if is_control else MAIN_FEED}")
+            page.call_method(
+                "goto", f"{site.get_gateway_url('p3')}/#{'' if is_control else MAIN_FEED}"
+            )
             if not is_control:
                 page.wait_for_phase("playing")
             time.sleep(8)
@@ -46,8 +43,8 @@ def run_scenario(checkout, is_control):
             )
             side_camera.send_signal(signal.SIGINT)
             side_camera.wait(30)
-            site.check_cli("c", "withdraw", OLD_CLIP)
-            site.publish_clip("c", NEW_CLIP, video_path)
+            site.run_checked("c", "withdraw", OLD_CLIP)
+            site.publish_file("c", NEW_CLIP, video_path)
             site.wait_for_stream("p3", NEW_CLIP)
             expected_cards = {MAIN_FEED: "LIVE", SIDE_FEED: "listed", NEW_CLIP: "listed"}
             started_at = time.monotonic()
@@ -60,4 +57,4 @@ def run_scenario(checkout, is_control):
             return f"{UPDATE_TIMEOUT_S} s after the changes, expected {expected_cards}, got {cards}"
 
 
-run_script(run_scenario)
+run_case(detect_fault)

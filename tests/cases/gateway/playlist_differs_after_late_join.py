@@ -5,14 +5,17 @@ A spare camera begins 16 s before it comes into range. --control starts it in ra
 """
 import time
 
-from gateway_harness import Site, create_video, log_event, parse_playlist, run_script
+from harness.case import log_event, run_case
+from harness.sites.gateway import GatewaySite
+from harness.video import create_grey_video
+from harness.web_clients import parse_playlist
 
 FEED = "/h/live/main"
 
 
-def run_scenario(checkout, is_control):
+def detect_fault(checkout, is_control):
     links = [("c", "p1"), ("p1", "p2"), ("p2", "p3"), ("p3", "spare")]
-    with Site(checkout, ["c", "spare", "p1", "p2", "p3"], links) as site:
+    with GatewaySite(checkout, ["c", "spare", "p1", "p2", "p3"], links) as site:
 
         def follow_playlist(duration_s):
             for _ in range(duration_s // 2):
@@ -20,7 +23,7 @@ def run_scenario(checkout, is_control):
                 site.fetch_path("p1", path)
 
         site.start_nodes()
-        video_path = create_video("a.y4m", 4)
+        video_path = create_grey_video("a.y4m", 4)
         site.start_camera("c", FEED, video_path)
         first = site.wait_for_stream("p1", FEED, 3)
         path = site.fetch_path("p1", f"/hls{FEED}/index.m3u8").body.decode().split()[-1]
@@ -38,4 +41,4 @@ def run_scenario(checkout, is_control):
             return f"p1 lists up to {before.get_end_sequence()}, p2 to {after.get_end_sequence()}"
 
 
-run_script(run_scenario)
+run_case(detect_fault)

@@ -7,22 +7,18 @@ then asks p2. --control ends a's `publish` with SIGINT instead of the power loss
 import signal
 import time
 
-from gateway_harness import (
-    Site,
-    create_video,
-    log_event,
-    parse_playlist,
-    require_condition,
-    run_script,
-)
+from harness.case import log_event, require_condition, run_case
+from harness.sites.gateway import GatewaySite
+from harness.video import create_grey_video
+from harness.web_clients import parse_playlist
 
 FEED = "/h/live/main"
 
 
-def run_scenario(checkout, is_control):
-    with Site(checkout, ["a", "b", "p1", "p2", "p3"]) as site:
+def detect_fault(checkout, is_control):
+    with GatewaySite(checkout, ["a", "b", "p1", "p2", "p3"]) as site:
         site.start_nodes()
-        video_path = create_video("feed.y4m", 4)
+        video_path = create_grey_video("feed.y4m", 4)
         first_camera = site.start_camera("a", FEED, video_path)
         first_stream = site.wait_for_stream("p1", FEED, 2)
         playlist_path = site.fetch_path("p1", f"/hls{FEED}/index.m3u8").body.decode().split()[-1]
@@ -56,4 +52,4 @@ def run_scenario(checkout, is_control):
             )
 
 
-run_script(run_scenario)
+run_case(detect_fault)

@@ -7,14 +7,10 @@ The player reloads every 2 s. --control restarts the camera after 1 s. AREA: gat
 import signal
 import time
 
-from gateway_harness import (
-    Site,
-    create_video,
-    log_event,
-    parse_playlist,
-    require_condition,
-    run_script,
-)
+from harness.case import log_event, require_condition, run_case
+from harness.sites.gateway import GatewaySite
+from harness.video import create_grey_video
+from harness.web_clients import parse_playlist
 
 FEED = "/h/live/main"
 # A playlist ends after 6 s off the air. The player first sees the end after 1.9 s, so a pole that
@@ -24,10 +20,10 @@ CONTROL_OUTAGE_RANGE_S = (0, 5.8)
 MAX_ATTEMPT_COUNT = 3
 
 
-def run_scenario(checkout, is_control):
-    with Site(checkout, ["c", "p1", "p2", "p3"]) as site:
+def detect_fault(checkout, is_control):
+    with GatewaySite(checkout, ["c", "p1", "p2", "p3"]) as site:
         site.start_nodes()
-        video_path = create_video("a.y4m", 4)
+        video_path = create_grey_video("a.y4m", 4)
         camera = site.start_camera("c", FEED, video_path)
         min_outage_s, max_outage_s = CONTROL_OUTAGE_RANGE_S if is_control else OUTAGE_RANGE_S
         restart_delay_s = 1 if is_control else 4.6
@@ -66,4 +62,4 @@ def run_scenario(checkout, is_control):
             )
 
 
-run_script(run_scenario)
+run_case(detect_fault)

@@ -8,15 +8,18 @@ AREA: gateway. --control leaves out the outage.
 import subprocess
 import time
 
-from gateway_harness import Site, create_video, log_event, parse_playlist, run_script
+from harness.case import log_event, run_case
+from harness.sites.gateway import GatewaySite
+from harness.video import create_grey_video
+from harness.web_clients import parse_playlist
 
 FEED = "/h/live"
 
 
-def run_scenario(checkout, is_control):
-    with Site(checkout, ["camera", "spare", "p1", "p2", "p3"]) as site:
+def detect_fault(checkout, is_control):
+    with GatewaySite(checkout, ["camera", "spare", "p1", "p2", "p3"]) as site:
         site.start_nodes()
-        path = create_video("a.y4m", 4)
+        path = create_grey_video("a.y4m", 4)
         site.start_camera("camera", FEED, path)
         first = site.wait_for_stream("p1", FEED, 3)
         name = first["versioned_name"]
@@ -68,4 +71,4 @@ def run_scenario(checkout, is_control):
         return "; ".join(faults)
 
 
-run_script(run_scenario)
+run_case(detect_fault)

@@ -6,13 +6,16 @@ differently.
 """
 import time
 
-from gateway_harness import Site, create_video, log_event, parse_playlist, run_script
+from harness.case import log_event, run_case
+from harness.sites.gateway import GatewaySite
+from harness.video import create_grey_video
+from harness.web_clients import parse_playlist
 
 FEED = "/h/live/main"
 
 
-def run_scenario(checkout, is_control):
-    with Site(checkout, ["c", "spare", "p1", "p2", "p3"]) as site:
+def detect_fault(checkout, is_control):
+    with GatewaySite(checkout, ["c", "spare", "p1", "p2", "p3"]) as site:
 
         def follow_playlist(duration_s):
             for _ in range(duration_s // 2):
@@ -20,7 +23,7 @@ def run_scenario(checkout, is_control):
                 site.fetch_path("p1", path)
 
         site.start_nodes()
-        video_path = create_video("a.y4m", 4)
+        video_path = create_grey_video("a.y4m", 4)
         site.start_camera("c", FEED, video_path)
         site.wait_for_stream("p1", FEED, 3)
         path = site.fetch_path("p1", f"/hls{FEED}/index.m3u8").body.decode().split()[-1]
@@ -29,7 +32,7 @@ def run_scenario(checkout, is_control):
         site.start_camera("spare", FEED, video_path)
         follow_playlist(6)
         if not is_control:
-            site.check_cli("p1", "revoke", "keys/c.cert", "--keep-before", cutoff)
+            site.run_checked("p1", "revoke", "keys/c.cert", "--keep-before", cutoff)
         follow_playlist(6)
         before, after = (parse_playlist(site.fetch_path(pole, path).body) for pole in ("p1", "p2"))
         log_event(before.uris[-1], after.uris[-1], after.has_ended)
@@ -40,4 +43,4 @@ def run_scenario(checkout, is_control):
             )
 
 
-run_script(run_scenario)
+run_case(detect_fault)

@@ -5,13 +5,16 @@
 """
 import time
 
-from gateway_harness import Site, create_video, parse_playlist, require_condition, run_script
+from harness.case import require_condition, run_case
+from harness.sites.gateway import GatewaySite
+from harness.video import create_grey_video
+from harness.web_clients import parse_playlist
 
 FEED = "/h/live/main"
 
 
-def run_scenario(checkout, is_control):
-    with Site(checkout, ["c", "p1", "p2", "p3"]) as site:
+def detect_fault(checkout, is_control):
+    with GatewaySite(checkout, ["c", "p1", "p2", "p3"]) as site:
 
         def reload_playlist(node, reload_count):
             for _ in range(reload_count):
@@ -27,7 +30,7 @@ def run_scenario(checkout, is_control):
                 time.sleep(1)
 
         site.start_nodes()
-        video_path = create_video("feed.y4m", 10)
+        video_path = create_grey_video("feed.y4m", 10)
         camera = site.start_camera("c", FEED, video_path)
         first_stream = site.wait_for_stream("p3", FEED, 3)
         path = site.fetch_path("p3", f"/hls{FEED}/index.m3u8").body.decode().split()[-1]
@@ -46,4 +49,4 @@ def run_scenario(checkout, is_control):
         return faults and faults[0]
 
 
-run_script(run_scenario)
+run_case(detect_fault)

@@ -7,7 +7,9 @@ import resource
 import socket
 import time
 
-from gateway_harness import HTTP_PORT, Site, log_event, run_script
+from harness.case import log_event, run_case
+from harness.sites.gateway import GatewaySite
+from harness.web_clients import HTTP_PORT
 
 GREEDY_ADDRESS, OTHER_ADDRESS = "192.0.2.1", "192.0.2.2"
 MAX_CONNECTION_COUNT, FLOOD_DURATION_S = 4096, 5
@@ -50,10 +52,10 @@ def measure_cpu_share(site, is_control):
         return (read_cpu_time_s(site.daemons["p1"]) - start_cpu_s) / (time.monotonic() - start_time)
 
 
-def run_scenario(checkout, is_control):
+def detect_fault(checkout, is_control):
     file_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
     resource.setrlimit(resource.RLIMIT_NOFILE, (file_limit, file_limit))
-    with Site(checkout, ["p1"]) as site:
+    with GatewaySite(checkout, ["p1"]) as site:
         site.start_nodes()
         faults, connections = [], []
         while len(connections) < (6 if is_control else MAX_CONNECTION_COUNT):
@@ -73,4 +75,4 @@ def run_scenario(checkout, is_control):
         return "; ".join(faults)
 
 
-run_script(run_scenario)
+run_case(detect_fault)

@@ -8,23 +8,19 @@ AREA: gateway. --control stops the first `publish` with SIGINT.
 import signal
 import time
 
-from gateway_harness import (
-    ChannelViewer,
-    Site,
-    create_video,
-    log_event,
-    parse_playlist,
-    run_script,
-    wait_until,
-)
+from harness.case import log_event, run_case, wait_until
+from harness.sites.gateway import GatewaySite
+from harness.video import create_grey_video
+from harness.viewers import ChannelViewer
+from harness.web_clients import parse_playlist
 
 FEED = "/h/live"
 
 
-def run_scenario(checkout, is_control):
-    with Site(checkout, ["camera", "spare", "p1", "p2", "p3"]) as site:
+def detect_fault(checkout, is_control):
+    with GatewaySite(checkout, ["camera", "spare", "p1", "p2", "p3"]) as site:
         site.start_nodes()
-        path = create_video("a.y4m", 4)
+        path = create_grey_video("a.y4m", 4)
         camera = site.start_camera("camera", FEED, path)
         first = site.wait_for_stream("p1", FEED, 8)
         name = first["versioned_name"]
@@ -48,4 +44,4 @@ def run_scenario(checkout, is_control):
             return f"ENDLIST after 45 s: {bool(has_ended)}; a page gets the segments {numbers}"
 
 
-run_script(run_scenario)
+run_case(detect_fault)

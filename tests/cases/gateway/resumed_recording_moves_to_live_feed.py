@@ -5,15 +5,18 @@ It omits `is_live`, whose default is true. --control sends `is_live: false`. ARE
 """
 import time
 
-from gateway_harness import ChannelClient, Site, create_video, log_event, run_script
+from harness.case import log_event, run_case
+from harness.sites.gateway import GatewaySite
+from harness.video import create_grey_video
+from harness.web_clients import ChannelClient
 
 FEED = "/h/live/main"
 
 
-def run_scenario(checkout, is_control):
-    with Site(checkout, ["c", "p1", "p2", "p3"]) as site:
+def detect_fault(checkout, is_control):
+    with GatewaySite(checkout, ["c", "p1", "p2", "p3"]) as site:
         site.start_nodes()
-        video_path = create_video("a.y4m", 4)
+        video_path = create_grey_video("a.y4m", 4)
         site.start_camera("c", FEED, video_path, "--duration", "20").wait(60)
         recording = site.wait_for_stream("p1", FEED, 10)
         time.sleep(8)
@@ -36,4 +39,4 @@ def run_scenario(checkout, is_control):
             return f"asked for {watch['name']} from segment 2, got {summary}"
 
 
-run_script(run_scenario)
+run_case(detect_fault)

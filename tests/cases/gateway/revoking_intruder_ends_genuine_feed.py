@@ -7,24 +7,19 @@ its saved copies of that version too. --control stops the second camera with SIG
 import signal
 import time
 
-from gateway_harness import (
-    Page,
-    Site,
-    create_video,
-    log_event,
-    require_condition,
-    run_script,
-    wait_until,
-)
+from harness.case import log_event, require_condition, run_case, wait_until
+from harness.page import Page
+from harness.sites.gateway import GatewaySite
+from harness.video import create_grey_video
 
 FEED = "/h/live/main"
 RETURN_TIMEOUT_S = 40
 
 
-def run_scenario(checkout, is_control):
-    with Site(checkout, ["c", "stolen", "p1", "p2", "p3"]) as site:
+def detect_fault(checkout, is_control):
+    with GatewaySite(checkout, ["c", "stolen", "p1", "p2", "p3"]) as site:
         site.start_nodes()
-        site.start_camera("c", FEED, create_video("genuine.y4m", 10, luma=40))
+        site.start_camera("c", FEED, create_grey_video("genuine.y4m", 10, luma=40))
         genuine_name = site.wait_for_stream("p3", FEED, 4)["versioned_name"]
         with Page(site) as page:
 
@@ -39,20 +34,22 @@ def run_scenario(checkout, is_control):
             def has_genuine_copy():
                 return any(card["href"] == f"#{genuine_name}" for card in page.list_saved_cards())
 
-            page.call_method("goto", f"{site.get_url('p3')}/#{FEED}")
+            page.call_method("goto", f"{site.get_gateway_url('p3')}/#{FEED}")
             page.wait_for_phase("playing")
             time.sleep(4)
             second_camera = site.start_camera(
-                "stolen", FEED, create_video("other.y4m", 10, luma=200)
+                "stolen", FEED, create_grey_video("other.y4m", 10, luma=200)
             )
             require_condition(
-                wait_until(lambda: is_playing(False)), "the page stayed on the first camera"
+                wait_until(lambda: is_playing(False), 30), "the page stayed on the first camera"
             )
             require_condition(has_genuine_copy(), "the page has not saved the first version")
             if is_control:
                 second_camera.send_signal(signal.SIGINT)
             else:
-                log_event(site.check_cli("p3", "revoke", "keys/stolen.cert").splitlines()[0])
+                log_event(
+                    site.run_checked("p3", "revoke", "keys/stolen.cert").output.splitlines()[0]
+                )
             time.sleep(2)
             has_returned = wait_until(lambda: is_playing(True), RETURN_TIMEOUT_S)
             player, has_copy = page.get_player(), has_genuine_copy()
@@ -72,4 +69,4 @@ def run_scenario(checkout, is_control):
             )
 
 
-run_script(run_scenario)
+run_case(detect_fault)

@@ -7,21 +7,24 @@ of SIGKILL. AREA: gateway.
 import signal
 import time
 
-from gateway_harness import Page, Site, create_video, log_event, run_script
+from harness.case import log_event, run_case
+from harness.page import Page
+from harness.sites.gateway import GatewaySite
+from harness.video import create_grey_video
 
 FEED = "/h/live/main"
 MAX_FROZEN_S = 10
 
 
-def run_scenario(checkout, is_control):
-    with Site(checkout, ["c", "p1", "p2", "p3"]) as site:
+def detect_fault(checkout, is_control):
+    with GatewaySite(checkout, ["c", "p1", "p2", "p3"]) as site:
         site.start_nodes()
-        old_path = create_video("old.y4m", 4, luma=40)
-        new_path = create_video("new.y4m", 4, luma=200)
+        old_path = create_grey_video("old.y4m", 4, luma=40)
+        new_path = create_grey_video("new.y4m", 4, luma=200)
         camera = site.start_camera("c", FEED, old_path)
         site.wait_for_stream("p3", FEED, 6)
         with Page(site) as page:
-            page.call_method("goto", f"{site.get_url('p3')}/#{FEED}")
+            page.call_method("goto", f"{site.get_gateway_url('p3')}/#{FEED}")
             page.wait_for_phase("playing")
             page.click_element('[aria-label="Pause"]')
             time.sleep(1)
@@ -44,4 +47,4 @@ def run_scenario(checkout, is_control):
             return f"the page was frozen for {frozen_s} s while the next version was on the air"
 
 
-run_script(run_scenario)
+run_case(detect_fault)

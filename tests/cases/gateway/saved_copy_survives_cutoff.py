@@ -6,25 +6,28 @@ or an end, and the copies must go. AREA: gateway. --control revokes without --ke
 """
 import time
 
-from gateway_harness import Page, Site, create_video, log_event, run_script
+from harness.case import log_event, run_case
+from harness.page import Page
+from harness.sites.gateway import GatewaySite
+from harness.video import create_grey_video
 
 FEED = "/h/live"
 
 
-def run_scenario(checkout, is_control):
-    with Site(checkout, ["camera", "p1", "p2", "p3"]) as site:
+def detect_fault(checkout, is_control):
+    with GatewaySite(checkout, ["camera", "p1", "p2", "p3"]) as site:
         site.start_nodes()
-        site.start_camera("camera", FEED, create_video("a.y4m", 4))
+        site.start_camera("camera", FEED, create_grey_video("a.y4m", 4))
         site.wait_for_stream("p1", FEED, 2)
         cutoff = time.strftime("%Y-%m-%d %H:%M:%S UTC", time.gmtime())
         site.wait_for_stream("p1", FEED, 9)
         with Page(site) as page:
-            page.call_method("goto", f"{site.get_url('p1')}/#{FEED}")
+            page.call_method("goto", f"{site.get_gateway_url('p1')}/#{FEED}")
             page.wait_for_phase("playing")
             time.sleep(6)
             page.evaluate_script("location.hash = ''")
             options = [] if is_control else ["--keep-before", cutoff]
-            site.check_cli("p1", "revoke", "keys/camera.cert", *options)
+            site.run_checked("p1", "revoke", "keys/camera.cert", *options)
             time.sleep(3)
             log_event("kept segments:", site.describe_stream("p1", FEED).get("segment_count"))
             page.click_element(".saved .card")
@@ -42,4 +45,4 @@ def run_scenario(checkout, is_control):
         return f"online: {online['overlay']!r}; the card stays; then offline: {offline}"
 
 
-run_script(run_scenario)
+run_case(detect_fault)

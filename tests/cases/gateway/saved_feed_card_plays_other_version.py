@@ -7,28 +7,23 @@ feed with SIGINT.
 import signal
 import time
 
-from gateway_harness import (
-    ChannelViewer,
-    Page,
-    Site,
-    create_video,
-    log_event,
-    require_condition,
-    run_script,
-    wait_until,
-)
+from harness.case import log_event, require_condition, run_case, wait_until
+from harness.page import Page
+from harness.sites.gateway import GatewaySite
+from harness.video import create_grey_video
+from harness.viewers import ChannelViewer
 
 FEED = "/h/live/main"
 TAP_COUNT = 20
 
 
-def run_scenario(checkout, is_control):
-    with Site(checkout, ["c", "spare", "p1", "p2", "p3"]) as site:
+def detect_fault(checkout, is_control):
+    with GatewaySite(checkout, ["c", "spare", "p1", "p2", "p3"]) as site:
         site.start_nodes()
-        camera = site.start_camera("c", FEED, create_video("first.y4m", 10, luma=40))
+        camera = site.start_camera("c", FEED, create_grey_video("first.y4m", 10, luma=40))
         saved_stream = site.wait_for_stream("p3", FEED, 4)
         with Page(site) as page:
-            page.call_method("goto", f"{site.get_url('p3')}/#{FEED}")
+            page.call_method("goto", f"{site.get_gateway_url('p3')}/#{FEED}")
             page.wait_for_phase("playing")
             time.sleep(10)
             page.evaluate_script("location.hash = ''")
@@ -36,7 +31,7 @@ def run_scenario(checkout, is_control):
                 camera.send_signal(signal.SIGINT)
                 camera.wait(30)
             site.stop_nodes("c")
-            site.start_camera("spare", FEED, create_video("second.y4m", 10, luma=200))
+            site.start_camera("spare", FEED, create_grey_video("second.y4m", 10, luma=200))
             site.wait_for_stream("p3", FEED, 4, [saved_stream["id"]])
             # Another viewer of the stage keeps its newest segments in the pole's cache.
             ChannelViewer(site, "p3", FEED)
@@ -63,4 +58,4 @@ def run_scenario(checkout, is_control):
             )
 
 
-run_script(run_scenario)
+run_case(detect_fault)

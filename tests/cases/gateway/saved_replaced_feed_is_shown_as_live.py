@@ -7,15 +7,18 @@ AREA: gateway. --control stops the first `publish` with SIGINT.
 import signal
 import time
 
-from gateway_harness import Page, Site, create_video, log_event, require_condition, run_script
+from harness.case import log_event, require_condition, run_case
+from harness.page import Page
+from harness.sites.gateway import GatewaySite
+from harness.video import create_grey_video
 
 FEED = "/h/live"
 
 
-def run_scenario(checkout, is_control):
-    with Site(checkout, ["camera", "spare", "p1", "p2", "p3"]) as site:
+def detect_fault(checkout, is_control):
+    with GatewaySite(checkout, ["camera", "spare", "p1", "p2", "p3"]) as site:
         site.start_nodes()
-        path = create_video("a.y4m", 4)
+        path = create_grey_video("a.y4m", 4)
         camera = site.start_camera("camera", FEED, path)
         first = site.wait_for_stream("p1", FEED, 12)
         if is_control:
@@ -26,7 +29,7 @@ def run_scenario(checkout, is_control):
         site.start_camera("spare", FEED, path)
         site.wait_for_stream("p1", FEED, 4, excluded_ids=[first["id"]])
         with Page(site) as page:
-            page.call_method("goto", f"{site.get_url('p1')}/#{first['versioned_name']}")
+            page.call_method("goto", f"{site.get_gateway_url('p1')}/#{first['versioned_name']}")
             page.wait_for_phase("playing")
             time.sleep(2)
             log_event(page.get_player())
@@ -43,4 +46,4 @@ def run_scenario(checkout, is_control):
             return f"the position labels were {labels}"
 
 
-run_script(run_scenario)
+run_case(detect_fault)

@@ -8,24 +8,27 @@ AREA: gateway. --control drags to 2 s before the end of the old version.
 import signal
 import time
 
-from gateway_harness import Page, Site, create_video, log_event, run_script, wait_until
+from harness.case import log_event, run_case, wait_until
+from harness.page import Page
+from harness.sites.gateway import GatewaySite
+from harness.video import create_grey_video
 
 FEED = "/h/live"
 
 
-def run_scenario(checkout, is_control):
-    with Site(checkout, ["camera", "p1", "p2", "p3"]) as site:
+def detect_fault(checkout, is_control):
+    with GatewaySite(checkout, ["camera", "p1", "p2", "p3"]) as site:
         site.start_nodes()
-        camera = site.start_camera("camera", FEED, create_video("a.y4m", 4, luma=60))
+        camera = site.start_camera("camera", FEED, create_grey_video("a.y4m", 4, luma=60))
         first = site.wait_for_stream("p1", FEED, 4)
         with Page(site) as page:
-            page.call_method("goto", f"{site.get_url('p1')}/#{FEED}")
+            page.call_method("goto", f"{site.get_gateway_url('p1')}/#{FEED}")
             page.wait_for_phase("playing")
             page.click_element("[aria-label=Pause]")
             time.sleep(8)
             camera.send_signal(signal.SIGINT)
             camera.wait(30)
-            site.start_camera("camera", FEED, create_video("b.y4m", 4, luma=200))
+            site.start_camera("camera", FEED, create_grey_video("b.y4m", 4, luma=200))
             time.sleep(20)
             duration = site.describe_stream("p1", first["versioned_name"])["duration"]
             seek_limit = float(page.evaluate_script("document.querySelector('.seek-bar').max"))
@@ -44,4 +47,4 @@ def run_scenario(checkout, is_control):
         return not is_correct and f"30 s after Play the page shows {player}"
 
 
-run_script(run_scenario)
+run_case(detect_fault)

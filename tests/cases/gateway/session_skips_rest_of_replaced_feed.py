@@ -13,7 +13,9 @@ import subprocess
 import threading
 import time
 
-from gateway_harness import Site, create_video, log_event, require_condition, run_script
+from harness.case import log_event, require_condition, run_case
+from harness.sites.gateway import GatewaySite
+from harness.video import create_grey_video
 
 FEED = "/h/live"
 
@@ -35,13 +37,13 @@ def record_session(node, name, headers):
             headers.append(json.loads(read_element(io.BytesIO(read_element(stream)))))
 
 
-def run_scenario(checkout, is_control):
+def detect_fault(checkout, is_control):
     # p1 is the farthest pole, so it is no custodian.
     nodes = ["camera", "spare", "p2", "p3", "p4"]
     links = [(a, b) for a in nodes for b in nodes if a < b] + [("p1", "p4")]
-    with Site(checkout, [*nodes, "p1"], links) as site:
+    with GatewaySite(checkout, [*nodes, "p1"], links) as site:
         site.start_nodes()
-        path = create_video("a.y4m", 4)
+        path = create_grey_video("a.y4m", 4)
         camera = site.start_camera("camera", FEED, path)
         first = site.wait_for_stream("p2", FEED, 18)
         if is_control:
@@ -77,4 +79,4 @@ def run_scenario(checkout, is_control):
             return f"the session delivered {numbers} and then {headers[-1]}"
 
 
-run_script(run_scenario)
+run_case(detect_fault)

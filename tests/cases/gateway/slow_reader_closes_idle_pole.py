@@ -12,16 +12,11 @@ import socket
 import threading
 import time
 
-from gateway_harness import (
-    HTTP_PORT,
-    ChannelViewer,
-    Site,
-    create_video,
-    log_event,
-    require_condition,
-    run_script,
-    wait_until,
-)
+from harness.case import log_event, require_condition, run_case, wait_until
+from harness.sites.gateway import GatewaySite
+from harness.video import create_grey_video
+from harness.viewers import ChannelViewer
+from harness.web_clients import HTTP_PORT
 
 FEED = "/h/live/main"
 VIEWER_COUNT = 10
@@ -57,12 +52,12 @@ def request_files(source_address, large_path, is_slow):
         time.sleep(0.2)
 
 
-def run_scenario(checkout, is_control):
-    with Site(checkout, ["c", "p1", "p2", "p3"]) as site:
+def detect_fault(checkout, is_control):
+    with GatewaySite(checkout, ["c", "p1", "p2", "p3"]) as site:
         reader_address, *addresses = site.add_access_link("p3", 1 + VIEWER_COUNT + NEWCOMER_COUNT)
         site.start_nodes()
         site.enter_phone_namespace()
-        site.start_camera("c", FEED, create_video("feed.y4m", 10))
+        site.start_camera("c", FEED, create_grey_video("feed.y4m", 10))
         site.wait_for_stream("p3", FEED, 4)
         viewers = [ChannelViewer(site, "p3", FEED, address) for address in addresses[:VIEWER_COUNT]]
         time.sleep(10)
@@ -84,15 +79,15 @@ def run_scenario(checkout, is_control):
         newcomers = [
             ChannelViewer(site, "p3", FEED, address) for address in addresses[VIEWER_COUNT:]
         ]
-        wait_until(lambda: all(viewer.has_started for viewer in newcomers), 20)
+        wait_until(lambda: all(viewer.playback.has_started for viewer in newcomers), 20)
         log_event("layers of the first viewers:", list_layer_counts())
         if refused_count := sum(viewer.is_refused() for viewer in newcomers):
             return (
                 f"{refused_count} of {NEWCOMER_COUNT} newcomers still have over_capacity after 20 s"
             )
         require_condition(
-            all(viewer.has_started for viewer in newcomers), "a newcomer has no answer"
+            all(viewer.playback.has_started for viewer in newcomers), "a newcomer has no answer"
         )
 
 
-run_script(run_scenario)
+run_case(detect_fault)

@@ -9,7 +9,9 @@ import re
 import subprocess
 import time
 
-from gateway_harness import Site, create_video, log_event, require_condition, run_script, wait_until
+from harness.case import log_event, require_condition, run_case, wait_until
+from harness.sites.gateway import GatewaySite
+from harness.video import create_grey_video
 
 FEED = "/h/live"
 OUTAGE_S = 24
@@ -28,20 +30,20 @@ def count_decoded_frames(vlc):
     return sum(map(int, re.findall(r"video decoded *: *(\d+)", report)))
 
 
-def run_scenario(checkout, is_control):
-    with Site(checkout, ["camera", "p1", "p2", "p3"]) as site:
+def detect_fault(checkout, is_control):
+    with GatewaySite(checkout, ["camera", "p1", "p2", "p3"]) as site:
         site.start_nodes()
-        site.start_camera("camera", FEED, create_video("a.y4m", 2))
+        site.start_camera("camera", FEED, create_grey_video("a.y4m", 2))
         site.wait_for_stream("p1", FEED, 4)
         vlc = site.spawn_process(
-            ["vlc", *VLC_OPTIONS.split(), f"{site.get_url('p1')}/hls{FEED}/index.m3u8"],
+            ["vlc", *VLC_OPTIONS.split(), f"{site.get_gateway_url('p1')}/hls{FEED}/index.m3u8"],
             stdin=subprocess.PIPE,
             stdout=subprocess.PIPE,
             stderr=subprocess.DEVNULL,
             text=True,
             user="nobody" if os.geteuid() == 0 else None,
         )
-        require_condition(wait_until(lambda: count_decoded_frames(vlc) > 100), "VLC is idle")
+        require_condition(wait_until(lambda: count_decoded_frames(vlc) > 100, 30), "VLC is idle")
         site.stop_nodes("camera")
         time.sleep(1 if is_control else OUTAGE_S)
         site.start_nodes("camera")
@@ -56,4 +58,4 @@ def run_scenario(checkout, is_control):
         return frozen_s > MAX_FREEZE_S and f"VLC decoded nothing for {frozen_s} s"
 
 
-run_script(run_scenario)
+run_case(detect_fault)

@@ -5,7 +5,10 @@ import socket
 import sys
 import time
 
-from gateway_harness import ChannelClient, Site, log_event, run_ip, run_script
+from harness.case import log_event, run_case
+from harness.network import run_ip
+from harness.sites.gateway import GatewaySite
+from harness.web_clients import ChannelClient
 
 CLIENT_ADDRESS, FLOOD_DURATION_S = "10.9.9.9", 6
 MAX_CPU_SHARE = (
@@ -18,8 +21,8 @@ def read_cpu_time_s(process):
         return int(file.read().split()[0]) / 1e9
 
 
-def run_scenario(checkout, is_control):
-    with Site(checkout, ["p1"]) as site:
+def detect_fault(checkout, is_control):
+    with GatewaySite(checkout, ["p1"]) as site:
         run_ip(f"address add {CLIENT_ADDRESS}/32 dev lo")
         site.start_nodes()
         faults = []
@@ -60,4 +63,4 @@ def run_scenario(checkout, is_control):
         return "; ".join(faults)
 
 
-run_script(run_scenario)
+run_case(detect_fault)

@@ -6,17 +6,20 @@ The viewer taps the withdrawn clip's card under "Saved on this phone" while the 
 """
 import time
 
-from gateway_harness import Page, Site, create_video, log_event, require_condition, run_script
+from harness.case import log_event, require_condition, run_case
+from harness.page import Page
+from harness.sites.gateway import GatewaySite
+from harness.video import create_grey_video
 
 CLIP = "/h/replay/goal"
 WITHDRAWN_TITLE = "Wrong clip"
 
 
-def run_scenario(checkout, is_control):
-    with Site(checkout, ["c", "p1", "p2", "p3"]) as site:
+def detect_fault(checkout, is_control):
+    with GatewaySite(checkout, ["c", "p1", "p2", "p3"]) as site:
         site.start_nodes()
-        site.publish_clip(
-            "c", CLIP, create_video("old.y4m", 8, luma=40), "--title", WITHDRAWN_TITLE
+        site.publish_file(
+            "c", CLIP, create_grey_video("old.y4m", 8, luma=40), "--title", WITHDRAWN_TITLE
         )
         old_stream = site.wait_for_stream("p3", CLIP)
         with Page(site) as page:
@@ -24,14 +27,14 @@ def run_scenario(checkout, is_control):
             def has_withdrawn_card():
                 return any(WITHDRAWN_TITLE in card["text"] for card in page.list_saved_cards())
 
-            page.call_method("goto", f"{site.get_url('p3')}/#{CLIP}")
+            page.call_method("goto", f"{site.get_gateway_url('p3')}/#{CLIP}")
             page.wait_for_phase("ended")
             page.evaluate_script("location.hash = ''")
             require_condition(has_withdrawn_card(), "the page has not saved the clip")
-            site.check_cli("c", "withdraw", CLIP)
+            site.run_checked("c", "withdraw", CLIP)
             if not is_control:
-                site.publish_clip(
-                    "c", CLIP, create_video("new.y4m", 8, luma=200), "--title", "Corrected"
+                site.publish_file(
+                    "c", CLIP, create_grey_video("new.y4m", 8, luma=200), "--title", "Corrected"
                 )
             time.sleep(7)
             status = site.fetch_path("p3", f"/api/streams{old_stream['versioned_name']}").status
@@ -42,7 +45,7 @@ def run_scenario(checkout, is_control):
                 page.click_element(".saved .card")
                 time.sleep(12)
             page.call_method("goto", "about:blank")
-            page.call_method("goto", f"{site.get_url('p3')}/")
+            page.call_method("goto", f"{site.get_gateway_url('p3')}/")
             time.sleep(5)
             log_event("saved on this phone:", page.list_saved_cards())
             if has_withdrawn_card():
@@ -52,4 +55,4 @@ def run_scenario(checkout, is_control):
                 )
 
 
-run_script(run_scenario)
+run_case(detect_fault)

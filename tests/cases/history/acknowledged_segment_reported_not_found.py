@@ -6,16 +6,18 @@ cut-off node.
 import shutil
 import time
 
-from cluster import Cluster, create_video, run_scenario
+from harness.case import run_case
+from harness.sites.history import HistorySite
+from harness.video import create_distinct_video
 
 
-def run_test(checkout, is_control):
+def detect_fault(checkout, is_control):
     node = "c2" if is_control else "c1"
-    with Cluster(checkout, "c1-p1 c2-p1 p1-p2 p2-p3") as cluster:
+    with HistorySite(checkout, "c1-p1 c2-p1 p1-p2 p2-p3") as cluster:
         cluster.start_nodes()
         cluster.wait_for_routes()
-        stream = cluster.run_checked(
-            "c1", "publish", "/h/clip", create_video("clip.y4m", 4, amplitude=1)
+        stream = cluster.run_json(
+            "c1", "publish", "/h/clip", create_distinct_video("clip.y4m", 4, amplitude=1)
         )["stream"]
         cluster.stop_nodes(node)
         shutil.rmtree(node)
@@ -23,10 +25,10 @@ def run_test(checkout, is_control):
         cluster.wait_for_routes()
         cluster.partition_nodes(node)
         time.sleep(20)
-        status, _, body = cluster.fetch_url(node, f"/hls{stream['versioned_name']}/0.m4s")
+        status, _, body = cluster.fetch_path(node, f"/hls{stream['versioned_name']}/0.m4s")
         print(status, body[:200])
         if status == 404:
             return "expected 503 or 504 for a segment that three poles store, got 404"
 
 
-run_scenario(run_test)
+run_case(detect_fault)

@@ -6,12 +6,14 @@ an older disk image. Expected: the clip is saved, or the status is 3. --control 
 """
 import shutil
 
-from cluster import Cluster, create_video, require_condition, run_scenario
+from harness.case import require_condition, run_case
+from harness.sites.history import HistorySite
+from harness.video import create_distinct_video
 
 
-def run_test(checkout, is_control):
-    with Cluster(checkout, "c1-p1 p1-p2 p2-p3 p3-p4 p4-p5") as cluster:
-        video = create_video("clip.y4m", 2, amplitude=1)
+def detect_fault(checkout, is_control):
+    with HistorySite(checkout, "c1-p1 p1-p2 p2-p3 p3-p4 p4-p5") as cluster:
+        video = create_distinct_video("clip.y4m", 2, amplitude=1)
         cluster.start_nodes()
         cluster.wait_for_routes()
         cluster.run_checked("c1", "publish", "/h/first", video, "--timeout", 40)
@@ -26,7 +28,7 @@ def run_test(checkout, is_control):
         if not is_control:
             shutil.rmtree("p3")
             shutil.move("image", "p3")
-        cluster.heal_partition()
+        cluster.heal_partitions()
         cluster.start_nodes("p3")
         cluster.wait_for_routes()
         export = cluster.run_cli("p5", "export", "--all", "-o", "archive", "--copy")
@@ -35,4 +37,4 @@ def run_test(checkout, is_control):
             return f"export --all exited 0 without /h/second: {export.result}"
 
 
-run_scenario(run_test)
+run_case(detect_fault)

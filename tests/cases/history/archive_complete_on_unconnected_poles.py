@@ -6,13 +6,15 @@ groups once before the partition.
 """
 import time
 
-from cluster import Cluster, create_video, require_condition, run_scenario
+from harness.case import require_condition, run_case
+from harness.sites.history import HistorySite
+from harness.video import create_distinct_video
 
 GROUP = ("p4", "p5", "p6", "c2")
 
 
-def run_test(checkout, is_control):
-    with Cluster(checkout, "c1-p1 p1-p2 p2-p3 p3-p4 p4-p5 p5-p6 c2-p6") as cluster:
+def detect_fault(checkout, is_control):
+    with HistorySite(checkout, "c1-p1 p1-p2 p2-p3 p3-p4 p4-p5 p5-p6 c2-p6") as cluster:
         if not is_control:
             cluster.partition_nodes(*GROUP)
         cluster.start_nodes()
@@ -21,7 +23,7 @@ def run_test(checkout, is_control):
             time.sleep(12)
             cluster.partition_nodes(*GROUP)
         cluster.wait_for_routes(*GROUP)
-        video = create_video("clip.y4m", 2, amplitude=1)
+        video = create_distinct_video("clip.y4m", 2, amplitude=1)
         cluster.run_checked("c1", "publish", "/h/clip", video, "--timeout", 60)
         cluster.run_checked("c2", "publish", "/h/other", video, "--timeout", 60)
         export = cluster.run_cli("p5", "export", "--all", "-o", "archive", "--copy")
@@ -30,4 +32,4 @@ def run_test(checkout, is_control):
             return f"export --all exited 0 without /h/clip: {export.result}"
 
 
-run_scenario(run_test)
+run_case(detect_fault)

@@ -9,16 +9,17 @@ import os
 import shutil
 import time
 
-from cluster import Cluster, create_video, require_condition, run_scenario
+from harness.case import get_previous_checkout, require_condition, run_case
+from harness.sites.history import HistorySite
+from harness.video import create_distinct_video
 
 
-def run_test(checkout, is_control):
+def detect_fault(checkout, is_control):
     require_condition(os.getenv("PREVIOUS_CHECKOUT"), "no PREVIOUS_CHECKOUT")
-    with Cluster(checkout, "c1-p1 p1-p2 p2-p3 p3-p4 p4-p5") as cluster:
-        video = create_video("clip.y4m", 2, amplitude=1)
-        new_bin_directory = cluster.bin_directory
+    with HistorySite(checkout, "c1-p1 p1-p2 p2-p3 p3-p4 p4-p5") as cluster:
+        video = create_distinct_video("clip.y4m", 2, amplitude=1)
         if not is_control:
-            cluster.bin_directory = os.path.join(os.environ["PREVIOUS_CHECKOUT"], "build", "bin")
+            cluster.checkout = get_previous_checkout()
         cluster.start_nodes()
         cluster.wait_for_routes()
         cluster.run_checked("c1", "publish", "/h/first", video, "--timeout", 40)
@@ -26,7 +27,7 @@ def run_test(checkout, is_control):
         time.sleep(3)
         cluster.stop_nodes(*cluster.nodes)
         shutil.copytree("p3", "image")
-        cluster.bin_directory = new_bin_directory
+        cluster.checkout = checkout
         cluster.start_nodes()
         cluster.wait_for_routes()
         time.sleep(28)  # A restarted pole counts distant poles as contacts after 25 s.
@@ -35,7 +36,7 @@ def run_test(checkout, is_control):
         cluster.stop_nodes("c1", "p1", "p2", "p3")
         shutil.rmtree("p3")
         shutil.move("image", "p3")
-        cluster.heal_partition()
+        cluster.heal_partitions()
         cluster.start_nodes("p3")
         cluster.wait_for_routes()
         export = cluster.run_cli("p5", "export", "--all", "-o", "archive", "--copy")
@@ -44,4 +45,4 @@ def run_test(checkout, is_control):
             return "export --all exited 0 without /h/second"
 
 
-run_scenario(run_test)
+run_case(detect_fault)

@@ -7,16 +7,18 @@ never pushes it on. It is a race, so the script starts a spare camera on each of
 """
 import time
 
-from cluster import Cluster, create_video, require_condition, run_scenario, wait_until
-from viewers import SessionViewer
+from harness.case import require_condition, run_case, wait_until
+from harness.sites.history import HistorySite
+from harness.video import create_distinct_video
+from harness.viewers import SessionViewer
 
 
-def run_test(checkout, is_control):
+def detect_fault(checkout, is_control):
     phone_links = "m1-p1 m2-p1" if is_control else "m1-p2 m2-p3"
-    with Cluster(checkout, f"c1-p1 c2-p1 p1-p2 p2-p3 p3-p4 {phone_links}") as cluster:
+    with HistorySite(checkout, f"c1-p1 c2-p1 p1-p2 p2-p3 p3-p4 {phone_links}") as cluster:
         cluster.start_nodes()
         cluster.wait_for_routes()
-        video = create_video("feed.y4m", 10, amplitude=1)
+        video = create_distinct_video("feed.y4m", 10, amplitude=1)
         for index in range(6 if is_control else 14):
             name = f"/h/live/{index}"
             cameras = [cluster.spawn_cli("c1", "publish", name, video, "--live", "--loop")]
@@ -37,7 +39,7 @@ def run_test(checkout, is_control):
             )
             if not have_all_moved:
                 versions = [
-                    cluster.run_checked(pole, "ls", name)["streams"][0]["version"]
+                    cluster.run_json(pole, "ls", name)["streams"][0]["version"]
                     for pole in cluster.poles
                 ]
                 require_condition(min(versions) > first_version, "the spare camera is not on air")
@@ -49,4 +51,4 @@ def run_test(checkout, is_control):
                 camera.terminate()
 
 
-run_scenario(run_test)
+run_case(detect_fault)

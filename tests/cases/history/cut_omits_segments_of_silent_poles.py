@@ -7,13 +7,15 @@ Expected: the cut has the requested range, or the command fails.
 import signal
 import time
 
-from cluster import Cluster, create_video, require_condition, run_scenario, wait_until
+from harness.case import require_condition, run_case, wait_until
+from harness.sites.history import HistorySite
+from harness.video import create_distinct_video
 
 LINKS = "c1-p1 c1-p2 c1-p3 c1-p4 c1-p5 c1-p6 c2-p4 p1-p2 p2-p3 p2-p4 p4-p5 p5-p6"
 
 
-def run_test(checkout, is_control):
-    with Cluster(checkout, LINKS) as cluster:
+def detect_fault(checkout, is_control):
+    with HistorySite(checkout, LINKS) as cluster:
 
         def wait_for_acknowledgements(segment_count):
             def get_count():
@@ -29,7 +31,7 @@ def run_test(checkout, is_control):
         cluster.wait_for_routes()
         time.sleep(3)  # Each node records the poles to which it has a route.
         cluster.stop_nodes("p1", "p2", "p3", signal_number=signal.SIGTERM)
-        video = create_video("feed.y4m", 16, amplitude=1)
+        video = create_distinct_video("feed.y4m", 16, amplitude=1)
         publisher = cluster.spawn_cli("c1", "publish", "/h/live", video, "--live")
         wait_for_acknowledgements(2)
         cluster.stop_nodes("p4", "p5", "p6", signal_number=signal.SIGTERM)
@@ -50,4 +52,4 @@ def run_test(checkout, is_control):
             return f"cut exited 0 with {cut.result['stream']['segment_count']} of 8 segments"
 
 
-run_scenario(run_test)
+run_case(detect_fault)

@@ -5,25 +5,27 @@
 """
 import time
 
-from cluster import Cluster, create_video, run_scenario
+from harness.case import run_case
+from harness.sites.history import HistorySite
+from harness.video import create_distinct_video
 
 
-def run_test(checkout, is_control):
-    with Cluster(checkout, "c1-p1 p1-p2 p2-p3") as cluster:
+def detect_fault(checkout, is_control):
+    with HistorySite(checkout, "c1-p1 p1-p2 p2-p3") as cluster:
         cluster.start_nodes()
         cluster.wait_for_routes()
         cluster.run_checked(
             "c1",
             "publish",
             "/h/live",
-            create_video("feed.y4m", 20, amplitude=1),
+            create_distinct_video("feed.y4m", 20, amplitude=1),
             "--live",
             *(() if is_control else ("--retention", 20)),
         )
-        media_path = cluster.fetch_url("p1", "/hls/h/live/index.m3u8")[2].decode().split()[-1]
-        first_playlist = cluster.fetch_url("p1", media_path)[2]
+        media_path = cluster.fetch_path("p1", "/hls/h/live/index.m3u8")[2].decode().split()[-1]
+        first_playlist = cluster.fetch_path("p1", media_path)[2]
         time.sleep(10)
-        status, _, second_playlist = cluster.fetch_url("p1", media_path)
+        status, _, second_playlist = cluster.fetch_path("p1", media_path)
         if (
             status == 200
             and b"#EXT-X-ENDLIST" in first_playlist
@@ -35,4 +37,4 @@ def run_test(checkout, is_control):
             )
 
 
-run_scenario(run_test)
+run_case(detect_fault)

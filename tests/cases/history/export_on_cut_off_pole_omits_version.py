@@ -5,16 +5,18 @@ the feed.
 """
 import time
 
-from cluster import Cluster, create_video, run_scenario
+from harness.case import run_case
+from harness.sites.history import HistorySite
+from harness.video import create_distinct_video
 
 NAME = "/h/live/main"
 
 
-def run_test(checkout, is_control):
-    with Cluster(checkout, "c1-p1 p1-p2 p2-p3 p3-p4 p4-p5 p5-p6 p6-c2") as cluster:
+def detect_fault(checkout, is_control):
+    with HistorySite(checkout, "c1-p1 p1-p2 p2-p3 p3-p4 p4-p5 p5-p6 p6-c2") as cluster:
         cluster.start_nodes()
         cluster.wait_for_routes()
-        video = create_video("feed.y4m", 4, amplitude=1)
+        video = create_distinct_video("feed.y4m", 4, amplitude=1)
         cluster.run_checked("c1", "publish", NAME, video, "--live", "--timeout", 60)
         time.sleep(3)
         if not is_control:
@@ -28,4 +30,4 @@ def run_test(checkout, is_control):
             return f"export exited 0 with {export.result['duration']} of 8 s"
 
 
-run_scenario(run_test)
+run_case(detect_fault)

@@ -7,17 +7,19 @@ last segment.
 """
 import time
 
-from cluster import Cluster, create_video, require_condition, run_scenario, wait_until
-from viewers import PageViewer
+from harness.case import require_condition, run_case, wait_until
+from harness.sites.history import HistorySite
+from harness.video import create_distinct_video
+from harness.viewers import PageViewer
 
 NAME = "/h/live/main"
 
 
-def run_test(checkout, is_control):
-    with Cluster(checkout, "c1-p1 c2-p1 p1-p2 p2-p3 p3-p4") as cluster:
+def detect_fault(checkout, is_control):
+    with HistorySite(checkout, "c1-p1 c2-p1 p1-p2 p2-p3 p3-p4") as cluster:
         cluster.start_nodes()
         cluster.wait_for_routes()
-        video = create_video("feed.y4m", 10, amplitude=1)
+        video = create_distinct_video("feed.y4m", 10, amplitude=1)
         publisher = cluster.spawn_cli("c1", "publish", NAME, video, "--live", "--loop")
         time.sleep(42)
         publication = cluster.get_status("c1")["publications"][-1]
@@ -34,7 +36,7 @@ def run_test(checkout, is_control):
             cluster, "p4", publication["stream"]["versioned_name"], is_live=False, segment=0
         )
         time.sleep(25)
-        cluster.heal_partition()
+        cluster.heal_partitions()
         require_condition(
             wait_until(lambda: viewer.ending, 70), f"no end: {viewer.format_summary()}"
         )
@@ -46,4 +48,4 @@ def run_test(checkout, is_control):
             )
 
 
-run_scenario(run_test)
+run_case(detect_fault)

@@ -8,17 +8,19 @@ import shutil
 import signal
 import time
 
-from cluster import Cluster, create_video, require_condition, run_scenario, wait_until
+from harness.case import require_condition, run_case, wait_until
+from harness.sites.history import HistorySite
+from harness.video import create_distinct_video
 
 NAME = "/h/live/main"
 
 
-def run_test(checkout, is_control):
-    with Cluster(checkout, "c1-p1 c1-p2 c1-p3 p1-p2 p2-p3 p3-p4 p4-p5") as cluster:
+def detect_fault(checkout, is_control):
+    with HistorySite(checkout, "c1-p1 c1-p2 c1-p3 p1-p2 p2-p3 p3-p4 p4-p5") as cluster:
         cluster.start_nodes()
         cluster.wait_for_routes()
         publisher = cluster.spawn_cli(
-            "c1", "publish", NAME, create_video("feed.y4m", 60, amplitude=1), "--live"
+            "c1", "publish", NAME, create_distinct_video("feed.y4m", 60, amplitude=1), "--live"
         )
         time.sleep(7)
         cluster.daemons["c1"].send_signal(signal.SIGSTOP)
@@ -66,4 +68,4 @@ def run_test(checkout, is_control):
             )
 
 
-run_scenario(run_test)
+run_case(detect_fault)

@@ -10,7 +10,9 @@ import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from cluster import Cluster, create_video, require_condition, run_scenario
+from harness.case import require_condition, run_case
+from harness.sites.history import HistorySite
+from harness.video import create_distinct_video
 
 OUTAGES_S = {f"c{index}": value for index, value in enumerate((1.8, 2.2, 2.6, 3.6, 4, 4.6) * 2)}
 
@@ -30,20 +32,20 @@ def publish_feed(cluster, node, is_control):
     require_condition(process.returncode == 0, f"publish failed: {process.errors}")
 
 
-def run_case(checkout, is_control):
+def detect_fault(checkout, is_control):
     links = "p0-p1 p1-p2 p0-p2 " + " ".join(f"{node}-p0" for node in OUTAGES_S)
-    with Cluster(checkout, links) as cluster, ThreadPoolExecutor(len(OUTAGES_S)) as pool:
+    with HistorySite(checkout, links) as cluster, ThreadPoolExecutor(len(OUTAGES_S)) as pool:
         cluster.start_nodes()
         cluster.wait_for_routes()
-        create_video("feed.y4m", 4)
+        create_distinct_video("feed.y4m", 4)
         list(pool.map(lambda node: publish_feed(cluster, node, is_control), OUTAGES_S))
         time.sleep(15)
-        streams = cluster.run_checked("p1", "ls")["streams"]
+        streams = cluster.run_json("p1", "ls")["streams"]
         require_condition(len(streams) == len(OUTAGES_S), "a feed is not listed")
         names = [stream["name"] for stream in streams if stream["segment_count"] is None]
         if not names:
             return None
-        status, _, body = cluster.fetch_url("p1", f"/api/streams{names[0]}")
+        status, _, body = cluster.fetch_path("p1", f"/api/streams{names[0]}")
         print("gateway:", status, body.decode()[:600])
         cluster.stop_nodes("p2")
         download = cluster.run_cli("p1", "get", names[0], "-o", "copy.mkv", "--copy", timeout_s=45)
@@ -51,4 +53,4 @@ def run_case(checkout, is_control):
         return f"15 s after `publish` exited with 0, {names} have no end on the poles"
 
 
-run_scenario(run_case)
+run_case(detect_fault)

@@ -6,16 +6,18 @@ never published must still give `not_found`. --control has no outage.
 """
 import time
 
-from cluster import Cluster, create_video, run_scenario
+from harness.case import run_case
+from harness.sites.history import HistorySite
+from harness.video import create_distinct_video
 
 NAME = "/h/clip"
 
 
-def run_test(checkout, is_control):
-    with Cluster(checkout, "c1-p1 p1-p2 p2-p3 p3-p4 p4-p5 c2-p5") as cluster:
+def detect_fault(checkout, is_control):
+    with HistorySite(checkout, "c1-p1 p1-p2 p2-p3 p3-p4 p4-p5 c2-p5") as cluster:
         cluster.start_nodes()
         cluster.wait_for_routes()
-        video = create_video("clip.y4m", 2, amplitude=1)
+        video = create_distinct_video("clip.y4m", 2, amplitude=1)
         cluster.run_checked("c1", "publish", "/h/earlier", video)
         time.sleep(5)
         if not is_control:
@@ -27,7 +29,7 @@ def run_test(checkout, is_control):
             cluster.spawn_cli("c2", "cut", NAME, "/h/cut", "--last", 2),
         ]
         time.sleep(8)
-        cluster.heal_partition()
+        cluster.heal_partitions()
         for process in map(cluster.finish_cli, processes):
             if process.returncode != 0:
                 return f"{process.args[1]} exited {process.returncode}: {process.result}"
@@ -36,4 +38,4 @@ def run_test(checkout, is_control):
             return f"expected not_found for a missing name, got {result}"
 
 
-run_scenario(run_test)
+run_case(detect_fault)

@@ -7,15 +7,17 @@ Expected: no EXT-X-ENDLIST before the last acknowledged one. --control leaves th
 import shutil
 import signal
 
-from cluster import Cluster, create_video, require_condition, run_scenario, wait_until
-from viewers import HlsViewer
+from harness.case import require_condition, run_case, wait_until
+from harness.sites.history import HistorySite
+from harness.video import create_distinct_video
+from harness.viewers import HlsViewer
 
 LINKS = "c1-p1 c1-p2 c1-p3 c1-p4 c1-p5 c1-p6 p1-p2 p2-p3 p3-p4 p4-p5 p5-p6"
 FIRST_POLES, LAST_POLES = ("p1", "p2", "p3"), ("p4", "p5", "p6")
 
 
-def run_test(checkout, is_control):
-    with Cluster(checkout, LINKS) as cluster:
+def detect_fault(checkout, is_control):
+    with HistorySite(checkout, LINKS) as cluster:
 
         def get_acknowledged_count():
             publications = cluster.get_status("c1")["publications"]
@@ -30,7 +32,7 @@ def run_test(checkout, is_control):
         cluster.start_nodes()
         cluster.wait_for_routes()
         cluster.stop_nodes(*LAST_POLES, signal_number=signal.SIGTERM)
-        video = create_video("feed.y4m", 4, amplitude=1)
+        video = create_distinct_video("feed.y4m", 4, amplitude=1)
         publisher = cluster.spawn_cli("c1", "publish", "/h/live", video, "--live", "--loop")
         wait_for_acknowledgements(2)
         cluster.stop_nodes(*FIRST_POLES, signal_number=signal.SIGTERM)
@@ -51,4 +53,4 @@ def run_test(checkout, is_control):
             return f"EXT-X-ENDLIST follows segment {viewer.positions[-1][1]} of {segment_count}"
 
 
-run_scenario(run_test)
+run_case(detect_fault)

@@ -6,18 +6,20 @@ ends. --control kills `publish` together with the daemon, so no later version ex
 """
 import time
 
-from cluster import Cluster, create_video, require_condition, run_scenario, wait_until
-from viewers import HlsViewer, SessionViewer
+from harness.case import require_condition, run_case, wait_until
+from harness.sites.history import HistorySite
+from harness.video import create_distinct_video
+from harness.viewers import HlsViewer, SessionViewer
 
 NAME = "/h/live/main"
 
 
-def run_test(checkout, is_control):
-    with Cluster(checkout, "c1-p1 p1-p2 p2-p3") as cluster:
+def detect_fault(checkout, is_control):
+    with HistorySite(checkout, "c1-p1 p1-p2 p2-p3") as cluster:
         cluster.start_nodes()
         cluster.wait_for_routes()
         publisher = cluster.spawn_cli(
-            "c1", "publish", NAME, create_video("feed.y4m", 20, amplitude=1), "--live"
+            "c1", "publish", NAME, create_distinct_video("feed.y4m", 20, amplitude=1), "--live"
         )
         time.sleep(13.5)
         versioned_name = cluster.get_status("c1")["publications"][-1]["stream"]["versioned_name"]
@@ -47,4 +49,4 @@ def run_test(checkout, is_control):
             return f"110 s after the restart, playback of the 12 s of {versioned_name} does not end"
 
 
-run_scenario(run_test)
+run_case(detect_fault)

@@ -7,11 +7,13 @@ Five of the links lose 40%. `get` must never give `not_found`, and must succeed 
 import itertools
 import time
 
-from cluster import Cluster, create_video, run_scenario
+from harness.case import run_case
+from harness.sites.history import HistorySite
+from harness.video import create_distinct_video
 
 
-def run_test(checkout, is_control):
-    with Cluster(
+def detect_fault(checkout, is_control):
+    with HistorySite(
         checkout, "c1-p1 " + " ".join(f"p{index}-p{index + 1}" for index in range(1, 6))
     ) as cluster:
         cluster.start_nodes()
@@ -23,7 +25,7 @@ def run_test(checkout, is_control):
                 for edge in (link, link[::-1])
             }
         )
-        video, deadline = create_video("clip.y4m", 2, amplitude=1), time.monotonic() + (
+        video, deadline = create_distinct_video("clip.y4m", 2, amplitude=1), time.monotonic() + (
             40 if is_control else 160
         )
         for index in range(1000):
@@ -44,4 +46,4 @@ def run_test(checkout, is_control):
             time.sleep(3)
 
 
-run_scenario(run_test)
+run_case(detect_fault)

@@ -7,22 +7,24 @@ Every version must stay fetchable, and a publication after the partition must wi
 """
 import time
 
-from cluster import Cluster, create_video, run_scenario, wait_until
+from harness.case import run_case, wait_until
+from harness.sites.history import HistorySite
+from harness.video import create_distinct_video
 
 
-def run_test(checkout, is_control):
-    with Cluster(checkout, "c1-p1 p1-p2 p2-p3 p3-p4 p4-p5 p5-p6 c2-p6") as cluster:
+def detect_fault(checkout, is_control):
+    with HistorySite(checkout, "c1-p1 p1-p2 p2-p3 p3-p4 p4-p5 p5-p6 c2-p6") as cluster:
         cluster.start_nodes()
         cluster.wait_for_routes()
         if not is_control:
             cluster.partition_nodes("c1", "p1", "p2", "p3")
 
         def publish_clip(node, title):
-            return cluster.run_checked(
+            return cluster.run_json(
                 node,
                 "publish",
                 "/h/clip",
-                create_video("clip.y4m", 2, title, 1),
+                create_distinct_video("clip.y4m", 2, title, 1),
                 "--title",
                 title,
                 "--timeout",
@@ -30,15 +32,13 @@ def run_test(checkout, is_control):
             )["stream"]["versioned_name"]
 
         def list_titles():
-            return {
-                cluster.run_checked(pole, "ls")["streams"][0]["title"] for pole in cluster.poles
-            }
+            return {cluster.run_json(pole, "ls")["streams"][0]["title"] for pole in cluster.poles}
 
         versions = []
         for node, title in (("c1", "first"), ("c1", "second"), ("c2", "third")):
             versions.append(publish_clip(node, title))
             time.sleep(5)
-        cluster.heal_partition()
+        cluster.heal_partitions()
         cluster.wait_for_routes()
         time.sleep(12)
         if (titles := list_titles()) != {"third"}:
@@ -51,4 +51,4 @@ def run_test(checkout, is_control):
             return f"expected the title 'fourth' on every pole, got {list_titles()}"
 
 
-run_scenario(run_test)
+run_case(detect_fault)

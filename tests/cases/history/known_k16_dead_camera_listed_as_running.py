@@ -5,11 +5,13 @@ restarted.
 """
 import time
 
-from cluster import Cluster, create_video, run_scenario, wait_until
+from harness.case import run_case, wait_until
+from harness.sites.history import HistorySite
+from harness.video import create_distinct_video
 
 
-def run_test(checkout, is_control):
-    with Cluster(checkout, "c1-p1 p1-p2 p2-p3") as cluster:
+def detect_fault(checkout, is_control):
+    with HistorySite(checkout, "c1-p1 p1-p2 p2-p3") as cluster:
         cluster.run_checked(None, "key", "publisher", "crew", "/h")
         cluster.start_nodes()
         cluster.wait_for_routes()
@@ -17,7 +19,7 @@ def run_test(checkout, is_control):
             "c1",
             "publish",
             "/h/live",
-            create_video("feed.y4m", 30, amplitude=1),
+            create_distinct_video("feed.y4m", 30, amplitude=1),
             "--live",
             *(() if is_control else ("--key", "keys/crew.key"))
         )
@@ -26,9 +28,9 @@ def run_test(checkout, is_control):
         publisher.kill()
         cluster.start_nodes("c1")
         if not wait_until(
-            lambda: cluster.run_checked("p3", "ls")["streams"][0]["segment_count"], 70, 2
+            lambda: cluster.run_json("p3", "ls")["streams"][0]["segment_count"], 70, 2
         ):
             return "ls lists the feed as running"
 
 
-run_scenario(run_test)
+run_case(detect_fault)

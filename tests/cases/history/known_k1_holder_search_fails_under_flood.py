@@ -12,23 +12,25 @@ import random
 import threading
 import time
 
-from cluster import Cluster, create_video, run_scenario
+from harness.case import run_case
+from harness.sites.history import HistorySite
+from harness.video import create_distinct_video
 
 LOSS_PERCENTAGE, MBPS = 40, 5
 ATTEMPT_COUNT, FETCH_TIMEOUT_S = 3, 240
 
 
-def run_test(checkout, is_control):
-    with Cluster(
+def detect_fault(checkout, is_control):
+    with HistorySite(
         checkout, "c1-p1 " + " ".join(f"p{index}-p{index + 1}" for index in range(1, 10)), mbps=MBPS
     ) as cluster:
         cluster.start_nodes()
         cluster.wait_for_routes()
-        clip = cluster.run_checked(
-            "c1", "publish", "/h/clip", create_video("clip.y4m", 120, 1, 1, 16)
+        clip = cluster.run_json(
+            "c1", "publish", "/h/clip", create_distinct_video("clip.y4m", 120, 1, 1, 16)
         )["stream"]
         publisher = cluster.spawn_cli(
-            "c1", "publish", "/h/live", create_video("feed.y4m", 20, 1, 1), "--live"
+            "c1", "publish", "/h/live", create_distinct_video("feed.y4m", 20, 1, 1), "--live"
         )
         time.sleep(7)
         publisher.kill()
@@ -42,7 +44,7 @@ def run_test(checkout, is_control):
         def send_requests():
             while not stop_event.wait(0.1):
                 with contextlib.suppress(OSError, http.client.HTTPException):
-                    cluster.fetch_url(
+                    cluster.fetch_path(
                         random.choice(cluster.poles[3:]),
                         f"/hls{feed['versioned_name']}/{random.randrange(10, 5000)}.m4s",
                     )
@@ -82,4 +84,4 @@ def run_test(checkout, is_control):
             )
 
 
-run_scenario(run_test)
+run_case(detect_fault)

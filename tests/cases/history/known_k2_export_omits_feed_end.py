@@ -5,26 +5,28 @@
 """
 import time
 
-from cluster import Cluster, create_video, run_scenario
+from harness.case import run_case
+from harness.sites.history import HistorySite
+from harness.video import create_distinct_video
 
 NAME = "/h/live/main"
 
 
-def run_test(checkout, is_control):
-    with Cluster(checkout, "c1-p1 p1-p2 p2-p3 p3-p4 p4-p5") as cluster:
+def detect_fault(checkout, is_control):
+    with HistorySite(checkout, "c1-p1 p1-p2 p2-p3 p3-p4 p4-p5") as cluster:
         cluster.start_nodes()
         cluster.wait_for_routes()
         publisher = cluster.spawn_cli(
-            "c1", "publish", NAME, create_video("feed.y4m", 40, amplitude=1), "--live"
+            "c1", "publish", NAME, create_distinct_video("feed.y4m", 40, amplitude=1), "--live"
         )
         time.sleep(9)
         cluster.partition_nodes("c1", "p1", "p2")
         time.sleep(14)
-        stored_count = cluster.run_checked("p2", "get", NAME, "--raw", "raw")["segment_count"]
+        stored_count = cluster.run_json("p2", "get", NAME, "--raw", "raw")["segment_count"]
         time.sleep(2)
         publisher.kill()
         cluster.stop_nodes("c1", *(() if is_control else ("p1", "p2")))
-        cluster.heal_partition()
+        cluster.heal_partitions()
         cluster.wait_for_routes()
         export = cluster.run_cli(
             "p5", "export", "--all", "-o", "archive", "--copy", "--timeout", 10
@@ -36,4 +38,4 @@ def run_test(checkout, is_control):
             return f"export --all exited 0 with {saved_count} of at least {stored_count} segments"
 
 
-run_scenario(run_test)
+run_case(detect_fault)

@@ -5,15 +5,22 @@ destroyed.
 """
 import shutil
 
-from cluster import Cluster, create_video, run_scenario, wait_until
+from harness.case import run_case, wait_until
+from harness.sites.history import HistorySite
+from harness.video import create_distinct_video
 
 
-def run_test(checkout, is_control):
-    with Cluster(checkout, "c1-p0 p0-p1 p1-p2 p2-p3", {"p0": "custody_mb=0"}) as cluster:
+def detect_fault(checkout, is_control):
+    with HistorySite(checkout, "c1-p0 p0-p1 p1-p2 p2-p3", {"p0": "custody_mb=0"}) as cluster:
         cluster.start_nodes()
         cluster.wait_for_routes()
         cluster.run_checked(
-            "c1", "publish", "/h/clip", create_video("clip.y4m", 4, amplitude=1), "--timeout", 60
+            "c1",
+            "publish",
+            "/h/clip",
+            create_distinct_video("clip.y4m", 4, amplitude=1),
+            "--timeout",
+            60,
         )
         custodians = ["p1", "p2", "p3"]
         while custodians and not is_control:
@@ -31,4 +38,4 @@ def run_test(checkout, is_control):
             )
 
 
-run_scenario(run_test)
+run_case(detect_fault)

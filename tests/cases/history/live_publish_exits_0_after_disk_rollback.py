@@ -8,17 +8,19 @@ import shutil
 import signal
 import time
 
-from cluster import Cluster, create_video, require_condition, run_scenario, wait_until
+from harness.case import require_condition, run_case, wait_until
+from harness.sites.history import HistorySite
+from harness.video import create_distinct_video
 
 NAME = "/h/live/main"
 
 
-def run_test(checkout, is_control):
-    with Cluster(checkout, "c1-p1 p1-p2 p2-p3") as cluster:
+def detect_fault(checkout, is_control):
+    with HistorySite(checkout, "c1-p1 p1-p2 p2-p3") as cluster:
         cluster.start_nodes()
         cluster.wait_for_routes()
-        earlier = cluster.run_checked(
-            "c1", "publish", NAME, create_video("earlier.y4m", 4, 1, 1), "--live"
+        earlier = cluster.run_json(
+            "c1", "publish", NAME, create_distinct_video("earlier.y4m", 4, 1, 1), "--live"
         )["stream"]
         cluster.stop_nodes("c1", signal_number=signal.SIGTERM)
         shutil.copytree("c1", "c1.image")
@@ -29,7 +31,7 @@ def run_test(checkout, is_control):
             "c1",
             "publish",
             NAME,
-            create_video("feed.y4m", 16, 2, 1),
+            create_distinct_video("feed.y4m", 16, 2, 1),
             "--live",
             "--digests",
             "digests",
@@ -51,7 +53,7 @@ def run_test(checkout, is_control):
         if not is_control:
             shutil.rmtree("c1")
             shutil.copytree("c1.image", "c1")
-        cluster.heal_partition()
+        cluster.heal_partitions()
         cluster.start_nodes("c1")
         cluster.finish_cli(publisher)
         stream = publisher.result.get("stream", {})
@@ -71,4 +73,4 @@ def run_test(checkout, is_control):
             return f"publish exited 0, but {missing_count} of its 32 layers are on no node"
 
 
-run_scenario(run_test)
+run_case(detect_fault)

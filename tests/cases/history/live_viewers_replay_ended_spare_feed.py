@@ -6,26 +6,28 @@ name.
 """
 import time
 
-from cluster import Cluster, create_video, require_condition, run_scenario, wait_until
-from viewers import PageViewer, SessionViewer
+from harness.case import require_condition, run_case, wait_until
+from harness.sites.history import HistorySite
+from harness.video import create_distinct_video
+from harness.viewers import PageViewer, SessionViewer
 
 NAME = "/h/live/main"
 
 
-def run_test(checkout, is_control):
-    with Cluster(checkout, "c1-p1 c2-p1 p1-p2 p2-p3 m1-p1") as cluster:
+def detect_fault(checkout, is_control):
+    with HistorySite(checkout, "c1-p1 c2-p1 p1-p2 p2-p3 m1-p1") as cluster:
         cluster.partition_nodes("c2")
         cluster.start_nodes()
         cluster.wait_for_routes("c1", *cluster.poles)
         main_camera = cluster.spawn_cli(
-            "c1", "publish", NAME, create_video("main.y4m", 10, 1, 1), "--live", "--loop"
+            "c1", "publish", NAME, create_distinct_video("main.y4m", 10, 1, 1), "--live", "--loop"
         )
         time.sleep(5)
         cluster.spawn_cli(
             "c2",
             "publish",
             "/h/live/spare" if is_control else NAME,
-            create_video("spare.y4m", 44, 2, 1),
+            create_distinct_video("spare.y4m", 44, 2, 1),
             "--live",
         )
         time.sleep(35)
@@ -47,11 +49,11 @@ def run_test(checkout, is_control):
         # after one.
         segment_count = get_publication("c1")["segment_count"]
         wait_until(lambda: get_publication("c1")["segment_count"] > segment_count, interval_s=0.02)
-        cluster.heal_partition()
+        cluster.heal_partitions()
         cluster.wait_for_routes()
         time.sleep(25)
         print(*(viewer.format_summary() for viewer in viewers), sep="\n")
-        stream = cluster.run_checked("p3", "ls", NAME)["streams"][0]
+        stream = cluster.run_json("p3", "ls", NAME)["streams"][0]
         print(
             f"ended recording: v={spare_version}; ls: v={stream['version']},"
             f" segment_count={stream['segment_count']}"
@@ -69,4 +71,4 @@ def run_test(checkout, is_control):
             )
 
 
-run_scenario(run_test)
+run_case(detect_fault)

@@ -7,21 +7,23 @@ loses its expired segments.
 """
 import time
 
-from cluster import Cluster, create_video, require_condition, run_scenario, wait_until
+from harness.case import require_condition, run_case, wait_until
+from harness.sites.history import HistorySite
+from harness.video import create_distinct_video
 
 
-def run_test(checkout, is_control):
-    with Cluster(checkout, "c1-p1 p1-p2 p2-p3") as cluster:
+def detect_fault(checkout, is_control):
+    with HistorySite(checkout, "c1-p1 p1-p2 p2-p3") as cluster:
         cluster.start_nodes()
         cluster.wait_for_routes()
-        video = create_video("feed.y4m", 20, amplitude=1)
+        video = create_distinct_video("feed.y4m", 20, amplitude=1)
         cluster.run_checked("c1", "publish", "/h/live", video, "--live", "--retention", 30)
         path = "/hls/h/live/media.m3u8"
         if is_control:
-            path = cluster.fetch_url("p1", "/hls/h/live/index.m3u8")[2].decode().split()[-1]
+            path = cluster.fetch_path("p1", "/hls/h/live/index.m3u8")[2].decode().split()[-1]
 
         def fetch_playlist():
-            status, _, body = cluster.fetch_url("p1", path)
+            status, _, body = cluster.fetch_path("p1", path)
             return body if status == 200 and b"#EXT-X-ENDLIST" in body else None
 
         first_playlist = require_condition(wait_until(fetch_playlist, 15, 1), "no EXT-X-ENDLIST")
@@ -32,4 +34,4 @@ def run_test(checkout, is_control):
                 return f"{path} had {counts[0]} segments, and later {counts[1]}"
 
 
-run_scenario(run_test)
+run_case(detect_fault)

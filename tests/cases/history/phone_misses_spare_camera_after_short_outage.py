@@ -6,17 +6,19 @@ same outage 6 s before the spare camera starts.
 """
 import time
 
-from cluster import Cluster, create_video, require_condition, run_scenario, wait_until
-from viewers import SessionViewer
+from harness.case import require_condition, run_case, wait_until
+from harness.sites.history import HistorySite
+from harness.video import create_distinct_video
+from harness.viewers import SessionViewer
 
 NAME = "/h/live/main"
 
 
-def run_test(checkout, is_control):
-    with Cluster(checkout, "c1-p1 c2-p1 p1-p2 p2-p3 m1-p1") as cluster:
+def detect_fault(checkout, is_control):
+    with HistorySite(checkout, "c1-p1 c2-p1 p1-p2 p2-p3 m1-p1") as cluster:
         cluster.start_nodes()
         cluster.wait_for_routes()
-        video = create_video("feed.y4m", 10, amplitude=1)
+        video = create_distinct_video("feed.y4m", 10, amplitude=1)
         cluster.spawn_cli("c1", "publish", NAME, video, "--live", "--loop")
         time.sleep(7)
         viewer = SessionViewer(cluster, "m1", NAME)
@@ -25,7 +27,7 @@ def run_test(checkout, is_control):
         if is_control:
             cluster.partition_nodes("m1")
             time.sleep(1.3)
-            cluster.heal_partition()
+            cluster.heal_partitions()
             time.sleep(6)
         cluster.spawn_cli("c2", "publish", NAME, video, "--live", "--loop")
         time.sleep(1.9)  # The record is published with the first segment, after 2 s.
@@ -41,7 +43,7 @@ def run_test(checkout, is_control):
             "p1 does not learn the spare camera's version",
         )
         time.sleep(0.9)
-        cluster.heal_partition()
+        cluster.heal_partitions()
         print(
             "outage during the broadcast:"
             f" {0 if is_control else time.monotonic() - outage_start:.1f} s"
@@ -53,4 +55,4 @@ def run_test(checkout, is_control):
             return "45 s after the spare camera started, the phone still plays the replaced camera"
 
 
-run_scenario(run_test)
+run_case(detect_fault)

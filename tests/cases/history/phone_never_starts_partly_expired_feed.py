@@ -3,22 +3,24 @@
 never starts.
 No fault is injected. --control runs the same session on the phone's pole.
 """
-from cluster import Cluster, create_video, require_condition, run_scenario, wait_until
-from viewers import SessionViewer
+from harness.case import require_condition, run_case, wait_until
+from harness.sites.history import HistorySite
+from harness.video import create_distinct_video
+from harness.viewers import SessionViewer
 
 NAME = "/h/live/main"
 
 
-def run_test(checkout, is_control):
+def detect_fault(checkout, is_control):
     node = "p3" if is_control else "m1"
-    with Cluster(checkout, "c1-p1 p1-p2 p2-p3 m1-p3") as cluster:
+    with HistorySite(checkout, "c1-p1 p1-p2 p2-p3 m1-p3") as cluster:
         cluster.start_nodes()
         cluster.wait_for_routes()
-        stream = cluster.run_checked(
+        stream = cluster.run_json(
             "c1",
             "publish",
             NAME,
-            create_video("feed.y4m", 60, amplitude=1),
+            create_distinct_video("feed.y4m", 60, amplitude=1),
             "--live",
             "--retention",
             60,
@@ -62,4 +64,4 @@ def run_test(checkout, is_control):
             )
 
 
-run_scenario(run_test)
+run_case(detect_fault)

@@ -8,21 +8,29 @@ Expected: a connected publisher agrees with the poles (DIR1), and its archive ha
 import signal
 import time
 
-from cluster import Cluster, create_video, require_condition, run_scenario
+from harness.case import require_condition, run_case
+from harness.sites.history import HistorySite
+from harness.video import create_distinct_video
 
 RETENTION_S = 45
 
 
 def list_states(cluster, node):
-    versions = cluster.run_checked(node, "ls", "/h/clip", "--all")["versions"]
+    versions = cluster.run_json(node, "ls", "/h/clip", "--all")["versions"]
     return [item["state"] for item in versions]
 
 
-def run_case(checkout, is_control):
-    with Cluster(checkout, "c-p0 p0-p1 p1-p2 p0-p2 office-p2") as cluster:
+def detect_fault(checkout, is_control):
+    with HistorySite(checkout, "c-p0 p0-p1 p1-p2 p0-p2 office-p2") as cluster:
         cluster.start_nodes()
         cluster.wait_for_routes()
-        arguments = ["publish", "/h/clip", create_video("clip.y4m", 2), "--preset", "light"]
+        arguments = [
+            "publish",
+            "/h/clip",
+            create_distinct_video("clip.y4m", 2),
+            "--preset",
+            "light",
+        ]
         cluster.run_checked("c", "publish", "/h/other", "clip.y4m", "--preset", "light")
         cluster.run_checked("c", *arguments, "--retention", f"{RETENTION_S}s", "--timeout", 30)
         time.sleep(10)
@@ -42,4 +50,4 @@ def run_case(checkout, is_control):
             )
 
 
-run_scenario(run_case)
+run_case(detect_fault)

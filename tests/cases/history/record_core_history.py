@@ -22,9 +22,11 @@ import traceback
 
 import check_history
 import record_history
-from cluster import Cluster, create_video, enter_network_namespace, wait_until
-from lifecycle_site import shorten_certificate
-from power_loss import LoopDisk, enter_mount_namespace
+from harness.case import enter_namespaces, wait_until
+from harness.credentials import shorten_certificate
+from harness.disks import LoopDisk
+from harness.sites.history import HistorySite
+from harness.video import create_distinct_video
 
 EXPIRING_NODE, REVOKED_NODE = "c5", "c6"
 DISK_FAULT_WEIGHTS = {
@@ -61,7 +63,7 @@ class CoreWorkload(record_history.Workload):
                 operation,
                 "publish",
                 name,
-                create_video(f"{index}.y4m", 4, index, 1),
+                create_distinct_video(f"{index}.y4m", 4, index, 1),
                 "--title",
                 index,
                 "--digests",
@@ -263,8 +265,7 @@ def main():
     parser.add_argument("--loss", nargs="+", type=int, default=[5, 5, 10, 10, 20, 30])
     parser.add_argument("--output", type=os.path.abspath, required=True)
     options = parser.parse_args()
-    enter_mount_namespace()
-    enter_network_namespace()
+    enter_namespaces()
     os.makedirs(options.output, exist_ok=True)
     generator = random.Random(options.seed)
     links = record_history.create_links(generator, options.poles)
@@ -276,7 +277,7 @@ def main():
         + generator.choice(["", "cache_mb=6", "cache_mb=6\ncustody_mb=8"])
         for index in range(options.poles)
     }
-    with Cluster(options.checkout, links, settings, options.mbps, options.output) as cluster:
+    with HistorySite(options.checkout, links, settings, options.mbps, options.output) as cluster:
         shorten_certificate(EXPIRING_NODE)
         for pole in cluster.poles:
             write_battery_level(pole, 90)

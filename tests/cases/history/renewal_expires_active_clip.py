@@ -9,20 +9,28 @@ Expected: the repeat exits with 0 and restarts the retention period (DIR7, PUB2)
 import signal
 import time
 
-from cluster import Cluster, create_video, require_condition, run_scenario, wait_until
+from harness.case import require_condition, run_case, wait_until
+from harness.sites.history import HistorySite
+from harness.video import create_distinct_video
 
 RETENTION_S = 40
 
 
 def list_states(cluster, node):
-    return [item["state"] for item in cluster.run_checked(node, "ls", "--all")["versions"]]
+    return [item["state"] for item in cluster.run_json(node, "ls", "--all")["versions"]]
 
 
-def run_case(checkout, is_control):
-    with Cluster(checkout, "c-p0 p0-p1 p1-p2 p0-p2") as cluster:
+def detect_fault(checkout, is_control):
+    with HistorySite(checkout, "c-p0 p0-p1 p1-p2 p0-p2") as cluster:
         cluster.start_nodes()
         cluster.wait_for_routes()
-        arguments = ["publish", "/h/clip", create_video("clip.y4m", 2), "--preset", "light"]
+        arguments = [
+            "publish",
+            "/h/clip",
+            create_distinct_video("clip.y4m", 2),
+            "--preset",
+            "light",
+        ]
         arguments += ["--retention", f"{RETENTION_S}s", "--timeout", 30]
         cluster.run_checked("c", *arguments)
         time.sleep(8)
@@ -45,4 +53,4 @@ def run_case(checkout, is_control):
             )
 
 
-run_scenario(run_case)
+run_case(detect_fault)

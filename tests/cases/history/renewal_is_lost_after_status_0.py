@@ -10,7 +10,9 @@ import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from cluster import Cluster, create_video, require_condition, run_scenario
+from harness.case import require_condition, run_case
+from harness.sites.history import HistorySite
+from harness.video import create_distinct_video
 
 RETENTION_S = 50
 OUTAGES_S = {f"c{index}": value for index, value in enumerate((1.8, 2.2, 2.6, 3.6, 4, 4.6) * 2)}
@@ -35,13 +37,13 @@ def repeat_publication(cluster, node, is_control):
     return start_time
 
 
-def run_case(checkout, is_control):
+def detect_fault(checkout, is_control):
     links = "p0-p1 p1-p2 p0-p2 " + " ".join(f"{node}-p0" for node in OUTAGES_S)
-    with Cluster(checkout, links) as cluster, ThreadPoolExecutor(len(OUTAGES_S)) as pool:
+    with HistorySite(checkout, links) as cluster, ThreadPoolExecutor(len(OUTAGES_S)) as pool:
         cluster.start_nodes()
         cluster.wait_for_routes()
-        create_video("clip.y4m", 2)
-        list(pool.map(lambda node: cluster.run_checked(node, *list_arguments(node)), OUTAGES_S))
+        create_distinct_video("clip.y4m", 2)
+        list(pool.map(lambda node: cluster.run_json(node, *list_arguments(node)), OUTAGES_S))
         first_time = time.monotonic()
         time.sleep(25)
         repeat_times = list(
@@ -61,4 +63,4 @@ def run_case(checkout, is_control):
         return "\n".join(faults)
 
 
-run_scenario(run_case)
+run_case(detect_fault)

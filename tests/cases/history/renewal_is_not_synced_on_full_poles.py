@@ -10,18 +10,26 @@ import signal
 import subprocess
 import time
 
-from cluster import Cluster, create_video, require_condition, run_scenario
-from power_loss import LoopDisk, enter_mount_namespace
+from harness.case import require_condition, run_case
+from harness.disks import LoopDisk
+from harness.sites.history import HistorySite
+from harness.video import create_distinct_video
 
 RETENTION_S = 45
 
 
-def run_case(checkout, is_control):
-    with Cluster(checkout, "c-p0 p0-p1 p1-p2 p0-p2") as cluster:
+def detect_fault(checkout, is_control):
+    with HistorySite(checkout, "c-p0 p0-p1 p1-p2 p0-p2") as cluster:
         disks = [LoopDisk(pole, 96) for pole in cluster.poles]
         cluster.start_nodes()
         cluster.wait_for_routes()
-        arguments = ["publish", "/h/clip", create_video("clip.y4m", 2), "--preset", "light"]
+        arguments = [
+            "publish",
+            "/h/clip",
+            create_distinct_video("clip.y4m", 2),
+            "--preset",
+            "light",
+        ]
         arguments += ["--retention", f"{RETENTION_S}s", "--timeout", 10]
         cluster.run_checked("c", *arguments)
         first_time = time.monotonic()
@@ -47,5 +55,4 @@ def run_case(checkout, is_control):
             return f"{age_s:.0f} s after a repeat that exited with 0: {download.result}"
 
 
-enter_mount_namespace()
-run_scenario(run_case)
+run_case(detect_fault)

@@ -10,13 +10,15 @@ import re
 import signal
 import time
 
-from cluster import Cluster, create_video, require_condition, run_scenario, wait_until
+from harness.case import require_condition, run_case, wait_until
+from harness.sites.history import HistorySite
+from harness.video import create_distinct_video
 
 
 def fetch_entries(cluster, pole, path):
     """Returns {media sequence number: segment}, or None after an error."""
     with contextlib.suppress(OSError):
-        status, _, body = cluster.fetch_url(pole, path)
+        status, _, body = cluster.fetch_path(pole, path)
         if status == 200:
             first = int(re.search(r"MEDIA-SEQUENCE:(\d+)", body.decode())[1])
             return dict(enumerate(re.findall(r"v=\d+/\d+(?=\.m4s)", body.decode()), first))
@@ -33,15 +35,15 @@ def list_conflicts(left, right):
     ]
 
 
-def run_case(checkout, is_control):
-    with Cluster(checkout, "c-p0 p0-p1 p1-p2 p0-p2 p2-p3 p1-p3") as cluster:
+def detect_fault(checkout, is_control):
+    with HistorySite(checkout, "c-p0 p0-p1 p1-p2 p0-p2 p2-p3 p1-p3") as cluster:
         cluster.start_nodes()
         cluster.wait_for_routes()
-        arguments = ["publish", "/h/feed", create_video("feed.y4m", 4), "--live", "--loop"]
+        arguments = ["publish", "/h/feed", create_distinct_video("feed.y4m", 4), "--live", "--loop"]
         arguments += ["--preset", "light"]
         feed = cluster.spawn_cli("c", *arguments)
         time.sleep(20)
-        version = cluster.run_checked("p3", "ls")["streams"][0]["version"]
+        version = cluster.run_json("p3", "ls")["streams"][0]["version"]
         path = f"/hls/h/feed/media.m3u8?rewind_s=60&from={version}"
         before = require_condition(fetch_entries(cluster, "p3", path), "no playlist")
         cluster.stop_nodes("p3", signal_number=signal.SIGTERM)
@@ -61,4 +63,4 @@ def run_case(checkout, is_control):
             return f"p3 before and after: {changes[:2]}; p1 and p3: {differences[:2]}"
 
 
-run_scenario(run_case)
+run_case(detect_fault)

@@ -6,21 +6,21 @@ It is a race, so the script makes up to 30 attempts. --control restarts only the
 """
 import time
 
-from cluster import Cluster, create_video, require_condition, run_scenario
+from harness.case import require_condition, run_case
+from harness.sites.history import HistorySite
+from harness.video import create_distinct_video
 
 
-def run_test(checkout, is_control):
+def detect_fault(checkout, is_control):
     restarted_poles = ["p3"] if is_control else ["p3", "p4", "p5"]
-    with Cluster(
+    with HistorySite(
         checkout, "c1-p3 p1-p2 p2-p3" if is_control else "c1-p5 p1-p2 p2-p3 p3-p4 p4-p5"
     ) as cluster:
         cluster.start_nodes()
         cluster.wait_for_routes()
-        video = create_video("clip.y4m", 2, amplitude=1)
+        video = create_distinct_video("clip.y4m", 2, amplitude=1)
         names = [
-            cluster.run_checked("c1", "publish", f"/h/clip/{index}", video)["stream"][
-                "versioned_name"
-            ]
+            cluster.run_json("c1", "publish", f"/h/clip/{index}", video)["stream"]["versioned_name"]
             for index in range(30)
         ]
         cluster.stop_nodes("c1")
@@ -35,7 +35,7 @@ def run_test(checkout, is_control):
             while status != 410:
                 time.sleep(0.05)
                 try:
-                    status = cluster.fetch_url(restarted_poles[-1], f"/hls{name}/0.m4s")[0]
+                    status = cluster.fetch_path(restarted_poles[-1], f"/hls{name}/0.m4s")[0]
                 except ConnectionRefusedError:
                     status = None
                 elapsed_s = time.monotonic() - started_at
@@ -48,4 +48,4 @@ def run_test(checkout, is_control):
                     )
 
 
-run_scenario(run_test)
+run_case(detect_fault)

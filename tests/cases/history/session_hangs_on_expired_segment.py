@@ -6,21 +6,23 @@ later ones are served. --control has no outage.
 """
 import time
 
-from cluster import Cluster, create_video, require_condition, run_scenario, wait_until
-from viewers import SessionViewer
+from harness.case import require_condition, run_case, wait_until
+from harness.sites.history import HistorySite
+from harness.video import create_distinct_video
+from harness.viewers import SessionViewer
 
 NAME = "/h/live/main"
 
 
-def run_test(checkout, is_control):
-    with Cluster(checkout, "c1-p1 p1-p2 p2-p3 p3-p4") as cluster:
+def detect_fault(checkout, is_control):
+    with HistorySite(checkout, "c1-p1 p1-p2 p2-p3 p3-p4") as cluster:
         cluster.start_nodes()
         cluster.wait_for_routes()
-        stream = cluster.run_checked(
+        stream = cluster.run_json(
             "c1",
             "publish",
             NAME,
-            create_video("feed.y4m", 80, amplitude=1),
+            create_distinct_video("feed.y4m", 80, amplitude=1),
             "--live",
             "--retention",
             70,
@@ -30,7 +32,7 @@ def run_test(checkout, is_control):
         if not is_control:
             cluster.partition_nodes("p4")
         time.sleep(18)
-        cluster.heal_partition()
+        cluster.heal_partitions()
         delivered_count = len(viewer.positions)
         has_resumed = wait_until(
             lambda: len(viewer.positions) > delivered_count or viewer.ending, 35
@@ -53,4 +55,4 @@ def run_test(checkout, is_control):
             )
 
 
-run_scenario(run_test)
+run_case(detect_fault)

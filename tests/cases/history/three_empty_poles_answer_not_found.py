@@ -5,11 +5,13 @@ Expected: an error that is not permanent. --control empties and starts only two 
 """
 import shutil
 
-from cluster import Cluster, create_video, require_condition, run_scenario, wait_until
+from harness.case import require_condition, run_case, wait_until
+from harness.sites.history import HistorySite
+from harness.video import create_distinct_video
 
 
-def run_test(checkout, is_control):
-    with Cluster(checkout, "c1-p1 p1-p2 p2-p3 p3-p4 p4-p5 p5-p6") as cluster:
+def detect_fault(checkout, is_control):
+    with HistorySite(checkout, "c1-p1 p1-p2 p2-p3 p3-p4 p4-p5 p5-p6") as cluster:
 
         def is_not_found():
             response = cluster.call_method("p4", "resolve_name", name="/h/clip", timeout=3)[0]
@@ -18,7 +20,7 @@ def run_test(checkout, is_control):
 
         cluster.start_nodes()
         cluster.wait_for_routes()
-        video = create_video("clip.y4m", 2, amplitude=1)
+        video = create_distinct_video("clip.y4m", 2, amplitude=1)
         cluster.run_checked("c1", "publish", "/h/clip", video, "--timeout", 40)
         cluster.stop_nodes("p4", "p5", "p6")
         cluster.partition_nodes("p4", "p5", "p6")
@@ -31,4 +33,4 @@ def run_test(checkout, is_control):
             return "p4 answers not_found for /h/clip"
 
 
-run_scenario(run_test)
+run_case(detect_fault)

@@ -6,16 +6,16 @@
 
 from pathlib import Path
 
-from emulation_harness import run_emulation
-from mesh_harness import run_script
+from harness.case import run_case
+from harness.emulation import run_emulation
 
 # Site 77235 of bench/spare_capacity.py, which derives a base layer of 788 kbps for a margin of 10%.
 SCENARIO = Path(__file__).with_suffix(".toml").read_text()
 
 
-def check_behavior(checkout, is_control):
+def detect_fault(checkout, is_control):
     summary = run_emulation(checkout, SCENARIO.replace("788", "520") if is_control else SCENARIO)
-    return summary["bad_session_counts"]["stall"] == 0
+    return summary["bad_session_counts"]["stall"] != 0
 
 
-run_script(check_behavior)
+run_case(detect_fault)

@@ -6,8 +6,8 @@
 
 import subprocess
 
-from emulation_harness import start_emulation
-from mesh_harness import require_value, run_script
+from harness.case import require_condition, run_case
+from harness.emulation import start_emulation
 
 SCENARIO = """
 duration_s = 25
@@ -17,9 +17,9 @@ audience = [{ name = "crowd", count = 4, watch = ["/site/live/0"], start_s = [10
 """
 
 
-def check_behavior(checkout, is_control):
+def detect_fault(checkout, is_control):
     with start_emulation(checkout, SCENARIO, "--skip-audit") as (process, output_directory):
-        require_value(process.wait(timeout=100) == 0, "a valid run")
+        require_condition(process.wait(timeout=100) == 0, "a valid run")
 
         def run_check():
             return subprocess.run(
@@ -28,7 +28,7 @@ def check_behavior(checkout, is_control):
             ).returncode
 
         if is_control:
-            return run_check() == 0
+            return run_check() != 0
         events_path, exit_statuses = output_directory / "history" / "events.jsonl", {}
         events_path.write_text("".join(events_path.read_text().splitlines(keepends=True)[:4]))
         exit_statuses["first 4 lines"] = run_check()
@@ -37,7 +37,7 @@ def check_behavior(checkout, is_control):
         events_path.unlink()
         exit_statuses["missing"] = run_check()
         print(exit_statuses)
-        return all(status in (1, 2) for status in exit_statuses.values())
+        return not all(status in (1, 2) for status in exit_statuses.values())
 
 
-run_script(check_behavior)
+run_case(detect_fault)

@@ -9,8 +9,8 @@ import os
 import signal
 import time
 
-from emulation_harness import read_summary, start_emulation
-from mesh_harness import require_value, run_script, wait_until
+from harness.case import require_condition, run_case, wait_until
+from harness.emulation import read_summary, start_emulation
 
 VIEWER_COUNT = 8
 SCENARIO = f"""
@@ -26,10 +26,10 @@ start_s = [14, 16]
 """
 
 
-def check_behavior(checkout, is_control):
+def detect_fault(checkout, is_control):
     with start_emulation(checkout, SCENARIO) as (process, output_directory):
         events_path = output_directory / "history" / "events.jsonl"
-        require_value(
+        require_condition(
             wait_until(
                 lambda: events_path.exists() and "segment_published" in events_path.read_text(), 30
             ),
@@ -47,12 +47,12 @@ def check_behavior(checkout, is_control):
         exit_status = process.wait(timeout=200)
         print(f"exit status {exit_status}")
         if exit_status != 0:
-            require_value(not is_control, "exit status 0 with no stopped daemon")
-            return True
+            require_condition(not is_control, "exit status 0 with no stopped daemon")
+            return False
         summary = read_summary(output_directory)
         session_count = len((output_directory / "sessions.csv").read_text().splitlines()) - 1
         print(f"{session_count} sessions for {VIEWER_COUNT} viewers")
-        return session_count == VIEWER_COUNT or summary["good_session_ratio"] <= 0.5
+        return session_count != VIEWER_COUNT and summary["good_session_ratio"] > 0.5
 
 
-run_script(check_behavior)
+run_case(detect_fault)

@@ -4,15 +4,10 @@
 --control requests only the replay's base layer.
 """
 
-from mesh_harness import (
-    ControlClient,
-    LiveFeed,
-    Site,
-    publish_stream,
-    require_value,
-    run_script,
-    wait_until,
-)
+from harness.case import require_condition, run_case, wait_until
+from harness.local_clients import ControlClient
+from harness.sites.forwarding import ForwardingSite
+from harness.synthetic_streams import LiveFeed, publish_stream
 
 FEED_SEGMENT_COUNT = 8
 CLIP_SEGMENT_COUNT = 24
@@ -33,8 +28,8 @@ def fetch_layer_count(node, stream, number, layer_count, timeout_s=5):
         )
 
 
-def check_behavior(checkout, is_control):
-    with Site(
+def detect_fault(checkout, is_control):
+    with ForwardingSite(
         checkout, ["camera", "pole1", "pole2"], {"pole2": "cache_mb = 16\ncustody_mb = 0"}
     ) as site:
         site.link_nodes("camera", "pole1")
@@ -43,16 +38,18 @@ def check_behavior(checkout, is_control):
         feed = LiveFeed("camera", "/h/live")
         publish_stream("camera", "/h/replay", CLIP_SEGMENT_COUNT)
         live, replay = (site.wait_for_name("pole2", name) for name in ("/h/live", "/h/replay"))
-        require_value(
+        require_condition(
             wait_until(lambda: len(feed.publication_times) >= FEED_SEGMENT_COUNT, 30),
             "the feed's segments",
         )
         for number in range(FEED_SEGMENT_COUNT):
             for _ in range(VIEWER_COUNT):
-                require_value(fetch_layer_count("pole2", live, number, 1), f"feed segment {number}")
+                require_condition(
+                    fetch_layer_count("pole2", live, number, 1), f"feed segment {number}"
+                )
         for number in range(CLIP_SEGMENT_COUNT):
             for _ in range(VIEWER_COUNT):
-                require_value(
+                require_condition(
                     fetch_layer_count("pole2", replay, number, 1 if is_control else 4),
                     f"replay segment {number}",
                 )
@@ -68,7 +65,7 @@ def check_behavior(checkout, is_control):
             f"cached: {base_count} of {FEED_SEGMENT_COUNT} base layers of the feed, "
             f"{top_count} of {CLIP_SEGMENT_COUNT} top layers of the replay"
         )
-        return base_count == FEED_SEGMENT_COUNT
+        return base_count != FEED_SEGMENT_COUNT
 
 
-run_script(check_behavior)
+run_case(detect_fault)

@@ -4,8 +4,8 @@
 --control leaves out the jams.
 """
 
-from emulation_harness import run_emulation
-from mesh_harness import run_script
+from harness.case import run_case
+from harness.emulation import run_emulation
 
 SCENARIO = """
 duration_s=80
@@ -17,9 +17,9 @@ faults=[{at_s=30,for_s=1,action="jam",rate=0.95,target={poles=["pole-1"]}},{at_s
 """
 
 
-def check_behavior(checkout, is_control):
+def detect_fault(checkout, is_control):
     summary = run_emulation(checkout, SCENARIO.partition("faults=")[0] if is_control else SCENARIO)
-    return summary["herd_swing_count"] <= 1
+    return summary["herd_swing_count"] > 1
 
 
-run_script(check_behavior)
+run_case(detect_fault)

@@ -6,16 +6,16 @@ The collapse is probabilistic, so the script makes up to 2 runs. --control leave
 
 from pathlib import Path
 
-from emulation_harness import run_emulation
-from mesh_harness import run_script
+from harness.case import run_case
+from harness.emulation import run_emulation
 
 SCENARIO = Path(__file__).with_suffix(".toml").read_text()
 
 
-def check_behavior(checkout, is_control):
+def detect_fault(checkout, is_control):
     scenario = SCENARIO.partition("faults =")[0] if is_control else SCENARIO
     # Only crowd3 and some walking viewers are behind the faults.
-    return all(
+    return not all(
         run_emulation(checkout, scenario, "--layers", "1", "--audience-scale", "0.2")[
             "good_session_ratio"
         ]
@@ -24,4 +24,4 @@ def check_behavior(checkout, is_control):
     )
 
 
-run_script(check_behavior)
+run_case(detect_fault)

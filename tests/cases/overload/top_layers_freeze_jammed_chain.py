@@ -4,8 +4,8 @@ stall (K43).
 --control publishes only the base layer, with the same jam.
 """
 
-from emulation_harness import run_emulation
-from mesh_harness import run_script
+from harness.case import run_case
+from harness.emulation import run_emulation
 
 SCENARIO = """
 duration_s=80
@@ -17,10 +17,10 @@ faults=[{at_s=35,action="jam",rate=0.85,target={poles=["pole-0"]}}]
 """
 
 
-def check_behavior(checkout, is_control):
+def detect_fault(checkout, is_control):
     summary = run_emulation(checkout, SCENARIO, "--layers", "1" if is_control else "4")
     # The mean stall ratio was 0 to 0.09 with one layer, and 0.28 to 0.52 with four.
-    return summary["stall_ratio"]["mean"] < 0.18
+    return summary["stall_ratio"]["mean"] >= 0.18
 
 
-run_script(check_behavior)
+run_case(detect_fault)

@@ -5,13 +5,18 @@ Only the second has sound. --control gives both the same tracks, and they must b
 """
 from pathlib import Path
 
-from media_site import Site, create_video, format_ranges, run_case
+from harness.case import run_case
+from harness.sites.publishing import PublishingSite
+from harness.video import create_numbered_video, format_ranges
 
 
-def check_behaviour(checkout, is_control):
-    with Site(checkout) as site:
+def detect_fault(checkout, is_control):
+    with PublishingSite(checkout) as site:
         site.start_nodes()
-        paths = [create_video("a.mkv", 2, has_audio=is_control), create_video("b.mkv", 2, 60)]
+        paths = [
+            create_numbered_video("a.mkv", 2, has_audio=is_control),
+            create_numbered_video("b.mkv", 2, 60),
+        ]
         Path("clip.mkv").write_bytes(b"".join(Path(path).read_bytes() for path in paths))
         publish = site.run_cli("camera", "publish", "/h/clip", "clip.mkv")
         if publish.returncode != 0:
@@ -20,4 +25,4 @@ def check_behaviour(checkout, is_control):
         return [f"frames {format_ranges(sorted(missing))} are missing"] if missing else []
 
 
-run_case(check_behaviour)
+run_case(detect_fault)

@@ -6,7 +6,9 @@
 import subprocess
 from pathlib import Path
 
-from media_site import Site, create_video, run_case
+from harness.case import run_case
+from harness.sites.publishing import PublishingSite
+from harness.video import create_numbered_video
 
 CODEC_OPTIONS = {
     "mp4": ("-movflags", "faststart"),
@@ -20,12 +22,15 @@ CODEC_OPTIONS = {
 }
 
 
-def check_behaviour(checkout, is_control):
-    with Site(checkout) as site:
+def detect_fault(checkout, is_control):
+    with PublishingSite(checkout) as site:
         site.start_nodes()
         faults = []
         for extension, options in CODEC_OPTIONS.items():
-            paths = [create_video(f"{first}.{extension}", 1, first, options) for first in (0, 1000)]
+            paths = [
+                create_numbered_video(f"{first}.{extension}", 1, first, options)
+                for first in (0, 1000)
+            ]
             content = b"".join(Path(path).read_bytes() for path in paths[: 1 if is_control else 2])
             Path("input").write_bytes(content)
             source = site.spawn_process(["cat", "input"], stdout=subprocess.PIPE)
@@ -41,4 +46,4 @@ def check_behaviour(checkout, is_control):
         return faults
 
 
-run_case(check_behaviour)
+run_case(detect_fault)

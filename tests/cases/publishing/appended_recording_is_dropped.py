@@ -5,7 +5,9 @@
 """
 from pathlib import Path
 
-from media_site import Site, create_video, run_case
+from harness.case import run_case
+from harness.sites.publishing import PublishingSite
+from harness.video import create_numbered_video
 
 CODEC_OPTIONS = {
     "mp4": (),
@@ -18,13 +20,15 @@ CODEC_OPTIONS = {
 }
 
 
-def check_behaviour(checkout, is_control):
-    with Site(checkout) as site:
+def detect_fault(checkout, is_control):
+    with PublishingSite(checkout) as site:
         site.start_nodes()
         faults = []
         for extension, options in CODEC_OPTIONS.items():
             first, second = (
-                Path(create_video(f"{number}.{extension}", 1, number, options)).read_bytes()
+                Path(
+                    create_numbered_video(f"{number}.{extension}", 1, number, options)
+                ).read_bytes()
                 for number in (0, 1000)
             )
             content = first[:-100] if extension == "y4m" else first + second
@@ -41,4 +45,4 @@ def check_behaviour(checkout, is_control):
         return faults
 
 
-run_case(check_behaviour)
+run_case(detect_fault)

@@ -8,16 +8,20 @@ waits until p1 lists every clip before the first export.
 import json
 import time
 
-from media_site import Site, create_video, run_case, wait_until
+from harness.case import run_case, wait_for_condition
+from harness.sites.publishing import PublishingSite
+from harness.video import create_numbered_video
 
 POLES = [f"p{number}" for number in range(1, 17)]
 BRIDGE, CLIPS_PER_ROUND, ROUND_COUNT = "p13", 8, 3
 
 
-def check_behaviour(checkout, is_control):
-    with Site(checkout, [*POLES, "camera"], list(zip(POLES, [*POLES[1:], "camera"]))) as site:
+def detect_fault(checkout, is_control):
+    with PublishingSite(
+        checkout, [*POLES, "camera"], list(zip(POLES, [*POLES[1:], "camera"]))
+    ) as site:
         site.start_nodes()
-        create_video("clip.mp4", 0.2)
+        create_numbered_video("clip.mp4", 0.2)
         names = ["/h/first"]
         site.run_checked("camera", "publish", names[0], "clip.mp4")
 
@@ -28,12 +32,12 @@ def check_behaviour(checkout, is_control):
             return export.returncode == 0 and json.loads(export.output)
 
         def wait_for_catalogue():
-            wait_until(
+            wait_for_condition(
                 lambda: site.run_cli("p1", "ls", is_quiet=True).output.count("/h/") >= len(names),
                 description="p1 to list every clip",
             )
 
-        wait_until(export_archive, description="the first complete archive")
+        wait_for_condition(export_archive, description="the first complete archive")
         for round_index in range(ROUND_COUNT):
             site.stop_nodes(BRIDGE)
             new_names = [f"/h/round{round_index}/clip{index}" for index in range(CLIPS_PER_ROUND)]
@@ -48,7 +52,7 @@ def check_behaviour(checkout, is_control):
             restart_time = time.monotonic()
             if is_control:
                 wait_for_catalogue()
-            result = wait_until(export_archive, 60, "export --all to exit 0")
+            result = wait_for_condition(export_archive, 60, "export --all to exit 0")
             missing = set(names) - {file["streams"][0]["name"] for file in result["files"]}
             print(
                 f"round {round_index}: exit 0 at {time.monotonic() - restart_time:.1f} s after the"
@@ -65,4 +69,4 @@ def check_behaviour(checkout, is_control):
         return []
 
 
-run_case(check_behaviour)
+run_case(detect_fault)

@@ -9,27 +9,33 @@ import os
 import shutil
 import subprocess
 
-from media_site import Site, create_video, run_case
+from harness.case import run_case
+from harness.disks import mount_filesystem
+from harness.sites.publishing import PublishingSite
+from harness.video import create_numbered_video
 
 CLIP_COUNT = 4
 
 
-def check_behaviour(checkout, is_control):
-    with Site(checkout) as site:
+def detect_fault(checkout, is_control):
+    with PublishingSite(checkout) as site:
         site.start_nodes()
         for index in range(CLIP_COUNT):
             site.run_checked(
-                "camera", "publish", f"/h/clip{index}", create_video("clip.mp4", 2, 100 * index)
+                "camera",
+                "publish",
+                f"/h/clip{index}",
+                create_numbered_video("clip.mp4", 2, 100 * index),
             )
         subprocess.run(
             ["mkfs.ext4", "-q", "disk.img", "64M"], check=True, stdout=subprocess.DEVNULL
         )
-        site.mount_filesystem("disk", "-o", "loop", "disk.img")
+        mount_filesystem("disk", "-o", "loop", "disk.img")
         site.run_checked("p1", "export", "--all", "--copy", "-o", "disk/archive")
         if is_control:
             subprocess.run(["sync", "-f", "disk"], check=True)
         shutil.copy("disk.img", "recovered.img")
-        site.mount_filesystem("recovered", "-o", "loop", "recovered.img")
+        mount_filesystem("recovered", "-o", "loop", "recovered.img")
         for path in sorted(glob.glob("recovered/archive/*")):
             print(f"{os.path.getsize(path):8} {path}")
         faults = []
@@ -50,4 +56,4 @@ def check_behaviour(checkout, is_control):
         return faults
 
 
-run_case(check_behaviour)
+run_case(detect_fault)

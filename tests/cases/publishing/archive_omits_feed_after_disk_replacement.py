@@ -6,26 +6,20 @@ The camera loses power, so the feed has no signed end. With --control, p3 keeps 
 import glob
 import shutil
 
-from media_site import (
-    FRAME_RATE,
-    Site,
-    create_video,
-    format_ranges,
-    read_frame_numbers,
-    run_case,
-    wait_until,
-)
+from harness.case import run_case, wait_for_condition
+from harness.sites.publishing import PublishingSite
+from harness.video import FRAME_RATE, create_numbered_video, format_ranges, read_frame_numbers
 
 ACKNOWLEDGED_SEGMENT_COUNT = 4
 
 
-def check_behaviour(checkout, is_control):
-    with Site(checkout) as site:
+def detect_fault(checkout, is_control):
+    with PublishingSite(checkout) as site:
         site.start_nodes()
         publish = site.spawn_cli(
-            "camera", "publish", "/h/live", create_video("input.mp4", 60), "--live"
+            "camera", "publish", "/h/live", create_numbered_video("input.mp4", 60), "--live"
         )
-        wait_until(
+        wait_for_condition(
             lambda: any(
                 status["fully_acknowledged_count"] >= ACKNOWLEDGED_SEGMENT_COUNT
                 for status in site.list_publications("camera")
@@ -54,4 +48,4 @@ def check_behaviour(checkout, is_control):
         ]
 
 
-run_case(check_behaviour)
+run_case(detect_fault)

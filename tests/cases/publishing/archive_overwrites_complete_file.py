@@ -8,27 +8,21 @@ With --control, the first export is not killed.
 import glob
 import os
 
-from media_site import (
-    FRAME_RATE,
-    Site,
-    create_video,
-    format_ranges,
-    read_frame_numbers,
-    run_case,
-    wait_until,
-)
+from harness.case import run_case, wait_for_condition
+from harness.sites.publishing import PublishingSite
+from harness.video import FRAME_RATE, create_numbered_video, format_ranges, read_frame_numbers
 
 FIRST_POLES, SECOND_POLES, DURATION_S = ("p1", "p2", "p3"), ("p4", "p5", "p6"), 16
 EXPORT = ("export", "--all", "--copy", "--timeout", 3, "-o")
 
 
-def check_behaviour(checkout, is_control):
-    with Site(checkout, ["camera", *FIRST_POLES, *SECOND_POLES]) as site:
+def detect_fault(checkout, is_control):
+    with PublishingSite(checkout, ["camera", *FIRST_POLES, *SECOND_POLES]) as site:
         site.start_nodes("camera", *FIRST_POLES)
         publish = site.spawn_cli(
-            "camera", "publish", "/h/live", create_video("input.mp4", DURATION_S), "--live"
+            "camera", "publish", "/h/live", create_numbered_video("input.mp4", DURATION_S), "--live"
         )
-        wait_until(
+        wait_for_condition(
             lambda: any(
                 status["fully_acknowledged_count"] >= 2
                 for status in site.list_publications("camera")
@@ -40,7 +34,9 @@ def check_behaviour(checkout, is_control):
         site.stop_nodes("camera")
         site.start_nodes(*FIRST_POLES)
 
-        wait_until(lambda: site.run_cli("p4", *EXPORT, "reference", is_quiet=True).returncode == 0)
+        wait_for_condition(
+            lambda: site.run_cli("p4", *EXPORT, "reference", is_quiet=True).returncode == 0
+        )
         path = "archive/" + os.path.basename(*glob.glob("reference/*.mkv"))
         wrapper = (
             "strace",
@@ -81,4 +77,4 @@ def check_behaviour(checkout, is_control):
         ]
 
 
-run_case(check_behaviour)
+run_case(detect_fault)

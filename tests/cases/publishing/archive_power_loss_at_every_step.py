@@ -15,16 +15,10 @@ import os
 import shutil
 import subprocess
 
-from media_site import (
-    FRAME_RATE,
-    Site,
-    create_video,
-    format_ranges,
-    list_notices,
-    read_frame_numbers,
-    run_case,
-    wait_until,
-)
+from harness.case import run_case, wait_for_condition
+from harness.site import list_notices
+from harness.sites.publishing import PublishingSite
+from harness.video import FRAME_RATE, create_numbered_video, format_ranges, read_frame_numbers
 
 FIRST_POLES, SECOND_POLES, DURATION_S = ("p1", "p2", "p3"), ("p4", "p5", "p6"), 12
 EXPORTS = {"archive": ("--all", "-o", "disk/archive"), "feed": ("/h/live", "-o", "disk/feed.mkv")}
@@ -54,8 +48,8 @@ def read_saved_frames():
     ]
 
 
-def check_behaviour(checkout, is_control):
-    with Site(checkout, ["camera", *FIRST_POLES, *SECOND_POLES]) as site:
+def detect_fault(checkout, is_control):
+    with PublishingSite(checkout, ["camera", *FIRST_POLES, *SECOND_POLES]) as site:
 
         def run_export(node, kind, wrapper=()):
             process = site.run_cli(
@@ -74,9 +68,9 @@ def check_behaviour(checkout, is_control):
 
         site.start_nodes("camera", *FIRST_POLES)
         publish = site.spawn_cli(
-            "camera", "publish", "/h/live", create_video("input.mp4", DURATION_S), "--live"
+            "camera", "publish", "/h/live", create_numbered_video("input.mp4", DURATION_S), "--live"
         )
-        wait_until(
+        wait_for_condition(
             lambda: any(
                 status["fully_acknowledged_count"] >= 2
                 for status in site.list_publications("camera")
@@ -87,7 +81,7 @@ def check_behaviour(checkout, is_control):
         assert site.finish_cli(publish).returncode == 0
         site.stop_nodes(*SECOND_POLES)
         site.start_nodes(*FIRST_POLES)
-        wait_until(
+        wait_for_condition(
             lambda: all(
                 stream["segment_count"]
                 for stream in json.loads(site.run_checked("p1", "ls", "--json").output)["streams"]
@@ -146,4 +140,4 @@ def check_behaviour(checkout, is_control):
         return faults
 
 
-run_case(check_behaviour)
+run_case(detect_fault)

@@ -9,14 +9,16 @@ import json
 import os
 import signal
 
-from media_site import Site, create_video, run_case, wait_until
+from harness.case import run_case, wait_for_condition
+from harness.sites.publishing import PublishingSite
+from harness.video import create_numbered_video
 
 FIRST_POLES, SECOND_POLES = ("p1", "p2", "p3"), ("p4", "p5", "p6")
 DURATION_S, FIRST_SEGMENT_COUNT, RETENTION_S = 50, 20, 60
 
 
-def check_behaviour(checkout, is_control):
-    with Site(checkout, ["camera", *FIRST_POLES, *SECOND_POLES]) as site:
+def detect_fault(checkout, is_control):
+    with PublishingSite(checkout, ["camera", *FIRST_POLES, *SECOND_POLES]) as site:
 
         def export_archive(node):
             export = site.run_cli(
@@ -29,11 +31,11 @@ def check_behaviour(checkout, is_control):
             "camera",
             "publish",
             "/h/live",
-            create_video("input.mp4", DURATION_S),
+            create_numbered_video("input.mp4", DURATION_S),
             "--live",
             *(() if is_control else ("--retention", RETENTION_S)),
         )
-        wait_until(
+        wait_for_condition(
             lambda: any(
                 status["fully_acknowledged_count"] >= FIRST_SEGMENT_COUNT
                 for status in site.list_publications("camera")
@@ -55,7 +57,7 @@ def check_behaviour(checkout, is_control):
         site.stop_nodes(*FIRST_POLES)
         for pole in SECOND_POLES:
             site.daemons[pole].send_signal(signal.SIGCONT)
-        wait_until(
+        wait_for_condition(
             lambda: is_control
             or "expired"
             in site.run_cli(
@@ -80,4 +82,4 @@ def check_behaviour(checkout, is_control):
         ]
 
 
-run_case(check_behaviour)
+run_case(detect_fault)

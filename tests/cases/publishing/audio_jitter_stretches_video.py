@@ -4,15 +4,17 @@
 The input has 20 s of video and 8 kHz AAC (128 ms frames) stamped on arrival, in bursts of two.
 --control has exact timestamps. AREA: publishing.
 """
-from media_site import Site, create_video, format_ranges, run_case, run_ffmpeg
+from harness.case import run_case
+from harness.sites.publishing import PublishingSite
+from harness.video import create_numbered_video, format_ranges, run_ffmpeg
 
 DURATION_S = 20
 
 
-def check_behaviour(checkout, is_control):
-    with Site(checkout) as site:
+def detect_fault(checkout, is_control):
+    with PublishingSite(checkout) as site:
         site.start_nodes()
-        create_video("exact.mkv", DURATION_S, options=("-ar", 8000))
+        create_numbered_video("exact.mkv", DURATION_S, options=("-ar", 8000))
         jitter_ms = 0 if is_control else 120
         timestamps = f"setts=ts=TS-mod(N\\,2)*{jitter_ms}"
         run_ffmpeg("-i", "exact.mkv", "-c", "copy", "-bsf:a", timestamps, "clip.mkv")
@@ -24,4 +26,4 @@ def check_behaviour(checkout, is_control):
         return []
 
 
-run_case(check_behaviour)
+run_case(detect_fault)

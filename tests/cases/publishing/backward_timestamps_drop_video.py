@@ -5,31 +5,26 @@ Each input holds two recordings of 6 s, as a recorder writes when it appends aft
 The second starts at timestamp 0; with --control, its timestamps continue from the first.
 """
 from pathlib import Path
-from media_site import (
-    FRAME_RATE,
-    Site,
-    create_video,
-    format_ranges,
-    list_notices,
-    read_frame_numbers,
-    run_case,
-)
+from harness.case import run_case
+from harness.site import list_notices
+from harness.sites.publishing import PublishingSite
+from harness.video import FRAME_RATE, create_numbered_video, format_ranges, read_frame_numbers
 
 PART_DURATION_S, SECOND_PART_FRAME_NUMBER, FLV_HEADER_SIZE = 6, 1000, 13
 CONTAINER_OPTIONS = {"flv": ("-flvflags", "no_duration_filesize"), "mkv": ("-live", 1)}
 
 
-def check_behaviour(checkout, is_control):
+def detect_fault(checkout, is_control):
     faults = []
-    with Site(checkout) as site:
+    with PublishingSite(checkout) as site:
         site.start_nodes()
         for extension, options in CONTAINER_OPTIONS.items():
             first = Path(
-                create_video(f"first.{extension}", PART_DURATION_S, 0, options)
+                create_numbered_video(f"first.{extension}", PART_DURATION_S, 0, options)
             ).read_bytes()
             options += ("-output_ts_offset", PART_DURATION_S + 0.1 if is_control else 0)
             second = Path(
-                create_video(
+                create_numbered_video(
                     f"second.{extension}", PART_DURATION_S, SECOND_PART_FRAME_NUMBER, options
                 )
             ).read_bytes()
@@ -55,4 +50,4 @@ def check_behaviour(checkout, is_control):
     return faults
 
 
-run_case(check_behaviour)
+run_case(detect_fault)

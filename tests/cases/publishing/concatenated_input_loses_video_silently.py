@@ -6,10 +6,13 @@ follows the first. --control has a middle part of 4 s, and one FLV recording. AR
 """
 from pathlib import Path
 
-from media_site import Site, create_video, format_ranges, list_notices, run_case
+from harness.case import run_case
+from harness.site import list_notices
+from harness.sites.publishing import PublishingSite
+from harness.video import create_numbered_video, format_ranges
 
 
-def check_behaviour(checkout, is_control):
+def detect_fault(checkout, is_control):
     pid_option = "-mpegts_start_pid"
     inputs = {
         "joined.ts": [
@@ -19,14 +22,16 @@ def check_behaviour(checkout, is_control):
         ],
         "joined.flv": [(3, [])] * (1 if is_control else 2),
     }
-    with Site(checkout) as site:
+    with PublishingSite(checkout) as site:
         site.start_nodes()
         faults = []
         for path, parts in inputs.items():
             expected_frames = set()
             with open(path, "wb") as file:
                 for index, (duration_s, options) in enumerate(parts):
-                    part_path = create_video(f"{index}{path}", duration_s, 1000 * index, options)
+                    part_path = create_numbered_video(
+                        f"{index}{path}", duration_s, 1000 * index, options
+                    )
                     file.write(Path(part_path).read_bytes())
                     expected_frames |= {1000 * index + frame for frame in range(30 * duration_s)}
             publish = site.run_cli("camera", "publish", f"/h/{path}", path)
@@ -43,4 +48,4 @@ def check_behaviour(checkout, is_control):
         return faults
 
 
-run_case(check_behaviour)
+run_case(detect_fault)

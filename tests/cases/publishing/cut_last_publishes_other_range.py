@@ -6,25 +6,20 @@ A feed of 24 s is restarted after 16 s; with --control, it has one version. The 
 """
 import json
 
-from media_site import (
-    FRAME_RATE,
-    Site,
-    create_video,
-    format_ranges,
-    list_notices,
-    read_frame_numbers,
-    run_case,
-)
+from harness.case import run_case
+from harness.site import list_notices
+from harness.sites.publishing import PublishingSite
+from harness.video import FRAME_RATE, create_numbered_video, format_ranges, read_frame_numbers
 
 RANGE_OPTIONS = ("--last", 20, "--duration", 4)
 EXPECTED_FRAMES = range(4 * FRAME_RATE, 8 * FRAME_RATE)
 
 
-def check_behaviour(checkout, is_control):
-    with Site(checkout) as site:
+def detect_fault(checkout, is_control):
+    with PublishingSite(checkout) as site:
         site.start_nodes()
         for start_s, duration_s in [(0, 24)] if is_control else [(0, 16), (16, 8)]:
-            path = create_video("input.mp4", duration_s, start_s * FRAME_RATE)
+            path = create_numbered_video("input.mp4", duration_s, start_s * FRAME_RATE)
             site.run_checked("camera", "publish", "/h/live", path, "--live")
         site.run_checked("camera", "get", "/h/live", *RANGE_OPTIONS, "--copy", "-o", "get.mkv")
         print(
@@ -46,4 +41,4 @@ def check_behaviour(checkout, is_control):
         ]
 
 
-run_case(check_behaviour)
+run_case(detect_fault)

@@ -9,11 +9,13 @@ import json
 import os
 from pathlib import Path
 
-from media_site import Site, run_case, run_ffmpeg
+from harness.case import run_case
+from harness.sites.publishing import PublishingSite
+from harness.video import run_ffmpeg
 
 
-def check_behaviour(checkout, is_control):
-    with Site(checkout) as site:
+def detect_fault(checkout, is_control):
+    with PublishingSite(checkout) as site:
         site.start_nodes()
         source = "-f lavfi -i testsrc2=s=160x96:r=25:d=2.4 -f lavfi -i sine=r=48000:d=2.4"
         run_ffmpeg(*f"{source} -threads 1 -c:v libx264 -g 12 -pix_fmt yuv420p a.ts".split())
@@ -31,4 +33,4 @@ def check_behaviour(checkout, is_control):
         return ["the runs differ"] if notices[False] or len(digests) > 1 else []
 
 
-run_case(check_behaviour)
+run_case(detect_fault)

@@ -3,14 +3,17 @@
 
 The `moov` box lists the first second. --control zeroes nothing. AREA: publishing.
 """
-from media_site import Site, create_video, format_ranges, list_notices, run_case
+from harness.case import run_case
+from harness.site import list_notices
+from harness.sites.publishing import PublishingSite
+from harness.video import create_numbered_video, format_ranges
 
 
-def check_behaviour(checkout, is_control):
-    with Site(checkout) as site:
+def detect_fault(checkout, is_control):
+    with PublishingSite(checkout) as site:
         site.start_nodes()
         with open(
-            create_video("clip.mp4", 8, options=["-movflags", "frag_keyframe"]), "r+b"
+            create_numbered_video("clip.mp4", 8, options=["-movflags", "frag_keyframe"]), "r+b"
         ) as file:
             file.seek(file.read().index(b"moof") - 4)
             file.write(bytes(0 if is_control else 512))
@@ -21,4 +24,4 @@ def check_behaviour(checkout, is_control):
         return [f"exit 0 without frames {format_ranges(sorted(missing))}"] if missing else []
 
 
-run_case(check_behaviour)
+run_case(detect_fault)

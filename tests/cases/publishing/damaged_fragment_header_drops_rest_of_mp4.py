@@ -7,15 +7,20 @@ The zeros run from the 4th of 20 `moof` boxes to the end of its sector. The late
 import re
 from pathlib import Path
 
-from media_site import Site, create_video, format_ranges, list_notices, run_case
+from harness.case import run_case
+from harness.site import list_notices
+from harness.sites.publishing import PublishingSite
+from harness.video import create_numbered_video, format_ranges
 
 SECTOR_SIZE = 512
 
 
-def check_behaviour(checkout, is_control):
-    with Site(checkout) as site:
+def detect_fault(checkout, is_control):
+    with PublishingSite(checkout) as site:
         site.start_nodes()
-        path = Path(create_video("clip.mp4", 20, options=["-movflags", "frag_keyframe+empty_moov"]))
+        path = Path(
+            create_numbered_video("clip.mp4", 20, options=["-movflags", "frag_keyframe+empty_moov"])
+        )
         content = bytearray(path.read_bytes())
         box_offset = [match.start() - 4 for match in re.finditer(b"moof", content)][3]
         if not is_control:
@@ -34,4 +39,4 @@ def check_behaviour(checkout, is_control):
         return []
 
 
-run_case(check_behaviour)
+run_case(detect_fault)

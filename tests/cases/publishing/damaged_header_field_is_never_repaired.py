@@ -8,7 +8,9 @@ import os
 import signal
 import time
 
-from media_site import Site, run_case, run_ffmpeg, wait_until
+from harness.case import run_case, wait_for_condition
+from harness.sites.publishing import PublishingSite
+from harness.video import run_ffmpeg
 
 PAGE_SIZE = 8192
 
@@ -29,10 +31,10 @@ def damage_header(path, field_name):
         file.write(page)
 
 
-def check_behaviour(checkout, is_control):
+def detect_fault(checkout, is_control):
     fields = {"p1": "page_count", "p2": "reserved_size", "p3": "write_version"}
     faults = []
-    with Site(checkout) as site:
+    with PublishingSite(checkout) as site:
         site.start_nodes()
         run_ffmpeg(
             "-f",
@@ -62,7 +64,7 @@ def check_behaviour(checkout, is_control):
             old_size = os.path.getsize(path)
             damage_header(path, "whole_page" if is_control else field_name)
             site.start_nodes(pole, should_wait=False)
-            wait_until(
+            wait_for_condition(
                 lambda: "is_ready" in site.get_status(pole),
                 description=f"the control socket of {pole}",
             )
@@ -94,4 +96,4 @@ def check_behaviour(checkout, is_control):
     return faults
 
 
-run_case(check_behaviour)
+run_case(detect_fault)

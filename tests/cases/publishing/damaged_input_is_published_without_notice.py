@@ -3,7 +3,10 @@
 notice."""
 import os
 
-from media_site import Site, create_video, format_ranges, list_notices, run_case
+from harness.case import run_case
+from harness.site import list_notices
+from harness.sites.publishing import PublishingSite
+from harness.video import create_numbered_video, format_ranges
 
 
 def zero_range(path, first_offset, end_offset):
@@ -12,19 +15,21 @@ def zero_range(path, first_offset, end_offset):
         file.write(bytes(end_offset - first_offset))
 
 
-def check_behaviour(checkout, is_control):
-    with Site(checkout) as site:
+def detect_fault(checkout, is_control):
+    with PublishingSite(checkout) as site:
         site.start_nodes()
         # The containers whose demuxers resynchronise. No audio, whose decoder may notice the
         # damage.
         paths = [
-            create_video(f"middle.{extension}", 12, options=options, has_audio=False)
+            create_numbered_video(f"middle.{extension}", 12, options=options, has_audio=False)
             for extension, options in (("flv", ()), ("ts", ()), ("webm", ("-c:v", "libvpx")))
         ]
-        start_path = create_video(
+        start_path = create_numbered_video(
             "start.mp4", 12, options=("-movflags", "faststart"), has_audio=False
         )
-        playlist_path = create_video("list.m3u8", 12, options=("-hls_time", 2, "-hls_list_size", 0))
+        playlist_path = create_numbered_video(
+            "list.m3u8", 12, options=("-hls_time", 2, "-hls_list_size", 0)
+        )
         if not is_control:
             for path in paths:
                 size = os.path.getsize(path)
@@ -46,4 +51,4 @@ def check_behaviour(checkout, is_control):
         return faults
 
 
-run_case(check_behaviour)
+run_case(detect_fault)

@@ -8,19 +8,21 @@ custodian. With --control, nothing is damaged.
 import glob
 import os
 
-from media_site import Site, create_video, format_ranges, read_frame_numbers, run_case, wait_until
+from harness.case import run_case, wait_for_condition
+from harness.sites.publishing import PublishingSite
+from harness.video import create_numbered_video, format_ranges, read_frame_numbers
 
 FIRST_POLES, SECOND_POLES = ("p1", "p2", "p3"), ("p4", "p5", "p6")
 EXPORT = ("export", "/h/live", "--copy", "--timeout", 3, "-o", "feed.mkv")
 
 
-def check_behaviour(checkout, is_control):
-    with Site(checkout, ["camera", "laptop", *FIRST_POLES, *SECOND_POLES]) as site:
+def detect_fault(checkout, is_control):
+    with PublishingSite(checkout, ["camera", "laptop", *FIRST_POLES, *SECOND_POLES]) as site:
         site.start_nodes("camera", "laptop", *FIRST_POLES)
         publish = site.spawn_cli(
-            "camera", "publish", "/h/live", create_video("input.mp4", 16), "--live"
+            "camera", "publish", "/h/live", create_numbered_video("input.mp4", 16), "--live"
         )
-        wait_until(
+        wait_for_condition(
             lambda: any(
                 status["fully_acknowledged_count"] >= 3
                 for status in site.list_publications("camera")
@@ -46,4 +48,4 @@ def check_behaviour(checkout, is_control):
         ]
 
 
-run_case(check_behaviour)
+run_case(detect_fault)

@@ -7,13 +7,17 @@ publishing.
 import subprocess
 from pathlib import Path
 
-from media_site import Site, create_video, run_case
+from harness.case import run_case
+from harness.sites.publishing import PublishingSite
+from harness.video import create_numbered_video
 
 
-def check_behaviour(checkout, is_control):
-    with Site(checkout) as site:
+def detect_fault(checkout, is_control):
+    with PublishingSite(checkout) as site:
         site.start_nodes()
-        path = Path(create_video("clip.mpd", 6, options=("-seg_duration", 2, "-single_file", 1)))
+        path = Path(
+            create_numbered_video("clip.mpd", 6, options=("-seg_duration", 2, "-single_file", 1))
+        )
         if not is_control:
             path.write_text(path.read_text().replace("<Period", f"<!-- {'x' * 4096} --><Period", 1))
         publish = site.spawn_cli("camera", "publish", "/h/clip", path)
@@ -24,4 +28,4 @@ def check_behaviour(checkout, is_control):
         return [] if publish.returncode == 2 else [f"publish ends with {publish.returncode}"]
 
 
-run_case(check_behaviour)
+run_case(detect_fault)

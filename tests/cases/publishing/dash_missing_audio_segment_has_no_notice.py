@@ -6,13 +6,16 @@
 import array
 import os
 
-from media_site import Site, create_video, list_notices, run_case, run_ffmpeg
+from harness.case import run_case
+from harness.site import list_notices
+from harness.sites.publishing import PublishingSite
+from harness.video import create_numbered_video, run_ffmpeg
 
 
-def check_behaviour(checkout, is_control):
-    with Site(checkout) as site:
+def detect_fault(checkout, is_control):
+    with PublishingSite(checkout) as site:
         site.start_nodes()
-        create_video(os.path.abspath("clip.mpd"), 6, options=["-seg_duration", 2])
+        create_numbered_video(os.path.abspath("clip.mpd"), 6, options=["-seg_duration", 2])
         if not is_control:
             os.remove("chunk-stream1-00002.m4s")
         publish = site.run_cli("camera", "publish", "/h/clip", os.path.abspath("clip.mpd"))
@@ -24,4 +27,4 @@ def check_behaviour(checkout, is_control):
         return [f"exit 0 with no notice, and peak={peak} at 2.5-3.5 s"] if peak < 100 else []
 
 
-run_case(check_behaviour)
+run_case(detect_fault)

@@ -5,14 +5,16 @@
 """
 import subprocess
 
-from media_site import Site, create_video, run_case
+from harness.case import run_case
+from harness.sites.publishing import PublishingSite
+from harness.video import create_numbered_video
 
 
-def check_behaviour(checkout, is_control):
-    with Site(checkout) as site:
+def detect_fault(checkout, is_control):
+    with PublishingSite(checkout) as site:
         site.start_nodes()
         options = ("-seg_duration", 2, "-single_file", 0 if is_control else 1)
-        path = create_video("clip.mpd", 6, options=options)
+        path = create_numbered_video("clip.mpd", 6, options=options)
         publish = site.spawn_cli("camera", "publish", "/h/clip", path)
         try:
             site.finish_cli(publish, timeout_s=60)
@@ -22,4 +24,4 @@ def check_behaviour(checkout, is_control):
         return [] if is_correct else [f"publish ends with {publish.returncode}"]
 
 
-run_case(check_behaviour)
+run_case(detect_fault)

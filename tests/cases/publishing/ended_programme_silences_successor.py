@@ -7,20 +7,22 @@ Trigger: two programmes run for 4 s. Then the first leaves the PAT, and the seco
 import array
 from pathlib import Path
 
-from media_site import Site, create_video, run_case, run_ffmpeg
+from harness.case import run_case
+from harness.sites.publishing import PublishingSite
+from harness.video import create_numbered_video, run_ffmpeg
 
 
-def check_behaviour(checkout, is_control):
-    with Site(checkout) as site:
+def detect_fault(checkout, is_control):
+    with PublishingSite(checkout) as site:
         site.start_nodes()
         both = (
             "-map 0 -map 0 -c copy -program program_num=1:st=0:st=1 -program"
             " program_num=2:st=2:st=3"
         )
         second = "-c copy -mpegts_service_id 2 -mpegts_start_pid 258 -mpegts_pmt_start_pid 4097"
-        run_ffmpeg("-i", create_video("first.mp4", 4), *both.split(), "first.ts")
+        run_ffmpeg("-i", create_numbered_video("first.mp4", 4), *both.split(), "first.ts")
         options = (both if is_control else second).split() + ["-output_ts_offset", 4.07]
-        run_ffmpeg("-i", create_video("second.mp4", 6, 120), *options, "second.ts")
+        run_ffmpeg("-i", create_numbered_video("second.mp4", 6, 120), *options, "second.ts")
         Path("clip.ts").write_bytes(Path("first.ts").read_bytes() + Path("second.ts").read_bytes())
         assert site.run_cli("camera", "publish", "/h/clip", "clip.ts").returncode == 0
         site.run_checked("p1", "get", "/h/clip", "--copy", "-o", "clip.mkv")
@@ -31,4 +33,4 @@ def check_behaviour(checkout, is_control):
         return [f"{silent_count / 10} s are silent"] if silent_count > 5 else []
 
 
-run_case(check_behaviour)
+run_case(detect_fault)

@@ -4,22 +4,19 @@
 Needs root. Control: the disk has 16 MiB free instead of 4.
 """
 import os
-import sys
-
-if "IS_IN_MOUNT_NAMESPACE" not in os.environ:
-    os.environ["IS_IN_MOUNT_NAMESPACE"] = "1"
-    os.execvp("unshare", ["unshare", "-m", sys.executable, "-B", *sys.argv])
-
 import signal
 import subprocess
 import time
 
-from media_site import Site, create_video, run_case, run_ffmpeg
+from harness.case import run_case
+from harness.disks import mount_filesystem
+from harness.sites.publishing import PublishingSite
+from harness.video import create_numbered_video, run_ffmpeg
 
 
-def check_behaviour(checkout, is_control):
-    with Site(checkout) as site:
-        site.mount_filesystem("p1", "-t", "tmpfs", "-o", "size=90m", "tmpfs")
+def detect_fault(checkout, is_control):
+    with PublishingSite(checkout) as site:
+        mount_filesystem("p1", "-t", "tmpfs", "-o", "size=90m", "tmpfs")
         site.start_nodes()
         run_ffmpeg(
             "-f",
@@ -55,7 +52,7 @@ def check_behaviour(checkout, is_control):
             "camera",
             "publish",
             "/h/small",
-            create_video("small.mp4", 2),
+            create_numbered_video("small.mp4", 2),
             "--preset",
             "light",
             "--timeout",
@@ -69,4 +66,4 @@ def check_behaviour(checkout, is_control):
         return [f"p1 takes no 2 s clip 40 s after the erasure; it logged {len(errors)} errors"]
 
 
-run_case(check_behaviour)
+run_case(detect_fault)

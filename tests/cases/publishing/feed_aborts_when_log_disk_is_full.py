@@ -7,28 +7,31 @@ the same way but the log is on another one.
 import os
 import subprocess
 
-from media_site import FRAME_RATE, Site, create_video, format_ranges, run_case, wait_until
+from harness.case import run_case, wait_for_condition
+from harness.disks import mount_filesystem
+from harness.sites.publishing import PublishingSite
+from harness.video import FRAME_RATE, create_numbered_video, format_ranges
 
 DURATION_S, PAGE_SIZE = 20, 4096
 
 
-def check_behaviour(checkout, is_control):
-    with Site(checkout) as site:
-        site.mount_filesystem("camera", "-t", "tmpfs", "-o", "size=96m", "tmpfs")
+def detect_fault(checkout, is_control):
+    with PublishingSite(checkout) as site:
+        mount_filesystem("camera", "-t", "tmpfs", "-o", "size=96m", "tmpfs")
         site.start_nodes()
         with open("publish.log" if is_control else "camera/publish.log", "ab", buffering=0) as log:
             publish = site.spawn_cli(
                 "camera",
                 "publish",
                 "/h/live",
-                create_video("input.mp4", DURATION_S),
+                create_numbered_video("input.mp4", DURATION_S),
                 "--live",
                 "--timeout",
                 30,
                 stderr=log,
                 wrapper=("prlimit", "--core=0"),
             )
-            wait_until(
+            wait_for_condition(
                 lambda: any(
                     status["segment_count"] >= 2 for status in site.list_publications("camera")
                 )
@@ -48,4 +51,4 @@ def check_behaviour(checkout, is_control):
         ]
 
 
-run_case(check_behaviour)
+run_case(detect_fault)

@@ -10,15 +10,14 @@ import os
 import signal
 import time
 
-from media_site import (
+from harness.case import run_case, wait_for_condition
+from harness.sites.publishing import PublishingSite
+from harness.video import (
     FRAME_RATE,
-    Site,
-    create_video,
+    create_numbered_video,
     format_ranges,
     read_frame_numbers,
-    run_case,
     run_ffmpeg,
-    wait_until,
 )
 
 DURATION_S, DOWNTIME_S, CRASH_SEGMENT_COUNT = 66, 50, 22
@@ -40,13 +39,13 @@ def count_appended_segments(socket_path):
         )
 
 
-def check_behaviour(checkout, is_control):
-    with Site(checkout) as site:
+def detect_fault(checkout, is_control):
+    with PublishingSite(checkout) as site:
         site.start_nodes()
         # The noise brings the feed to its nominal 3 Mbit/s.
         run_ffmpeg(
             "-i",
-            create_video("numbers.mp4", DURATION_S),
+            create_numbered_video("numbers.mp4", DURATION_S),
             "-threads",
             1,
             "-c:v",
@@ -60,7 +59,7 @@ def check_behaviour(checkout, is_control):
         publish = site.spawn_cli(
             "camera", "publish", "/h/live", "input.mkv", "--live", "--timeout", 40
         )
-        wait_until(
+        wait_for_condition(
             lambda: any(
                 status["fully_acknowledged_count"] >= 1
                 for status in site.list_publications("camera")
@@ -69,9 +68,9 @@ def check_behaviour(checkout, is_control):
         site.stop_nodes("camera", signal_number=signal.SIGTERM)
         time.sleep(DOWNTIME_S)
         site.start_nodes("camera", should_wait=False)
-        wait_until(lambda: os.path.exists("camera.sock"), interval_s=0.01)
+        wait_for_condition(lambda: os.path.exists("camera.sock"), interval_s=0.01)
         time.sleep(0.05)
-        wait_until(
+        wait_for_condition(
             lambda: count_appended_segments("camera.sock") >= CRASH_SEGMENT_COUNT, interval_s=0.002
         )
         site.stop_nodes("camera", signal_number=signal.SIGTERM if is_control else signal.SIGKILL)
@@ -86,4 +85,4 @@ def check_behaviour(checkout, is_control):
         return ["publish exits 0, but the feed does not have every frame exactly once"]
 
 
-run_case(check_behaviour)
+run_case(detect_fault)

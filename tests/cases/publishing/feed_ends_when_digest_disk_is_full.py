@@ -3,25 +3,28 @@
 import contextlib
 import os
 
-from media_site import Site, create_video, format_ranges, run_case, wait_until
+from harness.case import run_case, wait_for_condition
+from harness.disks import mount_filesystem
+from harness.sites.publishing import PublishingSite
+from harness.video import create_numbered_video, format_ranges
 
 
-def check_behaviour(checkout, is_control):
-    with Site(checkout) as site:
+def detect_fault(checkout, is_control):
+    with PublishingSite(checkout) as site:
         site.start_nodes()
-        site.mount_filesystem("disk", "-t", "tmpfs", "-o", "size=64k", "tmpfs")
+        mount_filesystem("disk", "-t", "tmpfs", "-o", "size=64k", "tmpfs")
         publish = site.spawn_cli(
             "camera",
             "publish",
             "/h/feed",
-            create_video("a.mp4", 34),
+            create_numbered_video("a.mp4", 34),
             "--live",
             "--preset",
             "light",
             "--digests",
             "disk/feed.sha256",
         )
-        wait_until(
+        wait_for_condition(
             lambda: os.path.exists("disk/feed.sha256") and os.path.getsize("disk/feed.sha256"),
             description="a digest",
         )
@@ -38,4 +41,4 @@ def check_behaviour(checkout, is_control):
         )
 
 
-run_case(check_behaviour)
+run_case(detect_fault)

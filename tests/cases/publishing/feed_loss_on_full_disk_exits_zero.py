@@ -9,33 +9,28 @@ import signal
 import subprocess
 import time
 
-from media_site import (
-    FRAME_RATE,
-    Site,
-    create_video,
-    format_ranges,
-    read_frame_numbers,
-    run_case,
-    wait_until,
-)
+from harness.case import run_case, wait_for_condition
+from harness.disks import mount_filesystem
+from harness.sites.publishing import PublishingSite
+from harness.video import FRAME_RATE, create_numbered_video, format_ranges, read_frame_numbers
 
 POLES, DURATION_S = ("p1", "p2", "p3"), 30
 
 
-def check_behaviour(checkout, is_control):
-    with Site(checkout) as site:
-        site.mount_filesystem("camera", "-t", "tmpfs", "-o", "size=96m", "tmpfs")
+def detect_fault(checkout, is_control):
+    with PublishingSite(checkout) as site:
+        mount_filesystem("camera", "-t", "tmpfs", "-o", "size=96m", "tmpfs")
         site.start_nodes()
         publish = site.spawn_cli(
             "camera",
             "publish",
             "/h/live",
-            create_video("input.mp4", DURATION_S),
+            create_numbered_video("input.mp4", DURATION_S),
             "--live",
             "--timeout",
             40,
         )
-        wait_until(
+        wait_for_condition(
             lambda: any(
                 status["fully_acknowledged_count"] >= 1
                 for status in site.list_publications("camera")
@@ -64,4 +59,4 @@ def check_behaviour(checkout, is_control):
         ]
 
 
-run_case(check_behaviour)
+run_case(detect_fault)

@@ -8,21 +8,33 @@ import json
 import signal
 import time
 
-from media_site import Site, create_video, format_ranges, run_case, wait_until
+from harness.case import run_case, wait_for_condition
+from harness.sites.publishing import PublishingSite
+from harness.video import create_numbered_video, format_ranges
 
 
-def check_behaviour(checkout, is_control):
-    with Site(checkout) as site:
+def detect_fault(checkout, is_control):
+    with PublishingSite(checkout) as site:
         site.start_nodes()
         first = site.run_checked(
-            "camera", "publish", "/h/live", create_video("first.mp4", 2), "--live", "--json"
+            "camera",
+            "publish",
+            "/h/live",
+            create_numbered_video("first.mp4", 2),
+            "--live",
+            "--json",
         )
         first_version = json.loads(first.output)["stream"]["version"]
         site.stop_nodes("p3")
         publish = site.spawn_cli(
-            "camera", "publish", "/h/live", create_video("second.mp4", 6, 1000), "--live", "--json"
+            "camera",
+            "publish",
+            "/h/live",
+            create_numbered_video("second.mp4", 6, 1000),
+            "--live",
+            "--json",
         )
-        wait_until(
+        wait_for_condition(
             lambda: any(
                 (status["stream"] or {}).get("segment_count") == 3
                 for status in site.list_publications("camera")
@@ -45,4 +57,4 @@ def check_behaviour(checkout, is_control):
         return [f"the second publish reports version {first_version}, which is the earlier feed"]
 
 
-run_case(check_behaviour)
+run_case(detect_fault)

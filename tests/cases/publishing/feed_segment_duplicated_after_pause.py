@@ -6,18 +6,20 @@ The camera's daemon gets SIGSTOP for 45 s; with --control, for 10 s.
 import signal
 import time
 
-from media_site import FRAME_RATE, Site, create_video, format_ranges, run_case, wait_until
+from harness.case import run_case, wait_for_condition
+from harness.sites.publishing import PublishingSite
+from harness.video import FRAME_RATE, create_numbered_video, format_ranges
 
 DURATION_S = 20
 
 
-def check_behaviour(checkout, is_control):
-    with Site(checkout) as site:
+def detect_fault(checkout, is_control):
+    with PublishingSite(checkout) as site:
         site.start_nodes()
         publish = site.spawn_cli(
-            "camera", "publish", "/h/live", create_video("input.mp4", DURATION_S), "--live"
+            "camera", "publish", "/h/live", create_numbered_video("input.mp4", DURATION_S), "--live"
         )
-        wait_until(
+        wait_for_condition(
             lambda: any(status["segment_count"] >= 2 for status in site.list_publications("camera"))
         )
         time.sleep(0.3)
@@ -37,4 +39,4 @@ def check_behaviour(checkout, is_control):
         ]
 
 
-run_case(check_behaviour)
+run_case(detect_fault)

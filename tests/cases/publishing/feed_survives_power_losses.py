@@ -9,28 +9,21 @@ daemon cleanly.
 import signal
 import time
 
-from media_site import (
-    FRAME_RATE,
-    Site,
-    create_video,
-    format_ranges,
-    read_frame_numbers,
-    run_case,
-    wait_until,
-)
-from power_loss import LoopDisk, enter_mount_namespace
+from harness.case import run_case, wait_for_condition
+from harness.disks import LoopDisk
+from harness.sites.publishing import PublishingSite
+from harness.video import FRAME_RATE, create_numbered_video, format_ranges, read_frame_numbers
 
 POLES, DURATION_S = ("p1", "p2", "p3"), 36
 
 
-def check_behaviour(checkout, is_control):
-    with Site(checkout) as site:
+def detect_fault(checkout, is_control):
+    with PublishingSite(checkout) as site:
         disk = LoopDisk("camera")
-        site.cleanup.callback(disk.unmount_image)
         site.start_nodes()
 
         def wait_for_publication(predicate):
-            wait_until(
+            wait_for_condition(
                 lambda: any(map(predicate, site.list_publications("camera"))), 60, interval_s=0.01
             )
 
@@ -43,14 +36,14 @@ def check_behaviour(checkout, is_control):
             site.stop_nodes("camera")
             disk.remount_image()
 
-        path = create_video("input.mp4", DURATION_S)
+        path = create_numbered_video("input.mp4", DURATION_S)
         publish = site.spawn_cli("camera", "publish", "/h/live", path, "--live", "--timeout", 90)
         wait_for_publication(lambda status: status["fully_acknowledged_count"] >= 2)
         site.stop_nodes(*POLES)
         cut_power()
         time.sleep(12)
         site.start_nodes("camera")
-        wait_until(lambda: len(site.list_publications("camera")) >= 2, interval_s=0.01)
+        wait_for_condition(lambda: len(site.list_publications("camera")) >= 2, interval_s=0.01)
         cut_power()
         site.start_nodes("camera")
         time.sleep(10)
@@ -64,5 +57,4 @@ def check_behaviour(checkout, is_control):
         return [] if observed == expected else [f"exit 0 with frames {format_ranges(observed)}"]
 
 
-enter_mount_namespace()
-run_case(check_behaviour)
+run_case(detect_fault)

@@ -1,14 +1,16 @@
 #!/usr/bin/python3 -B
 """After a codec change in an FLV file, the rest of that track is replaced by padding, and
 `publish` exits 0."""
-from media_site import Site, create_video, format_ranges, run_case
+from harness.case import run_case
+from harness.sites.publishing import PublishingSite
+from harness.video import create_numbered_video, format_ranges
 
 
-def check_behaviour(checkout, is_control):
-    with Site(checkout) as site:
+def detect_fault(checkout, is_control):
+    with PublishingSite(checkout) as site:
         site.start_nodes()
         codec = "libx264" if is_control else "flv"
-        first, second = create_video("a.flv", 4), create_video(
+        first, second = create_numbered_video("a.flv", 4), create_numbered_video(
             "b.flv", 4, 120, options=("-c:v", codec, "-output_ts_offset", 4.1)
         )
         flv_header_size = 13
@@ -25,4 +27,4 @@ def check_behaviour(checkout, is_control):
         )
 
 
-run_case(check_behaviour)
+run_case(detect_fault)

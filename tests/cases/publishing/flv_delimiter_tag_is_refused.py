@@ -1,7 +1,9 @@
 #!/usr/bin/python3 -B
 """A valid FLV file is refused as damaged if a video tag holds only an H.264 access unit
 delimiter."""
-from media_site import Site, create_video, format_ranges, read_frame_numbers, run_case
+from harness.case import run_case
+from harness.sites.publishing import PublishingSite
+from harness.video import create_numbered_video, format_ranges, read_frame_numbers
 
 FLV_HEADER_SIZE, TAG_HEADER_SIZE, VIDEO_TAG_TYPE = 13, 11, 9
 
@@ -20,10 +22,10 @@ def insert_delimiter_tag(contents, video_tag_index):
     return contents[:offset] + tag + len(tag).to_bytes(4, "big") + contents[offset:]
 
 
-def check_behaviour(checkout, is_control):
-    with Site(checkout) as site:
+def detect_fault(checkout, is_control):
+    with PublishingSite(checkout) as site:
         site.start_nodes()
-        contents = open(create_video("a.flv", 4, options=("-bf", 0)), "rb").read()
+        contents = open(create_numbered_video("a.flv", 4, options=("-bf", 0)), "rb").read()
         with open("b.flv", "wb") as file:
             file.write(contents if is_control else insert_delimiter_tag(contents, 45))
         assert read_frame_numbers("b.flv") == list(range(120)), "ffmpeg does not decode every frame"
@@ -34,4 +36,4 @@ def check_behaviour(checkout, is_control):
         return [] if frames == list(range(120)) else [f"frames {format_ranges(frames)} of 0-119"]
 
 
-run_case(check_behaviour)
+run_case(detect_fault)

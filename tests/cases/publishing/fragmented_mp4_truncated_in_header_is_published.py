@@ -6,13 +6,18 @@ The box declares more bytes than the file has. --control truncates nothing. AREA
 import re
 from pathlib import Path
 
-from media_site import Site, create_video, list_notices, run_case
+from harness.case import run_case
+from harness.site import list_notices
+from harness.sites.publishing import PublishingSite
+from harness.video import create_numbered_video
 
 
-def check_behaviour(checkout, is_control):
-    with Site(checkout) as site:
+def detect_fault(checkout, is_control):
+    with PublishingSite(checkout) as site:
         site.start_nodes()
-        path = Path(create_video("clip.mp4", 8, options=["-movflags", "frag_keyframe+empty_moov"]))
+        path = Path(
+            create_numbered_video("clip.mp4", 8, options=["-movflags", "frag_keyframe+empty_moov"])
+        )
         content = path.read_bytes()
         box_offset = [match.start() - 4 for match in re.finditer(b"moof", content)][3]
         faults = []
@@ -27,4 +32,4 @@ def check_behaviour(checkout, is_control):
         return faults
 
 
-run_case(check_behaviour)
+run_case(detect_fault)

@@ -3,15 +3,17 @@
 
 The second of three versions is signed by a key that is then revoked; with --control, it is not.
 """
-from media_site import FRAME_RATE, Site, create_video, format_ranges, read_frame_numbers, run_case
+from harness.case import run_case
+from harness.sites.publishing import PublishingSite
+from harness.video import FRAME_RATE, create_numbered_video, format_ranges, read_frame_numbers
 
 
-def check_behaviour(checkout, is_control):
-    with Site(checkout) as site:
+def detect_fault(checkout, is_control):
+    with PublishingSite(checkout) as site:
         site.start_nodes()
         site.run_checked(None, "key", "publisher", "spare", "/h")
         for index, key in enumerate(("camera", "spare", "camera")):
-            path = create_video("input.mp4", 2, 2 * FRAME_RATE * index)
+            path = create_numbered_video("input.mp4", 2, 2 * FRAME_RATE * index)
             site.run_checked(
                 "camera", "publish", "/h/live", path, "--live", "--key", f"keys/{key}.key"
             )
@@ -25,4 +27,4 @@ def check_behaviour(checkout, is_control):
         return [f"get --last exits {get.returncode} with frames {format_ranges(observed)}"]
 
 
-run_case(check_behaviour)
+run_case(detect_fault)

@@ -5,19 +5,21 @@ import shutil
 import signal
 import time
 
-from media_site import Site, create_video, run_case, wait_until
+from harness.case import run_case, wait_for_condition
+from harness.sites.publishing import PublishingSite
+from harness.video import create_numbered_video
 
 
-def check_behaviour(checkout, is_control):
-    with Site(checkout) as site:
+def detect_fault(checkout, is_control):
+    with PublishingSite(checkout) as site:
         site.start_nodes()
         site.run_checked(
-            "camera", "publish", "/h/clip", create_video("a.mp4", 6), "--preset", "light"
+            "camera", "publish", "/h/clip", create_numbered_video("a.mp4", 6), "--preset", "light"
         )
         site.stop_nodes("camera", "p1", "p2", "p3", signal_number=signal.SIGTERM)
         shutil.rmtree("camera")
         site.start_nodes("camera", "p1")
-        wait_until(
+        wait_for_condition(
             lambda: "/h/clip" in site.run_cli("camera", "ls", is_quiet=True).output,
             description="the record",
         )
@@ -31,7 +33,7 @@ def check_behaviour(checkout, is_control):
             create_other_file()
         get = site.spawn_cli("camera", "get", "/h/clip", "--copy", "-o", "out.mkv")
         if not is_control:
-            wait_until(
+            wait_for_condition(
                 lambda: os.path.exists("out.mkv.partial"), description="the download's start"
             )
             time.sleep(0.5)
@@ -43,4 +45,4 @@ def check_behaviour(checkout, is_control):
         return [] if is_kept else [f"get exited with {get.returncode} and replaced out.mkv"]
 
 
-run_case(check_behaviour)
+run_case(detect_fault)

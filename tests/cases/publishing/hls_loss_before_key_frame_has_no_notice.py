@@ -6,7 +6,10 @@ status 2. --control publishes the same bytes as one MPEG-TS file. AREA: publishi
 """
 from pathlib import Path
 
-from media_site import Site, create_video, format_ranges, list_notices, run_case
+from harness.case import run_case
+from harness.site import list_notices
+from harness.sites.publishing import PublishingSite
+from harness.video import create_numbered_video, format_ranges
 
 PACKET_SIZE, VIDEO_PID = 188, 256
 
@@ -15,11 +18,11 @@ def starts_picture(packet):
     return ((packet[1] & 31) << 8 | packet[2]) == VIDEO_PID and packet[1] & 64
 
 
-def check_behaviour(checkout, is_control):
-    with Site(checkout) as site:
+def detect_fault(checkout, is_control):
+    with PublishingSite(checkout) as site:
         site.start_nodes()
         options = "-sc_threshold 0 -bf 0 -hls_time 2 -hls_list_size 0"
-        create_video("a.m3u8", 6, options=options.split())
+        create_numbered_video("a.m3u8", 6, options=options.split())
         data = Path("a1.ts").read_bytes()
         starts = [i for i in range(0, len(data), PACKET_SIZE) if starts_picture(data[i : i + 3])]
         Path("a1.ts").write_bytes(data[: starts[-10]])
@@ -32,4 +35,4 @@ def check_behaviour(checkout, is_control):
         return [f"no notice, and the frames are {format_ranges(frames)}"]
 
 
-run_case(check_behaviour)
+run_case(detect_fault)

@@ -7,14 +7,18 @@ import signal
 import subprocess
 import time
 
-from media_site import Site, create_video, run_case
+from harness.case import run_case
+from harness.sites.publishing import PublishingSite
+from harness.video import create_numbered_video
 
 
-def check_behaviour(checkout, is_control):
-    with Site(checkout) as site:
+def detect_fault(checkout, is_control):
+    with PublishingSite(checkout) as site:
         site.start_nodes()
         options = ("--live", "--loop", "--preset", "light")
-        publish = site.spawn_cli("camera", "publish", "/h/feed", create_video("a.mp4", 4), *options)
+        publish = site.spawn_cli(
+            "camera", "publish", "/h/feed", create_numbered_video("a.mp4", 4), *options
+        )
         time.sleep(8)
         site.daemons["camera"].send_signal(signal.SIGKILL if is_control else signal.SIGSTOP)
         try:
@@ -24,4 +28,4 @@ def check_behaviour(checkout, is_control):
         return [] if status == 1 else [f"status {status}"]
 
 
-run_case(check_behaviour)
+run_case(detect_fault)

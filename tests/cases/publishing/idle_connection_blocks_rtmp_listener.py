@@ -6,15 +6,17 @@ The sender connects after 7 s of that silence. With --control, the silent connec
 import socket
 import time
 
-from media_site import Site, create_video, run_case
+from harness.case import run_case
+from harness.sites.publishing import INGEST_PORT, PublishingSite
+from harness.video import create_numbered_video
 
 
-def check_behaviour(checkout, is_control):
-    with Site(checkout) as site, socket.socket() as idle_connection:
+def detect_fault(checkout, is_control):
+    with PublishingSite(checkout) as site, socket.socket() as idle_connection:
         site.start_nodes()
-        address = (site.get_address("camera"), site.port + 1)
+        address = (site.get_address("camera"), INGEST_PORT)
         url = "rtmp://%s:%d/live/main" % address
-        path = create_video("input.mp4", 3)
+        path = create_numbered_video("input.mp4", 3)
 
         def send_video():
             return site.spawn_process(
@@ -48,4 +50,4 @@ def check_behaviour(checkout, is_control):
         )
 
 
-run_case(check_behaviour)
+run_case(detect_fault)

@@ -8,13 +8,15 @@ AREA: publishing.
 import os
 import time
 
-from media_site import Site, create_video, format_ranges, read_frame_numbers, run_case
+from harness.case import run_case
+from harness.sites.publishing import PublishingSite
+from harness.video import create_numbered_video, format_ranges, read_frame_numbers
 
 
-def check_behaviour(checkout, is_control):
-    with Site(checkout) as site:
+def detect_fault(checkout, is_control):
+    with PublishingSite(checkout) as site:
         site.start_nodes()
-        path = create_video("stage.mp4", 20)
+        path = create_numbered_video("stage.mp4", 20)
         options = ["--live"] if is_control else ["--live", "--loop"]
         publish = site.spawn_cli("camera", "publish", "/h/live", path, *options)
         time.sleep(5)
@@ -29,4 +31,4 @@ def check_behaviour(checkout, is_control):
         return [f"frames {format_ranges(sorted(missing))} are missing"] if len(missing) > 5 else []
 
 
-run_case(check_behaviour)
+run_case(detect_fault)

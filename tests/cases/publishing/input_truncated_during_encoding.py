@@ -7,25 +7,27 @@ unchanged.
 import os
 import random
 
-from media_site import FRAME_RATE, Site, create_video, format_ranges, run_case, wait_until
+from harness.case import run_case, wait_for_condition
+from harness.sites.publishing import PublishingSite
+from harness.video import FRAME_RATE, create_numbered_video, format_ranges
 
 DURATION_S = 60
 
 
-def check_behaviour(checkout, is_control):
-    with Site(checkout) as site:
+def detect_fault(checkout, is_control):
+    with PublishingSite(checkout) as site:
         site.start_nodes()
         # One CPU limits how far the encoder reads ahead.
         publish = site.spawn_cli(
             "camera",
             "publish",
             "/h/clip",
-            create_video("take.mkv", DURATION_S),
+            create_numbered_video("take.mkv", DURATION_S),
             "--digests",
             "digests",
             wrapper=("taskset", "-c", random.choice(list(os.sched_getaffinity(0)))),
         )
-        wait_until(
+        wait_for_condition(
             lambda: os.path.exists("digests") and os.path.getsize("digests"),
             description="the first encoded segment",
             interval_s=0.01,
@@ -41,4 +43,4 @@ def check_behaviour(checkout, is_control):
         return [f"exit 0 with frames {format_ranges(observed)} of 0-{DURATION_S * FRAME_RATE - 1}"]
 
 
-run_case(check_behaviour)
+run_case(detect_fault)

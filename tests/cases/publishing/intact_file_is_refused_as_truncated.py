@@ -3,15 +3,18 @@
 
 Control: the same containers at 30 frames a second.
 """
-from media_site import Site, create_video, list_notices, read_frame_numbers, run_case, run_ffmpeg
+from harness.case import run_case
+from harness.site import list_notices
+from harness.sites.publishing import PublishingSite
+from harness.video import create_numbered_video, read_frame_numbers, run_ffmpeg
 
 
-def check_behaviour(checkout, is_control):
+def detect_fault(checkout, is_control):
     rate = 30 if is_control else 1
     faults = []
-    with Site(checkout) as site:
+    with PublishingSite(checkout) as site:
         site.start_nodes()
-        create_video("source.mp4", 0.4, has_audio=False)
+        create_numbered_video("source.mp4", 0.4, has_audio=False)
         source = ("-r", rate, "-i", "source.mp4", "-q:v", 2)
         run_ffmpeg(*source, "-c:v", "mpeg4", "mpeg4.mp4")
         run_ffmpeg("-i", "mpeg4.mp4", "-c", "copy", "remuxed.avi")
@@ -25,4 +28,4 @@ def check_behaviour(checkout, is_control):
     return faults
 
 
-run_case(check_behaviour)
+run_case(detect_fault)

@@ -9,26 +9,20 @@ import glob
 import signal
 import time
 
-from media_site import (
-    FRAME_RATE,
-    Site,
-    create_video,
-    format_ranges,
-    read_frame_numbers,
-    run_case,
-    wait_until,
-)
+from harness.case import run_case, wait_for_condition
+from harness.sites.publishing import PublishingSite
+from harness.video import FRAME_RATE, create_numbered_video, format_ranges, read_frame_numbers
 
 POLES, DURATION_S, FIRST_VERSION_SEGMENT_COUNT = ("p1", "p2", "p3"), 46, 20
 
 
-def check_behaviour(checkout, is_control):
-    with Site(checkout) as site:
+def detect_fault(checkout, is_control):
+    with PublishingSite(checkout) as site:
         site.start_nodes("camera", *(POLES if is_control else ()))
         publish = site.spawn_cli(
-            "camera", "publish", "/h/live", create_video("input.mp4", DURATION_S), "--live"
+            "camera", "publish", "/h/live", create_numbered_video("input.mp4", DURATION_S), "--live"
         )
-        wait_until(
+        wait_for_condition(
             lambda: any(
                 status["segment_count"] >= FIRST_VERSION_SEGMENT_COUNT
                 for status in site.list_publications("camera")
@@ -58,4 +52,4 @@ def check_behaviour(checkout, is_control):
         ]
 
 
-run_case(check_behaviour)
+run_case(detect_fault)

@@ -5,7 +5,10 @@ Each file has 20 s, about 200 kB. --control uses files of 1 s. AREA: publishing.
 """
 import subprocess
 
-from media_site import Site, create_video, list_notices, run_case
+from harness.case import run_case
+from harness.site import list_notices
+from harness.sites.publishing import PublishingSite
+from harness.video import create_numbered_video
 
 FASTSTART, FRAGMENTED = ("-movflags", "faststart"), ("-movflags", "frag_keyframe+empty_moov")
 PAIRS = {
@@ -16,14 +19,14 @@ PAIRS = {
 }
 
 
-def check_behaviour(checkout, is_control):
+def detect_fault(checkout, is_control):
     duration_s = 1 if is_control else 20
-    with Site(checkout) as site:
+    with PublishingSite(checkout) as site:
         site.start_nodes()
         faults = []
         for label, (first_options, second_options) in PAIRS.items():
-            create_video("a.mp4", duration_s, 0, first_options)
-            create_video("b.mp4", duration_s, 1000, second_options)
+            create_numbered_video("a.mp4", duration_s, 0, first_options)
+            create_numbered_video("b.mp4", duration_s, 1000, second_options)
             source = site.spawn_process(["cat", "a.mp4", "b.mp4"], stdout=subprocess.PIPE)
             publish = site.run_cli("camera", "publish", f"/h/{label}", "-", stdin=source.stdout)
             if publish.returncode != 0 or list_notices(publish):
@@ -33,4 +36,4 @@ def check_behaviour(checkout, is_control):
         return faults
 
 
-run_case(check_behaviour)
+run_case(detect_fault)

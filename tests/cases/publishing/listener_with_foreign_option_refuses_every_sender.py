@@ -7,7 +7,8 @@ that FFmpeg does not know at all. AREA: publishing.
 import signal
 import time
 
-from media_site import Site, run_case
+from harness.case import run_case
+from harness.sites.publishing import INGEST_PORT, PublishingSite
 
 CASES = (
     ("srt://{}:{}", "rtsp_transport=tcp"),
@@ -16,12 +17,12 @@ CASES = (
 )
 
 
-def check_behaviour(checkout, is_control):
-    with Site(checkout) as site:
+def detect_fault(checkout, is_control):
+    with PublishingSite(checkout) as site:
         site.start_nodes()
         faults = []
         for index, (url_format, option) in enumerate(CASES):
-            url = url_format.format(site.get_address("camera"), site.port + 1 + index)
+            url = url_format.format(site.get_address("camera"), INGEST_PORT + index)
             arguments = ["--live", "--input-option", "unknown=1" if is_control else option]
             publish = site.spawn_cli("camera", "publish", f"/h/feed{index}", url, *arguments)
             time.sleep(3)
@@ -32,4 +33,4 @@ def check_behaviour(checkout, is_control):
         return faults
 
 
-run_case(check_behaviour)
+run_case(detect_fault)

@@ -10,24 +10,19 @@ import shutil
 import signal
 import time
 
-from media_site import (
-    FRAME_RATE,
-    Site,
-    create_video,
-    format_ranges,
-    read_frame_numbers,
-    run_case,
-    wait_until,
-)
+from harness.case import run_case, wait_for_condition
+from harness.disks import mount_filesystem
+from harness.sites.publishing import PublishingSite
+from harness.video import FRAME_RATE, create_numbered_video, format_ranges, read_frame_numbers
 
 POLES, STORED_SEGMENT_COUNT, TOTAL_SEGMENT_COUNT, FREE_BYTES = ("p1", "p2", "p3"), 5, 25, 16 << 20
 
 
-def check_behaviour(checkout, is_control):
-    with Site(checkout) as site:
+def detect_fault(checkout, is_control):
+    with PublishingSite(checkout) as site:
 
         def wait_for_segments(count):
-            wait_until(
+            wait_for_condition(
                 lambda: any(
                     status["segment_count"] >= count for status in site.list_publications("camera")
                 ),
@@ -35,10 +30,10 @@ def check_behaviour(checkout, is_control):
             )
             time.sleep(0.5)
 
-        site.mount_filesystem("camera", "-t", "tmpfs", "-o", "size=96m", "tmpfs")
+        mount_filesystem("camera", "-t", "tmpfs", "-o", "size=96m", "tmpfs")
         site.start_nodes("camera")
         publish = site.spawn_cli(
-            "camera", "publish", "/h/live", create_video("input.mp4", 60), "--live"
+            "camera", "publish", "/h/live", create_numbered_video("input.mp4", 60), "--live"
         )
         wait_for_segments(STORED_SEGMENT_COUNT)
         with open("camera/filler", "wb") as filler:
@@ -54,7 +49,7 @@ def check_behaviour(checkout, is_control):
             "camera",
             "publish",
             "/h/live",
-            create_video("second.mp4", 4, 5000),
+            create_numbered_video("second.mp4", 4, 5000),
             "--live",
             "--timeout",
             60,
@@ -80,4 +75,4 @@ def check_behaviour(checkout, is_control):
         return faults
 
 
-run_case(check_behaviour)
+run_case(detect_fault)

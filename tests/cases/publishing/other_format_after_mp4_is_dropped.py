@@ -5,14 +5,16 @@
 """
 from pathlib import Path
 
-from media_site import Site, create_video, run_case
+from harness.case import run_case
+from harness.sites.publishing import PublishingSite
+from harness.video import create_numbered_video
 
 
-def check_behaviour(checkout, is_control):
-    with Site(checkout) as site:
+def detect_fault(checkout, is_control):
+    with PublishingSite(checkout) as site:
         site.start_nodes()
         first, *others = (
-            Path(create_video(f"a.{extension}", 1)).read_bytes()
+            Path(create_numbered_video(f"a.{extension}", 1)).read_bytes()
             for extension in ("mp4", "ts", "mkv", "flv")
         )
         trailers = (
@@ -27,4 +29,4 @@ def check_behaviour(checkout, is_control):
         return faults
 
 
-run_case(check_behaviour)
+run_case(detect_fault)

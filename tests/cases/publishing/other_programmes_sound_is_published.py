@@ -5,13 +5,15 @@ The first programme is silent. --control publishes the same tracks with the soun
 """
 import array
 
-from media_site import Site, create_video, run_case, run_ffmpeg
+from harness.case import run_case
+from harness.sites.publishing import PublishingSite
+from harness.video import create_numbered_video, run_ffmpeg
 
 
-def check_behaviour(checkout, is_control):
-    with Site(checkout) as site:
+def detect_fault(checkout, is_control):
+    with PublishingSite(checkout) as site:
         site.start_nodes()
-        path = create_video("source.mp4", 4)
+        path = create_numbered_video("source.mp4", 4)
         first_program = "st=0:st=2" if is_control else "st=0"
         tracks = f"-map 0:v -map 0:v -map 0:a -c copy -program {first_program} -program st=1:st=2"
         run_ffmpeg("-i", path, *tracks.split(), "clip.ts")
@@ -22,4 +24,4 @@ def check_behaviour(checkout, is_control):
         return [] if has_sound == is_control else [f"has_sound is {has_sound}"]
 
 
-run_case(check_behaviour)
+run_case(detect_fault)

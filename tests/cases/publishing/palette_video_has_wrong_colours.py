@@ -3,7 +3,9 @@
 
 --control publishes the same colour as RGB.
 """
-from media_site import Site, run_case, run_ffmpeg
+from harness.case import run_case
+from harness.sites.publishing import PublishingSite
+from harness.video import run_ffmpeg
 
 
 def read_first_pixel(path, *options):
@@ -12,8 +14,8 @@ def read_first_pixel(path, *options):
     )[:3]
 
 
-def check_behaviour(checkout, is_control):
-    with Site(checkout) as site:
+def detect_fault(checkout, is_control):
+    with PublishingSite(checkout) as site:
         site.start_nodes()
         palette = ",split[a][b];[a]palettegen[p];[b][p]paletteuse"
         source = "color=0xc0401f:320x180:d=1,format=rgb24" + ("" if is_control else palette)
@@ -26,4 +28,4 @@ def check_behaviour(checkout, is_control):
         return [] if error <= 5 else [f"RGB {list(expected)} became {list(actual)}"]
 
 
-run_case(check_behaviour)
+run_case(detect_fault)

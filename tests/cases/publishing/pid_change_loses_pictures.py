@@ -5,16 +5,18 @@
 """
 from pathlib import Path
 
-from media_site import Site, create_video, format_ranges, run_case
+from harness.case import run_case
+from harness.sites.publishing import PublishingSite
+from harness.video import create_numbered_video, format_ranges
 
 
-def check_behaviour(checkout, is_control):
-    with Site(checkout) as site:
+def detect_fault(checkout, is_control):
+    with PublishingSite(checkout) as site:
         site.start_nodes()
         pid_options = () if is_control else ("-mpegts_start_pid", 512, "-tables_version", 1)
         parts = [
-            create_video("a.ts", 4),
-            create_video("b.ts", 4, 120, options=("-output_ts_offset", 4.1, *pid_options)),
+            create_numbered_video("a.ts", 4),
+            create_numbered_video("b.ts", 4, 120, options=("-output_ts_offset", 4.1, *pid_options)),
         ]
         Path("joined.ts").write_bytes(b"".join(Path(part).read_bytes() for part in parts))
         site.run_checked("camera", "publish", "/h/clip", "joined.ts", "--preset", "light")
@@ -24,4 +26,4 @@ def check_behaviour(checkout, is_control):
         return [f"exit 0 with frames {format_ranges(frames)} of 0-239"]
 
 
-run_case(check_behaviour)
+run_case(detect_fault)

@@ -6,21 +6,25 @@ The stream has B-frames, returns to its first PID, and its 33-bit clock wraps at
 """
 import subprocess
 
-from media_site import Site, create_video, format_ranges, run_case
+from harness.case import run_case
+from harness.sites.publishing import PublishingSite
+from harness.video import create_numbered_video, format_ranges
 
 CLOCK_PERIOD_S = 2**33 / 90_000
 MUXER_DELAY_S = 1.4
 
 
-def check_behaviour(checkout, is_control):
-    with Site(checkout) as site:
+def detect_fault(checkout, is_control):
+    with PublishingSite(checkout) as site:
         site.start_nodes()
         parts = []
         for index, pid in enumerate((256, 512, 256)):
             options = ("-output_ts_offset", CLOCK_PERIOD_S - MUXER_DELAY_S - 3.95 + 4.1 * index)
             if not is_control:
                 options += ("-mpegts_start_pid", pid, "-tables_version", index)
-            parts.append(create_video(f"{index}.ts", 4, 120 * index, options=(*options, "-bf", 2)))
+            parts.append(
+                create_numbered_video(f"{index}.ts", 4, 120 * index, options=(*options, "-bf", 2))
+            )
         pipe = site.spawn_process(["cat", *parts], stdout=subprocess.PIPE).stdout
         publish = site.run_cli("camera", "publish", "/h/clip", "-", "--preset", "light", stdin=pipe)
         assert publish.returncode == 0, publish.errors
@@ -30,4 +34,4 @@ def check_behaviour(checkout, is_control):
         return [f"exit 0 with frames {format_ranges(frames)} of 0-359"]
 
 
-run_case(check_behaviour)
+run_case(detect_fault)

@@ -6,17 +6,20 @@ timestamps of `tail` start at 100 s, as a recording's do. --control deletes none
 """
 import os
 
-from media_site import Site, create_video, format_ranges, list_notices, run_case
+from harness.case import run_case
+from harness.site import list_notices
+from harness.sites.publishing import PublishingSite
+from harness.video import create_numbered_video, format_ranges
 
 
-def check_behaviour(checkout, is_control):
+def detect_fault(checkout, is_control):
     inputs = {"head": (0, [0, 1, 2]), "tail": (100, [1, 2, 3])}
-    with Site(checkout) as site:
+    with PublishingSite(checkout) as site:
         site.start_nodes()
         faults = []
         for label, (offset_s, missing_indexes) in inputs.items():
             options = ["-output_ts_offset", offset_s, "-hls_time", 2, "-hls_list_size", 0]
-            path = create_video(f"{label}.m3u8", 8, options=options)
+            path = create_numbered_video(f"{label}.m3u8", 8, options=options)
             for index in [] if is_control else missing_indexes:
                 os.remove(f"{label}{index}.ts")
             publish = site.run_cli("camera", "publish", f"/h/{label}", path)
@@ -29,4 +32,4 @@ def check_behaviour(checkout, is_control):
         return faults
 
 
-run_case(check_behaviour)
+run_case(detect_fault)

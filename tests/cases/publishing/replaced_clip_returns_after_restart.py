@@ -3,21 +3,25 @@
 later withdrawal."""
 import time
 
-from media_site import Site, create_video, format_ranges, read_frame_numbers, run_case, wait_until
+from harness.case import run_case, wait_for_condition
+from harness.sites.publishing import PublishingSite
+from harness.video import create_numbered_video, format_ranges, read_frame_numbers
 
 
-def check_behaviour(checkout, is_control):
-    with Site(checkout, nodes=("camera", "office", "p1", "p2", "p3")) as site:
+def detect_fault(checkout, is_control):
+    with PublishingSite(checkout, nodes=("camera", "office", "p1", "p2", "p3")) as site:
         site.start_nodes(
             "camera", "office", "p1", "p2"
         )  # With two poles, `publish` waits for custody.
-        first_path, second_path = create_video("first.mp4", 4), create_video("second.mp4", 4, 1000)
+        first_path, second_path = create_numbered_video("first.mp4", 4), create_numbered_video(
+            "second.mp4", 4, 1000
+        )
         names = ("/h/corrected", "/h/withdrawn")
         commands = [
             site.spawn_cli("camera", "publish", name, first_path, "--preset", "light")
             for name in names
         ]
-        wait_until(
+        wait_for_condition(
             lambda: all(
                 name in site.run_cli("office", "ls", is_quiet=True).output for name in names
             ),
@@ -51,4 +55,4 @@ def check_behaviour(checkout, is_control):
         return faults
 
 
-run_case(check_behaviour)
+run_case(detect_fault)

@@ -6,15 +6,17 @@ With --control, both commands may use two CPUs.
 import json
 import os
 
-from media_site import Site, create_video, run_case
+from harness.case import run_case
+from harness.sites.publishing import PublishingSite
+from harness.video import create_numbered_video
 
 
-def check_behaviour(checkout, is_control):
+def detect_fault(checkout, is_control):
     cpus = sorted(os.sched_getaffinity(0))
     assert len(cpus) >= 2, f"expected at least 2 CPUs, got {cpus}"
-    with Site(checkout) as site:
+    with PublishingSite(checkout) as site:
         site.start_nodes()
-        create_video("clip.mp4", 2)
+        create_numbered_video("clip.mp4", 2)
         versions = []
         for cpu_count in (2, 2 if is_control else 1):
             publish = site.run_cli(
@@ -29,4 +31,4 @@ def check_behaviour(checkout, is_control):
         return [] if versions[0] == versions[1] else [f"expected one version, got {versions}"]
 
 
-run_case(check_behaviour)
+run_case(detect_fault)

@@ -6,16 +6,19 @@ The parts have 12 s and 6 s, and the last 2 segment files have 0 bytes, as after
 """
 import os
 
-from media_site import Site, create_video, format_ranges, list_notices, run_case
+from harness.case import run_case
+from harness.site import list_notices
+from harness.sites.publishing import PublishingSite
+from harness.video import create_numbered_video, format_ranges
 
 
-def check_behaviour(checkout, is_control):
-    with Site(checkout) as site:
+def detect_fault(checkout, is_control):
+    with PublishingSite(checkout) as site:
         site.start_nodes()
         options = ["-hls_time", 2, "-hls_list_size", 0]
-        create_video("clip.m3u8", 12, options=options)
+        create_numbered_video("clip.m3u8", 12, options=options)
         options += ["-hls_flags", "append_list", "-output_ts_offset", 12.1 if is_control else 0]
-        create_video("clip.m3u8", 6, 360, options)
+        create_numbered_video("clip.m3u8", 6, 360, options)
         for path in [line for line in open("clip.m3u8").read().split() if line.endswith(".ts")][
             -2:
         ]:
@@ -28,4 +31,4 @@ def check_behaviour(checkout, is_control):
         return [f"exit 0 without frames {format_ranges(sorted(missing))}"] if missing else []
 
 
-run_case(check_behaviour)
+run_case(detect_fault)

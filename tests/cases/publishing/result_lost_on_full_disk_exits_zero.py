@@ -2,19 +2,22 @@
 """A subcommand exits 0 although its result could not be written to standard output."""
 import os
 
-from media_site import Site, create_video, run_case
+from harness.case import run_case
+from harness.disks import mount_filesystem
+from harness.sites.publishing import PublishingSite
+from harness.video import create_numbered_video
 
 
-def check_behaviour(checkout, is_control):
-    with Site(checkout) as site:
+def detect_fault(checkout, is_control):
+    with PublishingSite(checkout) as site:
         site.start_nodes()
-        site.mount_filesystem("disk", "-t", "tmpfs", "-o", "size=64k", "tmpfs")
+        mount_filesystem("disk", "-t", "tmpfs", "-o", "size=64k", "tmpfs")
         if not is_control:
             with open("disk/filler", "wb") as file:
                 file.write(bytes(65536))
         faults = []
         for arguments in (
-            ("publish", "/h/clip", create_video("a.mp4", 2), "--preset", "light"),
+            ("publish", "/h/clip", create_numbered_video("a.mp4", 2), "--preset", "light"),
             ("ls",),
         ):
             with open("disk/result.json", "w") as file:
@@ -24,4 +27,4 @@ def check_behaviour(checkout, is_control):
         return faults
 
 
-run_case(check_behaviour)
+run_case(detect_fault)

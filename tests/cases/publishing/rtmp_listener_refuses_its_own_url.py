@@ -5,15 +5,17 @@ Control: the path has two components and no file name extension.
 """
 import time
 
-from media_site import Site, create_video, run_case
+from harness.case import run_case
+from harness.sites.publishing import PublishingSite
+from harness.video import create_numbered_video
 
 
-def check_behaviour(checkout, is_control):
+def detect_fault(checkout, is_control):
     paths = ["live/secret"] if is_control else ["live/ab+c/d/e==", "live/cam.flv", "live/cam.mp4"]
     faults = []
-    with Site(checkout) as site:
+    with PublishingSite(checkout) as site:
         site.start_nodes()
-        create_video("a.mp4", 4)
+        create_numbered_video("a.mp4", 4)
         for index, path in enumerate(paths):
             url = f"rtmp://{site.get_address('camera')}:{31000 + index}/{path}"
             publish = site.spawn_cli(
@@ -43,4 +45,4 @@ def check_behaviour(checkout, is_control):
     return faults
 
 
-run_case(check_behaviour)
+run_case(detect_fault)

@@ -5,7 +5,7 @@ import struct
 import subprocess
 import time
 from pathlib import Path
-from media_site import FRAME_RATE, create_video
+from harness.video import FRAME_RATE, create_numbered_video
 
 VIDEO_DESCRIPTION = (
     "v=0\ns=camera\nm=video 0 RTP/AVP 96\na=rtpmap:96 H264/90000\na=fmtp:96"
@@ -17,7 +17,7 @@ CLOCK_RATES, NTP_EPOCH_S = (90000, 8000), 3_900_000_000
 
 def create_pictures(duration_s, b_frame_count):
     """Returns (presentation time in seconds, NAL units) for each picture, in decoding order."""
-    create_video(
+    create_numbered_video(
         "camera.mp4",
         duration_s,
         has_audio=False,

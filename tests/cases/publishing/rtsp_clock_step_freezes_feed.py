@@ -8,14 +8,16 @@ import socket
 import signal
 import time
 
-from media_site import FRAME_RATE, Site, format_ranges, run_case
+from harness.case import run_case
+from harness.sites.publishing import PublishingSite
+from harness.video import FRAME_RATE, format_ranges
 from rtsp_camera import create_pictures, serve_client
 
 DURATION_S, STEP_TIME_S, CLOCK_STEP_S = 16, 6, 60
 
 
-def check_behaviour(checkout, is_control):
-    with Site(checkout) as site, socket.create_server(("127.0.0.1", 0)) as server:
+def detect_fault(checkout, is_control):
+    with PublishingSite(checkout) as site, socket.create_server(("127.0.0.1", 0)) as server:
         server.settimeout(30)
         site.start_nodes()
         pictures = create_pictures(DURATION_S, b_frame_count=2)
@@ -39,4 +41,4 @@ def check_behaviour(checkout, is_control):
         ]
 
 
-run_case(check_behaviour)
+run_case(detect_fault)

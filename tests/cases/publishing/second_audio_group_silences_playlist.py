@@ -6,13 +6,15 @@ the pictures. --control makes the first variant's audio track the default.
 """
 import array
 
-from media_site import Site, create_video, run_case, run_ffmpeg
+from harness.case import run_case
+from harness.sites.publishing import PublishingSite
+from harness.video import create_numbered_video, run_ffmpeg
 
 
-def check_behaviour(checkout, is_control):
-    with Site(checkout) as site:
+def detect_fault(checkout, is_control):
+    with PublishingSite(checkout) as site:
         site.start_nodes()
-        path = create_video("source.mp4", 6)
+        path = create_numbered_video("source.mp4", 6)
         low, high = (",default:yes", "") if is_control else ("", ",default:yes")
         variants = f"v:0,agroup:lo v:1,agroup:hi a:0,agroup:lo{low} a:1,agroup:hi{high}"
         options = f"-itsoffset 0.1 -i {path} -i {path} -map 0:v -map 0:v -map 1:a -map 1:a -c copy"
@@ -27,4 +29,4 @@ def check_behaviour(checkout, is_control):
         return [f"{silent_count / 10} s of 6 s are silent"] if silent_count else []
 
 
-run_case(check_behaviour)
+run_case(detect_fault)

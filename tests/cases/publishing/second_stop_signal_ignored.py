@@ -7,16 +7,23 @@ import signal
 import subprocess
 import time
 
-from media_site import Site, create_video, run_case, wait_until
+from harness.case import run_case, wait_for_condition
+from harness.sites.publishing import PublishingSite
+from harness.video import create_numbered_video
 
 
-def check_behaviour(checkout, is_control):
-    with Site(checkout, ("camera", "p1", "p2")) as site:
+def detect_fault(checkout, is_control):
+    with PublishingSite(checkout, ("camera", "p1", "p2")) as site:
         site.start_nodes()
         publish = site.spawn_cli(
-            "camera", "publish", "/h/live", create_video("input.mp4", 4), "--live", "--loop"
+            "camera",
+            "publish",
+            "/h/live",
+            create_numbered_video("input.mp4", 4),
+            "--live",
+            "--loop",
         )
-        wait_until(
+        wait_for_condition(
             lambda: any(status["segment_count"] >= 1 for status in site.list_publications("camera"))
         )
         publish.send_signal(signal.SIGINT)
@@ -30,4 +37,4 @@ def check_behaviour(checkout, is_control):
         return []
 
 
-run_case(check_behaviour)
+run_case(detect_fault)

@@ -7,13 +7,15 @@ Three senders connect in turn. The second is tagged ICtCp with the BT.709 transf
 import signal
 import time
 
-from media_site import FRAME_RATE, Site, create_video, format_ranges, run_case
+from harness.case import run_case
+from harness.sites.publishing import INGEST_PORT, PublishingSite
+from harness.video import FRAME_RATE, create_numbered_video, format_ranges
 
 SENDER_DURATION_S, LAST_SENDER_FRAME_NUMBER = 3, 2000
 
 
-def check_behaviour(checkout, is_control):
-    with Site(checkout) as site:
+def detect_fault(checkout, is_control):
+    with PublishingSite(checkout) as site:
         site.start_nodes()
         colour_options = (
             "-color_primaries",
@@ -24,11 +26,11 @@ def check_behaviour(checkout, is_control):
             "bt2020nc" if is_control else "ictcp",
         )
         paths = [
-            create_video("first.mp4", SENDER_DURATION_S),
-            create_video("second.mp4", SENDER_DURATION_S, 1000, colour_options),
-            create_video("third.mp4", SENDER_DURATION_S, LAST_SENDER_FRAME_NUMBER),
+            create_numbered_video("first.mp4", SENDER_DURATION_S),
+            create_numbered_video("second.mp4", SENDER_DURATION_S, 1000, colour_options),
+            create_numbered_video("third.mp4", SENDER_DURATION_S, LAST_SENDER_FRAME_NUMBER),
         ]
-        url = f"srt://{site.get_address('camera')}:{site.port + 1}"
+        url = f"srt://{site.get_address('camera')}:{INGEST_PORT}"
         publish = site.spawn_cli("camera", "publish", "/h/live", url, "--live")
         for path in paths:
             time.sleep(3)
@@ -60,4 +62,4 @@ def check_behaviour(checkout, is_control):
         return []
 
 
-run_case(check_behaviour)
+run_case(detect_fault)

@@ -5,17 +5,20 @@
 """
 from pathlib import Path
 
-from media_site import Site, create_video, format_ranges, list_notices, run_case
+from harness.case import run_case
+from harness.site import list_notices
+from harness.sites.publishing import PublishingSite
+from harness.video import create_numbered_video, format_ranges
 
 DAMAGE_SIZE = 3000
 
 
-def check_behaviour(checkout, is_control):
-    with Site(checkout) as site:
+def detect_fault(checkout, is_control):
+    with PublishingSite(checkout) as site:
         site.start_nodes()
         faults = []
         for extension in ("flv", "ts", "avi"):
-            content = Path(create_video(f"intact.{extension}", 4)).read_bytes()
+            content = Path(create_numbered_video(f"intact.{extension}", 4)).read_bytes()
             for percent in (35, 45, 55):
                 offset, path = len(content) * percent // 100, f"{percent}.{extension}"
                 damaged = content[:offset] + bytes(DAMAGE_SIZE) + content[offset + DAMAGE_SIZE :]
@@ -29,4 +32,4 @@ def check_behaviour(checkout, is_control):
         return faults
 
 
-run_case(check_behaviour)
+run_case(detect_fault)

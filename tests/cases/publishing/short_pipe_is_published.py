@@ -7,15 +7,19 @@ The input is the first half of an FLV file's tags, with no declared size. Expect
 import subprocess
 from pathlib import Path
 
-from media_site import Site, create_video, run_case
+from harness.case import run_case
+from harness.sites.publishing import PublishingSite
+from harness.video import create_numbered_video
 
 FLV_HEADER_SIZE, TAG_OVERHEAD_SIZE = 13, 15
 
 
-def check_behaviour(checkout, is_control):
-    with Site(checkout) as site:
+def detect_fault(checkout, is_control):
+    with PublishingSite(checkout) as site:
         site.start_nodes()
-        contents = Path(create_video("a.flv", 12)).read_bytes().replace(b"filesize", b"comments")
+        contents = (
+            Path(create_numbered_video("a.flv", 12)).read_bytes().replace(b"filesize", b"comments")
+        )
         offset = FLV_HEADER_SIZE
         while offset < len(contents) // 2:
             offset += TAG_OVERHEAD_SIZE + int.from_bytes(contents[offset + 1 : offset + 4], "big")
@@ -27,4 +31,4 @@ def check_behaviour(checkout, is_control):
         return [] if publish.returncode == 2 else ["exit 0 for half of the declared 12 s"]
 
 
-run_case(check_behaviour)
+run_case(detect_fault)

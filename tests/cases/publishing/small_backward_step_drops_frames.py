@@ -1,13 +1,16 @@
 #!/usr/bin/python3 -B
 """A backward timestamp step of under 0.5 s in MPEG-TS drops that much video, with no notice."""
-from media_site import Site, create_video, format_ranges, list_notices, run_case
+from harness.case import run_case
+from harness.site import list_notices
+from harness.sites.publishing import PublishingSite
+from harness.video import create_numbered_video, format_ranges
 
 
-def check_behaviour(checkout, is_control):
-    with Site(checkout) as site:
+def detect_fault(checkout, is_control):
+    with PublishingSite(checkout) as site:
         site.start_nodes()
         offset_s = 3.0 if is_control else 3.7
-        parts = create_video("a.ts", 4), create_video(
+        parts = create_numbered_video("a.ts", 4), create_numbered_video(
             "b.ts", 4, 120, options=("-output_ts_offset", offset_s)
         )
         with open("joined.ts", "wb") as file:
@@ -20,4 +23,4 @@ def check_behaviour(checkout, is_control):
         return [f"frames {format_ranges(frames)} of 0-239; notices: {list_notices(publish)}"]
 
 
-run_case(check_behaviour)
+run_case(detect_fault)

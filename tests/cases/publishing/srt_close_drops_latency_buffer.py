@@ -8,18 +8,20 @@ import signal
 import subprocess
 import time
 
-from media_site import Site, create_video, format_ranges, run_case
+from harness.case import run_case
+from harness.sites.publishing import INGEST_PORT, PublishingSite
+from harness.video import create_numbered_video, format_ranges
 
 FRAME_COUNT = 240
 # The demuxers hold the last few frames until the input ends.
 FRAME_TOLERANCE = 15
 
 
-def check_behaviour(checkout, is_control):
-    with Site(checkout) as site:
+def detect_fault(checkout, is_control):
+    with PublishingSite(checkout) as site:
         site.start_nodes()
-        path = create_video("a.ts", FRAME_COUNT / 30)
-        url = f"srt://{site.get_address('camera')}:{site.port + 1}"
+        path = create_numbered_video("a.ts", FRAME_COUNT / 30)
+        url = f"srt://{site.get_address('camera')}:{INGEST_PORT}"
         publish = site.spawn_cli("camera", "publish", "/h/feed", url, "--live", "--preset", "light")
         time.sleep(2)
         copy_options = ["-c", "copy", "-f", "mpegts"]
@@ -43,4 +45,4 @@ def check_behaviour(checkout, is_control):
         return [f"frames {format_ranges(missing)} are missing"] if missing else []
 
 
-run_case(check_behaviour)
+run_case(detect_fault)

@@ -3,13 +3,18 @@
 import signal
 import time
 
-from media_site import Site, create_video, format_ranges, run_case
+from harness.case import run_case
+from harness.sites.publishing import INGEST_PORT, PublishingSite
+from harness.video import create_numbered_video, format_ranges
 
 
-def check_behaviour(checkout, is_control):
-    with Site(checkout) as site:
+def detect_fault(checkout, is_control):
+    with PublishingSite(checkout) as site:
         site.start_nodes()
-        path, url = create_video("a.mp4", 20), f"srt://{site.get_address('camera')}:{site.port + 1}"
+        path, url = (
+            create_numbered_video("a.mp4", 20),
+            f"srt://{site.get_address('camera')}:{INGEST_PORT}",
+        )
         publish = site.spawn_cli("camera", "publish", "/h/feed", url, "--live", "--preset", "light")
         time.sleep(2)
         sender = site.spawn_process(
@@ -42,4 +47,4 @@ def check_behaviour(checkout, is_control):
         return [f"frames {format_ranges(missing)} are missing"] if missing else []
 
 
-run_case(check_behaviour)
+run_case(detect_fault)

@@ -1,10 +1,12 @@
 #!/usr/bin/python3 -B
 """Still AVIF, GIF and ICO images are published as clips."""
-from media_site import Site, run_case, run_ffmpeg
+from harness.case import run_case
+from harness.sites.publishing import PublishingSite
+from harness.video import run_ffmpeg
 
 
-def check_behaviour(checkout, is_control):
-    with Site(checkout) as site:
+def detect_fault(checkout, is_control):
+    with PublishingSite(checkout) as site:
         site.start_nodes()
         faults = []
         for extension in ("png", "jpg") if is_control else ("avif", "gif", "ico"):
@@ -17,4 +19,4 @@ def check_behaviour(checkout, is_control):
         return faults
 
 
-run_case(check_behaviour)
+run_case(detect_fault)

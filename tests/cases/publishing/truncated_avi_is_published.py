@@ -1,13 +1,17 @@
 #!/usr/bin/python3 -B
 """An AVI file that is cut to half its size is published, although its header declares the frame
 count."""
-from media_site import Site, create_video, format_ranges, run_case
+from harness.case import run_case
+from harness.sites.publishing import PublishingSite
+from harness.video import create_numbered_video, format_ranges
 
 
-def check_behaviour(checkout, is_control):
-    with Site(checkout) as site:
+def detect_fault(checkout, is_control):
+    with PublishingSite(checkout) as site:
         site.start_nodes()
-        path = create_video("a.mkv" if is_control else "a.avi", 12, options=("-c:a", "mp3"))
+        path = create_numbered_video(
+            "a.mkv" if is_control else "a.avi", 12, options=("-c:a", "mp3")
+        )
         contents, faults = open(path, "rb").read(), []
         for percent in (43, 50, 61, 75):
             part_path = f"{percent}-{path}"
@@ -24,4 +28,4 @@ def check_behaviour(checkout, is_control):
         return faults
 
 
-run_case(check_behaviour)
+run_case(detect_fault)

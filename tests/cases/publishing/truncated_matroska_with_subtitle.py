@@ -6,19 +6,21 @@ With --control, the subtitle lasts 2 s instead of 12 s.
 from pathlib import Path
 import os
 
-from media_site import FRAME_RATE, Site, create_video, format_ranges, run_case, run_ffmpeg
+from harness.case import run_case
+from harness.sites.publishing import PublishingSite
+from harness.video import FRAME_RATE, create_numbered_video, format_ranges, run_ffmpeg
 
 DURATION_S = 12
 
 
-def check_behaviour(checkout, is_control):
-    with Site(checkout) as site:
+def detect_fault(checkout, is_control):
+    with PublishingSite(checkout) as site:
         site.start_nodes()
         end_s = 2 if is_control else DURATION_S
         Path("caption.srt").write_text(f"1\n00:00:00,000 --> 00:00:{end_s:02},000\nMain stage\n")
         run_ffmpeg(
             "-i",
-            create_video("input.mp4", DURATION_S),
+            create_numbered_video("input.mp4", DURATION_S),
             "-i",
             "caption.srt",
             "-c",
@@ -35,4 +37,4 @@ def check_behaviour(checkout, is_control):
         ]
 
 
-run_case(check_behaviour)
+run_case(detect_fault)

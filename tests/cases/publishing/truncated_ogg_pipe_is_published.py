@@ -6,13 +6,17 @@
 import subprocess
 from pathlib import Path
 
-from media_site import Site, create_video, run_case
+from harness.case import run_case
+from harness.sites.publishing import PublishingSite
+from harness.video import create_numbered_video
 
 
-def check_behaviour(checkout, is_control):
-    with Site(checkout) as site:
+def detect_fault(checkout, is_control):
+    with PublishingSite(checkout) as site:
         site.start_nodes()
-        path = Path(create_video("clip.ogg", 4, options=("-c:v", "libtheora"), has_audio=False))
+        path = Path(
+            create_numbered_video("clip.ogg", 4, options=("-c:v", "libtheora"), has_audio=False)
+        )
         path.write_bytes(path.read_bytes()[:-50])
         source = site.spawn_process(["cat", path], stdout=subprocess.PIPE)
         location = path if is_control else "-"
@@ -20,4 +24,4 @@ def check_behaviour(checkout, is_control):
         return [] if publish.returncode == 2 else ["the truncated input is published"]
 
 
-run_case(check_behaviour)
+run_case(detect_fault)

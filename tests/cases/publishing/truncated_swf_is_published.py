@@ -6,13 +6,15 @@
 import subprocess
 from pathlib import Path
 
-from media_site import Site, create_video, run_case, run_ffmpeg
+from harness.case import run_case
+from harness.sites.publishing import PublishingSite
+from harness.video import create_numbered_video, run_ffmpeg
 
 
-def check_behaviour(checkout, is_control):
-    with Site(checkout) as site:
+def detect_fault(checkout, is_control):
+    with PublishingSite(checkout) as site:
         site.start_nodes()
-        path = Path(create_video("clip.swf", 2, options=("-c:v", "flv1"), has_audio=False))
+        path = Path(create_numbered_video("clip.swf", 2, options=("-c:v", "flv1"), has_audio=False))
         if not is_control:
             content = path.read_bytes()
             path.write_bytes(content[: len(content) // 2])
@@ -27,4 +29,4 @@ def check_behaviour(checkout, is_control):
         return ["an intact input is refused" for result in results if result.returncode != 0]
 
 
-run_case(check_behaviour)
+run_case(detect_fault)

@@ -6,13 +6,15 @@ Control: the file is whole, and is published.
 """
 import os
 
-from media_site import Site, create_video, run_case, run_ffmpeg
+from harness.case import run_case
+from harness.sites.publishing import PublishingSite
+from harness.video import create_numbered_video, run_ffmpeg
 
 
-def check_behaviour(checkout, is_control):
-    with Site(checkout) as site:
+def detect_fault(checkout, is_control):
+    with PublishingSite(checkout) as site:
         site.start_nodes()
-        create_video("source.mp4", 6, has_audio=False)
+        create_numbered_video("source.mp4", 6, has_audio=False)
         run_ffmpeg("-i", "source.mp4", "-q:v", 2, "input.wmv")
         size = os.path.getsize("input.wmv")
         faults = []
@@ -25,4 +27,4 @@ def check_behaviour(checkout, is_control):
         return faults
 
 
-run_case(check_behaviour)
+run_case(detect_fault)

@@ -3,15 +3,24 @@
 
 --control has one video track and the same trailer. AREA: publishing.
 """
-from media_site import Site, create_video, run_case, run_ffmpeg
+from harness.case import run_case
+from harness.sites.publishing import PublishingSite
+from harness.video import create_numbered_video, run_ffmpeg
 
 
-def check_behaviour(checkout, is_control):
-    with Site(checkout) as site:
+def detect_fault(checkout, is_control):
+    with PublishingSite(checkout) as site:
         site.start_nodes()
         video_maps = ["-map", "0:v"] * (1 if is_control else 2)
         run_ffmpeg(
-            "-i", create_video("a.mp4", 4), *video_maps, "-map", "0:a", "-c", "copy", "b.mp4"
+            "-i",
+            create_numbered_video("a.mp4", 4),
+            *video_maps,
+            "-map",
+            "0:a",
+            "-c",
+            "copy",
+            "b.mp4",
         )
         with open("b.mp4", "ab") as file:
             file.write(b"vendor telemetry 000" * 1000)
@@ -19,4 +28,4 @@ def check_behaviour(checkout, is_control):
         return [f"the intact file gives exit {status}"] if status != 0 else []
 
 
-run_case(check_behaviour)
+run_case(detect_fault)

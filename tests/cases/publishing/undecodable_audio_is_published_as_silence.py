@@ -1,15 +1,18 @@
 #!/usr/bin/python3 -B
 """A clip whose audio track cannot be decoded at all is published with silence, exit 0 and no
 notice."""
-from media_site import Site, create_video, list_notices, run_case, run_ffmpeg
+from harness.case import run_case
+from harness.site import list_notices
+from harness.sites.publishing import PublishingSite
+from harness.video import create_numbered_video, run_ffmpeg
 
 
-def check_behaviour(checkout, is_control):
-    with Site(checkout) as site:
+def detect_fault(checkout, is_control):
+    with PublishingSite(checkout) as site:
         site.start_nodes()
         run_ffmpeg(
             "-i",
-            create_video("a.mp4", 6),
+            create_numbered_video("a.mp4", 6),
             "-c",
             "copy",
             *(() if is_control else ("-bsf:a", "noise=1")),
@@ -29,4 +32,4 @@ def check_behaviour(checkout, is_control):
         )
 
 
-run_case(check_behaviour)
+run_case(detect_fault)

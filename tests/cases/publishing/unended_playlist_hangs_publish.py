@@ -2,14 +2,18 @@
 """`publish` of a local HLS recording that lacks EXT-X-ENDLIST neither publishes it nor fails."""
 import subprocess
 
-from media_site import Site, create_video, format_ranges, run_case
+from harness.case import run_case
+from harness.sites.publishing import PublishingSite
+from harness.video import create_numbered_video, format_ranges
 
 
-def check_behaviour(checkout, is_control):
-    with Site(checkout) as site:
+def detect_fault(checkout, is_control):
+    with PublishingSite(checkout) as site:
         site.start_nodes()
         flags = () if is_control else ("-hls_flags", "omit_endlist")
-        path = create_video("list.m3u8", 12, options=("-hls_time", 2, "-hls_list_size", 0, *flags))
+        path = create_numbered_video(
+            "list.m3u8", 12, options=("-hls_time", 2, "-hls_list_size", 0, *flags)
+        )
         publish = site.spawn_cli(
             "camera", "publish", "/h/clip", path, "--preset", "light", "--timeout", 10
         )
@@ -27,4 +31,4 @@ def check_behaviour(checkout, is_control):
         )
 
 
-run_case(check_behaviour)
+run_case(detect_fault)

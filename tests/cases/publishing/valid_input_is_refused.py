@@ -7,11 +7,13 @@ import subprocess
 import time
 from pathlib import Path
 
-from media_site import Site, run_case, run_ffmpeg
+from harness.case import run_case
+from harness.sites.publishing import INGEST_PORT, PublishingSite
+from harness.video import run_ffmpeg
 
 
-def check_behaviour(checkout, is_control):
-    with Site(checkout) as site:
+def detect_fault(checkout, is_control):
+    with PublishingSite(checkout) as site:
         site.start_nodes()
         comment = "comment=" + "x" * (10 if is_control else 5000)
         source = "-f lavfi -i testsrc2=s=64x64:d=2 -t 100 -c:v libx264".split()
@@ -19,7 +21,7 @@ def check_behaviour(checkout, is_control):
         pipe = site.spawn_process(["cat", "a.flv"], stdout=subprocess.PIPE).stdout
         clip = site.run_cli("camera", "publish", "/h/clip", "-", stdin=pipe)
         stream_id = "live/main" if is_control else "live/main?token=abc"
-        url = f"srt://{site.get_address('camera')}:{site.port + 1}?streamid={stream_id}"
+        url = f"srt://{site.get_address('camera')}:{INGEST_PORT}?streamid={stream_id}"
         feed = site.spawn_cli("camera", "publish", "/h/feed", url, "--live")
         time.sleep(2)
         feed.send_signal(signal.SIGINT)
@@ -27,4 +29,4 @@ def check_behaviour(checkout, is_control):
         return [process.errors.strip() for process in (clip, feed) if process.returncode == 2]
 
 
-run_case(check_behaviour)
+run_case(detect_fault)

@@ -5,16 +5,18 @@ With --control, the daemon is not restarted.
 """
 import signal
 
-from media_site import Site, create_video, run_case, wait_until
+from harness.case import run_case, wait_for_condition
+from harness.sites.publishing import PublishingSite
+from harness.video import create_numbered_video
 
 
-def check_behaviour(checkout, is_control):
-    with Site(checkout) as site:
+def detect_fault(checkout, is_control):
+    with PublishingSite(checkout) as site:
         site.start_nodes()
         publish = site.spawn_cli(
-            "camera", "publish", "/h/live", create_video("input.mp4", 24), "--live"
+            "camera", "publish", "/h/live", create_numbered_video("input.mp4", 24), "--live"
         )
-        wait_until(
+        wait_for_condition(
             lambda: any(
                 status["fully_acknowledged_count"] >= 1
                 for status in site.list_publications("camera")
@@ -35,4 +37,4 @@ def check_behaviour(checkout, is_control):
         ]
 
 
-run_case(check_behaviour)
+run_case(detect_fault)

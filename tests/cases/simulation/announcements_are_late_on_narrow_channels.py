@@ -4,10 +4,12 @@
 The site is main-stage.toml for 56 s, on four channels of 72 Mbit/s. Expected: every connected page
 has each announcement within 5 s. --control has a fifth of the audience.
 """
-from simulation_harness import format_announcements, run_case
+from harness.case import run_case
+from harness.simulation import Simulator, format_announcements
 
 
-def detect_fault(simulator, is_control):
+def detect_fault(checkout, is_control):
+    simulator = Simulator(checkout)
     scenario = simulator.read_scenario("main-stage", {"duration_s = 90": "duration_s = 56"})
     scenario += "\n[radio.access]\nchannels = 4\nunicast_mbps = 72\n"
     scenario += format_announcements(34, 41, 48)

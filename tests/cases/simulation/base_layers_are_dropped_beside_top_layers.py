@@ -4,13 +4,15 @@
 Each generated site runs with several seeds. Expected: no run violates `base_priority`.
 --control publishes only base layers.
 """
-from simulation_harness import run_case
+from harness.case import run_case
+from harness.simulation import Simulator
 
 SITE_SEEDS = (301852, 400252, 301038, 12671, 12465, 13284)
 RUNS_PER_SITE = 5
 
 
-def detect_fault(simulator, is_control):
+def detect_fault(checkout, is_control):
+    simulator = Simulator(checkout)
     for site_seed in SITE_SEEDS:
         scenario = simulator.generate_fault_site(site_seed)
         for seed in range(site_seed, site_seed + RUNS_PER_SITE):

@@ -4,10 +4,12 @@
 The site is cache-pressure.toml. Expected: `herd_swing_count` is at most 1. --control publishes only
 base layers.
 """
-from simulation_harness import run_case
+from harness.case import run_case
+from harness.simulation import Simulator
 
 
-def detect_fault(simulator, is_control):
+def detect_fault(checkout, is_control):
+    simulator = Simulator(checkout)
     scenario = simulator.read_scenario("cache-pressure")
     summary = simulator.run_scenario(scenario, 911, "--layers", 1 if is_control else 4)
     return summary["herd_swing_count"] > 1

@@ -4,10 +4,12 @@
 The site is layer-herding.toml for 79 s, before its jam, with 270 browsers at each pole. Expected:
 `admitted_good_ratio` is at least 0.97. --control has 150 at each pole.
 """
-from simulation_harness import MIN_ADMITTED_GOOD_RATIO, run_case
+from harness.case import run_case
+from harness.simulation import MIN_ADMITTED_GOOD_RATIO, Simulator
 
 
-def detect_fault(simulator, is_control):
+def detect_fault(checkout, is_control):
+    simulator = Simulator(checkout)
     replacements = {
         "count = 200": f"count = {150 if is_control else 270}",
         "duration_s = 180": "duration_s = 79",

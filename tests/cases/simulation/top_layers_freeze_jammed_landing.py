@@ -6,12 +6,14 @@ The site is jammed-landing.toml. Expected: the mean `good_session_ratio` of thre
 """
 from statistics import mean
 
-from simulation_harness import run_case
+from harness.case import run_case
+from harness.simulation import Simulator
 
 SEEDS, MAX_RATIO_LOSS = (911, 912, 913), 0.01
 
 
-def detect_fault(simulator, is_control):
+def detect_fault(checkout, is_control):
+    simulator = Simulator(checkout)
     scenario = simulator.read_scenario("jammed-landing")
     if is_control:
         scenario = scenario.split("\nfaults = ")[0]

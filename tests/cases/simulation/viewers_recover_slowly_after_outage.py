@@ -4,10 +4,12 @@
 It runs bench/recovery.py on festival-full.toml, which takes about 20 CPU-minutes.
 --control runs festival-1000.toml.
 """
-from simulation_harness import MIN_GOOD_SESSION_RATIO, run_case
+from harness.case import run_case
+from harness.simulation import MIN_GOOD_SESSION_RATIO, Simulator
 
 
-def detect_fault(simulator, is_control):
+def detect_fault(checkout, is_control):
+    simulator = Simulator(checkout)
     scenario = simulator.checkout / f"scenarios/festival-{'1000' if is_control else 'full'}.toml"
     table = simulator.run_tool("recovery", scenario, "--seed", 813)
     header, _, *rows = ([cell.strip() for cell in row.split("|")] for row in table.splitlines())

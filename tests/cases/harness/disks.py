@@ -1,38 +1,32 @@
-"""Gives a node an ext4 file system in a loop-mounted image, whose unsynced writes can be dropped.
+"""File systems in the script's mount namespace."""
 
-Requires root and a private mount namespace.
-"""
 import fcntl
 import os
 import struct
 import subprocess
-import sys
 
 EXT4_IOC_SHUTDOWN = 0x8004587D
 EXT4_GOING_FLAGS_NOLOGFLUSH = 2
 
 
-def enter_mount_namespace():
-    """Re-executes the script in a private mount namespace, so that its mounts end with it."""
-    if not os.environ.get("RIDGECAST_MOUNT_NAMESPACE"):
-        os.environ["RIDGECAST_MOUNT_NAMESPACE"] = "1"
-        os.execvp("unshare", ["unshare", "-m", sys.executable, "-B", *sys.argv])
+def mount_filesystem(directory, *arguments):
+    os.makedirs(directory, exist_ok=True)
+    subprocess.run(["mount", *arguments, os.path.abspath(directory)], check=True)
 
 
 class LoopDisk:
+    """An ext4 file system in a loop-mounted image, whose unsynced writes can be dropped."""
+
     def __init__(self, mount_point, size_mb=256):
         self.mount_point = os.path.abspath(mount_point)
         self.image_path = self.mount_point + ".ext4"
         with open(self.image_path, "wb") as image:
             image.truncate(size_mb << 20)
         subprocess.run(["mkfs.ext4", "-q", "-m", "0", "-b", "4096", self.image_path], check=True)
-        os.makedirs(self.mount_point, exist_ok=True)
         self.mount_image()
 
     def mount_image(self):
-        subprocess.run(
-            ["mount", "-o", "loop,commit=300", self.image_path, self.mount_point], check=True
-        )
+        mount_filesystem(self.mount_point, "-o", "loop,commit=300", self.image_path)
 
     def unmount_image(self):
         subprocess.run(["umount", self.mount_point], check=True)

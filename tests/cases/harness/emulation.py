@@ -6,13 +6,13 @@ import pathlib
 import subprocess
 import tempfile
 
-from mesh_harness import SetupError
+from .case import SetupError
 
 
 @contextlib.contextmanager
 def start_emulation(checkout, scenario, *options):
     """Yields the emulator's process and its output directory."""
-    with tempfile.TemporaryDirectory(prefix="rc-", ignore_cleanup_errors=True) as directory:
+    with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as directory:
         scenario_path, output_directory = pathlib.Path(directory, "site.toml"), pathlib.Path(
             directory, "out"
         )

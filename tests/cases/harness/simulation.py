@@ -1,4 +1,4 @@
-"""Runs `ridgecast simulate` and the tools of bench/ for the scripts in this directory.
+"""Runs `ridgecast simulate` and the tools of bench/.
 
 A result depends only on the program, the scenario and the seed, not on the host's load.
 """
@@ -7,10 +7,8 @@ import os
 import subprocess
 import sys
 import tempfile
-import traceback
 from pathlib import Path
 
-EXIT_CORRECT, EXIT_FAULT, EXIT_SETUP_FAILURE = 0, 1, 2
 MAX_THREAD_COUNT = 4
 MIN_GOOD_SESSION_RATIO = 0.99
 MIN_ADMITTED_GOOD_RATIO = 0.97
@@ -70,17 +68,3 @@ def format_announcements(*times_s):
         f'\n[[announcements]]\nat_s = {time_s}\ntext = "{f"Storm warning {time_s}":.<125}"\n'
         for time_s in times_s
     )
-
-
-def run_case(detect_fault):
-    """Exits with the result of detect_fault(simulator, is_control), which is True for a fault."""
-    try:
-        simulator = Simulator(Path(sys.argv[1]).resolve())
-        with tempfile.TemporaryDirectory(prefix="rc-simulation-") as directory:
-            os.chdir(directory)
-            has_fault = detect_fault(simulator, "--control" in sys.argv[2:])
-    except BaseException:
-        traceback.print_exc()
-        sys.exit(EXIT_SETUP_FAILURE)
-    print("FAULT" if has_fault else "OK")
-    sys.exit(EXIT_FAULT if has_fault else EXIT_CORRECT)

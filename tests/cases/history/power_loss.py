@@ -1,1 +1,0 @@
-../custody/power_loss.py
