@@ -4,8 +4,6 @@
 Its neighbours are healthy and hold the clips. Expected: 200, 503 or 504. --control only delays
 the reads.
 """
-import urllib.error
-import urllib.request
 import signal
 
 from harness.case import log_event, run_case
@@ -14,16 +12,6 @@ from harness.video import create_centred_video
 
 # The gateway keeps the newest clips in memory, so the script uses replaced versions.
 VERSION_COUNT = 8
-
-
-def fetch_status(url):
-    try:
-        with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(
-            url, timeout=15
-        ) as response:
-            return response.status
-    except urllib.error.HTTPError as error:
-        return error.code
 
 
 def detect_fault(checkout, is_control):
@@ -43,7 +31,7 @@ def detect_fault(checkout, is_control):
         site.run_checked("p4", "safety", "announce", "Storm")
         site.inject_disk_fault("p4", "pread64", "delay_enter=100" if is_control else "error=EIO")
         statuses = [
-            fetch_status(f"{site.get_gateway_url('p4')}/hls{name}/index.m3u8") for name in names
+            site.fetch_path("p4", f"/hls{name}/index.m3u8", timeout_s=15).status for name in names
         ]
         log_event("HTTP statuses:", statuses)
         return 404 in statuses

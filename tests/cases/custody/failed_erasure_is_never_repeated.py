@@ -10,13 +10,14 @@ import subprocess
 import time
 
 from harness.case import log_event, run_case, wait_until
+from harness.disks import mount_tmpfs
 from harness.sites.custody import CustodySite
 from harness.video import create_centred_video
 
 
 def detect_fault(checkout, is_control):
     with CustodySite(checkout, ["crew", "p1", "p2", "p3"]) as site:
-        site.mount_tmpfs("p3", 64)
+        mount_tmpfs("p3", 64)
         site.start_nodes()
         site.run_checked(
             "crew", "publish", "/h/clip", create_centred_video("input.y4m", 10, amplitude=128)

@@ -8,6 +8,7 @@ import os
 import shutil
 
 from harness.case import log_event, require_condition, run_case, wait_until
+from harness.disks import mount_tmpfs
 from harness.sites.custody import CustodySite
 from harness.video import create_centred_video
 
@@ -16,7 +17,7 @@ POLES = ["p1", "p2", "p3"]
 
 def detect_fault(checkout, is_control):
     with CustodySite(checkout, ["cam", *POLES]) as site:
-        site.mount_tmpfs("cam", 64)
+        mount_tmpfs("cam", 64)
         site.isolate_nodes("cam")
         site.start_nodes()
         with open("cam/filler", "wb") as file:

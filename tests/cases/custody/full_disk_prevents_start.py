@@ -7,13 +7,14 @@ import shutil
 import signal
 
 from harness.case import log_event, read_lines, run_case, wait_until
+from harness.disks import mount_tmpfs
 from harness.sites.custody import CustodySite
 from harness.video import create_centred_video
 
 
 def detect_fault(checkout, is_control):
     with CustodySite(checkout, ["crew", "p1", "p2", "p3"]) as site:
-        site.mount_tmpfs("p1", 64)
+        mount_tmpfs("p1", 64)
         site.start_nodes()
         site.run_checked(
             "crew",

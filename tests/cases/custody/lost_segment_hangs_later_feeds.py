@@ -11,13 +11,14 @@ import shutil
 import time
 
 from harness.case import log_event, require_condition, run_case, wait_until
+from harness.disks import mount_tmpfs
 from harness.sites.custody import CustodySite
 from harness.video import create_centred_video
 
 
 def detect_fault(checkout, is_control):
     with CustodySite(checkout, ["cam", "p1", "p2", "p3"]) as site:
-        site.mount_tmpfs("cam", 64)
+        mount_tmpfs("cam", 64)
         site.start_nodes()
         publisher = site.spawn_cli(
             "cam", "publish", "/h/live", create_centred_video("input.y4m", 6), "--live", "--loop"

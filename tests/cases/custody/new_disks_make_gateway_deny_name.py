@@ -5,7 +5,6 @@ p1-p3 acknowledge a clip. p1 and p2 return with empty disks while p3 is off, p4 
 second clip is published. Expected: the gateway does not answer 404 for the first clip.
 --control keeps the disk of p2.
 """
-import http.client
 import shutil
 
 from harness.case import run_case, wait_until
@@ -24,9 +23,7 @@ def detect_fault(checkout, is_control):
         site.run_checked("cam", "publish", "/h/other", "input.y4m")
 
         def get_final_status():
-            connection = http.client.HTTPConnection(site.get_address("p1"), 8080, timeout=30)
-            connection.request("GET", "/api/streams/h/clip")
-            status = connection.getresponse().status
+            status = site.fetch_path("p1", "/api/streams/h/clip").status
             return status if status < 500 else None
 
         return wait_until(get_final_status, 40, 1) == 404

@@ -6,8 +6,6 @@ four return. Expected: with one silent pole, a missing name is 404.
 --control never has p6. Harness: tests/cases/custody.
 """
 import time
-import urllib.error
-import urllib.request
 
 from harness.case import log_event, require_condition, run_case, wait_until
 from harness.sites.custody import CustodySite
@@ -20,12 +18,9 @@ def detect_fault(checkout, is_control):
     with CustodySite(checkout, ["crew", *POLES, *([] if is_control else ["p6"])]) as site:
 
         def get_status_code():
-            try:
-                url = site.get_gateway_url("p1") + "/api/streams/h/missing"
-                return urllib.request.urlopen(url).status
-            except urllib.error.HTTPError as error:
-                log_event(error.code, error.read().decode())
-                return error.code
+            response = site.fetch_path("p1", "/api/streams/h/missing")
+            log_event(response.status, response.body.decode())
+            return response.status
 
         site.start_nodes()
         time.sleep(4)

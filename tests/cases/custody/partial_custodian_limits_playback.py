@@ -5,7 +5,6 @@ idle site.
 p1 has room for only the lower layers; p2 to p4 have all four. The publisher has left. Expected:
 playback on p0, a neighbour of p1, gets four layers. --control gives p1 no room.
 """
-import urllib.request
 import signal
 import time
 
@@ -32,12 +31,11 @@ def detect_fault(checkout, is_control):
         site.stop_nodes(*site.nodes, signal_number=signal.SIGTERM)
         site.start_nodes(*site.nodes[1:])
         time.sleep(5)
-        opener, layer_counts = urllib.request.build_opener(urllib.request.ProxyHandler({})), []
+        layer_counts = []
         for segment in range(SEGMENT_COUNT):
-            with opener.open(
-                f"{site.get_gateway_url('p0')}/hls{name}/{segment}.m4s", timeout=15
-            ) as response:
-                layer_counts.append(int(response.headers["Ridgecast-Layers"]))
+            response = site.fetch_path("p0", f"/hls{name}/{segment}.m4s", timeout_s=15)
+            require_condition(response.status == 200, f"segment {segment}: {response.status}")
+            layer_counts.append(int(response.headers["Ridgecast-Layers"]))
             time.sleep(2)
         log_event("layers of each segment:", layer_counts)
         require_condition(site.fetch_digests("p0", name), "get --raw saves all layers")

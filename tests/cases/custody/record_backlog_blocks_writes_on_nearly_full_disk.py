@@ -12,6 +12,7 @@ import subprocess
 import time
 
 from harness.case import log_event, require_condition, run_case
+from harness.disks import mount_tmpfs
 from harness.sites.custody import CustodySite
 from harness.video import create_centred_video
 
@@ -21,7 +22,7 @@ RECORD_COUNT = 60
 
 def detect_fault(checkout, is_control):
     with CustodySite(checkout, ["crew", "p1", "p2", "p3"]) as site:
-        site.mount_tmpfs("p3", 64)
+        mount_tmpfs("p3", 64)
         site.start_nodes()
         site.run_checked("crew", "publish", "/h/clip", create_centred_video("input.y4m", 4))
         space = os.statvfs("p3")

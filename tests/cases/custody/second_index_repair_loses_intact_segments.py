@@ -5,39 +5,15 @@ A pole repairs a damaged index leaf. Its newest clip is erased, it restarts, and
 clip. Then the index's root page is damaged. Expected: it loses at most the entries on that page.
 --control leaves out the first damage.
 """
-import contextlib
 import signal
-import sqlite3
-import struct
 import time
 
-from harness.case import log_event, require_condition, run_case
-from harness.sites.custody import CustodySite
+from harness.case import log_event, run_case
+from harness.sites.custody import CustodySite, damage_index_page
 from harness.video import create_centred_video
 
 POLES = ["p1", "p2", "p3"]
 SEGMENT_COUNT = 15
-
-
-def damage_index_page(node, is_root):
-    """Zeroes the root or the first leaf of the index, and returns how many entries it had."""
-    with contextlib.closing(sqlite3.connect(f"file:{node}/store.db?mode=ro", uri=True)) as database:
-        (page_size,) = database.execute("PRAGMA page_size").fetchone()
-        (number,) = database.execute(
-            "SELECT rootpage FROM sqlite_schema WHERE name = 'entries'"
-        ).fetchone()
-    with open(f"{node}/store.db", "r+b") as file:
-        file.seek((number - 1) * page_size)
-        page = file.read(page_size)
-        require_condition(page[0] == 2, "the root is an interior page")
-        if not is_root:
-            (cell_offset,) = struct.unpack_from(">H", page, 12)
-            (number,) = struct.unpack_from(">I", page, cell_offset)
-            file.seek((number - 1) * page_size)
-            page = file.read(page_size)
-        file.seek((number - 1) * page_size)
-        file.write(bytes(page_size))
-    return struct.unpack_from(">H", page, 3)[0]
 
 
 def detect_fault(checkout, is_control):

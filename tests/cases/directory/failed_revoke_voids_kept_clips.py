@@ -8,6 +8,7 @@ import os
 import subprocess
 import time
 from harness.case import require_condition, run_case
+from harness.disks import mount_tmpfs
 from harness.sites.directory import DirectorySite
 
 CLIP_COUNT, BATCH_SIZE = 70, 23
@@ -16,7 +17,7 @@ CLIP_COUNT, BATCH_SIZE = 70, 23
 def detect_fault(checkout, is_control):
     with DirectorySite(checkout, ["crew", "operator", "p1", "p2", "p3"]) as site:
         os.mkdir("operator")
-        subprocess.run(["mount", "-t", "tmpfs", "-o", "size=64m", "tmpfs", "operator"], check=True)
+        mount_tmpfs("operator", 64)
         try:
             site.start_nodes()
             source = site.publish_clip("crew", "/h/replay/source")

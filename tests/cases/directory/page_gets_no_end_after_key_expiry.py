@@ -4,48 +4,21 @@
 Trigger: `set-time` ends one camera's key, and another camera's key is revoked.
 Control: both `publish` commands get SIGINT instead.
 """
-import asyncio
-import json
 import signal
-import threading
 from harness.case import require_condition, run_case, wait_until
 from harness.credentials import shorten_certificate
 from harness.sites.directory import DirectorySite
+from harness.web_clients import ChannelClient
 
 CAMERAS = ["expired", "revoked"]
 END_TIMEOUT_S = 40
 
 
-def start_page(url, name):
-    """Subscribes to `name` as in docs/page-channel.md, and returns the growing list of text
-    messages."""
-    import websockets
-
-    messages = []
-
-    async def receive_messages():
-        async with websockets.connect(
-            url.replace("http", "ws", 1) + "/channel", max_size=None
-        ) as channel:
-            await channel.send(
-                json.dumps(
-                    {"state": "starting", "request": 1, "segment": -1, "watch": {"name": name}}
-                )
-            )
-            async for message in channel:
-                if isinstance(message, str):
-                    messages.append(json.loads(message))
-                    if messages[-1]["type"] == "receipt":
-                        await channel.send(message)
-
-    def run_page():
-        try:
-            asyncio.run(receive_messages())
-        except (OSError, websockets.WebSocketException):
-            pass
-
-    threading.Thread(target=run_page, daemon=True).start()
-    return messages
+def start_page(site, name):
+    """Subscribes to `name` on p3, and returns the growing list of text messages."""
+    client = ChannelClient(site, "p3")
+    client.send_status(state="starting", request=1, segment=-1, watch={"name": name})
+    return client.messages
 
 
 def detect_fault(checkout, is_control):
@@ -60,7 +33,7 @@ def detect_fault(checkout, is_control):
 
         for camera in CAMERAS:
             site.wait_for_acknowledgements(camera, f"/h/live/{camera}", 3)
-            pages[camera] = start_page(site.get_gateway_url("p3"), f"/h/live/{camera}")
+            pages[camera] = start_page(site, f"/h/live/{camera}")
             require_condition(
                 wait_until(lambda: has_message(camera, "segment")), "the page does not play"
             )

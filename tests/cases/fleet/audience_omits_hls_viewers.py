@@ -3,29 +3,20 @@
 
 Expected: `ridgecast_site_sessions` is not 0. --control also reports the session, as a page does.
 """
-import json
 import re
-import socket
 import time
 
 from harness.case import require_condition, run_case, wait_until
 from harness.sites.fleet import FleetSite
 from harness.video import create_video
-from harness.web_clients import HTTP_PORT
+from harness.web_clients import WebSocketClient
 
 CLIP_NAME = "/hartwell/replay/goal"
-UPGRADE_REQUEST = (
-    b"GET /channel HTTP/1.1\r\nHost: localhost\r\nConnection: Upgrade\r\nUpgrade: websocket\r\n"
-    b"Sec-WebSocket-Version: 13\r\nSec-WebSocket-Key: dGhlIHNhbXBsZSBub25jZQ==\r\n\r\n"
-)
 
 
 def report_ended_session(site):
-    payload = json.dumps({"state": "idle", "ended": [[CLIP_NAME, [500, 6000, 0, 1]]]}).encode()
-    with socket.create_connection((site.get_address("p1"), HTTP_PORT), 10) as connection:
-        connection.sendall(UPGRADE_REQUEST)
-        require_condition(b" 101 " in connection.recv(4096), "the WebSocket upgrade failed")
-        connection.sendall(bytes([0x81, 0x80 | len(payload)]) + bytes(4) + payload)
+    with WebSocketClient(site.get_address("p1")) as client:
+        client.send_status(state="idle", ended=[[CLIP_NAME, [500, 6000, 0, 1]]])
         time.sleep(1)
 
 

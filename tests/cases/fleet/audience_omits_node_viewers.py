@@ -3,27 +3,21 @@
 
 Expected: `ridgecast_site_sessions` is not 0. --control also requests a segment by HLS.
 """
-import json
 import re
-import socket
 import time
 
 from harness.case import require_condition, run_case, wait_until
 from harness.sites.fleet import FleetSite
-from harness.tlv import encode_element
 from harness.video import create_video
 
 NAME = "/hartwell/clip"
 
 
 def play_session(site, node):
-    header = json.dumps({"protocol": 1, "method": "play_session", "name": NAME}).encode()
-    with socket.socket(socket.AF_UNIX) as connection:
-        connection.settimeout(10)
-        connection.connect(str(site.get_host_directory(node) / "control.sock"))
-        connection.sendall(encode_element(128, encode_element(129, header)))
+    with site.connect_client(node, timeout_s=10) as client:
+        client.send_request("play_session", name=NAME)
         time.sleep(4)
-        events = connection.recv(1 << 20)
+        events = client.connection.recv(1 << 20)
     require_condition(b'"segment"' in events, f"the session has no segment: {events[:300]}")
 
 

@@ -31,16 +31,7 @@ def detect_fault(checkout, is_control):
         site.provision_site()
         site.start_nodes()
         site.wait_for_routes("camera", 3)
-        publisher = site.spawn_cli(
-            "camera",
-            "publish",
-            FEED_NAME,
-            create_video("stage.y4m", 4),
-            "--live",
-            "--loop",
-            "--preset",
-            "light",
-        )
+        publisher = site.start_camera("camera", FEED_NAME, create_video("stage.y4m", 4))
         require_condition(
             wait_until(lambda: FEED_NAME in list_running_feeds(site)), "the map has no feed"
         )

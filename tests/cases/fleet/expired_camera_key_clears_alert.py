@@ -25,22 +25,8 @@ def detect_fault(checkout, is_control):
         site.install_files("camera", key_label="day-key")
         site.start_nodes()
         site.wait_for_routes("camera", 3)
-        publisher = site.spawn_cli(
-            "camera",
-            "publish",
-            FEED_NAME,
-            create_video("stage.y4m", 4),
-            "--live",
-            "--loop",
-            "--preset",
-            "light",
-        )
-        require_condition(
-            wait_until(
-                lambda: FEED_NAME in site.fetch_as_operator("p1", "/api/operator/site").decode()
-            ),
-            "the map has no feed",
-        )
+        publisher = site.start_camera("camera", FEED_NAME, create_video("stage.y4m", 4))
+        site.wait_for_mapped_feed("p1", FEED_NAME)
         require_condition(
             wait_until(lambda: EXPECTED_ALERT in site.list_alerts("p1")), "no key_expiry warning"
         )

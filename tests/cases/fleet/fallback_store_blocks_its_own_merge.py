@@ -8,6 +8,7 @@ import os
 import subprocess
 
 from harness.case import run_case
+from harness.disks import mount_tmpfs
 from harness.sites.fleet import FleetSite
 
 
@@ -16,9 +17,7 @@ def detect_fault(checkout, is_control):
         site.provision_site()
         data_directory = site.get_host_directory("p1") / "data"
         data_directory.mkdir()
-        subprocess.run(
-            ["mount", "-t", "tmpfs", "-o", "size=64m", "tmpfs", data_directory], check=True
-        )
+        mount_tmpfs(data_directory, 64)
         try:
             site.start_nodes()
             site.send_config("p1", "custody_mb = 5\n")

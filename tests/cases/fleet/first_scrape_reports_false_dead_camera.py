@@ -14,7 +14,7 @@ RidgecastNodeFault fires at once.
 import signal
 import time
 
-from harness.case import require_condition, run_case, wait_until
+from harness.case import require_condition, run_case
 from harness.sites.fleet import FleetSite
 from harness.video import create_video
 
@@ -26,22 +26,8 @@ def detect_fault(checkout, is_control):
         site.provision_site()
         site.start_nodes()
         site.wait_for_routes("camera", 3)
-        publisher = site.spawn_cli(
-            "camera",
-            "publish",
-            FEED_NAME,
-            create_video("stage.y4m", 4),
-            "--live",
-            "--loop",
-            "--preset",
-            "light",
-        )
-        require_condition(
-            wait_until(
-                lambda: FEED_NAME in site.fetch_as_operator("p1", "/api/operator/site").decode()
-            ),
-            "the map has no feed",
-        )
+        publisher = site.start_camera("camera", FEED_NAME, create_video("stage.y4m", 4))
+        site.wait_for_mapped_feed("p1", FEED_NAME)
 
         def wait_seconds(duration_s):
             for _ in range(duration_s):

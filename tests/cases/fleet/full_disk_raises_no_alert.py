@@ -12,6 +12,7 @@ Observed: no alert. The map and /metrics show a store that is 0% full.
 import subprocess
 
 from harness.case import require_condition, run_case, wait_until
+from harness.disks import mount_tmpfs
 from harness.sites.fleet import FleetSite
 from harness.video import create_video
 
@@ -60,9 +61,7 @@ def detect_fault(checkout, is_control):
         site.provision_site()
         data_directory = site.get_host_directory("p2") / "data"
         data_directory.mkdir()
-        subprocess.run(
-            ["mount", "-t", "tmpfs", "-o", "size=400m", "tmpfs", data_directory], check=True
-        )
+        mount_tmpfs(data_directory, 400)
         try:
             if not is_control:
                 subprocess.run(

@@ -7,35 +7,22 @@ sessions each time. With --control the relay has an access interface.
 Expected (docs/monitoring.md): "at most 38 ended ones, whatever it sends". Observed: 200 frozen
 sessions, `bad_sessions`, and the condition of the critical rule RidgecastStageDegraded.
 """
-import json
 import re
-import socket
 import time
 
 from harness.case import require_condition, run_case
 from harness.network import run_ip
 from harness.sites.fleet import FleetSite
 from harness.video import create_video
-from harness.web_clients import HTTP_PORT
+from harness.web_clients import WebSocketClient
 
 CLIP_NAME = "/hartwell/replay/goal"
 SUBNET = "192.0.2"
-UPGRADE_REQUEST = (
-    b"GET /channel HTTP/1.1\r\nHost: localhost\r\nConnection: Upgrade\r\nUpgrade: websocket\r\n"
-    b"Sec-WebSocket-Version: 13\r\nSec-WebSocket-Key: dGhlIHNhbXBsZSBub25jZQ==\r\n\r\n"
-)
 
 
 def report_ended_sessions(site):
-    payload = json.dumps(
-        {"state": "idle", "ended": [[CLIP_NAME, [500, 10000, 5000, 1]]] * 4}
-    ).encode()
-    with socket.create_connection(
-        (site.get_address("relay"), HTTP_PORT), 5, (f"{SUBNET}.200", 0)
-    ) as connection:
-        connection.sendall(UPGRADE_REQUEST)
-        require_condition(b" 101 " in connection.recv(4096), "the WebSocket upgrade failed")
-        connection.sendall(b"\x81\xfe" + len(payload).to_bytes(2, "big") + bytes(4) + payload)
+    with WebSocketClient(site.get_address("relay"), f"{SUBNET}.200") as client:
+        client.send_status(state="idle", ended=[[CLIP_NAME, [500, 10000, 5000, 1]]] * 4)
         time.sleep(0.1)
 
 

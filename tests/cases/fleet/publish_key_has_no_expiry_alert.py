@@ -3,7 +3,7 @@
 
 --control gives that key to the camera's daemon.
 """
-from harness.case import require_condition, run_case, wait_until
+from harness.case import run_case, wait_until
 from harness.sites.fleet import FleetSite
 from harness.video import create_video
 
@@ -20,12 +20,7 @@ def detect_fault(checkout, is_control):
         site.wait_for_routes("camera", 3)
         options = ("--live", "--loop", "--preset", "light", "--key", "keys/day-key.key")
         site.spawn_cli("camera", "publish", FEED_NAME, create_video("stage.y4m", 4), *options)
-        require_condition(
-            wait_until(
-                lambda: FEED_NAME in site.fetch_as_operator("p1", "/api/operator/site").decode()
-            ),
-            "the map has no feed",
-        )
+        site.wait_for_mapped_feed("p1", FEED_NAME)
         return not wait_until(
             lambda: any(cause == "key_expiry" for _, cause in site.list_alerts("p1")), 30, 1
         )

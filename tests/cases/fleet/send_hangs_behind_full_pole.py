@@ -7,6 +7,7 @@ It mounts a tmpfs, so it needs root. The script passes if `send` exits within 90
 import os
 import subprocess
 from harness.case import run_case
+from harness.disks import mount_tmpfs
 from harness.sites.fleet import FleetSite
 
 
@@ -17,9 +18,7 @@ def detect_fault(checkout, is_control):
         package = site.build_package(checkout, "ridgecastd.deb")
         data_directory = site.get_host_directory("p2") / "data"
         data_directory.mkdir()
-        subprocess.run(
-            ["mount", "-t", "tmpfs", "-o", "size=64m", "tmpfs", data_directory], check=True
-        )
+        mount_tmpfs(data_directory, 64)
         try:
             site.start_nodes()
             site.wait_for_routes("operator-pc", 3)

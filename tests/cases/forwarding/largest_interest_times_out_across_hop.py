@@ -4,28 +4,14 @@
 Expected: it reaches the stock producer. Control: 8,700 bytes.
 """
 
-import io
 import os
 
 from harness.case import require_condition, run_case, wait_until
 from harness.local_clients import NdnClient
 from harness.sites.forwarding import ForwardingSite
-from harness.tlv import encode_element, encode_name, read_elements
+from harness.tlv import encode_element, encode_name
 
 PREFIX = "/h/timetable"
-
-
-def list_elements(data):
-    return list(read_elements(io.BytesIO(data)))
-
-
-def register_prefix(producer):
-    components = list_elements(encode_name("/localhost/nfd/rib/register"))[0][1]
-    components += encode_element(8, encode_element(104, encode_name(PREFIX)))
-    producer.connection.sendall(
-        encode_element(5, encode_element(7, components) + encode_element(10, os.urandom(4)))
-    )
-    require_condition(producer.read_reply()[0] == "data", "a response to rib/register")
 
 
 def detect_fault(checkout, is_control):
@@ -40,7 +26,7 @@ def detect_fault(checkout, is_control):
             "a route to the producer's node",
         )
         with NdnClient("camera") as producer, NdnClient("pole2") as consumer:
-            register_prefix(producer)
+            producer.register_prefix(PREFIX)
             packet_size = 8700 if is_control else 8800
             packets = (
                 encode_element(

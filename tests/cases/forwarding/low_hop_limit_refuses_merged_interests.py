@@ -9,10 +9,10 @@ Usage: SCRIPT CHECKOUT [--control]. In the control the second consumer has HopLi
 import base64
 import io
 import os
-import subprocess
 import time
 
 from harness.case import require_condition, run_case, wait_until
+from harness.credentials import sign_data
 from harness.local_clients import NdnClient
 from harness.sites.forwarding import ForwardingSite
 from harness.tlv import encode_element, encode_name, read_elements
@@ -25,7 +25,7 @@ def list_elements(data):
     return list(read_elements(io.BytesIO(data)))
 
 
-def sign_data(uri, content):
+def create_data(uri, content):
     certificate = list_elements(base64.b64decode(open("keys/camera.cert").read()))[0][1]
     key_name = b"".join(
         encode_element(*part) for part in list_elements(list_elements(certificate)[0][1])[:-2]
@@ -37,19 +37,7 @@ def sign_data(uri, content):
             22, encode_element(27, b"\3") + encode_element(28, encode_element(7, key_name))
         )
     )
-    signature = subprocess.check_output(
-        "openssl dgst -sha256 -sign keys/camera.key".split(), input=signed_bytes
-    )
-    return encode_element(6, signed_bytes + encode_element(23, signature))
-
-
-def register_prefix(producer):
-    components = list_elements(encode_name("/localhost/nfd/rib/register"))[0][1]
-    components += encode_element(8, encode_element(104, encode_name(PREFIX)))
-    producer.connection.sendall(
-        encode_element(5, encode_element(7, components) + encode_element(10, os.urandom(4)))
-    )
-    require_condition(producer.read_reply()[0] == "data", "a response to rib/register")
+    return sign_data(signed_bytes, "keys/camera.key")
 
 
 def detect_fault(checkout, is_control):
@@ -66,7 +54,7 @@ def detect_fault(checkout, is_control):
         with NdnClient("camera") as producer, NdnClient("pole2") as first, NdnClient(
             "pole2"
         ) as second:
-            register_prefix(producer)
+            producer.register_prefix(PREFIX)
             first.send_interest(DATA_NAME)
             require_condition(
                 next(producer.elements)[0] == 5, "the first Interest to reach the producer"
@@ -81,7 +69,7 @@ def detect_fault(checkout, is_control):
                 )
             )
             time.sleep(0.5)
-            producer.connection.sendall(sign_data(DATA_NAME, b"21:30"))
+            producer.connection.sendall(create_data(DATA_NAME, b"21:30"))
             kind, value = first.read_reply()
             print(f"the first consumer got: {kind} {value[21] if kind == 'data' else value}")
             return kind != "data"

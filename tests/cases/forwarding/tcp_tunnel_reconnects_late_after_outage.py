@@ -7,10 +7,10 @@ Usage: SCRIPT CHECKOUT [--control]. In the control the outage answers with TCP r
 """
 
 import os
-import subprocess
 import time
 
 from harness.case import require_condition, run_case, wait_until
+from harness.network import set_input_rules
 from harness.sites.forwarding import ForwardingSite
 
 OUTAGE_S = float(os.environ.get("OUTAGE_S", 90))
@@ -31,21 +31,13 @@ def detect_fault(checkout, is_control):
         )
         verdict = "reject with tcp reset" if is_control else "drop"
         reply_rule = "" if is_control else "tcp sport 6363 drop;"
-        subprocess.run(
-            ["nft", "-f", "-"],
-            check=True,
-            text=True,
-            input=(
-                "table inet outage { chain input { type filter hook input priority 0; "
-                f"tcp dport 6363 {verdict}; {reply_rule} }}; }}\n"
-            ),
-        )
+        set_input_rules("outage", f"tcp dport 6363 {verdict}; {reply_rule}")
         time.sleep(OUTAGE_S)
         require_condition(
             "is disconnected" in open("pole1.log").read(), "the outage to close the connection"
         )
         connection_count = count_connections()
-        subprocess.run(["nft", "delete", "table", "inet", "outage"], check=True)
+        set_input_rules("outage", "")
         restored_at = time.monotonic()
         wait_until(lambda: count_connections() > connection_count, 70)
         reconnect_delay_s = time.monotonic() - restored_at

@@ -13,6 +13,7 @@ import time
 
 from harness.case import log_event, require_condition, run_case, wait_until
 from harness.sites.gateway import GatewaySite
+from harness.tlv import encode_element, encode_number
 from harness.video import create_grey_video
 from harness.web_clients import ChannelClient
 
@@ -21,14 +22,6 @@ POLES = [f"p{number}" for number in range(1, 8)]
 CLIP_COUNT = 10
 SOCKET_COUNT = 4
 INTERESTS_PER_SECOND = 2000
-
-
-def encode_element(element_type, value):
-    return bytes([element_type, len(value)]) + value
-
-
-def encode_number(number):
-    return number.to_bytes(next(size for size in (1, 2, 4, 8) if number < 256**size), "big")
 
 
 def send_interests(site, version, is_sending):

@@ -5,7 +5,6 @@ Two cameras publish one name. Expected once the first is back: a playlist that h
 unchanged, and a new player of NAME/v=FIRST gets the running feed.
 AREA: gateway. --control leaves out the outage.
 """
-import subprocess
 import time
 
 from harness.case import log_event, run_case
@@ -39,20 +38,11 @@ def detect_fault(checkout, is_control):
 
         live_uri = fetch_variant_uri()
         poll_playlist(live_uri, 2)
-        address = "127.0.1.99" if is_control else site.get_address("camera")
-        subprocess.run(
-            ["/usr/sbin/nft", "-f", "-"],
-            check=True,
-            text=True,
-            input=(
-                "table inet cut { chain input { type filter hook input priority 0;\nip saddr"
-                f" {address} udp dport 6363 drop; ip daddr {address} udp dport 6363 drop; }}\n}}\n"
-            ),
-        )
+        site.partition_nodes(*([] if is_control else ["camera"]))
         poll_playlist(live_uri, 20)
         outage_uri = fetch_variant_uri()
         before = poll_playlist(outage_uri, 0)
-        subprocess.run(["/usr/sbin/nft", "delete table inet cut"], check=True)
+        site.heal_partitions()
         after = poll_playlist(outage_uri, 40)
         latest = poll_playlist(fetch_variant_uri(), 0)
         published_count = site.describe_stream("p1", name)["published_segment_count"]

@@ -5,36 +5,23 @@ The first camera lost power, so the poles measure the length. The viewer's pole 
 Expected: every segment in order, and then the end.
 AREA: gateway. --control stops the first `publish` with SIGINT.
 """
-import io
-import json
 import signal
-import socket
-import subprocess
 import threading
 import time
 
 from harness.case import log_event, require_condition, run_case
+from harness.local_clients import ControlClient
 from harness.sites.gateway import GatewaySite
 from harness.video import create_grey_video
 
 FEED = "/h/live"
 
 
-def read_element(stream):
-    _, length = stream.read(2)
-    if length >= 253:
-        length = int.from_bytes(stream.read(2 << (length - 253)), "big")
-    return stream.read(length)
-
-
 def record_session(node, name, headers):
-    header = json.dumps({"protocol": 1, "method": "play_session", "name": name}).encode()
-    with socket.socket(socket.AF_UNIX) as connection:
-        connection.connect(f"{node}.sock")
-        connection.sendall(bytes([128, len(header) + 2, 129, len(header)]) + header)
-        stream = connection.makefile("rb")
+    with ControlClient(node, timeout_s=None) as client:
+        client.send_request("play_session", name=name)
         while not headers or not {"result", "error"} & headers[-1].keys():
-            headers.append(json.loads(read_element(io.BytesIO(read_element(stream)))))
+            headers.append(client.read_message()[0])
 
 
 def detect_fault(checkout, is_control):
@@ -59,18 +46,9 @@ def detect_fault(checkout, is_control):
         )
         thread.start()
         time.sleep(4)
-        address = site.get_address("p1")
-        subprocess.run(
-            ["/usr/sbin/nft", "-f", "-"],
-            check=True,
-            text=True,
-            input=(
-                "table inet cut { chain input { type filter hook input priority 0;\nip saddr"
-                f" {address} udp dport 6363 drop; ip daddr {address} udp dport 6363 drop; }}\n}}\n"
-            ),
-        )
+        site.partition_nodes("p1")
         time.sleep(32)
-        subprocess.run(["/usr/sbin/nft", "delete table inet cut"], check=True)
+        site.heal_partitions()
         thread.join(40)
         numbers = [header["segment"] for header in headers if "segment" in header]
         log_event(numbers, headers[-1])

@@ -14,6 +14,10 @@ def mount_filesystem(directory, *arguments):
     subprocess.run(["mount", *arguments, os.path.abspath(directory)], check=True)
 
 
+def mount_tmpfs(directory, size_mb):
+    mount_filesystem(directory, "-t", "tmpfs", "-o", f"size={size_mb}m", "tmpfs")
+
+
 class LoopDisk:
     """An ext4 file system in a loop-mounted image, whose unsynced writes can be dropped."""
 

@@ -53,7 +53,9 @@ class ControlClient(LocalClient):
         require_condition("result" in reply, f"{method} failed: {reply}")
         return reply["result"]
 
-    def start_publication(self, name, kind, layer_kbps=LAYER_KBPS, retention_s=None):
+    def start_publication(
+        self, name, kind, layer_kbps=LAYER_KBPS, retention_s=None, media_parameters=()
+    ):
         description = dict(
             name=name,
             version=0,
@@ -66,7 +68,7 @@ class ControlClient(LocalClient):
             duration=0,
             published_at=0,
             retain_until=None,
-            media_parameters=[],
+            media_parameters=media_parameters,
             cut=None,
         )
         self.get_result("start_publication", description=description, retention=retention_s)
@@ -81,6 +83,14 @@ class NdnClient(LocalClient):
         self.connection.sendall(
             encode_element(5, encode_name(uri) + selectors + encode_element(10, os.urandom(4)))
         )
+
+    def register_prefix(self, prefix):
+        ((_, components),) = read_elements(io.BytesIO(encode_name("/localhost/nfd/rib/register")))
+        components += encode_element(8, encode_element(104, encode_name(prefix)))
+        self.connection.sendall(
+            encode_element(5, encode_element(7, components) + encode_element(10, os.urandom(4)))
+        )
+        require_condition(self.read_reply()[0] == "data", "rib/register has no response")
 
     def read_reply(self):
         """Returns ("data", fields by type), ("nack", reason) or ("timeout", None)."""

@@ -180,10 +180,14 @@ class Site(contextlib.AbstractContextManager):
                 lambda: self.get_status(node).get("is_ready"), 30, f"is_ready on {node}"
             )
 
+    def take_daemon(self, node):
+        """Returns the process that stop_nodes() is about to signal."""
+        return self.daemons[node]
+
     def stop_nodes(self, *nodes, signal_number=None):
         """Returns the exit status of each of `nodes`."""
         signal_number = signal.Signals(signal_number or self.stop_signal)
-        daemons = [self.daemons[node] for node in nodes]
+        daemons = [self.take_daemon(node) for node in nodes]
         for daemon in daemons:
             daemon.send_signal(signal_number)
         statuses = [daemon.wait(60) for daemon in daemons]
@@ -332,6 +336,6 @@ class Site(contextlib.AbstractContextManager):
     def get_gateway_url(self, node):
         return f"http://{self.get_gateway_host(node)}:{HTTP_PORT}"
 
-    def fetch_path(self, node, path, headers=None, **options):
+    def fetch_path(self, node, path, headers=None, timeout_s=None, **options):
         host = self.get_gateway_host(node)
-        return send_http_request(host, path, self.http_timeout_s, headers, **options)
+        return send_http_request(host, path, timeout_s or self.http_timeout_s, headers, **options)

@@ -4,8 +4,6 @@ still exits 0.
 The camera's daemon is stopped for 50 s. It restarts, and is killed while it takes the backlog.
 With --control, it gets SIGTERM instead. TMPDIR must be on a disk, not on a tmpfs.
 """
-import socket
-import json
 import os
 import signal
 import time
@@ -23,20 +21,9 @@ from harness.video import (
 DURATION_S, DOWNTIME_S, CRASH_SEGMENT_COUNT = 66, 50, 22
 
 
-def count_appended_segments(socket_path):
-    """Returns the length of the longest publication. `ridgecast status` starts too slowly for
-    this."""
-    header = json.dumps({"protocol": 1, "method": "get_status"}).encode()
-    with socket.socket(socket.AF_UNIX) as connection, connection.makefile("rb") as reply:
-        connection.connect(socket_path)
-        connection.sendall(bytes([128, len(header) + 2, 129, len(header)]) + header)
-        for _ in range(2):  # The lengths of the message and of its header element.
-            size = reply.read(2)[1]
-            size = size if size < 253 else int.from_bytes(reply.read(2 ** (size - 252)), "big")
-        return max(
-            status["segment_count"]
-            for status in json.loads(reply.read(size))["result"]["publications"]
-        )
+def count_appended_segments(site):
+    """Returns the length of the camera's longest publication."""
+    return max(status["segment_count"] for status in site.list_publications("camera"))
 
 
 def detect_fault(checkout, is_control):
@@ -71,7 +58,7 @@ def detect_fault(checkout, is_control):
         wait_for_condition(lambda: os.path.exists("camera.sock"), interval_s=0.01)
         time.sleep(0.05)
         wait_for_condition(
-            lambda: count_appended_segments("camera.sock") >= CRASH_SEGMENT_COUNT, interval_s=0.002
+            lambda: count_appended_segments(site) >= CRASH_SEGMENT_COUNT, interval_s=0.002
         )
         site.stop_nodes("camera", signal_number=signal.SIGTERM if is_control else signal.SIGKILL)
         site.start_nodes("camera")

@@ -3,18 +3,36 @@
 import contextlib
 import os
 import sqlite3
+import struct
 
-from ..case import read_lines, wait_for_condition
-from ..disks import mount_filesystem
+from ..case import read_lines, require_condition, wait_for_condition
 from ..site import Site
 
 LAYER_COUNT = 4
 
 
-class CustodySite(Site):
-    def mount_tmpfs(self, node, size_mb):
-        mount_filesystem(node, "-t", "tmpfs", "-o", f"size={size_mb}m", "tmpfs")
+def damage_index_page(node, is_root):
+    """Zeroes the root or the first leaf of the index, and returns how many entries it had."""
+    with contextlib.closing(sqlite3.connect(f"file:{node}/store.db?mode=ro", uri=True)) as database:
+        (page_size,) = database.execute("PRAGMA page_size").fetchone()
+        (number,) = database.execute(
+            "SELECT rootpage FROM sqlite_schema WHERE name = 'entries'"
+        ).fetchone()
+    with open(f"{node}/store.db", "r+b") as file:
+        file.seek((number - 1) * page_size)
+        page = file.read(page_size)
+        require_condition(page[0] == 2, "the root is an interior page")
+        if not is_root:
+            (cell_offset,) = struct.unpack_from(">H", page, 12)
+            (number,) = struct.unpack_from(">I", page, cell_offset)
+            file.seek((number - 1) * page_size)
+            page = file.read(page_size)
+        file.seek((number - 1) * page_size)
+        file.write(bytes(page_size))
+    return struct.unpack_from(">H", page, 3)[0]
 
+
+class CustodySite(Site):
     def inject_disk_fault(self, node, system_calls, fault, is_main_thread_exempt=False):
         """Applies the strace injection `fault` to `system_calls` of `node`, and returns the tracer.
 

@@ -17,7 +17,7 @@ class DirectorySite(Site):
     def __init__(self, checkout, nodes, links=None, settings=None):
         super().__init__(checkout, nodes, links, settings)
         # A stopped node is silent, as on a radio link: no "port unreachable" answers for it.
-        set_input_rules("icmp", "ip protocol icmp drop")
+        set_input_rules("silence", "ip protocol icmp drop")
 
     def list_default_links(self):
         return [link for link in super().list_default_links() if set(link) & set(self.poles)]

@@ -144,6 +144,12 @@ class FleetSite(Site):
         labels = {entry["id"]: entry["label"] for entry in site["poles"] + site["cameras"]}
         return [(labels.get(alert["pole"]), alert["cause"]) for alert in site["alerts"]]
 
+    def wait_for_mapped_feed(self, node, name):
+        require_condition(
+            wait_until(lambda: name in self.fetch_as_operator(node, "/api/operator/site").decode()),
+            f"the map on {node} lacks {name}",
+        )
+
     def publish_site_time(self, node, site_time):
         """Signs `site_time` for the site prefix /h, and calls `publish_record` on `node`."""
         certificate = base64.b64decode((self.directory / "keys/site.cert").read_text())

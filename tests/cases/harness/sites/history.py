@@ -4,6 +4,7 @@ import contextlib
 import json
 import shutil
 import subprocess
+import time
 
 from ..case import require_condition, wait_until
 from ..site import Site
@@ -31,12 +32,14 @@ class HistorySite(Site):
             with contextlib.suppress(FileNotFoundError):
                 shutil.copy(self.get_log_path(node), self.log_directory)
 
-    def stop_nodes(self, *nodes, **options):
-        """Also removes `nodes` from `daemons`, which then has only the running ones."""
-        statuses = super().stop_nodes(*nodes, **options)
-        for node in nodes:
-            del self.daemons[node]
-        return statuses
+    def prepare_config(self, node):
+        with open(self.get_log_path(node), "a") as log:
+            print(f"--- start at monotonic time {time.monotonic():.1f}", file=log)
+        return super().prepare_config(node)
+
+    def take_daemon(self, node):
+        """`daemons` has only the nodes that should be running, so an exit there is a crash."""
+        return self.daemons.pop(node)
 
     def finish_cli(self, process, is_quiet=False, timeout_s=None):
         """Also sets `result`, the JSON output, and `has_timed_out`. A timeout kills `process`."""
