@@ -22,9 +22,9 @@ TUNNEL_PORT = 6363
 SITE_INDEXES = itertools.count()
 
 
-def format_table(name, **keys):
-    """Returns one element of the TOML array of tables `name`."""
-    return f"[[{name}]]\n" + "".join(f"{key} = {json.dumps(keys[key])}\n" for key in keys)
+def format_table(table_name, **keys):
+    """Returns one element of the TOML array of tables `table_name`."""
+    return f"[[{table_name}]]\n" + "".join(f"{key} = {json.dumps(keys[key])}\n" for key in keys)
 
 
 def list_notices(process):
