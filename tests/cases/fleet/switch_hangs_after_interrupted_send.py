@@ -16,7 +16,9 @@ def detect_fault(checkout, is_control):
         package = site.build_package(checkout, "ridgecastd.deb")
         site.start_nodes()
         site.wait_for_routes("operator-pc", 3)
-        send = site.spawn_cli("operator-pc", "fleet", "send", "--package", package)
+        send = site.spawn_cli(
+            "operator-pc", "fleet", "send", "--package", package, stderr=subprocess.PIPE, text=True
+        )
         marker = "Staging" if is_control else "Signing"
         require_condition(
             any(marker in line for line in send.stderr), f"send did not print {marker}"
