@@ -79,17 +79,10 @@ class HttpConnection final : public Connection, public Exchange {
   }
 
   void read_request() {
-    const ServerLimits& limits = get_context().limits;
     // A proxy reuses its connection for other clients.
     if (get_peer().is_own_host) set_forwarded_address(std::nullopt);
-    parser_.emplace();
-    parser_->header_limit(limits.max_header_bytes);
-    parser_->body_limit(limits.max_body_bytes);
-    stream_.next_layer().expires_after(limits.request_timeout);
-    beast::http::async_read_header(stream_, input_, *parser_,
-                                   bind_handler([this](const error_code& error) {
-                                     error || parser_->is_done() ? on_read(error) : request_body();
-                                   }));
+    stream_.next_layer().expires_after(get_context().limits.request_timeout);
+    read_header();
   }
 
   const Request& get_request() const override { return request_; }
@@ -143,6 +136,18 @@ class HttpConnection final : public Connection, public Exchange {
     stream_.start_tls(certificates_->create_session(), bind_handler(on_handshake));
   }
 
+  /// Keeps the deadline that read_request() has set.
+  void read_header() {
+    const ServerLimits& limits = get_context().limits;
+    parser_.emplace();
+    parser_->header_limit(limits.max_header_bytes);
+    parser_->body_limit(limits.max_body_bytes);
+    beast::http::async_read_header(stream_, input_, *parser_,
+                                   bind_handler([this](const error_code& error) {
+                                     error || parser_->is_done() ? on_read(error) : request_body();
+                                   }));
+  }
+
   /// RFC 9110, section 10.1.1: a client may wait for an interim response before it sends its body.
   void request_body() {
     static constexpr std::string_view kContinue = "HTTP/1.1 100 Continue\r\n\r\n";
@@ -163,7 +168,7 @@ class HttpConnection final : public Connection, public Exchange {
   void on_read(const error_code& error) {
     get_context().loop.call_node([this] { operations_.clear(); });
     using Error = beast::http::error;
-    if (error == Error::bad_method && skip_empty_line()) return read_request();
+    if (error == Error::bad_method && skip_empty_line()) return read_header();
     if (error == Error::header_limit || error == Error::buffer_overflow)
       return reject_request(431, "the header is too large");
     if (error == Error::body_limit) return reject_request(413, "the body is too large");

@@ -381,6 +381,20 @@ TEST_F(ServerTest, ClosesAConnectionWhoseRequestIsIncomplete) {
   EXPECT_EQ(read_until_closed(send_request("GET / HT")), "");
 }
 
+TEST_F(ServerTest, EmptyLinesDoNotRenewTheRequestTimeout) {
+  start_server({.request_timeout = 200ms});
+  tcp::socket socket = send_request("\r\n\r\n");
+  // The lines go on until the server has closed the connection, which makes a write fail.
+  boost::system::error_code error;
+  Timer write_timer(loop.get_scheduler(), [&] {
+    write(socket, boost::asio::buffer("\r\n\r\n", 4), error);
+    write_timer.start_after(10ms);
+  });
+  write_timer.start_after(0s);
+  run_until([&] { return error.failed() && server->get_connection_count() == 0; });
+  EXPECT_EQ(counters.get_value("drop.gateway_malformed_request"), 0);
+}
+
 TEST_F(ServerTest, ClosesAConnectionWhoseClientDoesNotRead) {
   start_server({.response_timeout = 50ms});
   const tcp::socket socket = send_request("GET /large HTTP/1.1\r\n\r\n");
