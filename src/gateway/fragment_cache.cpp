@@ -5,19 +5,23 @@
 
 namespace ridgecast::gateway {
 
-Result<Fragment> FragmentCache::get_fragment(const Segment& segment, SegmentNumber timeline_index) {
+Result<Fragment> FragmentCache::get_fragment(const Segment& segment, SegmentNumber timeline_index,
+                                             bool is_padded) {
   const SegmentKey key = segment.manifest->key;
-  if (const auto* found = find_fragment(key, timeline_index, segment.layers.size())) return *found;
+  if (const auto* found = find_fragment(key, timeline_index, segment.layers.size(), is_padded))
+    return *found;
   evict_unused_entries();
   const std::size_t layer_count = used_bytes_ < capacity_bytes_ ? segment.layers.size() : 1;
-  if (const auto* found = find_fragment(key, timeline_index, layer_count)) return *found;
+  if (const auto* found = find_fragment(key, timeline_index, layer_count, is_padded)) return *found;
 
   std::vector<Bytes> payloads;
   while (payloads.size() < layer_count)
     payloads.push_back(assemble_layer(segment, payloads.size()));
-  return media::build_media_segment(payloads, timeline_index).map([&](Bytes bytes) {
+  return media::build_media_segment(payloads, timeline_index, is_padded).map([&](Bytes bytes) {
     media::append_signed_packets(bytes, segment.manifest->packet);
-    return insert_fragment(key, timeline_index, layer_count, std::move(bytes));
+    return insert_fragment(
+        key, timeline_index, layer_count, std::move(bytes),
+        media::is_short_segment(payloads.front()) ? std::optional(is_padded) : std::nullopt);
   });
 }
 
@@ -31,18 +35,22 @@ Result<Fragment> FragmentCache::get_sound_fragment(const Segment& segment,
 }
 
 Fragment FragmentCache::insert_fragment(SegmentKey key, SegmentNumber timeline_index,
-                                        std::size_t layer_count, Bytes bytes) {
+                                        std::size_t layer_count, Bytes bytes,
+                                        std::optional<bool> is_padded) {
   used_bytes_ += bytes.size();
-  entries_.push_back(
-      {key, timeline_index, {std::make_shared<const Bytes>(std::move(bytes)), layer_count}});
+  entries_.push_back({key,
+                      timeline_index,
+                      is_padded,
+                      {std::make_shared<const Bytes>(std::move(bytes)), layer_count}});
   return entries_.back().fragment;
 }
 
 const Fragment* FragmentCache::find_fragment(SegmentKey key, SegmentNumber timeline_index,
-                                             std::size_t layer_count) const {
+                                             std::size_t layer_count, bool is_padded) const {
   const auto found = std::ranges::find_if(entries_, [&](const Entry& entry) {
     return entry.key == key && entry.timeline_index == timeline_index &&
-           entry.fragment.layer_count == layer_count;
+           entry.fragment.layer_count == layer_count &&
+           entry.is_padded.value_or(is_padded) == is_padded;
   });
   return found == entries_.end() ? nullptr : &found->fragment;
 }

@@ -20,8 +20,9 @@ class FragmentCache {
 
   /// Returns `segment` with timestamps from `timeline_index` x 2 s. While unfinished responses
   /// hold the whole capacity, a new fragment has the base layer alone, which bounds the memory
-  /// that slow clients can hold.
-  Result<Fragment> get_fragment(const Segment& segment, SegmentNumber timeline_index);
+  /// that slow clients can hold. See media::build_media_segment() for `is_padded`.
+  Result<Fragment> get_fragment(const Segment& segment, SegmentNumber timeline_index,
+                                bool is_padded = false);
   /// Returns a fragment with no video, whose layer count is 0.
   Result<Fragment> get_sound_fragment(const Segment& segment, SegmentNumber timeline_index);
 
@@ -29,12 +30,14 @@ class FragmentCache {
   struct Entry {
     SegmentKey key;
     SegmentNumber timeline_index = 0;
+    /// Absent if the segment needs no padding, so that the fragment serves either request.
+    std::optional<bool> is_padded;
     Fragment fragment;
   };
   const Fragment* find_fragment(SegmentKey key, SegmentNumber timeline_index,
-                                std::size_t layer_count) const;
+                                std::size_t layer_count, bool is_padded = false) const;
   Fragment insert_fragment(SegmentKey key, SegmentNumber timeline_index, std::size_t layer_count,
-                           Bytes bytes);
+                           Bytes bytes, std::optional<bool> is_padded = {});
   void evict_unused_entries();
 
   std::size_t capacity_bytes_;

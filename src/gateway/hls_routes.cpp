@@ -23,8 +23,9 @@ http::Response create_mp4_response(Bytes bytes, std::string cache_control) {
           .cache_control = std::move(cache_control)};
 }
 
-http::Response create_playlist_response(std::string_view playlist) {
-  return {.content_type = "application/vnd.apple.mpegurl", .body = http::create_body(playlist)};
+void send_playlist(http::Exchange& exchange, std::string_view playlist) {
+  exchange.send_response(create_compressed_response(exchange.get_request(),
+                                                    "application/vnd.apple.mpegurl", playlist));
 }
 
 bool is_vlc(std::string_view user_agent) {
@@ -98,8 +99,7 @@ void serve_multivariant_playlist(http::Exchange& exchange, const ndn::Name& name
     uri += fmt::format("&start={}&end={}", playback_start,
                        std::min(*stream.segment_count, options->end_segment));
   }
-  exchange.send_response(
-      create_playlist_response(build_multivariant_playlist(stream, parameters, layer_count, uri)));
+  send_playlist(exchange, build_multivariant_playlist(stream, parameters, layer_count, uri));
 }
 
 }  // namespace
@@ -205,11 +205,9 @@ void HlsRoutes::serve_media_playlist(http::Exchange& exchange, const ndn::Name& 
                                  fmt::format("from must be a version number, not '{}'", *from)});
   }
   if (live_playlists_.is_live_request(request)) {
-    const auto send_playlist = [&exchange](const std::string& playlist) {
-      exchange.send_response(create_playlist_response(playlist));
-    };
-    return exchange.hold_operation(
-        live_playlists_.build_playlist(std::move(request), on_success(exchange, send_playlist)));
+    return exchange.hold_operation(live_playlists_.build_playlist(
+        std::move(request),
+        on_success(exchange, std::bind_front(send_playlist, std::ref(exchange)))));
   }
   serve_recording(exchange, stream, *options, std::nullopt);
 }
@@ -225,15 +223,15 @@ void HlsRoutes::serve_recording(http::Exchange& exchange, const StreamPtr& strea
                                              kMaxPlaylistSegmentCount)});
   }
   if (options.end_segment <= stream->segment_count)
-    return exchange.send_response(create_playlist_response(build_vod_playlist(stream, options)));
+    return send_playlist(exchange, build_vod_playlist(stream, options));
   check_end(exchange, stream, [=, this, &exchange](bool is_confirmed) {
     const Duration duration = stream->duration - kSegmentDuration * options.first_segment;
     if (!is_confirmed && opened_s &&
         measure_playlist_age(stream->id, *opened_s) > duration + kUnknownEndTimeout)
       return send_error(exchange, make_unknown_end_error(*stream));
-    exchange.send_response(create_playlist_response(
-        is_confirmed && !opened_s ? build_vod_playlist(stream, options)
-                                  : build_event_playlist(stream, options, is_confirmed)));
+    send_playlist(exchange, is_confirmed && !opened_s
+                                ? build_vod_playlist(stream, options)
+                                : build_event_playlist(stream, options, is_confirmed));
   });
 }
 

@@ -18,9 +18,11 @@ class HlsSessions::Session final : public audience::AudienceMember {
   Session(const Scheduler& scheduler, std::uint64_t client_key, audience::StageId stage)
       : scheduler_(scheduler), client_key_(client_key), state_{.sample = {stage}} {}
 
-  void begin_wait() {
+  /// Returns true if `key` follows that of the previous call.
+  bool begin_wait(SegmentKey key) {
     update_state();
     ++pending_count_;
+    return std::exchange(next_key_, SegmentKey{key.stream, key.segment + 1}) == key;
   }
   void end_wait(bool has_segment) {
     update_state();
@@ -80,12 +82,14 @@ class HlsSessions::Session final : public audience::AudienceMember {
   State state_;
   TimePoint updated_at_ = scheduler_.now();
   TimePoint idle_since_;
+  std::optional<SegmentKey> next_key_;
   unsigned pending_count_ = 0;
 };
 
-HlsSessions::SegmentRequest::SegmentRequest(std::shared_ptr<Session> session, Scheduler& scheduler)
+HlsSessions::SegmentRequest::SegmentRequest(std::shared_ptr<Session> session, Scheduler& scheduler,
+                                            SegmentKey key)
     : session_(std::move(session)), timer_(scheduler, [this] { poll_delivery(); }) {
-  if (session_) session_->begin_wait();
+  if (session_) is_continuation_ = session_->begin_wait(key);
 }
 
 HlsSessions::SegmentRequest::~SegmentRequest() { end_wait(); }
@@ -117,17 +121,19 @@ HlsSessions::HlsSessions(Scheduler& scheduler, audience::AudienceLedger& ledger)
 HlsSessions::~HlsSessions() = default;
 
 std::unique_ptr<HlsSessions::SegmentRequest> HlsSessions::begin_request(std::uint64_t client_key,
-                                                                        const Stream& stream) {
+                                                                        const Stream& stream,
+                                                                        SegmentNumber segment) {
+  const SegmentKey segment_key{stream.id, segment};
   const std::pair key(client_key, compute_stream_id(stream.name, 0));
   if (sessions_.size() >= kMaxHlsSessionCount && !sessions_.contains(key))
-    return std::make_unique<SegmentRequest>(nullptr, scheduler_);
+    return std::make_unique<SegmentRequest>(nullptr, scheduler_, segment_key);
   std::shared_ptr<Session>& session = sessions_[key];
   if (!session) {
     session = std::make_shared<Session>(scheduler_, client_key, audience::compute_stage_id(stream));
     ledger_.add_member(*session);
   }
   timer_.start_no_later_than(scheduler_.now() + kHlsSessionCheckInterval);
-  return std::make_unique<SegmentRequest>(session, scheduler_);
+  return std::make_unique<SegmentRequest>(session, scheduler_, segment_key);
 }
 
 void HlsSessions::end_idle_sessions() {

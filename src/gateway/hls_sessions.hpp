@@ -14,8 +14,11 @@ class HlsSessions {
   /// One segment request. Destruction ends its wait.
   class SegmentRequest {
    public:
-    SegmentRequest(std::shared_ptr<Session> session, Scheduler& scheduler);
+    SegmentRequest(std::shared_ptr<Session> session, Scheduler& scheduler, SegmentKey key);
     ~SegmentRequest();
+
+    /// Returns true if the player's previous request was for the preceding segment.
+    bool is_continuation() const { return is_continuation_; }
 
     /// The wait goes on until `is_delivered`, which is polled, returns true. `kbps` is the nominal
     /// rate of the response's video.
@@ -28,6 +31,7 @@ class HlsSessions {
 
     /// Null once the wait has ended, and for a session that is not counted.
     std::shared_ptr<Session> session_;
+    bool is_continuation_ = false;
     std::function<bool()> is_delivered_;
     Timer timer_;
   };
@@ -36,7 +40,8 @@ class HlsSessions {
   ~HlsSessions();
 
   /// The result must not outlive this object.
-  std::unique_ptr<SegmentRequest> begin_request(std::uint64_t client_key, const Stream& stream);
+  std::unique_ptr<SegmentRequest> begin_request(std::uint64_t client_key, const Stream& stream,
+                                                SegmentNumber segment);
 
  private:
   void end_idle_sessions();

@@ -29,9 +29,10 @@ Result<http::Body> MediaFiles::build_init_segment(const Stream& stream, bool is_
 }
 
 Result<Fragment> MediaFiles::get_fragment(const Segment& segment, SegmentNumber timeline_index,
-                                          bool is_sound_only) {
-  Result<Fragment> fragment = is_sound_only ? fragments_.get_sound_fragment(segment, timeline_index)
-                                            : fragments_.get_fragment(segment, timeline_index);
+                                          bool is_sound_only, bool is_padded) {
+  Result<Fragment> fragment = is_sound_only
+                                  ? fragments_.get_sound_fragment(segment, timeline_index)
+                                  : fragments_.get_fragment(segment, timeline_index, is_padded);
   if (fragment) counters_.increment(kSegmentCounterNames[fragment->layer_count]);
   return fragment;
 }

@@ -14,7 +14,7 @@ class MediaFiles {
   Result<http::Body> build_init_segment(const Stream& stream, bool is_sound_only) const;
   /// See FragmentCache. Each call counts as one segment served.
   Result<Fragment> get_fragment(const Segment& segment, SegmentNumber timeline_index,
-                                bool is_sound_only);
+                                bool is_sound_only, bool is_padded = false);
 
  private:
   Counters& counters_;

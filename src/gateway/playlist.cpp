@@ -14,6 +14,14 @@ using Period = Timeline::Period;
 constexpr std::string_view kPlaylistHeader =
     "#EXTM3U\n#EXT-X-VERSION:7\n#EXT-X-INDEPENDENT-SEGMENTS\n";
 
+/// The MP4 boxes, the superframe indices and the signed manifest of a segment.
+constexpr std::uint64_t kContainerKbps = 12;
+/// RFC 8216's peak rate is that of the densest 1 to 3 s of whole segments. A last segment of 1 s
+/// has a whole key frame, and any segment can make up for a small predecessor.
+constexpr double kPeakRateRatio = 1.5;
+
+enum class PlaylistKind : std::uint8_t { recording, timeline };
+
 Duration get_segment_duration(const Stream& stream, SegmentNumber segment) {
   const Duration remainder = stream.duration - segment * kSegmentDuration;
   const bool is_last = segment + 1 == stream.segment_count;
@@ -22,7 +30,10 @@ Duration get_segment_duration(const Stream& stream, SegmentNumber segment) {
 
 /// Appends the segments of `period` from media sequence number `first_sequence` on.
 void append_period(std::string& playlist, const Period& period, SegmentNumber first_sequence,
-                   unsigned max_layer_count) {
+                   unsigned max_layer_count, PlaylistKind kind) {
+  // Another version can follow a feed's last segment, at the next multiple of 2 s. A segment can be
+  // listed before it is known to be the last, and its entry must not change, so all are padded.
+  const bool is_padded = kind == PlaylistKind::timeline && period.stream->kind == StreamKind::live;
   const std::string directory = format_hls_path(period.stream->versioned_name, "");
   for (SegmentNumber sequence = std::max(first_sequence, period.first_sequence);
        sequence < period.get_end_sequence(); ++sequence) {
@@ -30,9 +41,11 @@ void append_period(std::string& playlist, const Period& period, SegmentNumber fi
     std::string query;
     if (sequence != segment) query += fmt::format("&at={}", sequence);
     if (max_layer_count < kMaxLayerCount) query += fmt::format("&layers={}", max_layer_count);
+    if (is_padded) query += "&pad=1";
     if (!query.empty()) query.front() = '?';
-    playlist += fmt::format("#EXTINF:{:.4g},\n{}{}.m4s{}\n",
-                            to_seconds(get_segment_duration(*period.stream, segment)), directory,
+    const Duration duration =
+        is_padded ? kSegmentDuration : get_segment_duration(*period.stream, segment);
+    playlist += fmt::format("#EXTINF:{:.4g},\n{}{}.m4s{}\n", to_seconds(duration), directory,
                             segment, query);
   }
 }
@@ -41,13 +54,13 @@ void append_period(std::string& playlist, const Period& period, SegmentNumber fi
 /// timestamps are continuous, and each VP9 key frame declares its picture size.
 std::string format_playlist(const ndn::Name& name, const std::deque<Period>& periods,
                             SegmentNumber first_sequence, unsigned max_layer_count,
-                            std::string_view type_tag, bool has_ended) {
+                            PlaylistKind kind, std::string_view type_tag, bool has_ended) {
   std::string playlist = fmt::format(
       "{}#EXT-X-TARGETDURATION:{}\n{}#EXT-X-MEDIA-SEQUENCE:{}\n#EXT-X-MAP:URI=\"{}\"\n",
       kPlaylistHeader, kSegmentDuration / 1s, type_tag,
       std::max(first_sequence, periods.front().first_sequence), format_hls_path(name, "init.mp4"));
   for (const Period& period : periods)
-    append_period(playlist, period, first_sequence, max_layer_count);
+    append_period(playlist, period, first_sequence, max_layer_count, kind);
   if (has_ended) playlist += "#EXT-X-ENDLIST\n";
   return playlist;
 }
@@ -74,9 +87,12 @@ std::string build_multivariant_playlist(const Stream& stream,
   };
   const auto rates = take_layers(stream.layer_kbps);
   const media::FrameSize size = take_layers(parameters.layer_sizes).back();
+  const std::uint64_t mean_rate =
+      1000 * std::accumulate(rates.begin(), rates.end(), kContainerKbps);
   return fmt::format(
-      "{}#EXT-X-STREAM-INF:BANDWIDTH={},CODECS=\"{}\",RESOLUTION={}x{},FRAME-RATE={}\n{}\n",
-      kPlaylistHeader, 1000 * std::accumulate(rates.begin(), rates.end(), std::uint64_t{0}),
+      "{}#EXT-X-STREAM-INF:BANDWIDTH={:.0f},AVERAGE-BANDWIDTH={},CODECS=\"{}\","
+      "RESOLUTION={}x{},FRAME-RATE={}\n{}\n",
+      kPlaylistHeader, kPeakRateRatio * mean_rate, mean_rate,
       media::format_mp4_codecs(take_layers(parameters.layer_sizes)), size.width, size.height,
       media::kFrameRate, media_uri);
 }
@@ -85,7 +101,7 @@ std::string build_vod_playlist(const StreamPtr& stream, const PlaylistOptions& o
   const SegmentNumber end_segment =
       std::min(stream->segment_count.value_or(0), options.end_segment);
   return format_playlist(stream->versioned_name, {{.stream = stream, .end_segment = end_segment}},
-                         options.first_segment, options.max_layer_count,
+                         options.first_segment, options.max_layer_count, PlaylistKind::recording,
                          format_type_tag(*stream, options, "VOD"), /*has_ended=*/true);
 }
 
@@ -94,7 +110,7 @@ std::string build_event_playlist(const StreamPtr& stream, const PlaylistOptions&
   return format_playlist(
       stream->versioned_name,
       {{.stream = stream, .end_segment = stream->segment_count.value_or(0)}}, options.first_segment,
-      options.max_layer_count,
+      options.max_layer_count, PlaylistKind::recording,
       format_type_tag(*stream, options, "EVENT") + "#EXT-X-START:TIME-OFFSET=0\n", has_ended);
 }
 
@@ -167,7 +183,8 @@ std::string Timeline::build_playlist(const ndn::Name& name, const PlaylistOption
     first_sequence = std::max(first_sequence, last_skip_sequence_) + skipped_count_;
     for (Period& period : periods) period.first_sequence += skipped_count_;
   }
-  return format_playlist(name, periods, first_sequence, options.max_layer_count, "", has_ended_);
+  return format_playlist(name, periods, first_sequence, options.max_layer_count,
+                         PlaylistKind::timeline, "", has_ended_);
 }
 
 }  // namespace ridgecast::gateway

@@ -1,6 +1,8 @@
 #include "gateway/responses.hpp"
 
 #include <fmt/format.h>
+#define ZLIB_CONST
+#include <zlib.h>
 
 #include <charconv>
 
@@ -8,6 +10,27 @@
 
 namespace ridgecast::gateway {
 namespace {
+
+constexpr std::size_t kMaxUncompressedSize = 1024;
+
+Bytes compress_gzip(std::string_view text) {
+  constexpr int kGzipWindowBits = 16 + MAX_WBITS;
+  constexpr int kMemoryLevel = 8;
+  z_stream stream{.next_in = reinterpret_cast<const Bytef*>(text.data()),
+                  .avail_in = static_cast<uInt>(text.size())};
+  if (deflateInit2(&stream, Z_BEST_SPEED, Z_DEFLATED, kGzipWindowBits, kMemoryLevel,
+                   Z_DEFAULT_STRATEGY) != Z_OK)
+    throw std::bad_alloc();
+  const std::unique_ptr<z_stream, decltype(&deflateEnd)> guard(&stream, deflateEnd);
+  Bytes bytes(deflateBound(&stream, text.size()));
+  stream.next_out = bytes.data();
+  stream.avail_out = bytes.size();
+  // With deflateBound() bytes of output, one call completes the stream.
+  deflate(&stream, Z_FINISH);
+  bytes.resize(stream.total_out);
+  bytes.shrink_to_fit();
+  return bytes;
+}
 
 unsigned get_http_status(ErrorCode code) {
   switch (code) {
@@ -30,6 +53,15 @@ unsigned get_http_status(ErrorCode code) {
 
 http::Response create_json_response(const nlohmann::json& json) {
   return {.content_type = "application/json", .body = http::create_body(format_json(json))};
+}
+
+http::Response create_compressed_response(const http::Request& request, std::string content_type,
+                                          std::string_view text) {
+  if (!request.accepts_gzip || text.size() <= kMaxUncompressedSize)
+    return {.content_type = std::move(content_type), .body = http::create_body(text)};
+  return {.content_type = std::move(content_type),
+          .body = std::make_shared<const Bytes>(compress_gzip(text)),
+          .headers = {{"Content-Encoding", "gzip"}, {"Vary", "Accept-Encoding"}}};
 }
 
 http::Response create_redirect(const std::string& url) {

@@ -12,6 +12,9 @@ namespace ridgecast::gateway {
 inline constexpr const char* kImmutableCacheControl = "max-age=31536000, immutable";
 
 http::Response create_json_response(const nlohmann::json& json);
+/// Uses gzip if `request` accepts it and `text` exceeds one packet.
+http::Response create_compressed_response(const http::Request& request, std::string content_type,
+                                          std::string_view text);
 /// The redirect is temporary and uncacheable, because it holds only on this network.
 http::Response create_redirect(const std::string& url);
 /// The body is {"error": {"code": ..., "message": ...}}.

@@ -13,9 +13,9 @@
 namespace ridgecast::gateway {
 namespace {
 
-struct SegmentQuery : PlayerRequest {
-  SegmentNumber timeline_index = 0;
-};
+/// How long FFmpeg's first segment waits for its enhancement layers. FFmpeg scales all of its
+/// output to the size of the first picture.
+constexpr Duration kFfmpegStartTimeout = 4s;
 
 struct SegmentOperation final : Operation {
   std::unique_ptr<HlsSessions::SegmentRequest> session_request;
@@ -39,6 +39,7 @@ Result<SegmentQuery> parse_segment_query(const http::Request& request, const Str
   SegmentQuery query{{.stream = stream, .segment = segment, .is_playing = true}};
   query.max_layer_count = reader.read_number("layers", 1, kMaxLayerCount).value_or(kMaxLayerCount);
   query.timeline_index = reader.read_number("at", 0, kMaxSegmentNumber).value_or(segment);
+  query.is_padded = reader.read_number("pad", 0, 1) == 1U;
   if (const auto wait_ms = reader.read_number("wait_ms", 0, kMaxRequestLifetime / 1ms)) {
     query.enhancement_timeout = *wait_ms * 1ms;
   }
@@ -81,12 +82,14 @@ void SegmentRoutes::serve_segment(http::Exchange& exchange, const StreamPtr& str
       .address_hash = hash_client_address(exchange.get_request())};
   auto operation = std::make_unique<SegmentOperation>();
   operation->session_request =
-      sessions_.begin_request(compute_client_key(exchange.get_request()), *stream);
+      sessions_.begin_request(compute_client_key(exchange.get_request()), *stream, query->segment);
+  if (!query->enhancement_timeout && exchange.get_request().user_agent.starts_with("Lavf") &&
+      !operation->session_request->is_continuation())
+    query->enhancement_timeout = kFfmpegStartTimeout;
   connection.send_response = [this, &exchange, &session_request = *operation->session_request,
                               query = *query](const PlayerResponse& answer) {
-    auto response = answer.segment.and_then([&](const Segment& segment) {
-      return build_response(query, query.timeline_index, segment);
-    });
+    auto response = answer.segment.and_then(
+        [&](const Segment& segment) { return build_response(query, segment); });
     if (!response) {
       session_request.record_error(response.error().code);
       return send_error(exchange, response.error(), answer.retry_after);
@@ -103,13 +106,12 @@ void SegmentRoutes::serve_segment(http::Exchange& exchange, const StreamPtr& str
   exchange.hold_operation(std::move(operation));
 }
 
-Result<http::Response> SegmentRoutes::build_response(const PlayerRequest& request,
-                                                     SegmentNumber timeline_index,
+Result<http::Response> SegmentRoutes::build_response(const SegmentQuery& query,
                                                      const Segment& segment) {
-  const Result<Fragment> fragment =
-      media_files_.get_fragment(segment, timeline_index, request.is_sound_only);
+  const Result<Fragment> fragment = media_files_.get_fragment(segment, query.timeline_index,
+                                                              query.is_sound_only, query.is_padded);
   if (!fragment) return tl::unexpected(fragment.error());
-  return http::Response{.content_type = request.is_sound_only ? "audio/mp4" : "video/mp4",
+  return http::Response{.content_type = query.is_sound_only ? "audio/mp4" : "video/mp4",
                         .body = fragment->body,
                         .headers = {{"Ridgecast-Layers", std::to_string(fragment->layer_count)},
                                     {"ETag", fmt::format("\"{}\"", fragment->layer_count)}}};

@@ -12,6 +12,12 @@ std::optional<cell::Client> describe_client(const http::Request& request);
 /// Returns nothing for a client on this device that no proxy names.
 std::optional<std::size_t> hash_client_address(const http::Request& request);
 
+/// What the URL of a segment asks for.
+struct SegmentQuery : PlayerRequest {
+  SegmentNumber timeline_index = 0;
+  bool is_padded = false;
+};
+
 /// Serves NUMBER.m4s and NUMBER.m4a.
 class SegmentRoutes {
  public:
@@ -21,8 +27,7 @@ class SegmentRoutes {
                      bool is_sound_only);
 
  private:
-  Result<http::Response> build_response(const PlayerRequest& request, SegmentNumber timeline_index,
-                                        const Segment& segment);
+  Result<http::Response> build_response(const SegmentQuery& query, const Segment& segment);
 
   MediaFiles& media_files_;
   PlayerService& players_;

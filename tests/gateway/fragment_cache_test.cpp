@@ -29,6 +29,18 @@ TEST(FragmentCacheTest, PlayersOnOneTimelineShareOneBody) {
             *cache.get_fragment(segment, 1).value().body);
 }
 
+TEST(FragmentCacheTest, OnlyAShortSegmentHasASeparatePaddedBody) {
+  const auto has_padded_body = [](const Segment& segment) {
+    FragmentCache cache(1 << 20);
+    return cache.get_fragment(segment, 0, /*is_padded=*/true).value().body !=
+           cache.get_fragment(segment, 0).value().body;
+  };
+  EXPECT_FALSE(has_padded_body(create_video_segment()));
+  std::vector payloads(kMaxLayerCount, media::encode_layer_payload({{media::build_inter_frame()}}));
+  payloads.front() = media::encode_layer_payload({{media::build_key_frame()}});
+  EXPECT_TRUE(has_padded_body(create_segment(payloads)));
+}
+
 TEST(FragmentCacheTest, OnlyBaseLayersAreBuiltWhileResponsesHoldTheCapacity) {
   FragmentCache cache(100);
   const Segment segment = create_video_segment();

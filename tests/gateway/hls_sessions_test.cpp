@@ -11,7 +11,7 @@ class HlsSessionsTest : public testing::Test {
  protected:
   /// The response leaves at once, and takes `transfer_time` to arrive.
   void fetch_segment(std::uint64_t client_key, Duration transfer_time) {
-    const auto request = sessions.begin_request(client_key, stream);
+    const auto request = sessions.begin_request(client_key, stream, 0);
     const TimePoint delivered_at = mesh.scheduler.now() + transfer_time;
     request->record_response(300, [&] { return mesh.scheduler.now() >= delivered_at; });
     mesh.run_for(std::max<Duration>(transfer_time, kSegmentDuration));
@@ -39,11 +39,18 @@ TEST_F(HlsSessionsTest, APlayerIsOneGoodSessionWhileItPlaysAndAfterItLeaves) {
   EXPECT_EQ(count_all().session_count, 0);
 }
 
+TEST_F(HlsSessionsTest, OnlyAPlayersNextSegmentIsAContinuation) {
+  EXPECT_FALSE(sessions.begin_request(1, stream, 0)->is_continuation());
+  EXPECT_TRUE(sessions.begin_request(1, stream, 1)->is_continuation());
+  EXPECT_FALSE(sessions.begin_request(2, stream, 2)->is_continuation());
+  EXPECT_FALSE(sessions.begin_request(1, stream, 0)->is_continuation());
+}
+
 TEST_F(HlsSessionsTest, SlowTransfersAndRefusalsMakeBadSessions) {
   fetch_segment(1, 3s);
   fetch_segment(2, 100ms);
   fetch_segment(2, 3s);
-  sessions.begin_request(3, stream)->record_error(ErrorCode::over_capacity);
+  sessions.begin_request(3, stream, 0)->record_error(ErrorCode::over_capacity);
   const audience::AudienceCounts counts = count_all();
   EXPECT_EQ(counts.session_count, 3);
   EXPECT_EQ(counts.good_count, 0);

@@ -139,7 +139,7 @@ TEST_F(LivePlaylistsTest, AnEndedPlaylistWithoutAFirstVersionListsTheWholeFeed) 
   follow_playlist(120s);
   camera->finish_feed();
   const std::string playlist = follow_playlist(8s);
-  EXPECT_THAT(playlist, testing::HasSubstr("/0.m4s\n"));
+  EXPECT_THAT(playlist, testing::HasSubstr("/0.m4s?pad=1\n"));
   EXPECT_THAT(playlist, testing::EndsWith("ENDLIST\n"));
 }
 

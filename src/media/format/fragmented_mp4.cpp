@@ -14,25 +14,33 @@ using namespace mp4;
 
 constexpr U32 kSegmentSeconds = kFramesPerSegment / kFrameRate;
 
-/// `data_offset` is the distance from the start of the moof box to the first of `samples`.
+/// `data_offset` is the distance from the start of the moof box to the first of `samples`. The
+/// last sample lasts as long as `extra_count` more.
 Bytes build_track_fragment(const Track& track, const std::vector<Bytes>& samples,
-                           SegmentNumber segment_index, U32 data_offset) {
+                           SegmentNumber segment_index, U32 data_offset, U32 extra_count = 0) {
   constexpr U32 kBaseIsMoofWithDefaultDurationAndFlags = 0x02'0028;
   constexpr U32 kHasOffsetFirstFlagsAndSizes = 0x00'0205;
+  constexpr U32 kHasDurations = 0x00'0100;
   if (samples.empty()) return {};
-  Bytes sizes;
-  for (const Bytes& sample : samples) ByteWriter(sizes).write_integer<U32>(sample.size());
-  return build_box(
-      "traf",
-      build_full_box("tfhd", {.flags = kBaseIsMoofWithDefaultDurationAndFlags}, track.id,
-                     track.sample_duration, track.sample_flags),
-      build_full_box("tfdt", {.version = 1},
-                     U64{segment_index} * kSegmentSeconds * track.timescale),
-      build_full_box("trun", {.flags = kHasOffsetFirstFlagsAndSizes},
-                     static_cast<U32>(samples.size()), data_offset, kSyncSampleFlags, sizes));
+  Bytes entries;
+  ByteWriter writer(entries);
+  for (const Bytes& sample : samples) {
+    const U32 count = &sample == &samples.back() ? 1 + extra_count : 1;
+    if (extra_count > 0) writer.write_integer<U32>(count * track.sample_duration);
+    writer.write_integer<U32>(sample.size());
+  }
+  const U32 run_flags = kHasOffsetFirstFlagsAndSizes | (extra_count > 0 ? kHasDurations : 0);
+  return build_box("traf",
+                   build_full_box("tfhd", {.flags = kBaseIsMoofWithDefaultDurationAndFlags},
+                                  track.id, track.sample_duration, track.sample_flags),
+                   build_full_box("tfdt", {.version = 1},
+                                  U64{segment_index} * kSegmentSeconds * track.timescale),
+                   build_full_box("trun", {.flags = run_flags}, static_cast<U32>(samples.size()),
+                                  data_offset, kSyncSampleFlags, entries));
 }
 
-Bytes build_fragment(const SegmentSamples& samples, SegmentNumber segment_index) {
+Bytes build_fragment(const SegmentSamples& samples, SegmentNumber segment_index,
+                     U32 held_frame_count = 0) {
   constexpr U32 kBoxHeaderSize = 8;
   Bytes data;
   ByteWriter writer(data);
@@ -41,11 +49,11 @@ Bytes build_fragment(const SegmentSamples& samples, SegmentNumber segment_index)
   for (const Bytes& packet : samples.audio_packets) writer.write_bytes(packet);
 
   const auto build_header = [&](U32 data_offset) {
-    return build_box(
-        "moof", build_full_box("mfhd", {}, U32{segment_index + 1}),
-        build_track_fragment(kVideoTrack, samples.video_frames, segment_index, data_offset),
-        build_track_fragment(kAudioTrack, samples.audio_packets, segment_index,
-                             data_offset + video_size));
+    return build_box("moof", build_full_box("mfhd", {}, U32{segment_index + 1}),
+                     build_track_fragment(kVideoTrack, samples.video_frames, segment_index,
+                                          data_offset, held_frame_count),
+                     build_track_fragment(kAudioTrack, samples.audio_packets, segment_index,
+                                          data_offset + video_size));
   };
   // The header's size does not depend on the offsets in it.
   return join_fields(build_header(build_header(0).size() + kBoxHeaderSize),
@@ -62,9 +70,20 @@ Bytes build_init_segment(const MediaParameters& parameters) {
   return build_movie_header(parameters.layer_sizes, /*has_audio=*/true);
 }
 
-Result<Bytes> build_media_segment(std::span<const Bytes> payloads, SegmentNumber segment_index) {
-  return reassemble_segment(payloads).map(
-      [&](const SegmentSamples& samples) { return build_fragment(samples, segment_index); });
+Result<Bytes> build_media_segment(std::span<const Bytes> payloads, SegmentNumber segment_index,
+                                  bool is_padded) {
+  return reassemble_segment(payloads).map([&](SegmentSamples samples) {
+    if (!is_padded) return build_fragment(samples, segment_index);
+    // RFC 6716: one stereo CELT frame of 20 ms whose silence flag is set.
+    samples.audio_packets.resize(kAudioPacketsPerSegment, Bytes{0xfc, 0xff, 0xfe});
+    return build_fragment(samples, segment_index, kFramesPerSegment - samples.video_frames.size());
+  });
+}
+
+bool is_short_segment(ByteSpan base_payload) {
+  const Result<SegmentSamples> base = decode_layer_payload(base_payload);
+  return base && (base->video_frames.size() < kFramesPerSegment ||
+                  base->audio_packets.size() < kAudioPacketsPerSegment);
 }
 
 Bytes build_sound_init_segment() { return build_movie_header({}, /*has_audio=*/true); }

@@ -12,8 +12,12 @@ std::string format_mp4_codecs(std::span<const FrameSize> layer_sizes);
 Bytes build_init_segment(const MediaParameters& parameters);
 
 /// Returns one fMP4 media segment, with video and audio, from the lowest `payloads.size()` layers.
-/// Both tracks start at exactly `segment_index` x 2 s.
-Result<Bytes> build_media_segment(std::span<const Bytes> payloads, SegmentNumber segment_index);
+/// Both tracks start at exactly `segment_index` x 2 s. With `is_padded`, both also last 2 s: a
+/// short segment holds its last picture, in silence.
+Result<Bytes> build_media_segment(std::span<const Bytes> payloads, SegmentNumber segment_index,
+                                  bool is_padded = false);
+/// Returns true if `is_padded` changes the segment whose base layer is `base_payload`.
+bool is_short_segment(ByteSpan base_payload);
 
 /// As the two functions above, but with the audio track alone.
 Bytes build_sound_init_segment();
