@@ -38,7 +38,11 @@ function StreamCard(props: StreamCardProps) {
       onClick={() => (tappedCard.value = { ...stream })}
     >
       <div class="thumbnail">
-        <Thumbnail stream={stream} isEnabled={!selectedName && isReachable} />
+        <Thumbnail
+          key={stream.versioned_name}
+          stream={stream}
+          isEnabled={!selectedName && isReachable}
+        />
         {isOnAir(stream) && <span class="badge live">LIVE</span>}
         {!isLive(stream) && (
           <span class="badge">{formatDuration(storedSeconds ?? stream.duration)}</span>

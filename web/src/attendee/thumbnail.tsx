@@ -34,10 +34,13 @@ async function drawThumbnail(canvas: HTMLCanvasElement, file: ArrayBuffer): Prom
   }
 }
 
-/** Loads only while it is on screen and `isEnabled`, because each thumbnail costs airtime. */
+/**
+ * Loads only while it is on screen and `isEnabled`, because each thumbnail costs airtime. An
+ * instance shows one version, so give it that name as its key.
+ */
 export function Thumbnail({ stream, isEnabled }: { stream: Stream; isEnabled: boolean }) {
   const canvasRef = useRef<HTMLCanvasElement>(null);
-  const loadedName = useRef<string>();
+  const isLoaded = useRef(false);
   useEffect(() => {
     if (!isEnabled) return;
     const canvas = canvasRef.current!;
@@ -51,7 +54,7 @@ export function Thumbnail({ stream, isEnabled }: { stream: Stream; isEnabled: bo
       if (!isActive || !canDecodeThumbnails()) return;
       try {
         await drawThumbnail(canvas, await fetchBytes(`/hls${stream.versioned_name}/thumbnail.mp4`));
-        loadedName.current = stream.versioned_name;
+        isLoaded.current = true;
         if (isLive(stream)) observeAfter(LIVE_REFRESH_MS);
       } catch {
         observeAfter(retryDelayMs);
@@ -63,13 +66,13 @@ export function Thumbnail({ stream, isEnabled }: { stream: Stream; isEnabled: bo
       observer.disconnect();
       taskQueue = taskQueue.then(loadThumbnail);
     });
-    if (loadedName.current !== stream.versioned_name) observer.observe(canvas);
+    if (!isLoaded.current) observer.observe(canvas);
     else if (isLive(stream)) observeAfter(LIVE_REFRESH_MS);
     return () => {
       isActive = false;
       clearTimeout(timer);
       observer.disconnect();
     };
-  }, [stream.versioned_name, isEnabled]);
+  }, [isEnabled]);
   return <canvas ref={canvasRef} />;
 }

@@ -1,6 +1,6 @@
 import "../common/base.css";
 import { render } from "preact";
-import { useEffect, useState } from "preact/hooks";
+import { useEffect, useLayoutEffect, useRef, useState } from "preact/hooks";
 import { hasErrorCode } from "../common/api";
 import { Header } from "../common/header";
 import { usePolling } from "../common/use_polling";
@@ -71,6 +71,13 @@ function Dashboard({ token }: { token: string }) {
   const [chosenId, setChosenId] = useState<string>();
   const [tab, setTab] = useState<(typeof TABS)[number]>("Alerts");
   const ageSeconds = useSiteAge(value);
+  // The panels share one scroll position, which would leave a pole's buttons in view without its name.
+  const aside = useRef<HTMLElement>(null);
+  useLayoutEffect(() => void aside.current?.scrollTo(0, 0), [tab]);
+  useLayoutEffect(
+    () => void aside.current?.querySelector(".details h2")?.scrollIntoView({ block: "nearest" }),
+    [chosenId],
+  );
   if (hasErrorCode(error, "unauthorized", "not_found")) return <SignIn message={error.message} />;
   const isOffline = error !== undefined || ageSeconds > MAX_SITE_AGE_SECONDS;
   const site = value && isOffline ? markSiteStale(value, ageSeconds) : value;
@@ -113,7 +120,7 @@ function Dashboard({ token }: { token: string }) {
             selectedId={node?.id}
             onSelect={setChosenId}
           />
-          <aside>
+          <aside ref={aside}>
             <AudiencePanel site={site} />
             {node && (
               <PoleDetails

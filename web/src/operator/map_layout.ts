@@ -8,7 +8,23 @@ const CAMERA_OFFSETS = Array.from({ length: 25 * 25 }, (_, index) => ({
   x: 10 * (index % 25) - 120,
   y: 10 * Math.floor(index / 25) - 120,
 })).sort((left, right) => Math.hypot(left.x, left.y) - Math.hypot(right.x, right.y));
-const CAMERA_CLEARANCE = 68;
+
+/** In map units. */
+export type Box = [left: number, top: number, right: number, bottom: number];
+
+/** Relative to the node's position. At any zoom, a pole's name lies within NAME_BOX. */
+export const MARKER_BOX: Box = [-24, -24, 24, 24];
+export const CAMERA_BOX: Box = [-21, -14, 21, 14];
+const NAME_BOX: Box = [-POLE_SPACING / 2, 24, POLE_SPACING / 2, POLE_SPACING - 24];
+const CAMERA_NAME_BOX: Box = [-POLE_SPACING / 2, 14, POLE_SPACING / 2, 64];
+
+export function translateBox([left, top, right, bottom]: Box, { x, y }: Position): Box {
+  return [left + x, top + y, right + x, bottom + y];
+}
+
+export function overlapsAny([left, top, right, bottom]: Box, others: Box[]): boolean {
+  return others.some((box) => left < box[2] && box[0] < right && top < box[3] && box[1] < bottom);
+}
 
 export interface MapLayout {
   positions: Map<string, Position>;
@@ -36,16 +52,25 @@ function findBounds(points: Position[]) {
   };
 }
 
-/** Returns the position nearest to `center` at which a camera's icon hides nothing. */
+/**
+ * Returns the position nearest to `center` at which a camera's icon covers no marker, and
+ * if possible no name, and at which its own name has room.
+ */
 function findFreePosition(center: Position, occupied: Position[]): Position {
-  const candidates = CAMERA_OFFSETS.map(({ x, y }) => ({ x: x + center.x, y: y + center.y }));
-  const clearances = candidates.map(({ x, y }) =>
-    occupied.reduce(
-      (least, other) => Math.min(least, (other.x - x) ** 2 + (other.y - y) ** 2),
-      CAMERA_CLEARANCE ** 2,
-    ),
+  const nearby = occupied.filter(
+    ({ x, y }) => Math.hypot(x - center.x, y - center.y) < 3 * POLE_SPACING,
   );
-  return candidates[clearances.indexOf(Math.max(...clearances))]!;
+  const markers = nearby.map((position) => translateBox(MARKER_BOX, position));
+  const names = nearby.map((position) => translateBox(NAME_BOX, position));
+  const candidates = CAMERA_OFFSETS.map(({ x, y }) => ({ x: x + center.x, y: y + center.y }));
+  const costs = candidates.map((position): number => {
+    const icon = translateBox(CAMERA_BOX, position);
+    if (overlapsAny(icon, markers)) return 3;
+    if (overlapsAny(icon, names)) return 2;
+    const name = translateBox(CAMERA_NAME_BOX, position);
+    return overlapsAny(name, markers) || overlapsAny(name, names) ? 1 : 0;
+  });
+  return candidates[costs.indexOf(Math.min(...costs))]!;
 }
 
 /** Puts each node at its position, north up, and those with no known position in rows below. */

@@ -1,4 +1,12 @@
-import { POLE_SPACING } from "./map_layout";
+import {
+  CAMERA_BOX,
+  MARKER_BOX,
+  overlapsAny,
+  POLE_SPACING,
+  translateBox,
+  type Box,
+} from "./map_layout";
+import type { Position } from "./site";
 
 const FONT_PIXELS = 11;
 const CHARACTER_PIXELS = 6.2;
@@ -10,25 +18,57 @@ function wrapText(text: string, maxLength: number): string[] {
   return text.match(pattern) ?? [];
 }
 
-interface PoleLabelProps {
+export interface NamedMarker {
+  id: string;
   name: string;
-  /** In pixels for each map unit. */
-  scale: number;
-  /** In map units. */
-  markerRadius: number;
-  isLocal: boolean;
+  position: Position;
+  isCamera: boolean;
 }
 
-/** Shortened names would look alike, so a name that does not fit waits for a closer zoom. */
-export function PoleLabel({ name, scale, markerRadius, isLocal }: PoleLabelProps) {
+/** In map units. */
+interface Label {
+  lines: string[];
+  fontSize: number;
+  /** From the marker's centre to the first line. */
+  offset: number;
+}
+
+/**
+ * Returns the labels that are wholly legible, by node ID. Shortened or partly covered names would
+ * look alike, so the others wait for a closer zoom. An earlier marker's name has priority.
+ * `scale` is in pixels for each map unit, and `poleRadius` in map units.
+ */
+export function layOutLabels(
+  markers: NamedMarker[],
+  scale: number,
+  poleRadius: number,
+): Map<string, Label> {
   const fontSize = FONT_PIXELS / scale;
-  const lines = wrapText(name, Math.max(2, Math.floor((POLE_SPACING * scale) / CHARACTER_PIXELS)));
-  if (lines.length * fontSize > POLE_SPACING - 2 * markerRadius) return null;
+  const maxLength = Math.max(2, Math.floor((POLE_SPACING * scale) / CHARACTER_PIXELS));
+  const occupied = markers.map(({ position, isCamera }) =>
+    translateBox(isCamera ? CAMERA_BOX : MARKER_BOX, position),
+  );
+  const labels = new Map<string, Label>();
+  for (const { id, name, position, isCamera } of markers) {
+    const offset = isCamera ? 15 : poleRadius;
+    const lines = wrapText(name, maxLength);
+    const height = lines.length * fontSize;
+    const halfWidth =
+      (Math.max(0, ...lines.map((line) => line.trim().length)) * CHARACTER_PIXELS) / scale / 2;
+    const box: Box = translateBox([-halfWidth, offset, halfWidth, offset + height], position);
+    if (height > POLE_SPACING - 2 * offset || overlapsAny(box, occupied)) continue;
+    occupied.push(box);
+    labels.set(id, { lines, fontSize, offset });
+  }
+  return labels;
+}
+
+export function PoleLabel({ lines, fontSize, offset, isLocal }: Label & { isLocal: boolean }) {
   return (
     <text
       class="name"
       font-size={fontSize}
-      y={markerRadius}
+      y={offset}
       text-decoration={isLocal ? "underline" : "none"}
     >
       {lines.map((line) => (

@@ -1,7 +1,7 @@
 import { useLayoutEffect, useMemo, useRef, useState } from "preact/hooks";
 import type { Reading } from "./audience_metrics";
 import { layOutSite, POLE_SPACING } from "./map_layout";
-import { PoleLabel } from "./pole_label";
+import { layOutLabels, PoleLabel } from "./pole_label";
 import { METRIC_NAMES, readPoleMetric, type MetricName } from "./pole_metrics";
 import { PoleSearch } from "./pole_search";
 import { getPoleState, Legend, StateSymbol, type PoleState } from "./pole_states";
@@ -85,6 +85,17 @@ export function ValleyMap({ site, selectedId, onSelect }: SelectionProps) {
   const hasLabels = scale >= MIN_LABEL_SCALE;
   const width = Math.max(size.width, scale * bounds.width);
   const height = Math.max(size.height, scale * bounds.height);
+  const labels = useMemo(() => {
+    const markers = [...site.poles, ...site.cameras].flatMap((node) => {
+      const position = positions.get(node.id);
+      const isCamera = site.cameras.includes(node);
+      return position && hasLabels
+        ? { id: node.id, name: getPoleName(node), position, isCamera }
+        : [];
+    });
+    markers.sort((left, right) => Number(right.id === selectedId) - Number(left.id === selectedId));
+    return layOutLabels(markers, scale, isOverview ? 34 : 26);
+  }, [site, scale, selectedId]);
 
   // Scrolls to the selected node after a zoom, and when a node that is out of view is selected.
   const previousZoom = useRef(zoom);
@@ -105,6 +116,7 @@ export function ValleyMap({ site, selectedId, onSelect }: SelectionProps) {
     if (!position) return null;
     const state = getPoleState(site, node);
     const report = getCurrentReport(node);
+    const label = labels.get(node.id);
     return (
       <g
         key={node.id}
@@ -132,14 +144,7 @@ export function ValleyMap({ site, selectedId, onSelect }: SelectionProps) {
             isOverview={isOverview}
           />
         )}
-        {hasLabels && (
-          <PoleLabel
-            name={getPoleName(node)}
-            scale={scale}
-            markerRadius={isCamera ? 15 : isOverview ? 34 : 26}
-            isLocal={node.is_local}
-          />
-        )}
+        {label && <PoleLabel {...label} isLocal={node.is_local} />}
       </g>
     );
   };

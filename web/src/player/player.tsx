@@ -51,8 +51,10 @@ export function Player({ name }: { name: string }) {
     <section class="player" data-phase={phase}>
       <div class={isExpanded ? "viewport expanded" : "viewport"} ref={viewport}>
         <div class="surface" ref={surface} />
-        <Overlay playback={playback} />
-        <Announcements />
+        <div class="notices">
+          <Announcements />
+          <Overlay playback={playback} />
+        </div>
         {playback && <Controls {...playback} onToggleFullscreen={toggleFullscreen} />}
       </div>
       <div class="caption">{playback && <Caption {...playback} name={name} />}</div>
