@@ -15,6 +15,10 @@ export interface MediaSink {
   seekTo(position: number): Promise<void>;
   /** Rejects if the media cannot be decoded. */
   appendSegment(segment: ArrayBuffer): Promise<void>;
+  /** Returns true if the decoder lacks appended media that has yet to play. */
+  needsRefill?(): boolean;
+  /** Gives the decoder as much of that media as it takes. */
+  refillBuffer?(): Promise<void>;
   endStream(): void;
   getStatus(): SinkStatus;
   setPaused(isPaused: boolean): void;

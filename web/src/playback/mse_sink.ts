@@ -1,8 +1,10 @@
-import { MAX_LAYER_COUNT } from "../common/api";
+import { MAX_LAYER_COUNT, SEGMENT_SECONDS } from "../common/api";
 import { waitForEvent } from "../common/async";
 import type { MediaSink, MediaType, SinkStatus } from "./media_sink";
 
 const BACK_BUFFER_SECONDS = 10;
+/** Browsers round the edges of a buffered range to a frame or an audio packet. */
+const RANGE_TOLERANCE_SECONDS = 0.05;
 // Four layers of up to 720p need level 4, because the lower ones are decoded too.
 const VIDEO_CODEC = "vp09.00.40.08";
 const IS_WEBKIT = navigator.vendor.startsWith("Apple");
@@ -20,7 +22,19 @@ function findMimeType(mediaType: MediaType): string | undefined {
     .find((type) => MediaSourceClass?.isTypeSupported(type));
 }
 
-/** Plays through the browser's own decoders, with Media Source Extensions. */
+type Range = [start: number, end: number];
+
+interface QueuedSegment {
+  bytes: ArrayBuffer;
+  start: number;
+  /** What the browser had buffered of it after the append. Absent until the browser accepts it. */
+  range?: Range;
+}
+
+/**
+ * Plays through the browser's own decoders, with Media Source Extensions. A browser can refuse a
+ * segment for lack of memory, or evict it at any time, so the sink keeps each until it has played.
+ */
 export class MseSink implements MediaSink {
   readonly element = document.createElement("video");
   #source!: MediaSource;
@@ -30,7 +44,9 @@ export class MseSink implements MediaSink {
   #pendingPosition?: number;
   #isPaused = false;
   #hasDecodedFrame = false;
-  #isEndPending = false;
+  #hasStreamEnded = false;
+  #segments: QueuedSegment[] = [];
+  #nextStart = 0;
 
   static isSupported(): boolean {
     try {
@@ -47,7 +63,7 @@ export class MseSink implements MediaSink {
     this.element.disableRemotePlayback = true;
     this.element.onloadeddata = () => {
       this.#hasDecodedFrame = true;
-      if (this.#isEndPending) this.endStream();
+      this.#signalEnd();
     };
     // The operating system pauses and resumes too, such as for a phone call.
     this.element.onpause = this.element.onplay = () => {
@@ -56,7 +72,8 @@ export class MseSink implements MediaSink {
   }
 
   async openStream(initSegment: ArrayBuffer, mediaType: MediaType): Promise<void> {
-    this.#hasDecodedFrame = this.#isEndPending = false;
+    this.#hasDecodedFrame = this.#hasStreamEnded = false;
+    this.#segments = [];
     this.#source = new MediaSourceClass!();
     this.element.src = URL.createObjectURL(this.#source);
     await waitForEvent(this.#source, "sourceopen");
@@ -69,7 +86,9 @@ export class MseSink implements MediaSink {
 
   async seekTo(position: number): Promise<void> {
     this.#pendingPosition = position;
-    this.#isEndPending = false;
+    this.#hasStreamEnded = false;
+    this.#segments = [];
+    this.#nextStart = position - (position % SEGMENT_SECONDS);
     await this.#removeBefore(Infinity);
     // Until it is reset, WebKitGTK's demuxer mistimes every segment before the first that it parsed.
     this.#buffer.abort();
@@ -77,7 +96,12 @@ export class MseSink implements MediaSink {
   }
 
   async appendSegment(segment: ArrayBuffer): Promise<void> {
-    await this.#appendBytes(segment);
+    this.#segments = this.#segments.filter(
+      ({ start }) => start + SEGMENT_SECONDS > this.#getPosition(),
+    );
+    this.#segments.push({ bytes: segment, start: this.#nextStart });
+    this.#nextStart += SEGMENT_SECONDS;
+    await this.refillBuffer();
     if (this.#pendingPosition !== undefined) {
       // WebKitGTK can hang in a seek that arrives while it decodes its first frame.
       if (this.element.currentTime !== this.#pendingPosition) {
@@ -90,20 +114,37 @@ export class MseSink implements MediaSink {
     }
   }
 
-  endStream(): void {
-    // WebKitGTK crashes if the stream ends before it has decoded the first frame. Chromium decodes
-    // the last few frames only once the stream has ended.
-    if (IS_WEBKIT && !this.#hasDecodedFrame) {
-      this.#isEndPending = true;
-    } else if (this.#source.readyState === "open" && !this.#buffer.updating) {
-      this.#source.endOfStream();
+  needsRefill(): boolean {
+    return this.#listMissingSegments().length > 0;
+  }
+
+  async refillBuffer(): Promise<void> {
+    for (const segment of this.#listMissingSegments()) {
+      if (!(await this.#tryAppendBytes(segment.bytes))) {
+        const playedEnd = this.#getPosition() - (this.#getPosition() % SEGMENT_SECONDS);
+        if (playedEnd > 0) await this.#removeBefore(playedEnd - RANGE_TOLERANCE_SECONDS);
+        // Playback makes room, and the next call tries again.
+        if (!(await this.#tryAppendBytes(segment.bytes))) return;
+      }
+      // Without a seek, the picture would go on only at the next key frame.
+      if (segment.range && segment.start <= this.element.currentTime) this.element.currentTime += 0;
+      const { start } = segment;
+      const end = start + SEGMENT_SECONDS;
+      const range = this.#listRanges().find((range) => range[1] > start && range[0] < end);
+      segment.range = range ? [Math.max(start, range[0]), Math.min(end, range[1])] : [0, 0];
     }
+    this.#signalEnd();
+  }
+
+  endStream(): void {
+    this.#hasStreamEnded = true;
+    this.#signalEnd();
   }
 
   getStatus(): SinkStatus {
     const video = this.element;
     return {
-      position: this.#pendingPosition ?? video.currentTime,
+      position: this.#getPosition(),
       isPaused: this.#isPaused,
       isMuted: video.muted,
       hasEnded: video.ended && this.#pendingPosition === undefined,
@@ -129,8 +170,51 @@ export class MseSink implements MediaSink {
   }
 
   close(): void {
+    this.#segments = [];
     this.element.removeAttribute("src");
     this.element.load();
+  }
+
+  #getPosition(): number {
+    return this.#pendingPosition ?? this.element.currentTime;
+  }
+
+  /** Unlike the SourceBuffer's, the element's ranges can be read after a decoding error. */
+  #listRanges(): Range[] {
+    const { buffered } = this.element;
+    return Array.from({ length: buffered.length }, (_, index) => [
+      buffered.start(index),
+      buffered.end(index),
+    ]);
+  }
+
+  #listMissingSegments(): QueuedSegment[] {
+    const ranges = this.#listRanges();
+    return this.#segments.filter(({ range }) => {
+      if (!range) return true;
+      const start = Math.max(range[0], this.#getPosition()) + RANGE_TOLERANCE_SECONDS;
+      const end = range[1] - RANGE_TOLERANCE_SECONDS;
+      return start < end && !ranges.some((other) => other[0] <= start && other[1] >= end);
+    });
+  }
+
+  /** Chromium decodes the last few frames only once the stream has ended. An append reopens it. */
+  #signalEnd(): void {
+    // WebKitGTK crashes if the stream ends before it has decoded the first frame.
+    if (!this.#hasStreamEnded || (IS_WEBKIT && !this.#hasDecodedFrame) || this.needsRefill())
+      return;
+    if (this.#source.readyState === "open" && !this.#buffer.updating) this.#source.endOfStream();
+  }
+
+  /** Resolves to false if the browser's buffer is full. */
+  async #tryAppendBytes(bytes: ArrayBuffer): Promise<boolean> {
+    try {
+      await this.#appendBytes(bytes);
+      return true;
+    } catch (error) {
+      if ((error as Error).name === "QuotaExceededError") return false;
+      throw error;
+    }
   }
 
   async #appendBytes(bytes: ArrayBuffer): Promise<void> {

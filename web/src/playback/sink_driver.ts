@@ -32,6 +32,7 @@ export class SinkDriver {
   /** The stream has ended with no media at the position of the seek, which a sink cannot report. */
   #hasEndedEmpty = false;
   #isMuted = false;
+  #isRefillQueued = false;
   #releaseHold?: () => void;
 
   /** After `onReplaced`, the caller must seek and append again, unless hasSink() is false. */
@@ -60,6 +61,13 @@ export class SinkDriver {
 
   /** Never replaces the sink, so a caller's request cannot change in the middle of its work. */
   pollStatus(): SinkStatus {
+    if (!this.#isRefillQueued && this.#sink?.needsRefill?.()) {
+      this.#isRefillQueued = true;
+      this.#enqueueCall(async (sink) => {
+        await sink.refillBuffer?.();
+        this.#isRefillQueued = false;
+      });
+    }
     const status = this.#sink?.getStatus();
     if (status?.hasDecodeError) this.#status = { ...this.#status, hasDecodeError: true };
     else if (status && !this.#isSeeking) this.#status = status;
@@ -141,7 +149,7 @@ export class SinkDriver {
 
   #discardCalls(): void {
     this.#generation++;
-    this.#hasEndedEmpty = false;
+    this.#hasEndedEmpty = this.#isRefillQueued = false;
     this.releaseHold();
   }
 
