@@ -22,6 +22,10 @@ constexpr Milliseconds kStartSilence = 600;
 /// opens a new connection after a quarter of its buffer, within these limits.
 constexpr Milliseconds kMinReplyTimeout = 400;
 constexpr Milliseconds kMaxReplyTimeout = 1000;
+/// Browsers delay a WebSocket after failed ones: Chromium by up to 80 ms after this many, and by up
+/// to 5 s after 16. They do not count other requests, so further failures are left to probes. These
+/// cannot bridge a silence, in which they would fill Chromium's pool of six connections.
+constexpr int kMaxAttemptCount = 10;
 /// A stored copy plays if the pole has sent nothing better by the time that this much is buffered.
 constexpr Milliseconds kCopyReserve = 400;
 /// The pole's model of the buffer may be wrong by this much.
@@ -87,7 +91,13 @@ void PlayerPolicy::on_connection_opened(Milliseconds now) {
 
 void PlayerPolicy::on_connection_closed() { is_open_ = false; }
 
+void PlayerPolicy::on_probe_answered() {
+  has_attempt_failed_ = false;
+  if (attempt_count_ >= kMaxAttemptCount) next_attempt_at_ = 0;
+}
+
 void PlayerPolicy::on_message(Milliseconds now) {
+  attempt_count_ = 0;
   meter_.on_message();
   heard_at_ = now;
   unanswered_since_ = kNever;
@@ -196,6 +206,10 @@ Action PlayerPolicy::poll_connection(Milliseconds now) {
   // The attempts thin out as an outage goes on.
   next_attempt_at_ =
       now + clamp((now - unanswered_since_) / 4, get_reply_timeout(now), kMaxSilence);
+  const bool needs_probe = has_attempt_failed_ && attempt_count_ >= kMaxAttemptCount;
+  has_attempt_failed_ = false;
+  if (needs_probe) return Action::send_probe;
+  ++attempt_count_;
   is_opening_ = true;
   return Action::open_connection;
 }

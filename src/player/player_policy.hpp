@@ -53,6 +53,8 @@ enum class Action : unsigned char {
   start_playback,
   /// Buffer the stored copy of get_status().next_segment, and call on_segment() for it.
   load_copy,
+  /// Send a plain HTTP request, in place of any that is unanswered. See on_probe_answered().
+  send_probe,
 };
 
 /// All the decisions of a page; its pole's PageSession makes the others. It is a pure state
@@ -71,8 +73,12 @@ class PlayerPolicy {
 
   /// The opening connection is now the open one. The caller closes its predecessor.
   void on_connection_opened(Milliseconds now);
-  /// The open connection has closed. A failure to open needs no call.
+  /// The open connection has closed.
   void on_connection_closed();
+  /// An opening connection or a probe has been refused, or the phone has no network.
+  void on_attempt_failed() { has_attempt_failed_ = true; }
+  /// The pole has answered the request of Action::send_probe.
+  void on_probe_answered();
   /// Call it for every message on the open connection, before the functions below.
   void on_message(Milliseconds now);
   /// Call it for each downloaded segment, before on_segment(). Returns false if the segment would
@@ -154,6 +160,10 @@ class PlayerPolicy {
   /// When the oldest unanswered message or attempt to connect was made.
   Milliseconds unanswered_since_ = kNever;
   Milliseconds next_attempt_at_ = 0;
+  /// The connections attempted since the pole was last heard.
+  int attempt_count_ = 0;
+  /// The last attempt has ended with an error, as opposed to silence.
+  bool has_attempt_failed_ = false;
   Milliseconds timeout_ = 0;
 };
 

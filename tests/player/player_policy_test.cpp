@@ -127,6 +127,26 @@ TEST_F(PlayerPolicyTest, AttemptsThinOutInALongOutage) {
   EXPECT_EQ(run_until(120'000).size(), 20);
 }
 
+TEST_F(PlayerPolicyTest, AfterTenConnectionsAFailureLeadsToAProbeAndSilenceToAConnection) {
+  start_playing(1);
+  std::size_t connection_count = 0;
+  while (now < 120'000) {
+    policy.on_attempt_failed();
+    connection_count +=
+        std::ranges::count(run_until(now + 100), Action::open_connection, &TimedAction::second);
+  }
+  EXPECT_EQ(connection_count, 10);
+  policy.on_probe_answered();
+  EXPECT_THAT(run_until(now), ElementsAre(TimedAction(120'000, Action::open_connection)));
+  policy.on_attempt_failed();
+  EXPECT_THAT(run_until(126'000), ElementsAre(TimedAction(123'000, Action::send_probe),
+                                              TimedAction(126'000, Action::open_connection)));
+  open_connection();
+  // A late answer must not replace the open connection.
+  policy.on_probe_answered();
+  EXPECT_THAT(run_until(now), IsEmpty());
+}
+
 TEST_F(PlayerPolicyTest, HoldsTheFirstSegmentOnlyUntilTheStartLimit) {
   for (const auto& [start_time, expected_time] : {std::pair(900.0, 900.0), {5000.0, 1500.0}}) {
     policy = {};

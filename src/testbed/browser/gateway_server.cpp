@@ -117,6 +117,8 @@ class GatewayServer::Connection final : public gateway::PageLink {
         return send_file(kDocumentSize, gateway::kPageFileDelay);
       case MessageKind::thumbnail_request:
         return serve_thumbnail(StreamId{std::stoull(message.text, nullptr, 16)});
+      case MessageKind::probe_request:
+        return send_message({MessageKind::response});
       case MessageKind::upgrade_request:
         return open_channel();
       case MessageKind::rendition_request:

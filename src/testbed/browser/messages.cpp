@@ -12,6 +12,8 @@ std::size_t get_header_size(MessageKind kind) {
     case MessageKind::thumbnail_request:
     case MessageKind::rendition_request:
       return 450;
+    case MessageKind::probe_request:
+      return 300;
     case MessageKind::upgrade_request:
       return 500;
     case MessageKind::response:

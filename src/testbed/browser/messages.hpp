@@ -10,6 +10,7 @@ enum class MessageKind : std::uint8_t {
   // HTTP requests, and the answer to any of them.
   document_request,
   thumbnail_request,
+  probe_request,
   upgrade_request,
   rendition_request,
   keepalive,

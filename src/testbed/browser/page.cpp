@@ -45,6 +45,12 @@ Page::Page(HttpHost& host, TimePoint open_at, std::size_t store_bytes,
                             policy_.on_connection_closed();
                             run_policy();
                           },
+                      .on_attempt_failed = [this] { policy_.on_attempt_failed(); },
+                      .on_probe_answered =
+                          [this] {
+                            policy_.on_probe_answered();
+                            run_policy();
+                          },
                       .on_part =
                           [this] {
                             policy_.on_message(now());
@@ -76,6 +82,9 @@ void Page::run_policy() {
             from_seconds(std::min(policy_.get_timeout() - now(), 60e3) / 1000) + 1us);
       case Action::open_connection:
         channel_.open_connection();
+        break;
+      case Action::send_probe:
+        channel_.send_probe();
         break;
       case Action::cancel_connection:
         channel_.cancel_connection();

@@ -8,8 +8,17 @@ namespace ridgecast::testbed {
 
 void PageChannel::open_connection() {
   opening_socket_ = host_.tcp.connect_to_pole();
-  opening_socket_->set_handlers({.on_message = [this](const Slices&) { on_upgraded(); }});
+  opening_socket_->set_handlers({.on_message = [this](const Slices&) { on_upgraded(); },
+                                 .on_closed = handlers_.on_attempt_failed});
   opening_socket_->write(encode_message({MessageKind::upgrade_request}, host_.slice_size));
+}
+
+void PageChannel::send_probe() {
+  probe_socket_ = host_.tcp.connect_to_pole();
+  probe_socket_->set_handlers(
+      {.on_message = [this](const Slices&) { handlers_.on_probe_answered(); },
+       .on_closed = handlers_.on_attempt_failed});
+  probe_socket_->write(encode_message({MessageKind::probe_request}, host_.slice_size));
 }
 
 void PageChannel::send_message(const Message& message) {

@@ -11,6 +11,8 @@ class PageChannel {
   struct Handlers {
     std::function<void()> on_opened;
     std::function<void()> on_closed;
+    std::function<void()> on_attempt_failed;
+    std::function<void()> on_probe_answered;
     /// A segment's header, or one more of its parts, has arrived.
     std::function<void()> on_part;
     /// `started_at` is when the first frame of the message arrived.
@@ -20,6 +22,7 @@ class PageChannel {
   PageChannel(HttpHost& host, Handlers handlers) : host_(host), handlers_(std::move(handlers)) {}
 
   void open_connection();
+  void send_probe();
   void cancel_connection() { opening_socket_.reset(); }
   void close_connection() { socket_.reset(); }
   /// Does nothing without an open connection.
@@ -33,6 +36,7 @@ class PageChannel {
   Handlers handlers_;
   std::unique_ptr<TcpSocket> socket_;
   std::unique_ptr<TcpSocket> opening_socket_;
+  std::unique_ptr<TcpSocket> probe_socket_;
   std::optional<TimePoint> message_start_;
   std::size_t part_count_ = 0;
 };

@@ -10,6 +10,7 @@ import {
 import { ACTIONS, createPlayerPolicy, VIEWER_STATES } from "./player_policy";
 import { SegmentAssembler, type ReceivedSegment } from "./segment_assembler";
 import { SessionReporter } from "./session_reporter";
+import { closeSocket, SocketOpener } from "./socket_opener";
 
 /** The pole counts as unreachable when attempts to connect have failed for this long. */
 const OUTAGE_THRESHOLD_MS = 1500;
@@ -41,7 +42,9 @@ export class Channel {
   subscriber?: Subscriber;
   onCopyMessage?: (message: Uint8Array) => void;
 
+  readonly #opener: SocketOpener;
   #socket?: WebSocket;
+  /** It has opened, and has yet to replace `#socket`. */
   #openingSocket?: WebSocket;
   /** What `#openingSocket` has received, such as the announcements. */
   #earlyMessages: MessageEvent[] = [];
@@ -50,8 +53,14 @@ export class Channel {
   #policyTimer?: number;
   #outageTimer?: number;
   #isPolling = false;
+  #probeController?: AbortController;
 
-  constructor(private readonly createSocket: () => WebSocket) {
+  constructor(createSocket: () => WebSocket) {
+    this.#opener = new SocketOpener(
+      createSocket,
+      (socket) => this.#onSocketOpened(socket),
+      () => this.policy.onAttemptFailed(),
+    );
     this.runPolicy();
   }
 
@@ -91,24 +100,35 @@ export class Channel {
     if (action === "send_subscription") this.#sendStatus(this.subscriber?.getSubscription());
     if (action === "start_playback") this.subscriber?.startPlayback();
     if (action === "load_copy") this.subscriber?.loadCopy(segment);
+    if (action === "send_probe") void this.#sendProbe();
     return action !== "none";
+  }
+
+  async #sendProbe(): Promise<void> {
+    this.#probeController?.abort();
+    const { signal } = (this.#probeController = new AbortController());
+    const response = await fetch("/api/site", { method: "HEAD", signal }).catch(() => undefined);
+    if (response?.ok) this.policy.onProbeAnswered();
+    else if (!signal.aborted) this.policy.onAttemptFailed();
+    this.runPolicy();
   }
 
   #openConnection(): void {
     if (this.#isAdoptionPending()) return;
-    this.#cancelConnection();
     this.#outageTimer ??= setTimeout(() => (this.isReachable.value = false), OUTAGE_THRESHOLD_MS);
-    const socket = (this.#openingSocket = this.createSocket());
+    this.#opener.startAttempt();
+  }
+
+  #onSocketOpened(socket: WebSocket): void {
+    this.#openingSocket = socket;
     socket.binaryType = "arraybuffer";
     this.#earlyMessages = [];
     socket.onmessage = (event) => this.#earlyMessages.push(event);
-    socket.onopen = () => {
-      // If the old connection resumes meanwhile, the policy cancels this one.
-      const hasPartialSegment = this.#socket && this.#assembler?.hasPartialSegment();
-      if (!hasPartialSegment) return this.#adoptConnection(socket);
-      const adoptIfPending = () => socket === this.#openingSocket && this.#adoptPendingConnection();
-      setTimeout(adoptIfPending, PART_TIMEOUT_MS);
-    };
+    // If the old connection resumes meanwhile, the policy cancels this one.
+    const hasPartialSegment = this.#socket && this.#assembler?.hasPartialSegment();
+    if (!hasPartialSegment) return this.#adoptConnection(socket);
+    const adoptIfPending = () => socket === this.#openingSocket && this.#adoptPendingConnection();
+    setTimeout(adoptIfPending, PART_TIMEOUT_MS);
   }
 
   #isAdoptionPending(): boolean {
@@ -121,6 +141,7 @@ export class Channel {
   }
 
   #cancelConnection(): void {
+    this.#opener.cancelAttempts();
     closeSocket(this.#openingSocket);
     this.#openingSocket = undefined;
   }
@@ -196,12 +217,6 @@ export class Channel {
     const ended = this.reporter.takeEndedSessions(now);
     this.#socket?.send(JSON.stringify({ state, ...playback, ended, catalog }));
   }
-}
-
-function closeSocket(socket?: WebSocket): void {
-  if (!socket) return;
-  socket.onopen = socket.onmessage = socket.onclose = null;
-  socket.close();
 }
 
 let pageChannel: Channel | undefined;

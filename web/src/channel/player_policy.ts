@@ -14,6 +14,7 @@ export const ACTIONS = [
   "send_subscription",
   "start_playback",
   "load_copy",
+  "send_probe",
 ] as const;
 
 export interface PlayerPolicy {
@@ -23,6 +24,8 @@ export interface PlayerPolicy {
   updatePlayback(now: number, bufferedMs: number, isPaused: boolean, isFrozen: boolean): void;
   onConnectionOpened(now: number): void;
   onConnectionClosed(): void;
+  onAttemptFailed(): void;
+  onProbeAnswered(): void;
   onMessage(now: number): void;
   tryAcceptSegment(
     now: number,

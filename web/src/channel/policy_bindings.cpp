@@ -23,6 +23,8 @@ EXPORT_FUNCTION(updatePlayback)
 }
 EXPORT_FUNCTION(onConnectionOpened)(Milliseconds now) { policy.on_connection_opened(now); }
 EXPORT_FUNCTION(onConnectionClosed)() { policy.on_connection_closed(); }
+EXPORT_FUNCTION(onAttemptFailed)() { policy.on_attempt_failed(); }
+EXPORT_FUNCTION(onProbeAnswered)() { policy.on_probe_answered(); }
 EXPORT_FUNCTION(onMessage)(Milliseconds now) { policy.on_message(now); }
 EXPORT_FUNCTION(tryAcceptSegment)
 (Milliseconds now, int number, Milliseconds header_received_at, Milliseconds live_position,
