@@ -84,3 +84,23 @@ def test_a_replaced_replay_loses_its_old_picture_while_a_video_is_open(
         assert page.evaluate_script("!document.querySelector('.replays .loaded')")
         page.evaluate_script("location.hash = ''")
         page.wait_for_picture(".replays .loaded")
+
+
+def test_a_congested_backbone_has_its_own_message_and_no_offer_of_sound(site: Site) -> None:
+    festival = GatewaySite(site)
+    with open_page() as page:
+        page.load_url(f"{festival.url}/#{CLIP}")
+        page.wait_for_text("Nothing is published")
+        # The pole repeats its own error on a new connection, so the overlay is read at once.
+        overlay_text = page.evaluate_script(
+            """new Promise((resolve) => {
+              const player = document.querySelector(".player");
+              new MutationObserver(() => resolve(player.querySelector(".overlay").textContent))
+                .observe(player, { attributeFilter: ["data-phase"] });
+              const { request } = channelLog.findLast((message) => message.type === "error");
+              const data = JSON.stringify({ type: "error", code: "congestion", request });
+              sockets.findLast((socket) => socket.onmessage).onmessage({ data });
+            })"""
+        )
+        assert overlay_text.startswith("The network has no room for this video.")
+        assert "sound only" not in overlay_text

@@ -27,7 +27,9 @@ const EMPTY_BUFFER_MS = 500;
 const VERSION_PATTERN = /\/v=\d+$/;
 
 export type Failure = "not_found" | "unavailable" | "withdrawn" | "undecodable";
-export type Phase = "loading" | "playing" | "paused" | "ended" | "outage" | "refused" | Failure;
+/** The pole's own radio is full, or the backbone is. */
+type Refusal = "refused" | "congested";
+export type Phase = "loading" | "playing" | "paused" | "ended" | "outage" | Refusal | Failure;
 
 export interface SessionStatus extends SinkStatus {
   phase: Phase;
@@ -54,6 +56,8 @@ export class Session implements Subscriber {
   readonly #openedAt = performance.now();
   #rendition?: Rendition;
   #failure?: Failure;
+  /** It holds while the policy's isRefused() does. */
+  #refusal: Refusal = "refused";
   /** The subscription names the version of `#rendition`, not whichever is the latest. */
   #isPinned = false;
   /** A link or a saved card names one version, which the session never leaves. */
@@ -264,7 +268,8 @@ export class Session implements Subscriber {
   onError(code: string, name = this.name): void {
     if (code !== "withdrawn" && VERSION_PATTERN.test(name) && this.#tryLeaveStoredVersion(name))
       return;
-    if (code === "over_capacity") {
+    if (code === "over_capacity" || code === "congestion") {
+      this.#refusal = code === "congestion" ? "congested" : "refused";
       this.#failure = undefined;
       this.channel.policy.onRefusal();
     } else if (code === "withdrawn") {
@@ -533,7 +538,7 @@ export class Session implements Subscriber {
     if (status.isPaused) return "paused";
     if (bufferedMs > 0 && !this.#sink.isSeeking() && frozenMs <= STALL_THRESHOLD_MS)
       return "playing";
-    if (this.channel.policy.isRefused() && this.channel.isReachable.value) return "refused";
+    if (this.channel.policy.isRefused() && this.channel.isReachable.value) return this.#refusal;
     return frozenMs > OUTAGE_THRESHOLD_MS ? "outage" : "loading";
   }
 

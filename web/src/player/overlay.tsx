@@ -5,6 +5,7 @@ import type { Playback } from "./use_session";
 const MESSAGES: Partial<Record<Phase, string>> = {
   outage: "No signal right now. The video will come back by itself.",
   refused: "Too many people are watching here. The video will start by itself when there is room.",
+  congested: "The network has no room for this video. It will start by itself when there is.",
   not_found: "Nothing is published under this name yet.",
   unavailable: "This video cannot be reached right now. It will start by itself when it can.",
   withdrawn: "This video has been withdrawn.",

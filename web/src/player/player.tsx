@@ -12,7 +12,7 @@ import { useSession, type Playback } from "./use_session";
 import { useWakeLock } from "./use_wake_lock";
 import "./player.css";
 
-const ACTIVE_PHASES = ["loading", "playing", "outage", "refused"];
+const ACTIVE_PHASES = ["loading", "playing", "outage", "refused", "congested"];
 
 function Caption({ status, name }: Playback & { name: string }) {
   const catalog = useObservable(getChannel().catalog);
