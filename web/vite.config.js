@@ -1,8 +1,8 @@
+import { execFileSync } from "node:child_process";
 import { createHash } from "node:crypto";
-import { readFileSync, writeFileSync } from "node:fs";
+import { readFileSync } from "node:fs";
 import { join } from "node:path";
 import { fileURLToPath } from "node:url";
-import { gzipSync } from "node:zlib";
 import { compileCpp } from "./plugins/compile_cpp.js";
 import { inlinePage } from "./plugins/inline_page.js";
 
@@ -38,13 +38,11 @@ const emitServiceWorker = {
   },
 };
 
-/** The gateway serves NAME.gz in place of NAME, so a pole never compresses anything. */
+/** The gateway serves NAME.gz in place of NAME, so a pole compresses no page. */
 const precompressFiles = {
   name: "precompress-files",
   writeBundle({ dir }, bundle) {
-    for (const path of Object.keys(bundle).map((file) => join(dir, file))) {
-      writeFileSync(`${path}.gz`, gzipSync(readFileSync(path), { level: 9 }));
-    }
+    execFileSync("zopfli", ["--i5", ...Object.keys(bundle).map((file) => join(dir, file))]);
   },
 };
 
@@ -52,6 +50,8 @@ const precompressFiles = {
 const attendeeConfig = {
   plugins: [compileCpp, inlinePage, emitServiceWorker, precompressFiles],
   build: {
+    // The first with `aspect-ratio` and private methods. Emulating the latter would add 2 kB.
+    target: ["chrome88", "firefox90", "safari15"],
     emptyOutDir: false,
     modulePreload: false,
     assetsInlineLimit: (path) => path.endsWith(".svg"),
