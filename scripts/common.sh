@@ -59,13 +59,14 @@ install_arm64_toolchain() {
 
 # configure_build DIRECTORY CMAKE_OPTION... leaves a configured DIRECTORY as it is. Each module is
 # compiled as one translation unit, so that its headers are parsed once. Objects contain no absolute
-# source path, so that all checkouts share their entries in the compiler cache.
+# source path, so that all checkouts share their entries in the compiler cache. Compressed debug
+# sections halve what the linker writes.
 configure_build() {
   [[ -f $1/build.ninja ]] ||
     cmake -B "$1" -G Ninja --log-level=WARNING "-DCMAKE_CXX_FLAGS=-ffile-prefix-map=$PWD=." \
       "-DCMAKE_CXX_COMPILER_LAUNCHER=env;CCACHE_BASEDIR=$PWD;ccache" \
-      -DCMAKE_EXE_LINKER_FLAGS=-fuse-ld=mold -DCMAKE_UNITY_BUILD=ON \
-      -DCMAKE_UNITY_BUILD_BATCH_SIZE=0 "${@:2}"
+      "-DCMAKE_EXE_LINKER_FLAGS=-fuse-ld=mold -Wl,--compress-debug-sections=zlib" \
+      -DCMAKE_UNITY_BUILD=ON -DCMAKE_UNITY_BUILD_BATCH_SIZE=0 "${@:2}"
 }
 
 # RIDGECAST_JOBS limits the number of parallel compilers and tests.
