@@ -7,6 +7,7 @@
 #include "testbed/emulated_node/multicast_releases.hpp"
 #include "testbed/emulator/fault_listener.hpp"
 #include "testbed/emulator/host_limits.hpp"
+#include "testbed/emulator/port_reservations.hpp"
 #include "testbed/emulator/process_supervisor.hpp"
 #include "testbed/emulator/site_directory.hpp"
 #include "testbed/emulator/socket_worker.hpp"
@@ -304,7 +305,13 @@ void run_emulation(const SitePlan& plan, const RunOptions& options,
   // Real browsers compare publication times with their own clocks.
   SitePlan dated_plan = plan;
   dated_plan.wall_clock_start = read_wall_clock();
-  Emulation(dated_plan, options, emulator_options).run_to_end();
+  // A restarted daemon keeps its URL.
+  PortReservations ports;
+  EmulatorOptions assigned_options = emulator_options;
+  for (auto& [label, address] : assigned_options.gateway_addresses) {
+    address = ports.assign_port(address);
+  }
+  Emulation(dated_plan, options, assigned_options).run_to_end();
 }
 
 }  // namespace ridgecast::testbed

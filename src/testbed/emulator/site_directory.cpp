@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 #include <toml++/toml.h>
 
-#include <boost/asio/ip/tcp.hpp>
 #include <boost/json.hpp>
 
 #include "control/key_files.hpp"
@@ -28,16 +27,8 @@ std::string to_file_name(std::string_view label) {
   return name;
 }
 
-/// Replaces port 0 in `address` with a free port, so that a restarted daemon keeps its URL.
-std::string assign_port(const std::string& address) {
-  if (!address.ends_with(":0")) return address;
-  boost::asio::io_context io_context;
-  const boost::asio::ip::tcp::socket socket(io_context, boost::asio::ip::tcp::endpoint());
-  return address.substr(0, address.size() - 1) + std::to_string(socket.local_endpoint().port());
-}
-
 void add_gateway(toml::table& config, const std::string& address, const EmulatorOptions& options) {
-  toml::table gateway{{"listen", assign_port(address)}};
+  toml::table gateway{{"listen", address}};
   if (!options.web_root.empty()) gateway.insert("web_root", absolute(options.web_root).string());
   config.insert("gateway", gateway);
   if (options.operator_token.empty()) return;
