@@ -45,11 +45,25 @@ def publisher(module_site: Site) -> Node:
     return nodes[0]
 
 
-@pytest.fixture(scope="module")
-def festival(module_site: Site) -> GatewaySite:
-    """A site with a gateway, a clip and a running camera."""
-    gateway_site = GatewaySite(module_site)
+def start_festival(site: Site) -> GatewaySite:
+    gateway_site = GatewaySite(site)
     gateway_site.publish_clip()
     gateway_site.start_camera()
     gateway_site.wait_for_segments(2)
     return gateway_site
+
+
+@pytest.fixture(scope="module")
+def festival(module_site: Site) -> Iterator[GatewaySite]:
+    """A site with a gateway, a clip and a running camera. No test may stop its nodes."""
+    gateway_site = start_festival(module_site)
+    processes = [node.process for node in module_site.nodes]
+    yield gateway_site
+    is_unchanged = processes == [node.process for node in module_site.nodes]
+    assert is_unchanged, "a test has stopped a node of `festival`; use `private_festival`"
+
+
+@pytest.fixture
+def private_festival(site: Site) -> GatewaySite:
+    """The same as `festival`, for one test."""
+    return start_festival(site)

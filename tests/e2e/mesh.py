@@ -1,5 +1,6 @@
 """A site of real ridgecastd processes, joined by tunnels on the loopback interface."""
 
+import errno
 import json
 import os
 import signal
@@ -164,9 +165,23 @@ class Site(ExitStack):
         self.key_directory = directory / "keys"
         self.nodes: list[Node] = []
         self.address_count = 0
-        # Every address of the site uses this port, which no concurrent test can get.
-        self.port = self.enter_context(socket.create_server(("127.0.0.1", 0))).getsockname()[1]
+        self.port = self.reserve_port()
         run_ridgecast("key", "site", SITE_PREFIX, "--keys", self.key_directory)
+
+    def reserve_port(self) -> int:
+        """Returns a port that is free for TCP and UDP on 127.0.1.N until the site closes.
+
+        The TCP socket excludes other sites, and both sockets exclude binds to the wildcard address.
+        """
+        while True:
+            port: int = self.enter_context(socket.create_server(("127.0.0.1", 0))).getsockname()[1]
+            try:
+                self.enter_context(socket.socket(type=socket.SOCK_DGRAM)).bind(("127.0.0.1", port))
+            except OSError as error:
+                if error.errno != errno.EADDRINUSE:
+                    raise
+            else:
+                return port
 
     def allocate_address(self) -> str:
         """Returns an unused loopback HOST:PORT."""

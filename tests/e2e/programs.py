@@ -51,6 +51,23 @@ def wait_until(get_value: Callable[[], Value], description: str, timeout: float 
     return value
 
 
+def read_daemon_state(node_directory: Path) -> str:
+    """Returns "starting", "running", "stopped" or "ended" for a node of `ridgecast emulate`.
+
+    Concurrent tests reuse a process identifier within seconds, so a process whose working directory
+    is not `node_directory` counts as another one. A zombie has no working directory.
+    """
+    try:
+        if not (process_id := (node_directory / "ridgecastd.pid").read_text().strip()):
+            return "starting"
+        if Path(f"/proc/{process_id}/cwd").readlink() != node_directory.resolve():
+            return "ended"
+        code = Path(f"/proc/{process_id}/stat").read_text().split()[2]
+    except (FileNotFoundError, ProcessLookupError, PermissionError):
+        return "ended"
+    return "stopped" if code == "T" else "running"
+
+
 def list_layer_digests(directory: Path) -> str:
     """Returns the SHA-256 listing of the files that `ridgecast get --raw` wrote to `directory`."""
     return "".join(

@@ -10,7 +10,7 @@ from contextlib import contextmanager
 from pathlib import Path
 
 import pytest
-from programs import BIN, run_ridgecast, wait_until
+from programs import BIN, read_daemon_state, run_ridgecast, wait_until
 
 SITE = """
 relays.grid = { columns = 3, rows = 2, spacing_m = 50, jitter_m = 5 }
@@ -57,18 +57,9 @@ def read_process_id(output_directory: Path, label: str) -> int:
     return int(wait_until(path.read_text, f"the process identifier of {label}"))
 
 
-def read_process_state(output_directory: Path, label: str) -> str:
-    try:
-        code = Path(f"/proc/{read_process_id(output_directory, label)}/stat").read_text().split()[2]
-    except (FileNotFoundError, ProcessLookupError):
-        return "ended"
-    return {"Z": "ended", "T": "stopped"}.get(code, "running")
-
-
 def wait_for_state(output_directory: Path, label: str, expected: str) -> None:
-    wait_until(
-        lambda: read_process_state(output_directory, label) == expected, f"{label} to be {expected}"
-    )
+    directory = output_directory / "nodes" / label
+    wait_until(lambda: read_daemon_state(directory) == expected, f"{label} to be {expected}")
 
 
 @pytest.mark.parametrize("client", ["node", "browser"])

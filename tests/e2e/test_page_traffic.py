@@ -12,13 +12,14 @@ from websockets.streams import StreamReader
 
 from browser import open_page
 from counting_proxy import CountingProxy
-from gateway_site import GatewaySite
+from gateway_site import FEED, GatewaySite
 from mesh import Site, parse_address
-from programs import run_ridgecast
+from programs import run_ridgecast, wait_until
 from video import create_noise
 
 BROWSING_S = 10
 WATCHING_S = 50
+SEGMENT_S = 2
 # Headers of WebSocket frames.
 MASKED_HEADER_SIZE = 6
 LONG_HEADER_SIZE = 4
@@ -68,6 +69,10 @@ def measure_traffic(site: Site) -> dict[str, float]:
     festival.start_camera(create_noise(site.directory / "noise.mp4"))
     festival.wait_for_segments(1)
     proxy = CountingProxy(site, parse_address(festival.gateway.config["gateway"]["listen"]))
+
+    def count_published_segments() -> int:
+        return int(festival.describe_stream(FEED)["published_segment_count"])
+
     with open_page() as page:
         # As on a pole's Wi-Fi, this origin is not a secure context.
         page.load_url(f"http://pole.test:{proxy.port}/")
@@ -81,10 +86,14 @@ def measure_traffic(site: Site) -> dict[str, float]:
         assert len(responses) - thumbnail_bytes <= 60_000
 
         page.click_element(".stages .card")
-        ends_at = time.monotonic() + WATCHING_S
-        while time.monotonic() < ends_at:
+        # The feed's position is the clock, as it is in the simulator.
+        end_count = count_published_segments() + WATCHING_S // SEGMENT_S
+
+        def has_watching_ended() -> bool:
             assert sum(connection.is_open for connection in proxy.connections) <= 2
-            time.sleep(0.1)
+            return count_published_segments() >= end_count
+
+        wait_until(has_watching_ended, f"{end_count} live segments", timeout=4 * WATCHING_S)
         log = page.get_channel_log()
     # The page plays on until the browser has closed, so the proxy has recorded more than the log.
     sent_count = sum(message["isSent"] for message in log)

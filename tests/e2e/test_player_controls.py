@@ -100,22 +100,19 @@ def test_the_seek_bar_follows_a_drag_and_ignores_a_scroll(festival: GatewaySite)
         page.wait_for_script("document.querySelector('.seek-bar').value > 2")
 
 
-def test_the_page_is_a_web_app_in_a_secure_context(festival: GatewaySite) -> None:
+def test_the_page_is_a_web_app_in_a_secure_context(private_festival: GatewaySite) -> None:
     with open_page() as page:
         page.add_startup_script(RECORD_WAKE_LOCKS)
-        page.load_url(f"{festival.url}/#{FEED}")
+        page.load_url(f"{private_festival.url}/#{FEED}")
         page.wait_for_script("lockCount == 1")
         page.wait_for_playback(0)
         page.click_element("[aria-label=Pause]")
         page.wait_for_script("lockCount == 0")
         page.evaluate_script("navigator.serviceWorker.ready.then(() => true)")
 
-        festival.gateway.stop()
-        try:
-            page.load_url(f"{festival.url}/?launched")
-            page.wait_for_text("The festival network is out of reach")
-        finally:
-            festival.gateway.start()
+        private_festival.gateway.stop()
+        page.load_url(f"{private_festival.url}/?launched")
+        page.wait_for_text("The festival network is out of reach")
 
 
 def test_a_tap_on_the_top_of_pause_does_not_seek(festival: GatewaySite) -> None:

@@ -125,22 +125,21 @@ def test_saved_videos_are_listed_online_with_their_stored_length(festival: Gatew
         page.wait_for_text("0:06 of 0:08 saved")
 
 
-def test_what_is_saved_after_a_delete_during_playback_plays_offline(festival: GatewaySite) -> None:
+def test_what_is_saved_after_a_delete_during_playback_plays_offline(
+    private_festival: GatewaySite,
+) -> None:
     with open_page() as page:
-        page.load_url(f"{festival.url}/#{FEED}")
+        page.load_url(f"{private_festival.url}/#{FEED}")
         page.wait_for_playback(1)
         page.wait_for_element(".storage-note button")
         page.evaluate_script("document.querySelector('.storage-note button').click()")
         page.wait_for_playback(4)
         page.wait_for_element(".saved .card")
-        page.load_url(f"{festival.url}/?reloaded")
-        festival.gateway.stop()
-        try:
-            page.wait_for_text("The festival network is out of reach")
-            page.click_element(".saved .card")
-            page.wait_for_playback(1)
-        finally:
-            festival.gateway.start()
+        page.load_url(f"{private_festival.url}/?reloaded")
+        private_festival.gateway.stop()
+        page.wait_for_text("The festival network is out of reach")
+        page.click_element(".saved .card")
+        page.wait_for_playback(1)
 
 
 def test_a_replay_that_is_stored_with_one_layer_is_upgraded(festival: GatewaySite) -> None:

@@ -6,15 +6,14 @@ import signal
 from pathlib import Path
 
 from mesh import Site
-from programs import BIN, ROOT, run_ridgecast, wait_until
+from programs import BIN, ROOT, read_daemon_state, run_ridgecast, wait_until
 
 SCENARIO = ROOT / "scenarios/smoke.toml"
 NODE_COUNT = 31
 
 
-def list_running_daemons(output_directory: Path) -> list[str]:
-    ids = [path.read_text().strip() for path in output_directory.glob("nodes/*/ridgecastd.pid")]
-    return [process_id for process_id in ids if process_id and Path("/proc", process_id).exists()]
+def list_daemon_states(output_directory: Path) -> list[str]:
+    return [read_daemon_state(path) for path in output_directory.glob("nodes/*/")]
 
 
 def test_emulation_plays_every_session_on_real_processes(tmp_path: Path) -> None:
@@ -26,7 +25,7 @@ def test_emulation_plays_every_session_on_real_processes(tmp_path: Path) -> None
     assert summary["process_count"] == NODE_COUNT and summary["session_count"] == 16
     assert summary["stall_ratio"]["p99"] < 1
     assert summary["violations"]["integrity"] == summary["violations"]["layer_order"] == 0
-    assert not list_running_daemons(tmp_path)
+    assert list_daemon_states(tmp_path) == ["ended"] * NODE_COUNT
 
 
 def test_simulation_meets_the_quality_targets(tmp_path: Path) -> None:
@@ -40,11 +39,10 @@ def test_interrupted_emulation_leaves_no_process(site: Site, tmp_path: Path) -> 
     emulator = site.start_process(
         BIN / "ridgecast", "emulate", SCENARIO, "--client", "node", "--output", tmp_path
     )
-    wait_until(lambda: len(list_running_daemons(tmp_path)) == NODE_COUNT, "all daemons")
-    process_ids = list_running_daemons(tmp_path)
+    wait_until(lambda: list_daemon_states(tmp_path) == ["running"] * NODE_COUNT, "all daemons")
     emulator.send_signal(signal.SIGINT)
     assert emulator.wait(timeout=60) == 1
-    assert not any(Path("/proc", process_id).exists() for process_id in process_ids)
+    assert list_daemon_states(tmp_path) == ["ended"] * NODE_COUNT
 
 
 def test_unknown_scenario_key_is_named_with_its_line(tmp_path: Path) -> None:

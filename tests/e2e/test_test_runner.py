@@ -1,11 +1,13 @@
-"""The parts of scripts/test that could hide a failure, with the real pytest and CTest."""
+"""The parts of the test runner that could hide a failure or cause one."""
 
+import socket
 import subprocess
 import sys
 from pathlib import Path
 
 import pytest
 
+from mesh import Site, parse_address
 from programs import ROOT, run_program
 
 FAILING_MODULE = """
@@ -99,3 +101,22 @@ def test_a_stage_passes_only_if_it_has_run_with_status_0(tmp_path: Path) -> None
 def test_a_session_passes_on_the_exit_status(options: list[str]) -> None:
     script = ROOT / "scripts/run-in-session"
     run_program(script, *options, "sh", "-c", "exit 7", expected_status=7)
+
+
+def test_a_session_and_its_children_end_with_the_caller() -> None:
+    # `; true` keeps each shell from replacing itself with its command.
+    script = '"$0" sh -c \'tail -f "$0"; true\' "$0"; true'
+    command = ["sh", "-c", script, str(ROOT / "scripts/run-in-session")]
+    with subprocess.Popen(command, stdout=subprocess.PIPE) as caller:
+        assert caller.stdout and caller.stdout.readline()
+        caller.kill()
+        # The pipe ends once each process that inherited it has exited.
+        caller.communicate(timeout=60)
+
+
+@pytest.mark.parametrize("socket_type", [socket.SOCK_STREAM, socket.SOCK_DGRAM])
+def test_a_site_holds_its_port_while_no_daemon_runs(site: Site, socket_type: int) -> None:
+    with socket.socket(type=socket_type) as other, pytest.raises(OSError, match="in use"):
+        other.bind(("0.0.0.0", site.port))
+    with socket.socket(type=socket_type) as daemon_socket:
+        daemon_socket.bind(parse_address(site.allocate_address()))
