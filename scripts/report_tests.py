@@ -141,7 +141,8 @@ def write_durations(stage_directories: list[Path]) -> None:
     lines = [
         f"{seconds} {name}\n"
         for name, seconds in sorted(durations.items())
-        if seconds >= MIN_LISTED_DURATION_S
+        # A name with a space ends with a parameter's bytes, which differ between runs.
+        if seconds >= MIN_LISTED_DURATION_S and " " not in name
     ]
     DURATION_PATH.write_text(DURATION_HEADER + "".join(lines))
 
