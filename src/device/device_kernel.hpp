@@ -26,6 +26,9 @@ class DeviceKernel {
   virtual Duration get_dtim_period() const { return {}; }
   /// Returns the ratio of real to nominal transmission time, for frames that SIOCOUTQ never shows.
   virtual double get_slowdown(bool /*is_broadcast*/) const { return 1; }
+  /// SO_ATTACH_FILTER on the monitor interface's socket, if there is one. `filter` is within its
+  /// limits; an absent one drops every frame.
+  virtual void attach_capture_filter(const std::optional<CaptureFilter>& /*filter*/) {}
 
   // hostapd. See the corresponding functions of LinkDevice.
   virtual std::optional<AccessPointId> read_access_point_id() const { return std::nullopt; }

@@ -59,6 +59,18 @@ void SocketDevice::on_transmit_status() {
   poll_timer_.start_no_later_than(scheduler_.now());
 }
 
+void SocketDevice::set_capture_filter(const std::optional<CaptureFilter>& filter) {
+  std::optional<CaptureFilter> widened = filter;
+  if (widened) widened->widen_to_limits();
+  kernel_.attach_capture_filter(widened);
+}
+
+void SocketDevice::on_bytes_captured(LinkAddress sender, LinkAddress addressee, ByteSpan wire) {
+  const std::optional<Frame> frame = decode_frame(wire);
+  frame ? on_frame_captured(sender, addressee, *frame)
+        : counters_.increment("drop.malformed_capture");
+}
+
 void SocketDevice::on_station_event(const StationEvent& event) {
   if (event.is_associated) {
     stations_.insert(event.station);

@@ -32,6 +32,11 @@ class SocketDevice : public LinkDevice {
   }
   const LinkStatistics& get_statistics() final { return kernel_.get_radio_sample(); }
 
+  void set_capture_filter(const std::optional<CaptureFilter>& filter) final;
+  void set_capture_handler(CaptureHandler&& handler) final {
+    capture_handler_ = std::move(handler);
+  }
+
   std::optional<AccessPointId> get_access_point_id() const final {
     return kernel_.read_access_point_id();
   }
@@ -48,6 +53,12 @@ class SocketDevice : public LinkDevice {
   void set_properties(const LinkProperties& properties) { properties_ = properties; }
   /// The kernel has queued SO_WIFI_STATUS reports. Until the first call, the device only polls.
   void on_transmit_status();
+  /// A frame has passed the capture filter.
+  void on_frame_captured(LinkAddress sender, LinkAddress addressee, const Frame& frame) {
+    if (capture_handler_) capture_handler_(sender, addressee, frame);
+  }
+  /// Decodes `wire` first, and counts a drop if it is malformed.
+  void on_bytes_captured(LinkAddress sender, LinkAddress addressee, ByteSpan wire);
   /// hostapd has reported `event`. The disassociation of an unknown station is ignored.
   void on_station_event(const StationEvent& event);
 
@@ -90,6 +101,7 @@ class SocketDevice : public LinkDevice {
   /// hostapd's station table bounds its size.
   boost::container::flat_set<LinkAddress> stations_;
   StationEventHandler station_event_handler_;
+  CaptureHandler capture_handler_;
   Timer poll_timer_;
 };
 

@@ -5,6 +5,7 @@
 #include "base/identifiers.hpp"
 #include "base/time.hpp"
 #include "link/access_category.hpp"
+#include "link/capture_filter.hpp"
 #include "link/frame.hpp"
 
 namespace ridgecast {
@@ -80,6 +81,10 @@ struct StationEvent {
 };
 using StationEventHandler = std::function<void(const StationEvent&)>;
 
+/// Receives a unicast frame from `sender` to `addressee` that the radio has overheard. Nothing has
+/// authenticated either address, and each retry of a frame can arrive again.
+using CaptureHandler = std::function<void(LinkAddress sender, LinkAddress addressee, const Frame&)>;
+
 /// A radio or tunnel. Its functions never call back into the node. A depth rises only inside
 /// send_frame(), and each time one falls the driver calls Node::on_queue_drained().
 class LinkDevice {
@@ -97,6 +102,14 @@ class LinkDevice {
   /// Returns a value while broadcasts are seen to wait for the DTIM beacon.
   virtual std::optional<BeaconSchedule> get_beacon_schedule() const { return std::nullopt; }
   virtual const LinkStatistics& get_statistics() = 0;
+
+  // A backbone radio's monitor interface. No function reports whether the radio has one.
+
+  /// Replaces the filter; with none, nothing is captured. The device widens a filter that exceeds
+  /// its limits, and frames that passed the previous one can still arrive.
+  virtual void set_capture_filter(const std::optional<CaptureFilter>& /*filter*/) {}
+  /// Replaces the handler, which the driver calls.
+  virtual void set_capture_handler(CaptureHandler&& /*handler*/) {}
 
   // hostapd's control interface. The defaults describe a device that is not an access point.
 

@@ -21,7 +21,8 @@ class ModelDevice : protected ModelKernel, public SocketDevice {
     if (on_tcp_frame_received) on_tcp_frame_received(sender, frame);
   }
 
-  /// Handles every notification but received frames, which each driver delivers in its own form.
+  /// Handles every notification but received and captured frames, which each driver delivers in its
+  /// own form.
   void report_device_event(const Notification& notification, Node& node) {
     using enum Notification::Type;
     const Notification::Type type = notification.type;

@@ -3,6 +3,7 @@
 #include <boost/container/flat_set.hpp>
 
 #include "device/device_kernel.hpp"
+#include "testbed/radio/capture_command.hpp"
 #include "testbed/radio/port.hpp"
 #include "testbed/radio/station_command.hpp"
 #include "testbed/tcp/kernel_port.hpp"
@@ -27,6 +28,10 @@ class ModelKernel : public DeviceKernel, public KernelPort {
     return outstanding_bytes_[socket];
   }
   Duration get_dtim_period() const final { return settings_.dtim_period; }
+  void attach_capture_filter(const std::optional<CaptureFilter>& filter) final {
+    if (!settings_.is_wireless) return;
+    submit_frame(kAllNodes, encode_capture_command(filter), AccessCategory::video);
+  }
 
   std::optional<AccessPointId> read_access_point_id() const final {
     if (!settings_.is_access_point) return std::nullopt;

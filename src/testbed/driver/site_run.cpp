@@ -94,11 +94,11 @@ ModelFrame create_audited_frame(TrafficAuditor& auditor, const Port& sender, Dur
 }
 
 void audit_reception(TrafficAuditor& auditor, const Notification& notification, EventSink& sink) {
-  for (const ModelFrame& frame : *notification.frames) {
-    if (!frame.is_traced || frame.is_altered) continue;
+  notification.visit_frames([&](const ModelFrame& frame) {
+    if (!frame.is_traced || frame.is_altered) return;
     auditor.on_frame_delivered(notification.time, notification.sender, notification.node,
                                *frame.contents, sink);
-  }
+  });
 }
 
 }  // namespace ridgecast::testbed

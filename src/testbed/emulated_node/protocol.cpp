@@ -71,20 +71,21 @@ void write_notification(const Notification& notification, Bytes& output) {
     writer.write_integer(notification.face);
     writer.write_integer(notification.type);
     writer.write_integer(notification.sender);
+    writer.write_var_number(notification.addressee);
     writer.write_var_number(notification.drained.count);
     for (const std::uint32_t size : notification.drained.buffer_bytes)
       writer.write_var_number(size);
     for (const std::uint16_t count : notification.drained.tcp_counts)
       writer.write_var_number(count);
     if (!notification.frames) return;
-    for (const ModelFrame& frame : *notification.frames) {
-      if (frame.kind.is_tcp() && frame.is_altered) continue;
+    notification.visit_frames([&](const ModelFrame& frame) {
+      if (frame.kind.is_tcp() && frame.is_altered) return;
       const RecordType type = frame.kind.is_tcp() ? RecordType::tcp_frame : RecordType::frame;
       write_element(type, output, [&](ByteWriter<>&) {
         frame.is_altered ? writer.write_bytes(frame.contents->fragment)
                          : encode_frame(*frame.contents, output);
       });
-    }
+    });
   });
 }
 
@@ -94,6 +95,7 @@ NotificationRecord read_notification(ByteSpan body) {
            .face = reader.read_integer<FaceId>(),
            .type = reader.read_integer<Notification::Type>(),
            .sender = reader.read_integer<NodeIndex>(),
+           .addressee = static_cast<NodeIndex>(reader.read_var_number()),
            .drained = read_drained_frames(reader)},
           reader.get_remaining()};
 }

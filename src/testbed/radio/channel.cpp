@@ -1,5 +1,7 @@
 #include "testbed/radio/channel.hpp"
 
+#include "testbed/radio/capture_command.hpp"
+
 namespace ridgecast::testbed {
 namespace {
 
@@ -26,7 +28,8 @@ Channel::Channel(const SiteSettings& site, unsigned channel_number)
     : Medium(derive_seed(site.seed, "channel", channel_number)),
       settings_(site.get_radio(channel_number)),
       is_access_(!site.is_backbone_channel(channel_number)),
-      loss_(settings_.loss, derive_seed(site.seed, is_access_ ? "access loss" : "backbone loss")) {}
+      loss_(settings_.loss, derive_seed(site.seed, is_access_ ? "access loss" : "backbone loss")),
+      capture_(settings_, loss_, derive_seed(site.seed, "capture", channel_number)) {}
 
 void Channel::add_radio(Radio& radio) {
   if (!radio.senses_on_demand) radios_.push_back({radio.position, &radio});
@@ -86,6 +89,7 @@ void Channel::reset_port(Port& port) {
   auto& radio = static_cast<Radio&>(port);
   cancel_events(radio, [](EventType) { return true; });
   radio.queue = {};
+  capture_.set_filter(radio, std::nullopt);
   if (radio.access_point) *radio.access_point = {radio.access_point->pole_count};
   for (QueueIndex queue = 0; queue < kQueueCount; ++queue) radio.access.reset_window(queue);
   radio.handshake_failure_counts = {};
@@ -133,6 +137,10 @@ void Channel::enqueue_frames(Submission& submission) {
   for (ModelFrame& frame : submission.frames) {
     if (frame.is_management || frame.destination != queued_destination) {
       queued_destination.reset();
+      if (frame.is_management && is_capture_command(*frame.contents)) {
+        capture_.set_filter(radio, decode_capture_command(*frame.contents));
+        continue;
+      }
       if (radio.access_point ? try_divert_frame(radio, frame) : frame.is_management) continue;
       queued_destination = frame.destination;
     }
@@ -230,7 +238,14 @@ void Channel::start_transmission(Radio& radio) {
   if (radio.handshake == Handshake::unanswered) {
     return schedule_event(now() + kSlotTime, radio, EventType::handshake_decision);
   }
+  schedule_data_end(radio);
+}
+
+void Channel::schedule_data_end(Radio& radio) {
   schedule_event(radio.emission.end, radio, EventType::transmission_end);
+  if (!capture_.is_active() || radio.is_jammer()) return;
+  if (const Radio* addressee = find_receiver(radio, radio.queue.get_selected_frame(0).destination))
+    capture_.add_responses(radio, *addressee, transmitters_);
 }
 
 void Channel::occupy_channel(Radio& radio) {
@@ -284,10 +299,10 @@ double Channel::select_rate_mbps(const Radio& sender, NodeIndex destination) con
                                                    : destination == sender.device.associated_pole;
   if (steps.empty() || !is_station_link) return settings_.unicast_mbps;
   // The last step also applies beyond its distance, and to a phone that has left the channel.
-  const auto peer = radios_by_node_.find(destination);
+  const Radio* peer = find_radio(destination);
   const auto step = std::find_if(steps.begin(), steps.end() - 1, [&](RateStep candidate) {
-    return peer != radios_by_node_.end() &&
-           is_within_range(sender.position, peer->second->position, candidate.distance_m);
+    return peer != nullptr &&
+           is_within_range(sender.position, peer->position, candidate.distance_m);
   });
   return settings_.unicast_mbps * step->factor;
 }

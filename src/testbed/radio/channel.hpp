@@ -1,12 +1,13 @@
 #pragma once
 
+#include "testbed/radio/capture_model.hpp"
 #include "testbed/radio/medium.hpp"
 #include "testbed/radio/radio.hpp"
 
 namespace ridgecast::testbed {
 
-/// One radio channel across the whole site: a discrete-event model of rules 1 to 7, 9, 10 and 13.
-/// Its ports are Radio objects, which outlive it or are removed first.
+/// One radio channel across the whole site: a discrete-event model of rules 1 to 7, 9, 10 and 13
+/// to 17. Its ports are Radio objects, which outlive it or are removed first.
 class Channel final : public Medium {
  public:
   Channel(const SiteSettings& site, unsigned channel_number);
@@ -87,6 +88,8 @@ class Channel final : public Medium {
     return is_within_range(first.position, second.position,
                            settings_.range_m + settings_.interference_range_m);
   }
+  /// Schedules the end of a transmission that has no handshake, or whose handshake has succeeded.
+  void schedule_data_end(Radio& radio);
   /// Reports the emission of `radio` to all radios that sense it.
   void occupy_channel(Radio& radio);
   /// If `radio` senses on demand, makes it sense the transmissions from now on, and those in
@@ -135,6 +138,8 @@ class Channel final : public Medium {
   // Defined in channel_reception.cpp.
   void finish_broadcast(Radio& sender);
   void finish_unicast(Radio& sender);
+  Radio* find_radio(NodeIndex node) const;
+  /// Returns null unless a frame from `sender` can reach `destination`.
   Radio* find_receiver(const Radio& sender, NodeIndex destination) const;
   bool has_collision(const Radio& sender, const Radio& receiver, RadioTime start,
                      RadioTime end) const;
@@ -150,6 +155,7 @@ class Channel final : public Medium {
   RadioSettings settings_;
   bool is_access_;
   LossModel loss_;
+  CaptureModel capture_;
   AirtimeLedger ledger_;
   /// A min-heap. A countdown's event is not moved when the countdown pauses, but when it fires.
   std::vector<ChannelEvent> events_;
@@ -166,14 +172,5 @@ class Channel final : public Medium {
   /// Without jammers.
   boost::unordered_flat_map<NodeIndex, Radio*> radios_by_node_;
 };
-
-// Rule 1.
-inline constexpr RadioTime kPreambleTime = 20us;
-inline constexpr RadioTime kAcknowledgementTime = 60us;
-
-constexpr RadioTime compute_frame_time(std::size_t payload_size, double mbps) {
-  constexpr std::size_t kFrameHeaderSize = 64;
-  return compute_serialization_time(payload_size + kFrameHeaderSize, mbps);
-}
 
 }  // namespace ridgecast::testbed

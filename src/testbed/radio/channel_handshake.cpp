@@ -28,7 +28,7 @@ void Channel::decide_handshake(Radio& sender) {
   }
   silence_neighbors(*receiver, sender.emission);
   occupy_channel(sender);
-  schedule_event(sender.emission.end, sender, EventType::transmission_end);
+  schedule_data_end(sender);
 }
 
 void Channel::silence_neighbors(Radio& receiver, const Emission& emission) {

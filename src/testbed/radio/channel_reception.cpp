@@ -14,10 +14,6 @@ void add_attempt(AirtimeUsage& usage, const ModelFrame& frame, RadioTime airtime
   usage.retry_airtime += airtime;
 }
 
-RadioTime get_handshake_time(const Radio& sender) {
-  return sender.handshake == Handshake::succeeded ? kHandshakeTime : 0s;
-}
-
 }  // namespace
 
 bool Channel::has_collision(const Radio& sender, const Radio& receiver, RadioTime start,
@@ -28,11 +24,14 @@ bool Channel::has_collision(const Radio& sender, const Radio& receiver, RadioTim
   });
 }
 
+Radio* Channel::find_radio(NodeIndex node) const {
+  const auto found = radios_by_node_.find(node);
+  return found == radios_by_node_.end() ? nullptr : found->second;
+}
+
 Radio* Channel::find_receiver(const Radio& sender, NodeIndex destination) const {
-  const auto found = radios_by_node_.find(destination);
-  if (found == radios_by_node_.end()) return nullptr;
-  Radio* receiver = found->second;
-  const bool is_reachable = receiver != &sender && receiver->is_active &&
+  Radio* receiver = find_radio(destination);
+  const bool is_reachable = receiver != nullptr && receiver != &sender && receiver->is_active &&
                             !is_partitioned(sender, *receiver) &&
                             can_exchange_frames(sender, *receiver) &&
                             is_within_range(sender.position, receiver->position, settings_.range_m);
@@ -69,11 +68,17 @@ void Channel::finish_broadcast(Radio& sender) {
 }
 
 void Channel::finish_unicast(Radio& sender) {
-  Radio* receiver = find_receiver(sender, sender.queue.get_selected_frame(0).destination);
+  const NodeIndex destination = sender.queue.get_selected_frame(0).destination;
+  if (capture_.is_active()) {
+    update_neighbors(sender);
+    capture_.capture_aggregate(sender, find_radio(destination),
+                               get_notification_time(settings_.delay), get_sink());
+  }
+  Radio* receiver = find_receiver(sender, destination);
   draw_aggregate_outcomes(sender, receiver);
   record_aggregate(sender);
   if (sender.access_point && !settings_.rate_steps.empty())
-    sender.counters.set_rate(sender.queue.get_selected_frame(0).destination, sender.emission_mbps);
+    sender.counters.set_rate(destination, sender.emission_mbps);
   FrameBatch delivered;
   delivered.reserve(std::ranges::count(outcomes_, FrameOutcome::delivered));
   bool has_dropped = false;
@@ -110,7 +115,7 @@ void Channel::draw_aggregate_outcomes(Radio& sender, const Radio* receiver) {
     return !is_within_range(other.position, receiver->position, settings_.interference_range_m);
   });
   // The preamble counts as part of the first frame.
-  RadioTime start = sender.emission.start + get_handshake_time(sender);
+  RadioTime start = sender.emission.start + sender.get_handshake_time();
   RadioTime end = start + kPreambleTime;
   for (std::size_t index = 0; index < outcomes_.size(); ++index, start = end) {
     end +=
@@ -121,7 +126,7 @@ void Channel::draw_aggregate_outcomes(Radio& sender, const Radio* receiver) {
 
 void Channel::record_aggregate(Radio& sender) {
   const RadioTime overhead_share =
-      (get_handshake_time(sender) + kPreambleTime + kAcknowledgementTime) / std::ssize(outcomes_);
+      (sender.get_handshake_time() + kPreambleTime + kAcknowledgementTime) / std::ssize(outcomes_);
   AirtimeUsage usage{.transmission_count = 1};
   for (std::size_t index = 0; index < outcomes_.size(); ++index) {
     const ModelFrame& frame = sender.queue.get_selected_frame(index);

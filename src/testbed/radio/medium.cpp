@@ -5,8 +5,6 @@ namespace {
 
 constexpr std::size_t kMaxAlteredBytes = 4;
 
-Duration round_up(RadioTime time) { return std::chrono::ceil<Duration>(time); }
-
 }  // namespace
 
 void Medium::run_until(Duration end, std::span<Submission> submissions, NotificationSink& sink) {
@@ -35,7 +33,7 @@ void Medium::begin_attempt(const Port& sender, ModelFrame& frame) {
   frame.was_transmitted = true;
   if (frame.is_retry) return;
   if (frame.is_traced) {
-    traced_frames_.push_back({round_up(now_), sender.node, frame.destination,
+    traced_frames_.push_back({get_notification_time(0s), sender.node, frame.destination,
                               sender.device.properties.is_point_to_point, *frame.contents});
   }
   const float corrupt_rate = sender.faults.corrupt_rate;
@@ -56,7 +54,7 @@ void Medium::alter_frame(ModelFrame& frame) {
 
 void Medium::notify_received(const Port& receiver, Duration delay, NodeIndex sender,
                              std::shared_ptr<const FrameBatch> frames) {
-  sink_->add_notification({.time = round_up(now_) + delay,
+  sink_->add_notification({.time = get_notification_time(delay),
                            .node = receiver.node,
                            .face = receiver.face,
                            .sender = sender,
@@ -66,17 +64,18 @@ void Medium::notify_received(const Port& receiver, Duration delay, NodeIndex sen
 void Medium::notify_broadcast(std::span<const Recipient> recipients, Duration delay,
                               NodeIndex sender, std::shared_ptr<const FrameBatch> frames) {
   sink_->add_broadcast(
-      {.time = round_up(now_) + delay, .sender = sender, .frames = std::move(frames)}, recipients);
+      {.time = get_notification_time(delay), .sender = sender, .frames = std::move(frames)},
+      recipients);
 }
 
 void Medium::notify_station_event(const Port& pole, Duration delay, Notification::Type type,
                                   NodeIndex station) {
-  sink_->add_notification({round_up(now_) + delay, pole.node, pole.face, type, station});
+  sink_->add_notification({get_notification_time(delay), pole.node, pole.face, type, station});
 }
 
 void Medium::notify_drained(const Port& sender, Duration delay, const DrainedFrames& drained) {
   if (drained.count == 0) return;
-  sink_->add_notification({.time = round_up(now_) + delay,
+  sink_->add_notification({.time = get_notification_time(delay),
                            .node = sender.node,
                            .face = sender.face,
                            .type = Notification::Type::queue_drained,

@@ -44,6 +44,10 @@ class Medium {
 
   RadioTime now() const { return now_; }
   ModelRandom& get_random() { return random_; }
+  NotificationSink& get_sink() { return *sink_; }
+  Duration get_notification_time(Duration delay) const {
+    return std::chrono::ceil<Duration>(now_) + delay;
+  }
   /// Counts a transmission attempt. The first one traces the frame and applies `corrupt` faults.
   void begin_attempt(const Port& sender, ModelFrame& frame);
   void notify_received(const Port& receiver, Duration delay, NodeIndex sender,

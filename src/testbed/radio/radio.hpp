@@ -2,6 +2,7 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 
+#include "link/capture_filter.hpp"
 #include "testbed/radio/access_point.hpp"
 #include "testbed/radio/channel_access.hpp"
 #include "testbed/radio/link_loss.hpp"
@@ -11,6 +12,15 @@
 namespace ridgecast::testbed {
 
 struct Radio;
+
+// Rule 1.
+inline constexpr RadioTime kPreambleTime = 20us;
+inline constexpr RadioTime kAcknowledgementTime = 60us;
+
+constexpr RadioTime compute_frame_time(std::size_t payload_size, double mbps) {
+  constexpr std::size_t kFrameHeaderSize = 64;
+  return compute_serialization_time(payload_size + kFrameHeaderSize, mbps);
+}
 
 /// Where and when a transmission occupies its channel.
 struct Emission {
@@ -57,6 +67,9 @@ struct Radio : Port {
   /// What a phone's pole has told it since the previous refresh: an 802.11v request, or to leave.
   std::optional<std::vector<AccessPointId>> move_candidates;
   bool is_disassociated = false;
+  /// Rule 14. The filter is null unless the radio has a monitor interface and its node reads it.
+  bool has_monitor = false;
+  std::unique_ptr<CaptureFilter> capture_filter;
 
   /// Above 0, the radio is a `jam` fault's source of foreign traffic, and has no node of its own.
   double jam_rate = 0;
@@ -82,6 +95,9 @@ struct Radio : Port {
   boost::unordered_flat_map<NodeIndex, LinkState> links;
 
   bool is_jammer() const { return jam_rate > 0; }
+  RadioTime get_handshake_time() const {
+    return handshake == Handshake::succeeded ? kHandshakeTime : 0s;
+  }
   bool accepts_peer(const Radio& peer) const {
     return !is_limited_to_pole || device.associated_pole == peer.node;
   }

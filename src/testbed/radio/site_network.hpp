@@ -76,6 +76,8 @@ class SiteNetwork {
   // Defined in site_network_setup.cpp.
   void add_radios();
   Radio& add_radio(NodeIndex node, std::uint16_t channel);
+  /// Rule 14. Call before add_wires().
+  void add_monitors();
   void add_wires();
   void add_wire(const std::vector<NodeIndex>& nodes, const LinkProperties& properties,
                 Duration delay);

@@ -1,8 +1,11 @@
 // Builds the media and ports of a site from its plan.
 
+#include <numeric>
+
 #include "testbed/radio/channel_selection.hpp"
 #include "testbed/radio/site_network.hpp"
 #include "testbed/radio/wire.hpp"
+#include "testbed/scenario/sampling.hpp"
 
 namespace ridgecast::testbed {
 namespace {
@@ -22,6 +25,7 @@ SiteNetwork::SiteNetwork(const SitePlan& plan)
     media_.push_back(std::move(channel));
   }
   add_radios();
+  add_monitors();
   if (plan.uplink_pole) add_wires();
   for (NodeIndex node = 0; node < nodes_.size(); ++node) update_activity(node);
   place_stations();
@@ -90,6 +94,17 @@ Radio& SiteNetwork::add_radio(NodeIndex node, std::uint16_t channel) {
   channels_[channel]->add_radio(radio);
   nodes_[node].ports.push_back(&radio);
   return radio;
+}
+
+void SiteNetwork::add_monitors() {
+  std::vector<NodeIndex> poles(plan_.pole_count);
+  std::iota(poles.begin(), poles.end(), 0);
+  SeededRandom random(derive_seed(plan_.settings.seed, "monitors"));
+  const std::size_t count = std::lround(plan_.settings.backbone.capture_ratio * plan_.pole_count);
+  for (const NodeIndex pole : draw_sample(poles, count, random)) {
+    for (Port* port : nodes_[pole].ports)
+      static_cast<Radio*>(port)->has_monitor = port->device.properties.is_backbone;
+  }
 }
 
 void SiteNetwork::add_wires() {

@@ -1,6 +1,7 @@
 #include "testbed/radio/traffic.hpp"
 
 #include "link/messages.hpp"
+#include "testbed/radio/capture_command.hpp"
 #include "testbed/radio/station_command.hpp"
 #include "testbed/tcp/tcp_header.hpp"
 
@@ -43,7 +44,7 @@ ModelFrame create_model_frame(NodeIndex destination, Frame frame, AccessCategory
   if (is_tcp_frame(frame)) {
     created.kind = classify_tcp_frame(decode_tcp_header(frame));
     created.socket = kSocketCount + static_cast<SocketIndex>(category);
-  } else if (is_station_command(frame)) {
+  } else if (is_station_command(frame) || is_capture_command(frame)) {
     created.kind = {TrafficClass::control};
     created.is_management = true;
     created.socket = kNoSocket;

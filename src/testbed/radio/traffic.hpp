@@ -61,7 +61,8 @@ struct ModelFrame {
   bool is_traced : 1 = false;
   /// A `corrupt` fault altered it: the fragment of `contents` holds the whole wire form.
   bool is_altered : 1 = false;
-  /// A StationCommand, or the frame with which a phone wakes. No node receives it.
+  /// A StationCommand, a capture command, or the frame with which a phone wakes. No node receives
+  /// it.
   bool is_management : 1 = false;
   /// It has waited for a dozing station.
   bool was_held : 1 = false;
@@ -100,10 +101,14 @@ struct DrainedFrames {
   std::array<std::uint16_t, kAccessCategoryCount> tcp_counts{};
 };
 
+/// The most frames in one `frames_captured` notification.
+inline constexpr std::size_t kMaxCaptureBatch = 64;
+
 /// An event that a device reports to its node at `time`.
 struct Notification {
   enum class Type : std::uint8_t {
     frames_received,
+    frames_captured,
     queue_drained,
     retuned,
     // On a pole's access radio; `sender` is the station.
@@ -113,13 +118,26 @@ struct Notification {
     frames_released,
   };
 
+  /// Calls `visit` with each of `frames` that the node has received.
+  void visit_frames(std::invocable<const ModelFrame&> auto visit) const {
+    if (type == Type::frames_captured) {
+      for (std::uint64_t mask = captured_mask; mask != 0; mask &= mask - 1)
+        visit((*frames)[std::countr_zero(mask)]);
+    } else {
+      for (const ModelFrame& frame : *frames) visit(frame);
+    }
+  }
+
   Duration time{};
   NodeIndex node = 0;
   FaceId face = 0;
   Type type = Type::frames_received;
-  NodeIndex sender = 0;  ///< For `retuned`, the phone's pole or kNoPole.
+  NodeIndex sender = 0;     ///< For `retuned`, the phone's pole or kNoPole.
+  NodeIndex addressee = 0;  ///< Of captured frames.
   DrainedFrames drained;
   std::shared_ptr<const FrameBatch> frames;
+  /// Overhearers share `frames`. Bit N is set if this one has captured element N.
+  std::uint64_t captured_mask = 0;
 };
 
 struct Recipient {

@@ -152,6 +152,14 @@ void SimulatedNode::deliver_notification(const Notification& notification) {
   for (const ModelFrame& frame : *notification.frames) __builtin_prefetch(frame.contents.get());
   audit_reception(services_.auditor, notification, output_.history);
   const Neighbor sender{notification.face, to_link_address(notification.sender)};
+  if (notification.type == Notification::Type::frames_captured) {
+    const LinkAddress addressee = to_link_address(notification.addressee);
+    return notification.visit_frames([&](const ModelFrame& frame) {
+      frame.is_altered
+          ? device.on_bytes_captured(sender.address, addressee, frame.contents->fragment)
+          : device.on_frame_captured(sender.address, addressee, *frame.contents);
+    });
+  }
   for (const ModelFrame& frame : *notification.frames) {
     if (!frame.kind.is_tcp()) {
       frame.is_altered ? node.on_bytes_received(sender, frame.contents->fragment)

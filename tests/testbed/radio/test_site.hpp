@@ -25,6 +25,7 @@ class TestSite : public NotificationSink {
   void start_network() {
     network.emplace(plan);
     received_counts.resize(plan.nodes.size());
+    captured_counts.resize(plan.nodes.size());
     queue_depths.resize(plan.nodes.size());
   }
 
@@ -91,6 +92,10 @@ class TestSite : public NotificationSink {
     if (notification.type == Notification::Type::retuned) retune_times.push_back(notification.time);
     if (notification.type > Notification::Type::retuned) station_events.push_back(notification);
     if (!notification.frames) return;
+    if (notification.type == Notification::Type::frames_captured) {
+      notification.visit_frames([&](const ModelFrame&) { ++captured_counts[notification.node]; });
+      return captures.push_back(std::move(notification));
+    }
     received_counts[notification.node] += notification.frames->size();
     receptions.push_back(std::move(notification));
   }
@@ -105,6 +110,8 @@ class TestSite : public NotificationSink {
   std::vector<Notification> station_events;
   std::vector<Duration> retune_times;
   std::vector<std::size_t> received_counts;
+  std::vector<Notification> captures;
+  std::vector<std::size_t> captured_counts;
   std::vector<std::size_t> queue_depths;
 };
 
