@@ -35,7 +35,10 @@ its transmissions overlap differently. Expect the prototype's gain to be slightl
 
 The replay took 2.1, 2.2 and 2.2 CPU-seconds with capture, and 1.4, 1.3 and 1.2 without: 60 ns for each of 15 million captured frames, or 0.04 CPU-seconds for each second of 400 poles.
 
-With no filter, the events of smoke and single-radio are byte-identical to those before the change.
+`capture_bench scenarios/festival-full.toml DIR 50` with every filter open captured 26 million frames, and up to 10,528 a second at one pole. Side by side on a busy host it took
+138.7 CPU-seconds, against 135.0 with no filter. An earlier pair, run one after the other, gave 166 and 127: that was the host's changing load. What a node does with the frames is not in these figures.
+
+With no filter, the events of smoke, single-radio and main-stage are byte-identical to those before the change.
 
 No node sets a filter yet, so no test captures in `emulate` from end to end. With a temporary open filter on each pole, the daemons of smoke each captured 26,000 to 62,000 frames in a valid run.
 

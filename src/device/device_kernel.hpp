@@ -35,6 +35,9 @@ class DeviceKernel {
   /// `candidates` has at most kMaxMoveCandidates elements.
   virtual void send_transition_request(LinkAddress /*station*/,
                                        std::span<const AccessPointId> /*candidates*/) {}
+  /// `channel_ids` has 1 to kMaxReportChannels elements.
+  virtual void send_beacon_request(LinkAddress /*station*/,
+                                   std::span<const std::uint16_t> /*channel_ids*/) {}
   virtual void send_disassociation(LinkAddress /*station*/) {}
 };
 

@@ -44,6 +44,15 @@ class SocketDevice : public LinkDevice {
     kernel_.send_transition_request(
         station, candidates.first(std::min(candidates.size(), kMaxMoveCandidates)));
   }
+  void request_beacon_report(LinkAddress station,
+                             std::span<const std::uint16_t> channel_ids) final {
+    if (channel_ids.empty()) return;
+    kernel_.send_beacon_request(
+        station, channel_ids.first(std::min(channel_ids.size(), kMaxReportChannels)));
+  }
+  void set_beacon_report_handler(BeaconReportHandler&& handler) final {
+    beacon_report_handler_ = std::move(handler);
+  }
   void disassociate_station(LinkAddress station) final { kernel_.send_disassociation(station); }
   std::size_t get_station_count() const final { return stations_.size(); }
   void set_station_event_handler(StationEventHandler&& handler) final {
@@ -61,6 +70,9 @@ class SocketDevice : public LinkDevice {
   void on_bytes_captured(LinkAddress sender, LinkAddress addressee, ByteSpan wire);
   /// hostapd has reported `event`. The disassociation of an unknown station is ignored.
   void on_station_event(const StationEvent& event);
+  void on_beacon_report(LinkAddress station, std::span<const HeardAccessPoint> access_points) {
+    if (beacon_report_handler_) beacon_report_handler_(station, access_points);
+  }
 
  private:
   struct PacedFrame {
@@ -101,6 +113,7 @@ class SocketDevice : public LinkDevice {
   /// hostapd's station table bounds its size.
   boost::container::flat_set<LinkAddress> stations_;
   StationEventHandler station_event_handler_;
+  BeaconReportHandler beacon_report_handler_;
   CaptureHandler capture_handler_;
   Timer poll_timer_;
 };

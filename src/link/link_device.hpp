@@ -72,6 +72,20 @@ struct AccessPointId {
 /// An 802.11v request names at most this many access points.
 inline constexpr std::size_t kMaxMoveCandidates = 3;
 
+/// An 802.11k beacon request names at most this many channels.
+inline constexpr std::size_t kMaxReportChannels = 16;
+
+/// An access point in a station's 802.11k beacon report. Nothing has verified it.
+struct HeardAccessPoint {
+  AccessPointId id;
+  /// From the station, to the nearest 10 m; a real report has only the signal strength.
+  std::uint16_t distance_m = 0;
+
+  bool operator==(const HeardAccessPoint&) const = default;
+};
+using BeaconReportHandler =
+    std::function<void(LinkAddress station, std::span<const HeardAccessPoint>)>;
+
 /// hostapd's AP-STA-CONNECTED or AP-STA-DISCONNECTED. A station that moves to another access point
 /// causes no event until hostapd's inactivity timer expires, and one that returns before then is
 /// reported as associated a second time.
@@ -119,6 +133,13 @@ class LinkDevice {
   /// request can be lost or ignored, and its outcome is not reported.
   virtual void request_station_move(LinkAddress /*station*/,
                                     std::span<const AccessPointId> /*candidates*/) {}
+  /// Asks `station` which access points it hears on the first kMaxReportChannels of `channel_ids`
+  /// (802.11k). A station that answers is away for 110 ms for each channel. The request and the
+  /// report can be lost or ignored.
+  virtual void request_beacon_report(LinkAddress /*station*/,
+                                     std::span<const std::uint16_t> /*channel_ids*/) {}
+  /// Replaces the handler, which the driver calls.
+  virtual void set_beacon_report_handler(BeaconReportHandler&& /*handler*/) {}
   /// Frees the slot of `station`, and drops the frames that are held or queued for it.
   virtual void disassociate_station(LinkAddress /*station*/) {}
   /// Includes the stations that have left but still hold a slot.

@@ -21,8 +21,11 @@ class ModelDevice : protected ModelKernel, public SocketDevice {
     if (on_tcp_frame_received) on_tcp_frame_received(sender, frame);
   }
 
-  /// Handles every notification but received and captured frames, which each driver delivers in its
-  /// own form.
+  void deliver_beacon_report(LinkAddress station, const Frame& frame) {
+    on_beacon_report(station, decode_beacon_report(frame));
+  }
+
+  /// Handles every notification but those with frames, which each driver delivers in its own form.
   void report_device_event(const Notification& notification, Node& node) {
     using enum Notification::Type;
     const Notification::Type type = notification.type;

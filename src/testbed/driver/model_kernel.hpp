@@ -41,6 +41,10 @@ class ModelKernel : public DeviceKernel, public KernelPort {
                                std::span<const AccessPointId> candidates) final {
     submit_command(station, {StationCommand::Type::move, {candidates.begin(), candidates.end()}});
   }
+  void send_beacon_request(LinkAddress station, std::span<const std::uint16_t> channel_ids) final {
+    submit_command(station, {.type = StationCommand::Type::measure,
+                             .channel_ids = {channel_ids.begin(), channel_ids.end()}});
+  }
   void send_disassociation(LinkAddress station) final {
     submit_command(station, {StationCommand::Type::disassociate});
   }

@@ -127,6 +127,8 @@ class EmulatedDaemon final : EventSink {
       const auto [type, wire] = frames.read_element();
       if (static_cast<RecordType>(type) == RecordType::tcp_frame) {
         device.deliver_tcp_frame(sender.address, decode_frame(wire).value());
+      } else if (notification.type == Notification::Type::beacon_reported) {
+        device.deliver_beacon_report(sender.address, decode_frame(wire).value());
       } else if (notification.type == Notification::Type::frames_captured) {
         device.on_bytes_captured(sender.address, to_link_address(notification.addressee), wire);
       } else {

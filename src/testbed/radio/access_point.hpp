@@ -13,6 +13,8 @@ struct AccessPoint {
     RadioTime active_at{};
     /// When it left, which the pole is not told. Its power state then stays as it was.
     RadioTime left_at = RadioTime::max();
+    /// Rule 17: it has announced power save until this time, to listen on other channels.
+    RadioTime away_until{};
 
     bool has_left() const { return left_at != RadioTime::max(); }
   };

@@ -24,9 +24,10 @@ bool needs_handshake(Radio& radio) {
 
 }  // namespace
 
-Channel::Channel(const SiteSettings& site, unsigned channel_number)
+Channel::Channel(const SiteSettings& site, unsigned channel_number, const StationTable& stations)
     : Medium(derive_seed(site.seed, "channel", channel_number)),
       settings_(site.get_radio(channel_number)),
+      stations_(stations),
       is_access_(!site.is_backbone_channel(channel_number)),
       loss_(settings_.loss, derive_seed(site.seed, is_access_ ? "access loss" : "backbone loss")),
       capture_(settings_, loss_, derive_seed(site.seed, "capture", channel_number)) {}
@@ -80,6 +81,7 @@ void Channel::set_port_active(Port& port, bool is_active) {
   if (std::exchange(radio.is_sensing, false))
     listeners_.erase(std::ranges::find(listeners_, &radio, &LocatedRadio::radio));
   radio.countdown_event_time = RadioTime::max();
+  radio.beacon_request.reset();
   cancel_events(radio, [](EventType type) {
     return type != EventType::dtim_beacon && type != EventType::wake_beacon;
   });
@@ -127,6 +129,8 @@ void Channel::run_next_event() {
       return start_contention(*radio);
     case EventType::wake_beacon:
       return wake_stations(*radio);
+    case EventType::measurement_end:
+      return finish_measurement(*radio);
   }
 }
 
@@ -168,7 +172,7 @@ RadioTime Channel::get_next_beacon_time(const Radio& radio) const {
 }
 
 void Channel::start_contention(Radio& radio) {
-  if (!radio.is_active) return;
+  if (!radio.is_active || radio.beacon_request) return;
   if (radio.queue.is_ready(kBestEffortQueue)) start_sensing(radio);
   if (radio.is_jammer()) {
     const double interval = get_random().draw_exponential(1 / radio.jam_rate);
@@ -340,7 +344,7 @@ void Channel::update_neighbors(Radio& radio) {
       radio.sensing_radios.push_back(other);
     }
     if (is_within_range(radio.position, position, settings_.range_m) && !other->is_jammer() &&
-        can_exchange_frames(radio, *other)) {
+        !other->beacon_request && can_exchange_frames(radio, *other)) {
       radio.receivers.push_back({{other->node, other->face}, is_partitioned(radio, *other), other});
     }
   }

@@ -2,7 +2,7 @@
 
 #include "testbed/radio/capture_model.hpp"
 #include "testbed/radio/medium.hpp"
-#include "testbed/radio/radio.hpp"
+#include "testbed/radio/station_table.hpp"
 
 namespace ridgecast::testbed {
 
@@ -10,7 +10,8 @@ namespace ridgecast::testbed {
 /// to 17. Its ports are Radio objects, which outlive it or are removed first.
 class Channel final : public Medium {
  public:
-  Channel(const SiteSettings& site, unsigned channel_number);
+  /// `stations` outlives the channel.
+  Channel(const SiteSettings& site, unsigned channel_number, const StationTable& stations);
 
   /// `radio` is inactive when it is added, and after it is removed.
   void add_radio(Radio& radio);
@@ -40,7 +41,8 @@ class Channel final : public Medium {
     handshake_decision,
     transmission_end,
     dtim_beacon,
-    wake_beacon
+    wake_beacon,
+    measurement_end
   };
   /// The driver drops the frames for a phone that is `unknown`.
   enum class StationState : std::uint8_t { awake, dozing, unknown };
@@ -133,7 +135,11 @@ class Channel final : public Medium {
   void wake_stations(Radio& pole);
   void record_station_activity(Radio& pole, NodeIndex phone);
   /// Removes them from `delivered`.
-  static void receive_management_frames(Radio& sender, Radio& receiver, FrameBatch& delivered);
+  void receive_management_frames(Radio& sender, Radio& receiver, FrameBatch& delivered);
+  void start_measurement(Radio& pole, Radio& phone, std::vector<std::uint16_t> channel_ids);
+  void finish_measurement(Radio& phone);
+  /// Queues `contents` for `pole`, after a backoff.
+  void send_management_frame(Radio& phone, NodeIndex pole, Frame contents, std::size_t wire_size);
 
   // Defined in channel_reception.cpp.
   void finish_broadcast(Radio& sender);
@@ -153,6 +159,7 @@ class Channel final : public Medium {
                     const AirtimeUsage& usage);
 
   RadioSettings settings_;
+  const StationTable& stations_;
   bool is_access_;
   LossModel loss_;
   CaptureModel capture_;

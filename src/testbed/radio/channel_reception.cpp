@@ -32,7 +32,7 @@ Radio* Channel::find_radio(NodeIndex node) const {
 Radio* Channel::find_receiver(const Radio& sender, NodeIndex destination) const {
   Radio* receiver = find_radio(destination);
   const bool is_reachable = receiver != nullptr && receiver != &sender && receiver->is_active &&
-                            !is_partitioned(sender, *receiver) &&
+                            !receiver->beacon_request && !is_partitioned(sender, *receiver) &&
                             can_exchange_frames(sender, *receiver) &&
                             is_within_range(sender.position, receiver->position, settings_.range_m);
   return is_reachable ? receiver : nullptr;

@@ -1,4 +1,4 @@
-// Rules 11 and 13: a pole's station table, its commands to hostapd, and unicast power save.
+// Rules 11, 13 and 17: a pole's station table, its commands to hostapd, and unicast power save.
 
 #include "testbed/radio/channel.hpp"
 #include "testbed/radio/station_command.hpp"
@@ -7,6 +7,7 @@ namespace ridgecast::testbed {
 namespace {
 
 constexpr std::uint32_t kWakeFrameSize = 60;
+constexpr RadioTime kChannelMeasurementTime = 110ms;
 /// mac80211's STA_TX_BUFFER_EXPIRE.
 constexpr RadioTime kHeldFrameLifetime = 10s;
 /// Released frames enter the radio's queue while it has fewer than this many aggregates of them.
@@ -44,15 +45,16 @@ bool Channel::try_run_command(Radio& pole, const ModelFrame& frame) {
   const StationCommand command = decode_station_command(*frame.contents);
   const AccessPoint::Station* station = pole.access_point->find_station(frame.destination);
   if (station == nullptr) return true;
-  if (command.type == StationCommand::Type::move) return false;
+  if (command.type != StationCommand::Type::disassociate) return false;
   if (!station->has_left()) radios_by_node_.at(frame.destination)->is_disassociated = true;
   remove_station(pole, frame.destination);
   return true;
 }
 
 bool Channel::is_dozing(const AccessPoint::Station& station) const {
-  return settings_.doze > 0s && settings_.dtim > 0s &&
-         std::min(now(), station.left_at) - station.active_at >= settings_.doze;
+  const RadioTime time = std::min(now(), station.left_at);
+  return time < station.away_until ||
+         (settings_.doze > 0s && settings_.dtim > 0s && time - station.active_at >= settings_.doze);
 }
 
 Channel::StationState Channel::get_station_state(Radio& pole, NodeIndex node) const {
@@ -102,7 +104,7 @@ FrameBatch& Channel::start_holding(Radio& pole, NodeIndex station) {
   const auto found = find_held_frames(access_point, station);
   if (found != access_point.held_frames.end()) return found->frames;
   notify_station_event(pole, settings_.delay, Notification::Type::frames_held, station);
-  if (!std::exchange(access_point.is_beacon_scheduled, true))
+  if (settings_.dtim > 0s && !std::exchange(access_point.is_beacon_scheduled, true))
     schedule_event(get_next_beacon_time(pole), pole, EventType::wake_beacon);
   return access_point.held_frames.emplace_back(AccessPoint::HeldFrames{station, now()}).frames;
 }
@@ -150,16 +152,7 @@ void Channel::wake_stations(Radio& pole) {
     Radio* phone = find_receiver(pole, held.station);
     // A frame of its own wakes the phone just as well.
     if (phone == nullptr || phone->queue.get_frame_count() > 0) continue;
-    push_frame(*phone, {.contents = std::make_unique<Frame>(),
-                        .destination = pole.node,
-                        .wire_size = kWakeFrameSize,
-                        .kind = {TrafficClass::control},
-                        .is_management = true,
-                        .socket = kNoSocket});
-    // The beacon has just occupied the channel, so each phone that it wakes draws a backoff.
-    start_sensing(*phone);
-    phone->access.start_countdown(kBestEffortQueue, now(), get_random());
-    start_contention(*phone);
+    send_management_frame(*phone, pole.node, {}, kWakeFrameSize);
   }
   access_point.is_beacon_scheduled = !access_point.held_frames.empty();
   if (access_point.is_beacon_scheduled)
@@ -176,12 +169,70 @@ void Channel::record_station_activity(Radio& pole, NodeIndex phone) {
   start_contention(pole);
 }
 
+void Channel::send_management_frame(Radio& phone, NodeIndex pole, Frame contents,
+                                    std::size_t wire_size) {
+  push_frame(phone, {.contents = std::make_unique<Frame>(std::move(contents)),
+                     .destination = pole,
+                     .wire_size = static_cast<std::uint32_t>(wire_size),
+                     .kind = {TrafficClass::control},
+                     .is_management = true,
+                     .socket = kNoSocket});
+  // A beacon has just occupied the channel, or the phone has just returned to it.
+  start_sensing(phone);
+  phone.access.start_countdown(kBestEffortQueue, now(), get_random());
+  start_contention(phone);
+}
+
 void Channel::receive_management_frames(Radio& sender, Radio& receiver, FrameBatch& delivered) {
-  std::erase_if(delivered, [&](const ModelFrame& frame) {
-    if (frame.is_management && sender.access_point && !frame.is_altered)
-      receiver.move_candidates = decode_station_command(*frame.contents).candidates;
-    return frame.is_management;
-  });
+  for (ModelFrame& frame : delivered) {
+    // The frame with which a phone wakes has no fields.
+    if (!frame.is_management || frame.is_altered || frame.contents->fields.empty()) continue;
+    if (!sender.access_point) {
+      const auto report = std::make_shared<FrameBatch>();
+      report->push_back(std::move(frame));
+      get_sink().add_notification({.time = get_notification_time(settings_.delay),
+                                   .node = receiver.node,
+                                   .face = receiver.face,
+                                   .type = Notification::Type::beacon_reported,
+                                   .sender = sender.node,
+                                   .frames = report});
+      continue;
+    }
+    StationCommand command = decode_station_command(*frame.contents);
+    if (command.type == StationCommand::Type::move) {
+      receiver.move_candidates = std::move(command.candidates);
+    } else {
+      start_measurement(sender, receiver, std::move(command.channel_ids));
+    }
+  }
+  std::erase_if(delivered, [](const ModelFrame& frame) { return frame.is_management; });
+}
+
+void Channel::start_measurement(Radio& pole, Radio& phone, std::vector<std::uint16_t> channel_ids) {
+  AccessPoint::Station* station = pole.access_point->find_station(phone.node);
+  if (station == nullptr || station->has_left() || phone.beacon_request ||
+      !stations_.is_obedient(phone)) {
+    return;
+  }
+  station->away_until = now() + std::ssize(channel_ids) * kChannelMeasurementTime;
+  phone.beacon_request =
+      std::make_unique<BeaconRequest>(BeaconRequest{pole.node, std::move(channel_ids)});
+  phone.countdown_event_time = RadioTime::max();
+  if (!phone.senses_on_demand) invalidate_topology();
+  schedule_event(station->away_until, phone, EventType::measurement_end);
+}
+
+void Channel::finish_measurement(Radio& phone) {
+  const std::unique_ptr<BeaconRequest> request = std::move(phone.beacon_request);
+  if (!phone.senses_on_demand) invalidate_topology();
+  Radio& pole = *radios_by_node_.at(request->pole);
+  release_held_frames(pole);
+  notify_drained(pole, settings_.delay, pole.queue.take_drained_frames());
+  start_contention(pole);
+  if (phone.device.associated_pole != pole.node) return start_contention(phone);
+  Frame report = encode_beacon_report(stations_.list_heard_poles(phone, request->channel_ids));
+  const std::size_t wire_size = report.get_wire_size();
+  send_management_frame(phone, pole.node, std::move(report), wire_size);
 }
 
 }  // namespace ridgecast::testbed

@@ -43,6 +43,12 @@ struct BroadcastReceiver : Recipient {
   const Radio* radio = nullptr;
 };
 
+/// Rule 17: the beacon request for which a phone is away from its channel.
+struct BeaconRequest {
+  NodeIndex pole = kNoPole;
+  std::vector<std::uint16_t> channel_ids;
+};
+
 /// The state of one radio, which moves with it from channel to channel.
 struct Radio : Port {
   /// Aligned so that sensing a transmission touches one cache line of a phone.
@@ -55,6 +61,8 @@ struct Radio : Port {
   /// channel only from when it has a frame until its next countdown has ended.
   bool senses_on_demand = false;
   bool is_sensing = false;
+  /// While it has one, a phone neither transmits nor receives.
+  std::unique_ptr<BeaconRequest> beacon_request;
   /// The time of the radio's valid countdown event, or the maximum if it has none.
   RadioTime countdown_event_time = RadioTime::max();
   TransmitQueue queue;

@@ -20,7 +20,7 @@ SiteNetwork::SiteNetwork(const SitePlan& plan)
     : plan_(plan), nodes_(plan.nodes.size()), stations_(plan) {
   const SiteSettings& settings = plan.settings;
   for (unsigned number = 0; number < settings.get_channel_count(); ++number) {
-    auto channel = std::make_unique<Channel>(settings, number);
+    auto channel = std::make_unique<Channel>(settings, number, stations_);
     channels_.push_back(channel.get());
     media_.push_back(std::move(channel));
   }

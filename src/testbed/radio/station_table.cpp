@@ -41,13 +41,10 @@ void StationTable::record_refusal(Station& station, Duration time) {
 void StationTable::follow_move_request(Station& station,
                                        const std::vector<AccessPointId>& candidates,
                                        Duration time) {
-  ModelRandom random(derive_seed(settings_.seed, "station move", station.radio->node));
-  if (!station.has_pole() || random.draw_fraction() >= settings_.access.obey_ratio) return;
-  std::vector<NodeIndex> poles = list_usable_poles(station);
-  std::erase_if(poles, [&](NodeIndex pole) {
-    const AccessPointId id{to_link_address(pole), poles_[pole]->medium_index};
-    return std::ranges::count(candidates, id) == 0;
-  });
+  if (!station.has_pole() || !is_obedient(*station.radio)) return;
+  std::vector<NodeIndex> poles = list_usable_poles(*station.radio);
+  std::erase_if(poles,
+                [&](NodeIndex pole) { return std::ranges::count(candidates, get_id(pole)) == 0; });
   const NodeIndex target = find_acceptable_pole(poles, station);
   if (target == kNoPole) return;
   set_pole(station, target, time);
@@ -55,15 +52,34 @@ void StationTable::follow_move_request(Station& station,
   station.steering_end = time + kSteeringTime;
 }
 
-bool StationTable::is_usable(NodeIndex pole, const Station& station) const {
-  const Radio& radio = *poles_[pole];
-  return radio.is_active && !is_partitioned(radio, *station.radio) &&
-         is_within_range(radio.position, station.radio->position, pole_index_.get_range());
+bool StationTable::is_obedient(const Radio& phone) const {
+  ModelRandom random(derive_seed(settings_.seed, "station move", phone.node));
+  return random.draw_fraction() < settings_.access.obey_ratio;
 }
 
-std::vector<NodeIndex> StationTable::list_usable_poles(const Station& station) const {
-  std::vector<NodeIndex> poles = pole_index_.find_poles(station.radio->position);
-  std::erase_if(poles, [&](NodeIndex pole) { return !is_usable(pole, station); });
+std::vector<HeardAccessPoint> StationTable::list_heard_poles(
+    const Radio& phone, std::span<const std::uint16_t> channel_ids) const {
+  std::vector<HeardAccessPoint> heard;
+  for (const NodeIndex pole : list_usable_poles(phone)) {
+    if (std::ranges::count(channel_ids, get_id(pole).channel_id) == 0) continue;
+    const double distance_m = compute_distance(phone.position, poles_[pole]->position);
+    heard.push_back({get_id(pole), static_cast<std::uint16_t>(std::min(
+                                       10 * std::lround(distance_m / 10), long{UINT16_MAX}))});
+  }
+  // The order must not reveal more than the rounded distances.
+  std::ranges::sort(heard, {}, &HeardAccessPoint::id);
+  return heard;
+}
+
+bool StationTable::is_usable(NodeIndex pole, const Radio& phone) const {
+  const Radio& radio = *poles_[pole];
+  return radio.is_active && !is_partitioned(radio, phone) &&
+         is_within_range(radio.position, phone.position, pole_index_.get_range());
+}
+
+std::vector<NodeIndex> StationTable::list_usable_poles(const Radio& phone) const {
+  std::vector<NodeIndex> poles = pole_index_.find_poles(phone.position);
+  std::erase_if(poles, [&](NodeIndex pole) { return !is_usable(pole, phone); });
   return poles;
 }
 
@@ -81,7 +97,7 @@ void StationTable::select_pole(Station& station, Duration time) {
   const auto get_distance = [&](NodeIndex pole) {
     return pole == kNoPole ? HUGE_VAL : compute_distance(position, poles_[pole]->position);
   };
-  const std::vector<NodeIndex> poles = list_usable_poles(station);
+  const std::vector<NodeIndex> poles = list_usable_poles(*station.radio);
   std::erase_if(station.refusals,
                 [&](Refusal refusal) { return time >= refusal.time + kAvoidanceTime; });
   NodeIndex best = find_acceptable_pole(poles, station);
@@ -91,7 +107,7 @@ void StationTable::select_pole(Station& station, Duration time) {
   }
   station.stable_area.reset();
   if (station.has_pole() && best != station.pole) {
-    const bool has_beacon = is_usable(station.pole, station);
+    const bool has_beacon = is_usable(station.pole, *station.radio);
     if (has_beacon) station.last_beacon_time = time;
     const bool is_lost =
         !has_beacon && time >= station.last_beacon_time + settings_.access.beacon_loss;

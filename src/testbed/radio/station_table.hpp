@@ -48,12 +48,22 @@ class StationTable {
   /// The pole of `station` has refused or disassociated it. Selects the next one.
   void record_refusal(Station& station, Duration time);
 
+  // Channels call these two concurrently.
+  /// Returns true if `phone` follows 802.11v and 802.11k requests.
+  bool is_obedient(const Radio& phone) const;
+  /// Rule 17: returns the usable poles in range that are on `channel_ids`, by address.
+  std::vector<HeardAccessPoint> list_heard_poles(const Radio& phone,
+                                                 std::span<const std::uint16_t> channel_ids) const;
+
  private:
   void follow_move_request(Station& station, const std::vector<AccessPointId>& candidates,
                            Duration time);
-  bool is_usable(NodeIndex pole, const Station& station) const;
+  AccessPointId get_id(NodeIndex pole) const {
+    return {to_link_address(pole), poles_[pole]->medium_index};
+  }
+  bool is_usable(NodeIndex pole, const Radio& phone) const;
   /// Returns the usable poles, nearest first.
-  std::vector<NodeIndex> list_usable_poles(const Station& station) const;
+  std::vector<NodeIndex> list_usable_poles(const Radio& phone) const;
   /// Returns the first of `poles` that `station` does not avoid, or else kNoPole.
   static NodeIndex find_acceptable_pole(const std::vector<NodeIndex>& poles,
                                         const Station& station);

@@ -61,8 +61,7 @@ struct ModelFrame {
   bool is_traced : 1 = false;
   /// A `corrupt` fault altered it: the fragment of `contents` holds the whole wire form.
   bool is_altered : 1 = false;
-  /// A StationCommand, a capture command, or the frame with which a phone wakes. No node receives
-  /// it.
+  /// A StationCommand, a capture command, a beacon report, or the frame with which a phone wakes.
   bool is_management : 1 = false;
   /// It has waited for a dozing station.
   bool was_held : 1 = false;
@@ -116,6 +115,7 @@ struct Notification {
     station_disassociated,
     frames_held,
     frames_released,
+    beacon_reported,  ///< `frames` has the report.
   };
 
   /// Calls `visit` with each of `frames` that the node has received.

@@ -152,6 +152,8 @@ void SimulatedNode::deliver_notification(const Notification& notification) {
   for (const ModelFrame& frame : *notification.frames) __builtin_prefetch(frame.contents.get());
   audit_reception(services_.auditor, notification, output_.history);
   const Neighbor sender{notification.face, to_link_address(notification.sender)};
+  if (notification.type == Notification::Type::beacon_reported)
+    return device.deliver_beacon_report(sender.address, *notification.frames->front().contents);
   if (notification.type == Notification::Type::frames_captured) {
     const LinkAddress addressee = to_link_address(notification.addressee);
     return notification.visit_frames([&](const ModelFrame& frame) {

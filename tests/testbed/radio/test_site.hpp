@@ -91,7 +91,7 @@ class TestSite : public NotificationSink {
     queue_depths[notification.node] -= notification.drained.count;
     if (notification.type == Notification::Type::retuned) retune_times.push_back(notification.time);
     if (notification.type > Notification::Type::retuned) station_events.push_back(notification);
-    if (!notification.frames) return;
+    if (!notification.frames || notification.type == Notification::Type::beacon_reported) return;
     if (notification.type == Notification::Type::frames_captured) {
       notification.visit_frames([&](const ModelFrame&) { ++captured_counts[notification.node]; });
       return captures.push_back(std::move(notification));

@@ -13,6 +13,8 @@ namespace {
 /// The camera reaches only pole 0, which sends the feed to a viewer at pole 1 and to custodians.
 constexpr std::string_view kScenario = R"(
   duration_s = 16
+  radio.access = { obey_ratio = 1, loss = { min = 0, max = 0 } }
+  radio.backbone = { capture_miss = 0, loss = { min = 0, max = 0 } }
   relays.positions = [[0, 0], [60, 0], [0, 60], [-5, 55], [0, 65]]
   cameras = [{ name = "/site/live", position = [-40, -70] }]
   [[audience]]
@@ -21,20 +23,29 @@ constexpr std::string_view kScenario = R"(
   watch = ["/site/live"]
   start_s = [4, 4])";
 
+History simulate_site(const ServiceFactory& start_service) {
+  const std::filesystem::path directory =
+      testing::TempDir() + "ridgecast-simulator-" + std::to_string(getpid());
+  run_simulation(build_site_plan(parse_scenario(kScenario)),
+                 {.output_directory = directory, .is_audit_enabled = false, .thread_count = 1},
+                 start_service);
+  History history = load_history(directory);
+  std::filesystem::remove_all(directory);
+  return history;
+}
+
+struct TimerService final : Operation, Timer {
+  using Timer::Timer;
+};
+
 struct CaptureRun {
   explicit CaptureRun(const std::optional<CaptureFilter>& filter) {
-    const std::filesystem::path directory =
-        testing::TempDir() + "ridgecast-capture-" + std::to_string(getpid());
-    const SitePlan plan = build_site_plan(parse_scenario(kScenario));
-    run_simulation(plan,
-                   {.output_directory = directory, .is_audit_enabled = false, .thread_count = 1},
-                   [&](NodeIndex index, Node& node) {
-                     start_capture(index, node.get_link_layer().get_face(0).get_device(), filter);
-                     return OperationHandle();
-                   });
-    load_history(directory).visit_events<BlockReceived>(
+    const History history = simulate_site([&](NodeIndex index, Node& node) {
+      start_capture(index, node.get_link_layer().get_face(0).get_device(), filter);
+      return OperationHandle();
+    });
+    history.visit_events<BlockReceived>(
         [&](const Event&, const BlockReceived&) { ++received_block_count; });
-    std::filesystem::remove_all(directory);
   }
 
   void start_capture(NodeIndex index, LinkDevice& device,
@@ -64,6 +75,28 @@ TEST(Simulator, DeliversAndAuditsTheCapturedFramesThatAFilterPasses) {
   EXPECT_THAT(symbols.senders, testing::ElementsAre(0));
   EXPECT_THAT(symbols.message_types, testing::ElementsAre(MessageType::block_symbol));
   EXPECT_GT(symbols.received_block_count, without_filter.received_block_count);
+}
+
+TEST(Simulator, DeliversABeaconReportToThePoleThatAsked) {
+  constexpr LinkAddress kPhone = to_link_address(6);
+  std::vector<HeardAccessPoint> reported;
+  std::optional<AccessPointId> pole_id;
+  simulate_site([&](NodeIndex index, Node& node) {
+    if (index != 1) return OperationHandle();
+    LinkDevice& device = node.get_link_layer().get_face(1).get_device();
+    pole_id = device.get_access_point_id();
+    device.set_beacon_report_handler(
+        [&](LinkAddress station, std::span<const HeardAccessPoint> heard) {
+          EXPECT_EQ(station, kPhone);
+          reported.assign(heard.begin(), heard.end());
+        });
+    auto timer = std::make_unique<TimerService>(node.get_environment().scheduler, [&] {
+      device.request_beacon_report(kPhone, {&pole_id->channel_id, 1});
+    });
+    timer->start_after(5s);
+    return OperationHandle(std::move(timer));
+  });
+  EXPECT_THAT(reported, testing::ElementsAre(HeardAccessPoint{pole_id.value(), 10}));
 }
 
 }  // namespace
