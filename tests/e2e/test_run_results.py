@@ -177,3 +177,42 @@ def test_report_is_not_green_if_a_source_or_group_is_out_of_range(
         answer = "document.querySelector('#answers section')"
         assert page.evaluate_script(f"{answer}.className") != "passed"
         assert expected_name in page.evaluate_script(f"{answer}.innerText")
+
+
+@pytest.mark.parametrize(
+    ("name", "fault", "expected_grade", "expected_never_started"),
+    [
+        ("/site/live/spare", 'action = "kill", at_s = 0', "failed", 0),
+        ("/site/live/spare", 'action = "loss", at_s = 0, rate = 0.99', "failed", 0),
+        ("/site/live/spare", 'action = "kill", at_s = 8', "warning", 0),
+        ("/site/live/main", 'action = "pause", at_s = 0', "failed", 2),
+        ("/site/goal", 'action = "kill", at_s = 0', "failed", 2),
+    ],
+)
+def test_report_is_not_green_if_a_publisher_delivers_too_little(
+    name: str, fault: str, expected_grade: str, expected_never_started: int, tmp_path: Path
+) -> None:
+    scenario = tmp_path / "site.toml"
+    scenario.write_text(
+        f"""
+        duration_s = 30
+        media.layer_kbps = [100]
+        relays.positions = [[0, 0], [40, 0], [0, 40]]
+        cameras = [{{ name = "/site/live/main", position = [5, 5] }},
+                   {{ name = "/site/live/spare", position = [9, 5] }}]
+        clips = [{{ name = "/site/goal", position = [5, 9], publish_at_s = 4, length_s = 4 }}]
+        audience = [{{ name = "live", count = 2, watch = ["/site/live/main"], start_s = [8, 9] }},
+                    {{ name = "replay", count = 2, watch = ["/site/goal"], start_s = [8, 9] }}]
+        faults = [{{ {fault}, target = {{ content = "{name}" }} }}]
+        """
+    )
+    run_ridgecast("simulate", scenario, "--output", tmp_path, "--threads", 1, "--skip-audit")
+    summary = json.loads((tmp_path / "summary.json").read_text())
+    assert summary["session_count"] == 4
+    assert summary["bad_session_counts"]["never_started"] == expected_never_started
+    assert [stream["name"] for stream in summary["planning"]["incomplete_streams"]] == [name]
+    with open_page() as page:
+        page.load_url((tmp_path / "report.html").as_uri())
+        answer = "document.querySelector('#answers section')"
+        assert page.evaluate_script(f"{answer}.className") == expected_grade
+        assert name in page.evaluate_script(f"{answer}.innerText")

@@ -213,6 +213,7 @@ SiteAdvice compute_site_advice(const RunIndex& run, const std::vector<Session>& 
                     .isolated_poles = describe_isolated_poles(list_poles(run.plan),
                                                               run.settings.backbone.range_m),
                     .unreachable_streams = list_unreachable_streams(topology),
+                    .incomplete_streams = list_incomplete_streams(run),
                     .unmeasured_groups = list_unmeasured_groups(run.plan, sessions)};
   if (run.settings.power) advice.batteries = forecast_batteries(run, *run.settings.power);
 

@@ -2,6 +2,7 @@
 
 #include "testbed/report/battery_forecast.hpp"
 #include "testbed/report/site_topology.hpp"
+#include "testbed/report/stream_delivery.hpp"
 
 namespace ridgecast::testbed {
 
@@ -57,12 +58,14 @@ struct SiteAdvice {
   std::vector<std::string> isolated_poles;
   /// The feeds and clips whose publisher has no link to the largest group of poles.
   std::vector<std::string> unreachable_streams;
+  std::vector<IncompleteStream> incomplete_streams;
   /// The audience groups that watch something, but have no counted session.
   std::vector<std::string> unmeasured_groups;
 };
 BOOST_DESCRIBE_STRUCT(SiteAdvice, (),
                       (batteries, isolated_poles, single_points_of_failure, next_pole,
-                       bad_session_causes, unreachable_streams, unmeasured_groups))
+                       bad_session_causes, unreachable_streams, incomplete_streams,
+                       unmeasured_groups))
 
 SiteAdvice compute_site_advice(const RunIndex& run, const std::vector<Session>& sessions);
 

@@ -130,7 +130,8 @@ Table list_main_metrics(const Summary& summary) {
   }
   for (const Summary& jam : summary.at("jams")) rows.push_back({"jam", format_value(jam)});
   const Summary& planning = summary.at("planning");
-  for (const char* key : {"isolated_poles", "unreachable_streams", "unmeasured_groups"}) {
+  for (const char* key :
+       {"isolated_poles", "unreachable_streams", "incomplete_streams", "unmeasured_groups"}) {
     for (const Summary& item : planning[key]) rows.push_back({key, format_value(item)});
   }
   rows.push_back({"batteries", describe_batteries(planning["batteries"])});

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <map>
 #include <numeric>
+#include <utility>
 
 #include "base/checksum.hpp"
 #include "testbed/scenario/mobility.hpp"
@@ -174,12 +175,16 @@ Duration find_running_time(const SitePlan& plan, NodeIndex node, Duration time) 
 }
 
 void defer_publications(SitePlan& plan) {
-  for (PlannedPublication& publication : plan.publications) {
-    publication.publish_at = find_running_time(plan, publication.publisher, publication.publish_at);
-  }
+  const Duration duration = plan.settings.duration;
   std::erase_if(plan.publications, [&](const PlannedPublication& publication) {
-    return publication.publish_at >= plan.settings.duration;
+    return publication.publish_at >= duration;
   });
+  for (PlannedPublication& publication : plan.publications) {
+    const Duration time = find_running_time(plan, publication.publisher, publication.publish_at);
+    if (time == publication.publish_at) continue;
+    publication.deferred_from =
+        std::exchange(publication.publish_at, time < duration ? time : kNever);
+  }
 }
 
 std::vector<WatchChoice> list_choices(const AudienceGroup& group, const SitePlan& plan) {
@@ -193,7 +198,11 @@ std::vector<WatchChoice> list_choices(const AudienceGroup& group, const SitePlan
                              publication.length};
     const auto [entry, is_new] = indices.emplace(publication.name, choices.size());
     if (is_new) choices.push_back(choice);
-    if (choice.available_at < choices[entry->second].available_at) choices[entry->second] = choice;
+    WatchChoice& earliest = choices[entry->second];
+    const Duration scheduled_time =
+        std::min(earliest.get_scheduled_time(), publication.get_scheduled_time() - capture_length);
+    if (choice.available_at < earliest.available_at) earliest = choice;
+    if (scheduled_time < earliest.available_at) earliest.deferred_from = scheduled_time;
   }
   return choices;
 }

@@ -36,14 +36,19 @@ struct PlannedPublication {
   NodeIndex publisher = 0;
   std::string name;
   bool is_live = false;
-  /// When the clip or the first live segment is published. An outage of the publisher defers it.
+  /// When the clip or the first live segment is published. An outage of the publisher defers it,
+  /// to kNever if it lasts to the end of the run.
   Duration publish_at{};
   Duration length{};  ///< kNever for a live feed.
   std::string title;
   std::optional<VideoInput> input;
+  /// What `publish_at` was before an outage deferred it.
+  std::optional<Duration> deferred_from;
+
+  Duration get_scheduled_time() const { return deferred_from.value_or(publish_at); }
 };
 BOOST_DESCRIBE_STRUCT(PlannedPublication, (),
-                      (publisher, name, is_live, publish_at, length, title, input))
+                      (publisher, name, is_live, publish_at, length, title, input, deferred_from))
 
 /// Encoded video that a publisher loops.
 struct Footage {
@@ -56,8 +61,12 @@ struct WatchChoice {
   std::string name;
   Duration available_at{};
   Duration length{};  ///< Of the first version; kNever for a live feed.
+  /// What `available_at` would be with no outage of the publisher, if that is earlier.
+  std::optional<Duration> deferred_from;
+
+  Duration get_scheduled_time() const { return deferred_from.value_or(available_at); }
 };
-BOOST_DESCRIBE_STRUCT(WatchChoice, (), (name, available_at, length))
+BOOST_DESCRIBE_STRUCT(WatchChoice, (), (name, available_at, length, deferred_from))
 
 /// How the phones of one audience group behave.
 struct PlannedGroup {

@@ -87,7 +87,7 @@ WorkloadSpec create_workload_spec(const SitePlan& plan, NodeIndex node, std::str
   } else if (planned.role == DeviceRole::publisher) {
     spec.is_http_server = spec.is_cdn();
     for (const PlannedPublication& publication : plan.publications) {
-      if (publication.publisher != node) continue;
+      if (publication.publisher != node || publication.publish_at == kNever) continue;
       spec.publications.push_back(
           {publication, publication.input ? plan.footage.at(*publication.input) : Footage()});
     }

@@ -88,8 +88,18 @@ TEST(SitePlan, GivesEachClipNameOneCrewAndDefersClipsDuringItsOutage) {
     audience = [{ count = 0, watch = ["/site/c"] }])");
   EXPECT_EQ(plan.nodes.size(), 402);
   EXPECT_EQ(plan.publications.size(), 5);
-  EXPECT_THAT(plan.groups[0].choices,
-              ElementsAre(FieldsAre("/site/c/0", 10s, 20s), FieldsAre("/site/c/1", 35s, 20s)));
+  EXPECT_THAT(plan.groups[0].choices, ElementsAre(FieldsAre("/site/c/0", 10s, 20s, std::nullopt),
+                                                  FieldsAre("/site/c/1", 35s, 20s, 30s)));
+}
+
+TEST(SessionSchedule, TapsOnScheduleEvenIfAnOutagePreventsThePublication) {
+  const SitePlan plan = build_plan(R"(
+    clips = [{ name = "/site/c", position = [0, 0], publish_at_s = 40 }]
+    faults = [{ at_s = 0, action = "kill", target = { content = "/site/c" } }]
+    audience = [{ count = 0, watch = ["/site/c"] }, { count = 0, watch = ["/site"], start_s = [50, 60] }])");
+  EXPECT_EQ(SessionSchedule(plan.groups.at(0), 1).draw_first_session().period.start, 40s);
+  for (std::uint64_t seed = 0; seed < 20; ++seed)
+    EXPECT_NE(SessionSchedule(plan.groups[1], seed).draw_first_session().choice->name, "/site/c");
 }
 
 TEST(SessionSchedule, PicksPublishedNamesByZipfRank) {

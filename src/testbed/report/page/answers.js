@@ -50,22 +50,31 @@ function assessSessions(summary) {
     );
   }
   if (violationCount > 0) details.push(`The checker found ${violationText}; see below.`);
-  const phrase = `${formatFlooredPercent(goodRatio)} good sessions · ${violationText}`;
-  const { unreachable_streams: unreachableNames } = summary.planning;
+  const { unreachable_streams: unreachableNames, incomplete_streams: streams } = summary.planning;
+  const absentNames = streams
+    .filter((stream) => stream.delivered_ratio === 0 && !unreachableNames.includes(stream.name))
+    .map(({ name }) => name);
+  const missingCount = unreachableNames.length + absentNames.length;
+  const missingText = missingCount > 0 ? `missing feeds and clips: ${missingCount} · ` : "";
+  const phrase = `${missingText}${formatFlooredPercent(goodRatio)} good sessions · ${violationText}`;
+  if (absentNames.length > 0)
+    details.push(
+      `No video of ${formatNames(absentNames)} is known to have reached a pole in time.`,
+    );
   if (unreachableNames.length > 0)
     details.push(
       `No pole of the site is in range of the source of ${formatNames(unreachableNames)}.`,
     );
   const exceptions = describeExceptions(summary);
   details.push(...exceptions);
-  if (goodRatio < TARGET_GOOD_RATIO || violationCount > 0 || unreachableNames.length > 0)
+  if (goodRatio < TARGET_GOOD_RATIO || violationCount > 0 || missingCount > 0)
     return { grade: "failed", answer: "No", details, phrase };
   if (exceptions.length > 0)
     return { grade: "warning", answer: "Not shown for everyone", details, phrase };
   return { grade: "passed", answer: "Yes", details, phrase };
 }
 
-/** Returns a sentence for each part of the audience that the site's ratio hides. */
+/** Returns a sentence for each part of the audience or the video that the site's ratio hides. */
 function describeExceptions({ groups, planning, worst_feed_good_ratio: worstFeedRatio }) {
   const missesTarget = (ratio) => ratio !== null && ratio < TARGET_GOOD_RATIO;
   const sentences = Object.entries(groups)
@@ -75,6 +84,13 @@ function describeExceptions({ groups, planning, worst_feed_good_ratio: worstFeed
     );
   if (missesTarget(worstFeedRatio))
     sentences.push(`The worst feed has ${formatFlooredPercent(worstFeedRatio)}.`);
+  const partialStreams = planning.incomplete_streams
+    .filter((stream) => stream.delivered_ratio > 0)
+    .map(({ name, delivered_ratio: ratio }) => `${name} (${formatFlooredPercent(ratio)})`);
+  if (partialStreams.length > 0)
+    sentences.push(
+      `Only part of the video reached a pole in time: ${formatNames(partialStreams)}.`,
+    );
   for (const name of planning.unmeasured_groups)
     sentences.push(
       `The group ${name} has no counted session; those of the last 10 s do not count.`,
