@@ -108,8 +108,10 @@ const AvoidableDrop* find_cause(const DropsBySegment& drops, const Session& sess
   bool has_skipped = false;
   if (index + 1 < session.playbacks.size()) {
     const Playback& next = session.playbacks[index + 1];
+    if (!next.is_first_span) return nullptr;
     stall.end = next.period.start;
-    has_skipped = next.skipped > 0s;
+    has_skipped = next.skipped > 0s && next.segment > first_missed &&
+                  next.segment.stream == first_missed.stream;
     if (has_skipped) last_missed.segment = next.segment.segment - 1;
   }
   if (stall.get_length() == 0s && !has_skipped) return nullptr;

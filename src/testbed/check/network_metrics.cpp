@@ -48,7 +48,10 @@ Metric compute_phone_overhead(const RunIndex& run, const std::vector<Session>& s
   for (const Session& session : sessions) {
     if (is_browser(session.node)) continue;
     for (const Playback& playback : session.playbacks) {
-      played_bytes += get_payload_bytes(run, playback.segment, playback.layer_count);
+      if (!playback.is_first_span) continue;
+      const double share =
+          playback.is_thinned ? 1.0 * run.settings.thinned_kbps / run.settings.layer_kbps[0] : 1;
+      played_bytes += share * get_payload_bytes(run, playback.segment, playback.layer_count);
     }
   }
   return compute_ratio(spent_bytes, played_bytes);

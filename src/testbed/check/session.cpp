@@ -42,11 +42,13 @@ Duration Session::compute_max_live_delay() const {
   return playbacks.empty() ? 0s : std::ranges::max(playbacks, {}, &Playback::live_delay).live_delay;
 }
 
-double Session::compute_played_kbps(const std::vector<std::uint32_t>& layer_kbps) const {
+double Session::compute_played_kbps(const SiteSettings& settings) const {
   double kilobits = 0;
   for (const Playback& playback : playbacks) {
     for (unsigned layer = 0; layer < playback.layer_count; ++layer) {
-      kilobits += layer_kbps.at(layer) * to_seconds(playback.period.get_length());
+      const std::uint32_t kbps =
+          playback.is_thinned ? settings.thinned_kbps : settings.layer_kbps.at(layer);
+      kilobits += kbps * playback.rate * to_seconds(playback.period.get_length());
     }
   }
   return compute_ratio(kilobits, to_seconds(period.get_length())).value_or(0);

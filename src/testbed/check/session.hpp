@@ -9,14 +9,19 @@ namespace ridgecast::testbed {
 /// A session's layer changes, and its part in a herd, count only after this time.
 inline constexpr Duration kSessionWarmUp = 10s;
 
-/// The playback of one segment whose arrival was verified.
+/// The playback of one segment, or of a span of it, whose arrival was verified.
 struct Playback {
   SegmentReference segment;
   Interval period;  ///< Cut off at the end of the session.
   unsigned layer_count = 0;
   Duration live_delay{};
-  /// The video between the previous segment and this one.
+  /// The video that was left out since the previous playback, or by too high a rate.
   Duration skipped{};
+  /// Within the permitted range.
+  double rate = 1;
+  bool is_thinned = false;
+  /// False if the previous playback has an earlier span of the same segment.
+  bool is_first_span = true;
 };
 
 struct Session {
@@ -42,7 +47,7 @@ struct Session {
   Duration compute_frozen_time() const;
   double compute_stall_ratio() const;
   Duration compute_max_live_delay() const;
-  double compute_played_kbps(const std::vector<std::uint32_t>& layer_kbps) const;
+  double compute_played_kbps(const SiteSettings& settings) const;
   /// Absent for a session shorter than 30 s.
   Metric compute_switches_per_minute() const;
   /// Returns 0 while nothing plays.

@@ -48,10 +48,23 @@ std::vector<double> collect_live_delays(const SessionList& sessions) {
   std::vector<double> delays;
   for (const Session* session : sessions) {
     if (!session->is_live) continue;
-    for (const Playback& playback : session->playbacks)
-      delays.push_back(to_seconds(playback.live_delay));
+    for (const Playback& playback : session->playbacks) {
+      if (playback.is_first_span) delays.push_back(to_seconds(playback.live_delay));
+    }
   }
   return delays;
+}
+
+Metric compute_thinned_ratio(const SessionList& sessions) {
+  Duration played{};
+  Duration thinned{};
+  for (const Session* session : sessions) {
+    for (const Playback& playback : session->playbacks) {
+      played += playback.period.get_length();
+      if (playback.is_thinned) thinned += playback.period.get_length();
+    }
+  }
+  return compute_ratio(to_seconds(thinned), to_seconds(played));
 }
 
 boost::json::value count_defects(const SessionList& sessions) {
@@ -76,7 +89,7 @@ Duration compute_uncovered_time(const RunIndex& run, const Session& session) {
 void add_session_metrics(const RunIndex& run, const SessionList& sessions,
                          boost::json::object& output) {
   const auto get_kbps = [&](const Session& session) {
-    return session.compute_played_kbps(run.settings.layer_kbps);
+    return session.compute_played_kbps(run.settings);
   };
   const auto get_startup = [](const Session& session) { return to_seconds(session.get_startup()); };
   const auto has_lost_coverage = [&](const Session& session) {
@@ -102,6 +115,7 @@ void add_session_metrics(const RunIndex& run, const SessionList& sessions,
   output["live_delay_s"] = summarise_values(collect_live_delays(sessions), {50, 99});
   output["played_kbps"] = summarise_values(collect_values(sessions, get_kbps), {5});
   output["worst_feed_kbps"] = to_json_value(compute_worst_feed_mean(sessions, get_kbps));
+  output["thinned_ratio"] = to_json_value(compute_thinned_ratio(sessions));
   output["recovery_s"] = to_json_value(compute_recovery_seconds(run, sessions));
   output["layer_switches_per_min"] =
       summarise_values(collect_values(sessions, &Session::compute_switches_per_minute), {99});

@@ -7,6 +7,10 @@ namespace ridgecast::testbed {
 namespace {
 
 constexpr Duration kUncountedTail = 10s;
+constexpr double kMinLiveRate = 0.95;
+constexpr double kMaxLiveRate = 1.05;
+/// A rate below this is no measurement, and its play time could overflow.
+constexpr double kMinValidRate = 0.001;
 
 /// Accumulates the events of one session.
 class SessionBuilder {
@@ -54,16 +58,34 @@ class SessionBuilder {
     Duration time{};
     std::size_t layer_count = 0;
     unsigned verified_layer_count = 0;
+    bool is_thinned = false;
+  };
+  /// What one SegmentPlayed event covers, whether it counts as playing or as frozen.
+  struct Span {
+    SegmentReference segment;
+    Interval media;  ///< From the start of the segment.
+    Interval period;
+    Duration segment_length{};
   };
 
   void add_arrival(const Event& event, const SegmentReceived& received) {
-    unsigned verified_count = verify_arrival(run_, event, received, received.digests, violations_);
+    const PublishedSegment* published = run_.log.find_segment(received);
+    const bool is_thinned = published != nullptr && !received.digests.empty() &&
+                            published->thinned_digest == received.digests[0];
+    if (is_thinned && received.digests.size() > 1) {
+      violations_.add_violation(Promise::layer_order, event,
+                                "got layers above the thinned base of {}",
+                                describe_segment(run_, received));
+    }
+    unsigned verified_count =
+        is_thinned ? 1 : verify_arrival(run_, event, received, received.digests, violations_);
     if (verified_count > 0 && run_.log.find_stream(received.stream)->name != session_.name) {
       violations_.add_violation(Promise::integrity, event, "asked for {} and got {}", session_.name,
                                 describe_segment(run_, received));
       verified_count = 0;
     }
-    arrivals_.emplace(received, Arrival{event.time, received.digests.size(), verified_count});
+    arrivals_.emplace(received,
+                      Arrival{event.time, received.digests.size(), verified_count, is_thinned});
   }
 
   void add_playback(const Event& event, const SegmentPlayed& played) {
@@ -74,45 +96,73 @@ class SessionBuilder {
                                        describe_segment(run_, played));
     }
     const unsigned layer_count = std::min(played.layer_count, arrival->second.verified_layer_count);
-    if (layer_count == 0 || !check_order(event, played)) return;
+    if (layer_count == 0) return;
     const PublishedSegment& segment = *run_.log.find_segment(played);
-    const Duration captured_at = segment.published_at - kSegmentLength;
-    session_.playbacks.push_back({played,
-                                  {played.started_at, played.started_at + segment.length},
-                                  layer_count,
-                                  session_.is_live ? played.started_at - captured_at : 0s,
-                                  count_skipped_segments(played) * kSegmentLength});
+    const Interval media{played.start_offset.value_or(0s),
+                         played.end_offset.value_or(segment.length)};
+    const double rate = played.playback_rate.value_or(1);
+    if (media.start < 0s || media.start >= media.end || media.end > segment.length ||
+        rate < kMinValidRate) {
+      return violations_.add_violation(
+          Promise::integrity, event, "played {} s to {} s of {} at the rate {}",
+          to_seconds(media.start), to_seconds(media.end), describe_segment(run_, played), rate);
+    }
+    const Duration play_time = compute_play_time(media.get_length(), rate);
+    const Span span{
+        played, media, {played.started_at, played.started_at + play_time}, segment.length};
+    if (!check_order(event, span)) return;
+    skipped_ += measure_skipped_video(span);
+    previous_ = span;
+    if (rate < (session_.is_live ? kMinLiveRate : 1) || play_time == 0s) return;
+
+    const double counted_rate = std::min(rate, session_.is_live ? kMaxLiveRate : 1);
+    skipped_ += std::chrono::round<Duration>(media.get_length() * (1 - counted_rate / rate));
+    const Duration captured_at = segment.published_at - kSegmentLength + media.start;
+    std::vector<Playback>& playbacks = session_.playbacks;
+    playbacks.push_back({played, span.period, layer_count,
+                         session_.is_live ? played.started_at - captured_at : 0s,
+                         std::exchange(skipped_, {}), counted_rate, arrival->second.is_thinned,
+                         playbacks.empty() || playbacks.back().segment != span.segment});
   }
 
-  bool check_order(const Event& event, const SegmentPlayed& played) {
-    if (session_.playbacks.empty()) return true;
-    const Playback& previous = session_.playbacks.back();
-    const auto get_rank = [&](SegmentReference reference) {
-      return std::pair(run_.log.find_stream(reference.stream)->version, reference.segment);
+  bool check_order(const Event& event, const Span& span) {
+    if (!previous_) return true;
+    const auto get_rank = [&](SegmentReference reference, Duration offset) {
+      return std::tuple(run_.log.find_stream(reference.stream)->version, reference.segment, offset);
     };
-    if (!session_.is_live && played.stream != previous.segment.stream) {
+    if (!session_.is_live && span.segment.stream != previous_->segment.stream) {
       violations_.add_violation(Promise::integrity, event, "played two versions of {}",
                                 session_.name);
       return false;
     }
-    if (get_rank(played) > get_rank(previous.segment) && played.started_at >= previous.period.end) {
+    if (get_rank(span.segment, span.media.start) >=
+            get_rank(previous_->segment, previous_->media.end) &&
+        span.period.start >= previous_->period.end) {
       return true;
     }
     violations_.add_violation(Promise::layer_order, event, "played {} after or during segment {}",
-                              describe_segment(run_, played), previous.segment.segment);
+                              describe_segment(run_, span.segment), previous_->segment.segment);
     return false;
   }
 
-  std::uint32_t count_skipped_segments(SegmentReference played) const {
-    if (session_.playbacks.empty()) return session_.is_live ? 0 : played.segment;
-    const SegmentReference previous = session_.playbacks.back().segment;
-    return previous.stream == played.stream ? played.segment - previous.segment - 1 : 0;
+  /// Only a session's first segment may start part-way for free.
+  Duration measure_skipped_video(const Span& span) const {
+    if (!previous_) return session_.is_live ? 0s : span.segment.segment * kSegmentLength;
+    if (span.segment == previous_->segment) return span.media.start - previous_->media.end;
+    const std::uint32_t segment_count = span.segment.stream == previous_->segment.stream
+                                            ? span.segment.segment - previous_->segment.segment - 1
+                                            : 0;
+    return previous_->segment_length - previous_->media.end + segment_count * kSegmentLength +
+           span.media.start;
   }
 
   const RunIndex& run_;
   Violations& violations_;
   Session session_;
   std::map<SegmentReference, Arrival> arrivals_;
+  std::optional<Span> previous_;
+  /// Since the last playback that counted.
+  Duration skipped_{};
 };
 
 }  // namespace

@@ -43,8 +43,11 @@ struct SegmentPublished : SegmentReference {
   Duration length{};
   LayerDigests digests;
   std::vector<std::uint32_t> sizes;
+  /// The digest of the thinned base layer, if the publisher has signed one.
+  std::optional<std::uint64_t> thinned_digest{};
 };
-BOOST_DESCRIBE_STRUCT(SegmentPublished, (SegmentReference), (submitted_at, length, digests, sizes))
+BOOST_DESCRIBE_STRUCT(SegmentPublished, (SegmentReference),
+                      (submitted_at, length, digests, sizes, thinned_digest))
 
 struct CustodyAcknowledged : SegmentReference {
   unsigned layer = 0;
@@ -73,11 +76,23 @@ struct SegmentReceived : SegmentReference {
 };
 BOOST_DESCRIBE_STRUCT(SegmentReceived, (SegmentReference), (digests))
 
+/// A span of one segment that plays at one rate; by default, all of it in real time.
 struct SegmentPlayed : SegmentReference {
   unsigned layer_count = 0;
   Duration started_at{};
+  /// In the segment's own time.
+  std::optional<Duration> start_offset{};
+  std::optional<Duration> end_offset{};
+  std::optional<double> playback_rate{};
 };
-BOOST_DESCRIBE_STRUCT(SegmentPlayed, (SegmentReference), (layer_count, started_at))
+BOOST_DESCRIBE_STRUCT(SegmentPlayed, (SegmentReference),
+                      (layer_count, started_at, start_offset, end_offset, playback_rate))
+
+/// Returns how long `media_length` plays at `rate`. A player that starts its next span exactly this
+/// much later has neither a stall nor an overlap.
+inline Duration compute_play_time(Duration media_length, double rate) {
+  return std::chrono::round<Duration>(media_length / rate);
+}
 
 struct SessionFailed {
   std::string error;

@@ -32,6 +32,12 @@ inline bool is_later_member(std::string_view name) {
          name == "capture_ratio" || name == "capture_miss" || name == "rate_steps" ||
          name == "thinned_kbps";
 }
+
+/// Returns true for the optional members that most events lack. They are omitted instead of null.
+constexpr bool is_sparse_member(std::string_view name) {
+  return name == "thinned_digest" || name == "start_offset" || name == "end_offset" ||
+         name == "playback_rate";
+}
 }  // namespace detail
 
 /// A structure's members are added to those that `output` already has.
@@ -49,8 +55,12 @@ void write_json(const Value& value, boost::json::value& output) {
   } else if constexpr (detail::Record<Value>) {
     boost::json::object& object =
         output.is_object() ? output.get_object() : output.emplace_object();
-    detail::visit_members<Value>(
-        [&](auto member) { write_json(value.*member.pointer, object[member.name]); });
+    detail::visit_members<Value>([&](auto member) {
+      if constexpr (detail::is_sparse_member(decltype(member)::name)) {
+        if (!(value.*member.pointer)) return;
+      }
+      write_json(value.*member.pointer, object[member.name]);
+    });
   } else {
     boost::json::value_from(value, output);
   }

@@ -58,7 +58,7 @@ void PublicationLog::add_event(const Event& event) {
 }
 
 void PublicationLog::add_segment(const SegmentPublished& published) {
-  PublishedSegment segment{published.submitted_at, published.length};
+  PublishedSegment segment{published.submitted_at, published.length, {}, published.thinned_digest};
   for (std::size_t layer = 0; layer < published.digests.size(); ++layer) {
     segment.layers.push_back({published.digests[layer], published.sizes.at(layer)});
   }

@@ -24,6 +24,7 @@ struct PublishedSegment {
   Duration published_at{};
   Duration length{};
   std::vector<PublishedLayer> layers;
+  std::optional<std::uint64_t> thinned_digest;
 
   /// Returns how many layers, from the base up, had kRequiredCopyCount acknowledgements at `time`.
   unsigned count_acknowledged_layers(Duration time) const;

@@ -14,14 +14,16 @@ std::string escape_cell(std::string text) {
   return '"' + boost::replace_all_copy(text, "\"", "\"\"") + '"';
 }
 
-/// Returns one digit for each played segment, with "_" for a stall and "." for a skipped segment.
+/// Returns one digit for each played segment, with "t" for a thinned one, "_" for a stall and "."
+/// for a skipped segment.
 std::string format_layer_sequence(const Session& session) {
   std::string text;
   Duration previous_end = session.period.start + session.get_startup();
   for (const Playback& playback : session.playbacks) {
     if (playback.period.start > previous_end) text += '_';
     text.append(playback.skipped / kSegmentLength, '.');
-    text += std::to_string(playback.layer_count);
+    if (playback.is_first_span)
+      text += playback.is_thinned ? "t" : std::to_string(playback.layer_count);
     previous_end = playback.period.end;
   }
   return previous_end < session.period.end ? text + '_' : text;
@@ -40,8 +42,7 @@ std::string format_row(const RunIndex& run, const Session& session) {
       to_seconds(session.period.get_length()), to_seconds(session.get_startup()),
       to_seconds(session.compute_frozen_time()),
       stalls.empty() ? "" : fmt::format("{:.3f}", to_seconds(position_time)),
-      to_seconds(session.compute_max_live_delay()),
-      session.compute_played_kbps(run.settings.layer_kbps),
+      to_seconds(session.compute_max_live_delay()), session.compute_played_kbps(run.settings),
       to_seconds(compute_uncovered_time(run, session)), fmt::join(session.list_defects(), "+"),
       escape_cell(session.last_error), format_layer_sequence(session));
 }

@@ -105,6 +105,7 @@ Table list_main_metrics(const Summary& summary) {
                           "lost_coverage_ratio",
                           "played_kbps",
                           "worst_feed_kbps",
+                          "thinned_ratio",
                           "startup_s",
                           "stall_ratio",
                           "live_delay_s",

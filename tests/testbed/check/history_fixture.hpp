@@ -30,6 +30,10 @@ class HistoryFixture : public testing::Test {
     return digests;
   }
 
+  static std::uint64_t get_thinned_digest(SegmentReference segment) {
+    return get_digests(segment, 1)[0] + 9;
+  }
+
   void add_event(Duration time, NodeIndex node, EventData data) {
     history.events.push_back({time, node, std::move(data)});
   }
@@ -44,7 +48,12 @@ class HistoryFixture : public testing::Test {
          ++segment.segment) {
       const Duration time = stream.is_live ? segment.segment * kSegmentLength : stream.submitted_at;
       add_event(time, node,
-                SegmentPublished{segment, time, 2s, get_digests(segment, 4), {100, 200, 300, 400}});
+                SegmentPublished{segment,
+                                 time,
+                                 2s,
+                                 get_digests(segment, 4),
+                                 {100, 200, 300, 400},
+                                 get_thinned_digest(segment)});
     }
   }
 
