@@ -64,6 +64,9 @@ class LastHopScheduler::ScheduledRequest final : public Operation {
   }
 
   void queue_response(Result<Segment> segment) {
+    // The charges for its retries would delay the client's segments once the mesh has room.
+    if (!segment && segment.error().code == ErrorCode::congestion)
+      owner_.limiter_.refund_request(connection_.client->id);
     if (!segment) return send_error(segment.error());
     segment_ = std::move(*segment);
     response_ = owner_.responses_->add_response(
@@ -92,8 +95,9 @@ class LastHopScheduler::ScheduledRequest final : public Operation {
 
   void send_error(const Error& error) {
     ticket_.reset();
-    const bool is_refusal =
-        error.code == ErrorCode::over_capacity || error.code == ErrorCode::quota_exceeded;
+    const bool is_refusal = error.code == ErrorCode::over_capacity ||
+                            error.code == ErrorCode::congestion ||
+                            error.code == ErrorCode::quota_exceeded;
     const Duration delay = is_refusal ? owner_.environment_.random.draw_duration(
                                             kTuning.refusal_delay, 2 * kTuning.refusal_delay)
                                       : 0s;

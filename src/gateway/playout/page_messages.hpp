@@ -105,7 +105,7 @@ struct EndMessage {
   bool is_length_estimated = false;
 };
 
-/// The subscription stays in force after `over_capacity` and `not_found`, and ends after any other.
+/// The subscription stays in force after any code but `withdrawn` and `invalid_input`.
 struct ErrorMessage {
   int request_id = 0;
   ErrorCode code{};

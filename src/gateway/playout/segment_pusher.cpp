@@ -416,8 +416,12 @@ void SegmentPusher::report_error(ErrorCode code) {
   // A pole that is catching up will have an answer soon.
   const bool is_name_unknown = code == ErrorCode::not_found ||
                                (code == ErrorCode::not_ready && context_.directory.is_ready());
-  const bool is_reported =
-      is_finished_ || code == ErrorCode::over_capacity || (is_name_unknown && !stream_);
+  // A refusal that a retry overcomes within the usual time of a start is of no concern to the page.
+  const bool is_congested =
+      code == ErrorCode::congestion && state_ != ViewerState::paused &&
+      cursor_.get_stalled_time(now()) >= from_milliseconds(player::kMaxStartTime);
+  const bool is_reported = is_finished_ || code == ErrorCode::over_capacity || is_congested ||
+                           (is_name_unknown && !stream_);
   if (is_reported) send_error(code);
 }
 

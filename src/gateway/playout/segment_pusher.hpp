@@ -40,7 +40,10 @@ class SegmentPusher {
   int get_request_id() const { return request_id_; }
   /// Returns when a segment or an error was last sent.
   TimePoint get_send_time() const { return sent_at_; }
-  bool is_refused() const { return error_ == ErrorCode::over_capacity; }
+  /// Returns true if the page was last told that this radio, or the mesh, has no room for it.
+  bool is_refused() const {
+    return error_ == ErrorCode::over_capacity || error_ == ErrorCode::congestion;
+  }
   /// Returns true if the page will be sent nothing for now, and so can move at no cost.
   bool is_inactive() const;
   /// Returns null until the name has been resolved.

@@ -10,7 +10,7 @@ void SegmentPusher::find_live_edge() {
         on_live_edge(edge);
         lookup_.reset();
       });
-  if (!cursor_.has_position()) fetch_predicted_segment();
+  if (!cursor_.has_position() && !is_refused()) fetch_predicted_segment();
 }
 
 void SegmentPusher::fetch_predicted_segment() {

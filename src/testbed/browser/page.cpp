@@ -185,7 +185,8 @@ void Page::on_text(const Json& json, const MessageBody& body, TimePoint started_
     stream_ids_[session_->name] = session_->stream->id;
   } else if (type == "end") {
     policy_.on_end();
-  } else if (type == "error" && json.at("code") == to_string(ErrorCode::over_capacity)) {
+  } else if (type == "error" && (json.at("code") == to_string(ErrorCode::over_capacity) ||
+                                 json.at("code") == to_string(ErrorCode::congestion))) {
     policy_.on_refusal();
     session_->observer.on_viewer_refused();
   } else if (type == "segment") {

@@ -51,10 +51,15 @@ class RecordingScheduler final : public PlayoutService {
   OperationHandle serve_request(const PlayerRequest& request,
                                 PlayerConnection connection) override {
     requested_segments.push_back(request.segment);
+    if (is_congested) {
+      connection.send_response({.segment = make_error(ErrorCode::congestion, "")});
+      return std::make_unique<Operation>();
+    }
     return PlayoutService::serve_request(request, std::move(connection));
   }
 
   std::vector<SegmentNumber> requested_segments;
+  bool is_congested = false;
 };
 
 class PageSessionTest : public testing::Test {
@@ -334,6 +339,19 @@ TEST_F(PageSessionTest, ReportsAMissingNameOnceAndStartsWhenItAppears) {
   mesh.run_for(5s);
   EXPECT_THAT(link.list_values("error", "code"), ElementsAre("not_found"));
   publish_clip();
+  mesh.run_for(1s);
+  EXPECT_EQ(link.list_values("segment", "number").at(0), 0);
+}
+
+TEST_F(PageSessionTest, ReportsALastingCongestionOnceAndStartsWhenItEnds) {
+  publish_clip();
+  scheduler.is_congested = true;
+  start_watching();
+  mesh.run_for(1s);
+  EXPECT_THAT(link.list_values("error", "code"), testing::IsEmpty());
+  mesh.run_for(9s);
+  EXPECT_THAT(link.list_values("error", "code"), ElementsAre("congestion"));
+  scheduler.is_congested = false;
   mesh.run_for(1s);
   EXPECT_EQ(link.list_values("segment", "number").at(0), 0);
 }
