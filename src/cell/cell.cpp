@@ -1,5 +1,6 @@
 #include "cell/cell.hpp"
 
+#include <cmath>
 #include <utility>
 
 #include "content/stream.hpp"
@@ -50,9 +51,10 @@ Admission Cell::admit_browser(const Client& client, double byte_rate, bool is_pl
     if (standing == Standing::starting) arrivals_until_ = now + kTuning.arrival_gap;
     // After an outage, no pole may remember that a stalled viewer had been admitted.
     const bool is_newcomer = is_new && (!is_playing || is_upgrade);
-    double load =
-        compute_load(total_rate) +
-        std::max(compute_reserve(standing), is_newcomer ? compute_refill_reserve(standing) : 0);
+    double reserve = compute_reserve(standing);
+    if (is_newcomer)
+      reserve = std::max({reserve, compute_refill_reserve(standing), compute_roaming_reserve()});
+    double load = compute_load(total_rate) + reserve;
     // Goodput that was measured on enhancement layers is up to a sixth too high for base layers.
     // Refused viewers retry all the time, so they would also fill each peak of the measurement.
     if (is_newcomer && (has_low_slack() || (standing == Standing::refused && is_backlogged_)))
@@ -113,6 +115,19 @@ double Cell::compute_refill_reserve(Standing standing) {
       kTuning.reserve_start_slack - std::min(slack_, kTuning.reserve_start_slack);
   return kTuning.max_refill_reserve *
          std::min(to_seconds(deficit) / to_seconds(kTuning.reserve_ramp_time), 1.0);
+}
+
+double Cell::compute_roaming_reserve() {
+  const double roam_count = stations_.count_recent_roams(environment_.now());
+  if (roam_count == 0) return 0;
+  // Only where pages wait does a new viewer take the airtime of each one that leaves.
+  const double potential_load = get_load().potential;
+  if (potential_load <= kTuning.start_load) return 0;
+  // All phones count, so that the rate is known before the first ones play.
+  const double playing_count = roam_count / potential_load;
+  const double viewer_load = compute_load(kTuning.expected_byte_rate) - compute_load(0);
+  return std::min(kTuning.roaming_reserve_factor * std::sqrt(playing_count) * viewer_load,
+                  kTuning.roaming_load - kTuning.start_load);
 }
 
 bool Cell::admit_node(double airtime) {

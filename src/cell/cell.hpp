@@ -90,6 +90,8 @@ class Cell {
   /// Returns the load that a new viewer must leave spare for the admitted viewers' buffers to
   /// refill.
   double compute_refill_reserve(Standing standing);
+  /// Returns the load that a new viewer must leave spare for playing viewers who will roam in.
+  double compute_roaming_reserve();
   Move choose_move(const Viewer& viewer, LinkAddress station);
   double compute_load(double browser_byte_rate);
   /// Returns how much higher that load is at TCP's usual goodput, or 0 if it is lower.

@@ -26,6 +26,11 @@ struct Tuning {
   /// A starting viewer leaves that reserve only if the load of all open pages is higher. A crowd
   /// that fits has a short slack too while it arrives.
   double overfull_load = 1.1;
+  /// The number of playing viewers on a pole is a random walk, so it rises by about the square root
+  /// of the number that roam in during `roaming_window`. New viewers leave room for this many times
+  /// that (journal/roaming-reserve.md).
+  double roaming_reserve_factor = 4;
+  Duration roaming_window = 25s;
   /// A wave of arrivals has ended after this long without a starting viewer.
   Duration arrival_gap = 200ms;
   /// Above this load, late base layers end the newest sessions, and a phone that associates is

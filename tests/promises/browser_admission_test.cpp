@@ -55,6 +55,24 @@ TEST(BrowserAdmissionTest, ALargeAccessPointRecoversFromAnArrivalStorm) {
   EXPECT_GE(count_fewest_playing(result, 26s), 180);
 }
 
+TEST(BrowserAdmissionTest, AdmittedViewersKeepPlayingAsTheyWalkBetweenFullPoles) {
+  const CheckResult result = simulate_and_check(build_test_plan(parse_scenario(R"(
+    duration_s = 160
+    relays.positions = [[0, 0], [50, 0]]
+    cameras = [{ name = "/site/live", pole = "pole-0" }]
+    [[audience]]
+    count = 700
+    client = "browser"
+    area = { center = [25, 0], radius_m = 50 }
+    speed_mps = 0.8
+    watch = ["/site/live"]
+    start_s = [12, 32]
+  )")));
+  const auto admitted_count = std::ranges::count_if(result.sessions, &Session::was_admitted);
+  EXPECT_GE(count_good_sessions(result), 330);
+  EXPECT_GE(count_good_sessions(result), 0.9 * static_cast<double>(admitted_count));
+}
+
 TEST(BrowserAdmissionTest, TheExcessMovesToNeighboringPoles) {
   EXPECT_GE(count_good_sessions(simulate_browser_crowd(350, "[0, 0], [35, 0], [-35, 0]")), 346);
 }
