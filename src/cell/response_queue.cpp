@@ -62,6 +62,7 @@ OperationHandle ResponseQueue::add_response(QueuedResponse response) {
   EntrySet& entries = entry->response.is_urgent_message ? waiting_messages_ : waiting_;
   if (entries.empty()) timer_.start_after(0s);
   entries.insert(*entry);
+  if (entry->response.min_bytes > 0) waiting_segments_.insert(*entry);
   return entry;
 }
 
@@ -98,8 +99,7 @@ template <typename Converter>
 Duration ResponseQueue::find_min_slack(double byte_rate, Converter convert_slack) const {
   Duration slack = Duration::max();
   TimePoint end = scheduler_.now();
-  for (const Entry& entry : waiting_) {
-    if (!entry.is_segment()) continue;
+  for (const Entry& entry : waiting_segments_) {
     end += from_seconds(static_cast<double>(entry.response.min_bytes) / byte_rate);
     // Neither a slow mesh nor a client's claim may look like overload.
     const PlayoutTarget& target = entry.response.target;
@@ -116,7 +116,7 @@ Duration ResponseQueue::compute_slack() {
 
 Duration ResponseQueue::compute_backlog_time() {
   std::size_t byte_count = 0;
-  for (const Entry& entry : waiting_) byte_count += entry.response.min_bytes;
+  for (const Entry& entry : waiting_segments_) byte_count += entry.response.min_bytes;
   return from_seconds(static_cast<double>(byte_count) / get_byte_capacity());
 }
 
@@ -159,7 +159,7 @@ ResponseQueue::Entry& ResponseQueue::choose_response() {
       first.response.file_bytes > 0 &&
       scheduler_.now() < first.response.deadline + kTuning.max_file_lateness &&
       compute_slack() < 0s;
-  return should_yield ? *std::ranges::find_if(waiting_, &Entry::is_segment) : first;
+  return should_yield ? *waiting_segments_.begin() : first;
 }
 
 void ResponseQueue::start_responses() {
@@ -207,7 +207,7 @@ void ResponseQueue::start_responses() {
     write_entry(entry, *category);
     if (entry.outstanding_bytes > 0) count_response(entry);
   }
-  const bool has_segment = std::ranges::any_of(waiting_, &Entry::is_segment);
+  const bool has_segment = !waiting_segments_.empty();
   segment_wait_start_ =
       has_segment ? std::optional(segment_wait_start_.value_or(now)) : std::nullopt;
   // A window of short messages does not saturate the radio. Fewer bytes saturate a slow link, even
@@ -238,6 +238,7 @@ void ResponseQueue::start_messages() {
 
 void ResponseQueue::write_entry(Entry& entry, AccessCategory category) {
   entry.SetHook::unlink();
+  entry.SegmentHook::unlink();
   in_flight_.push_back(entry);
   entry.category = category;
   entry.response.write_response(category);

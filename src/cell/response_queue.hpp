@@ -74,11 +74,13 @@ class ResponseQueue {
  private:
   using SetHook =
       boost::intrusive::set_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>>;
-  struct Entry final : Operation, SetHook, WaiterHook {
+  using SegmentHook =
+      boost::intrusive::set_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>,
+                                      boost::intrusive::tag<struct SegmentTag>>;
+  struct Entry final : Operation, SetHook, SegmentHook, WaiterHook {
     Entry(ResponseQueue& owner, QueuedResponse queued)
         : queue(owner), response(std::move(queued)) {}
     ~Entry() override;
-    bool is_segment() const { return response.min_bytes > 0; }
     bool operator<(const Entry& other) const { return response.deadline < other.response.deadline; }
 
     ResponseQueue& queue;
@@ -91,7 +93,10 @@ class ResponseQueue {
     TimePoint progressed_at;
   };
 
-  using EntrySet = boost::intrusive::multiset<Entry, boost::intrusive::constant_time_size<false>>;
+  template <typename Hook>
+  using OrderedEntries = boost::intrusive::multiset<Entry, boost::intrusive::base_hook<Hook>,
+                                                    boost::intrusive::constant_time_size<false>>;
+  using EntrySet = OrderedEntries<SetHook>;
 
   /// Returns the minimum of `convert_slack(target, slack)` over the waiting segments.
   template <typename Converter>
@@ -116,6 +121,8 @@ class ResponseQueue {
   ChannelEstimator& estimator_;
   const LinkProperties& link_;
   EntrySet waiting_;
+  /// The segments among `waiting_`, which can also hold a thousand thumbnails.
+  OrderedEntries<SegmentHook> waiting_segments_;
   EntrySet waiting_messages_;
   /// The responses that have been written and may still be acknowledged.
   WaiterList<Entry> in_flight_;
