@@ -5,7 +5,8 @@ Each was reproduced first, and has a test in `tests/e2e/test_media_{input_faults
 | input | result before | cause | fix |
 | --- | --- | --- | --- |
 | MPEG-TS after a piped MP4 | exit 0, no notice | The demuxer skips anything as one box, and a pipe cannot be searched afterwards | `PipedMovieScanner` follows the top-level boxes as they pass |
-| A pipe that ends inside a `moof` | depended on the byte | The demuxer takes most such ends for the end of the file | the same |
+| Another format after Matroska, WMV, AVI, MXF, FLV or Ogg, in a file or a pipe | exit 0, mostly with no notice | Only the first file's own signature was searched for | The bytes after the last packet are searched for every signature. MP4 after MPEG-PS is still missed: that demuxer finds packets in it |
+| A pipe that ends inside a `moof` | depended on the byte | The demuxer takes some such ends for the end of the file | `PipedMovieScanner` |
 | An ffconcat list with a truncated MPEG-TS part | 10.1 of 12 s, no notice | Only the list was checked. MP4 and Matroska parts were refused already | Each part's size is checked |
 | MXF with 2% zeroed; raw H.264 with 20% zeroed | 6.0 s and 4.9 of 6 s, no notice | The MXF demuxer searches for the next key; zeros are legal between H.264 units | A notice if a track is shorter than declared, or for 256 zeros in a row |
 | Ctrl-C with SRT | the last `latency` was lost | Reading stopped at once | Reading continues for the negotiated latency |

@@ -45,6 +45,23 @@ def test_another_format_after_a_piped_mp4_is_refused(
     assert (status, "another recording" in log) == (2, True), log
 
 
+@pytest.mark.parametrize(
+    ("suffix", "other_suffix"),
+    [("mkv", "ts"), ("wmv", "mp4"), ("avi", "mkv"), ("mxf", "ts"), ("ogv", "mp4")],
+)
+def test_another_format_after_a_recording_is_refused(
+    publisher: Node, tmp_path: Path, suffix: str, other_suffix: str
+) -> None:
+    path, other_path = tmp_path / f"input.{suffix}", tmp_path / f"other.{other_suffix}"
+    run_program("ffmpeg", "-f", "lavfi", "-i", "testsrc2=s=64x64:r=25:d=1", path, other_path)
+    assert publish_from_pipe(publisher, path.read_bytes())[0] == 0
+    path.write_bytes(path.read_bytes() + other_path.read_bytes())
+    status, log = publish_from_pipe(publisher, path.read_bytes())
+    assert (status, "another recording" in log) == (2, True), log
+    result = publisher.run_command("publish", NAME, path, expected_status=2)
+    assert "another recording" in result.stderr
+
+
 def test_a_pipe_that_ends_inside_a_fragment_header_is_refused(
     publisher: Node, tmp_path: Path
 ) -> None:

@@ -1,20 +1,66 @@
 #include "media/codec/appended_recording.hpp"
 
-#include <map>
-
 namespace ridgecast::media {
 namespace {
 
-/// Returns the bytes near the start of every file of `format` that no later part repeats.
+using namespace std::string_view_literals;
+
+/// By format, bytes near the start of every file that no later part repeats.
+constexpr std::array<std::pair<std::string_view, std::string_view>, 5> kFileSignatures{
+    {{"asf", "\x30\x26\xb2\x75\x8e\x66\xcf\x11"sv},
+     {"avi", "AVI LIST"sv},
+     {"flv", "FLV\1"sv},
+     {"matroska,webm", "\x42\x86\x81\x01\x42\xf7\x81\x01"sv},
+     {"mxf", "\x06\x0e\x2b\x34\x02\x05\x01\x01\x0d\x01\x02\x01\x01\x02"sv}}};
+constexpr std::size_t kTransportPacketSize = 188;
+/// This many sync bytes at the distance of a packet are MPEG-TS.
+constexpr std::size_t kMinSyncByteCount = 10;
+
 std::string_view get_file_signature(const AVInputFormat& format) {
-  using namespace std::string_view_literals;
-  static const std::map<std::string_view, std::string_view> signatures = {
-      {"asf", "\x30\x26\xb2\x75\x8e\x66\xcf\x11"sv},
-      {"avi", "AVI LIST"sv},
-      {"flv", "FLV\1"sv},
-      {"mxf", "\x06\x0e\x2b\x34\x02\x05\x01\x01\x0d\x01\x02\x01\x01\x02"sv}};
-  const auto found = signatures.find(format.name);
-  return found == signatures.end() ? ""sv : found->second;
+  for (const auto& [name, signature] : kFileSignatures) {
+    if (name == format.name) return signature;
+  }
+  return {};
+}
+
+bool starts_transport_stream(std::string_view text) {
+  for (std::size_t index = 0; index < kMinSyncByteCount; ++index) {
+    const std::size_t offset = index * kTransportPacketSize;
+    if (offset + 1 >= text.size() || text[offset] != 'G' || text[offset + 1] == 'G') return false;
+  }
+  return true;
+}
+
+/// Returns the index of the start of any recording in `text`, or npos.
+std::size_t find_any_signature(std::string_view text) {
+  constexpr std::size_t kBoxSizeLength = 4;
+  std::size_t first_index = std::string_view::npos;
+  for (const auto& entry : kFileSignatures)
+    first_index = std::min(first_index, text.find(entry.second));
+  for (std::size_t index = 0; index < std::min(first_index, text.size()); ++index) {
+    const std::string_view rest = text.substr(index);
+    // Only the last byte of the size of an `ftyp` box is not 0.
+    const bool is_movie = rest.size() > kBoxSizeLength && rest.starts_with("\0\0\0"sv) &&
+                          rest.substr(kBoxSizeLength).starts_with("ftyp");
+    if (is_movie || starts_transport_stream(rest)) return index;
+  }
+  return first_index;
+}
+
+/// Passes overlapping blocks from `offset` on to `find_index`, until it returns another than npos.
+std::optional<std::int64_t> search_stream(
+    AVIOContext& stream, std::int64_t offset,
+    const std::function<std::size_t(std::string_view)>& find_index) {
+  constexpr int kBlockSize = 1 << 16;
+  Bytes block(kBlockSize);
+  for (; avio_seek(&stream, offset, SEEK_SET) >= 0;
+       offset += kBlockSize - kMinSyncByteCount * kTransportPacketSize) {
+    const int count = std::max(avio_read(&stream, block.data(), kBlockSize), 0);
+    const std::size_t index = find_index(to_string_view(ByteSpan(block).first(count)));
+    if (index != std::string_view::npos) return offset + index;
+    if (count < kBlockSize) break;
+  }
+  return std::nullopt;
 }
 
 constexpr std::int64_t kBoxHeaderSize = 8;
@@ -82,8 +128,7 @@ bool starts_recording(Bytes block) {
   const AVInputFormat* format = av_probe_input_format2(&data, /*is_opened=*/1, &score);
   // Cameras append thumbnails, and taggers append ID3.
   return format != nullptr &&
-         (format == av_find_input_format("mpegts") || format == av_find_input_format("matroska") ||
-          !get_file_signature(*format).empty());
+         (format == av_find_input_format("mpegts") || !get_file_signature(*format).empty());
 }
 
 std::optional<std::int64_t> find_damaged_fragment(AVIOContext& stream, std::int64_t end_offset) {
@@ -103,23 +148,18 @@ std::optional<std::int64_t> find_damaged_fragment(AVIOContext& stream, std::int6
 
 std::optional<std::int64_t> find_appended_recording(const AVInputFormat& format,
                                                     AVIOContext& stream, std::int64_t end_offset) {
-  constexpr int kBlockSize = 1 << 16;
   if (stream.seekable == 0) return std::nullopt;
   if (&format == av_find_input_format("mp4")) return find_file_after_movie(stream, end_offset);
   const std::string_view signature = get_file_signature(format);
-  // The MXF demuxer reads on, with constant timestamps. The first header follows a short run-in.
-  constexpr std::int64_t kMaxRunInSize = 1 << 16;
-  if (&format == av_find_input_format("mxf")) end_offset = std::min(end_offset, kMaxRunInSize);
-  Bytes block(kBlockSize);
-  for (std::int64_t offset = end_offset;
-       !signature.empty() && avio_seek(&stream, offset, SEEK_SET) >= 0;
-       offset += kBlockSize - std::ssize(signature)) {
-    const int count = std::max(avio_read(&stream, block.data(), kBlockSize), 0);
-    const std::size_t index = to_string_view(ByteSpan(block).first(count)).find(signature);
-    if (index != std::string_view::npos) return offset + index;
-    if (count < kBlockSize) break;
+  if (signature.empty() && &format != av_find_input_format("ogg")) return std::nullopt;
+  if (&format == av_find_input_format("mxf")) {
+    // The MXF demuxer reads on, with constant timestamps. The first header follows a short run-in.
+    constexpr std::int64_t kMaxRunInSize = 1 << 16;
+    const auto offset = search_stream(stream, std::min(end_offset, kMaxRunInSize),
+                                      [&](std::string_view text) { return text.find(signature); });
+    if (offset) return offset;
   }
-  return std::nullopt;
+  return search_stream(stream, end_offset, find_any_signature);
 }
 
 }  // namespace ridgecast::media

@@ -14,6 +14,8 @@ namespace ridgecast::media {
 namespace {
 
 constexpr Duration kDeclaredDurationTolerance = 200ms;
+constexpr std::array<std::string_view, 6> kFormatsWithUnreadTail{"asf",           "avi", "flv",
+                                                                 "matroska,webm", "mxf", "ogg"};
 constexpr std::int64_t kMaxOggPageSize = 65'307;
 
 Duration get_start_time(const AVFormatContext& context) {
@@ -157,7 +159,7 @@ void TruncationDetector::inspect_header(AVFormatContext& context) {
 void TruncationDetector::record_format(AVFormatContext& context) {
   const std::string_view format = context.iformat->name;
   is_raw_bitstream_ = format == "h264" || format == "hevc";
-  if (input_.kind == InputKind::pipe && (format == "asf" || format == "flv" || format == "ogg"))
+  if (input_.kind == InputKind::pipe && std::ranges::count(kFormatsWithUnreadTail, format) > 0)
     pipe_recording_.emplace(context);
 }
 
@@ -259,7 +261,9 @@ void TruncationDetector::check_tail(const AVInputFormat& format, AVIOContext& st
   if (has_partial_ogg_page(format, stream))
     throw_invalid_input("{} is truncated inside a frame", name);
   if (end_offset_ == 0) return;
-  const std::int64_t search_offset = std::max(end_offset_, first_offset) - first_offset;
+  // Within its declared size, a file can have another one as an attachment.
+  const std::int64_t search_offset =
+      std::max({end_offset_, declared_size_, first_offset}) - first_offset;
   if (const auto offset = find_appended_recording(format, stream, search_offset))
     throw_appended_recording(name, first_offset + *offset);
 }
