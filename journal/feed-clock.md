@@ -29,6 +29,16 @@ These are single runs. A starved encoder had one warning with no figure, and the
 Each change by itself: the pipe's delay came only from pacing by the feed's frames, slate included; `PipePacer` counts the source's. The slides needed the 1.5 s timeout (it was 6 s) against the stall, and
 one decoder thread against the wrong slide, since a second thread holds one picture. `TimestampSmoother` alone removes the judder.
 
+**A starved encoder** uses its fastest speeds for a segment that starts while over 1 s of pictures is queued. For 30 s of `cockatoo.mp4` (720p, `standard`) on one core, in alternating runs:
+
+| encoder | wall time, s | delay |
+| --- | --- | --- |
+| fixed speeds | 38.1, 37.4, 37.4 | grows without limit |
+| fastest if the worker's own queue is long (one run) | 33.9 | over 5 s: with three workers, that queue fills only when the feed is 6 s behind |
+| fastest if all queues together are long | 31.9, 31.9, 31.3 | 1.5 to 4.0 s in its notices |
+
+The loss of quality in those segments was not measured.
+
 Timing is recorded when both tracks pass a boundary, in `record_complete_segments()`. Parts of a segment need only a shorter step there.
 
 ## Options that were rejected without being built
@@ -56,5 +66,6 @@ Timing is recorded when both tracks pass a boundary, in `record_complete_segment
 
 - A track whose delivery becomes later by over 1 s, and stays so, cannot be told from one whose clock stopped. It is shifted, with a notice.
 - An audio clock that is off by more than 0.4% gives a short gap or cut now and then. Resampling by the measured ratio would restore the pitch of a mislabelled sample rate.
-- A fast video clock makes the feed run ahead, so its viewers fall behind until their player catches up.
+- A fast video clock makes the feed run ahead, so its viewers fall behind until their player catches up. The crew gets a warning after 30 s, and the operator none.
+- A pipe that is ever ahead of real time in its first 10 s counts as a recording, and is paced. If it is a fast camera, its backlog grows in the sender, unmeasured.
 - A burst after a slate leaves viewers who were playing behind by the slate's length. New viewers start at the newest segment.

@@ -47,6 +47,11 @@ class BlockingQueue {
     return changed_.wait_until(lock, deadline, [this] { return is_readable(); });
   }
 
+  std::size_t get_size() {
+    const std::lock_guard lock(mutex_);
+    return total_size_;
+  }
+
   void close(const std::exception_ptr& error = nullptr) {
     const std::lock_guard lock(mutex_);
     if (!is_closed_) error_ = error;

@@ -28,6 +28,11 @@ Duration FeedClock::schedule_frame(FrameTiming frame) {
   }
   arrival_time_ = frame.arrival_time;
   delay_meter_.record_frame(frame);
+  if (delay_meter_.is_video_clock_fast() && !std::exchange(has_reported_fast_clock_, true)) {
+    on_notice_(
+        "warning: the source runs faster than real time, so its viewers fall behind. Check the "
+        "sender's frame rate");
+  }
   frame.time += common_correction_;
   return aligner_.align_frame(frame);
 }

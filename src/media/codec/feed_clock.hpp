@@ -43,6 +43,7 @@ class FeedClock {
   /// Delays both tracks.
   Duration common_correction_{};
   bool is_slewing_ = false;
+  bool has_reported_fast_clock_ = false;
 
   std::int64_t frame_count_ = 0;
   Duration progress_time_{};

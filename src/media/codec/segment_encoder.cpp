@@ -44,6 +44,12 @@ SegmentEncoder::Worker& SegmentEncoder::get_next_worker() {
   return workers_[written_frame_count_ / kFramesPerSegment % workers_.size()];
 }
 
+bool SegmentEncoder::is_behind() {
+  std::size_t queued_count = 0;
+  for (Worker& worker : workers_) queued_count += worker.pictures.get_size();
+  return queued_count > kFramesPerSegment / 2;
+}
+
 void SegmentEncoder::write_picture(const AVFrame& picture) {
   get_next_worker().pictures.push(
       {FramePtr(av_frame_clone(&picture)), scene_detector_.detect_change(picture)});
@@ -112,8 +118,9 @@ void SegmentEncoder::calibrate_controller(SegmentInput& input, LadderController&
 
 std::optional<SegmentEncoder::Layers> SegmentEncoder::encode_pictures(
     SegmentInput& input, LadderController& controller) {
+  const LayerSpeeds& live_speeds = is_behind() ? kFastestSpeeds : preset_.live_speeds;
   Vp9Encoder encoder(controller.get_layer_sizes(), preset_,
-                     is_live_ ? preset_.live_speeds : preset_.clip_speeds,
+                     is_live_ ? live_speeds : preset_.clip_speeds,
                      is_live_ ? kLiveThreadsPerWorker : 1);
   Layers layers;
   for (unsigned index = 0; index < kFramesPerSegment; ++index) {

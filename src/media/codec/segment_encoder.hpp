@@ -52,6 +52,8 @@ class SegmentEncoder {
     std::deque<Picture> pictures;
   };
   Worker& get_next_worker();
+  /// Returns true if over a second of pictures waits for the workers.
+  bool is_behind();
   void run_worker(Worker& worker);
   void calibrate_controller(SegmentInput& input, LadderController& controller) const;
   // These return nullopt as soon as a base layer of the full size is too large for its rate.

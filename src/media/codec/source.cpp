@@ -148,7 +148,9 @@ void Source::decode_run(Demuxer& demuxer) {
 
 void Source::pace_pipe(const AVPacket& packet, bool is_audio) {
   if (packet.dts == AV_NOPTS_VALUE) return;
-  const Duration due_time = start_time_ + pipe_pacer_.get_due_time(is_audio, Duration(packet.dts));
+  const Duration due_time =
+      start_time_ +
+      pipe_pacer_.get_due_time(is_audio, Duration(packet.dts), get_monotonic_time() - start_time_);
   while (get_monotonic_time() < due_time && !should_stop())
     std::this_thread::sleep_for(std::min(due_time - get_monotonic_time(), kSenderPollInterval));
 }

@@ -26,6 +26,9 @@ void SourceDelayMeter::record_frame(const FrameTiming& frame) {
   // has none: its clock has stopped for a while, or drifts.
   const Duration min_lag = std::exchange(track.window_min_lag, Duration::max());
   const auto previous_lag = std::exchange(track.previous_min_lag, min_lag);
+  const bool is_fast =
+      min_lag == track.on_time_lag && previous_lag > min_lag + kMaxSteadyLagChange / 2;
+  track.fast_window_count = is_fast ? track.fast_window_count + 1 : 0;
   if (previous_lag && abs(min_lag - *previous_lag) < kMaxSteadyLagChange)
     track.on_time_lag = min_lag;
   track.window_start = frame.arrival_time;

@@ -213,6 +213,7 @@ TEST_P(ClockRateTest, AVideoClockLosesNoPictureAndNoSound) {
   expect_all_pictures_in_sync(0.3 + std::abs(1 - GetParam()));
   EXPECT_LT(max_wait_s, 2);
   EXPECT_GT(sound_s, get_duration_s() - 0.5);
+  EXPECT_THAT(notices, Contains(HasSubstr("faster than real time")).Times(GetParam() > 1 ? 1 : 0));
 }
 
 INSTANTIATE_TEST_SUITE_P(Ratios, ClockRateTest, testing::Values(0.5, 0.9, 0.99, 1.01, 1.1));
@@ -323,10 +324,23 @@ TEST_F(FeedClockTest, RepeatedStallsDoNotAccumulate) {
 
 TEST(PipePacerTest, FollowsTheVideoAndDuringAStillTheAudio) {
   PipePacer pacer;
-  EXPECT_EQ(pacer.get_due_time(false, 100s), 0s);
-  pacer.get_due_time(true, 111s);
-  EXPECT_NEAR(to_seconds(pacer.get_due_time(false, 110s)), 10, 0.03);
-  EXPECT_NEAR(to_seconds(pacer.get_due_time(true, 116s)), 15, 0.04);
+  EXPECT_EQ(pacer.get_due_time(false, 100s, 0s), 0s);
+  pacer.get_due_time(true, 111s, 0s);
+  EXPECT_NEAR(to_seconds(pacer.get_due_time(false, 110s, 0s)), 10, 0.03);
+  EXPECT_NEAR(to_seconds(pacer.get_due_time(true, 116s, 0s)), 15, 0.04);
+}
+
+TEST(PipePacerTest, DoesNotHoldUpACameraWithAFastClock) {
+  PipePacer pacer;
+  for (Duration now = 1s; now < 10min; now += 100ms)
+    ASSERT_LE(pacer.get_due_time(false, (now - 1s) * 103 / 100, now), now);
+}
+
+TEST(PipePacerTest, LetsAStalledRecordingCatchUpAndThenPacesIt) {
+  PipePacer pacer;
+  pacer.get_due_time(false, 0s, 0s);
+  EXPECT_LE(pacer.get_due_time(false, 20s, 20s + 5s), 25s);
+  EXPECT_GT(pacer.get_due_time(false, 26s, 25s), 25s);
 }
 
 }  // namespace
