@@ -8,6 +8,7 @@ import { buffer } from "node:stream/consumers";
 import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
 import { isMainThread, parentPort, Worker, workerData } from "node:worker_threads";
+import { gunzipSync } from "node:zlib";
 import { createServer } from "vite";
 import { WebSocket } from "ws";
 
@@ -87,7 +88,9 @@ async function fetchFile(url, agent) {
   const [response] = await once(request, "response");
   // The response's stream reports any later error too.
   request.on("error", () => {});
-  return { status: response.statusCode, body: await buffer(response) };
+  const body = await buffer(response);
+  const isCompressed = response.headers["content-encoding"] === "gzip";
+  return { status: response.statusCode, body: isCompressed ? gunzipSync(body) : body };
 }
 
 async function fetchPlaylistUrls(url, agent) {
