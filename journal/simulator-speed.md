@@ -84,3 +84,25 @@ use one thread for each run, and a single run keeps oneTBB.
 
 **What is left.** With nodes, the testbed is 21% of the profile and none of its functions exceeds 2%. With browsers, carrier sense and
 neighbour lists are 9%.
+
+## Frames that have left the cache
+
+In the second half of festival-full the largest entry was `decode_tcp_header`, at 5.0%. Nearly all of it was two loads: the frame, and its header, which is too long for the frame's
+inline storage. Marking acknowledged frames took 1.3%, because it tested all 256 bits of each mask.
+
+The trials ran the first 45 s of festival-full on one thread, side by side on a host with three times as many runnable threads as cores. There one binary varied by 9% from core to core, so
+the table counts profile samples, and divides the total by the samples of code that did not change (`cell`, `routing`, `directory`). All histories were byte-identical.
+
+| change | TCP model | delivery | total / unchanged code |
+| --- | --- | --- | --- |
+| before, two runs | 3,518, 3,764 | 1,131, 1,139 | 6.96, 7.00 |
+| masks as words, and prefetching each frame over the four preceding nodes, two runs | 3,260, 2,850 | 1,627, 1,412 | 7.38, 6.97 |
+| and plain reference counts in a process with one thread (not kept) | 2,863 | 1,470 | 6.77 |
+
+`decode_tcp_header` fell from 828 samples to 228, and the prefetching costs 290. The net gain is about 1% of this period, in which viewers are still arriving, and the total does not show it. In 50 s of main-stage, the two columns together fell from 1,802 to 1,513 of 12,832 samples, or 2%. The plain
+reference counts may gain 3%, which is also within the noise, and need a glibc variable in a header that the page's WebAssembly may include.
+
+**A wrong guess.** The first version of the prefetching changed nothing, because GCC had removed the call: it takes a function that only prefetches to have no effect. `prefetch_line()` prevents that.
+
+**What stands in the way.** No function is above 2.5%. In main-stage the radio model is 18% of the time, TCP 11%, the rest of the testbed 10%, and node code with its libraries the remainder.
+Halving the whole testbed would save a fifth.

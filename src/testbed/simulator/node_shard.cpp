@@ -37,6 +37,29 @@ void NodeShard::sort_deliveries(Duration end) {
   }
 }
 
+void NodeShard::prefetch_deliveries(std::size_t active_index) const {
+  const auto visit_batches = [&](std::size_t distance, auto visit) {
+    const std::size_t index = active_index + distance;
+    if (index >= active_slots_.size()) return;
+    for (std::uint32_t position = delivery_ends_[active_slots_[index - 1]];
+         position < delivery_ends_[active_slots_[index]]; ++position) {
+      const Notification& notification = *deliveries_[position].notification;
+      if (notification.frames && notification.type == Notification::Type::frames_received)
+        visit(*notification.frames);
+    }
+  };
+  visit_batches(4, [](const FrameBatch& frames) { prefetch_line(&frames); });
+  visit_batches(3, [](const FrameBatch& frames) {
+    for (std::size_t index = 0; index < frames.size(); index += 2) prefetch_line(&frames[index]);
+  });
+  visit_batches(2, [](const FrameBatch& frames) {
+    for (const ModelFrame& frame : frames) prefetch_line(frame.contents.get());
+  });
+  visit_batches(1, [](const FrameBatch& frames) {
+    for (const ModelFrame& frame : frames) prefetch_line(frame.contents->fields.data());
+  });
+}
+
 void NodeShard::run_until(Duration end) {
   const auto is_empty = [](const Mailbox& mailbox) { return mailbox.entries.empty(); };
   if (next_event_time_ >= end && std::ranges::all_of(mailboxes_, is_empty)) return;
@@ -48,6 +71,7 @@ void NodeShard::run_until(Duration end) {
       nodes_[active_slots_[index + 2]]->prefetch_members();
       nodes_[active_slots_[index + 1]]->prefetch_node();
     }
+    prefetch_deliveries(index);
     const std::uint32_t slot = active_slots_[index];
     const auto last = deliveries_.cbegin() + delivery_ends_[slot];
     update_node(slot, [&](SimulatedNode& node) { node.run_until(end, {first, last}); });

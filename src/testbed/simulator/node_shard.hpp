@@ -59,6 +59,9 @@ class alignas(64) NodeShard {
 
   /// Sets `deliveries_`, `delivery_ends_` and `active_slots_` for the window before `end`.
   void sort_deliveries(Duration end);
+  /// A frame's bytes are four pointers away from its notification. Starts to load one more of them
+  /// for each of the four nodes that run after `active_slots_[active_index]`.
+  void prefetch_deliveries(std::size_t active_index) const;
 
   NodeOutput output_;
   std::vector<Mailbox> mailboxes_;  ///< By medium.

@@ -118,7 +118,7 @@ Duration SimulatedNode::get_next_event_time() const {
 }
 
 void SimulatedNode::prefetch_node() const {
-  if (powered_) __builtin_prefetch(&powered_->node);
+  if (powered_) prefetch_line(&powered_->node);
 }
 
 const Notification& SimulatedNode::address_notification(Delivery delivery) const {
@@ -149,7 +149,6 @@ void SimulatedNode::deliver_notification(const Notification& notification) {
   Node& node = powered_->node;
   Device& device = *powered_->devices[notification.face];
   if (!notification.frames) return device.report_device_event(notification, node);
-  for (const ModelFrame& frame : *notification.frames) __builtin_prefetch(frame.contents.get());
   audit_reception(services_.auditor, notification, output_.history);
   const Neighbor sender{notification.face, to_link_address(notification.sender)};
   if (notification.type == Notification::Type::beacon_reported)

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/memory_storage.hpp"
+#include "base/prefetch.hpp"
 #include "testbed/driver/site_run.hpp"
 #include "testbed/simulator/simulator.hpp"
 #include "testbed/workload/workload.hpp"
@@ -50,8 +51,8 @@ class SimulatedNode {
   void run_until(Duration end, std::span<const Delivery> deliveries);
   /// The first starts to load what the second reads, and the second what run_until() reads first.
   void prefetch_members() const {
-    __builtin_prefetch(&powered_);
-    __builtin_prefetch(&scheduler_ + 1);
+    prefetch_line(&powered_);
+    prefetch_line(&scheduler_ + 1);
   }
   void prefetch_node() const;
 

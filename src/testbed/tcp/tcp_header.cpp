@@ -5,8 +5,6 @@
 namespace ridgecast::testbed {
 namespace {
 
-using Mask = std::bitset<kTcpWindowFrames>;
-constexpr std::size_t kMaskWordBits = 64;
 /// A message field's type, length and protocol version.
 constexpr std::size_t kMessageOverhead = 5;
 constexpr std::uint8_t kFromClientFlag = 1;
@@ -45,30 +43,40 @@ std::size_t count_bytes(const Slices& slices) {
 }
 
 Frame build_tcp_frame(const TcpHeader& header, const Buffer& payload) {
-  boost::container::small_vector<std::uint8_t, kTcpHeaderSize> body;
-  ByteWriter writer(body);
-  const bool has_mask = header.received_mask.any();
-  writer.write_integer(header.type);
-  writer.write_integer<std::uint8_t>((header.is_from_client ? kFromClientFlag : 0) |
-                                     (header.is_message_end ? kMessageEndFlag : 0) |
-                                     (header.is_retransmission ? kRetransmissionFlag : 0) |
-                                     (has_mask ? kMaskFlag : 0));
-  writer.write_integer(header.connection_id);
-  writer.write_integer(header.ack_index);
-  writer.write_integer(header.echo_number);
-  const bool is_data = header.type == TcpHeader::Type::data;
-  if (is_data) {
-    writer.write_integer(header.index);
-    writer.write_integer(header.transmission_number);
-    writer.write_integer(header.layer);
+  const MessageType type =
+      header.is_response_data() ? MessageType::gateway_data : MessageType::gateway_request;
+  const std::size_t body_size = compute_body_size(payload.size());
+  std::array<std::uint8_t, kTcpHeaderSize> fields{};
+  std::uint8_t* next = fields.data();
+  const auto write_integer = [&]<typename Integer>(Integer value) {
+    boost::endian::endian_store<Integer, sizeof(Integer), boost::endian::order::big>(next, value);
+    next += sizeof(Integer);
+  };
+  // What Frame::add_message() writes, without its growth of the fields for each integer.
+  write_integer(std::uint8_t{253});
+  write_integer(type);
+  write_integer(static_cast<std::uint8_t>(body_size + 1));
+  write_integer(kProtocolVersion);
+  const bool has_mask = header.has_mask();
+  write_integer(header.type);
+  write_integer(static_cast<std::uint8_t>((header.is_from_client ? kFromClientFlag : 0) |
+                                          (header.is_message_end ? kMessageEndFlag : 0) |
+                                          (header.is_retransmission ? kRetransmissionFlag : 0) |
+                                          (has_mask ? kMaskFlag : 0)));
+  write_integer(header.connection_id);
+  write_integer(header.ack_index);
+  write_integer(header.echo_number);
+  if (header.type == TcpHeader::Type::data) {
+    write_integer(header.index);
+    write_integer(header.transmission_number);
+    write_integer(header.layer);
+  } else if (has_mask) {
+    for (const std::uint64_t word : header.received_mask) write_integer(word);
   }
-  for (std::size_t shift = 0; has_mask && shift < kTcpWindowFrames; shift += kMaskWordBits)
-    writer.write_integer<std::uint64_t>((header.received_mask >> shift & Mask(~0ULL)).to_ullong());
-  body.resize(compute_body_size(payload.size()));
   Frame frame{.fragment = payload};
-  frame.add_message(
-      header.is_response_data() ? MessageType::gateway_data : MessageType::gateway_request,
-      {body.data(), body.size()});
+  // A copy of constant size is several times faster.
+  frame.fields.assign(fields.begin(), fields.end());
+  frame.fields.resize(kMessageOverhead + body_size);
   return frame;
 }
 
@@ -94,8 +102,7 @@ TcpHeader decode_tcp_header(const Frame& frame) {
     header.layer = reader.read_integer<std::uint8_t>();
   }
   if ((flags & kMaskFlag) == 0) return header;
-  for (std::size_t shift = 0; shift < kTcpWindowFrames; shift += kMaskWordBits)
-    header.received_mask |= Mask(reader.read_integer<std::uint64_t>()) << shift;
+  for (std::uint64_t& word : header.received_mask) word = reader.read_integer<std::uint64_t>();
   return header;
 }
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <bitset>
+#include <algorithm>
 
 #include "link/frame.hpp"
 
@@ -40,9 +40,12 @@ struct TcpHeader {
   /// For airtime accounting only.
   std::uint8_t layer = 0;
 
-  /// `ack` only: bit i is set if frame `ack_index + i` has arrived.
-  std::bitset<kTcpWindowFrames> received_mask;
+  /// `ack` only: bit i of word w is set if frame `ack_index + 64 w + i` has arrived.
+  std::array<std::uint64_t, kTcpWindowFrames / 64> received_mask{};
 
+  bool has_mask() const {
+    return std::ranges::any_of(received_mask, [](std::uint64_t word) { return word != 0; });
+  }
   bool is_response_data() const { return type == Type::data && !is_from_client; }
 };
 

@@ -38,7 +38,10 @@ void TcpReceiver::fill_ack(TcpHeader& header) const {
   header.ack_index = next_index_;
   header.echo_number = echo_number_;
   if (header.type != TcpHeader::Type::ack) return;
-  for (const auto& [index, frame] : early_frames_) header.received_mask[index - next_index_] = true;
+  for (const auto& [index, frame] : early_frames_) {
+    const std::uint32_t offset = index - next_index_;
+    header.received_mask[offset / 64] |= std::uint64_t{1} << offset % 64;
+  }
 }
 
 }  // namespace ridgecast::testbed

@@ -79,11 +79,16 @@ void TcpSender::record_round_trip(Duration sample) {
 
 std::size_t TcpSender::mark_acked(const TcpHeader& ack) {
   const std::size_t previous_count = count_frames(FrameState::acked);
-  const std::size_t end = std::min<std::size_t>(
-      sent_end_, ack.ack_index + (ack.received_mask.any() ? kTcpWindowFrames : 0));
-  for (std::uint32_t index = acked_end_; index < end; ++index) {
-    if (index < ack.ack_index || ack.received_mask[index - ack.ack_index])
-      set_state(get_frame(index), FrameState::acked);
+  const auto mark_frame = [&](std::size_t index) {
+    if (index < acked_end_ || index >= sent_end_) return;
+    QueuedFrame& frame = get_frame(index);
+    if (frame.state != FrameState::acked) set_state(frame, FrameState::acked);
+  };
+  for (std::uint32_t index = acked_end_; index < std::min(sent_end_, ack.ack_index); ++index)
+    mark_frame(index);
+  for (std::size_t word = 0; word < ack.received_mask.size(); ++word) {
+    for (std::uint64_t bits = ack.received_mask[word]; bits != 0; bits &= bits - 1)
+      mark_frame(ack.ack_index + 64 * word + std::countr_zero(bits));
   }
   return count_frames(FrameState::acked) - previous_count;
 }
