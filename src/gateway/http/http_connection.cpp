@@ -99,9 +99,6 @@ class HttpConnection final : public Connection, public Exchange {
 
   void send_response(Response response) override {
     if (!is_open()) return;
-    is_response_pending_ = false;
-    error_code ignored_error;
-    stream_.next_layer().socket().cancel(ignored_error);
     // A field can repeat the client's text, and Beast throws for one of 64 kB.
     if (std::ranges::any_of(response.headers, [&](const auto& header) {
           return header.second.size() > get_context().limits.max_header_bytes;
@@ -236,7 +233,8 @@ class HttpConnection final : public Connection, public Exchange {
     send_response({status, "text/plain", create_body(message + "\n")});
   }
 
-  /// A player that seeks abandons its request; its operations must not wait for their timeouts.
+  /// A player that seeks abandons its request; its operations must not wait for their timeouts,
+  /// nor its response for a turn on the radio.
   void watch_for_disconnect() {
     peek_byte([this](const error_code& error) {
       if (error && error != boost::asio::error::operation_aborted && is_response_pending_) {
@@ -279,6 +277,10 @@ class HttpConnection final : public Connection, public Exchange {
   }
 
   void write_response(AccessCategory category) {
+    is_response_pending_ = false;
+    // Ends watch_for_disconnect().
+    error_code ignored_error;
+    stream_.next_layer().socket().cancel(ignored_error);
     set_access_category(stream_.get_descriptor(), category);
     stream_.next_layer().expires_after(get_context().limits.response_timeout);
     stream_.begin_transfer(response_.body().size());

@@ -301,6 +301,18 @@ TEST_F(ServerTest, AResponseCanBecomeDueWhileItsConnectionCloses) {
   wait_for_operation_count(0);
 }
 
+TEST_F(ServerTest, DisconnectionCancelsAResponseThatWaitsForTheScheduler) {
+  start_server();
+  server->set_response_scheduler([&](Exchange&, std::size_t, const auto&) {
+    return std::make_unique<TrackedOperation>(operation_token);
+  });
+  tcp::socket socket = send_request("GET /?text=" + std::string(5000, 'a') + " HTTP/1.1\r\n\r\n");
+  wait_for_operation_count(2);
+  socket.close();
+  wait_for_operation_count(0);
+  EXPECT_EQ(server->get_connection_count(), 0);
+}
+
 TEST_F(ServerTest, PacesOnlyTheResponsesThatHaveNoCategory) {
   handle_request = [](Exchange& exchange) {
     Response response{.body = std::make_shared<Bytes>(2000)};
