@@ -124,7 +124,7 @@ async function runHlsClient({ name, agent, sink, result }) {
 async function runPageClient({ name, agent, sink, result }) {
   await fetchFile(options.url, agent);
   let liveOrigin;
-  const channel = new Channel(() => {
+  const createSocket = () => {
     const { localAddress } = agent.options;
     const socket = new WebSocket(`${options.url}/channel`, { localAddress });
     socket.on("error", () => {});
@@ -140,6 +140,11 @@ async function runPageClient({ name, agent, sink, result }) {
         liveOrigin = Math.min(liveOrigin ?? Infinity, performance.now() - message.live_ms);
     });
     return socket;
+  };
+  const channel = new Channel(createSocket, async (path, { method, signal }) => {
+    const [response] = await once(get(options.url + path, { agent, method, signal }), "response");
+    response.resume().req.on("error", () => {});
+    return { ok: response.statusCode === 200 };
   });
   const removeListener = channel.catalog.addListener((catalog) => {
     if (!catalog) return;

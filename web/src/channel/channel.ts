@@ -55,7 +55,10 @@ export class Channel {
   #isPolling = false;
   #probeController?: AbortController;
 
-  constructor(createSocket: () => WebSocket) {
+  constructor(
+    createSocket: () => WebSocket,
+    private readonly sendRequest: (path: string, options: RequestInit) => Promise<{ ok: boolean }>,
+  ) {
     this.#opener = new SocketOpener(
       createSocket,
       (socket) => this.#onSocketOpened(socket),
@@ -107,7 +110,9 @@ export class Channel {
   async #sendProbe(): Promise<void> {
     this.#probeController?.abort();
     const { signal } = (this.#probeController = new AbortController());
-    const response = await fetch("/api/site", { method: "HEAD", signal }).catch(() => undefined);
+    const response = await this.sendRequest("/api/site", { method: "HEAD", signal }).catch(
+      () => undefined,
+    );
     if (response?.ok) this.policy.onProbeAnswered();
     else if (!signal.aborted) this.policy.onAttemptFailed();
     this.runPolicy();
@@ -224,5 +229,8 @@ let pageChannel: Channel | undefined;
 /** Returns the one channel of this page, which the first call opens. */
 export function getChannel(): Channel {
   const url = `${location.origin.replace("http", "ws")}/channel`;
-  return (pageChannel ??= new Channel(() => new WebSocket(url)));
+  return (pageChannel ??= new Channel(
+    () => new WebSocket(url),
+    (path, options) => fetch(path, options),
+  ));
 }
