@@ -1,1 +1,2 @@
-ridgecast_add_module(audience ridgecast_base ridgecast_content ridgecast_player)
+ridgecast_add_module(audience ridgecast_base ridgecast_consumer ridgecast_content ridgecast_link
+                     ridgecast_player ridgecast_routing)

@@ -31,9 +31,21 @@ AudienceCounts count_session(const SessionSample& sample) {
 
 }  // namespace
 
+void AudienceLedger::add_member(AudienceMember& member) {
+  members_.push_front(member);
+  if (observer_ != nullptr) observer_->on_member_added();
+}
+
+std::optional<SessionSample> AudienceLedger::sample_newest_session() const {
+  for (const AudienceMember& member : members_)
+    if (const std::optional<SessionSample> sample = member.sample_session()) return sample;
+  return std::nullopt;
+}
+
 void AudienceLedger::add_ended_session(std::uint64_t client_key, const SessionSample& sample) {
   const AudienceCounts counts = count_session(sample);
   if (counts.session_count == 0) return;
+  if (observer_ != nullptr) observer_->on_session_ended(sample);
   const TimePoint now = environment_.now();
   if (!ended_budgets_.get_bucket(client_key).try_consume(now))
     return environment_.counters.increment("drop.session_report_rate");

@@ -23,7 +23,8 @@ struct SessionSample {
   std::uint32_t kbps = 0;
 };
 
-/// A connection to a page. Destruction removes it from its ledger.
+/// A connection to a page, or another source of one running session. Destruction removes it from
+/// its ledger.
 class AudienceMember : public boost::intrusive::list_base_hook<
                            boost::intrusive::tag<AudienceMember>,
                            boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
@@ -35,7 +36,14 @@ class AudienceMember : public boost::intrusive::list_base_hook<
   virtual std::optional<SessionSample> sample_session() const = 0;
 };
 
-/// Counts the sessions of one pole's pages. A running session counts only at the pole that its page
+class LedgerObserver {
+ public:
+  virtual ~LedgerObserver() = default;
+  virtual void on_member_added() = 0;
+  virtual void on_session_ended(const SessionSample& sample) = 0;
+};
+
+/// Counts the sessions at one node. A running session counts only at the pole that its phone
 /// is connected to, so the sum over all poles has each session once, however often it roams.
 class AudienceLedger {
  public:
@@ -43,7 +51,11 @@ class AudienceLedger {
 
   /// Returns a key for a page on this host, such as one behind a proxy, whose address is unknown.
   std::uint64_t allocate_client_key() { return --last_client_key_; }
-  void add_member(AudienceMember& member) { members_.push_front(member); }
+  /// `observer` must exist while members are added and sessions end.
+  void set_observer(LedgerObserver& observer) { observer_ = &observer; }
+  void add_member(AudienceMember& member);
+  bool has_members() const { return !members_.empty(); }
+  std::optional<SessionSample> sample_newest_session() const;
   /// Drops `sample` if the phone with `client_key` reports ended sessions too often.
   void add_ended_session(std::uint64_t client_key, const SessionSample& sample);
   /// Counts one running session for each phone, and those that have ended within kAudienceWindow.
@@ -55,6 +67,7 @@ class AudienceLedger {
   void erase_expired_buckets();
 
   Environment& environment_;
+  LedgerObserver* observer_ = nullptr;
   std::uint64_t last_client_key_ = 0;
   /// Newest first.
   boost::intrusive::list<AudienceMember,

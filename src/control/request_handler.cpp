@@ -151,7 +151,7 @@ void RequestHandler::take_inventory(Message& request) {
 }
 
 void RequestHandler::play_session(Message& request) {
-  operation_ = node_.get_consumer().start_session(get_name(request), *this);
+  operation_ = node_.start_session(get_name(request), *this);
   session_timer_.start_after(kKeepaliveInterval);
 }
 

@@ -12,7 +12,7 @@ constexpr std::size_t kMaxUnreadCount = 16;
 }  // namespace
 
 SessionReader::SessionReader(EmbeddedNode& node, const ndn::Name& name) : node_(node) {
-  node_.call_node([&](Node& core) { session_ = core.get_consumer().start_session(name, *this); });
+  node_.call_node([&](Node& core) { session_ = core.start_session(name, *this); });
 }
 
 SessionReader::~SessionReader() {

@@ -42,6 +42,7 @@ enum class MessageType : std::uint16_t {
   credential = 940,  ///< Authenticates the messages after it, up to the next addressee.
   directory_push = 944,
   copy_chunk = 948,  ///< Counts as data.
+  session_report = 952,
   inventory = 956,
 };
 

@@ -1,5 +1,7 @@
 #include "node/node.hpp"
 
+#include "audience/metered_session.hpp"
+#include "audience/session_reports.hpp"
 #include "consumer/consumer_context.hpp"
 #include "custody/custodian.hpp"
 #include "custody/segment_store.hpp"
@@ -60,7 +62,12 @@ struct Node::Parts {
     inventory_service = create_inventory_service(
         {environment, config.identity, trust, link, *router, *router, *router, *directory,
          segment_store, config.issued_poles, config.has_fallback_store});
-    if (!config.identity) return;
+    if (config.role == NodeRole::relay)
+      session_report_receiver.emplace(environment, audience, link);
+    if (!config.identity) {
+      session_reporter.emplace(environment.scheduler, audience, link, *router);
+      return;
+    }
     // The evicted video may be that of a withdrawal which the disk has refused so far. Without that
     // record, a restart would take the video for lost.
     segment_store.set_failure_eviction_listener(
@@ -86,6 +93,8 @@ struct Node::Parts {
   std::unique_ptr<Directory> directory;
   LocalAnnouncements announcements;
   audience::AudienceLedger audience{environment};
+  std::optional<audience::SessionReporter> session_reporter;
+  std::optional<audience::SessionReportReceiver> session_report_receiver;
   SegmentStore segment_store;
   std::unique_ptr<cell::Cell> cell;
   std::unique_ptr<SegmentTransport> transport;
@@ -134,6 +143,11 @@ void Node::set_battery_level(std::optional<double> fraction) {
   parts_->router->set_battery_low(is_low);
   parts_->transport->set_battery_low(is_low);
   if (parts_->custodian) parts_->custodian->set_battery_low(is_low);
+}
+
+OperationHandle Node::start_session(const ndn::Name& name, SessionObserver& observer) {
+  return std::make_unique<audience::MeteredSession>(parts_->environment.scheduler, parts_->audience,
+                                                    *parts_->consumer, name, observer);
 }
 
 const NodeConfig& Node::get_config() const { return parts_->config; }

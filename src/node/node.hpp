@@ -58,6 +58,9 @@ class Node {
   /// `fraction` is the state of charge, from 0 to 1; absent if it cannot be read.
   void set_battery_level(std::optional<double> fraction);
 
+  /// Calls Consumer::start_session(), and counts the session in the site's audience figures.
+  [[nodiscard]] OperationHandle start_session(const ndn::Name& name, SessionObserver& observer);
+
   const NodeConfig& get_config() const;
   Environment& get_environment();
   Consumer& get_consumer();

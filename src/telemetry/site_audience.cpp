@@ -9,7 +9,7 @@ SiteAudience sum_site_audience(const std::vector<PoleStatus>& nodes,
   std::map<StageId, AudienceCounts> unnamed_stages;
   for (const PoleStatus& node : nodes) {
     // The viewers of a dead pole have taken their sessions to its neighbours.
-    if (!node.is_pole || !node.has_current_report()) continue;
+    if (!node.has_current_report()) continue;
     site.total += sum_stages(node.report->audience);
     for (const auto& [stage, counts] : node.report->audience) unnamed_stages[stage] += counts;
   }

@@ -17,7 +17,8 @@ struct SiteAudience {
   std::vector<StageSummary> stages;
 };
 
-/// Sums the current reports of the poles in `nodes`. `feeds` gives the stages their names.
+/// Sums the current reports of the poles and publishers in `nodes`. `feeds` gives the stages their
+/// names.
 SiteAudience sum_site_audience(const std::vector<PoleStatus>& nodes,
                                const std::vector<StreamPtr>& feeds);
 
