@@ -1,0 +1,30 @@
+# What limits `export` over the mesh
+
+`export --copy` across 10 hops ran at 4.4 MB/s, and the aim was 14. The suspected cause was that it fetches 4 segments at a time. **That is only a small part, and nothing was changed.**
+
+**Method.** `ridgecast emulate` on 3 cores: an idle chain of 13 poles 70 m apart, with the default backbone (400 Mbit/s, 5 to 40% loss), `relays.cache_mb = 32`, and four clips of 77 MB in custody on poles 0 to 2.
+The clips were exported in turn, so that no cache had the next one. The window came from an environment variable, and the sizes alternated. *Busy* is the busy share of the channel at the path's middle pole.
+
+| hops | window | MB/s in each run | busy |
+| --- | --- | --- | --- |
+| 1 | 4 | 22.6, 24.0, 21.3 | 0.63 to 0.70 |
+| 1 | 16 | 24.0, 25.0, 23.3 | 0.67 to 0.72 |
+| 3 | 4 | 6.6, 5.6, 5.5, 5.7, 4.9 | 0.52 to 0.64 |
+| 3 | 6 | 5.0, 4.8 | 0.51 |
+| 3 | 8 | 7.8, 4.8, 5.4 | 0.52 to 0.74 |
+| 3 | 16 | 5.3, 5.0, 5.2 | 0.50 to 0.53 |
+| 10 | 4 | 3.8, 3.7, 4.4 | 0.36 to 0.45 |
+| 10 | 6 | 5.2, 4.8 | 0.51 to 0.55 |
+| 10 | 8 | 6.0, 4.7, 4.8 | 0.48 to 0.61 |
+| 10 | 16 | 5.8, 5.8, 5.8 | 0.57 to 0.59 |
+
+**The limit.** In every run of 3 or 10 hops, the rate is 9 to 10.6 MB/s times the busy share. A pole shares its channel with both neighbours, so this chain carries about 10 MB/s when saturated, and 8 at the
+`target_load` of 0.8. 14 MB/s needs paths that share no channel, which means custodians in different directions from the exporting node, or a second backbone radio.
+
+**What holds it at half.** With any window from 6 up, the busy share is mostly 0.5 to 0.6. From reading, not from an experiment: `compute_transfer_share` allows only `transfer_load` (0.4) plus
+`min_transfer_share` when it sees busy time that its neighbours' transfers do not explain, or a price above 0. That rule protects viewers whose reports cannot get out.
+
+**Why the window stays at 4.** A window of 16 gains 45% at 10 hops and 6% at one, and loses 9% at three. It would also let four exports take all 64 control connections, and on a slow path make 16 fetches urgent
+at once. Its effect on viewers was not measured. It is worth doing after the transfer share, as a window that grows only while fetches take under 2 s.
+
+**A wrong measurement.** With the default cache of 256 MiB, the first sweep gave 34 and 122 MB/s for clips that poles on the path had cached.
