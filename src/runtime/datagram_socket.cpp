@@ -8,6 +8,8 @@ namespace ridgecast {
 namespace {
 
 constexpr std::size_t kMessagesPerCall = 16;
+/// Limits how long a flood delays the timers and the other sockets.
+constexpr int kMaxReceiveCallCount = 64;
 constexpr std::size_t kReceiveSlotSize = 64 << 10;
 /// The kernel's limits for one segmented send.
 constexpr std::size_t kMaxRunDatagramCount = 64;
@@ -62,6 +64,7 @@ DatagramSocket::DatagramSocket(const DeviceContext& context, Udp::socket socket,
   socket_.set_option(Udp::socket::send_buffer_size(kSocketBufferSize));
   const int enabled = 1;
   setsockopt(socket_.native_handle(), SOL_UDP, UDP_GRO, &enabled, sizeof enabled);
+  if (on_received_) context_.loop.add_input_reader(lifetime_, [this] { receive_backlog(); });
   wait_for_input();
 }
 
@@ -148,13 +151,19 @@ void DatagramSocket::send_without_offload(const Run& run) {
 
 void DatagramSocket::wait_for_input() {
   const auto on_readable = [this](const boost::system::error_code&) {
-    receive_datagrams();
+    receive_batch();
     wait_for_input();
   };
   socket_.async_wait(Udp::socket::wait_read, context_.loop.bind_handler(lifetime_, on_readable));
 }
 
-void DatagramSocket::receive_datagrams() {
+void DatagramSocket::receive_backlog() {
+  for (int call_count = 0; call_count < kMaxReceiveCallCount; ++call_count) {
+    if (!receive_batch()) return;
+  }
+}
+
+bool DatagramSocket::receive_batch() {
   std::array<Udp::endpoint, kMessagesPerCall> senders;
   std::array<MessageParts<int>, kMessagesPerCall> parts;
   std::array<mmsghdr, kMessagesPerCall> messages;
@@ -164,7 +173,7 @@ void DatagramSocket::receive_datagrams() {
   }
   const int count =
       recvmmsg(socket_.native_handle(), messages.data(), kMessagesPerCall, MSG_DONTWAIT, nullptr);
-  for (int index = 0; index < count; ++index) {
+  for (int index = 0; index < count && on_received_; ++index) {
     // The kernel joins datagrams of one size into one message.
     const std::size_t datagram_size =
         find_control(messages[index].msg_hdr, SOL_UDP, UDP_GRO).value_or(messages[index].msg_len);
@@ -174,6 +183,7 @@ void DatagramSocket::receive_datagrams() {
                    reader.read_bytes(std::min(datagram_size, reader.get_remaining().size())));
     }
   }
+  return count == kMessagesPerCall;
 }
 
 std::size_t DatagramSocket::read_outstanding_bytes() {

@@ -17,7 +17,8 @@ class DatagramSocket {
  public:
   using ReceiveHandler = std::function<void(const Udp::endpoint& sender, ByteSpan datagram)>;
 
-  /// `on_received` runs inside EventLoop::call_node(). `context` outlives this object.
+  /// `on_received` runs inside EventLoop::call_node(). It is empty for a socket that only sends.
+  /// `context` outlives this object.
   DatagramSocket(const DeviceContext& context, Udp::socket socket, ReceiveHandler on_received);
 
   /// Receives from `peer` alone, and selects a source address. Returns false if the host has no
@@ -48,7 +49,10 @@ class DatagramSocket {
   void send_or_drop_runs(std::span<Run> runs);
   void send_without_offload(const Run& run);
   void wait_for_input();
-  void receive_datagrams();
+  /// Empties the socket, or stops after about a thousand datagrams.
+  void receive_backlog();
+  /// Returns true if the socket may have more.
+  bool receive_batch();
   void wait_for_transmit_status();
   /// Empties the error queue. Returns true if it held a report.
   bool read_transmit_status();

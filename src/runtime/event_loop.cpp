@@ -9,6 +9,10 @@ namespace ridgecast {
 namespace {
 
 constexpr unsigned kWakeupBurstCount = 16;
+/// A loop that keeps up is less late than this, by its sleep and the rounding of epoll's timeout.
+constexpr Duration kMinOverloadLag = 3ms;
+/// Beyond this the process was paused, which the node must notice before it answers anything.
+constexpr Duration kMaxOverloadLag = 1s;
 /// TimePoint::max() would overflow the nanoseconds of Asio's clock.
 constexpr Duration kMaxWait = 1h;
 
@@ -54,7 +58,7 @@ bool EventLoop::poll_events() {
 }
 
 EventLoop::NodeScope::NodeScope(EventLoop& loop) : loop_(loop) {
-  if (loop_.call_depth_++ == 0) loop_.scheduler_.advance_to(read_clock());
+  if (loop_.call_depth_++ == 0) loop_.advance_scheduler();
 }
 
 EventLoop::NodeScope::~NodeScope() {
@@ -63,6 +67,26 @@ EventLoop::NodeScope::~NodeScope() {
     loop_.arm_wakeup();
   }
   --loop_.call_depth_;
+}
+
+void EventLoop::add_input_reader(const Lifetime& lifetime, std::function<void()> read_input) {
+  std::erase_if(input_readers_, [](const InputReader& reader) { return reader.token.expired(); });
+  input_readers_.push_back({lifetime.get_token(), std::move(read_input)});
+}
+
+void EventLoop::read_inputs() {
+  for (const InputReader& reader : input_readers_) {
+    if (!reader.token.expired()) reader.read_input();
+  }
+}
+
+void EventLoop::advance_scheduler() {
+  const TimePoint now = read_clock();
+  const TimePoint expiry = scheduler_.get_next_expiry();
+  // The scheduler's clock has not advanced yet, so this timer precedes the overdue ones.
+  if (expiry < now - kMinOverloadLag && expiry > now - kMaxOverloadLag)
+    input_timer_.start_after(0s);
+  scheduler_.advance_to(now);
 }
 
 void EventLoop::arm_wakeup() {

@@ -31,6 +31,10 @@ class EventLoop {
   /// For a peer that sends nothing until it has its replies, so that a sleep gathers no batch.
   void skip_next_sleep() { is_sleep_skipped_ = true; }
 
+  /// While `lifetime` lasts, a loop that has fallen behind calls `read_input` before its overdue
+  /// timers, so that no request times out whose reply is waiting in a socket.
+  void add_input_reader(const Lifetime& lifetime, std::function<void()> read_input);
+
   /// Every call from an I/O handler into the node, and every start of a Timer, goes through this
   /// function: it advances the Scheduler, runs `function`, runs the timers that became due and
   /// re-arms the loop. Inside a node's callback or another call_node() it only runs `function`.
@@ -67,12 +71,21 @@ class EventLoop {
   };
   /// Runs the ready handlers and the due timers. Returns false if there are none.
   bool poll_events();
+  void read_inputs();
+  void advance_scheduler();
   void arm_wakeup();
+
+  struct InputReader {
+    std::weak_ptr<void> token;
+    std::function<void()> read_input;
+  };
 
   Scheduler scheduler_;
   /// Other threads only post to it, so its sockets need no locks.
   boost::asio::io_context io_context_{BOOST_ASIO_CONCURRENCY_HINT_UNSAFE_IO};
   boost::asio::steady_timer wakeup_timer_{io_context_};
+  std::vector<InputReader> input_readers_;
+  Timer input_timer_{scheduler_, [this] { read_inputs(); }};
   TimePoint wakeup_time_ = TimePoint::max();
   unsigned call_depth_ = 0;
   /// While it is set, run_until_stopped() waits for the next timer without `wakeup_timer_`.

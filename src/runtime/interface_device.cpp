@@ -125,8 +125,7 @@ class InterfaceDevice final : public HostDevice {
     boost::asio::io_context& io_context = get_context().loop.get_io_context();
     while (sockets_.size() < kAccessCategoryCount) {
       sockets_.push_back(std::make_unique<DatagramSocket>(
-          get_context(), open_unicast_socket(io_context, state.index),
-          [](const Udp::endpoint&, ByteSpan) {}));
+          get_context(), open_unicast_socket(io_context, state.index), nullptr));
     }
     sockets_.push_back(std::make_unique<DatagramSocket>(
         get_context(), open_multicast_socket(io_context, state.index, config_.port),

@@ -1,5 +1,7 @@
 #include "runtime/datagram_socket.hpp"
 
+#include <thread>
+
 #include "runtime/loop_fixture.hpp"
 #include "support/test_seed.hpp"
 
@@ -42,6 +44,39 @@ TEST_P(DatagramSocketTest, BatchesKeepFrameBoundariesAndOrder) {
   }
   EXPECT_TRUE(counters.get_values().empty());
 }
+
+class LateLoopTest : public DatagramSocketTest {
+ protected:
+  static constexpr std::size_t kDatagramCount = 40;
+
+  /// Stalls the loop for `stall_time` with datagrams waiting and a timer due. Returns how many of
+  /// them the timer finds received, and how late it is.
+  std::pair<std::size_t, Duration> run_after_stall(Duration stall_time) {
+    Udp::socket sender = open_socket(), receiving_socket = open_socket();
+    const Udp::endpoint destination = receiving_socket.local_endpoint();
+    std::size_t received_count = 0;
+    const DatagramSocket receiver(context, std::move(receiving_socket),
+                                  [&](const Udp::endpoint&, ByteSpan) { ++received_count; });
+    std::optional<std::pair<std::size_t, Duration>> result;
+    Scheduler& scheduler = loop.get_scheduler();
+    TimePoint expiry;
+    Timer timer(scheduler, [&] { result.emplace(received_count, scheduler.now() - expiry); });
+    loop.call_node([&] { timer.start_at(expiry = scheduler.now() + 1ms); });
+    for (std::size_t index = 0; index < kDatagramCount; ++index)
+      sender.send_to(boost::asio::buffer("reply"), destination);
+    std::this_thread::sleep_for(stall_time);
+    run_until([&] { return result.has_value(); });
+    return result.value();
+  }
+};
+
+TEST_F(LateLoopTest, ReadsItsSocketsBeforeAnOverdueTimer) {
+  const auto [received_count, lag] = run_after_stall(20ms);
+  // A host that stalls this process for a second has paused it.
+  EXPECT_EQ(received_count, lag < 1s ? kDatagramCount : 0);
+}
+
+TEST_F(LateLoopTest, RunsItsTimersFirstAfterAPause) { EXPECT_EQ(run_after_stall(1100ms).first, 0); }
 
 INSTANTIATE_TEST_SUITE_P(WithAndWithoutOffload, DatagramSocketTest, ::testing::Values(0, 1));
 
