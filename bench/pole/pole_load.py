@@ -133,6 +133,9 @@ def measure_pole(site: Site, options: argparse.Namespace) -> dict[str, Any]:
     relayed_counts = list(map(int, relayed_path.read_text().split()))
     return result | {
         "good_count": sum(viewer.is_good() for viewer in viewers),
+        "unstarted_count": sum(viewer.startup_s is None for viewer in viewers),
+        "slow_start_count": sum((viewer.startup_s or 0) > 2 for viewer in viewers),
+        "frozen_count": sum(viewer.frozen_s > 0.01 * viewer.watched_s for viewer in viewers),
         "refused_count": sum(viewer.was_refused for viewer in viewers),
         "viewer_layers": round(statistics.mean(layer_counts or [0]), 2),
         "relayed_layers": round(statistics.mean(relayed_counts or [0]), 2),

@@ -78,7 +78,7 @@ NodeConfig parse_node(const TomlValue& root, const path& directory) {
         (directory / root["site_certificate"].get_string()).parent_path(), *node.site_certificate);
   }
   node.cache_bytes =
-      get_megabytes(root["cache_mb"], node.role == NodeRole::relay ? 256 : 64, {1, 1e6});
+      get_megabytes(root["cache_mb"], node.role == NodeRole::relay ? 128 : 64, {1, 1e6});
   node.custody_bytes = get_megabytes(root["custody_mb"], node.custody_bytes >> 20, {0, 1e9});
   root["pending_limit"].read_integer(node.pending_limit, {16, 1e6});
   root["sharing_kbps"].read_integer(node.sharing_kbps, {0, 1e7});

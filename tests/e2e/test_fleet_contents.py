@@ -69,7 +69,7 @@ def test_overrides_and_wifi_settings_are_shown_kept_rolled_back_and_repaired(sit
     (path,) = poles[1].config["data_directory"].glob("releases/1*/fleet.toml")
     path.write_text(path.read_text().replace("cache_mb = 99", "cache_mb = 98"))
     poles[1].start()
-    assert poles[1].get_status()["cache_limit_bytes"] == 256 << 20
+    assert poles[1].get_status()["cache_limit_bytes"] == 128 << 20
     assert read_radio_settings(poles[1]) is None
     wait_until(lambda: read_radio_settings(poles[1]) == first_settings[1], "the restaged release")
     wait_until(poles[1].is_listening, "the restarted pole")
