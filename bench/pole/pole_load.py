@@ -42,6 +42,8 @@ class LoadedSite(AccessSite):
         self.network.add_link(self.pole, self.downstream)
         self.add_cell(self.pole, ACCESS_MBPS)
         self.pole.config["gateway"] = {"listen": f"{GATEWAY_ADDRESS}:80", "web_root": WEB_ROOT}
+        if options.max_connections:
+            self.pole.config["gateway"]["max_connections"] = options.max_connections
         self.pole.config["interfaces"].append(
             {"name": "ap0", "link": "access", "unicast_mbps": 150}
         )
@@ -148,6 +150,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--pole-core", required=True, help="a core that nothing else uses")
     parser.add_argument("--clients", type=int, default=200)
+    parser.add_argument("--max-connections", type=int, help="a page that is refused ends the run")
     parser.add_argument("--duration-s", type=int, default=60, help="after all have arrived")
     parser.add_argument(
         "--pole-nice", type=int, help="share the core with a busy loop: 10 leaves 10%%, 12 6.4%%"
