@@ -150,7 +150,9 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--pole-core", required=True, help="a core that nothing else uses")
     parser.add_argument("--clients", type=int, default=200)
-    parser.add_argument("--max-connections", type=int, help="a page that is refused ends the run")
+    parser.add_argument(
+        "--max-connections", type=int, help="a page that cannot connect ends the run"
+    )
     parser.add_argument("--duration-s", type=int, default=60, help="after all have arrived")
     parser.add_argument(
         "--pole-nice", type=int, help="share the core with a busy loop: 10 leaves 10%%, 12 6.4%%"
