@@ -22,7 +22,9 @@ if(RIDGECAST_SANITIZE)
   # Without frame pointers each allocation records a new, wrong stack, which slows long tests.
   add_compile_options(-fsanitize=address,undefined -fno-sanitize-recover=all -O1
                       -fno-omit-frame-pointer -D_GLIBCXX_ASSERTIONS)
-  add_link_options(-fsanitize=address,undefined)
+  # The relocations of a position-independent program would be a third of its size.
+  add_link_options(-fsanitize=address,undefined
+                   $<$<STREQUAL:$<TARGET_PROPERTY:TYPE>,EXECUTABLE>:-no-pie>)
 endif()
 
 find_package(PkgConfig REQUIRED)

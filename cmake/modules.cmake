@@ -1,3 +1,6 @@
+# The target `cpp_tests` builds the programs that CTest runs.
+add_custom_target(cpp_tests)
+
 # ridgecast_add_tests(<name> <directory> <libraries>...) builds <directory>/*.cpp as <name>_tests.
 function(ridgecast_add_tests name directory)
   file(GLOB sources CONFIGURE_DEPENDS ${directory}/*.cpp)
@@ -5,6 +8,7 @@ function(ridgecast_add_tests name directory)
     return()
   endif()
   add_executable(${name}_tests ${sources})
+  add_dependencies(cpp_tests ${name}_tests)
   target_include_directories(${name}_tests PRIVATE ${PROJECT_SOURCE_DIR}/tests)
   target_compile_definitions(${name}_tests PRIVATE RIDGECAST_SOURCE_DIR="${PROJECT_SOURCE_DIR}")
   target_link_libraries(${name}_tests PRIVATE ${ARGN} ridgecast_test_mesh GTest::gmock

@@ -12,6 +12,7 @@ foreach(name tlv link_frame node routing manifest vp9 signed_mp4 custody fleet g
   else()
     target_sources(fuzz_${name} PRIVATE sample_driver.cpp)
     add_test(NAME fuzz.${name} COMMAND fuzz_${name})
+    add_dependencies(cpp_tests fuzz_${name})
   endif()
 endforeach()
 target_link_libraries(fuzz_gateway PRIVATE ridgecast_daemon)
