@@ -9,7 +9,8 @@ e2e 780, cases 589 with tidy beside it, sanitize 447. The aim is at most 20 minu
 | --- | --- | --- | --- |
 | e2e, 71 modules | 5,194 s | 2,868 s | 312 s |
 | cases, 455 scripts | 14,929 s | 2,750 s | 166 s |
-| unit, 1,862 tests | 648 s | at most that | 44 s |
+| unit, 1,862 tests | 648 s | not measured | 44 s |
+| sanitize, 1,957 tests, at a load of 90 | not summed | 3,377 s | 367 s |
 
 The stages ran in turn, and the two longest left about 85% of the machine idle. The e2e stage had 8 workers for a nominal 4 cores each, but nothing was pinned.
 Its modules started in an order that ignores their durations, as did the sanitizer's tests in a fresh clone, where CTest has no costs.
@@ -66,6 +67,9 @@ The price is that other work on the same cores starves the idle stages: at a loa
 
 Compressed debug sections cut a test program from 62 to 27 MB for 0.6 CPU-seconds, so linking delays the tests' `fsync` less. AddressSanitizer still prints source lines.
 
+The sanitizers' build directory took 11 GB, for programs and benchmarks that no C++ test runs and for relocations (99 of a program's 336 MB). With only the tests, linked with `-no-pie`, it takes 6.5 GB.
+`--gc-sections` would save 10% more, and was left out.
+
 ## Races in the end-to-end tests
 
 None of these was the cause of a known failure; we found them by reading.
@@ -86,6 +90,21 @@ The last 20 lines of a stage named its failed tests, but cut off their assertion
 report, so that comes from its log. We checked it with 13 deliberate failures in one run: assertions, an exception and an abort in C++; in pytest an assertion, a timeout, a fixture's setup and teardown,
 an import error, a killed process and an open bug's test that passed; and cases with statuses 1 and 2. `test_test_runner.py` keeps most of them.
 
+## Runs
+
+Other work kept the machine at a load of 65 to 95 during all of these.
+
+| run | result |
+| --- | --- |
+| all 73 e2e modules on 8 cores, in a fresh clone, beside the idle stages | passed in 1,458 s; the simulation gave 1,445 s |
+| the 72 modules with no guest, two to a core (`RIDGECAST_JOBS=16` on 8 cores), at a later commit | passed in 737 s |
+| crowd, player roaming, page traffic, promises and both demo modules, each on 2 cores | 29 tests passed and 1 failed, for a real fault: the gateway had begun to compress playlists, which the crowd's HLS client accepted but did not decode |
+
+The prediction for 32 cores is 140 s for a cold build, 385 s for e2e and 320 s for the cases: about 14 minutes, and 17 on 26 cores.
+With an empty compiler cache, the sanitizers may end last, after about 17 minutes.
+
 ## What stands in the way
+
+The sanitizers' path is serial: `websocket_connection.cpp` took 400 s to compile on the loaded machine, and the longest test then takes 367 s.
 
 On 2 cores the e2e stage needs about 4,000 s and the cases 7,500 s, because real-time tests cannot share so few cores.
