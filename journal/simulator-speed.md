@@ -104,5 +104,9 @@ reference counts may gain 3%, which is also within the noise, and need a glibc v
 
 **A wrong guess.** The first version of the prefetching changed nothing, because GCC had removed the call: it takes a function that only prefetches to have no effect. `prefetch_line()` prevents that.
 
+**Profile-guided optimisation (not kept).** GCC's `-fprofile-use -fprofile-correction`, trained on main-stage with browsers and with nodes, was expected to save a fifth. The 45 s of festival-full took
+77 and 87 CPU-seconds, against 73 and 88 beside it; 50 s of main-stage, with both programs on one core, took 21.9 against 23.0. The history was byte-identical. Better code hardly helps, which suggests
+that the time goes to waiting for memory; this host has no hardware counters to confirm that.
+
 **What stands in the way.** No function is above 2.5%. In main-stage the radio model is 18% of the time, TCP 11%, the rest of the testbed 10%, and node code with its libraries the remainder.
 Halving the whole testbed would save a fifth.
